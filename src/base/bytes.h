@@ -1,0 +1,77 @@
+#pragma once
+
+#include <bit>
+#include <cstdint>
+#include <cstring>
+#include <string>
+#include <string_view>
+
+namespace tenure {
+
+static_assert(std::endian::native == std::endian::little, "the byte formats are little-endian");
+
+using Bytes = std::string;
+using ByteView = std::string_view;
+
+// XXH3, 64 bits. The seed binds the bytes to where they belong.
+uint64_t checksum(ByteView bytes, uint64_t seed);
+
+template <typename Number>
+void put_fixed(Bytes& out, Number number) {
+  out.append(reinterpret_cast<const char*>(&number), sizeof number);
+}
+
+inline void put_varint(Bytes& out, uint64_t number) {
+  for (; number >= 0x80; number >>= 7) out.push_back(static_cast<char>(number | 0x80));
+  out.push_back(static_cast<char>(number));
+}
+
+// Reads bytes that may be hostile. After any failure it yields zeros, and ok() stays false.
+class Reader {
+ public:
+  explicit Reader(ByteView bytes) : rest_(bytes) {}
+
+  bool ok() const { return ok_; }
+  ByteView rest() const { return rest_; }
+
+  void fail() {
+    ok_ = false;
+    rest_ = {};
+  }
+
+  ByteView take(uint64_t size) {
+    if (size > rest_.size()) {
+      fail();
+      return {};
+    }
+    const ByteView taken = rest_.substr(0, size);
+    rest_.remove_prefix(size);
+    return taken;
+  }
+
+  template <typename Number>
+  Number fixed() {
+    Number number{};
+    const ByteView bytes = take(sizeof number);
+    if (!bytes.empty()) std::memcpy(&number, bytes.data(), sizeof number);
+    return number;
+  }
+
+  uint64_t varint() {
+    uint64_t number = 0;
+    for (int shift = 0; shift < 64 && !rest_.empty(); shift += 7) {
+      const auto byte = static_cast<uint8_t>(rest_.front());
+      rest_.remove_prefix(1);
+      number |= static_cast<uint64_t>(byte & 0x7f) << shift;
+      if (byte < 0x80) return number;
+    }
+    fail();
+    return 0;
+  }
+
+ private:
+  ByteView rest_;
+  bool ok_ = true;
+};
+
+}  // namespace tenure

@@ -1,0 +1,177 @@
+// Turns plain structs into bytes and back. A struct lists its fields once, with TENURE_FIELDS.
+//
+//   unsigned, bool, enum, id   varint
+//   signed, duration, time     zigzag varint
+//   bytes, vector              varint count, then the elements
+//   optional                   0, or 1 and the value
+//   variant                    varint index, then the value
+//   struct                     its fields, in order
+//
+// Decoding allocates only in proportion to the bytes that it has consumed. An enum may decode to a
+// value that has no name.
+#pragma once
+
+#include <optional>
+#include <tuple>
+#include <type_traits>
+#include <variant>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/time.h"
+
+#define TENURE_FIELDS(...)                        \
+  auto fields() { return std::tie(__VA_ARGS__); } \
+  auto fields() const { return std::tie(__VA_ARGS__); }
+
+namespace tenure {
+
+template <typename T>
+struct Codec;
+
+template <typename T>
+void put(Bytes& out, const T& value) {
+  Codec<T>::put(out, value);
+}
+
+template <typename T>
+void get(Reader& in, T& value) {
+  Codec<T>::get(in, value);
+}
+
+template <typename T>
+Bytes encode(const T& value) {
+  Bytes out;
+  tenure::put(out, value);
+  return out;
+}
+
+// Empty unless the bytes are exactly one T.
+template <typename T>
+std::optional<T> decode(ByteView bytes) {
+  Reader in(bytes);
+  T value{};
+  tenure::get(in, value);
+  if (!in.ok() || !in.rest().empty()) return std::nullopt;
+  return value;
+}
+
+template <typename T>
+requires std::is_unsigned_v<T> || std::is_enum_v<T>
+struct Codec<T> {
+  static void put(Bytes& out, T value) { put_varint(out, static_cast<uint64_t>(value)); }
+  static void get(Reader& in, T& value) {
+    const uint64_t wide = in.varint();
+    value = static_cast<T>(wide);
+    if (static_cast<uint64_t>(value) != wide) in.fail();
+  }
+};
+
+template <std::signed_integral T>
+struct Codec<T> {
+  static void put(Bytes& out, int64_t value) {
+    put_varint(out, (static_cast<uint64_t>(value) << 1) ^ static_cast<uint64_t>(value >> 63));
+  }
+  static void get(Reader& in, T& value) {
+    const uint64_t zigzag = in.varint();
+    const auto wide = static_cast<int64_t>((zigzag >> 1) ^ (0 - (zigzag & 1)));
+    value = static_cast<T>(wide);
+    if (value != wide) in.fail();
+  }
+};
+
+template <typename Tag, typename Rep>
+struct Codec<Strong<Tag, Rep>> {
+  static void put(Bytes& out, Strong<Tag, Rep> id) { tenure::put(out, id.value); }
+  static void get(Reader& in, Strong<Tag, Rep>& id) { tenure::get(in, id.value); }
+};
+
+template <>
+struct Codec<Duration> {
+  // About 126 years, so that adding or subtracting two of them cannot overflow.
+  static constexpr int64_t kMostNs = 4'000'000'000'000'000'000;
+
+  static void put(Bytes& out, Duration duration) { tenure::put(out, duration.count()); }
+  static void get(Reader& in, Duration& duration) {
+    int64_t ns = 0;
+    tenure::get(in, ns);
+    if (ns > kMostNs || ns < -kMostNs) return in.fail();
+    duration = Duration(ns);
+  }
+};
+
+template <>
+struct Codec<WallTime> {
+  static void put(Bytes& out, WallTime time) { tenure::put(out, time.time_since_epoch()); }
+  static void get(Reader& in, WallTime& time) {
+    Duration since{};
+    tenure::get(in, since);
+    time = WallTime(since);
+  }
+};
+
+template <>
+struct Codec<Bytes> {
+  static void put(Bytes& out, ByteView bytes) {
+    put_varint(out, bytes.size());
+    out.append(bytes);
+  }
+  static void get(Reader& in, Bytes& bytes) { bytes = in.take(in.varint()); }
+};
+
+template <typename T>
+struct Codec<std::vector<T>> {
+  static void put(Bytes& out, const std::vector<T>& items) {
+    put_varint(out, items.size());
+    for (const T& item : items) tenure::put(out, item);
+  }
+  static void get(Reader& in, std::vector<T>& items) {
+    const uint64_t count = in.varint();
+    if (count > in.rest().size()) return in.fail();
+    items.clear();
+    items.reserve(std::min<uint64_t>(count, (1 << 16) / sizeof(T)));
+    while (items.size() < count && in.ok()) tenure::get(in, items.emplace_back());
+  }
+};
+
+template <typename T>
+struct Codec<std::optional<T>> {
+  static void put(Bytes& out, const std::optional<T>& maybe) {
+    tenure::put(out, maybe.has_value());
+    if (maybe) tenure::put(out, *maybe);
+  }
+  static void get(Reader& in, std::optional<T>& maybe) {
+    bool present = false;
+    tenure::get(in, present);
+    maybe.reset();
+    if (present) tenure::get(in, maybe.emplace());
+  }
+};
+
+template <typename... Cases>
+struct Codec<std::variant<Cases...>> {
+  static void put(Bytes& out, const std::variant<Cases...>& variant) {
+    put_varint(out, variant.index());
+    std::visit([&](const auto& value) { tenure::put(out, value); }, variant);
+  }
+  static void get(Reader& in, std::variant<Cases...>& variant) {
+    const uint64_t wanted = in.varint();
+    if (wanted >= sizeof...(Cases)) return in.fail();
+    uint64_t index = 0;
+    ((index++ == wanted ? tenure::get(in, variant.template emplace<Cases>()) : void()), ...);
+  }
+};
+
+template <typename T>
+requires requires(T value) { value.fields(); }
+struct Codec<T> {
+  static void put(Bytes& out, const T& value) {
+    std::apply([&](const auto&... field) { (tenure::put(out, field), ...); }, value.fields());
+  }
+  static void get(Reader& in, T& value) {
+    std::apply([&](auto&... field) { (tenure::get(in, field), ...); }, value.fields());
+  }
+};
+
+}  // namespace tenure

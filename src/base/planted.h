@@ -1,0 +1,33 @@
+// Bugs that tests can plant, to show that the simulator would catch them. Each removes one guard.
+// Only code compiled with TENURE_PLANTED_BUGS has the switch; elsewhere planted() is constant.
+#pragma once
+
+namespace tenure {
+
+enum class Bug {
+  kNone,
+  kOverwriteOnlyCopy,      // A record is written over the newest one instead of beside it.
+  kTrustLength,            // A record of the right length counts as complete.
+  kGrantToProcess,         // A host checks who holds the grant, but not under which key.
+  kIgnoreIncarnation,      // Quorums count memories, whatever they have forgotten.
+  kOneSetOfMembers,        // A takeover hears a majority of only one side of a change of members.
+  kKeepLoser,              // A lagging memory's last record is taken for decided.
+  kUnguardedTakeoverRead,  // A takeover's reads do not fail with the grant.
+  kReportFromNeighbour,    // A process reports a record because it saw it on a majority.
+  kSkipConfirm,            // A leader answers "undecided" or "newest" without asking a majority.
+  kDropAccepted,           // A takeover forgets a record that its own process proposed.
+  kWaitForAll,             // A takeover waits for every member.
+  kReportEarly,            // A record is reported one acknowledgement short of a majority.
+  kGapIsUnchanged,         // Missing history is read as "nothing changed".
+  kTrustOldFiles,          // A host keeps its incarnation without asking the witness.
+  kResumeOnMajority,       // A group without witnesses resumes on a majority instead of on all.
+};
+
+#ifdef TENURE_PLANTED_BUGS
+inline Bug planted_bug = Bug::kNone;
+inline bool planted(Bug bug) { return planted_bug == bug; }
+#else
+constexpr bool planted(Bug) { return false; }
+#endif
+
+}  // namespace tenure

@@ -1,0 +1,156 @@
+// All that a process can ask of a memory host: read, write and change-permission.
+#pragma once
+
+#include <optional>
+#include <variant>
+#include <vector>
+
+#include "base/codec.h"
+
+namespace tenure::memory {
+
+// Remote accessors at any one moment, besides the host's own server.
+inline constexpr uint32_t kMaxRemoteAccessors = 8;
+// Place 0 belongs to the host's own server.
+inline constexpr uint32_t kPlaces = kMaxRemoteAccessors + 1;
+// The most that one read or one write may move.
+inline constexpr uint32_t kMaxOpBytes = 32 << 20;
+
+// Regions that share one permission, and so one writer. They come into being when first used.
+using Space = Strong<struct SpaceTag, uint32_t>;
+
+enum class Region : uint8_t {
+  // Of an ordinary space. Written only under its grant; kept on disk.
+  kBuffer0,  // At most kMaxOpBytes, rewritten often. Any damage costs the host its incarnation.
+  kBuffer1,  // Likewise.
+  kLog,      // Unbounded and sparse. Its contents must carry checksums of their own.
+
+  // Of the host itself: the space is ignored, no grant applies, and a restart empties them. Each
+  // place has a slot. A write's offset counts from the writer's own slot, and a read's from the
+  // start of the region.
+  kBoard,  // Slots of kBoardSlotBytes.
+  kMail,   // Slots of kMailSlotBytes.
+  kInfo,   // Read-only: an encoded HostInfo.
+};
+inline constexpr uint32_t kBoardSlotBytes = 256;
+inline constexpr uint32_t kMailSlotBytes = 8 << 20;
+
+struct Address {
+  Space space;
+  Region region{};
+  uint64_t offset = 0;
+  TENURE_FIELDS(space, region, offset)
+};
+
+// To a host, keys mean nothing but their order. No grant is ever given for {0, 0}.
+struct Key {
+  uint64_t major = 0;
+  uint64_t minor = 0;
+  friend auto operator<=>(const Key&, const Key&) = default;
+  TENURE_FIELDS(major, minor)
+};
+
+// Names the grant under which an operation runs. A grant's operations are numbered from 0, and the
+// host applies only the next one. Once it has refused a write, it refuses the rest of that grant.
+// A restart of the host ends every grant, but the highest keys stay.
+struct Guard {
+  Incarnation incarnation;
+  Key key;
+  uint64_t sequence = 0;
+  TENURE_FIELDS(incarnation, key, sequence)
+};
+
+// Yields fewer bytes where the region ends. Bytes that were never written read as zeros.
+struct Read {
+  Address from;
+  uint32_t length = 0;
+  std::optional<Guard> guard;
+  TENURE_FIELDS(from, length, guard)
+};
+
+// Lands in pieces, in any order, with the permission checked for each piece.
+struct Write {
+  Address to;
+  Bytes data;
+  std::optional<Guard> guard;
+  TENURE_FIELDS(to, data, guard)
+};
+
+// Change-permission: revokes the space's grant and gives a new one, if the key is above all before.
+// The grants of one request are served together, at the cost of one permission change.
+struct Grant {
+  Space space;
+  Incarnation incarnation;
+  Key key;
+  TENURE_FIELDS(space, incarnation, key)
+};
+
+// Change-permission: takes a place among the accessors, which every other operation needs, or gives
+// it up. Attaching yields an encoded HostInfo, and costs nothing for one who has a place already.
+struct Attach {
+  bool wanted = true;
+  TENURE_FIELDS(wanted)
+};
+
+using Verb = std::variant<Read, Write, Grant, Attach>;
+using OpId = Strong<struct OpTag, uint64_t>;
+
+struct Op {
+  OpId id;
+  Verb verb;
+  TENURE_FIELDS(id, verb)
+};
+
+enum class Status : uint8_t {
+  kOk,
+  kRefused,      // The incarnation, the key or the sequence number is not the current one.
+  kNotAttached,  // The sender has no place: it was evicted, or the host has restarted.
+  kNoPlace,      // Attach only: every place is taken by an accessor that is not silent.
+  kDiskFailed,   // The disk is full or failing. Part of a write may have landed.
+  kInvalid,      // No such region, out of bounds, or a write without the guard that it needs.
+};
+
+struct Completion {
+  OpId id;
+  Status status{};
+  Key highest_key;  // Of the space that the operation named, if it named one.
+  Bytes data;
+  TENURE_FIELDS(id, status, highest_key, data)
+};
+
+// The operations of a request are applied in order, and answered by one reply. A request or its
+// reply may be lost or late, and then the sender hears nothing.
+struct Request {
+  std::vector<Op> ops;
+  TENURE_FIELDS(ops)
+};
+
+struct Reply {
+  Incarnation incarnation;
+  std::vector<Completion> completions;
+  TENURE_FIELDS(incarnation, completions)
+};
+
+// What a host found when it last started.
+enum class Origin : uint8_t {
+  kKept,         // Its files matched the witness.
+  kUnwitnessed,  // No witness, but sound files from a clean stop or with every write synced.
+  kUnsynced,     // No witness, and acknowledged writes may be missing.
+  kEmpty,
+  kOld,
+  kDamaged,
+};
+
+struct HostInfo {
+  Incarnation incarnation;
+  // Earlier incarnations whose every acknowledged write this one holds, unless its disk was rolled
+  // back unseen. A start that is kUnwitnessed adds one, kKept keeps them, and any other clears
+  // them.
+  std::vector<Incarnation> forebears;
+  Origin origin{};  // Of this incarnation: a later start that is kKept leaves it as it was.
+  bool disk_failing = false;
+  std::vector<ServerId> remote_accessors;
+  TENURE_FIELDS(incarnation, forebears, origin, disk_failing, remote_accessors)
+};
+
+}  // namespace tenure::memory

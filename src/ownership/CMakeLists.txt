@@ -1,0 +1,1 @@
+tenure_library(ownership tenure_base)

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <absl/container/inlined_vector.h>
+
+#include <span>
+#include <vector>
+
+#include "base/ids.h"
+
+namespace tenure::ownership {
+
+inline constexpr size_t kMaxCandidates = 16;
+
+// The servers that may be each shard's primary. They are drawn from a seed, so they take no memory.
+class Candidates {
+ public:
+  using List = absl::InlinedVector<ServerId, kMaxCandidates>;
+
+  // With `count` 0, any server may hold any shard.
+  Candidates(std::span<const RackId> racks, uint32_t count, uint64_t seed);
+
+  // In order of preference, and each in another rack. Empty: any server.
+  List of(uint32_t shard) const;
+  bool allows(uint32_t shard, ServerId server) const;
+
+ private:
+  std::vector<RackId> racks_;
+  uint32_t count_;
+  uint64_t seed_;
+};
+
+}  // namespace tenure::ownership

@@ -1,0 +1,121 @@
+// What clients ask of a process and what they get back: proto/tenure.proto in plain structs.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/codec.h"
+
+namespace tenure::pod {
+
+inline constexpr size_t kMaxCallEntries = 1 << 20;
+// A proposal for an epoch that is more ticks away than this is refused.
+inline constexpr uint64_t kMaxTicksAhead = 64;
+
+using CallId = Strong<struct CallTag, uint64_t>;
+
+// Why a call was turned away whole. Nothing has changed.
+struct Rejection {
+  enum class Kind { kInvalid, kOverloaded };
+  Kind kind;
+  std::string message;
+};
+
+struct ProposeCall {
+  Epoch epoch;
+  std::vector<uint32_t> shards;
+  std::vector<int32_t> primaries;
+  std::vector<uint32_t> tags;
+  bool at_once = false;
+  Instant deadline = kNever;  // Entries still open then are UNAVAILABLE. The pod has its own too.
+};
+
+struct ReadCall {
+  Epoch epoch;  // 0: each shard's newest settled epoch.
+  std::vector<uint32_t> shards;
+  Instant deadline = kNever;
+};
+
+// Numbered as in the client API.
+enum class Outcome : uint8_t { kDecided = 1, kUndecided, kUnavailable, kRefused };
+
+struct Answers {
+  std::vector<Outcome> outcomes;
+  std::vector<uint64_t> epochs;
+  std::vector<int32_t> primaries;
+  std::vector<uint32_t> tags;
+};
+
+struct WatchCall {
+  Epoch from_epoch;             // 0: each group's newest settled epoch.
+  std::vector<GroupId> groups;  // Empty: all.
+  std::optional<int32_t> primary;
+  // For a watcher that resumes. If not empty, one for each of `groups`, in place of from_epoch: the
+  // last epoch that it has. It is sent only the changes since, or, for 0, as if from_epoch were 0.
+  std::vector<Epoch> resume_after;
+};
+
+struct Settled {
+  GroupId group;
+  Epoch epoch;
+  std::vector<uint32_t> shards;
+  std::vector<int32_t> primaries;
+  std::vector<uint32_t> tags;
+  TENURE_FIELDS(group, epoch, shards, primaries, tags)
+};
+
+struct WatchSink {
+  // Returns false if the watcher's queue is now full. Then nothing more is fetched for it until
+  // Node::resume, though what was already on its way is still delivered.
+  std::function<bool(std::vector<Settled>)> settled;
+  // The watch has reached epochs that were lost for good, and is over.
+  std::function<void(GroupId group, Epoch first_lost)> lost;
+};
+
+struct GroupStatus {
+  GroupId id;
+  std::optional<ServerId> leader;
+  uint64_t ballot = 0;
+  std::vector<ServerId> memories;
+  std::vector<ServerId> voting;  // Those of `memories` that answer and have their vote.
+  std::vector<ServerId> whole;   // Those of `voting` that hold all of the history.
+  Epoch settled_epoch;
+  Duration settle_time{};  // From that epoch's tick until the leader had decided its seal.
+  std::string trouble;     // Why the group refuses or is degraded. Empty if all is well.
+  // It has lost a majority of its votes and will not resume until an operator recovers it.
+  bool needs_recovery = false;
+  TENURE_FIELDS(id, leader, ballot, memories, voting, whole, settled_epoch, settle_time, trouble,
+                needs_recovery)
+};
+
+struct ServerStatus {
+  ServerId id;
+  bool process_up = false;
+  bool memory_up = false;
+  bool disk_failing = false;
+  std::vector<ServerId> remote_accessors;
+  TENURE_FIELDS(id, process_up, memory_up, disk_failing, remote_accessors)
+};
+
+struct PodStatus {
+  std::vector<ServerStatus> servers;
+  std::vector<GroupStatus> groups;
+};
+
+struct RecoverCall {
+  GroupId group;
+  bool confirmed = false;  // False: only report what recovery would do.
+};
+
+struct Recovery {
+  bool possible = false;
+  bool done = false;
+  Epoch known_through;  // Epochs after this one, up to lost_through, stay unavailable for ever.
+  Epoch lost_through;
+  std::string detail;  // What each memory holds, or why recovery is not possible.
+  TENURE_FIELDS(possible, done, known_through, lost_through, detail)
+};
+
+}  // namespace tenure::pod

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/result.h"
+#include "ownership/candidates.h"
+#include "pod/settings.h"
+
+namespace tenure::pod {
+
+// Where everything lies: servers in cells, groups in cells, shards in groups, epochs in time.
+class Layout {
+ public:
+  // Fails with a message that says which shapes would work.
+  static Result<Layout> make(Shape shape);
+
+  const Shape& shape() const { return shape_; }
+  uint32_t servers() const { return static_cast<uint32_t>(shape_.racks.size()); }
+  uint32_t cells() const { return static_cast<uint32_t>(cells_.size()); }
+  uint32_t groups() const { return static_cast<uint32_t>(cell_of_group_.size()); }
+  RackId rack_of(ServerId server) const { return shape_.racks[server.value]; }
+
+  CellId cell_of(ServerId server) const { return cell_of_server_[server.value]; }
+  CellId cell_of(GroupId group) const { return cell_of_group_[group.value]; }
+  std::span<const ServerId> servers_in(CellId cell) const { return cells_[cell.value].servers; }
+  std::span<const GroupId> groups_in(CellId cell) const { return cells_[cell.value].groups; }
+
+  // The memories that hold a group when the pod is formatted.
+  std::vector<ServerId> first_memories(GroupId group) const;
+
+  GroupId group_of_shard(uint32_t shard) const { return GroupId(shard % groups()); }
+  // Within its group, a shard is known by its index.
+  uint32_t index_of_shard(uint32_t shard) const { return shard / groups(); }
+  uint32_t shard_at(GroupId group, uint32_t index) const { return index * groups() + group.value; }
+  uint32_t shards_in(GroupId group) const {
+    return (shape_.shards - group.value + groups() - 1) / groups();
+  }
+  const ownership::Candidates& candidates() const { return candidates_; }
+
+  // The newest epoch whose tick is at or before this time. 0 before the first.
+  Epoch epoch_at(WallTime time) const;
+  // Epochs beyond a century from genesis all tick then.
+  WallTime tick_of(Epoch epoch) const;
+
+ private:
+  struct Cell {
+    std::vector<ServerId> servers;
+    std::vector<GroupId> groups;
+  };
+
+  explicit Layout(Shape shape);
+  void form_cells();
+  void place_groups();
+
+  Shape shape_;
+  ownership::Candidates candidates_;
+  std::vector<Cell> cells_;
+  std::vector<CellId> cell_of_server_;
+  std::vector<CellId> cell_of_group_;
+};
+
+}  // namespace tenure::pod

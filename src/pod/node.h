@@ -1,0 +1,54 @@
+#pragma once
+
+#include <memory>
+#include <tl/expected.hpp>
+
+#include "pod/calls.h"
+#include "pod/layout.h"
+#include "pod/world.h"
+
+namespace tenure::pod {
+
+// One server's process, as a state machine: events in, effects out. It keeps nothing on disk.
+//
+// One thread owns it, and drives it in steps: begin_step, any number of events and calls, end_step.
+// Effects are gathered and leave in end_step, so a step with many events is cheaper than many
+// steps. Callbacks run inside a step, and must not call back into the Node.
+class Node {
+ public:
+  template <typename T>
+  using Done = std::function<void(T)>;
+  using Accepted = tl::expected<CallId, Rejection>;
+
+  // The seed must differ each time that a process starts. The references must outlive the Node.
+  Node(const Layout& layout, const Tuning& tuning, ServerId self, uint64_t seed, Now now,
+       Network& network, Observer& observer);
+  ~Node();
+
+  void begin_step(Now now);
+  // Returns when the next step is due, if no event comes first.
+  Instant end_step();
+
+  void on_message(ServerId from, ByteView message);
+  void on_reply(ServerId memory, memory::Reply reply);
+
+  // `done` runs exactly once for a call that is accepted and not cancelled.
+  Accepted propose(ProposeCall call, Done<Answers> done);
+  Accepted read(ReadCall call, Done<Answers> done);
+  Accepted status(Done<PodStatus> done);
+  Accepted recover(RecoverCall call, Done<Recovery> done);
+  Accepted watch(WatchCall call, WatchSink sink);
+  void resume(CallId watch);
+  void cancel(CallId call);
+
+  // Whether this process reaches enough of its cell's memories to lead.
+  bool ready() const;
+  // The groups that it leads or is taking over.
+  std::vector<GroupStatus> led_groups() const;
+
+ private:
+  struct Parts;
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tenure::pod

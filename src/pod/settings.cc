@@ -1,0 +1,24 @@
+#include "pod/settings.h"
+
+#include <algorithm>
+
+namespace tenure::pod {
+
+Tuning choose_tuning(uint32_t servers, uint32_t cores, Duration epoch, Duration heartbeat,
+                     Duration timeout) {
+  constexpr int kBeatsPerTimeout = 5;
+  if (timeout == Duration::zero()) {
+    // A process that is merely waiting for a core must not be taken for dead.
+    const Duration crowded = Duration(4ms) * servers / std::max(cores, 1U);
+    timeout = std::max(std::min<Duration>(60ms + crowded, 150ms), heartbeat * 3);
+  }
+  if (heartbeat == Duration::zero()) heartbeat = timeout / kBeatsPerTimeout;
+
+  Tuning tuning;
+  tuning.heartbeat = heartbeat;
+  tuning.timeout = timeout;
+  tuning.patience = std::max<Duration>({1s, timeout * 5, std::min<Duration>(epoch * 2, 5s)});
+  return tuning;
+}
+
+}  // namespace tenure::pod

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/time.h"
+
+namespace tenure::pod {
+
+// What a pod is. Fixed when it is formatted, and the same on every server.
+struct Shape {
+  PodId pod;
+  std::vector<RackId> racks;  // Of each server, by id.
+  uint32_t shards = 250'000;
+  uint32_t replicas = 5;
+  uint32_t candidates = 0;  // For each shard. 0: any server.
+  uint32_t groups_per_server = 1;
+  WallTime genesis;
+  Duration epoch = 200ms;
+};
+
+// How a pod paces itself. None of this bears on safety.
+struct Tuning {
+  Duration heartbeat = 10ms;
+  // Silence after which a process counts as dead.
+  Duration timeout = 60ms;
+  // Whether a seal waits until every process has shown life at the tick, or has timed out.
+  bool roll_call = true;
+  // Over how many of a cell's processes its groups are spread at first.
+  uint32_t leaders_per_cell = 1;
+  // How long a call waits for a memory majority before it is answered UNAVAILABLE.
+  Duration patience = 1s;
+  // How long a memory may stay away before another of its cell replaces it.
+  Duration replace_after = 60s;
+  // The pause between two steps of the background scrub.
+  Duration scrub_pause = 1s;
+  // The least volume of records between two checkpoints.
+  uint32_t checkpoint_bytes = 16 << 10;
+};
+
+// Timeouts that hold when one machine with this many cores runs this many servers. A heartbeat or
+// a timeout that is not zero is kept, and the other is chosen to suit it.
+Tuning choose_tuning(uint32_t servers, uint32_t cores, Duration epoch, Duration heartbeat = {},
+                     Duration timeout = {});
+
+}  // namespace tenure::pod
