@@ -1,0 +1,4 @@
+# Bugs found, and what found them
+
+| Bug | Found by | Fix |
+|---|---|---|
