@@ -1,0 +1,75 @@
+#pragma once
+
+#include <grpcpp/support/status.h>
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "base/result.h"
+#include "client/options.h"
+#include "tenure.pb.h"
+
+namespace tenure::client {
+
+// An answer, or why there is none. After DEADLINE_EXCEEDED or CANCELLED a proposal may yet win.
+template <typename T>
+using Reply = tl::expected<T, grpc::Status>;
+template <typename T>
+using Done = std::function<void(Reply<T>)>;
+// Empty: Options::call_timeout.
+using Timeout = std::optional<Duration>;
+
+struct Watcher {
+  // Within a group, each epoch follows the last, whichever servers they came from.
+  std::function<void(const v1::Settled&)> settled;
+  // Optional. The watch cannot go on: a bad request or token, or history that is lost for good.
+  std::function<void(grpc::Status)> ended;
+};
+
+// Keeps a watch going. Once it is destroyed, none of its Watcher's callbacks is running or will
+// run. It must not outlive its Client.
+class [[nodiscard]] Watch {
+ public:
+  Watch() = default;
+
+ private:
+  friend class Client;
+  explicit Watch(std::shared_ptr<void> stop) : stop_(std::move(stop)) {}
+  std::shared_ptr<void> stop_;
+};
+
+// A connection to a pod. It sticks to one server, and when that one dies or falls silent, finds
+// another, moves its watches there and sends every call in flight again.
+//
+// Any thread may call it. Callbacks run one at a time on the client's own thread: while one runs
+// the client does nothing else, and it may start calls but not wait for them. Each `done` runs
+// exactly once, at the latest in the destructor, with CANCELLED.
+class Client {
+ public:
+  // Fails only on bad options. It does not wait for a server.
+  static Result<std::unique_ptr<Client>> open(Options options);
+  ~Client();
+
+  void propose(v1::ProposeRequest request, Done<v1::Answers> done, Timeout timeout = {});
+  void read(v1::ReadRequest request, Done<v1::Answers> done, Timeout timeout = {});
+  void candidates(const v1::GetCandidatesRequest& request, Done<v1::GetCandidatesResponse> done,
+                  Timeout timeout = {});
+  void status(Done<v1::StatusResponse> done, Timeout timeout = {});
+
+  // These wait for the answer.
+  Reply<v1::Answers> propose(v1::ProposeRequest request, Timeout timeout = {});
+  Reply<v1::Answers> read(v1::ReadRequest request, Timeout timeout = {});
+  Reply<v1::GetCandidatesResponse> candidates(const v1::GetCandidatesRequest& request,
+                                              Timeout timeout = {});
+  Reply<v1::StatusResponse> status(Timeout timeout = {});
+
+  Watch watch(v1::WatchRequest request, Watcher watcher);
+
+ private:
+  class Session;
+  explicit Client(Options options);
+  std::unique_ptr<Session> session_;
+};
+
+}  // namespace tenure::client

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <cstddef>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/time.h"
+
+namespace tenure::client {
+
+struct Tls {
+  std::string authority_pem;  // Whom to trust. Empty: the system's authorities.
+  std::string server_name;    // The name in the servers' certificates. Empty: the address's host.
+};
+
+struct Options {
+  // "host:port" of the pod's servers. List them all: any one of them may be the last one alive.
+  std::vector<std::string> servers;
+  // Where in `servers` to begin, if that server answers. Empty: anywhere, at random.
+  std::optional<size_t> preferred;
+  std::string token;
+  std::optional<Tls> tls;
+
+  // How long a call may take in all, over however many servers, unless it says otherwise.
+  Duration call_timeout = 30s;
+  // Silence after which the client looks for another server. 0: chosen from the pod's timeout.
+  Duration silence{};
+  // How many servers the client stays connected to, so that moving needs no handshake.
+  size_t standbys = 64;
+  // Calls beyond this many in flight fail at once with RESOURCE_EXHAUSTED.
+  size_t max_calls = 1 << 16;
+  // Whether entries that come back UNAVAILABLE are put to one other server.
+  bool second_opinion = true;
+
+  // Runs on the client's thread when it starts to use a server, with its place in `servers`.
+  std::function<void(size_t server)> on_move;
+};
+
+}  // namespace tenure::client
