@@ -5,6 +5,8 @@ include(cmake/Toolchain.cmake)
 include(cmake/Targets.cmake)
 enable_testing()
 
+add_subdirectory(proto)
+
 # Each folder depends only on those before it.
 foreach(folder base memory consensus ownership pod fabric server client lab cli)
   if(EXISTS ${PROJECT_SOURCE_DIR}/src/${folder}/CMakeLists.txt)

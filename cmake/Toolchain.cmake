@@ -19,3 +19,5 @@ find_program(MOLD mold)
 if(MOLD)
   add_link_options(-fuse-ld=mold)
 endif()
+
+add_compile_definitions(TENURE_VERSION="${PROJECT_VERSION}")

@@ -1,0 +1,6 @@
+# Commands register themselves, so their files are linked directly and not through a library.
+file(GLOB sources CONFIGURE_DEPENDS *.cc)
+tenure_program(tenure "${sources}"
+  tenure_base
+  tenure_proto
+)

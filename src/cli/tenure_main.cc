@@ -1,0 +1,52 @@
+#include <algorithm>
+#include <map>
+
+#include "cli/command.h"
+
+namespace tenure::cli {
+namespace {
+
+const char* title_of(Section section) {
+  switch (section) {
+    case Section::kLocalPod:
+      return "A pod on this machine";
+    case Section::kClient:
+      return "Using a pod";
+    case Section::kOperator:
+      return "Operating a pod";
+    case Section::kLab:
+      return "Testing and measuring";
+  }
+  return "";
+}
+
+Exit run(int argc, char** argv) {
+  CLI::App app("Tenure agrees on one primary for every shard in every epoch.", "tenure");
+  app.set_version_flag("--version", "tenure " TENURE_VERSION);
+  app.require_subcommand(0, 1);
+  app.footer("Exit codes: 0 success, 1 the pod refused or a check failed, 2 bad usage or input.");
+
+  std::ranges::stable_sort(Command::all(), {}, &Command::section);
+  std::map<const CLI::App*, Command::Run> runs;
+  for (const Command* command : Command::all()) {
+    CLI::App* flags = app.add_subcommand(command->name, command->summary);
+    flags->group(title_of(command->section));
+    runs[flags] = command->define(*flags);
+  }
+
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? Exit::kOk : Exit::kBadInput;
+  }
+  if (app.get_subcommands().empty()) {
+    std::cerr << app.help();
+    return Exit::kBadInput;
+  }
+  return runs.at(app.get_subcommands().front())();
+}
+
+}  // namespace
+}  // namespace tenure::cli
+
+int main(int argc, char** argv) { return static_cast<int>(tenure::cli::run(argc, argv)); }

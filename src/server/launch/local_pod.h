@@ -1,0 +1,111 @@
+// A whole pod on this machine, in one directory: what `tenure up`, the bench and tests start.
+#pragma once
+
+#include <sys/types.h>
+
+#include <filesystem>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "pod/layout.h"
+#include "server/config/options.h"
+
+namespace tenure::server {
+
+// The two programs of a server.
+enum class Half { kProcess, kMemory };
+
+struct Program {
+  std::vector<std::string> command;  // Runs it in the foreground.
+  std::filesystem::path dir;         // All that it writes to disk.
+  std::filesystem::path log;         // Its output, when LocalPod starts it. Not in `dir`.
+  std::filesystem::path gauges;      // In RAM.
+};
+
+struct LocalServer {
+  ServerId id;
+  RackId rack;
+  std::string grpc;  // host:port
+  std::string http;
+  Program process;
+  Program memory;
+  std::filesystem::path witness;  // Of its memory, in RAM. A power cut would take it.
+
+  const Program& half(Half which) const { return which == Half::kProcess ? process : memory; }
+};
+
+struct Tokens {
+  std::string read;
+  std::string write;
+  std::string admin;
+};
+
+// One thread uses it at a time.
+class LocalPod {
+ public:
+  enum class Lifetime {
+    kTemporary,  // Destroyed with this object. Its programs never outlive the one that made it.
+    kAttached,   // Stopped with this object, likewise, but its files stay.
+    kDetached,   // Keeps running.
+  };
+
+  // Whether a pod could have these options. If not, says which would work.
+  static Result<> check(const PodOptions& options);
+  // Formats a new pod in `dir`, which must be empty or absent; an empty path picks a fresh one
+  // under $TMPDIR. Nothing runs yet. Epoch 1 ticks as soon as start_all can have finished, so call
+  // it next. With `first_port` 0, free ports are chosen. A failure leaves nothing behind.
+  static Result<LocalPod> create(const std::filesystem::path& dir, const PodOptions& options,
+                                 Lifetime lifetime, uint16_t first_port = 0);
+  // The pod that is in `dir`, running or not.
+  static Result<LocalPod> open(const std::filesystem::path& dir,
+                               Lifetime lifetime = Lifetime::kDetached);
+
+  LocalPod(LocalPod&&) noexcept;
+  ~LocalPod();
+
+  const std::filesystem::path& dir() const;
+  const PodOptions& options() const;
+  const pod::Layout& layout() const;
+  const pod::Tuning& tuning() const;
+  const std::vector<LocalServer>& servers() const;
+  const Tokens& tokens() const;
+  // The certificate that clients must trust. Empty without TLS.
+  std::filesystem::path ca_file() const;
+  // The pod's one fault-control file, in RAM, which all of its programs obey.
+  std::filesystem::path fault_control() const;
+
+  // Starts every program that is not running, and writes pod.json. Returns once each of them
+  // listens. If one cannot start, stops those that it started and says why.
+  Result<> start_all();
+  // Returns once every group has settled an epoch that ticked after this call.
+  Result<> await_epoch(Duration patience);
+
+  // Starts one program, which must not be running, and returns at once.
+  Result<pid_t> start(ServerId server, Half half);
+  // Of the program as this object last started or found it. Empty if that one has ended.
+  std::optional<pid_t> pid(ServerId server, Half half);
+  // Does not wait, not even for SIGKILL. False if the program has ended.
+  bool signal(ServerId server, Half half, int number);
+  // SIGKILL, and returns once the program is gone.
+  void kill(ServerId server, Half half);
+  // Looks for programs that someone else has started.
+  void find_programs();
+  // Brings the pids in pod.json up to date.
+  Result<> write_pod_json();
+
+  // Stops every program of the pod cleanly, whoever started it, paused ones too. Fails if one had
+  // to be killed.
+  Result<> stop();
+  // Kills every program, and removes the directory and all that the pod kept in RAM.
+  void destroy();
+
+ private:
+  struct State;
+  explicit LocalPod(std::unique_ptr<State> state);
+  std::unique_ptr<State> state_;
+};
+
+}  // namespace tenure::server
