@@ -1,0 +1,65 @@
+// What a program must know to take its part in a pod's fabric.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "base/bytes.h"
+#include "base/ids.h"
+#include "base/result.h"
+#include "base/time.h"
+
+namespace tenure::fabric {
+
+// The two programs of a server.
+enum class Role : uint8_t { kProcess, kMemory };
+
+struct Endpoint {
+  std::string host;  // A name, or an IPv4 or IPv6 address.
+  uint16_t port = 0;
+
+  // From "host:port" or "[address]:port".
+  static Result<Endpoint> parse(std::string_view text);
+  std::string text() const;
+};
+
+struct ServerEndpoints {
+  Endpoint process;  // TCP for messages, and UDP for signals.
+  Endpoint memory;   // TCP.
+
+  const Endpoint& of(Role role) const { return role == Role::kProcess ? process : memory; }
+};
+
+// Whether a program polls its rings for a while before it sleeps.
+enum class Spin : uint8_t {
+  kAuto,  // If this machine has a core to spare for each of the pod's programs on it.
+  kNever,
+  kAlways,
+};
+
+struct Config {
+  PodId pod;
+  ServerId self;
+  std::vector<ServerEndpoints> servers;  // By id.
+  // The same on every server: 32 random bytes or more, in any encoding. Whoever lacks it is a
+  // stranger.
+  Bytes secret;
+  // Where to listen, if not on the host of this server's own endpoint.
+  std::string listen_host;
+
+  // Floors. The other two injected costs are the memory host's.
+  Duration memory_cost = 2us;
+  Duration message_cost = 20us;
+
+  // False forces TCP between programs on one machine too.
+  bool rings = true;
+  Spin spin = Spin::kAuto;
+
+  // This program's own, created if missing; best in RAM-backed storage. Empty: they die with it.
+  std::filesystem::path gauges_file;
+  // The pod's, made by Faults::create. Empty: no fault can be injected.
+  std::filesystem::path faults_file;
+};
+
+}  // namespace tenure::fabric

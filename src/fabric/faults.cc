@@ -1,0 +1,153 @@
+#include "fabric/faults.h"
+
+#include <algorithm>
+#include <atomic>
+#include <thread>
+
+#include "base/check.h"
+
+namespace tenure::fabric {
+namespace {
+
+constexpr Duration kLongestLanding = 50ms;
+// Keeps sums of times from overflowing, whatever the file holds.
+constexpr Duration kMostSkew = 24h * 365 * 10;
+
+enum class Trap : uint32_t { kIdle, kArmed, kCaught, kLanding };
+
+Duration bounded(int64_t ns, Duration least) { return std::clamp(Duration(ns), least, kMostSkew); }
+
+}  // namespace
+
+// Cut number i is bit i of each mask.
+struct Faults::File {
+  std::atomic<uint64_t> cuts_taken;
+  std::atomic<uint64_t> message_cuts;
+  std::atomic<uint64_t> memory_cuts;
+  std::atomic<uint64_t> two_way_cuts;
+};
+
+struct Faults::Server {
+  std::atomic<uint64_t> picked_by_cuts;
+  std::atomic<int64_t> lateness_ns[2];  // By role.
+  std::atomic<int64_t> skew_ns;
+  std::atomic<Trap> hold;
+  std::atomic<int32_t> held_requests;
+  std::atomic<Trap> tear;
+};
+
+size_t Faults::file_bytes(uint32_t servers) { return sizeof(File) + servers * sizeof(Server); }
+
+Faults::File& Faults::file() const { return memory_.as<File>(); }
+
+Faults::Server& Faults::at(ServerId server) const {
+  TENURE_CHECK(server.value < servers_);
+  return reinterpret_cast<Server*>(&file() + 1)[server.value];
+}
+
+Result<Faults> Faults::create(const std::filesystem::path& path, uint32_t servers) {
+  std::error_code ignored;  // The mapping reports what matters.
+  std::filesystem::remove(path, ignored);
+  return SharedMemory::map(path, file_bytes(servers), SharedMemory::IfMissing::kCreate)
+      .map([&](SharedMemory memory) { return Faults(std::move(memory), servers); });
+}
+
+Result<Faults> Faults::open(const std::filesystem::path& path, uint32_t servers) {
+  if (path.empty()) return Faults(SharedMemory::anonymous(file_bytes(servers)), servers);
+  auto memory = SharedMemory::map(path, file_bytes(servers), SharedMemory::IfMissing::kFail);
+  if (!memory) return fail("{}; `tenure up` makes the faults file of a local pod", memory.error());
+  return Faults(std::move(*memory), servers);
+}
+
+Result<CutId> Faults::cut(std::span<const ServerId> picked, Links links, bool one_way) {
+  for (uint32_t id = 0; id < kMaxCuts; ++id) {
+    const uint64_t bit = uint64_t{1} << id;
+    if (file().cuts_taken.fetch_or(bit) & bit) continue;
+    for (const ServerId server : picked) at(server).picked_by_cuts |= bit;
+    if (!one_way) file().two_way_cuts |= bit;
+    if (links != Links::kMemory) file().message_cuts |= bit;
+    if (links != Links::kMessages) file().memory_cuts |= bit;
+    return CutId(id);
+  }
+  return fail("{} cuts are in force already; heal one first", kMaxCuts);
+}
+
+void Faults::heal(CutId cut) {
+  TENURE_CHECK(cut.value < kMaxCuts);
+  const uint64_t others = ~(uint64_t{1} << cut.value);
+  file().message_cuts &= others;
+  file().memory_cuts &= others;
+  file().two_way_cuts &= others;
+  for (uint32_t id = 0; id < servers_; ++id) at(ServerId(id)).picked_by_cuts &= others;
+  file().cuts_taken &= others;
+}
+
+bool Faults::lost(ServerId from, ServerId to, Links links) const {
+  const uint64_t cuts = links == Links::kMemory ? file().memory_cuts : file().message_cuts;
+  if (cuts == 0) return false;
+  const uint64_t sender = at(from).picked_by_cuts;
+  const uint64_t crossed = cuts & (sender ^ at(to).picked_by_cuts);
+  return (crossed & (sender | file().two_way_cuts)) != 0;
+}
+
+void Faults::add_lateness(ServerId server, Role role, Duration by) {
+  at(server).lateness_ns[static_cast<size_t>(role)] += by.count();
+}
+
+Duration Faults::lateness(ServerId server, Role role) const {
+  return bounded(at(server).lateness_ns[static_cast<size_t>(role)], Duration::zero());
+}
+
+void Faults::add_skew(ServerId server, Duration by) { at(server).skew_ns += by.count(); }
+
+Duration Faults::skew(ServerId server) const { return bounded(at(server).skew_ns, -kMostSkew); }
+
+void Faults::arm_hold(ServerId process) {
+  if (frozen(process)) return;
+  at(process).held_requests = 0;
+  at(process).hold = Trap::kArmed;
+}
+
+bool Faults::hold_armed(ServerId process) const { return at(process).hold == Trap::kArmed; }
+
+bool Faults::catch_hold(ServerId process) {
+  Trap expected = Trap::kArmed;
+  return at(process).hold.compare_exchange_strong(expected, Trap::kCaught);
+}
+
+bool Faults::hold_caught(ServerId process) const { return frozen(process); }
+
+bool Faults::holding(ServerId process) const { return at(process).hold == Trap::kCaught; }
+
+bool Faults::frozen(ServerId process) const {
+  const Trap hold = at(process).hold;
+  return hold == Trap::kCaught || hold == Trap::kLanding;
+}
+
+void Faults::count_held(ServerId process, int32_t change) { at(process).held_requests += change; }
+
+bool Faults::release_hold(ServerId process) {
+  Server& server = at(process);
+  const bool caught = server.hold.exchange(Trap::kLanding) == Trap::kCaught;
+  // A host that died meanwhile never counts down.
+  const Instant give_up = std::chrono::steady_clock::now() + kLongestLanding;
+  while (server.held_requests > 0 && std::chrono::steady_clock::now() < give_up) {
+    std::this_thread::sleep_for(100us);
+  }
+  server.hold = Trap::kIdle;
+  return caught;
+}
+
+void Faults::arm_tear(ServerId memory) { at(memory).tear = Trap::kArmed; }
+
+bool Faults::tear_armed(ServerId memory) const { return at(memory).tear == Trap::kArmed; }
+
+void Faults::catch_tear(ServerId memory) { at(memory).tear = Trap::kCaught; }
+
+bool Faults::tear_caught(ServerId memory) const { return at(memory).tear == Trap::kCaught; }
+
+bool Faults::disarm_tear(ServerId memory) {
+  return at(memory).tear.exchange(Trap::kIdle) == Trap::kCaught;
+}
+
+}  // namespace tenure::fabric

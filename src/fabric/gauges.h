@@ -1,0 +1,64 @@
+// What a program has measured. It lies in a mapped file, so that it survives SIGKILL, adds up over
+// restarts, and can be read without the program's help.
+#pragma once
+
+#include "fabric/histogram.h"
+#include "fabric/shared_memory.h"
+#include "pod/world.h"
+
+namespace tenure::fabric {
+
+// Large: never put one on the stack.
+struct Gauges {
+  Counter version;
+  Counter starts;
+
+  // Of both programs.
+  Counter links;  // Open now, of both kinds. Stale while the program is dead.
+  Counter ring_links;
+  Counter links_opened;
+  Counter strangers_refused;  // Failed handshakes, and forged or replayed frames and signals.
+  Counter frames_dropped;     // For a full queue, for their age or for want of a link.
+  Counter bytes_sent;
+  Counter sleeps;
+
+  // Of a memory host, by its own count.
+  Counter requests_served;
+  Counter remote_accessors;  // Now.
+  Counter max_remote_accessors;
+  Counter permission_changes;
+  Counter stale_writes_refused;
+  Counter evictions;
+
+  // Of a process.
+  Counter requests_posted;
+  Counter messages_sent;
+  Counter signals_sent;
+  Counter& count_of(pod::Event event) { return events.at(static_cast<size_t>(event)); }
+  const Counter& count_of(pod::Event event) const { return events.at(static_cast<size_t>(event)); }
+  std::array<Counter, 32> events;
+  Histogram memory_op;  // From posting a request until the Node has the reply.
+  Histogram message;    // From sending until the Node has it, if both are on one machine.
+  Histogram commit;     // From posting a record until a majority has it.
+  // By group: the highest ballot that this process has taken, or 0.
+  std::array<Counter, 1 << 16> ballots;
+};
+
+class GaugeFile {
+ public:
+  // For the program itself. It carries on from the file, unless that is missing or not valid. With
+  // an empty path the gauges are private.
+  static Result<GaugeFile> keep(const std::filesystem::path& path);
+  // For onlookers, who see every change from then on.
+  static Result<GaugeFile> open(const std::filesystem::path& path);
+
+  Gauges& operator*() const { return memory_.as<Gauges>(); }
+  Gauges* operator->() const { return &**this; }
+
+ private:
+  explicit GaugeFile(SharedMemory memory) : memory_(std::move(memory)) {}
+
+  SharedMemory memory_;
+};
+
+}  // namespace tenure::fabric

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+
+#include <memory>
+
+#include "fabric/config.h"
+#include "fabric/gauges.h"
+#include "pod/node.h"
+
+namespace tenure::fabric {
+
+// Runs a Node on the real fabric and the real clocks.
+class ProcessDriver {
+ public:
+  using Task = absl::AnyInvocable<void(pod::Node&)>;
+  static constexpr size_t kMaxWaitingTasks = 1 << 16;
+
+  // Listens and makes the Node. The layout and the observer must outlive the driver. The observer
+  // hears every event, on the thread that calls run().
+  static Result<std::unique_ptr<ProcessDriver>> open(const Config& config,
+                                                     const pod::Layout& layout,
+                                                     const pod::Tuning& tuning,
+                                                     pod::Observer& observer);
+  ~ProcessDriver();
+
+  // Steps the Node on this thread until stop(). Every task that was accepted has run by the end.
+  void run();
+
+  // The rest may be called from any thread, and from a task or one of the Node's callbacks.
+
+  // Runs the task inside a later step, in order. Returns false, and drops the task, if too many are
+  // waiting or run() has ended.
+  bool submit(Task task);
+  // Safe in a signal handler too.
+  void stop();
+  const Gauges& gauges() const;
+
+ private:
+  class Parts;
+  explicit ProcessDriver(std::unique_ptr<Parts> parts);
+
+  std::unique_ptr<Parts> parts_;
+};
+
+}  // namespace tenure::fabric
