@@ -1,0 +1,41 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/ids.h"
+#include "base/time.h"
+
+namespace tenure::bench {
+
+// What never changes about the system under test, as far as clients can tell.
+struct Geometry {
+  std::vector<RackId> racks;  // Of each server, by id.
+  uint32_t shards = 0;
+  uint32_t groups = 0;  // Shard s is in group s % groups, where its index is s / groups.
+  Instant genesis;      // On the bench's own clock: see instant_of() in clock.h.
+  Duration epoch{};
+  // Watches begin here, and no earlier epoch is read.
+  Epoch first_epoch{1};
+  // How far the servers' clocks may be ahead of the bench's.
+  Duration clock_error{};
+
+  uint32_t candidates_per_shard = 0;  // 0: any server.
+  std::vector<uint16_t> candidates;   // Those of shard 0, then those of shard 1, and so on.
+
+  uint32_t servers() const { return static_cast<uint32_t>(racks.size()); }
+  uint32_t shards_in(uint32_t group) const { return (shards - group + groups - 1) / groups; }
+  std::span<const uint16_t> candidates_of(uint32_t shard) const {
+    return {candidates.data() + size_t{shard} * candidates_per_shard, candidates_per_shard};
+  }
+
+  Instant tick_of(Epoch number) const {
+    return genesis + epoch * static_cast<int64_t>(number.value);
+  }
+  // The newest epoch that has ticked by this time.
+  Epoch epoch_at(Instant time) const {
+    return Epoch(time < genesis ? 0 : (time - genesis) / epoch);
+  }
+};
+
+}  // namespace tenure::bench

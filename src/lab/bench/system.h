@@ -1,0 +1,146 @@
+// The system under test. The load, the faults, the checker and the measures know nothing else of
+// it, so the same job can be run on something other than Tenure. See run.h.
+#pragma once
+
+#include <sys/types.h>
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "base/result.h"
+#include "lab/bench/geometry.h"
+#include "lab/scenario/scenario.h"
+#include "ownership/value.h"
+#include "pod/calls.h"
+
+namespace tenure::bench {
+
+// One client. It is told of no fault: it finds a live server and retries by itself. Any thread may
+// call it, and no call waits. Callbacks may run on any thread, but one at a time.
+class Client {
+ public:
+  // Empty: no answer came by the call's deadline. It runs exactly once, at the latest in ~Client.
+  using Done = std::function<void(std::optional<pod::Answers>)>;
+
+  virtual ~Client() = default;
+
+  virtual void propose(const pod::ProposeCall& call, Done done) = 0;
+  virtual void read(const pod::ReadCall& call, Done done) = 0;
+  // Watches every group as proto/tenure.proto says, until the client is destroyed. `settled` may
+  // block, and then the client must stop reading.
+  virtual void watch(Epoch from, std::function<void(pod::Settled)> settled) = 0;
+};
+
+// One of a server's two programs.
+struct Target {
+  ServerId server;
+  bool memory = false;
+  friend auto operator<=>(const Target&, const Target&) = default;
+};
+
+// A cut, a slowdown or a skew that is in force.
+struct Disturbance {
+  scenario::Fault fault;
+  std::vector<ServerId> servers;
+};
+
+// The means by which faults are done and undone. Several threads call it at once. Unless it says
+// otherwise, a function must return within microseconds.
+class Machines {
+ public:
+  virtual ~Machines() = default;
+
+  // SIGKILL, SIGSTOP or SIGCONT, to a program that may have ended.
+  virtual void signal(Target target, int number) = 0;
+  // Kills a program and waits until it is gone. Then, after a power cut, takes what that takes, and
+  // leaves its disk as `back` says. May be slow.
+  virtual Result<> prepare_restart(Target target, bool lost_power, scenario::Back back,
+                                   Instant struck) = 0;
+  // Starts a program that has ended. May take a millisecond.
+  virtual Result<> start(Target target) = 0;
+
+  // What follows is needed only by the faults that use it.
+
+  // Copies a running program's disk, for Back::kOld. May be slow.
+  virtual Result<> copy_disk(Target) { return fail("this system cannot come back old"); }
+  // Makes a memory die within its next write, or a process stop once its next writes are held.
+  virtual Result<> set_trap(Target) { return fail("this system cannot tear or hold a write"); }
+  // Returns whether the trap caught a write, once any held writes have landed. May be slow.
+  virtual bool clear_trap(Target) { return false; }
+  // Replaces all disturbances.
+  virtual Result<> disturb(std::span<const Disturbance>) {
+    return fail("this system cannot be cut, slowed or skewed");
+  }
+};
+
+// Where a group lies at present. Any thread may call it, and it does not wait.
+class Placement {
+ public:
+  virtual ~Placement() = default;
+
+  virtual std::optional<ServerId> leader(GroupId group) = 0;
+  virtual std::vector<ServerId> memories(GroupId group) = 0;
+  // The processes that reach one of its memories directly.
+  virtual std::vector<ServerId> neighbors(GroupId group) = 0;
+};
+
+struct Distribution {
+  double p50 = 0;
+  double p99 = 0;
+  double max = 0;
+};
+
+// By the servers' own count, over all lives of all programs. What a system lacks stays empty.
+struct Counters {
+  std::optional<Distribution> commit_us;
+  std::optional<Distribution> memory_op_us;
+  std::optional<Distribution> message_us;
+  std::optional<uint64_t> max_remote_accessors;
+  std::optional<uint64_t> ballots;
+  std::optional<uint64_t> permission_changes;
+  std::optional<uint64_t> stale_writes_refused;
+  std::optional<uint64_t> torn_records_seen;
+  std::optional<uint64_t> history_bytes;  // Over all copies.
+};
+
+// Takes in what one memory holds of one group, epoch by epoch in rising order, with any gaps.
+struct StoredVisitor {
+  std::function<void(Epoch, std::span<const ownership::Value> by_index)> settled;
+  std::function<void(Epoch, uint32_t index, ownership::Value)> early;  // Decided at once.
+};
+
+// The servers from the inside: what is measured there, and what their memories hold at the end.
+class Insides {
+ public:
+  virtual ~Insides() = default;
+
+  // The programs that exist now, for measuring CPU and memory. Any thread may call it.
+  virtual std::vector<pid_t> pids() = 0;
+  // Counts and distributions run from here.
+  virtual void start_counting() {}
+  virtual Counters counters() { return {}; }
+  // Which memories vote and hold all history, by server. May be slow. Empty: no way to tell now.
+  virtual std::optional<std::vector<bool>> whole_memories() { return std::nullopt; }
+
+  // Kills every program at once, so that none can tidy up. Returns whether read_back works.
+  virtual bool halt() { return false; }
+  // After halt, from several threads. With `accepted`, a last record that may be a loser follows.
+  virtual void read_back(GroupId, ServerId /*memory*/, bool /*accepted*/, const StoredVisitor&) {}
+};
+
+// It runs, and has settled an epoch. The pointers are null if the bench did not start it.
+class System {
+ public:
+  virtual ~System() = default;
+
+  virtual const Geometry& geometry() const = 0;
+  // A client that begins at this server, if it answers.
+  virtual Result<std::unique_ptr<Client>> connect(ServerId first_choice) = 0;
+
+  virtual Machines* machines() { return nullptr; }
+  virtual Placement* placement() { return nullptr; }
+  virtual Insides* insides() { return nullptr; }
+};
+
+}  // namespace tenure::bench

@@ -1,0 +1,221 @@
+#include "lab/scenario/scenario.h"
+
+#include <algorithm>
+#include <fstream>
+#include <sstream>
+
+#include "lab/scenario/overrides.h"
+#include "lab/scenario/section.h"
+#include "pod/layout.h"
+
+namespace tenure::scenario {
+namespace {
+
+constexpr int64_t kMaxMs = 1'000'000'000;
+constexpr int64_t kMaxInjectedUs = 10'000'000;
+constexpr int64_t kMaxBatch = 65'536;
+
+constexpr std::string_view kDurabilityNames[] = {"memory", "disk"};
+constexpr std::string_view kTransportNames[] = {"auto", "tcp"};
+constexpr std::string_view kHotShardsNames[] = {"scattered", "adjacent"};
+
+// The layout knows which shapes work. Setting the keys one by one shows which of them is to blame.
+void check_shape(Section& section, const server::PodOptions& pod) {
+  pod::Shape shape{.shards = 1, .replicas = 3};
+  const auto check = [&](std::string_view key) {
+    if (!section.ok()) return;
+    if (const auto layout = pod::Layout::make(shape); !layout) {
+      section.reject(section.has(key) ? key : "servers", layout.error());
+    }
+  };
+  for (uint32_t i = 0; i < pod.servers; ++i) shape.racks.emplace_back(i % pod.racks);
+  check("servers");
+  shape.replicas = pod.replicas;
+  check("replicas");
+  shape.candidates = pod.candidates;
+  check("candidates");
+  shape.groups_per_server = pod.groups_per_server;
+  check("groups_per_server");
+  shape.epoch = pod.epoch_ms * 1ms;
+  check("epoch_ms");
+  shape.shards = pod.shards;
+  check("shards");
+}
+
+void read_pod(Section section, server::PodOptions& pod) {
+  section.get("servers", pod.servers, 1, 100'000);
+  section.get("racks", pod.racks, 1, 100'000);
+  section.get("shards", pod.shards, 1, 1 << 30);
+  section.get("epoch_ms", pod.epoch_ms, 1, kMaxMs);
+  section.get("replicas", pod.replicas, 3, 7);
+  section.get("candidates", pod.candidates, 0, 100'000);
+  section.choose("durability", pod.durability, kDurabilityNames);
+  section.get("heartbeat_ms", pod.heartbeat_ms, 0, kMaxMs);
+  section.get("timeout_ms", pod.timeout_ms, 0, kMaxMs);
+  section.get("groups_per_server", pod.groups_per_server, 1, 1000);
+  section.get("leaders_per_cell", pod.leaders_per_cell, 1, 8);
+  section.get("roll_call", pod.roll_call);
+  section.get("replace_after_ms", pod.replace_after_ms, 1, kMaxMs);
+  section.get("tls", pod.tls);
+  section.reject_the_rest();
+  if (pod.timeout_ms != 0 && pod.timeout_ms <= pod.heartbeat_ms) {
+    section.reject("timeout_ms", "must be longer than heartbeat_ms");
+  }
+  check_shape(section, pod);
+}
+
+void read_fabric(Section section, server::PodOptions& pod) {
+  section.get("memory_us", pod.memory_us, 0, kMaxInjectedUs);
+  section.get("message_us", pod.message_us, 0, kMaxInjectedUs);
+  section.get("permission_us", pod.permission_us, 0, kMaxInjectedUs);
+  section.get("attach_us", pod.attach_us, 0, kMaxInjectedUs);
+  section.choose("transport", pod.transport, kTransportNames);
+  section.reject_the_rest();
+}
+
+void read_load(Section& section, const server::PodOptions& pod, Load& load) {
+  load.moves_per_epoch = std::min(load.moves_per_epoch, pod.shards);
+  section.get("moves_per_epoch", load.moves_per_epoch, 0, pod.shards);
+  section.get("contenders", load.contenders, 1, std::min(pod.servers, 64U));
+  section.get("at_once", load.at_once);
+  section.get("batch", load.batch, 1, kMaxBatch);
+  section.get("reads_per_second", load.reads_per_second, 0, 1'000'000'000);
+  section.get("old_read_share", load.old_read_share, 0, 1);
+  section.get("edge_read_share", load.edge_read_share, 0, 1);
+  section.get("zipf", load.zipf, 0, 10);
+  section.choose("hot_shards", load.hot_shards, kHotShardsNames);
+  section.get("slow_watchers", load.slow_watchers, 0, 256);
+  section.reject_the_rest();
+  if (load.old_read_share + load.edge_read_share > 1) {
+    section.reject("edge_read_share", "together with old_read_share, must not be more than 1");
+  }
+}
+
+std::vector<Phase> read_phases(Section& root, const server::PodOptions& pod) {
+  std::vector<Phase> phases(1);
+  Section base = root.table("load");
+  read_load(base, pod, phases.front().load);
+
+  // Each phase builds on the one before it in time, wherever that stands in the file.
+  std::vector<std::pair<Duration, Section>> later;
+  for (Section& section : root.tables("phase")) {
+    Duration from{};
+    section.get("at_ms", from, 1ms, 0, kMaxMs);
+    later.emplace_back(from, section);
+  }
+  std::ranges::stable_sort(later, {}, [](const auto& entry) { return entry.first; });
+  for (auto& [from, section] : later) {
+    phases.push_back({from, phases.back().load});
+    read_load(section, pod, phases.back().load);
+    section.require("at_ms");
+  }
+  return phases;
+}
+
+void read_own_keys(Section& section, Fault& fault) {
+  if (fault.kills()) section.choose("back", fault.back, kBackNames);
+  if (fault.harm == Harm::kCut) {
+    section.choose("links", fault.links, kLinksNames);
+    section.get("one_way", fault.one_way);
+  }
+  if (fault.harm == Harm::kSlow || fault.harm == Harm::kSkew) {
+    section.require("by_ms");
+    section.get("by_ms", fault.by, 1ms, fault.harm == Harm::kSkew ? -kMaxMs : 0, kMaxMs);
+  }
+}
+
+void check_what(Section& section, Fault& fault) {
+  if (fault.harm == Harm::kTear && !section.has("what")) fault.what = What::kMemory;
+  if (fault.harm == Harm::kTear && !fault.hits_memory()) {
+    section.reject("what", "only a memory can tear; use \"memory\" or \"server\"");
+  }
+  if ((fault.harm == Harm::kHold || fault.harm == Harm::kSkew) && !fault.hits_process()) {
+    section.reject("what", "this fault needs a process; use \"process\" or \"server\"");
+  }
+}
+
+Fault read_fault(Section& section, const server::PodOptions& pod) {
+  Fault fault;
+  std::string pick = fault.pick.text;
+  Duration lasts{};
+  section.get("at_ms", fault.at, 1ms, 0, kMaxMs);
+  section.choose("do", fault.harm, kHarmNames);
+  section.choose("what", fault.what, kWhatNames);
+  section.get("pick", pick);
+  section.get("for_ms", lasts, 1ms, 0, kMaxMs);
+  section.get("every_ms", fault.every, 1ms, 0, kMaxMs);
+  section.get("until_ms", fault.until, 1ms, 0, kMaxMs);
+  if (const auto parsed = parse_pick(pick, pod)) {
+    fault.pick = *parsed;
+  } else {
+    section.reject("pick", parsed.error());
+  }
+  read_own_keys(section, fault);
+  section.reject_the_rest();
+
+  if (section.has("for_ms")) fault.lasts = lasts;
+  if (fault.every > 0ms && fault.every < 1ms) section.reject("every_ms", "must be 0, or 1 or more");
+  check_what(section, fault);
+  for (const std::string_view key : {"at_ms", "do", "pick"}) section.require(key);
+  return fault;
+}
+
+Scenario read_scenario(Section root) {
+  Scenario scenario;
+  root.get("name", scenario.name);
+  root.get("seed", scenario.seed, 0, INT64_MAX);
+  root.get("seconds", scenario.length, 1s, 0.001, kMaxMs / 1000);
+  read_pod(root.table("pod"), scenario.pod);
+  read_fabric(root.table("fabric"), scenario.pod);
+  scenario.phases = read_phases(root, scenario.pod);
+  for (Section& fault : root.tables("fault")) {
+    scenario.faults.push_back(read_fault(fault, scenario.pod));
+  }
+  root.reject_the_rest();
+  return scenario;
+}
+
+}  // namespace
+
+const Load& Scenario::load_at(Duration time) const {
+  const auto next =
+      std::ranges::upper_bound(phases, std::max(time, Duration::zero()), {}, &Phase::from);
+  return std::prev(next)->load;
+}
+
+Result<Scenario> read(const std::filesystem::path& file, std::span<const std::string> overrides) {
+  std::ifstream stream(file);
+  if (std::error_code error; !stream || std::filesystem::is_directory(file, error)) {
+    return fail("{}: cannot read this scenario file; there are examples in scenarios/",
+                file.string());
+  }
+  std::ostringstream text;
+  text << stream.rdbuf();
+  return parse(text.str(), file.string(), overrides);
+}
+
+Result<Scenario> parse(std::string_view text, std::string_view file_name,
+                       std::span<const std::string> overrides) {
+  toml::table root;
+  try {
+    root = toml::parse(text, file_name);
+  } catch (const toml::parse_error& error) {
+    return fail("{}:{}: {}", file_name, error.source().begin.line, error.description());
+  }
+  for (const std::string& assignment : overrides) {
+    if (auto applied = apply_override(root, assignment); !applied) {
+      return tl::unexpected(applied.error());
+    }
+  }
+  std::optional<std::string> error;
+  Scenario scenario = read_scenario(Section(root, file_name, error));
+  if (error) return tl::unexpected(*error);
+  return scenario;
+}
+
+std::string describe(const Fault& fault) {
+  return fmt::format("{} of {}, {}", kHarmNames[static_cast<size_t>(fault.harm)],
+                     kWhatNames[static_cast<size_t>(fault.what)], fault.pick.text);
+}
+
+}  // namespace tenure::scenario

@@ -1,0 +1,92 @@
+// A scenario file, as docs/scenarios.md describes it: a pod, its traffic and its faults.
+#pragma once
+
+#include <filesystem>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+#include "base/time.h"
+#include "lab/scenario/pick.h"
+#include "server/config/options.h"
+
+namespace tenure::scenario {
+
+enum class HotShards { kScattered, kAdjacent };
+
+struct Load {
+  uint32_t moves_per_epoch = 2500;  // Never more than the pod has shards.
+  uint32_t contenders = 1;
+  bool at_once = false;
+  uint32_t batch = 64;
+  uint32_t reads_per_second = 10'000;
+  double old_read_share = 0.1;
+  double edge_read_share = 0;  // Reads that ask for the epoch whose tick is nearest.
+  double zipf = 0.99;
+  HotShards hot_shards = HotShards::kScattered;
+  uint32_t slow_watchers = 0;
+};
+
+struct Phase {
+  Duration from{};  // Counted from the first measured tick.
+  Load load;        // All of it, not only the keys that the phase names.
+};
+
+enum class Harm { kKill, kPower, kPause, kTear, kHold, kCut, kSlow, kSkew };
+enum class What { kProcess, kMemory, kServer };
+enum class Back { kIntact, kEmpty, kOld, kCorrupt };
+enum class Links { kBoth, kMessages, kMemory };
+
+// As a file spells them, in the order of the enumerators.
+inline constexpr std::string_view kHarmNames[] = {"kill", "power", "pause", "tear",
+                                                  "hold", "cut",   "slow",  "skew"};
+inline constexpr std::string_view kWhatNames[] = {"process", "memory", "server"};
+inline constexpr std::string_view kBackNames[] = {"intact", "empty", "old", "corrupt"};
+inline constexpr std::string_view kLinksNames[] = {"both", "messages", "memory"};
+
+struct Fault {
+  Duration at{};  // Counted from the first measured tick.
+  Harm harm = Harm::kKill;
+  What what = What::kProcess;
+  Pick pick;
+  std::optional<Duration> lasts;  // Empty: it is never undone.
+  Duration every{};               // 0: it does not repeat.
+  Duration until{};               // 0: it repeats for as long as the run lasts.
+  Back back = Back::kIntact;
+  Links links = Links::kBoth;
+  bool one_way = false;
+  Duration by{};
+
+  bool hits_process() const { return what != What::kMemory; }
+  bool hits_memory() const { return what != What::kProcess; }
+  // Whether what it hits stops running. The other faults only disturb it.
+  bool stops() const { return harm != Harm::kCut && harm != Harm::kSlow && harm != Harm::kSkew; }
+  // Whether what it hits must be started anew when it is undone.
+  bool kills() const { return harm == Harm::kKill || harm == Harm::kPower || harm == Harm::kTear; }
+};
+
+struct Scenario {
+  std::string name = "unnamed";
+  uint64_t seed = 1;
+  Duration length = 30s;
+  server::PodOptions pod;
+  std::vector<Phase> phases{Phase{}};  // In order. The first is [load], from time 0.
+  std::vector<Fault> faults;
+
+  // The load in force at a time. Before time 0, that of time 0.
+  const Load& load_at(Duration time) const;
+};
+
+// Each override reads KEY=VALUE, such as "pod.servers=8" or "fault.0.pick=all", and replaces what
+// the file says. An error names the file, the line and the key.
+Result<Scenario> read(const std::filesystem::path& file,
+                      std::span<const std::string> overrides = {});
+Result<Scenario> parse(std::string_view text, std::string_view file_name,
+                       std::span<const std::string> overrides = {});
+
+// Such as "power of process, random:25".
+std::string describe(const Fault& fault);
+
+}  // namespace tenure::scenario
