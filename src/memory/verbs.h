@@ -15,6 +15,14 @@ inline constexpr uint32_t kMaxRemoteAccessors = 8;
 inline constexpr uint32_t kPlaces = kMaxRemoteAccessors + 1;
 // The most that one read or one write may move.
 inline constexpr uint32_t kMaxOpBytes = 32 << 20;
+// The most that the reads of one request may yield together. A read beyond that is invalid.
+inline constexpr uint32_t kMaxReplyBytes = 2 * kMaxOpBytes;
+// A request with more operations is dropped.
+inline constexpr uint32_t kMaxOps = 4096;
+// A grant that would make one more space is invalid.
+inline constexpr uint32_t kMaxSpaces = 128;
+// Where a log ends at the latest. Common file systems allow a file twice as long.
+inline constexpr uint64_t kMaxLogBytes = uint64_t{8} << 40;
 
 // Regions that share one permission, and so one writer. They come into being when first used.
 using Space = Strong<struct SpaceTag, uint32_t>;

@@ -1,0 +1,41 @@
+// A memory's spaces in files, with a witness. docs/memory-host.md has the design and the formats.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <span>
+#include <string>
+
+#include "base/result.h"
+#include "fabric/disk/site.h"
+#include "memory/origin.h"
+#include "memory/store.h"
+
+namespace tenure::disk {
+
+// Makes a memory of a new pod, in a directory that is missing or empty. It waits for the disk, so
+// format many side by side. `site.witness` may be empty if the memory will run on another machine:
+// its first start is then Origin::kUnwitnessed, with `incarnation` as its forebear.
+Result<> format(const Site& site, Incarnation incarnation, std::span<const memory::Write> writes);
+
+// One thread uses it, and a thread of its own writes the files. Destroying it is a clean stop.
+class FileStore : public memory::Store {
+ public:
+  // Runs on the store's own thread after a sync, and when the disk begins or ceases to fail. It
+  // should make the host's thread call Host::advance.
+  using Wake = std::function<void()>;
+
+  // Files that are missing, old or damaged, or a full disk, are no error: identity() and failing()
+  // tell of those. Files of another memory or format version, or in use, are, and stay untouched.
+  // From here on the program ignores SIGXFSZ.
+  static Result<std::unique_ptr<FileStore>> open(const Site& site, memory::Durability durability,
+                                                 Wake wake);
+
+  virtual const memory::Identity& identity() const = 0;
+  // What this start found, which identity().origin says only if the incarnation is new.
+  virtual memory::Origin found() const = 0;
+  // Why the disk is failing. Empty if it is not.
+  virtual std::string trouble() const = 0;
+};
+
+}  // namespace tenure::disk

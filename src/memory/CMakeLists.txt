@@ -1,0 +1,1 @@
+tenure_library(memory tenure_base)

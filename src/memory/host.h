@@ -1,0 +1,112 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <functional>
+
+#include "memory/counters.h"
+#include "memory/job.h"
+#include "memory/origin.h"
+#include "memory/places.h"
+#include "memory/regions.h"
+#include "memory/store.h"
+
+namespace tenure::memory {
+
+struct HostSettings {
+  ServerId owner;
+  std::vector<ServerId> residents;  // The servers of the owner's cell.
+  Duration timeout = 60ms;          // Silence after which an accessor may be evicted.
+  Duration permission_cost{};
+  Duration attach_cost{};
+  uint32_t piece_bytes = 32 << 10;  // A multiple of 8.
+  uint64_t seed = 0;                // Fixes the order in which pieces land.
+};
+
+// A memory host as a state machine: requests and the time in, replies out. One thread owns it. To
+// crash it, destroy it between any two calls.
+//
+// Accessors take turns, a piece at a time, and each one's requests are applied in order. There is
+// one exception, so that a slow disk delays no heartbeat: a request that names only the board, the
+// mail or the info passes those that wait for the disk. Replies that wait for a sync are passed by
+// any that need not.
+class Host {
+ public:
+  // Runs inside receive() or advance(), and must not call either.
+  using OnReply = std::function<void(Sender, Reply)>;
+
+  // One accessor's requests are dropped while this much of them waits.
+  static constexpr uint64_t kMaxQueuedBytes = 2 * kMaxOpBytes;
+  static constexpr size_t kMaxQueuedRequests = 4096;
+  // Requests for spaces wait while this much is held for a sync.
+  static constexpr uint64_t kMaxHeldBytes = 2 * kMaxOpBytes;
+  // How soon a busy store is asked again.
+  static constexpr Duration kStallPause = 200us;
+
+  // The identity comes from judge(). The store must outlive the host.
+  Host(const HostSettings& settings, Identity identity, Store& store, OnReply on_reply);
+  Host(const Host&) = delete;
+  Host& operator=(const Host&) = delete;
+
+  // Only queues the request, unless its sender has no place. Call advance() next.
+  void receive(Sender from, Request request, Instant now);
+
+  // Gives at most this many turns, each of which moves at most one piece. Returns when to call
+  // again: `now` if there is more to do, and kNever if only a request or the store can change that.
+  // Call it too whenever the store has synced or has begun to fail.
+  Instant advance(Instant now, uint64_t turns);
+
+  // Makes the host die part of the way through the next guarded write of any bytes.
+  void tear_next_write() { regions_.tear_next_write(); }
+  // It has, and will do nothing more. The caller should kill it, and not stop its store cleanly.
+  bool dead() const { return regions_.torn(); }
+
+  HostInfo info() const;
+  const Counters& counters() const { return counters_; }
+
+ private:
+  struct Queue {
+    std::deque<Job> jobs;
+    uint64_t bytes = 0;
+  };
+  struct Held {
+    Mark until;
+    Job job;
+  };
+
+  void route(Job job, Instant now);
+  std::optional<Place> admit(Job& job, Instant now);
+  std::deque<Job> vacate(Place place);
+  void evict(Place place);
+  void detach(Place place, Instant now);
+  Instant wait_in_line(Duration cost, Instant now);
+
+  bool serve(Place place, Instant now);
+  std::deque<Job>::iterator next_job(Queue& queue, Instant now);
+  Turn take_turn(Job& job, Place place, Instant now);
+  Turn change_permission(Job& job, const Grant& grant, Instant now);
+  void complete_with_info(Job& job, uint64_t offset, uint64_t length) const;
+  Instant next_due(Instant now);
+
+  void finish(Job job);
+  void release_held();
+
+  Duration permission_cost_;
+  Duration attach_cost_;
+  Identity identity_;
+  Store& store_;
+  OnReply on_reply_;
+  Counters counters_;
+  Places places_;
+  Regions regions_;
+
+  std::array<Queue, kPlaces> queues_;
+  uint32_t waiting_places_ = 0;  // A bit for each queue that is not empty.
+  Place next_place_ = 0;
+  Instant line_free_ = kLongAgo;  // When the last permission change or attach will be over.
+  std::deque<Held> held_;
+  uint64_t held_bytes_ = 0;
+  Mark sync_asked_;
+};
+
+}  // namespace tenure::memory

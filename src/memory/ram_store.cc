@@ -1,0 +1,85 @@
+#include "memory/ram_store.h"
+
+#include "base/check.h"
+
+namespace tenure::memory {
+
+std::optional<Key> RamStore::highest_key(Space space) const {
+  const auto found = spaces_.find(space);
+  if (found == spaces_.end()) return std::nullopt;
+  return found->second.highest_key;
+}
+
+ByteView RamStore::view(Space space, Region region) const {
+  const auto found = spaces_.find(space);
+  if (found == spaces_.end()) return {};
+  return found->second.regions.at(static_cast<size_t>(region));
+}
+
+std::vector<Space> RamStore::list_spaces() const {
+  std::vector<Space> list;
+  for (const auto& [space, contents] : spaces_) list.push_back(space);
+  return list;
+}
+
+Access RamStore::read(Address from, std::span<char> into) {
+  if (health_ == Access::kBusy && from.region == Region::kLog) return Access::kBusy;
+  const size_t copied = view(from.space, from.region).copy(into.data(), into.size(), from.offset);
+  TENURE_CHECK(copied == into.size());
+  return Access::kDone;
+}
+
+Access RamStore::write(Address to, ByteView piece) {
+  if (health_ != Access::kDone) return health_;
+  if (to.offset + piece.size() > kMaxRegionBytes) return Access::kFailed;
+  Bytes& region = bytes_of(to);
+  note({.at = to,
+        .before = region.substr(std::min<uint64_t>(to.offset, region.size()), piece.size()),
+        .size_before = region.size()});
+  overwrite(region, to.offset, piece);
+  return Access::kDone;
+}
+
+Access RamStore::raise_key(Space space, Key key) {
+  if (health_ != Access::kDone) return health_;
+  note({.at = {.space = space}, .key_before = std::exchange(spaces_[space].highest_key, key)});
+  return Access::kDone;
+}
+
+void RamStore::finish_sync() {
+  while (!failing() && sync_wanted()) unsynced_.pop_front();
+}
+
+void RamStore::cut_power(Random& random) {
+  // The newest changes vanish whole. Of those before them, any may have missed the disk.
+  for (uint64_t vanishing = random.below(unsynced_.size() + 1); !unsynced_.empty();
+       unsynced_.pop_back()) {
+    const Change& change = unsynced_.back();
+    const bool vanishes = vanishing > 0;
+    if (vanishes) --vanishing;
+    if (change.key_before) {
+      if (vanishes) spaces_[change.at.space].highest_key = *change.key_before;
+      continue;
+    }
+    if (!vanishes && random.chance(0.75)) continue;
+    Bytes& region = bytes_of(change.at);
+    if (!change.before.empty()) overwrite(region, change.at.offset, change.before);
+    if (vanishes) region.resize(change.size_before);
+  }
+}
+
+void RamStore::flip(Address at) { bytes_of(at).at(at.offset) ^= 1; }
+
+Bytes& RamStore::bytes_of(Address at) {
+  return spaces_[at.space].regions.at(static_cast<size_t>(at.region));
+}
+
+void RamStore::note(Change change) {
+  unsynced_.push_back(std::move(change));
+  ++written_;
+  if (durability_ == Durability::kMemory && unsynced_.size() > kMaxUnsyncedChanges) {
+    unsynced_.pop_front();
+  }
+}
+
+}  // namespace tenure::memory

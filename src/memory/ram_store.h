@@ -1,0 +1,76 @@
+#pragma once
+
+#include <array>
+#include <deque>
+#include <map>
+
+#include "base/random.h"
+#include "memory/store.h"
+
+namespace tenure::memory {
+
+// A store for the simulator and for tests, whose owner plays the disk. A copy is an old copy.
+class RamStore final : public Store {
+ public:
+  // A write that would end beyond this fails, as on a full disk.
+  static constexpr uint64_t kMaxRegionBytes = 256 << 20;
+  // With Durability::kMemory, older changes reach the disk by themselves.
+  static constexpr size_t kMaxUnsyncedChanges = 256;
+
+  explicit RamStore(Durability durability = Durability::kMemory) : durability_(durability) {}
+
+  uint32_t spaces() const override { return static_cast<uint32_t>(spaces_.size()); }
+  std::optional<Key> highest_key(Space space) const override;
+  uint64_t size(Space space, Region region) const override { return view(space, region).size(); }
+  Access read(Address from, std::span<char> into) override;
+  Access write(Address to, ByteView piece) override;
+  Access raise_key(Space space, Key key) override;
+  Durability durability() const override { return durability_; }
+  Mark written() const override { return written_; }
+  Mark synced() const override { return written_ - unsynced_.size(); }
+  void sync() override { sync_through_ = written_; }
+  bool failing() const override { return health_ == Access::kFailed; }
+
+  // Valid until the next change.
+  ByteView view(Space space, Region region) const;
+  std::vector<Space> list_spaces() const;
+
+  // Whether the host waits for finish_sync(), after which it must be advanced.
+  bool sync_wanted() const { return sync_through_ > synced(); }
+  // Does nothing while the disk fails.
+  void finish_sync();
+  // What a clean stop does, and what ends formatting.
+  void sync_everything() { unsynced_.clear(); }
+
+  // What changes answer from now on. While kBusy, so do reads of a log.
+  void set_health(Access health) { health_ = health; }
+  // Loses a random part of what was not synced.
+  void cut_power(Random& random);
+  // Flips one bit of a byte that exists, behind the host's back.
+  void flip(Address at);
+
+ private:
+  struct Contents {
+    Key highest_key;
+    std::array<Bytes, 3> regions;
+  };
+  // One change, and how to take it back.
+  struct Change {
+    Address at;
+    Bytes before;
+    uint64_t size_before = 0;
+    std::optional<Key> key_before;  // Set if the key changed, and no bytes.
+  };
+
+  Bytes& bytes_of(Address at);
+  void note(Change change);
+
+  Durability durability_;
+  Access health_ = Access::kDone;
+  std::map<Space, Contents> spaces_;
+  std::deque<Change> unsynced_;
+  Mark written_;
+  Mark sync_through_;
+};
+
+}  // namespace tenure::memory
