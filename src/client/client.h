@@ -1,31 +1,20 @@
 #pragma once
 
-#include <grpcpp/support/status.h>
-
-#include <functional>
 #include <memory>
 #include <optional>
 
 #include "base/result.h"
 #include "client/options.h"
+#include "client/reply.h"
+#include "client/watcher.h"
 #include "tenure.pb.h"
 
 namespace tenure::client {
 
-// An answer, or why there is none. After DEADLINE_EXCEEDED or CANCELLED a proposal may yet win.
-template <typename T>
-using Reply = tl::expected<T, grpc::Status>;
-template <typename T>
-using Done = std::function<void(Reply<T>)>;
+class Session;
+
 // Empty: Options::call_timeout.
 using Timeout = std::optional<Duration>;
-
-struct Watcher {
-  // Within a group, each epoch follows the last, whichever servers they came from.
-  std::function<void(const v1::Settled&)> settled;
-  // Optional. The watch cannot go on: a bad request or token, or history that is lost for good.
-  std::function<void(grpc::Status)> ended;
-};
 
 // Keeps a watch going. Once it is destroyed, none of its Watcher's callbacks is running or will
 // run. It must not outlive its Client.
@@ -63,11 +52,12 @@ class Client {
   Reply<v1::GetCandidatesResponse> candidates(const v1::GetCandidatesRequest& request,
                                               Timeout timeout = {});
   Reply<v1::StatusResponse> status(Timeout timeout = {});
+  Reply<v1::PingResponse> ping(Timeout timeout = {});
+  Reply<v1::RecoverResponse> recover(const v1::RecoverRequest& request, Timeout timeout = {});
 
   Watch watch(v1::WatchRequest request, Watcher watcher);
 
  private:
-  class Session;
   explicit Client(Options options);
   std::unique_ptr<Session> session_;
 };

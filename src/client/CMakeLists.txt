@@ -1,0 +1,1 @@
+tenure_library(client tenure_base tenure_proto)

@@ -1,0 +1,65 @@
+#pragma once
+
+#include <map>
+
+#include "client/link.h"
+
+namespace tenure::client {
+
+// The calls in flight over one link. Each is sent again whenever the link moves, until it has an
+// answer, an error that is not the transport's, or no time left. Every call is safe to repeat.
+class Calls {
+ public:
+  Calls(Servers& servers, Link& link) : servers_(servers), link_(link) {}
+
+  bool empty() const { return calls_.empty(); }
+
+  template <typename Request, typename Response>
+  void start(Method<Request, Response> method, std::shared_ptr<const Request> request,
+             Instant deadline, Done<Response> done);
+  void send_again();
+  // Fails every call, and all that are started later.
+  void close();
+
+  // Returns when it is next due.
+  Instant poll(Instant now);
+
+ private:
+  struct Call {
+    Instant deadline;
+    std::function<Attempt(size_t server)> send;
+    std::function<void(grpc::Status)> fail;
+    Attempt attempt;
+  };
+
+  void add(uint64_t id, Call call);
+  void on_error(uint64_t id, size_t server, const grpc::Status& status);
+  void fail(uint64_t id, grpc::Status status);
+  grpc::Status timed_out() const;
+
+  Servers& servers_;
+  Link& link_;
+  std::map<uint64_t, Call> calls_;  // In the order of their starts, which a move keeps.
+  uint64_t next_id_ = 0;
+  Instant expire_at_ = kLongAgo;
+  bool closed_ = false;
+};
+
+template <typename Request, typename Response>
+void Calls::start(Method<Request, Response> method, std::shared_ptr<const Request> request,
+                  Instant deadline, Done<Response> done) {
+  const uint64_t id = next_id_++;
+  const auto finish = std::make_shared<Done<Response>>(std::move(done));
+  const auto send = [=, this](size_t server) {
+    Done<Response> on_reply = [this, id, server, finish](Reply<Response> reply) {
+      if (!reply) return on_error(id, server, reply.error());
+      link_.heard_from(server);
+      calls_.erase(id);
+      (*finish)(std::move(reply));
+    };
+    return servers_.call(server, method, *request, deadline, std::move(on_reply));
+  };
+  add(id, {deadline, send, [finish](grpc::Status status) { (*finish)(tl::unexpected(status)); }});
+}
+
+}  // namespace tenure::client

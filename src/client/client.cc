@@ -1,0 +1,96 @@
+#include "client/client.h"
+
+#include <algorithm>
+#include <future>
+#include <random>
+
+#include "base/check.h"
+#include "client/session.h"
+
+namespace tenure::client {
+namespace {
+
+using Stub = v1::Tenure::Stub;
+
+template <typename Request, typename Response>
+Reply<Response> call_and_wait(Session& session, Method<Request, Response> method, Request request,
+                              Timeout timeout) {
+  TENURE_CHECK(!session.on_own_thread());
+  const auto promise = std::make_shared<std::promise<Reply<Response>>>();
+  std::future<Reply<Response>> future = promise->get_future();
+  Done<Response> done = [promise](Reply<Response> reply) { promise->set_value(std::move(reply)); };
+  session.call(method, std::move(request), timeout, std::move(done));
+  return future.get();
+}
+
+}  // namespace
+
+Result<std::unique_ptr<Client>> Client::open(Options options) {
+  if (options.servers.empty()) return fail("name at least one server, as host:port");
+  for (const std::string& address : options.servers) {
+    if (address.find(':') == std::string::npos) {
+      return fail("the server address '{}' has no port: write it as host:port", address);
+    }
+  }
+  if (options.preferred && *options.preferred >= options.servers.size()) {
+    return fail("the preferred server is number {}, but only {} are listed", *options.preferred,
+                options.servers.size());
+  }
+  if (!std::ranges::all_of(options.token, [](char c) { return c > ' ' && c <= '~'; })) {
+    return fail("the token has a space or a character that is not ASCII: copy it again");
+  }
+  return std::unique_ptr<Client>(new Client(std::move(options)));
+}
+
+Client::Client(Options options)
+    : session_(std::make_unique<Session>(std::move(options), std::random_device()())) {}
+
+Client::~Client() = default;
+
+void Client::propose(v1::ProposeRequest request, Done<v1::Answers> done, Timeout timeout) {
+  session_->call(&Stub::AsyncPropose, std::move(request), timeout, std::move(done));
+}
+
+void Client::read(v1::ReadRequest request, Done<v1::Answers> done, Timeout timeout) {
+  session_->call(&Stub::AsyncRead, std::move(request), timeout, std::move(done));
+}
+
+void Client::candidates(const v1::GetCandidatesRequest& request,
+                        Done<v1::GetCandidatesResponse> done, Timeout timeout) {
+  session_->call(&Stub::AsyncGetCandidates, request, timeout, std::move(done));
+}
+
+void Client::status(Done<v1::StatusResponse> done, Timeout timeout) {
+  session_->call(&Stub::AsyncStatus, v1::StatusRequest(), timeout, std::move(done));
+}
+
+Reply<v1::Answers> Client::propose(v1::ProposeRequest request, Timeout timeout) {
+  return call_and_wait(*session_, &Stub::AsyncPropose, std::move(request), timeout);
+}
+
+Reply<v1::Answers> Client::read(v1::ReadRequest request, Timeout timeout) {
+  return call_and_wait(*session_, &Stub::AsyncRead, std::move(request), timeout);
+}
+
+Reply<v1::GetCandidatesResponse> Client::candidates(const v1::GetCandidatesRequest& request,
+                                                    Timeout timeout) {
+  return call_and_wait(*session_, &Stub::AsyncGetCandidates, request, timeout);
+}
+
+Reply<v1::StatusResponse> Client::status(Timeout timeout) {
+  return call_and_wait(*session_, &Stub::AsyncStatus, v1::StatusRequest(), timeout);
+}
+
+Reply<v1::PingResponse> Client::ping(Timeout timeout) {
+  return call_and_wait(*session_, &Stub::AsyncPing, v1::PingRequest(), timeout);
+}
+
+Reply<v1::RecoverResponse> Client::recover(const v1::RecoverRequest& request, Timeout timeout) {
+  return call_and_wait(*session_, &Stub::AsyncRecover, request, timeout);
+}
+
+Watch Client::watch(v1::WatchRequest request, Watcher watcher) {
+  return Watch(session_->watch(std::move(request), std::move(watcher)));
+}
+
+}  // namespace tenure::client

@@ -1,0 +1,97 @@
+#include "client/link.h"
+
+#include <algorithm>
+
+namespace tenure::client {
+namespace {
+
+constexpr int kPingsPerSilence = 4;
+constexpr int kWavesPerSilence = 8;
+// The first search waits for handshakes.
+constexpr Duration kFirstWaveGap = 25ms;
+constexpr Duration kLeastPause = 2ms;
+constexpr Duration kMostPause = 200ms;
+
+}  // namespace
+
+Link::Link(Servers& servers, const Options& options, const Link* apart_from, uint64_t seed,
+           std::function<void()> moved)
+    : servers_(servers),
+      options_(options),
+      apart_from_(apart_from),
+      random_(seed),
+      moved_(std::move(moved)) {}
+
+std::string Link::trouble() const {
+  return search_ && !search_->last_error().empty() ? search_->last_error() : "all are silent";
+}
+
+void Link::heard_from(size_t server) {
+  if (server != server_) return;
+  heard_at_ = now();
+  search_.reset();
+}
+
+void Link::leave(size_t server) {
+  if (server != server_) return;
+  rest();
+  const bool at_once = now() - moved_at_ < silence();
+  pause_ = at_once ? std::clamp(pause_ * 2, kLeastPause, kMostPause) : Duration::zero();
+  start_search({.last_resort = server, .start = now() + pause_});
+}
+
+void Link::rest() {
+  server_.reset();
+  ping_.reset();
+  search_.reset();
+}
+
+Instant Link::poll(Instant now) {
+  if (search_ && !chosen_) chosen_ = search_->found(now);
+  if (chosen_) settle_on(*std::exchange(chosen_, std::nullopt), now);
+  if (server_ && apart_from_ && server_ == apart_from_->server()) rest();
+  if (!server_ && !search_) {
+    start_search({.first = apart_from_ ? std::nullopt : options_.preferred, .start = now});
+  }
+  const Instant due = server_ ? judge(now) : kNever;
+  return search_ ? std::min(due, search_->poll(now)) : due;
+}
+
+// Short enough that the client has moved by the time the pod has noticed the same fault and sealed.
+Duration Link::silence() const {
+  return options_.silence > Duration::zero() ? options_.silence : servers_.pod_timeout() * 3 / 5;
+}
+
+Instant Link::judge(Instant now) {
+  const Duration quiet = silence() / kPingsPerSilence;
+  if (!ping_) {
+    if (now < heard_at_ + quiet) return heard_at_ + quiet;
+    pinged_at_ = now;
+    ping_ = servers_.ping(*server_, [this, server = *server_](auto reply) {
+      ping_.reset();
+      if (!reply && is_transport_error(reply.error())) return leave(server);
+      heard_from(server);
+    });
+  }
+  if (search_) return kNever;
+  // Counted from the ping, so that a client that was held up does not blame the server.
+  const Instant suspect_at = std::max(heard_at_, pinged_at_ - quiet) + silence();
+  if (now < suspect_at) return suspect_at;
+  start_search({.start = now});
+  return kNever;
+}
+
+void Link::start_search(Search::Plan plan) {
+  plan.never = apart_from_ ? apart_from_->server() : server_;
+  plan.wave_gap = servers_.pod() ? silence() / kWavesPerSilence : kFirstWaveGap;
+  search_.emplace(servers_, plan, random_.next());
+}
+
+void Link::settle_on(size_t server, Instant now) {
+  rest();
+  server_ = server;
+  moved_at_ = heard_at_ = now;
+  moved_();
+}
+
+}  // namespace tenure::client

@@ -1,0 +1,88 @@
+#include "client/progress.h"
+
+#include <algorithm>
+
+namespace tenure::client {
+namespace {
+
+// The client's clock may run fast by one part in this many.
+constexpr int kDrift = 1000;
+// Keeps products of epochs and durations from overflowing.
+constexpr uint64_t kMostEpochs = 10'000;
+
+}  // namespace
+
+Progress::Progress(v1::WatchRequest request, Duration epoch_length, Instant now)
+    : request_(std::move(request)), epoch_length_(epoch_length) {
+  const bool resumes = !request_.resume_after().empty();
+  for (int place = 0; place < request_.groups_size(); ++place) {
+    const Mark mark{resumes ? request_.resume_after(place) : 0, now};
+    groups_[request_.groups(place)] = {mark, mark};
+  }
+  if (resumes) request_.clear_from_epoch();
+  request_.clear_groups();
+  request_.clear_resume_after();
+}
+
+std::vector<uint32_t> Progress::groups() const {
+  std::vector<uint32_t> ids;
+  for (const auto& [id, group] : groups_) ids.push_back(id);
+  return ids;
+}
+
+std::vector<v1::WatchRequest> Progress::requests(const std::vector<uint32_t>& groups) const {
+  // A group that has had nothing yet needs all its shards as of from_epoch, and not only changes.
+  v1::WatchRequest fresh = request_;
+  v1::WatchRequest resumed = request_;
+  resumed.clear_from_epoch();
+  for (const uint32_t id : groups) {
+    const uint64_t epoch = groups_.at(id).any.epoch;
+    (epoch == 0 ? fresh : resumed).add_groups(id);
+    if (epoch != 0) resumed.add_resume_after(epoch);
+  }
+  std::vector requests{std::move(fresh), std::move(resumed)};
+  std::erase_if(requests, [](const auto& request) { return request.groups().empty(); });
+  return requests;
+}
+
+Progress::Verdict Progress::receive(uint32_t id, uint64_t epoch, bool on_main, Instant now) {
+  const auto found = groups_.find(id);
+  if (found == groups_.end()) return Verdict::kRepeat;
+  Group& group = found->second;
+  if (group.any.epoch != 0 && epoch > group.any.epoch + 1) return Verdict::kGap;
+  if (on_main) group.main = {epoch, now};
+  if (epoch <= group.any.epoch) return Verdict::kRepeat;
+  group.any = {epoch, now};
+  note_tick(epoch, now);
+  return Verdict::kNext;
+}
+
+void Progress::restart_main(Instant now) {
+  for (auto& [id, group] : groups_) group.main = {group.any.epoch, now};
+}
+
+Progress::Overdue Progress::overdue(Instant now, Duration margin) const {
+  Overdue overdue;
+  for (const auto& [id, group] : groups_) {
+    if (now <= next_due(group.main) + margin) continue;
+    overdue.groups.push_back(id);
+    if (group.any.epoch > group.main.epoch && now <= next_due(group.any) + margin) ++overdue.helped;
+  }
+  return overdue;
+}
+
+void Progress::note_tick(uint64_t epoch, Instant now) {
+  if (epoch <= tick_.epoch) return;
+  const auto epochs = static_cast<int64_t>(std::min(epoch - tick_.epoch, kMostEpochs));
+  const Instant expected = tick_.at + (epoch_length_ + epoch_length_ / kDrift) * epochs;
+  tick_ = {epoch, tick_.epoch == 0 ? now : std::min(now, expected)};
+}
+
+// The next epoch's tick; but a stream that is catching up is due only since it last moved.
+Instant Progress::next_due(Mark mark) const {
+  if (mark.epoch == 0 || mark.epoch > tick_.epoch) return mark.at + epoch_length_;
+  const auto behind = static_cast<int64_t>(std::min(tick_.epoch - mark.epoch, kMostEpochs));
+  return std::max(mark.at, tick_.at + epoch_length_ * (1 - behind));
+}
+
+}  // namespace tenure::client

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "base/time.h"
+#include "tenure.pb.h"
+
+namespace tenure::client {
+
+// How far a watch has come in each group, and which groups are overdue. No I/O.
+//
+// An epoch's changes are the same from every server, so several streams may feed one watch: the
+// first to bring the next epoch counts. One of them is the main stream.
+class Progress {
+ public:
+  enum class Verdict { kNext, kRepeat, kGap };
+  struct Overdue {
+    std::vector<uint32_t> groups;  // On the main stream.
+    size_t helped = 0;             // How many of those are on time through another.
+  };
+
+  // `request` must name its groups.
+  Progress(v1::WatchRequest request, Duration epoch_length, Instant now);
+
+  std::vector<uint32_t> groups() const;
+  size_t size() const { return groups_.size(); }
+  // The streams that carry on where these groups have got to.
+  std::vector<v1::WatchRequest> requests(const std::vector<uint32_t>& groups) const;
+
+  Verdict receive(uint32_t group, uint64_t epoch, bool on_main, Instant now);
+  // The main stream starts afresh, and is given time.
+  void restart_main(Instant now);
+  Overdue overdue(Instant now, Duration margin) const;
+
+ private:
+  struct Mark {
+    uint64_t epoch = 0;  // 0: none yet.
+    Instant at;
+  };
+  struct Group {
+    Mark any;
+    Mark main;
+  };
+
+  void note_tick(uint64_t epoch, Instant now);
+  Instant next_due(Mark mark) const;
+
+  v1::WatchRequest request_;
+  Duration epoch_length_;
+  std::map<uint32_t, Group> groups_;
+  // The newest epoch seen, and when it ticked, judging by the promptest arrivals so far. Unlike the
+  // genesis time, this needs no agreement between the client's clock and the pod's.
+  Mark tick_;
+};
+
+}  // namespace tenure::client

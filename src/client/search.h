@@ -1,0 +1,49 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "client/servers.h"
+
+namespace tenure::client {
+
+// Looks for a live server by pinging many at once, in waves that widen, and then again in rounds.
+// Waiting out one server after another would cost a timeout for each that is dead.
+class Search {
+ public:
+  struct Plan {
+    std::optional<size_t> first;        // Asked alone, and given time to answer.
+    std::optional<size_t> last_resort;  // Taken only if no other answers.
+    std::optional<size_t> never;
+    Instant start;
+    Duration wave_gap;
+  };
+
+  Search(Servers& servers, Plan plan, uint64_t seed);
+
+  // Returns when it is next due.
+  Instant poll(Instant now);
+  std::optional<size_t> found(Instant now) const;
+  // Why the last server that failed did so. Empty if none has.
+  const std::string& last_error() const { return last_error_; }
+
+ private:
+  void send_wave(Instant now);
+  void on_reply(size_t server, const Reply<v1::PingResponse>& reply);
+
+  Servers& servers_;
+  Plan plan_;
+  std::vector<size_t> order_;
+  size_t connected_ = 0;  // How many at the front of order_ need no handshake.
+  size_t next_ = 0;
+  bool first_round_ = true;
+  Instant wave_at_;
+  std::map<size_t, Attempt> pings_;
+  std::optional<size_t> best_;
+  Instant take_best_at_ = kNever;
+  std::string last_error_;
+};
+
+}  // namespace tenure::client

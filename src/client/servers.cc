@@ -1,0 +1,154 @@
+#include "client/servers.h"
+
+#include <grpcpp/create_channel.h>
+#include <grpcpp/security/credentials.h>
+
+#include <algorithm>
+#include <numeric>
+#include <random>
+
+namespace tenure::client {
+namespace {
+
+constexpr Duration kGuessedPodTimeout = 60ms;
+constexpr Duration kPingTimeout = 2s;
+constexpr Duration kReconnectEvery = 200ms;
+constexpr int kMaxMessageBytes = 256 << 20;
+
+grpc::ChannelArguments channel_arguments(const Options& options) {
+  grpc::ChannelArguments arguments;
+  // Otherwise all the clients in a program would share one connection, and wait behind each other.
+  arguments.SetInt(GRPC_ARG_USE_LOCAL_SUBCHANNEL_POOL, 1);
+  arguments.SetInt(GRPC_ARG_ENABLE_RETRIES, 0);
+  arguments.SetInt(GRPC_ARG_ENABLE_HTTP_PROXY, 0);
+  arguments.SetInt(GRPC_ARG_SERVICE_CONFIG_DISABLE_RESOLUTION, 1);
+  // gRPC's own pauses grow to two minutes. The server that just came back may be the next survivor.
+  arguments.SetInt(GRPC_ARG_INITIAL_RECONNECT_BACKOFF_MS, 100);
+  arguments.SetInt(GRPC_ARG_MAX_RECONNECT_BACKOFF_MS, 500);
+  arguments.SetInt(GRPC_ARG_MIN_RECONNECT_BACKOFF_MS, 3000);  // In truth, the time to connect.
+  // A machine that loses power closes nothing, and its idle connection would look good for ever.
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_TIME_MS, 15'000);
+  arguments.SetInt(GRPC_ARG_KEEPALIVE_PERMIT_WITHOUT_CALLS, 1);
+  arguments.SetInt(GRPC_ARG_HTTP2_MAX_PINGS_WITHOUT_DATA, 0);
+  // A failover changes half the pod at once, on a connection that has carried nothing so far.
+  arguments.SetInt(GRPC_ARG_HTTP2_STREAM_LOOKAHEAD_BYTES, 4 << 20);
+  arguments.SetMaxReceiveMessageSize(kMaxMessageBytes);
+  if (options.tls && !options.tls->server_name.empty()) {
+    arguments.SetSslTargetNameOverride(options.tls->server_name);
+  }
+  return arguments;
+}
+
+std::shared_ptr<grpc::ChannelCredentials> credentials(const Options& options) {
+  if (!options.tls) return grpc::InsecureChannelCredentials();
+  return grpc::SslCredentials({.pem_root_certs = options.tls->authority_pem});
+}
+
+}  // namespace
+
+bool is_transport_error(const grpc::Status& status) {
+  // gRPC reports a stream that was reset or removed as one of the last three.
+  const grpc::StatusCode code = status.error_code();
+  return code == grpc::UNAVAILABLE || code == grpc::CANCELLED || code == grpc::INTERNAL ||
+         code == grpc::UNKNOWN;
+}
+
+struct Servers::Stream : Exchange {
+  std::unique_ptr<grpc::ClientAsyncReader<v1::WatchResponse>> reader;
+  v1::WatchResponse response;
+  std::function<void(const v1::WatchResponse&)> received;
+  std::function<void(grpc::Status)> ended;
+};
+
+Servers::Servers(Loop& loop, const Options& options, uint64_t seed)
+    : loop_(loop),
+      options_(options),
+      credentials_(credentials(options)),
+      connections_(options.servers.size()),
+      shuffled_(options.servers.size()),
+      standbys_(std::min(options.standbys, options.servers.size())) {
+  std::iota(shuffled_.begin(), shuffled_.end(), 0);
+  std::shuffle(shuffled_.begin(), shuffled_.end(), std::mt19937_64(seed));
+}
+
+Duration Servers::pod_timeout() const {
+  if (!pod_ || !*pod_ || (*pod_)->timeout_us() == 0) return kGuessedPodTimeout;
+  return std::chrono::microseconds((*pod_)->timeout_us());
+}
+
+Instant Servers::poll(Instant now) {
+  if (now >= reconnect_at_) {
+    for (const size_t server : standbys()) connection(server).channel->GetState(true);
+    reconnect_at_ = now + kReconnectEvery;
+  }
+  return reconnect_at_;
+}
+
+void Servers::hurry(size_t server) {
+  grpc::experimental::ChannelResetConnectionBackoff(connection(server).channel.get());
+}
+
+Attempt Servers::ping(size_t server, Done<v1::PingResponse> done) {
+  Done<v1::PingResponse> learn = [this, done = std::move(done)](Reply<v1::PingResponse> reply) {
+    const bool known = pod_ && *pod_;
+    if (reply ? known && reply->pod_id() != (*pod_)->pod_id()
+              : reply.error().error_code() == grpc::DEADLINE_EXCEEDED) {
+      const char* why = reply ? "it belongs to another pod" : "it is silent";
+      return done(tl::unexpected(grpc::Status(grpc::UNAVAILABLE, why)));
+    }
+    if (!known && (reply || !is_transport_error(reply.error()))) pod_ = reply;
+    done(std::move(reply));
+  };
+  return call(server, &v1::Tenure::Stub::AsyncPing, v1::PingRequest(), now() + kPingTimeout,
+              std::move(learn));
+}
+
+Attempt Servers::watch(size_t server, const v1::WatchRequest& request,
+                       std::function<void(const v1::WatchResponse&)> received,
+                       std::function<void(grpc::Status)> ended) {
+  const auto stream = std::make_shared<Stream>();
+  stream->received = std::move(received);
+  stream->ended = std::move(ended);
+  Attempt attempt = begin(stream, kNever);
+  stream->reader = connection(server).stub->AsyncWatch(
+      &stream->context, request, loop_.queue(),
+      loop_.on_completion([this, stream](bool ok) { read_next(stream, ok); }));
+  return attempt;
+}
+
+void Servers::read_next(const std::shared_ptr<Stream>& stream, bool open) {
+  if (!open || !stream->wanted) {
+    stream->reader->Finish(&stream->status, loop_.on_completion([stream](bool) {
+      if (std::exchange(stream->wanted, false)) stream->ended(stream->status);
+    }));
+    return;
+  }
+  stream->reader->Read(&stream->response, loop_.on_completion([this, stream](bool ok) {
+    if (ok && stream->wanted) stream->received(stream->response);
+    read_next(stream, ok);
+  }));
+}
+
+Servers::Connection& Servers::connection(size_t server) {
+  Connection& connection = connections_[server];
+  if (!connection.channel) {
+    connection.channel = grpc::CreateCustomChannel(options_.servers[server], credentials_,
+                                                   channel_arguments(options_));
+    connection.stub = v1::Tenure::NewStub(connection.channel);
+  }
+  return connection;
+}
+
+Attempt Servers::begin(const std::shared_ptr<Exchange>& exchange, Instant deadline) const {
+  if (!options_.token.empty()) {
+    exchange->context.AddMetadata("authorization", "Bearer " + options_.token);
+  }
+  if (deadline != kNever) {
+    exchange->context.set_deadline(std::chrono::system_clock::now() + (deadline - now()));
+  }
+  return {exchange.get(), [exchange](void*) {
+            if (std::exchange(exchange->wanted, false)) exchange->context.TryCancel();
+          }};
+}
+
+}  // namespace tenure::client

@@ -1,0 +1,101 @@
+#pragma once
+
+#include <grpcpp/channel.h>
+
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "client/loop.h"
+#include "client/options.h"
+#include "client/reply.h"
+#include "tenure.grpc.pb.h"
+
+namespace tenure::client {
+
+// Whether a call failed because of its server or connection, so that another server may do better.
+bool is_transport_error(const grpc::Status& status);
+
+// One gRPC call to one server. Destroying it cancels the call, and silences its callbacks.
+using Attempt = std::shared_ptr<void>;
+
+template <typename Request, typename Response>
+using Method = std::unique_ptr<grpc::ClientAsyncResponseReader<Response>> (v1::Tenure::Stub::*)(
+    grpc::ClientContext*, const Request&, grpc::CompletionQueue*);
+
+// The connections to a pod's servers, each known by its place in Options::servers. Nothing here
+// retries. Callbacks never run inside the call that they were given to.
+class Servers {
+ public:
+  Servers(Loop& loop, const Options& options, uint64_t seed);
+
+  size_t size() const { return connections_.size(); }
+  std::span<const size_t> standbys() const { return std::span(shuffled_).first(standbys_); }
+  std::span<const size_t> others() const { return std::span(shuffled_).subspan(standbys_); }
+
+  // What the first server to answer a ping said of the pod; or, until then, why the last would not.
+  const std::optional<Reply<v1::PingResponse>>& pod() const { return pod_; }
+  // The silence after which the pod counts a process as dead, or a guess until that is known.
+  Duration pod_timeout() const;
+
+  // Reconnects to the standbys. Returns when it is next due.
+  Instant poll(Instant now);
+  // Ends the wait between two attempts to connect.
+  void hurry(size_t server);
+
+  template <typename Request, typename Response>
+  Attempt call(size_t server, Method<Request, Response> method, const Request& request,
+               Instant deadline, Done<Response> done);
+  // A server of another pod fails it as if it were not there.
+  Attempt ping(size_t server, Done<v1::PingResponse> done);
+  Attempt watch(size_t server, const v1::WatchRequest& request,
+                std::function<void(const v1::WatchResponse&)> received,
+                std::function<void(grpc::Status)> ended);
+
+ private:
+  struct Connection {
+    std::shared_ptr<grpc::Channel> channel;
+    std::unique_ptr<v1::Tenure::Stub> stub;
+  };
+  // What gRPC needs until a call's last completion, which may come long after its Attempt is gone.
+  struct Exchange {
+    grpc::ClientContext context;
+    grpc::Status status;
+    bool wanted = true;
+  };
+  struct Stream;
+
+  Connection& connection(size_t server);
+  Attempt begin(const std::shared_ptr<Exchange>& exchange, Instant deadline) const;
+  void read_next(const std::shared_ptr<Stream>& stream, bool open);
+
+  Loop& loop_;
+  const Options& options_;
+  std::shared_ptr<grpc::ChannelCredentials> credentials_;
+  std::vector<Connection> connections_;
+  std::vector<size_t> shuffled_;
+  size_t standbys_;
+  Instant reconnect_at_ = kLongAgo;
+  std::optional<Reply<v1::PingResponse>> pod_;
+};
+
+template <typename Request, typename Response>
+Attempt Servers::call(size_t server, Method<Request, Response> method, const Request& request,
+                      Instant deadline, Done<Response> done) {
+  struct Unary : Exchange {
+    Response response;
+  };
+  const auto unary = std::make_shared<Unary>();
+  Attempt attempt = begin(unary, deadline);
+  void* tag = loop_.on_completion([unary, done = std::move(done)](bool) {
+    if (!std::exchange(unary->wanted, false)) return;
+    if (!unary->status.ok()) return done(tl::unexpected(unary->status));
+    done(std::move(unary->response));
+  });
+  std::invoke(method, *connection(server).stub, &unary->context, request, loop_.queue())
+      ->Finish(&unary->response, &unary->status, tag);
+  return attempt;
+}
+
+}  // namespace tenure::client

@@ -1,0 +1,92 @@
+#include "client/session.h"
+
+#include <algorithm>
+#include <future>
+
+namespace tenure::client {
+namespace {
+
+// In a pod that is cut in two, each side does better than the other for some groups.
+constexpr Duration kLeastBetweenPromotions = 5s;
+
+}  // namespace
+
+Session::Session(Options options, uint64_t seed)
+    : options_(std::move(options)),
+      servers_(loop_, options_, seed),
+      main_(servers_, options_, nullptr, seed + 1, [this] { on_main_moved(); }),
+      spare_(servers_, options_, &main_, seed + 2, [this] { on_spare_moved(); }),
+      routes_{servers_, main_, spare_, [this] { promote_spare(); }},
+      calls_(servers_, main_),
+      second_opinions_(servers_, spare_) {
+  loop_.start([this] { return poll(); });
+}
+
+Session::~Session() {
+  loop_.stop([this] {
+    for (const auto& subscription : subscriptions_) subscription->stop();
+    calls_.close();
+    second_opinions_.close();
+    main_.rest();
+    spare_.rest();
+  });
+}
+
+std::shared_ptr<void> Session::watch(v1::WatchRequest request, Watcher watcher) {
+  const auto subscription =
+      std::make_shared<Subscription>(routes_, std::move(request), std::move(watcher));
+  loop_.post([this, subscription] { subscriptions_.push_back(subscription); });
+  return {subscription.get(), [this, subscription](void*) { unwatch(subscription); }};
+}
+
+void Session::unwatch(const std::shared_ptr<Subscription>& subscription) {
+  const auto stopped = std::make_shared<std::promise<void>>();
+  std::future<void> future = stopped->get_future();
+  loop_.post([this, subscription, stopped] {
+    subscription->stop();
+    std::erase(subscriptions_, subscription);
+    stopped->set_value();
+  });
+  if (on_own_thread()) return subscription->stop();
+  future.wait();
+}
+
+Instant Session::poll() {
+  const Instant instant = now();
+  Instant due = main_.poll(instant);
+
+  const bool spare_needed =
+      !second_opinions_.empty() || std::ranges::any_of(subscriptions_, &Subscription::needs_spare);
+  if (spare_needed) {
+    due = std::min(due, spare_.poll(instant));
+  } else {
+    spare_.rest();
+  }
+
+  due = std::min({due, calls_.poll(instant), second_opinions_.poll(instant)});
+  for (const auto& subscription : subscriptions_) due = std::min(due, subscription->poll(instant));
+  return std::min(due, servers_.poll(instant));
+}
+
+void Session::on_main_moved() {
+  // The watches first: they tell of the failover, and should not queue behind the calls.
+  for (const auto& subscription : subscriptions_) {
+    subscription->on_main_moved();
+    subscription->poll(now());
+  }
+  calls_.send_again();
+  if (options_.on_move) options_.on_move(*main_.server());
+}
+
+void Session::on_spare_moved() {
+  for (const auto& subscription : subscriptions_) subscription->on_spare_moved();
+  second_opinions_.send_again();
+}
+
+void Session::promote_spare() {
+  if (!spare_.server() || now() < promoted_at_ + kLeastBetweenPromotions) return;
+  promoted_at_ = now();
+  main_.move_to(*spare_.server());
+}
+
+}  // namespace tenure::client

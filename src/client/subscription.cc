@@ -1,0 +1,130 @@
+#include "client/subscription.h"
+
+#include <fmt/core.h>
+
+#include <algorithm>
+
+namespace tenure::client {
+namespace {
+
+constexpr int kReviewsPerMargin = 8;
+constexpr Duration kMostSparePatience = 3s;
+constexpr Duration kReopenPause = 20ms;
+
+grpc::Status check(const v1::WatchRequest& request, uint32_t groups) {
+  if (!request.resume_after().empty() && request.resume_after_size() != request.groups_size()) {
+    return {grpc::INVALID_ARGUMENT, "resume_after needs one epoch for each of the groups"};
+  }
+  for (const uint32_t group : request.groups()) {
+    if (group < groups) continue;
+    return {grpc::INVALID_ARGUMENT,
+            fmt::format("there is no group {}: the pod's are 0 to {}", group, groups - 1)};
+  }
+  return grpc::Status::OK;
+}
+
+}  // namespace
+
+Subscription::Subscription(const Routes& routes, v1::WatchRequest request, Watcher watcher)
+    : routes_(routes),
+      request_(std::move(request)),
+      watcher_(std::move(watcher)),
+      main_{routes.main},
+      detour_{routes.spare} {}
+
+void Subscription::stop() {
+  stopped_ = true;
+  main_.streams.clear();
+  detour_.streams.clear();
+  detour_.groups.clear();
+}
+
+Instant Subscription::poll(Instant now) {
+  if (!stopped_ && !progress_ && routes_.main.server()) begin(*routes_.servers.pod(), now);
+  if (stopped_ || !progress_) return kNever;
+  const Instant main_due = reopen_if_due(main_, now);
+  if (now >= review_at_) {
+    if (routes_.main.server() && routes_.servers.size() > 1) review_detour(now);
+    review_at_ = now + margin() / kReviewsPerMargin;
+  }
+  return std::min({review_at_, main_due, reopen_if_due(detour_, now)});
+}
+
+void Subscription::begin(const Reply<v1::PingResponse>& pod, Instant now) {
+  const grpc::Status status = pod ? check(request_, pod->groups()) : pod.error();
+  if (!status.ok()) return end(status);
+  if (request_.groups().empty()) {
+    for (uint32_t group = 0; group < pod->groups(); ++group) request_.add_groups(group);
+  }
+  progress_.emplace(request_, std::chrono::milliseconds(pod->epoch_ms()), now);
+  main_.groups = progress_->groups();
+}
+
+// A seal may rightly wait out the pod's timeout, and a takeover after that.
+Duration Subscription::margin() const { return routes_.servers.pod_timeout() * 3 / 2; }
+
+void Subscription::review_detour(Instant now) {
+  Progress::Overdue overdue = progress_->overdue(now, margin());
+  if (overdue.groups.empty()) {
+    detour_.groups.clear();
+    detour_.streams.clear();
+    return;
+  }
+  if (detour_.groups.empty() || overdue.helped > 0) {
+    spare_patience_ = margin() / 2;
+    next_spare_at_ = now + spare_patience_;
+  }
+  if (overdue.helped * 2 > progress_->size()) routes_.spare_did_better();
+  if (now >= next_spare_at_ && routes_.spare.server()) {
+    routes_.spare.leave(*routes_.spare.server());
+    spare_patience_ = std::min(spare_patience_ * 3 / 2, kMostSparePatience);
+    next_spare_at_ = now + spare_patience_;
+  }
+  if (!std::ranges::includes(detour_.groups, overdue.groups)) {
+    detour_.groups = std::move(overdue.groups);
+    detour_.reopen_at = now;
+  }
+}
+
+Instant Subscription::reopen_if_due(Leg& leg, Instant now) {
+  if (!leg.link.server()) return kNever;
+  if (now < leg.reopen_at) return leg.reopen_at;
+  const size_t server = *leg.link.server();
+  leg.streams.clear();
+  for (const v1::WatchRequest& request : progress_->requests(leg.groups)) {
+    leg.streams.push_back(routes_.servers.watch(
+        server, request,
+        [this, &leg, server](const auto& response) { on_response(leg, server, response); },
+        [this, &leg, server](const auto& status) { on_ended(leg, server, status); }));
+  }
+  if (&leg == &main_) progress_->restart_main(now);
+  return leg.reopen_at = kNever;
+}
+
+void Subscription::on_response(Leg& leg, size_t server, const v1::WatchResponse& response) {
+  const Instant arrived = now();
+  for (const v1::Settled& settled : response.settled()) {
+    const auto verdict =
+        progress_->receive(settled.group(), settled.epoch(), &leg == &main_, arrived);
+    if (verdict == Progress::Verdict::kNext) watcher_.settled(settled);
+    if (stopped_) return;
+    // Two streams that both began at "the newest epoch" may have begun at different ones.
+    if (verdict == Progress::Verdict::kGap) {
+      leg.reopen_at = std::min(leg.reopen_at, arrived + kReopenPause);
+    }
+  }
+  leg.link.heard_from(server);
+}
+
+void Subscription::on_ended(Leg& leg, size_t server, const grpc::Status& status) {
+  if (status.ok() || is_transport_error(status)) return leg.link.leave(server);
+  if (status.error_code() != grpc::RESOURCE_EXHAUSTED) return end(status);
+  leg.reopen_at = std::min(leg.reopen_at, now() + kReopenPause);
+}
+
+void Subscription::end(const grpc::Status& status) {
+  stop();
+  if (watcher_.ended) watcher_.ended(status);
+}
+
+}  // namespace tenure::client

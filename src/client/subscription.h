@@ -1,0 +1,56 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "client/progress.h"
+#include "client/routes.h"
+#include "client/watcher.h"
+
+namespace tenure::client {
+
+// One watch, over however many streams and servers it takes. All its groups are streamed over the
+// main link. Those that are overdue there take a detour over the spare link as well.
+class Subscription {
+ public:
+  Subscription(const Routes& routes, v1::WatchRequest request, Watcher watcher);
+
+  void on_main_moved() { main_.reopen_at = kLongAgo; }
+  void on_spare_moved() { detour_.reopen_at = kLongAgo; }
+  bool needs_spare() const { return !detour_.groups.empty(); }
+  // No callback runs after this. It may be called from one.
+  void stop();
+
+  // Returns when it is next due.
+  Instant poll(Instant now);
+
+ private:
+  struct Leg {
+    Link& link;
+    std::vector<uint32_t> groups;
+    std::vector<Attempt> streams;
+    Instant reopen_at = kLongAgo;
+  };
+
+  void begin(const Reply<v1::PingResponse>& pod, Instant now);
+  Duration margin() const;
+  void review_detour(Instant now);
+  Instant reopen_if_due(Leg& leg, Instant now);
+  void on_response(Leg& leg, size_t server, const v1::WatchResponse& response);
+  void on_ended(Leg& leg, size_t server, const grpc::Status& status);
+  void end(const grpc::Status& status);
+
+  const Routes& routes_;
+  v1::WatchRequest request_;
+  Watcher watcher_;
+  bool stopped_ = false;
+  std::optional<Progress> progress_;  // Empty until the pod's shape is known.
+  Leg main_;
+  Leg detour_;
+  Instant review_at_ = kLongAgo;
+  // While the detour is of no help, it tries one server after another, ever more slowly.
+  Instant next_spare_at_ = kNever;
+  Duration spare_patience_{};
+};
+
+}  // namespace tenure::client
