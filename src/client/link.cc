@@ -83,7 +83,8 @@ Instant Link::judge(Instant now) {
 
 void Link::start_search(Search::Plan plan) {
   plan.never = apart_from_ ? apart_from_->server() : server_;
-  plan.wave_gap = servers_.pod() ? silence() / kWavesPerSilence : kFirstWaveGap;
+  plan.wave_gap = silence() / kWavesPerSilence;
+  if (!servers_.pod()) plan.wave_gap = std::max(plan.wave_gap, kFirstWaveGap);
   search_.emplace(servers_, plan, random_.next());
 }
 

@@ -10,7 +10,8 @@
 namespace tenure::client {
 
 // The choice of one live server. A call's silence says nothing, since a proposal waits for its
-// tick, so the link judges the server: anything that it sends shows life, and a quiet one is pinged.
+// tick, so the link judges the server: anything that it sends shows life, and a quiet one is
+// pinged.
 //
 // A silent server is left only when another has answered and it still has not. So a client that is
 // itself starved, or a machine on which everything is slow, causes no move.

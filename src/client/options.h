@@ -31,8 +31,8 @@ struct Options {
   size_t standbys = 64;
   // Calls beyond this many in flight fail at once with RESOURCE_EXHAUSTED.
   size_t max_calls = 1 << 16;
-  // Whether entries that come back UNAVAILABLE are put to one other server.
-  bool second_opinion = true;
+  // Entries that come back UNAVAILABLE are put to one other server, for this long. 0: they are not.
+  Duration second_opinion = 500ms;
 
   // Runs on the client's thread when it starts to use a server, with its place in `servers`.
   std::function<void(size_t server)> on_move;

@@ -9,10 +9,11 @@ namespace {
 // With half of a pod dead, the first wave finds nobody once in 65,536 times.
 constexpr size_t kFirstWave = 16;
 constexpr size_t kWidening = 4;
-// In wave gaps: how long to wait before opening new connections, and for a better answer.
+// In wave gaps: how long to wait before opening new connections, for a better answer, and for the
+// server that is asked alone.
 constexpr int kGapsBeforeConnecting = 4;
 constexpr int kGapsForBetter = 4;
-constexpr Duration kFirstChoicePatience = 500ms;
+constexpr int kGapsForFirstChoice = 20;
 constexpr Duration kLeastRoundPause = 40ms;
 constexpr Duration kRoundPausePerServer = 500us;
 
@@ -47,7 +48,7 @@ void Search::send_wave(Instant now) {
   };
   if (plan_.first) {
     ping(*std::exchange(plan_.first, std::nullopt));
-    wave_at_ = now + kFirstChoicePatience;
+    wave_at_ = now + plan_.wave_gap * kGapsForFirstChoice;
     return;
   }
 
@@ -72,9 +73,9 @@ void Search::on_reply(size_t server, const Reply<v1::PingResponse>& reply) {
   }
   // A server that turns the ping away is alive, and will tell the caller what is wrong.
   const bool good = reply && reply->ready() && server != plan_.last_resort;
-  const Instant take_at = now() + plan_.wave_gap * (good ? 0 : kGapsForBetter);
+  const bool asked_alone = first_round_ && next_ == 0;
+  const Instant take_at = now() + plan_.wave_gap * (good || asked_alone ? 0 : kGapsForBetter);
   if (take_at >= take_best_at_) return;
-  if (!good && first_round_ && next_ == 0) wave_at_ = now();
   best_ = server;
   take_best_at_ = take_at;
 }

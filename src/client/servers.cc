@@ -1,7 +1,6 @@
 #include "client/servers.h"
 
 #include <grpcpp/create_channel.h>
-#include <grpcpp/security/credentials.h>
 
 #include <algorithm>
 #include <numeric>
@@ -72,8 +71,8 @@ Servers::Servers(Loop& loop, const Options& options, uint64_t seed)
 }
 
 Duration Servers::pod_timeout() const {
-  if (!pod_ || !*pod_ || (*pod_)->timeout_us() == 0) return kGuessedPodTimeout;
-  return std::chrono::microseconds((*pod_)->timeout_us());
+  if (!knows_pod() || (*pod_)->timeout_ms() == 0) return kGuessedPodTimeout;
+  return std::chrono::milliseconds((*pod_)->timeout_ms());
 }
 
 Instant Servers::poll(Instant now) {
@@ -90,17 +89,25 @@ void Servers::hurry(size_t server) {
 
 Attempt Servers::ping(size_t server, Done<v1::PingResponse> done) {
   Done<v1::PingResponse> learn = [this, done = std::move(done)](Reply<v1::PingResponse> reply) {
-    const bool known = pod_ && *pod_;
-    if (reply ? known && reply->pod_id() != (*pod_)->pod_id()
-              : reply.error().error_code() == grpc::DEADLINE_EXCEEDED) {
-      const char* why = reply ? "it belongs to another pod" : "it is silent";
-      return done(tl::unexpected(grpc::Status(grpc::UNAVAILABLE, why)));
+    if (const auto why = objection(reply)) {
+      return done(tl::unexpected(grpc::Status(grpc::UNAVAILABLE, *why)));
     }
-    if (!known && (reply || !is_transport_error(reply.error()))) pod_ = reply;
+    if (!knows_pod()) pod_ = reply;
     done(std::move(reply));
   };
   return call(server, &v1::Tenure::Stub::AsyncPing, v1::PingRequest(), now() + kPingTimeout,
               std::move(learn));
+}
+
+std::optional<std::string> Servers::objection(const Reply<v1::PingResponse>& reply) const {
+  if (reply) {
+    if (knows_pod() && reply->pod_id() != (*pod_)->pod_id()) return "it belongs to another pod";
+    return std::nullopt;
+  }
+  if (reply.error().error_code() == grpc::DEADLINE_EXCEEDED) return "it is silent";
+  // Until some server has taken the token, one that turns it away is the one to tell the caller.
+  if (knows_pod() || is_transport_error(reply.error())) return reply.error().error_message();
+  return std::nullopt;
 }
 
 Attempt Servers::watch(size_t server, const v1::WatchRequest& request,

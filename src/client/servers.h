@@ -1,6 +1,7 @@
 #pragma once
 
 #include <grpcpp/channel.h>
+#include <grpcpp/security/credentials.h>
 
 #include <memory>
 #include <optional>
@@ -47,7 +48,7 @@ class Servers {
   template <typename Request, typename Response>
   Attempt call(size_t server, Method<Request, Response> method, const Request& request,
                Instant deadline, Done<Response> done);
-  // A server of another pod fails it as if it were not there.
+  // It fails with UNAVAILABLE if the server is of no use: dead, silent, or of another pod.
   Attempt ping(size_t server, Done<v1::PingResponse> done);
   Attempt watch(size_t server, const v1::WatchRequest& request,
                 std::function<void(const v1::WatchResponse&)> received,
@@ -66,6 +67,9 @@ class Servers {
   };
   struct Stream;
 
+  bool knows_pod() const { return pod_ && *pod_; }
+  // Why a server that answered a ping like this is of no use.
+  std::optional<std::string> objection(const Reply<v1::PingResponse>& reply) const;
   Connection& connection(size_t server);
   Attempt begin(const std::shared_ptr<Exchange>& exchange, Instant deadline) const;
   void read_next(const std::shared_ptr<Stream>& stream, bool open);

@@ -54,6 +54,7 @@ void Session::unwatch(const std::shared_ptr<Subscription>& subscription) {
 Instant Session::poll() {
   const Instant instant = now();
   Instant due = main_.poll(instant);
+  for (const auto& subscription : subscriptions_) due = std::min(due, subscription->poll(instant));
 
   const bool spare_needed =
       !second_opinions_.empty() || std::ranges::any_of(subscriptions_, &Subscription::needs_spare);
@@ -64,16 +65,13 @@ Instant Session::poll() {
   }
 
   due = std::min({due, calls_.poll(instant), second_opinions_.poll(instant)});
-  for (const auto& subscription : subscriptions_) due = std::min(due, subscription->poll(instant));
-  return std::min(due, servers_.poll(instant));
+  // Handshakes with the standbys would only slow the first search down.
+  return servers_.pod() ? std::min(due, servers_.poll(instant)) : due;
 }
 
 void Session::on_main_moved() {
   // The watches first: they tell of the failover, and should not queue behind the calls.
-  for (const auto& subscription : subscriptions_) {
-    subscription->on_main_moved();
-    subscription->poll(now());
-  }
+  for (const auto& subscription : subscriptions_) subscription->on_main_moved();
   calls_.send_again();
   if (options_.on_move) options_.on_move(*main_.server());
 }

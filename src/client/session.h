@@ -75,14 +75,11 @@ void Session::call(Method<Request, Response> method, Request request,
 template <typename Request>
 void Session::seek_second_opinion(Method<Request, v1::Answers> method, const Request& request,
                                   Instant deadline, v1::Answers first, Done<v1::Answers> done) {
-  // A server that reaches the group answers at once. One that does not would only take its time.
-  constexpr Duration kPatience = 500ms;
-
   if (!has_entries(first, request.shards_size())) {
     return done(tl::unexpected(grpc::Status(grpc::INTERNAL, "the answers do not fit the request")));
   }
   std::vector<int> places = unavailable(first);
-  if (places.empty() || !options_.second_opinion || servers_.size() < 2) {
+  if (places.empty() || options_.second_opinion == 0s || servers_.size() < 2) {
     return done(std::move(first));
   }
   auto part = std::make_shared<const Request>(narrow(request, places));
@@ -94,8 +91,8 @@ void Session::seek_second_opinion(Method<Request, v1::Answers> method, const Req
     if (merged * 2 > static_cast<size_t>(first.outcomes_size())) promote_spare();
     done(std::move(first));
   };
-  second_opinions_.start(method, std::move(part), std::min(deadline, now() + kPatience),
-                         std::move(finish));
+  second_opinions_.start(method, std::move(part),
+                         std::min(deadline, now() + options_.second_opinion), std::move(finish));
 }
 
 }  // namespace tenure::client

@@ -88,7 +88,12 @@ void Subscription::review_detour(Instant now) {
 
 Instant Subscription::reopen_if_due(Leg& leg, Instant now) {
   if (!leg.link.server()) return kNever;
-  if (now < leg.reopen_at) return leg.reopen_at;
+  if (now >= leg.reopen_at) reopen(leg);
+  return leg.reopen_at;
+}
+
+void Subscription::reopen(Leg& leg) {
+  if (stopped_ || !progress_) return;
   const size_t server = *leg.link.server();
   leg.streams.clear();
   for (const v1::WatchRequest& request : progress_->requests(leg.groups)) {
@@ -97,8 +102,8 @@ Instant Subscription::reopen_if_due(Leg& leg, Instant now) {
         [this, &leg, server](const auto& response) { on_response(leg, server, response); },
         [this, &leg, server](const auto& status) { on_ended(leg, server, status); }));
   }
-  if (&leg == &main_) progress_->restart_main(now);
-  return leg.reopen_at = kNever;
+  if (&leg == &main_) progress_->restart_main(now());
+  leg.reopen_at = kNever;
 }
 
 void Subscription::on_response(Leg& leg, size_t server, const v1::WatchResponse& response) {

@@ -15,8 +15,8 @@ class Subscription {
  public:
   Subscription(const Routes& routes, v1::WatchRequest request, Watcher watcher);
 
-  void on_main_moved() { main_.reopen_at = kLongAgo; }
-  void on_spare_moved() { detour_.reopen_at = kLongAgo; }
+  void on_main_moved() { reopen(main_); }
+  void on_spare_moved() { reopen(detour_); }
   bool needs_spare() const { return !detour_.groups.empty(); }
   // No callback runs after this. It may be called from one.
   void stop();
@@ -35,6 +35,7 @@ class Subscription {
   void begin(const Reply<v1::PingResponse>& pod, Instant now);
   Duration margin() const;
   void review_detour(Instant now);
+  void reopen(Leg& leg);
   Instant reopen_if_due(Leg& leg, Instant now);
   void on_response(Leg& leg, size_t server, const v1::WatchResponse& response);
   void on_ended(Leg& leg, size_t server, const grpc::Status& status);

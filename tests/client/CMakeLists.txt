@@ -1,0 +1,1 @@
+tenure_tests(client tenure_client)

@@ -1,0 +1,186 @@
+#include "client/fake_pod.h"
+
+#include <fmt/core.h>
+#include <grpcpp/security/server_credentials.h>
+#include <grpcpp/server_builder.h>
+
+#include "base/check.h"
+
+namespace tenure::client {
+
+class FakePod::Service final : public v1::Tenure::Service {
+ public:
+  Service(FakePod& pod, size_t id) : pod_(pod), me_(pod.state_.servers[id]), id_(id) {}
+
+  grpc::Status Ping(grpc::ServerContext* context, const v1::PingRequest*,
+                    v1::PingResponse* response) override {
+    Lock lock(pod_.mutex_);
+    ++me_.pings;
+    if (const auto status = await(lock, *context, [] { return true; }); !status.ok()) return status;
+    response->set_server(id_);
+    response->set_ready(me_.ready);
+    response->set_pod_id(me_.pod_id);
+    response->set_timeout_ms(20);
+    response->set_epoch_ms(20);
+    response->set_shards(kShards);
+    response->set_groups(kGroups);
+    return grpc::Status::OK;
+  }
+
+  grpc::Status Propose(grpc::ServerContext* context, const v1::ProposeRequest* request,
+                       v1::Answers* answers) override {
+    Lock lock(pod_.mutex_);
+    ++me_.proposals;
+    const auto settled = [&] { return pod_.state_.epoch >= request->epoch(); };
+    if (const auto status = await(lock, *context, settled); !status.ok()) return status;
+    return answer(*request, *answers);
+  }
+
+  grpc::Status Read(grpc::ServerContext* context, const v1::ReadRequest* request,
+                    v1::Answers* answers) override {
+    Lock lock(pod_.mutex_);
+    if (const auto status = await(lock, *context, [] { return true; }); !status.ok()) return status;
+    return answer(*request, *answers);
+  }
+
+  grpc::Status Watch(grpc::ServerContext* context, const v1::WatchRequest* request,
+                     grpc::ServerWriter<v1::WatchResponse>* writer) override {
+    Lock lock(pod_.mutex_);
+    std::vector<Cursor> cursors = cursors_for(*request);
+    ++me_.open_watches;
+    v1::WatchResponse response;
+    const auto has_news = [&] { return me_.ends_next_watch_with || fill(cursors, response); };
+    grpc::Status status;
+    while ((status = await(lock, *context, has_news)).ok()) {
+      if (const auto code = std::exchange(me_.ends_next_watch_with, std::nullopt)) {
+        status = grpc::Status(*code, "as the test asked");
+        break;
+      }
+      lock.unlock();
+      writer->Write(std::exchange(response, {}));
+      lock.lock();
+    }
+    --me_.open_watches;
+    pod_.changed_.notify_all();
+    return status;
+  }
+
+ private:
+  using Lock = std::unique_lock<std::mutex>;
+  struct Cursor {
+    uint32_t group;
+    uint64_t next;
+    bool lists_all;
+  };
+
+  // gRPC does not wake a blocking handler whose call is cancelled, so this looks from time to time.
+  grpc::Status await(Lock& lock, grpc::ServerContext& context, const std::function<bool()>& ready) {
+    pod_.changed_.notify_all();
+    const auto header = context.client_metadata().find("authorization");
+    if (!pod_.state_.token.empty() && (header == context.client_metadata().end() ||
+                                       header->second != "Bearer " + pod_.state_.token)) {
+      return {grpc::UNAUTHENTICATED, "wrong token"};
+    }
+    while (!context.IsCancelled()) {
+      if (!me_.silent && ready()) return grpc::Status::OK;
+      pod_.changed_.wait_for(lock, 20ms);
+    }
+    return grpc::Status::CANCELLED;
+  }
+
+  template <typename Request>
+  grpc::Status answer(const Request& request, v1::Answers& answers) const {
+    for (const uint32_t shard : request.shards()) {
+      if (shard >= kShards) return {grpc::INVALID_ARGUMENT, "no such shard"};
+      const bool reached = !me_.cut_off_from.contains(shard % kGroups);
+      answers.add_outcomes(reached ? v1::OUTCOME_DECIDED : v1::OUTCOME_UNAVAILABLE);
+      answers.add_epochs(request.epoch());
+      answers.add_primaries(reached ? primary_in(request.epoch()) : 0);
+      answers.add_tags(reached ? shard : 0);
+    }
+    return grpc::Status::OK;
+  }
+
+  std::vector<Cursor> cursors_for(const v1::WatchRequest& request) const {
+    std::vector<Cursor> cursors;
+    for (int place = 0; place < request.groups_size(); ++place) {
+      const uint64_t after = request.resume_after().empty() ? 0 : request.resume_after(place);
+      const uint64_t from = request.from_epoch() != 0 ? request.from_epoch() : pod_.state_.epoch;
+      cursors.push_back({request.groups(place), after != 0 ? after + 1 : from, after == 0});
+    }
+    return cursors;
+  }
+
+  bool fill(std::vector<Cursor>& cursors, v1::WatchResponse& response) const {
+    for (Cursor& cursor : cursors) {
+      if (cursor.next > pod_.state_.epoch || me_.cut_off_from.contains(cursor.group)) continue;
+      const uint64_t epoch = cursor.next++;
+      v1::Settled& settled = *response.add_settled();
+      settled.set_group(cursor.group);
+      settled.set_epoch(epoch);
+      const bool changed = primary_in(epoch) != primary_in(epoch - 1);
+      if (!std::exchange(cursor.lists_all, false) && !changed) continue;
+      for (uint32_t shard = cursor.group; shard < kShards; shard += kGroups) {
+        settled.add_shards(shard);
+        settled.add_primaries(primary_in(epoch));
+        settled.add_tags(shard);
+      }
+    }
+    return !response.settled().empty();
+  }
+
+  FakePod& pod_;
+  Server& me_;
+  uint32_t id_;
+};
+
+FakePod::FakePod(size_t servers) : listeners_(servers) {
+  state_.servers.resize(servers);
+  for (size_t server = 0; server < servers; ++server) restart(server);
+}
+
+FakePod::~FakePod() {
+  for (size_t server = 0; server < listeners_.size(); ++server) kill(server);
+}
+
+Options FakePod::options() const {
+  Options options{.preferred = 0, .call_timeout = 60s};
+  for (const Listener& listener : listeners_) options.servers.push_back(listener.address);
+  return options;
+}
+
+void FakePod::change(const std::function<void(State&)>& change) {
+  const std::lock_guard lock(mutex_);
+  change(state_);
+  changed_.notify_all();
+}
+
+void FakePod::settle_through(uint64_t epoch) {
+  change([&](State& state) { state.epoch = epoch; });
+}
+
+void FakePod::kill(size_t server) {
+  Listener& listener = listeners_[server];
+  if (listener.server) listener.server->Shutdown(std::chrono::system_clock::now());
+  listener.server.reset();
+}
+
+void FakePod::restart(size_t server) {
+  Listener& listener = listeners_[server];
+  listener.service = std::make_unique<Service>(*this, server);
+  int port = 0;
+  listener.server =
+      grpc::ServerBuilder()
+          .AddListeningPort(listener.address, grpc::InsecureServerCredentials(), &port)
+          .RegisterService(listener.service.get())
+          .BuildAndStart();
+  TENURE_CHECK(listener.server != nullptr);
+  listener.address = fmt::format("127.0.0.1:{}", port);
+}
+
+bool FakePod::wait_until(const std::function<bool(const State&)>& condition) {
+  std::unique_lock lock(mutex_);
+  return changed_.wait_for(lock, 60s, [&] { return condition(state_); });
+}
+
+}  // namespace tenure::client

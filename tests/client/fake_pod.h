@@ -1,0 +1,70 @@
+#pragma once
+
+#include <grpcpp/server.h>
+
+#include <condition_variable>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <set>
+#include <vector>
+
+#include "client/options.h"
+#include "tenure.grpc.pb.h"
+
+namespace tenure::client {
+
+// Real gRPC servers inside the test, around a pod whose epochs settle only when the test says so.
+// In epoch e every shard's primary is `primary_in(e)`, and its tag is its own number.
+class FakePod {
+ public:
+  static constexpr uint32_t kGroups = 4;
+  static constexpr uint32_t kShards = 12;
+
+  struct Server {
+    bool silent = false;
+    bool ready = true;
+    std::string pod_id = "ours";
+    std::set<uint32_t> cut_off_from;  // Groups.
+    std::optional<grpc::StatusCode> ends_next_watch_with;
+    size_t pings = 0;
+    size_t proposals = 0;
+    size_t open_watches = 0;
+  };
+  struct State {
+    uint64_t epoch = 1;
+    std::string token;
+    std::vector<Server> servers;
+  };
+
+  explicit FakePod(size_t servers);
+  ~FakePod();
+
+  static int32_t primary_in(uint64_t epoch) { return static_cast<int32_t>(epoch / 2); }
+  // For a client that begins at server 0.
+  Options options() const;
+
+  void change(const std::function<void(State&)>& change);
+  void settle_through(uint64_t epoch);
+  // Closes its port and its connections.
+  void kill(size_t server);
+  void restart(size_t server);
+  // False if it has not come true after a very long time.
+  [[nodiscard]] bool wait_until(const std::function<bool(const State&)>& condition);
+
+ private:
+  class Service;
+  struct Listener {
+    std::string address = "127.0.0.1:0";
+    std::unique_ptr<Service> service;
+    std::unique_ptr<grpc::Server> server;
+  };
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  State state_;
+  std::vector<Listener> listeners_;
+};
+
+}  // namespace tenure::client

@@ -1,0 +1,160 @@
+#include <gmock/gmock.h>
+
+#include <future>
+
+#include "client/client.h"
+#include "client/fake_pod.h"
+#include "client/primaries.h"
+
+namespace tenure::client {
+namespace {
+
+using State = FakePod::State;
+
+// Checks each epoch as it arrives: it follows the last, and leaves the right values.
+class Follower {
+ public:
+  Follower(Client& client, uint64_t from_epoch) : next_(FakePod::kGroups, from_epoch) {
+    v1::WatchRequest request;
+    request.set_from_epoch(from_epoch);
+    watch_ = client.watch(request, {[this](const v1::Settled& settled) { receive(settled); }});
+  }
+
+  [[nodiscard]] bool reaches(uint64_t epoch, const std::vector<uint32_t>& groups = {0, 1, 2, 3}) {
+    std::unique_lock lock(mutex_);
+    return changed_.wait_for(lock, 60s, [&] {
+      return std::ranges::all_of(groups, [&](uint32_t group) { return next_[group] > epoch; });
+    });
+  }
+
+ private:
+  void receive(const v1::Settled& settled) {
+    const std::lock_guard lock(mutex_);
+    EXPECT_EQ(settled.epoch(), next_[settled.group()]++);
+    for (int entry = 0; entry < settled.shards_size(); ++entry) {
+      primaries_[settled.shards(entry)] = settled.primaries(entry);
+    }
+    for (uint32_t shard = settled.group(); shard < FakePod::kShards; shard += FakePod::kGroups) {
+      EXPECT_EQ(primaries_[shard], FakePod::primary_in(settled.epoch())) << "shard " << shard;
+    }
+    changed_.notify_all();
+  }
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  std::vector<uint64_t> next_;
+  std::vector<int32_t> primaries_ = std::vector<int32_t>(FakePod::kShards, -1);
+  Watch watch_;
+};
+
+grpc::StatusCode end_of_watch(Client& client, const v1::WatchRequest& request) {
+  std::promise<grpc::StatusCode> code;
+  const Watch watch =
+      client.watch(request, {.settled = [](const v1::Settled&) {},
+                             .ended = [&](auto status) { code.set_value(status.error_code()); }});
+  return code.get_future().get();
+}
+
+TEST(Watch, HasNoGapAndNoRepeatAsOneServerAfterAnotherFallsSilent) {
+  FakePod pod(6);
+  const auto client = Client::open(pod.options()).value();
+  Follower follower(*client, 1);
+  for (size_t round = 1; round <= 12; ++round) {
+    pod.change([&](State& state) {
+      state.epoch += 3;
+      for (size_t id = 0; id < 6; ++id) state.servers[id].silent = id != round % 6;
+    });
+    ASSERT_TRUE(follower.reaches(1 + 3 * round));
+  }
+}
+
+TEST(Watch, ResumesWhenItsServerClosesOrFindsItSlow) {
+  FakePod pod(2);
+  const auto client = Client::open(pod.options()).value();
+  Follower follower(*client, 1);
+  ASSERT_TRUE(follower.reaches(1));
+  pod.kill(0);
+  pod.settle_through(5);
+  ASSERT_TRUE(follower.reaches(5));
+  pod.change([](State& state) {
+    state.servers[1].ends_next_watch_with = grpc::RESOURCE_EXHAUSTED;
+    state.epoch = 9;
+  });
+  ASSERT_TRUE(follower.reaches(9));
+}
+
+TEST(Watch, GivesAGroupThatHadNothingBeforeAMoveAllItsShards) {
+  FakePod pod(2);
+  pod.change([](State& state) {
+    state.epoch = 6;
+    state.servers[0].cut_off_from = {2};
+    state.servers[1].silent = true;
+  });
+  const auto client = Client::open(pod.options()).value();
+  Follower follower(*client, 3);  // Nothing changed in epoch 3.
+  ASSERT_TRUE(follower.reaches(6, {0, 1, 3}));
+  pod.kill(0);
+  pod.change([](State& state) { state.servers[1].silent = false; });
+  ASSERT_TRUE(follower.reaches(6));
+}
+
+TEST(Watch, TakesEachGroupFromWhicheverSideOfACutHasIt) {
+  FakePod pod(6);
+  const auto client = Client::open(pod.options()).value();
+  Follower follower(*client, 1);
+  ASSERT_TRUE(follower.reaches(1));
+  pod.change([](State& state) {
+    for (auto& server : state.servers) server.cut_off_from = {1};
+    state.servers[4].cut_off_from = {0, 2, 3};
+  });
+  for (uint64_t epoch = 2; epoch < 6; ++epoch) {
+    pod.settle_through(epoch);
+    ASSERT_TRUE(follower.reaches(epoch));
+  }
+}
+
+TEST(Watch, EndsWhenNoServerCouldDoBetter) {
+  FakePod pod(1);
+  const auto client = Client::open(pod.options()).value();
+  v1::WatchRequest request;
+  pod.change([](State& state) { state.servers[0].ends_next_watch_with = grpc::DATA_LOSS; });
+  EXPECT_EQ(end_of_watch(*client, request), grpc::DATA_LOSS);
+  request.add_groups(FakePod::kGroups);
+  EXPECT_EQ(end_of_watch(*client, request), grpc::INVALID_ARGUMENT);
+  pod.change([](State& state) { state.token = "secret"; });
+  EXPECT_EQ(end_of_watch(*Client::open(pod.options()).value(), {}), grpc::UNAUTHENTICATED);
+}
+
+TEST(Watch, CanBeStoppedFromItsOwnCallback) {
+  FakePod pod(1);
+  const auto client = Client::open(pod.options()).value();
+  pod.change([](State& state) { state.servers[0].silent = true; });
+  std::atomic<int> calls = 0;
+  std::promise<void> stopped;
+  Watch watch;
+  watch = client->watch({}, {[&](const v1::Settled&) {
+                          watch = {};
+                          if (calls++ == 0) stopped.set_value();
+                        }});
+  pod.change([](State& state) { state.servers[0].silent = false; });
+  stopped.get_future().wait();
+  ASSERT_TRUE(
+      pod.wait_until([](const State& state) { return state.servers[0].open_watches == 0; }));
+  EXPECT_EQ(calls, 1);
+}
+
+TEST(Primaries, KnowsEachShardsOwnerAndEpochAcrossAMove) {
+  FakePod pod(2);
+  const auto client = Client::open(pod.options()).value();
+  const auto primaries = Primaries::follow(*client).value();
+  ASSERT_TRUE(primaries->wait_for(1, 60s));
+  pod.kill(0);
+  pod.settle_through(7);
+  ASSERT_TRUE(primaries->wait_for(7, 60s));
+  EXPECT_EQ(primaries->owner(10), (Primaries::Owner{FakePod::primary_in(7), 10, 7}));
+  EXPECT_EQ(primaries->owner(FakePod::kShards), std::nullopt);
+  EXPECT_EQ(primaries->wait_for(8, 1ms).error().error_code(), grpc::DEADLINE_EXCEEDED);
+}
+
+}  // namespace
+}  // namespace tenure::client
