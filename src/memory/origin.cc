@@ -3,7 +3,6 @@
 #include "base/planted.h"
 
 namespace tenure::memory {
-namespace {
 
 Origin origin_of(const Evidence& evidence) {
   const auto& [files, witness] = evidence;
@@ -26,8 +25,6 @@ Origin origin_of(const Evidence& evidence) {
       witness->incarnation == files.identity.incarnation && witness->mark == files.mark;
   return matches ? Origin::kKept : Origin::kOld;
 }
-
-}  // namespace
 
 Identity judge(const Evidence& evidence, Incarnation fresh) {
   const Identity& before = evidence.files.identity;

@@ -20,6 +20,7 @@ struct Identity {
   TENURE_FIELDS(incarnation, forebears, origin)
 };
 
+// Of files that exist, a later one is worse.
 enum class Condition : uint8_t {
   kMissing,  // There are no files.
   kSound,
@@ -44,6 +45,8 @@ struct Evidence {
   Files files;
   std::optional<Witness> witness;  // A power cut takes it.
 };
+
+Origin origin_of(const Evidence& evidence);
 
 // The identity to start with: that of the files, or else one with the incarnation `fresh`.
 Identity judge(const Evidence& evidence, Incarnation fresh);

@@ -1,0 +1,2 @@
+find_package(Threads REQUIRED)
+tenure_library(disk tenure_memory Threads::Threads)

@@ -1,0 +1,79 @@
+// One change to a memory, in the form that the witness and the journal share.
+#pragma once
+
+#include <optional>
+
+#include "fabric/disk/file.h"
+#include "memory/store.h"
+
+namespace tenure::disk {
+
+inline constexpr uint64_t kChangeHeadBytes = 32;
+// Also the longest piece that a FileStore takes.
+inline constexpr uint64_t kMaxChangeDataBytes = 1 << 20;
+
+struct Change {
+  enum class Kind : uint8_t {
+    kBuffer0 = 1,  // `data` is written at `offset` of that region.
+    kBuffer1,
+    kLog,
+    kKey,        // `data` is the space's highest key.
+    kLap,        // The witness goes on in its other half.
+    kLogSynced,  // The log was synced at the size `offset`. `data` is the stamp that it got.
+  };
+
+  static Change of_write(memory::Address to, ByteView data);
+  // These two refer to their last argument.
+  static Change of_key(memory::Space space, const memory::Key& key);
+  static Change of_log_synced(memory::Space space, uint64_t size, const uint64_t& stamp);
+
+  bool is_write() const { return kind <= Kind::kLog; }
+  memory::Address address() const;
+  memory::Key key() const;
+  uint64_t stamp() const;
+  uint64_t encoded_bytes() const { return kChangeHeadBytes + data.size(); }
+
+  Kind kind{};
+  memory::Space space;
+  uint64_t offset = 0;
+  ByteView data;
+  memory::Mark mark;  // Where in the witness it lay. 0 if it never did.
+  ByteView encoded;   // Set by parsing.
+};
+
+// `out` has room for encoded_bytes().
+void encode_change(const Change& change, char* out);
+void append_change(Bytes& out, const Change& change);
+// Appends a write of any length, as one or more changes.
+void append_write(Bytes& out, memory::Address to, ByteView data);
+
+// The change that these bytes start with, if it is sound and within every limit.
+std::optional<Change> parse_change(ByteView bytes);
+
+// Folds a run of sound changes into one number, which depends on their order.
+uint64_t extend_digest(uint64_t digest, ByteView encoded_changes);
+
+// Reads the changes in part of a file, a window at a time.
+class ChangeReader {
+ public:
+  ChangeReader(const File& file, uint64_t begin, uint64_t end)
+      : file_(file), offset_(begin), end_(end), window_offset_(begin) {}
+
+  uint64_t offset() const { return offset_; }
+  // Valid until the next call. Empty at the end, and at a change that is not sound.
+  std::optional<Change> next();
+  // Passes over a change that is not sound, if its length can be believed.
+  bool skip();
+
+ private:
+  ByteView look_ahead(uint64_t length);
+  std::optional<uint64_t> claimed_bytes();
+
+  const File& file_;
+  uint64_t offset_;
+  uint64_t end_;
+  uint64_t window_offset_;
+  Bytes window_;
+};
+
+}  // namespace tenure::disk

@@ -1,0 +1,145 @@
+#include "fabric/disk/file.h"
+
+#include <sys/file.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <system_error>
+#include <thread>
+
+#include "base/time.h"
+
+namespace tenure::disk {
+namespace {
+
+constexpr Duration kLockPause = 2ms;
+constexpr int kLockAttempts = 500;
+
+std::string last_error() { return std::generic_category().message(errno); }
+
+struct stat status_of(int descriptor) {
+  struct stat status {};
+  ::fstat(descriptor, &status);
+  return status;
+}
+
+Result<> make_directory(const std::filesystem::path& dir) {
+  std::error_code ignored;
+  if (dir.empty() || std::filesystem::exists(dir, ignored)) return {};
+  TENURE_DISK_TRY(make_directory(dir.parent_path()));
+  if (::mkdir(dir.c_str(), 0700) != 0 && errno != EEXIST) {
+    return fail("cannot create {}: {}", dir.string(), last_error());
+  }
+  return sync_directory(dir / "..");
+}
+
+}  // namespace
+
+Result<File> File::open(std::filesystem::path path, int flags) {
+  File file;
+  file.path_ = std::move(path);
+  // Without O_NONBLOCK, a pipe in a file's place would hang the host.
+  file.descriptor_ = ::open(file.path_.c_str(), flags | O_CLOEXEC | O_NONBLOCK, 0600);
+  if (file.descriptor_ < 0) return file.error("open");
+  const mode_t mode = status_of(file.descriptor_).st_mode;
+  if (!S_ISREG(mode) && !(flags & O_DIRECTORY)) {
+    return fail("{} is not a plain file; remove it", file.path_.string());
+  }
+  return file;
+}
+
+File& File::operator=(File&& other) noexcept {
+  std::swap(descriptor_, other.descriptor_);
+  std::swap(path_, other.path_);
+  return *this;
+}
+
+File::~File() {
+  if (descriptor_ >= 0) ::close(descriptor_);
+}
+
+uint64_t File::size() const { return status_of(descriptor_).st_size; }
+
+uint64_t File::allocated_bytes() const { return status_of(descriptor_).st_blocks * S_BLKSIZE; }
+
+Result<Bytes> File::read(uint64_t offset, uint64_t length) const {
+  Bytes bytes(length, '\0');
+  uint64_t done = 0;
+  while (done < length) {
+    const ssize_t count = ::pread(descriptor_, bytes.data() + done, length - done, offset + done);
+    if (count == 0) break;
+    if (count < 0 && errno != EINTR) return error("read");
+    if (count > 0) done += count;
+  }
+  bytes.resize(done);
+  return bytes;
+}
+
+Result<> File::write(uint64_t offset, ByteView bytes) const {
+  for (uint64_t done = 0; done < bytes.size();) {
+    const ssize_t count =
+        ::pwrite(descriptor_, bytes.data() + done, bytes.size() - done, offset + done);
+    if (count < 0 && errno != EINTR) return error("write");
+    if (count > 0) done += count;
+  }
+  return {};
+}
+
+Result<> File::resize(uint64_t size) const {
+  if (::ftruncate(descriptor_, size) != 0) return error("resize");
+  return {};
+}
+
+Result<> File::sync_data() const {
+  if (::fdatasync(descriptor_) != 0) return error("sync");
+  return {};
+}
+
+Result<> File::rename(std::filesystem::path to) {
+  if (::rename(path_.c_str(), to.c_str()) != 0) return error("rename");
+  path_ = std::move(to);
+  return {};
+}
+
+Result<> File::lock() const {
+  for (int attempt = 0; attempt < kLockAttempts; ++attempt) {
+    if (::flock(descriptor_, LOCK_EX | LOCK_NB) == 0) return {};
+    if (errno != EWOULDBLOCK) return error("lock");
+    std::this_thread::sleep_for(kLockPause);
+  }
+  return fail("{} is in use by a running memory host; stop that one first", path_.string());
+}
+
+tl::unexpected<std::string> File::error(std::string_view doing) const {
+  const std::string reason = last_error();
+  return fail("cannot {} {}: {}", doing, path_.string(), reason);
+}
+
+Result<> sync_directory(const std::filesystem::path& dir) {
+  const Result<File> file = File::open(dir, O_RDONLY | O_DIRECTORY);
+  if (!file) return tl::unexpected(file.error());
+  if (::fsync(file->descriptor()) != 0) return file->error("sync");
+  return {};
+}
+
+Result<File> lock_directory(const std::filesystem::path& dir) {
+  TENURE_DISK_TRY(make_directory(dir));
+  Result<File> file = File::open(dir, O_RDONLY | O_DIRECTORY);
+  if (file) TENURE_DISK_TRY(file->lock());
+  return file;
+}
+
+Result<Mapping> Mapping::map(uint64_t size, const File* shared_with) {
+  const int flags = shared_with ? MAP_SHARED : MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
+  void* start = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, flags,
+                       shared_with ? shared_with->descriptor() : -1, 0);
+  if (start == MAP_FAILED) return fail("cannot map {} bytes: {}", size, last_error());
+  return Mapping({static_cast<char*>(start), size});
+}
+
+Mapping::~Mapping() {
+  if (!bytes_.empty()) ::munmap(bytes_.data(), bytes_.size());
+}
+
+}  // namespace tenure::disk

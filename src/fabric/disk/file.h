@@ -1,0 +1,77 @@
+#pragma once
+
+#include <fcntl.h>
+
+#include <filesystem>
+#include <span>
+#include <utility>
+
+#include "base/bytes.h"
+#include "base/result.h"
+
+// Leaves the function with the error, if the result is one.
+#define TENURE_DISK_TRY(result)                                                         \
+  do {                                                                                  \
+    if (auto tried = (result); !tried) return tl::unexpected(std::move(tried.error())); \
+  } while (false)
+
+namespace tenure::disk {
+
+// An open file or directory. Its errors name its path.
+class File {
+ public:
+  // `flags` as for open(2). What it creates is for its owner alone. Anything but a plain file or a
+  // directory is an error.
+  static Result<File> open(std::filesystem::path path, int flags);
+
+  File() = default;
+  File(File&& other) noexcept { *this = std::move(other); }
+  File& operator=(File&& other) noexcept;
+  ~File();
+
+  int descriptor() const { return descriptor_; }
+  const std::filesystem::path& path() const { return path_; }
+  uint64_t size() const;
+  // What it takes on disk, which leaves out its holes.
+  uint64_t allocated_bytes() const;
+
+  // Yields fewer bytes where the file ends.
+  Result<Bytes> read(uint64_t offset, uint64_t length) const;
+  Result<> write(uint64_t offset, ByteView bytes) const;
+  Result<> resize(uint64_t size) const;
+  Result<> sync_data() const;
+  Result<> rename(std::filesystem::path to);
+  // Until it is closed. Waits a moment, since a host that was killed may not be quite gone.
+  Result<> lock() const;
+
+  // The error of a system call on this file that has just failed.
+  tl::unexpected<std::string> error(std::string_view doing) const;
+
+ private:
+  int descriptor_ = -1;
+  std::filesystem::path path_;
+};
+
+// Makes the names in a directory survive a power cut.
+Result<> sync_directory(const std::filesystem::path& dir);
+// Creates it if it is missing, durably. The lock lasts until the file is closed.
+Result<File> lock_directory(const std::filesystem::path& dir);
+
+// Memory from mmap(2).
+class Mapping {
+ public:
+  // Writable. Without a file, zeros that take RAM only where they are written.
+  static Result<Mapping> map(uint64_t size, const File* shared_with = nullptr);
+
+  Mapping(Mapping&& other) noexcept : bytes_(std::exchange(other.bytes_, {})) {}
+  ~Mapping();
+
+  std::span<char> bytes() const { return bytes_; }
+
+ private:
+  explicit Mapping(std::span<char> bytes) : bytes_(bytes) {}
+
+  std::span<char> bytes_;
+};
+
+}  // namespace tenure::disk

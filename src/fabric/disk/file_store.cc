@@ -1,0 +1,153 @@
+#include "fabric/disk/file_store.h"
+
+#include <algorithm>
+#include <csignal>
+#include <deque>
+#include <random>
+
+#include "fabric/disk/scribe_thread.h"
+
+namespace tenure::disk {
+namespace {
+
+using memory::Access;
+using memory::Address;
+using memory::Region;
+using memory::Space;
+
+Incarnation random_incarnation() {
+  std::random_device device;
+  return Incarnation(std::uniform_int_distribution<uint64_t>(1)(device));
+}
+
+// Serves keys and buffers from an image, and logs from their files with what is unsaved laid over.
+class WitnessedStore final : public FileStore {
+ public:
+  WitnessedStore(const Site& site, memory::Durability durability, memory::Identity identity,
+                 Findings findings, File lock, std::unique_ptr<Witness> witness,
+                 const Witness::Batch& unsaved, Wake wake)
+      : lock_(std::move(lock)),
+        durability_(durability),
+        identity_(std::move(identity)),
+        kept_(identity_ == findings.evidence.files.identity),
+        witness_(std::move(witness)),
+        image_(findings.image),
+        logs_(site.dir),
+        scribe_(site, durability, identity_, std::move(findings), *witness_),
+        thread_(scribe_, *witness_, durability, std::move(wake)) {
+    for (const Change& change : unsaved.changes) apply(change);
+  }
+
+  const memory::Identity& identity() const override { return identity_; }
+  memory::Origin found() const override { return kept_ ? memory::Origin::kKept : identity_.origin; }
+  std::string trouble() const override { return thread_.trouble(); }
+
+  uint32_t spaces() const override { return static_cast<uint32_t>(image_.spaces().size()); }
+
+  std::optional<memory::Key> highest_key(Space space) const override {
+    const Image::Entry* entry = image_.find(space);
+    return entry ? std::optional(entry->highest_key) : std::nullopt;
+  }
+
+  uint64_t size(Space space, Region region) const override {
+    const Image::Entry* entry = image_.find(space);
+    if (entry == nullptr) return 0;
+    return region == Region::kLog ? entry->log_bytes : buffer(*entry, region).size();
+  }
+
+  Access read(Address from, std::span<char> into) override {
+    if (from.region == Region::kLog) return read_log(from, into);
+    buffer(*image_.find(from.space), from.region).copy(into.data(), into.size(), from.offset);
+    return Access::kDone;
+  }
+
+  Access write(Address to, ByteView piece) override { return make(Change::of_write(to, piece)); }
+  Access raise_key(Space space, memory::Key key) override {
+    return make(Change::of_key(space, key));
+  }
+
+  memory::Durability durability() const override { return durability_; }
+  memory::Mark written() const override { return witness_->written(); }
+  memory::Mark synced() const override { return scribe_.synced(); }
+  void sync() override { thread_.hurry(); }
+  bool failing() const override { return thread_.failing(); }
+
+ private:
+  static const Bytes& buffer(const Image::Entry& entry, Region region) {
+    return entry.buffers[region == Region::kBuffer1];
+  }
+
+  Access make(Change change) {
+    if (failing()) return Access::kFailed;
+    const Access access = witness_->append(change);
+    if (access == Access::kDone) apply(change);
+    if (witness_->take_lap_ended() || access == Access::kBusy) thread_.hurry();
+    return access;
+  }
+
+  void apply(const Change& change) {
+    image_.apply(change);
+    if (change.kind != Change::Kind::kLog) return;
+    forget_saved();
+    unsaved_log_writes_.push_back(change);
+  }
+
+  void forget_saved() {
+    const memory::Mark saved = witness_->saved();
+    while (!unsaved_log_writes_.empty() && unsaved_log_writes_.front().mark < saved) {
+      unsaved_log_writes_.pop_front();
+    }
+  }
+
+  Access read_log(Address from, std::span<char> into) {
+    if (!scribe_.logs_current()) return Access::kFailed;
+    // First, so that a write which is saved during the read is still laid over it.
+    forget_saved();
+    if (const Access access = logs_.read(from, into); access != Access::kDone) return access;
+    for (const Change& change : unsaved_log_writes_) {
+      const uint64_t begin = std::max(from.offset, change.offset);
+      const uint64_t end = std::min(from.offset + into.size(), change.offset + change.data.size());
+      if (change.space != from.space || begin >= end) continue;
+      change.data.copy(into.data() + (begin - from.offset), end - begin, begin - change.offset);
+    }
+    return Access::kDone;
+  }
+
+  const File lock_;
+  const memory::Durability durability_;
+  const memory::Identity identity_;
+  const bool kept_;
+  const std::unique_ptr<Witness> witness_;
+  Image image_;
+  LogReader logs_;
+  std::deque<Change> unsaved_log_writes_;  // Their data lies in the witness.
+  Scribe scribe_;
+  ScribeThread thread_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<FileStore>> FileStore::open(const Site& site, memory::Durability durability,
+                                                   Wake wake) {
+  std::signal(SIGXFSZ, SIG_IGN);
+  TENURE_DISK_TRY(check_apart(site));
+  Result<File> lock = lock_directory(site.dir);
+  if (!lock) return tl::unexpected(lock.error());
+  Result<Findings> findings = inspect(site, [](const Change&) {});
+  if (!findings) return tl::unexpected(findings.error());
+  Result<std::unique_ptr<Witness>> witness = Witness::open(site);
+  if (!witness) return tl::unexpected(witness.error());
+
+  const memory::Evidence::Files& files = findings->evidence.files;
+  memory::Identity identity = memory::judge(findings->evidence, random_incarnation());
+  if (identity == files.identity) {
+    TENURE_DISK_TRY((*witness)->resume(findings->journal_mark, files.mark));
+  }
+  const Result<Witness::Batch> unsaved = (*witness)->unsaved(2 * Witness::kHalfBytes);
+  if (!unsaved) return tl::unexpected(unsaved.error());
+  return std::make_unique<WitnessedStore>(site, durability, std::move(identity),
+                                          std::move(*findings), std::move(*lock),
+                                          std::move(*witness), *unsaved, std::move(wake));
+}
+
+}  // namespace tenure::disk

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+
+#include "fabric/disk/change.h"
+
+namespace tenure::disk {
+
+// All of a memory but the contents of its logs. It does not grow with history.
+class Image {
+ public:
+  struct Entry {
+    memory::Key highest_key;
+    std::array<Bytes, 2> buffers;
+    uint64_t log_bytes = 0;
+  };
+
+  const absl::flat_hash_map<memory::Space, Entry>& spaces() const { return spaces_; }
+  const Entry* find(memory::Space space) const;
+
+  // A change to a space beyond kMaxSpaces, which only a forged file holds, is passed over.
+  void apply(const Change& change);
+  // Makes a log at least this long.
+  void extend_log(memory::Space space, uint64_t bytes);
+
+  // The changes that make these keys and buffers out of nothing.
+  Bytes snapshot() const;
+
+ private:
+  Entry* find_or_add(memory::Space space);
+
+  absl::flat_hash_map<memory::Space, Entry> spaces_;
+};
+
+}  // namespace tenure::disk

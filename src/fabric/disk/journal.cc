@@ -1,0 +1,78 @@
+#include "fabric/disk/journal.h"
+
+namespace tenure::disk {
+
+using memory::Condition;
+
+Result<Journal::Reading> Journal::read(const Site& site, const OnChange& on_change) {
+  std::error_code ignored;
+  if (!std::filesystem::exists(path(site), ignored)) return Reading{};
+  const Result<File> file = File::open(path(site), O_RDONLY);
+  if (!file) return tl::unexpected(file.error());
+  const Result<std::optional<Head>> label = read_label<Head>(site, kJournalMagic, *file);
+  TENURE_DISK_TRY(label);
+
+  const Head head = label->value_or(Head{.end = file->size()});
+  ChangeReader reader(*file, kLabelBytes, head.end);
+  uint64_t digest = 0;
+  uint64_t sound_end = kLabelBytes;
+  do {
+    while (const std::optional<Change> change = reader.next()) {
+      if (sound_end + change->encoded_bytes() == reader.offset()) sound_end = reader.offset();
+      digest = extend_digest(digest, change->encoded);
+      on_change(*change);
+    }
+  } while (reader.skip());
+
+  if (!*label || head.identity.incarnation == Incarnation{}) {
+    return Reading{Condition::kDamaged, head};
+  }
+  if (sound_end == head.end) {
+    return Reading{digest == head.digest ? Condition::kSound : Condition::kDamaged, head};
+  }
+  return Reading{sound_end < head.synced_end ? Condition::kDamaged : Condition::kTorn, head};
+}
+
+Result<Journal> Journal::create(const Site& site, memory::Identity identity, memory::Mark mark,
+                                bool complete, ByteView changes) {
+  Result<File> file = File::open(site.dir / "journal.new", O_WRONLY | O_CREAT | O_TRUNC);
+  if (!file) return tl::unexpected(file.error());
+  Journal journal(site, std::move(*file));
+  const uint64_t end = kLabelBytes + changes.size();
+  journal.head_ = {std::move(identity), mark, complete, end, end, extend_digest(0, changes)};
+  TENURE_DISK_TRY(journal.write_label());
+  TENURE_DISK_TRY(journal.file_.write(kLabelBytes, changes));
+  TENURE_DISK_TRY(journal.file_.sync_data());
+  TENURE_DISK_TRY(journal.file_.rename(path(site)));
+  TENURE_DISK_TRY(sync_directory(site.dir));
+  return journal;
+}
+
+Result<> Journal::append(ByteView changes, memory::Mark mark) {
+  TENURE_DISK_TRY(file_.write(head_.end, changes));
+  head_.end += changes.size();
+  head_.digest = extend_digest(head_.digest, changes);
+  head_.mark = mark;
+  return head_.complete ? commit() : write_label();
+}
+
+Result<> Journal::set_complete(bool complete) {
+  if (head_.complete == complete) return {};
+  head_.complete = complete;
+  return commit();
+}
+
+Result<> Journal::write_label() {
+  return file_.write(0, make_label(site_, kJournalMagic, encode(head_)));
+}
+
+// With a single sync, the label could reach the disk before the changes that it counts. Then damage
+// to the last changes that were acknowledged would look like a write that a power cut had torn.
+Result<> Journal::commit() {
+  if (head_.synced_end < head_.end) TENURE_DISK_TRY(file_.sync_data());
+  head_.synced_end = head_.end;
+  TENURE_DISK_TRY(write_label());
+  return file_.sync_data();
+}
+
+}  // namespace tenure::disk

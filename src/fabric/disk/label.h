@@ -1,0 +1,34 @@
+// The first sector of each of a memory's files. It says what the file is and whose it is. A disk
+// writes a sector whole or not at all, so a label that fails its checksum was damaged, not torn.
+#pragma once
+
+#include <optional>
+
+#include "base/codec.h"
+#include "fabric/disk/file.h"
+#include "fabric/disk/site.h"
+
+namespace tenure::disk {
+
+inline constexpr uint64_t kLabelBytes = 512;
+inline constexpr uint32_t kFormatVersion = 1;
+
+// Eight letters each.
+inline constexpr ByteView kJournalMagic = "tenure:J";
+inline constexpr ByteView kLogMagic = "tenure:L";
+inline constexpr ByteView kWitnessMagic = "tenure:W";
+
+Bytes make_label(const Site& site, ByteView magic, ByteView body);
+
+// The body, or nothing if the label is damaged or cannot be read. A sound label of another memory
+// or another version is an error.
+Result<std::optional<Bytes>> read_label_bytes(const Site& site, ByteView magic, const File& file);
+
+template <typename Body>
+Result<std::optional<Body>> read_label(const Site& site, ByteView magic, const File& file) {
+  return read_label_bytes(site, magic, file).map([](const std::optional<Bytes>& body) {
+    return body ? decode<Body>(*body) : std::nullopt;
+  });
+}
+
+}  // namespace tenure::disk

@@ -1,0 +1,73 @@
+// Each space's log is a sparse file: a label, and from kLogStart the bytes of the region.
+#pragma once
+
+#include <map>
+
+#include "fabric/disk/change.h"
+#include "fabric/disk/site.h"
+
+namespace tenure::disk {
+
+// A page, so that the region can be mapped.
+inline constexpr uint64_t kLogStart = 4096;
+
+std::filesystem::path log_path(const std::filesystem::path& dir, memory::Space space);
+// At most kMaxSpaces.
+std::vector<memory::Space> list_logs(const std::filesystem::path& dir);
+
+struct LogState {
+  uint64_t size = 0;  // Of the region.
+  // Rises each time that the log is synced, which shows up an old copy without reading it. 0 if it
+  // never was, or if its label is damaged.
+  uint64_t stamp = 0;
+};
+std::map<memory::Space, LogState> survey_logs(const Site& site);
+
+// Writes the logs. It syncs them only when the journal is about to forget their changes.
+class LogWriter {
+ public:
+  // Opens the logs that exist.
+  static Result<LogWriter> open(const Site& site);
+
+  // Adjacent writes are gathered, until flush().
+  Result<> write(const Change& change);
+  Result<> flush();
+  // Raises the stamp of each log that is not synced, and sets its pages on their way to the disk.
+  Result<> stamp();
+  // Follows stamp(). Yields a kLogSynced change for each log. After an error, any write since the
+  // last sync may be lost.
+  Result<Bytes> sync();
+
+ private:
+  struct Log {
+    File file;
+    uint64_t stamp = 0;
+    bool synced = false;
+    uint64_t gathered_offset = 0;
+    Bytes gathered;
+  };
+
+  explicit LogWriter(Site site) : site_(std::move(site)) {}
+  Result<> add(memory::Space space, uint64_t stamp);
+  static Result<> flush(Log& log);
+
+  Site site_;
+  std::map<memory::Space, Log> logs_;
+  bool names_synced_ = false;
+};
+
+// Reads the logs, and does not wait for the disk.
+class LogReader {
+ public:
+  explicit LogReader(std::filesystem::path dir) : dir_(std::move(dir)) {}
+
+  // Zeros where the file has nothing.
+  memory::Access read(memory::Address from, std::span<char> into);
+
+ private:
+  std::filesystem::path dir_;
+  std::map<memory::Space, File> files_;
+  uint32_t misses_in_a_row_ = 0;
+};
+
+}  // namespace tenure::disk

@@ -1,0 +1,71 @@
+#include "fabric/disk/scribe_thread.h"
+
+#include <csignal>
+
+namespace tenure::disk {
+namespace {
+
+// How long a change may stay only in the witness, and how often a failing disk is tried again.
+constexpr Duration kSavePause = 250ms;
+
+}  // namespace
+
+ScribeThread::ScribeThread(Scribe& scribe, const Witness& witness, memory::Durability durability,
+                           std::function<void()> wake)
+    : scribe_(scribe), witness_(witness), durability_(durability), wake_(std::move(wake)) {
+  note(scribe_.save());
+  thread_ = std::thread([this] { run(); });
+}
+
+ScribeThread::~ScribeThread() {
+  ring(stopping_);
+  thread_.join();
+  // If this fails, the witness has the rest, and the files do not claim a clean stop.
+  note(scribe_.stop());
+}
+
+std::string ScribeThread::trouble() const {
+  const std::lock_guard lock(mutex_);
+  return trouble_;
+}
+
+void ScribeThread::ring(bool& reason) {
+  std::unique_lock lock(mutex_);
+  if (std::exchange(reason, true)) return;
+  lock.unlock();
+  bell_.notify_one();
+}
+
+void ScribeThread::run() {
+  sigset_t all;
+  sigfillset(&all);
+  pthread_sigmask(SIG_BLOCK, &all, nullptr);
+  while (wait_for_work()) {
+    const memory::Mark goal = witness_.written();
+    do {
+      const memory::Mark before = scribe_.synced();
+      const bool changed = note(scribe_.save());
+      const bool synced = durability_ == memory::Durability::kDisk && scribe_.synced() != before;
+      if (changed || synced) wake_();
+      if (!failing() && note(scribe_.compact())) wake_();
+    } while (!failing() && witness_.saved() < goal);
+  }
+}
+
+bool ScribeThread::wait_for_work() {
+  std::unique_lock lock(mutex_);
+  bell_.wait_for(lock, kSavePause, [&] { return stopping_ || (hurried_ && !failing()); });
+  hurried_ = false;
+  return !stopping_;
+}
+
+// Returns whether the disk has begun or ceased to fail.
+bool ScribeThread::note(const Result<>& result) {
+  const bool fails = !result;
+  if (!fails && !failing()) return false;
+  const std::lock_guard lock(mutex_);
+  trouble_ = fails ? result.error() : "";
+  return failing_.exchange(fails, std::memory_order_acq_rel) != fails;
+}
+
+}  // namespace tenure::disk

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+#include <thread>
+
+#include "fabric/disk/scribe.h"
+
+namespace tenure::disk {
+
+// Runs a scribe on a thread of its own, so that the host's thread never waits for the disk.
+class ScribeThread {
+ public:
+  // Returns once the files are in order, or have failed to be. `wake` is as in FileStore.
+  ScribeThread(Scribe& scribe, const Witness& witness, memory::Durability durability,
+               std::function<void()> wake);
+  // Stops the scribe cleanly, if the disk allows.
+  ~ScribeThread();
+
+  // Asks for all that is written to be saved now.
+  void hurry() { ring(hurried_); }
+  bool failing() const { return failing_.load(std::memory_order_acquire); }
+  std::string trouble() const;
+
+ private:
+  void ring(bool& reason);
+  void run();
+  bool wait_for_work();
+  bool note(const Result<>& result);
+
+  Scribe& scribe_;
+  const Witness& witness_;
+  const memory::Durability durability_;
+  const std::function<void()> wake_;
+  std::atomic<bool> failing_ = false;
+
+  mutable std::mutex mutex_;  // Never held while the disk is waited for.
+  std::condition_variable bell_;
+  bool hurried_ = false;
+  bool stopping_ = false;
+  std::string trouble_;
+
+  std::thread thread_;
+};
+
+}  // namespace tenure::disk

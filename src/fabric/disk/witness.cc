@@ -1,0 +1,204 @@
+#include "fabric/disk/witness.h"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+
+namespace tenure::disk {
+namespace {
+
+using memory::Access;
+using memory::Mark;
+
+constexpr uint64_t kWrittenOffset = kLabelBytes;
+constexpr uint64_t kSavedOffset = kLabelBytes + 64;
+constexpr uint64_t kHalvesOffset = 4096;
+constexpr uint64_t kFileBytes = kHalvesOffset + 2 * Witness::kHalfBytes;
+
+// RAM is taken and given back in such steps. A half always keeps enough for an ordinary lap.
+constexpr uint64_t kStepBytes = 32 << 10;
+constexpr uint64_t kRestingBytes = 2 * Witness::kLapBytes;
+constexpr uint64_t kMaxReleaseBytes = 1 << 20;
+
+// A mark counts whole laps as if they had filled their half.
+uint64_t within_half(Mark mark) { return mark.value % Witness::kHalfBytes; }
+uint64_t half_of(Mark mark) { return mark.value / Witness::kHalfBytes % 2; }
+uint64_t room_after(Mark mark) { return Witness::kHalfBytes - within_half(mark); }
+Mark lap_start(Mark mark) { return mark - within_half(mark); }
+uint64_t offset_of(Mark mark) { return kHalvesOffset + mark.value % (2 * Witness::kHalfBytes); }
+
+Mark mark_after(const Change& change) {
+  const bool lap = change.kind == Change::Kind::kLap;
+  return change.mark + (lap ? room_after(change.mark) : change.encoded_bytes());
+}
+
+uint64_t whole_steps(uint64_t bytes) { return (bytes + kStepBytes - 1) / kStepBytes * kStepBytes; }
+
+Mark read_mark(const File& file, uint64_t offset) {
+  return Mark(Reader(file.read(offset, sizeof(uint64_t)).value_or(Bytes())).fixed<uint64_t>());
+}
+
+// Follows the changes as far as they are sound, which may be one beyond the count if the host was
+// killed just then. So a count that damage has lowered loses nothing.
+Mark replay(const File& file, Mark mark, const OnChange& on_change) {
+  for (bool next_lap = true; next_lap;) {
+    next_lap = false;
+    ChangeReader reader(file, offset_of(mark), offset_of(mark) + room_after(mark));
+    for (std::optional<Change> change; !next_lap && (change = reader.next());) {
+      if (change->mark != mark) break;
+      on_change(*change);
+      mark = mark_after(*change);
+      next_lap = within_half(mark) == 0;
+    }
+  }
+  return mark;
+}
+
+}  // namespace
+
+Result<std::optional<Witness::Testimony>> Witness::hear(const Site& site, const Journal::Head& head,
+                                                        const OnChange& on_change) {
+  std::error_code ignored;
+  if (!std::filesystem::exists(site.witness, ignored)) return std::nullopt;
+  const Result<File> file = File::open(site.witness, O_RDONLY);
+  if (!file) return tl::unexpected(file.error());
+  const auto incarnation = read_label<Incarnation>(site, kWitnessMagic, *file);
+  if (!incarnation) return tl::unexpected(incarnation.error());
+  if (!*incarnation) return std::nullopt;
+
+  Testimony testimony{**incarnation, read_mark(*file, kWrittenOffset), head.mark};
+  if (testimony.incarnation != head.identity.incarnation) return testimony;
+  const bool cut_short = file->size() < kFileBytes;
+  if (cut_short || head.mark >= read_mark(*file, kSavedOffset)) {
+    testimony.reached = replay(*file, head.mark, on_change);
+    testimony.damaged =
+        cut_short || testimony.reached < testimony.written || head.mark > testimony.written;
+    testimony.written = testimony.reached;
+  }
+  return testimony;
+}
+
+Result<std::unique_ptr<Witness>> Witness::open(const Site& site) {
+  std::error_code ignored;
+  std::filesystem::create_directories(site.witness.parent_path(), ignored);
+  Result<File> file = File::open(site.witness, O_RDWR | O_CREAT | O_NOFOLLOW);
+  if (!file) return tl::unexpected(file.error());
+  TENURE_DISK_TRY(file->lock());
+  if (file->size() < kFileBytes) {
+    // Made whole again, a witness that was cut short must not pass for a sound one.
+    if (file->size() >= kLabelBytes) TENURE_DISK_TRY(file->write(kWrittenOffset, Bytes(8, '\xff')));
+    TENURE_DISK_TRY(file->resize(kFileBytes));
+  }
+  if (::fallocate(file->descriptor(), 0, 0, kHalvesOffset) != 0) return file->error("make room in");
+  Result<Mapping> mapping = Mapping::map(kFileBytes, &*file);
+  if (!mapping) return tl::unexpected(mapping.error());
+  return std::unique_ptr<Witness>(new Witness(site, std::move(*file), std::move(*mapping)));
+}
+
+Witness::Witness(Site site, File file, Mapping mapping)
+    : site_(std::move(site)), file_(std::move(file)), mapping_(std::move(mapping)) {}
+
+Result<> Witness::start(Incarnation incarnation) {
+  TENURE_DISK_TRY(file_.write(0, Bytes(kHalvesOffset, '\0')));
+  if (!release(0, 0) || !release(1, 0)) return file_.error("empty");
+  return file_.write(0, make_label(site_, kWitnessMagic, encode(incarnation)));
+}
+
+Result<> Witness::resume(Mark saved, Mark written) {
+  publish(kWrittenOffset, written_, written);
+  publish(kSavedOffset, saved_, saved);
+  // An earlier run may have taken more RAM than these changes lie in.
+  const uint64_t other = 1 - half_of(written);
+  if (saved >= lap_start(written)) release(other, 0);
+  release(half_of(written), whole_steps(within_half(written)));
+  halves_ = {};
+  if (!reserve(written, kChangeHeadBytes)) return file_.error("make room in");
+  return {};
+}
+
+Access Witness::append(Change& change) {
+  // There is always room left for the change that ends a lap.
+  const uint64_t bytes = change.encoded_bytes() + kChangeHeadBytes;
+  const Mark mark = written();
+  const bool lap_is_over = within_half(mark) >= kLapBytes || !reserve(mark, bytes);
+  if (lap_is_over && within_half(mark) > 0 && saved() >= lap_start(mark)) end_lap();
+  if (!reserve(written(), bytes)) return saved() == written() ? Access::kFailed : Access::kBusy;
+
+  // What an earlier lap left behind this change must never be taken for the next one.
+  std::memset(at(offset_of(written()) + change.encoded_bytes()), 0, kChangeHeadBytes);
+  put(change);
+  return Access::kDone;
+}
+
+void Witness::put(Change& change) {
+  change.mark = written();
+  char* out = at(offset_of(change.mark));
+  encode_change(change, out);
+  change.data = ByteView(out + kChangeHeadBytes, change.data.size());
+  publish(kWrittenOffset, written_, mark_after(change));
+}
+
+void Witness::end_lap() {
+  halves_[half_of(written())].used_bytes = within_half(written());
+  Change lap{.kind = Change::Kind::kLap};
+  put(lap);
+  lap_ended_ = true;
+
+  // RAM goes back by degrees: bursts come again, and giving back much at once takes long.
+  const Half& half = halves_[half_of(written())];
+  const uint64_t needed = std::max(kRestingBytes, whole_steps(half.used_bytes));
+  if (half.reserved_bytes <= needed) return;
+  const uint64_t spare =
+      std::min(whole_steps((half.reserved_bytes - needed) / 8), kMaxReleaseBytes);
+  release(half_of(written()), half.reserved_bytes - spare);
+}
+
+// Touching a page that the storage has no room for would raise SIGBUS, so it is asked first.
+bool Witness::reserve(Mark from, uint64_t bytes) {
+  Half& half = halves_[half_of(from)];
+  if (within_half(from) + bytes <= half.reserved_bytes) return true;
+  if (bytes > room_after(from)) return false;
+  const uint64_t begin = offset_of(lap_start(from)) + half.reserved_bytes;
+  const uint64_t length = whole_steps(within_half(from) + bytes) - half.reserved_bytes;
+  if (::fallocate(file_.descriptor(), 0, begin, length) != 0) return false;
+  ::madvise(at(begin), length, MADV_POPULATE_WRITE);
+  half.reserved_bytes += length;
+  return true;
+}
+
+bool Witness::release(uint64_t half, uint64_t kept_bytes) {
+  halves_[half].reserved_bytes = kept_bytes;
+  return ::fallocate(file_.descriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                     kHalvesOffset + half * kHalfBytes + kept_bytes, kHalfBytes - kept_bytes) == 0;
+}
+
+Result<Witness::Batch> Witness::unsaved(uint64_t limit_bytes) const {
+  Batch batch{.end = saved()};
+  const Mark last = written();
+  for (uint64_t bytes = 0; batch.end < last && bytes < limit_bytes;) {
+    const std::optional<Change> change =
+        parse_change(ByteView(at(offset_of(batch.end)), room_after(batch.end)));
+    if (!change || change->mark != batch.end) {
+      return fail("the witness {} is damaged; restart this memory host", site_.witness.string());
+    }
+    batch.changes.push_back(*change);
+    batch.end = mark_after(*change);
+    bytes += change->encoded_bytes();
+  }
+  return batch;
+}
+
+void Witness::set_saved(Mark mark) { publish(kSavedOffset, saved_, mark); }
+
+void Witness::shrink() {
+  release(0, 0);
+  release(1, 0);
+}
+
+void Witness::publish(uint64_t file_offset, std::atomic<uint64_t>& copy, Mark mark) {
+  std::atomic_ref(*reinterpret_cast<uint64_t*>(at(file_offset)))
+      .store(mark.value, std::memory_order_release);
+  copy.store(mark.value, std::memory_order_release);
+}
+
+}  // namespace tenure::disk
