@@ -4,10 +4,7 @@
 
 #include "fabric/config.h"
 #include "fabric/gauges.h"
-
-namespace tenure::memory {
-class Host;
-}
+#include "memory/host.h"
 
 namespace tenure::fabric {
 
@@ -18,10 +15,15 @@ class HostDriver {
   static Result<std::unique_ptr<HostDriver>> open(const Config& config);
   ~HostDriver();
 
-  // Serves on this thread until stop(), and then stops the host cleanly.
+  // To make the host with.
+  memory::Host::OnReply on_reply();
+  // Serves on this thread until stop(). A host that a `tear` fault has hit kills the program.
   void run(memory::Host& host);
 
-  // From any thread, and safe in a signal handler.
+  // These may be called from any thread, and are safe in a signal handler.
+
+  // Has the host advanced soon, as it must be when its store has news.
+  void wake();
   void stop();
   const Gauges& gauges() const;
 

@@ -1,0 +1,148 @@
+#include "fabric/host_driver.h"
+
+#include <csignal>
+#include <functional>
+
+#include "fabric/clock.h"
+#include "fabric/link/listener.h"
+
+namespace tenure::fabric {
+namespace {
+
+// Between two looks at the links, so that a long write delays no heartbeat.
+constexpr uint64_t kTurnsPerStep = 64;
+constexpr size_t kMaxHeldRequests = 1024;
+constexpr Duration kHoldCheck = 1ms;
+constexpr Duration kCensusPeriod = 100ms;
+
+}  // namespace
+
+class HostDriver::Parts {
+ public:
+  explicit Parts(std::unique_ptr<Station> station)
+      : station(std::move(station)),
+        listener(*this->station, std::bind_front(&Parts::on_request, this)),
+        gauges_(*this->station->gauges),
+        faults_(this->station->faults),
+        self_(this->station->config.self) {}
+
+  void run(memory::Host& host) {
+    while (!stopping) station->loop.wait(step(host));
+  }
+
+  void send(memory::Sender to, const memory::Reply& reply) {
+    gauges_.requests_served.add();
+    if (faults_.lost(self_, to.server, Links::kMemory)) return;
+    Bytes payload;
+    payload.reserve(kUsualFrameBytes);
+    put(payload, reply);
+    listener.reply(to.server, to.route, std::move(payload), now_);
+  }
+
+  const std::unique_ptr<Station> station;
+  Listener listener;
+  std::atomic<bool> stopping = false;
+
+ private:
+  void on_request(Arrival request, Instant now) {
+    const Instant due = now + faults_.lateness(request.from, Role::kProcess);
+    if (!requests_.push(due, std::move(request))) gauges_.frames_dropped.add();
+  }
+
+  Instant step(memory::Host& host) {
+    now_ = clock_now();
+    if (faults_.tear_armed(self_)) host.tear_next_write();
+    if (!held_.empty()) land_released(host);
+    while (std::optional<Arrival> request = requests_.pop(now_)) {
+      if (request->frame.held && held_.size() < kMaxHeldRequests) {
+        faults_.count_held(request->from, +1);
+        held_.push_back(std::move(*request));
+      } else {
+        hand_over(*request, host);
+      }
+    }
+
+    const Instant due = host.advance(now_, kTurnsPerStep);
+    publish_counters(host);
+    if (host.dead()) {
+      faults_.catch_tear(self_);
+      raise(SIGKILL);
+    }
+    return std::min({due, requests_.next_due(), held_.empty() ? kNever : now_ + kHoldCheck});
+  }
+
+  void hand_over(const Arrival& arrival, memory::Host& host) {
+    if (auto request = decode<memory::Request>(arrival.frame.payload)) {
+      host.receive({arrival.from, arrival.route}, std::move(*request), now_);
+    } else {
+      station->complain(fmt::format("process {} sent a malformed request", arrival.from));
+    }
+  }
+
+  void land_released(memory::Host& host) {
+    for (Arrival& request : std::exchange(held_, {})) {
+      if (faults_.holding(request.from) ||
+          std::ranges::count(held_, request.from, &Arrival::from) > 0) {
+        held_.push_back(std::move(request));
+        continue;
+      }
+      hand_over(request, host);
+      host.advance(now_, std::numeric_limits<uint64_t>::max());
+      publish_counters(host);
+      faults_.count_held(request.from, -1);
+    }
+  }
+
+  // The host counts from its start, and the gauges from the pod's.
+  void publish_counters(const memory::Host& host) {
+    const memory::Counters& counters = host.counters();
+    gauges_.max_remote_accessors.raise_to(counters.max_remote_accessors);
+    gauges_.permission_changes.add(counters.permission_changes - published_.permission_changes);
+    gauges_.stale_writes_refused.add(counters.stale_writes_refused -
+                                     published_.stale_writes_refused);
+    gauges_.evictions.add(counters.evictions - published_.evictions);
+    gauges_.frames_dropped.add(counters.requests_dropped - published_.requests_dropped);
+    if (counters.attaches != published_.attaches || now_ >= next_census_) {
+      gauges_.remote_accessors.set(host.info().remote_accessors.size());
+      next_census_ = now_ + kCensusPeriod;
+    }
+    published_ = counters;
+  }
+
+  Gauges& gauges_;
+  Faults& faults_;
+  const ServerId self_;
+  Instant now_;
+  Inbox requests_;
+  std::vector<Arrival> held_;
+  memory::Counters published_;
+  Instant next_census_ = kLongAgo;
+};
+
+Result<std::unique_ptr<HostDriver>> HostDriver::open(const Config& config) {
+  auto station = Station::open(config, Role::kMemory);
+  if (!station) return tl::unexpected(station.error());
+  auto parts = std::make_unique<Parts>(std::move(*station));
+  if (auto listening = parts->listener.listen(); !listening) {
+    return tl::unexpected(listening.error());
+  }
+  return std::unique_ptr<HostDriver>(new HostDriver(std::move(parts)));
+}
+
+HostDriver::HostDriver(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
+HostDriver::~HostDriver() = default;
+
+memory::Host::OnReply HostDriver::on_reply() { return std::bind_front(&Parts::send, parts_.get()); }
+
+void HostDriver::run(memory::Host& host) { parts_->run(host); }
+
+void HostDriver::wake() { parts_->station->loop.wake(); }
+
+void HostDriver::stop() {
+  parts_->stopping = true;
+  wake();
+}
+
+const Gauges& HostDriver::gauges() const { return *parts_->station->gauges; }
+
+}  // namespace tenure::fabric

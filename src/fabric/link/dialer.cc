@@ -1,0 +1,126 @@
+#include "fabric/link/dialer.h"
+
+#include "fabric/clock.h"
+
+namespace tenure::fabric {
+namespace {
+
+constexpr Duration kRedialPause = 10ms;
+constexpr Duration kPauseAfterStranger = 500ms;
+constexpr Duration kEagerPatience = 25ms;
+constexpr Duration kPatience = 2s;
+constexpr Duration kLongestWaitForLink = 250ms;
+constexpr Duration kLongestIdle = 30s;
+
+bool greeting(const std::unique_ptr<Link>& link) {
+  return link && link->state() == Link::State::kGreeting;
+}
+
+}  // namespace
+
+Dialer::Dialer(Station& station, ServerId peer, Role role,
+               std::function<void(Arrival, Instant now)> arrived)
+    : station_(station),
+      peer_(peer),
+      role_(role),
+      handlers_{.opened = [this](Link& link) { adopt(link); }, .arrived = std::move(arrived)},
+      address_(station.config.servers.at(peer.value).of(role)),
+      waiting_(kLongestWaitForLink, station.gauges->frames_dropped) {}
+
+void Dialer::send(Frame frame, Instant now) {
+  used_at_ = now;
+  if (link_) {
+    link_->close_if_silent(now);
+    if (!link_->ended()) return link_->send(std::move(frame), now);
+    link_.reset();
+  }
+  // What waited in vain is dropped first, so that this frame gets an attempt of its own.
+  review(patient_, kPatience, now);
+  waiting_.push(std::move(frame), now);
+  pursue(now);
+}
+
+void Dialer::pursue(Instant now) {
+  review(patient_, kPatience, now);
+  review(eager_, greeting(eager_.link) ? kPatience : kEagerPatience, now);
+  waiting_.drop_old(now);
+  if (waiting_.empty()) return;
+
+  // A peer whose machine has answered is paused or busy, and more attempts would only pile up.
+  const bool answered = greeting(patient_.link) || greeting(eager_.link);
+  if (now >= next_dial_ && !answered) {
+    if (!patient_.link) {
+      dial(patient_, now);
+    } else if (!eager_.link && now - patient_.began >= kEagerPatience) {
+      dial(eager_, now);
+    }
+  }
+
+  if (waiting_.empty() || answered || std::exchange(pursuit_planned_, true)) return;
+  station_.loop.at(now + kRedialPause, [this] {
+    pursuit_planned_ = false;
+    pursue(clock_now());
+  });
+}
+
+void Dialer::review(Attempt& attempt, Duration patience, Instant now) {
+  if (!attempt.link) return;
+  if (attempt.link->ended()) {
+    const bool stranger = attempt.link->state() == Link::State::kRefused;
+    give_up(attempt.began + (stranger ? kPauseAfterStranger : kRedialPause));
+  } else if (now - attempt.began >= patience) {
+    attempt.link.reset();
+  }
+}
+
+void Dialer::dial(Attempt& attempt, Instant now) {
+  const SocketAddress* found = address_.get(now);
+  if (!found) {
+    if (!address_.trouble().empty()) station_.complain(address_.trouble());
+    return;
+  }
+
+  const Config& config = station_.config;
+  SocketAddress address = *found;
+  Descriptor socket;
+  if (config.rings && station_.on_this_machine(address)) {
+    const auto rings = SocketAddress::of_rings(config.pod, config.servers[peer_.value].of(role_));
+    socket = start_connecting(rings);
+    if (socket) address = rings;
+  }
+  if (!socket) socket = start_connecting(address);
+  if (!socket) return give_up(now + kRedialPause);
+
+  const Handshake::Terms terms{config.pod, peer_, role_,
+                               address.is_unix() ? Carrier::kRings : Carrier::kTcp};
+  attempt = {std::make_unique<Link>(station_, handlers_, std::move(socket), address,
+                                    Handshake::as_dialer(station_.key, terms, config.self)),
+             now};
+}
+
+// The peer is down. When it is back, it has no use for what was meant for its last life.
+void Dialer::give_up(Instant until) {
+  patient_.link.reset();
+  eager_.link.reset();
+  waiting_.drop_all();
+  next_dial_ = until;
+}
+
+void Dialer::adopt(Link& opened) {
+  link_ = std::move(&opened == patient_.link.get() ? patient_.link : eager_.link);
+  patient_.link.reset();
+  eager_.link.reset();
+  const Instant now = clock_now();
+  while (auto frame = waiting_.pop(now)) link_->send(std::move(*frame), now);
+  if (!std::exchange(idleness_watched_, true)) close_when_idle();
+}
+
+void Dialer::close_when_idle() {
+  station_.loop.at(used_at_ + kLongestIdle, [this] {
+    if (clock_now() < used_at_ + kLongestIdle) return close_when_idle();
+    link_.reset();
+    idleness_watched_ = false;
+  });
+}
+
+}  // namespace tenure::fabric

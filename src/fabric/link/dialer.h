@@ -1,0 +1,49 @@
+#pragma once
+
+#include "fabric/link/link.h"
+#include "fabric/peer_address.h"
+
+namespace tenure::fabric {
+
+// Gets frames to one peer. It has a link, or tries for one, only while there is something to send.
+class Dialer {
+ public:
+  // It must last for as long as the station's loop runs.
+  Dialer(Station& station, ServerId peer, Role role,
+         std::function<void(Arrival, Instant now)> arrived);
+
+  void send(Frame frame, Instant now);
+
+ private:
+  struct Attempt {
+    std::unique_ptr<Link> link;
+    Instant began = kLongAgo;
+  };
+
+  void pursue(Instant now);
+  void review(Attempt& attempt, Duration patience, Instant now);
+  void dial(Attempt& attempt, Instant now);
+  void give_up(Instant until);
+  void adopt(Link& opened);
+  void close_when_idle();
+
+  Station& station_;
+  const ServerId peer_;
+  const Role role_;
+  const Link::Handlers handlers_;
+  PeerAddress address_;
+
+  std::unique_ptr<Link> link_;
+  Instant used_at_ = kLongAgo;
+  bool idleness_watched_ = false;
+
+  // When packets are being lost, the kernel repeats a SYN only after a second. So one attempt gives
+  // a distant peer time to answer, while the other is made afresh every few tens of milliseconds.
+  Attempt patient_;
+  Attempt eager_;
+  Instant next_dial_ = kLongAgo;
+  bool pursuit_planned_ = false;
+  Backlog waiting_;
+};
+
+}  // namespace tenure::fabric

@@ -1,0 +1,62 @@
+// How a link begins. The dialer says hello, the listener answers with its own, and each proves that
+// it has the pod's secret by signing both. No I/O. The format is in docs/fabric.md.
+#pragma once
+
+#include <utility>
+
+#include "fabric/config.h"
+#include "fabric/key.h"
+
+namespace tenure::fabric {
+
+inline constexpr uint16_t kWireVersion = 1;
+
+enum class Carrier : uint8_t { kTcp, kRings };
+
+class Handshake {
+ public:
+  // Both ends must agree on these.
+  struct Terms {
+    PodId pod;
+    ServerId listener;
+    Role role;  // Of the listener. Only processes dial.
+    Carrier carrier;
+  };
+
+  static constexpr size_t kHelloBytes = 40;
+
+  static Handshake as_dialer(const Key& pod_key, Terms terms, ServerId self);
+  static Handshake as_listener(const Key& pod_key, Terms terms, uint32_t servers);
+
+  // How many bytes to feed next, at most. 0 once the peer has proved itself.
+  size_t wanted() const;
+  // Fails with what is wrong with the peer. Send the output even then, so that it can tell too.
+  Result<> feed(ByteView bytes);
+  Bytes take_output() { return std::exchange(output_, {}); }
+
+  bool dialing() const { return dialing_; }
+  Carrier carrier() const { return terms_.carrier; }
+  bool heard_hello() const { return input_.size() >= kHelloBytes; }
+
+  // Once nothing more is wanted.
+  ServerId peer() const { return dialing_ ? terms_.listener : dialer_; }
+  Key sending_key() const { return key_for("frames", dialing_); }
+  Key receiving_key() const { return key_for("frames", !dialing_); }
+
+ private:
+  Handshake(const Key& pod_key, Terms terms) : pod_key_(pod_key), terms_(terms) {}
+  void say_hello();
+  Result<> hear_hello();
+  Key key_for(ByteView purpose, bool of_dialer) const;
+
+  Key pod_key_;
+  Terms terms_;
+  bool dialing_ = false;
+  ServerId dialer_;
+  uint32_t servers_ = 0;
+  Bytes hello_;
+  Bytes input_;
+  Bytes output_;
+};
+
+}  // namespace tenure::fabric

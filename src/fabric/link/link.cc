@@ -1,0 +1,257 @@
+#include "fabric/link/link.h"
+
+#include "fabric/clock.h"
+
+namespace tenure::fabric {
+namespace {
+
+constexpr size_t kBatchBytes = 64 << 10;
+// One peer must not keep the loop from the others.
+constexpr int kBatchesPerTurn = 16;
+// With thousands of links, a buffer that once held a burst is not kept.
+constexpr size_t kKeptBufferBytes = 4 << 10;
+
+constexpr Duration kCheckPeriod = 40ms;
+// Well above a delayed acknowledgement, which takes 40 ms.
+constexpr Duration kLongestSilence = 120ms;
+
+}  // namespace
+
+Link::Link(Station& station, const Handlers& handlers, Descriptor socket,
+           const SocketAddress& address, Handshake handshake)
+    : station_(station),
+      handlers_(handlers),
+      socket_(std::move(socket)),
+      address_(address),
+      dialed_(handshake.dialing()),
+      same_machine_(station.on_this_machine(address)),
+      handshake_(std::make_unique<Handshake>(std::move(handshake))),
+      backlog_(kStaleAfter, station.gauges->frames_dropped) {
+  if (!dialed_) state_ = State::kGreeting;
+  watch_socket(dialed_ ? Poller::Interest::kInputOrRoom : Poller::Interest::kInput);
+}
+
+void Link::on_ready(int descriptor) {
+  if (state_ != State::kOpen) return greet();
+  if (!rings_) {
+    read_socket();
+    if (blocked()) flush();
+    return;
+  }
+  start_polling();
+  poll();
+  char byte = 0;
+  if (descriptor == socket_.get() && (recv(descriptor, &byte, 1, 0) >= 0 || !would_block())) {
+    close();
+  }
+}
+
+// ---- Opening and closing ----
+
+void Link::greet() {
+  if (state_ == State::kConnecting) {
+    state_ = State::kGreeting;
+    if (say(handshake_->take_output())) watch_socket(Poller::Interest::kInput);
+    return;
+  }
+  while (handshake_->wanted() > 0) {
+    std::array<char, Handshake::kHelloBytes> bytes;
+    const ssize_t size = receive_with(socket_, {bytes.data(), handshake_->wanted()}, offer_);
+    if (size < 0 && would_block()) return;
+    if (size <= 0) return close();
+
+    const Result<> heard = handshake_->feed({bytes.data(), static_cast<size_t>(size)});
+    const bool said = say(handshake_->take_output());
+    if (!heard) return refuse(heard.error());
+    if (!said) return;
+  }
+  open();
+}
+
+// A handshake is so short that a new socket always has room for it.
+bool Link::say(ByteView bytes) {
+  if (bytes.empty()) return true;
+  std::array<int, 3> offer{};
+  const bool offering =
+      dialed_ && handshake_->heard_hello() && handshake_->carrier() == Carrier::kRings;
+  if (offering) {
+    Result<Rings> rings = Rings::create();
+    if (!rings) {
+      station_.complain(rings.error());
+      close();
+      return false;
+    }
+    offer = rings_.emplace(std::move(*rings)).offer();
+  }
+  const ssize_t sent =
+      send_with(socket_, bytes, std::span(offer).first(offering ? offer.size() : 0));
+  if (offering) rings_->close_offer();
+  if (sent != static_cast<ssize_t>(bytes.size())) close();
+  return !ended();
+}
+
+void Link::open() {
+  if (handshake_->carrier() == Carrier::kTcp) {
+    writer_ = FrameWriter(handshake_->sending_key());
+    reader_ = FrameReader(handshake_->receiving_key());
+  } else if (!dialed_) {
+    Result<Rings> rings = Rings::join(std::exchange(offer_, {}));
+    if (!rings) return refuse(rings.error());
+    rings_.emplace(std::move(*rings));
+  }
+  if (rings_) {
+    if (!station_.loop.poller().watch(rings_->bell(), Poller::Interest::kBell, *this)) {
+      return close();
+    }
+    start_polling();
+  }
+  peer_ = handshake_->peer();
+  handshake_.reset();
+  state_ = State::kOpen;
+  count(+1);
+  station_.gauges->links_opened.add();
+  handlers_.opened(*this);
+}
+
+void Link::count(int change) {
+  station_.gauges->links.set(station_.links += change);
+  if (rings_) station_.gauges->ring_links.set(station_.ring_links += change);
+}
+
+void Link::refuse(std::string_view why) {
+  station_.refuse(address_, why);
+  close();
+  state_ = State::kRefused;
+}
+
+void Link::close() {
+  if (ended()) return;
+  if (state_ == State::kOpen) count(-1);
+  state_ = State::kClosed;
+  if (polled_) station_.loop.forget(*this);
+  if (rings_) station_.loop.poller().forget(rings_->bell());
+  station_.loop.poller().forget(socket_.get());
+  socket_ = {};
+  rings_.reset();
+  offer_.clear();
+  backlog_.drop_all();
+  Bytes().swap(stream_);
+  reader_ = FrameReader();
+}
+
+void Link::close_if_silent(Instant now) {
+  if (state_ != State::kOpen || rings_ || now - checked_at_ < kCheckPeriod) return;
+  checked_at_ = now;
+  const TcpHealth health = tcp_health(socket_);
+  if (!health.awaits_acknowledgement || all_acknowledged_at_ == kNever) all_acknowledged_at_ = now;
+  const Duration silence = std::min(now - all_acknowledged_at_, health.since_acknowledgement);
+  if (silence < kLongestSilence + 4 * health.round_trip) return;
+  discard_on_close(socket_);
+  close();
+}
+
+void Link::watch_socket(Poller::Interest interest) {
+  if (std::exchange(interest_, interest) == interest) return;
+  if (!station_.loop.poller().watch(socket_.get(), interest, *this)) close();
+}
+
+// ---- Rings ----
+
+void Link::start_polling() {
+  if (std::exchange(polled_, true)) return;
+  rings_->wake();
+  station_.loop.start_polling(*this);
+}
+
+bool Link::poll() {
+  const std::optional<bool> came = rings_->read([&](ByteView bytes) { take(bytes); });
+  if (!came || !input_) {
+    refuse(input_ ? "it damaged its rings" : input_.error());
+    return true;
+  }
+  const bool wrote = blocked() && flush();
+  if (rings_) rings_->notify();
+  return *came || wrote;
+}
+
+bool Link::rest() {
+  polled_ = !rings_->sleep(blocked());
+  if (polled_) rings_->wake();
+  return !polled_;
+}
+
+// ---- Receiving ----
+
+void Link::read_socket() {
+  std::array<char, kBatchBytes> bytes;
+  for (int batch = 0; batch < kBatchesPerTurn; ++batch) {
+    const ssize_t size = recv(socket_.get(), bytes.data(), bytes.size(), 0);
+    if (size < 0 && would_block()) return;
+    if (size <= 0) return close();
+    take({bytes.data(), static_cast<size_t>(size)});
+    if (!input_) return refuse(input_.error());
+    if (static_cast<size_t>(size) < bytes.size()) return;
+  }
+}
+
+void Link::take(ByteView bytes) {
+  if (!input_) return;
+  input_ = reader_.feed(bytes, [&](Frame frame) {
+    const Instant now = clock_now();
+    // A dialer hears only replies. They bear its own stamp, and may be late for a good reason.
+    if (!dialed_ && freshness_.stale(frame.stamp, frame.payload.size(), now)) {
+      return station_.gauges->frames_dropped.add();
+    }
+    handlers_.arrived({peer_, std::move(frame), dialed_ || same_machine_}, now);
+  });
+}
+
+// ---- Sending ----
+
+void Link::send(Frame frame, Instant now) {
+  if (frame.payload.size() > kMaxFrameBytes) {
+    station_.complain(fmt::format("dropped a frame of {} bytes; the most is {}",
+                                  frame.payload.size(), kMaxFrameBytes));
+    return station_.gauges->frames_dropped.add();
+  }
+  if (state_ != State::kOpen) return station_.gauges->frames_dropped.add();
+  if (blocked()) return backlog_.push(std::move(frame), now);
+  writer_.append(frame, stream_);
+  // The peer is woken from the loop, so that the stores to several rings overlap.
+  if (rings_) start_polling();
+  flush();
+}
+
+// Says whether any bytes left.
+bool Link::flush() {
+  size_t total = 0;
+  while (blocked() && total < kBatchesPerTurn * kBatchBytes) {
+    const ByteView rest = ByteView(stream_).substr(sent_, kBatchesPerTurn * kBatchBytes);
+    std::optional<size_t> size;
+    if (rings_) {
+      size = rings_->write(rest);
+    } else {
+      const ssize_t sent = ::send(socket_.get(), rest.data(), rest.size(), MSG_NOSIGNAL);
+      if (sent >= 0 || would_block()) size = std::max<ssize_t>(sent, 0);
+    }
+    if (!size) {
+      close();
+      return true;
+    }
+    total += *size;
+    sent_ += *size;
+    if (sent_ < stream_.size()) break;
+
+    sent_ = 0;
+    stream_.clear();
+    while (!backlog_.empty() && stream_.size() < kBatchBytes) {
+      if (const auto frame = backlog_.pop(clock_now())) writer_.append(*frame, stream_);
+    }
+  }
+  station_.gauges->bytes_sent.add(total);
+  if (!blocked() && stream_.capacity() > kKeptBufferBytes) stream_.shrink_to_fit();
+  if (!rings_) watch_socket(blocked() ? Poller::Interest::kInputOrRoom : Poller::Interest::kInput);
+  return total > 0;
+}
+
+}  // namespace tenure::fabric

@@ -1,0 +1,101 @@
+#include "fabric/link/listener.h"
+
+#include "fabric/clock.h"
+
+namespace tenure::fabric {
+namespace {
+
+constexpr int kAcceptsPerTurn = 16;
+constexpr Duration kPauseWhenExhausted = 20ms;
+
+// A route is the number of a link, and the low bits of a request's stamp, which last three days.
+constexpr int kStampBits = 48;
+constexpr uint64_t kStampMask = (uint64_t{1} << kStampBits) - 1;
+
+uint64_t ns_of(Instant stamp) { return stamp.time_since_epoch().count(); }
+
+}  // namespace
+
+Listener::Listener(Station& station, std::function<void(Arrival, Instant now)> arrived)
+    : station_(station),
+      arrived_(std::move(arrived)),
+      handlers_{.opened = std::bind_front(&Listener::adopt, this),
+                .arrived = std::bind_front(&Listener::on_arrival, this)} {}
+
+Listener::~Listener() {
+  station_.loop.poller().forget(tcp_.get());
+  station_.loop.poller().forget(unix_.get());
+}
+
+Result<> Listener::listen() {
+  // Rings first, or a neighbour that dials just now would settle for TCP. But if both are taken,
+  // the port is the one that an operator can do something about.
+  const Config& config = station_.config;
+  const Result<> rings =
+      config.rings ? listen_at(SocketAddress::of_rings(config.pod, station_.endpoint()), unix_)
+                   : Result<>();
+  const Result<> tcp = listen_at(station_.listen_address, tcp_);
+  return tcp ? rings : tcp;
+}
+
+Result<> Listener::listen_at(const SocketAddress& address, Descriptor& socket) {
+  Result<Descriptor> listening = listen_on(address);
+  if (!listening) return tl::unexpected(listening.error());
+  socket = std::move(*listening);
+  return station_.watch_for_input(socket, *this);
+}
+
+void Listener::on_arrival(Arrival arrival, Instant now) {
+  Accepted& from = accepted_.at(arrival.from);
+  from.last_stamp = std::max(from.last_stamp, arrival.frame.stamp);
+  arrival.route = uint64_t{from.number} << kStampBits | (ns_of(arrival.frame.stamp) & kStampMask);
+  arrived_(std::move(arrival), now);
+}
+
+void Listener::reply(ServerId process, uint64_t route, Bytes payload, Instant now) {
+  const Accepted& to = accepted_.at(process);
+  if (route >> kStampBits != to.number) return station_.gauges->frames_dropped.add();
+  const Instant stamp = to.last_stamp - Duration((ns_of(to.last_stamp) - route) & kStampMask);
+  to.link->send({.stamp = stamp, .payload = std::move(payload)}, now);
+}
+
+void Listener::on_ready(int descriptor) {
+  const bool rings = descriptor == unix_.get();
+  const Descriptor& listening = rings ? unix_ : tcp_;
+  const Handshake::Terms terms{station_.config.pod, station_.config.self, station_.role,
+                               rings ? Carrier::kRings : Carrier::kTcp};
+  std::erase_if(greeting_, [](const auto& link) { return link->ended(); });
+
+  for (int accepted = 0; accepted < kAcceptsPerTurn; ++accepted) {
+    SocketAddress address;
+    Descriptor socket = accept_from(listening, address);
+    if (!socket) {
+      if (!would_block() && errno != ECONNABORTED) pause(listening);
+      return;
+    }
+    if (greeting_.size() >= kMaxGreeting + station_.servers()) greeting_.erase(greeting_.begin());
+    greeting_.push_back(
+        std::make_unique<Link>(station_, handlers_, std::move(socket), address,
+                               Handshake::as_listener(station_.key, terms, station_.servers())));
+  }
+}
+
+// The socket stays ready for as long as accepting fails, and would keep the loop from sleeping.
+void Listener::pause(const Descriptor& socket) {
+  station_.complain(
+      fmt::format("cannot accept a link: {}; raise the limit on open files", last_error()));
+  greeting_.clear();
+  station_.loop.poller().forget(socket.get());
+  station_.loop.at(clock_now() + kPauseWhenExhausted, [this, &socket] {
+    if (!station_.watch_for_input(socket, *this)) pause(socket);
+  });
+}
+
+void Listener::adopt(Link& opened) {
+  const auto found = std::ranges::find(greeting_, &opened, &std::unique_ptr<Link>::get);
+  Accepted& accepted = accepted_[opened.peer()];
+  accepted = {std::move(*found), static_cast<uint16_t>(accepted.number + 1)};
+  greeting_.erase(found);
+}
+
+}  // namespace tenure::fabric

@@ -1,0 +1,97 @@
+#include "fabric/loop.h"
+
+#include <sys/eventfd.h>
+
+#include "base/check.h"
+#include "fabric/clock.h"
+
+namespace tenure::fabric {
+namespace {
+
+// How often a loop asks the kernel about its descriptors while it spins, and while it has work.
+constexpr Duration kKernelPeriod = 10us;
+constexpr Duration kBusyKernelPeriod = 100us;
+// Going to sleep costs more than waiting this long awake.
+constexpr Duration kNotWorthSleeping = 3us;
+// A turn of the spin that took this long was interrupted by another program.
+constexpr Duration kPreempted = 500us;
+constexpr Duration kLongestSleep = 1h;
+
+}  // namespace
+
+Loop::Loop(Poller poller, Descriptor bell, bool may_spin, Counter& sleeps)
+    : poller_(std::move(poller)), bell_(std::move(bell)), sleeps_(sleeps), policy_(may_spin) {
+  TENURE_CHECK(poller_.watch(bell_.get(), Poller::Interest::kBell, *this));
+}
+
+void Loop::forget(Polled& polled) {
+  // It may be in the middle of being polled, so the list must keep its shape.
+  std::ranges::replace(polled_, &polled, static_cast<Polled*>(nullptr));
+}
+
+void Loop::wait(Instant until) {
+  const Instant start = clock_now();
+  if (!timers_.empty()) until = std::min(until, timers_.begin()->first);
+
+  if (!spin(start, until)) {
+    sleep(until);
+    policy_.on_work(kernel_asked_at_ - start);
+  }
+
+  while (!timers_.empty() && timers_.begin()->first <= clock_now()) {
+    timers_.extract(timers_.begin()).mapped()();
+  }
+}
+
+void Loop::wake() {
+  woken_ = true;
+  if (asleep_.exchange(false)) eventfd_write(bell_.get(), 1);
+}
+
+bool Loop::look(Instant now) {
+  bool worked = woken_.load(std::memory_order_relaxed) && woken_.exchange(false);
+  for (size_t i = 0; i < polled_.size(); ++i) worked |= polled_[i] && polled_[i]->poll();
+
+  // A loop that is about to sleep will ask then. One that always has work must not put it off.
+  const Duration unasked = now - kernel_asked_at_;
+  const bool spinning = policy_.window(now) > Duration::zero();
+  if (worked ? unasked >= kBusyKernelPeriod : spinning && unasked >= kKernelPeriod) {
+    kernel_asked_at_ = now;
+    worked |= poller_.poll(Duration::zero());
+  }
+  return worked;
+}
+
+// Returns false if it is time to sleep, or `until` has come.
+bool Loop::spin(Instant start, Instant until) {
+  Instant now = start;
+  while (!look(now)) {
+    const Duration window = policy_.window(now);
+    const Duration near = std::max(kNotWorthSleeping, std::min(window, SpinPolicy::kShortest));
+    if (now >= until || (now - start >= window && until - now > near)) return false;
+
+    const Instant before = std::exchange(now, clock_now());
+    if (now - before >= kPreempted) policy_.on_preempted(now);
+  }
+  return true;
+}
+
+void Loop::sleep(Instant until) {
+  const Instant now = clock_now();
+  Duration longest = until <= now ? Duration::zero() : std::min(until - now, kLongestSleep);
+  if (longest == Duration::zero()) {
+    if (now - kernel_asked_at_ < kBusyKernelPeriod) return;
+  } else {
+    std::erase_if(polled_, [](Polled* polled) { return !polled || polled->rest(); });
+    asleep_ = true;
+    if (woken_ || !polled_.empty()) longest = Duration::zero();
+    sleeps_.add();
+  }
+
+  poller_.poll(longest);
+  asleep_.store(false, std::memory_order_relaxed);
+  kernel_asked_at_ = clock_now();
+  woken_.exchange(false);
+}
+
+}  // namespace tenure::fabric

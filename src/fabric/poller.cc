@@ -1,0 +1,65 @@
+#include "fabric/poller.h"
+
+#include <sys/epoll.h>
+
+#include <array>
+#include <vector>
+
+#include "fabric/descriptor.h"
+
+namespace tenure::fabric {
+
+struct Poller::State {
+  Descriptor epoll;
+  std::vector<Watcher*> watchers;  // By descriptor.
+};
+
+Poller::Poller(std::unique_ptr<State> state) : state_(std::move(state)) {}
+Poller::Poller(Poller&&) noexcept = default;
+Poller::~Poller() = default;
+
+Result<Poller> Poller::open() {
+  Descriptor epoll(epoll_create1(EPOLL_CLOEXEC));
+  epoll_event event{};
+  const timespec at_once{};
+  if (!epoll || epoll_pwait2(epoll.get(), &event, 1, &at_once, nullptr) < 0) {
+    return fail("cannot use epoll: {}; Tenure needs Linux 5.11 or later", last_error());
+  }
+  return Poller(std::make_unique<State>(State{std::move(epoll), {}}));
+}
+
+bool Poller::watch(int descriptor, Interest interest, Watcher& watcher) {
+  std::vector<Watcher*>& watchers = state_->watchers;
+  if (watchers.size() <= static_cast<size_t>(descriptor)) watchers.resize(descriptor + 1);
+
+  epoll_event event{.events = EPOLLIN, .data = {.fd = descriptor}};
+  if (interest == Interest::kInputOrRoom) event.events |= EPOLLOUT;
+  if (interest == Interest::kBell) event.events |= EPOLLET;
+  const int change = watchers[descriptor] ? EPOLL_CTL_MOD : EPOLL_CTL_ADD;
+  if (epoll_ctl(state_->epoll.get(), change, descriptor, &event) != 0) return false;
+  watchers[descriptor] = &watcher;
+  return true;
+}
+
+void Poller::forget(int descriptor) {
+  std::vector<Watcher*>& watchers = state_->watchers;
+  if (static_cast<size_t>(descriptor) >= watchers.size() || !watchers[descriptor]) return;
+  watchers[descriptor] = nullptr;
+  epoll_ctl(state_->epoll.get(), EPOLL_CTL_DEL, descriptor, nullptr);
+}
+
+bool Poller::poll(Duration longest) {
+  const timespec timeout{.tv_sec = longest / 1s, .tv_nsec = (longest % 1s).count()};
+  std::array<epoll_event, 256> events;
+  const int ready =
+      epoll_pwait2(state_->epoll.get(), events.data(), events.size(), &timeout, nullptr);
+  // After a pause, what came meanwhile must be seen before any timeout is.
+  if (ready < 0 && errno == EINTR) return poll(Duration::zero());
+  for (int i = 0; i < ready; ++i) {
+    const int descriptor = events[i].data.fd;
+    if (Watcher* watcher = state_->watchers[descriptor]) watcher->on_ready(descriptor);
+  }
+  return ready > 0;
+}
+
+}  // namespace tenure::fabric

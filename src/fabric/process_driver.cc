@@ -1,0 +1,133 @@
+#include "fabric/process_driver.h"
+
+#include "fabric/clock.h"
+#include "fabric/task_queue.h"
+#include "fabric/transport.h"
+
+namespace tenure::fabric {
+namespace {
+
+// A flood of calls must not keep a step from ending, since seals and heartbeats leave only then.
+constexpr Duration kTaskBudget = 1ms;
+constexpr Duration kThawCheck = 1ms;
+
+}  // namespace
+
+class ProcessDriver::Parts final : private pod::Observer {
+ public:
+  Parts(std::unique_ptr<Station> station, const pod::Layout& layout, const pod::Tuning& tuning,
+        pod::Observer& observer)
+      : station(std::move(station)),
+        transport(*this->station),
+        observer_(observer),
+        posted_at_(layout.groups(), kNever),
+        node_(layout, tuning, self(), random_number(), read_clocks(), transport, *this) {}
+
+  void run() {
+    while (!stopping) {
+      const Instant due = step();
+      // The `hold` fault has caught this step's writes, and the lab is about to pause the program.
+      while (station->faults.frozen(self()) && !stopping) {
+        station->loop.wait(clock_now() + kThawCheck);
+      }
+      station->loop.wait(tasks.empty() ? std::min(due, transport.next_due()) : kLongAgo);
+    }
+    tasks.close();
+    while (!tasks.empty()) step();
+  }
+
+  const std::unique_ptr<Station> station;
+  Transport transport;
+  TaskQueue<Task> tasks{kMaxWaitingTasks};
+  std::atomic<bool> stopping = false;
+
+ private:
+  ServerId self() const { return station->config.self; }
+
+  Now read_clocks() const {
+    return {clock_now(), std::chrono::system_clock::now() + station->faults.skew(self())};
+  }
+
+  Instant step() {
+    // What was heard of may not be due yet, and a step would only be in its way.
+    if (tasks.empty() && clock_now() < std::min(step_due_, transport.next_due())) return step_due_;
+
+    const Now now = read_clocks();
+    node_.begin_step(now);
+    transport.deliver(
+        now.instant,
+        {[&](ServerId memory, memory::Reply reply) { node_.on_reply(memory, std::move(reply)); },
+         [&](ServerId process, ByteView message) { node_.on_message(process, message); }});
+    while (!tasks.empty()) {
+      tasks.pop()(node_);
+      if (clock_now() - now.instant > kTaskBudget) break;
+    }
+    step_due_ = node_.end_step();
+    if (std::exchange(new_ballot_, false)) publish_ballots();
+    return step_due_;
+  }
+
+  void on_event(pod::Event event, GroupId group, std::string_view detail) override {
+    Gauges& gauges = *station->gauges;
+    gauges.count_of(event).add();
+    if (event == pod::Event::kRecordPosted) {
+      posted_at_.at(group.value) = clock_now();
+    } else if (event == pod::Event::kRecordDecided) {
+      const Instant posted = std::exchange(posted_at_.at(group.value), kNever);
+      if (posted != kNever) gauges.commit.record(clock_now() - posted);
+    } else if (event == pod::Event::kBallot || event == pod::Event::kLeading) {
+      new_ballot_ = true;
+    }
+    observer_.on_event(event, group, detail);
+  }
+
+  void publish_ballots() {
+    auto& ballots = station->gauges->ballots;
+    for (const pod::GroupStatus& group : node_.led_groups()) {
+      if (group.id.value < ballots.size()) ballots[group.id.value].raise_to(group.ballot);
+    }
+  }
+
+  pod::Observer& observer_;
+  std::vector<Instant> posted_at_;  // By group, of the record in flight.
+  bool new_ballot_ = false;
+  Instant step_due_ = kLongAgo;
+  pod::Node node_;
+};
+
+Result<std::unique_ptr<ProcessDriver>> ProcessDriver::open(const Config& config,
+                                                           const pod::Layout& layout,
+                                                           const pod::Tuning& tuning,
+                                                           pod::Observer& observer) {
+  if (config.servers.size() != layout.servers()) {
+    return fail("the pod has {} servers but {} addresses; give each server one", layout.servers(),
+                config.servers.size());
+  }
+  auto station = Station::open(config, Role::kProcess);
+  if (!station) return tl::unexpected(station.error());
+  auto parts = std::make_unique<Parts>(std::move(*station), layout, tuning, observer);
+  if (auto listening = parts->transport.listen(); !listening) {
+    return tl::unexpected(listening.error());
+  }
+  return std::unique_ptr<ProcessDriver>(new ProcessDriver(std::move(parts)));
+}
+
+ProcessDriver::ProcessDriver(std::unique_ptr<Parts> parts) : parts_(std::move(parts)) {}
+ProcessDriver::~ProcessDriver() = default;
+
+void ProcessDriver::run() { parts_->run(); }
+
+bool ProcessDriver::submit(Task task) {
+  if (!parts_->tasks.push(std::move(task))) return false;
+  parts_->station->loop.wake();
+  return true;
+}
+
+void ProcessDriver::stop() {
+  parts_->stopping = true;
+  parts_->station->loop.wake();
+}
+
+const Gauges& ProcessDriver::gauges() const { return *parts_->station->gauges; }
+
+}  // namespace tenure::fabric

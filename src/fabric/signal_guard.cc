@@ -1,0 +1,108 @@
+#include "fabric/signal_guard.h"
+
+#include <utility>
+
+#include "base/check.h"
+#include "fabric/link/handshake.h"
+
+namespace tenure::fabric {
+namespace {
+
+constexpr size_t kMaxAwaitingTicket = 4;
+
+}  // namespace
+
+struct SignalGuard::Header {
+  enum class Kind : uint64_t { kSignal, kTicket };
+
+  Kind kind;
+  uint32_t from;
+  uint32_t to;
+  uint64_t ticket;
+  uint64_t number;
+  int64_t stamp_ns;  // A ticket bears the stamp of the signal that it answers.
+};
+
+SignalGuard::SignalGuard(const Key& pod_key, ServerId self, uint32_t servers, Instant now)
+    : key_(pod_key.derive(fmt::format("signals of version {}", kWireVersion))),
+      self_(self),
+      servers_(servers),
+      started_(now),
+      ticket_(random_number() | 1) {
+  static_assert(sizeof(Header) + pod::kMaxSignalBytes + kTagBytes == kMaxDatagramBytes);
+}
+
+Bytes SignalGuard::wrap(ServerId to, Frame signal) {
+  TENURE_CHECK(signal.payload.size() <= pod::kMaxSignalBytes);
+  Sending& sending = sending_[to];
+  if (sending.ticket != 0) sending.recent.clear();
+  if (sending.recent.size() == kMaxAwaitingTicket) sending.recent.erase(sending.recent.begin());
+  return wrap_next(to, sending, sending.recent.emplace_back(std::move(signal)));
+}
+
+Bytes SignalGuard::wrap_next(ServerId to, Sending& sending, const Frame& signal) const {
+  return sign({Header::Kind::kSignal, self_.value, to.value, sending.ticket, ++sending.number,
+               signal.stamp.time_since_epoch().count()},
+              signal.payload);
+}
+
+Bytes SignalGuard::sign(const Header& header, ByteView payload) const {
+  Bytes datagram;
+  datagram.reserve(sizeof header + payload.size() + kTagBytes);
+  put_fixed(datagram, header);
+  const Tag tag = key_.sign(datagram.append(payload));
+  datagram.append(tag.data(), tag.size());
+  return datagram;
+}
+
+SignalGuard::Verdict SignalGuard::unwrap(ByteView datagram, Instant now) {
+  if (datagram.size() < sizeof(Header) + kTagBytes) return Forged{};
+  const ByteView covered = datagram.substr(0, datagram.size() - kTagBytes);
+  if (!key_.verify(covered, datagram.substr(covered.size()))) return Forged{};
+
+  Reader in(covered);
+  const auto header = in.fixed<Header>();
+  if (header.to != self_.value || header.from >= servers_) return Forged{};
+  return header.kind == Header::Kind::kSignal ? on_signal(header, in.rest(), now)
+                                              : on_ticket(header, now);
+}
+
+SignalGuard::Verdict SignalGuard::on_signal(const Header& header, ByteView payload, Instant now) {
+  const ServerId from(header.from);
+  Receiving& receiving = receiving_[from];
+  if (header.ticket != ticket_) {
+    // The sender may have restarted, and its clock with it.
+    receiving.freshness = {};
+    const Header ticket{Header::Kind::kTicket, self_.value,    from.value, ticket_,
+                        receiving.number,      header.stamp_ns};
+    return Answer{from, {sign(ticket, "")}};
+  }
+  if (header.number <= receiving.number) return Useless{};
+  receiving.number = header.number;
+  const Instant stamp = stamp_from(header.stamp_ns);
+  if (receiving.freshness.stale(stamp, payload.size(), now)) return Useless{};
+  return Arrival{from, Frame{.stamp = stamp, .payload = Bytes(payload)}};
+}
+
+SignalGuard::Verdict SignalGuard::on_ticket(const Header& header, Instant now) {
+  const ServerId from(header.from);
+  Sending& sending = sending_[from];
+  const Instant asked = stamp_from(header.stamp_ns);
+  if (header.ticket == sending.ticket || asked < started_ || asked > now ||
+      asked <= sending.ticket_as_of) {
+    return Useless{};
+  }
+  sending.ticket = header.ticket;
+  sending.ticket_as_of = asked;
+  sending.number = std::max(sending.number, header.number);
+
+  Answer again{from, {}};
+  for (const Frame& signal : std::exchange(sending.recent, {})) {
+    // What went to a peer that was down is not news any more.
+    if (signal.stamp < asked || now - signal.stamp > kStaleAfter) continue;
+    again.datagrams.push_back(wrap_next(from, sending, signal));
+  }
+  return again;
+}
+
+}  // namespace tenure::fabric

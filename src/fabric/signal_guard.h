@@ -1,0 +1,63 @@
+// Keeps datagrams from being forged or replayed, without a connection or a clock. No I/O.
+//
+// A process draws a random ticket when it starts, and takes only signed signals that bear it, each
+// numbered above the sender's last. It answers a signed signal that lacks the ticket with the
+// ticket and that last number, and the sender sends again. The format is in docs/fabric.md.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <variant>
+
+#include "fabric/inbox.h"
+#include "fabric/key.h"
+#include "pod/world.h"
+
+namespace tenure::fabric {
+
+class SignalGuard {
+ public:
+  static constexpr size_t kMaxDatagramBytes = 40 + pod::kMaxSignalBytes + kTagBytes;
+
+  // What a datagram turns out to be.
+  struct Forged {};
+  struct Useless {};  // Repeated, overtaken or stale.
+  struct Answer {
+    ServerId to;
+    std::vector<Bytes> datagrams;
+  };
+  using Verdict = std::variant<Forged, Useless, Answer, Arrival>;
+
+  SignalGuard(const Key& pod_key, ServerId self, uint32_t servers, Instant now);
+
+  Bytes wrap(ServerId to, Frame signal);
+  Verdict unwrap(ByteView datagram, Instant now);
+
+ private:
+  struct Header;
+  struct Sending {
+    uint64_t ticket = 0;
+    uint64_t number = 0;
+    Instant ticket_as_of = kLongAgo;
+    std::vector<Frame> recent;  // To send again if the ticket turns out to be wrong.
+  };
+  struct Receiving {
+    uint64_t number = 0;
+    Freshness freshness;
+  };
+
+  Bytes sign(const Header& header, ByteView payload) const;
+  Bytes wrap_next(ServerId to, Sending& sending, const Frame& signal) const;
+  Verdict on_signal(const Header& header, ByteView payload, Instant now);
+  Verdict on_ticket(const Header& header, Instant now);
+
+  const Key key_;
+  const ServerId self_;
+  const uint32_t servers_;
+  const Instant started_;
+  const uint64_t ticket_;
+  absl::flat_hash_map<ServerId, Sending> sending_;
+  absl::flat_hash_map<ServerId, Receiving> receiving_;
+};
+
+}  // namespace tenure::fabric

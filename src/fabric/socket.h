@@ -1,0 +1,60 @@
+// Sockets that never block, and their addresses.
+#pragma once
+
+#include <sys/socket.h>
+
+#include <span>
+#include <vector>
+
+#include "fabric/config.h"
+#include "fabric/descriptor.h"
+
+namespace tenure::fabric {
+
+struct SocketAddress {
+  sockaddr_storage storage{};
+  socklen_t size = sizeof storage;
+
+  enum class Lookup { kNever, kMayBlock };
+  // Prefers IPv4 where a name has both kinds.
+  static Result<SocketAddress> resolve(const Endpoint& endpoint, Lookup lookup);
+  // Where the program at this endpoint offers rings: an abstract name, which dies with its socket.
+  static SocketAddress of_rings(PodId pod, const Endpoint& endpoint);
+
+  const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage); }
+  sockaddr* get() { return reinterpret_cast<sockaddr*>(&storage); }
+  bool is_unix() const { return storage.ss_family == AF_UNIX; }
+  bool is_loopback() const;
+  bool same_host(const SocketAddress& other) const;
+  std::string text() const;
+};
+
+Result<Descriptor> listen_on(const SocketAddress& address);
+Result<Descriptor> bind_datagrams(const SocketAddress& address);
+
+// These yield no descriptor if they fail, and leave the reason in errno.
+Descriptor start_connecting(const SocketAddress& address);
+Descriptor accept_from(const Descriptor& listening, SocketAddress& peer);
+
+// Whether the last call failed only because it would have had to wait.
+inline bool would_block() { return errno == EAGAIN || errno == EINTR; }
+
+// As send and recv, but with descriptors, which only a Unix socket carries.
+ssize_t send_with(const Descriptor& socket, ByteView bytes, std::span<const int> descriptors);
+ssize_t receive_with(const Descriptor& socket, std::span<char> bytes,
+                     std::vector<Descriptor>& descriptors);
+
+// What the kernel knows of the machine at the other end of a TCP connection.
+struct TcpHealth {
+  bool awaits_acknowledgement = false;
+  Duration since_acknowledgement{};
+  Duration round_trip{};
+};
+TcpHealth tcp_health(const Descriptor& socket);
+// When the socket is closed, what it has not yet delivered will never be.
+void discard_on_close(const Descriptor& socket);
+
+// Lifts the limit on open descriptors, and has the kernel's table hold this many from now on.
+void make_room_for_descriptors(int expected);
+
+}  // namespace tenure::fabric

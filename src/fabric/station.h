@@ -1,0 +1,41 @@
+#pragma once
+
+#include <memory>
+
+#include "fabric/config.h"
+#include "fabric/faults.h"
+#include "fabric/gauges.h"
+#include "fabric/key.h"
+#include "fabric/loop.h"
+#include "fabric/socket.h"
+
+namespace tenure::fabric {
+
+// What all the parts of one program's fabric share.
+struct Station {
+  static Result<std::unique_ptr<Station>> open(const Config& config, Role role);
+
+  uint32_t servers() const { return static_cast<uint32_t>(config.servers.size()); }
+  const Endpoint& endpoint() const { return config.servers[config.self.value].of(role); }
+  bool on_this_machine(const SocketAddress& peer) const;
+  Result<> watch_for_input(const Descriptor& socket, Poller::Watcher& watcher);
+
+  // Logs a warning, but not often, since a stranger may cause as many as it likes.
+  void complain(std::string_view complaint);
+  // Counts a stranger, too.
+  void refuse(const SocketAddress& peer, std::string_view why);
+
+  const Config config;
+  const Role role;
+  const Key key;
+  const SocketAddress own_address;
+  const SocketAddress listen_address;
+  const GaugeFile gauges;
+  Faults faults;
+  Loop loop;
+  uint32_t links = 0;  // Open now.
+  uint32_t ring_links = 0;
+  Instant next_complaint = kLongAgo;
+};
+
+}  // namespace tenure::fabric

@@ -1,0 +1,102 @@
+#include "fabric/transport.h"
+
+#include <functional>
+
+#include "fabric/clock.h"
+
+namespace tenure::fabric {
+namespace {
+
+bool writes_a_record(const memory::Request& request) {
+  return std::ranges::any_of(request.ops, [](const memory::Op& op) {
+    const auto* write = std::get_if<memory::Write>(&op.verb);
+    return write && write->guard && write->to.region <= memory::Region::kBuffer1;
+  });
+}
+
+}  // namespace
+
+Transport::Transport(Station& station)
+    : station_(station),
+      gauges_(*station.gauges),
+      self_(station.config.self),
+      listener_(station, std::bind_front(&Transport::on_message, this)),
+      signals_(station, std::bind_front(&Transport::on_message, this)) {
+  for (auto& dialers : dialers_) dialers.resize(station.servers());
+}
+
+Result<> Transport::listen() {
+  return listener_.listen().and_then([&] { return signals_.listen(); });
+}
+
+Dialer& Transport::dialer_for(ServerId server, Role role) {
+  std::unique_ptr<Dialer>& dialer = dialers_[static_cast<size_t>(role)][server.value];
+  if (!dialer) {
+    const auto arrived = role == Role::kMemory ? &Transport::on_reply : &Transport::on_message;
+    dialer = std::make_unique<Dialer>(station_, server, role, std::bind_front(arrived, this));
+  }
+  return *dialer;
+}
+
+// A Node may have a server's id from a peer's bytes, so one that the pod lacks is merely silent.
+bool Transport::reaches(ServerId server, Links links) const {
+  return server.value < station_.servers() && !station_.faults.lost(self_, server, links);
+}
+
+void Transport::post(ServerId memory, memory::Request request) {
+  const Instant now = clock_now();
+  gauges_.requests_posted.add();
+  Faults& faults = station_.faults;
+  if (faults.hold_armed(self_) && writes_a_record(request)) faults.catch_hold(self_);
+  if (!reaches(memory, Links::kMemory)) return;
+
+  Frame frame{.stamp = now, .held = faults.holding(self_)};
+  frame.payload.reserve(kUsualFrameBytes);
+  put(frame.payload, request);
+  dialer_for(memory, Role::kMemory).send(std::move(frame), now);
+}
+
+void Transport::send(ServerId process, Bytes message) {
+  gauges_.messages_sent.add();
+  if (!reaches(process, Links::kMessages)) return;
+  const Instant now = clock_now();
+  dialer_for(process, Role::kProcess).send({.stamp = now, .payload = std::move(message)}, now);
+}
+
+void Transport::signal(ServerId process, Bytes message) {
+  gauges_.signals_sent.add();
+  if (!reaches(process, Links::kMessages)) return;
+  signals_.send(process, {.stamp = clock_now(), .payload = std::move(message)});
+}
+
+void Transport::on_reply(Arrival reply, Instant now) {
+  const Instant floor = std::min(reply.frame.stamp, now) + station_.config.memory_cost;
+  const Instant due = std::max(floor, now) + station_.faults.lateness(reply.from, Role::kMemory);
+  if (!replies_.push(due, std::move(reply))) gauges_.frames_dropped.add();
+}
+
+void Transport::on_message(Arrival message, Instant now) {
+  // From another machine, all that is known is that it was not sent after it arrived.
+  const Instant sent = message.same_clock ? std::min(message.frame.stamp, now) : now;
+  const Instant due = std::max(sent + station_.config.message_cost, now) +
+                      station_.faults.lateness(message.from, Role::kProcess);
+  if (!messages_.push(due, std::move(message))) gauges_.frames_dropped.add();
+}
+
+void Transport::deliver(Instant now, Receiver receiver) {
+  while (const std::optional<Arrival> arrival = replies_.pop(now)) {
+    std::optional<memory::Reply> reply = decode<memory::Reply>(arrival->frame.payload);
+    if (!reply) {
+      station_.complain(fmt::format("memory {} sent a malformed reply", arrival->from));
+      continue;
+    }
+    gauges_.memory_op.record(now - arrival->frame.stamp);
+    receiver.reply(arrival->from, std::move(*reply));
+  }
+  while (const std::optional<Arrival> arrival = messages_.pop(now)) {
+    if (arrival->same_clock) gauges_.message.record(now - arrival->frame.stamp);
+    receiver.message(arrival->from, arrival->frame.payload);
+  }
+}
+
+}  // namespace tenure::fabric

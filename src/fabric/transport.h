@@ -1,0 +1,47 @@
+#pragma once
+
+#include "fabric/link/dialer.h"
+#include "fabric/link/listener.h"
+#include "fabric/signal_port.h"
+#include "pod/world.h"
+
+namespace tenure::fabric {
+
+// A process's end of the fabric: it takes what a Node sends, and has what the Node is due. It adds
+// the injected costs and faults, and measures what it really delivers.
+class Transport final : public pod::Network {
+ public:
+  struct Receiver {
+    absl::FunctionRef<void(ServerId memory, memory::Reply)> reply;
+    absl::FunctionRef<void(ServerId process, ByteView)> message;
+  };
+
+  // It must last for as long as the station's loop runs.
+  explicit Transport(Station& station);
+  Result<> listen();
+
+  void post(ServerId memory, memory::Request request) override;
+  void send(ServerId process, Bytes message) override;
+  void signal(ServerId process, Bytes message) override;
+
+  // Hands over all that is due by `now`.
+  void deliver(Instant now, Receiver receiver);
+  Instant next_due() const { return std::min(replies_.next_due(), messages_.next_due()); }
+
+ private:
+  Dialer& dialer_for(ServerId server, Role role);
+  bool reaches(ServerId server, Links links) const;
+  void on_reply(Arrival reply, Instant now);
+  void on_message(Arrival message, Instant now);
+
+  Station& station_;
+  Gauges& gauges_;
+  const ServerId self_;
+  Inbox replies_;
+  Inbox messages_;
+  Listener listener_;
+  SignalPort signals_;
+  std::array<std::vector<std::unique_ptr<Dialer>>, 2> dialers_;  // By role and server.
+};
+
+}  // namespace tenure::fabric

@@ -1,0 +1,1 @@
+tenure_tests(fabric tenure_fabric)
