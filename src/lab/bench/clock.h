@@ -23,6 +23,7 @@ inline Instant instant_of(WallTime time) {
 inline double in_ms(Duration span) {
   return std::chrono::duration<double, std::milli>(span).count();
 }
+inline double in_us(Duration span) { return in_ms(span) * 1000; }
 inline double in_seconds(Duration span) { return std::chrono::duration<double>(span).count(); }
 
 }  // namespace tenure::bench

@@ -27,9 +27,10 @@ class Client {
 
   virtual void propose(const pod::ProposeCall& call, Done done) = 0;
   virtual void read(const pod::ReadCall& call, Done done) = 0;
-  // Watches every group as proto/tenure.proto says, until the client is destroyed. `settled` may
+  // Watches these groups as proto/tenure.proto says, until the client is destroyed. `settled` may
   // block, and then the client must stop reading.
-  virtual void watch(Epoch from, std::function<void(pod::Settled)> settled) = 0;
+  virtual void watch(Epoch from, std::span<const GroupId> groups,
+                     std::function<void(pod::Settled)> settled) = 0;
 };
 
 // One of a server's two programs.
@@ -60,12 +61,17 @@ class Machines {
   // Starts a program that has ended. May take a millisecond.
   virtual Result<> start(Target target) = 0;
 
+  // How a program really is. Without it, a crash goes unnoticed and no outage is ever certain.
+  enum class State { kRunning, kStopped, kEnded };
+  virtual State state(Target) { return State::kRunning; }
+
   // What follows is needed only by the faults that use it.
 
   // Copies a running program's disk, for Back::kOld. May be slow.
   virtual Result<> copy_disk(Target) { return fail("this system cannot come back old"); }
-  // Makes a memory die within its next write, or a process stop once its next writes are held.
+  // Makes a memory die within its next write, or a process freeze once its next writes are held.
   virtual Result<> set_trap(Target) { return fail("this system cannot tear or hold a write"); }
+  virtual bool trap_sprung(Target) { return false; }
   // Returns whether the trap caught a write, once any held writes have landed. May be slow.
   virtual bool clear_trap(Target) { return false; }
   // Replaces all disturbances.

@@ -1,0 +1,209 @@
+#include "lab/bench/check/group_checker.h"
+
+#include <algorithm>
+
+#include "lab/bench/clock.h"
+
+namespace tenure::bench {
+
+GroupChecker::GroupChecker(const Geometry& geometry, GroupId group, Spill& spill,
+                           Violations& violations)
+    : geometry_(geometry),
+      group_(group),
+      violations_(violations),
+      history_(spill, geometry.shards_in(group.value), geometry.first_epoch),
+      answered_settled_(geometry.shards_in(group.value)),
+      clock_lead_(geometry.clock_error) {}
+
+const GroupChecker::Offer* GroupChecker::Instance::standing(Value value) const {
+  const auto offer = std::ranges::find(offers, value, &Offer::value);
+  return offer == offers.end() || offer->refused ? nullptr : &*offer;
+}
+
+GroupChecker::Instance& GroupChecker::open_instance(Epoch epoch, uint32_t index) {
+  return open_.try_emplace(epoch, last_open_size_).first->second[index];
+}
+
+void GroupChecker::on_conditions(const Conditions& conditions, Instant at) {
+  clock_lead_ = geometry_.clock_error + conditions.clock_lead[group_.value];
+  if (!conditions.in_outage[group_.value]) {
+    outage_since_.reset();
+  } else if (!outage_since_) {
+    outage_since_ = at;
+  }
+}
+
+void GroupChecker::on_offer(Epoch epoch, uint32_t index, Value value, bool at_once, Instant at) {
+  if (epoch < history_.next()) return;  // It cannot win, and its answer must match the history.
+  open_instance(epoch, index).offers.push_back({.value = value, .sent = at, .at_once = at_once});
+}
+
+void GroupChecker::on_refusal(Epoch epoch, uint32_t index, Value value) {
+  if (epoch >= history_.next()) {
+    for (Offer& offer : open_instance(epoch, index).offers) offer.refused |= offer.value == value;
+  } else if (history_.holds(epoch) && history_.value_at(epoch, index) == value) {
+    violations_.add(Rule::kValidity, "shard {} epoch {} decided {}, and then refused it",
+                    shard_at(index), epoch, to_text(value));
+  }
+}
+
+void GroupChecker::on_decision(Epoch epoch, uint32_t index, Value value, bool as_newest,
+                               Instant at) {
+  if (epoch < history_.first()) return;
+  if (history_.holds(epoch)) {
+    return check_agreement(epoch, index, history_.value_at(epoch, index), value);
+  }
+  Instance& instance = open_instance(epoch, index);
+  if (!instance.told) instance.told = value;
+  check_agreement(epoch, index, *instance.told, value);
+
+  const Offer* offer = instance.standing(value);
+  if (as_newest || !offer || !offer->at_once) {
+    check_seal_time(epoch, at);
+    answered_settled_[index] = std::max(answered_settled_[index], epoch);
+  } else if (outage_since_ && offer->sent > *outage_since_) {
+    violations_.add(Rule::kMajority, "shard {} epoch {} was decided without a memory majority",
+                    shard_at(index), epoch);
+  }
+}
+
+void GroupChecker::check_seal_time(Epoch epoch, Instant at) {
+  if (epoch > geometry_.epoch_at(at + clock_lead_)) {
+    violations_.add(Rule::kTick, "group {} sealed epoch {} when the clock was in epoch {}", group_,
+                    epoch, geometry_.epoch_at(at));
+  } else if (outage_since_ && geometry_.tick_of(epoch) - clock_lead_ > *outage_since_) {
+    violations_.add(Rule::kMajority,
+                    "group {} sealed epoch {}, which ticked {:.1f} ms after it lost its majority",
+                    group_, epoch, in_ms(geometry_.tick_of(epoch) - *outage_since_));
+  }
+}
+
+void GroupChecker::check_agreement(Epoch epoch, uint32_t index, Value earlier, Value later) {
+  if (earlier == later) return;
+  violations_.add(Rule::kAgreement, "shard {} epoch {} was {}, and later {}", shard_at(index),
+                  epoch, to_text(earlier), to_text(later));
+}
+
+// For a value that differs from that of the epoch before.
+void GroupChecker::check_validity(Epoch epoch, uint32_t index, Value value,
+                                  const Instance* instance) {
+  if (instance && instance->standing(value)) return;
+  if (value.tag == 0) {
+    if (value.primary == ownership::kNoPrimary) return;
+    const auto candidates = geometry_.candidates_of(shard_at(index));
+    if (candidates.empty() ? static_cast<uint32_t>(value.primary) < geometry_.servers()
+                           : std::ranges::count(candidates, value.primary) > 0) {
+      return;
+    }
+  }
+  violations_.add(Rule::kValidity,
+                  "shard {} epoch {} decided {}, which is no standing proposal and no failover",
+                  shard_at(index), epoch, to_text(value));
+}
+
+void GroupChecker::on_watched(uint32_t watcher, const pod::Settled& settled, Instant at) {
+  Stream& stream = streams_[watcher];
+  if (stream.values.empty()) {
+    stream = {history_.first(), std::vector(history_.newest().size(), kUnknown)};
+  }
+  if (settled.epoch != stream.next) {
+    return violations_.add(Rule::kWatchOrder, "watcher {} got epoch {} of group {}, not epoch {}",
+                           watcher, settled.epoch, group_, stream.next);
+  }
+  const std::vector<Assignment> changes = advance(stream, settled);
+  if (settled.epoch == history_.first() && changes.size() != stream.values.size()) {
+    violations_.add(Rule::kWatchOrder, "watcher {} began group {} with {} of its {} shards",
+                    watcher, group_, changes.size(), stream.values.size());
+  }
+  if (history_.holds(settled.epoch)) return compare_with_history(settled.epoch, changes, stream);
+  check_seal_time(settled.epoch, at);
+  extend_history(changes);
+}
+
+// Returns what has really changed, in order of index.
+std::vector<Assignment> GroupChecker::advance(Stream& stream, const pod::Settled& settled) {
+  std::vector<Assignment> listed(settled.shards.size());
+  for (size_t i = 0; i < listed.size(); ++i) {
+    listed[i] = {settled.shards[i] / geometry_.groups, {settled.primaries[i], settled.tags[i]}};
+  }
+  if (!std::ranges::is_sorted(listed, {}, &Assignment::index)) {
+    std::ranges::sort(listed, {}, &Assignment::index);
+  }
+  if (const auto twins = std::ranges::unique(listed, {}, &Assignment::index); !twins.empty()) {
+    violations_.add(Rule::kForm, "epoch {} of group {} lists a shard twice", settled.epoch, group_);
+    listed.erase(twins.begin(), twins.end());
+  }
+  std::erase_if(listed, [&](Assignment one) { return stream.values[one.index] == one.value; });
+  for (const Assignment& change : listed) stream.values[change.index] = change.value;
+  ++stream.next;
+  return listed;
+}
+
+void GroupChecker::compare_with_history(Epoch epoch, std::span<const Assignment> changes,
+                                        Stream& stream) {
+  if (std::ranges::equal(changes, history_.changes_in(epoch))) return;
+  for (uint32_t index = 0; index < stream.values.size(); ++index) {
+    // Set right, so that the stream's later epochs are judged by themselves.
+    const Value earlier = history_.value_at(epoch, index);
+    check_agreement(epoch, index, earlier, std::exchange(stream.values[index], earlier));
+  }
+}
+
+void GroupChecker::extend_history(std::span<const Assignment> changes) {
+  const Epoch epoch = history_.next();
+  history_.append(changes);
+  const OpenEpoch open = std::move(open_[epoch]);
+  open_.erase(epoch);
+  last_open_size_ = open.size();
+
+  for (const auto& [index, instance] : open) {
+    if (instance.told) check_agreement(epoch, index, *instance.told, history_.newest()[index]);
+  }
+  // A pod that ran before the bench came holds values of other clients.
+  if (epoch == history_.first() && epoch > Epoch(1)) return;
+  for (const Assignment& change : changes) {
+    const auto instance = open.find(change.index);
+    check_validity(epoch, change.index, change.value,
+                   instance == open.end() ? nullptr : &instance->second);
+  }
+}
+
+void GroupChecker::finish() {
+  // Any earlier epoch may have taken the value, and the later ones left it unchanged.
+  absl::flat_hash_map<uint32_t, Instance> so_far;
+  for (const auto& [epoch, open] : open_) {
+    for (const auto& [index, instance] : open) {
+      Instance& all = so_far[index];
+      all.offers.insert(all.offers.end(), instance.offers.begin(), instance.offers.end());
+      const Value last = history_.newest()[index];
+      if (!instance.told || *instance.told == last) continue;
+      if (last == kUnknown && history_.first() > Epoch(1)) continue;
+      check_validity(epoch, index, *instance.told, &all);
+    }
+  }
+}
+
+bool GroupChecker::known_decided(Epoch epoch, uint32_t index) const {
+  if (epoch <= known_settled(index)) return true;
+  const auto open = open_.find(epoch);
+  if (open == open_.end()) return false;
+  const auto instance = open->second.find(index);
+  return instance != open->second.end() && instance->second.told;
+}
+
+Epoch GroupChecker::known_settled(uint32_t index) const {
+  const bool watched = history_.next() > history_.first();
+  return std::max(answered_settled_[index], watched ? history_.next() - 1 : Epoch(0));
+}
+
+std::vector<GroupChecker::Unwatched> GroupChecker::unwatched() const {
+  std::vector<Unwatched> decisions;
+  for (const auto& [epoch, open] : open_) {
+    for (const auto& [index, instance] : open) {
+      if (instance.told) decisions.push_back({epoch, index, *instance.told});
+    }
+  }
+  return decisions;
+}
+
+}  // namespace tenure::bench

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <map>
+
+#include "lab/bench/check/history.h"
+#include "lab/bench/check/violations.h"
+#include "lab/bench/events.h"
+
+namespace tenure::bench {
+
+// Checks all that clients send to one group and hear from it, in the order in which it happened.
+// Watches fill the history. What is said of a later epoch is kept until a watch gets there.
+class GroupChecker {
+ public:
+  // A decision that was told for an epoch which no watch has reached.
+  struct Unwatched {
+    Epoch epoch;
+    uint32_t index;
+    Value value;
+  };
+
+  GroupChecker(const Geometry& geometry, GroupId group, Spill& spill, Violations& violations);
+
+  void on_conditions(const Conditions& conditions, Instant at);
+  void on_offer(Epoch epoch, uint32_t index, Value value, bool at_once, Instant at);
+  void on_refusal(Epoch epoch, uint32_t index, Value value);
+  // With `as_newest`, the answer also says that the epoch is settled.
+  void on_decision(Epoch epoch, uint32_t index, Value value, bool as_newest, Instant at);
+  // `settled` must be well formed.
+  void on_watched(uint32_t watcher, const pod::Settled& settled, Instant at);
+  // Judges what can be judged of the decisions that no watch has reached.
+  void finish();
+
+  // By what clients have been told so far.
+  bool known_decided(Epoch epoch, uint32_t index) const;
+  Epoch known_settled(uint32_t index) const;
+
+  GroupId group() const { return group_; }
+  uint32_t shard_at(uint32_t index) const { return index * geometry_.groups + group_.value; }
+  const History& history() const { return history_; }
+  std::vector<Unwatched> unwatched() const;
+
+ private:
+  struct Offer {
+    Value value;
+    Instant sent;
+    bool at_once = false;
+    bool refused = false;
+  };
+  struct Instance {
+    absl::InlinedVector<Offer, 2> offers;
+    std::optional<Value> told;
+    // The offer of this value, unless there is none or it was refused.
+    const Offer* standing(Value value) const;
+  };
+  using OpenEpoch = absl::flat_hash_map<uint32_t, Instance>;
+  struct Stream {
+    Epoch next;
+    std::vector<Value> values;
+  };
+
+  Instance& open_instance(Epoch epoch, uint32_t index);
+  void check_seal_time(Epoch epoch, Instant at);
+  void check_agreement(Epoch epoch, uint32_t index, Value earlier, Value later);
+  void check_validity(Epoch epoch, uint32_t index, Value value, const Instance* instance);
+  std::vector<Assignment> advance(Stream& stream, const pod::Settled& settled);
+  void compare_with_history(Epoch epoch, std::span<const Assignment> changes, Stream& stream);
+  void extend_history(std::span<const Assignment> changes);
+
+  const Geometry& geometry_;
+  GroupId group_;
+  Violations& violations_;
+  History history_;
+  std::map<Epoch, OpenEpoch> open_;
+  std::map<uint32_t, Stream> streams_;   // By watcher.
+  std::vector<Epoch> answered_settled_;  // By index: the newest that an answer showed settled.
+  size_t last_open_size_ = 0;
+  std::optional<Instant> outage_since_;
+  Duration clock_lead_;
+};
+
+}  // namespace tenure::bench

@@ -1,0 +1,41 @@
+#pragma once
+
+#include "base/ids.h"
+#include "lab/bench/check/spill.h"
+#include "ownership/value.h"
+
+namespace tenure::bench {
+
+using ownership::Assignment;
+using ownership::Value;
+
+// What every shard holds before the first epoch, which therefore changes them all.
+inline constexpr Value kUnknown{.primary = -2};
+
+// Every value of one group that clients have been told, in an unbroken run of epochs.
+class History {
+ public:
+  History(Spill& spill, uint32_t shards, Epoch first);
+
+  Epoch first() const { return first_; }
+  Epoch next() const { return first_ + epochs_.size(); }
+  bool holds(Epoch epoch) const { return epoch >= first_ && epoch < next(); }
+
+  // Adds the next epoch. The changes are in order of index.
+  void append(std::span<const Assignment> changes);
+
+  std::span<const Value> newest() const { return newest_; }
+  // These need an epoch that it holds.
+  std::span<const Assignment> changes_in(Epoch epoch) const;
+  Value value_at(Epoch epoch, uint32_t index) const;
+
+ private:
+  Spill& spill_;
+  Epoch first_;
+  std::vector<Value> newest_;
+  std::vector<std::span<const Assignment>> epochs_;
+  std::vector<std::span<const Value>> snapshots_;  // Of evenly spaced epochs, from the first.
+  bool changed_since_snapshot_ = true;
+};
+
+}  // namespace tenure::bench

@@ -1,0 +1,23 @@
+#include "lab/bench/events.h"
+
+#include <algorithm>
+
+#include "ownership/value.h"
+
+namespace tenure::bench {
+
+bool well_formed(const pod::Settled& settled, const Geometry& geometry) {
+  const auto in_group = [&](uint32_t shard) {
+    return shard < geometry.shards && shard % geometry.groups == settled.group.value;
+  };
+  const auto in_pod = [&](int32_t primary) {
+    return primary >= ownership::kNoPrimary && primary < static_cast<int32_t>(geometry.servers());
+  };
+  return settled.group.value < geometry.groups &&
+         settled.primaries.size() == settled.shards.size() &&
+         settled.tags.size() == settled.shards.size() &&
+         std::ranges::all_of(settled.shards, in_group) &&
+         std::ranges::all_of(settled.primaries, in_pod);
+}
+
+}  // namespace tenure::bench

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/ids.h"
+#include "lab/bench/measure/interval.h"
+#include "lab/scenario/scenario.h"
+
+namespace tenure::bench {
+
+// One occurrence of a scenario's fault.
+struct Strike {
+  scenario::Fault fault;
+  Instant at;  // Taken before its first signal.
+  std::vector<ServerId> servers;
+  std::optional<Instant> undone;  // When the last of its undoing had finished.
+  bool caught_write = false;      // For a tear or a hold.
+};
+
+// What a memory had lost when it came back.
+enum class Loss {
+  kNothing,
+  kWitness,  // Its power, but it had synced every write.
+  kData,
+};
+
+// A memory under one or more faults that stop it.
+struct Absence {
+  ServerId memory;
+  Interval away;
+  Loss loss = Loss::kNothing;
+  bool restarted = false;
+};
+
+// The memories of each group, from some time on.
+struct Membership {
+  Instant from;
+  std::vector<std::vector<ServerId>> memories;
+};
+
+// What the faults of a run have done so far. Entries are only ever added, in order of time.
+struct FaultLog {
+  std::vector<Strike> strikes;
+  std::vector<Absence> absences;
+  std::vector<Membership> memberships;
+  // Faults that could not be done or undone, and programs that ended with no fault to blame.
+  std::vector<std::string> errors;
+  Duration worst_lag{};  // Of a fault behind its time.
+};
+
+}  // namespace tenure::bench

@@ -1,0 +1,211 @@
+#include "lab/bench/faults/injector.h"
+
+#include <algorithm>
+
+#include "lab/bench/clock.h"
+#include "lab/bench/faults/schedule.h"
+
+namespace tenure::bench {
+namespace {
+
+using scenario::Harm;
+
+// Each change of who is live costs a pass over all shards, so those of a mass restart are gathered.
+// That makes a server live a little late, which never shortens a failover.
+constexpr Duration kGatherReturns = 50ms;
+constexpr size_t kMaxErrors = 100;
+
+Loss loss_by(const scenario::Fault& fault, server::Durability durability) {
+  if (fault.back != scenario::Back::kIntact) return Loss::kData;
+  if (fault.harm != Harm::kPower) return Loss::kNothing;
+  return durability == server::Durability::kDisk ? Loss::kWitness : Loss::kData;
+}
+
+}  // namespace
+
+Injector::Injector(const server::PodOptions& pod, const Geometry& geometry, Machines& machines,
+                   Placement& placement, Background background, Publish publish)
+    : pod_(pod),
+      geometry_(geometry),
+      machines_(machines),
+      placement_(placement),
+      publish_(std::move(publish)),
+      context_{
+          .machines = machines,
+          .background = std::move(background),
+          // A leader writes at every tick.
+          .hold_patience = geometry.epoch * 3 / 2,
+          .complain = std::bind_front(&Injector::complain, this),
+          .on_caught_write = [this](size_t strike) { log_.strikes[strike].caught_write = true; },
+          .on_waking = std::bind_front(&Injector::on_waking, this),
+          .on_undone = std::bind_front(&Injector::on_undone, this)},
+      conditions_(Conditions::without_faults(geometry)) {
+  for (uint32_t id = 0; id < geometry.servers(); ++id) {
+    programs_.emplace_back(Target{ServerId(id), false}, context_);
+    programs_.emplace_back(Target{ServerId(id), true}, context_);
+  }
+  note_membership();
+}
+
+size_t Injector::strike(const scenario::Fault& fault, uint64_t seed, Instant due) {
+  std::vector<bool> up(geometry_.servers(), true);
+  for (const Program& one : programs_) {
+    const bool hit = one.target().memory ? fault.hits_memory() : fault.hits_process();
+    if (hit && !one.up()) up[one.target().server.value] = false;
+  }
+  const size_t number = log_.strikes.size();
+  Strike& strike = log_.strikes.emplace_back(
+      Strike{.fault = fault, .servers = pick_servers(fault.pick, geometry_, placement_, up, seed)});
+  const std::vector<Target> targets = targets_of(strike);
+  for (const Target target : targets) program(target).claim();
+  if (!fault.stops()) disturbances_[number] = {fault, strike.servers};
+
+  strike.at = publish();
+  for (const Target target : targets) program(target).strike(number, fault, strike.at);
+  if (!fault.stops()) apply_disturbances();
+
+  log_.worst_lag = std::max(log_.worst_lag, strike.at - due);
+  for (const Target target : targets) {
+    if (target.memory) open_absence(target.server, fault, strike.at);
+  }
+  note_membership();
+  return number;
+}
+
+void Injector::undo(size_t strike) {
+  const std::vector<Target> targets = targets_of(log_.strikes[strike]);
+  if (targets.empty()) {
+    if (disturbances_.erase(strike) > 0) {
+      publish();
+      apply_disturbances();
+    }
+    log_.strikes[strike].undone = now();
+    return;
+  }
+  undoing_[strike] = targets.size();
+  for (const Target target : targets) program(target).undo(strike);
+}
+
+std::vector<Target> Injector::targets_of(const Strike& strike) const {
+  std::vector<Target> targets;
+  if (!strike.fault.stops()) return targets;
+  for (const ServerId server : strike.servers) {
+    if (strike.fault.hits_process()) targets.push_back({server, false});
+    if (strike.fault.hits_memory()) targets.push_back({server, true});
+  }
+  return targets;
+}
+
+void Injector::open_absence(ServerId memory, const scenario::Fault& fault, Instant at) {
+  const auto [open, is_new] = open_absences_.try_emplace(memory, log_.absences.size());
+  if (is_new) log_.absences.push_back({.memory = memory, .away = {at}});
+  Loss& loss = log_.absences[open->second].loss;
+  loss = std::max(loss, loss_by(fault, pod_.durability));
+}
+
+void Injector::on_waking(Target target, bool restart) {
+  if (!target.memory) return;
+  log_.absences[open_absences_.at(target.server)].restarted |= restart;
+  if (update_outages()) publish();
+}
+
+void Injector::on_undone(Target target, size_t strike) {
+  if (target.memory && program(target).up()) {
+    log_.absences[open_absences_.extract(target.server).mapped()].away.until = now();
+  }
+  if (!publish_by_) publish_by_ = now() + kGatherReturns;
+  if (--undoing_[strike] > 0) return;
+  undoing_.erase(strike);
+  log_.strikes[strike].undone = publish();
+  note_membership();
+}
+
+bool Injector::poll() {
+  const Instant start = now();
+  bool again = false;
+  for (Program& one : programs_) again |= one.poll(start);
+  if (update_outages() || (publish_by_ && *publish_by_ <= start)) publish();
+  return again || publish_by_;
+}
+
+void Injector::check_alive(size_t programs) {
+  for (size_t i = 0; i < std::min(programs, programs_.size()); ++i) {
+    programs_[next_to_check_++ % programs_.size()].check_alive();
+  }
+}
+
+void Injector::complain(std::string error) {
+  if (log_.errors.size() < kMaxErrors) log_.errors.push_back(std::move(error));
+}
+
+void Injector::apply_disturbances() {
+  std::vector<Disturbance> all;
+  for (const auto& [strike, disturbance] : disturbances_) all.push_back(disturbance);
+  if (const auto applied = machines_.disturb(all); !applied) complain(applied.error());
+}
+
+void Injector::note_membership() {
+  Membership current{.from = now()};
+  for (uint32_t group = 0; group < geometry_.groups; ++group) {
+    current.memories.push_back(placement_.memories(GroupId(group)));
+  }
+  if (log_.memberships.empty() || log_.memberships.back().memories != current.memories) {
+    log_.memberships.push_back(std::move(current));
+  }
+}
+
+void Injector::note_clock_leads() {
+  std::vector<Duration> skews(geometry_.servers());
+  for (const auto& [strike, disturbance] : disturbances_) {
+    if (disturbance.fault.harm != Harm::kSkew) continue;
+    for (const ServerId server : disturbance.servers) skews[server.value] += disturbance.fault.by;
+  }
+  if (std::ranges::max(skews) <= Duration::zero()) return;
+  for (uint32_t group = 0; group < geometry_.groups; ++group) {
+    std::vector<Duration> around;
+    for (const ServerId server : placement_.neighbors(GroupId(group))) {
+      if (program({server}).up()) around.push_back(skews[server.value]);
+    }
+    // With no neighbour left, anyone may come to the rescue.
+    if (around.empty()) around = {std::ranges::max(skews)};
+    std::ranges::sort(around);
+    Duration& lead = conditions_.clock_lead[group];
+    lead = std::max(lead, around[around.size() / 2]);
+  }
+}
+
+// Returns whether any outage has begun or ended.
+bool Injector::update_outages() {
+  if (open_absences_.empty()) return false;
+  const Instant replaceable = now() - pod_.replace_after_ms * 1ms;
+  bool changed = false;
+  for (uint32_t group = 0; group < geometry_.groups; ++group) {
+    const bool was = conditions_.in_outage[group];
+    const std::vector<ServerId>& members = log_.memberships.back().memories[group];
+    const auto silent = std::ranges::count_if(members, [&](ServerId member) {
+      if (!program({member, true}).silent()) return false;
+      // One that has long been away may have been replaced, unless the group was stuck already.
+      return was || log_.absences[open_absences_.at(member)].away.from > replaceable;
+    });
+    conditions_.in_outage[group] = silent > std::ssize(members) / 2;
+    changed |= conditions_.in_outage[group] != was;
+  }
+  return changed;
+}
+
+Instant Injector::publish() {
+  publish_by_.reset();
+  for (uint32_t id = 0; id < geometry_.servers(); ++id) {
+    conditions_.live[id] = program({ServerId(id), false}).up();
+    conditions_.touched[id] = !conditions_.live[id] || !program({ServerId(id), true}).up();
+  }
+  for (const auto& [strike, disturbance] : disturbances_) {
+    for (const ServerId server : disturbance.servers) conditions_.touched[server.value] = true;
+    // Either side of a cut may rightly give the other up.
+    if (disturbance.fault.harm == Harm::kCut) conditions_.touched.assign(geometry_.servers(), true);
+  }
+  if (!disturbances_.empty()) note_clock_leads();
+  return publish_(conditions_);
+}
+
+}  // namespace tenure::bench

@@ -1,0 +1,118 @@
+#include "lab/bench/faults/program.h"
+
+#include <algorithm>
+#include <csignal>
+
+namespace tenure::bench {
+
+using scenario::Harm;
+
+void Program::strike(size_t strike, const scenario::Fault& fault, Instant at) {
+  enqueue([=, this] { apply(strike, fault, at); });
+}
+
+void Program::undo(size_t strike) {
+  enqueue([=, this] { clear_trap(strike); });
+  enqueue([=, this] { lift(strike); });
+}
+
+void Program::enqueue(std::function<void()> step) {
+  if (busy_) return steps_.push_back(std::move(step));
+  step();
+}
+
+void Program::in_background(std::function<void()> work, std::function<void()> then) {
+  busy_ = true;
+  context_.background(std::move(work), [this, then = std::move(then)] {
+    busy_ = false;
+    then();
+    while (!busy_ && !steps_.empty()) {
+      const auto step = std::move(steps_.front());
+      steps_.pop_front();
+      step();
+    }
+  });
+}
+
+void Program::apply(size_t strike, const scenario::Fault& fault, Instant at) {
+  ++applied_;
+  if (fault.kills()) {
+    if (!death_) death_ = Death{.at = at};
+    death_->lost_power |= fault.harm == Harm::kPower;
+    if (fault.back != scenario::Back::kIntact) death_->back = fault.back;
+  }
+  // The other half of a server that tears or holds just dies or pauses.
+  if (fault.harm == (target_.memory ? Harm::kTear : Harm::kHold)) {
+    if (const auto set = context_.machines.set_trap(target_); !set) context_.complain(set.error());
+    traps_.push_back({strike, target_.memory ? kNever : at + context_.hold_patience});
+  } else {
+    const bool dies_aloud = fault.harm == Harm::kKill || fault.harm == Harm::kTear;
+    context_.machines.signal(target_, dies_aloud ? SIGKILL : SIGSTOP);
+  }
+}
+
+bool Program::poll(Instant now) {
+  if (busy_) return true;
+  if (applied_ == 0) return false;
+  for (Trap& trap : traps_) {
+    if (trap.sprung) continue;
+    const bool caught = context_.machines.trap_sprung(target_);
+    if (caught) context_.on_caught_write(trap.strike);
+    trap.sprung = caught || now >= trap.pause_at;
+    if (trap.sprung && !target_.memory) context_.machines.signal(target_, SIGSTOP);
+  }
+  if (target_.memory && !silent_) {
+    silent_ = context_.machines.state(target_) != Machines::State::kRunning;
+  }
+  return (target_.memory && !silent_) || !std::ranges::all_of(traps_, &Trap::sprung);
+}
+
+void Program::check_alive() {
+  if (!up() || crashed_ || context_.machines.state(target_) != Machines::State::kEnded) return;
+  crashed_ = true;
+  context_.complain(fmt::format("the {} of server {} ended, though no fault had hit it",
+                                target_.memory ? "memory host" : "process", target_.server));
+}
+
+void Program::clear_trap(size_t strike) {
+  if (std::erase_if(traps_, [&](const Trap& trap) { return trap.strike == strike; }) == 0) return;
+  const auto caught = std::make_shared<bool>();
+  in_background([=, this] { *caught = context_.machines.clear_trap(target_); },
+                [=, this] {
+                  if (*caught) context_.on_caught_write(strike);
+                });
+}
+
+void Program::lift(size_t strike) {
+  if (--applied_ > 0) return finish_undoing(strike);
+  silent_ = false;
+  context_.on_waking(target_, death_.has_value());
+  if (!death_) {
+    context_.machines.signal(target_, SIGCONT);
+    return finish_undoing(strike);
+  }
+  // Sent from here, so that many programs die side by side however few workers there are.
+  context_.machines.signal(target_, SIGKILL);
+  const Death death = *std::exchange(death_, std::nullopt);
+  const auto restarted = std::make_shared<Result<>>();
+  in_background(
+      [=, this] {
+        Machines& machines = context_.machines;
+        *restarted =
+            machines.prepare_restart(target_, death.lost_power, death.back, death.at).and_then([&] {
+              return machines.start(target_);
+            });
+      },
+      [=, this] {
+        crashed_ = !*restarted;
+        if (!*restarted) context_.complain(restarted->error());
+        finish_undoing(strike);
+      });
+}
+
+void Program::finish_undoing(size_t strike) {
+  --claims_;
+  context_.on_undone(target_, strike);
+}
+
+}  // namespace tenure::bench

@@ -1,0 +1,92 @@
+#include "lab/bench/judges.h"
+
+#include <algorithm>
+#include <set>
+
+#include "lab/bench/check/read_back.h"
+#include "lab/bench/clock.h"
+
+namespace tenure::bench {
+
+Judges::Judges(const Geometry& geometry, uint32_t threads)
+    : geometry_(geometry), tallies_(geometry.groups), recorder_(make_lanes(threads)) {}
+
+std::vector<Recorder::Listener> Judges::make_lanes(uint32_t count) {
+  std::vector<Recorder::Listener> listeners;
+  for (Share share{0, count}; share.index < count; ++share.index) {
+    Lane& lane = *lanes_.emplace_back(std::make_unique<Lane>(geometry_, tallies_, share));
+    listeners.push_back([&lane](const Event& event) {
+      lane.checker.on_event(event);
+      lane.meter.on_event(event);
+    });
+  }
+  return listeners;
+}
+
+void Judges::set_window(const Window& window) {
+  recorder_.inspect([&] {
+    for (const auto& lane : lanes_) lane->meter.set_window(window);
+  });
+}
+
+void Judges::look(const FaultLog& faults, const std::function<void(const Timing&)>& at) {
+  const Instant end = now();
+  recorder_.flush();
+  recorder_.inspect([&] { at(Timing(geometry_, tallies_, faults, end)); });
+}
+
+Violations Judges::violations() {
+  Violations all;
+  recorder_.flush();
+  recorder_.inspect([&] {
+    for (const auto& lane : lanes_) all.merge(lane->checker.violations());
+  });
+  all.merge(at_memories_);
+  return all;
+}
+
+void Judges::finish() {
+  recorder_.flush();
+  recorder_.inspect([&] {
+    for (const auto& lane : lanes_) {
+      lane->checker.finish();
+      lane->meter.finish();
+    }
+  });
+}
+
+uint64_t Judges::entries_checked() const {
+  uint64_t sum = 0;
+  for (const auto& lane : lanes_) sum += lane->checker.entries_checked();
+  return sum;
+}
+
+uint64_t Judges::read_back(System& system, std::span<const ServerId> lacking) {
+  std::atomic<uint64_t> copies = 0;
+  const auto check_group = [&](GroupId group, Violations& found) {
+    const std::vector<ServerId> members = system.placement()->memories(group);
+    const auto excused = std::ranges::count_if(
+        members, [&](ServerId member) { return std::ranges::count(lacking, member) > 0; });
+    const auto needed = std::max<ptrdiff_t>(std::ssize(members) / 2 + 1 - excused, 0);
+    // A member may have been replaced by a neighbour's memory since anyone last asked.
+    std::set all(members.begin(), members.end());
+    for (const ServerId neighbor : system.placement()->neighbors(group)) all.insert(neighbor);
+    const GroupChecker& told = lanes_[group.value % lanes_.size()]->checker.group(group);
+    copies += bench::read_back(told, std::vector(all.begin(), all.end()), needed, *system.insides(),
+                               found);
+  };
+
+  std::atomic<uint32_t> next = 0;
+  std::vector<Violations> found(std::max(std::thread::hardware_concurrency() / 2, 1U));
+  std::vector<std::jthread> threads;
+  for (Violations& own : found) {
+    threads.emplace_back([&] {
+      for (uint32_t group; (group = next++) < geometry_.groups;) check_group(GroupId(group), own);
+    });
+  }
+  threads.clear();
+  for (const Violations& own : found) at_memories_.merge(own);
+  return copies;
+}
+
+}  // namespace tenure::bench

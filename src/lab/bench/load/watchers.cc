@@ -1,0 +1,62 @@
+#include "lab/bench/load/watchers.h"
+
+#include "lab/bench/sleep.h"
+
+namespace tenure::bench {
+namespace {
+
+// A slow watcher reads for a second, and then stalls for two to five.
+constexpr Duration kReadingSpell = 1s;
+constexpr Duration kShortestStall = 2s;
+constexpr Duration kExtraStall = 3s;
+
+std::vector<GroupId> groups_in(Share share, const Geometry& geometry) {
+  std::vector<GroupId> groups;
+  for (uint32_t group = 0; group < geometry.groups; ++group) {
+    if (share.has(group)) groups.emplace_back(group);
+  }
+  return groups;
+}
+
+}  // namespace
+
+Watchers::Watchers(std::vector<std::unique_ptr<Client>> measured, System& system,
+                   Recorder& recorder, uint64_t seed)
+    : system_(system), recorder_(recorder), random_(seed), measured_(std::move(measured)) {
+  const Geometry& geometry = system.geometry();
+  for (Share share{0, static_cast<uint32_t>(measured_.size())}; share.index < share.of;
+       ++share.index) {
+    measured_[share.index]->watch(geometry.first_epoch, groups_in(share, geometry),
+                                  [&recorder](pod::Settled settled) {
+                                    recorder.record(Watched{kMeasuredWatcher, std::move(settled)});
+                                  });
+  }
+}
+
+Result<> Watchers::set_slow(uint32_t count) {
+  const Geometry& geometry = system_.geometry();
+  while (slow_.size() > count) slow_.pop_back();
+  while (slow_.size() < count) {
+    auto client = system_.connect(ServerId(random_.below(geometry.servers())));
+    if (!client) return tl::unexpected(client.error());
+    Slow& slow = slow_.emplace_back();
+    slow.client = std::move(*client);
+    slow.client->watch(
+        geometry.first_epoch, groups_in({}, geometry),
+        [&recorder = recorder_, watcher = ++last_watcher_, stop = slow.stalls.get_token(),
+         random = Random(random_.next()),
+         stall_at = now() + kReadingSpell](pod::Settled settled) mutable {
+          if (recorder.record(Watched{watcher, std::move(settled)}) < stall_at) return;
+          sleep_until(now() + kShortestStall + Duration(random.below(kExtraStall.count())), stop);
+          stall_at = now() + kReadingSpell;
+        });
+  }
+  return {};
+}
+
+void Watchers::stop() {
+  slow_.clear();
+  measured_.clear();
+}
+
+}  // namespace tenure::bench

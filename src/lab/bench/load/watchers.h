@@ -1,0 +1,37 @@
+#pragma once
+
+#include <list>
+
+#include "base/random.h"
+#include "lab/bench/recorder.h"
+#include "lab/bench/system.h"
+
+namespace tenure::bench {
+
+// The clients that watch: those whose times are measured, and the slow ones.
+class Watchers {
+ public:
+  // The clients share the groups out among them, and begin to watch.
+  Watchers(std::vector<std::unique_ptr<Client>> measured, System& system, Recorder& recorder,
+           uint64_t seed);
+
+  // Starts or ends slow watchers until there are so many.
+  Result<> set_slow(uint32_t count);
+  void stop();
+
+ private:
+  struct Slow {
+    ~Slow() { stalls.request_stop(); }
+    std::stop_source stalls;
+    std::unique_ptr<Client> client;
+  };
+
+  System& system_;
+  Recorder& recorder_;
+  Random random_;
+  std::vector<std::unique_ptr<Client>> measured_;
+  std::list<Slow> slow_;
+  uint32_t last_watcher_ = kMeasuredWatcher;
+};
+
+}  // namespace tenure::bench

@@ -1,0 +1,155 @@
+#include "lab/bench/load/workload.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace tenure::bench {
+namespace {
+
+// A call that has no answer this long after it could have had one counts as unanswered.
+constexpr Duration kCallPatience = 5s;
+// A shard with no live candidate cannot move. Up to this many are drawn for each that does.
+constexpr uint32_t kDrawsPerMove = 16;
+
+std::vector<uint16_t> live_among_all(const std::vector<bool>& live) {
+  std::vector<uint16_t> servers;
+  for (size_t server = 0; server < live.size(); ++server) {
+    if (live[server]) servers.push_back(server);
+  }
+  return servers;
+}
+
+}  // namespace
+
+Phases::Phases(const scenario::Scenario& scenario, uint32_t shards) {
+  for (const auto& [from, load] : scenario.phases) {
+    Phase* before = phases_.empty() ? nullptr : &phases_.back();
+    if (before) before->until = from;
+    const bool same =
+        before && before->load.zipf == load.zipf && before->load.hot_shards == load.hot_shards;
+    phases_.push_back(
+        {load,
+         same ? before->popularity : std::make_shared<Popularity>(shards, load, scenario.seed),
+         scenario.length + 1h});
+  }
+}
+
+const Phases::Phase& Phases::at(Duration time) const {
+  time = std::max(time, Duration::zero());
+  return *std::find_if(phases_.begin(), phases_.end() - 1,
+                       [&](const Phase& phase) { return time < phase.until; });
+}
+
+Moves::Moves(const Geometry& geometry, const Phases& phases, const Window& window, uint64_t seed)
+    : geometry_(geometry),
+      phases_(phases),
+      window_(window),
+      random_(seed),
+      epoch_(window.first - 1),
+      distinct_(geometry.shards),
+      // Another run on the same pod, with the same seed, still has other tags.
+      last_tag_(mix(window.first.value)) {
+  plan_next_epoch();
+}
+
+void Moves::plan_next_epoch() {
+  while (batches_.empty() && epoch_ < window_.last()) {
+    ++epoch_;
+    const Instant tick = geometry_.tick_of(epoch_);
+    for (Instant from = tick - geometry_.epoch; from < tick;) {
+      const Phases::Phase& phase = phases_.at(from - window_.start);
+      const Instant until = std::min(tick, window_.start + phase.until);
+      const double share = static_cast<double>((until - from).count()) / geometry_.epoch.count();
+      plan(from, until, std::lround(phase.load.moves_per_epoch * share), phase);
+      from = until;
+    }
+  }
+  distinct_.reset();
+}
+
+void Moves::plan(Instant from, Instant until, uint32_t moves, const Phases::Phase& phase) {
+  const uint32_t batch = phase.load.batch;
+  const uint32_t batches = (moves + batch - 1) / batch;
+  for (uint32_t i = 0; i < batches; ++i) {
+    const Instant due = from + (until - from) / batches * i;
+    batches_.push_back({due, std::min(batch, moves - i * batch), &phase});
+  }
+}
+
+std::vector<pod::ProposeCall> Moves::take(const std::vector<bool>& live) {
+  const Batch batch = batches_.front();
+  batches_.pop_front();
+  const scenario::Load& load = batch.phase->load;
+  const Popularity& popularity = *batch.phase->popularity;
+  std::vector calls(load.contenders,
+                    pod::ProposeCall{.epoch = epoch_,
+                                     .at_once = load.at_once,
+                                     .deadline = geometry_.tick_of(epoch_) + kCallPatience});
+
+  std::vector<uint16_t> choices;
+  if (geometry_.candidates_per_shard == 0) choices = live_among_all(live);
+  const bool all_move = load.moves_per_epoch >= geometry_.shards;
+  for (uint32_t draws = batch.size * (all_move ? 1 : kDrawsPerMove);
+       draws > 0 && calls.front().shards.size() < batch.size; --draws) {
+    const std::optional<uint32_t> shard = all_move ? distinct_.next_in_turn(popularity, random_)
+                                                   : distinct_.draw(popularity, random_);
+    if (!shard) break;
+    if (geometry_.candidates_per_shard > 0) {
+      choices.clear();
+      std::ranges::copy_if(geometry_.candidates_of(*shard), std::back_inserter(choices),
+                           [&](uint16_t server) { return live[server]; });
+    }
+    if (choices.empty()) continue;
+    size_t choice = random_.below(choices.size());
+    for (pod::ProposeCall& call : calls) {
+      if (++last_tag_ == 0) ++last_tag_;  // That one marks a failover.
+      if (++choice == choices.size()) choice = 0;
+      call.shards.push_back(*shard);
+      call.primaries.push_back(choices[choice]);
+      call.tags.push_back(last_tag_);
+    }
+  }
+  if (batches_.empty()) plan_next_epoch();
+  if (calls.front().shards.empty()) calls.clear();
+  return calls;
+}
+
+Reads::Reads(const Geometry& geometry, const Phases& phases, const Window& window, uint64_t seed)
+    : geometry_(geometry), phases_(phases), window_(window), random_(seed), due_(window.start) {
+  skip_phases_without_reads();
+}
+
+void Reads::skip_phases_without_reads() {
+  while (due_ < window_.end) {
+    const Phases::Phase& phase = phases_.at(due_ - window_.start);
+    if (phase.load.reads_per_second > 0) return;
+    due_ = window_.start + phase.until;
+  }
+}
+
+Epoch Reads::choose_epoch(const scenario::Load& load) {
+  const double kind = random_.fraction();
+  if (kind < load.old_read_share) {
+    const uint64_t earlier = geometry_.epoch_at(due_) - geometry_.first_epoch;
+    return geometry_.first_epoch + random_.below(earlier);
+  }
+  if (kind < load.old_read_share + load.edge_read_share) {
+    return geometry_.epoch_at(due_ + geometry_.epoch / 2);
+  }
+  return Epoch(0);
+}
+
+pod::ReadCall Reads::take() {
+  const Phases::Phase& phase = phases_.at(due_ - window_.start);
+  pod::ReadCall call{.epoch = choose_epoch(phase.load), .deadline = due_ + kCallPatience};
+  call.shards.resize(phase.load.batch);
+  for (uint32_t& shard : call.shards) {
+    shard = phase.popularity->shard_of(phase.popularity->draw_rank(random_));
+  }
+  const Duration gap = Duration(1s) * phase.load.batch / phase.load.reads_per_second;
+  due_ = std::min(due_ + gap, window_.start + phase.until);
+  skip_phases_without_reads();
+  return call;
+}
+
+}  // namespace tenure::bench

@@ -1,0 +1,69 @@
+#include "lab/bench/measure/timing.h"
+
+#include <algorithm>
+
+#include "lab/bench/measure/left_out.h"
+
+namespace tenure::bench {
+
+Timing::Timing(const Geometry& geometry, std::span<const GroupTally> tallies,
+               const FaultLog& faults, Instant end)
+    : geometry_(geometry),
+      tallies_(tallies),
+      end_(end),
+      left_out_(left_out(faults, geometry.groups)) {
+  std::vector<Interval> all;
+  for (uint32_t group = 0; group < geometry.groups; ++group) {
+    std::ranges::copy(without(tallies[group].stranded, left_out_[group]), std::back_inserter(all));
+  }
+  stranded_ = merged(std::move(all));
+}
+
+std::optional<Instant> Timing::received(uint32_t group, Epoch epoch) const {
+  const std::vector<Instant>& times = tallies_[group].received;
+  const size_t offset = epoch - geometry_.first_epoch;
+  return offset < times.size() ? std::optional(times[offset]) : std::nullopt;
+}
+
+EpochTiming Timing::of(Epoch epoch) const {
+  const Instant tick = geometry_.tick_of(epoch);
+  EpochTiming timing{.epoch = epoch};
+  for (uint32_t group = 0; group < geometry_.groups; ++group) {
+    const std::optional<Instant> at = received(group, epoch);
+    if (at) {
+      timing.shards_received += geometry_.shards_in(group);
+      timing.last_received = std::max(timing.last_received, *at);
+    }
+    // A majority that is lost only after the epoch has come in, or was missed, excuses nothing.
+    const Instant owed_until = std::clamp(at.value_or(end_), tick, tick + geometry_.epoch);
+    if (overlaps(left_out_[group], tick, owed_until)) {
+      timing.shards_left_out += geometry_.shards_in(group);
+      continue;
+    }
+    if (!timing.settle) timing.settle.emplace();
+    timing.settle->time = std::max(timing.settle->time, at.value_or(end_) - tick);
+    timing.settle->finished &= at.has_value();
+  }
+  timing.missed =
+      timing.settle && (timing.settle->time > geometry_.epoch || !timing.settle->finished);
+  return timing;
+}
+
+std::optional<Elapsed> Timing::failover(const Strike& strike) const {
+  if (!strike.fault.stops() || !strike.fault.hits_process() || strike.servers.empty()) {
+    return std::nullopt;
+  }
+  const Instant done = first_gap(stranded_, strike.at);
+  return Elapsed{.time = std::min(done, end_) - strike.at, .finished = done <= end_};
+}
+
+bool Timing::complete_through(Epoch epoch) const {
+  for (uint32_t group = 0; group < geometry_.groups; ++group) {
+    // A group that is left out now cannot make up for anything.
+    if (overlaps(left_out_[group], end_, end_)) continue;
+    if (!received(group, epoch)) return false;
+  }
+  return !overlaps(stranded_, end_, end_);
+}
+
+}  // namespace tenure::bench

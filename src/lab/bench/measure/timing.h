@@ -1,0 +1,46 @@
+// Settle time and failover time, as docs/scenarios.md defines them.
+#pragma once
+
+#include "lab/bench/faults/fault_log.h"
+#include "lab/bench/measure/meter.h"
+
+namespace tenure::bench {
+
+// How long something took. What never finished is given the time until the run ended.
+struct Elapsed {
+  Duration time{};
+  bool finished = true;
+};
+
+struct EpochTiming {
+  Epoch epoch;
+  std::optional<Elapsed> settle;  // Empty: every shard was left out.
+  bool missed = false;
+  uint32_t shards_left_out = 0;
+  uint32_t shards_received = 0;
+  Instant last_received = kLongAgo;
+};
+
+// A view of a run at the moment `end`. What it is given must not change while it lives.
+class Timing {
+ public:
+  Timing(const Geometry& geometry, std::span<const GroupTally> tallies, const FaultLog& faults,
+         Instant end);
+
+  EpochTiming of(Epoch epoch) const;
+  // Empty for a fault that takes no process down.
+  std::optional<Elapsed> failover(const Strike& strike) const;
+  // Whether clients have all that they are owed up to this epoch, live primaries included.
+  bool complete_through(Epoch epoch) const;
+
+ private:
+  std::optional<Instant> received(uint32_t group, Epoch epoch) const;
+
+  const Geometry& geometry_;
+  std::span<const GroupTally> tallies_;
+  Instant end_;
+  std::vector<Intervals> left_out_;  // By group.
+  Intervals stranded_;               // In any group that was not left out.
+};
+
+}  // namespace tenure::bench

@@ -1,0 +1,117 @@
+#include <cmath>
+#include <nlohmann/json.hpp>
+
+#include "lab/bench/clock.h"
+#include "lab/bench/report/report.h"
+
+namespace tenure::bench {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+// Further digits are noise. Shares are never rounded, since 0.99999 must not become 1.
+double rounded(double number) { return std::round(number * 1000) / 1000; }
+
+Json json_of(uint64_t number) { return number; }
+Json json_of(double number) { return number; }
+Json json_of(bool truth) { return truth; }
+Json json_of(Duration time) { return rounded(in_ms(time)); }
+Json json_of(Elapsed elapsed) { return json_of(elapsed.time); }
+Json json_of(const Distribution& all) {
+  return {{"p50", rounded(all.p50)}, {"p99", rounded(all.p99)}, {"max", rounded(all.max)}};
+}
+template <typename T>
+Json json_of(const std::optional<T>& value) {
+  return value ? json_of(*value) : Json();
+}
+
+Json json_of(const FaultReport& report) {
+  Json servers = Json::array();
+  for (const ServerId server : report.servers) servers.push_back(server.value);
+  const scenario::Fault& fault = report.fault;
+  return {
+      {"at_ms", json_of(report.at)},
+      {"undone_ms", json_of(report.undone)},
+      {"do", scenario::kHarmNames[static_cast<size_t>(fault.harm)]},
+      {"what", scenario::kWhatNames[static_cast<size_t>(fault.what)]},
+      {"pick", fault.pick.text},
+      {"servers", servers},
+      {"failover_ms", json_of(report.failover)},
+      {"failover_finished", report.failover ? Json(report.failover->finished) : Json()},
+      {"caught_write", json_of(report.caught_write)},
+  };
+}
+
+Json promised_keys(const Report& report) {
+  const Counters& counters = report.counters;
+  const auto usage = [&](double Usage::*figure) {
+    return report.usage ? Json(rounded(*report.usage.*figure)) : Json();
+  };
+  return {
+      {"scenario", report.scenario},
+      {"seed", report.seed},
+      {"cores", report.cores},
+      {"epochs", report.epochs.size()},
+      {"violations", report.violations.count()},
+      {"missed_epochs", report.missed_epochs()},
+      {"failover_ms", json_of(report.failover_ms())},
+      {"settle_ms", json_of(report.settle_ms())},
+      {"shards_left_out", report.shards_left_out()},
+      {"needless_failovers", report.needless_failovers},
+      {"instances_per_second", rounded(report.instances_per_second)},
+      {"moves_per_second", rounded(report.moves_per_second)},
+      {"moves_on_time", json_of(report.moves_on_time)},
+      {"reads_answered", json_of(report.reads_answered())},
+      {"propose_us", json_of(report.calls.propose_us)},
+      {"read_us", json_of(report.calls.read_us)},
+      {"commit_us", json_of(counters.commit_us)},
+      {"memory_op_us", json_of(counters.memory_op_us)},
+      {"message_us", json_of(counters.message_us)},
+      {"max_remote_accessors", json_of(counters.max_remote_accessors)},
+      {"ballots", json_of(counters.ballots)},
+      {"permission_changes", json_of(counters.permission_changes)},
+      {"stale_writes_refused", json_of(counters.stale_writes_refused)},
+      {"torn_records_seen", json_of(counters.torn_records_seen)},
+      {"repair_ms", json_of(report.repair_ms())},
+      {"cpu_cores", usage(&Usage::cpu_cores)},
+      {"rss_mb", usage(&Usage::rss_mb)},
+      {"pss_mb", usage(&Usage::pss_mb)},
+      {"history_bytes_per_epoch", json_of(report.history_bytes_per_epoch())},
+  };
+}
+
+Json about_the_bench(const Report& report) {
+  return {
+      {"entries_checked", report.entries_checked},
+      {"copies_read_back", json_of(report.copies_read_back)},
+      {"load_lag_ms", json_of(report.calls.worst_lag)},
+      {"fault_lag_ms", json_of(report.fault_lag)},
+      {"checker_lag_ms", json_of(report.checker_lag)},
+      {"cpu_cores", rounded(report.own_usage.cpu_cores)},
+      {"rss_mb", rounded(report.own_usage.rss_mb)},
+  };
+}
+
+}  // namespace
+
+std::string to_json(const Report& report) {
+  Json json = promised_keys(report);
+  json["faults"] = Json::array();
+  for (const FaultReport& fault : report.faults) json["faults"].push_back(json_of(fault));
+  json["servers"] = report.servers;
+  json["shards"] = report.shards;
+  json["epoch_ms"] = json_of(report.epoch);
+  json["seconds"] = in_seconds(report.length);
+  json["unfinished"] = report.unfinished();
+  json["violation_examples"] = report.violations.examples();
+  json["errors"] = report.errors;
+  json["bench"] = about_the_bench(report);
+  json["first_epoch"] = report.epochs.empty() ? 0 : report.epochs.front().epoch.value;
+  for (const EpochTiming& epoch : report.epochs) {
+    json["settle_ms_by_epoch"].push_back(json_of(epoch.settle));
+    json["shards_left_out_by_epoch"].push_back(epoch.shards_left_out);
+  }
+  return json.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";
+}
+
+}  // namespace tenure::bench

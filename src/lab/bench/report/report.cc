@@ -1,0 +1,118 @@
+#include "lab/bench/report/report.h"
+
+#include <algorithm>
+
+#include "lab/bench/clock.h"
+#include "lab/bench/measure/distribution.h"
+
+namespace tenure::bench {
+namespace {
+
+template <typename Item, typename Member>
+std::vector<Elapsed> present(const std::vector<Item>& items, Member member) {
+  std::vector<Elapsed> times;
+  for (const Item& item : items) {
+    if (item.*member) times.push_back(*(item.*member));
+  }
+  return times;
+}
+
+std::optional<Distribution> distribution_ms(const std::vector<Elapsed>& times) {
+  std::vector<double> samples;
+  for (const Elapsed& elapsed : times) samples.push_back(in_ms(elapsed.time));
+  return distribution_of(std::move(samples));
+}
+
+std::optional<double> ratio(uint64_t part, uint64_t whole) {
+  if (whole == 0) return std::nullopt;
+  return static_cast<double>(part) / static_cast<double>(whole);
+}
+
+}  // namespace
+
+uint64_t Report::missed_epochs() const {
+  return std::ranges::count_if(epochs, &EpochTiming::missed);
+}
+
+uint32_t Report::shards_left_out() const {
+  return epochs.empty()
+             ? 0
+             : std::ranges::max(epochs, {}, &EpochTiming::shards_left_out).shards_left_out;
+}
+
+std::optional<Distribution> Report::settle_ms() const {
+  return distribution_ms(present(epochs, &EpochTiming::settle));
+}
+
+std::optional<Distribution> Report::failover_ms() const {
+  return distribution_ms(present(faults, &FaultReport::failover));
+}
+
+std::optional<Distribution> Report::repair_ms() const { return distribution_ms(repairs); }
+
+std::optional<double> Report::reads_answered() const {
+  return ratio(calls.reads_answered, calls.instances_read);
+}
+
+std::optional<double> Report::history_bytes_per_epoch() const {
+  return history_bytes ? ratio(*history_bytes, epochs.size()) : std::nullopt;
+}
+
+uint64_t Report::unfinished() const {
+  uint64_t count = 0;
+  for (const auto& times :
+       {present(epochs, &EpochTiming::settle), present(faults, &FaultReport::failover), repairs}) {
+    count += std::ranges::count(times, false, &Elapsed::finished);
+  }
+  return count;
+}
+
+FaultReport report_of(const Strike& strike, const Timing& timing, const Window& window) {
+  FaultReport report{.fault = strike.fault,
+                     .servers = strike.servers,
+                     .at = strike.at - window.start,
+                     .failover = timing.failover(strike)};
+  if (strike.undone) report.undone = *strike.undone - window.start;
+  if (strike.fault.harm == scenario::Harm::kTear || strike.fault.harm == scenario::Harm::kHold) {
+    report.caught_write = strike.caught_write;
+  }
+  return report;
+}
+
+void add_measures(Report& report, const Geometry& geometry, const Window& window,
+                  std::span<const GroupTally> tallies, const FaultLog& faults, Instant end) {
+  report.servers = geometry.servers();
+  report.shards = geometry.shards;
+  report.epoch = geometry.epoch;
+  report.length = window.end - window.start;
+  report.errors = faults.errors;
+  report.fault_lag = faults.worst_lag;
+
+  const Timing timing(geometry, tallies, faults, end);
+  for (const Strike& strike : faults.strikes) {
+    report.faults.push_back(report_of(strike, timing, window));
+  }
+  uint64_t instances = 0;
+  // A pod that runs behind and catches up afterwards has taken longer over the same instances.
+  Instant done = geometry.tick_of(window.last() + 1);
+  for (Epoch epoch = window.first; window.has(epoch); ++epoch) {
+    const EpochTiming& one = report.epochs.emplace_back(timing.of(epoch));
+    instances += one.shards_received;
+    done = std::max(done, one.last_received);
+  }
+
+  GroupTally sum;
+  for (const GroupTally& tally : tallies) {
+    sum.moves += tally.moves;
+    sum.timely_moves += tally.timely_moves;
+    sum.timely_moves_won += tally.timely_moves_won;
+    if (report.needless_failovers == 0)
+      report.first_needless_failover = tally.first_needless_failover;
+    report.needless_failovers += tally.needless_failovers;
+  }
+  report.instances_per_second = static_cast<double>(instances) / in_seconds(done - window.start);
+  report.moves_per_second = static_cast<double>(sum.moves) / in_seconds(done - window.start);
+  report.moves_on_time = ratio(sum.timely_moves_won, sum.timely_moves);
+}
+
+}  // namespace tenure::bench

@@ -1,0 +1,87 @@
+// What a run has found. docs/scenarios.md defines each figure.
+#pragma once
+
+#include "lab/bench/check/violations.h"
+#include "lab/bench/load/callers.h"
+#include "lab/bench/measure/timing.h"
+#include "lab/bench/measure/usage.h"
+
+namespace tenure::bench {
+
+// Its times count from the first measured tick.
+struct FaultReport {
+  scenario::Fault fault;
+  std::vector<ServerId> servers;
+  Duration at{};
+  std::optional<Duration> undone;
+  std::optional<Elapsed> failover;
+  std::optional<bool> caught_write;  // Empty unless it is a tear or a hold.
+};
+
+struct Report {
+  std::string scenario;
+  uint64_t seed = 0;
+  uint32_t cores = 0;
+  uint32_t servers = 0;
+  uint32_t shards = 0;
+  Duration epoch{};
+  Duration length{};
+
+  Violations violations;
+  // What else went wrong: a program crashed, or a fault could not be done or undone.
+  std::vector<std::string> errors;
+
+  std::vector<EpochTiming> epochs;
+  std::vector<FaultReport> faults;
+  std::vector<Elapsed> repairs;
+  uint64_t needless_failovers = 0;
+  std::string first_needless_failover;
+  double instances_per_second = 0;
+  double moves_per_second = 0;
+  std::optional<double> moves_on_time;
+  CallFigures calls;
+  Counters counters;
+  std::optional<uint64_t> history_bytes;  // Written in the measured time.
+  std::optional<Usage> usage;
+
+  // Of the bench itself, to show that it did its work and was not the bottleneck.
+  uint64_t entries_checked = 0;
+  std::optional<uint64_t> copies_read_back;
+  Duration checker_lag{};
+  Duration fault_lag{};
+  Usage own_usage;
+
+  bool passed() const { return violations.count() == 0 && errors.empty(); }
+  uint64_t missed_epochs() const;
+  uint32_t shards_left_out() const;
+  std::optional<Distribution> settle_ms() const;
+  std::optional<Distribution> failover_ms() const;
+  std::optional<Distribution> repair_ms() const;
+  std::optional<double> reads_answered() const;
+  std::optional<double> history_bytes_per_epoch() const;
+  // Epochs, failovers and repairs that had not finished when the run ended.
+  uint64_t unfinished() const;
+};
+
+// What has happened since the last Progress.
+struct Progress {
+  Duration elapsed{};
+  uint64_t violations = 0;  // In all.
+  std::vector<EpochTiming> epochs;
+  std::vector<FaultReport> faults;
+};
+
+FaultReport report_of(const Strike& strike, const Timing& timing, const Window& window);
+// Fills in all that follows from the watch and the faults, as they stood at `end`.
+void add_measures(Report& report, const Geometry& geometry, const Window& window,
+                  std::span<const GroupTally> tallies, const FaultLog& faults, Instant end);
+
+// Lines for a terminal.
+std::string to_text(const Progress& progress);
+std::string to_text(const FaultReport& fault);
+std::string to_text(const Report& report);
+std::string to_json(const Report& report);
+// One page that needs nothing else.
+std::string to_html(const Report& report);
+
+}  // namespace tenure::bench

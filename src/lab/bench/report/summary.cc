@@ -1,0 +1,127 @@
+#include "lab/bench/report/summary.h"
+
+#include <cmath>
+
+#include "lab/bench/clock.h"
+
+namespace tenure::bench {
+namespace {
+
+// Such as 1,250,000.
+std::string grouped(double number) {
+  std::string digits = fmt::format("{:.0f}", number);
+  for (ptrdiff_t at = std::ssize(digits) - 3; at > 0; at -= 3) digits.insert(at, ",");
+  return digits;
+}
+
+// Rounded down, so that only all of them makes 100%.
+std::string percent(double share) { return fmt::format("{:.3f}%", std::floor(share * 1e5) / 1e3); }
+
+class Rows {
+ public:
+  void add(std::string label, std::string text, bool alarming = false) {
+    rows_.push_back({std::move(label), std::move(text), alarming});
+  }
+  void add_bad(std::string label, uint64_t count) { add(label, grouped(count), count > 0); }
+  void add_count(std::string label, std::optional<double> count) {
+    if (count) add(label, grouped(*count));
+  }
+  void add_share(std::string label, std::optional<double> share) {
+    if (share) add(label, percent(*share));
+  }
+  void add_times(std::string label, std::optional<Distribution> times, std::string_view unit) {
+    if (!times) return;
+    add(label, fmt::format("p50 {:.1f}   p99 {:.1f}   max {:.1f} {}", times->p50, times->p99,
+                           times->max, unit));
+  }
+  SummaryPart titled(std::string title) { return {std::move(title), std::move(rows_)}; }
+
+ private:
+  std::vector<SummaryRow> rows_;
+};
+
+SummaryPart main_job(const Report& report) {
+  Rows rows;
+  rows.add_bad("violations", report.violations.count());
+  rows.add_bad("missed epochs", report.missed_epochs());
+  rows.add_times("failover", report.failover_ms(), "ms");
+  rows.add_times("settle", report.settle_ms(), "ms");
+  rows.add_times("repair", report.repair_ms(), "ms");
+  if (report.unfinished() > 0) rows.add_bad("never finished", report.unfinished());
+  rows.add_count("shards left out", report.shards_left_out());
+  rows.add_bad("needless failovers", report.needless_failovers);
+  if (report.needless_failovers > 0) rows.add("for example", report.first_needless_failover);
+  return rows.titled("Epochs and failover");
+}
+
+SummaryPart at_clients(const Report& report) {
+  Rows rows;
+  rows.add_count("instances a second", report.instances_per_second);
+  rows.add_count("moves a second", report.moves_per_second);
+  rows.add_share("moves on time", report.moves_on_time);
+  rows.add_share("reads answered", report.reads_answered());
+  rows.add_times("propose", report.calls.propose_us, "µs");
+  rows.add_times("read", report.calls.read_us, "µs");
+  return rows.titled("At clients");
+}
+
+SummaryPart in_servers(const Report& report) {
+  const Counters& counters = report.counters;
+  Rows rows;
+  rows.add_times("commit", counters.commit_us, "µs");
+  rows.add_times("memory operation", counters.memory_op_us, "µs");
+  rows.add_times("message", counters.message_us, "µs");
+  rows.add_count("most remote accessors", counters.max_remote_accessors);
+  rows.add_count("ballots", counters.ballots);
+  rows.add_count("permission changes", counters.permission_changes);
+  rows.add_count("stale writes refused", counters.stale_writes_refused);
+  rows.add_count("torn records seen", counters.torn_records_seen);
+  rows.add_count("history bytes an epoch", report.history_bytes_per_epoch());
+  if (const auto& usage = report.usage) {
+    rows.add("CPU", fmt::format("{:.2f} cores", usage->cpu_cores));
+    rows.add("memory", fmt::format("{} MB at the peak; {} MB with shared pages counted once",
+                                   grouped(usage->rss_mb), grouped(usage->pss_mb)));
+  }
+  return rows.titled("In the servers");
+}
+
+SummaryPart the_bench(const Report& report) {
+  Rows rows;
+  rows.add_count("answers checked", report.entries_checked);
+  rows.add_count("copies read back", report.copies_read_back);
+  rows.add("most behind time", fmt::format("load {:.1f}   faults {:.1f}   checker {:.0f} ms",
+                                           in_ms(report.calls.worst_lag), in_ms(report.fault_lag),
+                                           in_ms(report.checker_lag)));
+  rows.add("used", fmt::format("{:.2f} cores, {} MB", report.own_usage.cpu_cores,
+                               grouped(report.own_usage.rss_mb)));
+  return rows.titled("The bench itself");
+}
+
+}  // namespace
+
+std::string headline(const Report& report) {
+  return fmt::format("{} servers, {} shards, {} epochs of {:g} ms, seed {}, {} cores",
+                     grouped(report.servers), grouped(report.shards), grouped(report.epochs.size()),
+                     in_ms(report.epoch), report.seed, report.cores);
+}
+
+std::vector<SummaryPart> summarize(const Report& report) {
+  std::vector parts{main_job(report), at_clients(report), in_servers(report), the_bench(report)};
+  std::erase_if(parts, [](const SummaryPart& part) { return part.rows.empty(); });
+  return parts;
+}
+
+std::string to_text(Elapsed elapsed) {
+  return fmt::format("{}{:.1f} ms", elapsed.finished ? "" : "over ", in_ms(elapsed.time));
+}
+
+std::string outcome_of(const FaultReport& fault) {
+  std::string text = fault.failover ? "failover " + to_text(*fault.failover) : "";
+  if (fault.caught_write) {
+    text += fmt::format("{}caught {} write", text.empty() ? "" : ", ",
+                        *fault.caught_write ? "a" : "no");
+  }
+  return text;
+}
+
+}  // namespace tenure::bench

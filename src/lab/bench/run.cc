@@ -1,0 +1,262 @@
+#include "lab/bench/run.h"
+
+#include <sched.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "lab/bench/clock.h"
+#include "lab/bench/faults/fault_clock.h"
+#include "lab/bench/judges.h"
+#include "lab/bench/load/watchers.h"
+#include "lab/bench/measure/repairs.h"
+#include "lab/bench/shuffle.h"
+#include "memory/verbs.h"
+
+namespace tenure::bench {
+namespace {
+
+constexpr Duration kPollPause = 20ms;
+constexpr Duration kProgressPause = 1s;
+// For clients to find their servers and receive the whole table.
+constexpr Duration kWarmUpPatience = 60s;
+// For the threads of the load and the faults to start.
+constexpr Duration kHeadStart = 100ms;
+// After the measured time, for what is still owed. What is owed even then counts against the pod.
+constexpr Duration kDrainPatience = 10s;
+// No real client would draw a large pod's whole table through one stream.
+constexpr uint32_t kShardsPerWatcher = 1 << 16;
+constexpr uint32_t kMaxThreadsOfAKind = 8;
+
+using Clients = std::vector<std::unique_ptr<Client>>;
+
+uint32_t usable_cores() {
+  cpu_set_t cores;
+  return ::sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
+}
+
+uint32_t threads_of_a_kind() { return std::clamp(usable_cores() / 4, 1U, kMaxThreadsOfAKind); }
+
+// Each begins at another server, as long as there are others.
+Result<Clients> connect(System& system, uint32_t count, uint64_t seed) {
+  const std::vector<uint32_t> servers = shuffled(system.geometry().servers(), seed);
+  Clients clients;
+  for (uint32_t i = 0; i < count; ++i) {
+    auto client = system.connect(ServerId(servers[i % servers.size()]));
+    if (!client) return tl::unexpected(client.error());
+    clients.push_back(std::move(*client));
+  }
+  return clients;
+}
+
+class Run {
+ public:
+  Run(const scenario::Scenario& scenario, System& system, const RunOptions& options)
+      : scenario_(scenario),
+        system_(system),
+        geometry_(system.geometry()),
+        options_(options),
+        seeds_(~scenario.seed),
+        phases_(scenario, geometry_.shards),
+        judges_(geometry_, std::min(threads_of_a_kind(), geometry_.groups)) {}
+
+  Result<Report> execute() {
+    return connect_clients()
+        .and_then([&] { return warm_up(); })
+        .and_then([&] { return measure(); })
+        .and_then([&] { return drain(); })
+        .map([&] { return conclude(); });
+  }
+
+ private:
+  Result<> connect_clients() {
+    uint32_t callers = options_.callers > 0
+                           ? options_.callers
+                           : std::min(std::max(threads_of_a_kind(), 2U), geometry_.servers());
+    for (const auto& phase : scenario_.phases) callers = std::max(callers, phase.load.contenders);
+    const uint32_t watchers =
+        options_.watchers > 0
+            ? options_.watchers
+            : std::min((geometry_.shards - 1) / kShardsPerWatcher + 1, threads_of_a_kind());
+
+    auto calling = connect(system_, callers, seeds_.next());
+    if (!calling) return tl::unexpected(calling.error());
+    callers_.emplace(std::move(*calling), judges_.recorder(), geometry_.servers());
+    auto watching = connect(system_, std::min(watchers, geometry_.groups), seeds_.next());
+    if (!watching) return tl::unexpected(watching.error());
+    watchers_.emplace(std::move(*watching), system_, judges_.recorder(), seeds_.next());
+    return {};
+  }
+
+  // Until clients hold an epoch that ticked after they began, and a live primary for every shard.
+  Result<> warm_up() {
+    const Epoch fresh = geometry_.epoch_at(now()) + 1;
+    const Instant give_up = geometry_.tick_of(fresh) + kWarmUpPatience;
+    while (!complete_through(fresh)) {
+      if (now() > give_up) {
+        return fail("after {:.0f} s, clients still lack an epoch or a primary of some shard",
+                    in_seconds(kWarmUpPatience));
+      }
+      if (const auto paused = pause(); !paused) return paused;
+    }
+    return {};
+  }
+
+  Result<> measure() {
+    const Duration lead = std::max(geometry_.epoch, FaultClock::lead_time(scenario_)) + kHeadStart;
+    window_ = Window::of(geometry_, geometry_.epoch_at(now() + lead) + 1, scenario_.length);
+    next_to_show_ = window_.first;
+    judges_.set_window(window_);
+    callers_->start(Moves(geometry_, phases_, window_, seeds_.next()),
+                    Reads(geometry_, phases_, window_, seeds_.next()));
+    if (!scenario_.faults.empty()) start_faults();
+    if (const auto waited = pass_time(window_.start - kPollPause); !waited) return waited;
+
+    Insides* insides = system_.insides();
+    UsageMeter own_usage([] { return std::vector{::getpid()}; });
+    std::optional<UsageMeter> usage;
+    if (insides) {
+      insides->start_counting();
+      usage.emplace([=] { return insides->pids(); });
+    }
+    if (const auto waited = pass_time(window_.end); !waited) return waited;
+    if (insides) {
+      report_.history_bytes = insides->counters().history_bytes;
+      report_.usage = usage->finish();
+    }
+    report_.own_usage = own_usage.finish();
+    return {};
+  }
+
+  void start_faults() {
+    faults_.emplace(scenario_, system_, window_.start, [this](const Conditions& conditions) {
+      callers_->set_live(conditions.live);
+      return judges_.recorder().record(conditions);
+    });
+    if (!system_.insides()) return;
+    repairs_.emplace(
+        *system_.insides(), [this] { return faults_->log(); },
+        scenario_.pod.replace_after_ms * 1ms);
+  }
+
+  Result<> pass_time(Instant until) {
+    Instant next_progress = std::max(now(), window_.start) + kProgressPause;
+    while (now() < until) {
+      const auto passed =
+          watchers_->set_slow(scenario_.load_at(now() - window_.start).slow_watchers).and_then([&] {
+            return pause(until);
+          });
+      if (!passed) return passed;
+      if (now() < next_progress || !options_.on_progress) continue;
+      next_progress += kProgressPause;
+      options_.on_progress(progress());
+    }
+    return {};
+  }
+
+  Result<> drain() {
+    const Instant give_up = now() + std::max(kDrainPatience, geometry_.epoch * 4);
+    const auto repairing = [&] {
+      return repairs_ && !std::ranges::all_of(repair_times(fault_log(), repairs_->mended(), now()),
+                                              &Elapsed::finished);
+    };
+    while (now() < give_up && (callers_->figures().in_flight > 0 ||
+                               !complete_through(window_.last()) || repairing())) {
+      if (const auto paused = pause(); !paused) return paused;
+    }
+    return {};
+  }
+
+  Report conclude() {
+    if (faults_) faults_->stop();
+    const FaultLog faults = fault_log();
+    const Mended mended = repairs_ ? repairs_->mended() : Mended{};
+    const Instant end = now();
+    repairs_.reset();
+
+    // Clients listen to the last, so that the memories are also held to the very last report.
+    Insides* insides = system_.insides();
+    if (insides) report_.counters = insides->counters();
+    const bool readable = insides && insides->halt();
+    callers_->stop();
+    watchers_->stop();
+    judges_.finish();
+    if (readable)
+      report_.copies_read_back = judges_.read_back(system_, still_lacking(faults, mended));
+
+    report_.violations = judges_.violations();
+    if (const auto most = report_.counters.max_remote_accessors;
+        most > memory::kMaxRemoteAccessors) {
+      report_.violations.add(Rule::kAccessors, "a memory had {} remote accessors", *most);
+    }
+    report_.scenario = scenario_.name;
+    report_.seed = scenario_.seed;
+    report_.cores = usable_cores();
+    report_.calls = callers_->figures();
+    report_.repairs = repair_times(faults, mended, end);
+    report_.entries_checked = judges_.entries_checked();
+    report_.checker_lag = judges_.recorder().worst_lag();
+    add_measures(report_, geometry_, window_, judges_.tallies(), faults, end);
+    return std::move(report_);
+  }
+
+  Progress progress() {
+    const FaultLog faults = fault_log();
+    Progress progress{.elapsed = now() - window_.start, .violations = judges_.violations().count()};
+    judges_.look(faults, [&](const Timing& timing) {
+      // An epoch is shown once it has had all of its time.
+      const Epoch due = std::min(geometry_.epoch_at(now()) - 1, window_.last());
+      for (; next_to_show_ <= due; ++next_to_show_)
+        progress.epochs.push_back(timing.of(next_to_show_));
+      for (; strikes_shown_ < faults.strikes.size(); ++strikes_shown_) {
+        const FaultReport fault = report_of(faults.strikes[strikes_shown_], timing, window_);
+        if (fault.failover && !fault.failover->finished) break;
+        progress.faults.push_back(fault);
+      }
+    });
+    return progress;
+  }
+
+  FaultLog fault_log() { return faults_ ? faults_->log() : FaultLog{}; }
+
+  bool complete_through(Epoch epoch) {
+    bool complete = false;
+    judges_.look(fault_log(), [&](auto& timing) { complete = timing.complete_through(epoch); });
+    return complete;
+  }
+
+  Result<> pause(Instant at_most_until = kNever) {
+    std::this_thread::sleep_until(std::min(now() + kPollPause, at_most_until));
+    if (options_.interrupted && *options_.interrupted) return fail("interrupted");
+    return {};
+  }
+
+  const scenario::Scenario& scenario_;
+  System& system_;
+  const Geometry& geometry_;
+  const RunOptions& options_;
+  Random seeds_;
+  Phases phases_;
+  Window window_;
+  Report report_;
+  Epoch next_to_show_;
+  size_t strikes_shown_ = 0;
+
+  // Each of these has threads that use those before it.
+  Judges judges_;
+  std::optional<Callers> callers_;
+  std::optional<Watchers> watchers_;
+  std::optional<FaultClock> faults_;
+  std::optional<RepairWatch> repairs_;
+};
+
+}  // namespace
+
+Result<Report> run(const scenario::Scenario& scenario, System& system, const RunOptions& options) {
+  if (!scenario.faults.empty() && (!system.machines() || !system.placement())) {
+    return fail("the bench injects faults only into a pod that it has started");
+  }
+  return std::make_unique<Run>(scenario, system, options)->execute();
+}
+
+}  // namespace tenure::bench

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <atomic>
+
+#include "lab/bench/report/report.h"
+
+namespace tenure::bench {
+
+struct RunOptions {
+  // How many clients propose and read, and how many share the measured watch. 0: chosen to suit
+  // the pod and this machine.
+  uint32_t callers = 0;
+  uint32_t watchers = 0;
+  // Runs about once a second, on the calling thread.
+  std::function<void(const Progress&)> on_progress;
+  // Once it is true, the run ends early with an error. A signal handler may set it.
+  const std::atomic<bool>* interrupted = nullptr;
+};
+
+// Puts the scenario's load and faults on a running system, checks every answer, and measures. At
+// the end it halts the system, if it has its insides, and reads the decisions back. Of [pod] it
+// uses only `durability` and `replace_after_ms`: the rest comes from the system's geometry.
+Result<Report> run(const scenario::Scenario& scenario, System& system, const RunOptions& options);
+
+}  // namespace tenure::bench
