@@ -23,7 +23,7 @@ LateWrite late;
 inline leave_in_flight(to, written) {
   copy(late.record, written);
   late.server = to;
-  late.target = memory[to].target
+  late.target = memory[to].spare
 }
 
 typedef Files { byte ballot; Record buffer[2]; byte log_length }

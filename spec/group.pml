@@ -23,7 +23,12 @@ inline finish_reading() {
   printf("ballot %d reads buffer 1 of memory %d\n", ballot, server);
   consider(it.buffer[1]);
   me.heard = me.heard | (me.phase == taking_over -> name_of(server) : 0);
-  link = (it.ballot == ballot -> ready : no_grant)
+  if
+  :: it.ballot == ballot ->
+       it.spare = (guard(two_buffers) -> 1 - newest_index(it) : newest_index(it));
+       link = ready
+  :: else -> link = no_grant /* Only without guarded_reads. */
+  fi
 }
 
 /* The memory must have the log up to a record before it takes that record. */
@@ -64,12 +69,11 @@ proctype Link(byte ballot; byte server) {
      }
   :: d_step { link == half_read -> finish_reading() }
   :: d_step { /* The first piece of a write lands, and spoils what the buffer held. */
-       link == ready && me.phase == writing && (name_of(server) & ~me.heard) &&
-       (either_set(me.record) & both_names_of(server)) ->
+       link == ready && me.phase == writing && !(me.heard & name_of(server)) &&
+       (FILL_SPARE || servers_of(me.record.before | me.record.after) & (1 << server)) ->
        printf("ballot %d starts a write on memory %d\n", ballot, server);
        extend_log();
-       it.target = (guard(two_buffers) -> 1 - newest_index(it) : newest_index(it));
-       i = it.target;
+       i = it.spare;
        tear(it.buffer[i], me.record);
        check_storage();
        link = mid_write
@@ -77,9 +81,9 @@ proctype Link(byte ballot; byte server) {
   :: d_step { /* The last piece lands, and the host acknowledges. */
        link == mid_write ->
        printf("ballot %d has an acknowledgement from memory %d\n", ballot, server);
-       i = it.target;
+       i = it.spare;
        copy(it.buffer[i], me.record);
-       it.target = 0;
+       it.spare = (guard(two_buffers) -> 1 - i : i);
        me.heard = me.heard | name_of(server);
        link = ready
      }
@@ -92,7 +96,6 @@ proctype Link(byte ballot; byte server) {
        :: else
        fi;
        me.heard = me.heard & ~name_of(server); /* The last answer may be the one it missed. */
-       it.target = 0;
        link = granted
      }
   od
@@ -155,9 +158,7 @@ proctype Leader(byte ballot) {
        (!guard(deciding_hears_new_set) || deciding_quorum(me.heard, me.record.after)) ->
        for (i : 0 .. SERVERS - 1) { /* Writes that are still under way stay torn. */
          if
-         :: memory[i].progress[ballot] == mid_write ->
-              memory[i].progress[ballot] = ready;
-              memory[i].target = 0
+         :: memory[i].progress[ballot] == mid_write -> memory[i].progress[ballot] = ready
          :: else
          fi
        }

@@ -19,6 +19,9 @@
 #ifndef CHANGES
 #define CHANGES 0      /* Changes of members proposed. */
 #endif
+#ifndef FILL_SPARE
+#define FILL_SPARE 0   /* 1: a server that is no member yet gets records too. */
+#endif
 #ifndef SLOW_READS
 #define SLOW_READS 0   /* 1: other steps may come between the reads of the two buffers. */
 #endif
@@ -33,7 +36,6 @@
 #define LAST_SERVERS  (FIRST_SERVERS << (SERVERS - MEMBERS))
 #define present(servers)      (((servers) & ~reborn) | (((servers) & reborn) << SERVERS))
 #define name_of(server)       present(1 << server)
-#define both_names_of(server) ((1 | (1 << SERVERS)) << server)
 #define servers_of(set)       (((set) | ((set) >> SERVERS)) & ALL_SERVERS)
 #define count(servers)        ((servers & 1) + (servers >> 1 & 1) + (servers >> 2 & 1) + \
                                (servers >> 3 & 1) + (servers >> 4 & 1))
@@ -60,7 +62,6 @@ byte lost_data; /* Those that lost something. The protocol never looks at this. 
 #define GARBAGE 255
 typedef Record { byte position; byte ballot; byte value; Set before; Set after }
 
-#define either_set(record) (record.before | record.after)
 #define rank(record) (record.value == NOTHING -> 0 : \
                       record.position * 16 + (guard(newest_by_ballot) -> record.ballot : 1))
 #define newer(a, b) (rank(a) > rank(b))
@@ -95,7 +96,7 @@ typedef Memory {
   Record buffer[2];
   byte log_length;        /* The log holds decided[0 .. log_length - 1]. */
   byte progress[BALLOTS + 1]; /* Of each ballot's leader. */
-  bit target;             /* The buffer that is being written. */
+  bit spare;              /* The buffer that the holder of the grant writes next. */
 }
 Memory memory[SERVERS];
 
@@ -112,7 +113,7 @@ inline revoke(server) {
     :: else -> memory[server].progress[i] = no_grant
     fi
   }
-  memory[server].target = 0
+  memory[server].spare = 0
 }
 
 #define taking_over 0
@@ -163,6 +164,7 @@ inline format() {
   for (server : 0 .. MEMBERS - 1) {
     copy(memory[server].buffer[0], decided[0]);
     memory[server].ballot = 1;
+    memory[server].spare = guard(two_buffers);
     memory[server].progress[1] = ready
   }
   copy(leader[1].record, decided[0]);
