@@ -1,0 +1,1 @@
+tenure_library(consensus tenure_base)

@@ -1,0 +1,107 @@
+#include "consensus/archive.h"
+
+#include <algorithm>
+
+namespace tenure::consensus {
+namespace {
+
+constexpr size_t kCachedBytes = 512 << 10;
+constexpr size_t kLeastCachedPieces = 3;
+constexpr size_t kMostCachedPieces = 64;
+constexpr size_t kCachedIndexes = 64;
+
+template <typename T, typename Matches>
+const T* touch(std::list<T>& cache, Matches matches) {
+  const auto found = std::find_if(cache.begin(), cache.end(), matches);
+  if (found == cache.end()) return nullptr;
+  cache.splice(cache.begin(), cache, found);
+  return &cache.front();
+}
+
+}  // namespace
+
+Archive::Segment Archive::segment_reaching(uint64_t mark) {
+  if (log_.index.back().mark < mark) return {State::kFound, log_.tail};
+  const Bracket bracket = narrow([&](const Landmark& landmark) { return landmark.mark < mark; });
+  if (bracket.state != State::kFound) return {bracket.state};
+  const Piece* piece = read(bracket.range, bracket.range.size());
+  return piece ? Segment{piece->state, piece->entries} : Segment{};
+}
+
+std::optional<Position> Archive::checkpoint_after(Position position) {
+  const Bracket bracket =
+      narrow([&](const Landmark& landmark) { return landmark.position <= position; });
+  if (bracket.state == State::kPending) return std::nullopt;
+  return bracket.range.to;
+}
+
+template <typename IsBefore>
+Archive::Bracket Archive::narrow(IsBefore is_before) {
+  Range range{Position(0), log_.tail_start};
+  State state = State::kLost;
+  for (const Index* index = &log_.index; index; index = index_at(range.to, state)) {
+    const auto upper = std::partition_point(index->begin(), index->end(), is_before);
+    if (upper == index->end()) break;
+    if (upper == index->begin()) return {State::kLost, {Position(0), upper->position}};
+    const bool finer = index == &log_.index || upper->position < range.to;
+    range = {upper[-1].position, upper->position};
+    if (upper[-1].number + 1 == upper->number) return {State::kFound, range};
+    if (!finer) break;
+  }
+  return {state, range};
+}
+
+const Index* Archive::index_at(Position checkpoint, State& state) {
+  const auto is_it = [&](const Index& index) { return index.back().position == checkpoint; };
+  if (const Index* cached = touch(indexes_, is_it)) return cached;
+
+  const Piece* piece = read({checkpoint, log_.tail_start}, 1);
+  if (!piece || piece->entries.empty()) {
+    state = piece ? piece->state : State::kPending;
+    return nullptr;
+  }
+  ByteView entries = piece->entries;
+  auto parsed = parse_checkpoint(pop_entry(entries));
+  if (!parsed || !is_it(parsed->index)) return nullptr;
+  if (indexes_.size() == kCachedIndexes) indexes_.pop_back();
+  return &indexes_.emplace_front(std::move(parsed->index));
+}
+
+const Archive::Piece* Archive::read(Range range, uint64_t enough_bytes) {
+  if (environment_.now() >= forget_failures_at_) {
+    pieces_.remove_if([](const Piece& piece) { return piece.state != State::kFound; });
+    forget_failures_at_ = kNever;
+  }
+  const auto serves = [&](const Piece& piece) {
+    return piece.range.from == range.from &&
+           (piece.entries.size() >= enough_bytes || piece.state != State::kFound);
+  };
+  if (const Piece* cached = touch(pieces_, serves); cached || reading_) return cached;
+
+  reading_ = true;
+  const FetchRequest request{range, log_.sources(environment_.settings(), range.from),
+                             enough_bytes};
+  fetch(environment_, log_.id, request, lifetime_.watch(), [=, this](Fetched fetched) {
+    reading_ = false;
+    State state = State::kFound;
+    if (fetched.entries.size() < enough_bytes) {
+      state = log_.is_lost(fetched) ? State::kLost : State::kUnavailable;
+      // Long enough for whoever asked to be told, even if it is woken only by the clock.
+      forget_failures_at_ = environment_.now() + environment_.settings().retry_after * 4;
+    }
+    pieces_.push_front({range, state, std::move(fetched.entries)});
+    forget_oldest();
+  });
+  return touch(pieces_, serves);
+}
+
+void Archive::forget_oldest() {
+  size_t bytes = 0;
+  for (const Piece& piece : pieces_) bytes += piece.entries.size();
+  while (pieces_.size() > (bytes > kCachedBytes ? kLeastCachedPieces : kMostCachedPieces)) {
+    bytes -= pieces_.back().entries.size();
+    pieces_.pop_back();
+  }
+}
+
+}  // namespace tenure::consensus

@@ -1,0 +1,54 @@
+#include "consensus/checkpoint.h"
+
+#include <algorithm>
+
+namespace tenure::consensus {
+namespace {
+
+constexpr uint64_t kFanOut = 16;
+
+bool stays_in_index(uint64_t number, uint64_t newest) {
+  if (number == 0) return true;
+  uint64_t distance = newest - number;
+  for (; number % kFanOut == 0; number /= kFanOut) distance = (distance + kFanOut - 1) / kFanOut;
+  return distance <= kFanOut;
+}
+
+}  // namespace
+
+Index extend_index(const Index& previous, uint64_t mark, Position position) {
+  Index index = previous;
+  std::erase_if(index, [&](const Landmark& old) { return old.position >= position; });
+  const uint64_t number = index.empty() ? 0 : index.back().number + 1;
+  std::erase_if(index, [&](const Landmark& old) { return !stays_in_index(old.number, number); });
+  index.push_back({number, mark, position});
+  return index;
+}
+
+Bytes make_checkpoint(const Checkpoint& checkpoint) {
+  return encode(checkpoint.index).append(checkpoint.state);
+}
+
+std::optional<Checkpoint> parse_checkpoint(const Entry& entry) {
+  if (entry.kind != EntryKind::kCheckpoint) return std::nullopt;
+  Reader in(entry.payload);
+  Index index;
+  get(in, index);
+  const auto out_of_order = [](const Landmark& a, const Landmark& b) {
+    return a.number >= b.number || a.position >= b.position || a.mark > b.mark;
+  };
+  if (!in.ok() || index.empty() ||
+      std::adjacent_find(index.begin(), index.end(), out_of_order) != index.end()) {
+    return std::nullopt;
+  }
+  return Checkpoint{std::move(index), in.rest()};
+}
+
+Record first_record(const LogId& log, const Members& members) {
+  const Bytes payload = make_checkpoint({extend_index({}, 0, Position(0)), {}});
+  return {.before = members,
+          .after = members,
+          .entry = make_entry(log, Position(0), EntryKind::kCheckpoint, payload)};
+}
+
+}  // namespace tenure::consensus

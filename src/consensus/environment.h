@@ -1,0 +1,80 @@
+// What the consensus of one group needs from the process that runs it.
+//
+// Callbacks only note what has arrived. Decisions are taken in advance() methods, which look at the
+// state as it is, and which the owner calls after any callback and once in a while besides.
+#pragma once
+
+#include <functional>
+#include <string_view>
+#include <vector>
+
+#include "base/event.h"
+#include "base/lifetime.h"
+#include "memory/verbs.h"
+
+namespace tenure::consensus {
+
+struct Site {
+  ServerId memory;
+  RackId rack;
+};
+
+struct Settings {
+  PodId pod;
+  GroupId group;
+  ServerId self;
+  uint32_t replicas = 0;
+  std::vector<Site> cell;  // Every memory that the group may use.
+  Duration retry_after{};
+  Duration takeover_limit{};
+  Duration replace_after{};
+  Duration scrub_pause{};
+  uint32_t checkpoint_bytes = 0;
+
+  memory::Address address(memory::Region region, uint64_t offset = 0) const {
+    return {memory::Space(group.value), region, offset};
+  }
+};
+
+// How an operation ended. Without a status it timed out, and may yet take effect.
+struct Answer {
+  std::optional<memory::Status> status;
+  Incarnation incarnation;
+  memory::Key highest_key;
+  Bytes data;
+
+  bool ok() const { return status == memory::Status::kOk; }
+};
+using OnAnswer = std::function<void(Answer&)>;
+
+enum class Contact { kPrompt, kLate, kSilent };
+
+class Environment {
+ public:
+  virtual ~Environment() = default;
+
+  virtual const Settings& settings() const = 0;
+  virtual Instant now() const = 0;
+  // Calls back exactly once, in a later step, unless the asker is gone by then.
+  virtual void post(ServerId memory, memory::Verb verb, Lifetime::Watch asker, OnAnswer done) = 0;
+  // Hints, which safety never rests on.
+  virtual Contact contact(ServerId memory) const = 0;
+  virtual const memory::HostInfo& last_info(ServerId memory) const = 0;
+  virtual void note(Event event, std::string_view detail) = 0;
+};
+
+// What the log means. A mark is any measure of its progress that never falls.
+class Machine {
+ public:
+  virtual ~Machine() = default;
+
+  // Both return false for bytes that make no sense.
+  virtual bool restore(ByteView state) = 0;
+  virtual bool apply(ByteView change) = 0;
+  virtual uint64_t mark() const = 0;
+  virtual Bytes snapshot() const = 0;
+  // Later records have been lost: whatever they may have decided must never be decided again.
+  virtual void write_off() = 0;
+};
+
+}  // namespace tenure::consensus

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <functional>
+
+#include "consensus/environment.h"
+#include "consensus/record.h"
+
+namespace tenure::consensus {
+
+struct FetchRequest {
+  Range range;  // Decided, and starting at an entry.
+  std::vector<ServerId> sources;
+  // It may stop early once it has this many bytes.
+  uint64_t enough_bytes = UINT64_MAX;
+};
+
+struct Fetched {
+  Bytes entries;  // Whole and sound, from the start of the range.
+  // If it fell short: the sources that did not answer, and so may have the rest.
+  std::vector<ServerId> silent;
+};
+
+// Reads decided entries. Where one source has a gap or damage, it reads on from the next. It needs
+// no permission, since a sound entry in any memory's log is decided. May call back at once.
+void fetch(Environment& environment, const LogId& log, FetchRequest request, Lifetime::Watch asker,
+           std::function<void(Fetched)> done);
+
+}  // namespace tenure::consensus

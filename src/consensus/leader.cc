@@ -1,0 +1,201 @@
+#include "consensus/leader.h"
+
+#include <fmt/format.h>
+
+#include "base/check.h"
+#include "base/planted.h"
+
+namespace tenure::consensus {
+namespace {
+
+// Changes of this many times a checkpoint's size earn the next one. More would save space, and
+// cost time in every takeover and in every read of an old epoch.
+constexpr uint64_t kChangesPerCheckpoint = 2;
+
+}  // namespace
+
+Leader::Leader(Environment& environment, Machine& machine, Mandate mandate)
+    : environment_(environment),
+      machine_(machine),
+      mandate_(std::move(mandate)),
+      started_(environment.now()),
+      seats_(environment, mandate_.ballot),
+      archive_(environment, log_) {
+  for (const ServerId memory : mandate_.memories) {
+    if (!std::ranges::count(mandate_.shunned, memory)) seats_.add(memory);
+  }
+  environment_.note(Event::kBallot, fmt::format("{}", ballot()));
+}
+
+void Leader::advance() {
+  if (phase_ == Phase::kRewriting || phase_ == Phase::kLeading) count_votes();
+  if (ending_) return;
+  if (const auto higher = seats_.tend(phase_ != Phase::kTaking)) {
+    return end(fmt::format("process {} took a higher ballot", proposer_of(*higher)), *higher);
+  }
+  if (phase_ == Phase::kTaking) take();
+
+  if (phase_ == Phase::kRewriting || phase_ == Phase::kLeading) {
+    if (!has_majority_in_reach()) end("it lost its memory majority");
+  } else if (!ending_ && environment_.now() - started_ > environment_.settings().takeover_limit) {
+    end("the takeover took too long");
+  }
+}
+
+void Leader::flush() {
+  if (phase_ != Phase::kRewriting && phase_ != Phase::kLeading) return;
+  // One round at a time serves every ticket drawn before it began.
+  if (confirmed_round_ == round_) round_ = std::max(round_, wanted_round_);
+  for (const Seat& seat : seats_) {
+    if (!seat.replica) continue;
+    seat.replica->feed(log_, leading());
+    if (confirmed_round_ < round_) seat.replica->confirm(round_);
+    if (leading()) seat.scrub->advance(log_, archive_);
+  }
+  // It cannot be finished if the only log that leads up to it is damaged.
+  const auto is_stuck = [](const Seat& seat) { return seat.replica && seat.replica->starved(); };
+  if (!leading() && environment_.now() - started_ > environment_.settings().takeover_limit &&
+      std::any_of(seats_.begin(), seats_.end(), is_stuck)) {
+    end("no memory that answers has the log before the newest record");
+  }
+}
+
+void Leader::append(ByteView change) {
+  TENURE_CHECK(idle());
+  propose(EntryKind::kChange, change, members_);
+}
+
+bool Leader::keep_house() {
+  TENURE_CHECK(idle());
+  const Settings& settings = environment_.settings();
+  if (environment_.now() >= plan_after_) {
+    plan_after_ = environment_.now() + settings.retry_after;
+    move_ = plan_move(environment_, seats_, members_);
+    seat_members();
+    if (Members next = admit(seats_, members_, move_); next != members_) {
+      const Bytes payload = encode(next);
+      propose(EntryKind::kMembers, payload, std::move(next));
+      return true;
+    }
+  }
+  // While a change of members is the newest record, a takeover needs both sets. End that soon.
+  if (log_.newest.before != log_.newest.after) {
+    propose(EntryKind::kMembers, encode(members_), members_);
+    return true;
+  }
+  const uint64_t checkpoint_size = claimed_entry_size(log_.tail);
+  if (log_.tail.size() - checkpoint_size <
+      std::max<uint64_t>(settings.checkpoint_bytes, checkpoint_size * kChangesPerCheckpoint)) {
+    return false;
+  }
+  propose_checkpoint();
+  return true;
+}
+
+void Leader::propose(EntryKind kind, ByteView payload, Members after) {
+  const Position position = log_.tail_start + log_.tail.size();
+  log_.newest = {.position = position,
+                 .checkpoint = kind == EntryKind::kCheckpoint ? position : log_.tail_start,
+                 .mark = machine_.mark(),
+                 .before = members_,
+                 .after = std::move(after),
+                 .forks = log_.id.forks,
+                 .entry = make_entry(log_.id, position, kind, payload)};
+  in_flight_ = true;
+  environment_.note(Event::kRecordPosted, {});
+}
+
+void Leader::propose_checkpoint() {
+  const Bytes state = machine_.snapshot();
+  const Index index = extend_index(log_.index, machine_.mark(), log_.tail_start + log_.tail.size());
+  propose(EntryKind::kCheckpoint, make_checkpoint({index, state}), members_);
+}
+
+template <typename Holds>
+bool Leader::is_quorum(const Members& members, Holds holds) const {
+  return seats_.quorum(members, [&](ServerId memory) {
+    const Replica* replica = seats_.replica_of(memory);
+    return replica && holds(*replica) ? std::optional(replica->incarnation()) : std::nullopt;
+  });
+}
+
+void Leader::count_votes() {
+  // An acknowledged write proves that nobody had taken the permission there, so one round trip
+  // decides, with no reading back.
+  const auto is_accepted_by = [&](const Members& members) {
+    bool forgive = planted(Bug::kReportEarly);
+    return is_quorum(members, [&](const Replica& replica) {
+      return replica.accepted() == log_.newest.position || std::exchange(forgive, false);
+    });
+  };
+  if (in_flight_ && is_accepted_by(log_.newest.before) && is_accepted_by(log_.newest.after)) {
+    decide();
+  }
+  if (confirmed_round_ < round_ &&
+      is_quorum(members_, [&](const Replica& replica) { return replica.confirmed() >= round_; })) {
+    confirmed_round_ = round_;
+  }
+}
+
+void Leader::decide() {
+  environment_.note(Event::kRecordDecided, {});
+  in_flight_ = false;
+  const Record& record = log_.newest;
+  if (record.checkpoint == record.position) {
+    log_.tail_start = record.position;
+    log_.tail.clear();
+  }
+  log_.tail.append(record.entry);
+  if (!replay(record.entry) || log_.index.empty()) {
+    return end("the log makes no sense to this version");
+  }
+
+  if (members_ != record.after) {
+    members_ = record.after;
+    move_.reset();
+    environment_.note(Event::kMembersChanged,
+                      fmt::format("memories {}", fmt::join(health().memories, ", ")));
+  }
+  if (phase_ == Phase::kRewriting) {
+    phase_ = Phase::kLeading;
+    environment_.note(Event::kLeading, fmt::format("{}", ballot()));
+  }
+}
+
+bool Leader::replay(ByteView entries) {
+  while (!entries.empty()) {
+    const Entry entry = pop_entry(entries);
+    if (entry.kind == EntryKind::kCheckpoint) {
+      auto checkpoint = parse_checkpoint(entry);
+      // A leader's own checkpoint tells its machine nothing new.
+      if (!checkpoint || (!leading() && !machine_.restore(checkpoint->state))) return false;
+      log_.index = std::move(checkpoint->index);
+    } else if (entry.kind == EntryKind::kChange && !machine_.apply(entry.payload)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+void Leader::seat_members() {
+  std::vector<ServerId> memories = memories_of(log_.newest);
+  if (move_) memories.push_back(move_->to);
+  seats_.keep_only(memories);
+  for (const ServerId memory : memories) seats_.add(memory);
+}
+
+bool Leader::has_majority_in_reach() const {
+  const auto in_reach = [&](ServerId memory) -> std::optional<Incarnation> {
+    if (!seats_.find(memory) || environment_.contact(memory) == Contact::kSilent) return {};
+    return environment_.last_info(memory).incarnation;
+  };
+  return seats_.quorum(members_, in_reach) && seats_.quorum(log_.newest.after, in_reach);
+}
+
+void Leader::end(std::string reason, Ballot highest) {
+  ending_ = Ending{std::move(reason), std::max(highest, ballot())};
+  if (!leading() && highest == Ballot()) ending_->shun = adopted_from_;
+  phase_ = Phase::kEnded;
+}
+
+}  // namespace tenure::consensus

@@ -1,0 +1,86 @@
+#pragma once
+
+#include "consensus/membership.h"
+#include "consensus/survey.h"
+
+namespace tenure::consensus {
+
+// One ballot of one group: takes the permissions, finishes the past, then decides one record at a
+// time until it is deposed or loses its majority. Every decided record goes to the machine.
+class Leader {
+ public:
+  // Why it no longer leads, and what the next takeover should know.
+  struct Ending {
+    std::string reason;
+    Ballot highest;
+    std::vector<ServerId> shun;
+  };
+
+  Leader(Environment& environment, Machine& machine, Mandate mandate);
+
+  // Acts on what has arrived.
+  void advance();
+  // Posts what advance() and the calls since have made due.
+  void flush();
+
+  Ballot ballot() const { return mandate_.ballot; }
+  // Whether the past is finished. Until then nothing below may be used, nor the machine trusted.
+  bool leading() const { return phase_ == Phase::kLeading; }
+  const std::optional<Ending>& ending() const { return ending_; }
+
+  bool idle() const { return leading() && !in_flight_; }
+  // Both need idle(). The second changes members or writes a checkpoint, if either is due.
+  void append(ByteView change);
+  bool keep_house();
+
+  // Once is_confirmed(ticket), no other leader had decided anything when the ticket was drawn.
+  uint64_t draw_ticket() { return wanted_round_ = round_ + 1; }
+  bool is_confirmed(uint64_t ticket) const { return confirmed_round_ >= ticket; }
+
+  Archive& archive() { return archive_; }
+  Health health() const { return assess(environment_, seats_, members_); }
+
+ private:
+  enum class Phase { kTaking, kLoading, kRewriting, kLeading, kEnded };
+
+  // In takeover.cc.
+  void take();
+  void adopt(const Verdict& verdict);
+  void load(Fetched fetched);
+  void fork();
+
+  void propose(EntryKind kind, ByteView payload, Members after);
+  void propose_checkpoint();
+  template <typename Holds>
+  bool is_quorum(const Members& members, Holds holds) const;
+  void count_votes();
+  void decide();
+  bool replay(ByteView entries);
+  void seat_members();
+  bool has_majority_in_reach() const;
+  void end(std::string reason, Ballot highest = {});
+
+  Environment& environment_;
+  Machine& machine_;
+  Mandate mandate_;
+  Phase phase_ = Phase::kTaking;
+  Instant started_;
+  std::optional<Ending> ending_;
+
+  Log log_;
+  bool in_flight_ = false;
+  Members members_;  // After the last decided record.
+  std::optional<Move> move_;
+  Instant plan_after_ = kLongAgo;
+  std::vector<ServerId> adopted_from_;
+
+  uint64_t wanted_round_ = 0;
+  uint64_t round_ = 0;
+  uint64_t confirmed_round_ = 0;
+
+  Seats seats_;
+  Archive archive_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tenure::consensus

@@ -1,0 +1,122 @@
+#include "consensus/membership.h"
+
+#include <fmt/format.h>
+
+namespace tenure::consensus {
+namespace {
+
+// How many of the members, `ignored` apart, stand in this memory's rack.
+ptrdiff_t crowding(const Settings& settings, const Members& members, ServerId memory,
+                   std::optional<ServerId> ignored) {
+  const auto rack_of = [&](ServerId server) {
+    const auto site = std::ranges::find(settings.cell, server, &Site::memory);
+    return site == settings.cell.end() ? std::nullopt : std::optional(site->rack);
+  };
+  return std::ranges::count_if(members, [&](const Member& member) {
+    return member.memory != ignored && rack_of(member.memory) == rack_of(memory);
+  });
+}
+
+std::optional<ServerId> best_spare(const Environment& environment, const Members& members,
+                                   ServerId leaving) {
+  const Settings& settings = environment.settings();
+  std::optional<ServerId> best;
+  // Each group starts looking elsewhere, so that they do not all pick the same memory.
+  for (size_t i = 0; i < settings.cell.size(); ++i) {
+    const ServerId spare = settings.cell[(settings.group.value + i) % settings.cell.size()].memory;
+    if (std::ranges::count(members, spare, &Member::memory) ||
+        environment.contact(spare) == Contact::kSilent ||
+        environment.last_info(spare).disk_failing) {
+      continue;
+    }
+    if (!best ||
+        crowding(settings, members, spare, leaving) < crowding(settings, members, *best, leaving)) {
+      best = spare;
+    }
+  }
+  return best;
+}
+
+std::string_view ailment(const Environment& environment, const Seats& seats, const Member& member) {
+  if (environment.contact(member.memory) == Contact::kSilent) return "does not answer";
+  const memory::HostInfo& info = environment.last_info(member.memory);
+  if (info.disk_failing) return "has a full or failing disk";
+  if (!seats.stands_for(member, info.incarnation)) return "lost its vote and is being refilled";
+  const Replica* replica = seats.voter(member);
+  if (!replica || replica->failure() || !replica->accepted()) return "is catching up";
+  return {};
+}
+
+}  // namespace
+
+std::optional<Move> plan_move(const Environment& environment, const Seats& seats,
+                              const Members& members) {
+  const Settings& settings = environment.settings();
+  std::optional<Move> for_spread;
+  for (const Member& member : members) {
+    const ServerId from = member.memory;
+    const Seat* seat = seats.find(from);
+    const bool gone = !seat || environment.now() - seat->useful_at > settings.replace_after;
+    const ptrdiff_t crowd = crowding(settings, members, from, from);
+    if (!gone && crowd == 0) continue;
+    const auto to = best_spare(environment, members, from);
+    if (to && gone) return Move{from, *to};
+    if (to && crowding(settings, members, *to, from) < crowd) for_spread = Move{from, *to};
+  }
+  return for_spread;
+}
+
+Members admit(const Seats& seats, const Members& members, std::optional<Move> move) {
+  // History must stay on a majority, so only a minority may ever vote without having all of it.
+  const bool history_is_safe = majority(members, [&](const Member& member) {
+    const Replica* replica = seats.voter(member);
+    return replica && replica->whole();
+  });
+  Members next = members;
+  for (Member& member : next) {
+    const bool moving = move && move->from == member.memory;
+    if (const Replica* target = moving ? seats.replica_of(move->to) : nullptr;
+        target && target->whole()) {
+      member = {move->to, target->incarnation()};
+    } else if (const Replica* replica = seats.replica_of(member.memory);
+               replica && replica->accepted() && (history_is_safe || replica->whole())) {
+      member.incarnation = replica->incarnation();
+    }
+  }
+  return next;
+}
+
+Members choose_afresh(const Settings& settings, Findings findings) {
+  std::vector<const Finding*> rest(findings.begin(), findings.end());
+  Members members;
+  while (members.size() < settings.replicas) {
+    const auto best = std::ranges::min_element(rest, {}, [&](const Finding* finding) {
+      return std::pair(crowding(settings, members, finding->memory, {}), !finding->newest);
+    });
+    members.push_back({(*best)->memory, (*best)->info.incarnation});
+    rest.erase(best);
+  }
+  return members;
+}
+
+Health assess(const Environment& environment, const Seats& seats, const Members& members) {
+  Health health;
+  std::vector<std::string> troubles;
+  for (const Member& member : members) {
+    health.memories.push_back(member.memory);
+    std::string_view trouble = ailment(environment, seats, member);
+    if (trouble.empty()) {
+      health.voting.push_back(member.memory);
+      if (seats.voter(member)->whole()) {
+        health.whole.push_back(member.memory);
+        continue;
+      }
+      trouble = "lacks old history, which is being copied";
+    }
+    troubles.push_back(fmt::format("memory {} {}", member.memory, trouble));
+  }
+  health.trouble = fmt::format("{}", fmt::join(troubles, ", "));
+  return health;
+}
+
+}  // namespace tenure::consensus

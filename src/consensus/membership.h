@@ -1,0 +1,34 @@
+// Which memories a group should have.
+#pragma once
+
+#include "consensus/seats.h"
+
+namespace tenure::consensus {
+
+struct Move {
+  ServerId from;
+  ServerId to;
+};
+
+// Replaces a member that has been of no use for too long, or one that shares its rack needlessly.
+std::optional<Move> plan_move(const Environment& environment, const Seats& seats,
+                              const Members& members);
+
+// The members once every memory that is ready has been admitted: new incarnations of the present
+// ones, and the target of the move.
+Members admit(const Seats& seats, const Members& members, std::optional<Move> move);
+
+// The members of a group that an operator restarts: those that answer, spread over racks.
+Members choose_afresh(const Settings& settings, Findings findings);
+
+// The state of a group's memories, for operators.
+struct Health {
+  std::vector<ServerId> memories;
+  std::vector<ServerId> voting;
+  std::vector<ServerId> whole;
+  std::string trouble;
+};
+
+Health assess(const Environment& environment, const Seats& seats, const Members& members);
+
+}  // namespace tenure::consensus

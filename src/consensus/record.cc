@@ -1,0 +1,157 @@
+#include "consensus/record.h"
+
+#include "base/check.h"
+#include "base/planted.h"
+#include "base/random.h"
+
+namespace tenure::consensus {
+namespace {
+
+constexpr uint64_t kFormatVersion = 1;
+constexpr size_t kChecksumBytes = 8;
+constexpr size_t kFrameHeaderBytes = 12;
+// Far beyond any real log, and far enough below 2^64 that sums of positions cannot wrap.
+constexpr Position kLastPosition(uint64_t{1} << 60);
+
+uint64_t seed_of(PodId pod, GroupId group) {
+  return mix(mix(pod.value + kFormatVersion) + group.value);
+}
+
+uint64_t seed_at(const LogId& log, Position position) {
+  Ballot branch;
+  for (const Fork& fork : log.forks) {
+    if (fork.position <= position) branch = fork.ballot;
+  }
+  return mix(mix(seed_of(log.pod, log.group) + branch.value) + position.value);
+}
+
+// A frame is a checksum, a size, and that many bytes. The checksum covers the other two.
+Bytes begin_frame(size_t capacity) {
+  Bytes frame;
+  frame.reserve(kFrameHeaderBytes + capacity);
+  frame.resize(kFrameHeaderBytes);
+  return frame;
+}
+
+void end_frame(Bytes& frame, uint64_t seed) {
+  const auto size = static_cast<uint32_t>(frame.size() - kFrameHeaderBytes);
+  std::memcpy(frame.data() + kChecksumBytes, &size, sizeof size);
+  const uint64_t sum = checksum(ByteView(frame).substr(kChecksumBytes), seed);
+  std::memcpy(frame.data(), &sum, sizeof sum);
+}
+
+uint64_t checksum_in(ByteView frame) { return Reader(frame).fixed<uint64_t>(); }
+
+// The size of the sound frame at the start of these bytes, or 0.
+uint64_t sound_frame_size(ByteView bytes, uint64_t seed) {
+  const uint64_t size = claimed_entry_size(bytes);
+  if (size <= kFrameHeaderBytes || size > bytes.size()) return 0;
+  const ByteView covered = bytes.substr(kChecksumBytes, size - kChecksumBytes);
+  return checksum(covered, seed) == checksum_in(bytes) ? size : 0;
+}
+
+template <typename R>
+auto head_fields(R& record) {
+  return std::tie(record.position, record.checkpoint, record.mark, record.before, record.after,
+                  record.forks);
+}
+
+bool is_plausible(const BufferHead& head) {
+  const Record& record = head.accepted.record;
+  return record.position < kLastPosition && record.checkpoint <= record.position &&
+         head.accepted.gap.to <= record.position && !record.before.empty() &&
+         !record.after.empty() && head.entry_size >= kEntryHeaderBytes &&
+         head.entry_size <= UINT32_MAX;
+}
+
+}  // namespace
+
+Bytes make_entry(const LogId& log, Position position, EntryKind kind, ByteView payload) {
+  Bytes entry = begin_frame(1 + payload.size());
+  put_fixed(entry, kind);
+  entry.append(payload);
+  end_frame(entry, seed_at(log, position));
+  return entry;
+}
+
+uint64_t claimed_entry_size(ByteView bytes) {
+  Reader in(bytes);
+  in.take(kChecksumBytes);
+  return kFrameHeaderBytes + in.fixed<uint32_t>();
+}
+
+uint64_t sound_prefix(const LogId& log, Position position, ByteView bytes) {
+  uint64_t sound = 0;
+  while (const auto size = sound_frame_size(bytes.substr(sound), seed_at(log, position + sound))) {
+    sound += size;
+  }
+  return sound;
+}
+
+Entry pop_entry(ByteView& entries) {
+  const uint64_t size = claimed_entry_size(entries);
+  TENURE_CHECK(size >= kEntryHeaderBytes && size <= entries.size());
+  const Entry entry{static_cast<EntryKind>(entries[kFrameHeaderBytes]),
+                    entries.substr(kEntryHeaderBytes, size - kEntryHeaderBytes)};
+  entries.remove_prefix(size);
+  return entry;
+}
+
+bool outranks(const Accepted& a, const Accepted& b) {
+  const auto rank = [](const Accepted& accepted) {
+    const auto& forks = accepted.record.forks;
+    return std::tuple(forks.empty() ? Ballot() : forks.back().ballot, accepted.record.position,
+                      accepted.ballot);
+  };
+  return rank(a) > rank(b);
+}
+
+Bytes make_buffer(const LogId& log, Ballot ballot, const Record& record, Incarnation written_for,
+                  Range gap) {
+  constexpr size_t kUsualHeadBytes = 256;
+  Bytes buffer = begin_frame(kUsualHeadBytes + record.entry.size());
+  put(buffer, ballot);
+  std::apply([&](const auto&... field) { (put(buffer, field), ...); }, head_fields(record));
+  put(buffer, written_for);
+  put(buffer, gap);
+  put(buffer, record.entry.size());
+  // Binds the head to this entry: the old contents may hold a rival's for the same position.
+  put_fixed(buffer, checksum_in(record.entry));
+  end_frame(buffer, seed_of(log.pod, log.group));
+  buffer.append(record.entry);
+  return buffer;
+}
+
+std::optional<BufferHead> parse_buffer_head(PodId pod, GroupId group, ByteView buffer) {
+  BufferHead head;
+  head.entry_offset = sound_frame_size(buffer, seed_of(pod, group));
+  if (head.entry_offset == 0) return std::nullopt;
+
+  Reader in(buffer.substr(kFrameHeaderBytes, head.entry_offset - kFrameHeaderBytes));
+  get(in, head.accepted.ballot);
+  std::apply([&](auto&... field) { (get(in, field), ...); }, head_fields(head.accepted.record));
+  get(in, head.accepted.written_for);
+  get(in, head.accepted.gap);
+  get(in, head.entry_size);
+  head.entry_checksum = in.fixed<uint64_t>();
+  if (!in.ok() || !is_plausible(head)) return std::nullopt;
+  return head;
+}
+
+std::optional<Accepted> parse_buffer(PodId pod, GroupId group, ByteView buffer) {
+  auto head = parse_buffer_head(pod, group, buffer);
+  if (!head || buffer.size() < head->buffer_size()) return std::nullopt;
+
+  Record& record = head->accepted.record;
+  const ByteView entry = buffer.substr(head->entry_offset, head->entry_size);
+  const uint64_t seed = seed_at({pod, group, record.forks}, record.position);
+  const bool complete = planted(Bug::kTrustLength)
+                            ? claimed_entry_size(entry) == entry.size()
+                            : checksum_in(entry) == head->entry_checksum &&
+                                  sound_frame_size(entry, seed) == entry.size();
+  if (!complete) return std::nullopt;
+  record.entry = entry;
+  return std::move(head->accepted);
+}
+
+}  // namespace tenure::consensus

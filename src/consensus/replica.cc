@@ -1,0 +1,118 @@
+#include "consensus/replica.h"
+
+#include "base/planted.h"
+
+namespace tenure::consensus {
+namespace {
+
+using memory::Region;
+
+// A memory that falls further behind than this is left to catch up from the log.
+constexpr size_t kMostWritesInFlight = 16;
+constexpr uint64_t kChunkBytes = 1 << 20;
+
+}  // namespace
+
+Replica::Replica(Environment& environment, ServerId memory, Incarnation incarnation,
+                 memory::Key key)
+    : environment_(environment), ballot_(key.major), grant_(environment, memory, incarnation, key) {
+  const auto read = [this](memory::Address from, uint32_t length, OnAnswer done) {
+    grant_.read(from, length, std::move(done));
+  };
+  inspect(environment.settings(), memory, read, [this](std::optional<Finding> finding) {
+    finding_ = std::move(finding);
+    if (finding_ && finding_->torn) environment_.note(Event::kTornRecord, {});
+  });
+}
+
+void Replica::feed(const Log& log, bool may_skip) {
+  if (!finding_ || failure()) return;
+  if (!log_end_) find_place(log);
+  const Position target = log.newest.position;
+  while (posted_ != target && writes_in_flight_ < kMostWritesInFlight && !fetching_) {
+    if (*log_end_ < log.tail_start) {
+      if (environment_.now() < fetch_after_) return;
+      fetch_missing(log, may_skip);
+    } else if (*log_end_ < target) {
+      const Range chunk{*log_end_, std::min(target, *log_end_ + kChunkBytes * 8)};
+      write_log(chunk.from, Bytes(log.slice(chunk)));
+      log_end_ = chunk.to;
+    } else {
+      write_record(log);
+    }
+  }
+}
+
+void Replica::find_place(const Log& log) {
+  const std::optional<Accepted>& own = finding_->newest;
+  if (!own || !finding_->descends_from(own->written_for) || own->record.forks != log.id.forks) {
+    gap_ = {Position(0), log.tail_start};
+    log_end_ = log.tail_start;
+    return;
+  }
+  // Its own last record may be a loser, so the log goes on from where that record starts.
+  gap_ = own->gap;
+  log_end_ = std::min(own->record.position, log.newest.position);
+  if (planted(Bug::kKeepLoser) && own->record.end() <= log.newest.position) {
+    write_log(*log_end_, own->record.entry);
+    log_end_ = own->record.end();
+  }
+  gap_.to = std::min(gap_.to, *log_end_);
+}
+
+void Replica::fetch_missing(const Log& log, bool may_skip) {
+  fetching_ = true;
+  const Range missing{*log_end_, log.tail_start};
+  const FetchRequest request{missing, log.sources(environment_.settings(), missing.from),
+                             kChunkBytes};
+  fetch(environment_, log.id, request, lifetime_.watch(), [=, this, &log](Fetched fetched) {
+    fetching_ = false;
+    if (!fetched.entries.empty()) {
+      fetch_after_ = kLongAgo;
+      log_end_ = missing.from + fetched.entries.size();
+      write_log(missing.from, std::move(fetched.entries));
+    } else if (may_skip && log.is_lost(fetched)) {
+      widen_gap(missing);
+      log_end_ = missing.to;
+    } else {
+      fetch_after_ = environment_.now() + environment_.settings().retry_after;
+    }
+  });
+}
+
+void Replica::write_record(const Log& log) {
+  // The write may tear, so it goes beside the memory's newest record and never over it.
+  const Region buffer = finding_->spare;
+  finding_->spare = other_buffer(buffer);
+  const Position position = log.newest.position;
+  posted_ = position;
+  ++writes_in_flight_;
+  grant_.write(
+      environment_.settings().address(planted(Bug::kOverwriteOnlyCopy) ? Region::kBuffer0 : buffer),
+      make_buffer(log.id, ballot_, log.newest, incarnation(), gap_), [this, position] {
+        --writes_in_flight_;
+        accepted_ = std::max(accepted_.value_or(position), position);
+      });
+}
+
+void Replica::write_log(Position position, Bytes entries, std::function<void()> done) {
+  ++writes_in_flight_;
+  grant_.write(environment_.settings().address(Region::kLog, position.value), std::move(entries),
+               [this, done = std::move(done)] {
+                 --writes_in_flight_;
+                 if (done) done();
+               });
+}
+
+void Replica::confirm(uint64_t round) {
+  if (!finding_ || failure() || asked_ > confirmed_ || confirmed_ >= round) return;
+  asked_ = round;
+  grant_.read(environment_.settings().address(Region::kBuffer0), 0,
+              [this](Answer&) { confirmed_ = asked_; });
+}
+
+void Replica::widen_gap(Range range) {
+  gap_ = gap_.empty() ? range : Range{std::min(gap_.from, range.from), std::max(gap_.to, range.to)};
+}
+
+}  // namespace tenure::consensus

@@ -1,0 +1,62 @@
+#pragma once
+
+#include "consensus/grant.h"
+#include "consensus/inspect.h"
+#include "consensus/log.h"
+
+namespace tenure::consensus {
+
+// One memory under one grant: takes the permission, reads what is there, and then keeps the memory
+// up with the log. A memory gets a record only after every entry before it, so what it has once
+// accepted and helped to decide is in its log before it leaves its buffers.
+class Replica {
+ public:
+  Replica(Environment& environment, ServerId memory, Incarnation incarnation, memory::Key key);
+
+  Incarnation incarnation() const { return grant_.incarnation(); }
+  const std::optional<Answer>& failure() const { return grant_.failure(); }
+  // What the memory held when the permission was taken. Null until it has been read.
+  const Finding* finding() const { return finding_ ? &*finding_ : nullptr; }
+  // The position of the last record that it acknowledged under this grant.
+  std::optional<Position> accepted() const { return accepted_; }
+  // The last round in which it showed that the grant still held.
+  uint64_t confirmed() const { return confirmed_; }
+  // Old entries that it lacks.
+  Range gap() const { return gap_; }
+  bool whole() const { return accepted_ && gap_.empty(); }
+  // It lags, and the last search for the entries that it needs found none.
+  bool starved() const { return fetch_after_ != kLongAgo; }
+
+  // Writes what the memory lacks, up to the newest record. With `may_skip`, entries that every
+  // member has lost become part of its gap, instead of holding it back for ever.
+  void feed(const Log& log, bool may_skip);
+  void confirm(uint64_t round);
+
+  void widen_gap(Range range);
+  void shrink_gap(Position from) { gap_.from = std::max(gap_.from, from); }
+  void write_log(Position position, Bytes entries, std::function<void()> done = {});
+
+ private:
+  void find_place(const Log& log);
+  void fetch_missing(const Log& log, bool may_skip);
+  void write_record(const Log& log);
+
+  Environment& environment_;
+  Ballot ballot_;
+  Grant grant_;
+  std::optional<Finding> finding_;
+
+  std::optional<Position> log_end_;  // Like the next two, once all that is posted has landed.
+  std::optional<Position> posted_;
+  Range gap_;
+  std::optional<Position> accepted_;
+  size_t writes_in_flight_ = 0;
+  bool fetching_ = false;
+  Instant fetch_after_ = kLongAgo;
+
+  uint64_t asked_ = 0;
+  uint64_t confirmed_ = 0;
+  Lifetime lifetime_;
+};
+
+}  // namespace tenure::consensus

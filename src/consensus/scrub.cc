@@ -1,0 +1,103 @@
+#include "consensus/scrub.h"
+
+#include <fmt/core.h>
+
+namespace tenure::consensus {
+namespace {
+
+constexpr uint64_t kCheckBytes = 128 << 10;
+constexpr uint64_t kFillBytes = 1 << 20;
+// Damage comes in patches, so this much after any is checked without a pause.
+constexpr uint64_t kHurryBytes = 16 << 20;
+
+}  // namespace
+
+Scrub::Scrub(Environment& environment, Replica& replica, ServerId memory, bool just_back)
+    : environment_(environment),
+      replica_(replica),
+      memory_(memory),
+      hurry_until_(just_back ? kHurryBytes : 0),
+      check_after_(environment.now() + environment.settings().scrub_pause) {}
+
+void Scrub::advance(const Log& log, Archive& archive) {
+  if (!replica_.accepted() || replica_.failure()) return;
+  if (state_ == State::kFoundDamage) {
+    const auto end = end_of_segment(checked_, log, archive);
+    if (!end) return;
+    replica_.widen_gap({checked_, *end});
+    checked_ = *end;
+    mending_ = true;
+    state_ = State::kIdle;
+  } else if (state_ == State::kFoundLoss) {
+    const auto end = end_of_segment(replica_.gap().from, log, archive);
+    if (!end) return;
+    environment_.note(Event::kHistoryLost, fmt::format("no member has the log from byte {} to {}",
+                                                       replica_.gap().from, *end));
+    replica_.shrink_gap(*end);
+    mending_ = false;
+    state_ = State::kIdle;
+  }
+  if (state_ != State::kIdle) return;
+
+  const Instant now = environment_.now();
+  if (!replica_.gap().empty()) {
+    if (now >= fill_after_) fill(log);
+  } else if (now >= check_after_ || checked_ < hurry_until_) {
+    check(log);
+  }
+}
+
+void Scrub::check(const Log& log) {
+  check_after_ = environment_.now() + environment_.settings().scrub_pause;
+  const Range range{checked_, *replica_.accepted()};
+  state_ = State::kBusy;
+  fetch(environment_, log.id, {range, {memory_}, kCheckBytes}, lifetime_.watch(),
+        [this, range](Fetched fetched) {
+          state_ = State::kIdle;
+          checked_ = range.from + fetched.entries.size();
+          if (checked_ >= range.to) {
+            checked_ = hurry_until_ = Position(0);
+          } else if (!fetched.silent.empty()) {
+            hurry_until_ = Position(0);
+          } else if (fetched.entries.size() < kCheckBytes) {
+            state_ = State::kFoundDamage;
+          }
+        });
+}
+
+void Scrub::fill(const Log& log) {
+  state_ = State::kBusy;
+  const Range gap = replica_.gap();
+  if (gap.from >= log.tail_start) {
+    const ByteView entries = log.slice(gap);
+    return write(gap.from, Bytes(entries.substr(0, claimed_entry_size(entries))));
+  }
+  const FetchRequest request{gap, log.sources(environment_.settings(), gap.from), kFillBytes};
+  fetch(environment_, log.id, request, lifetime_.watch(), [this, gap, &log](Fetched fetched) {
+    if (!fetched.entries.empty()) return write(gap.from, std::move(fetched.entries));
+    const bool lost = log.is_lost(fetched);
+    state_ = lost ? State::kFoundLoss : State::kIdle;
+    if (!lost) fill_after_ = environment_.now() + environment_.settings().retry_after;
+  });
+}
+
+void Scrub::write(Position position, Bytes entries) {
+  const Position end = position + entries.size();
+  replica_.write_log(position, std::move(entries), [this, end] {
+    state_ = State::kIdle;
+    replica_.shrink_gap(end);
+    if (!replica_.gap().empty()) return;
+    environment_.note(mending_ ? Event::kHistoryMended : Event::kMemoryWhole,
+                      fmt::format("memory {}", memory_));
+    if (std::exchange(mending_, false)) hurry_until_ = end + kHurryBytes;
+  });
+}
+
+std::optional<Position> Scrub::end_of_segment(Position position, const Log& log,
+                                              Archive& archive) const {
+  if (position >= log.tail_start) return replica_.accepted();
+  const auto end = archive.checkpoint_after(position);
+  return end ? std::min(end, replica_.accepted()) : end;
+}
+
+}  // namespace tenure::consensus

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "consensus/archive.h"
+#include "consensus/replica.h"
+
+namespace tenure::consensus {
+
+// Makes one memory whole and keeps it so: fills its gap at full speed, and otherwise reads its log
+// round and round at leisure. Damage that it finds becomes a gap.
+class Scrub {
+ public:
+  // A memory that has just come back is the likeliest to be damaged, so it is checked at once.
+  Scrub(Environment& environment, Replica& replica, ServerId memory, bool just_back);
+
+  void advance(const Log& log, Archive& archive);
+
+ private:
+  enum class State { kIdle, kBusy, kFoundDamage, kFoundLoss };
+
+  void check(const Log& log);
+  void fill(const Log& log);
+  void write(Position position, Bytes entries);
+  std::optional<Position> end_of_segment(Position position, const Log& log, Archive& archive) const;
+
+  Environment& environment_;
+  Replica& replica_;
+  ServerId memory_;
+  State state_ = State::kIdle;
+  Position checked_;
+  Position hurry_until_;
+  Instant check_after_;
+  Instant fill_after_ = kLongAgo;
+  bool mending_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace tenure::consensus

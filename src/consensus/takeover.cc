@@ -1,0 +1,86 @@
+// How a Leader comes to lead: take, adopt, load, and write the adopted record again.
+
+#include "base/planted.h"
+#include "consensus/leader.h"
+
+namespace tenure::consensus {
+
+void Leader::take() {
+  const Settings& settings = environment_.settings();
+  const auto findings = seats_.findings();
+  const Verdict verdict = judge(settings, findings);
+  if (verdict.newest && verdict.newest->ballot >= ballot()) {
+    return end("a record has a ballot as high", verdict.newest->ballot);
+  }
+  if (verdict.may_lead() && !mandate_.recovery) return adopt(verdict);
+
+  // The newest record may name members that the survey did not know of.
+  if (verdict.newest && !mandate_.recovery) {
+    for (const ServerId memory : memories_of(verdict.newest->record)) {
+      if (!std::ranges::count(mandate_.shunned, memory)) seats_.add(memory);
+    }
+    if (const auto higher = seats_.tend(false)) return end("outbid", *higher);
+  }
+  const auto is_awaited = [](const Seat& seat) { return seat.replica && !seat.replica->finding(); };
+  if (std::any_of(seats_.begin(), seats_.end(), is_awaited)) return;
+  if (mandate_.recovery && bar_to_recovery(settings, findings).empty()) return adopt(verdict);
+  end("too few memories gave their permission");
+}
+
+void Leader::adopt(const Verdict& verdict) {
+  const Settings& settings = environment_.settings();
+  if (verdict.kind == Verdict::Kind::kHeirs) seats_.recognise_heirs();
+  if (mandate_.recovery) members_ = choose_afresh(settings, seats_.findings());
+  if (verdict.newest) log_.newest = verdict.newest->record;
+  log_.id = {settings.pod, settings.group, log_.newest.forks};
+  log_.tail_start = log_.newest.checkpoint;
+  phase_ = Phase::kLoading;
+
+  // Those that hold the record have just answered, and have the log before it.
+  FetchRequest request{.range = {log_.tail_start, log_.newest.position}};
+  for (const Finding* finding : seats_.findings()) {
+    if (finding->newest && finding->newest->record.position == log_.newest.position) {
+      adopted_from_.push_back(finding->memory);
+    }
+  }
+  request.sources = adopted_from_;
+  for (const Site& site : settings.cell) {
+    if (!std::ranges::count(adopted_from_, site.memory)) request.sources.push_back(site.memory);
+  }
+  fetch(environment_, log_.id, std::move(request), lifetime_.watch(),
+        [this](Fetched fetched) { load(std::move(fetched)); });
+}
+
+void Leader::load(Fetched fetched) {
+  if (ending_) return;
+  log_.tail = std::move(fetched.entries);
+  if (!replay(log_.tail)) return end("the log makes no sense to this version");
+  if (mandate_.recovery) return fork();
+  if (log_.tail_start + log_.tail.size() != log_.newest.position) {
+    return end("no memory that answers has the log since the last checkpoint");
+  }
+
+  phase_ = Phase::kRewriting;
+  in_flight_ = true;
+  members_ = log_.newest.before;
+  seat_members();
+  environment_.note(Event::kRecordPosted, {});
+  if (planted(Bug::kReportFromNeighbour)) decide();
+}
+
+// Nothing can show any more whether the newest record won, so the new branch starts in its place. A
+// checkpoint, though, holds only decided state either way.
+void Leader::fork() {
+  if (log_.newest.position == log_.newest.checkpoint && !replay(log_.newest.entry)) {
+    return end("the log makes no sense to this version");
+  }
+  const Position position = log_.tail_start + log_.tail.size();
+  std::erase_if(log_.id.forks, [&](const Fork& fork) { return fork.position >= position; });
+  log_.id.forks.push_back({position, ballot()});
+  machine_.write_off();
+  phase_ = Phase::kRewriting;
+  propose_checkpoint();
+  seat_members();
+}
+
+}  // namespace tenure::consensus
