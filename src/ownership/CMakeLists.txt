@@ -1,1 +1,1 @@
-tenure_library(ownership tenure_base)
+tenure_library(ownership tenure_consensus)

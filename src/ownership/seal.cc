@@ -1,0 +1,100 @@
+#include "ownership/seal.h"
+
+#include <algorithm>
+#include <queue>
+
+namespace tenure::ownership {
+namespace {
+
+bool is_live(std::span<const Life> lives, int32_t primary) {
+  return static_cast<uint32_t>(primary) < lives.size() && lives[primary] != Life::kDead;
+}
+
+// Finds new primaries, spreading the load.
+class Placer {
+ public:
+  Placer(const SealInput& input, std::span<const Value> values, bool by_preference)
+      : input_(input), by_preference_(by_preference), load_(input.lives.size()) {
+    for (const Value value : values) {
+      if (is_live(input.lives, value.primary)) ++load_[value.primary];
+    }
+  }
+
+  int32_t place(uint32_t index) {
+    const Candidates::List candidates = input_.candidates(index);
+    return candidates.empty() ? idlest_of_all() : idlest_of(candidates);
+  }
+
+ private:
+  using Rank = std::tuple<Life, uint32_t, uint32_t>;  // Life, load, distance from the turn.
+
+  int32_t idlest_of(const Candidates::List& candidates) {
+    const ServerId best = *std::ranges::min_element(candidates, {}, [&](ServerId server) {
+      return std::pair(input_.lives[server.value], by_preference_ ? 0 : load_[server.value]);
+    });
+    if (input_.lives[best.value] == Life::kDead) return kNoPrimary;
+    ++load_[best.value];
+    return static_cast<int32_t>(best.value);
+  }
+
+  int32_t idlest_of_all() {
+    const auto servers = static_cast<uint32_t>(load_.size());
+    const auto server_at = [&](uint32_t distance) { return (input_.turn + distance) % servers; };
+    if (!std::exchange(queued_, true)) {
+      for (uint32_t distance = 0; distance < servers; ++distance) {
+        const uint32_t server = server_at(distance);
+        if (input_.lives[server] != Life::kDead) {
+          queue_.emplace(input_.lives[server], load_[server], distance);
+        }
+      }
+    }
+    if (queue_.empty()) return kNoPrimary;
+    const auto [life, load, distance] = queue_.top();
+    queue_.pop();
+    queue_.emplace(life, load + 1, distance);
+    return static_cast<int32_t>(server_at(distance));
+  }
+
+  const SealInput& input_;
+  bool by_preference_;
+  std::vector<uint32_t> load_;
+  std::priority_queue<Rank, std::vector<Rank>, std::greater<>> queue_;
+  bool queued_ = false;
+};
+
+}  // namespace
+
+Seal make_seal(const Table& table, const SealInput& input) {
+  // What the epoch would hold if the seal changed nothing.
+  std::vector<Value> unchanged(table.values().begin(), table.values().end());
+  std::vector<uint8_t> decided(unchanged.size());
+  for (const auto& [epoch, values] : table.early()) {
+    if (epoch > input.epoch) break;
+    for (const auto& [index, value] : values) {
+      unchanged[index] = value;
+      decided[index] = epoch == input.epoch;
+    }
+  }
+
+  std::vector<Value> next = unchanged;
+  for (const auto proposals : input.proposals) {
+    for (const auto& [index, value] : proposals) {
+      if (decided[index] || !is_live(input.lives, value.primary)) continue;
+      next[index] = value;
+      decided[index] = true;
+    }
+  }
+
+  Seal seal{input.epoch};
+  std::optional<Placer> placer;
+  for (uint32_t index = 0; index < next.size(); ++index) {
+    if (!decided[index] && !is_live(input.lives, next[index].primary)) {
+      if (!placer) placer.emplace(input, next, table.settled() == Epoch(0));
+      next[index] = {placer->place(index), 0};
+    }
+    if (next[index] != unchanged[index]) seal.changes.push_back({index, next[index]});
+  }
+  return seal;
+}
+
+}  // namespace tenure::ownership
