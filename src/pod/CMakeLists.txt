@@ -1,1 +1,1 @@
-tenure_library(pod tenure_ownership tenure_base)
+tenure_library(pod tenure_ownership)

@@ -34,7 +34,7 @@ struct Tuning {
   // How long a memory may stay away before another of its cell replaces it.
   Duration replace_after = 60s;
   // The pause between two steps of the background scrub.
-  Duration scrub_pause = 1s;
+  Duration scrub_pause = 2s;
   // The least volume of records between two checkpoints.
   uint32_t checkpoint_bytes = 16 << 10;
 };

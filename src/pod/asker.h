@@ -1,0 +1,64 @@
+#pragma once
+
+#include "pod/courier.h"
+#include "pod/gossip.h"
+
+namespace tenure::pod {
+
+// Gets questions answered. Each goes to whoever leads its group, and goes again whenever that or
+// the way there changes, or the answer is overdue, until it is answered or withdrawn.
+class Asker {
+ public:
+  // Returns false to have the question asked again later.
+  using OnReply = std::function<bool(Reply&)>;
+
+  Asker(Context& context, Courier& courier, Gossip& gossip);
+
+  // No answer is expected before `not_before`.
+  QueryId ask(GroupId group, Question question, Instant not_before, OnReply on_reply);
+  void withdraw(QueryId id) { open_.erase(id); }
+  size_t open() const { return open_.size(); }
+  // Whether the group has been without a leader for so long that waiting is pointless.
+  bool is_abandoned(GroupId group);
+
+  void on_response(Response response);
+  void beat() { review_ = true; }
+  void advance();
+
+ private:
+  struct Route {
+    Path path;
+    Ballot ballot;
+    friend bool operator==(const Route&, const Route&) = default;
+  };
+  struct Open {
+    CellId cell;
+    std::optional<GroupId> group;
+    bool needs_leader = true;
+    Bytes item;
+    OnReply on_reply;
+    Instant not_before;
+    std::optional<Route> route;
+    Duration wait{};
+    Instant again_at = kNever;
+  };
+  struct Absence {
+    Instant since = kNever;
+    Instant checked = kLongAgo;
+  };
+
+  std::optional<Route> route_for(const Open& open);
+  void send_if_due(Open& open);
+
+  Context& context_;
+  Courier& courier_;
+  Gossip& gossip_;
+  QueryId last_id_;
+  std::map<QueryId, Open> open_;
+  std::vector<Absence> absences_;
+  Instant wanted_all_at_ = kLongAgo;
+  uint64_t leader_changes_ = 0;
+  bool review_ = false;
+};
+
+}  // namespace tenure::pod

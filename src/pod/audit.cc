@@ -1,0 +1,98 @@
+#include "pod/audit.h"
+
+#include "consensus/checkpoint.h"
+#include "ownership/table.h"
+
+namespace tenure::pod {
+namespace {
+
+using consensus::Position;
+
+class Auditor {
+ public:
+  Auditor(uint32_t shards, const AuditVisitor& visitor) : table_(shards), visitor_(visitor) {}
+
+  // After a gap, nothing can be understood until the next checkpoint.
+  void skip() { in_step_ = false; }
+
+  void take(const consensus::Entry& entry) {
+    if (const auto checkpoint = consensus::parse_checkpoint(entry)) {
+      const bool was_in_step = std::exchange(in_step_, table_.restore(checkpoint->state));
+      if (in_step_ && !was_in_step) visit_checkpoint();
+    } else if (in_step_ && entry.kind == consensus::EntryKind::kChange) {
+      const auto change = table_.parse(entry.payload);
+      change ? visit(*change) : skip();
+    }
+  }
+
+ private:
+  void visit_checkpoint() {
+    visit_settled();
+    for (const auto& [epoch, values] : table_.early()) {
+      for (const auto& [index, value] : values) visit_early(epoch, index);
+    }
+  }
+
+  void visit(const ownership::Change& change) {
+    if (const auto* seal = std::get_if<ownership::Seal>(&change)) {
+      while (table_.settled() + 1 < seal->epoch) {
+        table_.apply(ownership::Seal{table_.settled() + 1});
+        visit_settled();
+      }
+      table_.apply(change);
+      return visit_settled();
+    }
+    table_.apply(change);
+    for (const ownership::Early& early : std::get<std::vector<ownership::Early>>(change)) {
+      for (const ownership::Assignment& value : early.values) visit_early(early.epoch, value.index);
+    }
+  }
+
+  void visit_settled() {
+    if (visitor_.settled && table_.is_decision())
+      visitor_.settled(table_.settled(), table_.values());
+  }
+
+  void visit_early(Epoch epoch, uint32_t index) {
+    if (visitor_.early) visitor_.early(epoch, index, *table_.early_value(epoch, index));
+  }
+
+  ownership::Table table_;
+  const AuditVisitor& visitor_;
+  bool in_step_ = false;
+};
+
+}  // namespace
+
+void audit(const Layout& layout, GroupId group, GroupRegions regions, bool accepted,
+           const AuditVisitor& visitor) {
+  const PodId pod = layout.shape().pod;
+  auto newest = consensus::parse_buffer(pod, group, regions.buffer0);
+  if (auto other = consensus::parse_buffer(pod, group, regions.buffer1);
+      other && (!newest || outranks(*other, *newest))) {
+    newest = std::move(other);
+  }
+  consensus::LogId log{pod, group};
+  if (newest) log.forks = newest->record.forks;
+
+  Auditor auditor(layout.shards_in(group), visitor);
+  Position reached;
+  for (uint64_t offset = 0; offset < regions.log.size();) {
+    const ByteView rest = regions.log.substr(offset);
+    ByteView entries = rest.substr(0, sound_prefix(log, Position(offset), rest));
+    if (entries.empty()) {
+      ++offset;
+      continue;
+    }
+    if (reached.value != offset) auditor.skip();
+    reached = Position(offset += entries.size());
+    while (!entries.empty()) auditor.take(consensus::pop_entry(entries));
+  }
+  if (accepted && newest && newest->record.position >= reached) {
+    if (newest->record.position != reached) auditor.skip();
+    ByteView entry = newest->record.entry;
+    auditor.take(consensus::pop_entry(entry));
+  }
+}
+
+}  // namespace tenure::pod

@@ -1,0 +1,182 @@
+#include "pod/board.h"
+
+#include <algorithm>
+
+#include "consensus/quorum.h"
+
+namespace tenure::pod {
+namespace {
+
+// Every process beats into every memory, so listening to a few is enough.
+constexpr size_t kListenTo = 2;
+constexpr memory::Address kBoard{{}, memory::Region::kBoard, 0};
+
+}  // namespace
+
+Bytes make_slot(const Beat& beat, PodId pod) {
+  const Bytes body = encode(beat);
+  Bytes slot;
+  put_fixed(slot, checksum(body, pod.value));
+  put(slot, body);
+  return slot;
+}
+
+std::optional<Beat> parse_slot(ByteView slot, PodId pod) {
+  Reader in(slot);
+  const auto sum = in.fixed<uint64_t>();
+  const ByteView body = in.take(in.varint());
+  return sum == checksum(body, pod.value) ? decode<Beat>(body) : std::nullopt;
+}
+
+Board::Board(Context& context, CellId cell, Duration warm_up, Mail* mail)
+    : context_(context),
+      cell_(cell),
+      warm_up_(warm_up),
+      mail_(mail),
+      own_{.process = context.self, .life = context.life},
+      warm_at_(context.now() + warm_up + context.tuning.timeout) {
+  for (const ServerId memory : context.layout.servers_in(cell)) views_.push_back({memory});
+  own_.rounds.resize(context.layout.groups_in(cell).size());
+  beat();
+}
+
+Board::~Board() {
+  for (const View& view : views_) context_.memories.leave(view.memory);
+}
+
+void Board::beat() {
+  beaten_at_ = context_.clock.instant_of(context_.clock.last_beat());
+  listen_at_ = context_.now() + context_.beats(1.0 / 16);
+  for (const View& view : views_) context_.memories.tend(view.memory);
+  stamp();
+  for (View& view : views_) {
+    write(view);
+    read(view);
+  }
+  news_ = true;
+}
+
+void Board::announce(const std::vector<uint64_t>& rounds) {
+  const bool mailed = mail_ && mail_->take_unannounced();
+  const bool changed = rounds != own_.rounds;
+  if (!mailed && !changed) return;
+  own_.rounds = rounds;
+  stamp();
+  for (const View& view : views_) {
+    if (changed || mail_->written_on(view.memory) > 0) write(view);
+  }
+}
+
+void Board::stamp() {
+  // Counting in time keeps the count rising even if this process leaves the board and returns.
+  own_.count = std::max<uint64_t>(own_.count + 1, context_.now().time_since_epoch() / 1us);
+  own_.time = context_.clock.time();
+  own_.own_time = context_.clock.own_time();
+  own_.fit = is_fit();
+}
+
+Instant Board::listen() {
+  if (is_complete()) return kNever;
+  if (context_.now() < listen_at_) return listen_at_;
+  for (size_t tried = 0, chosen = 0; tried < views_.size() && chosen < kListenTo; ++tried) {
+    View& view = views_[next_view_++ % views_.size()];
+    if (view.reads_in_flight == 0 && context_.memories.contact(view.memory) == Contact::kPrompt) {
+      read(view);
+      ++chosen;
+    }
+  }
+  const Duration pause = std::clamp((context_.now() - beaten_at_) / 2, context_.beats(1.0 / 16),
+                                    context_.beats(1.0 / 4));
+  return listen_at_ = context_.now() + pause;
+}
+
+void Board::write(const View& view) {
+  if (context_.memories.contact(view.memory) == Contact::kSilent) return;
+  own_.mail_written = mail_ ? mail_->written_on(view.memory) : 0;
+  context_.memories.post(view.memory, Memories::kBoardLane,
+                         memory::Write{kBoard, make_slot(own_, context_.layout.shape().pod)}, {},
+                         {});
+}
+
+void Board::read(View& view) {
+  if (context_.memories.contact(view.memory) == Contact::kSilent) return;
+  ++view.reads_in_flight;
+  context_.memories.post(view.memory, Memories::kBoardLane,
+                         memory::Read{kBoard, memory::kPlaces * memory::kBoardSlotBytes},
+                         lifetime_.watch(), [this, &view, posted = context_.now()](Answer& answer) {
+                           --view.reads_in_flight;
+                           if (answer.ok()) take(view, posted, answer.data);
+                         });
+}
+
+void Board::take(View& view, Instant posted, ByteView slots) {
+  const Instant now = context_.now();
+  if (posted < view.read_at) return;
+  // After a spell without any memory, the others may need a moment to be back on the board too.
+  if (now - answered_ > context_.tuning.timeout) warm_at_ = now + warm_up_;
+  answered_ = now;
+
+  for (uint32_t place = 0; place < memory::kPlaces; ++place) {
+    const ByteView slot = slots.substr(
+        std::min<size_t>(place * memory::kBoardSlotBytes, slots.size()), memory::kBoardSlotBytes);
+    const auto sum = Reader(slot).fixed<uint64_t>();
+    if (sum == view.checksums[place]) continue;
+    const auto beat = parse_slot(slot, context_.layout.shape().pod);
+    if (!beat) continue;
+    view.checksums[place] = sum;
+    if (beat->process == context_.self || beat->process.value >= context_.layout.servers() ||
+        beat->rounds.size() != own_.rounds.size()) {
+      continue;
+    }
+    // Its time says how old it is. Should the clocks disagree, it is no older than our last read.
+    take(*beat, std::clamp(context_.clock.time() - beat->time, 0ns, now - view.read_at));
+    if (mail_) mail_->collect(view.memory, place, beat->process, beat->life, beat->mail_written);
+  }
+  view.read_at = posted;
+  news_ |= posted > as_of_;
+  as_of_ = std::max(as_of_, posted);
+}
+
+void Board::take(const Beat& beat, Duration ago) {
+  Presence& presence = presences_[beat.process];
+  const Instant heard = context_.now() - ago;
+  if (beat.life == presence.beat.life ? beat.count <= presence.beat.count
+                                      : heard <= presence.heard) {
+    return;
+  }
+  presence = {beat, std::max(heard, presence.heard)};
+  news_ = true;
+
+  if (ago <= context_.beats(2)) context_.clock.compare(beat.process, beat.own_time);
+  if (context_.layout.cell_of(beat.process) == cell_) {
+    context_.roster.saw(beat.process, ago, beat.fit);
+  }
+  const auto groups = context_.layout.groups_in(cell_);
+  for (size_t i = 0; i < groups.size(); ++i) {
+    if (beat.rounds[i] == 0) continue;
+    context_.roster.saw({groups[i], consensus::make_ballot(beat.rounds[i], beat.process)}, ago);
+  }
+}
+
+bool Board::is_fit() const {
+  const size_t swift = std::ranges::count_if(
+      views_, [&](const View& view) { return context_.memories.is_swift(view.memory); });
+  return swift >=
+         consensus::majority_of(std::min<size_t>(context_.layout.shape().replicas, views_.size()));
+}
+
+std::optional<Instant> Board::as_of() const {
+  if (context_.now() < warm_at_) return std::nullopt;
+  // With no memory to read, the others count as dead in the end, or nobody would ever act for them.
+  return std::max(as_of_, context_.now() - context_.tuning.timeout);
+}
+
+bool Board::is_complete() const {
+  return std::ranges::all_of(presences_, [&](const auto& entry) {
+    const Instant heard = entry.second.heard;
+    return heard >= beaten_at_ - context_.beats(1.0 / 3) ||
+           as_of_ - heard > context_.tuning.timeout;
+  });
+}
+
+}  // namespace tenure::pod

@@ -1,0 +1,87 @@
+#pragma once
+
+#include "pod/mail.h"
+
+namespace tenure::pod {
+
+// What a process writes into its slot on each memory of a cell, again and again.
+struct Beat {
+  ServerId process;
+  uint64_t life = 0;
+  uint64_t count = 0;
+  WallTime time;
+  WallTime own_time;
+  bool fit = false;
+  std::vector<uint64_t> rounds;  // Of its claim on each of the cell's groups, or 0.
+  uint64_t mail_written = 0;
+  TENURE_FIELDS(process, life, count, time, own_time, fit, rounds, mail_written)
+};
+
+Bytes make_slot(const Beat& beat, PodId pod);
+std::optional<Beat> parse_slot(ByteView slot, PodId pod);
+
+// Liveness through memory. Every process attached to a cell beats into all its memories and reads
+// the others' beats there, so any two that could both lead a group see each other, whatever has
+// happened to messages.
+class Board {
+ public:
+  struct Presence {
+    Beat beat;
+    Instant heard = kLongAgo;
+  };
+
+  // A newcomer calls nobody dead until it has watched for `warm_up`. Only a home board has mail.
+  Board(Context& context, CellId cell, Duration warm_up, Mail* mail);
+  ~Board();
+
+  // Once a period.
+  void beat();
+  // Beats out of turn if the claims have changed, or mail has been sent.
+  void announce(const std::vector<uint64_t>& rounds);
+  // For one who must know promptly: reads again while some live process's beat is not yet seen.
+  // Returns when to call again.
+  Instant listen();
+
+  bool take_news() { return std::exchange(news_, false); }
+  // Whether this process reaches enough of the memories, fast enough, to lead.
+  bool is_fit() const;
+  // The others that have been seen here.
+  const std::map<ServerId, Presence>& presences() const { return presences_; }
+  // Every beat before this moment has been seen. Empty while warming up.
+  std::optional<Instant> as_of() const;
+  // Whether every process that is not dead has been seen to beat in this period.
+  bool is_complete() const;
+
+ private:
+  struct View {
+    ServerId memory;
+    Instant read_at = kLongAgo;
+    int reads_in_flight = 0;
+    std::array<uint64_t, memory::kPlaces> checksums{};
+  };
+
+  void stamp();
+  void write(const View& view);
+  void read(View& view);
+  void take(View& view, Instant posted, ByteView slots);
+  void take(const Beat& beat, Duration ago);
+
+  Context& context_;
+  CellId cell_;
+  Duration warm_up_;
+  Mail* mail_;
+  std::vector<View> views_;
+  Beat own_;
+  std::map<ServerId, Presence> presences_;
+
+  Instant as_of_ = kLongAgo;
+  Instant answered_ = kLongAgo;
+  Instant warm_at_;
+  Instant beaten_at_ = kLongAgo;
+  Instant listen_at_ = kNever;
+  size_t next_view_ = 0;
+  bool news_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace tenure::pod

@@ -1,0 +1,88 @@
+#include "pod/clock.h"
+
+#include <algorithm>
+
+namespace tenure::pod {
+namespace {
+
+using std::chrono::abs;
+
+// A step of the wall clock is more often a fault than a cure, so it must last to be believed.
+constexpr Duration kBelieveStepAfter = 60s;
+constexpr Duration kSmallestStep = 500us;
+// Time for a beat to be written, read and passed on to other cells before the tick.
+constexpr Duration kLongestLead = 3ms;
+
+Duration period_of(Duration epoch, Duration heartbeat) {
+  return heartbeat >= epoch ? heartbeat : epoch / ((epoch + heartbeat / 2) / heartbeat);
+}
+
+}  // namespace
+
+Clock::Clock(const Layout& layout, const Tuning& tuning, Now now)
+    : layout_(layout),
+      timeout_(tuning.timeout),
+      period_(period_of(layout.shape().epoch, tuning.heartbeat)),
+      lead_(std::min(period_ / 4, kLongestLead)),
+      monotonic_(now.instant),
+      base_(now.wall.time_since_epoch() - now.instant.time_since_epoch()),
+      wall_agreed_(now.instant) {}
+
+void Clock::begin_step(Now now) {
+  monotonic_ = now.instant;
+  if (due_ < monotonic_ - period_) overslept_ += monotonic_ - period_ - due_;
+  due_ = kNever;
+  follow_wall(now.wall.time_since_epoch() - now.instant.time_since_epoch());
+}
+
+Instant Clock::sleep_until(Instant due) { return due_ = std::max(due, now()) + overslept_; }
+
+void Clock::follow_wall(Duration base) {
+  const Duration step = base - base_;
+  if (abs(step) > kSmallestStep) {
+    const bool cures = abs(correction_ - step) < abs(correction_) / 2;
+    if (!cures && monotonic_ - wall_agreed_ < kBelieveStepAfter) return;
+    base_ = base;
+    if (cures || !samples_.empty()) correction_ -= step;
+    samples_.clear();
+  }
+  wall_agreed_ = monotonic_;
+}
+
+WallTime Clock::last_beat() const {
+  const auto phase = [](Duration since, Duration period) {
+    return (since % period + period) % period;
+  };
+  const Duration epoch = layout_.shape().epoch;
+  Duration since = time() + lead_ - layout_.shape().genesis;
+  // Counting from each tick keeps rounding from adding up.
+  if (period_ < epoch) since = phase(since, epoch);
+  return time() - phase(since, period_);
+}
+
+void Clock::compare(ServerId other, WallTime theirs) {
+  samples_[other] = {theirs - own_time(), now()};
+}
+
+void Clock::correct() {
+  std::erase_if(samples_, [&](const auto& entry) { return now() - entry.second.taken > timeout_; });
+  if (samples_.empty()) return;
+  std::vector<Duration> votes{Duration::zero()};
+  for (const auto& [server, sample] : samples_) votes.push_back(sample.ahead);
+  std::sort(votes.begin(), votes.end());
+
+  // A sample is up to a beat old when it is read, so closer than this is agreement.
+  const auto agrees = [&](Duration a, Duration b) { return abs(a - b) <= period_ * 2; };
+  const Duration low = votes[(votes.size() - 1) / 2];
+  const Duration high = votes[votes.size() / 2];
+  // In a tie, keep a time that once had a majority. Failing that, late is safer than early.
+  if (!agrees(low, high) && had_majority_ && agrees(correction_, high)) return;
+  had_majority_ |= agrees(low, high);
+  if (agrees(low, Duration::zero())) {
+    correction_ = Duration::zero();
+  } else if (!agrees(low, correction_) || low > correction_) {
+    correction_ = low;
+  }
+}
+
+}  // namespace tenure::pod

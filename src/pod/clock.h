@@ -1,0 +1,66 @@
+#pragma once
+
+#include <map>
+
+#include "pod/layout.h"
+
+namespace tenure::pod {
+
+// A process's two ideas of time.
+//
+// now() measures timeouts. It stands still while the process is kept from running, so that one
+// which wakes from a pause does not find everyone else overdue.
+//
+// time() says when epochs tick. It is the wall clock as it stood at start, carried on by the
+// monotonic clock, and corrected when most other processes disagree.
+class Clock {
+ public:
+  Clock(const Layout& layout, const Tuning& tuning, Now now);
+
+  void begin_step(Now now);
+  // Translates to the monotonic clock.
+  Instant sleep_until(Instant due);
+  Instant from_monotonic(Instant instant) const {
+    return instant == kNever ? kNever : instant - overslept_;
+  }
+
+  Instant now() const { return monotonic_ - overslept_; }
+  WallTime time() const { return own_time() + correction_; }
+  WallTime own_time() const { return WallTime(monotonic_.time_since_epoch() + base_); }
+  Instant instant_of(WallTime when) const { return now() + (when - time()); }
+
+  // Beats fall at the same moments in every process, and one of them just ahead of each tick.
+  Duration period() const { return period_; }
+  Duration lead() const { return lead_; }
+  WallTime last_beat() const;
+
+  // Another process's own_time(), as it was a moment ago.
+  void compare(ServerId other, WallTime theirs);
+  // Once a beat.
+  void correct();
+
+ private:
+  struct Sample {
+    Duration ahead;
+    Instant taken;
+  };
+
+  void follow_wall(Duration base);
+
+  const Layout& layout_;
+  Duration timeout_;
+  Duration period_;
+  Duration lead_;
+
+  Instant monotonic_;
+  Instant due_ = kNever;
+  Duration overslept_{};
+
+  Duration base_;
+  Instant wall_agreed_;
+  Duration correction_{};
+  bool had_majority_ = false;
+  std::map<ServerId, Sample> samples_;
+};
+
+}  // namespace tenure::pod

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "base/random.h"
+#include "pod/memories.h"
+#include "pod/roster.h"
+
+namespace tenure::pod {
+
+// What all the parts of one process share.
+struct Context {
+  Context(const Layout& layout, const Tuning& tuning, ServerId self, uint64_t seed, Now now,
+          Network& network, Observer& observer)
+      : layout(layout),
+        tuning(tuning),
+        self(self),
+        home(layout.cell_of(self)),
+        network(network),
+        observer(observer),
+        random(seed),
+        life(random.next()),
+        clock(layout, this->tuning, now),
+        memories(this->tuning, clock, network, random.next()),
+        roster(layout, this->tuning, clock) {}
+
+  Instant now() const { return clock.now(); }
+  Duration beats(double count) const {
+    return std::chrono::duration_cast<Duration>(clock.period() * count);
+  }
+  Epoch current_epoch() const { return layout.epoch_at(clock.time()); }
+
+  const Layout& layout;
+  const Tuning tuning;
+  const ServerId self;
+  const CellId home;
+  Network& network;
+  Observer& observer;
+  Random random;
+  const uint64_t life;  // Tells this run of the process from the others.
+  Clock clock;
+  Memories memories;
+  Roster roster;
+};
+
+}  // namespace tenure::pod

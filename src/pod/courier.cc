@@ -1,0 +1,78 @@
+#include "pod/courier.h"
+
+namespace tenure::pod {
+namespace {
+
+// A message this long leaves at once, so that its receiver can start on it.
+constexpr size_t kFullMessageBytes = 64 << 10;
+
+}  // namespace
+
+void Courier::send(const Path& path, ByteView item) {
+  Bytes& message = outgoing_[path];
+  message.append(item);
+  if (message.size() >= kFullMessageBytes) dispatch(path, std::exchange(message, {}));
+}
+
+void Courier::respond(const Inquiry& inquiry, Reply reply) {
+  send(inquiry.from, encode(Item(Response{inquiry.query.id, std::move(reply)})));
+}
+
+void Courier::flush() {
+  for (auto& [path, message] : outgoing_) {
+    if (!message.empty()) dispatch(path, std::move(message));
+  }
+  outgoing_.clear();
+}
+
+void Courier::dispatch(const Path& path, Bytes message) {
+  if (path.to == context_.self) return to_self_.push_back(std::move(message));
+  if (!path.via) return context_.network.send(path.to, std::move(message));
+
+  const Bytes relayed =
+      encode(Item(Relayed{context_.self, *path.via, path.to, std::move(message)}));
+  if (context_.layout.cell_of(*path.via) == context_.home) return mail_.send(relayed);
+  context_.network.send(*path.via, relayed);
+}
+
+void Courier::receive(const Path& from, ByteView message) {
+  for (Reader in(message); !in.rest().empty();) {
+    Item item;
+    get(in, item);
+    if (!in.ok()) return;
+    if (auto* relayed = std::get_if<Relayed>(&item)) {
+      if (!from.via) relay(std::move(*relayed), false);
+    } else {
+      deliver_(from, std::move(item));
+    }
+  }
+}
+
+bool Courier::receive_local() {
+  const std::vector<Bytes> own = std::exchange(to_self_, {});
+  for (const Bytes& message : own) receive({context_.self}, message);
+  const std::vector<Bytes> letters = mail_.take_arrived();
+  for (const Bytes& letter : letters) {
+    auto item = decode<Item>(letter);
+    if (auto* relayed = item ? std::get_if<Relayed>(&*item) : nullptr) {
+      relay(std::move(*relayed), true);
+    }
+  }
+  return !own.empty() || !letters.empty();
+}
+
+void Courier::relay(Relayed relayed, bool from_mail) {
+  const Layout& layout = context_.layout;
+  if (std::max({relayed.from, relayed.via, relayed.to}).value >= layout.servers()) return;
+  if (relayed.to == context_.self) return receive({relayed.from, relayed.via}, relayed.message);
+  if (relayed.via != context_.self) return;
+
+  const ServerId to = relayed.to;
+  if (const bool to_cell_mate = layout.cell_of(to) == context_.home; from_mail == to_cell_mate)
+    return;
+  Bytes message = encode(Item(std::move(relayed)));
+  if (from_mail) return context_.network.send(to, std::move(message));
+  mail_.send(message);
+}
+
+}  // namespace tenure::pod

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <functional>
+
+#include "pod/mail.h"
+#include "pod/messages.h"
+
+namespace tenure::pod {
+
+// Carries queries and responses: gathers a step's worth for each process into one message, and
+// sends it directly, through a relay, or to this very process.
+class Courier {
+ public:
+  using Deliver = std::function<void(const Path& from, Item item)>;
+
+  Courier(Context& context, Deliver deliver)
+      : context_(context), deliver_(std::move(deliver)), mail_(context) {}
+
+  Mail& mail() { return mail_; }
+
+  // Takes an encoded Item.
+  void send(const Path& path, ByteView item);
+  void respond(const Inquiry& inquiry, Reply reply);
+  void flush();
+
+  void receive(const Path& from, ByteView message);
+  // Delivers what came by mail, and what this process sent to itself. False if there was nothing.
+  bool receive_local();
+
+ private:
+  void dispatch(const Path& path, Bytes message);
+  void relay(Relayed relayed, bool from_mail);
+
+  Context& context_;
+  Deliver deliver_;
+  Mail mail_;
+  std::map<Path, Bytes> outgoing_;
+  std::vector<Bytes> to_self_;
+};
+
+}  // namespace tenure::pod

@@ -1,0 +1,241 @@
+#include "pod/desk.h"
+
+#include "base/planted.h"
+#include "ownership/replay.h"
+#include "pod/answers.h"
+
+namespace tenure::pod {
+namespace {
+
+using consensus::Archive;
+
+// In entries. An inquiry weighs a few more than it names.
+constexpr size_t kMostWeightHeld = 4 * kMaxCallEntries;
+constexpr size_t kWeightOfInquiry = 16;
+// So that a checkpoint always fits in one write.
+constexpr size_t kMostEarlyValues = 1 << 20;
+constexpr size_t kMostAwaitingHistory = 1024;
+constexpr size_t kMostEpochsInAnswer = 64;
+constexpr size_t kEnoughEntriesInAnswer = 1 << 16;
+
+size_t weight_of(const Inquiry& inquiry) {
+  return kWeightOfInquiry + entries_of(inquiry.query.question);
+}
+
+bool is_watch(const Inquiry& inquiry) {
+  return std::holds_alternative<WatchQuestion>(inquiry.query.question);
+}
+
+}  // namespace
+
+Desk::Desk(Context& context, Courier& courier, GroupId group, consensus::Leader& leader,
+           const ownership::Table& table)
+    : context_(context),
+      courier_(courier),
+      group_(group),
+      leader_(leader),
+      table_(table),
+      opened_(context.now()) {}
+
+void Desk::take(Inquiry inquiry) {
+  if (!is_within(inquiry.query.question, table_.values().size())) return;
+  weight_held_ += weight_of(inquiry);
+  // Watchers keep their place when proposals flood in.
+  if (weight_held_ > kMostWeightHeld * (is_watch(inquiry) ? 2 : 1)) {
+    return respond(inquiry, Unavailable{});
+  }
+  unsorted_.push_back(std::move(inquiry));
+}
+
+Instant Desk::advance() {
+  note_progress();
+  if (leader_.idle()) {
+    for (Inquiry& inquiry : std::exchange(in_record_, {})) sort(std::move(inquiry));
+  }
+  for (Inquiry& inquiry : std::exchange(unsorted_, {})) sort(std::move(inquiry));
+  for (auto& queue = awaiting_confirmation_;
+       !queue.empty() && leader_.is_confirmed(queue.front().first); queue.pop_front()) {
+    answer_confirmed(std::move(queue.front().second));
+  }
+  const Instant due = leader_.idle() ? write_next_record() : kNever;
+
+  // Old epochs take work, so one is done at a time, and a seal never waits behind many.
+  if (awaiting_history_.empty() || !answer_from_history(awaiting_history_.front())) return due;
+  awaiting_history_.pop_front();
+  return awaiting_history_.empty() ? due : context_.now();
+}
+
+void Desk::note_progress() {
+  if (settled_ == table_.settled()) return;
+  settled_ = table_.settled();
+  settle_time_ = std::max(context_.clock.time() - context_.layout.tick_of(settled_), 0ns);
+  context_.observer.on_event(Event::kSealed, group_, {});
+  while (!awaiting_seal_.empty() && awaiting_seal_.begin()->first <= settled_) {
+    auto inquiries = std::move(awaiting_seal_.extract(awaiting_seal_.begin()).mapped());
+    std::stable_partition(inquiries.begin(), inquiries.end(), is_watch);
+    for (Inquiry& inquiry : inquiries) answer_settled(std::move(inquiry));
+  }
+}
+
+void Desk::sort(Inquiry inquiry) {
+  const Question& question = inquiry.query.question;
+  const Epoch epoch = epoch_of(question);
+  if (epoch != Epoch(0) && epoch <= table_.settled()) return answer_settled(std::move(inquiry));
+
+  const auto* propose = std::get_if<ProposeQuestion>(&question);
+  if (epoch == Epoch(0) || std::holds_alternative<ReadQuestion>(question)) {
+    // "Newest" and "undecided" are true only if no other leader has gone further.
+    if (planted(Bug::kSkipConfirm)) return answer_confirmed(std::move(inquiry));
+    awaiting_confirmation_.emplace_back(leader_.draw_ticket(), std::move(inquiry));
+  } else if (epoch > context_.current_epoch() + (kMaxTicksAhead + 1)) {
+    respond(inquiry, Unavailable{});
+  } else if (!propose || !propose->at_once) {
+    awaiting_seal_[epoch].push_back(std::move(inquiry));
+  } else if (Values values = early_values(table_, question); values.undecided.empty()) {
+    respond(inquiry, std::move(values));
+  } else {
+    at_once_.push_back(std::move(inquiry));
+  }
+}
+
+void Desk::answer_confirmed(Inquiry inquiry) {
+  Question& question = inquiry.query.question;
+  const Epoch epoch = epoch_of(question);
+  if (auto* watch = std::get_if<WatchQuestion>(&question)) {
+    watch->epoch = table_.settled() + (table_.is_decision() ? 0 : 1);
+    sort(std::move(inquiry));
+  } else if (epoch > table_.settled() || table_.settled() == Epoch(0)) {
+    respond(inquiry, early_values(table_, question));
+  } else if (epoch != Epoch(0)) {
+    answer_settled(std::move(inquiry));
+  } else if (table_.is_decision()) {
+    respond(inquiry, settled_values(table_, question));
+  } else {
+    respond(inquiry, Unavailable{});
+  }
+}
+
+void Desk::answer_settled(Inquiry inquiry) {
+  const Question& question = inquiry.query.question;
+  const auto* watch = std::get_if<WatchQuestion>(&question);
+  const bool at_hand = epoch_of(question) == table_.settled() && table_.is_decision();
+  if (at_hand && !watch) {
+    respond(inquiry, settled_values(table_, question));
+  } else if (at_hand && (watch->whole || table_.moves())) {
+    respond(inquiry, std::vector{settled_for(context_.layout, group_, table_, watch->whole,
+                                             watch->primary)});
+  } else if (awaiting_history_.size() < kMostAwaitingHistory) {
+    awaiting_history_.push_back(std::move(inquiry));
+  } else {
+    respond(inquiry, Unavailable{});
+  }
+}
+
+bool Desk::answer_from_history(const Inquiry& inquiry) {
+  const Question& question = inquiry.query.question;
+  Epoch epoch = epoch_of(question);
+  const Archive::Segment segment = leader_.archive().segment_reaching(epoch.value);
+  if (segment.state == Archive::State::kPending) return false;
+
+  ownership::Replay replay(table_.values().size(), segment.entries);
+  if (!replay.seek(epoch)) {
+    respond(inquiry, Unavailable{.for_ever = segment.state != Archive::State::kUnavailable});
+  } else if (const auto* watch = std::get_if<WatchQuestion>(&question)) {
+    std::vector<Settled> epochs;
+    size_t entries = 0;
+    do {
+      const bool whole = watch->whole && epochs.empty();
+      epochs.push_back(settled_for(context_.layout, group_, replay.table(), whole, watch->primary));
+      entries += epochs.back().shards.size();
+    } while (epochs.size() < kMostEpochsInAnswer && entries < kEnoughEntriesInAnswer &&
+             epoch < table_.settled() && replay.seek(++epoch));
+    respond(inquiry, std::move(epochs));
+  } else {
+    respond(inquiry, settled_values(replay.table(), question));
+  }
+  return true;
+}
+
+void Desk::respond(const Inquiry& inquiry, Reply reply) {
+  weight_held_ -= weight_of(inquiry);
+  courier_.respond(inquiry, std::move(reply));
+}
+
+Instant Desk::write_next_record() {
+  // Proposals that the last leader held are on their way here.
+  const Instant ready_at = opened_ + context_.clock.lead();
+  const Epoch epoch = context_.now() < ready_at ? Epoch(0) : sealable_epoch();
+  if (epoch > table_.settled()) {
+    // Those at once that came before the tick go first, but a stream of them cannot starve a seal.
+    seal_has_waited_ = !at_once_.empty() && !seal_has_waited_;
+    seal_has_waited_ ? decide_at_once() : seal(epoch);
+  } else if (!leader_.keep_house() && !at_once_.empty()) {
+    decide_at_once();
+  }
+  if (!leader_.idle()) return kNever;
+  if (context_.now() < ready_at) return ready_at;
+  const Epoch next = std::max(table_.settled(), context_.current_epoch()) + 1;
+  return context_.clock.instant_of(context_.layout.tick_of(next));
+}
+
+void Desk::decide_at_once() {
+  std::vector<ownership::Early> earlies;
+  size_t count = table_.early_count();
+  for (Inquiry& inquiry : std::exchange(at_once_, {})) {
+    const auto& propose = std::get<ProposeQuestion>(inquiry.query.question);
+    if (propose.epoch <= table_.settled()) {
+      answer_settled(std::move(inquiry));
+    } else if (count + propose.proposals.size() > kMostEarlyValues) {
+      respond(inquiry, Unavailable{});
+    } else {
+      count += propose.proposals.size();
+      earlies.push_back({propose.epoch, propose.proposals});
+      in_record_.push_back(std::move(inquiry));
+    }
+  }
+  leader_.append(encode(ownership::Change(std::move(earlies))));
+}
+
+Epoch Desk::sealable_epoch() const {
+  const Layout& layout = context_.layout;
+  const Tuning& tuning = context_.tuning;
+  WallTime until = context_.clock.time();
+  if (layout.epoch_at(until) <= table_.settled()) return table_.settled();
+
+  if (tuning.roll_call) {
+    // A process that died just before the tick must not be sealed in for a whole epoch more, so
+    // wait until each has beaten at the tick or has timed out. But not so long as to miss the
+    // epoch.
+    const Duration slack = context_.clock.lead() + context_.beats(1.0 / 3);
+    WallTime called = context_.roster.roll_called_at() + slack;
+    if (context_.now() - opened_ > tuning.timeout) {
+      called = std::max(called, until - layout.shape().epoch * 7 / 10);
+    }
+    until = std::min(until, called);
+  }
+  if (table_.settled() != Epoch(0)) return layout.epoch_at(until);
+
+  // Shards stay where they are first put, so give every server of a new pod time to start.
+  const bool starting =
+      until < layout.tick_of(Epoch(1)) + tuning.patience * 2 &&
+      std::ranges::count(context_.roster.lives(), Life::kAlive) < layout.servers();
+  return starting ? Epoch(0) : std::min(layout.epoch_at(until), Epoch(1));
+}
+
+void Desk::seal(Epoch epoch) {
+  const Layout& layout = context_.layout;
+  const std::vector<Life> lives = context_.roster.lives();
+  ownership::SealInput input{
+      .epoch = epoch,
+      .lives = lives,
+      .candidates = [&](uint32_t i) { return layout.candidates().of(layout.shard_at(group_, i)); },
+      .turn = group_.value};
+  for (const Inquiry& inquiry : awaiting_seal_[epoch]) {
+    if (const auto* propose = std::get_if<ProposeQuestion>(&inquiry.query.question)) {
+      input.proposals.emplace_back(propose->proposals);
+    }
+  }
+  leader_.append(encode(ownership::Change(make_seal(table_, input))));
+}
+
+}  // namespace tenure::pod

@@ -1,0 +1,58 @@
+#pragma once
+
+#include <deque>
+
+#include "consensus/leader.h"
+#include "ownership/table.h"
+#include "pod/courier.h"
+
+namespace tenure::pod {
+
+// A leader's dealings with clients: holds proposals until their tick, seals epochs, and answers
+// proposals, reads and watches. Whatever it still holds when the leader falls is asked again of the
+// next.
+class Desk {
+ public:
+  Desk(Context& context, Courier& courier, GroupId group, consensus::Leader& leader,
+       const ownership::Table& table);
+
+  void take(Inquiry inquiry);
+  // Call only while leading. Returns when to call again, if nothing else happens.
+  Instant advance();
+
+  Duration settle_time() const { return settle_time_; }
+
+ private:
+  void note_progress();
+  void sort(Inquiry inquiry);
+  void answer_confirmed(Inquiry inquiry);
+  void answer_settled(Inquiry inquiry);
+  bool answer_from_history(const Inquiry& inquiry);
+  void respond(const Inquiry& inquiry, Reply reply);
+
+  Instant write_next_record();
+  void decide_at_once();
+  Epoch sealable_epoch() const;
+  void seal(Epoch epoch);
+
+  Context& context_;
+  Courier& courier_;
+  GroupId group_;
+  consensus::Leader& leader_;
+  const ownership::Table& table_;
+  Instant opened_;
+  Epoch settled_;
+  Duration settle_time_{};
+  bool seal_has_waited_ = false;
+
+  // An inquiry is in exactly one of these until it is answered.
+  std::vector<Inquiry> unsorted_;
+  std::map<Epoch, std::vector<Inquiry>> awaiting_seal_;
+  std::vector<Inquiry> at_once_;
+  std::vector<Inquiry> in_record_;
+  std::deque<std::pair<uint64_t, Inquiry>> awaiting_confirmation_;
+  std::deque<Inquiry> awaiting_history_;
+  size_t weight_held_ = 0;
+};
+
+}  // namespace tenure::pod

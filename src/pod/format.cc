@@ -1,0 +1,26 @@
+#include "pod/format.h"
+
+#include <algorithm>
+
+#include "consensus/checkpoint.h"
+
+namespace tenure::pod {
+
+std::vector<memory::Write> format_memory(const Layout& layout, ServerId memory,
+                                         std::span<const Incarnation> incarnations) {
+  std::vector<memory::Write> writes;
+  for (const GroupId group : layout.groups_in(layout.cell_of(memory))) {
+    consensus::Members members;
+    for (const ServerId member : layout.first_memories(group)) {
+      members.push_back({member, incarnations[member.value]});
+    }
+    if (!std::ranges::count(members, memory, &consensus::Member::memory)) continue;
+    const consensus::LogId log{layout.shape().pod, group};
+    writes.push_back(
+        {{memory::Space(group.value), memory::Region::kBuffer0},
+         make_buffer(log, {}, first_record(log, members), incarnations[memory.value], {})});
+  }
+  return writes;
+}
+
+}  // namespace tenure::pod

@@ -1,0 +1,127 @@
+// What processes say to each other. A message is any number of Items, one after another.
+#pragma once
+
+#include "ownership/value.h"
+#include "pod/calls.h"
+#include "pod/roster.h"
+
+namespace tenure::pod {
+
+// One cell, as one of its processes sees it.
+struct Summary {
+  struct Process {
+    Duration ago;  // Since it last showed life.
+    bool fit = false;
+    TENURE_FIELDS(ago, fit)
+  };
+  std::vector<Process> processes;
+  std::optional<Duration> vouched_ago;  // Empty while the sender is too new to call anyone dead.
+  ServerId speaker;
+  std::vector<Claim> claims;  // On the cell's groups, and the sender's own on any other.
+  WallTime own_time;
+  TENURE_FIELDS(processes, vouched_ago, speaker, claims, own_time)
+};
+
+// Without a summary it asks for one.
+struct Signal {
+  bool subscribe = false;  // Asks for one at every beat, for a while.
+  std::optional<Summary> summary;
+  TENURE_FIELDS(subscribe, summary)
+};
+
+struct ProposeQuestion {
+  Epoch epoch;
+  bool at_once = false;
+  std::vector<ownership::Assignment> proposals;
+  TENURE_FIELDS(epoch, at_once, proposals)
+};
+
+struct ReadQuestion {
+  Epoch epoch;  // 0: the newest.
+  std::vector<uint32_t> indexes;
+  TENURE_FIELDS(epoch, indexes)
+};
+
+// Answered once the epoch has settled: with it, and perhaps some that follow.
+struct WatchQuestion {
+  Epoch epoch;  // 0: the newest.
+  bool whole = false;
+  std::optional<int32_t> primary;
+  TENURE_FIELDS(epoch, whole, primary)
+};
+
+struct StatusQuestion {
+  TENURE_FIELDS()
+};
+
+struct RecoverQuestion {
+  bool confirmed = false;
+  TENURE_FIELDS(confirmed)
+};
+
+// About a cell's servers; every other question is about a group.
+struct CensusQuestion {
+  CellId cell;
+  TENURE_FIELDS(cell)
+};
+
+using Question = std::variant<ProposeQuestion, ReadQuestion, WatchQuestion, StatusQuestion,
+                              RecoverQuestion, CensusQuestion>;
+
+struct Unavailable {
+  bool for_ever = false;
+  TENURE_FIELDS(for_ever)
+};
+
+// One value for each entry of the question.
+struct Values {
+  Epoch epoch;
+  std::vector<ownership::Value> values;
+  std::vector<uint32_t> undecided;  // The entries whose value means nothing.
+  TENURE_FIELDS(epoch, values, undecided)
+};
+
+using Reply = std::variant<Unavailable, Values, std::vector<Settled>, GroupStatus, Recovery,
+                           std::vector<ServerStatus>>;
+
+using QueryId = Strong<struct QueryTag, uint64_t>;
+
+// Any query may be asked twice, and of a process that does not lead and so does not answer.
+struct Query {
+  QueryId id;
+  GroupId group;
+  Question question;
+  TENURE_FIELDS(id, group, question)
+};
+
+struct Response {
+  QueryId id;
+  Reply reply;
+  TENURE_FIELDS(id, reply)
+};
+
+// A message that goes round a cut: between `via` and its cell-mate it travels through memory.
+struct Relayed {
+  ServerId from;
+  ServerId via;
+  ServerId to;
+  Bytes message;
+  TENURE_FIELDS(from, via, to, message)
+};
+
+using Item = std::variant<Signal, Query, Response, Relayed>;
+
+// How to reach a process.
+struct Path {
+  ServerId to;
+  std::optional<ServerId> via;
+  friend auto operator<=>(const Path&, const Path&) = default;
+};
+
+// A query, and the way back to whoever asked it.
+struct Inquiry {
+  Path from;
+  Query query;
+};
+
+}  // namespace tenure::pod

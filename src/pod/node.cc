@@ -1,0 +1,178 @@
+#include "pod/node.h"
+
+#include "base/overloaded.h"
+#include "pod/front.h"
+#include "pod/rescue.h"
+#include "pod/watches.h"
+
+namespace tenure::pod {
+
+struct Node::Parts {
+  Parts(const Layout& layout, const Tuning& tuning, ServerId self, uint64_t seed, Now now,
+        Network& network, Observer& observer)
+      : context(layout, tuning, self, seed, now, network, observer) {}
+
+  template <typename Visit>
+  void for_each_station(Visit visit) {
+    visit(home);
+    for (const auto& [cell, mission] : rescue.missions()) visit(*mission.station);
+  }
+
+  Station* station_in(CellId cell) {
+    if (cell == context.home) return &home;
+    const auto mission = rescue.missions().find(cell);
+    return mission == rescue.missions().end() ? nullptr : mission->second.station.get();
+  }
+
+  void deliver(const Path& from, Item item) {
+    std::visit(Overloaded{[&](Signal& signal) {
+                            if (!from.via) gossip.on_signal(from.to, signal);
+                            news = true;
+                          },
+                          [&](Query& query) {
+                            take({from, std::move(query)});
+                          },
+                          [&](Response& response) { asker.on_response(std::move(response)); },
+                          [](Relayed&) {}},
+               item);
+  }
+
+  void take(Inquiry inquiry) {
+    const GroupId group = inquiry.query.group;
+    if (const auto* census = std::get_if<CensusQuestion>(&inquiry.query.question)) {
+      if (const Station* station = station_in(census->cell)) {
+        courier.respond(inquiry, station->census());
+      }
+    } else if (group.value < context.layout.groups()) {
+      if (Station* station = station_in(context.layout.cell_of(group))) {
+        station->office(group)->take(std::move(inquiry));
+      }
+    }
+  }
+
+  void beat() {
+    context.clock.correct();
+    last_beat = context.clock.last_beat();
+    for_each_station([](Station& station) { station.beat(); });
+    gossip.beat();
+    asker.beat();
+    front.beat();
+    news = true;
+  }
+
+  // Whoever seals, or may be about to, must know who is alive in the whole pod.
+  bool is_on_duty() const {
+    return home.leads() || home.speaker() == context.self || !rescue.missions().empty();
+  }
+
+  Instant advance() {
+    const bool had_news = std::exchange(news, false);
+    const bool attentive = is_on_duty() || gossip.has_subscribers();
+    Instant due = home.advance(attentive, had_news);
+    for (const auto& [cell, mission] : rescue.missions()) {
+      due = std::min(due, mission.station->advance(false, had_news || home.had_news()));
+    }
+    if (had_news || home.had_news()) {
+      gossip.set_home(home.speaker().value_or(context.self), home.board().is_complete());
+      if (is_on_duty()) gossip.want_all();
+      rescue.review(is_on_duty());
+    }
+    watches.deliver();
+    asker.advance();
+    due = std::min(due, gossip.advance());
+    news = gossip.take_news();
+    return due;
+  }
+
+  template <typename Begin>
+  Node::Accepted accept(Begin begin) {
+    const CallId id = ++last_call;
+    return begin(id).map([id] { return id; });
+  }
+
+  Context context;
+  Courier courier{context, [this](const Path& from, Item item) { deliver(from, std::move(item)); }};
+  Gossip gossip{context};
+  Station home{context, courier, context.home};
+  Rescue rescue{context, courier, gossip};
+  Asker asker{context, courier, gossip};
+  Front front{context, asker};
+  Watches watches{context, asker};
+  WallTime last_beat;
+  bool news = false;  // Of who is alive.
+  CallId last_call;
+};
+
+Node::Node(const Layout& layout, const Tuning& tuning, ServerId self, uint64_t seed, Now now,
+           Network& network, Observer& observer)
+    : parts_(std::make_unique<Parts>(layout, tuning, self, seed, now, network, observer)) {}
+
+Node::~Node() = default;
+
+void Node::begin_step(Now now) { parts_->context.clock.begin_step(now); }
+
+Instant Node::end_step() {
+  Parts& parts = *parts_;
+  Clock& clock = parts.context.clock;
+  // A clock that has been set back beats at once too.
+  if (std::chrono::abs(clock.last_beat() - parts.last_beat) > clock.period() / 2) parts.beat();
+  Instant due;
+  do {
+    due = parts.advance();
+    parts.context.memories.flush();
+    parts.courier.flush();
+  } while (parts.courier.receive_local() || parts.news || parts.courier.mail().has_unannounced());
+  return clock.sleep_until(std::min(due, clock.instant_of(clock.last_beat() + clock.period())));
+}
+
+void Node::on_message(ServerId from, ByteView message) {
+  if (from.value < parts_->context.layout.servers()) parts_->courier.receive({from}, message);
+}
+
+void Node::on_reply(ServerId memory, memory::Reply reply) {
+  parts_->context.memories.on_reply(memory, std::move(reply));
+}
+
+Node::Accepted Node::propose(ProposeCall call, Done<Answers> done) {
+  return parts_->accept(
+      [&](CallId id) { return parts_->front.propose(id, call, std::move(done)); });
+}
+
+Node::Accepted Node::read(ReadCall call, Done<Answers> done) {
+  return parts_->accept([&](CallId id) { return parts_->front.read(id, call, std::move(done)); });
+}
+
+Node::Accepted Node::status(Done<PodStatus> done) {
+  return parts_->accept([&](CallId id) { return parts_->front.status(id, std::move(done)); });
+}
+
+Node::Accepted Node::recover(RecoverCall call, Done<Recovery> done) {
+  return parts_->accept(
+      [&](CallId id) { return parts_->front.recover(id, call, std::move(done)); });
+}
+
+Node::Accepted Node::watch(WatchCall call, WatchSink sink) {
+  return parts_->accept(
+      [&](CallId id) { return parts_->watches.begin(id, call, std::move(sink)); });
+}
+
+void Node::resume(CallId watch) { parts_->watches.resume(watch); }
+
+void Node::cancel(CallId call) {
+  parts_->front.cancel(call);
+  parts_->watches.cancel(call);
+}
+
+bool Node::ready() const { return parts_->home.board().is_fit(); }
+
+std::vector<GroupStatus> Node::led_groups() const {
+  std::vector<GroupStatus> groups;
+  parts_->for_each_station([&](const Station& station) {
+    for (const auto& office : station.offices()) {
+      if (office->claim()) groups.push_back(office->status());
+    }
+  });
+  return groups;
+}
+
+}  // namespace tenure::pod

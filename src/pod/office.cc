@@ -1,0 +1,187 @@
+#include "pod/office.h"
+
+namespace tenure::pod {
+namespace {
+
+consensus::Settings settings_for(const Context& context, GroupId group) {
+  const Layout& layout = context.layout;
+  consensus::Settings settings{.pod = layout.shape().pod,
+                               .group = group,
+                               .self = context.self,
+                               .replicas = layout.shape().replicas,
+                               .retry_after = context.beats(1),
+                               .takeover_limit = context.tuning.patience * 4,
+                               .replace_after = context.tuning.replace_after,
+                               .scrub_pause = context.tuning.scrub_pause,
+                               .checkpoint_bytes = context.tuning.checkpoint_bytes};
+  for (const ServerId memory : layout.servers_in(layout.cell_of(group))) {
+    settings.cell.push_back({memory, layout.rack_of(memory)});
+  }
+  return settings;
+}
+
+}  // namespace
+
+Office::Term::Term(Office& office, consensus::Mandate mandate)
+    : ledger(office.context_.layout.shards_in(office.group()),
+             [&office] { return office.horizon(); }),
+      leader(office, ledger, std::move(mandate)),
+      desk(office.context_, office.courier_, office.group(), leader, ledger.table()) {}
+
+Office::Office(Context& context, Courier& courier, GroupId group)
+    : context_(context), courier_(courier), settings_(settings_for(context, group)) {}
+
+std::optional<Ballot> Office::claim() const {
+  return term_ ? std::optional(term_->leader.ballot()) : std::nullopt;
+}
+
+void Office::stand(bool standing) {
+  if (standing == std::exchange(standing_, standing)) return;
+  survey_.reset();
+  refusal_.reset();
+  trouble_.clear();
+  wake();
+}
+
+void Office::resign(std::string_view reason) {
+  note(Event::kDeposed, reason);
+  highest_ = std::max(highest_, term_->leader.ballot());
+  term_.reset();
+  // Whoever won needs time to be seen on the board.
+  survey_after_ = now() + context_.beats(2 + context_.random.fraction());
+}
+
+void Office::take(Inquiry inquiry) {
+  const Question& question = inquiry.query.question;
+  if (std::holds_alternative<StatusQuestion>(question)) return courier_.respond(inquiry, status());
+  if (std::holds_alternative<RecoverQuestion>(question)) return recover(std::move(inquiry));
+  if (!term_) return;
+  term_->desk.take(std::move(inquiry));
+  wake();
+}
+
+Instant Office::advance() {
+  if (now() < due_) return due_;
+  due_ = kNever;
+  if (!term_ && standing_) campaign();
+  if (term_) serve();
+  return due_;
+}
+
+void Office::campaign() {
+  if (!survey_ && now() < survey_after_) return;
+  if (!survey_) survey_ = std::make_unique<consensus::Survey>(*this, shunned_);
+  if (auto mandate = survey_->mandate(highest_)) {
+    term_ = std::make_unique<Term>(*this, std::move(*mandate));
+    survey_.reset();
+    refusal_.reset();
+  } else if (survey_->finished() && !shunned_.empty()) {
+    shunned_.clear();
+    survey_.reset();
+  } else if (survey_->finished()) {
+    refusal_ = std::move(survey_);
+    survey_after_ = now() + context_.beats(1.5);
+    std::string trouble = explain(settings_, refusal_->findings());
+    if (trouble != trouble_) note(Event::kRefusing, trouble);
+    trouble_ = std::move(trouble);
+  }
+}
+
+void Office::serve() {
+  consensus::Leader& leader = term_->leader;
+  context_.roster.saw({group(), leader.ballot()}, 0ns);
+  leader.advance();
+  if (leader.leading()) {
+    shunned_.clear();
+    due_ = term_->desk.advance();
+    if (const auto recoverer = std::exchange(term_->recoverer, std::nullopt)) {
+      term_->recovery->done = true;
+      term_->recovery->lost_through = term_->ledger.table().settled();
+      courier_.respond(*recoverer, *term_->recovery);
+    }
+  }
+  leader.flush();
+
+  if (const auto ending = leader.ending()) {
+    highest_ = std::max(highest_, ending->highest);
+    shunned_ = ending->shun;
+    trouble_ = ending->reason;
+    resign(ending->reason);
+  }
+}
+
+GroupStatus Office::status() const {
+  GroupStatus status{.id = group(), .trouble = trouble_};
+  if (term_) {
+    status.leader = context_.self;
+    status.ballot = term_->leader.ballot().value;
+  }
+  if (term_ && term_->leader.leading()) {
+    consensus::Health health = term_->leader.health();
+    status.memories = std::move(health.memories);
+    status.voting = std::move(health.voting);
+    status.whole = std::move(health.whole);
+    status.trouble = std::move(health.trouble);
+    status.settled_epoch = term_->ledger.table().settled();
+    status.settle_time = term_->desk.settle_time();
+    return status;
+  }
+  status.memories = context_.layout.first_memories(group());
+  if (status.trouble.empty()) status.trouble = "a process is about to take it over";
+  if (!refusal_) return status;
+
+  const auto findings = refusal_->findings();
+  const consensus::Verdict verdict = judge(settings_, findings);
+  status.needs_recovery = verdict.kind == consensus::Verdict::Kind::kHopeless;
+  if (verdict.newest) {
+    status.memories = memories_of(verdict.newest->record);
+    status.voting = voters_of(verdict.newest->record, findings);
+    status.settled_epoch = Epoch(verdict.newest->record.mark);
+  }
+  return status;
+}
+
+void Office::recover(Inquiry inquiry) {
+  if (term_ && term_->recovery && !term_->recovery->done) {
+    term_->recoverer = std::move(inquiry);
+    return;
+  }
+  const bool confirmed = std::get<RecoverQuestion>(inquiry.query.question).confirmed;
+  if (term_) {
+    const Recovery needless{.detail = "it has a leader, and needs no recovery"};
+    // The same confirmation may come twice.
+    const bool repeated = confirmed && term_->recovery && inquiry.query.id == term_->recovery_query;
+    return courier_.respond(inquiry, repeated ? *term_->recovery : needless);
+  }
+  if (!refusal_) return;
+
+  const auto findings = refusal_->findings();
+  const std::string bar = bar_to_recovery(settings_, findings);
+  const Recovery recovery{.possible = bar.empty(),
+                          .known_through = status().settled_epoch,
+                          .lost_through = horizon(),
+                          .detail = bar.empty() ? trouble_ : bar + " (" + trouble_ + ")"};
+  if (!confirmed || !recovery.possible) return courier_.respond(inquiry, recovery);
+
+  term_ = std::make_unique<Term>(*this, refusal_->mandate_to_recover(highest_));
+  term_->recovery = recovery;
+  term_->recovery_query = inquiry.query.id;
+  term_->recoverer = std::move(inquiry);
+  survey_.reset();
+  refusal_.reset();
+  wake();
+}
+
+// No leader decides further ahead than one tick beyond a client's limit. The rest allows for
+// clocks.
+Epoch Office::horizon() const { return context_.current_epoch() + (kMaxTicksAhead + 4); }
+
+void Office::post(ServerId memory, memory::Verb verb, Lifetime::Watch asker, OnAnswer done) {
+  context_.memories.post(memory, Memories::kGroupLane, std::move(verb), std::move(asker),
+                         [this, done = std::move(done)](Answer& answer) {
+                           wake();
+                           done(answer);
+                         });
+}
+
+}  // namespace tenure::pod

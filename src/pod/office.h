@@ -1,0 +1,72 @@
+#pragma once
+
+#include "consensus/survey.h"
+#include "ownership/ledger.h"
+#include "pod/desk.h"
+
+namespace tenure::pod {
+
+// One process's part in one group. It is vacant until the succession tells it to stand. Then it
+// surveys the memories, takes over if they allow, and leads until it is deposed.
+class Office : public consensus::Environment {
+ public:
+  Office(Context& context, Courier& courier, GroupId group);
+
+  GroupId group() const { return settings_.group; }
+  std::optional<Ballot> claim() const;
+  GroupStatus status() const;
+
+  void stand(bool standing);
+  void resign(std::string_view reason);
+  void take(Inquiry inquiry);
+
+  // Makes the next advance() look at everything, as an answer from a memory does.
+  void wake() { due_ = kLongAgo; }
+  // Returns when to call again.
+  Instant advance();
+
+ private:
+  // All that lives and dies with one ballot.
+  struct Term {
+    Term(Office& office, consensus::Mandate mandate);
+
+    ownership::Ledger ledger;
+    consensus::Leader leader;
+    Desk desk;
+    std::optional<Recovery> recovery;
+    QueryId recovery_query;
+    std::optional<Inquiry> recoverer;
+  };
+
+  void campaign();
+  void serve();
+  void recover(Inquiry inquiry);
+  Epoch horizon() const;
+
+  const consensus::Settings& settings() const override { return settings_; }
+  Instant now() const override { return context_.now(); }
+  void post(ServerId memory, memory::Verb verb, Lifetime::Watch asker, OnAnswer done) override;
+  Contact contact(ServerId memory) const override { return context_.memories.contact(memory); }
+  const memory::HostInfo& last_info(ServerId memory) const override {
+    return context_.memories.last_info(memory);
+  }
+  void note(Event event, std::string_view detail) override {
+    context_.observer.on_event(event, group(), detail);
+  }
+
+  Context& context_;
+  Courier& courier_;
+  consensus::Settings settings_;
+  Instant due_ = kNever;
+
+  bool standing_ = false;
+  Instant survey_after_ = kLongAgo;
+  Ballot highest_;
+  std::vector<ServerId> shunned_;
+  std::unique_ptr<consensus::Survey> survey_;
+  std::unique_ptr<consensus::Survey> refusal_;  // The last survey, if it allowed no takeover.
+  std::string trouble_;
+  std::unique_ptr<Term> term_;
+};
+
+}  // namespace tenure::pod

@@ -1,0 +1,46 @@
+#include "pod/rescue.h"
+
+#include <algorithm>
+
+namespace tenure::pod {
+
+Rescue::Rescue(Context& context, Courier& courier, const Gossip& gossip)
+    : context_(context),
+      courier_(courier),
+      gossip_(gossip),
+      begin_after_(context.layout.cells(), kLongAgo) {}
+
+void Rescue::review(bool on_duty) {
+  const Instant now = context_.now();
+  for (auto& [cell, mission] : missions_) {
+    if (mission.station->leads() || mission.station->board().is_fit()) mission.useful_at = now;
+  }
+  std::erase_if(missions_, [&](const auto& entry) {
+    const auto& [cell, mission] = entry;
+    if (mission.station->leads()) return false;
+    if (!on_duty || !is_ours(cell)) return true;
+    // Two rescuers that cannot hear each other may each hold a few places, and neither enough.
+    const bool stuck = now - mission.useful_at > context_.tuning.patience;
+    if (stuck) begin_after_[cell.value] = now + context_.beats(20 * context_.random.fraction());
+    return stuck;
+  });
+
+  for (CellId cell; on_duty && cell.value < context_.layout.cells(); ++cell) {
+    if (cell != context_.home && !missions_.contains(cell) && now >= begin_after_[cell.value] &&
+        is_ours(cell)) {
+      missions_.emplace(cell, Mission{std::make_unique<Station>(context_, courier_, cell), now});
+    }
+  }
+}
+
+bool Rescue::is_ours(CellId cell) const {
+  const auto has_other_rescuer = [&](GroupId group) {
+    const auto claim = context_.roster.claim_on(group);
+    const ServerId leader = claim ? consensus::proposer_of(*claim) : context_.self;
+    return leader != context_.self && context_.layout.cell_of(leader) != cell;
+  };
+  return gossip_.needs_rescue(cell) && gossip_.stand_in(cell) == context_.self &&
+         !std::ranges::all_of(context_.layout.groups_in(cell), has_other_rescuer);
+}
+
+}  // namespace tenure::pod

@@ -1,0 +1,75 @@
+#include "pod/roster.h"
+
+#include <algorithm>
+
+namespace tenure::pod {
+
+Roster::Roster(const Layout& layout, const Tuning& tuning, const Clock& clock)
+    : layout_(layout),
+      clock_(clock),
+      timeout_(tuning.timeout),
+      processes_(layout.servers()),
+      as_of_(layout.cells()),
+      groups_(layout.groups()) {}
+
+void Roster::saw(ServerId process, Duration ago, bool fit) {
+  if (clock_.now() - ago <= heard(process)) return;
+  processes_[process.value] = {clock_.now() - ago, clock_.time() - ago, fit};
+  roll_called_at_.reset();
+}
+
+void Roster::vouch(CellId cell, Instant as_of) {
+  as_of_[cell.value] = std::max(as_of_[cell.value].value_or(as_of), as_of);
+  roll_called_at_.reset();
+}
+
+void Roster::doubt(CellId cell) {
+  as_of_[cell.value].reset();
+  roll_called_at_.reset();
+}
+
+Life Roster::life_of(ServerId process) const {
+  const auto as_of = vouched_until(layout_.cell_of(process));
+  if (as_of && *as_of - heard(process) > timeout_) return Life::kDead;
+  return clock_.now() - heard(process) > clock_.period() * 3 ? Life::kDoubtful : Life::kAlive;
+}
+
+std::vector<Life> Roster::lives() const {
+  std::vector<Life> lives(layout_.servers());
+  for (ServerId id; id.value < lives.size(); ++id) lives[id.value] = life_of(id);
+  return lives;
+}
+
+WallTime Roster::roll_called_at() const {
+  if (!roll_called_at_) {
+    roll_called_at_ = WallTime::max();
+    for (ServerId id; id.value < processes_.size(); ++id) {
+      if (life_of(id) == Life::kDead) continue;
+      roll_called_at_ = std::min(*roll_called_at_, processes_[id.value].shown);
+    }
+  }
+  return std::min(*roll_called_at_, clock_.time());
+}
+
+void Roster::saw(Claim claim, Duration ago) {
+  if (claim.group.value >= layout_.groups() || ago > timeout_ ||
+      consensus::proposer_of(claim.ballot).value >= layout_.servers()) {
+    return;
+  }
+  Group& group = groups_[claim.group.value];
+  const Instant heard = clock_.now() - ago;
+  const auto known = claim_on(claim.group);
+  if (known == claim.ballot) {
+    group.heard = std::max(group.heard, heard);
+  } else if (known < claim.ballot) {
+    group = {claim.ballot, heard};
+    ++leader_changes_;
+  }
+}
+
+std::optional<Ballot> Roster::claim_on(GroupId group, Duration within) const {
+  const Group& known = groups_[group.value];
+  return clock_.now() - known.heard <= within ? std::optional(known.ballot) : std::nullopt;
+}
+
+}  // namespace tenure::pod

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "consensus/record.h"
+#include "ownership/seal.h"
+#include "pod/clock.h"
+
+namespace tenure::pod {
+
+using consensus::Ballot;
+using ownership::Life;
+
+// A process leads a group, or is taking it over, under this ballot. The ballot names the process.
+struct Claim {
+  GroupId group;
+  Ballot ballot;
+  TENURE_FIELDS(group, ballot)
+};
+
+// What one process believes about all the others: who is alive, and who leads. Silence alone kills
+// nobody. A process is dead only once someone who would have heard it vouches for its silence.
+class Roster {
+ public:
+  Roster(const Layout& layout, const Tuning& tuning, const Clock& clock);
+
+  // It showed life this long ago. One that is fit reaches enough of its cell's memories to lead.
+  void saw(ServerId process, Duration ago, bool fit);
+  // All signs of life from this cell, up to that moment, have been seen.
+  void vouch(CellId cell, Instant as_of);
+  // Nobody has been watching this cell.
+  void doubt(CellId cell);
+  void saw(Claim claim, Duration ago);
+
+  Life life_of(ServerId process) const;
+  std::vector<Life> lives() const;
+  Instant heard(ServerId process) const { return processes_[process.value].heard; }
+  bool is_fit(ServerId process) const { return processes_[process.value].fit; }
+  std::optional<Instant> vouched_until(CellId cell) const { return as_of_[cell.value]; }
+  // Whether every process is dead or has shown life since this time, and the latest such time.
+  WallTime roll_called_at() const;
+
+  // The ballot of whoever was last known to lead the group, if that was within the time given.
+  std::optional<Ballot> claim_on(GroupId group, Duration within) const;
+  std::optional<Ballot> claim_on(GroupId group) const { return claim_on(group, timeout_); }
+  // Rises whenever a group is seen to have a new leader.
+  uint64_t leader_changes() const { return leader_changes_; }
+
+ private:
+  struct Process {
+    Instant heard = kLongAgo;
+    WallTime shown;  // Unlike `heard`, this does not move up when we oversleep.
+    bool fit = false;
+  };
+  struct Group {
+    Ballot ballot;
+    Instant heard = kLongAgo;
+  };
+
+  const Layout& layout_;
+  const Clock& clock_;
+  Duration timeout_;
+  std::vector<Process> processes_;
+  std::vector<std::optional<Instant>> as_of_;
+  std::vector<Group> groups_;
+  uint64_t leader_changes_ = 0;
+  mutable std::optional<WallTime> roll_called_at_;
+};
+
+}  // namespace tenure::pod

@@ -1,0 +1,141 @@
+#include "pod/station.h"
+
+#include <algorithm>
+
+namespace tenure::pod {
+namespace {
+
+// A needless takeover costs a millisecond and moves no shard, so a leader is given up on sooner
+// than a primary, and the takeover is over by the time the seal may go.
+Duration leader_timeout(const Context& context) {
+  const Duration timeout = context.tuning.timeout;
+  return std::max(timeout * 3 / 5, std::min(timeout, context.beats(2.5)));
+}
+
+}  // namespace
+
+Station::Station(Context& context, Courier& courier, CellId cell)
+    : context_(context),
+      cell_(cell),
+      // A rescuer has waited out the cell's silence already.
+      board_(context, cell, cell == context.home ? context.tuning.timeout : context.beats(1.5),
+             cell == context.home ? &courier.mail() : nullptr) {
+  for (const GroupId group : context.layout.groups_in(cell)) {
+    offices_.push_back(std::make_unique<Office>(context, courier, group));
+  }
+  held_at_.resize(offices_.size(), context.now());
+  rounds_.resize(offices_.size());
+}
+
+void Station::beat() {
+  board_.beat();
+  if (cell_ == context_.home) context_.roster.saw(context_.self, 0ns, board_.is_fit());
+}
+
+Instant Station::advance(bool attentive, bool news) {
+  had_news_ = board_.take_news();
+  if (had_news_) consider();
+  Instant due = kNever;
+  leads_ = false;
+  for (size_t slot = 0; slot < offices_.size(); ++slot) {
+    Office& office = *offices_[slot];
+    if (news || had_news_) office.wake();
+    due = std::min(due, office.advance());
+    rounds_[slot] = consensus::round_of(office.claim().value_or(Ballot()));
+    leads_ |= rounds_[slot] != 0;
+  }
+  board_.announce(rounds_);
+  return attentive ? std::min(due, board_.listen()) : due;
+}
+
+void Station::consider() {
+  const auto as_of = board_.as_of();
+  if (cell_ == context_.home) {
+    as_of ? context_.roster.vouch(cell_, *as_of) : context_.roster.doubt(cell_);
+  }
+  if (!as_of) return;
+
+  auto line = contenders(std::nullopt, *as_of - context_.beats(1.5));
+  std::erase_if(line, [](const Contender& contender) { return contender.outsider; });
+  for (const Contender& contender : line) {
+    if (place_in_line(line, contender) == 0) speaker_ = contender.process;
+  }
+  for (size_t slot = 0; slot < offices_.size(); ++slot) {
+    consider(slot, contenders(slot, *as_of - leader_timeout(context_)));
+  }
+}
+
+void Station::consider(size_t slot, std::span<const Contender> contenders) {
+  Office& office = *offices_[slot];
+  const Contender& self = contenders.front();
+  const Contender* holder = holder_of(contenders);
+  const size_t place = place_in_line(contenders, self);
+  if (holder) {
+    held_at_[slot] = context_.now();
+    if (self.claim && holder != &self) {
+      office.resign(fmt::format("process {} has a higher ballot", holder->process));
+    }
+    // A working leader hands over where it disturbs no seal.
+    return office.stand(place == 0 && (holder == &self || !holder->fit || is_mid_epoch()));
+  }
+  // In a pod that is just starting, there is time to wait for whoever comes first in the line.
+  const Duration timeout = context_.tuning.timeout;
+  const bool too_soon =
+      self.order != 0 && context_.clock.time() < context_.layout.tick_of(Epoch(1)) - timeout;
+  // Those further back try in their turn, in case they reach memories that the first does not.
+  office.stand(!too_soon &&
+               context_.now() - held_at_[slot] >= timeout * 3 * static_cast<int>(place));
+}
+
+std::vector<Contender> Station::contenders(std::optional<size_t> slot, Instant heard_since) const {
+  const auto members = context_.layout.servers_in(cell_);
+  const size_t first = slot.value_or(0) % std::max(context_.tuning.leaders_per_cell, 1U);
+  std::vector<Contender> contenders;
+  contenders.reserve(memory::kPlaces);
+  const auto add = [&](ServerId process, bool fit, const std::vector<uint64_t>& rounds) {
+    const size_t rank = std::ranges::find(members, process) - members.begin();
+    const uint64_t round = slot ? rounds[*slot] : rounds.empty() ? 0 : std::ranges::max(rounds);
+    const Ballot ballot = consensus::make_ballot(round, process);
+    contenders.push_back({.process = process,
+                          .fit = fit,
+                          .outsider = rank == members.size(),
+                          .claim = round == 0 ? std::nullopt : std::optional(ballot),
+                          .order = static_cast<uint32_t>(
+                              (rank + members.size() - first % members.size()) % members.size())});
+  };
+  add(context_.self, board_.is_fit(), rounds_);
+  for (const auto& [process, presence] : board_.presences()) {
+    if (presence.heard >= heard_since) add(process, presence.beat.fit, presence.beat.rounds);
+  }
+  return contenders;
+}
+
+bool Station::is_mid_epoch() const {
+  const Duration epoch = context_.layout.shape().epoch;
+  const Duration into = context_.clock.time() - context_.layout.tick_of(context_.current_epoch());
+  return epoch < context_.beats(4) || (into > epoch / 8 && into < epoch * 5 / 8);
+}
+
+Office* Station::office(GroupId group) {
+  const auto groups = context_.layout.groups_in(cell_);
+  const auto found = std::ranges::find(groups, group);
+  return found == groups.end() ? nullptr : offices_[found - groups.begin()].get();
+}
+
+std::vector<ServerStatus> Station::census() const {
+  std::vector<ServerStatus> servers;
+  for (const ServerId id : context_.layout.servers_in(cell_)) {
+    ServerStatus& server = servers.emplace_back(ServerStatus{id});
+    const auto presence = board_.presences().find(id);
+    server.process_up =
+        id == context_.self || (presence != board_.presences().end() &&
+                                context_.now() - presence->second.heard <= context_.tuning.timeout);
+    server.memory_up = context_.memories.contact(id) != Contact::kSilent;
+    if (!server.memory_up) continue;
+    server.disk_failing = context_.memories.last_info(id).disk_failing;
+    server.remote_accessors = context_.memories.last_info(id).remote_accessors;
+  }
+  return servers;
+}
+
+}  // namespace tenure::pod

@@ -1,0 +1,48 @@
+#pragma once
+
+#include "pod/board.h"
+#include "pod/office.h"
+#include "pod/succession.h"
+
+namespace tenure::pod {
+
+// A process's presence in one cell, its own or one that it rescues: a place on the board, and an
+// office for each group.
+class Station {
+ public:
+  Station(Context& context, Courier& courier, CellId cell);
+
+  void beat();
+  // `attentive`: others depend on this process to know promptly who is alive here. `news`:
+  // something has been learnt that a seal may be waiting for. Returns when to call again.
+  Instant advance(bool attentive, bool news);
+
+  Office* office(GroupId group);
+  const std::vector<std::unique_ptr<Office>>& offices() const { return offices_; }
+  const Board& board() const { return board_; }
+  bool leads() const { return leads_; }
+  // Whether the last advance() found the board changed.
+  bool had_news() const { return had_news_; }
+  // The first in line of the cell's processes that are not even late. Empty while warming up.
+  std::optional<ServerId> speaker() const { return speaker_; }
+  std::vector<ServerStatus> census() const;
+
+ private:
+  void consider();
+  void consider(size_t slot, std::span<const Contender> contenders);
+  // This process first, then the others heard since. Without a slot, claims on any group count.
+  std::vector<Contender> contenders(std::optional<size_t> slot, Instant heard_since) const;
+  bool is_mid_epoch() const;
+
+  Context& context_;
+  CellId cell_;
+  Board board_;
+  std::vector<std::unique_ptr<Office>> offices_;
+  std::vector<Instant> held_at_;  // When each group was last seen to have a holder.
+  std::vector<uint64_t> rounds_;
+  bool leads_ = false;
+  bool had_news_ = false;
+  std::optional<ServerId> speaker_;
+};
+
+}  // namespace tenure::pod
