@@ -1,6 +1,10 @@
+add_subdirectory(local)
+
 # Commands register themselves, so their files are linked directly and not through a library.
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 tenure_program(tenure "${sources}"
   tenure_base
+  tenure_cli_local
+  tenure_scenario
   tenure_proto
 )

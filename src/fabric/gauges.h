@@ -29,6 +29,7 @@ struct Gauges {
   Counter permission_changes;
   Counter stale_writes_refused;
   Counter evictions;
+  Counter disk_failing;  // 1 or 0.
 
   // Of a process.
   Counter requests_posted;

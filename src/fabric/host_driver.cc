@@ -104,6 +104,7 @@ class HostDriver::Parts {
     gauges_.frames_dropped.add(counters.requests_dropped - published_.requests_dropped);
     if (counters.attaches != published_.attaches || now_ >= next_census_) {
       gauges_.remote_accessors.set(host.info().remote_accessors.size());
+      gauges_.disk_failing.set(host.info().disk_failing);
       next_census_ = now_ + kCensusPeriod;
     }
     published_ = counters;

@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <string>
@@ -12,11 +13,9 @@
 #include "base/result.h"
 #include "pod/layout.h"
 #include "server/config/options.h"
+#include "server/launch/half.h"
 
 namespace tenure::server {
-
-// The two programs of a server.
-enum class Half { kProcess, kMemory };
 
 struct Program {
   std::vector<std::string> command;  // Runs it in the foreground.
@@ -59,6 +58,8 @@ class LocalPod {
   // it next. With `first_port` 0, free ports are chosen. A failure leaves nothing behind.
   static Result<LocalPod> create(const std::filesystem::path& dir, const PodOptions& options,
                                  Lifetime lifetime, uint16_t first_port = 0);
+  // Whether `dir` looks like a local pod's.
+  static bool is_in(const std::filesystem::path& dir);
   // The pod that is in `dir`, running or not.
   static Result<LocalPod> open(const std::filesystem::path& dir,
                                Lifetime lifetime = Lifetime::kDetached);
@@ -77,11 +78,14 @@ class LocalPod {
   // The pod's one fault-control file, in RAM, which all of its programs obey.
   std::filesystem::path fault_control() const;
 
+  // Fails if something else has a port that one of the programs which are not running will need.
+  Result<> check_ports();
   // Starts every program that is not running, and writes pod.json. Returns once each of them
   // listens. If one cannot start, stops those that it started and says why.
   Result<> start_all();
-  // Returns once every group has settled an epoch that ticked after this call.
-  Result<> await_epoch(Duration patience);
+  // Returns once every group has settled an epoch that ticked after this call. Gives up when that
+  // tick is `patience` old, or when `interrupted` says so.
+  Result<> await_epoch(Duration patience, const std::function<bool()>& interrupted = {});
 
   // Starts one program, which must not be running, and returns at once.
   Result<pid_t> start(ServerId server, Half half);

@@ -1,0 +1,68 @@
+// The scripts are made from the commands' own flags, so they cannot fall behind.
+
+#include <fmt/format.h>
+
+#include "cli/command.h"
+
+namespace tenure::cli {
+namespace {
+
+std::vector<const CLI::App*> commands_of(const CLI::App& app) { return app.get_subcommands({}); }
+
+// What may follow the command: its own commands, and its long flags.
+std::vector<std::string> words_after(const CLI::App& app) {
+  std::vector<std::string> words;
+  for (const CLI::App* command : commands_of(app)) words.push_back(command->get_name());
+  for (const CLI::Option* option : app.get_options()) {
+    for (const std::string& name : option->get_lnames()) words.push_back("--" + name);
+  }
+  return words;
+}
+
+std::string for_bash(const CLI::App& app) {
+  std::string cases;
+  for (const CLI::App* command : commands_of(app)) {
+    cases += fmt::format("    {}) words='{}' ;;\n", command->get_name(),
+                         fmt::join(words_after(*command), " "));
+  }
+  return fmt::format(R"sh(_tenure() {{
+  local words='{}' typed=${{COMP_WORDS[COMP_CWORD]}}
+  [ "$COMP_CWORD" -gt 1 ] && case ${{COMP_WORDS[1]}} in
+{}  esac
+  # Past the command's name, an empty word is more likely a file than a flag.
+  if [ "$COMP_CWORD" -eq 1 ] || [ -n "$typed" ]; then
+    COMPREPLY=($(compgen -W "$words" -- "$typed"))
+  fi
+}}
+complete -o default -F _tenure tenure
+)sh",
+                     fmt::join(words_after(app), " "), cases);
+}
+
+std::string for_fish(const CLI::App& app) {
+  std::string script;
+  for (const CLI::App* command : commands_of(app)) {
+    script += fmt::format("complete -c tenure -f -n __fish_use_subcommand -a {} -d {:?}\n",
+                          command->get_name(), command->get_description());
+    script += fmt::format("complete -c tenure -n '__fish_seen_subcommand_from {}' -a '{}'\n",
+                          command->get_name(), fmt::join(words_after(*command), " "));
+  }
+  return script;
+}
+
+Command::Run define(CLI::App& command) {
+  auto shell = std::make_shared<std::string>();
+  command.add_option("shell", *shell)->required()->check(CLI::IsMember({"bash", "zsh", "fish"}));
+  command.footer("For example, in ~/.bashrc: source <(tenure completion bash)");
+  return [shell, &app = *command.get_parent()] {
+    if (*shell == "zsh") fmt::print("autoload -U bashcompinit && bashcompinit\n");
+    fmt::print("{}", *shell == "fish" ? for_fish(app) : for_bash(app));
+    return Exit::kOk;
+  };
+}
+
+const Command kCompletion("completion", Section::kOperator, "Print a shell's completion script",
+                          define);
+
+}  // namespace
+}  // namespace tenure::cli

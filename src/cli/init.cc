@@ -1,0 +1,51 @@
+#include "cli/command.h"
+#include "server/launch/format.h"
+
+namespace tenure::cli {
+namespace {
+
+struct Flags {
+  std::string plan;
+  std::string out;
+};
+
+Exit init(const Flags& flags) {
+  const auto pod = server::PodFile::read_plan(flags.plan).and_then([&](server::PodFile plan) {
+    return server::init_pod(std::move(plan), flags.out);
+  });
+  if (!pod) return complain(Exit::kBadInput, pod.error());
+  fmt::print(
+      "Formatted pod {0}: {1} servers in {2} racks, {3} shards.\n\n"
+      "Move each of {4}/server-0 to server-{5} to its machine, keeping the files' modes,\n"
+      "and start both daemons there, in any order:\n\n"
+      "  tenure-memory --config server-N/server.toml\n"
+      "  tenure-server --config server-N/server.toml\n\n"
+      "The pod begins once every memory host has been up. Clients need {4}/pod.json{6}:\n\n"
+      "  tenure status --dir {4}\n",
+      server::to_text(pod->id), pod->options.servers, pod->options.racks, pod->options.shards,
+      flags.out, pod->options.servers - 1, pod->options.tls ? " and ca.pem" : "");
+  return Exit::kOk;
+}
+
+Command::Run define(CLI::App& command) {
+  auto flags = std::make_shared<Flags>();
+  command.add_option("plan", flags->plan, "A TOML file that lists the servers")->required();
+  command.add_option("--out,--dir", flags->out, "An empty or absent directory")->required();
+  command.footer(
+      "The smallest plan:\n\n"
+      "  servers = [\n"
+      "    { address = \"10.0.0.1\", rack = 0 },\n"
+      "    { address = \"10.0.1.1\", rack = 1 },\n"
+      "    { address = \"10.0.2.1\", rack = 2 },\n"
+      "  ]\n"
+      "  [pod]\n"
+      "  replicas = 3\n");
+  return [flags] { return init(*flags); };
+}
+
+const Command kInit("init", Section::kOperator,
+                    "Make each server's configuration, secrets and memory for real machines",
+                    define);
+
+}  // namespace
+}  // namespace tenure::cli

@@ -1,0 +1,1 @@
+tenure_library(cli_local tenure_launch tenure_client)

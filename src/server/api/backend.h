@@ -1,0 +1,68 @@
+// The way from the threads that talk to clients to the thread that owns the Node. It bounds what
+// may be on the way, so that clients cannot crowd out the protocol.
+#pragma once
+
+#include "fabric/process_driver.h"
+#include "server/api/budget.h"
+#include "server/config/server_file.h"
+
+namespace tenure::server {
+
+class Backend {
+ public:
+  template <typename T>
+  using Reply = tl::expected<T, pod::Rejection>;
+  // Runs at most once, usually on the Node's thread: it should only hand the reply on.
+  template <typename T>
+  using Done = std::function<void(Reply<T>)>;
+
+  struct Call;
+  using Ticket = std::shared_ptr<Call>;
+
+  // The references must outlive it.
+  Backend(const Config& config, const pod::Layout& layout, const pod::Tuning& tuning,
+          fabric::ProcessDriver& driver)
+      : config(config), layout(layout), tuning(tuning), driver_(driver) {}
+
+  // All of these may be called from any thread.
+  Ticket ask(pod::ProposeCall call, Done<pod::Answers> done);
+  Ticket ask(pod::ReadCall call, Done<pod::Answers> done);
+  Ticket ask(pod::RecoverCall call, Done<pod::Recovery> done);
+  Ticket status(Done<pod::PodStatus> done);
+  // `accepted` runs before anything reaches the sink.
+  Ticket watch(pod::WatchCall call, pod::WatchSink sink, Done<void> accepted);
+  void resume(const Ticket& watch);
+  void cancel(const Ticket& call);
+
+  // Runs `look` on the Node's thread. It has its own allowance, so that an overloaded process is
+  // not taken for a dead one. False if even that is spent.
+  bool peek(absl::AnyInvocable<void(const pod::Node&)> look);
+
+  const fabric::Gauges& gauges() const { return driver_.gauges(); }
+  size_t open_calls() const { return calls_.used(); }
+  size_t open_watches() const { return watches_.used(); }
+
+  const Config& config;
+  const pod::Layout& layout;
+  const pod::Tuning& tuning;
+
+ private:
+  static constexpr size_t kMaxCalls = 8192;
+  static constexpr size_t kMaxEntries = 4 << 20;
+  static constexpr size_t kMaxWatches = 2048;
+  static constexpr size_t kMaxPeeks = 4096;
+  // A call or a watch has at most three tasks waiting: its start, one resume and its cancel.
+  static_assert(3 * (kMaxCalls + kMaxWatches) + kMaxPeeks <=
+                fabric::ProcessDriver::kMaxWaitingTasks);
+
+  template <typename T, typename Start>
+  Ticket start(Budget& places, size_t entries, Done<T> done, Start start);
+
+  fabric::ProcessDriver& driver_;
+  Budget calls_{kMaxCalls};
+  Budget entries_{kMaxEntries};
+  Budget watches_{kMaxWatches};
+  Budget peeks_{kMaxPeeks};
+};
+
+}  // namespace tenure::server

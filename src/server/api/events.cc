@@ -1,0 +1,41 @@
+#include "server/api/events.h"
+
+#include <spdlog/spdlog.h>
+
+namespace tenure::server {
+namespace {
+
+spdlog::level::level_enum level_of(pod::Event event) {
+  using enum pod::Event;
+  switch (event) {
+    case kRecordPosted:
+    case kRecordDecided:
+    case kSealed:
+      return spdlog::level::trace;
+    case kBallot:
+      return spdlog::level::debug;
+    case kLeading:
+    case kDeposed:
+    case kTornRecord:
+    case kMembersChanged:
+    case kMemoryWhole:
+      return spdlog::level::info;
+    case kRefusing:
+    case kHistoryMended:
+      return spdlog::level::warn;
+    case kHistoryLost:
+      break;
+  }
+  return spdlog::level::err;
+}
+
+}  // namespace
+
+void EventLog::on_event(pod::Event event, GroupId group, std::string_view detail) {
+  const auto level = level_of(event);
+  if (!spdlog::should_log(level)) return;
+  spdlog::log(level, "event={} group={}{}", kEventNames.at(static_cast<size_t>(event)), group,
+              detail.empty() ? "" : fmt::format(" detail={:?}", detail));
+}
+
+}  // namespace tenure::server

@@ -1,0 +1,20 @@
+#pragma once
+
+#include <array>
+
+#include "pod/world.h"
+
+namespace tenure::server {
+
+// As they appear in logs and metrics, in the order of pod::Event.
+inline constexpr std::array<std::string_view, 12> kEventNames = {
+    "ballot", "leading",     "deposed",         "refusing",     "record_posted",  "record_decided",
+    "sealed", "torn_record", "members_changed", "memory_whole", "history_mended", "history_lost"};
+
+// Logs what an operator would want to know of, and nothing while all is well.
+class EventLog : public pod::Observer {
+ public:
+  void on_event(pod::Event event, GroupId group, std::string_view detail) override;
+};
+
+}  // namespace tenure::server

@@ -1,0 +1,150 @@
+#include "server/api/messages.h"
+
+namespace tenure::server {
+namespace {
+
+using google::protobuf::RepeatedField;
+
+template <typename T, typename Field>
+std::vector<T> to_vector(const RepeatedField<Field>& column) {
+  return std::vector<T>(column.begin(), column.end());
+}
+
+template <typename Field, typename T>
+void fill(RepeatedField<Field>* column, const std::vector<T>& items) {
+  column->Reserve(items.size());
+  for (const T& item : items) {
+    if constexpr (requires { item.value; }) {
+      column->AddAlreadyReserved(item.value);
+    } else {
+      column->AddAlreadyReserved(static_cast<Field>(item));
+    }
+  }
+}
+
+void describe(v1::StatusResponse::Server& out, const pod::ServerStatus& server,
+              const Backend& backend) {
+  const Address& address = backend.config.pod.servers[server.id.value].address;
+  out.set_id(server.id.value);
+  out.set_rack(backend.layout.rack_of(server.id).value);
+  out.set_cell(backend.layout.cell_of(server.id).value);
+  out.set_process_up(server.process_up);
+  out.set_memory_up(server.memory_up);
+  out.set_disk_failing(server.disk_failing);
+  fill(out.mutable_remote_accessors(), server.remote_accessors);
+  out.set_grpc(address.of(Port::kGrpc));
+  out.set_http(address.of(Port::kHttp));
+}
+
+void describe(v1::StatusResponse::Group& out, const pod::GroupStatus& group,
+              const Backend& backend) {
+  out.set_id(group.id.value);
+  out.set_cell(backend.layout.cell_of(group.id).value);
+  out.set_leader(group.leader ? static_cast<int32_t>(group.leader->value) : -1);
+  out.set_ballot(group.ballot);
+  fill(out.mutable_memories(), group.memories);
+  fill(out.mutable_voting(), group.voting);
+  fill(out.mutable_whole(), group.whole);
+  out.set_whole_memories(group.whole.size());
+  out.set_settled_epoch(group.settled_epoch.value);
+  out.set_settle_us(std::max(group.settle_time, Duration::zero()) / 1us);
+  out.set_trouble(group.trouble);
+  out.set_needs_recovery(group.needs_recovery);
+}
+
+}  // namespace
+
+pod::ProposeCall to_call(const v1::ProposeRequest& request) {
+  return {.epoch = Epoch(request.epoch()),
+          .shards = to_vector<uint32_t>(request.shards()),
+          .primaries = to_vector<int32_t>(request.primaries()),
+          .tags = to_vector<uint32_t>(request.tags()),
+          .at_once = request.at_once()};
+}
+
+pod::ReadCall to_call(const v1::ReadRequest& request) {
+  return {.epoch = Epoch(request.epoch()), .shards = to_vector<uint32_t>(request.shards())};
+}
+
+pod::WatchCall to_call(const v1::WatchRequest& request) {
+  return {.from_epoch = Epoch(request.from_epoch()),
+          .groups = to_vector<GroupId>(request.groups()),
+          .primary = request.has_primary() ? std::optional(request.primary()) : std::nullopt,
+          .resume_after = to_vector<Epoch>(request.resume_after())};
+}
+
+v1::Answers to_message(const pod::Answers& answers) {
+  v1::Answers out;
+  fill(out.mutable_outcomes(), answers.outcomes);
+  fill(out.mutable_epochs(), answers.epochs);
+  fill(out.mutable_primaries(), answers.primaries);
+  fill(out.mutable_tags(), answers.tags);
+  return out;
+}
+
+v1::RecoverResponse to_message(const pod::Recovery& recovery) {
+  v1::RecoverResponse out;
+  out.set_possible(recovery.possible);
+  out.set_done(recovery.done);
+  out.set_known_through(recovery.known_through.value);
+  out.set_lost_through(recovery.lost_through.value);
+  out.set_detail(recovery.detail);
+  return out;
+}
+
+v1::StatusResponse to_message(const pod::PodStatus& status, const Backend& backend) {
+  const pod::Shape& shape = backend.layout.shape();
+  v1::StatusResponse out;
+  out.set_pod_id(to_text(shape.pod));
+  out.set_genesis_unix_ns(shape.genesis.time_since_epoch().count());
+  out.set_epoch_ms(shape.epoch / 1ms);
+  out.set_shards(shape.shards);
+  out.set_replicas(shape.replicas);
+  out.set_candidates(shape.candidates);
+  out.set_answered_by(backend.config.server.id.value);
+  out.set_heartbeat_us(backend.tuning.heartbeat / 1us);
+  out.set_timeout_us(backend.tuning.timeout / 1us);
+  out.set_now_unix_ns(std::chrono::system_clock::now().time_since_epoch() / 1ns);
+  out.set_version(TENURE_VERSION);
+  for (const auto& server : status.servers) describe(*out.add_servers(), server, backend);
+  for (const auto& group : status.groups) describe(*out.add_groups(), group, backend);
+  return out;
+}
+
+void append(v1::WatchResponse& response, const pod::Settled& settled) {
+  v1::Settled& out = *response.add_settled();
+  out.set_group(settled.group.value);
+  out.set_epoch(settled.epoch.value);
+  fill(out.mutable_shards(), settled.shards);
+  fill(out.mutable_primaries(), settled.primaries);
+  fill(out.mutable_tags(), settled.tags);
+}
+
+v1::PingResponse ping_response(bool ready, const Backend& backend) {
+  const pod::Shape& shape = backend.layout.shape();
+  v1::PingResponse out;
+  out.set_server(backend.config.server.id.value);
+  out.set_ready(ready);
+  out.set_pod_id(to_text(shape.pod));
+  out.set_timeout_ms(backend.tuning.timeout / 1ms);
+  out.set_epoch_ms(shape.epoch / 1ms);
+  out.set_genesis_unix_ns(shape.genesis.time_since_epoch().count());
+  out.set_shards(shape.shards);
+  out.set_groups(backend.layout.groups());
+  return out;
+}
+
+Result<v1::GetCandidatesResponse> candidates_response(const v1::GetCandidatesRequest& request,
+                                                      const pod::Layout& layout) {
+  v1::GetCandidatesResponse out;
+  for (const uint32_t shard : request.shards()) {
+    if (shard >= layout.shape().shards) {
+      return fail("there is no shard {}; this pod has {}", shard, layout.shape().shards);
+    }
+    auto& servers = *out.add_candidates()->mutable_servers();
+    for (const ServerId server : layout.candidates().of(shard)) servers.Add(server.value);
+  }
+  return out;
+}
+
+}  // namespace tenure::server

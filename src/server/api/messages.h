@@ -1,0 +1,25 @@
+// Between the messages of proto/tenure.proto and the Node's plain structs.
+#pragma once
+
+#include "server/api/backend.h"
+#include "tenure.pb.h"
+
+namespace tenure::server {
+
+// The API promises 65,536. This many lets one request cover a pod of the usual size.
+inline constexpr size_t kMaxRequestEntries = 1 << 18;
+
+pod::ProposeCall to_call(const v1::ProposeRequest& request);
+pod::ReadCall to_call(const v1::ReadRequest& request);
+pod::WatchCall to_call(const v1::WatchRequest& request);
+
+v1::Answers to_message(const pod::Answers& answers);
+v1::RecoverResponse to_message(const pod::Recovery& recovery);
+v1::StatusResponse to_message(const pod::PodStatus& status, const Backend& backend);
+void append(v1::WatchResponse& response, const pod::Settled& settled);
+
+v1::PingResponse ping_response(bool ready, const Backend& backend);
+Result<v1::GetCandidatesResponse> candidates_response(const v1::GetCandidatesRequest& request,
+                                                      const pod::Layout& layout);
+
+}  // namespace tenure::server

@@ -1,0 +1,119 @@
+#include "server/api/methods.h"
+
+#include "server/api/messages.h"
+
+namespace tenure::server {
+namespace {
+
+// A little before the client's, so that it hears which entries were decided and not just
+// DEADLINE_EXCEEDED.
+Instant node_deadline(const Rpc& rpc) {
+  const Instant deadline = rpc.deadline();
+  if (deadline == kNever) return kNever;
+  const Duration left = deadline - std::chrono::steady_clock::now();
+  return deadline - std::clamp<Duration>(left / 8, 1ms, 100ms);
+}
+
+// The Node's thread only passes its reply on. It becomes a message on the loop's thread.
+template <typename T>
+Backend::Done<T> reply_to(Api& api, Rpc& rpc) {
+  return [&api, weak = rpc.weak_from_this()](Backend::Reply<T> reply) {
+    api.loop.post([&api, weak, reply = std::move(reply)] {
+      const auto rpc = weak.lock();
+      if (!rpc) return;
+      if (!reply) return refuse(*rpc, reply.error());
+      if constexpr (std::is_same_v<T, pod::PodStatus>) {
+        rpc->reply(to_message(*reply, api.backend));
+      } else {
+        rpc->reply(to_message(*reply));
+      }
+    });
+  };
+}
+
+// The call also keeps the ticket's share of the budget until the client has taken the reply.
+void cancel_with(Api& api, Rpc& rpc, Backend::Ticket ticket) {
+  rpc.on_end([&api, ticket = std::move(ticket)](bool cancelled) {
+    if (cancelled) api.backend.cancel(ticket);
+  });
+}
+
+template <typename Call>
+void ask_for_answers(Api& api, Rpc& rpc, Call call) {
+  call.deadline = node_deadline(rpc);
+  cancel_with(api, rpc, api.backend.ask(std::move(call), reply_to<pod::Answers>(api, rpc)));
+}
+
+}  // namespace
+
+void serve_propose(Api& api, Rpc& rpc) {
+  rpc.read<v1::ProposeRequest>([&](const v1::ProposeRequest& request) {
+    if (refuse_if_too_long(
+            rpc, {request.shards_size(), request.primaries_size(), request.tags_size()})) {
+      return;
+    }
+    ask_for_answers(api, rpc, to_call(request));
+  });
+}
+
+void serve_read(Api& api, Rpc& rpc) {
+  rpc.read<v1::ReadRequest>([&](const v1::ReadRequest& request) {
+    if (refuse_if_too_long(rpc, {request.shards_size()})) return;
+    ask_for_answers(api, rpc, to_call(request));
+  });
+}
+
+void serve_candidates(Api& api, Rpc& rpc) {
+  rpc.read<v1::GetCandidatesRequest>([&](const v1::GetCandidatesRequest& request) {
+    if (refuse_if_too_long(rpc, {request.shards_size()})) return;
+    const auto response = candidates_response(request, api.backend.layout);
+    if (!response) return rpc.finish(grpc::INVALID_ARGUMENT, response.error());
+    rpc.reply(*response);
+  });
+}
+
+void serve_status(Api& api, Rpc& rpc) {
+  rpc.read<v1::StatusRequest>([&](const v1::StatusRequest&) {
+    cancel_with(api, rpc, api.backend.status(reply_to<pod::PodStatus>(api, rpc)));
+  });
+}
+
+void serve_ping(Api& api, Rpc& rpc) {
+  rpc.read<v1::PingRequest>([&](const v1::PingRequest&) {
+    ask_ready(api, rpc,
+              [&api](Rpc& rpc, bool ready) { rpc.reply(ping_response(ready, api.backend)); });
+  });
+}
+
+void serve_recover(Api& api, Rpc& rpc) {
+  rpc.read<v1::RecoverRequest>([&](const v1::RecoverRequest& request) {
+    const pod::RecoverCall call{GroupId(request.group()), request.confirmed()};
+    cancel_with(api, rpc, api.backend.ask(call, reply_to<pod::Recovery>(api, rpc)));
+  });
+}
+
+void refuse(Rpc& rpc, const pod::Rejection& rejection) {
+  const bool invalid = rejection.kind == pod::Rejection::Kind::kInvalid;
+  rpc.finish(invalid ? grpc::INVALID_ARGUMENT : grpc::RESOURCE_EXHAUSTED, rejection.message);
+}
+
+bool refuse_if_too_long(Rpc& rpc, std::initializer_list<int> column_sizes) {
+  const size_t entries = std::max(column_sizes);
+  if (entries <= kMaxRequestEntries) return false;
+  rpc.finish(grpc::INVALID_ARGUMENT,
+             fmt::format("a request has at most {} entries, not {}; split it", kMaxRequestEntries,
+                         entries));
+  return true;
+}
+
+void ask_ready(Api& api, Rpc& rpc, std::function<void(Rpc&, bool ready)> then) {
+  const bool asked = api.backend.peek(
+      [&api, weak = rpc.weak_from_this(), then = std::move(then)](const pod::Node& node) mutable {
+        api.loop.post([weak = std::move(weak), then = std::move(then), ready = node.ready()] {
+          if (const auto rpc = weak.lock(); rpc && !rpc->finished()) then(*rpc, ready);
+        });
+      });
+  if (!asked) rpc.finish(grpc::UNAVAILABLE, "this process is not running; use another server");
+}
+
+}  // namespace tenure::server

@@ -1,0 +1,35 @@
+// What each gRPC method does, once its caller has been let in. All run on the RpcLoop's thread.
+#pragma once
+
+#include "server/api/backend.h"
+#include "server/api/rpc.h"
+
+namespace tenure::server {
+
+struct Api {
+  Backend& backend;
+  RpcLoop& loop;
+};
+
+// tenure.v1.Tenure
+void serve_propose(Api& api, Rpc& rpc);
+void serve_read(Api& api, Rpc& rpc);
+void serve_watch(Api& api, Rpc& rpc);
+void serve_candidates(Api& api, Rpc& rpc);
+void serve_status(Api& api, Rpc& rpc);
+void serve_ping(Api& api, Rpc& rpc);
+void serve_recover(Api& api, Rpc& rpc);
+
+// The standard services.
+void serve_health_check(Api& api, Rpc& rpc);
+void serve_health_watch(Api& api, Rpc& rpc);
+void serve_reflection(Api& api, Rpc& rpc);
+
+void refuse(Rpc& rpc, const pod::Rejection& rejection);
+// Ends the call, and returns true, if a column of its request is too long.
+bool refuse_if_too_long(Rpc& rpc, std::initializer_list<int> column_sizes);
+
+// Asks the Node's thread whether it is ready, and runs `then` back on the loop, if the call lasts.
+void ask_ready(Api& api, Rpc& rpc, std::function<void(Rpc&, bool ready)> then);
+
+}  // namespace tenure::server

@@ -1,0 +1,50 @@
+// The one thread on which a process does all of its gRPC work: a completion queue, with timers and
+// a way in for other threads. journal/grpc-threads.md says why it is not gRPC's callback API.
+#pragma once
+
+#include <absl/functional/any_invocable.h>
+#include <grpcpp/alarm.h>
+#include <grpcpp/completion_queue.h>
+
+#include <map>
+#include <memory>
+#include <mutex>
+#include <vector>
+
+#include "base/time.h"
+
+namespace tenure::server {
+
+class RpcLoop {
+ public:
+  using Task = absl::AnyInvocable<void()>;
+  // Every tag on the queue points to one of these, which is emptied as it runs.
+  using Completion = absl::AnyInvocable<void(bool ok)>;
+
+  explicit RpcLoop(std::unique_ptr<grpc::ServerCompletionQueue> queue) : queue_(std::move(queue)) {}
+
+  [[noreturn]] void run();
+
+  // From any thread. What may be waiting is bounded by the Backend's budgets.
+  void post(Task task);
+  // From the loop's own thread.
+  void at(Instant due, Task task) { timers_.emplace(due, std::move(task)); }
+
+  grpc::ServerCompletionQueue* queue() { return queue_.get(); }
+
+ private:
+  void run_posted();
+  // Returns when the next one is due.
+  gpr_timespec run_timers();
+
+  std::unique_ptr<grpc::ServerCompletionQueue> queue_;
+  std::multimap<Instant, Task> timers_;
+
+  std::mutex mutex_;
+  std::vector<Task> posted_;
+  // Set while `posted_` is not empty, so a burst of tasks costs one wake-up.
+  grpc::Alarm bell_;
+  Completion on_bell_;
+};
+
+}  // namespace tenure::server

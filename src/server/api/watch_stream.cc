@@ -1,0 +1,172 @@
+// A watch: epochs flow from the Node through a bounded backlog into the client's stream. While the
+// backlog is full the Node fetches nothing for this watcher, so a slow one costs only its backlog.
+
+#include <deque>
+
+#include "server/api/messages.h"
+#include "server/api/methods.h"
+
+namespace tenure::server {
+namespace {
+
+// At most 15 bytes each, so a response stays far below a client's default limit of 4 MiB.
+constexpr size_t kEntriesPerResponse = 1 << 16;
+constexpr size_t kBacklogEntries = 1 << 18;
+// A watcher that takes nothing for this long, with more waiting, is ended.
+constexpr Duration kMaxBlocked = 10s;
+constexpr Duration kLeastKeepalive = 5ms;
+
+// In entries, with an allowance for a Settled that has none.
+size_t weight_of(const pod::Settled& settled) { return settled.shards.size() + 8; }
+
+Instant now() { return std::chrono::steady_clock::now(); }
+
+// The Rpc owns it. It lives on the loop's thread; the Node's thread shares only `backlog_weight_`.
+class WatchStream : public std::enable_shared_from_this<WatchStream> {
+ public:
+  WatchStream(Api& api, Rpc& rpc) : api_(api), rpc_(rpc) {}
+
+  void start(const v1::WatchRequest& request) {
+    if (request.keepalive_ms() != 0) {
+      keepalive_ = std::clamp<Duration>(request.keepalive_ms() * 1ms, kLeastKeepalive, 1min);
+    }
+    ticket_ = api_.backend.watch(to_call(request), sink(), handoff(&WatchStream::on_accepted));
+    rpc_.on_end([self = shared_from_this()](bool) { self->let_go(); });
+  }
+
+ private:
+  // A function for any thread, which calls `method` on the loop's unless the watch has ended.
+  template <typename... Args>
+  std::function<void(Args...)> handoff(void (WatchStream::*method)(Args...)) {
+    return [&loop = api_.loop, weak = weak_from_this(), method](Args... args) {
+      loop.post([weak, method, ... args = std::move(args)]() mutable {
+        if (const auto self = weak.lock()) (*self.*method)(std::move(args)...);
+      });
+    };
+  }
+
+  RpcLoop::Task later(void (WatchStream::*method)()) {
+    return [weak = weak_from_this(), method] {
+      if (const auto self = weak.lock()) (*self.*method)();
+    };
+  }
+
+  pod::WatchSink sink() {
+    return {.settled =
+                [total = backlog_weight_,
+                 deliver = handoff(&WatchStream::on_settled)](std::vector<pod::Settled> batch) {
+                  size_t weight = 0;
+                  for (const pod::Settled& settled : batch) weight += weight_of(settled);
+                  const bool full = (*total += weight) >= kBacklogEntries;
+                  deliver(std::move(batch), full);
+                  return !full;
+                },
+            .lost = handoff(&WatchStream::on_lost)};
+  }
+
+  void on_accepted(Backend::Reply<void> accepted) {
+    if (!accepted) return refuse(rpc_, accepted.error());
+    // The client learns at once that its watch stands, even if the first epoch is far off.
+    if (!rpc_.writing()) rpc_.write_headers(later(&WatchStream::send));
+    last_write_ = now();
+    if (keepalive_) keep_alive();
+  }
+
+  void on_settled(std::vector<pod::Settled> batch, bool full) {
+    if (rpc_.finished()) return;
+    std::ranges::move(batch, std::back_inserter(backlog_));
+    paused_ |= full;
+    send();
+  }
+
+  void on_lost(GroupId group, Epoch first_lost) {
+    loss_ = fmt::format("epoch {} of group {} was lost for good; watch again from a later epoch",
+                        first_lost, group);
+    send();
+  }
+
+  void send() {
+    if (rpc_.finished()) return;
+    if (rpc_.writing()) return guard_against_blocking();
+    v1::WatchResponse response;
+    size_t weight = 0;
+    while (!backlog_.empty() &&
+           (weight == 0 || weight + weight_of(backlog_.front()) <= kEntriesPerResponse)) {
+      weight += weight_of(backlog_.front());
+      append(response, backlog_.front());
+      backlog_.pop_front();
+    }
+    if (weight > 0) {
+      write(response);
+    } else if (loss_) {
+      return rpc_.finish(grpc::DATA_LOSS, *loss_);
+    }
+    if ((*backlog_weight_ -= weight) <= kBacklogEntries / 2 && std::exchange(paused_, false)) {
+      api_.backend.resume(ticket_);
+    }
+    if (!backlog_.empty()) guard_against_blocking();
+  }
+
+  void write(const v1::WatchResponse& response) {
+    last_write_ = now();
+    rpc_.write(response, later(&WatchStream::send));
+  }
+
+  void guard_against_blocking() {
+    if (std::exchange(guarded_, true)) return;
+    api_.loop.at(last_write_ + kMaxBlocked, later(&WatchStream::end_if_blocked));
+  }
+
+  void end_if_blocked() {
+    guarded_ = false;
+    if (backlog_.empty()) return;
+    if (now() - last_write_ < kMaxBlocked) return guard_against_blocking();
+    rpc_.finish(grpc::RESOURCE_EXHAUSTED,
+                "this watcher fell too far behind; watch again from the first epoch that it lacks");
+    let_go();
+  }
+
+  void keep_alive() {
+    if (rpc_.finished()) return;
+    if (now() - last_write_ < *keepalive_) {
+      return api_.loop.at(last_write_ + *keepalive_, later(&WatchStream::keep_alive));
+    }
+    // By way of the Node's thread: a process whose Node is stuck must fall silent.
+    ask_ready(api_, rpc_, [then = handoff(&WatchStream::on_node_running)](Rpc&, bool) { then(); });
+  }
+
+  void on_node_running() {
+    if (!rpc_.writing() && now() - last_write_ >= *keepalive_) write({});
+    api_.loop.at(now() + *keepalive_, later(&WatchStream::keep_alive));
+  }
+
+  // Keeps the ticket, and so this watcher's place, for as long as its stream holds any memory.
+  void let_go() {
+    if (!std::exchange(cancelled_, true)) api_.backend.cancel(ticket_);
+    backlog_ = {};
+  }
+
+  Api& api_;
+  Rpc& rpc_;
+  Backend::Ticket ticket_;
+  std::deque<pod::Settled> backlog_;
+  // Of the backlog, and of what is on its way there.
+  std::shared_ptr<std::atomic<size_t>> backlog_weight_ = std::make_shared<std::atomic<size_t>>(0);
+  std::optional<Duration> keepalive_;
+  std::optional<std::string> loss_;
+  Instant last_write_;
+  bool paused_ = false;
+  bool guarded_ = false;
+  bool cancelled_ = false;
+};
+
+}  // namespace
+
+void serve_watch(Api& api, Rpc& rpc) {
+  rpc.read<v1::WatchRequest>([&](const v1::WatchRequest& request) {
+    if (refuse_if_too_long(rpc, {request.groups_size(), request.resume_after_size()})) return;
+    std::make_shared<WatchStream>(api, rpc)->start(request);
+  });
+}
+
+}  // namespace tenure::server

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+namespace tenure::server {
+
+// A server uses consecutive ports, in this order. Messages need theirs for both TCP and UDP.
+enum class Port : uint16_t { kGrpc, kHttp, kMessages, kMemory };
+inline constexpr uint16_t kPortsPerServer = 4;
+inline constexpr uint16_t kDefaultPort = 7100;
+
+struct Address {
+  std::string host;  // A name, or an IPv4 or IPv6 address without brackets.
+  uint16_t first_port = kDefaultPort;
+
+  // From "host", "host:port", "[v6]" or "[v6]:port".
+  static std::optional<Address> parse(std::string_view text);
+
+  uint16_t port(Port which) const { return first_port + static_cast<uint16_t>(which); }
+  // As host:port.
+  std::string of(Port which) const;
+  bool is_numeric() const;
+  bool is_loopback() const;
+};
+
+}  // namespace tenure::server

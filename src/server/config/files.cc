@@ -1,0 +1,62 @@
+#include "server/config/files.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <cstring>
+
+namespace tenure::server {
+namespace {
+
+constexpr size_t kMaxFileBytes = 16 << 20;
+
+}  // namespace
+
+Result<std::string> read_file(const Path& file, Readers readers) {
+  const int fd = ::open(file.c_str(), O_RDONLY | O_CLOEXEC);
+  if (fd < 0) return fail("cannot read {}: {}", file.string(), std::strerror(errno));
+  const absl::Cleanup close = [fd] { ::close(fd); };
+
+  struct stat status {};
+  if (readers == Readers::kOwner && ::fstat(fd, &status) == 0 && (status.st_mode & 077) != 0) {
+    return fail("{0} holds secrets but is open to other users; run: chmod 600 {0}", file.string());
+  }
+  std::string text;
+  char block[16 << 10];
+  while (text.size() <= kMaxFileBytes) {
+    const ssize_t count = ::read(fd, block, sizeof block);
+    if (count == 0) return text;
+    if (count < 0) return fail("cannot read {}: {}", file.string(), std::strerror(errno));
+    text.append(block, count);
+  }
+  return fail("{} is over {} MiB, so it cannot be the right file", file.string(),
+              kMaxFileBytes >> 20);
+}
+
+Result<> write_file(const Path& file, std::string_view text, Readers readers) {
+  if (auto made = make_folder(file.parent_path()); !made) return made;
+  std::string draft = file.string() + ".XXXXXX";
+  const int fd = ::mkostemp(draft.data(), O_CLOEXEC);
+  const absl::Cleanup close = [fd] { ::close(fd); };
+  bool ok = fd >= 0 && (readers == Readers::kOwner || ::fchmod(fd, 0644) == 0);
+  while (ok && !text.empty()) {
+    const ssize_t count = ::write(fd, text.data(), text.size());
+    ok = count > 0;
+    if (ok) text.remove_prefix(count);
+  }
+  if (ok && ::rename(draft.c_str(), file.c_str()) == 0) return {};
+  const int error = errno;
+  ::unlink(draft.c_str());
+  return fail("cannot write {}: {}", file.string(), std::strerror(error));
+}
+
+Result<> make_folder(const Path& folder) {
+  std::error_code error;
+  if (!folder.empty()) std::filesystem::create_directories(folder, error);
+  if (error) return fail("cannot make {}: {}", folder.string(), error.message());
+  return {};
+}
+
+}  // namespace tenure::server

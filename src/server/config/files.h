@@ -1,0 +1,24 @@
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <string_view>
+
+#include "base/result.h"
+
+namespace tenure::server {
+
+using Path = std::filesystem::path;
+
+enum class Readers { kAnyone, kOwner };
+
+// Reads a small file whole. With kOwner, refuses one that others could have read.
+Result<std::string> read_file(const Path& file, Readers readers = Readers::kAnyone);
+
+// Replaces the file in one step, so that no reader sees half of it. Makes its folder if need be.
+Result<> write_file(const Path& file, std::string_view text, Readers readers = Readers::kAnyone);
+
+// Makes the folder and those above it, if need be.
+Result<> make_folder(const Path& folder);
+
+}  // namespace tenure::server

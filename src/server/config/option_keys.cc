@@ -1,0 +1,44 @@
+#include "server/config/option_keys.h"
+
+#include <fmt/format.h>
+
+#include <vector>
+
+namespace tenure::server {
+
+Result<> check_ranges(const PodOptions& options) {
+  Result<> result;
+  for_each_option(
+      [&]<typename Value>(const OptionKey& key, Value value) {
+        if constexpr (std::is_same_v<Value, uint32_t>) {
+          if (result && (value < key.least || value > key.most)) {
+            result = fail("{} must be {} to {}, not {}", key.name, key.least, key.most, value);
+          }
+        }
+      },
+      options);
+  if (result && options.timeout_ms != 0 && options.heartbeat_ms >= options.timeout_ms) {
+    return fail("timeout_ms must be longer than heartbeat_ms; five times as long works well");
+  }
+  return result;
+}
+
+Result<> check_same(const PodOptions& wanted, const PodOptions& actual) {
+  PodOptions filled = wanted;
+  filled.racks = std::min(wanted.racks, wanted.servers);
+  if (filled.heartbeat_ms == 0) filled.heartbeat_ms = actual.heartbeat_ms;
+  if (filled.timeout_ms == 0) filled.timeout_ms = actual.timeout_ms;
+
+  std::vector<std::string> differences;
+  for_each_option(
+      [&](const OptionKey& key, auto asked, auto has) {
+        if (asked == has) return;
+        differences.push_back(
+            fmt::format("{} = {}, not {}", key.name, to_toml(has), to_toml(asked)));
+      },
+      filled, actual);
+  if (differences.empty()) return {};
+  return fail("{}", fmt::join(differences, "; "));
+}
+
+}  // namespace tenure::server

@@ -1,0 +1,50 @@
+// pod.toml: what every server of a pod must agree on. A person writes it without [formatted], as
+// the plan that `tenure init` takes; formatting adds that table and settles every default.
+#pragma once
+
+#include <vector>
+
+#include "pod/settings.h"
+#include "server/config/address.h"
+#include "server/config/files.h"
+#include "server/config/options.h"
+
+namespace tenure::server {
+
+struct PodFile {
+  struct Server {
+    RackId rack;
+    Address address;
+  };
+
+  std::vector<Server> servers;  // By id.
+  PodOptions options;           // Its `servers` and `racks` are counted from the list above.
+  // How many cores the servers have between them, which the pod's pace is chosen to suit.
+  uint32_t cores = 0;
+  // For a plan only: the servers may listen beyond loopback without TLS.
+  bool allow_plaintext = false;
+
+  PodId id;
+  WallTime genesis;
+
+  static Result<PodFile> read_plan(const Path& file);
+  // Refuses a file in which the pod's shape was edited after formatting.
+  static Result<PodFile> read(const Path& file);
+
+  std::string to_toml() const;
+  pod::Shape shape() const;
+  // Inline, so that the memory host, which never calls it, links no code of the pod's.
+  pod::Tuning tuning() const {
+    pod::Tuning tuning = pod::choose_tuning(options.servers, cores, options.epoch_ms * 1ms,
+                                            options.heartbeat_ms * 1ms, options.timeout_ms * 1ms);
+    tuning.roll_call = options.roll_call;
+    tuning.leaders_per_cell = options.leaders_per_cell;
+    tuning.replace_after = options.replace_after_ms * 1ms;
+    return tuning;
+  }
+};
+
+// As people see it: 16 hexadecimal digits.
+std::string to_text(PodId id);
+
+}  // namespace tenure::server

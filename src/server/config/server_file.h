@@ -1,0 +1,44 @@
+// server.toml: what is particular to one server. Both of its daemons start from it.
+#pragma once
+
+#include "server/config/pod_file.h"
+#include "server/config/secrets.h"
+
+namespace tenure::server {
+
+// A path in the file may be relative to the file's folder. One that was read is absolute.
+struct ServerFile {
+  ServerId id;
+  // The servers of its cell. The memory host favours them, and knows nothing else of cells.
+  std::vector<ServerId> cell;
+  Path pod_file;
+  Path secrets_file;
+  std::string listen;  // The host to listen on. Empty: the one that pod.toml advertises.
+  bool allow_plaintext = false;
+  Path tls_certificate;
+  Path tls_key;
+  Path memory_dir;
+  // In RAM, so that a power cut empties it. It holds the memory's witness and both daemons' gauges.
+  Path ram_dir;
+  Path fault_control;  // Empty, except for a local pod.
+
+  static Result<ServerFile> read(const Path& file);
+  std::string to_toml() const;
+
+  Path witness() const { return ram_dir / fmt::format("memory-{}.witness", id); }
+  Path memory_gauges() const { return ram_dir / fmt::format("memory-{}.gauges", id); }
+  Path process_gauges() const { return ram_dir / fmt::format("process-{}.gauges", id); }
+};
+
+// All that a daemon needs to know.
+struct Config {
+  ServerFile server;
+  PodFile pod;
+  Secrets secrets;
+
+  static Result<Config> load(const Path& server_file);
+
+  Address listen_address() const;
+};
+
+}  // namespace tenure::server

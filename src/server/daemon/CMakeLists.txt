@@ -1,0 +1,1 @@
+tenure_library(daemon tenure_config tenure_fabric spdlog::spdlog)

@@ -1,0 +1,100 @@
+#include "server/daemon/daemon.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/socket.h>
+#include <sys/un.h>
+
+#include <CLI/CLI.hpp>
+#include <csignal>
+
+#include "fabric/descriptor.h"
+#include "server/daemon/log.h"
+
+namespace tenure::server {
+namespace {
+
+constexpr int kBadInput = 2;
+constexpr int kStopSignals[] = {SIGTERM, SIGINT};
+
+}  // namespace
+
+int run_daemon(int argc, char** argv, const char* name, const char* summary,
+               Result<> (*serve)(const Config&)) {
+  std::signal(SIGPIPE, SIG_IGN);
+  CLI::App app(summary, name);
+  std::string config_file;
+  bool verbose = false;
+  bool only_check = false;
+  app.set_version_flag("--version", fmt::format("{} {}", name, TENURE_VERSION));
+  app.add_option("--config", config_file, "The server.toml that `tenure init` or `up` wrote")
+      ->required();
+  app.add_flag("--check", only_check, "Only check the configuration");
+  app.add_flag("--verbose", verbose, "Log routine events too");
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : kBadInput;
+  }
+
+  const Result<> served = Config::load(config_file).and_then([&](const Config& config) {
+    if (only_check) return Result<>();
+    start_log(name, config.server.id, verbose);
+    const Result<> result = serve(config);
+    spdlog::shutdown();
+    return result;
+  });
+  if (served) return 0;
+  fmt::print(stderr, "{}: {}\n", name, served.error());
+  return kBadInput;
+}
+
+fabric::Config fabric_config(const Config& config, fabric::Role role) {
+  const PodOptions& options = config.pod.options;
+  const bool is_process = role == fabric::Role::kProcess;
+  fabric::Config fabric{
+      .pod = config.pod.id,
+      .self = config.server.id,
+      .secret = Bytes(config.secrets.pod_key.begin(), config.secrets.pod_key.end()),
+      .listen_host = config.server.listen,
+      .memory_cost = options.memory_us * 1us,
+      .message_cost = options.message_us * 1us,
+      .rings = options.transport == Transport::kAuto,
+      .gauges_file = is_process ? config.server.process_gauges() : config.server.memory_gauges(),
+      .faults_file = config.server.fault_control,
+  };
+  for (const auto& [rack, address] : config.pod.servers) {
+    fabric.servers.push_back({.process = {address.host, address.port(Port::kMessages)},
+                              .memory = {address.host, address.port(Port::kMemory)}});
+  }
+  return fabric;
+}
+
+StopOnSignals::StopOnSignals(std::function<void()> stop) {
+  static std::function<void()> on_signal;
+  on_signal = std::move(stop);
+  sigset_t signals;
+  sigemptyset(&signals);
+  for (const int number : kStopSignals) {
+    std::signal(number, [](int) { on_signal(); });
+    sigaddset(&signals, number);
+  }
+  pthread_sigmask(SIG_UNBLOCK, &signals, nullptr);
+}
+
+StopOnSignals::~StopOnSignals() {
+  for (const int number : kStopSignals) std::signal(number, SIG_IGN);
+}
+
+void announce_ready() {
+  const char* name = std::getenv("NOTIFY_SOCKET");
+  sockaddr_un address{.sun_family = AF_UNIX};
+  if (name == nullptr || std::strlen(name) >= sizeof address.sun_path) return;
+  std::strcpy(address.sun_path, name);
+  if (name[0] == '@') address.sun_path[0] = '\0';
+  const fabric::Descriptor socket(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const std::string news = fmt::format("READY=1\nMAINPID={}", ::getpid());
+  ::sendto(socket.get(), news.data(), news.size(), 0, reinterpret_cast<sockaddr*>(&address),
+           offsetof(sockaddr_un, sun_path) + std::strlen(name));
+}
+
+}  // namespace tenure::server

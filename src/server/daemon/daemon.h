@@ -1,0 +1,41 @@
+// What the two daemons share: their command line, their start and their stop.
+#pragma once
+
+#include <functional>
+#include <thread>
+
+#include "fabric/config.h"
+#include "server/config/server_file.h"
+
+namespace tenure::server {
+
+// The whole of main(). Reads the command line and the configuration, sets up the log and calls
+// `serve`, which returns when it has been told to stop, or with why it could not start.
+int run_daemon(int argc, char** argv, const char* name, const char* summary,
+               Result<> (*serve)(const Config&));
+
+fabric::Config fabric_config(const Config& config, fabric::Role role);
+
+// While it lives, SIGTERM and SIGINT call `stop`, in a signal handler. After it they are ignored.
+class StopOnSignals {
+ public:
+  explicit StopOnSignals(std::function<void()> stop);
+  ~StopOnSignals();
+};
+
+// Tells systemd, or `tenure up`, that the daemon is listening.
+void announce_ready();
+
+// Calls `open` until it succeeds, for up to a second. A daemon may be started again the moment that
+// it is killed, while the dying one still holds its ports and locks.
+template <typename Open>
+auto open_patiently(Open open) {
+  const Instant give_up = std::chrono::steady_clock::now() + 1s;
+  for (;;) {
+    auto opened = open();
+    if (opened || std::chrono::steady_clock::now() > give_up) return opened;
+    std::this_thread::sleep_for(5ms);
+  }
+}
+
+}  // namespace tenure::server

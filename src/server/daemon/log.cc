@@ -1,0 +1,39 @@
+#include "server/daemon/log.h"
+
+#include <spdlog/async.h>
+#include <spdlog/pattern_formatter.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+namespace tenure::server {
+namespace {
+
+constexpr size_t kMaxWaitingLines = 256;
+
+class Pairs : public spdlog::custom_flag_formatter {
+ public:
+  void format(const spdlog::details::log_msg& entry, const std::tm&,
+              spdlog::memory_buf_t& out) override {
+    const std::string_view text(entry.payload.data(), entry.payload.size());
+    if (text.starts_with("event=")) return out.append(text);
+    fmt::format_to(std::back_inserter(out), "msg={:?}", text);
+  }
+  std::unique_ptr<custom_flag_formatter> clone() const override {
+    return std::make_unique<Pairs>();
+  }
+};
+
+}  // namespace
+
+void start_log(std::string_view program, ServerId server, bool verbose) {
+  auto formatter = std::make_unique<spdlog::pattern_formatter>(spdlog::pattern_time_type::utc);
+  formatter->add_flag<Pairs>('*').set_pattern(
+      fmt::format("time=%Y-%m-%dT%H:%M:%S.%eZ level=%l program={} server={} %*", program, server));
+  spdlog::init_thread_pool(kMaxWaitingLines, 1, [] { pthread_setname_np(pthread_self(), "log"); });
+  auto logger = spdlog::create_async_nb<spdlog::sinks::stderr_sink_mt>("tenure");
+  logger->set_formatter(std::move(formatter));
+  logger->set_level(verbose ? spdlog::level::debug : spdlog::level::info);
+  spdlog::set_default_logger(std::move(logger));
+}
+
+}  // namespace tenure::server

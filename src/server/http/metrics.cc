@@ -1,0 +1,172 @@
+#include "server/http/metrics.h"
+
+#include <prometheus/metric_family.h>
+#include <prometheus/text_serializer.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "server/api/events.h"
+
+namespace tenure::server {
+namespace {
+
+using Labels = std::vector<prometheus::ClientMetric::Label>;
+using prometheus::MetricType;
+
+constexpr std::array<const char*, std::tuple_size_v<CallCounts>> kCodeNames = {
+    "OK",        "CANCELLED",      "UNKNOWN",           "INVALID_ARGUMENT",   "DEADLINE_EXCEEDED",
+    "NOT_FOUND", "ALREADY_EXISTS", "PERMISSION_DENIED", "RESOURCE_EXHAUSTED", "FAILED_PRECONDITION",
+    "ABORTED",   "OUT_OF_RANGE",   "UNIMPLEMENTED",     "INTERNAL",           "UNAVAILABLE",
+    "DATA_LOSS", "UNAUTHENTICATED"};
+constexpr Duration kBuckets[] = {5us, 25us, 100us, 250us, 1ms, 2500us, 10ms, 25ms, 100ms, 1s};
+
+double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
+
+class Page {
+ public:
+  void gauge(const char* name, const char* help, double value, Labels labels = {}) {
+    add(name, help, MetricType::Gauge, std::move(labels)).gauge.value = value;
+  }
+
+  void counter(const char* name, const char* help, double value, Labels labels = {}) {
+    add(name, help, MetricType::Counter, std::move(labels)).counter.value = value;
+  }
+
+  void histogram(const char* name, const char* help, const fabric::Histogram& measured) {
+    auto& out = add(name, help, MetricType::Histogram, {}).histogram;
+    for (const Duration bound : kBuckets) {
+      out.bucket.push_back({measured.count_up_to(bound), seconds(bound)});
+    }
+    out.sample_count = measured.count();
+    out.sample_sum = seconds(measured.sum());
+  }
+
+  std::string text() const { return prometheus::TextSerializer().Serialize(families_); }
+
+ private:
+  prometheus::ClientMetric& add(const char* name, const char* help, MetricType type,
+                                Labels labels) {
+    auto family = std::ranges::find(families_, name, &prometheus::MetricFamily::name);
+    if (family == families_.end()) family = families_.insert(family, {name, help, type});
+    return family->metric.emplace_back(prometheus::ClientMetric{.label = std::move(labels)});
+  }
+
+  std::vector<prometheus::MetricFamily> families_;
+};
+
+void add_pod(Page& page, const Backend& backend, bool ready) {
+  const pod::Layout& layout = backend.layout;
+  const ServerId self = backend.config.server.id;
+  page.gauge("tenure_server_info", "Which server this is.", 1,
+             {{"pod_id", to_text(layout.shape().pod)},
+              {"server", fmt::to_string(self)},
+              {"rack", fmt::to_string(layout.rack_of(self))},
+              {"cell", fmt::to_string(layout.cell_of(self))},
+              {"version", TENURE_VERSION}});
+  page.gauge("tenure_ready", "1 if this process reaches enough memories to lead.", ready);
+  page.gauge("tenure_pod_servers", "Servers in the pod.", layout.servers());
+  page.gauge("tenure_pod_groups", "Groups in the pod.", layout.groups());
+  page.gauge("tenure_pod_shards", "Shards in the pod.", layout.shape().shards);
+  page.gauge("tenure_pod_replicas", "Memories that each group should have.",
+             layout.shape().replicas);
+  page.gauge("tenure_pod_epoch_seconds", "The length of an epoch.", seconds(layout.shape().epoch));
+}
+
+void add_group(Page& page, const pod::Layout& layout, const pod::GroupStatus& group) {
+  const Labels labels = {{"group", fmt::to_string(group.id)}};
+  const Duration lag = std::chrono::system_clock::now() - layout.tick_of(group.settled_epoch + 1);
+  page.gauge("tenure_group_settled_epoch", "The group's newest settled epoch.",
+             group.settled_epoch.value, labels);
+  page.gauge("tenure_group_settle_seconds", "From that epoch's tick until its seal was decided.",
+             seconds(group.settle_time), labels);
+  page.gauge("tenure_group_lag_seconds", "Since the tick of the oldest epoch that has not settled.",
+             std::max(seconds(lag), 0.0), labels);
+  page.gauge("tenure_group_voting_memories", "Its memories that answer and have their vote.",
+             group.voting.size(), labels);
+  page.gauge("tenure_group_whole_memories", "Those of them that hold all of its history.",
+             group.whole.size(), labels);
+  page.gauge("tenure_group_needs_recovery", "1 if it waits for `tenure recover`.",
+             group.needs_recovery, labels);
+}
+
+void add_fabric(Page& page, const fabric::Gauges& gauges, const char* program) {
+  const Labels labels = {{"program", program}};
+  page.counter("tenure_starts_total", "Starts since the machine booted.", gauges.starts.get(),
+               labels);
+  page.gauge("tenure_fabric_links", "Open links to other programs.", gauges.links.get(), labels);
+  page.counter("tenure_fabric_sent_bytes_total", "Bytes sent to other programs.",
+               gauges.bytes_sent.get(), labels);
+  page.counter("tenure_fabric_dropped_frames_total", "Frames that could not be sent.",
+               gauges.frames_dropped.get(), labels);
+  page.counter("tenure_fabric_strangers_refused_total", "Failed handshakes and forged frames.",
+               gauges.strangers_refused.get(), labels);
+}
+
+void add_process(Page& page, const fabric::Gauges& gauges) {
+  add_fabric(page, gauges, "process");
+  for (size_t i = 0; i < kEventNames.size(); ++i) {
+    page.counter("tenure_events_total", "Steps of the protocol that this process took.",
+                 gauges.events[i].get(), {{"event", std::string(kEventNames[i])}});
+  }
+  page.histogram("tenure_commit_seconds", "From posting a record until a majority has it.",
+                 gauges.commit);
+  page.histogram("tenure_memory_operation_seconds", "From posting a request until its reply.",
+                 gauges.memory_op);
+}
+
+void add_memory(Page& page, const fabric::Gauges& gauges) {
+  add_fabric(page, gauges, "memory");
+  page.counter("tenure_memory_requests_total", "Requests that the memory host has served.",
+               gauges.requests_served.get());
+  page.gauge("tenure_memory_remote_accessors", "Of at most 8.", gauges.remote_accessors.get());
+  page.counter("tenure_memory_permission_changes_total", "Permission changes served.",
+               gauges.permission_changes.get());
+  page.counter("tenure_memory_stale_writes_refused_total", "Writes under a revoked grant.",
+               gauges.stale_writes_refused.get());
+  page.counter("tenure_memory_evictions_total", "Silent accessors that lost their place.",
+               gauges.evictions.get());
+  page.gauge("tenure_memory_disk_failing", "1 if its disk is full or failing.",
+             gauges.disk_failing.get());
+}
+
+void add_calls(Page& page, const Backend& backend, const GrpcServer& grpc) {
+  page.gauge("tenure_open_calls", "Calls that wait for an answer.", backend.open_calls());
+  page.gauge("tenure_open_watches", "Watches being served.", backend.open_watches());
+  for (const GrpcServer::Method& method : grpc.methods()) {
+    if (!method.needs) continue;
+    const std::string name(method.path.substr(method.path.rfind('/') + 1));
+    for (size_t code = 0; code < method.counts.size(); ++code) {
+      if (code != grpc::OK && method.counts[code].get() == 0) continue;
+      page.counter("tenure_calls_total", "gRPC calls that have ended.", method.counts[code].get(),
+                   {{"method", name}, {"code", kCodeNames[code]}});
+    }
+  }
+}
+
+void add_resources(Page& page) {
+  timespec cpu{};
+  clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &cpu);
+  page.counter("process_cpu_seconds_total", "CPU time used.", cpu.tv_sec + cpu.tv_nsec / 1e9);
+  size_t mapped_pages = 0;
+  size_t resident_pages = 0;
+  std::ifstream("/proc/self/statm") >> mapped_pages >> resident_pages;
+  page.gauge("process_resident_memory_bytes", "RAM in use.", resident_pages * getpagesize());
+}
+
+}  // namespace
+
+std::string render_metrics(const Backend& backend, const GrpcServer& grpc, const NodeView& node) {
+  Page page;
+  add_pod(page, backend, node.ready);
+  for (const pod::GroupStatus& group : node.led_groups) add_group(page, backend.layout, group);
+  add_process(page, backend.gauges());
+  if (const auto memory = fabric::GaugeFile::open(backend.config.server.memory_gauges())) {
+    add_memory(page, **memory);
+  }
+  add_calls(page, backend, grpc);
+  add_resources(page);
+  return page.text();
+}
+
+}  // namespace tenure::server

@@ -1,0 +1,17 @@
+#pragma once
+
+#include "server/api/grpc_server.h"
+
+namespace tenure::server {
+
+// What only the Node's thread can see.
+struct NodeView {
+  bool ready = false;
+  std::vector<pod::GroupStatus> led_groups;
+};
+
+// In Prometheus's text format: this process, the groups that it leads, and its server's memory
+// host, which serves no HTTP of its own. No series is per shard.
+std::string render_metrics(const Backend& backend, const GrpcServer& grpc, const NodeView& node);
+
+}  // namespace tenure::server

@@ -1,0 +1,165 @@
+#include "server/http/routes.h"
+
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <google/protobuf/util/json_util.h>
+
+#include <nlohmann/json.hpp>
+
+#include "server/api/messages.h"
+#include "server/http/metrics.h"
+
+namespace tenure::server {
+namespace {
+
+using Response = HttpServer::Response;
+using namespace std::string_view_literals;
+
+constexpr std::string_view kJson = "application/json";
+constexpr uint64_t kMaxEpochsPerRequest = 256;
+
+Response web_file(std::string_view path) {
+  static const std::map<std::string_view, std::string_view> kFiles = {
+#include "web_files.inc"
+  };
+  const auto found = kFiles.find(path == "/" ? "index.html" : path.substr(path.starts_with('/')));
+  if (found == kFiles.end()) return {404, "not found\n"};
+  const auto& [name, bytes] = *found;
+  const std::string_view type = name.ends_with(".html")  ? "text/html; charset=utf-8"
+                                : name.ends_with(".css") ? "text/css"
+                                : name.ends_with(".js")  ? "text/javascript"
+                                                         : "image/svg+xml";
+  return {200, std::string(bytes), type};
+}
+
+Response as_json(const google::protobuf::Message& message) {
+  google::protobuf::util::JsonPrintOptions options;
+  options.always_print_primitive_fields = true;
+  options.preserve_proto_field_names = true;
+  Response response{.type = kJson};
+  if (!MessageToJsonString(message, &response.body, options).ok()) response.status = 500;
+  return response;
+}
+
+Response as_error(const pod::Rejection& rejection) {
+  return {rejection.kind == pod::Rejection::Kind::kInvalid ? 400U : 429U, rejection.message + "\n"};
+}
+
+Response addresses(const PodFile& pod) {
+  nlohmann::json lists;
+  for (const PodFile::Server& server : pod.servers) {
+    lists["grpc"].push_back(server.address.of(Port::kGrpc));
+    lists["http"].push_back(server.address.of(Port::kHttp));
+  }
+  return {200, lists.dump(), kJson};
+}
+
+// Empty if it is not a number.
+std::optional<uint64_t> parameter(const std::string& query, const std::string& key,
+                                  std::optional<uint64_t> if_absent) {
+  for (const absl::string_view pair : absl::StrSplit(query, '&')) {
+    if (!absl::StartsWith(pair, key + "=")) continue;
+    uint64_t number = 0;
+    if (!absl::SimpleAtoi(pair.substr(key.size() + 1), &number)) return std::nullopt;
+    return number;
+  }
+  return if_absent;
+}
+
+// Joins the replies to several reads into one response.
+class Gathering {
+ public:
+  Gathering(size_t count, HttpServer::Respond respond)
+      : parts_(count), missing_(count), respond_(std::move(respond)) {}
+
+  void add(size_t index, const Backend::Reply<pod::Answers>& reply) {
+    if (!reply) return respond_(as_error(reply.error()));
+    parts_[index] = to_message(*reply);
+    if (--missing_ > 0) return;
+    v1::Answers all;
+    for (const v1::Answers& part : parts_) all.MergeFrom(part);
+    respond_(as_json(all));
+  }
+
+ private:
+  std::vector<v1::Answers> parts_;
+  size_t missing_;
+  HttpServer::Respond respond_;
+};
+
+}  // namespace
+
+void Routes::run() {
+  http_.run(
+      [this](const Request& request, Respond respond) { serve(request, std::move(respond)); });
+}
+
+template <typename Look, typename Render>
+void Routes::peek(Look look, Render render, Respond respond) {
+  const bool asked = backend_.peek([=, this](const pod::Node& node) {
+    http_.post([=, seen = look(node)] { respond(render(seen)); });
+  });
+  if (!asked) respond({503, "this process is not running; use another server\n"});
+}
+
+void Routes::serve(const Request& request, Respond respond) {
+  const auto is_ready = [](const pod::Node& node) { return node.ready(); };
+  if (request.path == "/livez") {
+    const auto render = [](bool) { return Response{200, "ok\n"}; };
+    return peek(is_ready, render, std::move(respond));
+  }
+  if (request.path == "/readyz") {
+    const auto render = [](bool ready) {
+      return ready ? Response{200, "ok\n"}
+                   : Response{503, "too few of the cell's memories answer\n"};
+    };
+    return peek(is_ready, render, std::move(respond));
+  }
+  if (request.path == "/metrics") {
+    const auto look = [](const pod::Node& node) {
+      return NodeView{node.ready(), node.led_groups()};
+    };
+    const auto render = [this](const NodeView& view) {
+      return Response{200, render_metrics(backend_, grpc_, view), "text/plain; version=0.0.4"};
+    };
+    return peek(look, render, std::move(respond));
+  }
+  if (request.path.starts_with("/api/")) return serve_api(request, std::move(respond));
+  respond(web_file(request.path));
+}
+
+void Routes::serve_api(const Request& request, Respond respond) {
+  if (!backend_.config.secrets.role_of(request.authorization)) {
+    return respond({401, "send \"Authorization: Bearer TOKEN\" with a token of this pod\n"});
+  }
+  if (request.path == "/api/servers") return respond(addresses(backend_.config.pod));
+  if (request.path == "/api/read") return serve_epochs(request, "epoch", std::move(respond));
+  if (request.path == "/api/history") return serve_epochs(request, "from", std::move(respond));
+  if (request.path != "/api/status") return respond({404, "not found\n"});
+  backend_.status([this, respond](Backend::Reply<pod::PodStatus> reply) {
+    http_.post([this, respond, reply = std::move(reply)] {
+      respond(reply ? as_json(to_message(*reply, backend_)) : as_error(reply.error()));
+    });
+  });
+}
+
+void Routes::serve_epochs(const Request& request, const char* first_key, Respond respond) {
+  const auto shard = parameter(request.query, "shard", std::nullopt);
+  const auto first = parameter(request.query, first_key, 0);
+  const auto count = parameter(request.query, "count", 1);
+  if (!shard || !first || !count || *shard > UINT32_MAX || *count == 0 ||
+      *count > (*first == 0 ? 1 : kMaxEpochsPerRequest)) {
+    return respond({400, fmt::format("the query is shard=S&{}=EPOCH&count=N, with N from 1 to {}\n",
+                                     first_key, kMaxEpochsPerRequest)});
+  }
+  const auto gathering = std::make_shared<Gathering>(*count, std::move(respond));
+  for (uint64_t i = 0; i < *count; ++i) {
+    backend_.ask(
+        pod::ReadCall{Epoch(*first + i), {static_cast<uint32_t>(*shard)}},
+        [this, gathering, i](Backend::Reply<pod::Answers> reply) {
+          http_.post([gathering, i, reply = std::move(reply)] { gathering->add(i, reply); });
+        });
+  }
+}
+
+}  // namespace tenure::server

@@ -1,0 +1,127 @@
+#include "server/launch/claims.h"
+
+#include <fcntl.h>
+#include <netinet/in.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <csignal>
+#include <fstream>
+#include <sstream>
+
+#include "fabric/descriptor.h"
+#include "server/config/pod_file.h"
+
+namespace tenure::server {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Above the ports of most well-known services.
+constexpr uint32_t kLowestPort = 10'100;
+constexpr uint32_t kPorts = 1 << 16;
+
+Path root() { return fmt::format("/dev/shm/tenure-{}", ::geteuid()); }
+
+Result<fabric::Descriptor> lock_root() {
+  ::mkdir(root().c_str(), 0700);
+  fabric::Descriptor lock(::open(root().c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+  struct stat status {};
+  if (!lock || ::fstat(lock.get(), &status) != 0 || ::flock(lock.get(), LOCK_EX) != 0) {
+    return fail("cannot use {}: {}", root().string(), fabric::last_error());
+  }
+  if (status.st_uid != ::geteuid()) {
+    return fail("{} belongs to another user; have it removed", root().string());
+  }
+  return lock;
+}
+
+// Removes the claims of pods that are gone, and marks the ports of the rest.
+void sweep(std::vector<bool>& taken) {
+  std::error_code ignored;
+  for (const auto& entry : fs::directory_iterator(root(), ignored)) {
+    const Path& folder = entry.path();
+    Claim claim;
+    pid_t maker = 0;
+    const bool legible = static_cast<bool>(std::ifstream(folder / "claim") >> claim.first_port >>
+                                           claim.ports >> claim.temporary >> maker >> claim.dir);
+    if (!legible || ::kill(maker, 0) != 0) {
+      const auto pod_toml = read_file(claim.dir / "pod.toml");
+      const bool stands =
+          legible && pod_toml && pod_toml->find(folder.filename()) != std::string::npos;
+      if (stands && claim.temporary) fs::remove_all(claim.dir, ignored);
+      if (!stands || claim.temporary) {
+        fs::remove_all(folder, ignored);
+        continue;
+      }
+    }
+    std::fill_n(taken.begin() + claim.first_port, std::min(claim.ports, kPorts - claim.first_port),
+                true);
+  }
+}
+
+std::optional<uint16_t> find_ports(const std::vector<bool>& taken, uint32_t count) {
+  for (uint32_t port = kLowestPort, run = 0; port < kPorts; ++port) {
+    run = !taken[port] && port_is_free(port) ? run + 1 : 0;
+    if (run == count) return port + 1 - count;
+  }
+  return std::nullopt;
+}
+
+Result<uint16_t> choose_ports(const std::vector<bool>& taken, uint32_t count) {
+  uint16_t low = 32768;
+  uint16_t high = 60999;
+  std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> low >> high;
+  std::vector<bool> unsafe = taken;
+  std::fill(unsafe.begin() + low, unsafe.begin() + high + 1, true);
+  if (const auto first = find_ports(unsafe, count)) return *first;
+  if (const auto first = find_ports(taken, count)) return *first;
+  return fail(
+      "no {} ports in a row are free; remove the directories of pods that you no longer need",
+      count);
+}
+
+}  // namespace
+
+Path ram_dir_of(PodId pod) { return root() / to_text(pod); }
+
+Result<uint16_t> stake(Claim claim) {
+  const auto lock = lock_root();
+  if (!lock) return tl::unexpected(lock.error());
+  const Path file = ram_dir_of(claim.pod) / "claim";
+  const auto record = [&] {
+    std::ostringstream text;
+    text << claim.first_port << ' ' << claim.ports << ' ' << claim.temporary << ' ' << ::getpid()
+         << ' ' << claim.dir << '\n';
+    return write_file(file, text.str()).map([&] { return claim.first_port; });
+  };
+  if (claim.first_port != 0) return record();
+
+  std::vector<bool> taken(kPorts);
+  sweep(taken);
+  return choose_ports(taken, claim.ports).and_then([&](uint16_t first_port) {
+    claim.first_port = first_port;
+    return record();
+  });
+}
+
+void give_up_claim(PodId pod) {
+  const auto lock = lock_root();
+  std::error_code ignored;
+  if (lock) fs::remove_all(ram_dir_of(pod), ignored);
+}
+
+bool port_is_free(uint16_t port) {
+  const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
+  for (const int kind : {SOCK_STREAM, SOCK_DGRAM}) {
+    const fabric::Descriptor socket(::socket(AF_INET, kind | SOCK_CLOEXEC, 0));
+    const int reuse = kind == SOCK_STREAM;
+    ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &reuse, sizeof reuse);
+    if (::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {
+      return false;
+    }
+  }
+  return true;
+}
+
+}  // namespace tenure::server

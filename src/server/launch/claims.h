@@ -1,0 +1,31 @@
+// What local pods hold outside their own directories: a folder in RAM each, for witnesses and
+// gauges, and a run of ports. A claim outlasts `tenure down`, so that the pod resumes with its
+// votes and its addresses. Claims whose pods are gone are swept up whenever another is made.
+#pragma once
+
+#include "base/ids.h"
+#include "server/config/files.h"
+
+namespace tenure::server {
+
+struct Claim {
+  PodId pod;
+  Path dir;
+  uint16_t first_port = 0;  // 0: choose.
+  uint32_t ports = 0;
+  // The pod's directory goes too, if this program ends without giving the claim up.
+  bool temporary = false;
+};
+
+Path ram_dir_of(PodId pod);
+
+// Records the claim, in place of any earlier one of that pod, and returns its first port. Ports are
+// chosen outside the range that the kernel gives to outgoing connections, so that they stay free
+// while a program is dead.
+Result<uint16_t> stake(Claim claim);
+void give_up_claim(PodId pod);
+
+// Whether a program could listen there on loopback now.
+bool port_is_free(uint16_t port);
+
+}  // namespace tenure::server

@@ -1,0 +1,143 @@
+#include "server/launch/format.h"
+
+#include <atomic>
+#include <future>
+
+#include "fabric/disk/file_store.h"
+#include "pod/format.h"
+#include "server/launch/certificates.h"
+#include "server/launch/pod_json.h"
+
+namespace tenure::server {
+namespace {
+
+namespace fs = std::filesystem;
+
+// Formatting waits for the disk, not for a core.
+constexpr size_t kFormattingThreads = 32;
+
+// Returns the first failure, if any.
+Result<> for_each_in_parallel(size_t count, const std::function<Result<>(size_t)>& work) {
+  std::atomic<size_t> next = 0;
+  std::vector<std::future<Result<>>> workers;
+  while (workers.size() < std::min(count, kFormattingThreads)) {
+    workers.push_back(std::async(std::launch::async, [&] {
+      Result<> result;
+      for (size_t i = next++; i < count && result; i = next++) result = work(i);
+      return result;
+    }));
+  }
+  for (auto& worker : workers) {
+    if (auto result = worker.get(); !result) return result;
+  }
+  return {};
+}
+
+Result<> write_certificates(const PodFile& pod, const std::vector<Path>& folders, const Path& out) {
+  std::vector<std::string> hosts;
+  for (const PodFile::Server& server : pod.servers) hosts.push_back(server.address.host);
+  const Certificates issued = issue_certificates(to_text(pod.id), hosts);
+  Result<> result = write_file(out / "ca.pem", issued.authority);
+  for (size_t i = 0; i < folders.size() && result; ++i) {
+    result = write_file(folders[i] / "tls.pem", issued.leaves[i].certificate).and_then([&] {
+      return write_file(folders[i] / "tls.key", issued.leaves[i].key, Readers::kOwner);
+    });
+  }
+  return result;
+}
+
+Result<> write_pod(const PodFile& pod, const pod::Layout& layout, const Path& out) {
+  ServerFile common{.pod_file = "pod.toml",
+                    .secrets_file = "secrets.toml",
+                    .allow_plaintext = pod.allow_plaintext,
+                    .memory_dir = "memory",
+                    .ram_dir = "/dev/shm/tenure-" + to_text(pod.id)};
+  std::vector<Path> folders;
+  for (size_t i = 0; i < pod.servers.size(); ++i) {
+    folders.push_back(out / fmt::format("server-{}", i));
+  }
+  if (pod.options.tls) {
+    common.tls_certificate = "tls.pem";
+    common.tls_key = "tls.key";
+    if (auto written = write_certificates(pod, folders, out); !written) return written;
+  }
+  const Secrets secrets = Secrets::generate();
+  const std::string pod_toml = pod.to_toml();
+  return for_each_in_parallel(
+             folders.size(),
+             [&](size_t i) {
+               return write_file(folders[i] / common.pod_file, pod_toml).and_then([&] {
+                 return secrets.write(folders[i] / common.secrets_file);
+               });
+             })
+      .and_then([&] { return format_servers(layout, common, folders, false); })
+      .and_then([&] { return write_pod_json(out, pod_json(out, pod, secrets)); });
+}
+
+}  // namespace
+
+Result<pod::Layout> settle_plan(PodFile& pod) {
+  pod.id = PodId(random_id());
+  return pod::Layout::make(pod.shape()).map([&](pod::Layout layout) {
+    const pod::Tuning tuning = pod.tuning();
+    pod.options.heartbeat_ms = std::max<int64_t>(tuning.heartbeat / 1ms, 1);
+    pod.options.timeout_ms = std::max<int64_t>(tuning.timeout / 1ms, pod.options.heartbeat_ms + 1);
+    return layout;
+  });
+}
+
+Result<> check_vacant(const Path& dir) {
+  std::error_code error;
+  if (!fs::exists(dir, error) || (fs::is_directory(dir, error) && fs::is_empty(dir, error))) {
+    return {};
+  }
+  return fail("{} is not empty, and a new pod needs an empty or absent directory", dir.string());
+}
+
+void vacate(const Path& dir, bool existed) {
+  std::error_code ignored;
+  for (const auto& entry : fs::directory_iterator(dir, ignored)) fs::remove_all(entry, ignored);
+  if (!existed) fs::remove(dir, ignored);
+}
+
+Result<> format_servers(const pod::Layout& layout, const ServerFile& common,
+                        const std::vector<Path>& folders, bool with_witnesses) {
+  std::vector<Incarnation> incarnations(layout.servers());
+  for (Incarnation& incarnation : incarnations) incarnation = Incarnation(random_id());
+  return for_each_in_parallel(folders.size(), [&](size_t i) {
+    ServerFile server = common;
+    server.id = ServerId(i);
+    const auto cell = layout.servers_in(layout.cell_of(server.id));
+    server.cell.assign(cell.begin(), cell.end());
+    const disk::Site site{layout.shape().pod, server.id, folders[i] / server.memory_dir,
+                          with_witnesses ? server.witness() : Path()};
+    return write_file(folders[i] / "server.toml", server.to_toml()).and_then([&] {
+      return disk::format(site, incarnations[i],
+                          pod::format_memory(layout, server.id, incarnations));
+    });
+  });
+}
+
+Result<PodFile> init_pod(PodFile plan, const Path& out) {
+  for (const PodFile::Server& server : plan.servers) {
+    if (plan.options.tls || plan.allow_plaintext || server.address.is_loopback()) continue;
+    return fail(
+        "{} is beyond loopback, so [pod] needs tls = true or, if the network is trusted, "
+        "allow_plaintext = true",
+        server.address.host);
+  }
+  plan.genesis = std::chrono::system_clock::now();
+  const auto layout = settle_plan(plan);
+  if (!layout) return tl::unexpected(layout.error());
+  if (auto vacant = check_vacant(out); !vacant) return tl::unexpected(vacant.error());
+
+  std::error_code ignored;
+  const bool existed = fs::exists(out, ignored);
+  if (auto written = write_pod(plan, *layout, fs::absolute(out)); !written) {
+    vacate(out, existed);
+    return tl::unexpected(written.error());
+  }
+  return plan;
+}
+
+}  // namespace tenure::server

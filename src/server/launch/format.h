@@ -1,0 +1,26 @@
+// Making a new pod: the one act that turns blank memories into members of groups.
+#pragma once
+
+#include "pod/layout.h"
+#include "server/config/server_file.h"
+
+namespace tenure::server {
+
+// Gives a plan its id and the pace that suits its cores. Fails if it makes no pod.
+Result<pod::Layout> settle_plan(PodFile& pod);
+
+// Fails unless `dir` is empty or absent.
+Result<> check_vacant(const Path& dir);
+// Undoes whatever was done to a vacant directory since it was found so.
+void vacate(const Path& dir, bool existed);
+
+// Writes each server's server.toml into `folders[id]`, from `common` with the id and the cell
+// filled in, and formats its memory. Memories that will run on this machine get their witnesses.
+Result<> format_servers(const pod::Layout& layout, const ServerFile& common,
+                        const std::vector<Path>& folders, bool with_witnesses);
+
+// Makes `out` hold a folder for each server, to be copied to its machine, and what clients need.
+// A failure leaves nothing behind.
+Result<PodFile> init_pod(PodFile plan, const Path& out);
+
+}  // namespace tenure::server

@@ -1,0 +1,213 @@
+// A local pod's files: making them, and reading them back.
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include "fabric/faults.h"
+#include "server/config/option_keys.h"
+#include "server/launch/certificates.h"
+#include "server/launch/cores.h"
+#include "server/launch/format.h"
+#include "server/launch/local_pod_state.h"
+#include "server/launch/pod_json.h"
+
+namespace tenure::server {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr char kLoopback[] = "127.0.0.1";
+constexpr uint32_t kMaxLocalServers = 4096;
+
+Path folder_of(const Path& dir, size_t server) { return dir / "servers" / std::to_string(server); }
+
+// How long start_all may take, with a margin. If it takes longer, the first epochs are sealed late
+// or without some of the processes, which costs some needless failovers and nothing more.
+Duration time_to_start(const PodFile& pod) {
+  return 250ms + pod.options.servers * (Duration(2ms) + Duration(40ms) / pod.cores);
+}
+
+Result<PodFile> plan_for(const PodOptions& options) {
+  if (auto valid = check_ranges(options); !valid) return tl::unexpected(valid.error());
+  if (options.servers > kMaxLocalServers) {
+    return fail("a pod has 3 to {} servers, not {}", kMaxLocalServers, options.servers);
+  }
+  PodFile pod{.options = options, .cores = available_cores()};
+  for (uint32_t i = 0; i < options.servers; ++i) {
+    pod.servers.push_back({RackId(i % options.racks), {kLoopback, 0}});
+  }
+  return pod;
+}
+
+Result<> assign_ports(PodFile& pod, const Path& dir, uint16_t first_port, bool temporary) {
+  const uint32_t count = pod.servers.size() * kPortsPerServer;
+  for (uint32_t port = first_port; first_port != 0 && port < first_port + count; ++port) {
+    if (port > UINT16_MAX || !port_is_free(port)) {
+      return fail(
+          "port {} is in use or out of reach, and this pod needs {} from {} on; choose "
+          "others, or leave the choice to `up`",
+          port, count, first_port);
+    }
+  }
+  return stake({pod.id, dir, first_port, count, temporary}).map([&](uint16_t port) {
+    for (PodFile::Server& server : pod.servers) {
+      server.address.first_port = std::exchange(port, port + kPortsPerServer);
+    }
+  });
+}
+
+Result<> write_certificate(const PodFile& pod, const Path& dir) {
+  const Certificates issued = issue_certificates(to_text(pod.id), {kLoopback});
+  return write_file(dir / "ca.pem", issued.authority)
+      .and_then([&] { return write_file(dir / "tls.pem", issued.leaves[0].certificate); })
+      .and_then([&] { return write_file(dir / "tls.key", issued.leaves[0].key, Readers::kOwner); });
+}
+
+Result<> write_files(PodFile& pod, const pod::Layout& layout, const Path& dir) {
+  ServerFile common{.pod_file = "../../pod.toml",
+                    .secrets_file = "../../secrets.toml",
+                    .memory_dir = "memory",
+                    .ram_dir = ram_dir_of(pod.id),
+                    .fault_control = ram_dir_of(pod.id) / "faults"};
+  if (pod.options.tls) {
+    common.tls_certificate = "../../tls.pem";
+    common.tls_key = "../../tls.key";
+    if (auto written = write_certificate(pod, dir); !written) return written;
+  }
+  std::vector<Path> folders;
+  for (size_t i = 0; i < pod.servers.size(); ++i) folders.push_back(folder_of(dir, i));
+  return Secrets::generate()
+      .write(dir / "secrets.toml")
+      .and_then([&] { return format_servers(layout, common, folders, true); })
+      .and_then([&] { return fabric::Faults::create(common.fault_control, layout.servers()); })
+      .and_then([&](const fabric::Faults&) {
+        // Last, since formatting takes as long as the disk likes, and this file makes it a pod.
+        pod.genesis = std::chrono::system_clock::now() + time_to_start(pod) - layout.shape().epoch;
+        return write_file(dir / "pod.toml", pod.to_toml());
+      });
+}
+
+Result<Path> make_directory(const Path& wanted) {
+  std::error_code error;
+  std::string name = wanted;
+  if (wanted.empty()) {
+    name = fs::temp_directory_path(error) / "tenure-XXXXXX";
+    if (::mkdtemp(name.data()) == nullptr)
+      return fail("cannot make {}: {}", name, fabric::last_error());
+  }
+  return make_folder(name).map([&] { return fs::weakly_canonical(fs::absolute(name), error); });
+}
+
+Result<Program> describe(const Path& dir, const ServerFile& server, Half half) {
+  const bool is_process = half == Half::kProcess;
+  const Path folder = folder_of(dir, server.id.value);
+  return daemon_path(half).map([&](const Path& daemon) {
+    return Program{.command = {daemon, "--config", folder / "server.toml"},
+                   .dir = is_process ? folder / "process" : server.memory_dir,
+                   .log = folder / (is_process ? "process.log" : "memory.log"),
+                   .gauges = is_process ? server.process_gauges() : server.memory_gauges()};
+  });
+}
+
+}  // namespace
+
+Result<> LocalPod::check(const PodOptions& options) {
+  return plan_for(options)
+      .and_then([](const PodFile& pod) { return pod::Layout::make(pod.shape()); })
+      .map([](const pod::Layout&) {});
+}
+
+Result<LocalPod> LocalPod::create(const Path& wanted, const PodOptions& options, Lifetime lifetime,
+                                  uint16_t first_port) {
+  auto pod = plan_for(options);
+  if (!pod) return tl::unexpected(pod.error());
+  const auto layout = settle_plan(*pod);
+  if (!layout) return tl::unexpected(layout.error());
+
+  std::error_code ignored;
+  const bool existed = fs::exists(wanted, ignored);
+  const auto dir = make_directory(wanted);
+  if (!dir) return tl::unexpected(dir.error());
+  // Of two that would make a pod in one place, the second finds it taken.
+  const fabric::Descriptor lock(::open(dir->c_str(), O_RDONLY | O_CLOEXEC));
+  ::flock(lock.get(), LOCK_EX);
+  if (auto vacant = check_vacant(*dir); !vacant) return tl::unexpected(vacant.error());
+
+  auto made = assign_ports(*pod, *dir, first_port, lifetime == Lifetime::kTemporary)
+                  .and_then([&] { return write_files(*pod, *layout, *dir); })
+                  .and_then([&] { return open(*dir, lifetime); });
+  if (!made) {
+    give_up_claim(pod->id);
+    vacate(*dir, existed);
+  }
+  return made;
+}
+
+bool LocalPod::is_in(const Path& dir) {
+  std::error_code ignored;
+  return !dir.empty() && fs::exists(dir / "pod.toml", ignored) &&
+         fs::exists(dir / "servers", ignored);
+}
+
+Result<LocalPod> LocalPod::open(const Path& given, Lifetime lifetime) {
+  std::error_code error;
+  const Path dir = fs::canonical(given, error);
+  if (!is_in(dir)) {
+    return fail("there is no local pod in {}; `tenure up --dir` makes one", given.string());
+  }
+  auto config = Config::load(folder_of(dir, 0) / "server.toml");
+  if (!config) return tl::unexpected(config.error());
+  auto layout = pod::Layout::make(config->pod.shape());
+  if (!layout) return tl::unexpected(layout.error());
+
+  std::unique_ptr<State> state(
+      new State{dir, lifetime, std::move(config->pod), config->secrets, *std::move(layout)});
+  state->fault_control = config->server.fault_control;
+  for (const auto& [rack, address] : state->pod.servers) {
+    const auto server = ServerFile::read(folder_of(dir, state->servers.size()) / "server.toml");
+    if (!server) return tl::unexpected(server.error());
+    const auto process = describe(dir, *server, Half::kProcess);
+    const auto memory = describe(dir, *server, Half::kMemory);
+    if (!process || !memory) return tl::unexpected(process ? memory.error() : process.error());
+    state->servers.push_back({ServerId(state->servers.size()), rack, address.of(Port::kGrpc),
+                              address.of(Port::kHttp), *process, *memory, server->witness()});
+  }
+  LocalPod pod(std::move(state));
+  pod.find_programs();
+  return pod;
+}
+
+Result<> LocalPod::write_pod_json() {
+  nlohmann::ordered_json json = pod_json(dir(), state_->pod, state_->secrets);
+  for (const LocalServer& server : servers()) {
+    for (const Half half : {Half::kProcess, Half::kMemory}) {
+      json["servers"][server.id.value][half == Half::kProcess ? "process" : "memory"] = {
+          {"pid", state_->program(server.id, half).pid() > 0
+                      ? nlohmann::ordered_json(state_->program(server.id, half).pid())
+                      : nullptr},
+          {"command", server.half(half).command},
+          {"dir", server.half(half).dir}};
+    }
+  }
+  return server::write_pod_json(dir(), json);
+}
+
+LocalPod::LocalPod(std::unique_ptr<State> state) : state_(std::move(state)) {}
+LocalPod::LocalPod(LocalPod&&) noexcept = default;
+
+LocalPod::~LocalPod() {
+  if (!state_) return;
+  if (state_->lifetime == Lifetime::kTemporary) destroy();
+  if (state_->lifetime == Lifetime::kAttached) static_cast<void>(stop());
+}
+
+const Path& LocalPod::dir() const { return state_->dir; }
+const PodOptions& LocalPod::options() const { return state_->pod.options; }
+const pod::Layout& LocalPod::layout() const { return state_->layout; }
+const pod::Tuning& LocalPod::tuning() const { return state_->tuning; }
+const std::vector<LocalServer>& LocalPod::servers() const { return state_->servers; }
+const Tokens& LocalPod::tokens() const { return state_->tokens; }
+Path LocalPod::ca_file() const { return options().tls ? dir() / "ca.pem" : Path(); }
+Path LocalPod::fault_control() const { return state_->fault_control; }
+
+}  // namespace tenure::server

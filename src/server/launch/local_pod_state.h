@@ -1,0 +1,37 @@
+// Shared by the files that implement LocalPod, and by nothing else.
+#pragma once
+
+#include "server/config/server_file.h"
+#include "server/launch/claims.h"
+#include "server/launch/local_pod.h"
+#include "server/launch/programs.h"
+
+namespace tenure::server {
+
+inline constexpr Half kHalves[] = {Half::kMemory, Half::kProcess};
+
+struct LocalPod::State {
+  Path dir;
+  Lifetime lifetime;
+  PodFile pod;
+  Secrets secrets;
+  pod::Layout layout;
+  pod::Tuning tuning = pod.tuning();
+  Tokens tokens = {secrets.token(Role::kRead), secrets.token(Role::kWrite),
+                   secrets.token(Role::kAdmin)};
+  Spawner spawner{lifetime != Lifetime::kDetached};
+  std::vector<LocalServer> servers;
+  Path fault_control;
+  std::vector<Running> programs = std::vector<Running>(2 * pod.servers.size());
+
+  Running& program(ServerId server, Half half) {
+    return programs.at(2 * server.value + (half == Half::kMemory));
+  }
+  Claim claim() const {
+    return {pod.id, dir, pod.servers.front().address.first_port,
+            static_cast<uint32_t>(pod.servers.size() * kPortsPerServer),
+            lifetime == Lifetime::kTemporary};
+  }
+};
+
+}  // namespace tenure::server

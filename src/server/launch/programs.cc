@@ -1,0 +1,193 @@
+#include "server/launch/programs.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <absl/strings/numbers.h>
+#include <absl/strings/str_split.h>
+#include <fcntl.h>
+#include <poll.h>
+#include <spawn.h>
+#include <sys/resource.h>
+#include <sys/socket.h>
+#include <sys/syscall.h>
+#include <sys/un.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+#include <cstring>
+#include <optional>
+
+#include "base/check.h"
+
+namespace tenure::server {
+namespace {
+
+namespace fs = std::filesystem;
+
+const char* name_of(Half half) {
+  return half == Half::kProcess ? "tenure-server" : "tenure-memory";
+}
+
+bool await_readable(const fabric::Descriptor& descriptor, Duration patience) {
+  const Instant give_up = std::chrono::steady_clock::now() + patience;
+  pollfd wanted{descriptor.get(), POLLIN};
+  int ready = 0;
+  do {
+    const Duration left = std::max(give_up - std::chrono::steady_clock::now(), Duration::zero());
+    ready = ::poll(&wanted, 1, std::chrono::ceil<std::chrono::milliseconds>(left).count());
+  } while (ready < 0 && errno == EINTR);
+  return ready > 0;
+}
+
+std::optional<FoundDaemon> as_daemon(const Path& proc) {
+  pid_t pid = 0;
+  if (!absl::SimpleAtoi(proc.filename().string(), &pid)) return std::nullopt;
+  const std::vector<std::string> words =
+      absl::StrSplit(read_file(proc / "cmdline").value_or(""), absl::ByChar('\0'));
+  const auto flag = std::ranges::find(words, "--config");
+  if (std::distance(flag, words.end()) < 2) return std::nullopt;
+  for (const Half half : {Half::kProcess, Half::kMemory}) {
+    if (Path(words.front()).filename() != name_of(half)) continue;
+    std::error_code ignored;
+    return FoundDaemon{half, fs::weakly_canonical(proc / "cwd" / flag[1], ignored), pid};
+  }
+  return std::nullopt;
+}
+
+std::vector<char*> to_pointers(std::span<const std::string> words) {
+  std::vector<char*> pointers;
+  for (const std::string& word : words) pointers.push_back(const_cast<char*>(word.c_str()));
+  pointers.push_back(nullptr);
+  return pointers;
+}
+
+std::vector<std::string> environment_for(const ReadySocket* ready) {
+  constexpr std::string_view kNotify = "NOTIFY_SOCKET=";
+  std::vector<std::string> settings;
+  for (char** setting = environ; *setting != nullptr; ++setting) {
+    if (!std::string_view(*setting).starts_with(kNotify)) settings.emplace_back(*setting);
+  }
+  if (ready != nullptr) settings.push_back(std::string(kNotify) + ready->name());
+  return settings;
+}
+
+}  // namespace
+
+Result<Path> daemon_path(Half half) {
+  std::error_code ignored;
+  const Path here = fs::read_symlink("/proc/self/exe", ignored).parent_path();
+  for (const Path& folder : {here, Path(TENURE_BUILD_BIN)}) {
+    if (fs::exists(folder / name_of(half), ignored)) return folder / name_of(half);
+  }
+  return fail("{} is not in {}; `make build` makes it", name_of(half), here.string());
+}
+
+Running::Running(pid_t pid) : pid_(pid), handle_(::syscall(SYS_pidfd_open, pid, 0)) {}
+
+bool Running::signal(int number) const {
+  return handle_ && ::syscall(SYS_pidfd_send_signal, handle_.get(), number, nullptr, 0) == 0;
+}
+
+bool Running::await_end(Duration patience) {
+  if (!handle_) return true;
+  if (!await_readable(handle_, patience)) return false;
+  siginfo_t ending{};
+  ::waitid(P_PIDFD, handle_.get(), &ending, WEXITED | WNOHANG);
+  handle_ = {};
+  return true;
+}
+
+std::vector<FoundDaemon> find_daemons(const Path& dir) {
+  std::vector<FoundDaemon> found;
+  std::error_code ignored;
+  for (const auto& entry : fs::directory_iterator("/proc", ignored)) {
+    const auto daemon = as_daemon(entry);
+    if (daemon && daemon->config.string().starts_with((dir / "").string()))
+      found.push_back(*daemon);
+  }
+  return found;
+}
+
+ReadySocket::ReadySocket() : socket_(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0)) {
+  // Given no name, the kernel picks an abstract one.
+  sockaddr_un address{.sun_family = AF_UNIX};
+  socklen_t size = sizeof address;
+  auto* generic = reinterpret_cast<sockaddr*>(&address);
+  TENURE_CHECK(::bind(socket_.get(), generic, sizeof address.sun_family) == 0 &&
+               ::getsockname(socket_.get(), generic, &size) == 0);
+  name_ = fmt::format("@{}", address.sun_path + 1);
+}
+
+std::vector<pid_t> ReadySocket::take(Duration patience) {
+  std::vector<pid_t> pids;
+  while (await_readable(socket_, pids.empty() ? patience : Duration::zero())) {
+    char news[64] = {};
+    pid_t pid = 0;
+    if (::recv(socket_.get(), news, sizeof news - 1, 0) > 0 &&
+        std::sscanf(news, "READY=1 MAINPID=%d", &pid) == 1) {
+      pids.push_back(pid);
+    }
+  }
+  return pids;
+}
+
+Spawner::Spawner(bool tied) {
+  // A descriptor is held for each program.
+  if (rlimit limit{}; ::getrlimit(RLIMIT_NOFILE, &limit) == 0) {
+    limit.rlim_cur = limit.rlim_max;
+    ::setrlimit(RLIMIT_NOFILE, &limit);
+  }
+  if (int ends[2]; tied && ::pipe2(ends, O_CLOEXEC) == 0) {
+    ::close(ends[0]);
+    lifeline_ = fabric::Descriptor(ends[1]);
+  }
+}
+
+Result<Running> Spawner::spawn(std::span<const std::string> command, const Path& log,
+                               const ReadySocket* ready) const {
+  // A tied program reads from the lifeline, through an opening of its own.
+  const std::string source =
+      lifeline_ ? fmt::format("/proc/self/fd/{}", lifeline_.get()) : "/dev/null";
+  const fabric::Descriptor input(::open(source.c_str(), O_RDONLY | O_CLOEXEC));
+  const fabric::Descriptor output(
+      ::open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
+  if (!input || !output) return fail("cannot write {}: {}", log.string(), fabric::last_error());
+
+  posix_spawn_file_actions_t files;
+  posix_spawnattr_t attributes;
+  posix_spawn_file_actions_init(&files);
+  posix_spawnattr_init(&attributes);
+  const absl::Cleanup destroy = [&] {
+    posix_spawn_file_actions_destroy(&files);
+    posix_spawnattr_destroy(&attributes);
+  };
+  posix_spawn_file_actions_adddup2(&files, input.get(), STDIN_FILENO);
+  posix_spawn_file_actions_adddup2(&files, output.get(), STDOUT_FILENO);
+  posix_spawn_file_actions_adddup2(&files, output.get(), STDERR_FILENO);
+  posix_spawn_file_actions_addclosefrom_np(&files, STDERR_FILENO + 1);
+  posix_spawn_file_actions_addchdir_np(&files, "/");
+  sigset_t signals;
+  sigemptyset(&signals);
+  posix_spawnattr_setsigmask(&attributes, &signals);
+  sigfillset(&signals);
+  posix_spawnattr_setsigdefault(&attributes, &signals);
+  posix_spawnattr_setflags(&attributes,
+                           POSIX_SPAWN_SETSIGMASK | POSIX_SPAWN_SETSIGDEF |
+                               (lifeline_ ? POSIX_SPAWN_SETPGROUP : POSIX_SPAWN_SETSID));
+
+  pid_t pid = 0;
+  const std::vector<std::string> environment = environment_for(ready);
+  if (const int error = posix_spawn(&pid, command.front().c_str(), &files, &attributes,
+                                    to_pointers(command).data(), to_pointers(environment).data())) {
+    return fail("cannot start {}: {}", command.front(), std::strerror(error));
+  }
+  if (lifeline_) {
+    // When the pipe loses its writer, its readers are told by this signal. Unlike PR_SET_PDEATHSIG,
+    // that does not depend on which thread started the program.
+    ::fcntl(input.get(), F_SETOWN, pid);
+    ::fcntl(input.get(), F_SETSIG, SIGKILL);
+    ::fcntl(input.get(), F_SETFL, O_ASYNC);
+  }
+  return Running(pid);
+}
+
+}  // namespace tenure::server

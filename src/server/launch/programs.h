@@ -1,0 +1,68 @@
+// Starting, finding and signalling the daemons of a local pod.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/time.h"
+#include "fabric/descriptor.h"
+#include "server/config/files.h"
+#include "server/launch/half.h"
+
+namespace tenure::server {
+
+// Beside this program, or else where this program was built.
+Result<Path> daemon_path(Half half);
+
+// A program that was running. It is held by a descriptor, so a reused pid is never mistaken for it.
+class Running {
+ public:
+  Running() = default;
+  explicit Running(pid_t pid);
+
+  pid_t pid() const { return pid_; }
+  bool signal(int number) const;
+  // True once the program has ended, and has been reaped if it was this one's child.
+  bool await_end(Duration patience = {});
+
+ private:
+  pid_t pid_ = 0;
+  fabric::Descriptor handle_;
+};
+
+struct FoundDaemon {
+  Half half;
+  Path config;  // Canonical.
+  pid_t pid;
+};
+
+// Every daemon on this machine whose configuration lies under `dir`, whoever started it.
+std::vector<FoundDaemon> find_daemons(const Path& dir);
+
+// Hears daemons say that they are listening, as systemd would.
+class ReadySocket {
+ public:
+  ReadySocket();
+  const std::string& name() const { return name_; }
+  // Waits this long for a first one.
+  std::vector<pid_t> take(Duration patience);
+
+ private:
+  fabric::Descriptor socket_;
+  std::string name_;
+};
+
+class Spawner {
+ public:
+  // If `tied`, the kernel kills the programs when this object is gone, however that comes about.
+  explicit Spawner(bool tied);
+
+  // The program gets none of this one's descriptors, and none of its terminal's signals.
+  Result<Running> spawn(std::span<const std::string> command, const Path& log,
+                        const ReadySocket* ready) const;
+
+ private:
+  fabric::Descriptor lifeline_;  // The only writing end of a pipe that nothing is written to.
+};
+
+}  // namespace tenure::server

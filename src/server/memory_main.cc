@@ -1,0 +1,94 @@
+// tenure-memory: one server's memory host. It links no consensus, ownership or pod code.
+
+#include <spdlog/spdlog.h>
+
+#include "fabric/disk/file_store.h"
+#include "fabric/host_driver.h"
+#include "server/daemon/daemon.h"
+
+namespace tenure::server {
+namespace {
+
+// In the order of memory::Origin.
+constexpr std::array kOriginNames = {"kept", "unwitnessed", "unsynced", "empty", "old", "damaged"};
+
+void log_start(const Config& config, const disk::FileStore& store) {
+  const bool has_everything = store.found() <= memory::Origin::kUnwitnessed;
+  spdlog::log(has_everything ? spdlog::level::info : spdlog::level::warn,
+              "event=started version={} pod={} found={} incarnation={:016x}", TENURE_VERSION,
+              to_text(config.pod.id), kOriginNames.at(static_cast<size_t>(store.found())),
+              store.identity().incarnation);
+}
+
+// Logs when the disk begins or ceases to fail. The store's own thread calls check().
+class DiskAlarm {
+ public:
+  void watch(const disk::FileStore* store) {
+    {
+      const std::lock_guard lock(mutex_);
+      store_ = store;
+    }
+    check();
+  }
+
+  void check() {
+    const std::lock_guard lock(mutex_);
+    if (store_ == nullptr) return;
+    const std::string trouble = store_->trouble();
+    if (std::exchange(failing_, !trouble.empty()) == !trouble.empty()) return;
+    failing_ ? spdlog::error("event=disk_failing detail={:?}", trouble)
+             : spdlog::info("event=disk_mended");
+  }
+
+ private:
+  std::mutex mutex_;
+  const disk::FileStore* store_ = nullptr;
+  bool failing_ = false;
+};
+
+Result<> serve(const Config& config) {
+  if (auto made = make_folder(config.server.ram_dir); !made) return made;
+  const auto opened = open_patiently(
+      [&] { return fabric::HostDriver::open(fabric_config(config, fabric::Role::kMemory)); });
+  if (!opened) return tl::unexpected(opened.error());
+  fabric::HostDriver& driver = **opened;
+  const StopOnSignals stopper([&] { driver.stop(); });
+
+  const PodOptions& options = config.pod.options;
+  const disk::Site site{config.pod.id, config.server.id, config.server.memory_dir,
+                        config.server.witness()};
+  const auto durability = options.durability == Durability::kDisk ? memory::Durability::kDisk
+                                                                  : memory::Durability::kMemory;
+  DiskAlarm alarm;
+  const auto wake = [&] {
+    driver.wake();
+    alarm.check();
+  };
+  const auto store = open_patiently([&] { return disk::FileStore::open(site, durability, wake); });
+  if (!store) return tl::unexpected(store.error());
+
+  memory::Host host({.owner = config.server.id,
+                     .residents = config.server.cell,
+                     .timeout = options.timeout_ms * 1ms,
+                     .permission_cost = options.permission_us * 1us,
+                     .attach_cost = options.attach_us * 1us,
+                     .seed = random_id()},
+                    (*store)->identity(), **store, driver.on_reply());
+  log_start(config, **store);
+  alarm.watch(store->get());
+  announce_ready();
+  driver.run(host);
+  alarm.watch(nullptr);
+  spdlog::info("event=stopped");
+  return {};
+}
+
+}  // namespace
+}  // namespace tenure::server
+
+int main(int argc, char** argv) {
+  return tenure::server::run_daemon(
+      argc, argv, "tenure-memory",
+      "One server's memory host: it serves read, write and change-permission.",
+      tenure::server::serve);
+}

@@ -1,0 +1,64 @@
+// tenure-server: one server's process. The Node runs on the main thread, gRPC on a second and HTTP
+// on a third.
+
+#include <spdlog/spdlog.h>
+
+#include "server/api/events.h"
+#include "server/api/grpc_server.h"
+#include "server/daemon/daemon.h"
+#include "server/http/http_server.h"
+#include "server/http/routes.h"
+
+namespace tenure::server {
+namespace {
+
+template <typename Server>
+void run_on_thread(const char* name, Server& server) {
+  std::thread([name, &server] {
+    pthread_setname_np(pthread_self(), name);
+    server.run();
+  }).detach();
+}
+
+Result<> serve(const Config& config) {
+  const auto layout = pod::Layout::make(config.pod.shape());
+  if (!layout) return fail("{}: {}", config.server.pod_file.string(), layout.error());
+  if (auto made = make_folder(config.server.ram_dir); !made) return made;
+  const pod::Tuning tuning = config.pod.tuning();
+
+  EventLog events;
+  const auto driver = open_patiently([&] {
+    return fabric::ProcessDriver::open(fabric_config(config, fabric::Role::kProcess), *layout,
+                                       tuning, events);
+  });
+  if (!driver) return tl::unexpected(driver.error());
+  Backend backend(config, *layout, tuning, **driver);
+  const auto http = open_patiently([&] { return HttpServer::listen(config); });
+  if (!http) return tl::unexpected(http.error());
+  const auto grpc = open_patiently([&] { return GrpcServer::listen(backend); });
+  if (!grpc) return tl::unexpected(grpc.error());
+
+  Routes routes(backend, **grpc, **http);
+  run_on_thread("grpc", **grpc);
+  run_on_thread("http", routes);
+  const StopOnSignals stopper([&] { (*driver)->stop(); });
+  spdlog::info("event=started version={} pod={} grpc={}", TENURE_VERSION, to_text(config.pod.id),
+               config.listen_address().of(Port::kGrpc));
+  announce_ready();
+  (*driver)->run();
+
+  // A process keeps nothing, and clients must cope with its death at any moment. So this is all
+  // there is to stopping, and no client that has stopped reading can hold it up.
+  spdlog::info("event=stopped");
+  spdlog::shutdown();
+  std::_Exit(0);
+}
+
+}  // namespace
+}  // namespace tenure::server
+
+int main(int argc, char** argv) {
+  return tenure::server::run_daemon(argc, argv, "tenure-server",
+                                    "One server's process: it leads groups and answers clients.",
+                                    tenure::server::serve);
+}
