@@ -1,89 +1,65 @@
 #include "fabric/poller.h"
 
-#include <sys/eventfd.h>
+#include <sys/epoll.h>
 
-#include <asio.hpp>
+#include <array>
 #include <vector>
+
+#include "fabric/descriptor.h"
 
 namespace tenure::fabric {
 
 struct Poller::State {
-  struct Watch {
-    asio::posix::stream_descriptor stream;
-    Interest interest;
-    Watcher* watcher;
-    bool awaits_input = false;
-    bool awaits_room = false;
-  };
-
-  void await(const std::shared_ptr<Watch>& watch, bool room) {
-    if (!watch->watcher || (room && watch->interest != Interest::kInputOrRoom)) return;
-    if (std::exchange(room ? watch->awaits_room : watch->awaits_input, true)) return;
-    const auto what = room ? watch->stream.wait_write : watch->stream.wait_read;
-    watch->stream.async_wait(what, [this, watch, room](std::error_code) {
-      (room ? watch->awaits_room : watch->awaits_input) = false;
-      if (!watch->watcher) return;
-      const int descriptor = watch->stream.native_handle();
-      eventfd_t rings = 0;
-      if (watch->interest == Interest::kBell) eventfd_read(descriptor, &rings);
-      any_ready = true;
-      watch->watcher->on_ready(descriptor);
-      await(watch, room);
-    });
-  }
-
-  asio::io_context io{ASIO_CONCURRENCY_HINT_UNSAFE};
-  asio::steady_timer timer{io};
-  bool timer_set = false;
-  bool any_ready = false;
-  std::vector<std::shared_ptr<Watch>> watches;  // By descriptor.
+  Descriptor epoll;
+  std::vector<Watcher*> watchers;  // By descriptor.
 };
 
 Poller::Poller(std::unique_ptr<State> state) : state_(std::move(state)) {}
 Poller::Poller(Poller&&) noexcept = default;
+Poller::~Poller() = default;
 
-Poller::~Poller() {
-  for (size_t descriptor = 0; state_ && descriptor < state_->watches.size(); ++descriptor) {
-    forget(static_cast<int>(descriptor));
+Result<Poller> Poller::open() {
+  Descriptor epoll(epoll_create1(EPOLL_CLOEXEC));
+  epoll_event event{};
+  const timespec at_once{};
+  if (!epoll || epoll_pwait2(epoll.get(), &event, 1, &at_once, nullptr) < 0) {
+    return fail("cannot use epoll: {}; Tenure needs Linux 5.11 or later", last_error());
   }
+  return Poller(std::make_unique<State>(State{std::move(epoll), {}}));
 }
 
-Result<Poller> Poller::open() { return Poller(std::make_unique<State>()); }
-
 bool Poller::watch(int descriptor, Interest interest, Watcher& watcher) {
-  auto& watches = state_->watches;
-  if (watches.size() <= static_cast<size_t>(descriptor)) watches.resize(descriptor + 1);
-  std::shared_ptr<State::Watch>& watch = watches[descriptor];
-  if (!watch) watch.reset(new State::Watch{{state_->io, descriptor}, interest, &watcher});
-  watch->interest = interest;
-  state_->await(watch, false);
-  state_->await(watch, true);
+  std::vector<Watcher*>& watchers = state_->watchers;
+  if (watchers.size() <= static_cast<size_t>(descriptor)) watchers.resize(descriptor + 1);
+
+  epoll_event event{.events = EPOLLIN, .data = {.fd = descriptor}};
+  if (interest == Interest::kInputOrRoom) event.events |= EPOLLOUT;
+  if (interest == Interest::kBell) event.events |= EPOLLET;
+  const int change = watchers[descriptor] ? EPOLL_CTL_MOD : EPOLL_CTL_ADD;
+  if (epoll_ctl(state_->epoll.get(), change, descriptor, &event) != 0) return false;
+  watchers[descriptor] = &watcher;
   return true;
 }
 
 void Poller::forget(int descriptor) {
-  auto& watches = state_->watches;
-  if (static_cast<size_t>(descriptor) >= watches.size() || !watches[descriptor]) return;
-  watches[descriptor]->watcher = nullptr;
-  std::exchange(watches[descriptor], nullptr)->stream.release();
+  std::vector<Watcher*>& watchers = state_->watchers;
+  if (static_cast<size_t>(descriptor) >= watchers.size() || !watchers[descriptor]) return;
+  watchers[descriptor] = nullptr;
+  epoll_ctl(state_->epoll.get(), EPOLL_CTL_DEL, descriptor, nullptr);
 }
 
 bool Poller::poll(Duration longest) {
-  State& state = *state_;
-  state.any_ready = false;
-  if (longest > Duration::zero()) {
-    // Setting the timer is a system call, so one that is about right is left alone.
-    const Instant until = std::chrono::steady_clock::now() + longest;
-    if (!state.timer_set || std::chrono::abs(state.timer.expiry() - until) > 10us) {
-      state.timer.expires_at(until);
-      state.io.poll();
-      state.timer_set = true;
-      state.timer.async_wait([&state](std::error_code) { state.timer_set = false; });
-    }
-    if (!state.any_ready) state.io.run_one();
+  const timespec timeout{.tv_sec = longest / 1s, .tv_nsec = (longest % 1s).count()};
+  std::array<epoll_event, 256> events;
+  const int ready =
+      epoll_pwait2(state_->epoll.get(), events.data(), events.size(), &timeout, nullptr);
+  // After a pause, what came meanwhile must be seen before any timeout is.
+  if (ready < 0 && errno == EINTR) return poll(Duration::zero());
+  for (int i = 0; i < ready; ++i) {
+    const int descriptor = events[i].data.fd;
+    if (Watcher* watcher = state_->watchers[descriptor]) watcher->on_ready(descriptor);
   }
-  state.io.poll();
-  return state.any_ready;
+  return ready > 0;
 }
 
 }  // namespace tenure::fabric
