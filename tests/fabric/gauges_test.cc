@@ -1,0 +1,49 @@
+#include <gmock/gmock.h>
+
+#include <fstream>
+
+#include "fabric/rig.h"
+
+namespace tenure::fabric {
+namespace {
+
+TEST(Histogram, IsRightToTwoPercent) {
+  for (Duration duration = 1ns; duration < 60s; duration += duration / 7 + 1ns) {
+    Histogram histogram;
+    histogram.record(duration);
+    EXPECT_LE(std::chrono::abs(histogram.quantile(0.5) - duration), duration / 50);
+  }
+}
+
+TEST(Histogram, AddsSubtractsAndRanks) {
+  Histogram early;
+  early.record(Duration::max());
+  early.record(-1s);
+  Histogram all;
+  all.add(early);
+  for (int ns = 1; ns <= 50; ++ns) all.record(Duration(ns));
+  all.subtract(early);
+
+  EXPECT_EQ(all.count(), 50);
+  EXPECT_EQ(all.count_up_to(10ns), 10);
+  EXPECT_EQ(all.sum(), 1275ns);
+  EXPECT_EQ(all.quantile(0), 1ns);
+  EXPECT_EQ(all.quantile(0.5), 25ns);
+  EXPECT_EQ(all.quantile(1), 50ns);
+}
+
+TEST(GaugeFile, CarriesOnUnlessItIsDamaged) {
+  const Rig rig(1, Carrier::kTcp);
+  const std::filesystem::path path = rig.config_of(kA, Role::kProcess).gauges_file;
+  EXPECT_FALSE(GaugeFile::open(path));
+  GaugeFile::keep(path).value()->messages_sent.add(2);
+  GaugeFile::keep(path).value()->messages_sent.add(3);
+  EXPECT_EQ(GaugeFile::open(path).value()->messages_sent.get(), 5);
+
+  std::ofstream(path) << "damaged";
+  EXPECT_FALSE(GaugeFile::open(path));
+  EXPECT_EQ(GaugeFile::keep(path).value()->starts.get(), 1);
+}
+
+}  // namespace
+}  // namespace tenure::fabric

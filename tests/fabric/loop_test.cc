@@ -1,0 +1,47 @@
+#include <thread>
+
+#include "fabric/carrier_test.h"
+
+namespace tenure::fabric {
+namespace {
+
+TEST(Loop, NeverMissesAWakeFromAnotherThread) {
+  for (const Spin spin : {Spin::kNever, Spin::kAlways}) {
+    Rig rig(1, Carrier::kRings);
+    rig.config.spin = spin;
+    Loop& loop = rig.start_process(kA).station->loop;
+    constexpr int kRounds = 2000;
+    std::atomic<int> asked = 0;
+    std::atomic<int> seen = 0;
+    const std::jthread other([&] {
+      for (int round = 0; round < kRounds; ++round) {
+        ++asked;
+        loop.wake();
+        seen.wait(round);
+      }
+    });
+    while (seen < kRounds) {
+      const Instant missed = clock_now() + 60s;
+      loop.wait(missed);
+      EXPECT_LT(clock_now(), missed);
+      seen = asked.load();
+      seen.notify_one();
+    }
+  }
+}
+
+TEST(SpinPolicy, SpinsLongOnlyWhileWorkIsDenseAndTheCoreIsFree) {
+  constexpr Instant kNow{1000s};
+  EXPECT_EQ(SpinPolicy(false).window(kNow), 0s);
+
+  SpinPolicy policy(true);
+  for (int i = 0; i < 10; ++i) policy.on_work(700us);
+  EXPECT_EQ(policy.window(kNow), 800us);
+  policy.on_preempted(kNow);
+  EXPECT_EQ(policy.window(kNow), 0s);
+  for (int i = 0; i < 3; ++i) policy.on_work(12ms);
+  EXPECT_EQ(policy.window(kNow + SpinPolicy::kAbstinence), SpinPolicy::kShortest);
+}
+
+}  // namespace
+}  // namespace tenure::fabric

@@ -1,0 +1,87 @@
+#include <gmock/gmock.h>
+
+#include <thread>
+
+#include "fabric/inbox.h"
+#include "fabric/link/backlog.h"
+#include "fabric/task_queue.h"
+
+namespace tenure::fabric {
+namespace {
+
+constexpr Instant kStart{1000s};
+
+TEST(Inbox, KeepsEachFrameUntilItIsDueAndEachServersInOrder) {
+  Inbox inbox;
+  inbox.push(kStart + 3ms, {ServerId(0), {.payload = "slow"}});
+  inbox.push(kStart + 1ms, {ServerId(0), {.payload = "behind"}});
+  inbox.push(kStart + 2ms, {ServerId(1), {.payload = "other"}});
+  EXPECT_EQ(inbox.next_due(), kStart + 2ms);
+  EXPECT_FALSE(inbox.pop(kStart + 2ms - 1ns));
+  for (const char* payload : {"other", "slow", "behind"}) {
+    EXPECT_EQ(inbox.pop(kStart + 3ms).value().frame.payload, payload);
+  }
+  EXPECT_EQ(inbox.next_due(), kNever);
+}
+
+TEST(Inbox, IsBounded) {
+  Inbox inbox;
+  for (size_t i = 0; i < Inbox::kMaxFrames; ++i) ASSERT_TRUE(inbox.push(kStart, {}));
+  EXPECT_FALSE(inbox.push(kStart, {}));
+}
+
+TEST(Backlog, DropsWhatIsTooMuchOrTooOld) {
+  Counter dropped;
+  Backlog backlog(1s, dropped);
+  backlog.push({.payload = Bytes(Backlog::kMaxBytes, 'x')}, kStart);
+  backlog.push({.payload = "no room"}, kStart + 1s);
+  EXPECT_EQ(dropped.get(), 1);
+  backlog.push({.payload = "fresh"}, kStart + 2s);
+  EXPECT_EQ(dropped.get(), 2);
+  EXPECT_EQ(backlog.pop(kStart + 3s).value().payload, "fresh");
+  EXPECT_TRUE(backlog.empty());
+}
+
+TEST(Freshness, NeedsNoCommonClockAndAllowsForDrift) {
+  for (const Duration offset : {-900s, 0s, 900s}) {
+    Freshness freshness;
+    Instant stamp = kStart + offset;
+    Instant now = kStart;
+    for (int hour = 0; hour < 100; ++hour) {
+      EXPECT_FALSE(freshness.stale(stamp += 1h - 1s, 100, now += 1h));
+    }
+    EXPECT_FALSE(freshness.stale(stamp, 100, now + 900ms));
+    EXPECT_TRUE(freshness.stale(stamp, 100, now + 1100ms));
+  }
+}
+
+TEST(TaskQueue, KeepsEachThreadsTasksInOrder) {
+  constexpr int kEach = 20'000;
+  TaskQueue<std::pair<int, int>> queue(100);
+  std::array<int, 3> next{};
+  std::vector<std::jthread> threads;
+  for (int thread = 0; thread < 3; ++thread) {
+    threads.emplace_back([&, thread] {
+      for (int task = 0; task < kEach; ++task) {
+        while (!queue.push({thread, task})) std::this_thread::yield();
+      }
+    });
+  }
+  for (int popped = 0; popped < 3 * kEach; ++popped) {
+    while (queue.empty()) std::this_thread::yield();
+    const auto [thread, task] = queue.pop();
+    EXPECT_EQ(task, next.at(thread)++);
+  }
+}
+
+TEST(TaskQueue, RefusesWhenFullOrClosed) {
+  TaskQueue<int> queue(1);
+  EXPECT_TRUE(queue.push(1));
+  EXPECT_FALSE(queue.push(2));
+  queue.close();
+  EXPECT_EQ(queue.pop(), 1);
+  EXPECT_FALSE(queue.push(3));
+}
+
+}  // namespace
+}  // namespace tenure::fabric
