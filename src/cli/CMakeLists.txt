@@ -7,4 +7,5 @@ tenure_program(tenure "${sources}"
   tenure_cli_local
   tenure_scenario
   tenure_proto
+  tenure_sim
 )

@@ -1,0 +1,102 @@
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <charconv>
+#include <chrono>
+
+#include "cli/command.h"
+#include "lab/sim/sweep.h"
+
+namespace tenure::cli {
+namespace {
+
+struct Flags {
+  std::string seeds;
+  sim::SweepOptions sweep;
+  bool trace = false;
+  bool verbose = false;
+  bool coverage = false;
+};
+
+bool parse_seed(std::string_view text, uint64_t& seed) {
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), seed);
+  return error == std::errc() && end == text.end();
+}
+
+bool parse_seeds(std::string_view text, sim::SweepOptions& options) {
+  const size_t dots = text.find("..");
+  return parse_seed(text.substr(0, dots), options.first_seed) &&
+         parse_seed(dots == text.npos ? text : text.substr(dots + 2), options.last_seed) &&
+         options.first_seed <= options.last_seed;
+}
+
+sim::Summary trace_one(const Flags& flags) {
+  const sim::Trace trace{[](std::string_view line) { fmt::print("{}\n", line); }, flags.verbose};
+  sim::Summary summary;
+  summary.add(sim::run(sim::draw_plan(flags.sweep.first_seed, flags.sweep.servers), trace));
+  return summary;
+}
+
+sim::Summary sweep_with_progress(const sim::SweepOptions& options) {
+  if (!isatty(STDERR_FILENO)) return sim::sweep(options);
+  sim::Summary summary = sim::sweep(options, [](const sim::Summary& so_far) {
+    if (so_far.seeds % 64 != 0) return;
+    fmt::print(stderr, "\r{} seeds, {} failed", so_far.seeds, so_far.failures.size());
+  });
+  fmt::print(stderr, "\r\033[K");
+  return summary;
+}
+
+Exit simulate(Flags flags) {
+  if (!parse_seeds(flags.seeds, flags.sweep)) {
+    return complain(Exit::kBadInput,
+                    "--seeds takes a seed or a rising range, such as 7 or 1..1000");
+  }
+  const bool tracing = flags.trace || flags.verbose;
+  if (tracing && flags.sweep.first_seed != flags.sweep.last_seed) {
+    return complain(Exit::kBadInput, "a trace is of one run: give --seeds a single seed");
+  }
+
+  const auto began = std::chrono::steady_clock::now();
+  const sim::Summary summary = tracing ? trace_one(flags) : sweep_with_progress(flags.sweep);
+  if (flags.coverage) {
+    for (const auto& [what, times] : summary.tally) fmt::print("{:>14}  {}\n", times, what);
+  }
+  for (const sim::Verdict& verdict : summary.failures) {
+    fmt::print("seed {} failed: {}: {}\n", verdict.seed, verdict.failure->check,
+               verdict.failure->detail);
+  }
+  fmt::print("{} seeds, {} failed; {:.1f} s simulated in {:.1f} s\n", summary.seeds,
+             summary.failures.size(), summary.simulated / 1.0s,
+             (std::chrono::steady_clock::now() - began) / 1.0s);
+  if (summary.failures.empty()) return Exit::kOk;
+  if (!tracing) {
+    const auto servers = flags.sweep.servers;
+    fmt::print("To replay: tenure sim --seeds {}{} --trace\n", summary.failures[0].seed,
+               servers ? fmt::format(" --servers {}", *servers) : "");
+  }
+  return Exit::kFailed;
+}
+
+Command::Run define(CLI::App& command) {
+  auto flags = std::make_shared<Flags>();
+  command.add_option("--seeds", flags->seeds, "A seed, or a range A..B with both ends included")
+      ->required();
+  command.add_option("--servers", flags->sweep.servers, "Default: each seed chooses 3 to 20")
+      ->check(CLI::Range(3, 4096));
+  command.add_option("--threads", flags->sweep.threads, "Default: one for each core")
+      ->check(CLI::Range(1, 1024));
+  command.add_option("--most-failures", flags->sweep.most_failures, "Stop after this many")
+      ->check(CLI::PositiveNumber)
+      ->capture_default_str();
+  command.add_flag("--trace", flags->trace, "Tell the story of one seed: faults and events");
+  command.add_flag("--verbose", flags->verbose, "Trace every memory operation and call too");
+  command.add_flag("--coverage", flags->coverage, "Count the faults dealt and the events reached");
+  return [flags] { return simulate(*flags); };
+}
+
+const Command kSim("sim", Section::kLab, "Run the protocol under simulated faults, seed by seed",
+                   define);
+
+}  // namespace
+}  // namespace tenure::cli

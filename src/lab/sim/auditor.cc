@@ -1,0 +1,151 @@
+#include "lab/sim/auditor.h"
+
+#include "consensus/checkpoint.h"
+
+namespace tenure::sim {
+
+using ownership::Value;
+
+Auditor::Auditor(Pod& pod) : pod_(pod), stage_(pod.stage) {
+  for (GroupId group; group.value < stage_.layout.groups(); ++group) {
+    books_.push_back({Chronicle(pod, group), std::vector<Value>(stage_.layout.shards_in(group))});
+  }
+}
+
+const Proposal* Auditor::posted(const memory::Write& write) {
+  return books_.at(write.to.space.value).chronicle.posted(write);
+}
+
+void Auditor::acknowledged(ServerId memory, const memory::Write& write) {
+  const GroupId group(write.to.space.value);
+  if (const Proposal* decided = books_.at(group.value).chronicle.acknowledged(memory, write)) {
+    interpret(group, *decided);
+  }
+}
+
+void Auditor::interpret(GroupId group, const Proposal& decided) {
+  Book& book = books_[group.value];
+  ByteView bytes = decided.record.entry;
+  const consensus::Entry entry = consensus::pop_entry(bytes);
+  book.settled_before.emplace(decided.record.position, book.settled);
+  if (entry.kind == consensus::EntryKind::kCheckpoint) check_checkpoint(group, entry, decided);
+  if (entry.kind != consensus::EntryKind::kChange) return;
+
+  const auto change = decode<ownership::Change>(entry.payload);
+  if (!change) return stage_.fail("format", "group {} decided a record that makes no sense", group);
+  if (const auto* seal = std::get_if<ownership::Seal>(&*change)) {
+    return settle(book, *seal, decided);
+  }
+  for (const auto& [epoch, values] : std::get<std::vector<ownership::Early>>(*change)) {
+    if (epoch <= book.settled) stage_.fail("agreement", "epoch {} was decided again", epoch);
+    for (const auto& [index, value] : values)
+      book.early.insert({{epoch, index}, {value, &decided}});
+  }
+}
+
+void Auditor::settle(Book& book, const ownership::Seal& seal, const Proposal& by) {
+  if (seal.epoch <= book.settled) stage_.fail("agreement", "epoch {} was sealed again", seal.epoch);
+  const Duration early_by = stage_.layout.tick_of(seal.epoch) - stage_.wall();
+  earliest_seal_ = std::max(earliest_seal_, early_by);
+  // A process that is alone cannot know that its clock is wrong.
+  if (early_by > pod_.clock_error.ahead) {
+    stage_.fail("early seal", "epoch {} was sealed {:.3f} ms before its tick", seal.epoch,
+                early_by / 1.0ms);
+  }
+
+  while (book.settled < seal.epoch) {
+    const Epoch epoch = ++book.settled;
+    if (epoch == seal.epoch) {
+      for (const auto& [index, value] : seal.changes) book.values.at(index) = value;
+    }
+    for (auto early = book.early.lower_bound({epoch, 0});
+         early != book.early.end() && early->first.first == epoch; ++early) {
+      book.values.at(early->first.second) = early->second.value;
+    }
+    book.epochs.insert({epoch, {book.values, &by}});
+  }
+}
+
+void Auditor::check_checkpoint(GroupId group, const consensus::Entry& entry, const Proposal& by) {
+  Book& book = books_[group.value];
+  const auto checkpoint = consensus::parse_checkpoint(entry);
+  ownership::Table table(book.values.size());
+  if (!checkpoint || !table.restore(checkpoint->state)) {
+    return stage_.fail("format", "group {} decided a checkpoint that makes no sense", group);
+  }
+  if (by.is_restart()) return write_off(book, table, by.record.position);
+
+  const size_t early =
+      std::distance(book.early.lower_bound({book.settled + 1, 0}), book.early.end());
+  if (table.settled() != book.settled || !std::ranges::equal(table.values(), book.values) ||
+      table.early_count() != early) {
+    stage_.fail("agreement", "a checkpoint of group {} differs from the log before it", group);
+  }
+}
+
+void Auditor::write_off(Book& book, const ownership::Table& restart, consensus::Position position) {
+  const Epoch furthest = std::max(book.epochs.empty() ? Epoch() : book.epochs.rbegin()->first,
+                                  book.early.empty() ? Epoch() : book.early.rbegin()->first.first);
+  if (restart.settled() < furthest) {
+    stage_.fail("recovery", "epoch {} could be decided again: only {} are written off", furthest,
+                restart.settled());
+  }
+  book.losses.push_back(
+      {position.value == 0 ? Epoch(0) : book.settled_before.at(position), restart.settled()});
+  book.settled_before.erase(book.settled_before.upper_bound(position), book.settled_before.end());
+  book.settled = restart.settled();
+  book.values.assign(restart.values().begin(), restart.values().end());
+}
+
+bool Auditor::is_lost(GroupId group, Epoch epoch) const {
+  return std::ranges::any_of(books_[group.value].losses, [&](const Loss& loss) {
+    return loss.after < epoch && epoch <= loss.through;
+  });
+}
+
+Epoch Auditor::lost_through(GroupId group) const {
+  const auto& losses = books_[group.value].losses;
+  return losses.empty() ? Epoch(0) : losses.back().through;
+}
+
+void Auditor::check_reported(Instance instance, Value value) {
+  const GroupId group = stage_.layout.group_of_shard(instance.shard);
+  const uint32_t index = stage_.layout.index_of_shard(instance.shard);
+  const Book& book = books_[group.value];
+  Decision decision;
+  if (const auto early = book.early.find({instance.epoch, index}); early != book.early.end()) {
+    decision = early->second;
+  } else if (const auto sealed = book.epochs.find(instance.epoch); sealed != book.epochs.end()) {
+    decision = {sealed->second.values[index], sealed->second.by};
+  } else {
+    return stage_.fail("promise 2", "{} was reported before a majority had it", instance);
+  }
+  if (decision.value != value) {
+    return stage_.fail("promise 2", "{} was reported as {}, and the memories decided {}", instance,
+                       value, decision.value);
+  }
+  check_stored(group, *decision.by);
+}
+
+void Auditor::check_settled(GroupId group, Epoch epoch) {
+  const auto& epochs = books_[group.value].epochs;
+  const auto sealed = epochs.find(epoch);
+  if (sealed != epochs.end()) return check_stored(group, *sealed->second.by);
+  stage_.fail("promise 2", "epoch {} of group {} was reported before a majority had its seal",
+              epoch, group);
+}
+
+void Auditor::check_stored(GroupId group, const Proposal& decided) {
+  const std::pair found(&decided, stage_.scheduler.actions_run());
+  if (decided.superseded || std::exchange(last_found_, found) == found) return;
+  stage_.count("reports checked at the memories");
+  for (const consensus::Members* members : {&decided.record.before, &decided.record.after}) {
+    const size_t keepers = chronicle(group).keepers(decided, *members);
+    if (2 * keepers <= members->size()) {
+      stage_.fail("promise 2", "group {} reports its record at {}, which is on {} of {} memories",
+                  group, decided.record.position, keepers, members->size());
+    }
+  }
+}
+
+}  // namespace tenure::sim

@@ -1,0 +1,228 @@
+#include "lab/sim/chronicle.h"
+
+#include <algorithm>
+
+namespace tenure::sim {
+namespace {
+
+using consensus::Member;
+using consensus::Members;
+using consensus::Position;
+using consensus::Record;
+using memory::Region;
+
+// The ballot of the operator's last restart of the log.
+consensus::Ballot branch_of(const Record& record) {
+  return record.forks.empty() ? consensus::Ballot() : record.forks.back().ballot;
+}
+
+bool is_same(const Record& a, const Record& b) {
+  return a.position == b.position && a.entry == b.entry && a.before == b.before &&
+         a.after == b.after;
+}
+
+}  // namespace
+
+Chronicle::Chronicle(Pod& pod, GroupId group) : pod_(pod), stage_(pod.stage), group_(group) {
+  for (const ServerId id : stage_.layout.first_memories(group)) {
+    const memory::Space space(group.value);
+    const Bytes first(pod.memory(id).store().view(space, Region::kBuffer0));
+    acknowledged(id, {{space, Region::kBuffer0}, first});
+  }
+}
+
+const Proposal* Chronicle::posted(const memory::Write& write) {
+  if (write.to.region == Region::kLog) {
+    check_log_write(write);
+    return nullptr;
+  }
+  auto accepted = consensus::parse_buffer(stage_.plan.shape.pod, group_, write.data);
+  if (!accepted) {
+    stage_.fail("format", "a write to a buffer of group {} holds no record", group_);
+    return nullptr;
+  }
+  return &find_or_add(std::move(*accepted));
+}
+
+Proposal& Chronicle::find_or_add(consensus::Accepted accepted) {
+  const Position position = accepted.record.position;
+  for (auto [at, end] = by_position_.equal_range(position); at != end; ++at) {
+    Proposal& known = *at->second;
+    if (known.ballot != accepted.ballot) continue;
+    if (!is_same(known.record, accepted.record)) {
+      stage_.fail("agreement", "ballot {} of group {} proposed two records at {}", known.ballot,
+                  group_, position);
+    }
+    return known;
+  }
+
+  Proposal& added = proposals_.emplace_back(Proposal{accepted.ballot, std::move(accepted.record)});
+  by_position_.emplace(position, &added);
+  if (stage_.verbose()) {
+    stage_.note("  g{}: ballot {} proposes {}..{}", group_, added.ballot, position,
+                added.record.end());
+  }
+  for (auto later = decided_.lower_bound(position); later != decided_.end(); ++later) {
+    check_against(*later->second, added);
+  }
+  if (added.is_restart() && branch_of(added.record) == added.ballot) {
+    if (can_resume()) stage_.fail("recovery", "group {} was restarted without need", group_);
+    for (Proposal& old : proposals_) old.superseded = &old != &added;
+  }
+  return added;
+}
+
+// The heart of Paxos: a higher ballot has heard of every decision, and proposes nothing against it.
+void Chronicle::check_against(const Proposal& decided, const Proposal& rival) {
+  if (rival.ballot <= decided.ballot || branch_of(rival.record) != branch_of(decided.record) ||
+      is_same(rival.record, decided.record)) {
+    return;
+  }
+  stage_.fail("agreement",
+              "in group {}, ballot {} decided a record at {}, and ballot {} proposed "
+              "another at {}",
+              group_, decided.ballot, decided.record.position, rival.ballot, rival.record.position);
+}
+
+void Chronicle::check_log_write(const memory::Write& write) {
+  Position position(write.to.offset);
+  for (ByteView rest = write.data; !rest.empty();) {
+    const ByteView entry = rest.substr(0, consensus::claimed_entry_size(rest));
+    const auto [first, end] = by_position_.equal_range(position);
+    const auto decided = decided_.find(position);
+    const bool is_decided = decided != decided_.end() && decided->second->record.entry == entry;
+    const bool was_decided = std::any_of(first, end, [&](const auto& known) {
+      return known.second->superseded && known.second->record.entry == entry;
+    });
+    if (!is_decided && !was_decided) {
+      return stage_.fail("log", "group {} logs an entry at {} that was not decided", group_,
+                         position);
+    }
+    position = position + entry.size();
+    rest.remove_prefix(entry.size());
+  }
+}
+
+const Proposal* Chronicle::acknowledged(ServerId id, const memory::Write& write) {
+  if (write.to.region == Region::kLog) return nullptr;
+  auto accepted = consensus::parse_buffer(stage_.plan.shape.pod, group_, write.data);
+  if (!accepted) return nullptr;
+  Proposal& proposal = find_or_add(std::move(*accepted));
+  const Memory& memory = pod_.memory(id);
+  proposal.acknowledgements.push_back({{id, memory.incarnation()}, memory.losses()});
+
+  const Record& record = proposal.record;
+  const auto known = decided_.find(record.position);
+  if (known != decided_.end() && is_same(known->second->record, record)) return nullptr;
+  if (!decided_.empty() && branch_of(record) < branch_of(last_decided().record)) return nullptr;
+  const bool decisive = has_quorum(record, [&](const Member& member, bool or_heir) {
+    return std::ranges::any_of(proposal.acknowledgements, [&](const auto& given) {
+      return given.by == member ||
+             (or_heir && given.by.memory == member.memory &&
+              pod_.memory(member.memory).inherited(member.incarnation, given.by.incarnation));
+    });
+  });
+  if (!decisive) return nullptr;
+  decide(proposal);
+  return &proposal;
+}
+
+void Chronicle::decide(Proposal& proposal) {
+  const Position position = proposal.record.position;
+  if (stage_.verbose()) stage_.note("  g{}: {} is on a quorum", group_, position);
+  if (!decided_.empty()) {
+    const Record& last = last_decided().record;
+    if (branch_of(proposal.record) > branch_of(last) && position <= last.end()) {
+      decided_.erase(decided_.lower_bound(position), decided_.end());
+    } else if (position != last.end()) {
+      return stage_.fail("agreement", "group {} decided a record at {} when its log ended at {}",
+                         group_, position, last.end());
+    }
+  }
+  const Position previous = decided_.empty() ? position : last_decided().record.position;
+  decided_.emplace(position, &proposal);
+  for (auto rival = by_position_.lower_bound(previous); rival != by_position_.end(); ++rival) {
+    if (rival->first <= position) check_against(proposal, *rival->second);
+  }
+}
+
+// Of each set, a majority as themselves; or else all, as themselves or by their heirs.
+template <typename Counts>
+bool Chronicle::has_quorum(const Record& record, Counts counts) const {
+  const auto suffices = [&](const Members& members) {
+    const auto itself = [&](const Member& member) { return counts(member, false); };
+    const auto or_heir = [&](const Member& member) { return counts(member, true); };
+    return 2 * std::ranges::count_if(members, itself) > std::ssize(members) ||
+           std::ranges::all_of(members, or_heir);
+  };
+  return suffices(record.before) && suffices(record.after);
+}
+
+bool Chronicle::has_vote(ServerId memory) const {
+  return std::ranges::count(last_decided().record.after,
+                            Member{memory, pod_.memory(memory).incarnation()}) > 0;
+}
+
+size_t Chronicle::keepers(const Proposal& proposal, const Members& members) const {
+  return std::ranges::count_if(members, [&](const Member& member) {
+    const Memory& memory = pod_.memory(member.memory);
+    return std::ranges::any_of(proposal.acknowledgements, [&](const auto& given) {
+      return given.by.memory == member.memory &&
+             (given.losses != memory.losses() || has(memory, proposal.record));
+    });
+  });
+}
+
+bool Chronicle::can_resume() const {
+  const auto answers = [&](const Member& member, bool or_heir) {
+    const Memory& memory = pod_.memory(member.memory);
+    return memory.running() &&
+           (memory.incarnation() == member.incarnation ||
+            (or_heir && memory.inherited(member.incarnation, memory.incarnation())));
+  };
+  const Record& last = last_decided().record;
+  return is_intact(last.checkpoint) && std::ranges::all_of(proposals_, [&](const Proposal& any) {
+           const Record& record = any.record;
+           const bool outranked = std::pair(branch_of(record), record.position) <
+                                  std::pair(branch_of(last), last.end());
+           const bool found = std::ranges::any_of(pod_.memories, [&](const Memory& memory) {
+             return !outranked && memory.running() && has(memory, record);
+           });
+           return (&record != &last && !found) || has_quorum(record, answers);
+         });
+}
+
+bool Chronicle::is_intact(Position from) const {
+  const auto cell = stage_.layout.servers_in(stage_.layout.cell_of(group_));
+  return std::all_of(decided_.lower_bound(from), decided_.end(), [&](const auto& decided) {
+    return std::ranges::any_of(cell, [&](ServerId id) {
+      return pod_.memory(id).running() && has(pod_.memory(id), decided.second->record);
+    });
+  });
+}
+
+bool Chronicle::is_whole(const Memory& memory) const {
+  // The newest record may be on its way still, and with it the entry of the one before.
+  auto end = decided_.end();
+  for (int i = 0; i < 2 && end != decided_.begin(); ++i) --end;
+  return std::all_of(decided_.begin(), end, [&](const auto& decided) {
+    return has_in_log(memory, decided.second->record);
+  });
+}
+
+bool Chronicle::has_in_log(const Memory& memory, const Record& record) const {
+  const ByteView log = memory.store().view(memory::Space(group_.value), Region::kLog);
+  return log.size() >= record.end().value &&
+         log.substr(record.position.value).starts_with(record.entry);
+}
+
+bool Chronicle::has(const Memory& memory, const Record& record) const {
+  const auto has_in = [&](Region buffer) {
+    const auto accepted = consensus::parse_buffer(
+        stage_.plan.shape.pod, group_, memory.store().view(memory::Space(group_.value), buffer));
+    return accepted && is_same(accepted->record, record);
+  };
+  return has_in_log(memory, record) || has_in(Region::kBuffer0) || has_in(Region::kBuffer1);
+}
+
+}  // namespace tenure::sim

@@ -1,0 +1,73 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "consensus/record.h"
+#include "lab/sim/pod.h"
+
+namespace tenure::sim {
+
+// One record under one ballot, and the memories that have acknowledged it.
+struct Proposal {
+  struct Acknowledgement {
+    consensus::Member by;
+    uint64_t losses;  // Of that memory, at the time.
+  };
+
+  consensus::Ballot ballot;
+  consensus::Record record;
+  std::vector<Acknowledgement> acknowledgements;
+  // An operator has since restarted the log, which frees the memories to forget this.
+  bool superseded = false;
+
+  // Whether this is the record with which an operator restarted the log.
+  bool is_restart() const {
+    return !record.forks.empty() && record.forks.back().position == record.position;
+  }
+};
+
+// One group's log as an all-seeing bystander knows it, from the writes that go to the memories. It
+// counts quorums by itself, and fails the run as soon as a write contradicts a decision.
+class Chronicle {
+ public:
+  Chronicle(Pod& pod, GroupId group);
+
+  // Returns the proposal that the write carries, if it carries one.
+  const Proposal* posted(const memory::Write& write);
+  // Returns the proposal that this decides, unless its position was decided before.
+  const Proposal* acknowledged(ServerId memory, const memory::Write& write);
+
+  const Proposal& last_decided() const { return *decided_.rbegin()->second; }
+  bool has_vote(ServerId memory) const;
+
+  // How many of these members have the record in their bytes now, or had it until a fault.
+  size_t keepers(const Proposal& proposal, const consensus::Members& members) const;
+  // Whether the memories that are running have all that a takeover needs, whichever record it
+  // adopts.
+  bool can_resume() const;
+  // Whether every decided record from there on is still on some memory that is running.
+  bool is_intact(consensus::Position from = {}) const;
+  // Whether the memory's log has every decided entry but the last.
+  bool is_whole(const Memory& memory) const;
+
+ private:
+  Proposal& find_or_add(consensus::Accepted accepted);
+  void decide(Proposal& proposal);
+  void check_against(const Proposal& decided, const Proposal& rival);
+  void check_log_write(const memory::Write& write);
+  // `counts(member, or_heir)` says whether the member takes part, as itself or else by an heir.
+  template <typename Counts>
+  bool has_quorum(const consensus::Record& record, Counts counts) const;
+  bool has_in_log(const Memory& memory, const consensus::Record& record) const;
+  bool has(const Memory& memory, const consensus::Record& record) const;
+
+  Pod& pod_;
+  Stage& stage_;
+  GroupId group_;
+  std::deque<Proposal> proposals_;
+  std::multimap<consensus::Position, Proposal*> by_position_;
+  std::map<consensus::Position, Proposal*> decided_;
+};
+
+}  // namespace tenure::sim

@@ -1,0 +1,181 @@
+#include "lab/sim/clients.h"
+
+#include <algorithm>
+
+#include "lab/sim/narration.h"
+
+namespace tenure::sim {
+
+using ownership::Value;
+using pod::Outcome;
+
+void Clients::start_load() {
+  loading_ = stage_.plan.load.calls_per_epoch > 0;
+  call_at_random();
+}
+
+void Clients::call_at_random() {
+  if (!loading_) return;
+  stage_.dice.chance(0.5) ? propose_at_random() : read_at_random();
+  // Long epochs get their calls by the heartbeat, so that every fault meets some.
+  const Duration period = std::clamp(stage_.plan.shape.epoch, stage_.plan.tuning.heartbeat,
+                                     2 * stage_.plan.tuning.heartbeat);
+  const Duration gap = stage_.dice.between(0ns, 2 * period / stage_.plan.load.calls_per_epoch);
+  stage_.scheduler.after(gap, [this] { call_at_random(); });
+}
+
+void Clients::propose_at_random() {
+  Dice& dice = stage_.dice;
+  Epoch epoch = stage_.epoch() + dice.among({0U, 1U, 1U, 1U, 2U, 4U});
+  if (dice.chance(0.03)) epoch = epoch + (pod::kMaxTicksAhead - 2);
+  if (epoch == Epoch(0)) return;
+  const std::vector<uint32_t> shards = some_shards();
+  for (uint32_t contenders = dice.among({1, 1, 2, 3}); contenders > 0; --contenders) {
+    const bool at_once = dice.chance(stage_.plan.load.at_once_share);
+    propose(pod_.any_process(), epoch, shards, at_once);
+  }
+}
+
+void Clients::read_at_random() {
+  Dice& dice = stage_.dice;
+  const uint32_t now = stage_.epoch().value;
+  const Epoch old(dice.between(1, now + 1));
+  const Epoch near(now + dice.between(0, 3));
+  const Epoch epoch = dice.among({Epoch(0), old, near});
+  Process& via = pod_.any_process();
+  read(via, epoch, some_shards());
+}
+
+// The read that is likeliest to be stale is one that follows hard on the news.
+void Clients::read_again_elsewhere(Instance instance) {
+  if (!loading_ || !stage_.dice.chance(0.3)) return;
+  const Epoch epoch = stage_.dice.chance(0.7) ? instance.epoch : Epoch(0);
+  read(pod_.any_process(), epoch, {instance.shard});
+}
+
+std::vector<uint32_t> Clients::some_shards() {
+  std::vector<uint32_t> shards(stage_.dice.between(1, 3));
+  for (uint32_t& shard : shards) shard = stage_.dice.below(stage_.plan.shape.shards);
+  return shards;
+}
+
+int32_t Clients::some_primary(uint32_t shard) {
+  const auto candidates = stage_.layout.candidates().of(shard);
+  if (candidates.empty() || stage_.dice.chance(0.1)) return pod_.any_process().id().value;
+  return stage_.dice.among(candidates).value;
+}
+
+void Clients::propose(Process& via, Epoch epoch, std::vector<uint32_t> shards, bool at_once) {
+  pod::ProposeCall call{.epoch = epoch, .shards = std::move(shards), .at_once = at_once};
+  for (const uint32_t shard : call.shards) {
+    const Value value{some_primary(shard), ++last_tag_};
+    call.primaries.push_back(value.primary);
+    call.tags.push_back(value.tag);
+    ledger_.proposed({epoch, shard}, value, at_once);
+    if (stage_.verbose()) {
+      stage_.note("client proposes {} for {} via p{}{}", value, Instance{epoch, shard}, via.id(),
+                  at_once ? ", at once" : "");
+    }
+  }
+  via.call([this, &via, call = std::move(call)](pod::Node& node) {
+    const uint64_t debt = open_debt(via);
+    const auto accepted = node.propose(call, [this, call, debt](pod::Answers answers) {
+      if (close_debt(debt, answers, call.shards.size())) check_proposed(call, answers);
+    });
+    if (!accepted) stage_.fail("call", "a proposal was rejected: {}", accepted.error().message);
+  });
+}
+
+void Clients::read(Process& via, Epoch epoch, std::vector<uint32_t> shards, Done done) {
+  via.call([this, &via, call = pod::ReadCall{epoch, std::move(shards)},
+            done = std::move(done)](pod::Node& node) {
+    if (stage_.verbose()) {
+      stage_.note("client reads {} via p{}", Instance{call.epoch, call.shards[0]}, via.id());
+    }
+    const uint64_t debt = open_debt(via);
+    const Ledger::Moment began = ledger_.moment();
+    const auto accepted = node.read(call, [this, call, debt, began, done](pod::Answers answers) {
+      if (!close_debt(debt, answers, call.shards.size())) return;
+      check_read(call, began, answers);
+      if (done) done(answers);
+    });
+    if (!accepted) stage_.fail("call", "a read was rejected: {}", accepted.error().message);
+  });
+}
+
+void Clients::check_proposed(const pod::ProposeCall& call, const pod::Answers& answers) {
+  for (size_t i = 0; i < call.shards.size(); ++i) {
+    const Instance instance{call.epoch, call.shards[i]};
+    const Outcome outcome = answers.outcomes[i];
+    if (outcome == Outcome::kDecided && answers.epochs[i] == call.epoch.value) {
+      told(instance, {answers.primaries[i], answers.tags[i]});
+      read_again_elsewhere(instance);
+    } else if (outcome == Outcome::kRefused) {
+      ledger_.refused(instance, {call.primaries[i], call.tags[i]});
+    } else if (outcome != Outcome::kUnavailable) {
+      stage_.fail("call", "a proposal for {} was answered \"{}\" for epoch {}", instance,
+                  name(outcome), answers.epochs[i]);
+    }
+  }
+}
+
+void Clients::check_read(const pod::ReadCall& call, Ledger::Moment began,
+                         const pod::Answers& answers) {
+  const bool newest = call.epoch == Epoch(0);
+  for (size_t i = 0; i < call.shards.size(); ++i) {
+    const Instance instance{newest ? Epoch(answers.epochs[i]) : call.epoch, call.shards[i]};
+    const GroupId group = stage_.layout.group_of_shard(instance.shard);
+    const Outcome outcome = answers.outcomes[i];
+    if (outcome == Outcome::kDecided && answers.epochs[i] == instance.epoch.value) {
+      if (newest) {
+        ledger_.newest(group, instance.epoch, began);
+        told_settled(group, instance.epoch);
+      }
+      told(instance, {answers.primaries[i], answers.tags[i]});
+    } else if (outcome == Outcome::kUndecided) {
+      newest ? ledger_.newest(group, Epoch(0), began) : ledger_.undecided(instance, began);
+    } else if (outcome != Outcome::kUnavailable) {
+      stage_.fail("call", "a read of {} was answered \"{}\" for epoch {}", instance, name(outcome),
+                  answers.epochs[i]);
+    }
+  }
+}
+
+void Clients::told(Instance instance, Value value) {
+  if (stage_.verbose()) stage_.note("client learns {} for {}", value, instance);
+  stage_.absorb(mix(instance.epoch.value) + instance.shard + mix(value.tag) + value.primary);
+  ledger_.decided(instance, value);
+  auditor_.check_reported(instance, value);
+}
+
+void Clients::told_settled(GroupId group, Epoch epoch) {
+  ledger_.settled(group, epoch);
+  auditor_.check_settled(group, epoch);
+}
+
+uint64_t Clients::open_debt(const Process& process) {
+  debts_.emplace(++last_debt_, Debt{&process, process.life(), stage_.now()});
+  return last_debt_;
+}
+
+bool Clients::close_debt(uint64_t debt, const pod::Answers& answers, size_t entries) {
+  if (debts_.erase(debt) == 0) stage_.fail("call", "a call was answered twice");
+  for (const size_t size : {answers.outcomes.size(), answers.epochs.size(),
+                            answers.primaries.size(), answers.tags.size()}) {
+    if (size != entries) stage_.fail("call", "{} answers to {} entries", size, entries);
+  }
+  if (stage_.failure()) return false;
+  for (const Outcome outcome : answers.outcomes) stage_.count(name(outcome));
+  return true;
+}
+
+void Clients::check_answered(Instant asked_before) {
+  for (const auto& [number, debt] : debts_) {
+    if (debt.life == debt.process->life() && debt.since < asked_before) {
+      stage_.fail("stall", "p{} never answered a call made at {:.3f} ms", debt.process->id(),
+                  debt.since.time_since_epoch() / 1.0ms);
+    }
+  }
+}
+
+}  // namespace tenure::sim

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <map>
+
+#include "lab/sim/auditor.h"
+#include "lab/sim/ledger.h"
+#include "lab/sim/pod.h"
+
+namespace tenure::sim {
+
+// Proposes and reads through any process, and has every answer checked.
+class Clients {
+ public:
+  using Done = std::function<void(const pod::Answers&)>;
+
+  Clients(Pod& pod, Auditor& auditor)
+      : pod_(pod), stage_(pod.stage), auditor_(auditor), ledger_(pod.stage) {}
+
+  // Random calls, at the plan's rate.
+  void start_load();
+  void stop_load() { loading_ = false; }
+
+  // Each shard gets a value of its own with a fresh tag, most often for one of its candidates.
+  void propose(Process& via, Epoch epoch, std::vector<uint32_t> shards, bool at_once);
+  // `done` never runs if the process dies first.
+  void read(Process& via, Epoch epoch, std::vector<uint32_t> shards, Done done = {});
+
+  // Whatever any client learns passes through these.
+  void told(Instance instance, ownership::Value value);
+  void told_settled(GroupId group, Epoch epoch);
+
+  // Fails the run if a process that is still running owes an answer since before that time.
+  void check_answered(Instant asked_before);
+
+  Ledger& ledger() { return ledger_; }
+
+ private:
+  struct Debt {
+    const Process* process;
+    uint64_t life;
+    Instant since;
+  };
+
+  void call_at_random();
+  void propose_at_random();
+  void read_at_random();
+  void read_again_elsewhere(Instance instance);
+  std::vector<uint32_t> some_shards();
+  int32_t some_primary(uint32_t shard);
+
+  uint64_t open_debt(const Process& process);
+  // False if the answers are too malformed to look at.
+  bool close_debt(uint64_t debt, const pod::Answers& answers, size_t entries);
+  void check_proposed(const pod::ProposeCall& call, const pod::Answers& answers);
+  void check_read(const pod::ReadCall& call, Ledger::Moment began, const pod::Answers& answers);
+
+  Pod& pod_;
+  Stage& stage_;
+  Auditor& auditor_;
+  Ledger ledger_;
+  bool loading_ = false;
+  uint32_t last_tag_ = 0;
+  uint64_t last_debt_ = 0;
+  std::map<uint64_t, Debt> debts_;
+};
+
+}  // namespace tenure::sim

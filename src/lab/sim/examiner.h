@@ -1,0 +1,47 @@
+#pragma once
+
+#include "lab/sim/watcher.h"
+
+namespace tenure::sim {
+
+// Checks progress once the faults have ended, and plays the operator where one is needed.
+//
+// A group that the memories allow to resume must come to settle every epoch on time, under a leader
+// that stays, on memories that are whole, with live primaries and a history that reads back. Any
+// other group must refuse, and say why.
+class Examiner {
+ public:
+  Examiner(Pod& pod, Auditor& auditor, Clients& clients);
+
+  // Runs the pod until all of that holds, or fails the run with a stall.
+  void examine();
+
+ private:
+  // Empty if there is nothing to complain of.
+  using Complaint = std::string;
+
+  bool await_rest();
+  Complaint complain();
+  Complaint complain_of_resumable(GroupId group, const pod::GroupStatus* status);
+  Complaint complain_of_memories(GroupId group, const pod::GroupStatus& status) const;
+  Complaint complain_of_refusing(GroupId group, const pod::GroupStatus* status);
+  bool is_on_time(GroupId group) const;
+  void ask_status();
+
+  void read_back(GroupId group);
+  void check_primaries(const std::vector<uint32_t>& shards, const pod::Answers& answers);
+  void read(GroupId group, Epoch epoch, pod::Outcome expected);
+
+  Pod& pod_;
+  Stage& stage_;
+  Auditor& auditor_;
+  Clients& clients_;
+  Watcher watcher_;
+  Instant deadline_;
+  pod::PodStatus status_;
+  bool asking_status_ = false;
+  std::map<GroupId, Instant> recover_after_;
+  uint64_t reads_open_ = 0;
+};
+
+}  // namespace tenure::sim

@@ -1,0 +1,104 @@
+#include "lab/sim/ledger.h"
+
+#include <algorithm>
+
+namespace tenure::sim {
+
+using ownership::Value;
+
+void Ledger::proposed(Instance instance, Value value, bool at_once) {
+  proposals_.emplace(value.tag, Proposal{instance, value.primary});
+  entry(instance).at_once |= at_once;
+}
+
+void Ledger::refused(Instance instance, Value value) {
+  proposals_.at(value.tag).refused = true;
+  if (entry(instance).value == value) check_origin(instance, value);
+}
+
+void Ledger::decided(Instance instance, Value value) {
+  Entry& known = entry(instance);
+  if (known.value) {
+    if (*known.value == value) return;
+    return stage_.fail("agreement", "{} was reported as {} and then as {}", instance, *known.value,
+                       value);
+  }
+  known.value = value;
+  known.told = moment();
+  check_origin(instance, value);
+  check_inheritance(instance);
+  check_inheritance({instance.epoch + 1, instance.shard});
+}
+
+void Ledger::check_origin(Instance instance, Value value) {
+  const pod::Layout& layout = stage_.layout;
+  const ServerId primary(value.primary);
+  if (value.primary != ownership::kNoPrimary &&
+      (primary.value >= layout.servers() || !layout.candidates().allows(instance.shard, primary))) {
+    return stage_.fail("validity", "{} decided {}, which is no candidate", instance, value);
+  }
+  if (value.tag == 0) return;
+
+  const auto found = proposals_.find(value.tag);
+  if (found == proposals_.end() || found->second.primary != value.primary ||
+      found->second.instance.shard != instance.shard ||
+      found->second.instance.epoch > instance.epoch) {
+    return stage_.fail("validity", "{} decided {}, which nobody proposed", instance, value);
+  }
+  if (found->second.refused) {
+    stage_.fail("refusal", "{} decided {}, which was refused", instance, value);
+  }
+}
+
+// A client's value outlives the epoch that it was proposed for only by staying unchanged.
+void Ledger::check_inheritance(Instance instance) {
+  const Entry* later = find(instance);
+  const Entry* earlier = find({instance.epoch - 1, instance.shard});
+  if (!later || !later->value || !earlier || !earlier->value) return;
+  const auto proposal = proposals_.find(later->value->tag);
+  if (proposal == proposals_.end() || proposal->second.instance.epoch == instance.epoch) return;
+  if (later->value != earlier->value) {
+    stage_.fail("validity", "{} decided {}, which was not proposed for it and does not follow {}",
+                instance, *later->value, *earlier->value);
+  }
+}
+
+void Ledger::settled(GroupId group, Epoch epoch) {
+  if (epoch > settled_by(group, moment())) settled_[group.value].push_back({moment_, epoch});
+}
+
+Epoch Ledger::settled_by(GroupId group, Moment moment) const {
+  const auto& history = settled_[group.value];
+  const auto last = std::find_if(history.rbegin(), history.rend(),
+                                 [&](const Settling& settling) { return settling.told < moment; });
+  return last == history.rend() ? Epoch(0) : last->epoch;
+}
+
+void Ledger::undecided(Instance instance, Moment began) {
+  const Entry* known = find(instance);
+  if ((known && known->value && known->told < began) ||
+      instance.epoch <= settled_by(stage_.layout.group_of_shard(instance.shard), began)) {
+    stage_.fail("linearizability", "{} read as undecided after its decision was reported",
+                instance);
+  }
+}
+
+void Ledger::newest(GroupId group, Epoch epoch, Moment began) {
+  if (const Epoch known = settled_by(group, began); epoch < known) {
+    stage_.fail("linearizability", "group {} read {} as its newest epoch after {} was reported",
+                group, epoch, known);
+  }
+  settled(group, epoch);
+}
+
+bool Ledger::was_proposed_at_once(Instance instance) const {
+  const Entry* known = find(instance);
+  return known && known->at_once;
+}
+
+const Ledger::Entry* Ledger::find(Instance instance) const {
+  const auto found = entries_.find({instance.epoch, instance.shard});
+  return found == entries_.end() ? nullptr : &found->second;
+}
+
+}  // namespace tenure::sim

@@ -1,0 +1,230 @@
+#include "lab/sim/memory.h"
+
+#include <algorithm>
+
+#include "base/overloaded.h"
+#include "lab/sim/narration.h"
+#include "lab/sim/pod.h"
+#include "pod/format.h"
+
+namespace tenure::sim {
+namespace {
+
+using memory::Region;
+
+// A route is the sender's life, above a ticket that tells its requests apart.
+constexpr int kTicketBits = 32;
+
+bool is_routine(const memory::Op& op) {
+  return std::visit(
+      Overloaded{[](const memory::Read& read) { return is_of_host(read.from.region); },
+                 [](const memory::Write& write) { return is_of_host(write.to.region); },
+                 [](const auto&) { return false; }},
+      op.verb);
+}
+
+}  // namespace
+
+Memory::Memory(Pod& pod, ServerId id, std::span<const Incarnation> incarnations)
+    : pod_(pod), stage_(pod.stage), id_(id), disk_(blank_disk()) {
+  for (const memory::Write& write : pod::format_memory(stage_.layout, id, incarnations)) {
+    disk_.store.write(write.to, write.data);
+  }
+  disk_.store.sync_everything();
+  disk_.identity.incarnation = incarnations[id.value];
+  run_host();
+}
+
+Memory::Disk Memory::blank_disk() const {
+  using memory::Durability;
+  return {memory::RamStore(stage_.plan.sync_writes ? Durability::kDisk : Durability::kMemory)};
+}
+
+bool Memory::inherited(Incarnation forebear, Incarnation heir) const {
+  const auto parent = parents_.find(heir);
+  return parent != parents_.end() &&
+         (parent->second == forebear || inherited(forebear, parent->second));
+}
+
+void Memory::die(Death death) {
+  if (running()) {
+    stage_.note("m{} dies", id_);
+    hand_in_counters();
+    witness_ = {incarnation(), disk_.store.written()};
+    if (death == Death::kShutDown && !disk_full_) {
+      disk_.store.sync_everything();
+      disk_.complete = true;
+    }
+    host_.reset();
+    unread_.clear();
+    in_service_.clear();
+  }
+  if (death == Death::kKilled) return;
+  stage_.note("m{} loses its witness", id_);
+  witness_.reset();
+  if (disk_.store.synced() == disk_.store.written()) return;
+  disk_.store.cut_power(stage_.dice);
+  losses_ += !disk_.complete;
+}
+
+void Memory::hand_in_counters() {
+  if (!running()) return;
+  stage_.count("stale writes refused", host_->counters().stale_writes_refused);
+  stage_.count("writes torn by a revocation", host_->counters().writes_torn);
+  stage_.count("accessors evicted", host_->counters().evictions);
+}
+
+void Memory::start(Back back) {
+  if (running()) return;
+  const Incarnation before = incarnation();
+  const memory::Mark written = disk_.store.written();
+  tamper(back);
+
+  const memory::Evidence evidence{
+      {disk_.condition, disk_.identity, disk_.store.written(), disk_.complete}, witness_};
+  const bool inherits = !witness_ && disk_.complete && disk_.condition == memory::Condition::kSound;
+  const Incarnation on_disk = incarnation();
+  disk_.identity = memory::judge(evidence, Incarnation(stage_.dice.next() | 1));
+  if (incarnation() != on_disk) {
+    if (inherits) parents_.emplace(incarnation(), on_disk);
+  } else if (on_disk != before || disk_.store.written() != written) {
+    stage_.fail("incarnation", "m{} forgot writes and kept its incarnation", id_);
+  }
+  const auto verdict = incarnation() == on_disk ? "kept" : name(disk_.identity.origin);
+  stage_.note("m{} starts {} as {}: {}", id_, name(back), brief(incarnation()), verdict);
+  stage_.count(fmt::format("memory started: {}", verdict));
+  run_host();
+}
+
+void Memory::tamper(Back back) {
+  if (back == Back::kEmpty) {
+    disk_ = blank_disk();
+    disk_.condition = memory::Condition::kMissing;
+    ++losses_;
+  } else if (back == Back::kOld && old_disk_) {
+    disk_ = *old_disk_;
+    disk_.store.sync_everything();
+    ++losses_;
+  } else if (back == Back::kCorrupt) {
+    // A host checks all of its files when it starts but the logs, which are too long for that.
+    damage(Region::kLog);
+    if (stage_.dice.chance(0.3)) return;
+    damage(stage_.dice.among({Region::kBuffer0, Region::kBuffer1}));
+    disk_.condition = memory::Condition::kDamaged;
+  }
+}
+
+void Memory::damage(Region region) {
+  const std::vector<memory::Space> spaces = disk_.store.list_spaces();
+  if (spaces.empty()) return;
+  const memory::Space space = stage_.dice.among(spaces);
+  const uint64_t size = disk_.store.size(space, region);
+  if (size == 0) return;
+  const uint64_t offset = stage_.dice.below(size);
+  stage_.note("m{} s{}: byte {} of {} rots", id_, space, offset,
+              region == Region::kLog ? "the log" : "a buffer");
+  disk_.store.flip({space, region, offset});
+  rotten_ = true;
+  ++losses_;
+}
+
+void Memory::run_host() {
+  disk_.condition = memory::Condition::kSound;
+  disk_.complete = stage_.plan.sync_writes;
+  const auto residents = stage_.layout.servers_in(stage_.layout.cell_of(id_));
+  const Weather& weather = stage_.plan.weather;
+  const memory::HostSettings settings{.owner = id_,
+                                      .residents = {residents.begin(), residents.end()},
+                                      .timeout = stage_.plan.tuning.timeout,
+                                      .permission_cost = weather.permission_delay,
+                                      .attach_cost = weather.permission_delay,
+                                      .piece_bytes = weather.piece_bytes,
+                                      .seed = stage_.dice.next()};
+  host_ = std::make_unique<memory::Host>(
+      settings, disk_.identity, disk_.store,
+      [this](memory::Sender to, memory::Reply reply) { answer(to, std::move(reply)); });
+  set_disk_full(disk_full_);
+}
+
+void Memory::resume() {
+  if (--pauses_ > 0) return;
+  for (Arrival& arrival : std::exchange(unread_, {})) admit(std::move(arrival));
+  advance();
+}
+
+void Memory::tear_next_write() {
+  if (running()) host_->tear_next_write();
+}
+
+void Memory::set_disk_full(bool full) {
+  disk_full_ = full;
+  disk_.store.set_health(full ? memory::Access::kFailed : memory::Access::kDone);
+  stage_.scheduler.after(0ns, [this] { advance(); });
+}
+
+void Memory::receive(ServerId from, uint64_t life, memory::Request request) {
+  if (!running()) return;
+  Arrival arrival{{from, life << kTicketBits | ++tickets_}, std::move(request)};
+  if (pauses_ > 0) return unread_.push_back(std::move(arrival));
+  admit(std::move(arrival));
+  advance();
+}
+
+void Memory::admit(Arrival arrival) {
+  const auto& ops = arrival.request.ops;
+  if (!std::all_of(ops.begin(), ops.end(), is_routine)) {
+    in_service_.emplace(arrival.from.route, arrival.request);
+  }
+  host_->receive(arrival.from, std::move(arrival.request), stage_.now());
+  if (host_->counters().max_remote_accessors > memory::kMaxRemoteAccessors) {
+    stage_.fail("accessors", "m{} has {} remote accessors", id_,
+                host_->counters().max_remote_accessors);
+  }
+}
+
+void Memory::advance() {
+  if (!running() || pauses_ > 0) return;
+  // Going piece by piece is costly, and pointless unless a space is involved.
+  const Duration piece_delay = stage_.plan.weather.piece_delay;
+  const bool dawdle = piece_delay > 0ns && !in_service_.empty() && stage_.dice.chance(0.85);
+  Instant due = host_->advance(stage_.now(), dawdle ? stage_.dice.between(1, 8) : UINT64_MAX);
+  if (host_->dead()) {
+    stage_.count("writes torn by a crash");
+    return die(Death::kKilled);
+  }
+
+  if (disk_.store.sync_wanted() && !disk_full_ && !std::exchange(syncing_, true)) {
+    stage_.scheduler.after(stage_.dice.across(20us, 500us), [this] {
+      syncing_ = false;
+      if (running()) disk_.store.finish_sync();
+      advance();
+    });
+  }
+  due = std::max(due, stage_.now() + piece_delay);
+  if (due >= next_advance_) return;
+  next_advance_ = due;
+  stage_.scheduler.at(due, [this] {
+    if (next_advance_ != stage_.now()) return;
+    next_advance_ = kNever;
+    advance();
+  });
+}
+
+void Memory::answer(memory::Sender to, memory::Reply reply) {
+  if (const auto served = in_service_.extract(to.route)) {
+    for (size_t i = 0; i < reply.completions.size(); ++i) {
+      const memory::Verb& verb = served.mapped().ops[i].verb;
+      if (stage_.verbose()) {
+        const std::string text = describe(verb, reply.completions[i]);
+        if (!text.empty()) stage_.note("    m{} for p{}: {}", id_, to.server, text);
+      }
+      const auto* write = std::get_if<memory::Write>(&verb);
+      if (write && write->guard && reply.completions[i].status == memory::Status::kOk) {
+        pod_.hooks.acknowledging(id_, *write);
+      }
+    }
+  }
+  pod_.carry(id_, to.server, to.route >> kTicketBits, std::move(reply));
+}
+
+}  // namespace tenure::sim

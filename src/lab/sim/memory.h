@@ -1,0 +1,98 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+#include <memory>
+#include <span>
+
+#include "lab/sim/stage.h"
+#include "memory/host.h"
+#include "memory/ram_store.h"
+
+namespace tenure::sim {
+
+class Pod;
+
+enum class Death : uint8_t {
+  kKilled,    // The machine lives on, and with it the witness and all that was written.
+  kPowerCut,  // The witness is lost, and some of what was not synced.
+  kShutDown,  // The witness is lost after a clean stop.
+};
+
+// One server's memory: the real Host, and a stand-in for its disk and its witness.
+class Memory {
+ public:
+  Memory(Pod& pod, ServerId id, std::span<const Incarnation> incarnations);
+
+  ServerId id() const { return id_; }
+  bool running() const { return host_ != nullptr; }
+  const memory::RamStore& store() const { return disk_.store; }
+  Incarnation incarnation() const { return disk_.identity.incarnation; }
+  // Whether one of its incarnations may stand in for an earlier one, as far as anyone could tell.
+  bool inherited(Incarnation forebear, Incarnation heir) const;
+  // Rises whenever a fault destroys some of what it stores.
+  uint64_t losses() const { return losses_; }
+  // Whether it has ever suffered damage that only a scrub can find.
+  bool rotten() const { return rotten_; }
+  bool has_witness() const { return witness_.has_value(); }
+
+  void start(Back back);
+  void die(Death death);
+  void pause() { ++pauses_; }
+  void resume();
+  void tear_next_write();
+  void set_disk_full(bool full);
+  // Flips a bit somewhere in a log.
+  void rot() { damage(memory::Region::kLog); }
+  // Takes the copy that Back::kOld puts back.
+  void copy_disk() { old_disk_ = disk_; }
+
+  // Adds what the host has counted to the tally, once, when the host or the run ends.
+  void hand_in_counters();
+
+  // The reply goes to that life of the process only.
+  void receive(ServerId from, uint64_t life, memory::Request request);
+
+ private:
+  struct Disk {
+    memory::RamStore store;
+    memory::Identity identity;
+    memory::Condition condition = memory::Condition::kSound;
+    bool complete = false;
+  };
+  struct Arrival {
+    memory::Sender from;
+    memory::Request request;
+  };
+
+  Disk blank_disk() const;
+  void tamper(Back back);
+  void damage(memory::Region region);
+  void run_host();
+  void admit(Arrival arrival);
+  void advance();
+  void answer(memory::Sender to, memory::Reply reply);
+
+  Pod& pod_;
+  Stage& stage_;
+  ServerId id_;
+  Disk disk_;
+  std::optional<Disk> old_disk_;
+  std::optional<memory::Evidence::Witness> witness_;
+  std::map<Incarnation, Incarnation> parents_;  // Kept apart from the host's own idea of them.
+  bool disk_full_ = false;
+  bool rotten_ = false;
+  uint64_t losses_ = 0;
+
+  std::unique_ptr<memory::Host> host_;
+  uint32_t pauses_ = 0;
+  std::vector<Arrival> unread_;
+  Instant next_advance_ = kNever;
+  bool syncing_ = false;
+  // Copies of the requests in the host that deal with a space, by route, to pair with the replies.
+  absl::flat_hash_map<uint64_t, memory::Request> in_service_;
+  uint32_t tickets_ = 0;
+};
+
+}  // namespace tenure::sim

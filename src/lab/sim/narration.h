@@ -1,0 +1,21 @@
+// The words of a trace.
+#pragma once
+
+#include <string>
+
+#include "memory/verbs.h"
+#include "pod/calls.h"
+#include "pod/world.h"
+
+namespace tenure::sim {
+
+std::string_view name(Event event);
+std::string_view name(pod::Outcome outcome);
+std::string_view name(memory::Origin origin);
+
+// The first four hexadecimal digits.
+std::string brief(Incarnation incarnation);
+// Empty for heartbeats and the like, which would drown everything else.
+std::string describe(const memory::Verb& verb, const memory::Completion& completion);
+
+}  // namespace tenure::sim

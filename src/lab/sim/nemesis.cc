@@ -1,0 +1,245 @@
+#include "lab/sim/nemesis.h"
+
+#include <algorithm>
+
+namespace tenure::sim {
+
+void Nemesis::begin_storm() {
+  storming_ = true;
+  pod_.wire.set_stormy(true);
+  const Storm& storm = stage_.plan.storm;
+  if (std::count(storm.backs.begin(), storm.backs.end(), Back::kOld) > 0) {
+    for (Memory& memory : pod_.memories) {
+      memory.copy_disk();
+      stage_.scheduler.after(dice_.between(0ns, storm.length), [&] { memory.copy_disk(); });
+    }
+  }
+  strike_at_random();
+}
+
+void Nemesis::end_storm() {
+  storming_ = false;
+  pod_.wire.set_stormy(false);
+  for (const auto& [number, undo] : std::exchange(undos_, {})) undo();
+  stage_.note("the storm is over");
+
+  const Storm& storm = stage_.plan.storm;
+  for (const ServerId id : dice_.sample(pod_.servers(), storm.processes_left_dead)) {
+    pod_.process(id).crash();
+  }
+  for (const ServerId id : dice_.sample(pod_.servers(), storm.memories_left_dead)) {
+    pod_.memory(id).die(Death::kKilled);
+  }
+  if (storm.processes_left_dead + 1 == pod_.processes.size()) stage_.count("ends with one process");
+}
+
+void Nemesis::strike_at_random() {
+  stage_.scheduler.after(dice_.between(0ns, 2 * stage_.plan.storm.mean_gap), [this] {
+    if (!storming_) return;
+    const Aim aim = random_aim();
+    strike(dice_.among(stage_.plan.storm.faults), aim);
+    strike_at_random();
+  });
+}
+
+Nemesis::Aim Nemesis::random_aim() {
+  const pod::Layout& layout = stage_.layout;
+  const GroupId group(dice_.below(layout.groups()));
+  return {dice_.chance(0.6) ? last_contender_ : pod_.any_process().id(),
+          dice_.chance(0.7) ? dice_.among(layout.first_memories(group))
+                            : dice_.among(layout.servers_in(layout.cell_of(group)))};
+}
+
+void Nemesis::cue(Cue cue, ServerId process, std::optional<ServerId> memory) {
+  if (cue == Cue::kBallot) last_contender_ = process;
+  const Storm& storm = stage_.plan.storm;
+  if (!storming_ || aimed_ == storm.most_aimed ||
+      std::count(storm.cues.begin(), storm.cues.end(), cue) == 0) {
+    return;
+  }
+  // Records come in every epoch, and would use up the faults before any rarer moment came.
+  const bool common = cue == Cue::kRecord || cue == Cue::kDecided;
+  if (!dice_.chance(common ? storm.cue_chance / 8 : storm.cue_chance)) return;
+
+  ++aimed_;
+  stage_.count(fmt::format("aimed at: {}", name(cue)));
+  stage_.note("p{} is at \"{}\"", process, name(cue));
+  const Aim aim{process, memory && dice_.chance(0.7) ? *memory : random_aim().memory};
+  const Fault fault = dice_.among(storm.faults);
+  if (dice_.chance(0.6)) return strike(fault, aim);
+  const Weather& weather = stage_.plan.weather;
+  stage_.scheduler.after(dice_.between(0ns, 2 * weather.memory_delay + weather.step_delay),
+                         [=, this] {
+                           if (storming_) strike(fault, aim);
+                         });
+}
+
+void Nemesis::strike(Fault fault, Aim aim) {
+  stage_.count(fmt::format("fault: {}", name(fault)));
+  stage_.note("FAULT {} (p{}, m{})", name(fault), aim.process, aim.memory);
+  Memory& memory = pod_.memory(aim.memory);
+  switch (fault) {
+    case Fault::kKillProcess:
+      return kill_process(aim.process);
+    case Fault::kPauseProcess:
+      return pause_process(aim.process);
+    case Fault::kHoldWrites:
+      return hold_writes(aim.process);
+    case Fault::kKillMemory:
+      return kill_memory(aim.memory, Death::kKilled);
+    case Fault::kStopMemory:
+      return kill_memory(aim.memory, Death::kShutDown);
+    case Fault::kPauseMemory:
+      memory.pause();
+      return undo_later([&memory] { memory.resume(); });
+    case Fault::kTearWrite:
+      return tear_write(aim.memory);
+    case Fault::kPowerCut:
+      return cut_power(with_company(dice_.among({aim.process, aim.memory})));
+    case Fault::kBlackout:
+      return cut_power(pod_.servers());
+    case Fault::kMassacre:
+      for (const ServerId id : dice_.sample(pod_.servers(), pod_.processes.size() - 1)) {
+        kill_process(id);
+      }
+      return;
+    case Fault::kFullDisk:
+      memory.set_disk_full(true);
+      return undo_later([&memory] { memory.set_disk_full(false); });
+    case Fault::kRot:
+      if (may_wipe()) memory.rot();
+      return;
+    case Fault::kCut:
+      return cut(dice_.among({aim.process, aim.process, aim.memory}));
+    case Fault::kSlow: {
+      const ServerId id = dice_.among({aim.process, aim.memory});
+      pod_.wire.slow(id, dice_.across(200us, 2 * stage_.plan.tuning.timeout));
+      return undo_later([this, id] { pod_.wire.slow(id, 0ns); });
+    }
+    case Fault::kSkew:
+      return skew(aim.process);
+    case Fault::kRecovery:
+      return pod_.recover(GroupId(dice_.below(stage_.layout.groups())));
+  }
+}
+
+void Nemesis::undo_later(Undo undo) {
+  const Duration timeout = stage_.plan.tuning.timeout;
+  const Duration length =
+      dice_.chance(0.25) ? dice_.across(100us, timeout) : dice_.between(timeout, 5 * timeout);
+  undos_.emplace(++undos_given_, std::move(undo));
+  stage_.scheduler.after(length, [this, number = undos_given_] {
+    if (const auto due = undos_.extract(number)) due.mapped()();
+  });
+}
+
+// The server alone, with its rack, with its cell, or with others at random.
+std::vector<ServerId> Nemesis::with_company(ServerId server) {
+  const pod::Layout& layout = stage_.layout;
+  const uint32_t kind = dice_.below(6);
+  std::vector<ServerId> company = pod_.servers();
+  std::erase_if(company, [&](ServerId other) {
+    return other != server && !(kind == 0 && layout.rack_of(other) == layout.rack_of(server)) &&
+           !(kind == 1 && layout.cell_of(other) == layout.cell_of(server)) &&
+           !((kind == 2 || kind == 3) && dice_.chance(0.35));
+  });
+  return company;
+}
+
+void Nemesis::kill_process(ServerId id) {
+  Process& process = pod_.process(id);
+  if (!process.running()) return;
+  process.crash();
+  undo_later([&process] { process.start(); });
+}
+
+void Nemesis::pause_process(ServerId id) {
+  Process& process = pod_.process(id);
+  process.pause();
+  undo_later([this, &process] {
+    stage_.note("p{} resumes", process.id());
+    process.resume();
+  });
+}
+
+// The writes may land before the process resumes, long after, or in another life of it.
+void Nemesis::hold_writes(ServerId id) {
+  Process& process = pod_.process(id);
+  process.hold_writes();
+  dice_.chance(0.3) ? kill_process(id) : pause_process(id);
+  undo_later([this, &process] {
+    if (!process.release_writes()) return;
+    stage_.note("the held writes of p{} go on", process.id());
+    stage_.count("held writes landed late");
+  });
+}
+
+void Nemesis::kill_memory(ServerId id, Death death) {
+  pod_.memory(id).die(death);
+  undo_later([this, id] { revive_memory(id); });
+}
+
+void Nemesis::revive_memory(ServerId id) {
+  Memory& memory = pod_.memory(id);
+  if (memory.running()) return;
+  Back back = dice_.among(stage_.plan.storm.backs);
+  if (back != Back::kIntact && !may_wipe()) back = Back::kIntact;
+  if (back == Back::kOld && !memory.has_witness()) {
+    // Nothing can detect this, so the promises hold only while it is done to a minority.
+    if (rolled_back_unseen_.size() < stage_.plan.shape.replicas / 2) rolled_back_unseen_.insert(id);
+    if (!rolled_back_unseen_.contains(id)) back = Back::kIntact;
+  }
+  stage_.count(fmt::format("memory back: {}", name(back)));
+  memory.start(back);
+}
+
+// Whether or not it has caught a write by then, the host is restarted.
+void Nemesis::tear_write(ServerId id) {
+  pod_.memory(id).tear_next_write();
+  undo_later([this, id] {
+    pod_.memory(id).die(Death::kKilled);
+    revive_memory(id);
+  });
+}
+
+void Nemesis::cut_power(const std::vector<ServerId>& servers) {
+  for (const ServerId id : servers) {
+    kill_process(id);
+    kill_memory(id, Death::kPowerCut);
+  }
+}
+
+void Nemesis::cut(ServerId id) {
+  const uint32_t links = dice_.below(3);
+  Cut cut{std::vector<bool>(pod_.processes.size()), links != 0, links != 1, dice_.chance(0.35)};
+  const std::vector<ServerId> picked = with_company(id);
+  for (const ServerId server : picked) cut.picked[server.value] = true;
+  if (dice_.chance(0.3)) cut.picked.flip();
+  stage_.note("cut around {}: messages {}, memory {}, one way {}, picked {}",
+              fmt::join(picked, ","), cut.messages, cut.memory, cut.one_way,
+              bool{cut.picked[id.value]});
+  undo_later([this, handle = pod_.wire.cut(std::move(cut))] {
+    stage_.note("a cut heals");
+    pod_.wire.heal(handle);
+  });
+}
+
+// One clock at most is ever wrong, so that its neighbours can outvote it.
+void Nemesis::skew(ServerId id) {
+  if (!skewed_) skewed_ = id;
+  Process& process = pod_.process(*skewed_);
+  const Duration size = dice_.across(1ms, 8 * stage_.plan.tuning.timeout);
+  const Duration by = dice_.chance(0.6) ? size : -size;
+  stage_.note("the clock of p{} is off by {:.1f} ms", process.id(), by / 1.0ms);
+  process.skew(by);
+  // A running process can see that its clock has jumped. One that starts cannot.
+  if (process.running() && dice_.chance(0.7)) {
+    process.crash();
+    stage_.scheduler.after(0ns, [&process] { process.start(); });
+  }
+  undo_later([&process] { process.skew(0ns); });
+}
+
+bool Nemesis::may_wipe() { return wipes_++ < stage_.plan.storm.most_wipes; }
+
+}  // namespace tenure::sim

@@ -1,0 +1,163 @@
+#include "lab/sim/plan.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+
+#include "lab/sim/dice.h"
+
+namespace tenure::sim {
+namespace {
+
+constexpr std::array kFaultNames = {
+    "kill process", "pause process", "hold writes", "kill memory", "stop memory",
+    "pause memory", "tear write",    "power cut",   "blackout",    "all but one dead",
+    "full disk",    "rot",           "cut",         "slow",        "skew",
+    "recovery"};
+constexpr std::array kCueNames = {"ballot", "grant",  "takeover read", "rewrite", "record",
+                                  "change", "refill", "decided",       "rescue"};
+constexpr std::array kBackNames = {"intact", "empty", "old", "corrupt"};
+
+// Any time will do, but not one whose arithmetic is the same as that of zero.
+constexpr WallTime kGenesis{1'800'000'000s + 123'456'789ns};
+
+// At least one of the enum's values, and each with the given chance.
+template <typename Enum>
+std::vector<Enum> some_of(Dice& dice, size_t values, double chance) {
+  std::vector<Enum> chosen{static_cast<Enum>(dice.below(values))};
+  for (size_t value = 0; value < values; ++value) {
+    if (dice.chance(chance)) chosen.push_back(static_cast<Enum>(value));
+  }
+  return chosen;
+}
+
+std::vector<RackId> stripe(uint32_t servers, uint32_t racks) {
+  std::vector<RackId> of_server;
+  for (uint32_t i = 0; i < servers; ++i) of_server.emplace_back(i % racks);
+  return of_server;
+}
+
+// Most pods are small, because a run's cost grows with the square of the cell.
+uint32_t draw_servers(Dice& dice) {
+  const double size = dice.fraction();
+  if (size < 0.62) return dice.between(3, 5);
+  if (size < 0.85) return dice.between(6, 8);
+  return size < 0.97 ? dice.between(9, 12) : dice.between(13, 20);
+}
+
+void draw_shape(Dice& dice, pod::Shape& shape) {
+  const uint32_t servers = shape.racks.size();
+  const uint32_t racks = dice.between(1, std::min(servers, 6U));
+  shape.racks = stripe(servers, racks);
+  do shape.replicas = dice.among({3U, 3U, 5U, 5U, 7U});
+  while (shape.replicas > servers);
+  // There are no more groups than shards, so few shards make few groups.
+  shape.shards = dice.chance(0.7) ? dice.between(1, 3) : dice.between(4, 3 * servers);
+  shape.candidates = dice.chance(0.6) ? 0 : dice.between(1, racks);
+  shape.groups_per_server = dice.chance(0.9) ? 1 : 2;
+  shape.epoch = dice.among({5ms, 10ms, 10ms, 20ms, 40ms});
+}
+
+void draw_tuning(Dice& dice, pod::Tuning& tuning) {
+  tuning.timeout = tuning.heartbeat * dice.between(3, 4);
+  tuning.roll_call = dice.chance(0.5);
+  tuning.leaders_per_cell = dice.among({1U, 1U, 2U, 8U});
+  tuning.patience = tuning.timeout * dice.between(3, 6);
+  tuning.replace_after = dice.chance(0.4) ? 1h : tuning.timeout * dice.between(1, 4);
+  tuning.scrub_pause = dice.chance(0.5) ? 1h : tuning.heartbeat * dice.between(1, 3);
+  tuning.checkpoint_bytes = dice.among({1U, 200U, 600U, 16'000U});
+}
+
+Weather draw_weather(Dice& dice) {
+  Weather weather;
+  weather.memory_delay = dice.across(2us, 500us);
+  weather.message_delay = dice.across(20us, 500us);
+  weather.permission_delay = dice.across(2us, 1000us);
+  weather.step_delay = dice.across(20us, 500us);
+  if (dice.chance(0.5)) weather.piece_delay = dice.across(1us, 50us);
+  weather.piece_bytes = dice.among({16U, 40U, 128U});
+  if (dice.chance(0.3)) weather.loss = dice.among({0.003, 0.02, 0.1});
+  if (dice.chance(0.3)) weather.repeats = dice.among({0.01, 0.1});
+  if (dice.chance(0.4)) weather.stragglers = dice.among({0.003, 0.02, 0.1});
+  weather.overtaking = dice.chance(0.5);
+  return weather;
+}
+
+Storm draw_storm(Dice& dice, const Plan& plan) {
+  const uint32_t servers = plan.shape.racks.size();
+  Storm storm;
+  storm.length = plan.tuning.timeout * dice.between(4, 16);
+  storm.mean_gap = storm.length / dice.between(1, 12);
+  storm.faults = some_of<Fault>(dice, kFaultNames.size(), dice.among({0.1, 0.2, 0.5}));
+  storm.backs = some_of<Back>(dice, kBackNames.size(), 0.4);
+  storm.cues = some_of<Cue>(dice, kCueNames.size(), 0.3);
+  storm.cue_chance = dice.among({0.03, 0.15, 0.5});
+  storm.most_aimed = dice.between(0, 12);
+  storm.most_wipes = dice.among({1U, 2U, 3U, 20U});
+  if (dice.chance(0.3)) {
+    storm.processes_left_dead = dice.chance(0.5) ? servers - 1 : dice.between(1, servers - 1);
+  }
+  if (dice.chance(0.2)) storm.memories_left_dead = dice.between(1, plan.shape.replicas / 2 + 1);
+  return storm;
+}
+
+template <typename Enum>
+std::string names(const std::vector<Enum>& values) {
+  std::vector<std::string_view> words;
+  for (const Enum value : values) words.push_back(name(value));
+  return fmt::format("{}", fmt::join(words, ", "));
+}
+
+double ms(Duration duration) { return duration / 1.0ms; }
+
+}  // namespace
+
+std::string_view name(Fault fault) { return kFaultNames[static_cast<size_t>(fault)]; }
+std::string_view name(Cue cue) { return kCueNames[static_cast<size_t>(cue)]; }
+std::string_view name(Back back) { return kBackNames[static_cast<size_t>(back)]; }
+
+Plan calm_plan(uint64_t seed, uint32_t servers, uint32_t replicas, uint32_t shards) {
+  Plan plan{.seed = seed};
+  plan.shape.pod = PodId(mix(seed + 1));
+  plan.shape.racks = stripe(servers, 6);
+  plan.shape.replicas = replicas;
+  plan.shape.shards = shards;
+  plan.shape.genesis = kGenesis;
+  return plan;
+}
+
+Plan draw_plan(uint64_t seed, std::optional<uint32_t> servers) {
+  Dice dice(seed);
+  const uint32_t drawn_servers = draw_servers(dice);
+  Plan plan = calm_plan(seed, servers.value_or(drawn_servers), 3, 1);
+  draw_shape(dice, plan.shape);
+  draw_tuning(dice, plan.tuning);
+  plan.sync_writes = dice.chance(0.5);
+  plan.weather = draw_weather(dice);
+  plan.storm = draw_storm(dice, plan);
+  plan.load = {.calls_per_epoch = dice.between(1, 6),
+               .at_once_share = dice.among({0.0, 0.3, 0.9}),
+               .watchers = dice.between(0, 2)};
+  return plan;
+}
+
+std::string describe(const Plan& plan) {
+  const auto& [seed, shape, tuning, sync_writes, weather, storm, load] = plan;
+  return fmt::format(
+      "seed {}: {} servers, {} replicas, {} shards, {} candidates, epoch {:g} ms, durability {}\n"
+      "tuning: heartbeat {:g} ms, timeout {:g} ms, roll call {}, {} leaders a cell, replace after "
+      "{:g} ms, scrub pause {:g} ms, checkpoint {} bytes\n"
+      "weather: memory {:.3f} ms, message {:.3f} ms, step {:.3f} ms, loss {}, repeats {}, "
+      "stragglers {}, overtaking {}\n"
+      "storm: {:g} ms of {}; back {}; aimed at {}; leaves {} processes and {} memories dead",
+      seed, shape.racks.size(), shape.replicas, shape.shards, shape.candidates, ms(shape.epoch),
+      sync_writes ? "disk" : "memory", ms(tuning.heartbeat), ms(tuning.timeout), tuning.roll_call,
+      tuning.leaders_per_cell, ms(tuning.replace_after), ms(tuning.scrub_pause),
+      tuning.checkpoint_bytes, ms(weather.memory_delay), ms(weather.message_delay),
+      ms(weather.step_delay), weather.loss, weather.repeats, weather.stragglers, weather.overtaking,
+      ms(storm.length), names(storm.faults), names(storm.backs), names(storm.cues),
+      storm.processes_left_dead, storm.memories_left_dead);
+}
+
+}  // namespace tenure::sim

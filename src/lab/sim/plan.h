@@ -1,0 +1,102 @@
+// What a seed draws before its run begins. Each seed leaves most features out and turns a few up,
+// which reaches further than always mixing everything (swarm testing).
+#pragma once
+
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "pod/settings.h"
+
+namespace tenure::sim {
+
+enum class Fault : uint8_t {
+  kKillProcess,
+  kPauseProcess,
+  kHoldWrites,  // Its next writes stay in the fabric while it is paused, and land late.
+  kKillMemory,
+  kStopMemory,  // Cleanly, with its machine: the witness is lost and the files are sound.
+  kPauseMemory,
+  kTearWrite,  // A host dies part of the way through a write.
+  kPowerCut,   // Of some servers.
+  kBlackout,   // Of every server.
+  kMassacre,   // All processes die but one.
+  kFullDisk,
+  kRot,
+  kCut,
+  kSlow,
+  kSkew,
+  kRecovery,  // An operator confirms `tenure recover`, whether or not it is needed.
+};
+
+// A moment of the protocol at which a fault can be aimed.
+enum class Cue : uint8_t {
+  kBallot,
+  kGrant,
+  kTakeoverRead,
+  kRewrite,  // The first record that a process posts under a new ballot.
+  kRecord,
+  kChange,  // A record that changes the members.
+  kRefill,  // A write to a memory that has no vote.
+  kDecided,
+  kRescue,  // Attaching to a memory of another cell.
+};
+
+// What a host finds on its disk when it starts again.
+enum class Back : uint8_t { kIntact, kEmpty, kOld, kCorrupt };
+
+std::string_view name(Fault fault);
+std::string_view name(Cue cue);
+std::string_view name(Back back);
+
+// How the fabric and the machines behave. Only the usual delays outlast the storm.
+struct Weather {
+  Duration memory_delay = 2us;  // Each of these is the most; the least is half.
+  Duration message_delay = 20us;
+  Duration permission_delay = 10us;
+  Duration step_delay = 50us;  // From an event until its process runs.
+  Duration piece_delay{};      // Between the pieces of one write.
+  uint32_t piece_bytes = 4096;
+  double loss = 0;
+  double repeats = 0;
+  double stragglers = 0;    // Late by up to a few timeouts.
+  bool overtaking = false;  // Whether stragglers are passed by what was sent after them.
+};
+
+struct Storm {
+  Duration length{};
+  Duration mean_gap{};        // Between faults at random.
+  std::vector<Fault> faults;  // A fault may be listed twice, to make it likelier.
+  std::vector<Back> backs;
+  std::vector<Cue> cues;
+  double cue_chance = 0;  // That a cue draws a fault.
+  uint32_t most_aimed = 0;
+  uint32_t most_wipes = 0;  // Faults that cost a memory some of its contents.
+  uint32_t processes_left_dead = 0;
+  uint32_t memories_left_dead = 0;
+};
+
+struct Load {
+  uint32_t calls_per_epoch = 0;
+  double at_once_share = 0;
+  uint32_t watchers = 0;
+};
+
+struct Plan {
+  uint64_t seed = 0;
+  pod::Shape shape;
+  pod::Tuning tuning;
+  bool sync_writes = false;  // durability = "disk".
+  Weather weather;
+  Storm storm;
+  Load load;
+};
+
+// A pod with no faults and no load, for tests that bring their own.
+Plan calm_plan(uint64_t seed, uint32_t servers, uint32_t replicas, uint32_t shards);
+// With `servers` left out, the seed chooses that too.
+Plan draw_plan(uint64_t seed, std::optional<uint32_t> servers = {});
+
+std::string describe(const Plan& plan);
+
+}  // namespace tenure::sim

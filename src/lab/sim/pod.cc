@@ -1,0 +1,64 @@
+#include "lab/sim/pod.h"
+
+namespace tenure::sim {
+
+Pod::Pod(Stage& own_stage) : stage(own_stage), wire(own_stage) {
+  std::vector<Incarnation> incarnations(stage.layout.servers());
+  for (Incarnation& incarnation : incarnations) incarnation = Incarnation(stage.dice.next() | 1);
+  for (const ServerId id : servers()) {
+    memories.emplace_back(*this, id, incarnations);
+    processes.emplace_back(*this, id).start();
+  }
+}
+
+std::vector<ServerId> Pod::servers() const {
+  std::vector<ServerId> ids;
+  for (ServerId id; id.value < stage.layout.servers(); ++id) ids.push_back(id);
+  return ids;
+}
+
+Process& Pod::any_process() {
+  const size_t first = stage.dice.below(processes.size());
+  for (size_t i = 0; i < processes.size(); ++i) {
+    if (Process& next = processes[(first + i) % processes.size()]; next.running()) return next;
+  }
+  return processes[first];
+}
+
+void Pod::recover(GroupId group) {
+  any_process().call([this, group](pod::Node& node) {
+    std::ignore = node.recover({group, true}, [this, group](const pod::Recovery& recovery) {
+      stage.note("recovery of g{}: {}: {}", group, recovery.done ? "done" : "not done",
+                 recovery.detail);
+      if (recovery.done) stage.count("recovered by an operator");
+    });
+  });
+}
+
+// A message may reach a later life of the process than the one that it was meant for.
+void Pod::carry(Traffic traffic, ServerId from, ServerId to, Bytes message) {
+  ++volume_.messages;
+  stage.absorb(checksum(message, 0));
+  wire.carry(traffic, from, to, [this, from, to, message = std::move(message)]() mutable {
+    process(to).receive(from, std::move(message));
+  });
+}
+
+void Pod::carry(ServerId from, uint64_t life, ServerId to, memory::Request request) {
+  ++volume_.requests;
+  stage.absorb(request.ops.size());
+  wire.carry(Traffic::kRequest, from, to,
+             [this, from, life, to, request = std::move(request)]() mutable {
+               memory(to).receive(from, life, std::move(request));
+             });
+}
+
+void Pod::carry(ServerId from, ServerId to, uint64_t life, memory::Reply reply) {
+  for (const auto& completion : reply.completions) volume_.reply_bytes += completion.data.size();
+  stage.absorb(volume_.reply_bytes);
+  wire.carry(Traffic::kReply, from, to, [this, from, to, life, reply = std::move(reply)]() mutable {
+    if (process(to).life() == life) process(to).receive(from, std::move(reply));
+  });
+}
+
+}  // namespace tenure::sim

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+
+#include "lab/sim/memory.h"
+#include "lab/sim/process.h"
+#include "lab/sim/wire.h"
+
+namespace tenure::sim {
+
+// Where the checks and the faults look into a pod. Each runs in the middle of a step.
+struct Hooks {
+  // Before the request leaves.
+  std::function<void(ServerId process, ServerId memory, const memory::Request&)> posting =
+      [](auto&&...) {};
+  // A host is about to say that this guarded write has landed.
+  std::function<void(ServerId memory, const memory::Write&)> acknowledging = [](auto&&...) {};
+  std::function<void(ServerId process, Event, GroupId)> event = [](auto&&...) {};
+};
+
+// The servers of one run, formatted and started, and the wire between them.
+class Pod {
+ public:
+  explicit Pod(Stage& stage);
+
+  Stage& stage;
+  Wire wire;
+  Hooks hooks;
+  // The most that any process's wall clock has been off, each way.
+  struct {
+    Duration ahead{};
+    Duration behind{};
+  } clock_error;
+  uint64_t ballots = 0;  // Taken so far.
+  std::deque<Process> processes;
+  std::deque<Memory> memories;
+
+  Process& process(ServerId id) { return processes[id.value]; }
+  Memory& memory(ServerId id) { return memories[id.value]; }
+  std::vector<ServerId> servers() const;
+  // A running one, if there is any.
+  Process& any_process();
+
+  // What an operator does with `tenure recover`.
+  void recover(GroupId group);
+
+  void carry(Traffic traffic, ServerId from, ServerId to, Bytes message);
+  void carry(ServerId from, uint64_t life, ServerId memory, memory::Request request);
+  void carry(ServerId memory, ServerId to, uint64_t life, memory::Reply reply);
+
+  struct Volume {
+    uint64_t requests = 0;
+    uint64_t reply_bytes = 0;
+    uint64_t messages = 0;
+  };
+  const Volume& volume() const { return volume_; }
+
+ private:
+  Volume volume_;
+};
+
+}  // namespace tenure::sim

@@ -1,0 +1,144 @@
+#include "lab/sim/process.h"
+
+#include <algorithm>
+
+#include "base/check.h"
+#include "base/overloaded.h"
+#include "lab/sim/narration.h"
+#include "lab/sim/pod.h"
+
+namespace tenure::sim {
+namespace {
+
+// A Node that asks this often in a row to be run again at once would burn a core.
+constexpr uint32_t kMostRestlessSteps = 200;
+
+bool writes_under_grant(const memory::Op& op) {
+  const auto* write = std::get_if<memory::Write>(&op.verb);
+  return write && write->guard;
+}
+
+}  // namespace
+
+Process::Process(Pod& pod, ServerId id) : pod_(pod), stage_(pod.stage), id_(id) {}
+
+Now Process::clocks() const { return {stage_.now() + uptime_at_genesis_, stage_.wall() + skew_}; }
+
+void Process::start() {
+  if (running_) return;
+  TENURE_CHECK(!stepping_);
+  stage_.note("p{} starts", id_);
+  running_ = true;
+  ++life_;
+  uptime_at_genesis_ = stage_.dice.across(1ms, 1000h);
+  node_ = std::make_unique<pod::Node>(stage_.layout, stage_.plan.tuning, id_, stage_.dice.next(),
+                                      clocks(), static_cast<Network&>(*this),
+                                      static_cast<Observer&>(*this));
+  wake_after(stage_.now());
+}
+
+void Process::crash() {
+  if (!running_) return;
+  stage_.note("p{} dies", id_);
+  running_ = false;
+  ++life_;
+  inbox_.clear();
+  next_step_ = kNever;
+  if (!stepping_) node_.reset();
+}
+
+void Process::resume() {
+  if (--pauses_ == 0 && running_) wake_after(stage_.now());
+}
+
+void Process::skew(Duration by) {
+  skew_ = by;
+  pod_.clock_error = {std::max(pod_.clock_error.ahead, by), std::max(pod_.clock_error.behind, -by)};
+}
+
+void Process::enqueue(Input input) {
+  if (!running_) return;
+  inbox_.push_back(std::move(input));
+  if (inbox_.size() == 1) wake_after(stage_.now());
+}
+
+void Process::wake_after(Instant due) {
+  if (due >= next_step_) return;
+  const Duration most = stage_.plan.weather.step_delay;
+  const Instant when = std::max(due, stage_.now()) + stage_.dice.between(most / 2, most);
+  if (when >= next_step_) return;
+  next_step_ = when;
+  stage_.scheduler.at(when, [this] {
+    if (next_step_ != stage_.now()) return;
+    next_step_ = kNever;
+    if (live()) step();
+  });
+}
+
+void Process::step() {
+  stepping_ = true;
+  std::vector<Input> inputs = std::exchange(inbox_, {});
+  node_->begin_step(clocks());
+  for (Input& input : inputs) {
+    std::visit(Overloaded{
+                   [&](Message& message) { node_->on_message(message.from, message.bytes); },
+                   [&](Answer& answer) { node_->on_reply(answer.from, std::move(answer.reply)); },
+                   [&](Call& call) { call(*node_); },
+               },
+               input);
+  }
+  const Instant due = node_->end_step();
+  stepping_ = false;
+  if (!running_) return node_.reset();
+
+  restless_steps_ = inputs.empty() && due <= clocks().instant ? restless_steps_ + 1 : 0;
+  if (restless_steps_ > kMostRestlessSteps) stage_.fail("spin", "p{} never sleeps", id_);
+  if (due != kNever) wake_after(due - uptime_at_genesis_);
+}
+
+void Process::post(ServerId memory, memory::Request request) {
+  if (running_) pod_.hooks.posting(id_, memory, request);
+  if (!running_) return;
+  if (holding_ && should_hold(memory, request)) {
+    held_.push_back({memory, life_, std::move(request)});
+  } else {
+    pod_.carry(id_, life_, memory, std::move(request));
+  }
+}
+
+bool Process::should_hold(ServerId memory, const memory::Request& request) {
+  const auto same_memory = [&](const Held& held) { return held.memory == memory; };
+  return std::any_of(held_.begin(), held_.end(), same_memory) ||
+         (std::any_of(request.ops.begin(), request.ops.end(), writes_under_grant) &&
+          stage_.dice.chance(0.8));
+}
+
+bool Process::release_writes() {
+  holding_ = false;
+  const bool any = !held_.empty();
+  for (Held& held : std::exchange(held_, {})) {
+    pod_.carry(id_, held.life, held.memory, std::move(held.request));
+  }
+  return any;
+}
+
+void Process::send(ServerId process, Bytes message) {
+  if (running_) pod_.carry(Traffic::kMessage, id_, process, std::move(message));
+}
+
+void Process::signal(ServerId process, Bytes message) {
+  if (message.size() > pod::kMaxSignalBytes) {
+    stage_.fail("signal", "p{} sent a signal of {} bytes", id_, message.size());
+  }
+  if (running_) pod_.carry(Traffic::kSignal, id_, process, std::move(message));
+}
+
+void Process::on_event(Event event, GroupId group, std::string_view detail) {
+  if (!running_) return;
+  stage_.note("p{} g{}: {} {}", id_, group, name(event), detail);
+  stage_.count(name(event));
+  pod_.ballots += event == Event::kBallot;
+  pod_.hooks.event(id_, event, group);
+}
+
+}  // namespace tenure::sim

@@ -1,0 +1,92 @@
+#pragma once
+
+#include <memory>
+#include <variant>
+#include <vector>
+
+#include "lab/sim/stage.h"
+#include "pod/node.h"
+
+namespace tenure::sim {
+
+class Pod;
+
+// One server's process: the real Node, and a stand-in for the operating system around it.
+class Process : pod::Network, pod::Observer {
+ public:
+  using Call = absl::AnyInvocable<void(pod::Node&)>;
+
+  Process(Pod& pod, ServerId id);
+
+  ServerId id() const { return id_; }
+  bool running() const { return running_; }
+  bool live() const { return running_ && pauses_ == 0; }
+  // Changes whenever the process starts or dies.
+  uint64_t life() const { return life_; }
+  // Only while it is running.
+  const pod::Node& node() const { return *node_; }
+  Now clocks() const;
+
+  void start();
+  // In the middle of a step too: then the rest of the step's effects never leave.
+  void crash();
+  // Pauses nest, and outlast a crash.
+  void pause() { ++pauses_; }
+  void resume();
+  void skew(Duration by);
+  // From now on, most requests that write stay in the fabric, and so does all that follows them.
+  void hold_writes() { holding_ = true; }
+  // Returns whether anything had been held.
+  bool release_writes();
+
+  // Each is handled in the next step, and lost if the process dies first.
+  void call(Call call) { enqueue(std::move(call)); }
+  void receive(ServerId from, Bytes message) { enqueue(Message{from, std::move(message)}); }
+  void receive(ServerId from, memory::Reply reply) { enqueue(Answer{from, std::move(reply)}); }
+
+ private:
+  struct Message {
+    ServerId from;
+    Bytes bytes;
+  };
+  struct Answer {
+    ServerId from;
+    memory::Reply reply;
+  };
+  using Input = std::variant<Message, Answer, Call>;
+  struct Held {
+    ServerId memory;
+    uint64_t life;
+    memory::Request request;
+  };
+
+  void post(ServerId memory, memory::Request request) override;
+  void send(ServerId process, Bytes message) override;
+  void signal(ServerId process, Bytes message) override;
+  void on_event(Event event, GroupId group, std::string_view detail) override;
+
+  bool should_hold(ServerId memory, const memory::Request& request);
+  void enqueue(Input input);
+  void wake_after(Instant due);
+  void step();
+
+  Pod& pod_;
+  Stage& stage_;
+  ServerId id_;
+  std::unique_ptr<pod::Node> node_;
+  bool running_ = false;
+  bool stepping_ = false;
+  uint64_t life_ = 0;
+  uint32_t pauses_ = 0;
+  Duration skew_{};
+  Duration uptime_at_genesis_{};  // Keeps the monotonic clocks of two processes unrelated.
+
+  std::vector<Input> inbox_;
+  Instant next_step_ = kNever;
+  uint32_t restless_steps_ = 0;
+
+  bool holding_ = false;
+  std::vector<Held> held_;
+};
+
+}  // namespace tenure::sim

@@ -1,0 +1,85 @@
+#include "lab/sim/simulation.h"
+
+#include "base/check.h"
+#include "lab/sim/examiner.h"
+
+namespace tenure::sim {
+
+Simulation::Simulation(Plan plan, Trace trace)
+    : stage(std::move(plan), std::move(trace)),
+      pod(stage),
+      auditor(pod),
+      clients(pod, auditor),
+      nemesis_(pod),
+      last_ballots_(stage.layout.groups()) {
+  pod.hooks.posting = [this](ServerId process, ServerId memory, const memory::Request& request) {
+    for (const memory::Op& op : request.ops) on_posting(process, memory, op.verb);
+  };
+  pod.hooks.acknowledging = [this](ServerId memory, const memory::Write& write) {
+    auditor.acknowledged(memory, write);
+  };
+  pod.hooks.event = [this](ServerId process, Event event, GroupId) { on_event(process, event); };
+}
+
+void Simulation::on_posting(ServerId process, ServerId memory, const memory::Verb& verb) {
+  const auto cue = [&](Cue moment) { nemesis_.cue(moment, process, memory); };
+  if (std::holds_alternative<memory::Grant>(verb)) {
+    cue(Cue::kGrant);
+  } else if (std::holds_alternative<memory::Attach>(verb)) {
+    if (stage.layout.cell_of(process) != stage.layout.cell_of(memory)) cue(Cue::kRescue);
+  } else if (const auto* read = std::get_if<memory::Read>(&verb)) {
+    if (read->from.region == memory::Region::kBuffer1) cue(Cue::kTakeoverRead);
+  } else if (const auto& write = std::get<memory::Write>(verb); write.guard) {
+    const GroupId group(write.to.space.value);
+    const Proposal* proposal = auditor.posted(write);
+    if (!auditor.chronicle(group).has_vote(memory)) cue(Cue::kRefill);
+    if (!proposal) return;
+    consensus::Ballot& last = last_ballots_[group.value];
+    if (std::exchange(last, proposal->ballot) != last) cue(Cue::kRewrite);
+    cue(proposal->record.before == proposal->record.after ? Cue::kRecord : Cue::kChange);
+  }
+}
+
+void Simulation::on_event(ServerId process, Event event) {
+  if (event == Event::kBallot) {
+    nemesis_.cue(Cue::kBallot, process, {});
+  } else if (event == Event::kRecordDecided) {
+    nemesis_.cue(Cue::kDecided, process, {});
+  }
+}
+
+void Simulation::weather_storm() {
+  clients.start_load();
+  for (uint32_t i = 0; i < stage.plan.load.watchers; ++i) {
+    watchers_.emplace_back(pod, clients, Watcher::Habits::kRandom);
+  }
+  // Some storms begin before the pod has found its feet.
+  stage.scheduler.run_for(stage.plan.tuning.timeout * stage.dice.between(1, 6) / 2);
+  nemesis_.begin_storm();
+  stage.scheduler.run_for(stage.plan.storm.length);
+  nemesis_.end_storm();
+  stage.scheduler.run_for(stage.plan.tuning.timeout);
+}
+
+void Simulation::examine() {
+  clients.stop_load();
+  Examiner(pod, auditor, clients).examine();
+  stage.scheduler.halt();
+}
+
+Verdict run(Plan plan, Trace trace) {
+  Simulation simulation(std::move(plan), std::move(trace));
+  Stage& stage = simulation.stage;
+  try {
+    const ThrowOnFailedCheck throwing;
+    simulation.weather_storm();
+    simulation.examine();
+  } catch (const std::exception& error) {
+    stage.fail("crash", "{}", error.what());
+  }
+  for (Memory& memory : simulation.pod.memories) memory.hand_in_counters();
+  return {stage.plan.seed, stage.failure(), stage.now().time_since_epoch(), stage.digest(),
+          stage.tally()};
+}
+
+}  // namespace tenure::sim

@@ -1,0 +1,45 @@
+#pragma once
+
+#include "lab/sim/nemesis.h"
+#include "lab/sim/watcher.h"
+
+namespace tenure::sim {
+
+// A pod with its clients, its checks and its faults, wired together. Nothing happens until time is
+// made to pass, so a test may script a run of its own.
+class Simulation {
+ public:
+  explicit Simulation(Plan plan, Trace trace = {});
+
+  Stage stage;
+  Pod pod;
+  Auditor auditor;
+  Clients clients;
+
+  // Load and faults, as planned, until the faults have all been undone.
+  void weather_storm();
+  // Stops the load and checks progress. Nothing may follow.
+  void examine();
+
+ private:
+  void on_posting(ServerId process, ServerId memory, const memory::Verb& verb);
+  void on_event(ServerId process, Event event);
+
+  Nemesis nemesis_;
+  std::deque<Watcher> watchers_;
+  std::vector<consensus::Ballot>
+      last_ballots_;  // By group: the last under which a record was posted.
+};
+
+struct Verdict {
+  uint64_t seed = 0;
+  std::optional<Failure> failure;
+  Duration simulated{};
+  uint64_t digest = 0;
+  Tally tally;
+};
+
+// One whole run. The same plan gives the same run.
+Verdict run(Plan plan, Trace trace = {});
+
+}  // namespace tenure::sim

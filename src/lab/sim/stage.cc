@@ -1,0 +1,31 @@
+#include "lab/sim/stage.h"
+
+namespace tenure::sim {
+
+Stage::Stage(Plan drawn, Trace trace)
+    : plan(std::move(drawn)),
+      layout(pod::Layout::make(plan.shape).value()),
+      dice(~plan.seed),
+      trace_(std::move(trace)) {
+  if (trace_.sink) trace_.sink(describe(plan));
+}
+
+void Stage::count(std::string_view what, uint64_t times) {
+  auto entry = tally_.find(what);
+  if (entry == tally_.end()) entry = tally_.emplace(what, 0).first;
+  entry->second += times;
+}
+
+void Stage::write_line(std::string_view text) {
+  const double ms = now().time_since_epoch() / 1.0ms;
+  trace_.sink(fmt::format("{:9.3f} ms  e{:<3} {}", ms, epoch(), text));
+}
+
+void Stage::keep_failure(Failure failure) {
+  if (failure_) return;
+  note("FAILED {}: {}", failure.check, failure.detail);
+  failure_ = std::move(failure);
+  scheduler.halt();
+}
+
+}  // namespace tenure::sim

@@ -1,0 +1,50 @@
+#include "lab/sim/sweep.h"
+
+#include <sched.h>
+
+#include <algorithm>
+#include <mutex>
+#include <thread>
+
+namespace tenure::sim {
+namespace {
+
+uint32_t usable_cores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
+}
+
+}  // namespace
+
+void Summary::add(Verdict verdict) {
+  ++seeds;
+  simulated += verdict.simulated;
+  for (const auto& [what, times] : verdict.tally) tally[what] += times;
+  if (verdict.failure) failures.push_back(std::move(verdict));
+}
+
+Summary sweep(const SweepOptions& options, const std::function<void(const Summary&)>& progress) {
+  std::mutex mutex;
+  Summary summary;
+  uint64_t begun = 0;
+  const auto work = [&] {
+    std::unique_lock lock(mutex);
+    while (begun <= options.last_seed - options.first_seed &&
+           summary.failures.size() < options.most_failures) {
+      const uint64_t seed = options.first_seed + begun++;
+      lock.unlock();
+      Verdict verdict = run(draw_plan(seed, options.servers));
+      lock.lock();
+      summary.add(std::move(verdict));
+      if (progress) progress(summary);
+    }
+  };
+
+  std::vector<std::thread> threads(options.threads > 0 ? options.threads : usable_cores());
+  for (std::thread& thread : threads) thread = std::thread(work);
+  for (std::thread& thread : threads) thread.join();
+  std::ranges::sort(summary.failures, {}, &Verdict::seed);
+  return summary;
+}
+
+}  // namespace tenure::sim

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "lab/sim/simulation.h"
+
+namespace tenure::sim {
+
+struct SweepOptions {
+  uint64_t first_seed = 0;
+  uint64_t last_seed = 0;  // Included.
+  std::optional<uint32_t> servers;
+  uint32_t threads = 0;  // 0: one for each core.
+  // No new seed is begun once this many have failed.
+  size_t most_failures = 20;
+};
+
+struct Summary {
+  uint64_t seeds = 0;
+  Duration simulated{};
+  Tally tally;
+  std::vector<Verdict> failures;  // By seed.
+
+  void add(Verdict verdict);
+};
+
+// Runs each seed, on many threads. `progress` is called after each, by one thread at a time.
+Summary sweep(const SweepOptions& options,
+              const std::function<void(const Summary&)>& progress = {});
+
+}  // namespace tenure::sim

@@ -1,0 +1,112 @@
+#include "lab/sim/watcher.h"
+
+namespace tenure::sim {
+
+Watcher::Watcher(Pod& pod, Clients& clients, Habits habits)
+    : pod_(pod), stage_(pod.stage), clients_(clients), habits_(habits) {
+  Dice& dice = stage_.dice;
+  const bool picky = habits == Habits::kRandom && dice.chance(0.5);
+  for (GroupId group; group.value < stage_.layout.groups(); ++group) {
+    if (!picky || followed_.empty() || dice.chance(0.5)) followed_[group];
+  }
+  if (picky && dice.chance(0.5)) primary_ = dice.below(stage_.layout.servers());
+  start_afresh();
+  look_around();
+}
+
+Epoch Watcher::reached(GroupId group) const { return followed_.at(group).reached; }
+
+void Watcher::start_afresh() {
+  for (auto& [group, followed] : followed_) followed = {};
+  pod::WatchCall call = resumption();
+  call.resume_after.clear();
+  if (habits_ == Habits::kRandom && stage_.dice.chance(0.7)) {
+    call.from_epoch = Epoch(stage_.dice.between(1, stage_.epoch().value + 2));
+  }
+  open(std::move(call));
+}
+
+pod::WatchCall Watcher::resumption() const {
+  pod::WatchCall call{.primary = primary_};
+  for (const auto& [group, followed] : followed_) {
+    call.groups.push_back(group);
+    call.resume_after.push_back(followed.reached);
+  }
+  return call;
+}
+
+void Watcher::look_around() {
+  const bool restless = habits_ == Habits::kRandom;
+  if (met_loss_ || (restless && stage_.dice.chance(0.03))) {
+    start_afresh();
+  } else if (!via_->live() || via_->life() != via_life_ || (restless && stage_.dice.chance(0.05))) {
+    open(resumption());
+  } else if (stalled_ && stream_ && stage_.dice.chance(0.5)) {
+    stalled_ = false;
+    via_->call([stream = *stream_](pod::Node& node) { node.resume(stream); });
+  }
+  stage_.scheduler.after(stage_.plan.tuning.heartbeat, [this] { look_around(); });
+}
+
+void Watcher::open(pod::WatchCall call) {
+  if (stream_ && via_->life() == via_life_) {
+    via_->call([stream = *stream_](pod::Node& node) { node.cancel(stream); });
+  }
+  stream_.reset();
+  stalled_ = met_loss_ = false;
+  asked_from_ = call.from_epoch;
+  via_ = &pod_.any_process();
+  via_life_ = via_->life();
+
+  const auto is_current = [this, number = ++streams_opened_] { return number == streams_opened_; };
+  pod::WatchSink sink;
+  sink.settled = [this, is_current](std::vector<pod::Settled> batch) {
+    if (!is_current()) return true;
+    for (const pod::Settled& settled : batch) take(settled);
+    stalled_ |= habits_ == Habits::kRandom && stage_.dice.chance(0.05);
+    return !stalled_;
+  };
+  sink.lost = [this, is_current](GroupId, Epoch) { met_loss_ |= is_current(); };
+  via_->call([this, is_current, call = std::move(call), sink = std::move(sink)](pod::Node& node) {
+    if (!is_current()) return;
+    const auto accepted = node.watch(call, sink);
+    if (!accepted) return stage_.fail("call", "a watch was rejected: {}", accepted.error().message);
+    stream_ = *accepted;
+  });
+}
+
+bool Watcher::is_well_formed(const pod::Settled& settled) const {
+  const auto in_group = [&](uint32_t shard) {
+    return shard < stage_.plan.shape.shards && stage_.layout.group_of_shard(shard) == settled.group;
+  };
+  return followed_.contains(settled.group) && settled.primaries.size() == settled.shards.size() &&
+         settled.tags.size() == settled.shards.size() &&
+         std::all_of(settled.shards.begin(), settled.shards.end(), in_group);
+}
+
+void Watcher::take(const pod::Settled& settled) {
+  if (!is_well_formed(settled)) {
+    return stage_.fail("watch", "a malformed epoch {} of group {}", settled.epoch, settled.group);
+  }
+  auto& [reached, values] = followed_.at(settled.group);
+  const Epoch expected = reached == Epoch(0) ? asked_from_ : reached + 1;
+  if (expected != Epoch(0) && settled.epoch != expected) {
+    return stage_.fail("watch", "group {} sent epoch {} when {} was due", settled.group,
+                       settled.epoch, expected);
+  }
+  reached = settled.epoch;
+  for (size_t i = 0; i < settled.shards.size(); ++i) {
+    values[settled.shards[i]] = {settled.primaries[i], settled.tags[i]};
+  }
+  if (!primary_ && values.size() != stage_.layout.shards_in(settled.group)) {
+    return stage_.fail("watch", "the first epoch of group {} left shards out", settled.group);
+  }
+
+  clients_.told_settled(settled.group, settled.epoch);
+  for (const auto& [shard, value] : values) clients_.told({settled.epoch, shard}, value);
+  // Of a shard that the server has lost, it hears no more.
+  if (primary_) std::erase_if(values, [&](auto entry) { return entry.second.primary != primary_; });
+  stage_.count("epochs watched");
+}
+
+}  // namespace tenure::sim

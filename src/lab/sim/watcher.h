@@ -1,0 +1,51 @@
+#pragma once
+
+#include <map>
+
+#include "lab/sim/clients.h"
+
+namespace tenure::sim {
+
+// A client that follows some groups. It stalls and changes server at random, resumes where it was,
+// and checks that it is sent every epoch once, in order, with all that changed.
+class Watcher {
+ public:
+  // A diligent watcher follows every shard, never stalls, and moves only off a dead server.
+  enum class Habits { kRandom, kDiligent };
+
+  Watcher(Pod& pod, Clients& clients, Habits habits);
+
+  // The last epoch of the group that it has been sent, or 0.
+  Epoch reached(GroupId group) const;
+  // Starts again from each group's newest epoch.
+  void start_afresh();
+
+ private:
+  struct Followed {
+    Epoch reached;
+    std::map<uint32_t, ownership::Value> values;  // By shard, in that epoch.
+  };
+
+  void look_around();
+  void open(pod::WatchCall call);
+  pod::WatchCall resumption() const;
+  void take(const pod::Settled& settled);
+  bool is_well_formed(const pod::Settled& settled) const;
+
+  Pod& pod_;
+  Stage& stage_;
+  Clients& clients_;
+  Habits habits_;
+  std::optional<int32_t> primary_;
+  std::map<GroupId, Followed> followed_;
+
+  Process* via_ = nullptr;
+  uint64_t via_life_ = 0;
+  std::optional<pod::CallId> stream_;
+  uint64_t streams_opened_ = 0;
+  Epoch asked_from_;
+  bool stalled_ = false;
+  bool met_loss_ = false;
+};
+
+}  // namespace tenure::sim

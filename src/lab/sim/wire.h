@@ -1,0 +1,60 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <list>
+#include <vector>
+
+#include "lab/sim/stage.h"
+
+namespace tenure::sim {
+
+enum class Traffic : uint8_t { kMessage, kSignal, kRequest, kReply };
+
+// The picked servers lose contact with the rest. A process keeps in touch with its own memory.
+struct Cut {
+  std::vector<bool> picked;  // By server.
+  bool messages = true;
+  bool memory = true;
+  bool one_way = false;  // Only what the picked ones send is lost.
+};
+
+// Decides whether and when whatever travels between servers arrives.
+class Wire {
+ public:
+  using CutId = std::list<Cut>::iterator;
+
+  explicit Wire(Stage& stage) : stage_(stage), lateness_(stage.layout.servers()) {}
+
+  // Runs `deliver` later: usually once, but in bad weather never or twice.
+  template <typename Deliver>
+  void carry(Traffic traffic, ServerId from, ServerId to, Deliver deliver) {
+    const Fate fate = decide(traffic, from, to);
+    if (fate.again) stage_.scheduler.at(*fate.again, deliver);
+    if (fate.arrives) stage_.scheduler.at(*fate.arrives, std::move(deliver));
+  }
+
+  void set_stormy(bool stormy) { stormy_ = stormy; }
+  CutId cut(Cut cut) { return cuts_.insert(cuts_.end(), std::move(cut)); }
+  void heal(CutId cut) { cuts_.erase(cut); }
+  // Everything that the server sends or serves is late by this much.
+  void slow(ServerId server, Duration by) { lateness_[server.value] = by; }
+
+ private:
+  struct Fate {
+    std::optional<Instant> arrives;
+    std::optional<Instant> again;
+  };
+
+  Fate decide(Traffic traffic, ServerId from, ServerId to);
+  bool severed(Traffic traffic, ServerId from, ServerId to) const;
+
+  Stage& stage_;
+  bool stormy_ = false;
+  std::list<Cut> cuts_;
+  std::vector<Duration> lateness_;
+  // For each kind of traffic between two servers, the last arrival that the next must follow.
+  absl::flat_hash_map<uint64_t, Instant> last_arrival_;
+};
+
+}  // namespace tenure::sim

@@ -1,0 +1,1 @@
+tenure_tests(sim tenure_sim)
