@@ -163,6 +163,10 @@ void Office::recover(Inquiry inquiry) {
                           .detail = bar.empty() ? trouble_ : bar + " (" + trouble_ + ")"};
   if (!confirmed || !recovery.possible) return courier_.respond(inquiry, recovery);
 
+  // The memories that knew the highest ballots may be the ones that were lost. No group goes
+  // through a round in every millisecond, so this is above them all the same.
+  const Duration age = std::max(context_.clock.time() - context_.layout.shape().genesis, 0ns);
+  highest_ = std::max(highest_, consensus::make_ballot(age / 1ms, context_.self));
   term_ = std::make_unique<Term>(*this, refusal_->mandate_to_recover(highest_));
   term_->recovery = recovery;
   term_->recovery_query = inquiry.query.id;
