@@ -122,7 +122,12 @@ Access Witness::append(Change& change) {
   const Mark mark = written();
   const bool lap_is_over = within_half(mark) >= kLapBytes || !reserve(mark, bytes);
   if (lap_is_over && within_half(mark) > 0 && saved() >= lap_start(mark)) end_lap();
-  if (!reserve(written(), bytes)) return saved() == written() ? Access::kFailed : Access::kBusy;
+  if (!reserve(written(), bytes)) {
+    if (saved() < written()) return Access::kBusy;
+    // The storage is full. The idle half may hold what this one lacks.
+    release(1 - half_of(written()), 0);
+    if (!reserve(written(), bytes)) return Access::kFailed;
+  }
 
   // What an earlier lap left behind this change must never be taken for the next one.
   std::memset(at(offset_of(written()) + change.encoded_bytes()), 0, kChangeHeadBytes);

@@ -1,0 +1,1 @@
+tenure_tests(disk tenure_disk)

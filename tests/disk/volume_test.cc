@@ -1,0 +1,192 @@
+// Full disks and power cuts. Those on a real file system need the right to mount one.
+#include <sched.h>
+#include <sys/mount.h>
+#include <sys/resource.h>
+
+#include "disk/rig.h"
+
+namespace tenure::disk {
+namespace {
+
+using testing::HasSubstr;
+
+class FullDisk : public Rig {
+ protected:
+  void work_until_refused() {
+    while (change(*store, steps) == Access::kDone) change(model, steps++);
+    await([&] { return store->failing(); });
+  }
+  void expect_recovery() {
+    await([&] { return !store->failing(); });
+    EXPECT_EQ(store->trouble(), "");
+    work(100);
+    EXPECT_TRUE(matches_model());
+    stop();
+    fs::remove(site.witness);
+    EXPECT_EQ(restart(), Origin::kUnwitnessed);
+    EXPECT_TRUE(matches_model()) << "in the files alone";
+  }
+};
+
+class SizeLimit : public FullDisk {
+ protected:
+  SizeLimit() { getrlimit(RLIMIT_FSIZE, &before_); }
+  ~SizeLimit() override { lift(); }
+  void limit(uint64_t bytes) {
+    const rlimit limited{bytes, before_.rlim_max};
+    setrlimit(RLIMIT_FSIZE, &limited);
+  }
+  void lift() { setrlimit(RLIMIT_FSIZE, &before_); }
+
+ private:
+  rlimit before_{};
+};
+
+TEST_F(SizeLimit, LosesNothingAndClearsByItself) {
+  open();
+  limit(8 << 10);
+  work_until_refused();
+  const bool matched = matches_model();
+  const std::string trouble = store->trouble();
+  lift();
+  EXPECT_TRUE(matched);
+  EXPECT_THAT(trouble, HasSubstr("File too large"));
+  expect_recovery();
+}
+
+TEST_F(SizeLimit, IsNeverTakenForASyncOrACleanStop) {
+  open(Durability::kDisk);
+  limit(100);
+  work(1);
+  await_sync();
+  const bool synced = store->synced() == store->written();
+  stop();
+  lift();
+  EXPECT_FALSE(synced);
+  EXPECT_EQ(restart(), Origin::kKept);
+  EXPECT_TRUE(matches_model());
+}
+
+// An ext4 volume in a file, mounted where only this program sees it.
+class Volume : public FullDisk {
+ protected:
+  void SetUp() override {
+    fs::create_directory(mount_point());
+    const bool mounted = unshare(CLONE_NEWNS) == 0 &&
+                         mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) == 0 &&
+                         shell("truncate -s 40M {0} && mkfs.ext4 -q -b 4096 -m 0 {0}") && attach();
+    if (!mounted) GTEST_SKIP() << "cannot mount a file system here";
+    fs::copy(site.dir, mount_point() / "memory");
+    site.dir = mount_point() / "memory";
+    ASSERT_TRUE(shell("sync -f {1}"));
+  }
+  void TearDown() override {
+    stop();
+    while (umount2(mount_point().c_str(), MNT_DETACH) == 0) {
+    }
+  }
+
+  fs::path mount_point() const { return scratch / "mount"; }
+  // {0} is the volume's file, and {1} where it is mounted.
+  bool shell(std::string_view command) const {
+    const std::string line =
+        fmt::format(fmt::runtime(command), (scratch / "volume").string(), mount_point().string());
+    return std::system(("(" + line + ") >/dev/null 2>&1").c_str()) == 0;
+  }
+  bool attach() const { return shell("mount -o loop,commit=600 {0} {1}"); }
+  // The volume's file has only what the file system has sent to its device, and none of its cache.
+  void pull_plug() const {
+    ASSERT_TRUE(shell("cp {0} {0}.cut && umount {1} && mv {0}.cut {0}") && attach());
+    fs::remove(site.witness);
+  }
+  // Each sync frees blocks that ext4 had only set aside.
+  void fill() const {
+    EXPECT_FALSE(
+        shell("for i in 1 2 3; do sync -f {1}; dd if=/dev/zero bs=4k >> {1}/ballast; done"));
+  }
+  void make_room() const { fs::remove(mount_point() / "ballast"); }
+};
+
+TEST_F(Volume, APowerCutWithDiskDurabilityLosesNoAcknowledgedWrite) {
+  Random random(1);
+  most_change_bytes = 20'000;
+  for (int trial = 0; trial < 12 && history_bytes(site.dir) < 10 << 20; ++trial) {
+    work_and_kill(Durability::kDisk, 1us * random.below(50'000));
+    pull_plug();
+    open(Durability::kDisk);
+    ASSERT_EQ(store->found(), Origin::kUnwitnessed);
+    redo_unacknowledged();
+    ASSERT_TRUE(matches_model());
+  }
+}
+
+TEST_F(Volume, APowerCutRightAfterACompactionOrAStartLosesNothing) {
+  most_change_bytes = 20'000;
+  for (const uint64_t count : {2500, 0, 20}) {
+    work_and_die(Durability::kDisk, count);
+    pull_plug();
+    ASSERT_EQ(restart(), Origin::kUnwitnessed);
+    ASSERT_TRUE(matches_model());
+  }
+}
+
+TEST_F(Volume, APowerCutAfterFormattingOrACleanStopLosesNothing) {
+  site.dir = mount_point() / "new" / "memory";
+  ASSERT_TRUE(format(site, kFormatted, {}));
+  model = memory::RamStore();
+  pull_plug();
+  ASSERT_EQ(restart(), Origin::kUnwitnessed);
+  work(1000);
+  stop();
+  pull_plug();
+  EXPECT_EQ(restart(), Origin::kUnwitnessed);
+  EXPECT_TRUE(matches_model());
+}
+
+TEST_F(Volume, APowerCutWithMemoryDurabilityIsOwnedUpTo) {
+  work_and_die(Durability::kMemory, 1000);
+  pull_plug();
+  EXPECT_EQ(restart(), Origin::kUnsynced);
+  EXPECT_FALSE(matches_model());
+}
+
+TEST_F(Volume, WhenFullLosesNothingEvenOverARestartAndClearsByItself) {
+  open();
+  fill();
+  work_until_refused();
+  EXPECT_THAT(store->trouble(), HasSubstr("No space left"));
+  EXPECT_TRUE(matches_model());
+  EXPECT_EQ(restart(), Origin::kKept);
+  EXPECT_TRUE(matches_model());
+  make_room();
+  expect_recovery();
+}
+
+TEST_F(Volume, WhenFullAtTheStartOfANewIncarnationStillStarts) {
+  open();
+  stop();
+  fs::remove(site.witness);
+  fill();
+  EXPECT_EQ(restart(), Origin::kUnwitnessed);
+  EXPECT_EQ(store->write({kSpace, Region::kBuffer0}, "x"), Access::kFailed);
+  EXPECT_EQ(restart(), Origin::kUnwitnessed);
+  make_room();
+  expect_recovery();
+}
+
+TEST_F(Volume, AWitnessWithoutRoomRefusesAndRaisesNoSignal) {
+  site.dir = scratch / "memory";
+  site.witness = mount_point() / "witness";
+  ASSERT_EQ(mount("tmpfs", mount_point().c_str(), "tmpfs", 0, "size=100k"), 0);
+  open();
+  work(1000);
+  const Bytes large(200 << 10, 'x');
+  Access access = Access::kBusy;
+  while (access == Access::kBusy) access = store->write({kSpace, Region::kLog}, large);
+  EXPECT_EQ(access, Access::kFailed);
+  work(1000);
+  EXPECT_TRUE(matches_model());
+}
+
+}  // namespace
+}  // namespace tenure::disk

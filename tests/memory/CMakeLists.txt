@@ -1,0 +1,1 @@
+tenure_tests(memory tenure_memory)
