@@ -1,0 +1,237 @@
+// How long a memory host takes to acknowledge a write, and to start.
+#include <benchmark/benchmark.h>
+#include <sys/mman.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <condition_variable>
+#include <thread>
+
+#include "base/check.h"
+#include "fabric/disk/file.h"
+#include "fabric/disk/file_store.h"
+#include "memory/host.h"
+
+namespace tenure::disk {
+namespace {
+
+using namespace memory;
+namespace fs = std::filesystem;
+
+constexpr uint32_t kGroups = 5;
+
+Instant clock_now() { return std::chrono::steady_clock::now(); }
+
+// Times each iteration, and reports the distribution.
+class Latencies {
+ public:
+  explicit Latencies(benchmark::State& state) : state_(state) {}
+  ~Latencies() {
+    std::ranges::sort(us_);
+    for (const auto& [name, share] :
+         {std::pair{"p50_us", 0.5}, {"p99_us", 0.99}, {"p99.99_us", 0.9999}, {"max_us", 1.0}}) {
+      state_.counters[name] = {us_[share * (us_.size() - 1)], benchmark::Counter::kAvgThreads};
+    }
+  }
+
+  // Starts `pause` after the one before.
+  void time(Duration pause, const auto& work) {
+    if (pause >= 1ms) std::this_thread::sleep_until(began_ + pause);
+    while (clock_now() < began_ + pause) {
+    }
+    began_ = clock_now();
+    work();
+    us_.push_back(std::chrono::duration<double, std::micro>(clock_now() - began_).count());
+    state_.SetIterationTime(us_.back() / 1e6);
+  }
+
+ private:
+  benchmark::State& state_;
+  Instant began_{};
+  std::vector<double> us_;
+};
+
+struct Scratch {
+  Scratch() {
+    std::string pattern = fs::temp_directory_path() / "tenure-speed-XXXXXX";
+    site.dir = mkdtemp(pattern.data());
+    site.witness = "/dev/shm" / site.dir.filename();
+  }
+  ~Scratch() {
+    fs::remove_all(site.dir);
+    fs::remove(site.witness);
+  }
+  Site site;
+};
+
+// A host, and a leader of all its groups.
+class Memory {
+ public:
+  Memory(const Site& site, Durability durability)
+      : store_(FileStore::open(site, durability, [this] { wake(); }).value()),
+        host_({}, store_->identity(), *store_, [this](Sender, const Reply& reply) {
+          TENURE_CHECK(reply.completions.back().status == Status::kOk);
+          answered_ = true;
+        }) {
+    for (uint32_t group = 0; group < kGroups; ++group) {
+      ask({{{OpId(), Grant{Space(group), store_->identity().incarnation, {1, 0}}}}});
+    }
+  }
+
+  // One record goes to a group's log, and the next to its buffer.
+  Request next_commit(uint64_t record_bytes) {
+    const Space space(commits_ % kGroups);
+    const uint64_t position = commits_++ / kGroups;
+    const auto write = [&](Region region, uint64_t offset, uint64_t sequence) {
+      const Guard guard{store_->identity().incarnation, {1, 0}, sequence};
+      return Op{OpId(), Write{{space, region, offset}, Bytes(record_bytes, 'r'), guard}};
+    };
+    return {{write(Region::kLog, position * record_bytes, 2 * position),
+             write(static_cast<Region>(position % 2), 0, 2 * position + 1)}};
+  }
+
+  void ask(Request request, Instant now = clock_now()) {
+    answered_ = false;
+    host_.receive({}, std::move(request), now);
+    for (Instant due; due = host_.advance(now, 64), !answered_; now = clock_now()) {
+      std::unique_lock lock(mutex_);
+      if (due == kNever) bell_.wait(lock, [&] { return std::exchange(woken_, false); });
+    }
+  }
+
+ private:
+  void wake() {
+    const std::lock_guard lock(mutex_);
+    woken_ = true;
+    bell_.notify_one();
+  }
+
+  std::mutex mutex_;
+  std::condition_variable bell_;
+  bool woken_ = false;
+  bool answered_ = false;
+  uint64_t commits_ = 0;
+  std::unique_ptr<FileStore> store_;
+  Host host_;
+};
+
+// Keeps the file system writing back, as the other hosts of a machine do.
+std::jthread write_back(const fs::path& path) {
+  return std::jthread([path](const std::stop_token& stop) {
+    const File file = File::open(path, O_RDWR | O_CREAT).value();
+    while (!stop.stop_requested()) {
+      std::this_thread::sleep_for(50ms);
+      TENURE_CHECK(file.sync_data());
+    }
+  });
+}
+
+// Two writes, from the request's arrival to its reply. Arguments: record bytes, and microseconds
+// from one commit to the next.
+void commit(benchmark::State& state, Durability durability) {
+  const Scratch scratch;
+  Memory memory(scratch.site, durability);
+  Latencies latencies(state);
+  for (auto _ : state) {
+    Request request = memory.next_commit(state.range(0));
+    const Instant now = clock_now();
+    latencies.time(1us * state.range(1), [&] { memory.ask(std::move(request), now); });
+  }
+}
+BENCHMARK_CAPTURE(commit, memory, Durability::kMemory)
+    ->Args({128, 10})
+    ->Iterations(500'000)
+    ->UseManualTime();
+BENCHMARK_CAPTURE(commit, memory, Durability::kMemory)
+    ->Args({25'000, 999})
+    ->Iterations(5'000)
+    ->UseManualTime();
+BENCHMARK_CAPTURE(commit, disk, Durability::kDisk)
+    ->Args({25'000, 40'000})
+    ->Iterations(250)
+    ->Threads(1)
+    ->Threads(48)
+    ->UseManualTime();
+
+// After a clean stop. Argument: megabytes of history.
+void start(benchmark::State& state) {
+  const Scratch scratch;
+  {
+    Memory memory(scratch.site, Durability::kMemory);
+    for (int64_t i = 0; i < state.range(0) * 40; ++i) memory.ask(memory.next_commit(25'000));
+  }
+  Latencies latencies(state);
+  for (auto _ : state) {
+    std::unique_ptr<FileStore> store;
+    latencies.time({}, [&] { store = *FileStore::open(scratch.site, Durability::kMemory, [] {}); });
+    TENURE_CHECK(store->found() == Origin::kKept);
+    for (uint64_t i = 0; i < 30'000; ++i) {
+      const Address to{Space(i % kGroups), i % 2 ? Region::kLog : Region::kBuffer0, i % 2 * i * 12};
+      while (store->write(to, Bytes(120, 'r')) == Access::kBusy) {
+      }
+    }
+  }
+}
+BENCHMARK(start)->Arg(1)->Arg(2000)->Iterations(10)->UseManualTime();
+
+// Alternatives: only the two writes, with no host and no checksum around them.
+void direct(benchmark::State& state, bool mapped) {
+  const Scratch scratch;
+  const uint64_t bytes = state.range(0);
+  const uint64_t size = (state.max_iterations + 2) * bytes;
+  const File file = File::open(scratch.site.dir / "file", O_RDWR | O_CREAT).value();
+  TENURE_CHECK(fallocate(file.descriptor(), 0, 0, size) == 0);
+  const Mapping mapping = Mapping::map(size, &file).value();
+  const std::jthread kernel = write_back(file.path());
+  const Bytes record(bytes, 'r');
+  Latencies latencies(state);
+  uint64_t position = 0;
+  for (auto _ : state) {
+    latencies.time(1us * state.range(1), [&] {
+      for (const uint64_t offset : {(2 + position) * bytes, position % 2 * bytes}) {
+        if (mapped) {
+          record.copy(mapping.bytes().data() + offset, bytes);
+        } else {
+          TENURE_CHECK(pwrite(file.descriptor(), record.data(), bytes, offset) > 0);
+        }
+      }
+    });
+    ++position;
+  }
+}
+BENCHMARK_CAPTURE(direct, pwrite, false)->Args({128, 10})->Iterations(500'000)->UseManualTime();
+BENCHMARK_CAPTURE(direct, mmap, true)->Args({128, 10})->Iterations(500'000)->UseManualTime();
+BENCHMARK_CAPTURE(direct, pwrite, false)->Args({25'000, 999})->Iterations(5'000)->UseManualTime();
+BENCHMARK_CAPTURE(direct, mmap, true)->Args({25'000, 999})->Iterations(5'000)->UseManualTime();
+
+// Alternatives for one batch that touches five groups: 1 or 2 syncs of a journal, or 6, of five
+// logs and a file of buffers.
+void syncs(benchmark::State& state) {
+  const Scratch scratch;
+  std::vector<File> files;
+  for (int i = 0; i < 6; ++i) {
+    files.push_back(File::open(scratch.site.dir / std::to_string(i), O_RDWR | O_CREAT).value());
+  }
+  const Bytes record(5'000, 'r');
+  const Bytes batch(10 * record.size(), 'r');
+  Latencies latencies(state);
+  uint64_t position = 0;
+  for (auto _ : state) {
+    latencies.time(40ms, [&] {
+      if (state.range(0) == 6) {
+        TENURE_CHECK(files[5].write(0, ByteView(batch).substr(5 * record.size())));
+        for (int i = 0; i < 5; ++i) TENURE_CHECK(files[i].write(position * record.size(), record));
+        for (const File& file : files) TENURE_CHECK(file.sync_data());
+        return;
+      }
+      TENURE_CHECK(files[0].write(512 + position * batch.size(), batch));
+      if (state.range(0) == 2) TENURE_CHECK(files[0].sync_data());
+      TENURE_CHECK(files[0].write(0, Bytes(512, 'l')) && files[0].sync_data());
+    });
+    ++position;
+  }
+}
+BENCHMARK(syncs)->Arg(1)->Arg(2)->Arg(6)->Iterations(100)->Threads(1)->Threads(48)->UseManualTime();
+
+}  // namespace
+}  // namespace tenure::disk
