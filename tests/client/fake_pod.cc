@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 #include <grpcpp/security/server_credentials.h>
 #include <grpcpp/server_builder.h>
+#include <unistd.h>
 
 #include "base/check.h"
 
@@ -168,6 +169,10 @@ void FakePod::kill(size_t server) {
 void FakePod::restart(size_t server) {
   Listener& listener = listeners_[server];
   listener.service = std::make_unique<Service>(*this, server);
+  // On an address of this program's own, so that no other takes the port of a killed server.
+  const int pid = getpid();
+  const std::string host = fmt::format("127.{}.{}.{}", 1 + (pid >> 16), pid >> 8 & 255, pid & 255);
+  if (listener.address.empty()) listener.address = host + ":0";
   int port = 0;
   listener.server =
       grpc::ServerBuilder()
@@ -175,7 +180,7 @@ void FakePod::restart(size_t server) {
           .RegisterService(listener.service.get())
           .BuildAndStart();
   TENURE_CHECK(listener.server != nullptr);
-  listener.address = fmt::format("127.0.0.1:{}", port);
+  listener.address = fmt::format("{}:{}", host, port);
 }
 
 bool FakePod::wait_until(const std::function<bool(const State&)>& condition) {

@@ -56,7 +56,7 @@ class FakePod {
  private:
   class Service;
   struct Listener {
-    std::string address = "127.0.0.1:0";
+    std::string address;
     std::unique_ptr<Service> service;
     std::unique_ptr<grpc::Server> server;
   };
