@@ -1,0 +1,102 @@
+#include "cli/remote/diagnosis.h"
+#include "cli/remote/output.h"
+#include "cli/remote/target.h"
+#include "cli/remote/text.h"
+#include "pod/calls.h"
+
+namespace tenure::cli {
+namespace {
+
+// So that the proposal reaches its leader before the tick.
+constexpr int64_t kHeadStartNs = 100'000'000;
+
+struct Flags {
+  std::string shards;
+  int32_t primary = 0;
+  uint32_t tag = 0;
+  uint64_t epoch = 0;
+  bool at_once = false;
+};
+
+// By the pod's clock, since this machine's may differ.
+client::Reply<uint64_t> coming_epoch(client::Client& client) {
+  return client.status().map([](v1::StatusResponse status) {
+    status.set_now_unix_ns(status.now_unix_ns() + kHeadStartNs);
+    return current_epoch(status) + 1;
+  });
+}
+
+std::string why_refused(client::Client& client, uint32_t shard, int32_t primary) {
+  v1::GetCandidatesRequest request;
+  request.add_shards(shard);
+  const auto reply = client.candidates(request);
+  if (reply && reply->candidates_size() == 1) {
+    const auto& servers = reply->candidates(0).servers();
+    if (!servers.empty() && std::ranges::count(servers, static_cast<uint32_t>(primary)) == 0) {
+      return fmt::format("server {} is not a candidate for shard {}: choose from {}", primary,
+                         shard, ranges({servers.begin(), servers.end()}));
+    }
+  }
+  return fmt::format("refused: the primary must be a candidate, and the epoch within {} ticks",
+                     pod::kMaxTicksAhead);
+}
+
+Exit judge(const v1::ProposeRequest& request, const v1::Answers& answers, client::Client& client) {
+  for (int entry = 0; entry < answers.outcomes_size(); ++entry) {
+    const uint32_t shard = request.shards(entry);
+    if (answers.outcomes(entry) == v1::OUTCOME_REFUSED) {
+      return complain(Exit::kFailed, why_refused(client, shard, request.primaries(entry)));
+    }
+    if (answers.outcomes(entry) != v1::OUTCOME_DECIDED) {
+      return complain(Exit::kFailed,
+                      fmt::format("shard {} is unavailable, and the proposal may yet "
+                                  "win: read epoch {} later to find out",
+                                  shard, request.epoch()));
+    }
+    if (answers.primaries(entry) != request.primaries(entry) ||
+        answers.tags(entry) != request.tags(entry)) {
+      return complain(Exit::kFailed,
+                      fmt::format("shard {} decided another value: the epoch had "
+                                  "settled, a rival came first, or server {} is down",
+                                  shard, request.primaries(entry)));
+    }
+  }
+  return Exit::kOk;
+}
+
+Exit run(const Flags& flags, Target target) {
+  const auto shards = parse_ranges(flags.shards, pod::kMaxCallEntries);
+  if (!shards) return complain(Exit::kBadInput, shards.error());
+  const auto epoch = flags.epoch != 0 ? flags.epoch : coming_epoch(target.client);
+  if (!epoch) return complain(epoch.error());
+
+  v1::ProposeRequest request;
+  request.set_epoch(*epoch);
+  request.set_at_once(flags.at_once);
+  for (const uint32_t shard : *shards) {
+    request.add_shards(shard);
+    request.add_primaries(flags.primary);
+    request.add_tags(flags.tag);
+  }
+  const auto answers = target.client.propose(request);
+  if (!answers) return complain(answers.error());
+  print_answers(*shards, *answers, target.json);
+  return judge(request, *answers, target.client);
+}
+
+Command::Run define(CLI::App& command) {
+  const auto flags = std::make_shared<Flags>();
+  command.add_option("SHARDS", flags->shards, "Such as 7 or 0-9,20")->required();
+  command.add_option("PRIMARY", flags->primary, "The server that is to hold them")->required();
+  command.add_option("--tag", flags->tag, "A number that is decided along with the primary");
+  command.add_option("--epoch", flags->epoch, "Default: the next that there is time for")
+      ->check(CLI::Validator(CLI::PositiveNumber).description(""));
+  command.add_flag("--at-once", flags->at_once, "Decide now, and not at the epoch's tick");
+  command.footer("Prints what was decided. Exits 1 unless that is what you proposed.");
+  return on_pod(command, [flags](Target target) { return run(*flags, target); });
+}
+
+const Command kPropose("propose", Section::kClient, "Propose a primary for some shards", define);
+
+}  // namespace
+}  // namespace tenure::cli

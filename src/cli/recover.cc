@@ -1,0 +1,127 @@
+#include <unistd.h>
+
+#include <algorithm>
+#include <iostream>
+#include <map>
+
+#include "cli/remote/output.h"
+#include "cli/remote/target.h"
+#include "cli/remote/text.h"
+#include "pod/calls.h"
+
+namespace tenure::cli {
+namespace {
+
+constexpr std::string_view kConsent = "lose these epochs";
+
+struct Flags {
+  std::string groups;
+  bool confirmed = false;
+};
+
+using Recoveries = std::map<uint32_t, v1::RecoverResponse>;
+
+client::Reply<std::vector<uint32_t>> refusing_groups(client::Client& client) {
+  return client.status().map([](const v1::StatusResponse& status) {
+    std::vector<uint32_t> ids;
+    for (const auto& group : status.groups()) {
+      if (group.needs_recovery()) ids.push_back(group.id());
+    }
+    return ids;
+  });
+}
+
+// Stops at the first call that fails. What came before it stays in `recoveries`.
+grpc::Status ask(client::Client& client, const std::vector<uint32_t>& groups, bool confirmed,
+                 Recoveries& recoveries) {
+  for (const uint32_t group : groups) {
+    v1::RecoverRequest request;
+    request.set_group(group);
+    request.set_confirmed(confirmed);
+    const auto reply = client.recover(request);
+    if (!reply) return reply.error();
+    recoveries[group] = *reply;
+  }
+  return grpc::Status::OK;
+}
+
+void print(const Recoveries& recoveries, bool json) {
+  Json objects = Json::array();
+  for (const auto& [group, recovery] : recoveries) {
+    objects.emplace_back(to_json(recovery))["group"] = group;
+    if (json) continue;
+    if (recovery.possible() || recovery.done()) {
+      fmt::print("group {}: {} through epoch {}; epochs {} to {}{} unavailable for ever\n", group,
+                 recovery.done() ? "recovered. It is known" : "known", recovery.known_through(),
+                 recovery.known_through() + 1, recovery.lost_through(),
+                 recovery.done() ? " are" : ", or later if you wait, would be");
+    } else {
+      fmt::print("group {}: cannot be recovered now\n", group);
+    }
+    if (!recovery.detail().empty()) fmt::print("  {}\n", recovery.detail());
+  }
+  if (json) print_json(objects);
+}
+
+bool operator_consents() {
+  fmt::print(
+      "\nThis cannot be undone. If a memory can still be brought back, do that first.\n"
+      "To go ahead, type '{}': ",
+      kConsent);
+  std::fflush(stdout);
+  std::string answer;
+  return std::getline(std::cin, answer) && answer == kConsent;
+}
+
+Exit recover(const std::vector<uint32_t>& groups, bool confirmed, Target target) {
+  Recoveries recoveries;
+  grpc::Status status = ask(target.client, groups, false, recoveries);
+  if (!status.ok()) return complain(status);
+  std::vector<uint32_t> possible;
+  for (const auto& [group, recovery] : recoveries) {
+    if (recovery.possible()) possible.push_back(group);
+  }
+
+  if (!confirmed) {
+    print(recoveries, target.json);
+    if (possible.empty()) return Exit::kFailed;
+    if (target.json || !isatty(STDIN_FILENO) || !operator_consents()) {
+      return complain(Exit::kFailed, "nothing has changed; --confirm gives those epochs up");
+    }
+  }
+  status = ask(target.client, possible, true, recoveries);
+  print(recoveries, target.json);
+  if (!status.ok()) return complain(status);
+  const auto done = [](const auto& entry) { return entry.second.done(); };
+  return std::ranges::all_of(recoveries, done) ? Exit::kOk : Exit::kFailed;
+}
+
+Exit run(const Flags& flags, Target target) {
+  if (!flags.groups.empty()) {
+    const auto groups = parse_ranges(flags.groups, pod::kMaxCallEntries);
+    if (!groups) return complain(Exit::kBadInput, groups.error());
+    return recover(*groups, flags.confirmed, target);
+  }
+  const auto groups = refusing_groups(target.client);
+  if (!groups) return complain(groups.error());
+  if (!groups->empty()) return recover(*groups, flags.confirmed, target);
+  target.json ? print_json(Json::array()) : fmt::print("No group needs recovery.\n");
+  return Exit::kOk;
+}
+
+Command::Run define(CLI::App& command) {
+  const auto flags = std::make_shared<Flags>();
+  command.add_option("GROUPS", flags->groups, "Such as 3 or 0-7. Default: all that need it");
+  command.add_flag("--confirm", flags->confirmed, "Give up the epochs in doubt, without asking");
+  command.footer(
+      "A group that has lost a majority of its memories cannot know its last decisions, and\n"
+      "refuses. This shows what is known and what could be lost, and asks before it acts. The\n"
+      "epochs in doubt are never decided again. It needs an admin token.");
+  return on_pod(command, [flags](Target target) { return run(*flags, target); });
+}
+
+const Command kRecover("recover", Section::kOperator,
+                       "Resume groups that have lost a majority of their memories", define);
+
+}  // namespace
+}  // namespace tenure::cli

@@ -1,0 +1,44 @@
+#include "cli/remote/contexts.h"
+
+#include <nlohmann/json.hpp>
+
+#include "server/config/files.h"
+
+namespace tenure::cli {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Context, dir, servers, token, ca_file)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Contexts, named, current)
+
+std::filesystem::path Contexts::file() {
+  const char* config = std::getenv("XDG_CONFIG_HOME");
+  const char* home = std::getenv("HOME");
+  const auto folder = config && *config ? std::filesystem::path(config)
+                                        : std::filesystem::path(home ? home : ".") / ".config";
+  return folder / "tenure" / "contexts.json";
+}
+
+Result<Contexts> Contexts::load() {
+  std::error_code ignored;
+  if (!std::filesystem::exists(file(), ignored)) return Contexts();
+  const Result<std::string> text = server::read_file(file(), server::Readers::kOwner);
+  if (!text) return tl::unexpected(text.error());
+  try {
+    return nlohmann::json::parse(*text).get<Contexts>();
+  } catch (const nlohmann::json::exception& error) {
+    return fail("{} is damaged ({}): mend or remove it", file().string(), error.what());
+  }
+}
+
+Result<> Contexts::save() const {
+  const std::string text =
+      nlohmann::json(*this).dump(2, ' ', false, nlohmann::json::error_handler_t::replace);
+  return server::write_file(file(), text + "\n", server::Readers::kOwner);
+}
+
+Result<Context> Contexts::find(const std::string& name) const {
+  const auto found = named.find(name);
+  if (found != named.end()) return found->second;
+  return fail("there is no context '{}': `tenure context list` shows those that there are", name);
+}
+
+}  // namespace tenure::cli

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <filesystem>
+#include <map>
+#include <string>
+#include <vector>
+
+#include "base/result.h"
+
+namespace tenure::cli {
+
+// How to reach one pod: by the directory of a local one, or by its servers.
+struct Context {
+  std::string dir;
+  std::vector<std::string> servers;
+  std::string token;
+  std::string ca_file;  // Not empty: use TLS, and trust this authority.
+};
+
+// A person's named contexts. They hold tokens, so only that person can read the file.
+struct Contexts {
+  std::map<std::string, Context> named;
+  std::string current;  // Empty: none.
+
+  static std::filesystem::path file();
+  // None, if there is no file yet.
+  static Result<Contexts> load();
+  Result<> save() const;
+  Result<Context> find(const std::string& name) const;
+};
+
+}  // namespace tenure::cli

@@ -1,0 +1,127 @@
+#include "cli/remote/diagnosis.h"
+
+#include <algorithm>
+#include <map>
+
+#include "cli/remote/text.h"
+
+namespace tenure::cli {
+namespace {
+
+using Group = v1::StatusResponse::Group;
+using Server = v1::StatusResponse::Server;
+using Severity = Finding::Severity;
+
+constexpr uint64_t kStatusLagMs = 2000;
+
+enum class Ailment { kNeedsRecovery, kNoMajority, kStalled, kOnTheEdge, kDegraded, kNone };
+
+Ailment ailment_of(const v1::StatusResponse& status, const Group& group) {
+  if (group.needs_recovery()) return Ailment::kNeedsRecovery;
+  if (memories_to_spare(group) < 0) return Ailment::kNoMajority;
+  if (is_stalled(status, group)) return Ailment::kStalled;
+  if (memories_to_spare(group) == 0) return Ailment::kOnTheEdge;
+  const bool whole = static_cast<int>(group.whole_memories()) == group.memories_size();
+  return whole && group.trouble().empty() ? Ailment::kNone : Ailment::kDegraded;
+}
+
+std::vector<uint32_t> servers_where(const v1::StatusResponse& status, auto condition) {
+  std::vector<uint32_t> ids;
+  for (const Server& server : status.servers()) {
+    if (condition(server)) ids.push_back(server.id());
+  }
+  return ids;
+}
+
+Finding describe(const v1::StatusResponse& status, Ailment ailment,
+                 const std::vector<const Group*>& groups) {
+  std::vector<uint32_t> ids;
+  std::vector<uint32_t> memories;
+  for (const Group* group : groups) {
+    ids.push_back(group->id());
+    memories.insert(memories.end(), group->memories().begin(), group->memories().end());
+  }
+  const std::vector<uint32_t> down = servers_where(status, [&](const Server& server) {
+    return !server.memory_up() && std::ranges::find(memories, server.id()) != memories.end();
+  });
+  const std::string start = fmt::format("Start the memory host of {}", name_all("server", down));
+  const std::string mend =
+      down.empty() ? "Wait: leaders refill memories by themselves." : start + ".";
+  const auto say = [&](std::string_view ailing) {
+    const Group& first = *groups.front();
+    const std::string what = fmt::format("{}: {}", name_all("group", ids), ailing);
+    if (first.trouble().empty()) return what;
+    return fmt::format("{} (group {}: {})", what, first.id(), first.trouble());
+  };
+
+  switch (ailment) {
+    case Ailment::kNeedsRecovery:
+      return {Severity::kCritical, say("refusing, because decisions may have been lost"),
+              (down.empty() ? "Run" : start + ", if it can be done. Then run") +
+                  " `tenure recover` to see what is known and what could be lost."};
+    case Ailment::kNoMajority:
+      return {Severity::kCritical, say("no majority of memories"),
+              down.empty() ? "Check the network between processes and memory hosts." : mend};
+    case Ailment::kStalled:
+      return {Severity::kCritical, say("not settling epochs"),
+              "Check the leader's log, and that the servers' clocks agree."};
+    case Ailment::kOnTheEdge:
+      return {Severity::kWarning, say("one more lost memory would stop it"), mend};
+    default:
+      return {Severity::kWarning, say("not every memory is whole"), mend};
+  }
+}
+
+}  // namespace
+
+int memories_to_spare(const Group& group) {
+  return group.voting_size() - (group.memories_size() / 2 + 1);
+}
+
+int racks_to_spare(const v1::StatusResponse& status, const Group& group) {
+  std::map<uint32_t, int> votes_by_rack;
+  for (const uint32_t id : group.voting()) {
+    if (id < static_cast<uint32_t>(status.servers_size()))
+      ++votes_by_rack[status.servers(id).rack()];
+  }
+  std::vector<int> votes;
+  for (const auto& [rack, count] : votes_by_rack) votes.push_back(count);
+  std::ranges::sort(votes, std::greater());
+  int spare = memories_to_spare(group);
+  return std::ranges::count_if(votes, [&](int lost) { return (spare -= lost) >= 0; });
+}
+
+uint64_t current_epoch(const v1::StatusResponse& status) {
+  const int64_t age_ms = (status.now_unix_ns() - status.genesis_unix_ns()) / 1'000'000;
+  return std::max<int64_t>(age_ms, 0) / std::max(status.epoch_ms(), 1U);
+}
+
+bool is_stalled(const v1::StatusResponse& status, const Group& group) {
+  const uint64_t lag = 1 + kStatusLagMs / std::max(status.epoch_ms(), 1U);
+  return group.settled_epoch() + lag < current_epoch(status);
+}
+
+std::vector<Finding> diagnose(const v1::StatusResponse& status) {
+  std::map<Ailment, std::vector<const Group*>> ailing;
+  for (const Group& group : status.groups()) ailing[ailment_of(status, group)].push_back(&group);
+  ailing.erase(Ailment::kNone);
+  std::vector<Finding> findings;
+  for (const auto& [ailment, groups] : ailing)
+    findings.push_back(describe(status, ailment, groups));
+
+  const auto warn = [&](auto condition, std::string_view what, std::string remedy) {
+    const std::vector<uint32_t> ids = servers_where(status, condition);
+    if (ids.empty()) return;
+    findings.push_back(
+        {Severity::kWarning, fmt::format("{}: {}", name_all("server", ids), what), remedy});
+  };
+  warn([](const Server& server) { return server.disk_failing(); }, "the disk is full or failing",
+       "Free some space, or replace the disk. The memory rejoins by itself.");
+  warn([](const Server& server) { return !server.memory_up(); }, "the memory host is down",
+       "Start it. If its files are gone, start it with none: it is refilled.");
+  warn([](const Server& server) { return !server.process_up(); }, "the process is down",
+       "Start it. It needs no state, and its shards have moved to live candidates meanwhile.");
+  return findings;
+}
+
+}  // namespace tenure::cli

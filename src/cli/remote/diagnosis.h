@@ -1,0 +1,32 @@
+// What a pod's status means for its operator. No I/O.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "tenure.pb.h"
+
+namespace tenure::cli {
+
+struct Finding {
+  enum class Severity { kWarning, kCritical };  // Critical: some shards are not being settled.
+  Severity severity;
+  std::string what;
+  std::string remedy;
+};
+
+// How many more of its memories the group can lose and still decide. Negative: it cannot now.
+int memories_to_spare(const v1::StatusResponse::Group& group);
+// How many whole racks it can lose, if they are the worst ones.
+int racks_to_spare(const v1::StatusResponse& status, const v1::StatusResponse::Group& group);
+
+// The newest epoch that has ticked, by the clock of the server that answered.
+uint64_t current_epoch(const v1::StatusResponse& status);
+// Whether the group has fallen further behind the ticks than a status can lag.
+bool is_stalled(const v1::StatusResponse& status, const v1::StatusResponse::Group& group);
+
+// The worst first. Empty if all is well.
+std::vector<Finding> diagnose(const v1::StatusResponse& status);
+
+}  // namespace tenure::cli

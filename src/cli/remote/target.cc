@@ -1,0 +1,136 @@
+#include "cli/remote/target.h"
+
+#include <nlohmann/json.hpp>
+
+#include "server/config/files.h"
+
+namespace tenure::cli {
+namespace {
+
+constexpr const char* kGroup = "Which pod";
+
+struct Flags {
+  Context given;
+  std::string name;
+  double timeout_s = 15;
+  bool json = false;
+};
+
+std::string environment(const char* name) {
+  const char* value = std::getenv(name);
+  return value ? value : "";
+}
+
+// Fills in, from the pod.json of a local pod, whatever the context leaves open.
+Result<Context> complete_from_dir(Context context) {
+  const auto file = std::filesystem::path(context.dir) / "pod.json";
+  const Result<std::string> text = server::read_file(file);
+  if (!text) return fail("{}; `tenure up --dir {}` makes a pod there", text.error(), context.dir);
+  try {
+    const auto pod = nlohmann::json::parse(*text);
+    const auto fill = [&](std::string& value, const char* key) {
+      if (value.empty() && pod.contains(key) && !pod[key].is_null()) value = pod[key];
+    };
+    fill(context.token, "token");
+    fill(context.ca_file, "ca_file");
+    if (!context.servers.empty()) return context;
+    for (const auto& server : pod.at("servers")) context.servers.push_back(server.at("grpc"));
+    return context;
+  } catch (const nlohmann::json::exception& error) {
+    return fail("{} is not a pod's file: {}", file.string(), error.what());
+  }
+}
+
+// Flags come before the environment, and that before the current context.
+Result<Context> choose(Flags flags) {
+  Context& given = flags.given;
+  if (given.dir.empty() && given.servers.empty() && flags.name.empty()) {
+    given.dir = environment("TENURE_DIR");
+    flags.name = environment("TENURE_CONTEXT");
+  }
+  if (flags.name.empty() && !(given.dir.empty() && given.servers.empty())) {
+    if (given.dir.empty() && given.token.empty()) given.token = environment("TENURE_TOKEN");
+    return given;
+  }
+  const Result<Contexts> contexts = Contexts::load();
+  if (!contexts) return tl::unexpected(contexts.error());
+  if (flags.name.empty() && contexts->current.empty()) {
+    return fail("say which pod: --dir DIR, --server HOST:PORT, or `tenure context use NAME`");
+  }
+  return contexts->find(flags.name.empty() ? contexts->current : flags.name).map([&](auto context) {
+    if (!given.servers.empty()) context.servers = given.servers;
+    if (!given.token.empty()) context.token = given.token;
+    if (!given.ca_file.empty()) context.ca_file = given.ca_file;
+    return context;
+  });
+}
+
+}  // namespace
+
+void add_context_flags(CLI::App& command, Context& context) {
+  command.add_option("--dir", context.dir, "The directory of a local pod")
+      ->type_name("DIR")
+      ->group(kGroup);
+  command.add_option("--server", context.servers, "Servers of a pod, separated by commas")
+      ->type_name("HOST:PORT")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->group(kGroup);
+  command.add_option("--token", context.token, "Its read, write or admin token; or TENURE_TOKEN")
+      ->group(kGroup);
+  command.add_option("--ca-file", context.ca_file, "Use TLS, and trust this certificate")
+      ->type_name("FILE")
+      ->group(kGroup);
+}
+
+Result<client::Options> options_for(const Context& given) {
+  const Result<Context> context = given.dir.empty() ? given : complete_from_dir(given);
+  if (!context) return tl::unexpected(context.error());
+  client::Options options{.servers = context->servers, .token = context->token};
+  if (context->ca_file.empty()) return options;
+  return server::read_file(context->ca_file).map([&](const std::string& pem) {
+    options.tls = client::Tls{.authority_pem = pem};
+    return options;
+  });
+}
+
+Command::Run on_pod(CLI::App& command, std::function<Exit(Target)> run) {
+  const auto flags = std::make_shared<Flags>();
+  command.add_flag("--json", flags->json, "Print JSON");
+  add_context_flags(command, flags->given);
+  command.add_option("--context", flags->name, "A pod named with `tenure context set`")
+      ->type_name("NAME")
+      ->excludes("--dir")
+      ->group(kGroup);
+  command.add_option("--timeout", flags->timeout_s, "How long to wait for an answer")
+      ->check(CLI::Range(0.001, 86'400.0).description(""))
+      ->type_name("SECONDS")
+      ->capture_default_str()
+      ->group(kGroup);
+
+  return [flags, run = std::move(run)] {
+    const auto open = [&](client::Options options) {
+      const std::chrono::duration<double> timeout(flags->timeout_s);
+      options.call_timeout = std::chrono::duration_cast<Duration>(timeout);
+      return client::Client::open(std::move(options));
+    };
+    const auto client = choose(*flags).and_then(options_for).and_then(open);
+    if (!client) return complain(Exit::kBadInput, client.error());
+    return run({**client, flags->json});
+  };
+}
+
+Exit complain(const grpc::Status& status) {
+  switch (status.error_code()) {
+    case grpc::INVALID_ARGUMENT:
+      return complain(Exit::kBadInput, status.error_message());
+    case grpc::UNAUTHENTICATED:
+    case grpc::PERMISSION_DENIED:
+      return complain(Exit::kFailed,
+                      status.error_message() + " (give a token with --token or TENURE_TOKEN)");
+    default:
+      return complain(Exit::kFailed, status.error_message());
+  }
+}
+
+}  // namespace tenure::cli

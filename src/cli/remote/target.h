@@ -1,0 +1,29 @@
+#pragma once
+
+#include <functional>
+
+#include "cli/command.h"
+#include "cli/remote/contexts.h"
+#include "client/client.h"
+
+namespace tenure::cli {
+
+// The pod that a command is aimed at.
+struct Target {
+  client::Client& client;
+  bool json;  // The output is for a program.
+};
+
+// Declares --dir, --server, --token and --ca-file.
+void add_context_flags(CLI::App& command, Context& context);
+
+// Checks a context, and reads the files that it names.
+Result<client::Options> options_for(const Context& context);
+
+// Declares the flags that choose a pod, and --json. Returns a command that runs `run` on that pod.
+Command::Run on_pod(CLI::App& command, std::function<Exit(Target)> run);
+
+// Says why a call failed and what to do.
+Exit complain(const grpc::Status& status);
+
+}  // namespace tenure::cli

@@ -1,0 +1,74 @@
+#include "cli/remote/text.h"
+
+#include <algorithm>
+#include <charconv>
+#include <optional>
+
+namespace tenure::cli {
+namespace {
+
+std::optional<uint32_t> parse_number(std::string_view text) {
+  uint32_t number = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  if (error != std::errc() || end != text.data() + text.size()) return std::nullopt;
+  return number;
+}
+
+}  // namespace
+
+std::string table(const std::vector<Row>& rows) {
+  std::vector<size_t> widths;
+  for (const Row& row : rows) {
+    widths.resize(std::max(widths.size(), row.size()));
+    for (size_t column = 0; column < row.size(); ++column) {
+      widths[column] = std::max(widths[column], row[column].size());
+    }
+  }
+  std::string text;
+  for (const Row& row : rows) {
+    std::string line;
+    for (size_t column = 0; column < row.size(); ++column) {
+      line += fmt::format("{:{}}  ", row[column], widths[column]);
+    }
+    text += line.substr(0, line.find_last_not_of(' ') + 1) + "\n";
+  }
+  return text;
+}
+
+std::string ranges(std::vector<uint32_t> numbers) {
+  std::ranges::sort(numbers);
+  std::string text;
+  for (size_t first = 0, last = 0; first < numbers.size(); first = ++last) {
+    while (last + 1 < numbers.size() && numbers[last + 1] <= numbers[last] + 1) ++last;
+    text += fmt::format("{}{}", text.empty() ? "" : ",", numbers[first]);
+    if (numbers[last] != numbers[first]) text += fmt::format("-{}", numbers[last]);
+  }
+  return text.empty() ? "-" : text;
+}
+
+Result<std::vector<uint32_t>> parse_ranges(std::string_view text, size_t most) {
+  std::vector<uint32_t> numbers;
+  for (size_t begin = 0; begin <= text.size();) {
+    const std::string_view range = text.substr(begin, text.find(',', begin) - begin);
+    const size_t dash = range.find('-');
+    const auto first = parse_number(range.substr(0, dash));
+    const auto last = dash == range.npos ? first : parse_number(range.substr(dash + 1));
+    if (!first || !last || *last < *first) {
+      return fail("'{}' is not a list of numbers: write it like 7 or 0-9,20", text);
+    }
+    if (numbers.size() + (*last - *first) >= most) {
+      return fail("'{}' names more than {} at once: split it", text, most);
+    }
+    for (uint64_t number = *first; number <= *last; ++number) numbers.push_back(number);
+    begin += range.size() + 1;
+  }
+  return numbers;
+}
+
+std::string name_all(std::string_view noun, const std::vector<uint32_t>& numbers) {
+  return fmt::format("{}{} {}", noun, numbers.size() == 1 ? "" : "s", ranges(numbers));
+}
+
+std::string primary_text(int32_t primary) { return primary < 0 ? "none" : std::to_string(primary); }
+
+}  // namespace tenure::cli

@@ -1,0 +1,27 @@
+// How commands write for people, and read the lists that people write.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "base/result.h"
+
+namespace tenure::cli {
+
+using Row = std::vector<std::string>;
+
+// Columns as wide as their widest entries. The first row is the heading.
+std::string table(const std::vector<Row>& rows);
+
+// As "0-3,7", or "-" for none.
+std::string ranges(std::vector<uint32_t> numbers);
+// The numbers in such a list, in its order.
+Result<std::vector<uint32_t>> parse_ranges(std::string_view text, size_t most);
+
+// As "group 3" or "groups 3-5".
+std::string name_all(std::string_view noun, const std::vector<uint32_t>& numbers);
+std::string primary_text(int32_t primary);
+
+}  // namespace tenure::cli

@@ -1,0 +1,132 @@
+#include <algorithm>
+#include <map>
+
+#include "cli/remote/diagnosis.h"
+#include "cli/remote/output.h"
+#include "cli/remote/target.h"
+#include "cli/remote/text.h"
+
+namespace tenure::cli {
+namespace {
+
+using Status = v1::StatusResponse;
+
+// Beyond this, `--groups` is the place to look.
+constexpr size_t kMostAilingGroups = 20;
+
+struct Flags {
+  bool servers = false;
+  bool groups = false;
+};
+
+std::string list(const auto& numbers) { return ranges({numbers.begin(), numbers.end()}); }
+
+std::string state_of(const Status& status, const Status::Group& group) {
+  if (!group.trouble().empty()) return group.trouble();
+  if (group.leader() < 0) return "no leader";
+  if (is_stalled(status, group)) return "not settling";
+  return static_cast<int>(group.whole_memories()) < group.memories_size() ? "degraded" : "ok";
+}
+
+void print_summary(const Status& status) {
+  const auto processes = std::ranges::count_if(status.servers(), &Status::Server::process_up);
+  const auto memories = std::ranges::count_if(status.servers(), &Status::Server::memory_up);
+  int settling = 0;
+  uint64_t settle_us = 0;
+  for (const Status::Group& group : status.groups()) {
+    if (is_stalled(status, group) || memories_to_spare(group) < 0) continue;
+    ++settling;
+    settle_us = std::max(settle_us, group.settle_us());
+  }
+  fmt::print("{}\n",
+             table({{"pod", fmt::format("{}, {} shards, as server {} sees it", status.pod_id(),
+                                        status.shards(), status.answered_by())},
+                    {"epoch",
+                     fmt::format("{}, one every {} ms", current_epoch(status), status.epoch_ms())},
+                    {"groups", fmt::format("{} of {} settling, the slowest in {:.1f} ms", settling,
+                                           status.groups_size(), settle_us / 1e3)},
+                    {"processes", fmt::format("{} of {} up", processes, status.servers_size())},
+                    {"memories", fmt::format("{} of {} up", memories, status.servers_size())}}));
+}
+
+void print_racks(const Status& status) {
+  struct Rack {
+    std::vector<uint32_t> servers, processes_down, memories_down, disks_failing;
+  };
+  std::map<uint32_t, Rack> racks;
+  for (const Status::Server& server : status.servers()) {
+    Rack& rack = racks[server.rack()];
+    rack.servers.push_back(server.id());
+    if (!server.process_up()) rack.processes_down.push_back(server.id());
+    if (!server.memory_up()) rack.memories_down.push_back(server.id());
+    if (server.disk_failing()) rack.disks_failing.push_back(server.id());
+  }
+  std::vector<Row> rows = {{"RACK", "SERVERS", "PROCESSES DOWN", "MEMORIES DOWN", "DISKS FAILING"}};
+  for (const auto& [id, rack] : racks) {
+    rows.push_back({std::to_string(id), std::to_string(rack.servers.size()),
+                    ranges(rack.processes_down), ranges(rack.memories_down),
+                    ranges(rack.disks_failing)});
+  }
+  fmt::print("{}", table(rows));
+}
+
+void print_servers(const Status& status) {
+  std::map<int32_t, std::vector<uint32_t>> leads;
+  for (const Status::Group& group : status.groups()) leads[group.leader()].push_back(group.id());
+  std::vector<Row> rows = {
+      {"SERVER", "RACK", "CELL", "ADDRESS", "PROCESS", "MEMORY", "ACCESSORS", "LEADS"}};
+  for (const Status::Server& server : status.servers()) {
+    const char* memory = server.disk_failing() ? "disk failing" : "up";
+    rows.push_back(
+        {std::to_string(server.id()), std::to_string(server.rack()), std::to_string(server.cell()),
+         server.grpc(), server.process_up() ? "up" : "down", server.memory_up() ? memory : "down",
+         list(server.remote_accessors()), ranges(leads[static_cast<int32_t>(server.id())])});
+  }
+  fmt::print("{}", table(rows));
+}
+
+void print_groups(const Status& status, bool all) {
+  std::vector<Row> rows = {
+      {"GROUP", "LEADER", "MEMORIES", "VOTING", "WHOLE", "EPOCH", "SETTLE MS", "STATE"}};
+  size_t left_out = 0;
+  for (const Status::Group& group : status.groups()) {
+    const std::string state = state_of(status, group);
+    if (!all && state == "ok") continue;
+    if (!all && rows.size() > kMostAilingGroups) {
+      ++left_out;
+      continue;
+    }
+    rows.push_back({std::to_string(group.id()), primary_text(group.leader()),
+                    list(group.memories()), std::to_string(group.voting_size()),
+                    std::to_string(group.whole_memories()), std::to_string(group.settled_epoch()),
+                    fmt::format("{:.1f}", group.settle_us() / 1e3), state});
+  }
+  if (rows.size() > 1) fmt::print("\n{}", table(rows));
+  if (left_out > 0) fmt::print("and {} more, which --groups lists\n", left_out);
+}
+
+Exit run(const Flags& flags, Target target) {
+  const auto status = target.client.status();
+  if (!status) return complain(status.error());
+  if (target.json) {
+    print_json(to_json(*status));
+    return Exit::kOk;
+  }
+  print_summary(*status);
+  flags.servers ? print_servers(*status) : print_racks(*status);
+  print_groups(*status, flags.groups);
+  if (!diagnose(*status).empty()) fmt::print("\n`tenure doctor` says what to do.\n");
+  return Exit::kOk;
+}
+
+Command::Run define(CLI::App& command) {
+  const auto flags = std::make_shared<Flags>();
+  command.add_flag("--servers", flags->servers, "List each server, and not each rack");
+  command.add_flag("--groups", flags->groups, "List each group, and not only those in trouble");
+  return on_pod(command, [flags](Target target) { return run(*flags, target); });
+}
+
+const Command kStatus("status", Section::kClient, "Show a pod's servers and groups", define);
+
+}  // namespace
+}  // namespace tenure::cli

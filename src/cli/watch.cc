@@ -1,0 +1,161 @@
+#include <future>
+#include <map>
+#include <set>
+
+#include "cli/remote/output.h"
+#include "cli/remote/target.h"
+#include "cli/remote/text.h"
+#include "pod/calls.h"
+
+namespace tenure::cli {
+namespace {
+
+// An epoch that some group has not settled is shown as it is, once this many more have begun.
+constexpr size_t kMostOpenEpochs = 10;
+
+struct Flags {
+  uint64_t from_epoch = 0;
+  std::string groups;
+  std::string shards;
+  std::optional<int32_t> primary;
+  uint64_t epochs = 0;
+};
+
+// Prints a line for each epoch, or for each change of the chosen shards, or JSON for each group.
+class Printer {
+ public:
+  Printer(v1::PingResponse pod, size_t groups, std::set<uint32_t> shards, bool json)
+      : pod_(std::move(pod)), groups_(groups), shards_(std::move(shards)), json_(json) {
+    if (json_) return;
+    if (shards_.empty()) return line("EPOCH", "GROUPS", "SHARDS", "LATE MS");
+    line("EPOCH", "SHARD", "PRIMARY", "TAG");
+  }
+
+  void print(const v1::Settled& settled) {
+    if (json_) return print_json(to_json(chosen_part(settled)));
+    if (shards_.empty()) return count(settled);
+    const v1::Settled part = chosen_part(settled);
+    for (int entry = 0; entry < part.shards_size(); ++entry) {
+      line(part.epoch(), part.shards(entry), primary_text(part.primaries(entry)), part.tags(entry));
+    }
+  }
+
+  // Shows the epochs that some group has yet to settle.
+  void finish() {
+    while (!open_.empty()) print_oldest();
+  }
+
+ private:
+  struct Tally {
+    size_t groups = 0;
+    size_t shards = 0;
+    double late_ms = 0;
+  };
+
+  static void line(const auto&... columns) {
+    fmt::print("{:<10} {:<10} {:<10} {}\n", columns...);
+    std::fflush(stdout);
+  }
+
+  v1::Settled chosen_part(const v1::Settled& settled) const {
+    if (shards_.empty()) return settled;
+    v1::Settled part;
+    part.set_group(settled.group());
+    part.set_epoch(settled.epoch());
+    for (int entry = 0; entry < settled.shards_size(); ++entry) {
+      if (!shards_.contains(settled.shards(entry))) continue;
+      part.add_shards(settled.shards(entry));
+      part.add_primaries(settled.primaries(entry));
+      part.add_tags(settled.tags(entry));
+    }
+    return part;
+  }
+
+  void count(const v1::Settled& settled) {
+    const auto now = std::chrono::system_clock::now().time_since_epoch();
+    Tally& tally = open_[settled.epoch()];
+    ++tally.groups;
+    tally.shards += settled.shards_size();
+    tally.late_ms = (now - Duration(pod_.genesis_unix_ns())) / 1.0ms -
+                    static_cast<double>(settled.epoch() * pod_.epoch_ms());
+    if (tally.groups == groups_) {
+      while (open_.contains(settled.epoch())) print_oldest();
+    }
+    if (open_.size() > kMostOpenEpochs) print_oldest();
+  }
+
+  void print_oldest() {
+    const auto oldest = open_.extract(open_.begin());
+    const Tally& tally = oldest.mapped();
+    line(oldest.key(), fmt::format("{}/{}", tally.groups, groups_), tally.shards,
+         fmt::format("{:.1f}", tally.late_ms));
+  }
+
+  v1::PingResponse pod_;
+  size_t groups_;
+  std::set<uint32_t> shards_;
+  bool json_;
+  std::map<uint64_t, Tally> open_;
+};
+
+Result<std::set<uint32_t>> parse_set(const std::string& text, const char* noun, uint32_t count) {
+  if (text.empty()) return std::set<uint32_t>();
+  const auto numbers = parse_ranges(text, pod::kMaxCallEntries);
+  if (!numbers) return tl::unexpected(numbers.error());
+  const std::set set(numbers->begin(), numbers->end());
+  if (*set.rbegin() < count) return set;
+  return fail("there is no {} {}: the pod's are 0 to {}", noun, *set.rbegin(), count - 1);
+}
+
+Exit run(const Flags& flags, Target target) {
+  const auto pod = target.client.ping();
+  if (!pod) return complain(pod.error());
+  const auto shards = parse_set(flags.shards, "shard", pod->shards());
+  if (!shards) return complain(Exit::kBadInput, shards.error());
+  auto groups = parse_set(flags.groups, "group", pod->groups());
+  if (!groups) return complain(Exit::kBadInput, groups.error());
+  for (const uint32_t shard : *shards) groups->insert(shard % pod->groups());
+
+  v1::WatchRequest request;
+  request.set_from_epoch(flags.from_epoch);
+  request.mutable_groups()->Add(groups->begin(), groups->end());
+  if (flags.primary) request.set_primary(*flags.primary);
+
+  size_t unfinished = groups->empty() ? pod->groups() : groups->size();
+  Printer printer(*pod, unfinished, *shards, target.json);
+  std::map<uint32_t, uint64_t> epochs_seen;
+  std::promise<grpc::Status> end;
+  const auto on_settled = [&](const v1::Settled& settled) {
+    const uint64_t seen = ++epochs_seen[settled.group()];
+    if (flags.epochs == 0 || seen <= flags.epochs) printer.print(settled);
+    if (seen == flags.epochs && --unfinished == 0) end.set_value(grpc::Status::OK);
+  };
+  const auto on_ended = [&](const grpc::Status& status) {
+    if (unfinished > 0) end.set_value(status);
+  };
+  client::Watch watch = target.client.watch(request, {on_settled, on_ended});
+  const grpc::Status status = end.get_future().get();
+  watch = {};
+  printer.finish();
+  return status.ok() ? Exit::kOk : complain(status);
+}
+
+Command::Run define(CLI::App& command) {
+  const auto flags = std::make_shared<Flags>();
+  command.add_option("SHARDS", flags->shards, "Show each change of these, such as 7 or 0-9,20");
+  command.add_option("--groups", flags->groups, "Only these groups")->excludes("SHARDS");
+  command.add_option("--primary", flags->primary, "Only what this server holds, gains or loses");
+  command.add_option("--from-epoch", flags->from_epoch, "Default: the newest settled epoch")
+      ->check(CLI::Validator(CLI::NonNegativeNumber).description(""));
+  command.add_option("--epochs", flags->epochs, "Stop after this many. Default: at Ctrl-C")
+      ->check(CLI::Validator(CLI::PositiveNumber).description(""));
+  command.footer(
+      "Without SHARDS, prints for each epoch how many groups settled it, how many shards they\n"
+      "listed (all at first, then those that changed), and how long after the tick it arrived.");
+  return on_pod(command, [flags](Target target) { return run(*flags, target); });
+}
+
+const Command kWatch("watch", Section::kClient, "Follow epochs as they settle", define);
+
+}  // namespace
+}  // namespace tenure::cli

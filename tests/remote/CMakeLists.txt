@@ -1,0 +1,1 @@
+tenure_tests(remote tenure_remote)

@@ -1,0 +1,62 @@
+#include "cli/remote/diagnosis.h"
+
+#include <gmock/gmock.h>
+
+namespace tenure::cli {
+namespace {
+
+using testing::HasSubstr;
+using Severity = Finding::Severity;
+
+// Five servers in three racks, and one group, in epoch 100. The first `down` memories are dead.
+v1::StatusResponse pod(uint32_t down) {
+  v1::StatusResponse status;
+  status.set_epoch_ms(200);
+  status.set_now_unix_ns(20'000'000'000);
+  auto& group = *status.add_groups();
+  group.set_settled_epoch(100);
+  group.set_whole_memories(5 - down);
+  for (uint32_t id = 0; id < 5; ++id) {
+    auto& server = *status.add_servers();
+    server.set_id(id);
+    server.set_rack(id % 3);
+    server.set_process_up(true);
+    server.set_memory_up(id >= down);
+    group.add_memories(id);
+    if (id >= down) group.add_voting(id);
+  }
+  return status;
+}
+
+TEST(Diagnosis, FindsNothingInAHealthyPod) { EXPECT_TRUE(diagnose(pod(0)).empty()); }
+
+TEST(Diagnosis, CountsTheWorstRacks) {
+  EXPECT_EQ(memories_to_spare(pod(0).groups(0)), 2);
+  EXPECT_EQ(racks_to_spare(pod(0), pod(0).groups(0)), 1);
+  EXPECT_EQ(memories_to_spare(pod(1).groups(0)), 1);
+  EXPECT_EQ(racks_to_spare(pod(1), pod(1).groups(0)), 0);
+}
+
+TEST(Diagnosis, NamesTheMemoriesThatAGroupNeeds) {
+  EXPECT_EQ(diagnose(pod(2)).front().severity, Severity::kWarning);
+  const Finding worst = diagnose(pod(3)).front();
+  EXPECT_EQ(worst.severity, Severity::kCritical);
+  EXPECT_THAT(worst.remedy, HasSubstr("servers 0-2"));
+}
+
+TEST(Diagnosis, NoticesAGroupThatHasItsMemoriesAndDoesNotSettle) {
+  v1::StatusResponse status = pod(0);
+  status.mutable_groups(0)->set_settled_epoch(50);
+  EXPECT_THAT(diagnose(status).at(0).what, HasSubstr("not settling"));
+}
+
+TEST(Diagnosis, SendsTheOperatorToRecoverWithThePodsReason) {
+  v1::StatusResponse status = pod(0);
+  status.mutable_groups(0)->set_needs_recovery(true);
+  status.mutable_groups(0)->set_trouble("three are blank");
+  EXPECT_THAT(diagnose(status).at(0).what, HasSubstr("three are blank"));
+  EXPECT_THAT(diagnose(status).at(0).remedy, HasSubstr("tenure recover"));
+}
+
+}  // namespace
+}  // namespace tenure::cli
