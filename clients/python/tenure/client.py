@@ -1,0 +1,123 @@
+"""Calls to a pod."""
+
+import json
+import os
+import time
+from collections.abc import Iterable, Mapping, Sequence
+from pathlib import Path
+from typing import Any, TypeVar
+
+import grpc
+
+from . import tenure_pb2 as pb
+from .link import TRANSPORT_ERRORS, Link
+from .values import Answer, Error, Outcome, Value
+from .watch import Watch
+
+_Response = TypeVar("_Response")
+
+
+class Client:
+    """A connection to a pod, which any thread may use.
+
+    It sticks to one server. When that one dies or falls silent it finds another, and repeats its
+    calls and resumes its watches there. A call that has no answer in `timeout` seconds raises Error.
+    """
+
+    def __init__(
+        self,
+        servers: Sequence[str],
+        *,
+        token: str | None = None,
+        ca_pem: bytes | None = None,
+        timeout: float = 30.0,
+    ) -> None:
+        """`servers` are "host:port". List them all: any one may be the last one alive."""
+        if isinstance(servers, str) or not servers:
+            raise ValueError('servers must be a list such as ["host:7100"]')
+        self._timeout = timeout
+        self._link = Link(servers, token, ca_pem)
+
+    @classmethod
+    def for_dir(cls, directory: str | os.PathLike[str], *, timeout: float = 30.0) -> "Client":
+        """A client of the local pod that `tenure up --dir` made."""
+        pod = json.loads(Path(directory, "pod.json").read_text())
+        ca_pem = Path(pod["ca_file"]).read_bytes() if pod.get("ca_file") else None
+        servers = [server["grpc"] for server in pod["servers"]]
+        return cls(servers, token=pod["token"], ca_pem=ca_pem, timeout=timeout)
+
+    def close(self) -> None:
+        """Calls and watches in progress raise Error, with CANCELLED."""
+        self._link.close()
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def propose(
+        self, epoch: int, values: Mapping[int, Value], *, at_once: bool = False
+    ) -> list[Answer]:
+        """Proposes a value for each shard. Returns what was decided, which may be a rival's."""
+        request = pb.ProposeRequest(
+            epoch=epoch,
+            shards=list(values),
+            primaries=[value.primary for value in values.values()],
+            tags=[value.tag for value in values.values()],
+            at_once=at_once,
+        )
+        return _answers(request.shards, self._call("Propose", request, pb.Answers))
+
+    def read(self, shards: Iterable[int], *, epoch: int = 0) -> list[Answer]:
+        """Reads one epoch; by default each shard's newest settled one."""
+        request = pb.ReadRequest(epoch=epoch, shards=shards)
+        return _answers(request.shards, self._call("Read", request, pb.Answers))
+
+    def candidates(self, shards: Iterable[int]) -> list[list[int]]:
+        """The servers that may be each shard's primary. Empty: any server."""
+        request = pb.GetCandidatesRequest(shards=shards)
+        response = self._call("GetCandidates", request, pb.GetCandidatesResponse)
+        return [list(candidates.servers) for candidates in response.candidates]
+
+    def status(self) -> pb.StatusResponse:
+        return self._call("Status", pb.StatusRequest(), pb.StatusResponse)
+
+    def ping(self) -> pb.PingResponse:
+        """Which server the client is using, and the pod's shape."""
+        return self._call("Ping", pb.PingRequest(), pb.PingResponse)
+
+    def watch(
+        self, *, from_epoch: int = 0, groups: Iterable[int] = (), primary: int | None = None
+    ) -> Watch:
+        """Every settled epoch, by default of all groups and from the newest.
+
+        With `primary`, lists only the shards which that server holds, gains or loses.
+        """
+        return Watch(self._link, from_epoch, list(groups), primary)
+
+    def _call(self, name: str, request: Any, response: type[_Response]) -> _Response:
+        deadline = time.monotonic() + self._timeout
+        while (left := deadline - time.monotonic()) > 0:
+            stay, _ = self._link.stay(left)
+            try:
+                with stay.call(name, request, response, deadline - time.monotonic()) as future:
+                    answer: _Response = future.result()
+                    return answer
+            except grpc.FutureCancelledError:
+                pass
+            except grpc.RpcError as error:
+                if error.code() not in TRANSPORT_ERRORS:
+                    raise Error(error.code(), error.details()) from None
+                stay.end()
+        raise Error(grpc.StatusCode.DEADLINE_EXCEEDED, "no answer came in time")
+
+
+def _answers(shards: Sequence[int], answers: pb.Answers) -> list[Answer]:
+    values = map(Value, answers.primaries, answers.tags)
+    return [
+        Answer(shard, epoch, Outcome(outcome), value if outcome == pb.OUTCOME_DECIDED else None)
+        for shard, epoch, outcome, value in zip(
+            shards, answers.epochs, answers.outcomes, values, strict=True
+        )
+    ]

@@ -1,0 +1,212 @@
+"""The choice of one live server."""
+
+import queue
+import random
+import threading
+import time
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
+from typing import Any
+
+import grpc
+
+from . import tenure_pb2 as pb
+from .values import Error
+
+_STANDBYS = 64
+_FIRST_WAVE = 16
+_PING_TIMEOUT_S = 2.0
+_ROUND_PAUSE_S = 0.05
+_PATROL_EVERY_S = 0.05
+_CHANNEL_OPTIONS = [
+    ("grpc.use_local_subchannel_pool", 1),
+    ("grpc.enable_http_proxy", 0),
+    ("grpc.enable_retries", 0),
+    # gRPC's own pauses grow to two minutes. The server that just came back may be the next survivor.
+    ("grpc.initial_reconnect_backoff_ms", 100),
+    ("grpc.max_reconnect_backoff_ms", 500),
+    ("grpc.max_receive_message_length", 256 << 20),
+]
+
+# The server or the connection failed, so another may do better.
+TRANSPORT_ERRORS = {
+    grpc.StatusCode.UNAVAILABLE,
+    grpc.StatusCode.CANCELLED,
+    grpc.StatusCode.INTERNAL,
+    grpc.StatusCode.UNKNOWN,
+}
+
+
+class Stay:
+    """The time that a client spends with one server. Its end cancels the calls that are there."""
+
+    def __init__(self, channel: grpc.Channel, metadata: Sequence[tuple[str, str]]) -> None:
+        self.over = threading.Event()
+        self._channel = channel
+        self._metadata = metadata
+        self._lock = threading.Lock()
+        self._calls: set[Any] = set()
+
+    @contextmanager
+    def call(self, name: str, request: Any, response: Any, timeout: float | None) -> Iterator[Any]:
+        """Starts a call, and yields its future; or for Watch, its stream."""
+        route = (f"/tenure.v1.Tenure/{name}", type(request).SerializeToString, response.FromString)
+        with self._lock:
+            if self.over.is_set():
+                raise grpc.FutureCancelledError()
+            if name == "Watch":
+                start = self._channel.unary_stream(*route)
+            else:
+                start = self._channel.unary_unary(*route).future
+            call = start(request, timeout=timeout, metadata=self._metadata)
+            self._calls.add(call)
+        try:
+            yield call
+        finally:
+            call.cancel()
+            with self._lock:
+                self._calls.discard(call)
+
+    def end(self) -> None:
+        with self._lock:
+            self.over.set()
+            for call in self._calls:
+                call.cancel()
+
+
+class Link:
+    """Pings one server, on a thread of its own. If that fails or is silent, pings many at once.
+
+    A silent server is left only when another has answered and it still has not.
+    """
+
+    def __init__(self, addresses: Sequence[str], token: str | None, ca_pem: bytes | None) -> None:
+        self._addresses = random.sample(list(addresses), len(addresses))
+        self._metadata = [("authorization", f"Bearer {token}")] if token else []
+        self._credentials = None if ca_pem is None else grpc.ssl_channel_credentials(ca_pem)
+        self._channels: dict[str, grpc.Channel] = {}
+        self._pings: dict[str, grpc.Future] = {}
+        self._replies: queue.SimpleQueue[str] = queue.SimpleQueue()
+        self._trouble = "all are silent"
+
+        self._changed = threading.Condition()
+        self._stay: Stay | None = None
+        self._pod: pb.PingResponse | None = None
+        self._failure: Error | None = None
+        self._thread = threading.Thread(target=self._run, name="tenure-link", daemon=True)
+        self._thread.start()
+
+    def stay(self, timeout: float) -> tuple[Stay, pb.PingResponse]:
+        """Waits for a server. Returns it, and what the pod has said of itself."""
+        with self._changed:
+            self._changed.wait_for(lambda: self._failure or self._has_server(), timeout)
+            if self._failure:
+                raise self._failure
+            if self._stay is None or self._pod is None or not self._has_server():
+                raise Error(grpc.StatusCode.DEADLINE_EXCEEDED, f"no server answers: {self._trouble}")
+            return self._stay, self._pod
+
+    def close(self) -> None:
+        self._fail(Error(grpc.StatusCode.CANCELLED, "the client was closed"))
+        self._thread.join()
+
+    def _has_server(self) -> bool:
+        return self._stay is not None and not self._stay.over.is_set()
+
+    def _fail(self, error: Error) -> None:
+        with self._changed:
+            self._failure = self._failure or error
+            self._changed.notify_all()
+
+    @property
+    def _silence_s(self) -> float:
+        return 0.6 * (self._pod.timeout_ms if self._pod else 200) / 1000
+
+    def _run(self) -> None:
+        address = None
+        while found := self._search(address):
+            if found != address or not self._has_server():
+                address = found
+                self._move(Stay(self._channel(found), self._metadata))
+            self._judge(found)
+        self._move(None)
+        for channel in self._channels.values():
+            channel.close()
+
+    def _move(self, stay: Stay | None) -> None:
+        with self._changed:
+            if self._stay:
+                self._stay.end()
+            self._stay = stay
+            self._changed.notify_all()
+
+    def _judge(self, address: str) -> None:
+        """Returns when the server has failed or is silent."""
+        assert self._stay
+        patrol_at = 0.0
+        while not self._stay.over.wait(self._silence_s / 4) and not self._failure:
+            self._ping(address)
+            if address not in self._answers(self._silence_s * 3 / 4):
+                return
+            if time.monotonic() >= patrol_at:
+                # Keeps the standbys connected, so that moving needs no handshake.
+                self._ping(random.choice(self._addresses[:_STANDBYS]))
+                patrol_at = time.monotonic() + _PATROL_EVERY_S
+
+    def _search(self, former: str | None) -> str | None:
+        """The first server to answer, in waves that widen. None if the client is closed."""
+        # A server that a caller has given up on gets its turn only after all the others.
+        shunned = former if not self._has_server() else None
+        while not self._failure:
+            standbys = self._addresses[:_STANDBYS]
+            order = random.sample(standbys, len(standbys)) + self._addresses[_STANDBYS:]
+            order = [address for address in order if address != shunned]
+            asked = 0
+            while asked < len(order):
+                wave = order[asked : max(_FIRST_WAVE, 4 * asked)]
+                asked += len(wave)
+                for address in wave:
+                    self._ping(address)
+                patience_s = self._silence_s / 4 if asked < len(order) else _ROUND_PAUSE_S
+                for address in self._answers(patience_s):
+                    if address != shunned:
+                        return address
+            shunned = None
+        return None
+
+    def _channel(self, address: str) -> grpc.Channel:
+        if address not in self._channels:
+            self._channels[address] = (
+                grpc.secure_channel(address, self._credentials, _CHANNEL_OPTIONS)
+                if self._credentials
+                else grpc.insecure_channel(address, _CHANNEL_OPTIONS)
+            )
+        return self._channels[address]
+
+    def _ping(self, address: str) -> None:
+        if address in self._pings:
+            return
+        ping = self._channel(address).unary_unary(
+            "/tenure.v1.Tenure/Ping", pb.PingRequest.SerializeToString, pb.PingResponse.FromString
+        )
+        self._pings[address] = ping.future(pb.PingRequest(), _PING_TIMEOUT_S, self._metadata)
+        self._pings[address].add_done_callback(lambda _: self._replies.put(address))
+
+    def _answers(self, patience_s: float) -> Iterator[str]:
+        """Yields servers of this pod as they answer their pings."""
+        deadline = time.monotonic() + patience_s
+        while True:
+            try:
+                address = self._replies.get(timeout=max(deadline - time.monotonic(), 0))
+            except queue.Empty:
+                return
+            try:
+                pod = self._pings.pop(address).result()
+            except grpc.RpcError as error:
+                self._trouble = error.details()
+                if self._pod is None and error.code() == grpc.StatusCode.UNAUTHENTICATED:
+                    self._fail(Error(error.code(), error.details()))
+                continue
+            self._pod = self._pod or pod
+            if pod.pod_id == self._pod.pod_id:
+                yield address
