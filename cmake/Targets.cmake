@@ -26,3 +26,18 @@ function(tenure_tests name)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock_main)
   add_test(NAME ${name} COMMAND ${name}_test --gtest_brief=1)
 endfunction()
+
+# tenure_pytests(NAME [FIXTURE]): each test_X.py of this folder, as the test NAME-X. They can use the
+# local pods of tests/promises, and the Python client once FIXTURE has installed it.
+function(tenure_pytests name)
+  set(path ${PROJECT_SOURCE_DIR}/tests/promises ${PROJECT_BINARY_DIR}/tests/promises
+           ${PROJECT_BINARY_DIR}/python)
+  list(JOIN path ":" path)
+  file(GLOB files CONFIGURE_DEPENDS test_*.py)
+  foreach(file ${files})
+    string(REGEX REPLACE "^.*/test_(.*)\\.py$" "${name}-\\1" test ${file})
+    add_test(NAME ${test} COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider -p fixtures ${file})
+    set_tests_properties(${test} PROPERTIES PROCESSORS 2 FIXTURES_REQUIRED "${ARGN}"
+      ENVIRONMENT "PYTHONPATH=${path};TENURE_BUILD=${PROJECT_BINARY_DIR}")
+  endforeach()
+endfunction()

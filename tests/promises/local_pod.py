@@ -1,0 +1,201 @@
+"""A real pod, driven only through `tenure`, pod.json and the generated gRPC stubs."""
+
+import itertools
+import json
+import os
+import shutil
+import subprocess
+import time
+from pathlib import Path
+
+import grpc
+import tenure_pb2 as pb
+import tenure_pb2_grpc
+from ledger import Ledger
+from program import Program
+
+TENURE = Path(os.environ["TENURE_BUILD"]) / "bin" / "tenure"
+# Of every wait. It is far beyond what is needed: these tests are not about speed.
+PATIENCE_S = 60
+CHANNEL_OPTIONS = [
+    ("grpc.initial_reconnect_backoff_ms", 100),
+    ("grpc.max_reconnect_backoff_ms", 100),
+    ("grpc.use_local_subchannel_pool", 1),
+    ("grpc.enable_http_proxy", 0),
+    ("grpc.max_receive_message_length", -1),
+]
+
+
+def eventually(condition, what):
+    """Returns the first true result of `condition`."""
+    deadline = time.monotonic() + PATIENCE_S
+    while not (result := condition()):
+        assert time.monotonic() < deadline, f"gave up waiting until {what}"
+        time.sleep(0.02)
+    return result
+
+
+def tenure(*arguments, check=True, **options):
+    command = [TENURE, *map(str, arguments)]
+    done = subprocess.run(command, capture_output=True, text=True, timeout=120, **options)
+    assert not check or done.returncode == 0, done.stdout + done.stderr
+    return done
+
+
+def values_of(answers):
+    return list(zip(answers.primaries, answers.tags))
+
+
+def outcomes_of(answers):
+    return set(answers.outcomes)
+
+
+class LocalPod:
+    """Its ledger checks every answer to propose, read and watch against all that came before."""
+
+    def __init__(self, directory):
+        self.dir = directory
+        self.ledger = Ledger()
+        self.processes = []
+        self.memories = []
+        self._tags = itertools.count(1)
+
+    def up(self, **flags):
+        words = [f"--{name.replace('_', '-')}={value}" for name, value in flags.items()]
+        tenure("up", "--dir", self.dir, "--detach", *words)
+        self.json = json.loads((self.dir / "pod.json").read_text())
+        servers = self.json["servers"]
+        log = self.dir / "restarted.log"
+        self.processes = [Program(server["process"], log) for server in servers]
+        self.memories = [Program(server["memory"], log) for server in servers]
+        self._stubs = [
+            tenure_pb2_grpc.TenureStub(grpc.insecure_channel(server["grpc"], CHANNEL_OPTIONS))
+            for server in servers
+        ]
+        self.shape = self.status()
+        self.servers = range(len(servers))
+        self.shards = range(self.shape.shards)
+        self.groups = range(len(self.shape.groups))
+
+    def down(self):
+        tenure("down", "--dir", self.dir)
+        assert not any(program.running() for program in self.programs())
+        for program in self.programs():
+            program.release()
+
+    def destroy(self):
+        for program in self.programs():
+            program.release()
+        tenure("down", "--dir", self.dir, check=False)
+        for log in sorted(self.dir.rglob("*.log")):  # pytest shows them if the test has failed.
+            print(f"--- {log}", *log.read_text().splitlines()[-15:], sep="\n")
+        shutil.rmtree(self.dir, ignore_errors=True)
+
+    def programs(self):
+        return self.processes + self.memories
+
+    def crashed(self):
+        return [p.command for p in self.programs() if p.expected_up and not p.running()]
+
+    def cli(self, command, *arguments, **options):
+        return tenure(command, "--dir", self.dir, *arguments, **options)
+
+    def call(self, name, request, via=0, timeout=PATIENCE_S):
+        metadata = [("authorization", f"Bearer {self.json['token']}")]
+        method = getattr(self._stubs[via], name)
+        return method(request, timeout=timeout, metadata=metadata, wait_for_ready=True)
+
+    def status(self, via=0):
+        return self.call("Status", pb.StatusRequest(), via)
+
+    def epoch_now(self):
+        """The newest epoch that has ticked."""
+        return (time.time_ns() - self.shape.genesis_unix_ns) // (self.shape.epoch_ms * 1_000_000)
+
+    def await_tick(self, epoch):
+        eventually(lambda: self.epoch_now() >= epoch, f"epoch {epoch} ticks")
+
+    def fresh_tag(self):
+        return next(self._tags)
+
+    def propose(self, epoch, values, via=0, at_once=False, timeout=PATIENCE_S):
+        """`values` maps shards to (primary, tag)."""
+        primaries, tags = zip(*values.values())
+        request = pb.ProposeRequest(
+            epoch=epoch, shards=list(values), primaries=primaries, tags=tags, at_once=at_once
+        )
+        began = self.ledger.before_proposal(request)
+        answers = self.call("Propose", request, via, timeout)
+        self.ledger.after_call(began, request, answers)
+        return answers
+
+    def read(self, epoch=0, shards=None, via=0, timeout=PATIENCE_S):
+        request = pb.ReadRequest(epoch=epoch, shards=self.shards if shards is None else shards)
+        began = self.ledger.before_call()
+        answers = self.call("Read", request, via, timeout)
+        self.ledger.after_call(began, request, answers)
+        return answers
+
+    def watch(self, via=0, **fields):
+        """Yields each Settled. Fails on a gap or a repeat."""
+        last = {}
+        for response in self.call("Watch", pb.WatchRequest(**fields), via):
+            for settled in response.settled:
+                assert settled.epoch == last.get(settled.group, settled.epoch - 1) + 1
+                last[settled.group] = settled.epoch
+                self.ledger.settled(settled.epoch, dict(zip(settled.shards, values_of(settled))))
+                yield settled
+
+    def decided(self, epoch, shards=None, via=0):
+        """Waits until these shards have decided in this epoch, and returns their values."""
+
+        def read():
+            answers = self.read(epoch, shards, via)
+            return outcomes_of(answers) == {pb.OUTCOME_DECIDED} and values_of(answers)
+
+        return eventually(read, f"epoch {epoch} is decided")
+
+    def settles(self, shards=None, via=0):
+        """Waits until an epoch that has not ticked yet has settled, and returns its values."""
+        return self.decided(self.epoch_now() + 1, shards, via)
+
+    def move(self, shards, primary, via=0, at_once=False):
+        """Proposes until the shards have gone to `primary`. Returns the epoch and the value."""
+
+        def attempt():
+            epoch, value = self.epoch_now() + (20 if at_once else 2), (primary, self.fresh_tag())
+            answers = self.propose(epoch, dict.fromkeys(shards, value), via, at_once)
+            won = outcomes_of(answers) == {pb.OUTCOME_DECIDED} and set(values_of(answers)) == {value}
+            return won and (epoch, value)
+
+        return eventually(attempt, f"a proposal of server {primary} wins")
+
+    def becomes_whole(self, via=0):
+        """Waits until every memory of every group votes and has all of the history."""
+        # A status may lag, so only that of a leader who has sealed since now counts.
+        epoch = self.epoch_now() + 5
+
+        def whole(group):
+            return group.settled_epoch >= epoch and group.whole_memories == self.shape.replicas
+
+        eventually(lambda: all(map(whole, self.status(via).groups)), "every memory is whole")
+
+    def restart_processes(self):
+        """Afterwards, whatever the pod says comes from its memories."""
+        for process in self.processes:
+            process.kill()
+        for process in self.processes:
+            process.wipe()
+            process.start()
+
+    def restart_dead(self):
+        for program in self.programs():
+            if not program.expected_up:
+                program.start()
+
+    def read_back(self, via=0):
+        """Reads again every decision that anyone has been told."""
+        told = self.ledger.decided()
+        assert told
+        for epoch, shards in told.items():
+            self.decided(epoch, shards, via)

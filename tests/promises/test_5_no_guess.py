@@ -1,0 +1,109 @@
+"""Promise 5: without a memory majority the service refuses or delays. It never guesses."""
+
+import json
+
+import grpc
+import pytest
+import tenure_pb2 as pb
+from local_pod import eventually, outcomes_of
+from program import Program
+from traffic import traffic
+
+UNAVAILABLE = {pb.OUTCOME_UNAVAILABLE}
+
+
+def refuses(pod, shards, via=0):
+    epoch = pod.epoch_now() + 2
+    values = dict.fromkeys(shards, (0, pod.fresh_tag()))
+    assert outcomes_of(pod.propose(epoch, values, via, at_once=True)) == UNAVAILABLE
+    assert outcomes_of(pod.read(epoch, shards, via)) == UNAVAILABLE
+    assert outcomes_of(pod.read(0, shards, via)) == UNAVAILABLE
+
+
+def needs_recovery(pod):
+    def says_why():
+        return all(group.needs_recovery and group.trouble for group in pod.status().groups)
+
+    eventually(says_why, "every group says why it refuses")
+    refuses(pod, pod.shards)
+
+
+@pytest.mark.parametrize(
+    "harm, undo", [(Program.kill, Program.start), (Program.pause, Program.resume)]
+)
+def test_a_group_without_a_majority_is_unavailable_while_others_carry_on(make_pod, harm, undo):
+    pod = make_pod(servers=16, racks=8)
+    pod.becomes_whole()
+    groups = pod.status().groups
+    dead = set(groups[0].memories[:3])
+    stricken = {group.id for group in groups if len(dead & set(group.memories)) == 3}
+    without = [shard for shard in pod.shards if shard % len(groups) in stricken]
+    others = [shard for shard in pod.shards if shard not in without]
+
+    with traffic(pod):
+        for id in dead:
+            harm(pod.memories[id])
+        pod.move(others, primary=groups[-1].memories[0], at_once=True)
+        pod.settles(others)
+        refuses(pod, without, via=15)
+        for id in dead:
+            undo(pod.memories[id])
+        pod.settles()
+    pod.read_back()
+
+
+def test_blank_memories_are_never_taken_for_a_new_pod(pod):
+    for program in pod.programs():
+        program.kill()
+    for program in pod.programs():
+        program.wipe()
+        program.start()
+    refuses(pod, pod.shards)
+    assert outcomes_of(pod.read(1)) == UNAVAILABLE
+
+
+def test_a_majority_that_forgets_stops_the_pod_until_an_operator_gives_epochs_up(pod):
+    kept, kept_value = pod.move(pod.shards, primary=1)
+    pod.becomes_whole()
+    for id in (3, 4):
+        pod.memories[id].kill()
+    lost, _ = pod.move(pod.shards, primary=2)
+    for program in pod.memories[:3] + pod.processes:
+        program.kill()
+        program.wipe()
+    for program in pod.programs():
+        program.start()
+    needs_recovery(pod)
+    assert pod.status().groups[0].trouble in pod.cli("status").stdout
+    assert "tenure recover" in pod.cli("doctor", check=False).stdout
+
+    preview = pod.cli("recover", "--json", check=False)
+    assert preview.returncode == 1
+    for plan in json.loads(preview.stdout):
+        assert plan["possible"] and not plan["done"]
+        assert kept <= plan["known_through"] < lost <= plan["lost_through"]
+    needs_recovery(pod)
+
+    done = json.loads(pod.cli("recover", "--confirm", "--json").stdout)
+    assert [plan["done"] for plan in done] == [True] * len(pod.groups)
+    resumed = max(plan["lost_through"] for plan in done) + 1
+    pod.decided(resumed)
+    pod.becomes_whole()
+
+    pod.restart_processes()
+    pod.move(pod.shards, primary=3)
+    assert set(pod.decided(kept)) == {kept_value}
+    assert outcomes_of(pod.read(lost)) == UNAVAILABLE
+    again = pod.propose(lost, dict.fromkeys(pod.shards, (0, pod.fresh_tag())), at_once=True)
+    assert pb.OUTCOME_DECIDED not in again.outcomes
+    with pytest.raises(grpc.RpcError) as ended:
+        for settled in pod.watch(from_epoch=kept):
+            assert settled.epoch < lost
+    assert ended.value.code() == grpc.StatusCode.DATA_LOSS
+
+
+def test_a_healthy_group_cannot_be_recovered(pod):
+    assert pod.cli("recover", 0, "--confirm", check=False).returncode == 1
+    assert "No group needs recovery" in pod.cli("recover", "--confirm").stdout
+    for epoch in range(1, pod.epoch_now() + 3):
+        pod.decided(epoch)

@@ -1,0 +1,108 @@
+"""The commands of `tenure` that talk to a pod."""
+
+import json
+import os
+import stat
+
+from local_pod import eventually, tenure
+
+
+def as_json(pod, *arguments, **options):
+    return json.loads(pod.cli(*arguments, "--json", **options).stdout)
+
+
+def propose(pod, *arguments):
+    def wins():
+        done = pod.cli("propose", *arguments, "--json", check=False)
+        return done.returncode == 0 and json.loads(done.stdout)
+
+    return eventually(wins, "the proposal wins")
+
+
+def test_a_proposal_shows_in_read_watch_and_history(pod):
+    [decided] = propose(pod, 7, 3, "--tag", 42)
+    epoch = decided["epoch"]
+    assert decided == {"shard": 7, "epoch": epoch, "outcome": "decided", "primary": 3, "tag": 42}
+
+    assert as_json(pod, "read", 7, "--epoch", epoch) == [decided]
+    table = [line.split() for line in pod.cli("read", "7,0-1", "--epoch", epoch).stdout.splitlines()]
+    assert [row[0] for row in table] == ["SHARD", "7", "0", "1"]
+    assert table[1] == ["7", str(epoch), "decided", "3", "42"]
+
+    change = pod.cli("watch", 7, "--from-epoch", epoch, "--epochs", 1).stdout
+    assert change.splitlines()[1].split() == [str(epoch), "7", "3", "42"]
+    summary = pod.cli("watch", "--from-epoch", 1, "--epochs", 3).stdout.splitlines()
+    assert [line.split()[:2] for line in summary[1:]] == [["1", "5/5"], ["2", "5/5"], ["3", "5/5"]]
+    lines = pod.cli("watch", "--groups", 2, "--from-epoch", epoch, "--epochs", 2, "--json").stdout
+    assert [json.loads(line)["epoch"] for line in lines.splitlines()] == [epoch, epoch + 1]
+
+    history = as_json(pod, "history", 7, "--to", epoch)
+    assert history[0]["first_epoch"] == 1
+    assert [history[-1][key] for key in ("first_epoch", "primary", "tag")] == [epoch, 3, 42]
+
+
+def test_exit_codes_tell_a_refusal_from_bad_input(pod, tmp_path):
+    def code(*arguments):
+        done = pod.cli(*arguments, check=False)
+        assert done.stderr
+        return done.returncode
+
+    assert code("propose", 7, 3, "--epoch", 1, "--tag", 9) == 1
+    assert code("read", 0, "--token", "wrong") == 1
+    assert code("read", 200) == code("read", "5-1") == code("propose", 0, 99) == 2
+    assert code("watch", "--groups", 5) == code("history", 200) == code("read") == 2
+    assert tenure("status", "--dir", tmp_path, check=False).returncode == 2
+    pod.down()
+    assert code("status", "--timeout", 0.2) == 1
+
+
+def test_status_and_doctor_name_what_is_down(pod):
+    eventually(lambda: pod.cli("doctor", check=False).returncode == 0, "all is well")
+    for program in pod.processes[:4]:
+        program.pause()
+    pod.memories[1].kill()
+
+    def noticed():
+        report = as_json(pod, "doctor", check=False)
+        text = " ".join(finding["what"] for finding in report["findings"])
+        return (
+            "servers 0-3: the process is down" in text
+            and "server 1: the memory host is down" in text
+            and {group["memories_to_spare"] for group in report["groups"]} == {1}
+        )
+
+    eventually(noticed, "the doctor has noticed")
+    assert [s["process_up"] for s in as_json(pod, "status")["servers"]] == [False] * 4 + [True]
+    assert "1 of 5 up" in pod.cli("status").stdout
+
+
+def test_contexts_name_pods(make_pod, tmp_path):
+    east, west = make_pod(shards=10), make_pod(shards=20)
+    env = os.environ | {"XDG_CONFIG_HOME": str(tmp_path)}
+
+    def shards(*flags):
+        return json.loads(tenure("status", "--json", *flags, env=env).stdout)["shards"]
+
+    assert tenure("status", check=False, env=env).returncode == 2
+    address, token = west.json["servers"][0]["grpc"], west.json["token"]
+    tenure("context", "set", "east", "--dir", east.dir, env=env)
+    tenure("context", "set", "west", "--server", address, "--token", token, env=env)
+    assert (shards(), shards("--context", "west")) == (10, 20)
+    tenure("context", "use", "west", env=env)
+    assert (shards(), shards("--dir", east.dir)) == (20, 10)
+
+    assert token not in tenure("context", "list", "--json", env=env).stdout
+    assert stat.S_IMODE((tmp_path / "tenure/contexts.json").stat().st_mode) == 0o600
+    tenure("context", "remove", "west", env=env)
+    assert tenure("status", check=False, env=env).returncode == 2
+
+
+def test_commands_speak_tls_to_a_pod_that_asks_for_it(tmp_path):
+    tenure("up", "--dir", tmp_path, "--detach", "--tls", "--servers=5", "--shards=10")
+    try:
+        assert "decided" in tenure("read", 0, "--dir", tmp_path).stdout
+        pod = json.loads((tmp_path / "pod.json").read_text())
+        in_clear = ["--server", pod["servers"][0]["grpc"], "--token", pod["token"], "--timeout=0.5"]
+        assert tenure("read", 0, *in_clear, check=False).returncode == 1
+    finally:
+        tenure("down", "--dir", tmp_path)
