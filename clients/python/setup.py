@@ -12,7 +12,9 @@ class BuildWithMessages(build_py):
     def run(self):
         super().run()
         out = f"{self.build_lib}/tenure"
-        protoc = ["protoc"] if shutil.which("protoc") else [sys.executable, "-m", "grpc_tools.protoc"]
+        protoc = (
+            ["protoc"] if shutil.which("protoc") else [sys.executable, "-m", "grpc_tools.protoc"]
+        )
         outputs = [f"--python_out={out}", f"--pyi_out={out}"]
         subprocess.run([*protoc, "-I.", *outputs, "tenure.proto"], check=True)
 

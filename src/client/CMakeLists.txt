@@ -1,1 +1,24 @@
 tenure_library(client tenure_base tenure_proto)
+
+# `cmake --install build --component client` installs it for find_package(Tenure).
+include(CMakePackageConfigHelpers)
+set(headers include/tenure)
+set(package lib/cmake/Tenure)
+target_compile_features(tenure_client PUBLIC cxx_std_20)
+set_target_properties(tenure_client PROPERTIES EXPORT_NAME client)
+# So that it can go into a user's shared library.
+set_target_properties(tenure_client tenure_base tenure_proto PROPERTIES POSITION_INDEPENDENT_CODE ON)
+write_basic_package_version_file(TenureConfigVersion.cmake COMPATIBILITY SameMinorVersion)
+
+install(TARGETS tenure_client tenure_base tenure_proto EXPORT Tenure
+        ARCHIVE DESTINATION lib COMPONENT client INCLUDES DESTINATION ${headers})
+install(FILES client.h options.h primaries.h reply.h watcher.h
+        DESTINATION ${headers}/client COMPONENT client)
+install(FILES ../base/result.h ../base/time.h DESTINATION ${headers}/base COMPONENT client)
+install(FILES ${PROJECT_BINARY_DIR}/proto/tenure.pb.h ${PROJECT_SOURCE_DIR}/proto/tenure.proto
+        DESTINATION ${headers} COMPONENT client)
+install(EXPORT Tenure FILE TenureTargets.cmake NAMESPACE Tenure::
+        DESTINATION ${package} COMPONENT client)
+install(FILES ${PROJECT_SOURCE_DIR}/cmake/TenureConfig.cmake
+              ${CMAKE_CURRENT_BINARY_DIR}/TenureConfigVersion.cmake
+        DESTINATION ${package} COMPONENT client)

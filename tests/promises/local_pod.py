@@ -165,7 +165,9 @@ class LocalPod:
         def attempt():
             epoch, value = self.epoch_now() + (20 if at_once else 2), (primary, self.fresh_tag())
             answers = self.propose(epoch, dict.fromkeys(shards, value), via, at_once)
-            won = outcomes_of(answers) == {pb.OUTCOME_DECIDED} and set(values_of(answers)) == {value}
+            won = outcomes_of(answers) == {pb.OUTCOME_DECIDED} and set(values_of(answers)) == {
+                value
+            }
             return won and (epoch, value)
 
         return eventually(attempt, f"a proposal of server {primary} wins")

@@ -25,7 +25,9 @@ def test_a_proposal_shows_in_read_watch_and_history(pod):
     assert decided == {"shard": 7, "epoch": epoch, "outcome": "decided", "primary": 3, "tag": 42}
 
     assert as_json(pod, "read", 7, "--epoch", epoch) == [decided]
-    table = [line.split() for line in pod.cli("read", "7,0-1", "--epoch", epoch).stdout.splitlines()]
+    table = [
+        line.split() for line in pod.cli("read", "7,0-1", "--epoch", epoch).stdout.splitlines()
+    ]
     assert [row[0] for row in table] == ["SHARD", "7", "0", "1"]
     assert table[1] == ["7", str(epoch), "decided", "3", "42"]
 

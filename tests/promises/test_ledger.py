@@ -7,7 +7,9 @@ from ledger import Ledger
 
 def tell(ledger, asked, epoch, outcome=pb.OUTCOME_DECIDED, value=(1, 0), began=None):
     answers = pb.Answers(outcomes=[outcome], epochs=[epoch], primaries=value[:1], tags=value[1:])
-    ledger.after_call(began or ledger.before_call(), pb.ReadRequest(epoch=asked, shards=[0]), answers)
+    ledger.after_call(
+        began or ledger.before_call(), pb.ReadRequest(epoch=asked, shards=[0]), answers
+    )
 
 
 def test_two_values():

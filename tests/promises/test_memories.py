@@ -23,7 +23,9 @@ def roll_back(memory, copy):
 
 def corrupt(memory, seed):
     chance = random.Random(seed)
-    files = [file for file in sorted(memory.dir.rglob("*")) if file.is_file() and file.stat().st_size]
+    files = [
+        file for file in sorted(memory.dir.rglob("*")) if file.is_file() and file.stat().st_size
+    ]
     assert files
     for file in files:
         data = bytearray(file.read_bytes())

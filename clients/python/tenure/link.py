@@ -103,7 +103,9 @@ class Link:
             if self._failure:
                 raise self._failure
             if self._stay is None or self._pod is None or not self._has_server():
-                raise Error(grpc.StatusCode.DEADLINE_EXCEEDED, f"no server answers: {self._trouble}")
+                raise Error(
+                    grpc.StatusCode.DEADLINE_EXCEEDED, f"no server answers: {self._trouble}"
+                )
             return self._stay, self._pod
 
     def close(self) -> None:

@@ -89,7 +89,9 @@ class Watch:
                     if settled.epoch > self._last[settled.group] and not self._closed:
                         self._last[settled.group] = settled.epoch
                         values = map(Value, settled.primaries, settled.tags)
-                        yield Settled(settled.group, settled.epoch, dict(zip(settled.shards, values)))
+                        yield Settled(
+                            settled.group, settled.epoch, dict(zip(settled.shards, values))
+                        )
         if not self._closed:
             stay.end()
 

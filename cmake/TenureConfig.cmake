@@ -1,0 +1,7 @@
+# Installed with the client library. find_package(Tenure) gives the target Tenure::client.
+include(CMakeFindDependencyMacro)
+find_dependency(absl)
+find_dependency(fmt)
+find_dependency(PkgConfig)
+pkg_check_modules(GRPC REQUIRED IMPORTED_TARGET grpc++ protobuf)
+include(${CMAKE_CURRENT_LIST_DIR}/TenureTargets.cmake)

@@ -1,0 +1,32 @@
+// Usage: TENURE_TOKEN=... who-owns SHARD HOST:PORT...
+#include <client/client.h>
+#include <client/primaries.h>
+
+#include <cstdlib>
+#include <iostream>
+
+using namespace std::chrono_literals;
+
+int complain(const std::string& message) {
+  std::cerr << "who-owns: " << message << "\n";
+  return 1;
+}
+
+int main(int argc, char** argv) {
+  if (argc < 3) return complain("give a shard, and then the addresses of the pod's servers");
+  const char* token = std::getenv("TENURE_TOKEN");
+  const auto client = tenure::client::Client::open(
+      {.servers = {argv + 2, argv + argc}, .token = token ? token : ""});
+  if (!client) return complain(client.error());
+
+  const auto table = tenure::client::Primaries::follow(**client);
+  if (!table) return complain(table.error().error_message());
+  if (const auto full = (*table)->wait_for(1, 30s); !full) {
+    return complain(full.error().error_message());
+  }
+
+  // From here on, each question is answered from memory.
+  const auto owner = (*table)->owner(std::atoi(argv[1]));
+  if (!owner) return complain("the pod has no such shard");
+  std::cout << "server " << owner->primary << " in epoch " << owner->epoch << "\n";
+}
