@@ -1,6 +1,6 @@
 #include "cli/remote/output.h"
-#include "cli/remote/target.h"
 #include "cli/remote/text.h"
+#include "cli/target.h"
 
 namespace tenure::cli {
 namespace {

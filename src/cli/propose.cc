@@ -1,7 +1,7 @@
 #include "cli/remote/diagnosis.h"
 #include "cli/remote/output.h"
-#include "cli/remote/target.h"
 #include "cli/remote/text.h"
+#include "cli/target.h"
 #include "pod/calls.h"
 
 namespace tenure::cli {

@@ -1,8 +1,8 @@
 #include <algorithm>
 
 #include "cli/remote/output.h"
-#include "cli/remote/target.h"
 #include "cli/remote/text.h"
+#include "cli/target.h"
 #include "pod/calls.h"
 
 namespace tenure::cli {

@@ -5,8 +5,8 @@
 #include <map>
 
 #include "cli/remote/output.h"
-#include "cli/remote/target.h"
 #include "cli/remote/text.h"
+#include "cli/target.h"
 #include "pod/calls.h"
 
 namespace tenure::cli {

@@ -3,8 +3,8 @@
 
 #include "cli/remote/diagnosis.h"
 #include "cli/remote/output.h"
-#include "cli/remote/target.h"
 #include "cli/remote/text.h"
+#include "cli/target.h"
 
 namespace tenure::cli {
 namespace {

@@ -3,8 +3,8 @@
 #include <set>
 
 #include "cli/remote/output.h"
-#include "cli/remote/target.h"
 #include "cli/remote/text.h"
+#include "cli/target.h"
 #include "pod/calls.h"
 
 namespace tenure::cli {

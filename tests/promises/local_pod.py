@@ -6,6 +6,7 @@ import os
 import shutil
 import subprocess
 import time
+import tomllib
 from pathlib import Path
 
 import grpc
@@ -189,6 +190,21 @@ class LocalPod:
         for process in self.processes:
             process.wipe()
             process.start()
+
+    def cut_power(self):
+        """Kills everything, and takes what the memories kept in RAM, as a power cut would."""
+        self.kill_everything()
+        config = tomllib.loads(Path(self.memories[0].command[-1]).read_text())
+        witnesses = list(Path(config["ram_dir"]).glob("*.witness"))
+        assert len(witnesses) == len(self.memories)
+        for witness in witnesses:
+            witness.unlink()
+
+    def kill_everything(self):
+        for program in self.programs():
+            program.pause()
+        for program in self.programs():
+            program.kill()
 
     def restart_dead(self):
         for program in self.programs():

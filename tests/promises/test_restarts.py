@@ -1,6 +1,8 @@
 """A whole pod stops, one way or another, and resumes by itself."""
 
 import pytest
+import tenure_pb2 as pb
+from local_pod import eventually, outcomes_of
 from traffic import traffic
 
 DURABILITIES = pytest.mark.parametrize("durability", ["memory", "disk"])
@@ -29,13 +31,33 @@ def test_sigkill_of_everything(make_pod, durability):
     with traffic(pod):
         for _ in range(2):
             pod.move(pod.shards[50:], primary=4)
-            for program in pod.programs():
-                program.pause()
-            for program in pod.programs():
-                program.kill()
-            for program in pod.programs():
-                program.start()
+            pod.kill_everything()
+            pod.restart_dead()
     carries_on(pod)
+
+
+def test_after_a_power_cut_synced_disks_resume_once_all_of_them_answer(make_pod):
+    pod = make_pod(durability="disk")
+    with traffic(pod):
+        epoch, _ = pod.move(pod.shards[50:], primary=4)
+        pod.cut_power()
+    for program in pod.processes + pod.memories[:4]:
+        program.start()
+    assert outcomes_of(pod.read(epoch + 1)) == {pb.OUTCOME_UNAVAILABLE}
+    pod.restart_dead()
+    carries_on(pod)
+
+
+def test_after_a_power_cut_disks_that_were_written_behind_wait_for_an_operator(pod):
+    pod.move(pod.shards, primary=4)
+    pod.cut_power()
+    pod.restart_dead()
+    eventually(lambda: all(g.needs_recovery for g in pod.status().groups), "every group refuses")
+    assert outcomes_of(pod.read()) == {pb.OUTCOME_UNAVAILABLE}
+    pod.cli("recover", "--confirm")
+    pod.move(pod.shards, primary=1)
+    for epoch, shards in pod.ledger.decided().items():
+        assert pb.OUTCOME_UNDECIDED not in pod.read(epoch, shards).outcomes
 
 
 def test_down_stops_programs_that_someone_else_restarted_or_paused(pod):

@@ -1,4 +1,4 @@
-#include "cli/remote/target.h"
+#include "cli/target.h"
 
 #include <nlohmann/json.hpp>
 
