@@ -1,4 +1,5 @@
 add_subdirectory(local)
+add_subdirectory(remote)
 
 # Commands register themselves, so their files are linked directly and not through a library.
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
@@ -8,4 +9,5 @@ tenure_program(tenure "${sources}"
   tenure_scenario
   tenure_proto
   tenure_sim
+  tenure_remote
 )

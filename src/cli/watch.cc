@@ -27,8 +27,8 @@ class Printer {
   Printer(v1::PingResponse pod, size_t groups, std::set<uint32_t> shards, bool json)
       : pod_(std::move(pod)), groups_(groups), shards_(std::move(shards)), json_(json) {
     if (json_) return;
-    if (shards_.empty()) return line("EPOCH", "GROUPS", "SHARDS", "LATE MS");
-    line("EPOCH", "SHARD", "PRIMARY", "TAG");
+    shards_.empty() ? line("EPOCH", "GROUPS", "SHARDS", "LATE MS")
+                    : line("EPOCH", "SHARD", "PRIMARY", "TAG");
   }
 
   void print(const v1::Settled& settled) {
