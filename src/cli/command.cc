@@ -15,6 +15,7 @@ std::vector<const Command*>& Command::all() {
 }
 
 Exit complain(Exit code, std::string_view message) {
+  std::fflush(stdout);
   fmt::print(stderr, "tenure: {}\n", message);
   return code;
 }
