@@ -36,7 +36,8 @@ function(tenure_pytests name)
   file(GLOB files CONFIGURE_DEPENDS test_*.py)
   foreach(file ${files})
     string(REGEX REPLACE "^.*/test_(.*)\\.py$" "${name}-\\1" test ${file})
-    add_test(NAME ${test} COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider -p fixtures ${file})
+    add_test(NAME ${test} COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider -p pod_fixtures
+                                  ${file})
     set_tests_properties(${test} PROPERTIES PROCESSORS 2 FIXTURES_REQUIRED "${ARGN}"
       ENVIRONMENT "PYTHONPATH=${path};TENURE_BUILD=${PROJECT_BINARY_DIR}")
   endforeach()
