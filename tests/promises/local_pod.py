@@ -59,6 +59,7 @@ class LocalPod:
         self.ledger = Ledger()
         self.processes = []
         self.memories = []
+        self._stubs = {}
         self._tags = itertools.count(1)
 
     def up(self, **flags):
@@ -69,10 +70,6 @@ class LocalPod:
         log = self.dir / "restarted.log"
         self.processes = [Program(server["process"], log) for server in servers]
         self.memories = [Program(server["memory"], log) for server in servers]
-        self._stubs = [
-            tenure_pb2_grpc.TenureStub(grpc.insecure_channel(server["grpc"], CHANNEL_OPTIONS))
-            for server in servers
-        ]
         self.shape = self.status()
         self.servers = range(len(servers))
         self.shards = range(self.shape.shards)
@@ -101,9 +98,17 @@ class LocalPod:
     def cli(self, command, *arguments, **options):
         return tenure(command, "--dir", self.dir, *arguments, **options)
 
+    def _stub(self, server):
+        # One for each life of the process: a call over the connection to an earlier one would fail.
+        life = server, self.processes[server].pid
+        if life not in self._stubs:
+            channel = grpc.insecure_channel(self.json["servers"][server]["grpc"], CHANNEL_OPTIONS)
+            self._stubs.setdefault(life, tenure_pb2_grpc.TenureStub(channel))
+        return self._stubs[life]
+
     def call(self, name, request, via=0, timeout=PATIENCE_S):
         metadata = [("authorization", f"Bearer {self.json['token']}")]
-        method = getattr(self._stubs[via], name)
+        method = getattr(self._stub(via), name)
         return method(request, timeout=timeout, metadata=metadata, wait_for_ready=True)
 
     def status(self, via=0):

@@ -2,8 +2,8 @@
 
 import itertools
 
-import grpc
-from local_pod import values_of
+import tenure_pb2 as pb
+from local_pod import eventually, values_of
 from traffic import traffic
 
 
@@ -83,14 +83,29 @@ def test_a_server_sees_only_what_it_holds_gains_or_loses(pod):
 
 
 def test_a_watcher_that_stops_reading_holds_nothing_up_and_loses_nothing(make_pod):
-    pod = make_pod(shards=60_000)
-    stream = pod.watch(from_epoch=1)
-    head = next(stream)
-    for turn in range(12):
-        last, _ = pod.move(pod.shards, primary=turn % 5)
-    try:
-        by_epoch = tables(pod, itertools.chain([head], stream), through=last)
-    except grpc.RpcError as error:
-        assert error.code() == grpc.StatusCode.RESOURCE_EXHAUSTED
-        by_epoch = tables(pod, pod.watch(from_epoch=last), through=last)
-    agree_with_reads(pod, {last: by_epoch[last]}, pod.shards)
+    # Some 25 MB, which is more than the buffers on the way hold, and too much for the ledger.
+    pod = make_pod(shards=65_536)
+    stream = pod.call("Watch", pb.WatchRequest(from_epoch=1))
+    responses = itertools.chain([next(stream)], stream)
+    changes = pb.ProposeRequest(shards=pod.shards, primaries=[1] * len(pod.shards))
+    tags = {}
+
+    def changes_every_shard():
+        changes.epoch = pod.epoch_now() + 2
+        changes.tags[:] = [2**31 + changes.epoch] * len(pod.shards)
+        answers = pod.call("Propose", changes)
+        if set(answers.tags) == {changes.tags[0]}:
+            tags[changes.epoch] = changes.tags[0]
+        return changes.epoch in tags
+
+    for _ in range(40):
+        eventually(changes_every_shard, "every shard changes")
+
+    last = dict.fromkeys(pod.groups, 0)
+    while min(last.values()) < max(tags):
+        for settled in next(responses).settled:
+            assert settled.epoch == last[settled.group] + 1
+            last[settled.group] = settled.epoch
+            if settled.epoch in tags:
+                shards = pod.shards[settled.group :: len(pod.groups)]
+                assert list(settled.tags) == [tags[settled.epoch]] * len(shards)
