@@ -165,18 +165,23 @@ class LocalPod:
         """Waits until an epoch that has not ticked yet has settled, and returns its values."""
         return self.decided(self.epoch_now() + 1, shards, via)
 
+    def in_time(self, attempt, ticks=2):
+        """Tries a proposal for an epoch ever further ahead, in case the machine is slow."""
+        ahead = (min(ticks << doublings, 60) for doublings in itertools.count())
+        return eventually(lambda: attempt(self.epoch_now() + next(ahead)), "a proposal wins")
+
     def move(self, shards, primary, via=0, at_once=False):
         """Proposes until the shards have gone to `primary`. Returns the epoch and the value."""
 
-        def attempt():
-            epoch, value = self.epoch_now() + (20 if at_once else 2), (primary, self.fresh_tag())
+        def attempt(epoch):
+            value = (primary, self.fresh_tag())
             answers = self.propose(epoch, dict.fromkeys(shards, value), via, at_once)
             won = outcomes_of(answers) == {pb.OUTCOME_DECIDED} and set(values_of(answers)) == {
                 value
             }
             return won and (epoch, value)
 
-        return eventually(attempt, f"a proposal of server {primary} wins")
+        return self.in_time(attempt, ticks=20 if at_once else 2)
 
     def becomes_whole(self, via=0):
         """Waits until every memory of every group votes and has all of the history."""

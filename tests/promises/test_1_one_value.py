@@ -10,8 +10,7 @@ from traffic import traffic
 
 @pytest.mark.parametrize("at_once", [False, True])
 def test_rivals_through_different_servers_all_hear_of_one_winner(pod, at_once):
-    def race():
-        epoch = pod.epoch_now() + 5
+    def race(epoch):
         rivals = [(server, pod.fresh_tag()) for server in pod.servers]
 
         def propose(value):
@@ -24,7 +23,7 @@ def test_rivals_through_different_servers_all_hear_of_one_winner(pod, at_once):
         assert all(values_of(answers) == values_of(heard[0]) for answers in heard)
         return set(values_of(heard[0])) <= set(rivals)
 
-    eventually(race, "the rivals are in time for a tick")
+    pod.in_time(race)
 
 
 def test_a_late_proposal_hears_the_old_decision(pod):

@@ -2,8 +2,9 @@
 
 import itertools
 
+import grpc
 import tenure_pb2 as pb
-from local_pod import eventually, values_of
+from local_pod import values_of
 from traffic import traffic
 
 
@@ -90,8 +91,8 @@ def test_a_watcher_that_stops_reading_holds_nothing_up_and_loses_nothing(make_po
     changes = pb.ProposeRequest(shards=pod.shards, primaries=[1] * len(pod.shards))
     tags = {}
 
-    def changes_every_shard():
-        changes.epoch = pod.epoch_now() + 2
+    def changes_every_shard(epoch):
+        changes.epoch = epoch
         changes.tags[:] = [2**31 + changes.epoch] * len(pod.shards)
         answers = pod.call("Propose", changes)
         if set(answers.tags) == {changes.tags[0]}:
@@ -99,11 +100,18 @@ def test_a_watcher_that_stops_reading_holds_nothing_up_and_loses_nothing(make_po
         return changes.epoch in tags
 
     for _ in range(40):
-        eventually(changes_every_shard, "every shard changes")
+        pod.in_time(changes_every_shard)
 
     last = dict.fromkeys(pod.groups, 0)
     while min(last.values()) < max(tags):
-        for settled in next(responses).settled:
+        try:
+            response = next(responses)
+        except grpc.RpcError as error:
+            assert error.code() == grpc.StatusCode.RESOURCE_EXHAUSTED
+            resume = pb.WatchRequest(groups=list(last), resume_after=list(last.values()))
+            responses = pod.call("Watch", resume)
+            continue
+        for settled in response.settled:
             assert settled.epoch == last[settled.group] + 1
             last[settled.group] = settled.epoch
             if settled.epoch in tags:
