@@ -20,7 +20,7 @@ class ProcessDriverTest : public testing::Test, private pod::Observer {
                                                 .replicas = 3,
                                                 .genesis = std::chrono::system_clock::now()})
                                  .value();
-  const pod::Tuning tuning;
+  const pod::Tuning tuning{};
   const std::unique_ptr<ProcessDriver> driver =
       ProcessDriver::open(rig.config_of(kA, Role::kProcess), layout, tuning, *this).value();
 };
