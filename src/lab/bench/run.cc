@@ -109,7 +109,7 @@ class Run {
     judges_.set_window(window_);
     callers_->start(Moves(geometry_, phases_, window_, seeds_.next()),
                     Reads(geometry_, phases_, window_, seeds_.next()));
-    if (!scenario_.faults.empty()) start_faults();
+    if (system_.machines() && system_.placement()) start_faults();
     if (const auto waited = pass_time(window_.start - kPollPause); !waited) return waited;
 
     Insides* insides = system_.insides();
@@ -128,6 +128,7 @@ class Run {
     return {};
   }
 
+  // Even without faults, the clock looks out for crashes.
   void start_faults() {
     faults_.emplace(scenario_, system_, window_.start, [this](const Conditions& conditions) {
       callers_->set_live(conditions.live);
@@ -192,6 +193,7 @@ class Run {
     report_.scenario = scenario_.name;
     report_.seed = scenario_.seed;
     report_.cores = usable_cores();
+    report_.knows_faults = system_.machines() != nullptr;
     report_.calls = callers_->figures();
     report_.repairs = repair_times(faults, mended, end);
     report_.entries_checked = judges_.entries_checked();
@@ -221,7 +223,10 @@ class Run {
 
   bool complete_through(Epoch epoch) {
     bool complete = false;
-    judges_.look(fault_log(), [&](auto& timing) { complete = timing.complete_through(epoch); });
+    judges_.look(fault_log(), [&](const Timing& timing) {
+      // Of a pod that it did not start, the bench does not know who is live.
+      complete = timing.received_through(epoch) && (!system_.machines() || timing.all_primaries_live());
+    });
     return complete;
   }
 

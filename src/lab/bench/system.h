@@ -44,6 +44,7 @@ struct Target {
 struct Disturbance {
   scenario::Fault fault;
   std::vector<ServerId> servers;
+  size_t id = 0;  // The same for as long as it lasts.
 };
 
 // The means by which faults are done and undone. Several threads call it at once. Unless it says

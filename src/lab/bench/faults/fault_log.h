@@ -6,7 +6,7 @@
 
 #include "base/ids.h"
 #include "lab/bench/measure/interval.h"
-#include "lab/scenario/scenario.h"
+#include "lab/bench/system.h"
 
 namespace tenure::bench {
 
@@ -45,8 +45,8 @@ struct FaultLog {
   std::vector<Strike> strikes;
   std::vector<Absence> absences;
   std::vector<Membership> memberships;
-  // Faults that could not be done or undone, and programs that ended with no fault to blame.
-  std::vector<std::string> errors;
+  std::vector<std::string> errors;  // Faults that could not be done or undone.
+  std::vector<Target> crashes;      // Programs that ended with no fault to blame.
   Duration worst_lag{};  // Of a fault behind its time.
 };
 

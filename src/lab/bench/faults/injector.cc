@@ -51,14 +51,14 @@ size_t Injector::strike(const scenario::Fault& fault, uint64_t seed, Instant due
   std::vector<bool> up(geometry_.servers(), true);
   for (const Program& one : programs_) {
     const bool hit = one.target().memory ? fault.hits_memory() : fault.hits_process();
-    if (hit && !one.up()) up[one.target().server.value] = false;
+    if (hit && !one.running()) up[one.target().server.value] = false;
   }
   const size_t number = log_.strikes.size();
   Strike& strike = log_.strikes.emplace_back(
       Strike{.fault = fault, .servers = pick_servers(fault.pick, geometry_, placement_, up, seed)});
   const std::vector<Target> targets = targets_of(strike);
   for (const Target target : targets) program(target).claim();
-  if (!fault.stops()) disturbances_[number] = {fault, strike.servers};
+  if (!fault.stops()) disturbances_[number] = {fault, strike.servers, number};
 
   strike.at = publish();
   for (const Target target : targets) program(target).strike(number, fault, strike.at);
@@ -130,7 +130,8 @@ bool Injector::poll() {
 
 void Injector::check_alive(size_t programs) {
   for (size_t i = 0; i < std::min(programs, programs_.size()); ++i) {
-    programs_[next_to_check_++ % programs_.size()].check_alive();
+    Program& next = programs_[next_to_check_++ % programs_.size()];
+    if (next.notice_crash()) log_.crashes.push_back(next.target());
   }
 }
 

@@ -67,11 +67,10 @@ bool Program::poll(Instant now) {
   return (target_.memory && !silent_) || !std::ranges::all_of(traps_, &Trap::sprung);
 }
 
-void Program::check_alive() {
-  if (!up() || crashed_ || context_.machines.state(target_) != Machines::State::kEnded) return;
-  crashed_ = true;
-  context_.complain(fmt::format("the {} of server {} ended, though no fault had hit it",
-                                target_.memory ? "memory host" : "process", target_.server));
+bool Program::notice_crash() {
+  if (!running() || context_.machines.state(target_) != Machines::State::kEnded) return false;
+  broken_ = true;
+  return true;
 }
 
 void Program::clear_trap(size_t strike) {
@@ -104,7 +103,7 @@ void Program::lift(size_t strike) {
             });
       },
       [=, this] {
-        crashed_ = !*restarted;
+        broken_ = !*restarted;
         if (!*restarted) context_.complain(restarted->error());
         finish_undoing(strike);
       });

@@ -24,7 +24,10 @@ class Program {
     std::function<void(Target, size_t strike)> on_undone;
   };
 
-  Program(Target target, const Context& context) : target_(target), context_(context) {}
+  Program(Target target, const Context& context)
+      : target_(target),
+        context_(context),
+        broken_(context.machines.state(target) != Machines::State::kRunning) {}
 
   // It is down from here on, though nothing is done to it until strike().
   void claim() { ++claims_; }
@@ -32,11 +35,13 @@ class Program {
   void undo(size_t strike);
   // Follows its traps and its falling silent. Returns whether that needs further polling.
   bool poll(Instant now);
-  // Complains, once, if it has ended with no fault to blame.
-  void check_alive();
+  // True, once, if it has ended with no fault to blame.
+  bool notice_crash();
 
   Target target() const { return target_; }
+  // No fault applies to it.
   bool up() const { return claims_ == 0; }
+  bool running() const { return up() && !broken_; }
   // It has been seen stopped or ended, and nothing is bringing it back.
   bool silent() const { return silent_; }
 
@@ -61,12 +66,12 @@ class Program {
 
   Target target_;
   const Context& context_;
+  bool broken_;  // It is down, and not by any of these faults.
   uint32_t claims_ = 0;   // Faults that have struck and are not fully undone.
   uint32_t applied_ = 0;  // Those of them that are in effect.
   std::vector<Trap> traps_;
   std::optional<Death> death_;
   bool silent_ = false;
-  bool crashed_ = false;
   bool busy_ = false;
   std::deque<std::function<void()>> steps_;
 };

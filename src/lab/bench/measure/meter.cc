@@ -60,7 +60,7 @@ void Meter::on_settled(const pod::Settled& settled, Instant at) {
   // What is malformed or out of order has not been received. The checker says so.
   if (settled.epoch != geometry_.first_epoch + group.tally.received.size()) return;
   if (!well_formed(settled, geometry_)) return;
-  group.tally.received.push_back(at);
+  group.tally.received.push_back({at});
 
   const bool measured = window_.has(settled.epoch);
   std::vector<bool> won(group.values.size());
@@ -76,6 +76,7 @@ void Meter::on_settled(const pod::Settled& settled, Instant at) {
       ++group.tally.moves;
       won[index] = true;
     } else if (value.primary != before.primary) {
+      ++group.tally.received.back().failovers;
       judge_failover(group, shard, settled.epoch, before.primary);
     }
   }

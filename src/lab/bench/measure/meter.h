@@ -17,7 +17,11 @@ inline constexpr Duration kTouchLingers = 1s;
 
 // What clients have seen of one group. The counts cover the measured epochs.
 struct GroupTally {
-  std::vector<Instant> received;  // For each epoch from the geometry's first.
+  struct Receipt {
+    Instant at;
+    uint32_t failovers = 0;  // Shards to which the pod itself gave another primary.
+  };
+  std::vector<Receipt> received;  // For each epoch from the geometry's first.
   // While some shard had a live candidate, and clients knew no live primary for it.
   Intervals stranded;
   uint64_t moves = 0;         // Instances that decided a client's value.

@@ -19,30 +19,32 @@ Timing::Timing(const Geometry& geometry, std::span<const GroupTally> tallies,
   stranded_ = merged(std::move(all));
 }
 
-std::optional<Instant> Timing::received(uint32_t group, Epoch epoch) const {
-  const std::vector<Instant>& times = tallies_[group].received;
+const GroupTally::Receipt* Timing::received(uint32_t group, Epoch epoch) const {
+  const auto& receipts = tallies_[group].received;
   const size_t offset = epoch - geometry_.first_epoch;
-  return offset < times.size() ? std::optional(times[offset]) : std::nullopt;
+  return offset < receipts.size() ? &receipts[offset] : nullptr;
 }
 
 EpochTiming Timing::of(Epoch epoch) const {
   const Instant tick = geometry_.tick_of(epoch);
   EpochTiming timing{.epoch = epoch};
   for (uint32_t group = 0; group < geometry_.groups; ++group) {
-    const std::optional<Instant> at = received(group, epoch);
-    if (at) {
+    const GroupTally::Receipt* receipt = received(group, epoch);
+    const Instant at = receipt ? receipt->at : end_;
+    if (receipt) {
+      timing.shards_failed_over += receipt->failovers;
       timing.shards_received += geometry_.shards_in(group);
-      timing.last_received = std::max(timing.last_received, *at);
+      timing.last_received = std::max(timing.last_received, at);
     }
     // A majority that is lost only after the epoch has come in, or was missed, excuses nothing.
-    const Instant owed_until = std::clamp(at.value_or(end_), tick, tick + geometry_.epoch);
+    const Instant owed_until = std::clamp(at, tick, tick + geometry_.epoch);
     if (overlaps(left_out_[group], tick, owed_until)) {
       timing.shards_left_out += geometry_.shards_in(group);
       continue;
     }
     if (!timing.settle) timing.settle.emplace();
-    timing.settle->time = std::max(timing.settle->time, at.value_or(end_) - tick);
-    timing.settle->finished &= at.has_value();
+    timing.settle->time = std::max(timing.settle->time, at - tick);
+    timing.settle->finished &= receipt != nullptr;
   }
   timing.missed =
       timing.settle && (timing.settle->time > geometry_.epoch || !timing.settle->finished);
@@ -57,13 +59,12 @@ std::optional<Elapsed> Timing::failover(const Strike& strike) const {
   return Elapsed{.time = std::min(done, end_) - strike.at, .finished = done <= end_};
 }
 
-bool Timing::complete_through(Epoch epoch) const {
+bool Timing::received_through(Epoch epoch) const {
   for (uint32_t group = 0; group < geometry_.groups; ++group) {
-    // A group that is left out now cannot make up for anything.
     if (overlaps(left_out_[group], end_, end_)) continue;
     if (!received(group, epoch)) return false;
   }
-  return !overlaps(stranded_, end_, end_);
+  return true;
 }
 
 }  // namespace tenure::bench

@@ -18,6 +18,7 @@ struct EpochTiming {
   bool missed = false;
   uint32_t shards_left_out = 0;
   uint32_t shards_received = 0;
+  uint32_t shards_failed_over = 0;
   Instant last_received = kLongAgo;
 };
 
@@ -30,11 +31,12 @@ class Timing {
   EpochTiming of(Epoch epoch) const;
   // Empty for a fault that takes no process down.
   std::optional<Elapsed> failover(const Strike& strike) const;
-  // Whether clients have all that they are owed up to this epoch, live primaries included.
-  bool complete_through(Epoch epoch) const;
+  // Whether clients have every epoch up to this one, of every group that is not left out now.
+  bool received_through(Epoch epoch) const;
+  bool all_primaries_live() const { return !overlaps(stranded_, end_, end_); }
 
  private:
-  std::optional<Instant> received(uint32_t group, Epoch epoch) const;
+  const GroupTally::Receipt* received(uint32_t group, Epoch epoch) const;
 
   const Geometry& geometry_;
   std::span<const GroupTally> tallies_;

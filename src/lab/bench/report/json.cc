@@ -47,6 +47,7 @@ Json promised_keys(const Report& report) {
   const auto usage = [&](double Usage::*figure) {
     return report.usage ? Json(rounded(*report.usage.*figure)) : Json();
   };
+  const auto given_faults = [&](const Json& figure) { return report.knows_faults ? figure : Json(); };
   return {
       {"scenario", report.scenario},
       {"seed", report.seed},
@@ -56,11 +57,11 @@ Json promised_keys(const Report& report) {
       {"missed_epochs", report.missed_epochs()},
       {"failover_ms", json_of(report.failover_ms())},
       {"settle_ms", json_of(report.settle_ms())},
-      {"shards_left_out", report.shards_left_out()},
-      {"needless_failovers", report.needless_failovers},
+      {"shards_left_out", given_faults(report.shards_left_out())},
+      {"needless_failovers", given_faults(report.needless_failovers)},
       {"instances_per_second", rounded(report.instances_per_second)},
       {"moves_per_second", rounded(report.moves_per_second)},
-      {"moves_on_time", json_of(report.moves_on_time)},
+      {"moves_on_time", given_faults(json_of(report.moves_on_time))},
       {"reads_answered", json_of(report.reads_answered())},
       {"propose_us", json_of(report.calls.propose_us)},
       {"read_us", json_of(report.calls.read_us)},
@@ -106,9 +107,11 @@ std::string to_json(const Report& report) {
   json["violation_examples"] = report.violations.examples();
   json["errors"] = report.errors;
   json["bench"] = about_the_bench(report);
+  json["first_tick_unix_ns"] = report.start.time_since_epoch().count();
   json["first_epoch"] = report.epochs.empty() ? 0 : report.epochs.front().epoch.value;
   for (const EpochTiming& epoch : report.epochs) {
     json["settle_ms_by_epoch"].push_back(json_of(epoch.settle));
+    json["shards_failed_over_by_epoch"].push_back(epoch.shards_failed_over);
     json["shards_left_out_by_epoch"].push_back(epoch.shards_left_out);
   }
   return json.dump(2, ' ', false, Json::error_handler_t::replace) + "\n";

@@ -84,8 +84,13 @@ void add_measures(Report& report, const Geometry& geometry, const Window& window
   report.servers = geometry.servers();
   report.shards = geometry.shards;
   report.epoch = geometry.epoch;
+  report.start = std::chrono::system_clock::now() - (now() - window.start);
   report.length = window.end - window.start;
   report.errors = faults.errors;
+  for (const Target crashed : faults.crashes) {
+    report.errors.push_back(fmt::format("the {} of server {} ended, though no fault had hit it",
+                                        crashed.memory ? "memory host" : "process", crashed.server));
+  }
   report.fault_lag = faults.worst_lag;
 
   const Timing timing(geometry, tallies, faults, end);

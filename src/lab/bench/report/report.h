@@ -26,6 +26,9 @@ struct Report {
   uint32_t shards = 0;
   Duration epoch{};
   Duration length{};
+  WallTime start;  // The first measured tick.
+  // False for a pod that the bench did not start. Then nothing that depends on faults is reported.
+  bool knows_faults = true;
 
   Violations violations;
   // What else went wrong: a program crashed, or a fault could not be done or undone.

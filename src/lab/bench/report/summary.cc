@@ -48,6 +48,7 @@ SummaryPart main_job(const Report& report) {
   rows.add_times("settle", report.settle_ms(), "ms");
   rows.add_times("repair", report.repair_ms(), "ms");
   if (report.unfinished() > 0) rows.add_bad("never finished", report.unfinished());
+  if (!report.knows_faults) return rows.titled("Epochs");
   rows.add_count("shards left out", report.shards_left_out());
   rows.add_bad("needless failovers", report.needless_failovers);
   if (report.needless_failovers > 0) rows.add("for example", report.first_needless_failover);
@@ -58,7 +59,7 @@ SummaryPart at_clients(const Report& report) {
   Rows rows;
   rows.add_count("instances a second", report.instances_per_second);
   rows.add_count("moves a second", report.moves_per_second);
-  rows.add_share("moves on time", report.moves_on_time);
+  if (report.knows_faults) rows.add_share("moves on time", report.moves_on_time);
   rows.add_share("reads answered", report.reads_answered());
   rows.add_times("propose", report.calls.propose_us, "µs");
   rows.add_times("read", report.calls.read_us, "µs");

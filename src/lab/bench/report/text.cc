@@ -23,6 +23,9 @@ std::string to_text(const Progress& progress) {
   const std::optional<Elapsed> worst = std::ranges::max(progress.epochs, {}, time_of).settle;
   text += fmt::format("{:5.0f}     s  epoch {:<6} worst settle {:>9}", in_seconds(progress.elapsed),
                       progress.epochs.back().epoch, worst ? to_text(*worst) : "none");
+  uint64_t failed_over = 0;
+  for (const EpochTiming& epoch : progress.epochs) failed_over += epoch.shards_failed_over;
+  if (failed_over > 0) text += fmt::format("   {} shards failed over", failed_over);
   if (const auto missed = recent.missed_epochs()) text += fmt::format("   {} MISSED", missed);
   if (const auto out = recent.shards_left_out()) text += fmt::format("   {} shards left out", out);
   if (progress.violations > 0) text += fmt::format("   {} VIOLATIONS", progress.violations);

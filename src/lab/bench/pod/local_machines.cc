@@ -1,0 +1,195 @@
+#include "lab/bench/pod/local_machines.h"
+
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "base/random.h"
+#include "fabric/disk/offline.h"
+
+namespace tenure::bench {
+namespace {
+
+using fabric::Role;
+using scenario::Back;
+using scenario::Harm;
+
+constexpr Duration kDeathPatience = 60s;
+
+server::Half half_of(Target target) {
+  return target.memory ? server::Half::kMemory : server::Half::kProcess;
+}
+
+fabric::Links links_of(scenario::Links links) {
+  if (links == scenario::Links::kBoth) return fabric::Links::kBoth;
+  return links == scenario::Links::kMemory ? fabric::Links::kMemory : fabric::Links::kMessages;
+}
+
+// For a program that someone else has started. It speaks of its first thread only.
+Machines::State state_by_proc(pid_t pid) {
+  std::string line;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", pid)), line);
+  const size_t name_end = line.rfind(") ");
+  const char letter = name_end == std::string::npos ? 'Z' : line[name_end + 2];
+  if (letter == 'Z') return Machines::State::kEnded;
+  return letter == 'T' ? Machines::State::kStopped : Machines::State::kRunning;
+}
+
+}  // namespace
+
+disk::Site site_of(const server::LocalPod& pod, ServerId memory) {
+  const server::LocalServer& server = pod.servers()[memory.value];
+  return {pod.layout().shape().pod, memory, server.memory.dir, server.witness};
+}
+
+Result<std::unique_ptr<LocalMachines>> LocalMachines::open(server::LocalPod& pod, uint64_t seed) {
+  auto faults = fabric::Faults::open(pod.fault_control(), pod.servers().size());
+  if (!faults) return tl::unexpected(faults.error());
+  return std::unique_ptr<LocalMachines>(new LocalMachines(pod, std::move(*faults), seed));
+}
+
+LocalMachines::LocalMachines(server::LocalPod& pod, fabric::Faults faults, uint64_t seed)
+    : pod_(pod),
+      faults_(std::move(faults)),
+      seed_(seed),
+      slots_(pod.servers().size() * 2),
+      old_disks_(pod.dir() / fmt::format("old-disks-{}", ::getpid())) {
+  for (const bool memory : {false, true}) {
+    for (const server::LocalServer& server : pod.servers()) {
+      const Target target = targets_.emplace_back(server.id, memory);
+      if (const auto pid = pod.pid(server.id, half_of(target))) adopt(target, *pid);
+    }
+  }
+}
+
+void LocalMachines::adopt(Target target, pid_t pid) {
+  slot(target).running = server::Running(pid);
+  slot(target).pid = pid;
+}
+
+const std::filesystem::path& LocalMachines::dir_of(Target target) const {
+  return pod_.servers()[target.server.value].half(half_of(target)).dir;
+}
+
+void LocalMachines::signal(Target target, int number) { slot(target).running.signal(number); }
+
+Result<> LocalMachines::prepare_restart(Target target, bool lost_power, Back back, Instant struck) {
+  Slot& dying = slot(target);
+  dying.running.signal(SIGKILL);
+  if (!dying.running.await_end(kDeathPatience)) {
+    return fail("program {} of server {} will not die", dying.pid.load(), target.server);
+  }
+  dying.pid = 0;
+  Random random(seed_ ^ mix((&dying - slots_.data()) << 32 | ++dying.restarts));
+  if (lost_power && target.memory) {
+    if (auto cut = disk::cut_power(site_of(pod_, target.server), random.next()); !cut) return cut;
+  }
+  switch (back) {
+    case Back::kEmpty:
+      return empty_disk(dir_of(target));
+    case Back::kOld:
+      return old_disks_.restore(dir_of(target), struck);
+    case Back::kCorrupt:
+      return corrupt_disk(dir_of(target), random.next());
+    case Back::kIntact:
+      break;
+  }
+  return {};
+}
+
+Result<> LocalMachines::start(Target target) {
+  const std::lock_guard lock(starting_);
+  return pod_.start(target.server, half_of(target)).map([&](pid_t pid) { adopt(target, pid); });
+}
+
+Machines::State LocalMachines::state(Target target) {
+  const pid_t pid = slot(target).pid;
+  if (pid == 0) return State::kEnded;
+  // A parent hears of a stop only once every thread has stopped.
+  siginfo_t news{};
+  if (::waitid(P_PID, pid, &news, WEXITED | WSTOPPED | WNOHANG | WNOWAIT) != 0) {
+    return state_by_proc(pid);
+  }
+  if (news.si_pid == 0) return State::kRunning;
+  return news.si_code == CLD_STOPPED ? State::kStopped : State::kEnded;
+}
+
+Result<> LocalMachines::copy_disk(Target target) { return old_disks_.copy(dir_of(target)); }
+
+Result<> LocalMachines::set_trap(Target target) {
+  target.memory ? faults_.arm_tear(target.server) : faults_.arm_hold(target.server);
+  return {};
+}
+
+bool LocalMachines::trap_sprung(Target target) {
+  return target.memory ? faults_.tear_caught(target.server) : faults_.hold_caught(target.server);
+}
+
+bool LocalMachines::clear_trap(Target target) {
+  return target.memory ? faults_.disarm_tear(target.server) : faults_.release_hold(target.server);
+}
+
+void LocalMachines::shift_times(const Disturbance& disturbance, int sign) {
+  const scenario::Fault& fault = disturbance.fault;
+  for (const ServerId server : disturbance.servers) {
+    if (fault.harm == Harm::kSkew) faults_.add_skew(server, fault.by * sign);
+    if (fault.harm != Harm::kSlow) continue;
+    if (fault.hits_process()) faults_.add_lateness(server, Role::kProcess, fault.by * sign);
+    if (fault.hits_memory()) faults_.add_lateness(server, Role::kMemory, fault.by * sign);
+  }
+}
+
+// Touches only what has changed, so that a fault which stays in force has no gap.
+Result<> LocalMachines::disturb(std::span<const Disturbance> all) {
+  std::erase_if(disturbances_, [&](const auto& entry) {
+    const auto& [id, done] = entry;
+    if (std::ranges::count(all, id, &Disturbance::id) > 0) return false;
+    if (done.cut) faults_.heal(*done.cut);
+    shift_times(done.disturbance, -1);
+    return true;
+  });
+  for (const Disturbance& next : all) {
+    const auto [entry, is_new] = disturbances_.try_emplace(next.id, next);
+    if (!is_new) continue;
+    shift_times(next, 1);
+    if (next.fault.harm != Harm::kCut) continue;
+    const auto cut = faults_.cut(next.servers, links_of(next.fault.links), next.fault.one_way);
+    if (!cut) return tl::unexpected(cut.error());
+    entry->second.cut = *cut;
+  }
+  return {};
+}
+
+Result<> LocalMachines::undo_everything() {
+  for (uint32_t cut = 0; cut < fabric::Faults::kMaxCuts; ++cut) faults_.heal(fabric::CutId(cut));
+  for (const Target target : targets_) {
+    const Role role = target.memory ? Role::kMemory : Role::kProcess;
+    faults_.add_lateness(target.server, role, -faults_.lateness(target.server, role));
+    faults_.add_skew(target.server, -faults_.skew(target.server));
+    clear_trap(target);
+    signal(target, SIGCONT);
+    if (state(target) != State::kEnded) continue;
+    if (auto started = start(target); !started) return started;
+  }
+  return {};
+}
+
+void LocalMachines::kill_everything() {
+  for (const Target target : targets_) signal(target, SIGKILL);
+  for (Slot& dying : slots_) {
+    dying.running.await_end(kDeathPatience);
+    dying.pid = 0;
+  }
+}
+
+std::vector<pid_t> LocalMachines::pids() const {
+  std::vector<pid_t> all;
+  for (const Slot& one : slots_) {
+    if (const pid_t pid = one.pid) all.push_back(pid);
+  }
+  return all;
+}
+
+}  // namespace tenure::bench

@@ -1,0 +1,54 @@
+#pragma once
+
+#include "client/client.h"
+#include "fabric/disk/offline.h"
+#include "lab/bench/pod/local_machines.h"
+#include "lab/bench/pod/pod_gauges.h"
+
+namespace tenure::bench {
+
+// A Tenure pod on this machine, with everything that the bench can use.
+class LocalSystem : public System, private Placement, private Insides {
+ public:
+  // The pod must have been started, and must outlive it.
+  static Result<std::unique_ptr<LocalSystem>> open(server::LocalPod& pod, uint64_t seed);
+
+  const Geometry& geometry() const override { return geometry_; }
+  Result<std::unique_ptr<Client>> connect(ServerId first_choice) override;
+  LocalMachines* machines() override { return machines_.get(); }
+  Placement* placement() override { return this; }
+  Insides* insides() override { return this; }
+
+ private:
+  LocalSystem(server::LocalPod& pod, client::Options options,
+              std::unique_ptr<LocalMachines> machines, PodGauges gauges);
+
+  std::optional<ServerId> leader(GroupId group) override { return gauges_.leader(group); }
+  std::vector<ServerId> memories(GroupId group) override;
+  std::vector<ServerId> neighbors(GroupId group) override;
+
+  std::vector<pid_t> pids() override { return machines_->pids(); }
+  void start_counting() override { gauges_.start_counting(); }
+  Counters counters() override { return gauges_.counters(); }
+  std::optional<std::vector<bool>> whole_memories() override;
+  bool halt() override;
+  void read_back(GroupId group, ServerId memory, bool accepted,
+                 const StoredVisitor& visitor) override;
+
+  struct DeadMemory {
+    std::once_flag read;
+    disk::Remains remains;
+  };
+
+  server::LocalPod& pod_;
+  client::Options options_;
+  Geometry geometry_;
+  std::unique_ptr<LocalMachines> machines_;
+  PodGauges gauges_;
+  std::unique_ptr<client::Client> status_client_;  // Opened when first needed.
+  std::mutex mutex_;
+  std::vector<std::vector<ServerId>> members_;  // By group, as last heard. Under mutex_.
+  std::vector<DeadMemory> dead_memories_;
+};
+
+}  // namespace tenure::bench

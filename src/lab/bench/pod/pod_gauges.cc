@@ -1,0 +1,68 @@
+#include "lab/bench/pod/pod_gauges.h"
+
+#include "fabric/disk/offline.h"
+#include "lab/bench/measure/distribution.h"
+
+namespace tenure::bench {
+
+Result<PodGauges> PodGauges::open(const server::LocalPod& pod) {
+  PodGauges gauges;
+  for (const server::LocalServer& server : pod.servers()) {
+    auto process = fabric::GaugeFile::open(server.process.gauges);
+    auto memory = fabric::GaugeFile::open(server.memory.gauges);
+    if (!process || !memory) return tl::unexpected(process ? memory.error() : process.error());
+    gauges.servers_.push_back({std::move(*process), std::move(*memory), server.memory.dir});
+  }
+  return gauges;
+}
+
+std::unique_ptr<PodGauges::Sums> PodGauges::add_up() const {
+  auto sums = std::make_unique<Sums>();
+  for (const auto& [process, memory, memory_dir] : servers_) {
+    sums->commit.add(process->commit);
+    sums->memory_op.add(process->memory_op);
+    sums->message.add(process->message);
+    sums->ballots += process->count_of(pod::Event::kBallot).get();
+    sums->torn_records_seen += process->count_of(pod::Event::kTornRecord).get();
+    sums->max_remote_accessors =
+        std::max(sums->max_remote_accessors, memory->max_remote_accessors.get());
+    sums->permission_changes += memory->permission_changes.get();
+    sums->stale_writes_refused += memory->stale_writes_refused.get();
+    sums->history_bytes += disk::history_bytes(memory_dir);
+  }
+  return sums;
+}
+
+Counters PodGauges::counters() const {
+  const std::unique_ptr<Sums> sums = add_up();
+  sums->commit.subtract(before_->commit);
+  sums->memory_op.subtract(before_->memory_op);
+  sums->message.subtract(before_->message);
+  // History shrinks when a memory is wiped.
+  const auto since = [&](uint64_t Sums::*count) {
+    return *sums.*count - std::min(*sums.*count, *before_.*count);
+  };
+  return {.commit_us = distribution_us(sums->commit),
+          .memory_op_us = distribution_us(sums->memory_op),
+          .message_us = distribution_us(sums->message),
+          .max_remote_accessors = sums->max_remote_accessors,
+          .ballots = since(&Sums::ballots),
+          .permission_changes = since(&Sums::permission_changes),
+          .stale_writes_refused = since(&Sums::stale_writes_refused),
+          .torn_records_seen = since(&Sums::torn_records_seen),
+          .history_bytes = since(&Sums::history_bytes)};
+}
+
+std::optional<ServerId> PodGauges::leader(GroupId group) const {
+  std::optional<ServerId> leader;
+  uint64_t highest = 0;
+  for (uint32_t id = 0; id < servers_.size(); ++id) {
+    const uint64_t ballot = servers_[id].process->ballots.at(group.value).get();
+    if (ballot <= highest) continue;
+    highest = ballot;
+    leader = ServerId(id);
+  }
+  return leader;
+}
+
+}  // namespace tenure::bench
