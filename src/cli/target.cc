@@ -23,7 +23,8 @@ std::string environment(const char* name) {
 
 // Fills in, from the pod.json of a local pod, whatever the context leaves open.
 Result<Context> complete_from_dir(Context context) {
-  const auto file = std::filesystem::path(context.dir) / "pod.json";
+  std::filesystem::path file = context.dir;
+  if (std::error_code ignored; !std::filesystem::is_regular_file(file, ignored)) file /= "pod.json";
   const Result<std::string> text = server::read_file(file);
   if (!text) return fail("{}; `tenure up --dir {}` makes a pod there", text.error(), context.dir);
   try {

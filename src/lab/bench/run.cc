@@ -225,14 +225,15 @@ class Run {
     bool complete = false;
     judges_.look(fault_log(), [&](const Timing& timing) {
       // Of a pod that it did not start, the bench does not know who is live.
-      complete = timing.received_through(epoch) && (!system_.machines() || timing.all_primaries_live());
+      complete =
+          timing.received_through(epoch) && (!system_.machines() || timing.all_primaries_live());
     });
     return complete;
   }
 
   Result<> pause(Instant at_most_until = kNever) {
     std::this_thread::sleep_until(std::min(now() + kPollPause, at_most_until));
-    if (options_.interrupted && *options_.interrupted) return fail("interrupted");
+    if (options_.interrupted && options_.interrupted()) return fail("interrupted");
     return {};
   }
 

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <atomic>
-
 #include "lab/bench/report/report.h"
 
 namespace tenure::bench {
@@ -13,8 +11,8 @@ struct RunOptions {
   uint32_t watchers = 0;
   // Runs about once a second, on the calling thread.
   std::function<void(const Progress&)> on_progress;
-  // Once it is true, the run ends early with an error. A signal handler may set it.
-  const std::atomic<bool>* interrupted = nullptr;
+  // Once it says so, the run ends early with an error.
+  std::function<bool()> interrupted;
 };
 
 // Puts the scenario's load and faults on a running system, checks every answer, and measures. At

@@ -47,7 +47,7 @@ struct FaultLog {
   std::vector<Membership> memberships;
   std::vector<std::string> errors;  // Faults that could not be done or undone.
   std::vector<Target> crashes;      // Programs that ended with no fault to blame.
-  Duration worst_lag{};  // Of a fault behind its time.
+  Duration worst_lag{};             // Of a fault behind its time.
 };
 
 }  // namespace tenure::bench

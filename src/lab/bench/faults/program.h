@@ -66,7 +66,7 @@ class Program {
 
   Target target_;
   const Context& context_;
-  bool broken_;  // It is down, and not by any of these faults.
+  bool broken_;           // It is down, and not by any of these faults.
   uint32_t claims_ = 0;   // Faults that have struck and are not fully undone.
   uint32_t applied_ = 0;  // Those of them that are in effect.
   std::vector<Trap> traps_;

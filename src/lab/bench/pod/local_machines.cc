@@ -176,6 +176,12 @@ Result<> LocalMachines::undo_everything() {
   return {};
 }
 
+Result<> LocalMachines::write_pod_json() {
+  const std::lock_guard lock(starting_);
+  pod_.find_programs();
+  return pod_.write_pod_json();
+}
+
 void LocalMachines::kill_everything() {
   for (const Target target : targets_) signal(target, SIGKILL);
   for (Slot& dying : slots_) {

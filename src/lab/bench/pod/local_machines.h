@@ -31,6 +31,7 @@ class LocalMachines : public Machines {
   // Undoes every fault in force, whoever did it. What had stopped resumes, and what had ended is
   // started again on its disk as it is.
   Result<> undo_everything();
+  Result<> write_pod_json();
   // Returns once every program is gone.
   void kill_everything();
   std::vector<pid_t> pids() const;

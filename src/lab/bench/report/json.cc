@@ -47,7 +47,9 @@ Json promised_keys(const Report& report) {
   const auto usage = [&](double Usage::*figure) {
     return report.usage ? Json(rounded(*report.usage.*figure)) : Json();
   };
-  const auto given_faults = [&](const Json& figure) { return report.knows_faults ? figure : Json(); };
+  const auto given_faults = [&](const Json& figure) {
+    return report.knows_faults ? figure : Json();
+  };
   return {
       {"scenario", report.scenario},
       {"seed", report.seed},

@@ -1,0 +1,1 @@
+tenure_tests(bench tenure_bench)
