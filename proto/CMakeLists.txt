@@ -16,3 +16,18 @@ add_library(tenure_proto STATIC ${out}/tenure.pb.cc ${out}/tenure.grpc.pb.cc)
 target_include_directories(tenure_proto SYSTEM PUBLIC $<BUILD_INTERFACE:${out}>)
 target_compile_options(tenure_proto PRIVATE -w)
 target_link_libraries(tenure_proto PUBLIC PkgConfig::GRPC)
+
+# The same messages with gRPC linked statically, for the daemon: see journal/grpc-threads.md.
+set(archives "")
+foreach(name ${GRPC_STATIC_LIBRARIES})
+  if(name MATCHES "^(grpc|gpr|upb|absl_|protobuf|re2|cares|address_sorting)")
+    list(APPEND archives -l:lib${name}.a)
+  endif()
+endforeach()
+list(REMOVE_DUPLICATES archives)
+list(JOIN archives "," archives)
+add_library(tenure_proto_static STATIC ${out}/tenure.pb.cc)
+target_include_directories(tenure_proto_static SYSTEM PUBLIC ${out})
+target_compile_options(tenure_proto_static PRIVATE -w)
+target_link_libraries(tenure_proto_static PUBLIC
+  -Wl,--start-group,${archives},--end-group ssl crypto z)

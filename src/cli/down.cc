@@ -1,4 +1,7 @@
+#include <thread>
+
 #include "cli/command.h"
+#include "server/config/files.h"
 #include "server/launch/local_pod.h"
 
 namespace tenure::cli {
@@ -9,6 +12,31 @@ struct Flags {
   bool destroy = false;
 };
 
+std::vector<pid_t> running_programs(server::LocalPod& pod) {
+  std::vector<pid_t> pids;
+  for (const server::LocalServer& server : pod.servers()) {
+    for (const server::Half half : {server::Half::kProcess, server::Half::kMemory}) {
+      if (const auto pid = pod.pid(server.id, half)) pids.push_back(*pid);
+    }
+  }
+  return pids;
+}
+
+// The init of a container may be slow to reap its orphans, and until then `kill -0` and pgrep
+// would tell a script that they still run.
+void await_reaping(const std::vector<pid_t>& pids) {
+  const auto give_up = std::chrono::steady_clock::now() + 3s;
+  for (const pid_t pid : pids) {
+    const auto is_orphan = [pid] {
+      const auto status = server::read_file(fmt::format("/proc/{}/status", pid));
+      return status && status->find("\nPPid:\t1\n") != std::string::npos;
+    };
+    while (is_orphan() && std::chrono::steady_clock::now() < give_up) {
+      std::this_thread::sleep_for(10ms);
+    }
+  }
+}
+
 Exit down(const Flags& flags) {
   auto pod = server::LocalPod::open(flags.dir);
   if (!pod) return complain(Exit::kBadInput, pod.error());
@@ -17,7 +45,9 @@ Exit down(const Flags& flags) {
     fmt::print("Destroyed the pod in {}.\n", flags.dir);
     return Exit::kOk;
   }
+  const std::vector<pid_t> pids = running_programs(*pod);
   if (const auto stopped = pod->stop(); !stopped) return complain(Exit::kFailed, stopped.error());
+  await_reaping(pids);
   fmt::print("Stopped. `tenure up --dir {}` resumes the pod.\n", flags.dir);
   return Exit::kOk;
 }

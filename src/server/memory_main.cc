@@ -47,7 +47,6 @@ class DiskAlarm {
 };
 
 Result<> serve(const Config& config) {
-  if (auto made = make_folder(config.server.ram_dir); !made) return made;
   const auto opened = open_patiently(
       [&] { return fabric::HostDriver::open(fabric_config(config, fabric::Role::kMemory)); });
   if (!opened) return tl::unexpected(opened.error());

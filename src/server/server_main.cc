@@ -23,7 +23,6 @@ void run_on_thread(const char* name, Server& server) {
 Result<> serve(const Config& config) {
   const auto layout = pod::Layout::make(config.pod.shape());
   if (!layout) return fail("{}: {}", config.server.pod_file.string(), layout.error());
-  if (auto made = make_folder(config.server.ram_dir); !made) return made;
   const pod::Tuning tuning = config.pod.tuning();
 
   EventLog events;

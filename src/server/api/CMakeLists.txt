@@ -10,4 +10,6 @@ add_library(tenure_standard_proto STATIC ${generated})
 target_include_directories(tenure_standard_proto SYSTEM PUBLIC ${out})
 target_compile_options(tenure_standard_proto PRIVATE -w)
 
-tenure_library(api tenure_config tenure_fabric tenure_pod tenure_standard_proto tenure_proto)
+target_link_libraries(tenure_standard_proto PUBLIC tenure_proto_static)
+
+tenure_library(api tenure_config tenure_fabric tenure_pod tenure_standard_proto)

@@ -1,5 +1,6 @@
 #include "server/api/grpc_server.h"
 
+#include <absl/synchronization/mutex.h>
 #include <google/protobuf/stubs/logging.h>
 #include <grpc/support/cpu.h>
 #include <grpc/support/log.h>
@@ -86,6 +87,9 @@ GrpcServer::GrpcServer(Backend& backend, std::unique_ptr<grpc::ServerCompletionQ
 
 Result<std::unique_ptr<GrpcServer>> GrpcServer::listen(Backend& backend) {
   quieten_libraries();
+  // Debian builds Abseil with this on. It sends every lock of gRPC's through one more, which the
+  // Node's thread would then share.
+  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   const auto credentials = credentials_for(backend.config);
   if (!credentials) return tl::unexpected(credentials.error());
 

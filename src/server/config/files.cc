@@ -59,4 +59,15 @@ Result<> make_folder(const Path& folder) {
   return {};
 }
 
+Result<> make_private_folder(const Path& folder) {
+  if (auto made = make_folder(folder); !made) return made;
+  struct stat status {};
+  if (::lstat(folder.c_str(), &status) == 0 && S_ISDIR(status.st_mode) &&
+      status.st_uid == ::geteuid() && ::chmod(folder.c_str(), 0700) == 0) {
+    return {};
+  }
+  return fail("{} must be a folder of this user's own; run as its owner, or have it removed",
+              folder.string());
+}
+
 }  // namespace tenure::server

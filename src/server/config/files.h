@@ -20,5 +20,7 @@ Result<> write_file(const Path& file, std::string_view text, Readers readers = R
 
 // Makes the folder and those above it, if need be.
 Result<> make_folder(const Path& folder);
+// Likewise, and shuts other users out. Refuses one that another user made, as any can in /dev/shm.
+Result<> make_private_folder(const Path& folder);
 
 }  // namespace tenure::server

@@ -8,6 +8,7 @@
 #include <csignal>
 
 #include "fabric/descriptor.h"
+#include "fabric/socket.h"
 #include "server/daemon/log.h"
 
 namespace tenure::server {
@@ -38,6 +39,9 @@ int run_daemon(int argc, char** argv, const char* name, const char* summary,
 
   const Result<> served = Config::load(config_file).and_then([&](const Config& config) {
     if (only_check) return Result<>();
+    if (auto made = make_private_folder(config.server.ram_dir); !made) return made;
+    // Now, while there is one thread. With more it takes tens of milliseconds.
+    fabric::make_room_for_descriptors(1024 + 6 * config.pod.servers.size());
     start_log(name, config.server.id, verbose);
     const Result<> result = serve(config);
     spdlog::shutdown();

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <netinet/in.h>
 #include <sys/file.h>
-#include <sys/stat.h>
 
 #include <csignal>
 #include <fstream>
@@ -24,14 +23,10 @@ constexpr uint32_t kPorts = 1 << 16;
 Path root() { return fmt::format("/dev/shm/tenure-{}", ::geteuid()); }
 
 Result<fabric::Descriptor> lock_root() {
-  ::mkdir(root().c_str(), 0700);
-  fabric::Descriptor lock(::open(root().c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
-  struct stat status {};
-  if (!lock || ::fstat(lock.get(), &status) != 0 || ::flock(lock.get(), LOCK_EX) != 0) {
-    return fail("cannot use {}: {}", root().string(), fabric::last_error());
-  }
-  if (status.st_uid != ::geteuid()) {
-    return fail("{} belongs to another user; have it removed", root().string());
+  if (auto made = make_private_folder(root()); !made) return tl::unexpected(made.error());
+  fabric::Descriptor lock(::open(root().c_str(), O_RDONLY | O_CLOEXEC));
+  if (!lock || ::flock(lock.get(), LOCK_EX) != 0) {
+    return fail("cannot lock {}: {}", root().string(), fabric::last_error());
   }
   return lock;
 }
