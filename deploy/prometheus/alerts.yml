@@ -1,0 +1,112 @@
+# Scrape every server's /metrics, with one job for each pod and a name that starts with "tenure".
+groups:
+  - name: tenure
+    rules:
+      - alert: TenureGroupWithoutLeader
+        expr: |
+          max by (job) (tenure_pod_groups)
+            - (count by (job) (max by (job, group) (tenure_group_settled_epoch))
+               or 0 * max by (job) (tenure_pod_groups)) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $value }} groups of {{ $labels.job }} have no leader."
+          runbook: docs/runbook.md#tenuregroupwithoutleader
+
+      - alert: TenureEpochsNotSettling
+        expr: |
+          min by (job, group) (tenure_group_lag_seconds)
+            > on (job) group_left 5 * max by (job) (tenure_pod_epoch_seconds)
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: "Group {{ $labels.group }} of {{ $labels.job }} has stopped settling epochs."
+          runbook: docs/runbook.md#tenureepochsnotsettling
+
+      - alert: TenureGroupNeedsRecovery
+        expr: max by (job, group) (tenure_group_needs_recovery) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Group {{ $labels.group }} of {{ $labels.job }} waits for an operator."
+          runbook: docs/runbook.md#tenuregroupneedsrecovery
+
+      - alert: TenureHistoryLost
+        expr: increase(tenure_events_total{event="history_lost"}[1h]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} found epochs that no memory holds."
+          runbook: docs/runbook.md#tenurehistorylost
+
+      - alert: TenureGroupCannotTakeAFault
+        expr: |
+          max by (job, group) (tenure_group_voting_memories)
+            <= on (job) group_left () (max by (job) (tenure_pod_replicas) + 1) / 2
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Group {{ $labels.group }} of {{ $labels.job }} has no memory to spare."
+          runbook: docs/runbook.md#tenuregroupcannottakeafault
+
+      - alert: TenureGroupDegraded
+        expr: |
+          max by (job, group) (tenure_group_whole_memories)
+            < on (job) group_left max by (job) (tenure_pod_replicas)
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Group {{ $labels.group }} of {{ $labels.job }} is short of whole memories."
+          runbook: docs/runbook.md#tenuregroupdegraded
+
+      - alert: TenureDiskFailing
+        expr: tenure_memory_disk_failing == 1
+        labels: {severity: warning}
+        annotations:
+          summary: "The memory host of {{ $labels.instance }} cannot write to its disk."
+          runbook: docs/runbook.md#tenurediskfailing
+
+      - alert: TenureProcessDown
+        expr: up{job=~"tenure.*"} == 0 or tenure_ready == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The process of {{ $labels.instance }} is down or cut off."
+          runbook: docs/runbook.md#tenureprocessdown
+
+      - alert: TenureSettlingSlowly
+        expr: |
+          max by (job) (tenure_group_settle_seconds) > max by (job) (tenure_pod_epoch_seconds) / 2
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Epochs of {{ $labels.job }} take over half their length to settle."
+          runbook: docs/runbook.md#tenuresettlingslowly
+
+      - alert: TenureLeadersChurning
+        expr: |
+          sum by (job) (increase(tenure_events_total{event="leading"}[10m]))
+            > 3 * max by (job) (tenure_pod_groups)
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The groups of {{ $labels.job }} keep changing leaders."
+          runbook: docs/runbook.md#tenureleaderschurning
+
+      - alert: TenureOverloaded
+        expr: |
+          sum by (job, instance) (rate(tenure_calls_total{code="RESOURCE_EXHAUSTED"}[5m])) > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} is turning calls away."
+          runbook: docs/runbook.md#tenureoverloaded
+
+      - alert: TenureStrangers
+        expr: |
+          sum by (job, instance) (rate(tenure_fabric_strangers_refused_total[5m])) > 0.1
+            or sum by (job, instance) (rate(tenure_calls_total{code="UNAUTHENTICATED"}[5m])) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "Something without the pod's secrets keeps calling {{ $labels.instance }}."
+          runbook: docs/runbook.md#tenurestrangers

@@ -1,0 +1,166 @@
+# promtool test rules deploy/prometheus/alerts_test.yml
+# Each alert must be quiet at 20 minutes, just short of its condition, and firing at 40.
+rule_files: [alerts.yml]
+tests:
+  - interval: 1m
+    input_series:
+      - {series: 'tenure_pod_groups{job="tenure", instance="a"}', values: 2x60}
+      - {series: 'tenure_group_settled_epoch{job="tenure", instance="a", group="0"}', values: 1+300x60}
+      - {series: 'tenure_group_settled_epoch{job="tenure", instance="a", group="7"}', values: 1+300x20 stale}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: TenureGroupWithoutLeader}
+      - eval_time: 40m
+        alertname: TenureGroupWithoutLeader
+        exp_alerts:
+          - exp_labels: {severity: "critical", job: "tenure"}
+            exp_annotations:
+              summary: "1 groups of tenure have no leader."
+              runbook: docs/runbook.md#tenuregroupwithoutleader
+
+  - interval: 1m
+    input_series:
+      - {series: 'tenure_pod_epoch_seconds{job="tenure", instance="a"}', values: 0.2x60}
+      - {series: 'tenure_group_lag_seconds{job="tenure", instance="a", group="7"}', values: 0.01x20 2+60x40}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: TenureEpochsNotSettling}
+      - eval_time: 40m
+        alertname: TenureEpochsNotSettling
+        exp_alerts:
+          - exp_labels: {severity: "critical", job: "tenure", group: "7"}
+            exp_annotations:
+              summary: "Group 7 of tenure has stopped settling epochs."
+              runbook: docs/runbook.md#tenureepochsnotsettling
+
+  - interval: 1m
+    input_series:
+      - {series: 'tenure_group_needs_recovery{job="tenure", instance="a", group="7"}', values: 0x20 1x40}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: TenureGroupNeedsRecovery}
+      - eval_time: 40m
+        alertname: TenureGroupNeedsRecovery
+        exp_alerts:
+          - exp_labels: {severity: "critical", job: "tenure", group: "7"}
+            exp_annotations:
+              summary: "Group 7 of tenure waits for an operator."
+              runbook: docs/runbook.md#tenuregroupneedsrecovery
+
+  - interval: 1m
+    input_series:
+      - {series: 'tenure_events_total{job="tenure", instance="a", event="history_lost"}', values: 0x20 1x40}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: TenureHistoryLost}
+      - eval_time: 40m
+        alertname: TenureHistoryLost
+        exp_alerts:
+          - exp_labels: {severity: "critical", job: "tenure", instance: "a", event: "history_lost"}
+            exp_annotations:
+              summary: "a found epochs that no memory holds."
+              runbook: docs/runbook.md#tenurehistorylost
+
+  - interval: 1m
+    input_series:
+      - {series: 'tenure_pod_replicas{job="tenure", instance="a"}', values: 5x60}
+      - {series: 'tenure_group_voting_memories{job="tenure", instance="a", group="7"}', values: 4x20 3x40}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: TenureGroupCannotTakeAFault}
+      - eval_time: 40m
+        alertname: TenureGroupCannotTakeAFault
+        exp_alerts:
+          - exp_labels: {severity: "critical", job: "tenure", group: "7"}
+            exp_annotations:
+              summary: "Group 7 of tenure has no memory to spare."
+              runbook: docs/runbook.md#tenuregroupcannottakeafault
+
+  - interval: 1m
+    input_series:
+      - {series: 'tenure_pod_replicas{job="tenure", instance="a"}', values: 5x60}
+      - {series: 'tenure_group_whole_memories{job="tenure", instance="a", group="7"}', values: 5x15 4x45}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: TenureGroupDegraded}
+      - eval_time: 40m
+        alertname: TenureGroupDegraded
+        exp_alerts:
+          - exp_labels: {severity: "warning", job: "tenure", group: "7"}
+            exp_annotations:
+              summary: "Group 7 of tenure is short of whole memories."
+              runbook: docs/runbook.md#tenuregroupdegraded
+
+  - interval: 1m
+    input_series:
+      - {series: 'tenure_memory_disk_failing{job="tenure", instance="a"}', values: 0x20 1x40}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: TenureDiskFailing}
+      - eval_time: 40m
+        alertname: TenureDiskFailing
+        exp_alerts:
+          - exp_labels: {severity: "warning", job: "tenure", instance: "a"}
+            exp_annotations:
+              summary: "The memory host of a cannot write to its disk."
+              runbook: docs/runbook.md#tenurediskfailing
+
+  - interval: 1m
+    input_series:
+      - {series: 'up{job="tenure", instance="a"}', values: 1x17 0x43}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: TenureProcessDown}
+      - eval_time: 40m
+        alertname: TenureProcessDown
+        exp_alerts:
+          - exp_labels: {severity: "warning", job: "tenure", instance: "a"}
+            exp_annotations:
+              summary: "The process of a is down or cut off."
+              runbook: docs/runbook.md#tenureprocessdown
+
+  - interval: 1m
+    input_series:
+      - {series: 'tenure_pod_epoch_seconds{job="tenure", instance="a"}', values: 0.2x60}
+      - {series: 'tenure_group_settle_seconds{job="tenure", instance="a", group="7"}', values: 0.09x20 0.15x40}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: TenureSettlingSlowly}
+      - eval_time: 40m
+        alertname: TenureSettlingSlowly
+        exp_alerts:
+          - exp_labels: {severity: "warning", job: "tenure"}
+            exp_annotations:
+              summary: "Epochs of tenure take over half their length to settle."
+              runbook: docs/runbook.md#tenuresettlingslowly
+
+  - interval: 1m
+    input_series:
+      - {series: 'tenure_pod_groups{job="tenure", instance="a"}', values: 2x60}
+      - {series: 'tenure_events_total{job="tenure", instance="a", event="leading"}', values: 0x10 2x9 4+2x40}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: TenureLeadersChurning}
+      - eval_time: 40m
+        alertname: TenureLeadersChurning
+        exp_alerts:
+          - exp_labels: {severity: "warning", job: "tenure"}
+            exp_annotations:
+              summary: "The groups of tenure keep changing leaders."
+              runbook: docs/runbook.md#tenureleaderschurning
+
+  - interval: 1m
+    input_series:
+      - {series: 'tenure_calls_total{job="tenure", instance="a", code="RESOURCE_EXHAUSTED"}', values: 0x20 0+600x40}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: TenureOverloaded}
+      - eval_time: 40m
+        alertname: TenureOverloaded
+        exp_alerts:
+          - exp_labels: {severity: "warning", job: "tenure", instance: "a"}
+            exp_annotations:
+              summary: "a is turning calls away."
+              runbook: docs/runbook.md#tenureoverloaded
+
+  - interval: 1m
+    input_series:
+      - {series: 'tenure_calls_total{job="tenure", instance="a", code="UNAUTHENTICATED"}', values: 0+1x20 20+60x40}
+    alert_rule_test:
+      - {eval_time: 20m, alertname: TenureStrangers}
+      - eval_time: 40m
+        alertname: TenureStrangers
+        exp_alerts:
+          - exp_labels: {severity: "warning", job: "tenure", instance: "a"}
+            exp_annotations:
+              summary: "Something without the pod's secrets keeps calling a."
+              runbook: docs/runbook.md#tenurestrangers
