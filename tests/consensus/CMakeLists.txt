@@ -1,0 +1,1 @@
+tenure_tests(consensus tenure_consensus tenure_memory)

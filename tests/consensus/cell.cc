@@ -1,0 +1,142 @@
+#include "consensus/cell.h"
+
+namespace tenure::consensus {
+
+bool Process::take_over() {
+  look();
+  auto mandate = survey->mandate({});
+  return mandate && lead(std::move(*mandate));
+}
+
+bool Process::recover() {
+  look();
+  return bar_to_recovery(settings_, survey->findings()).empty() &&
+         lead(survey->mandate_to_recover({}));
+}
+
+void Process::look() {
+  leader.reset();
+  survey = std::make_unique<Survey>(*this, std::vector<ServerId>{});
+  cell_.run();
+}
+
+bool Process::lead(Mandate mandate) {
+  machine = {};
+  leader = std::make_unique<Leader>(*this, machine, std::move(mandate));
+  cell_.run();
+  return leader->leading();
+}
+
+bool Process::append(ByteView word) {
+  const size_t before = machine.words.size();
+  leader->append(word);
+  cell_.run();
+  return machine.words.size() > before;
+}
+
+void Process::keep_house() {
+  for (int round = 0; round < 8; ++round) {
+    cell_.pass(settings_.scrub_pause);
+    cell_.run();
+    if (leader->idle()) leader->keep_house();
+    cell_.run();
+  }
+}
+
+bool Process::step() {
+  if (leader) {
+    leader->advance();
+    leader->flush();
+  }
+  const auto next = std::ranges::find_if(
+      posted_, [&](const Posted& posted) { return !delayed.contains(posted.memory.value); });
+  if (next == posted_.end()) return false;
+  Posted posted = std::move(*next);
+  posted_.erase(next);
+  Answer answer;
+  if (contact(posted.memory) != Contact::kSilent) {
+    answer = cell_.perform(settings_.self, posted.memory, std::move(posted.verb));
+  }
+  if (!posted.asker.expired()) posted.done(answer);
+  return true;
+}
+
+Instant Process::now() const { return cell_.now_; }
+
+void Process::post(ServerId memory, memory::Verb verb, Lifetime::Watch asker, OnAnswer done) {
+  posted_.push_back({memory, std::move(verb), std::move(asker), std::move(done)});
+}
+
+Contact Process::contact(ServerId memory) const {
+  if (!cell_.memories_[memory.value].host || unreachable.contains(memory.value)) {
+    return Contact::kSilent;
+  }
+  return delayed.contains(memory.value) ? Contact::kLate : Contact::kPrompt;
+}
+
+const memory::HostInfo& Process::last_info(ServerId memory) const {
+  return cell_.memories_[memory.value].info;
+}
+
+Cell::Cell(uint32_t memories, uint32_t replicas) : memories_(memories) {
+  Settings settings{.pod = kPod,
+                    .replicas = replicas,
+                    .retry_after = 1ms,
+                    .takeover_limit = 1s,
+                    .replace_after = 1h,
+                    .scrub_pause = 1s,
+                    .checkpoint_bytes = 64};
+  Members members;
+  for (uint32_t id = 0; id < memories; ++id) {
+    wipe(id);
+    settings.cell.push_back({ServerId(id), RackId(id)});
+    if (id < replicas) members.push_back({ServerId(id), last_incarnation_});
+  }
+  const LogId log{kPod};
+  for (const Member& member : members) {
+    store(member.memory.value)
+        .write({kSpace, memory::Region::kBuffer0},
+               make_buffer(log, {}, first_record(log, members), member.incarnation, {}));
+  }
+  for (; settings.self.value < memories; ++settings.self) processes_.emplace_back(*this, settings);
+}
+
+void Cell::run() {
+  for (bool moved = true; std::exchange(moved, false);) {
+    for (Process& process : processes_) moved |= process.step();
+  }
+}
+
+void Cell::restart(uint32_t id) {
+  Memory& memory = memories_[id];
+  memory.host.emplace(memory::HostSettings{.owner = ServerId(id)}, memory.identity, memory.store,
+                      [this](memory::Sender, memory::Reply reply) { reply_ = std::move(reply); });
+  memory.info = memory.host->info();
+}
+
+void Cell::wipe(uint32_t id) {
+  stop(id);
+  memories_[id].store = memory::RamStore();
+  memories_[id].identity = {++last_incarnation_, {}, memory::Origin::kEmpty};
+  restart(id);
+}
+
+void Cell::lose_witness(uint32_t id) {
+  memory::Identity& identity = memories_[id].identity;
+  identity.forebears.push_back(std::exchange(identity.incarnation, ++last_incarnation_));
+  identity.origin = memory::Origin::kUnwitnessed;
+  restart(id);
+}
+
+Answer Cell::perform(ServerId process, ServerId memory, memory::Verb verb) {
+  memory::Host& host = *memories_[memory.value].host;
+  for (memory::Verb next : {memory::Verb(memory::Attach{}), std::move(verb)}) {
+    host.receive({process}, {{{memory::OpId(1), std::move(next)}}}, now_);
+    host.advance(now_, UINT32_MAX);
+  }
+  memory::Completion& completion = reply_.completions.at(0);
+  return {completion.status, reply_.incarnation, completion.highest_key,
+          std::move(completion.data)};
+}
+
+}  // namespace tenure::consensus

@@ -1,0 +1,119 @@
+// A cell of real memory hosts, and processes that each run one group's consensus, for tests that
+// read as short scripts. Nothing moves until a test calls run().
+#pragma once
+
+#include <deque>
+#include <list>
+#include <map>
+#include <set>
+
+#include "consensus/leader.h"
+#include "memory/host.h"
+#include "memory/ram_store.h"
+
+namespace tenure::consensus {
+
+inline constexpr PodId kPod(7);
+inline constexpr memory::Space kSpace(0);
+
+// A state machine that keeps every word it is told.
+class Words : public Machine {
+ public:
+  bool restore(ByteView state) override {
+    words = decode<std::vector<Bytes>>(state).value_or(std::vector<Bytes>{});
+    return true;
+  }
+  bool apply(ByteView change) override {
+    words.emplace_back(change);
+    return true;
+  }
+  uint64_t mark() const override { return words.size(); }
+  Bytes snapshot() const override { return encode(words); }
+  void write_off() override { words.emplace_back("(lost)"); }
+
+  std::vector<Bytes> words;
+};
+
+class Cell;
+
+class Process : public Environment {
+ public:
+  Process(Cell& cell, Settings settings) : cell_(cell), settings_(std::move(settings)) {}
+
+  // Surveys, and takes over if that is allowed. Returns whether it then leads.
+  bool take_over();
+  bool recover();
+  // Returns whether the word was decided.
+  bool append(ByteView word);
+  // Gives every background task the time to finish.
+  void keep_house();
+
+  // What it sends to these is held back, and it does not know.
+  std::set<uint32_t> delayed;
+  // It knows that it cannot reach these.
+  std::set<uint32_t> unreachable;
+
+  std::unique_ptr<Survey> survey;
+  Words machine;
+  std::unique_ptr<Leader> leader;
+  std::multiset<Event> events;
+
+  const Settings& settings() const override { return settings_; }
+  Instant now() const override;
+  void post(ServerId memory, memory::Verb verb, Lifetime::Watch asker, OnAnswer done) override;
+  Contact contact(ServerId memory) const override;
+  const memory::HostInfo& last_info(ServerId memory) const override;
+  void note(Event event, std::string_view) override { events.insert(event); }
+
+ private:
+  friend class Cell;
+  struct Posted {
+    ServerId memory;
+    memory::Verb verb;
+    Lifetime::Watch asker;
+    OnAnswer done;
+  };
+
+  void look();
+  bool lead(Mandate mandate);
+  bool step();
+
+  Cell& cell_;
+  Settings settings_;
+  std::list<Posted> posted_;
+};
+
+class Cell {
+ public:
+  // The group starts on the first `replicas` memories. Memory i stands in rack i.
+  explicit Cell(uint32_t memories = 3, uint32_t replicas = 3);
+
+  Process& process(uint32_t id) { return processes_[id]; }
+  memory::RamStore& store(uint32_t id) { return memories_[id].store; }
+  void run();
+  void pass(Duration time) { now_ += time; }
+
+  void stop(uint32_t id) { memories_[id].host.reset(); }
+  void restart(uint32_t id);
+  void wipe(uint32_t id);
+  void lose_witness(uint32_t id);
+
+ private:
+  friend class Process;
+  struct Memory {
+    memory::RamStore store;
+    memory::Identity identity;
+    std::optional<memory::Host> host;
+    memory::HostInfo info;
+  };
+
+  Answer perform(ServerId process, ServerId memory, memory::Verb verb);
+
+  Instant now_;
+  Incarnation last_incarnation_;
+  std::deque<Memory> memories_;
+  std::deque<Process> processes_;
+  memory::Reply reply_;
+};
+
+}  // namespace tenure::consensus

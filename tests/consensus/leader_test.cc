@@ -1,0 +1,216 @@
+#include <gmock/gmock.h>
+
+#include "consensus/cell.h"
+
+namespace tenure::consensus {
+namespace {
+
+using memory::Region;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class LeaderTest : public testing::Test {
+ protected:
+  explicit LeaderTest(uint32_t memories = 3) : cell(memories) {}
+  void SetUp() override { ASSERT_TRUE(a.take_over()); }
+
+  void append_many(int count) {
+    for (int i = 0; i < count; ++i) {
+      ASSERT_TRUE(a.append("word " + std::to_string(i)));
+      a.leader->keep_house();
+      cell.run();
+    }
+  }
+  ByteView log_of(uint32_t memory) { return cell.store(memory).view(kSpace, Region::kLog); }
+
+  Cell cell;
+  Process& a = cell.process(0);
+  Process& b = cell.process(1);
+  Process& c = cell.process(2);
+};
+
+TEST_F(LeaderTest, AMajorityOfAcknowledgementsDecides) {
+  a.delayed = {1, 2};
+  EXPECT_FALSE(a.append("x"));
+  a.delayed = {2};
+  cell.run();
+  EXPECT_THAT(a.machine.words, ElementsAre("x"));
+}
+
+TEST_F(LeaderTest, ADecisionSurvivesTheLeaderAndAMinority) {
+  a.delayed = {2};
+  ASSERT_TRUE(a.append("x"));
+  cell.stop(0);
+  ASSERT_TRUE(b.take_over());
+  EXPECT_THAT(b.machine.words, ElementsAre("x"));
+}
+
+TEST_F(LeaderTest, ADeposedLeadersLateWritesAreRefused) {
+  a.delayed = {0, 1, 2};
+  a.append("stale");
+  ASSERT_TRUE(b.take_over());
+  a.delayed = {};
+  cell.run();
+  EXPECT_THAT(a.machine.words, IsEmpty());
+  EXPECT_THAT(a.leader->ending()->reason, HasSubstr("process 1 took a higher ballot"));
+  ASSERT_TRUE(c.take_over());
+  EXPECT_THAT(c.machine.words, IsEmpty());
+}
+
+TEST_F(LeaderTest, ADeposedLeaderCannotConfirm) {
+  const uint64_t before = a.leader->draw_ticket();
+  cell.run();
+  EXPECT_TRUE(a.leader->is_confirmed(before));
+  ASSERT_TRUE(b.take_over());
+  const uint64_t after = a.leader->draw_ticket();
+  cell.run();
+  EXPECT_FALSE(a.leader->is_confirmed(after));
+}
+
+TEST_F(LeaderTest, AProcessWithoutAMajorityTakesNoPermission) {
+  b.unreachable = {0, 2};
+  EXPECT_FALSE(b.take_over());
+  a.unreachable = {2};
+  EXPECT_TRUE(a.append("x"));
+}
+
+TEST_F(LeaderTest, ALaggingMemorysLoserNeverEntersTheLog) {
+  a.delayed = {1, 2};
+  a.append("loser");
+  b.unreachable = {0};
+  ASSERT_TRUE(b.take_over());
+  ASSERT_TRUE(b.append("first"));
+  b.unreachable = {};
+  ASSERT_TRUE(b.append("second"));
+  EXPECT_EQ(log_of(0), log_of(1));
+  cell.stop(1);
+  ASSERT_TRUE(c.take_over());
+  EXPECT_THAT(c.machine.words, ElementsAre("first", "second"));
+}
+
+TEST_F(LeaderTest, ATornRecordIsAbsentAndTheOneBeforeItStands) {
+  ASSERT_TRUE(a.append("x"));
+  a.delayed = {1, 2};
+  a.append("torn");
+  for (const Region buffer : {Region::kBuffer0, Region::kBuffer1}) {
+    if (const size_t at = cell.store(0).view(kSpace, buffer).find("torn"); at != ByteView::npos) {
+      cell.store(0).flip({kSpace, buffer, at});
+    }
+  }
+  ASSERT_TRUE(b.take_over());
+  EXPECT_THAT(b.machine.words, ElementsAre("x"));
+  EXPECT_EQ(b.events.count(Event::kTornRecord), 1);
+}
+
+TEST_F(LeaderTest, ARestartedMemoryIsTakenAgainUnderTheSameBallot) {
+  cell.restart(1);
+  ASSERT_TRUE(a.append("x"));
+  a.keep_house();
+  cell.stop(2);
+  EXPECT_TRUE(a.append("y"));
+  EXPECT_EQ(a.events.count(Event::kBallot), 1);
+}
+
+TEST_F(LeaderTest, AMemoryThatForgotHasNoVote) {
+  a.delayed = {2};
+  ASSERT_TRUE(a.append("x"));
+  a.leader.reset();
+  cell.wipe(0);
+  cell.stop(1);
+  EXPECT_FALSE(b.take_over());
+  EXPECT_THAT(explain(b.settings(), b.survey->findings()), HasSubstr("memory 0 came back empty"));
+}
+
+TEST_F(LeaderTest, EveryMemoryCanBeWipedInTurn) {
+  append_many(40);
+  const Bytes history(log_of(0));
+  for (uint32_t memory = 0; memory < 3; ++memory) {
+    cell.wipe(memory);
+    ASSERT_TRUE(a.append("more"));
+    a.keep_house();
+    EXPECT_THAT(a.leader->health().whole, SizeIs(3));
+    EXPECT_TRUE(log_of(memory).starts_with(history));
+  }
+}
+
+TEST_F(LeaderTest, TheScrubMendsOldHistory) {
+  append_many(40);
+  cell.store(1).flip({kSpace, Region::kLog, 100});
+  ASSERT_NE(log_of(1), log_of(0));
+  a.keep_house();
+  EXPECT_EQ(log_of(1), log_of(0));
+  EXPECT_EQ(a.events.count(Event::kHistoryMended), 1);
+}
+
+TEST_F(LeaderTest, AGapInOneMemoryIsReadFromAnother) {
+  append_many(40);
+  for (uint32_t memory = 0; memory < 3; ++memory) {
+    cell.store(memory).flip(
+        {kSpace, Region::kLog, log_of(memory).find("word " + std::to_string(memory))});
+  }
+  while (a.leader->archive().segment_reaching(1).state == Archive::State::kPending) cell.run();
+  const Archive::Segment segment = a.leader->archive().segment_reaching(1);
+  EXPECT_EQ(segment.state, Archive::State::kFound);
+  EXPECT_THAT(Bytes(segment.entries),
+              AllOf(HasSubstr("word 0"), HasSubstr("word 1"), HasSubstr("word 2")));
+}
+
+TEST_F(LeaderTest, WithoutWitnessesItResumesOnlyWhenAllAnswer) {
+  ASSERT_TRUE(a.append("x"));
+  a.leader.reset();
+  for (uint32_t memory = 0; memory < 3; ++memory) cell.lose_witness(memory);
+  b.unreachable = {2};
+  EXPECT_FALSE(b.take_over());
+  b.unreachable = {};
+  ASSERT_TRUE(b.take_over());
+  EXPECT_THAT(b.machine.words, ElementsAre("x"));
+}
+
+TEST_F(LeaderTest, HeirsDecideOnlyAllTogetherUntilTheyAreAdmitted) {
+  a.leader.reset();
+  for (uint32_t memory = 0; memory < 3; ++memory) cell.lose_witness(memory);
+  ASSERT_TRUE(b.take_over());
+  b.delayed = {2};
+  EXPECT_FALSE(b.append("x"));
+  b.delayed = {};
+  b.keep_house();
+  b.delayed = {2};
+  EXPECT_TRUE(b.append("y"));
+}
+
+TEST_F(LeaderTest, OnlyAHopelessGroupCanBeRecovered) {
+  ASSERT_TRUE(a.append("known"));
+  ASSERT_TRUE(a.append("perhaps the last"));
+  a.leader.reset();
+  EXPECT_FALSE(b.recover());
+  cell.wipe(0);
+  cell.stop(1);
+  EXPECT_FALSE(b.recover());
+  cell.wipe(1);
+  EXPECT_FALSE(b.take_over());
+  ASSERT_TRUE(b.recover());
+  ASSERT_TRUE(c.take_over());
+  EXPECT_THAT(c.machine.words, ElementsAre("known", "(lost)"));
+}
+
+class SpareTest : public LeaderTest {
+ protected:
+  SpareTest() : LeaderTest(4) {}
+};
+
+TEST_F(SpareTest, AMemoryThatStaysAwayIsReplacedWithAllTheHistory) {
+  append_many(40);
+  cell.stop(1);
+  ASSERT_TRUE(a.append("x"));
+  a.keep_house();
+  EXPECT_THAT(a.leader->health().memories, ElementsAre(ServerId(0), ServerId(1), ServerId(2)));
+  cell.pass(a.settings().replace_after);
+  a.keep_house();
+  EXPECT_THAT(a.leader->health().whole, ElementsAre(ServerId(0), ServerId(3), ServerId(2)));
+  EXPECT_EQ(log_of(3), log_of(0));
+}
+
+}  // namespace
+}  // namespace tenure::consensus

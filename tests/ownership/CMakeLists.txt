@@ -1,0 +1,1 @@
+tenure_tests(ownership tenure_ownership)

@@ -1,0 +1,1 @@
+tenure_tests(pod tenure_pod)

@@ -1,0 +1,58 @@
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "pod/shapes.h"
+
+namespace tenure::pod {
+namespace {
+
+TEST(Layout, EverySizeHasCellsThatFitTheAccessorsAndHoldEveryShard) {
+  for (const uint32_t replicas : {3, 5, 7}) {
+    for (uint32_t servers = replicas; servers <= 70; ++servers) {
+      const Layout layout = Layout::make(shape_of(servers, 6, replicas)).value();
+      uint32_t shards = 0;
+      for (GroupId group; group.value < layout.groups(); ++group) {
+        shards += layout.shards_in(group);
+        const auto memories = layout.first_memories(group);
+        ASSERT_EQ(std::set(memories.begin(), memories.end()).size(), replicas);
+        for (const ServerId memory : memories)
+          ASSERT_EQ(layout.cell_of(memory), layout.cell_of(group));
+      }
+      ASSERT_EQ(shards, layout.shape().shards);
+      for (CellId cell; cell.value < layout.cells(); ++cell)
+        ASSERT_LE(layout.servers_in(cell).size(), 8);
+    }
+  }
+}
+
+TEST(Layout, AGroupsMemoriesStandInDifferentRacksHoweverServersAreNumbered) {
+  Shape by_rack = shape_of(48);
+  std::ranges::sort(by_rack.racks);
+  for (const Shape& shape : {shape_of(48), by_rack}) {
+    const Layout layout = Layout::make(shape).value();
+    for (GroupId group; group.value < layout.groups(); ++group) {
+      std::set<RackId> racks;
+      for (const ServerId memory : layout.first_memories(group))
+        racks.insert(layout.rack_of(memory));
+      ASSERT_EQ(racks.size(), 5);
+    }
+  }
+}
+
+TEST(Layout, AnImpossibleShapeSaysWhatWouldWork) {
+  EXPECT_THAT(Layout::make(shape_of(4)).error(), testing::HasSubstr("use 3 replicas"));
+  Shape shape = shape_of(48, 2);
+  shape.candidates = 3;
+  EXPECT_THAT(Layout::make(shape).error(), testing::HasSubstr("use at most 2"));
+}
+
+TEST(Layout, AnEpochBeginsAtItsTickAndNotBefore) {
+  const Layout layout = Layout::make(shape_of(8)).value();
+  EXPECT_EQ(layout.epoch_at(layout.tick_of(Epoch(7))), Epoch(7));
+  EXPECT_EQ(layout.epoch_at(layout.tick_of(Epoch(7)) - 1ns), Epoch(6));
+  EXPECT_GT(layout.tick_of(Epoch(UINT64_MAX)), layout.tick_of(Epoch(7)));
+}
+
+}  // namespace
+}  // namespace tenure::pod

@@ -1,0 +1,98 @@
+#include <gtest/gtest.h>
+
+#include "pod/shapes.h"
+#include "pod/succession.h"
+
+namespace tenure::pod {
+namespace {
+
+class LivenessTest : public testing::Test {
+ protected:
+  void pass(Duration time) {
+    now = {now.instant + time, now.wall + time};
+    clock.begin_step(now);
+  }
+  void hear_from_all(Duration ahead = {}) {
+    for (ServerId id; id.value < layout.servers(); ++id) {
+      roster.saw(id, 0ns, true);
+      clock.compare(id, now.wall + ahead);
+    }
+    clock.correct();
+  }
+
+  const Layout layout = Layout::make(shape_of(8)).value();
+  const Tuning tuning{.heartbeat = 10ms, .timeout = 50ms};
+  Now now{Instant(1h), WallTime(2h)};
+  Clock clock{layout, tuning, now};
+  Roster roster{layout, tuning, clock};
+};
+
+TEST_F(LivenessTest, TimeoutsDoNotRunWhileTheProcessIsPaused) {
+  const Instant before = clock.now();
+  clock.sleep_until(before + 5ms);
+  pass(10s);
+  EXPECT_EQ(clock.now() - before, 5ms + clock.period());
+  EXPECT_EQ(clock.time(), now.wall);
+}
+
+TEST_F(LivenessTest, AStepOfTheWallClockIsBelievedOnlyIfItLasts) {
+  now.wall += 5s;
+  pass(1s);
+  EXPECT_EQ(clock.time(), now.wall - 5s);
+  pass(1min);
+  EXPECT_EQ(clock.time(), now.wall);
+}
+
+TEST_F(LivenessTest, AClockThatStartedWrongFollowsTheOthers) {
+  hear_from_all(-5s);
+  EXPECT_EQ(clock.time(), now.wall - 5s);
+}
+
+TEST_F(LivenessTest, OneWrongClockMovesNoOther) {
+  hear_from_all();
+  clock.compare(ServerId(3), now.wall + 1h);
+  clock.correct();
+  EXPECT_EQ(clock.time(), now.wall);
+}
+
+TEST_F(LivenessTest, ABeatFallsJustAheadOfEachTick) {
+  pass(layout.shape().epoch);
+  EXPECT_EQ(clock.last_beat(), layout.tick_of(layout.epoch_at(now.wall)) - clock.lead());
+}
+
+TEST_F(LivenessTest, SilenceKillsOnlyOnceSomeoneVouchesForIt) {
+  hear_from_all();
+  pass(1s);
+  EXPECT_EQ(roster.life_of(ServerId(1)), Life::kDoubtful);
+  roster.vouch(CellId(0), clock.now());
+  EXPECT_EQ(roster.life_of(ServerId(1)), Life::kDead);
+}
+
+TEST_F(LivenessTest, TheRollCallWaitsForASilentProcessUntilItIsDead) {
+  hear_from_all();
+  const WallTime last_heard = clock.time();
+  const auto hear_from_the_rest = [&] {
+    pass(30ms);
+    for (ServerId id(1); id.value < layout.servers(); ++id) roster.saw(id, 0ns, true);
+    roster.vouch(CellId(0), clock.now());
+  };
+  hear_from_the_rest();
+  EXPECT_EQ(roster.roll_called_at(), last_heard);
+  hear_from_the_rest();
+  EXPECT_EQ(roster.roll_called_at(), clock.time());
+}
+
+TEST(Succession, FitMembersComeFirstAndAmongThemTheHolder) {
+  const std::vector<Contender> line{
+      {.process = ServerId(2), .fit = true, .claim = Ballot(9), .order = 2},
+      {.process = ServerId(1), .fit = true, .claim = Ballot(5), .order = 1},
+      {.process = ServerId(3), .fit = true, .order = 3},
+      {.process = ServerId(9), .fit = true, .outsider = true},
+      {.process = ServerId(0), .fit = false}};
+  for (size_t place = 0; place < line.size(); ++place) {
+    EXPECT_EQ(place_in_line(line, line[place]), place);
+  }
+}
+
+}  // namespace
+}  // namespace tenure::pod
