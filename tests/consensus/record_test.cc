@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "consensus/checkpoint.h"
 
 namespace tenure::consensus {

@@ -1,0 +1,37 @@
+# Who is alive, and how the news travels
+
+**Problem.** Every leader must know within a few tens of milliseconds which of *all* processes are dead, also when the
+processes that would have told it are among them, and without taking a busy machine for a dead one.
+
+**Within a cell** beats go through memory, to all 8 memories rather than a few. With a few, two processes on different
+sides of a fault can pick different ones and each find the other dead. Writing to all also tells a process which
+memories are up, and keeps its places from being evicted.
+
+**Between cells** we weighed three shapes on paper:
+
+| Shape | Signals per beat at 48 · 1,000 servers | When speakers die |
+|---|---|---|
+| Every process to its opposite number in each cell | 240 · 124,000 | With 25 of 48 dead, 12% of pairs of cells have no pair left, so a fallback is needed anyway |
+| Speakers to one hub and back | 10 · 248 | Cell succession, then hub succession, then the news: timeouts in a row |
+| Speakers to speakers; on silence ask the whole cell | 30 · 15,500 | Any survivor answers at once, from its own reading of the board |
+
+The last was built, because the number that matters is the worst case. A process starts acting as speaker when those
+before it are one beat *late*, since acting as one is harmless, so its warm-up overlaps their timeout.
+
+The signals are datagrams. After a mass fault at 1,000 servers some 60,000 pairs that have never spoken must do so
+within a beat, and that many new connections would take longer than the timeout.
+
+**Not dying of a pause.** Two rules. A process is dead only relative to the last moment up to which someone has *read*
+the board, never relative to now, so slow memories kill nobody. And timeouts run on a clock that stops while the observer
+oversleeps, so when the whole machine stalls, the first to wake does not bury the rest.
+
+**Leaders time out sooner than primaries,** at 3/5 of the timeout. A needless takeover costs a millisecond and moves no
+shard, and this way the takeover is over before the seal may go.
+
+**Routing uses the same summaries.** We first meant to compute each group's leader from the liveness view, with no
+claims. That fails when memory links split a cell in two and each half leads the groups it has a majority of. So beats
+and summaries carry claims, the highest ballot wins, and leadership can be sticky.
+
+**When messages are cut,** one option was for any process of a cell to tail the log and serve watches from it. It needs
+a second kind of reader, an eager write to mark each decision, and still cannot take proposals or fresh reads. Passing
+the messages themselves through the memories (`Mail`, about 80 lines) serves every call, at up to a beat each way.
