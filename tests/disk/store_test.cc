@@ -1,5 +1,7 @@
 #include <sys/stat.h>
 
+#include <future>
+
 #include "disk/rig.h"
 #include "fabric/disk/journal.h"
 #include "fabric/disk/witness.h"
@@ -86,6 +88,19 @@ TEST_F(Files, ReadsSeeEveryChangeSavedOrNot) {
     work(50);
     ASSERT_TRUE(matches_model());
   }
+  EXPECT_EQ(restart(), Origin::kKept);
+  EXPECT_TRUE(matches_model());
+}
+
+TEST_F(Files, ChangesAndReadsGoOnWhileTheThreadThatSavesIsStuck) {
+  std::promise<void> unstuck;
+  store = *FileStore::open(site, Durability::kDisk,
+                           [stuck = unstuck.get_future().share()] { stuck.wait(); });
+  work(20'000);
+  EXPECT_LT(store->synced(), store->written());
+  EXPECT_GT(witness_ram_bytes(), 10 << 20);
+  EXPECT_TRUE(matches_model());
+  unstuck.set_value();
   EXPECT_EQ(restart(), Origin::kKept);
   EXPECT_TRUE(matches_model());
 }
