@@ -99,10 +99,11 @@ class Volume : public FullDisk {
     ASSERT_TRUE(shell("cp {0} {0}.cut && umount {1} && mv {0}.cut {0}") && attach());
     fs::remove(site.witness);
   }
-  // Each sync frees blocks that ext4 had only set aside.
+  // Ext4 refuses a large file the last block, and gives it to a small one.
   void fill() const {
-    EXPECT_FALSE(
-        shell("for i in 1 2 3; do sync -f {1}; dd if=/dev/zero bs=4k >> {1}/ballast; done"));
+    shell("sync -f {1}; dd if=/dev/zero bs=4k > {1}/ballast; sync -f {1}");
+    shell("for i in $(seq 100); do echo crumb > {1}/crumb$i || break; done; sync -f {1}");
+    ASSERT_EQ(fs::space(mount_point()).available, 0);
   }
   void make_room() const { fs::remove(mount_point() / "ballast"); }
 };

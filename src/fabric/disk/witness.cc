@@ -98,10 +98,12 @@ Result<std::unique_ptr<Witness>> Witness::open(const Site& site) {
 Witness::Witness(Site site, File file, Mapping mapping)
     : site_(std::move(site)), file_(std::move(file)), mapping_(std::move(mapping)) {}
 
+// The label and the counts change in one write, so there is no instant without a witness.
 Result<> Witness::start(Incarnation incarnation) {
-  TENURE_DISK_TRY(file_.write(0, Bytes(kHalvesOffset, '\0')));
   if (!release(0, 0) || !release(1, 0)) return file_.error("empty");
-  return file_.write(0, make_label(site_, kWitnessMagic, encode(incarnation)));
+  Bytes page = make_label(site_, kWitnessMagic, encode(incarnation));
+  page.resize(kHalvesOffset);
+  return file_.write(0, page);
 }
 
 Result<> Witness::resume(Mark saved, Mark written) {
