@@ -7,6 +7,7 @@ tenure_program(tenure "${sources}"
   tenure_base
   tenure_bench_pod
   tenure_cli_local
+  tenure_etcd
   tenure_scenario
   tenure_proto
   tenure_sim

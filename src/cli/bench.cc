@@ -6,6 +6,7 @@
 #include "lab/bench/pod/local_system.h"
 #include "lab/bench/pod/remote_system.h"
 #include "lab/bench/run.h"
+#include "lab/etcd/system.h"
 
 namespace tenure::cli {
 namespace {
@@ -25,6 +26,7 @@ struct Flags {
   std::string pod;
   uint32_t clock_error_ms = 50;
   bool quiet = false;
+  std::optional<etcd::Options> etcd;  // Empty: Tenure.
   bench::RunOptions run;
 };
 
@@ -37,6 +39,12 @@ Result<bench::Report> run_on_fresh_pod(const scenario::Scenario& scenario, const
       .and_then([&] { return pod->await_epoch(kFirstEpochPatience, flags.run.interrupted); })
       .and_then([&] { return bench::LocalSystem::open(*pod, scenario.seed); })
       .and_then([&](auto system) { return bench::run(scenario, *system, flags.run); });
+}
+
+Result<bench::Report> run_on_etcd(const scenario::Scenario& scenario, const Flags& flags) {
+  return etcd::start(scenario, *flags.etcd).and_then([&](auto system) {
+    return bench::run(scenario, *system, flags.run);
+  });
 }
 
 Result<bench::Report> run_on_given_pod(scenario::Scenario scenario, const client::Options& pod,
@@ -69,7 +77,11 @@ Result<> check_input(const scenario::Scenario& scenario, const Flags& flags) {
       std::filesystem::exists(flags.dir, error) && !std::filesystem::is_empty(flags.dir, error)) {
     return fail("the bench needs a fresh pod, but {} is not empty", flags.dir);
   }
+  if (flags.etcd && !(flags.dir.empty() && flags.pod.empty())) {
+    return fail("--dir and --pod name a Tenure pod, so they do not go with etcd");
+  }
   return LocalPod::check(scenario.pod)
+      .and_then([&] { return flags.etcd ? etcd::check(scenario) : Result<>(); })
       .and_then([&] { return check_writable(flags.json); })
       .and_then([&] { return check_writable(flags.html); });
 }
@@ -97,8 +109,9 @@ Exit run_bench(Flags flags) {
       std::fputs(to_text(progress).c_str(), stderr);
     };
   }
-  const auto report = flags.pod.empty() ? run_on_fresh_pod(*scenario, flags)
-                                        : run_on_given_pod(*scenario, *given_pod, flags);
+  const auto report = flags.etcd          ? run_on_etcd(*scenario, flags)
+                      : flags.pod.empty() ? run_on_fresh_pod(*scenario, flags)
+                                          : run_on_given_pod(*scenario, *given_pod, flags);
   if (!report) return complain(Exit::kFailed, report.error());
 
   std::fputs(("\n" + to_text(*report)).c_str(), stdout);
@@ -136,7 +149,17 @@ Command::Run define(CLI::App& command) {
       ->check(CLI::Range(1, 256));
   command.add_option("--watchers", flags->run.watchers, "Clients that share the measured watch")
       ->check(CLI::Range(1, 256));
+  const auto system = std::make_shared<std::string>("tenure");
+  const auto election_ms = std::make_shared<uint32_t>();
+  command.add_option("--system", *system, "Run the same job on etcd instead")
+      ->check(CLI::IsMember({"tenure", "etcd", "etcd-per-key"}));
+  command.add_option("--etcd-election-ms", *election_ms, "Replace etcd's election timeout")
+      ->check(CLI::Range(5, 50'000));
   return [=] {
+    if (*system != "tenure") {
+      flags->etcd = {*system == "etcd" ? etcd::Packing::kPacked : etcd::Packing::kPerKey,
+                     *election_ms};
+    }
     if (!seconds->empty()) flags->overrides.push_back("seconds=" + *seconds);
     return run_bench(*flags);
   };

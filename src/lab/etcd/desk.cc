@@ -1,0 +1,126 @@
+#include "lab/etcd/desk.h"
+
+#include <algorithm>
+
+#include "lab/bench/clock.h"
+
+namespace tenure::etcd {
+namespace {
+
+constexpr size_t kMostWaiting = 1 << 16;
+constexpr auto kDeadlinePoll = 20ms;
+// A member that is gone refuses at once.
+constexpr auto kPauseAfterFailure = 1ms;
+
+}  // namespace
+
+Desk::Desk(const Plan& plan)
+    : history_(plan.shards),
+      mirror_(plan, [this] { wake(); }),
+      asker_([this](std::stop_token stop) { keep_asking(stop); }),
+      answerer_([this](std::stop_token stop) { keep_answering(stop); }) {}
+
+void Desk::submit(Call call) {
+  const std::scoped_lock lock(mutex_);
+  const bool is_here = call.epoch != Epoch() && call.epoch <= newest_;
+  std::optional<Epoch> needs;
+  if (is_here || call.until_decided) needs = call.epoch;
+  if (waiting_.size() >= kMostWaiting) call.deadline = kLongAgo;
+  waiting_.push_back({std::move(call), ++submitted_, needs});
+  if (!needs) {
+    unasked_through_ = submitted_;
+    to_ask_.notify_one();
+  } else if (is_here) {
+    news_ = true;
+    to_answer_.notify_one();
+  }
+}
+
+void Desk::abandon(const void* owner) {
+  const std::scoped_lock lock(answering_);
+  for (Waiting& each : take_if([&](const Waiting& one) { return one.call.owner == owner; })) {
+    each.call.done(std::nullopt);
+  }
+}
+
+void Desk::wake() {
+  const std::scoped_lock lock(mutex_);
+  news_ = true;
+  to_answer_.notify_one();
+}
+
+void Desk::keep_asking(std::stop_token stop) {
+  uint64_t served = 0;
+  std::unique_lock lock(mutex_);
+  while (to_ask_.wait(lock, stop, [&] { return unasked_through_ > served; }) &&
+         !stop.stop_requested()) {
+    // An answer serves only the calls that began before the question.
+    const uint64_t before_question = submitted_;
+    lock.unlock();
+    const auto newest = mirror_.ask_newest_epoch();
+    if (!newest) std::this_thread::sleep_for(kPauseAfterFailure);
+    lock.lock();
+    if (!newest) continue;
+    served = before_question;
+    for (Waiting& each : waiting_) {
+      if (!each.needs && each.number <= served) each.needs = *newest;
+    }
+    news_ = true;
+    to_answer_.notify_one();
+  }
+}
+
+void Desk::keep_answering(std::stop_token stop) {
+  while (!stop.stop_requested()) {
+    {
+      std::unique_lock lock(mutex_);
+      to_answer_.wait_for(lock, stop, kDeadlinePoll, [&] { return std::exchange(news_, false); });
+    }
+    const std::scoped_lock lock(answering_);
+    catch_up();
+    const Instant now = bench::now();
+    const auto is_ready = [&](const Waiting& one) { return one.needs && *one.needs <= newest_; };
+    for (Waiting& each :
+         take_if([&](const Waiting& one) { return is_ready(one) || one.call.deadline < now; })) {
+      each.call.done(is_ready(each) ? std::optional(answer(each.call)) : std::nullopt);
+    }
+  }
+}
+
+void Desk::catch_up() {
+  for (; const auto seal = mirror_.seal(seals_taken_); ++seals_taken_) {
+    for (const auto& [shard, value] : seal->choices) {
+      std::vector<Change>& changes = history_[shard];
+      if (changes.empty() || changes.back().value != value) changes.push_back({seal->epoch, value});
+    }
+    const std::scoped_lock lock(mutex_);
+    newest_ = seal->epoch;
+  }
+}
+
+std::list<Desk::Waiting> Desk::take_if(const std::function<bool(const Waiting&)>& wanted) {
+  const std::scoped_lock lock(mutex_);
+  std::list<Waiting> taken;
+  for (auto next = waiting_.begin(); next != waiting_.end();) {
+    if (const auto one = next++; wanted(*one)) taken.splice(taken.end(), waiting_, one);
+  }
+  return taken;
+}
+
+pod::Answers Desk::answer(const Call& call) const {
+  const Epoch epoch = call.epoch == Epoch() ? newest_ : call.epoch;
+  const bool decided = epoch != Epoch() && epoch <= newest_;
+  pod::Answers answers;
+  for (const uint32_t shard : call.shards) {
+    const std::vector<Change>& changes = history_[shard];
+    const auto later = std::ranges::upper_bound(changes, epoch, {}, &Change::epoch);
+    const auto value = decided && later != changes.begin() ? later[-1].value : ownership::Value{};
+    answers.outcomes.push_back(decided ? pod::Outcome::kDecided : pod::Outcome::kUndecided);
+    answers.epochs.push_back(epoch.value);
+    answers.primaries.push_back(value.primary);
+    answers.tags.push_back(value.tag);
+  }
+  return answers;
+}
+
+}  // namespace tenure::etcd

@@ -1,0 +1,62 @@
+// Beats and proposals. Neither needs consensus, so they go straight to each settler that could come
+// to seal, as datagrams, and cost etcd nothing.
+#pragma once
+
+#include "base/result.h"
+#include "fabric/descriptor.h"
+#include "lab/etcd/plan.h"
+#include "ownership/value.h"
+
+namespace tenure::etcd {
+
+struct Choice {
+  uint32_t shard = 0;
+  ownership::Value value;
+  TENURE_FIELDS(shard, value)
+};
+
+struct Beat {
+  ServerId from;
+  WallTime sent;
+  TENURE_FIELDS(from, sent)
+};
+
+struct Proposal {
+  static constexpr size_t kMostChoices = 4096;  // So that it fits in a datagram.
+
+  Epoch epoch;
+  std::vector<Choice> choices;
+  TENURE_FIELDS(epoch, choices)
+};
+
+using Letter = std::variant<Beat, Proposal>;
+
+class Outbox {
+ public:
+  explicit Outbox(const Plan& plan);
+
+  // To every server that has a member. Any thread may call it.
+  void send(const Letter& letter) const;
+
+ private:
+  fabric::Descriptor socket_;
+  std::vector<sockaddr_in> recipients_;
+};
+
+class Inbox {
+ public:
+  static Result<Inbox> open(const Plan& plan, ServerId self);
+
+  // Empty if nothing is waiting.
+  std::optional<Letter> take();
+  // Returns early if a letter is waiting.
+  void wait(std::chrono::milliseconds patience);
+
+ private:
+  explicit Inbox(fabric::Descriptor socket);
+
+  fabric::Descriptor socket_;
+  Bytes buffer_;
+};
+
+}  // namespace tenure::etcd
