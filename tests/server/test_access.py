@@ -1,0 +1,104 @@
+"""Who gets in: tokens, TLS, and where a daemon will listen."""
+
+import json
+import ssl
+import urllib.error
+from pathlib import Path
+
+import pytest
+import tenure_pb2 as pb
+from grpc import StatusCode
+from harness import TINY, channel_to, code_of, daemon, get, metric, pod_json
+from local_pod import tenure
+
+# The weakest token that may make each call.
+NEEDS = {
+    **dict.fromkeys(["Read", "Watch", "GetCandidates", "Status", "Ping"], "read_token"),
+    "Propose": "write_token",
+    "Recover": "token",
+}
+TOKENS = ["read_token", "write_token", "token"]
+
+
+def test_every_call_needs_a_token_of_this_pod_that_is_strong_enough(make_pod):
+    pod, other = make_pod(), make_pod()
+    assert set(NEEDS) == set(pb.DESCRIPTOR.services_by_name["Tenure"].methods_by_name)
+    channel = channel_to(pod.json["servers"][0]["grpc"])
+    proposal = pb.ProposeRequest(epoch=1, shards=[0], primaries=[0], tags=[1]).SerializeToString()
+    for method, weakest in NEEDS.items():
+        request = proposal if method == "Propose" else b""
+        for token in None, "guess", pod.json["token"][:-1], other.json["token"]:
+            assert code_of(channel, method, request, token) == StatusCode.UNAUTHENTICATED
+        for name in TOKENS:
+            enough = TOKENS.index(name) >= TOKENS.index(weakest)
+            expected = StatusCode.OK if enough else StatusCode.PERMISSION_DENIED
+            assert code_of(channel, method, request, pod.json[name]) == expected, (method, name)
+    assert metric(pod, 'tenure_calls_total{method="Read",code="UNAUTHENTICATED"}') == 4
+
+
+def test_a_refused_proposal_never_wins(pod):
+    epoch = pod.epoch_now() + 10
+    request = pb.ProposeRequest(epoch=epoch, shards=[0], primaries=[1], tags=[9], at_once=True)
+    channel = channel_to(pod.json["servers"][0]["grpc"])
+    for token in None, pod.json["read_token"]:
+        assert code_of(channel, "Propose", request.SerializeToString(), token) != StatusCode.OK
+    assert pod.decided(epoch, [0])[0][1] == 0
+
+
+def test_http_shows_the_pod_only_to_a_token(pod):
+    address = pod.json["servers"][0]["http"]
+    for path in "/api/status", "/api/servers", "/api/read?shard=0", "/api/history?shard=0&from=1":
+        assert [get(address, path, token)[0] for token in (None, "guess")] == [401, 401]
+        assert get(address, path, pod.json["read_token"])[0] == 200
+    for path in "/", "/metrics":
+        assert not any(pod.json[name] in get(address, path)[1] for name in TOKENS)
+
+
+def test_a_role_may_have_a_second_token_while_the_first_is_retired(pod):
+    secrets = pod.dir / "secrets.toml"
+    second = "a-second-token-for-readers"
+    secrets.write_text(secrets.read_text().replace("read = [", f'read = ["{second}", '))
+    pod.processes[0].restart_empty()
+    pod.status()
+    channel = channel_to(pod.json["servers"][0]["grpc"])
+    for token in second, pod.json["read_token"]:
+        assert code_of(channel, "Ping", token=token) == StatusCode.OK
+
+
+def test_with_tls_nothing_is_served_without_it(spawn, tmp_path):
+    for name in "ours", "theirs":
+        tenure("up", "--dir", tmp_path / name, "--detach", "--tls", *TINY)
+    ours, theirs = pod_json(tmp_path / "ours"), pod_json(tmp_path / "theirs")
+    server, token = ours["servers"][1], ours["token"]
+    assert (tmp_path / "ours/tls.key").stat().st_mode & 0o777 == 0o600
+
+    codes = [
+        code_of(channel_to(server["grpc"], trusted), "Status", token=token)
+        for trusted in (ours["ca_file"], theirs["ca_file"], None)
+    ]
+    assert codes == [StatusCode.OK, StatusCode.UNAVAILABLE, StatusCode.UNAVAILABLE]
+    _, body = get(server["http"], "/api/status", token, ours["ca_file"])
+    assert json.loads(body)["pod_id"] == ours["pod_id"]
+    with pytest.raises(urllib.error.URLError) as refusal:
+        get(server["http"], "/livez", ca_file=theirs["ca_file"])
+    assert isinstance(refusal.value.reason, ssl.SSLCertVerificationError)
+    with pytest.raises(OSError):
+        get(server["http"], "/livez")
+
+
+@pytest.mark.parametrize("name", ["tenure-server", "tenure-memory"])
+def test_a_daemon_refuses_to_start_in_an_unsafe_way(pod, name):
+    config = Path(pod.processes[0].command[-1])
+    second = daemon(name, config)
+    assert second.returncode == 2 and "in use" in second.stderr
+
+    config.write_text(config.read_text() + 'listen = "0.0.0.0"\n')
+    open_wide = daemon(name, config)
+    assert open_wide.returncode == 2 and "0.0.0.0 without TLS" in open_wide.stderr
+    config.write_text(config.read_text() + "allow_plaintext = true\n")
+    assert daemon(name, config, "--check").returncode == 0
+
+    (pod.dir / "secrets.toml").chmod(0o644)
+    exposed = daemon(name, config)
+    assert exposed.returncode == 2 and "chmod 600" in exposed.stderr
+    (pod.dir / "secrets.toml").chmod(0o600)

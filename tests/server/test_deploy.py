@@ -1,0 +1,121 @@
+"""`tenure init`, `make dist` and the files of deploy/."""
+
+import json
+import re
+import shutil
+import signal
+import subprocess
+
+import pytest
+from harness import ROOT, TINY, daemon, get, pod_json, snapshot, split_address
+from local_pod import PATIENCE_S, TENURE, eventually, tenure
+
+
+def plan_for(addresses, pod_table=""):
+    servers = [f'{{ address = "{a}", rack = {rack} }}' for rack, a in enumerate(addresses)]
+    return f"servers = [{', '.join(servers)}]\n[pod]\nreplicas = 3\nshards = 30\n{pod_table}\n"
+
+
+def test_daemons_start_from_inits_folders_anywhere_and_in_any_order(pod, spawn, tmp_path):
+    pod.down()  # It lends its ports, which no other pod will take meanwhile.
+    ports = [split_address(server["grpc"])[1] for server in pod.json["servers"][:3]]
+    addresses = [f"127.0.0.{2 + i}:{port}" for i, port in enumerate(ports)]
+    (tmp_path / "plan.toml").write_text(plan_for(addresses))
+    out = tmp_path / "out"
+    tenure("init", tmp_path / "plan.toml", "--out", out)
+    for secret in "pod.json", "server-0/secrets.toml", "server-2/tls.key":
+        assert (out / secret).stat().st_mode & 0o777 == 0o600
+
+    machines = [(out / f"server-{i}").rename(tmp_path / f"machine{i}") for i in range(3)]
+    for machine in machines:
+        config = machine / "server.toml"
+        config.write_text(re.sub("ram_dir = .*", 'ram_dir = "ram"', config.read_text()))
+    order = [("server", 2), ("memory", 0), ("server", 0), ("memory", 2), ("memory", 1)]
+    daemons = [
+        spawn([TENURE.with_name(f"tenure-{half}"), "--config", "server.toml"], cwd=machines[i])
+        for half, i in order
+    ]
+    eventually(lambda: tenure("read", "--dir", out, 29, check=False).returncode == 0, "it decides")
+    clients = pod_json(out)
+    assert get(clients["servers"][2]["http"], "/livez", ca_file=clients["ca_file"])[0] == 200
+
+    for number, running in enumerate(daemons):
+        running.send_signal(signal.SIGINT if number % 2 else signal.SIGTERM)
+    assert [running.wait(PATIENCE_S) for running in daemons] == [0] * 5
+
+
+@pytest.mark.parametrize(
+    "plan, words",
+    [
+        (plan_for(["a", "b"]), "3 to 4096 servers"),
+        (plan_for("abc", "tls = false"), "allow_plaintext = true"),
+        (plan_for("abc", "shard = 5"), "plan.toml:5: shard: unknown key"),
+    ],
+)
+def test_init_refuses_a_bad_plan(tmp_path, plan, words):
+    (tmp_path / "plan.toml").write_text(plan)
+    done = tenure("init", tmp_path / "plan.toml", "--out", tmp_path / "out", check=False)
+    assert done.returncode == 2 and words in done.stderr
+    assert not (tmp_path / "out").exists()
+
+
+def test_init_never_formats_twice(tmp_path):
+    command = ["init", ROOT / "deploy/plan.toml", "--out", tmp_path]
+    tenure(*command)
+    assert daemon("tenure-server", tmp_path / "server-4/server.toml", "--check").returncode == 0
+    before = snapshot(tmp_path)
+    assert tenure(*command, check=False).returncode == 2
+    assert snapshot(tmp_path) == before
+
+
+def test_the_memory_host_links_nothing_of_the_protocol():
+    def namespaces(name):
+        symbols = subprocess.check_output(["nm", "-C", TENURE.with_name(name)], text=True)
+        return set(re.findall(r" [Tt] tenure::(consensus|ownership|pod)::", symbols))
+
+    assert namespaces("tenure-server") == {"consensus", "ownership", "pod"}
+    assert namespaces("tenure-memory") == set()
+
+
+def test_the_dist_folder_needs_only_the_c_library(spawn, tmp_path):
+    subprocess.run([ROOT / "tools/make-dist", TENURE.parent, tmp_path / "dist"], check=True)
+    (folder,) = (tmp_path / "dist").glob("tenure-*")
+    folder = folder.rename(tmp_path / "moved")
+    c_library = subprocess.check_output(["dpkg-query", "-L", "libc6"], text=True)
+    for program in (folder / "bin").iterdir():
+        found = re.findall(r"(\S+) => (\S+)", subprocess.check_output(["ldd", program], text=True))
+        assert found
+        assert all(path.startswith(str(folder)) or f"/{name}\n" in c_library for name, path in found)
+
+    up = [folder / "bin/tenure", "up", "--dir", tmp_path / "pod", "--detach", *TINY]
+    subprocess.run(up, check=True, env={}, timeout=PATIENCE_S)
+    assert pod_json(tmp_path / "pod")["servers"][0]["memory"]["command"][0].startswith(str(folder))
+
+    (package,) = (tmp_path / "dist").glob("*.deb")
+    contents = subprocess.check_output(["dpkg-deb", "--contents", package], text=True)
+    for unit in (ROOT / "deploy/systemd").iterdir():
+        assert f"./lib/systemd/system/{unit.name}\n" in contents
+        assert "." + re.search(r"ExecStart=(\S+)", unit.read_text())[1] + "\n" in contents
+
+
+def test_alerts_pass_their_tests_and_each_has_a_runbook():
+    rules = ROOT / "deploy/prometheus"
+    subprocess.run(["promtool", "test", "rules", rules / "alerts_test.yml"], check=True)
+    alerts = set(re.findall(r"alert: (\w+)", (rules / "alerts.yml").read_text()))
+    assert alerts == set(re.findall(r"alertname: (\w+)", (rules / "alerts_test.yml").read_text()))
+    assert alerts == set(re.findall(r"## (Tenure\w+)", (ROOT / "docs/runbook.md").read_text()))
+
+
+def test_the_dashboards_queries_parse(tmp_path):
+    panels = json.loads((ROOT / "deploy/grafana/tenure.json").read_text())["panels"]
+    queries = [t["expr"].replace("$__rate_interval", "1m") for p in panels for t in p["targets"]]
+    rules = [{"record": f"query:{i}", "expr": query} for i, query in enumerate(queries)]
+    (tmp_path / "rules.yml").write_text(json.dumps({"groups": [{"name": "all", "rules": rules}]}))
+    subprocess.run(["promtool", "check", "rules", tmp_path / "rules.yml"], check=True)
+
+
+@pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="systemd is not installed")
+def test_the_units_are_hardened():
+    units = list((ROOT / "deploy/systemd").iterdir())
+    judge = ["systemd-analyze", "security", "--offline=true", "--threshold=20", *units]
+    subprocess.run(judge, check=True, stdout=subprocess.DEVNULL)

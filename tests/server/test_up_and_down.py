@@ -1,0 +1,211 @@
+"""`tenure up` and `tenure down`."""
+
+import os
+import re
+import shutil
+import signal
+import socket
+import subprocess
+import tomllib
+from pathlib import Path
+
+import pytest
+from harness import TINY, daemons_under, pod_json, snapshot, split_address
+from local_pod import PATIENCE_S, TENURE, eventually, tenure
+
+pytestmark = pytest.mark.usefixtures("spawn")
+
+
+def ram_dir_of(directory):
+    return Path(tomllib.loads((directory / "servers/0/server.toml").read_text())["ram_dir"])
+
+
+def in_foreground(spawn, tmp_path, *flags):
+    """Returns `up` and its introduction, once it has shown a settled epoch."""
+    environment = os.environ | {"TMPDIR": str(tmp_path)}
+    up = spawn([TENURE, "up", *TINY, *flags], stdout=subprocess.PIPE, env=environment)
+    shown = ""
+    while not re.search(r"\d+ +[\d.]+ ms +3/3 +3/3 +all 30 settled", shown):
+        line = up.stdout.readline()
+        assert line, shown
+        shown += line
+    return up, shown
+
+
+def test_pod_json_describes_what_runs(pod):
+    assert (pod.dir / "pod.json").stat().st_mode & 0o777 == 0o600
+    assert (pod.dir / "secrets.toml").stat().st_mode & 0o777 == 0o600
+    assert all(group.settled_epoch >= 1 for group in pod.shape.groups)
+    ephemeral = Path("/proc/sys/net/ipv4/ip_local_port_range").read_text().split()
+    for number, server in enumerate(pod.json["servers"]):
+        assert (server["id"], server["rack"]) == (number, number % 5)
+        host, port = split_address(server["grpc"])
+        assert host == "127.0.0.1"
+        assert int(ephemeral[0]) < 12000 or not int(ephemeral[0]) <= port <= int(ephemeral[1])
+        for program in server["process"], server["memory"]:
+            running = Path(f"/proc/{program['pid']}/cmdline").read_text().split("\0")[:-1]
+            assert running == program["command"]
+            assert Path(program["dir"]).is_dir() and Path(program["dir"]).is_relative_to(pod.dir)
+            assert not Path(program["command"][-1]).is_relative_to(program["dir"])
+
+
+def test_flags_override_the_scenario(tmp_path):
+    scenario = tmp_path / "scenario.toml"
+    scenario.write_text("[pod]\nservers = 4\nreplicas = 3\nshards = 9\n[fabric]\nattach_us = 7\n")
+    tenure("up", "--dir", tmp_path / "p", "--detach", "--scenario", scenario, "--shards", 11)
+    made = tomllib.loads((tmp_path / "p/pod.toml").read_text())
+    assert (len(made["servers"]), made["pod"]["shards"], made["fabric"]["attach_us"]) == (4, 11, 7)
+
+
+def test_up_again_starts_only_what_is_dead(pod):
+    pod.memories[2].kill()
+    tenure("up", "--dir", pod.dir, "--detach")
+    servers = pod_json(pod.dir)["servers"]
+    assert [s["process"]["pid"] for s in servers] == [p.pid for p in pod.processes]
+    same = [s["memory"]["pid"] == m.pid for s, m in zip(servers, pod.memories)]
+    assert same == [True, True, False, True, True]
+
+
+def test_pods_made_at_once_share_no_port_even_with_one_that_is_down(pod, spawn, tmp_path):
+    pod.down()
+    places = [tmp_path / f"p{i}" for i in range(4)]
+    ups = [spawn([TENURE, "up", "--dir", place, "--detach", *TINY]) for place in places]
+    assert [up.wait(PATIENCE_S) for up in ups] == [0] * 4
+    addresses = [s["grpc"] for place in [pod.dir, *places] for s in pod_json(place)["servers"]]
+    assert len(set(addresses)) == len(addresses) == 17
+    tenure("down", "--dir", places[0])
+    assert [len(daemons_under(place)) for place in places] == [0, 6, 6, 6]
+
+
+@pytest.mark.parametrize(
+    "flags, words",
+    [
+        (["--servers", "many"], "--servers"),
+        (["--servers", "-3"], "servers"),
+        (["--servers", "4000000000"], "3 to 4096"),
+        (["--racks", "0"], "racks must be 1"),
+        (["--epoch-ms", "0"], "epoch_ms must be 1"),
+        (["--durability", "tape"], "memory,disk"),
+        (["--heartbeat-ms", "50", "--timeout-ms", "20"], "longer than heartbeat_ms"),
+        (["--port", "65500"], "needs 192"),
+        (["--scenario", "absent.toml"], "absent.toml"),
+        (["--colour"], "--colour"),
+    ],
+)
+def test_bad_flags_change_nothing(tmp_path, flags, words):
+    done = tenure("up", "--dir", tmp_path / "a/b", "--detach", *flags, check=False)
+    assert (done.returncode, list(tmp_path.iterdir())) == (2, [])
+    assert words in done.stderr
+
+
+def test_a_directory_that_holds_something_else_is_left_alone(tmp_path):
+    (tmp_path / "pod.json").write_text("mine")
+    before = snapshot(tmp_path)
+    for place in tmp_path, tmp_path / "pod.json":
+        assert tenure("up", "--dir", place, "--detach", *TINY, check=False).returncode == 2
+        assert tenure("down", "--dir", place, "--destroy", check=False).returncode == 2
+    assert snapshot(tmp_path) == before
+
+
+def test_other_settings_neither_stop_nor_change_a_pod(pod):
+    done = tenure("up", "--dir", pod.dir, "--shards", 7, check=False)
+    assert done.returncode == 2 and "shards = 200, not 7" in done.stderr
+    assert not pod.crashed()
+    pod.down()
+    before = snapshot(pod.dir)
+    assert tenure("up", "--dir", pod.dir, "--detach", "--servers", 6, check=False).returncode == 2
+    assert (snapshot(pod.dir), daemons_under(pod.dir)) == (before, [])
+
+
+def test_a_port_in_use_changes_nothing(pod, tmp_path):
+    pod.down()
+    before = snapshot(pod.dir)
+    address = split_address(pod.json["servers"][3]["http"])
+    with socket.create_server(address):
+        for flags in [pod.dir], [tmp_path / "new", "--port", address[1], *TINY]:
+            done = tenure("up", "--detach", "--dir", *flags, check=False)
+            assert done.returncode == 2 and f"port {address[1]} " in done.stderr
+    assert (snapshot(pod.dir), daemons_under(tmp_path)) == (before, [])
+    assert not (tmp_path / "new").exists()
+
+
+def test_the_memory_of_another_pod_is_refused_and_kept(make_pod):
+    ours, theirs = make_pod(), make_pod()
+    ours.down()
+    theirs.down()
+    shutil.rmtree(ours.memories[1].dir)
+    shutil.copytree(theirs.memories[1].dir, ours.memories[1].dir)
+    done = tenure("up", "--dir", ours.dir, "--detach", check=False)
+    assert done.returncode == 2 and "pod" in done.stderr.split("tenure-memory: ")[1]
+    assert daemons_under(ours.dir) == []
+    assert [*snapshot(ours.memories[1].dir).values()] == [*snapshot(theirs.memories[1].dir).values()]
+
+
+def test_ctrl_c_leaves_nothing_behind(spawn, tmp_path):
+    up, shown = in_foreground(spawn, tmp_path)
+    (directory,) = tmp_path.iterdir()
+    ram_dir = ram_dir_of(directory)
+    # The command that it offers works as printed.
+    fault = spawn(re.search(r"Kill most +(.*)", shown)[1].split())
+    while " 1/3 " not in (line := up.stdout.readline()):
+        assert line
+    assert fault.wait(PATIENCE_S) == 0
+    up.send_signal(signal.SIGINT)
+    assert up.wait(PATIENCE_S) == 0
+    assert (list(tmp_path.iterdir()), daemons_under(tmp_path), ram_dir.exists()) == ([], [], False)
+
+
+def test_ctrl_c_keeps_a_directory_that_was_named_and_down_ends_up(spawn, tmp_path):
+    up, _ = in_foreground(spawn, tmp_path, "--dir", tmp_path / "p")
+    first = pod_json(tmp_path / "p")["pod_id"]
+    up.send_signal(signal.SIGINT)
+    assert (up.wait(PATIENCE_S), daemons_under(tmp_path)) == (0, [])
+    up, shown = in_foreground(spawn, tmp_path, "--dir", tmp_path / "p")
+    assert first in shown
+    tenure("down", "--dir", tmp_path / "p")
+    assert up.wait(PATIENCE_S) == 0
+
+
+def test_programs_die_with_a_killed_up_and_the_next_pod_sweeps_up(spawn, tmp_path, make_pod):
+    removed = make_pod()
+    removed.down()
+    ram_dirs = [ram_dir_of(removed.dir)]
+    assert len(list(ram_dirs[0].glob("*.witness"))) == 5
+    shutil.rmtree(removed.dir)
+
+    up, _ = in_foreground(spawn, tmp_path)
+    (directory,) = tmp_path.iterdir()
+    ram_dirs.append(ram_dir_of(directory))
+    os.kill(daemons_under(directory)[0], signal.SIGSTOP)
+    up.kill()
+    up.wait()
+    eventually(lambda: not daemons_under(directory), "its programs are gone")
+    make_pod()
+    assert not any(path.exists() for path in [directory, *ram_dirs])
+
+
+def test_a_pod_resumes_in_another_place_after_a_reboot(pod, tmp_path):
+    first = pod.decided(1)
+    pod.down()
+    shutil.rmtree(ram_dir_of(pod.dir))
+    pod.dir = pod.dir.rename(tmp_path / "it's moved")
+    pod.up()
+    assert pod.decided(1) == first
+
+
+def test_the_pace_suits_the_cores_that_may_be_used(tmp_path):
+    one_core = {min(os.sched_getaffinity(0))}
+    flags = ["--dir", tmp_path / "p", "--detach", *TINY]
+    tenure("up", *flags, preexec_fn=lambda: os.sched_setaffinity(0, one_core))
+    assert tomllib.loads((tmp_path / "p/pod.toml").read_text())["pod"]["cores"] == 1
+
+
+def test_version_and_completion():
+    for name in "tenure", "tenure-server", "tenure-memory":
+        shown = subprocess.check_output([TENURE.with_name(name), "--version"], text=True)
+        assert re.fullmatch(rf"{name} \d+\.\d+\.\d+\n", shown)
+    script = tenure("completion", "bash").stdout
+    for words, expected in ("do", {"down", "doctor"}), ("up --sh", {"--shards"}):
+        ask = f"COMP_WORDS=(tenure {words}); COMP_CWORD={len(words.split())}; _tenure"
+        shown = subprocess.check_output(["bash", "-c", f"{script}\n{ask}; echo ${{COMPREPLY[*]}}"])
+        assert set(shown.decode().split()) == expected
