@@ -16,8 +16,8 @@ function(tenure_program name source)
   target_link_libraries(${name} PRIVATE ${ARGN})
   set_target_properties(${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bin)
   # Where `make dist` puts the libraries. An RPATH, unlike a RUNPATH, serves their needs too.
-  target_link_options(${name} PRIVATE
-    LINKER:--as-needed,--disable-new-dtags,-rpath,$ORIGIN/../lib/tenure-runtime)
+  set_target_properties(${name} PROPERTIES BUILD_RPATH $ORIGIN/../lib/tenure-runtime)
+  target_link_options(${name} PRIVATE LINKER:--as-needed,--disable-new-dtags)
   add_dependencies(programs ${name})
 endfunction()
 

@@ -74,7 +74,7 @@ Exit up(const Flags& flags) {
   auto pod = LocalPod::is_in(flags.dir) ? resume(flags) : create(flags);
   if (!pod) return complain(Exit::kBadInput, pod.error());
   if (const auto started = pod->start_all(); !started) {
-    return complain(Exit::kFailed, started.error());
+    return complain(Exit::kBadInput, started.error());
   }
 
   if (flags.detach) {

@@ -99,9 +99,11 @@ def test_a_stranger_cannot_make_a_process_buffer_an_endless_request(pod):
 
 def test_a_flood_of_connections_passes_and_leaves_room_for_the_fabric(pod):
     server = pod.json["servers"][0]
-    resource.prlimit(pod.processes[0].pid, resource.RLIMIT_NOFILE, (600, 600))
+    resource.prlimit(pod.processes[0].pid, resource.RLIMIT_NOFILE, (800, 800))
+    most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
     with contextlib.ExitStack() as flood:
-        for _ in range(600):
+        for _ in range(800):
             link = flood.enter_context(connect(server["grpc"]))
             with contextlib.suppress(ConnectionError):
                 link.sendall(PREFACE + frame(SETTINGS, 0, 0, b""))
@@ -129,7 +131,9 @@ def test_overload_is_refused_and_cancelled_calls_give_their_places_back(make_pod
     pod = make_pod(epoch_ms=1000)
     stub, metadata = stub_for(pod), bearer(pod.json["token"])
     count = 65_536
-    columns = {"shards": [0] * count, "primaries": [0] * count, "tags": [1] * count}
+    # Over all groups, so that the server's limit is met before that of any one group's leader.
+    shards = [i % len(pod.shards) for i in range(count)]
+    columns = {"shards": shards, "primaries": [0] * count, "tags": [1] * count}
     request = pb.ProposeRequest(epoch=pod.epoch_now() + 60, **columns)
     calls = [stub.Propose.future(request, metadata=metadata) for _ in range(80)]
     refused = eventually(lambda: [call for call in calls if call.done()], "a call is refused")

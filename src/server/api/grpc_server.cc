@@ -9,6 +9,8 @@
 #include <grpcpp/server_builder.h>
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
 // gRPC starts a thread for each core that it sees, and has no setting for it. These take the place
 // of its own two functions; see journal/grpc-threads.md.
 unsigned gpr_cpu_num_cores() { return 1; }
@@ -20,7 +22,7 @@ namespace {
 // Room for a request with too many entries to be told so.
 constexpr int kMaxRequestBytes = 16 << 20;
 // For all connections together. Above it, gRPC ends the calls that hold the most.
-constexpr size_t kMaxBufferBytes = 512 << 20;
+constexpr size_t kMaxBufferBytes = 128 << 20;
 
 Result<std::shared_ptr<grpc::ServerCredentials>> credentials_for(const Config& config) {
   if (!config.pod.options.tls) return grpc::InsecureServerCredentials();
@@ -37,8 +39,6 @@ void configure(grpc::ServerBuilder& builder) {
   builder.SetMaxReceiveMessageSize(kMaxRequestBytes);
   builder.SetResourceQuota(grpc::ResourceQuota().Resize(kMaxBufferBytes));
   const std::pair<const char*, int> arguments[] = {
-      // A second program on the same port must fail, not take half of the calls.
-      {GRPC_ARG_ALLOW_REUSEPORT, 0},
       {GRPC_ARG_SERVER_HANDSHAKE_TIMEOUT_MS, 10'000},
       // The Node keeps deadlines. gRPC would wake a timer thread to keep them again.
       {GRPC_ARG_ENABLE_DEADLINE_CHECKS, 0},
@@ -68,8 +68,8 @@ void quieten_libraries() {
 
 }  // namespace
 
-GrpcServer::GrpcServer(Backend& backend, std::unique_ptr<grpc::ServerCompletionQueue> queue)
-    : loop_(std::move(queue)),
+GrpcServer::GrpcServer(Backend& backend, Doorway doorway, std::unique_ptr<grpc::ServerCompletionQueue> queue)
+    : doorway_(std::move(doorway)), loop_(std::move(queue)),
       api_{backend, loop_},
       methods_{{
           {"/tenure.v1.Tenure/Read", Role::kRead, serve_read},
@@ -93,20 +93,23 @@ Result<std::unique_ptr<GrpcServer>> GrpcServer::listen(Backend& backend) {
   const auto credentials = credentials_for(backend.config);
   if (!credentials) return tl::unexpected(credentials.error());
 
+  auto doorway = Doorway::listen(backend.config.listen_address());
+  if (!doorway) return tl::unexpected(doorway.error());
+
   grpc::ServerBuilder builder;
   configure(builder);
-  const std::string address = backend.config.listen_address().of(Port::kGrpc);
-  builder.AddListeningPort(address, *credentials);
-  std::unique_ptr<GrpcServer> server(new GrpcServer(backend, builder.AddCompletionQueue()));
+  std::unique_ptr<GrpcServer> server(
+      new GrpcServer(backend, *std::move(doorway), builder.AddCompletionQueue()));
+  server->acceptor_ = builder.experimental().AddExternalConnectionAcceptor(
+      grpc::ServerBuilder::experimental_type::ExternalConnectionType::FROM_FD, *credentials);
   builder.RegisterAsyncGenericService(&server->service_);
   server->server_ = builder.BuildAndStart();
-  if (!server->server_) {
-    return fail("cannot serve gRPC on {}; is the port in use? --verbose says more", address);
-  }
+  if (!server->server_) return fail("gRPC did not start; --verbose says why");
   return server;
 }
 
 void GrpcServer::run() {
+  std::thread([this] { doorway_.run(*acceptor_); }).detach();
   Rpc::accept_all(service_, loop_, [this](Rpc& rpc) { admit(rpc); });
   loop_.run();
 }

@@ -2,6 +2,7 @@
 
 #include <grpcpp/server.h>
 
+#include "server/api/doorway.h"
 #include "server/api/methods.h"
 
 namespace tenure::server {
@@ -25,9 +26,11 @@ class GrpcServer {
   std::span<const Method> methods() const { return methods_; }
 
  private:
-  GrpcServer(Backend& backend, std::unique_ptr<grpc::ServerCompletionQueue> queue);
+  GrpcServer(Backend& backend, Doorway doorway, std::unique_ptr<grpc::ServerCompletionQueue> queue);
   void admit(Rpc& rpc);
 
+  Doorway doorway_;
+  std::unique_ptr<grpc::experimental::ExternalConnectionAcceptor> acceptor_;
   grpc::AsyncGenericService service_;
   RpcLoop loop_;
   Api api_;

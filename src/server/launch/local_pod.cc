@@ -39,7 +39,7 @@ Result<PodFile> plan_for(const PodOptions& options) {
   return pod;
 }
 
-Result<> assign_ports(PodFile& pod, const Path& dir, uint16_t first_port, bool temporary) {
+Result<> check_chosen_ports(const PodFile& pod, uint16_t first_port) {
   const uint32_t count = pod.servers.size() * kPortsPerServer;
   for (uint32_t port = first_port; first_port != 0 && port < first_port + count; ++port) {
     if (port > UINT16_MAX || !port_is_free(port)) {
@@ -49,6 +49,11 @@ Result<> assign_ports(PodFile& pod, const Path& dir, uint16_t first_port, bool t
           port, count, first_port);
     }
   }
+  return {};
+}
+
+Result<> assign_ports(PodFile& pod, const Path& dir, uint16_t first_port, bool temporary) {
+  const uint32_t count = pod.servers.size() * kPortsPerServer;
   return stake({pod.id, dir, first_port, count, temporary}).map([&](uint16_t port) {
     for (PodFile::Server& server : pod.servers) {
       server.address.first_port = std::exchange(port, port + kPortsPerServer);
@@ -123,6 +128,7 @@ Result<LocalPod> LocalPod::create(const Path& wanted, const PodOptions& options,
   if (!pod) return tl::unexpected(pod.error());
   const auto layout = settle_plan(*pod);
   if (!layout) return tl::unexpected(layout.error());
+  if (auto free = check_chosen_ports(*pod, first_port); !free) return tl::unexpected(free.error());
 
   std::error_code ignored;
   const bool existed = fs::exists(wanted, ignored);

@@ -1,0 +1,26 @@
+#pragma once
+
+#include <grpcpp/server_builder.h>
+
+#include "fabric/descriptor.h"
+#include "server/config/address.h"
+#include "base/result.h"
+
+namespace tenure::server {
+
+// Accepts clients' connections on gRPC's behalf. Left to itself, gRPC would accept until the
+// program had no descriptor left for the fabric, and would then stop listening for good.
+class Doorway {
+ public:
+  static Result<Doorway> listen(const Address& address);
+
+  // On a thread of its own, which sleeps until someone connects.
+  [[noreturn]] void run(grpc::experimental::ExternalConnectionAcceptor& grpc);
+
+ private:
+  explicit Doorway(fabric::Descriptor listening) : listening_(std::move(listening)) {}
+
+  fabric::Descriptor listening_;
+};
+
+}  // namespace tenure::server
