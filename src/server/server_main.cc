@@ -1,5 +1,5 @@
-// tenure-server: one server's process. The Node runs on the main thread, gRPC on a second and HTTP
-// on a third.
+// tenure-server: one server's process. The Node runs on the main thread, and gRPC and HTTP each
+// have their own.
 
 #include <spdlog/spdlog.h>
 

@@ -29,9 +29,10 @@ class ConfigTest : public testing::Test {
 
   // Returns the folder of server 1.
   Path init(const std::string& pod_table = "") {
-    const auto pod = plan(kServers + ("[pod]\nreplicas = 3\n" + pod_table)).and_then([&](PodFile pod) {
-      return init_pod(std::move(pod), dir_ / "out");
-    });
+    const auto pod =
+        plan(kServers + ("[pod]\nreplicas = 3\n" + pod_table)).and_then([&](PodFile pod) {
+          return init_pod(std::move(pod), dir_ / "out");
+        });
     EXPECT_TRUE(pod) << pod.error();
     return dir_ / "out" / "server-1";
   }
@@ -41,7 +42,8 @@ class ConfigTest : public testing::Test {
     const std::string before = *read_file(file);
     std::string after = before;
     EXPECT_THAT(after, HasSubstr(from));
-    EXPECT_TRUE(write_file(file, after.replace(after.find(from), from.size(), to), Readers::kOwner));
+    EXPECT_TRUE(
+        write_file(file, after.replace(after.find(from), from.size(), to), Readers::kOwner));
     const auto config = Config::load(file.parent_path() / "server.toml");
     EXPECT_TRUE(write_file(file, before, Readers::kOwner));
     return config ? "accepted" : config.error();
@@ -54,7 +56,8 @@ TEST(Address, ParsesNamesAndBothKindsOfNumber) {
   EXPECT_EQ(Address::parse("a.example")->of(Port::kHttp), "a.example:7101");
   EXPECT_EQ(Address::parse("10.0.0.1:9000")->of(Port::kMemory), "10.0.0.1:9003");
   EXPECT_EQ(Address::parse("[::1]")->of(Port::kGrpc), "[::1]:7100");
-  for (const char* bad : {"", ":1", "a:", "a:0", "a:65533", "a:70000", "a:1x", "::1", "[x]", "a b"}) {
+  for (const char* bad :
+       {"", ":1", "a:", "a:0", "a:65533", "a:70000", "a:1x", "::1", "[x]", "a b"}) {
     EXPECT_FALSE(Address::parse(bad)) << bad;
   }
 }
@@ -84,8 +87,9 @@ TEST(Secrets, OnlyAWholeTokenProvesItsRole) {
 TEST(Options, DifferencesAreNamedButAnOpenChoiceIsNone) {
   const PodOptions actual{.servers = 5, .racks = 5, .heartbeat_ms = 12, .timeout_ms = 60};
   EXPECT_TRUE(check_same({.servers = 5}, actual));
-  EXPECT_EQ(check_same({.servers = 5, .shards = 9, .durability = Durability::kDisk}, actual).error(),
-            "shards = 250000, not 9; durability = \"memory\", not \"disk\"");
+  EXPECT_EQ(
+      check_same({.servers = 5, .shards = 9, .durability = Durability::kDisk}, actual).error(),
+      "shards = 250000, not 9; durability = \"memory\", not \"disk\"");
 }
 
 TEST_F(ConfigTest, WhatInitWritesIsReadBackFromAnywhere) {
@@ -113,7 +117,8 @@ TEST_F(ConfigTest, AMistakeInAPlanIsNamedWithItsLine) {
       {"servers = [{address = 'a', rack = 0},\n{address = 'a:7103', rack = 0}]",
        "plan.toml:2: address: overlaps server 0"},
       {kServers + std::string("[pod]\nshards = -1"), "plan.toml:7: shards: must be a whole number"},
-      {kServers + std::string("[pod]\nshards = 1.5"), "plan.toml:7: shards: must be a whole number"},
+      {kServers + std::string("[pod]\nshards = 1.5"),
+       "plan.toml:7: shards: must be a whole number"},
       {kServers + std::string("[pod]\ntls = 1"), "plan.toml:7: tls: must be true or false"},
       {kServers + std::string("[pod]\ndurability = 'tape'"), "must be \"memory\" or \"disk\""},
       {kServers + std::string("[pod]\nheartbeat_ms = 9\ntimeout_ms = 9"), "must be longer than"},

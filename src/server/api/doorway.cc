@@ -35,7 +35,8 @@ void Doorway::run(grpc::experimental::ExternalConnectionAcceptor& grpc) {
   for (;;) {
     pollfd wanted{listening_.get(), POLLIN};
     ::poll(&wanted, 1, -1);
-    const int connection = ::accept4(listening_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
+    const int connection =
+        ::accept4(listening_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
     if (connection < 0) {
       if (!fabric::would_block()) std::this_thread::sleep_for(10ms);
     } else if (!has_room_for(connection)) {

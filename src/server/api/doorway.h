@@ -2,9 +2,9 @@
 
 #include <grpcpp/server_builder.h>
 
+#include "base/result.h"
 #include "fabric/descriptor.h"
 #include "server/config/address.h"
-#include "base/result.h"
 
 namespace tenure::server {
 

@@ -34,6 +34,12 @@ spdlog::level::level_enum level_of(pod::Event event) {
 void EventLog::on_event(pod::Event event, GroupId group, std::string_view detail) {
   const auto level = level_of(event);
   if (!spdlog::should_log(level)) return;
+  if (event == pod::Event::kRefusing) {
+    const Instant now = std::chrono::steady_clock::now();
+    Instant& quiet_until = refusal_quiet_until_[group];
+    if (now < quiet_until) return;
+    quiet_until = now + 10s;
+  }
   spdlog::log(level, "event={} group={}{}", kEventNames.at(static_cast<size_t>(event)), group,
               detail.empty() ? "" : fmt::format(" detail={:?}", detail));
 }

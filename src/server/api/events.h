@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <array>
 
 #include "pod/world.h"
@@ -15,6 +17,10 @@ inline constexpr std::array<std::string_view, 12> kEventNames = {
 class EventLog : public pod::Observer {
  public:
   void on_event(pod::Event event, GroupId group, std::string_view detail) override;
+
+ private:
+  // A group that refuses gives a new reason whenever a memory comes or goes.
+  absl::flat_hash_map<GroupId, Instant> refusal_quiet_until_;
 };
 
 }  // namespace tenure::server

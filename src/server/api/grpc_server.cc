@@ -68,8 +68,10 @@ void quieten_libraries() {
 
 }  // namespace
 
-GrpcServer::GrpcServer(Backend& backend, Doorway doorway, std::unique_ptr<grpc::ServerCompletionQueue> queue)
-    : doorway_(std::move(doorway)), loop_(std::move(queue)),
+GrpcServer::GrpcServer(Backend& backend, Doorway doorway,
+                       std::unique_ptr<grpc::ServerCompletionQueue> queue)
+    : doorway_(std::move(doorway)),
+      loop_(std::move(queue)),
       api_{backend, loop_},
       methods_{{
           {"/tenure.v1.Tenure/Read", Role::kRead, serve_read},
