@@ -10,6 +10,7 @@ using std::chrono::abs;
 // A step of the wall clock is more often a fault than a cure, so it must last to be believed.
 constexpr Duration kBelieveStepAfter = 60s;
 constexpr Duration kSmallestStep = 500us;
+constexpr int kTimeoutsToProve = 16;
 // Time for a beat to be written, read and passed on to other cells before the tick.
 constexpr Duration kLongestLead = 3ms;
 
@@ -44,6 +45,7 @@ void Clock::follow_wall(Duration base) {
     if (!cures && monotonic_ - wall_agreed_ < kBelieveStepAfter) return;
     base_ = base;
     if (cures || !samples_.empty()) correction_ -= step;
+    proven_ = correction_;
     samples_.clear();
   }
   wall_agreed_ = monotonic_;
@@ -66,13 +68,26 @@ void Clock::compare(ServerId other, WallTime theirs) {
 
 void Clock::correct() {
   std::erase_if(samples_, [&](const auto& entry) { return now() - entry.second.taken > timeout_; });
-  if (samples_.empty()) return;
+  if (samples_.empty()) {
+    // Late samples look like a clock that is ahead. With nobody left to say otherwise, a survivor
+    // would stay behind for ever, so it keeps only what has stood for a while.
+    correction_ = std::max(correction_, proven_);
+    return;
+  }
+  const Duration before = correction_;
+  follow_samples();
+  if (!agrees(before, correction_)) changed_at_ = now();
+  if (now() - changed_at_ > timeout_ * kTimeoutsToProve) proven_ = correction_;
+}
+
+// A sample is up to a beat old when it is read, so closer than this is agreement.
+bool Clock::agrees(Duration a, Duration b) const { return abs(a - b) <= period_ * 2; }
+
+void Clock::follow_samples() {
   std::vector<Duration> votes{Duration::zero()};
   for (const auto& [server, sample] : samples_) votes.push_back(sample.ahead);
   std::sort(votes.begin(), votes.end());
 
-  // A sample is up to a beat old when it is read, so closer than this is agreement.
-  const auto agrees = [&](Duration a, Duration b) { return abs(a - b) <= period_ * 2; };
   const Duration low = votes[(votes.size() - 1) / 2];
   const Duration high = votes[votes.size() / 2];
   // In a tie, keep a time that once had a majority. Failing that, late is safer than early.

@@ -46,6 +46,8 @@ class Clock {
   };
 
   void follow_wall(Duration base);
+  void follow_samples();
+  bool agrees(Duration a, Duration b) const;
 
   const Layout& layout_;
   Duration timeout_;
@@ -59,6 +61,8 @@ class Clock {
   Duration base_;
   Instant wall_agreed_;
   Duration correction_{};
+  Instant changed_at_ = kLongAgo;
+  Duration proven_{};  // The last correction that stood for long.
   bool had_majority_ = false;
   std::map<ServerId, Sample> samples_;
 };
