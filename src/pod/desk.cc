@@ -22,6 +22,8 @@ size_t weight_of(const Inquiry& inquiry) {
   return kWeightOfInquiry + entries_of(inquiry.query.question);
 }
 
+Duration longest_roll_call(const Layout& layout) { return layout.shape().epoch * 7 / 10; }
+
 bool is_watch(const Inquiry& inquiry) {
   return std::holds_alternative<WatchQuestion>(inquiry.query.question);
 }
@@ -174,8 +176,12 @@ Instant Desk::write_next_record() {
   }
   if (!leader_.idle()) return kNever;
   if (context_.now() < ready_at) return ready_at;
-  const Epoch next = std::max(table_.settled(), context_.current_epoch()) + 1;
-  return context_.clock.instant_of(context_.layout.tick_of(next));
+  const Layout& layout = context_.layout;
+  const Epoch current = context_.current_epoch();
+  const WallTime call_ends = layout.tick_of(current) + longest_roll_call(layout);
+  const bool calling = table_.settled() < current && context_.clock.time() < call_ends;
+  return context_.clock.instant_of(
+      calling ? call_ends : layout.tick_of(std::max(table_.settled(), current) + 1));
 }
 
 void Desk::decide_at_once() {
@@ -206,10 +212,12 @@ Epoch Desk::sealable_epoch() const {
     // A process that died just before the tick must not be sealed in for a whole epoch more, so
     // wait until each has beaten at the tick or has timed out. But not so long as to miss the
     // epoch.
-    const Duration slack = context_.clock.lead() + context_.beats(1.0 / 3);
+    // Where epochs are shorter than beats, one beat has to do for several ticks.
+    const Duration slack = context_.clock.lead() + context_.beats(1.0 / 3) +
+                           std::max(context_.beats(1) - layout.shape().epoch, 0ns);
     WallTime called = context_.roster.roll_called_at() + slack;
     if (context_.now() - opened_ > tuning.timeout) {
-      called = std::max(called, until - layout.shape().epoch * 7 / 10);
+      called = std::max(called, until - longest_roll_call(layout));
     }
     until = std::min(until, called);
   }
