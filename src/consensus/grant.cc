@@ -6,8 +6,13 @@ namespace tenure::consensus {
 
 Grant::Grant(Environment& environment, ServerId memory, Incarnation incarnation, memory::Key key)
     : environment_(environment), memory_(memory), next_{incarnation, key, 0} {
-  const memory::Space space = environment.settings().address({}).space;
-  post(memory::Grant{space, incarnation, key}, [this](Answer&) { granted_ = true; });
+  granted_ = planted(Bug::kUnguardedTakeoverRead);
+  if (!granted_) ask();
+}
+
+void Grant::ask() {
+  const memory::Space space = environment_.settings().address({}).space;
+  post(memory::Grant{space, incarnation(), next_.key}, [this](Answer&) { granted_ = true; });
 }
 
 void Grant::read(memory::Address from, uint32_t length, OnAnswer done) {
@@ -23,6 +28,8 @@ void Grant::read(memory::Address from, uint32_t length, OnAnswer done) {
          }
          done(answer);
        });
+  // Nothing orders a read that has no guard, so the permission may as well be taken after it.
+  if (planted(Bug::kUnguardedTakeoverRead) && from.region == memory::Region::kBuffer1) ask();
 }
 
 void Grant::write(memory::Address to, Bytes data, std::function<void()> done) {

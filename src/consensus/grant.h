@@ -22,6 +22,7 @@ class Grant {
   void write(memory::Address to, Bytes data, std::function<void()> done);
 
  private:
+  void ask();
   void post(memory::Verb verb, OnAnswer done);
   memory::Guard next_guard();
 
