@@ -5,3 +5,7 @@
 | An operator's recovery could reuse or undercut an old ballot, when the memories that knew it were the ones lost | Simulator: one ballot proposed two records at one position | A recovery's round is at least the pod's age in milliseconds |
 | A host that started a new incarnation erased its witness before it wrote the new one. Killed between the two, it had none, and would have taken an old copy for the files of a clean stop | `Crash.AKilledStartNeverMakesOldFilesLookTrustworthy`, when TSan widened the gap | The witness's label and counts change in one write |
 | A witness in nearly full RAM storage refused every write while its idle half held the room | `Volume.AWitnessWithoutRoomRefusesAndRaisesNoSignal` | It takes back the idle half first |
+| A process that was paused or slowed took stale signals for a sign that its clock was ahead. If the others then died, it sealed every epoch late, for ever | Simulator: a lone survivor 100 ms behind | Alone, a process keeps only a correction that has stood for 16 timeouts |
+| Nothing woke a leader when the roll call ran out, so a seal could wait for the next beat and miss its epoch | Simulator, with epochs shorter than beats | A timer for the end of the roll call; and one beat does for all the ticks until the next |
+| A recovery that could not read the last checkpoint dropped the index, and so all history, though the memories had it | Simulator: epoch 1 did not read back after a power cut | It reads the log from the start, as far as it goes |
+| With a majority of votes but the log since the last checkpoint damaged on all of them, a group took new ballots for ever and `tenure recover` refused to help | Simulator: rot on one memory and a wipe of another | The group says so, rests between tries, and can be recovered |

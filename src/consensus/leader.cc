@@ -128,7 +128,8 @@ void Leader::count_votes() {
       return replica.accepted() == log_.newest.position || std::exchange(forgive, false);
     });
   };
-  if (in_flight_ && is_accepted_by(log_.newest.before) && is_accepted_by(log_.newest.after)) {
+  if (in_flight_ && (is_accepted_by(log_.newest.before) || planted(Bug::kOneSetOfMembers)) &&
+      is_accepted_by(log_.newest.after)) {
     decide();
   }
   if (confirmed_round_ < round_ &&
@@ -141,11 +142,7 @@ void Leader::decide() {
   environment_.note(Event::kRecordDecided, {});
   in_flight_ = false;
   const Record& record = log_.newest;
-  if (record.checkpoint == record.position) {
-    log_.tail_start = record.position;
-    log_.tail.clear();
-  }
-  log_.tail.append(record.entry);
+  log_.append(record.entry);
   if (!replay(record.entry) || log_.index.empty()) {
     return end("the log makes no sense to this version");
   }

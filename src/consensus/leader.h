@@ -14,6 +14,7 @@ class Leader {
     std::string reason;
     Ballot highest;
     std::vector<ServerId> shun;
+    bool log_lost = false;  // Every member answered, and none has what the takeover must load.
   };
 
   Leader(Environment& environment, Machine& machine, Mandate mandate);
@@ -47,6 +48,7 @@ class Leader {
   void take();
   void adopt(const Verdict& verdict);
   void load(Fetched fetched);
+  void salvage();
   void fork();
 
   void propose(EntryKind kind, ByteView payload, Members after);
@@ -73,6 +75,7 @@ class Leader {
   std::optional<Move> move_;
   Instant plan_after_ = kLongAgo;
   std::vector<ServerId> adopted_from_;
+  bool had_quorum_ = false;
 
   uint64_t wanted_round_ = 0;
   uint64_t round_ = 0;

@@ -5,6 +5,14 @@
 
 namespace tenure::consensus {
 
+void Log::append(ByteView entry) {
+  if (ByteView bytes = entry; pop_entry(bytes).kind == EntryKind::kCheckpoint) {
+    tail_start = tail_start + tail.size();
+    tail.clear();
+  }
+  tail.append(entry);
+}
+
 std::vector<ServerId> Log::sources(const Settings& settings, Position position) const {
   std::vector<ServerId> members = memories_of(newest);
   std::rotate(members.begin(), members.begin() + mix(position.value) % members.size(),

@@ -17,6 +17,9 @@ struct Log {
     return ByteView(tail).substr(range.from - tail_start, range.size());
   }
 
+  // Takes the next decided entry. A checkpoint starts the tail afresh.
+  void append(ByteView entry);
+
   // Where to look for old entries: members in turn, to share the load, and then the rest of the
   // cell.
   std::vector<ServerId> sources(const Settings& settings, Position position) const;

@@ -139,10 +139,10 @@ std::string explain(const Settings& settings, Findings findings) {
                               : "Bring back those that do not answer");
 }
 
-std::string bar_to_recovery(const Settings& settings, Findings findings) {
+std::string bar_to_recovery(const Settings& settings, Findings findings, bool log_lost) {
   const Verdict verdict = judge(settings, findings);
-  if (verdict.may_lead()) return "it has a memory majority, and needs no recovery";
-  if (verdict.kind != Verdict::Kind::kHopeless || findings.size() < settings.replicas) {
+  if (verdict.may_lead() && !log_lost) return "it has a memory majority, and needs no recovery";
+  if (verdict.kind == Verdict::Kind::kTooFew || findings.size() < settings.replicas) {
     return "too few of its cell's memories answer. Start them, with empty disks if need be";
   }
   return {};

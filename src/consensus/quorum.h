@@ -43,7 +43,8 @@ Verdict judge(const Settings& settings, Findings findings);
 
 // For an operator: what each memory said, and what follows from it.
 std::string explain(const Settings& settings, Findings findings);
-// Why an operator may not restart the group from these findings. Empty if they may.
-std::string bar_to_recovery(const Settings& settings, Findings findings);
+// Why an operator may not restart the group from these findings. Empty if they may. A quorum is no
+// bar if the log since the last checkpoint is lost.
+std::string bar_to_recovery(const Settings& settings, Findings findings, bool log_lost = false);
 
 }  // namespace tenure::consensus

@@ -4,6 +4,11 @@
 #include "consensus/leader.h"
 
 namespace tenure::consensus {
+namespace {
+
+constexpr uint64_t kSalvageBytes = 1 << 20;
+
+}  // namespace
 
 void Leader::take() {
   const Settings& settings = environment_.settings();
@@ -23,13 +28,15 @@ void Leader::take() {
   }
   const auto is_awaited = [](const Seat& seat) { return seat.replica && !seat.replica->finding(); };
   if (std::any_of(seats_.begin(), seats_.end(), is_awaited)) return;
-  if (mandate_.recovery && bar_to_recovery(settings, findings).empty()) return adopt(verdict);
+  // Whether the log is lost shows when it is loaded.
+  if (mandate_.recovery && bar_to_recovery(settings, findings, true).empty()) return adopt(verdict);
   end("too few memories gave their permission");
 }
 
 void Leader::adopt(const Verdict& verdict) {
   const Settings& settings = environment_.settings();
   if (verdict.kind == Verdict::Kind::kHeirs) seats_.recognise_heirs();
+  had_quorum_ = verdict.may_lead();
   if (mandate_.recovery) members_ = choose_afresh(settings, seats_.findings());
   if (verdict.newest) log_.newest = verdict.newest->record;
   log_.id = {settings.pod, settings.group, log_.newest.forks};
@@ -54,10 +61,19 @@ void Leader::adopt(const Verdict& verdict) {
 void Leader::load(Fetched fetched) {
   if (ending_) return;
   log_.tail = std::move(fetched.entries);
+  const bool complete = log_.tail_start + log_.tail.size() == log_.newest.position;
+  const bool lost = !complete && log_.is_lost(fetched);
+  if (mandate_.recovery && had_quorum_ && !lost) return end("it needs no recovery after all");
+  if (mandate_.recovery && log_.tail.empty() && log_.newest.checkpoint != log_.newest.position) {
+    log_.tail_start = Position(0);
+    return salvage();
+  }
   if (!replay(log_.tail)) return end("the log makes no sense to this version");
   if (mandate_.recovery) return fork();
-  if (log_.tail_start + log_.tail.size() != log_.newest.position) {
-    return end("no memory that answers has the log since the last checkpoint");
+  if (!complete) {
+    end("no memory that answers has the log since the last checkpoint");
+    ending_->log_lost = lost;
+    return;
   }
 
   phase_ = Phase::kRewriting;
@@ -66,6 +82,26 @@ void Leader::load(Fetched fetched) {
   seat_members();
   environment_.note(Event::kRecordPosted, {});
   if (planted(Bug::kReportFromNeighbour)) decide();
+}
+
+// The last checkpoint is lost, and with it the index of the others. Rather than give up all
+// history, read the log from its start, as far as it goes.
+void Leader::salvage() {
+  const Range rest{log_.tail_start + log_.tail.size(), log_.newest.position};
+  FetchRequest request{rest, log_.sources(environment_.settings(), rest.from), kSalvageBytes};
+  fetch(environment_, log_.id, std::move(request), lifetime_.watch(), [this](Fetched fetched) {
+    if (ending_) return;
+    if (fetched.entries.empty()) {
+      return replay(log_.tail) ? fork() : end("the log makes no sense to this version");
+    }
+    started_ = environment_.now();
+    for (ByteView entries = fetched.entries; !entries.empty();) {
+      const ByteView entry = entries.substr(0, claimed_entry_size(entries));
+      log_.append(entry);
+      entries.remove_prefix(entry.size());
+    }
+    salvage();
+  });
 }
 
 // Nothing can show any more whether the newest record won, so the new branch starts in its place. A

@@ -3,6 +3,10 @@
 namespace tenure::pod {
 namespace {
 
+constexpr char kLogLost[] =
+    "the log since the last checkpoint is damaged on every memory. It stays unavailable until an "
+    "operator runs `tenure recover`";
+
 consensus::Settings settings_for(const Context& context, GroupId group) {
   const Layout& layout = context.layout;
   consensus::Settings settings{.pod = layout.shape().pod,
@@ -71,7 +75,9 @@ Instant Office::advance() {
 void Office::campaign() {
   if (!survey_ && now() < survey_after_) return;
   if (!survey_) survey_ = std::make_unique<consensus::Survey>(*this, shunned_);
-  if (auto mandate = survey_->mandate(highest_)) {
+  // Once the log has been found lost, takeovers are tried seldom, and an operator may act between.
+  const bool resting = shunned_.empty() && is_log_lost();
+  if (auto mandate = resting ? std::nullopt : survey_->mandate(highest_)) {
     term_ = std::make_unique<Term>(*this, std::move(*mandate));
     survey_.reset();
     refusal_.reset();
@@ -81,7 +87,7 @@ void Office::campaign() {
   } else if (survey_->finished()) {
     refusal_ = std::move(survey_);
     survey_after_ = now() + context_.beats(1.5);
-    std::string trouble = explain(settings_, refusal_->findings());
+    std::string trouble = is_log_lost() ? kLogLost : explain(settings_, refusal_->findings());
     if (trouble != trouble_) note(Event::kRefusing, trouble);
     trouble_ = std::move(trouble);
   }
@@ -93,6 +99,7 @@ void Office::serve() {
   leader.advance();
   if (leader.leading()) {
     shunned_.clear();
+    log_lost_until_ = kLongAgo;
     due_ = term_->desk.advance();
     if (const auto recoverer = std::exchange(term_->recoverer, std::nullopt)) {
       term_->recovery->done = true;
@@ -105,6 +112,9 @@ void Office::serve() {
   if (const auto ending = leader.ending()) {
     highest_ = std::max(highest_, ending->highest);
     shunned_ = ending->shun;
+    // Leaving memories out is tried once. If that finds the log lost too, nothing else is left.
+    if (ending->log_lost && is_log_lost()) shunned_.clear();
+    if (ending->log_lost) log_lost_until_ = now() + context_.tuning.patience * 4;
     trouble_ = ending->reason;
     resign(ending->reason);
   }
@@ -132,7 +142,7 @@ GroupStatus Office::status() const {
 
   const auto findings = refusal_->findings();
   const consensus::Verdict verdict = judge(settings_, findings);
-  status.needs_recovery = verdict.kind == consensus::Verdict::Kind::kHopeless;
+  status.needs_recovery = verdict.kind == consensus::Verdict::Kind::kHopeless || is_log_lost();
   if (verdict.newest) {
     status.memories = memories_of(verdict.newest->record);
     status.voting = voters_of(verdict.newest->record, findings);
@@ -156,7 +166,7 @@ void Office::recover(Inquiry inquiry) {
   if (!refusal_) return;
 
   const auto findings = refusal_->findings();
-  const std::string bar = bar_to_recovery(settings_, findings);
+  const std::string bar = bar_to_recovery(settings_, findings, is_log_lost());
   const Recovery recovery{.possible = bar.empty(),
                           .known_through = status().settled_epoch,
                           .lost_through = horizon(),

@@ -42,6 +42,7 @@ class Office : public consensus::Environment {
   void serve();
   void recover(Inquiry inquiry);
   Epoch horizon() const;
+  bool is_log_lost() const { return now() < log_lost_until_; }
 
   const consensus::Settings& settings() const override { return settings_; }
   Instant now() const override { return context_.now(); }
@@ -63,6 +64,7 @@ class Office : public consensus::Environment {
   Instant survey_after_ = kLongAgo;
   Ballot highest_;
   std::vector<ServerId> shunned_;
+  Instant log_lost_until_ = kLongAgo;
   std::unique_ptr<consensus::Survey> survey_;
   std::unique_ptr<consensus::Survey> refusal_;  // The last survey, if it allowed no takeover.
   std::string trouble_;
