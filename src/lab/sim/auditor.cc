@@ -45,6 +45,7 @@ void Auditor::interpret(GroupId group, const Proposal& decided) {
 
 void Auditor::settle(Book& book, const ownership::Seal& seal, const Proposal& by) {
   if (seal.epoch <= book.settled) stage_.fail("agreement", "epoch {} was sealed again", seal.epoch);
+  if (stage_.verbose()) stage_.note("  it seals epoch {}", seal.epoch);
   const Duration early_by = stage_.layout.tick_of(seal.epoch) - stage_.wall();
   earliest_seal_ = std::max(earliest_seal_, early_by);
   // A process that is alone cannot know that its clock is wrong.
@@ -142,8 +143,9 @@ void Auditor::check_stored(GroupId group, const Proposal& decided) {
   for (const consensus::Members* members : {&decided.record.before, &decided.record.after}) {
     const size_t keepers = chronicle(group).keepers(decided, *members);
     if (2 * keepers <= members->size()) {
-      stage_.fail("promise 2", "group {} reports its record at {}, which is on {} of {} memories",
-                  group, decided.record.position, keepers, members->size());
+      stage_.fail("promise 2",
+                  "group {} decided a record at {}, which is on only {} of {} memories", group,
+                  decided.record.position, keepers, members->size());
     }
   }
 }

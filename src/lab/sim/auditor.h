@@ -18,6 +18,8 @@ class Auditor {
 
   void check_reported(Instance instance, ownership::Value value);
   void check_settled(GroupId group, Epoch epoch);
+  // It must still be there when the next leader looks for it.
+  void check_last_decision(GroupId group) { check_stored(group, chronicle(group).last_decided()); }
 
   const Chronicle& chronicle(GroupId group) const { return books_[group.value].chronicle; }
   // Of the epochs that an operator has written off.

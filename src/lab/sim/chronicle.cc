@@ -180,25 +180,37 @@ bool Chronicle::can_resume() const {
            (memory.incarnation() == member.incarnation ||
             (or_heir && memory.inherited(member.incarnation, memory.incarnation())));
   };
+  const auto can_finish = [&](const Record& record) {
+    return has_quorum(record, answers) && is_logged({record.checkpoint, record.position});
+  };
   const Record& last = last_decided().record;
-  return is_intact(last.checkpoint) && std::ranges::all_of(proposals_, [&](const Proposal& any) {
-           const Record& record = any.record;
-           const bool outranked = std::pair(branch_of(record), record.position) <
-                                  std::pair(branch_of(last), last.end());
-           const bool found = std::ranges::any_of(pod_.memories, [&](const Memory& memory) {
-             return !outranked && memory.running() && has(memory, record);
-           });
-           return (&record != &last && !found) || has_quorum(record, answers);
+  const auto may_be_adopted = [&](const Record& record) {
+    return std::pair(branch_of(record), record.position) >
+               std::pair(branch_of(last), last.position) &&
+           on_some_memory([&](const Memory& memory) { return has(memory, record); });
+  };
+  return can_finish(last) && std::ranges::all_of(proposals_, [&](const Proposal& proposal) {
+           return !may_be_adopted(proposal.record) || can_finish(proposal.record);
          });
 }
 
-bool Chronicle::is_intact(Position from) const {
-  const auto cell = stage_.layout.servers_in(stage_.layout.cell_of(group_));
-  return std::all_of(decided_.lower_bound(from), decided_.end(), [&](const auto& decided) {
-    return std::ranges::any_of(cell, [&](ServerId id) {
-      return pod_.memory(id).running() && has(pod_.memory(id), decided.second->record);
-    });
-  });
+bool Chronicle::is_intact() const {
+  return is_logged({Position(0), last_decided().record.position});
+}
+
+// A buffer will not do: nothing in it shows that its record won.
+bool Chronicle::is_logged(consensus::Range range) const {
+  return std::all_of(
+      decided_.lower_bound(range.from), decided_.lower_bound(range.to), [&](const auto& decided) {
+        return on_some_memory(
+            [&](const Memory& memory) { return has_in_log(memory, decided.second->record); });
+      });
+}
+
+bool Chronicle::on_some_memory(absl::FunctionRef<bool(const Memory&)> holds) const {
+  return std::ranges::any_of(
+      stage_.layout.servers_in(stage_.layout.cell_of(group_)),
+      [&](ServerId id) { return pod_.memory(id).running() && holds(pod_.memory(id)); });
 }
 
 bool Chronicle::is_whole(const Memory& memory) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include <deque>
 #include <map>
 
@@ -46,8 +48,8 @@ class Chronicle {
   // Whether the memories that are running have all that a takeover needs, whichever record it
   // adopts.
   bool can_resume() const;
-  // Whether every decided record from there on is still on some memory that is running.
-  bool is_intact(consensus::Position from = {}) const;
+  // Whether every entry before the last is still in the log of some memory that is running.
+  bool is_intact() const;
   // Whether the memory's log has every decided entry but the last.
   bool is_whole(const Memory& memory) const;
 
@@ -59,6 +61,8 @@ class Chronicle {
   // `counts(member, or_heir)` says whether the member takes part, as itself or else by an heir.
   template <typename Counts>
   bool has_quorum(const consensus::Record& record, Counts counts) const;
+  bool is_logged(consensus::Range range) const;
+  bool on_some_memory(absl::FunctionRef<bool(const Memory&)> holds) const;
   bool has_in_log(const Memory& memory, const consensus::Record& record) const;
   bool has(const Memory& memory, const consensus::Record& record) const;
 

@@ -51,7 +51,7 @@ void Memory::die(Death death) {
     stage_.note("m{} dies", id_);
     hand_in_counters();
     witness_ = {incarnation(), disk_.store.written()};
-    if (death == Death::kShutDown && !disk_full_) {
+    if (death == Death::kShutDown && health_ != memory::Access::kFailed) {
       disk_.store.sync_everything();
       disk_.complete = true;
     }
@@ -143,7 +143,7 @@ void Memory::run_host() {
   host_ = std::make_unique<memory::Host>(
       settings, disk_.identity, disk_.store,
       [this](memory::Sender to, memory::Reply reply) { answer(to, std::move(reply)); });
-  set_disk_full(disk_full_);
+  set_disk(health_);
 }
 
 void Memory::resume() {
@@ -156,9 +156,10 @@ void Memory::tear_next_write() {
   if (running()) host_->tear_next_write();
 }
 
-void Memory::set_disk_full(bool full) {
-  disk_full_ = full;
-  disk_.store.set_health(full ? memory::Access::kFailed : memory::Access::kDone);
+void Memory::set_disk(memory::Access health) {
+  health_ = health;
+  pieces_until_stall_ = 0;
+  disk_.store.set_health(health);
   stage_.scheduler.after(0ns, [this] { advance(); });
 }
 
@@ -184,23 +185,21 @@ void Memory::admit(Arrival arrival) {
 
 void Memory::advance() {
   if (!running() || pauses_ > 0) return;
-  // Going piece by piece is costly, and pointless unless a space is involved.
-  const Duration piece_delay = stage_.plan.weather.piece_delay;
-  const bool dawdle = piece_delay > 0ns && !in_service_.empty() && stage_.dice.chance(0.85);
-  Instant due = host_->advance(stage_.now(), dawdle ? stage_.dice.between(1, 8) : UINT64_MAX);
+  Instant due = give_turns();
   if (host_->dead()) {
     stage_.count("writes torn by a crash");
     return die(Death::kKilled);
   }
 
-  if (disk_.store.sync_wanted() && !disk_full_ && !std::exchange(syncing_, true)) {
+  if (disk_.store.sync_wanted() && health_ == memory::Access::kDone &&
+      !std::exchange(syncing_, true)) {
     stage_.scheduler.after(stage_.dice.across(20us, 500us), [this] {
       syncing_ = false;
       if (running()) disk_.store.finish_sync();
       advance();
     });
   }
-  due = std::max(due, stage_.now() + piece_delay);
+  due = std::max(due, stage_.now() + stage_.plan.weather.piece_delay);
   if (due >= next_advance_) return;
   next_advance_ = due;
   stage_.scheduler.at(due, [this] {
@@ -208,6 +207,21 @@ void Memory::advance() {
     next_advance_ = kNever;
     advance();
   });
+}
+
+Instant Memory::give_turns() {
+  const Instant now = stage_.now();
+  // Going piece by piece is costly, and pointless unless a space is involved.
+  if (in_service_.empty()) return host_->advance(now, UINT64_MAX);
+  while (pieces_until_stall_ > 0) {
+    const memory::Mark before = disk_.store.written();
+    const Instant due = host_->advance(now, 1);
+    if (disk_.store.written() != before && --pieces_until_stall_ == 0)
+      set_disk(memory::Access::kBusy);
+    if (due > now) return due;
+  }
+  const bool dawdle = stage_.plan.weather.piece_delay > 0ns && stage_.dice.chance(0.85);
+  return host_->advance(now, dawdle ? stage_.dice.between(1, 8) : UINT64_MAX);
 }
 
 void Memory::answer(memory::Sender to, memory::Reply reply) {

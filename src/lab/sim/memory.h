@@ -42,7 +42,10 @@ class Memory {
   void pause() { ++pauses_; }
   void resume();
   void tear_next_write();
-  void set_disk_full(bool full);
+  // What the store answers from now on.
+  void set_disk(memory::Access health);
+  // The disk turns busy once some of the next write has landed.
+  void stall_next_write() { pieces_until_stall_ = stage_.dice.between(1, 6); }
   // Flips a bit somewhere in a log.
   void rot() { damage(memory::Region::kLog); }
   // Takes the copy that Back::kOld puts back.
@@ -72,6 +75,7 @@ class Memory {
   void run_host();
   void admit(Arrival arrival);
   void advance();
+  Instant give_turns();
   void answer(memory::Sender to, memory::Reply reply);
 
   Pod& pod_;
@@ -81,7 +85,8 @@ class Memory {
   std::optional<Disk> old_disk_;
   std::optional<memory::Evidence::Witness> witness_;
   std::map<Incarnation, Incarnation> parents_;  // Kept apart from the host's own idea of them.
-  bool disk_full_ = false;
+  memory::Access health_ = memory::Access::kDone;
+  uint32_t pieces_until_stall_ = 0;
   bool rotten_ = false;
   uint64_t losses_ = 0;
 

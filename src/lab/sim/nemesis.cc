@@ -104,8 +104,12 @@ void Nemesis::strike(Fault fault, Aim aim) {
       }
       return;
     case Fault::kFullDisk:
-      memory.set_disk_full(true);
-      return undo_later([&memory] { memory.set_disk_full(false); });
+      memory.set_disk(memory::Access::kFailed);
+      return undo_later([&memory] { memory.set_disk(memory::Access::kDone); });
+    case Fault::kStallDisk:
+      memory.stall_next_write();
+      if (dice_.chance(0.7)) pause_process(aim.process);
+      return undo_later([&memory] { memory.set_disk(memory::Access::kDone); });
     case Fault::kRot:
       if (may_wipe()) memory.rot();
       return;

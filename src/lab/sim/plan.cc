@@ -13,8 +13,8 @@ namespace {
 constexpr std::array kFaultNames = {
     "kill process", "pause process", "hold writes", "kill memory", "stop memory",
     "pause memory", "tear write",    "power cut",   "blackout",    "all but one dead",
-    "full disk",    "rot",           "cut",         "slow",        "skew",
-    "recovery"};
+    "full disk",    "stall disk",    "rot",         "cut",         "slow",
+    "skew",         "recovery"};
 constexpr std::array kCueNames = {"ballot", "grant",  "takeover read", "rewrite", "record",
                                   "change", "refill", "decided",       "rescue"};
 constexpr std::array kBackNames = {"intact", "empty", "old", "corrupt"};

@@ -22,6 +22,7 @@ enum class Fault : uint8_t {
   kBlackout,   // Of every server.
   kMassacre,   // All processes die but one.
   kFullDisk,
+  kStallDisk,  // Part of the way through a write, whose writer is often paused as well.
   kRot,
   kCut,
   kSlow,

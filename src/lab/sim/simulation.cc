@@ -18,7 +18,9 @@ Simulation::Simulation(Plan plan, Trace trace)
   pod.hooks.acknowledging = [this](ServerId memory, const memory::Write& write) {
     auditor.acknowledged(memory, write);
   };
-  pod.hooks.event = [this](ServerId process, Event event, GroupId) { on_event(process, event); };
+  pod.hooks.event = [this](ServerId process, Event event, GroupId group) {
+    on_event(process, event, group);
+  };
 }
 
 void Simulation::on_posting(ServerId process, ServerId memory, const memory::Verb& verb) {
@@ -40,8 +42,9 @@ void Simulation::on_posting(ServerId process, ServerId memory, const memory::Ver
   }
 }
 
-void Simulation::on_event(ServerId process, Event event) {
+void Simulation::on_event(ServerId process, Event event, GroupId group) {
   if (event == Event::kBallot) {
+    auditor.check_last_decision(group);
     nemesis_.cue(Cue::kBallot, process, {});
   } else if (event == Event::kRecordDecided) {
     nemesis_.cue(Cue::kDecided, process, {});

@@ -23,7 +23,7 @@ class Simulation {
 
  private:
   void on_posting(ServerId process, ServerId memory, const memory::Verb& verb);
-  void on_event(ServerId process, Event event);
+  void on_event(ServerId process, Event event, GroupId group);
 
   Nemesis nemesis_;
   std::deque<Watcher> watchers_;

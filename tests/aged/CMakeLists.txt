@@ -1,0 +1,1 @@
+tenure_tests(aged tenure_sim)

@@ -1,0 +1,36 @@
+#include <gtest/gtest.h>
+
+#include "lab/sim/simulation.h"
+
+namespace tenure::sim {
+namespace {
+
+constexpr uint32_t kServers = 1000;
+
+// Kills all but so many of 1,000 processes under load. The examination then wants every group to
+// settle on time, and a live primary for every shard.
+void survive(uint32_t survivors) {
+  Plan plan = calm_plan(survivors, kServers, 5, 5 * kServers);
+  plan.tuning = {.heartbeat = 50ms, .timeout = 150ms};
+  plan.load.calls_per_epoch = 50;
+  plan.load.at_once_share = 0.3;
+  Simulation simulation(plan);
+  Stage& stage = simulation.stage;
+
+  simulation.clients.start_load();
+  stage.scheduler.run_for(613ms);
+  for (const ServerId id : stage.dice.sample(simulation.pod.servers(), kServers - survivors)) {
+    simulation.pod.process(id).crash();
+  }
+  stage.scheduler.run_for(400ms);
+  simulation.examine();
+
+  ASSERT_FALSE(stage.failure()) << stage.failure()->check << ": " << stage.failure()->detail;
+  EXPECT_EQ(stage.tally().at("groups that end settling"), kServers);
+}
+
+TEST(ThousandServers, SettleEveryShardWith501Dead) { survive(499); }
+TEST(ThousandServers, SettleEveryShardWith999Dead) { survive(1); }
+
+}  // namespace
+}  // namespace tenure::sim
