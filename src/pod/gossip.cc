@@ -58,11 +58,7 @@ void Gossip::take(ServerId from, const Summary& summary) {
   peers_[from.value].unanswered_since = kNever;
   context_.clock.compare(from, summary.own_time);
   const uint64_t leader_changes = context_.roster.leader_changes();
-  for (const Claim& claim : summary.claims) {
-    // Another's claim is at least as stale as the last sign of its life.
-    const auto leader = std::ranges::find(members, consensus::proposer_of(claim.ballot));
-    const Duration ago =
-        leader == members.end() ? 0ns : summary.processes[leader - members.begin()].ago;
+  for (const auto& [claim, ago] : summary.claims) {
     context_.roster.saw(claim, std::clamp(ago, 0ns, kOldest));
   }
   if (id == context_.home) return;
@@ -167,7 +163,8 @@ Instant Gossip::publish() {
   published_leader_changes_ = context_.roster.leader_changes();
 
   const Summary summary = summarise();
-  const Bytes claims = encode(summary.claims);
+  Bytes claims;
+  for (const Summary::Sighting& sighting : summary.claims) put(claims, sighting.claim);
   if (!due && claims == published_claims_) return publish_at_;
   for (const auto& [subscriber, until] : subscribers_) signal(subscriber, summary);
   published_claims_ = claims;
@@ -189,7 +186,7 @@ Summary Gossip::summarise() const {
     const auto claim = roster.claim_on(group, context_.beats(3));
     if (claim && (context_.layout.cell_of(group) == context_.home ||
                   consensus::proposer_of(*claim) == context_.self)) {
-      summary.claims.push_back({group, *claim});
+      summary.claims.push_back({{group, *claim}, ago(roster.claim_heard(group))});
     }
   }
   return summary;

@@ -14,10 +14,16 @@ struct Summary {
     bool fit = false;
     TENURE_FIELDS(ago, fit)
   };
+  // It carries its age, or two processes could keep a withdrawn claim fresh for each other.
+  struct Sighting {
+    Claim claim;
+    Duration ago;
+    TENURE_FIELDS(claim, ago)
+  };
   std::vector<Process> processes;
   std::optional<Duration> vouched_ago;  // Empty while the sender is too new to call anyone dead.
   ServerId speaker;
-  std::vector<Claim> claims;  // On the cell's groups, and the sender's own on any other.
+  std::vector<Sighting> claims;  // On the cell's groups, and the sender's own on any other.
   WallTime own_time;
   TENURE_FIELDS(processes, vouched_ago, speaker, claims, own_time)
 };

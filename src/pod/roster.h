@@ -44,6 +44,7 @@ class Roster {
   // The ballot of whoever was last known to lead the group, if that was within the time given.
   std::optional<Ballot> claim_on(GroupId group, Duration within) const;
   std::optional<Ballot> claim_on(GroupId group) const { return claim_on(group, timeout_); }
+  Instant claim_heard(GroupId group) const { return groups_[group.value].heard; }
   // Rises whenever a group is seen to have a new leader.
   uint64_t leader_changes() const { return leader_changes_; }
 
