@@ -14,7 +14,9 @@ class Leader {
     std::string reason;
     Ballot highest;
     std::vector<ServerId> shun;
-    bool log_lost = false;  // Every member answered, and none has what the takeover must load.
+    // No memory in reach has what the takeover must load; and, if `log_lost`, all members are.
+    bool log_missing = false;
+    bool log_lost = false;
   };
 
   Leader(Environment& environment, Machine& machine, Mandate mandate);

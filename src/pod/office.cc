@@ -6,6 +6,9 @@ namespace {
 constexpr char kLogLost[] =
     "the log since the last checkpoint is damaged on every memory. It stays unavailable until an "
     "operator runs `tenure recover`";
+constexpr char kLogMissing[] =
+    "the log since the last checkpoint is damaged on every memory that answers. Bring back those "
+    "that do not";
 
 consensus::Settings settings_for(const Context& context, GroupId group) {
   const Layout& layout = context.layout;
@@ -43,6 +46,7 @@ void Office::stand(bool standing) {
   if (standing == std::exchange(standing_, standing)) return;
   survey_.reset();
   refusal_.reset();
+  dead_end_.reset();
   trouble_.clear();
   wake();
 }
@@ -75,8 +79,7 @@ Instant Office::advance() {
 void Office::campaign() {
   if (!survey_ && now() < survey_after_) return;
   if (!survey_) survey_ = std::make_unique<consensus::Survey>(*this, shunned_);
-  // Once the log has been found lost, takeovers are tried seldom, and an operator may act between.
-  const bool resting = shunned_.empty() && is_log_lost();
+  const bool resting = shunned_.empty() && is_at_dead_end();
   if (auto mandate = resting ? std::nullopt : survey_->mandate(highest_)) {
     term_ = std::make_unique<Term>(*this, std::move(*mandate));
     survey_.reset();
@@ -87,7 +90,9 @@ void Office::campaign() {
   } else if (survey_->finished()) {
     refusal_ = std::move(survey_);
     survey_after_ = now() + context_.beats(1.5);
-    std::string trouble = is_log_lost() ? kLogLost : explain(settings_, refusal_->findings());
+    std::string trouble = !resting        ? explain(settings_, refusal_->findings())
+                          : is_log_lost() ? kLogLost
+                                          : kLogMissing;
     if (trouble != trouble_) note(Event::kRefusing, trouble);
     trouble_ = std::move(trouble);
   }
@@ -99,7 +104,7 @@ void Office::serve() {
   leader.advance();
   if (leader.leading()) {
     shunned_.clear();
-    log_lost_until_ = kLongAgo;
+    dead_end_.reset();
     due_ = term_->desk.advance();
     if (const auto recoverer = std::exchange(term_->recoverer, std::nullopt)) {
       term_->recovery->done = true;
@@ -112,9 +117,11 @@ void Office::serve() {
   if (const auto ending = leader.ending()) {
     highest_ = std::max(highest_, ending->highest);
     shunned_ = ending->shun;
-    // Leaving memories out is tried once. If that finds the log lost too, nothing else is left.
-    if (ending->log_lost && is_log_lost()) shunned_.clear();
-    if (ending->log_lost) log_lost_until_ = now() + context_.tuning.patience * 4;
+    if (ending->log_missing) {
+      // Leaving memories out, to adopt an older record, is tried once.
+      if (is_at_dead_end()) shunned_.clear();
+      dead_end_ = {reach(), ending->log_lost};
+    }
     trouble_ = ending->reason;
     resign(ending->reason);
   }
@@ -184,6 +191,15 @@ void Office::recover(Inquiry inquiry) {
   survey_.reset();
   refusal_.reset();
   wake();
+}
+
+std::vector<Incarnation> Office::reach() const {
+  std::vector<Incarnation> incarnations;
+  for (const consensus::Site& site : settings_.cell) {
+    if (contact(site.memory) == Contact::kSilent) continue;
+    incarnations.push_back(last_info(site.memory).incarnation);
+  }
+  return incarnations;
 }
 
 // No leader decides further ahead than one tick beyond a client's limit. The rest allows for

@@ -38,11 +38,19 @@ class Office : public consensus::Environment {
     std::optional<Inquiry> recoverer;
   };
 
+  // A takeover found the log missing from all these memories, and another would find the same.
+  struct DeadEnd {
+    std::vector<Incarnation> reach;
+    bool log_lost;
+  };
+
   void campaign();
   void serve();
   void recover(Inquiry inquiry);
   Epoch horizon() const;
-  bool is_log_lost() const { return now() < log_lost_until_; }
+  std::vector<Incarnation> reach() const;
+  bool is_at_dead_end() const { return dead_end_ && dead_end_->reach == reach(); }
+  bool is_log_lost() const { return is_at_dead_end() && dead_end_->log_lost; }
 
   const consensus::Settings& settings() const override { return settings_; }
   Instant now() const override { return context_.now(); }
@@ -64,7 +72,7 @@ class Office : public consensus::Environment {
   Instant survey_after_ = kLongAgo;
   Ballot highest_;
   std::vector<ServerId> shunned_;
-  Instant log_lost_until_ = kLongAgo;
+  std::optional<DeadEnd> dead_end_;
   std::unique_ptr<consensus::Survey> survey_;
   std::unique_ptr<consensus::Survey> refusal_;  // The last survey, if it allowed no takeover.
   std::string trouble_;
