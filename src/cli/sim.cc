@@ -67,8 +67,8 @@ Exit simulate(Flags flags) {
                verdict.failure->detail);
   }
   fmt::print("{} seeds, {} failed; {:.1f} s simulated in {:.1f} s\n", summary.seeds,
-             summary.failures.size(), summary.simulated / 1.0s,
-             (std::chrono::steady_clock::now() - began) / 1.0s);
+             summary.failures.size(), sim::in_ms(summary.simulated) / 1000,
+             sim::in_ms(std::chrono::steady_clock::now() - began) / 1000);
   if (summary.failures.empty()) return Exit::kOk;
   if (!tracing) {
     const auto servers = flags.sweep.servers;

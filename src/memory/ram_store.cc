@@ -51,7 +51,8 @@ void RamStore::finish_sync() {
 }
 
 void RamStore::cut_power(Random& random) {
-  // The newest changes vanish whole. Of those before them, any may have missed the disk.
+  // The newest changes vanish whole. Of those before them, any may have missed the disk, unless the
+  // store vouches for its files: then they hold its changes in order, as a journal does.
   for (uint64_t vanishing = random.below(unsynced_.size() + 1); !unsynced_.empty();
        unsynced_.pop_back()) {
     const Change& change = unsynced_.back();
@@ -61,7 +62,7 @@ void RamStore::cut_power(Random& random) {
       if (vanishes) spaces_[change.at.space].highest_key = *change.key_before;
       continue;
     }
-    if (!vanishes && random.chance(0.75)) continue;
+    if (!vanishes && (durability_ == Durability::kDisk || random.chance(0.75))) continue;
     Bytes& region = bytes_of(change.at);
     if (!change.before.empty()) overwrite(region, change.at.offset, change.before);
     if (vanishes) region.resize(change.size_before);

@@ -27,7 +27,6 @@ void Auditor::interpret(GroupId group, const Proposal& decided) {
   Book& book = books_[group.value];
   ByteView bytes = decided.record.entry;
   const consensus::Entry entry = consensus::pop_entry(bytes);
-  book.settled_before.emplace(decided.record.position, book.settled);
   if (entry.kind == consensus::EntryKind::kCheckpoint) check_checkpoint(group, entry, decided);
   if (entry.kind != consensus::EntryKind::kChange) return;
 
@@ -51,7 +50,7 @@ void Auditor::settle(Book& book, const ownership::Seal& seal, const Proposal& by
   // A process that is alone cannot know that its clock is wrong.
   if (early_by > pod_.clock_error.ahead) {
     stage_.fail("early seal", "epoch {} was sealed {:.3f} ms before its tick", seal.epoch,
-                early_by / 1.0ms);
+                in_ms(early_by));
   }
 
   while (book.settled < seal.epoch) {
@@ -74,7 +73,7 @@ void Auditor::check_checkpoint(GroupId group, const consensus::Entry& entry, con
   if (!checkpoint || !table.restore(checkpoint->state)) {
     return stage_.fail("format", "group {} decided a checkpoint that makes no sense", group);
   }
-  if (by.is_restart()) return write_off(book, table, by.record.position);
+  if (by.is_restart()) return write_off(book, table);
 
   const size_t early =
       std::distance(book.early.lower_bound({book.settled + 1, 0}), book.early.end());
@@ -84,29 +83,23 @@ void Auditor::check_checkpoint(GroupId group, const consensus::Entry& entry, con
   }
 }
 
-void Auditor::write_off(Book& book, const ownership::Table& restart, consensus::Position position) {
+void Auditor::write_off(Book& book, const ownership::Table& restart) {
   const Epoch furthest = std::max(book.epochs.empty() ? Epoch() : book.epochs.rbegin()->first,
                                   book.early.empty() ? Epoch() : book.early.rbegin()->first.first);
   if (restart.settled() < furthest) {
     stage_.fail("recovery", "epoch {} could be decided again: only {} are written off", furthest,
                 restart.settled());
   }
-  book.losses.push_back(
-      {position.value == 0 ? Epoch(0) : book.settled_before.at(position), restart.settled()});
-  book.settled_before.erase(book.settled_before.upper_bound(position), book.settled_before.end());
-  book.settled = restart.settled();
+  book.settled = book.lost_through = restart.settled();
   book.values.assign(restart.values().begin(), restart.values().end());
 }
 
-bool Auditor::is_lost(GroupId group, Epoch epoch) const {
-  return std::ranges::any_of(books_[group.value].losses, [&](const Loss& loss) {
-    return loss.after < epoch && epoch <= loss.through;
-  });
-}
-
-Epoch Auditor::lost_through(GroupId group) const {
-  const auto& losses = books_[group.value].losses;
-  return losses.empty() ? Epoch(0) : losses.back().through;
+bool Auditor::is_in_history(GroupId group, Epoch epoch) const {
+  const Book& book = books_[group.value];
+  const auto sealed = book.epochs.find(epoch);
+  if (sealed == book.epochs.end()) return false;
+  const auto logged = book.chronicle.decided().find(sealed->second.by->record.position);
+  return logged != book.chronicle.decided().end() && logged->second == sealed->second.by;
 }
 
 void Auditor::check_reported(Instance instance, Value value) {

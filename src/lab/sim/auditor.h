@@ -22,9 +22,9 @@ class Auditor {
   void check_last_decision(GroupId group) { check_stored(group, chronicle(group).last_decided()); }
 
   const Chronicle& chronicle(GroupId group) const { return books_[group.value].chronicle; }
-  // Of the epochs that an operator has written off.
-  bool is_lost(GroupId group, Epoch epoch) const;
-  Epoch lost_through(GroupId group) const;
+  // Whether the epoch's seal is in the log as it now stands, and so not written off by an operator.
+  bool is_in_history(GroupId group, Epoch epoch) const;
+  Epoch lost_through(GroupId group) const { return books_[group.value].lost_through; }
   // The most by which any seal has come before its tick.
   Duration earliest_seal() const { return earliest_seal_; }
 
@@ -37,24 +37,19 @@ class Auditor {
     std::vector<ownership::Value> values;
     const Proposal* by;
   };
-  struct Loss {
-    Epoch after;
-    Epoch through;
-  };
   struct Book {
     Chronicle chronicle;
     std::vector<ownership::Value> values;
     Epoch settled;
     std::map<Epoch, SettledEpoch> epochs;
     std::map<std::pair<Epoch, uint32_t>, Decision> early;  // By epoch and index.
-    std::map<consensus::Position, Epoch> settled_before;
-    std::vector<Loss> losses;
+    Epoch lost_through;
   };
 
   void interpret(GroupId group, const Proposal& decided);
   void settle(Book& book, const ownership::Seal& seal, const Proposal& by);
   void check_checkpoint(GroupId group, const consensus::Entry& entry, const Proposal& by);
-  void write_off(Book& book, const ownership::Table& restart, consensus::Position position);
+  void write_off(Book& book, const ownership::Table& restart);
   void check_stored(GroupId group, const Proposal& decided);
 
   Pod& pod_;

@@ -132,8 +132,8 @@ void Chronicle::decide(Proposal& proposal) {
   if (stage_.verbose()) stage_.note("  g{}: {} is on a quorum", group_, position);
   if (!decided_.empty()) {
     const Record& last = last_decided().record;
-    if (branch_of(proposal.record) > branch_of(last) && position <= last.end()) {
-      decided_.erase(decided_.lower_bound(position), decided_.end());
+    if (branch_of(proposal.record) > branch_of(last)) {
+      follow_branch(proposal.record);
     } else if (position != last.end()) {
       return stage_.fail("agreement", "group {} decided a record at {} when its log ended at {}",
                          group_, position, last.end());
@@ -141,8 +141,26 @@ void Chronicle::decide(Proposal& proposal) {
   }
   const Position previous = decided_.empty() ? position : last_decided().record.position;
   decided_.emplace(position, &proposal);
+  ever_decided_.push_back(&proposal);
   for (auto rival = by_position_.lower_bound(previous); rival != by_position_.end(); ++rival) {
     if (rival->first <= position) check_against(proposal, *rival->second);
+  }
+}
+
+// A restart may build on any branch that the memories still hold, not only on the last.
+void Chronicle::follow_branch(const Record& restart) {
+  decided_.clear();
+  for (Proposal* old : ever_decided_) {
+    const Position position = old->record.position;
+    const auto forks = std::ranges::count_if(
+        restart.forks, [&](const consensus::Fork& fork) { return fork.position <= position; });
+    if (std::ranges::equal(old->record.forks, std::span(restart.forks).first(forks))) {
+      decided_.emplace(position, old);
+    }
+  }
+  if (restart.position != (decided_.empty() ? Position(0) : last_decided().record.end())) {
+    stage_.fail("recovery", "group {} was restarted at {}, where its log does not end", group_,
+                restart.position);
   }
 }
 
@@ -176,9 +194,11 @@ size_t Chronicle::keepers(const Proposal& proposal, const Members& members) cons
 bool Chronicle::can_resume() const {
   const auto answers = [&](const Member& member, bool or_heir) {
     const Memory& memory = pod_.memory(member.memory);
-    return memory.running() &&
-           (memory.incarnation() == member.incarnation ||
-            (or_heir && memory.inherited(member.incarnation, memory.incarnation())));
+    if (!memory.running()) return false;
+    if (memory.incarnation() == member.incarnation) return true;
+    // One that was rolled back to before it joined the group is known to be old.
+    return or_heir && memory.inherited(member.incarnation, memory.incarnation()) &&
+           (in_buffer(memory, Region::kBuffer0) || in_buffer(memory, Region::kBuffer1));
   };
   const auto can_finish = [&](const Record& record) {
     return has_quorum(record, answers) && is_logged({record.checkpoint, record.position});
@@ -228,10 +248,14 @@ bool Chronicle::has_in_log(const Memory& memory, const Record& record) const {
          log.substr(record.position.value).starts_with(record.entry);
 }
 
+std::optional<consensus::Accepted> Chronicle::in_buffer(const Memory& memory, Region buffer) const {
+  return consensus::parse_buffer(stage_.plan.shape.pod, group_,
+                                 memory.store().view(memory::Space(group_.value), buffer));
+}
+
 bool Chronicle::has(const Memory& memory, const Record& record) const {
   const auto has_in = [&](Region buffer) {
-    const auto accepted = consensus::parse_buffer(
-        stage_.plan.shape.pod, group_, memory.store().view(memory::Space(group_.value), buffer));
+    const auto accepted = in_buffer(memory, buffer);
     return accepted && is_same(accepted->record, record);
   };
   return has_in_log(memory, record) || has_in(Region::kBuffer0) || has_in(Region::kBuffer1);

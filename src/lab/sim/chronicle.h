@@ -41,6 +41,7 @@ class Chronicle {
   const Proposal* acknowledged(ServerId memory, const memory::Write& write);
 
   const Proposal& last_decided() const { return *decided_.rbegin()->second; }
+  const std::map<consensus::Position, Proposal*>& decided() const { return decided_; }
   bool has_vote(ServerId memory) const;
 
   // How many of these members have the record in their bytes now, or had it until a fault.
@@ -56,6 +57,7 @@ class Chronicle {
  private:
   Proposal& find_or_add(consensus::Accepted accepted);
   void decide(Proposal& proposal);
+  void follow_branch(const consensus::Record& restart);
   void check_against(const Proposal& decided, const Proposal& rival);
   void check_log_write(const memory::Write& write);
   // `counts(member, or_heir)` says whether the member takes part, as itself or else by an heir.
@@ -64,6 +66,7 @@ class Chronicle {
   bool is_logged(consensus::Range range) const;
   bool on_some_memory(absl::FunctionRef<bool(const Memory&)> holds) const;
   bool has_in_log(const Memory& memory, const consensus::Record& record) const;
+  std::optional<consensus::Accepted> in_buffer(const Memory& memory, memory::Region buffer) const;
   bool has(const Memory& memory, const consensus::Record& record) const;
 
   Pod& pod_;
@@ -71,7 +74,8 @@ class Chronicle {
   GroupId group_;
   std::deque<Proposal> proposals_;
   std::multimap<consensus::Position, Proposal*> by_position_;
-  std::map<consensus::Position, Proposal*> decided_;
+  std::map<consensus::Position, Proposal*> decided_;  // On the present branch.
+  std::vector<Proposal*> ever_decided_;
 };
 
 }  // namespace tenure::sim

@@ -173,7 +173,7 @@ void Clients::check_answered(Instant asked_before) {
   for (const auto& [number, debt] : debts_) {
     if (debt.life == debt.process->life() && debt.since < asked_before) {
       stage_.fail("stall", "p{} never answered a call made at {:.3f} ms", debt.process->id(),
-                  debt.since.time_since_epoch() / 1.0ms);
+                  in_ms(debt.since.time_since_epoch()));
     }
   }
 }

@@ -166,7 +166,8 @@ void Examiner::read_back(GroupId group) {
   if (!auditor_.chronicle(group).is_intact()) return stage_.count("groups that lost history");
   for (uint32_t i = 0; i < kOldEpochsRead; ++i) {
     const Epoch epoch(i == 0 ? 1 : stage_.dice.between(1, watcher_.reached(group).value));
-    read(group, epoch, auditor_.is_lost(group, epoch) ? Outcome::kUnavailable : Outcome::kDecided);
+    read(group, epoch,
+         auditor_.is_in_history(group, epoch) ? Outcome::kDecided : Outcome::kUnavailable);
   }
 }
 

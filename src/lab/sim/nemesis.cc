@@ -234,7 +234,7 @@ void Nemesis::skew(ServerId id) {
   Process& process = pod_.process(*skewed_);
   const Duration size = dice_.across(1ms, 8 * stage_.plan.tuning.timeout);
   const Duration by = dice_.chance(0.6) ? size : -size;
-  stage_.note("the clock of p{} is off by {:.1f} ms", process.id(), by / 1.0ms);
+  stage_.note("the clock of p{} is off by {:.1f} ms", process.id(), in_ms(by));
   process.skew(by);
   // A running process can see that its clock has jumped. One that starts cannot.
   if (process.running() && dice_.chance(0.7)) {

@@ -109,8 +109,6 @@ std::string names(const std::vector<Enum>& values) {
   return fmt::format("{}", fmt::join(words, ", "));
 }
 
-double ms(Duration duration) { return duration / 1.0ms; }
-
 }  // namespace
 
 std::string_view name(Fault fault) { return kFaultNames[static_cast<size_t>(fault)]; }
@@ -151,13 +149,13 @@ std::string describe(const Plan& plan) {
       "weather: memory {:.3f} ms, message {:.3f} ms, step {:.3f} ms, loss {}, repeats {}, "
       "stragglers {}, overtaking {}\n"
       "storm: {:g} ms of {}; back {}; aimed at {}; leaves {} processes and {} memories dead",
-      seed, shape.racks.size(), shape.replicas, shape.shards, shape.candidates, ms(shape.epoch),
-      sync_writes ? "disk" : "memory", ms(tuning.heartbeat), ms(tuning.timeout), tuning.roll_call,
-      tuning.leaders_per_cell, ms(tuning.replace_after), ms(tuning.scrub_pause),
-      tuning.checkpoint_bytes, ms(weather.memory_delay), ms(weather.message_delay),
-      ms(weather.step_delay), weather.loss, weather.repeats, weather.stragglers, weather.overtaking,
-      ms(storm.length), names(storm.faults), names(storm.backs), names(storm.cues),
-      storm.processes_left_dead, storm.memories_left_dead);
+      seed, shape.racks.size(), shape.replicas, shape.shards, shape.candidates, in_ms(shape.epoch),
+      sync_writes ? "disk" : "memory", in_ms(tuning.heartbeat), in_ms(tuning.timeout),
+      tuning.roll_call, tuning.leaders_per_cell, in_ms(tuning.replace_after),
+      in_ms(tuning.scrub_pause), tuning.checkpoint_bytes, in_ms(weather.memory_delay),
+      in_ms(weather.message_delay), in_ms(weather.step_delay), weather.loss, weather.repeats,
+      weather.stragglers, weather.overtaking, in_ms(storm.length), names(storm.faults),
+      names(storm.backs), names(storm.cues), storm.processes_left_dead, storm.memories_left_dead);
 }
 
 }  // namespace tenure::sim

@@ -98,6 +98,8 @@ Plan calm_plan(uint64_t seed, uint32_t servers, uint32_t replicas, uint32_t shar
 // With `servers` left out, the seed chooses that too.
 Plan draw_plan(uint64_t seed, std::optional<uint32_t> servers = {});
 
+inline double in_ms(Duration duration) { return duration / 1.0ms; }
+
 std::string describe(const Plan& plan);
 
 }  // namespace tenure::sim

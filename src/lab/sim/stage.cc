@@ -17,7 +17,7 @@ void Stage::count(std::string_view what, uint64_t times) {
 }
 
 void Stage::write_line(std::string_view text) {
-  const double ms = now().time_since_epoch() / 1.0ms;
+  const double ms = in_ms(now().time_since_epoch());
   trace_.sink(fmt::format("{:9.3f} ms  e{:<3} {}", ms, epoch(), text));
 }
 
