@@ -1,0 +1,116 @@
+// Ext4 syncs more than it is asked to, so a power cut on it cannot show every sync to be there.
+// These tests watch the calls themselves.
+#include "disk/rig.h"
+#include "fabric/disk/journal.h"
+
+namespace tenure::disk {
+namespace {
+
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+// Sees each file before it is synced, and returns whether the sync may succeed. It is changed only
+// while no store is open.
+std::function<bool(const fs::path&)> before_sync;
+
+int watched(int descriptor, int (*sync)(int)) {
+  if (!before_sync || before_sync(fs::read_symlink(fmt::format("/proc/self/fd/{}", descriptor)))) {
+    return sync(descriptor);
+  }
+  errno = EIO;
+  return -1;
+}
+
+class Syncs : public Rig {
+ protected:
+  ~Syncs() override {
+    stop();
+    before_sync = nullptr;
+  }
+  void record_names() {
+    before_sync = [this](const fs::path& path) {
+      names.push_back(path == fs::canonical(scratch) ? "parent" : path.filename());
+      return true;
+    };
+  }
+
+  std::vector<std::string> names;
+};
+
+TEST_F(Syncs, FormattingCoversTheDirectoryAndItsName) {
+  record_names();
+  ASSERT_TRUE(format({site.pod, site.server, scratch / "new", ""}, kFormatted, {}));
+  EXPECT_THAT(names, ElementsAre("parent", "journal.new", "new"));
+}
+
+TEST_F(Syncs, LogsAndTheirNamesComeBeforeTheJournalThatForgetsThem) {
+  record_names();
+  open(Durability::kDisk);
+  EXPECT_THAT(names, ElementsAre("log-0", "memory", "journal.new", "memory"));
+}
+
+TEST_F(Syncs, ChangesComeBeforeTheLabelThatCountsThem) {
+  std::vector<bool> all_counted;
+  before_sync = [&](const fs::path& path) {
+    if (path.filename() != "journal") return true;
+    const Journal::Head head = Journal::read(site, [](const Change&) {})->head;
+    all_counted.push_back(head.end == fs::file_size(path));
+    return true;
+  };
+  open(Durability::kDisk);
+  work(1);
+  await_sync();
+  stop();
+  EXPECT_THAT(all_counted, ElementsAre(false, true));
+}
+
+// As Linux may, it forgets the pages that failed, and the next sync succeeds without them.
+TEST_F(Syncs, WhatAFailedOneDroppedIsWrittenAgain) {
+  for (const fs::path& victim : {log(), journal()}) {
+    open(Durability::kDisk);
+    work(100);
+    stop();
+    const auto failed = std::make_shared<bool>(false);
+    before_sync = [=](const fs::path& path) {
+      if (path.filename() != victim.filename() || std::exchange(*failed, true)) return true;
+      fs::resize_file(path, fs::file_size(path) - 1);
+      return false;
+    };
+    open(Durability::kDisk);
+    if (change(*store, steps) == Access::kDone) change(model, steps++);
+    await_sync();
+    await([&] { return !store->failing() && store->synced() == store->written(); });
+    stop();
+    EXPECT_TRUE(*failed);
+    before_sync = nullptr;
+    fs::remove(site.witness);
+    EXPECT_EQ(restart(), Origin::kUnwitnessed);
+    EXPECT_TRUE(matches_model());
+  }
+}
+
+TEST_F(Syncs, WhileTheyFailNothingCountsAsSynced) {
+  const auto healthy = std::make_shared<std::atomic<bool>>(true);
+  before_sync = [=](const fs::path&) { return healthy->load(); };
+  open(Durability::kDisk);
+  *healthy = false;
+  work(1);
+  await_sync();
+  EXPECT_LT(store->synced(), store->written());
+  EXPECT_THAT(store->trouble(), HasSubstr("Input/output error"));
+  EXPECT_EQ(change(*store, steps), Access::kFailed);
+  *healthy = true;
+  await([&] { return !store->failing(); });
+  EXPECT_EQ(store->synced(), store->written());
+}
+
+}  // namespace
+
+extern "C" {
+int __real_fdatasync(int descriptor);
+int __real_fsync(int descriptor);
+int __wrap_fdatasync(int descriptor) { return watched(descriptor, __real_fdatasync); }
+int __wrap_fsync(int descriptor) { return watched(descriptor, __real_fsync); }
+}
+
+}  // namespace tenure::disk
