@@ -31,8 +31,10 @@ struct Flags {
 };
 
 Result<bench::Report> run_on_fresh_pod(const scenario::Scenario& scenario, const Flags& flags) {
+  server::PodOptions options = scenario.pod;
+  if (options.candidate_seed == 0) options.candidate_seed = mix(scenario.seed) | 1;
   auto pod = LocalPod::create(
-      flags.dir, scenario.pod,
+      flags.dir, options,
       flags.dir.empty() ? LocalPod::Lifetime::kTemporary : LocalPod::Lifetime::kAttached);
   if (!pod) return tl::unexpected(pod.error());
   return pod->start_all()

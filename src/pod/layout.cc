@@ -4,6 +4,8 @@
 #include <numeric>
 #include <set>
 
+#include "base/random.h"
+
 namespace tenure::pod {
 namespace {
 
@@ -53,7 +55,9 @@ Result<Layout> Layout::make(Shape shape) {
 }
 
 Layout::Layout(Shape shape)
-    : shape_(std::move(shape)), candidates_(shape_.racks, shape_.candidates, shape_.pod.value) {
+    : shape_(std::move(shape)),
+      candidates_(shape_.racks, shape_.candidates,
+                  shape_.candidate_seed != 0 ? mix(shape_.candidate_seed) : shape_.pod.value) {
   form_cells();
   place_groups();
 }

@@ -14,7 +14,8 @@ struct Shape {
   std::vector<RackId> racks;  // Of each server, by id.
   uint32_t shards = 250'000;
   uint32_t replicas = 5;
-  uint32_t candidates = 0;  // For each shard. 0: any server.
+  uint32_t candidates = 0;      // For each shard. 0: any server.
+  uint32_t candidate_seed = 0;  // 0: they are drawn from the pod's id.
   uint32_t groups_per_server = 1;
   WallTime genesis;
   Duration epoch = 200ms;

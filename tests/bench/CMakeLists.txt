@@ -1,1 +1,2 @@
 tenure_tests(bench tenure_bench)
+tenure_pytests(bench)

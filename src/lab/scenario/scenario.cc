@@ -7,16 +7,15 @@
 #include "lab/scenario/overrides.h"
 #include "lab/scenario/section.h"
 #include "pod/layout.h"
+#include "server/config/option_keys.h"
 
 namespace tenure::scenario {
 namespace {
 
 constexpr int64_t kMaxMs = 1'000'000'000;
-constexpr int64_t kMaxInjectedUs = 10'000'000;
+constexpr uint32_t kMaxListedServers = 1'000'000;
 constexpr int64_t kMaxBatch = 65'536;
 
-constexpr std::string_view kDurabilityNames[] = {"memory", "disk"};
-constexpr std::string_view kTransportNames[] = {"auto", "tcp"};
 constexpr std::string_view kHotShardsNames[] = {"scattered", "adjacent"};
 
 // The layout knows which shapes work. Setting the keys one by one shows which of them is to blame.
@@ -28,6 +27,7 @@ void check_shape(Section& section, const server::PodOptions& pod) {
       section.reject(section.has(key) ? key : "servers", layout.error());
     }
   };
+  if (pod.servers > kMaxListedServers) return section.reject("servers", "is more than any pod has");
   for (uint32_t i = 0; i < pod.servers; ++i) shape.racks.emplace_back(i % pod.racks);
   check("servers");
   shape.replicas = pod.replicas;
@@ -42,35 +42,31 @@ void check_shape(Section& section, const server::PodOptions& pod) {
   check("shards");
 }
 
-void read_pod(Section section, server::PodOptions& pod) {
-  section.get("servers", pod.servers, 1, 100'000);
-  section.get("racks", pod.racks, 1, 100'000);
-  section.get("shards", pod.shards, 1, 1 << 30);
-  section.get("epoch_ms", pod.epoch_ms, 1, kMaxMs);
-  section.get("replicas", pod.replicas, 3, 7);
-  section.get("candidates", pod.candidates, 0, 100'000);
-  section.choose("durability", pod.durability, kDurabilityNames);
-  section.get("heartbeat_ms", pod.heartbeat_ms, 0, kMaxMs);
-  section.get("timeout_ms", pod.timeout_ms, 0, kMaxMs);
-  section.get("groups_per_server", pod.groups_per_server, 1, 1000);
-  section.get("leaders_per_cell", pod.leaders_per_cell, 1, 8);
-  section.get("roll_call", pod.roll_call);
-  section.get("replace_after_ms", pod.replace_after_ms, 1, kMaxMs);
-  section.get("tls", pod.tls);
+void read_options(Section& section, std::string_view table, server::PodOptions& pod) {
+  server::for_each_option(
+      [&]<typename Value>(const server::OptionKey& key, Value& value) {
+        if (key.table != table) return;
+        if constexpr (std::is_enum_v<Value>) {
+          section.choose(key.name, value, server::names_of(value));
+        } else if constexpr (std::is_same_v<Value, bool>) {
+          section.get(key.name, value);
+        } else {
+          section.get(key.name, value, key.least, key.most);
+        }
+      },
+      pod);
   section.reject_the_rest();
+}
+
+void read_pod(Section& root, server::PodOptions& pod) {
+  Section section = root.table("pod");
+  read_options(section, "pod", pod);
   if (pod.timeout_ms != 0 && pod.timeout_ms <= pod.heartbeat_ms) {
     section.reject("timeout_ms", "must be longer than heartbeat_ms");
   }
   check_shape(section, pod);
-}
-
-void read_fabric(Section section, server::PodOptions& pod) {
-  section.get("memory_us", pod.memory_us, 0, kMaxInjectedUs);
-  section.get("message_us", pod.message_us, 0, kMaxInjectedUs);
-  section.get("permission_us", pod.permission_us, 0, kMaxInjectedUs);
-  section.get("attach_us", pod.attach_us, 0, kMaxInjectedUs);
-  section.choose("transport", pod.transport, kTransportNames);
-  section.reject_the_rest();
+  Section fabric = root.table("fabric");
+  read_options(fabric, "fabric", pod);
 }
 
 void read_load(Section& section, const server::PodOptions& pod, Load& load) {
@@ -165,8 +161,8 @@ Scenario read_scenario(Section root) {
   root.get("name", scenario.name);
   root.get("seed", scenario.seed, 0, INT64_MAX);
   root.get("seconds", scenario.length, 1s, 0.001, kMaxMs / 1000);
-  read_pod(root.table("pod"), scenario.pod);
-  read_fabric(root.table("fabric"), scenario.pod);
+  read_pod(root, scenario.pod);
+  if (!root.ok()) return scenario;
   scenario.phases = read_phases(root, scenario.pod);
   for (Section& fault : root.tables("fault")) {
     scenario.faults.push_back(read_fault(fault, scenario.pod));

@@ -31,6 +31,8 @@ void for_each_option(Visit visit, Options&... options) {
   visit(K{"pod", "replicas", "Memories for each group: 3, 5 or 7"}, options.replicas...);
   visit(K{"pod", "candidates", "Servers that may be a shard's primary; 0: any"},
         options.candidates...);
+  visit(K{"pod", "candidate_seed", "Fixes how candidates are drawn; 0: differently in each pod"},
+        options.candidate_seed...);
   visit(K{"pod", "durability", "Where a write is before it is acknowledged"},
         options.durability...);
   visit(K{"pod", "heartbeat_ms", "0: chosen to suit the servers per core", 0, kHourMs},

@@ -15,7 +15,8 @@ struct PodOptions {
   uint32_t shards = 250'000;
   uint32_t epoch_ms = 200;
   uint32_t replicas = 5;
-  uint32_t candidates = 0;  // 0: any server.
+  uint32_t candidates = 0;      // 0: any server.
+  uint32_t candidate_seed = 0;  // Fixes how they are drawn. 0: differently in each pod.
   Durability durability = Durability::kMemory;
   uint32_t heartbeat_ms = 0;  // 0: chosen to suit the number of servers per core.
   uint32_t timeout_ms = 0;    // Likewise.

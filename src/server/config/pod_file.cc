@@ -22,9 +22,10 @@ bool is_counted(const OptionKey& key) {
 std::string fingerprint(const PodFile& pod) {
   const pod::Shape shape = pod.shape();
   Bytes bytes;
-  std::apply([&](const auto&... field) { (put(bytes, field), ...); },
-             std::tie(shape.racks, shape.shards, shape.replicas, shape.candidates,
-                      shape.groups_per_server, shape.genesis, shape.epoch, pod.options.durability));
+  std::apply(
+      [&](const auto&... field) { (put(bytes, field), ...); },
+      std::tie(shape.racks, shape.shards, shape.replicas, shape.candidates, shape.candidate_seed,
+               shape.groups_per_server, shape.genesis, shape.epoch, pod.options.durability));
   return fmt::format("{:016x}", checksum(bytes, shape.pod.value));
 }
 
@@ -148,6 +149,7 @@ pod::Shape PodFile::shape() const {
                    .shards = options.shards,
                    .replicas = options.replicas,
                    .candidates = options.candidates,
+                   .candidate_seed = options.candidate_seed,
                    .groups_per_server = options.groups_per_server,
                    .genesis = genesis,
                    .epoch = std::chrono::milliseconds(options.epoch_ms)};

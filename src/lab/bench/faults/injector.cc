@@ -31,10 +31,9 @@ Injector::Injector(const server::PodOptions& pod, const Geometry& geometry, Mach
       placement_(placement),
       publish_(std::move(publish)),
       context_{
+          .geometry = geometry,
           .machines = machines,
           .background = std::move(background),
-          // A leader writes at every tick.
-          .hold_patience = geometry.epoch * 3 / 2,
           .complain = std::bind_front(&Injector::complain, this),
           .on_caught_write = [this](size_t strike) { log_.strikes[strike].caught_write = true; },
           .on_waking = std::bind_front(&Injector::on_waking, this),

@@ -4,8 +4,19 @@
 #include <csignal>
 
 namespace tenure::bench {
+namespace {
 
 using scenario::Harm;
+
+// When a hold that has caught no write pauses its process regardless. A leader writes after every
+// tick, so a tick that comes in time is worth waiting for.
+Instant end_of_waiting(const scenario::Fault& hold, Instant at, const Geometry& geometry) {
+  const Instant tick = geometry.tick_of(geometry.epoch_at(at) + 1);
+  if (hold.lasts && at + *hold.lasts <= tick) return at + *hold.lasts / 4;
+  return tick + geometry.epoch / 2;
+}
+
+}  // namespace
 
 void Program::strike(size_t strike, const scenario::Fault& fault, Instant at) {
   enqueue([=, this] { apply(strike, fault, at); });
@@ -44,7 +55,8 @@ void Program::apply(size_t strike, const scenario::Fault& fault, Instant at) {
   // The other half of a server that tears or holds just dies or pauses.
   if (fault.harm == (target_.memory ? Harm::kTear : Harm::kHold)) {
     if (const auto set = context_.machines.set_trap(target_); !set) context_.complain(set.error());
-    traps_.push_back({strike, target_.memory ? kNever : at + context_.hold_patience});
+    traps_.push_back(
+        {strike, target_.memory ? kNever : end_of_waiting(fault, at, context_.geometry)});
   } else {
     const bool dies_aloud = fault.harm == Harm::kKill || fault.harm == Harm::kTear;
     context_.machines.signal(target_, dies_aloud ? SIGKILL : SIGSTOP);

@@ -14,9 +14,9 @@ using Background = std::function<void(std::function<void()> work, std::function<
 class Program {
  public:
   struct Context {
+    const Geometry& geometry;
     Machines& machines;
     Background background;
-    Duration hold_patience;  // How long a hold waits for a write before it pauses regardless.
     std::function<void(std::string)> complain;
     std::function<void(size_t strike)> on_caught_write;
     // Just before it is brought back, and once it no longer counts as silent.

@@ -1,0 +1,117 @@
+"""`tenure bench` and `tenure fault` as commands: bad input, endings, and pods of others."""
+
+import json
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+import pytest
+from local_pod import TENURE, eventually, tenure
+
+SMALL = """
+seconds = {seconds}
+pod = {{ servers = 5, racks = 5, shards = 200, epoch_ms = 100 }}
+load = {{ moves_per_epoch = 20, reads_per_second = 1000 }}
+fault = [{{ at_ms = 0, do = "power", what = "server", pick = "random:2" }}]
+"""
+
+
+def scenario(folder, seconds):
+    path = folder / "small.toml"
+    path.write_text(SMALL.format(seconds=seconds))
+    return path
+
+
+def start_bench(*arguments, **options):
+    """Returns once the measured time has begun."""
+    command = [TENURE, "bench", *arguments]
+    bench = subprocess.Popen(command, stdout=subprocess.PIPE, stderr=subprocess.PIPE, **options)
+    assert any(b"worst settle" in line for line in bench.stderr)
+    return bench
+
+
+def state_of(pid):
+    try:
+        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0].replace("Z", "")
+    except OSError:
+        return ""
+
+
+def pids_in(pod_json, half):
+    return [server[half]["pid"] for server in json.loads(pod_json.read_text())["servers"]]
+
+
+def test_a_bad_scenario_is_named_and_changes_nothing(tmp_path):
+    (tmp_path / "bad.toml").write_text("[pod]\nservres = 5\n")
+    done = tenure("bench", tmp_path / "bad.toml", "--json", tmp_path / "out.json", check=False)
+    assert done.returncode == 2 and "bad.toml:2: pod.servres" in done.stderr
+    assert not (tmp_path / "out.json").exists()
+
+
+def test_a_seed_fixes_the_picks(tmp_path):
+    def picks(seed):
+        out = tmp_path / "out.json"
+        tenure("bench", scenario(tmp_path, 0.3), "--seed", seed, "--json", out)
+        report = json.loads(out.read_text())
+        assert (report["seed"], report["epochs"]) == (seed, 3)
+        return report["faults"][0]["servers"]
+
+    assert picks(1) == picks(1) != picks(2)
+
+
+@pytest.mark.parametrize("ending", [signal.SIGINT, signal.SIGKILL])
+def test_no_program_outlives_the_bench(tmp_path, ending):
+    bench = start_bench(scenario(tmp_path, 60), env=os.environ | {"TMPDIR": str(tmp_path)})
+    (pod_json,) = tmp_path.glob("*/pod.json")
+    pids = pids_in(pod_json, "process") + pids_in(pod_json, "memory")
+    assert [state_of(pid) for pid in pids].count("T") == 4
+    bench.send_signal(ending)
+    assert bench.wait() != 0
+    eventually(lambda: not any(map(state_of, pids)), "every program is gone")
+    assert ending == signal.SIGKILL or not pod_json.parent.exists()
+
+
+def test_a_program_that_crashes_fails_the_run(tmp_path):
+    bench = start_bench(scenario(tmp_path, 5), "--set=fault=[]", "--dir", tmp_path / "pod")
+    os.kill(pids_in(tmp_path / "pod" / "pod.json", "memory")[3], signal.SIGKILL)
+    assert b"memory host of server 3 ended" in bench.communicate()[0]
+    assert bench.returncode == 1
+
+
+def test_it_checks_a_pod_that_it_did_not_start_through_faults_by_hand(make_pod, tmp_path):
+    pod = make_pod(candidates=2)
+    pod.move([0], pod.settles([0])[0][0])
+    out = tmp_path / "out.json"
+    bench = start_bench(scenario(tmp_path, 4), "--pod", pod.dir / "pod.json", "--json", out)
+    pod.cli("fault", "pause", "--pick=all-but:1", "--for-ms=1000")
+    assert bench.communicate() and bench.returncode == 0
+    report = json.loads(out.read_text())
+    assert report["moves_per_second"] > 0 and report["unfinished"] == 0
+    assert report["faults"] == [] and report["needless_failovers"] is None
+    assert sum(report["shards_failed_over_by_epoch"]) > 0
+
+
+def test_a_value_that_the_bench_never_proposed_is_a_violation(pod, tmp_path):
+    bench = start_bench(scenario(tmp_path, 6), "--pod", pod.dir / "pod.json")
+    pod.move([7], primary=2, at_once=True)
+    assert b"VIOLATION of validity: shard 7" in bench.communicate()[0]
+    assert bench.returncode == 1
+
+
+def test_faults_by_hand_stay_until_they_are_undone(pod):
+    def primaries():
+        return {primary for primary, _ in pod.settles(via=4)}
+
+    pod.cli("fault", "kill", "--pick=ids:0,1")
+    pod.cli("fault", "pause", "--pick=ids:2")
+    eventually(lambda: primaries() == {3, 4}, "the shards have failed over")
+    assert pod.cli("fault", "kill", "--pick=ids:5", check=False).returncode == 2
+
+    pod.cli("fault", "undo")
+    pod.cli("fault", "power", "--pick=ids:3", "--what=server", "--for-ms=300", "--back=empty")
+    pids = pids_in(pod.dir / "pod.json", "process") + pids_in(pod.dir / "pod.json", "memory")
+    assert all(state_of(pid) not in ("", "T") for pid in pids)
+    pod.up()
+    pod.move([0], primary=1, via=0)
+    pod.becomes_whole()

@@ -1,0 +1,61 @@
+"""Every kind of fault on real processes, for safety and progress. No test here is about time."""
+
+import json
+from pathlib import Path
+
+import pytest
+from local_pod import tenure
+
+SCENARIOS = Path(__file__).parent / "scenarios"
+
+
+@pytest.fixture(params=["auto", "tcp"])
+def run(request, tmp_path):
+    def run_scenario(name):
+        out = tmp_path / "report.json"
+        transport = f"--set=fabric.transport={request.param}"
+        print(tenure("bench", SCENARIOS / f"{name}.toml", transport, "--json", out).stdout)
+        report = json.loads(out.read_text())
+        assert report["violations"] == 0 and not report["errors"]
+        assert report["unfinished"] == 0, "an epoch, a failover or a repair never finished"
+        assert all(fault["servers"] and fault["undone_ms"] for fault in report["faults"])
+        assert report["moves_per_second"] > 0 and report["reads_answered"] > 0
+        assert report["bench"]["copies_read_back"] > report["epochs"]
+        assert 0 < report["max_remote_accessors"] <= 8
+        return report
+
+    return run_scenario
+
+
+def only(report, kind):
+    (fault,) = [fault for fault in report["faults"] if fault["do"] == kind]
+    return fault
+
+
+def test_processes_die_pause_and_are_held(run):
+    report = run("processes")
+    assert report["shards_left_out"] == 0
+    assert report["failover_ms"]["max"] > 0
+    assert sum(report["shards_failed_over_by_epoch"]) > 0
+    assert only(report, "hold")["caught_write"]
+    assert report["stale_writes_refused"] > 0
+
+
+def test_memories_forget_tear_and_stop(run):
+    report = run("memories")
+    assert only(report, "tear")["caught_write"]
+    assert report["repair_ms"]["max"] > 0
+    assert 0 < report["shards_left_out"] < report["shards"]
+
+
+def test_links_are_cut_servers_slow_and_clocks_wrong(run):
+    report = run("links")
+    assert report["shards_left_out"] == 0 and report["failover_ms"] is None
+    assert report["ballots"] > 0, "a leader that was cut off from its memories kept its place"
+    assert report["memory_op_us"]["max"] >= 40_000 * 0.98, "no operation was slowed"
+
+
+def test_the_pod_resumes_after_a_power_cut_of_everything(run):
+    report = run("power-cut")
+    assert report["shards_left_out"] == report["shards"]
+    assert report["shards_left_out_by_epoch"][-1] == 0
