@@ -5,9 +5,8 @@
 namespace tenure::consensus {
 namespace {
 
-constexpr size_t kCachedBytes = 512 << 10;
-constexpr size_t kLeastCachedPieces = 3;
-constexpr size_t kMostCachedPieces = 64;
+// One for each kind of asker, and one to spare: a piece is kept only until it is collected.
+constexpr size_t kCachedPieces = 3;
 constexpr size_t kCachedIndexes = 64;
 
 template <typename T, typename Matches>
@@ -90,18 +89,9 @@ const Archive::Piece* Archive::read(Range range, uint64_t enough_bytes) {
       forget_failures_at_ = environment_.now() + environment_.settings().retry_after * 4;
     }
     pieces_.push_front({range, state, std::move(fetched.entries)});
-    forget_oldest();
+    if (pieces_.size() > kCachedPieces) pieces_.pop_back();
   });
   return touch(pieces_, serves);
-}
-
-void Archive::forget_oldest() {
-  size_t bytes = 0;
-  for (const Piece& piece : pieces_) bytes += piece.entries.size();
-  while (pieces_.size() > (bytes > kCachedBytes ? kLeastCachedPieces : kMostCachedPieces)) {
-    bytes -= pieces_.back().entries.size();
-    pieces_.pop_back();
-  }
 }
 
 }  // namespace tenure::consensus

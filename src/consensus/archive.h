@@ -41,7 +41,6 @@ class Archive {
   Bracket narrow(IsBefore is_before);
   const Index* index_at(Position checkpoint, State& state);
   const Piece* read(Range range, uint64_t enough_bytes);
-  void forget_oldest();
 
   Environment& environment_;
   const Log& log_;

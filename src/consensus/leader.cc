@@ -164,8 +164,7 @@ bool Leader::replay(ByteView entries) {
     const Entry entry = pop_entry(entries);
     if (entry.kind == EntryKind::kCheckpoint) {
       auto checkpoint = parse_checkpoint(entry);
-      // A leader's own checkpoint tells its machine nothing new.
-      if (!checkpoint || (!leading() && !machine_.restore(checkpoint->state))) return false;
+      if (!checkpoint || !machine_.restore(checkpoint->state)) return false;
       log_.index = std::move(checkpoint->index);
     } else if (entry.kind == EntryKind::kChange && !machine_.apply(entry.payload)) {
       return false;

@@ -1,13 +1,15 @@
 #pragma once
 
 #include <functional>
+#include <list>
 
 #include "consensus/environment.h"
 #include "ownership/table.h"
 
 namespace tenure::ownership {
 
-// A group's table as the state machine of its log. Its mark is the last settled epoch.
+// A group's table as the state machine of its log, whose mark is the last settled epoch; and the
+// tables of a few earlier segments, so that a late question costs no more than a timely one.
 class Ledger : public consensus::Machine {
  public:
   // `horizon` gives the last epoch that anyone can have decided anything for.
@@ -15,19 +17,23 @@ class Ledger : public consensus::Machine {
       : table_(shards), horizon_(std::move(horizon)) {}
 
   const Table& table() const { return table_; }
+  // A table that knows this epoch, if one is at hand. Valid until the ledger changes.
+  const Table* find(Epoch epoch);
+  // Keeps the table of these sound entries, which start with a checkpoint. It knows only the epochs
+  // that they settle: history that is missing never passes for history in which nothing changed.
+  void recall(ByteView entries);
 
-  bool restore(ByteView state) override { return table_.restore(state); }
-  bool apply(ByteView bytes) override {
-    const auto change = table_.parse(bytes);
-    if (change) table_.apply(*change);
-    return change.has_value();
-  }
+  bool restore(ByteView state) override;
+  bool apply(ByteView change) override { return table_.apply(change); }
   uint64_t mark() const override { return table_.settled().value; }
   Bytes snapshot() const override { return table_.snapshot(); }
   void write_off() override { table_.write_off(horizon_()); }
 
  private:
+  void keep(Table table);
+
   Table table_;
+  std::list<Table> earlier_;  // The most recently used first.
   std::function<Epoch()> horizon_;
 };
 

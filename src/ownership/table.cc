@@ -6,6 +6,33 @@
 
 namespace tenure::ownership {
 
+Value Table::value_in(Epoch epoch, uint32_t index) const {
+  return epoch == settled_ ? values_[index] : undo_from(first_undo_after(epoch), index);
+}
+
+std::vector<Move> Table::moves_in(Epoch epoch) const {
+  const uint32_t end = first_undo_after(epoch);
+  uint32_t next = first_undo_after(epoch - 1);
+  std::vector<Move> moves;
+  moves.reserve(end - next);
+  for (; next < end; ++next) {
+    moves.push_back({undo_[next].index, undo_[next].from, undo_from(end, undo_[next].index)});
+  }
+  return moves;
+}
+
+uint32_t Table::first_undo_after(Epoch epoch) const {
+  const auto start = std::ranges::upper_bound(starts_, epoch, {}, &Start::epoch);
+  return start == starts_.end() ? undo_.size() : start->undo;
+}
+
+Value Table::undo_from(uint32_t first, uint32_t index) const {
+  Value value = values_[index];
+  for (uint32_t at = last_undo_[index]; at >= first; at = undo_[at].previous)
+    value = undo_[at].from;
+  return value;
+}
+
 std::optional<Value> Table::early_value(Epoch epoch, uint32_t index) const {
   const auto values = early_.find(epoch);
   if (values == early_.end()) return std::nullopt;
@@ -33,22 +60,28 @@ void Table::apply(const Change& change) {
              change);
 }
 
+bool Table::apply(ByteView bytes) {
+  const auto change = parse(bytes);
+  if (change) apply(*change);
+  return change.has_value();
+}
+
 void Table::settle(const Seal& seal) {
-  for (; !early_.empty() && early_.begin()->first < seal.epoch; early_.erase(early_.begin())) {
-    for (const auto& [index, value] : early_.begin()->second) values_[index] = value;
+  for (; !early_.empty() && early_.begin()->first <= seal.epoch; early_.erase(early_.begin())) {
+    const auto& [epoch, values] = *early_.begin();
+    for (const auto& [index, value] : values) set(epoch, index, value);
   }
-  if (!moves_) moves_.emplace();
-  moves_->clear();
-  const auto set = [&](uint32_t index, Value value) {
-    if (values_[index] != value) moves_->push_back({index, values_[index].primary});
-    values_[index] = value;
-  };
-  if (const auto early = early_.extract(seal.epoch)) {
-    for (const auto& [index, value] : early.mapped()) set(index, value);
-  }
-  for (const Assignment& change : seal.changes) set(change.index, change.value);
+  for (const Assignment& change : seal.changes) set(seal.epoch, change.index, change.value);
   settled_ = seal.epoch;
   is_decision_ = true;
+}
+
+void Table::set(Epoch epoch, uint32_t index, Value value) {
+  if (values_[index] == value) return;
+  const auto number = static_cast<uint32_t>(undo_.size());
+  if (starts_.empty() || starts_.back().epoch != epoch) starts_.push_back({epoch, number});
+  undo_.push_back(
+      {index, std::exchange(last_undo_[index], number), std::exchange(values_[index], value)});
 }
 
 void Table::decide_early(const std::vector<Early>& earlies) {
@@ -64,7 +97,7 @@ void Table::decide_early(const std::vector<Early>& earlies) {
 void Table::write_off(Epoch through) {
   settled_ = std::max({settled_, through, early_.empty() ? Epoch() : early_.rbegin()->first});
   is_decision_ = false;
-  moves_.reset();
+  restored_at_ = settled_;
   early_.clear();
 }
 
@@ -98,6 +131,7 @@ bool Table::restore(ByteView snapshot) {
     return false;
   }
   decide_early(earlies);
+  restored_at_ = settled_;
   return true;
 }
 

@@ -28,20 +28,25 @@ using Change = std::variant<Seal, std::vector<Early>>;
 // A shard whose value differs from that of the epoch before.
 struct Move {
   uint32_t index = 0;
-  int32_t former_primary = kNoPrimary;
+  Value from;
+  Value to;
 };
 
-// The values of one group's shards in its last settled epoch, and those decided ahead of it.
+// The values of one group's shards: in its last settled epoch, in every epoch since the table was
+// restored, and ahead of their seals.
 class Table {
  public:
-  explicit Table(uint32_t shards) : values_(shards) {}
+  explicit Table(uint32_t shards) : values_(shards), last_undo_(shards) {}
 
   Epoch settled() const { return settled_; }
   // Whether values() is that epoch's decision. It is not before the first seal, or after a loss.
   bool is_decision() const { return is_decision_; }
   std::span<const Value> values() const { return values_; }
-  // The moves of the last settled epoch. Unknown when the table has just been restored.
-  const std::optional<std::vector<Move>>& moves() const { return moves_; }
+
+  // Whether it has settled this epoch since it was restored. The next two need that.
+  bool knows(Epoch epoch) const { return epoch > restored_at_ && epoch <= settled_; }
+  Value value_in(Epoch epoch, uint32_t index) const;
+  std::vector<Move> moves_in(Epoch epoch) const;
 
   const std::map<Epoch, std::map<uint32_t, Value>>& early() const { return early_; }
   std::optional<Value> early_value(Epoch epoch, uint32_t index) const;
@@ -50,6 +55,7 @@ class Table {
   // Empty unless the bytes are a change that can follow this state.
   std::optional<Change> parse(ByteView bytes) const;
   void apply(const Change& change);
+  bool apply(ByteView bytes);
   // Gives up on every epoch through this one.
   void write_off(Epoch through);
 
@@ -58,7 +64,21 @@ class Table {
   bool restore(ByteView snapshot);
 
  private:
+  // One shard's move, and the number of its move before.
+  struct Undo {
+    uint32_t index;
+    uint32_t previous;
+    Value from;
+  };
+  struct Start {
+    Epoch epoch;
+    uint32_t undo;
+  };
+
   void settle(const Seal& seal);
+  void set(Epoch epoch, uint32_t index, Value value);
+  uint32_t first_undo_after(Epoch epoch) const;
+  Value undo_from(uint32_t first, uint32_t index) const;
   void decide_early(const std::vector<Early>& earlies);
   bool fits(Epoch epoch, std::span<const Assignment> assignments) const;
   bool fits(const std::vector<Early>& earlies) const;
@@ -66,8 +86,13 @@ class Table {
   Epoch settled_;
   bool is_decision_ = false;
   std::vector<Value> values_;
-  std::optional<std::vector<Move>> moves_;
+
   std::map<Epoch, std::map<uint32_t, Value>> early_;
+
+  Epoch restored_at_;
+  std::vector<Undo> undo_{1};  // Number 0 stands for none.
+  std::vector<Start> starts_;  // Of each epoch that has moves.
+  std::vector<uint32_t> last_undo_;
 };
 
 }  // namespace tenure::ownership

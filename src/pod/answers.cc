@@ -1,9 +1,14 @@
 #include "pod/answers.h"
 
+#include <algorithm>
+
 #include "base/overloaded.h"
 
 namespace tenure::pod {
 namespace {
+
+constexpr size_t kMostEpochsInAnswer = 64;
+constexpr size_t kEnoughEntriesInAnswer = 1 << 16;
 
 template <typename Visit>
 void for_each_index(const Question& question, Visit visit) {
@@ -39,10 +44,11 @@ bool is_within(const Question& question, uint32_t shards) {
   return within;
 }
 
-Values settled_values(const ownership::Table& table, const Question& question) {
-  Values answer{table.settled()};
+Values settled_values(const ownership::Table& table, Epoch epoch, const Question& question) {
+  Values answer{epoch};
   answer.values.reserve(entries_of(question));
-  for_each_index(question, [&](uint32_t index) { answer.values.push_back(table.values()[index]); });
+  for_each_index(question,
+                 [&](uint32_t index) { answer.values.push_back(table.value_in(epoch, index)); });
   return answer;
 }
 
@@ -56,22 +62,32 @@ Values early_values(const ownership::Table& table, const Question& question) {
   return answer;
 }
 
-Settled settled_for(const Layout& layout, GroupId group, const ownership::Table& table, bool whole,
-                    std::optional<int32_t> primary) {
-  Settled settled{group, table.settled()};
-  const auto add = [&](uint32_t index, int32_t former_primary) {
-    const ownership::Value value = table.values()[index];
-    if (primary && primary != value.primary && primary != former_primary) return;
-    settled.shards.push_back(layout.shard_at(group, index));
-    settled.primaries.push_back(value.primary);
-    settled.tags.push_back(value.tag);
+std::vector<Settled> settled_epochs(const Layout& layout, GroupId group,
+                                    const ownership::Table& table, const WatchQuestion& watch) {
+  std::vector<Settled> epochs;
+  size_t entries = 0;
+  const auto add = [&](const ownership::Move& move) {
+    if (watch.primary && watch.primary != move.from.primary && watch.primary != move.to.primary)
+      return;
+    epochs.back().shards.push_back(layout.shard_at(group, move.index));
+    epochs.back().primaries.push_back(move.to.primary);
+    epochs.back().tags.push_back(move.to.tag);
+    ++entries;
   };
-  if (whole) {
-    for (uint32_t i = 0; i < table.values().size(); ++i) add(i, table.values()[i].primary);
-  } else {
-    for (const ownership::Move& move : *table.moves()) add(move.index, move.former_primary);
-  }
-  return settled;
+  Epoch epoch = watch.epoch;
+  do {
+    epochs.push_back({group, epoch});
+    if (watch.whole && epoch == watch.epoch) {
+      for (uint32_t index = 0; index < table.values().size(); ++index) {
+        const ownership::Value value = table.value_in(epoch, index);
+        add({index, value, value});
+      }
+    } else {
+      std::ranges::for_each(table.moves_in(epoch), add);
+    }
+  } while (table.knows(++epoch) && epochs.size() < kMostEpochsInAnswer &&
+           entries < kEnoughEntriesInAnswer);
+  return epochs;
 }
 
 }  // namespace tenure::pod

@@ -12,12 +12,12 @@ Epoch epoch_of(const Question& question);
 size_t entries_of(const Question& question);
 bool is_within(const Question& question, uint32_t shards);
 
-// For a proposal or read about the table's settled epoch, or about a later one.
-Values settled_values(const ownership::Table& table, const Question& question);
+// For a proposal or read about an epoch that has not settled.
 Values early_values(const ownership::Table& table, const Question& question);
-
-// What a watcher is told of the table's settled epoch. Unless `whole`, its moves must be known.
-Settled settled_for(const Layout& layout, GroupId group, const ownership::Table& table, bool whole,
-                    std::optional<int32_t> primary);
+// For a proposal or read about this epoch, which is the table's last or one that it knows.
+Values settled_values(const ownership::Table& table, Epoch epoch, const Question& question);
+// For a watch of such an epoch. Unless it asks for the whole, the table must know the epoch.
+std::vector<Settled> settled_epochs(const Layout& layout, GroupId group,
+                                    const ownership::Table& table, const WatchQuestion& watch);
 
 }  // namespace tenure::pod

@@ -1,7 +1,6 @@
 #include "pod/desk.h"
 
 #include "base/planted.h"
-#include "ownership/replay.h"
 #include "pod/answers.h"
 
 namespace tenure::pod {
@@ -15,8 +14,6 @@ constexpr size_t kWeightOfInquiry = 16;
 // So that a checkpoint always fits in one write.
 constexpr size_t kMostEarlyValues = 1 << 20;
 constexpr size_t kMostAwaitingHistory = 1024;
-constexpr size_t kMostEpochsInAnswer = 64;
-constexpr size_t kEnoughEntriesInAnswer = 1 << 16;
 
 size_t weight_of(const Inquiry& inquiry) {
   return kWeightOfInquiry + entries_of(inquiry.query.question);
@@ -31,12 +28,13 @@ bool is_watch(const Inquiry& inquiry) {
 }  // namespace
 
 Desk::Desk(Context& context, Courier& courier, GroupId group, consensus::Leader& leader,
-           const ownership::Table& table)
+           ownership::Ledger& ledger)
     : context_(context),
       courier_(courier),
       group_(group),
       leader_(leader),
-      table_(table),
+      ledger_(ledger),
+      table_(ledger.table()),
       opened_(context.now()) {}
 
 void Desk::take(Inquiry inquiry) {
@@ -61,10 +59,8 @@ Instant Desk::advance() {
   }
   const Instant due = leader_.idle() ? write_next_record() : kNever;
 
-  // Old epochs take work, so one is done at a time, and a seal never waits behind many.
-  if (awaiting_history_.empty() || !answer_from_history(awaiting_history_.front())) return due;
-  awaiting_history_.pop_front();
-  return awaiting_history_.empty() ? due : context_.now();
+  // Old segments take work, so one is read at a time, and a seal never waits behind many.
+  return recall_history() && !awaiting_history_.empty() ? context_.now() : due;
 }
 
 void Desk::note_progress() {
@@ -111,50 +107,46 @@ void Desk::answer_confirmed(Inquiry inquiry) {
   } else if (epoch != Epoch(0)) {
     answer_settled(std::move(inquiry));
   } else if (table_.is_decision()) {
-    respond(inquiry, settled_values(table_, question));
+    respond(inquiry, settled_values(table_, table_.settled(), question));
   } else {
     respond(inquiry, Unavailable{});
   }
 }
 
 void Desk::answer_settled(Inquiry inquiry) {
-  const Question& question = inquiry.query.question;
-  const auto* watch = std::get_if<WatchQuestion>(&question);
-  const bool at_hand = epoch_of(question) == table_.settled() && table_.is_decision();
-  if (at_hand && !watch) {
-    respond(inquiry, settled_values(table_, question));
-  } else if (at_hand && (watch->whole || table_.moves())) {
-    respond(inquiry, std::vector{settled_for(context_.layout, group_, table_, watch->whole,
-                                             watch->primary)});
-  } else if (awaiting_history_.size() < kMostAwaitingHistory) {
-    awaiting_history_.push_back(std::move(inquiry));
-  } else {
-    respond(inquiry, Unavailable{});
-  }
+  if (answer_at_hand(inquiry)) return;
+  if (is_watch(inquiry)) return awaiting_history_.push_front(std::move(inquiry));
+  if (awaiting_history_.size() >= kMostAwaitingHistory) return respond(inquiry, Unavailable{});
+  awaiting_history_.push_back(std::move(inquiry));
 }
 
-bool Desk::answer_from_history(const Inquiry& inquiry) {
+bool Desk::answer_at_hand(const Inquiry& inquiry) {
   const Question& question = inquiry.query.question;
-  Epoch epoch = epoch_of(question);
+  const Epoch epoch = epoch_of(question);
+  const auto* watch = std::get_if<WatchQuestion>(&question);
+  // Just after a checkpoint the table has the last epoch's values, though not its moves.
+  const bool is_last =
+      epoch == table_.settled() && table_.is_decision() && (!watch || watch->whole);
+  const ownership::Table* table = is_last ? &table_ : ledger_.find(epoch);
+  if (!table) return false;
+  respond(inquiry, watch ? Reply(settled_epochs(context_.layout, group_, *table, *watch))
+                         : Reply(settled_values(*table, epoch, question)));
+  return true;
+}
+
+bool Desk::recall_history() {
+  if (awaiting_history_.empty()) return false;
+  const Epoch epoch = epoch_of(awaiting_history_.front().query.question);
   const Archive::Segment segment = leader_.archive().segment_reaching(epoch.value);
   if (segment.state == Archive::State::kPending) return false;
 
-  ownership::Replay replay(table_.values().size(), segment.entries);
-  if (!replay.seek(epoch)) {
+  ledger_.recall(segment.entries);
+  std::erase_if(awaiting_history_, [&](const Inquiry& inquiry) {
+    if (answer_at_hand(inquiry)) return true;
+    if (epoch_of(inquiry.query.question) != epoch) return false;
     respond(inquiry, Unavailable{.for_ever = segment.state != Archive::State::kUnavailable});
-  } else if (const auto* watch = std::get_if<WatchQuestion>(&question)) {
-    std::vector<Settled> epochs;
-    size_t entries = 0;
-    do {
-      const bool whole = watch->whole && epochs.empty();
-      epochs.push_back(settled_for(context_.layout, group_, replay.table(), whole, watch->primary));
-      entries += epochs.back().shards.size();
-    } while (epochs.size() < kMostEpochsInAnswer && entries < kEnoughEntriesInAnswer &&
-             epoch < table_.settled() && replay.seek(++epoch));
-    respond(inquiry, std::move(epochs));
-  } else {
-    respond(inquiry, settled_values(replay.table(), question));
-  }
+    return true;
+  });
   return true;
 }
 

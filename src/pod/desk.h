@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "consensus/leader.h"
-#include "ownership/table.h"
+#include "ownership/ledger.h"
 #include "pod/courier.h"
 
 namespace tenure::pod {
@@ -14,7 +14,7 @@ namespace tenure::pod {
 class Desk {
  public:
   Desk(Context& context, Courier& courier, GroupId group, consensus::Leader& leader,
-       const ownership::Table& table);
+       ownership::Ledger& ledger);
 
   void take(Inquiry inquiry);
   // Call only while leading. Returns when to call again, if nothing else happens.
@@ -27,7 +27,8 @@ class Desk {
   void sort(Inquiry inquiry);
   void answer_confirmed(Inquiry inquiry);
   void answer_settled(Inquiry inquiry);
-  bool answer_from_history(const Inquiry& inquiry);
+  bool answer_at_hand(const Inquiry& inquiry);
+  bool recall_history();
   void respond(const Inquiry& inquiry, Reply reply);
 
   Instant write_next_record();
@@ -39,6 +40,7 @@ class Desk {
   Courier& courier_;
   GroupId group_;
   consensus::Leader& leader_;
+  ownership::Ledger& ledger_;
   const ownership::Table& table_;
   Instant opened_;
   Epoch settled_;

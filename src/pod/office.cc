@@ -3,6 +3,7 @@
 namespace tenure::pod {
 namespace {
 
+constexpr Duration kComplainEvery = 1min;
 constexpr char kLogLost[] =
     "the log since the last checkpoint is damaged on every memory. It stays unavailable until an "
     "operator runs `tenure recover`";
@@ -33,7 +34,7 @@ Office::Term::Term(Office& office, consensus::Mandate mandate)
     : ledger(office.context_.layout.shards_in(office.group()),
              [&office] { return office.horizon(); }),
       leader(office, ledger, std::move(mandate)),
-      desk(office.context_, office.courier_, office.group(), leader, ledger.table()) {}
+      desk(office.context_, office.courier_, office.group(), leader, ledger) {}
 
 Office::Office(Context& context, Courier& courier, GroupId group)
     : context_(context), courier_(courier), settings_(settings_for(context, group)) {}
@@ -48,6 +49,8 @@ void Office::stand(bool standing) {
   refusal_.reset();
   dead_end_.reset();
   trouble_.clear();
+  // A refusal that passes in a moment is not worth a word.
+  complain_at_ = now() + context_.tuning.timeout;
   wake();
 }
 
@@ -90,11 +93,13 @@ void Office::campaign() {
   } else if (survey_->finished()) {
     refusal_ = std::move(survey_);
     survey_after_ = now() + context_.beats(1.5);
-    std::string trouble = !resting        ? explain(settings_, refusal_->findings())
-                          : is_log_lost() ? kLogLost
-                                          : kLogMissing;
-    if (trouble != trouble_) note(Event::kRefusing, trouble);
-    trouble_ = std::move(trouble);
+    trouble_ = !resting        ? explain(settings_, refusal_->findings())
+               : is_log_lost() ? kLogLost
+                               : kLogMissing;
+    if (now() >= complain_at_) {
+      note(Event::kRefusing, trouble_);
+      complain_at_ = now() + kComplainEvery;
+    }
   }
 }
 

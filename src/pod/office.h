@@ -76,6 +76,7 @@ class Office : public consensus::Environment {
   std::unique_ptr<consensus::Survey> survey_;
   std::unique_ptr<consensus::Survey> refusal_;  // The last survey, if it allowed no takeover.
   std::string trouble_;
+  Instant complain_at_ = kLongAgo;
   std::unique_ptr<Term> term_;
 };
 

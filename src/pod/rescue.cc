@@ -3,6 +3,13 @@
 #include <algorithm>
 
 namespace tenure::pod {
+namespace {
+
+// When every cell seems silent, it may be that this process is starved. So it looks at a few boards
+// at a time, and does not add to the load all at once.
+constexpr ptrdiff_t kMostUnproven = 8;
+
+}  // namespace
 
 Rescue::Rescue(Context& context, Courier& courier, const Gossip& gossip)
     : context_(context),
@@ -25,10 +32,14 @@ void Rescue::review(bool on_duty) {
     return stuck;
   });
 
-  for (CellId cell; on_duty && cell.value < context_.layout.cells(); ++cell) {
+  auto unproven = std::ranges::count_if(
+      missions_, [](const auto& entry) { return !entry.second.station->board().as_of(); });
+  for (CellId cell; on_duty && unproven < kMostUnproven && cell.value < context_.layout.cells();
+       ++cell) {
     if (cell != context_.home && !missions_.contains(cell) && now >= begin_after_[cell.value] &&
         is_ours(cell)) {
       missions_.emplace(cell, Mission{std::make_unique<Station>(context_, courier_, cell), now});
+      ++unproven;
     }
   }
 }

@@ -42,7 +42,7 @@ TEST_F(SealTest, AnUnchangedValueKeepsItsTagAndIsNotStored) {
   seal({{0, {1, 10}}});
   seal();
   EXPECT_EQ(table.values()[0], (Value{1, 10}));
-  EXPECT_TRUE(table.moves()->empty());
+  EXPECT_TRUE(table.moves_in(table.settled()).empty());
 }
 
 TEST_F(SealTest, ADeadPrimarysShardsAreSpreadAndLoseTheirTags) {

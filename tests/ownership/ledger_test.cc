@@ -1,4 +1,4 @@
-#include "ownership/replay.h"
+#include "ownership/ledger.h"
 
 #include <gtest/gtest.h>
 
@@ -20,32 +20,47 @@ Bytes log_of(const Table& start, const std::vector<Change>& changes) {
   return log;
 }
 
-TEST(Replay, GivesEachOfTheEpochsThatWereSealedTogether) {
-  const Bytes log = log_of(
+Ledger recall(ByteView log) {
+  Ledger ledger(1, {});
+  ledger.recall(log);
+  return ledger;
+}
+
+TEST(Ledger, GivesEachOfTheEpochsThatWereSealedTogether) {
+  Ledger ledger = recall(log_of(
       Table(1), {Seal{Epoch(1), {{0, {1, 1}}}}, std::vector<Early>{{Epoch(3), {{0, {2, 3}}}}},
-                 Seal{Epoch(5), {{0, {3, 5}}}}});
-  Replay replay(1, log);
+                 Seal{Epoch(5), {{0, {3, 5}}}}}));
   Epoch epoch;
   for (const uint32_t tag : {1, 1, 3, 3, 5}) {
-    ASSERT_TRUE(replay.seek(++epoch));
-    EXPECT_EQ(replay.table().values()[0].tag, tag);
-    EXPECT_EQ(replay.table().moves()->size(), tag == epoch.value ? 1 : 0);
+    const Table* table = ledger.find(++epoch);
+    ASSERT_TRUE(table);
+    EXPECT_EQ(table->value_in(epoch, 0).tag, tag);
+    const std::vector<Move> moves = table->moves_in(epoch);
+    ASSERT_EQ(moves.size(), tag == epoch.value ? 1 : 0);
+    for (const Move& move : moves) EXPECT_EQ(move.to.tag, tag);
   }
 }
 
-TEST(Replay, NeverTakesMissingHistoryForUnchanged) {
-  const Bytes log = log_of(Table(1), {Seal{Epoch(1), {{0, {1, 1}}}}});
-  EXPECT_FALSE(Replay(1, log).seek(Epoch(2)));
-  EXPECT_FALSE(Replay(1, {}).seek(Epoch(1)));
+TEST(Ledger, NeverTakesMissingHistoryForUnchanged) {
+  EXPECT_FALSE(recall(log_of(Table(1), {Seal{Epoch(1), {{0, {1, 1}}}}})).find(Epoch(2)));
+  EXPECT_FALSE(recall({}).find(Epoch(1)));
 }
 
-TEST(Replay, GivesNothingForEpochsThatWereWrittenOff) {
+TEST(Ledger, GivesNothingForEpochsThatWereWrittenOff) {
   Table table(1);
   table.write_off(Epoch(10));
-  const Bytes log = log_of(table, {Seal{Epoch(11), {{0, {1, 0}}}}});
-  EXPECT_FALSE(Replay(1, log).seek(Epoch(9)));
-  EXPECT_FALSE(Replay(1, log).seek(Epoch(10)));
-  EXPECT_TRUE(Replay(1, log).seek(Epoch(11)));
+  Ledger ledger = recall(log_of(table, {Seal{Epoch(11), {{0, {1, 0}}}}}));
+  EXPECT_FALSE(ledger.find(Epoch(9)));
+  EXPECT_FALSE(ledger.find(Epoch(10)));
+  EXPECT_TRUE(ledger.find(Epoch(11)));
+}
+
+TEST(Ledger, KeepsTheEpochsBeforeACheckpointAtHand) {
+  Ledger ledger(1, {});
+  ASSERT_TRUE(ledger.apply(encode(Change(Seal{Epoch(1), {{0, {1, 7}}}}))));
+  ASSERT_TRUE(ledger.restore(ledger.snapshot()));
+  ASSERT_TRUE(ledger.find(Epoch(1)));
+  EXPECT_EQ(ledger.find(Epoch(1))->value_in(Epoch(1), 0), (Value{1, 7}));
 }
 
 TEST(Table, ACheckpointKeepsValuesDecidedAhead) {

@@ -1,0 +1,51 @@
+#include "ownership/ledger.h"
+
+#include <algorithm>
+
+#include "base/planted.h"
+#include "consensus/checkpoint.h"
+
+namespace tenure::ownership {
+namespace {
+
+constexpr size_t kEarlierTables = 3;
+
+}  // namespace
+
+const Table* Ledger::find(Epoch epoch) {
+  if (table_.knows(epoch)) return &table_;
+  const auto found =
+      std::ranges::find_if(earlier_, [&](const Table& table) { return table.knows(epoch); });
+  if (found == earlier_.end()) return nullptr;
+  earlier_.splice(earlier_.begin(), earlier_, found);
+  return &*found;
+}
+
+void Ledger::recall(ByteView entries) {
+  if (entries.empty()) return;
+  Table table(table_.values().size());
+  const auto checkpoint = consensus::parse_checkpoint(consensus::pop_entry(entries));
+  if (!checkpoint || !table.restore(checkpoint->state)) return;
+  while (!entries.empty()) {
+    const consensus::Entry entry = consensus::pop_entry(entries);
+    if (entry.kind == consensus::EntryKind::kMembers) continue;
+    if (entry.kind != consensus::EntryKind::kChange || !table.apply(entry.payload)) break;
+  }
+  if (planted(Bug::kGapIsUnchanged) && table.settled() < table_.settled()) {
+    table.apply(Change(Seal{table.settled() + 1}));
+  }
+  keep(std::move(table));
+}
+
+bool Ledger::restore(ByteView state) {
+  keep(std::exchange(table_, Table(table_.values().size())));
+  return table_.restore(state);
+}
+
+void Ledger::keep(Table table) {
+  if (!table.knows(table.settled())) return;
+  if (earlier_.size() == kEarlierTables) earlier_.pop_back();
+  earlier_.push_front(std::move(table));
+}
+
+}  // namespace tenure::ownership
