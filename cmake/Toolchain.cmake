@@ -8,6 +8,9 @@ add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -fno-o
 if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
   # GCC 12 raises these inside std::string, std::optional and std::variant for correct code.
   add_compile_options(-Wno-restrict -Wno-maybe-uninitialized)
+else()
+  # Clang raises the first inside GCC 12's std::stable_sort.
+  add_compile_options(-Wno-deprecated-declarations -Wno-unused-lambda-capture)
 endif()
 
 find_program(CCACHE ccache)

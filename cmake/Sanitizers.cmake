@@ -1,0 +1,11 @@
+set(TENURE_SANITIZE "" CACHE STRING "The value of -fsanitize=, or nothing")
+if(NOT TENURE_SANITIZE)
+  return()
+endif()
+
+# NDEBUG stays: Debian builds gRPC and Abseil with it, and their headers must agree with them.
+set(CMAKE_CXX_FLAGS_RELEASE "-O1 -g1 -DNDEBUG")
+add_compile_options(-fsanitize=${TENURE_SANITIZE} -fno-sanitize-recover=all)
+add_link_options(-fsanitize=${TENURE_SANITIZE})
+# An index that is beyond a vector's size but within its capacity is invisible to ASan.
+add_compile_definitions(_GLIBCXX_ASSERTIONS)
