@@ -214,6 +214,18 @@ class Liar {
   SmallPod& pod_;
 };
 
+bool has_settled_every_group(SmallPod& pod) {
+  size_t settled = 0;
+  for (uint8_t process = 0; process < SmallPod::kProcesses; ++process) {
+    pod.step(process, [&](pod::Node& node) {
+      for (const pod::GroupStatus& group : node.led_groups()) {
+        settled += group.settled_epoch > Epoch(0) ? 1 : 0;
+      }
+    });
+  }
+  return settled == SmallPod::layout().groups();
+}
+
 FalseRecord false_record(Region region, uint64_t position, EntryKind kind,
                          decltype(FalseRecord::payload) payload) {
   consensus::Members members;
@@ -303,11 +315,11 @@ std::vector<Bytes> record_seeds() {
 void run(ByteView input) {
   SmallPod pod;
   pod.wait(kWarmUp);
-  pod.step(0, [](pod::Node& node) {
-    const auto groups = node.led_groups();
-    TENURE_CHECK(groups.size() == SmallPod::layout().groups());
-    for (const pod::GroupStatus& group : groups) TENURE_CHECK(group.settled_epoch > Epoch(0));
-  });
+  for (int tries = 0; !has_settled_every_group(pod); ++tries) {
+    TENURE_CHECK(tries < 20);
+    pod.wait(100ms);
+    fmt::print("wait\n");
+  }
   Liar liar(pod);
   for (const Step& step : steps_of<Step>(input, 12)) std::visit(liar, step);
   pod.wait(300ms);

@@ -1,4 +1,6 @@
 // Scenario files. What follows the first zero byte is an override.
+#include <algorithm>
+
 #include "fuzz/scratch.h"
 #include "fuzz/target.h"
 #include "lab/scenario/scenario.h"
