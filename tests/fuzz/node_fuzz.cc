@@ -15,10 +15,12 @@ using consensus::EntryKind;
 using consensus::Position;
 using memory::Region;
 
-constexpr Duration kWarmUp = 400ms;
+// A script starts on a pod of this age, whose processes were restarted kWarmUp ago.
+constexpr Duration kAge = 2s;
+constexpr Duration kWarmUp = 450ms;
 
 struct Wait {
-  uint8_t ms = 0;
+  uint16_t ms = 0;
   TENURE_FIELDS(ms)
 };
 struct Restart {
@@ -140,7 +142,7 @@ class Liar {
  public:
   explicit Liar(SmallPod& pod) : pod_(pod) {}
 
-  void operator()(const Wait& step) { pod_.wait(step.ms * 1ms); }
+  void operator()(const Wait& step) { pod_.wait(step.ms % 512 * 1ms); }
   void operator()(const Restart& step) { pod_.restart(step.process); }
   void operator()(const Call& step) {
     pod_.step(step.process, [&](pod::Node& node) { make_call(node, step); });
@@ -214,7 +216,7 @@ class Liar {
   SmallPod& pod_;
 };
 
-bool has_settled_every_group(SmallPod& pod) {
+size_t groups_settled(SmallPod& pod) {
   size_t settled = 0;
   for (uint8_t process = 0; process < SmallPod::kProcesses; ++process) {
     pod.step(process, [&](pod::Node& node) {
@@ -223,7 +225,7 @@ bool has_settled_every_group(SmallPod& pod) {
       }
     });
   }
-  return settled == SmallPod::layout().groups();
+  return settled;
 }
 
 FalseRecord false_record(Region region, uint64_t position, EntryKind kind,
@@ -254,19 +256,19 @@ std::vector<Bytes> message_seeds() {
                              1ms,
                              stranger,
                              {{GroupId(1), consensus::make_ballot(3, stranger)}},
-                             WallTime(kWarmUp)};
+                             WallTime(kAge)};
   const pod::Item relayed =
       pod::Relayed{stranger, mate, SmallPod::server_of(0), encode(query(pod::StatusQuestion{}))};
   const pod::Beat beat{mate,
                        9,
                        1,
-                       WallTime(kWarmUp),
-                       WallTime(kWarmUp),
+                       WallTime(kAge),
+                       WallTime(kAge),
                        true,
                        std::vector<uint64_t>(SmallPod::layout().groups_in(CellId(0)).size(), 2)};
   return {
-      script<Step>({ask(pod::ProposeQuestion{Epoch(6), true, {{0, {1, 5}}}}),
-                    ask(pod::ProposeQuestion{Epoch(5), false, {{1, {2, 5}}}})}),
+      script<Step>({ask(pod::ProposeQuestion{Epoch(22), true, {{0, {1, 5}}}}),
+                    ask(pod::ProposeQuestion{Epoch(21), false, {{1, {2, 5}}}})}),
       script<Step>({ask(pod::ReadQuestion{Epoch(2), {0, 1}}), ask(pod::ReadQuestion{{}, {1}}),
                     ask(pod::WatchQuestion{Epoch(1), true, 1})}),
       script<Step>({ask(pod::RecoverQuestion{true}), ask(pod::CensusQuestion{CellId(1)}),
@@ -282,7 +284,7 @@ std::vector<Bytes> answer_seeds() {
   const memory::HostInfo heir{Incarnation(77), {Incarnation(1)}, {}, false, {ServerId(2)}};
   return {
       script<Step>({FalseResponse{0, pod::Values{Epoch(2), {{1, 1}}, {0}}},
-                    Call{1, Kind::kRead, Epoch(2), {0}}, Call{1, Kind::kPropose, Epoch(5), {3}}}),
+                    Call{1, Kind::kRead, Epoch(2), {0}}, Call{1, Kind::kPropose, Epoch(21), {3}}}),
       script<Step>({FalseResponse{0, std::vector{settled}}, Call{1, Kind::kWatch, Epoch(1), {0}}}),
       script<Step>({FalseResponse{0, std::vector{pod::ServerStatus{ServerId(1)}}},
                     Call{1, Kind::kStatus}, Call{1, Kind::kRecover}}),
@@ -313,16 +315,17 @@ std::vector<Bytes> record_seeds() {
 }  // namespace
 
 void run(ByteView input) {
-  SmallPod pod;
+  static const auto kEarlier = [] {
+    auto pod = std::make_unique<SmallPod>();
+    pod->wait(kAge - kWarmUp);
+    return pod;
+  }();
+  SmallPod pod(kEarlier.get());
   pod.wait(kWarmUp);
-  for (int tries = 0; !has_settled_every_group(pod); ++tries) {
-    TENURE_CHECK(tries < 20);
-    pod.wait(100ms);
-    fmt::print("wait\n");
-  }
+  TENURE_CHECK(groups_settled(pod) == SmallPod::layout().groups());
   Liar liar(pod);
   for (const Step& step : steps_of<Step>(input, 12)) std::visit(liar, step);
-  pod.wait(300ms);
+  pod.wait(250ms);
 }
 
 std::vector<Bytes> seeds() {

@@ -73,13 +73,15 @@ ServerId SmallPod::server_of(uint8_t process) {
   return layout().servers_in(CellId(0))[process % kProcesses];
 }
 
-SmallPod::SmallPod() : now_{Instant(1h), layout().shape().genesis} {
+SmallPod::SmallPod(const SmallPod* earlier)
+    : now_(earlier ? earlier->now_ : Now{Instant(1h), layout().shape().genesis}) {
   std::vector<Incarnation> incarnations;
   for (ServerId id; id.value < kServers; ++id) incarnations.push_back(incarnation_of(id));
   for (ServerId id; id.value < kServers; ++id) {
     for (const auto& write : format_memory(layout(), id, incarnations)) {
       store(id).write(write.to, write.data);
     }
+    if (earlier) store(id) = earlier->memories_[id.value].store;
     const auto cell = layout().servers_in(layout().cell_of(id));
     const auto on_reply = [this, id](memory::Sender to, memory::Reply reply) {
       if (to.route == 0) return;

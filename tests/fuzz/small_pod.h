@@ -17,7 +17,8 @@ class SmallPod {
   static constexpr uint32_t kProcesses = 2;
   static constexpr PodId kPod{7};
 
-  SmallPod();
+  // A new pod, or new processes on a copy of another pod's memories.
+  explicit SmallPod(const SmallPod* earlier = nullptr);
   ~SmallPod();
 
   static const pod::Layout& layout();
