@@ -1,0 +1,86 @@
+"""Serves web/ with a status of any size, where a real pod would need a large machine."""
+
+import json
+import threading
+from http.server import SimpleHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
+from urllib.parse import parse_qs, urlparse
+
+WEB = Path(__file__).parents[2] / "web"
+CELL = 8
+
+
+class MadeUpPod(ThreadingHTTPServer):
+    def __init__(self, servers, racks):
+        super().__init__(("127.0.0.1", 0), Handler)
+        self.address = f"127.0.0.1:{self.server_port}"
+        self.servers = range(servers)
+        self.racks = racks
+        self.dead = set()
+        self.trouble = ""
+        threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def cell_of(self, server):
+        return range(server // CELL * CELL, server // CELL * CELL + CELL)
+
+    def status(self):
+        dead = self.dead
+        return {
+            "pod_id": "made-up",
+            "epoch_ms": 200,
+            "shards": 250_000,
+            "replicas": 5,
+            "answered_by": 0,
+            "servers": [self._server(id, dead) for id in self.servers],
+            "groups": [self._group(id, dead) for id in self.servers],
+        }
+
+    def _server(self, id, dead):
+        return {
+            "id": id,
+            "rack": id % self.racks,
+            "cell": id // CELL,
+            "process_up": id not in dead,
+            "memory_up": True,
+            "remote_accessors": [mate for mate in self.cell_of(id) if mate != id],
+            "http": self.address,
+        }
+
+    def _group(self, id, dead):
+        line = [*self.servers[self.cell_of(id).start :], *self.servers]
+        place = next(place for place, server in enumerate(line) if server not in dead)
+        memories = list(self.cell_of(id)[:5])
+        return {
+            "id": id,
+            "cell": id // CELL,
+            "leader": line[place],
+            "ballot": str(place + 1),
+            "memories": memories,
+            "voting": memories,
+            "whole_memories": 5,
+            "settled_epoch": "1000",
+            "settle_us": "20000",
+            "trouble": self.trouble,
+        }
+
+
+class Handler(SimpleHTTPRequestHandler):
+    def __init__(self, *arguments):
+        super().__init__(*arguments, directory=WEB)
+
+    def do_GET(self):
+        url = urlparse(self.path)
+        if not url.path.startswith("/api/"):
+            return super().do_GET()
+        if url.path == "/api/status":
+            answer = self.server.status()
+        else:
+            first, count = (int(parse_qs(url.query)[key][0]) for key in ("from", "count"))
+            primaries = [epoch // 100 for epoch in range(first, first + count)]
+            answer = {"outcomes": ["OUTCOME_DECIDED"] * count, "primaries": primaries}
+        self.send_response(200)
+        self.end_headers()
+        self.wfile.write(json.dumps(answer).encode())
+
+    def log_message(self, *_):
+        pass

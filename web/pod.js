@@ -1,0 +1,56 @@
+// What a status says, in the terms that the page shows.
+
+export const MAX_ACCESSORS = 8;
+
+export function groupBy(items, keyOf) {
+  const groups = new Map();
+  for (const item of items) {
+    const key = keyOf(item);
+    if (!groups.has(key)) groups.set(key, []);
+    groups.get(key).push(item);
+  }
+  return groups;
+}
+
+export const idsOf = (items) => items.map((item) => item.id);
+export const cellsOf = (groups) =>
+  [...new Set(groups.map((group) => group.cell))].sort((a, b) => a - b);
+
+function stateOf(group, replicas) {
+  if (group.leader < 0 || group.voting.length <= replicas / 2) return "refusing";
+  return group.trouble || group.whole_memories < replicas ? "degraded" : "well";
+}
+
+export function interpret(status) {
+  const servers = status.servers.map((server) => ({ ...server, leads: [], rescues: [] }));
+  const groups = status.groups.map((group) => ({
+    ...group,
+    state: stateOf(group, status.replicas),
+    epoch: Number(group.settled_epoch),
+    settleMs: Number(group.settle_us) / 1000,
+  }));
+  for (const group of groups) {
+    const leader = servers[group.leader];
+    if (leader) (leader.cell === group.cell ? leader.leads : leader.rescues).push(group);
+  }
+
+  const settling = groups.filter((group) => group.state !== "refusing");
+  const times = settling.map((group) => group.settleMs).sort((a, b) => a - b);
+  return {
+    id: status.pod_id,
+    answeredBy: status.answered_by,
+    shards: status.shards,
+    epochMs: status.epoch_ms,
+    // The browser's clock, since that of the answering server changes with the server.
+    seenAt: Date.now(),
+    servers,
+    groups,
+    epoch: Math.max(0, ...groups.map((group) => group.epoch)),
+    refusing: groups.length - settling.length,
+    degraded: settling.filter((group) => group.state === "degraded").length,
+    processesDown: servers.filter((server) => !server.process_up).length,
+    memoriesDown: servers.filter((server) => !server.memory_up).length,
+    slowestMs: times.at(-1),
+    medianMs: times[times.length >> 1],
+  };
+}

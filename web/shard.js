@@ -1,0 +1,105 @@
+// One shard's primaries over a window of epochs, which follows the newest or looks back.
+
+import { byId, html, number, show } from "./dom.js";
+
+const WINDOW_EPOCHS = 150;
+
+function tenureOf(primary) {
+  if (primary === undefined) return { text: "unavailable", attributes: { class: "quiet" } };
+  if (primary < 0) return { text: "no primary", attributes: { class: "bad" } };
+  // The golden angle keeps the hues of near servers apart.
+  return { text: `server ${primary}`, hue: (210 + primary * 137.5) % 360 };
+}
+
+export class ShardHistory {
+  #connection;
+  #pod;
+  #shard = 0;
+  // By epoch. A decision never changes, so each is fetched once.
+  #primaries = new Map();
+  // Null while the window follows the newest epoch.
+  #pinnedEnd = null;
+  #fetching = false;
+
+  constructor(connection) {
+    this.#connection = connection;
+    byId("shard").oninput = ({ target }) => {
+      if (target.value === "" || !target.checkValidity()) return;
+      this.#shard = target.valueAsNumber;
+      this.#primaries = new Map();
+      this.update(this.#pod);
+    };
+    byId("older").onclick = () => this.#pin(Math.max(WINDOW_EPOCHS, this.#end - WINDOW_EPOCHS));
+    byId("newer").onclick = () => this.#pin(this.#end + WINDOW_EPOCHS);
+    byId("newest").onclick = () => this.#pin(Infinity);
+  }
+
+  async update(pod) {
+    this.#pod = pod;
+    byId("shard").max = pod.shards - 1;
+    if (this.#fetching) return;
+    this.#fetching = true;
+    // The next status finds another server, and this is tried again.
+    await this.#fetchMissing().catch(() => {});
+    this.#fetching = false;
+    this.#draw();
+  }
+
+  get #group() {
+    return this.#pod.groups[this.#shard % this.#pod.groups.length];
+  }
+
+  get #end() {
+    return this.#pinnedEnd ?? (this.#group.epoch || this.#pod.epoch);
+  }
+
+  get #epochs() {
+    const length = Math.min(WINDOW_EPOCHS, this.#end);
+    return Array.from({ length }, (_, i) => this.#end - length + 1 + i);
+  }
+
+  #pin(end) {
+    this.#pinnedEnd = end < this.#pod.epoch ? end : null;
+    this.update(this.#pod);
+  }
+
+  async #fetchMissing() {
+    const primaries = this.#primaries;
+    const epochs = this.#epochs;
+    for (const epoch of primaries.keys()) {
+      if (epoch < epochs[0] || epoch > epochs.at(-1)) primaries.delete(epoch);
+    }
+    const missing = epochs.filter((epoch) => !primaries.has(epoch));
+    if (missing.length === 0 || this.#group.state === "refusing") return;
+    const query = `shard=${this.#shard}&from=${missing[0]}&count=${missing.at(-1) - missing[0] + 1}`;
+    const answers = await this.#connection.get(`/api/history?${query}`);
+    answers.outcomes.forEach((outcome, i) => {
+      if (outcome === "OUTCOME_DECIDED") primaries.set(missing[0] + i, answers.primaries[i]);
+    });
+  }
+
+  #draw() {
+    const epochs = this.#epochs;
+    const runs = [];
+    for (const epoch of epochs) {
+      const primary = this.#primaries.get(epoch);
+      if (runs.length > 0 && runs.at(-1).primary === primary) runs.at(-1).to = epoch;
+      else runs.push({ primary, from: epoch, to: epoch });
+    }
+    show(byId("tenures"), ...runs.map(barOf));
+    const ends = epochs.length > 0 ? [epochs[0], epochs.at(-1)] : [];
+    show(byId("shard-axis"), ...ends.map((epoch) => html("span", {}, `epoch ${number(epoch)}`)));
+    const { id, memories } = this.#group;
+    show(byId("shard-now"), `in group ${id}, on memories ${memories.join(", ")}`);
+    byId("older").disabled = !(epochs[0] > 1);
+    byId("newer").disabled = byId("newest").disabled = this.#pinnedEnd === null;
+  }
+}
+
+function barOf({ primary, from, to }) {
+  const { text, hue = 0, attributes } = tenureOf(primary);
+  const epochs = to - from + 1;
+  const style = `flex: ${epochs} 1 0; --hue: ${hue}`;
+  const title = `Epochs ${number(from)} to ${number(to)}: ${text}`;
+  return html("li", { ...attributes, style, title }, epochs >= WINDOW_EPOCHS / 12 ? text : "");
+}
