@@ -19,17 +19,32 @@ export class Chart {
   update(pod, events) {
     const { seenAt, slowestMs, medianMs, refusing, epochMs } = pod;
     const isRecent = ({ at }) => seenAt - at <= SPAN_MS;
-    this.#samples = [...this.#samples.filter(isRecent), { at: seenAt, slowestMs, medianMs, refusing }];
+    this.#samples = [
+      ...this.#samples.filter(isRecent),
+      { at: seenAt, slowestMs, medianMs, refusing },
+    ];
 
     const x = (at) => PLOT.right - ((seenAt - at) / SPAN_MS) * (PLOT.right - PLOT.left);
     const y = (ms) =>
       PLOT.bottom - Math.min(ms / (epochMs * HEADROOM), 1) * (PLOT.bottom - PLOT.top);
-    const marks = events.filter(isRecent).map(({ at, tone }) =>
-      svg("rect", { class: `mark ${tone}`, x: x(at) - 1.5, y: MARK_ROWS[tone], width: 3, height: 11 }));
+    const marks = events
+      .filter(isRecent)
+      .map(({ at, tone }) =>
+        svg("rect", {
+          class: `mark ${tone}`,
+          x: x(at) - 1.5,
+          y: MARK_ROWS[tone],
+          width: 3,
+          height: 11,
+        }),
+      );
     byId("chart").replaceChildren(
-      ...this.#refusals(x), ...axes(epochMs, (ago) => x(seenAt - ago), y),
-      ...this.#lines("median", "medianMs", x, y), ...this.#lines("slowest", "slowestMs", x, y),
-      ...marks);
+      ...this.#refusals(x),
+      ...axes(epochMs, (ago) => x(seenAt - ago), y),
+      ...this.#lines("median", "medianMs", x, y),
+      ...this.#lines("slowest", "slowestMs", x, y),
+      ...marks,
+    );
   }
 
   #lines(name, key, x, y) {
@@ -51,8 +66,11 @@ export class Chart {
       if (!refusing) return [];
       const width = x(this.#samples[i + 1]?.at ?? at) - x(at) + 1;
       const height = PLOT.bottom - PLOT.top;
-      return svg("rect", { class: "refusing", x: x(at), y: PLOT.top, width, height },
-                 svg("title", {}, `${refusing} refusing`));
+      return svg(
+        "rect",
+        { class: "refusing", x: x(at), y: PLOT.top, width, height },
+        svg("title", {}, `${refusing} refusing`),
+      );
     });
   }
 }
@@ -67,9 +85,11 @@ function axes(epochMs, xAgo, y) {
     ];
   });
   const times = [60, 45, 30, 15, 0].map((s) =>
-    label(xAgo(s * 1000), 185, s ? "middle" : "end", s ? `−${s} s` : "now"));
+    label(xAgo(s * 1000), 185, s ? "middle" : "end", s ? `−${s} s` : "now"),
+  );
   return [
-    ...levels, ...times,
+    ...levels,
+    ...times,
     label(PLOT.left - 6, MARK_ROWS.bad + 11, "end", "faults"),
     label(PLOT.left - 6, MARK_ROWS.leads + 10, "end", "leaders"),
   ];

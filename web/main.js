@@ -9,7 +9,7 @@ import { ShardHistory } from "./shard.js";
 import { showSummary, showVerdict } from "./summary.js";
 import { Timeline } from "./timeline.js";
 
-const LEAST_PERIOD_MS = 200;
+const LEAST_PERIOD_MS = 100;
 const RETRY_MS = 500;
 
 const token = new URLSearchParams(location.hash.slice(1)).get("token") ?? "";
@@ -45,7 +45,7 @@ function drawFailure(error, lastPod) {
 const periodMsOf = (pod) => Math.max(LEAST_PERIOD_MS, pod.groups.length);
 
 async function follow() {
-  for (let pod; document.body.dataset.state !== "locked"; ) {
+  for (let pod; document.body.dataset.state !== "locked";) {
     const status = await connection.status().catch((error) => drawFailure(error, pod));
     if (status) draw((pod = interpret(status)));
     await new Promise((resolve) => setTimeout(resolve, status ? periodMsOf(pod) : RETRY_MS));

@@ -13,8 +13,8 @@ export function groupBy(items, keyOf) {
 }
 
 export const idsOf = (items) => items.map((item) => item.id);
-export const cellsOf = (groups) =>
-  [...new Set(groups.map((group) => group.cell))].sort((a, b) => a - b);
+export const distinct = (ids) => [...new Set(ids)].sort((a, b) => a - b);
+export const cellsOf = (groups) => distinct(groups.map((group) => group.cell));
 
 function stateOf(group, replicas) {
   if (group.leader < 0 || group.voting.length <= replicas / 2) return "refusing";

@@ -7,7 +7,7 @@ const MOST_SERVERS_WITH_WORDS = 96;
 const MOST_COLUMNS = 56;
 
 function processOf(server) {
-  if (!server.process_up) return ["down", "down"];
+  if (!server.process_up) return ["down", "process down"];
   const rescued = cellsOf(server.rescues);
   if (rescued.length === 1) return ["rescues", `rescues cell ${rescued[0]}`];
   if (rescued.length > 1) return ["rescues", `rescues ${rescued.length} cells`];
@@ -16,7 +16,7 @@ function processOf(server) {
 }
 
 function memoryOf(server) {
-  if (!server.memory_up) return ["down", "down"];
+  if (!server.memory_up) return ["down", "memory down"];
   const places = `${server.remote_accessors.length}/${MAX_ACCESSORS}`;
   return [server.disk_failing ? "failing" : "up", places];
 }
@@ -100,8 +100,13 @@ export class Racks {
   }
 
   #tile(id) {
-    const tile = html("button", { id: `server-${id}`, class: "server" },
-                      html("b", {}, id), html("span"), html("span"));
+    const tile = html(
+      "button",
+      { id: `server-${id}`, class: "server" },
+      html("b", {}, id),
+      html("span"),
+      html("span"),
+    );
     const pointAt = (server) => () => {
       this.#pointedAt = server;
       this.#showCaption();

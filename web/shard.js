@@ -7,8 +7,8 @@ const WINDOW_EPOCHS = 150;
 function tenureOf(primary) {
   if (primary === undefined) return { text: "unavailable", attributes: { class: "quiet" } };
   if (primary < 0) return { text: "no primary", attributes: { class: "bad" } };
-  // The golden angle keeps the hues of near servers apart.
-  return { text: `server ${primary}`, hue: (210 + primary * 137.5) % 360 };
+  // The golden ratio keeps the hues of near servers apart. Red is kept for trouble.
+  return { text: `server ${primary}`, hue: 50 + 250 * ((0.66 + primary * 0.618) % 1) };
 }
 
 export class ShardHistory {

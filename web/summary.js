@@ -33,15 +33,35 @@ function figuresOf(pod) {
   const accessors = Math.max(...pod.servers.map((server) => server.remote_accessors.length));
   const groupsTone = pod.refusing ? "bad" : pod.degraded && "warn";
   return [
-    figure("epoch", "Settled epoch", pod.epoch || "–", `${number(pod.shards)} shards`),
-    figure("processes", "Processes up", servers - pod.processesDown, ofServers,
-           pod.processesDown && "bad"),
-    figure("memories", "Memories up", servers - pod.memoriesDown, ofServers,
-           pod.memoriesDown && "bad"),
-    figure("groups", "Groups settling", pod.groups.length - pod.refusing,
-           `of ${number(pod.groups.length)}`, groupsTone),
-    figure("settle", "Slowest settle", pod.slowestMs?.toFixed(1) ?? "–", `of ${pod.epochMs} ms`,
-           pod.slowestMs > pod.epochMs && "bad"),
+    figure("epoch", "Settled epoch", pod.epoch || "–", `for ${number(pod.shards)} shards`),
+    figure(
+      "processes",
+      "Processes up",
+      servers - pod.processesDown,
+      ofServers,
+      pod.processesDown && "bad",
+    ),
+    figure(
+      "memories",
+      "Memories up",
+      servers - pod.memoriesDown,
+      ofServers,
+      pod.memoriesDown && "bad",
+    ),
+    figure(
+      "groups",
+      "Groups settling",
+      pod.groups.length - pod.refusing,
+      `of ${number(pod.groups.length)}`,
+      groupsTone,
+    ),
+    figure(
+      "settle",
+      "Slowest settle",
+      pod.slowestMs?.toFixed(1) ?? "–",
+      `of ${pod.epochMs} ms`,
+      pod.slowestMs > pod.epochMs && "bad",
+    ),
     figure("accessors", "Most accessors", accessors, `of ${MAX_ACCESSORS}`),
   ];
 }
@@ -51,10 +71,14 @@ function troublesOf(pod) {
   return ["refusing", "degraded"].flatMap((state) => {
     const groups = pod.groups.filter((group) => group.state === state);
     return [...groupBy(groups, (group) => group.trouble)].map(([why, same]) =>
-      html("li", { class: state === "refusing" ? "bad" : "warn" },
-           html("b", {}, `${named(idsOf(same), "Group")} ${state}`),
-           `: ${why || "a memory is not whole"}.`,
-           same[0].needs_recovery ? " It waits for an operator: run tenure recover." : ""));
+      html(
+        "li",
+        { class: state === "refusing" ? "bad" : "warn" },
+        html("b", {}, `${named(idsOf(same), "Group")} ${state}`),
+        `: ${why || "a memory is not whole"}.`,
+        same[0].needs_recovery ? " It waits for an operator: run tenure recover." : "",
+      ),
+    );
   });
 }
 

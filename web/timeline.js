@@ -1,9 +1,10 @@
 // Takeovers and faults, found by comparing each status with what was known before.
 
 import { byId, count, html, named, number, show } from "./dom.js";
-import { cellsOf, groupBy, idsOf } from "./pod.js";
+import { cellsOf, distinct, groupBy, idsOf } from "./pod.js";
 
 const MOST_EVENTS = 300;
+const MOST_LEADERS_APART = 8;
 
 function faultsBetween(before, pod) {
   const halves = [
@@ -17,7 +18,7 @@ function faultsBetween(before, pod) {
       return {
         tone: up ? "good" : "bad",
         title: `${count(changed.length, one, many)} ${up ? "back" : "down"}`,
-        detail: `on ${named(idsOf(changed), "server", "servers", 4)}`,
+        detail: `on ${named(idsOf(changed), "server", "servers", 3)}`,
       };
     }),
   );
@@ -48,25 +49,41 @@ export class Timeline {
       if (old) taken.push({ ...group, former: old.leader });
       this.#led.set(group.id, group);
     }
-    const rescued = (group) => pod.servers[group.leader].cell !== group.cell;
-    const batches = groupBy(taken, (group) => `${group.leader} ${rescued(group)}`);
-    return [...batches.values()].map((groups) => {
-      const [first] = groups;
-      const formers = [...new Set(groups.map((group) => group.former))].sort((a, b) => a - b);
-      return {
-        tone: rescued(first) ? "rescues" : "leads",
-        title: `Server ${first.leader} ${rescued(first) ? "rescued" : "took over"}`,
-        detail:
-          `${count(groups.length, "group")} of ${named(cellsOf(groups), "cell")} ` +
-          `from ${named(formers, "server")}`,
-      };
-    });
+    const isHome = (group) => pod.servers[group.leader].cell === group.cell;
+    return [
+      ...eventsOf(
+        taken.filter((group) => !isHome(group)),
+        "rescues",
+        "rescued",
+      ),
+      ...eventsOf(taken.filter(isHome), "leads", "took over"),
+    ];
   }
+}
+
+// One for each new leader, unless that would flood the list.
+function eventsOf(taken, tone, verb) {
+  const byLeader = [...groupBy(taken, (group) => group.leader).values()];
+  return (byLeader.length > MOST_LEADERS_APART ? [taken] : byLeader).map((groups) => {
+    const leaders = distinct(groups.map((group) => group.leader));
+    const formers = distinct(groups.map((group) => group.former));
+    const who = leaders.length > 1 ? `${leaders.length} servers` : `Server ${leaders[0]}`;
+    const from = leaders.length > 1 ? "" : ` from ${named(formers, "server")}`;
+    return {
+      tone,
+      title: `${who} ${verb}`,
+      detail: `${count(groups.length, "group")} of ${named(cellsOf(groups), "cell")}${from}`,
+    };
+  });
 }
 
 function lineOf({ tone, title, detail, at, epoch }) {
   const time = new Date(at).toLocaleTimeString("en-GB");
-  return html("li", { class: tone },
-              html("time", { title: `Seen in epoch ${number(epoch)}` }, time),
-              html("b", {}, title), ` ${detail}`);
+  return html(
+    "li",
+    { class: tone },
+    html("time", { title: `Seen in epoch ${number(epoch)}` }, time),
+    html("b", {}, title),
+    ` ${detail}`,
+  );
 }
