@@ -1,14 +1,11 @@
 // How long a memory host takes to acknowledge a write, and to start.
 #include <benchmark/benchmark.h>
-#include <sys/mman.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <condition_variable>
 #include <thread>
 
 #include "base/check.h"
-#include "fabric/disk/file.h"
 #include "fabric/disk/file_store.h"
 #include "memory/host.h"
 
@@ -115,17 +112,6 @@ class Memory {
   Host host_;
 };
 
-// Keeps the file system writing back, as the other hosts of a machine do.
-std::jthread write_back(const fs::path& path) {
-  return std::jthread([path](const std::stop_token& stop) {
-    const File file = File::open(path, O_RDWR | O_CREAT).value();
-    while (!stop.stop_requested()) {
-      std::this_thread::sleep_for(50ms);
-      TENURE_CHECK(file.sync_data());
-    }
-  });
-}
-
 // Two writes, from the request's arrival to its reply. Arguments: record bytes, and microseconds
 // from one commit to the next.
 void commit(benchmark::State& state, Durability durability) {
@@ -173,65 +159,6 @@ void start(benchmark::State& state) {
   }
 }
 BENCHMARK(start)->Arg(1)->Arg(2000)->Iterations(10)->UseManualTime();
-
-// Alternatives: only the two writes, with no host and no checksum around them.
-void direct(benchmark::State& state, bool mapped) {
-  const Scratch scratch;
-  const uint64_t bytes = state.range(0);
-  const uint64_t size = (state.max_iterations + 2) * bytes;
-  const File file = File::open(scratch.site.dir / "file", O_RDWR | O_CREAT).value();
-  TENURE_CHECK(fallocate(file.descriptor(), 0, 0, size) == 0);
-  const Mapping mapping = Mapping::map(size, &file).value();
-  const std::jthread kernel = write_back(file.path());
-  const Bytes record(bytes, 'r');
-  Latencies latencies(state);
-  uint64_t position = 0;
-  for (auto _ : state) {
-    latencies.time(1us * state.range(1), [&] {
-      for (const uint64_t offset : {(2 + position) * bytes, position % 2 * bytes}) {
-        if (mapped) {
-          record.copy(mapping.bytes().data() + offset, bytes);
-        } else {
-          TENURE_CHECK(pwrite(file.descriptor(), record.data(), bytes, offset) > 0);
-        }
-      }
-    });
-    ++position;
-  }
-}
-BENCHMARK_CAPTURE(direct, pwrite, false)->Args({128, 10})->Iterations(500'000)->UseManualTime();
-BENCHMARK_CAPTURE(direct, mmap, true)->Args({128, 10})->Iterations(500'000)->UseManualTime();
-BENCHMARK_CAPTURE(direct, pwrite, false)->Args({25'000, 999})->Iterations(5'000)->UseManualTime();
-BENCHMARK_CAPTURE(direct, mmap, true)->Args({25'000, 999})->Iterations(5'000)->UseManualTime();
-
-// Alternatives for one batch that touches five groups: 1 or 2 syncs of a journal, or 6, of five
-// logs and a file of buffers.
-void syncs(benchmark::State& state) {
-  const Scratch scratch;
-  std::vector<File> files;
-  for (int i = 0; i < 6; ++i) {
-    files.push_back(File::open(scratch.site.dir / std::to_string(i), O_RDWR | O_CREAT).value());
-  }
-  const Bytes record(5'000, 'r');
-  const Bytes batch(10 * record.size(), 'r');
-  Latencies latencies(state);
-  uint64_t position = 0;
-  for (auto _ : state) {
-    latencies.time(40ms, [&] {
-      if (state.range(0) == 6) {
-        TENURE_CHECK(files[5].write(0, ByteView(batch).substr(5 * record.size())));
-        for (int i = 0; i < 5; ++i) TENURE_CHECK(files[i].write(position * record.size(), record));
-        for (const File& file : files) TENURE_CHECK(file.sync_data());
-        return;
-      }
-      TENURE_CHECK(files[0].write(512 + position * batch.size(), batch));
-      if (state.range(0) == 2) TENURE_CHECK(files[0].sync_data());
-      TENURE_CHECK(files[0].write(0, Bytes(512, 'l')) && files[0].sync_data());
-    });
-    ++position;
-  }
-}
-BENCHMARK(syncs)->Arg(1)->Arg(2)->Arg(6)->Iterations(100)->Threads(1)->Threads(48)->UseManualTime();
 
 }  // namespace
 }  // namespace tenure::disk
