@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "client/allowance.h"
 #include "client/calls.h"
 #include "client/loop.h"
 #include "client/second_opinion.h"
@@ -44,6 +45,7 @@ class Session {
   Routes routes_;
   Calls calls_;
   Calls second_opinions_;
+  Allowance allowance_;
   std::vector<std::shared_ptr<Subscription>> subscriptions_;
   Instant promoted_at_ = kLongAgo;
 };
@@ -79,7 +81,8 @@ void Session::seek_second_opinion(Method<Request, v1::Answers> method, const Req
     return done(tl::unexpected(grpc::Status(grpc::INTERNAL, "the answers do not fit the request")));
   }
   std::vector<int> places = unavailable(first);
-  if (places.empty() || options_.second_opinion == 0s || servers_.size() < 2) {
+  if (places.empty() || options_.second_opinion == 0s || servers_.size() < 2 ||
+      !allowance_.take(now())) {
     return done(std::move(first));
   }
   auto part = std::make_shared<const Request>(narrow(request, places));
@@ -88,6 +91,7 @@ void Session::seek_second_opinion(Method<Request, v1::Answers> method, const Req
                               done = std::move(done)](Reply<v1::Answers> second) mutable {
     --in_flight_;
     const size_t merged = second ? merge(first, *second, places) : 0;
+    if (merged > 0) allowance_.reward();
     if (merged * 2 > static_cast<size_t>(first.outcomes_size())) promote_spare();
     done(std::move(first));
   };
