@@ -11,3 +11,5 @@
 | With a majority of votes but the log since the last checkpoint damaged on all of them, a group took new ballots for ever and `tenure recover` refused to help | Simulator: rot on one memory and a wipe of another | The group says so, rests between tries, and can be recovered |
 | Two processes kept a withdrawn claim fresh for each other in their summaries. If its ballot was above the real leader's, every call for the group went to the wrong process, for ever | Simulator: a group sealed on time, and no watcher heard of it | A claim travels with its age |
 | Once one epoch was late under load, all were late for ever: each question about any epoch but the last replayed a whole segment, and watches queued behind them | `stale-and-torn` without its faults; `majority-dies` on a busy machine | Tables keep an undo list, three earlier ones stay at hand, and one read of a segment answers all who wait for it |
+| A memory that lagged, and needed old entries that only a dead member still had, never caught up. If the majority needed it, the group stopped | Simulator: rot on one memory and the death of another | It skips to the checkpoint and keeps an explicit gap; in a takeover, only after leaving memories out has not helped |
+| A memory chosen by a recovery, but down until it was over, was taken for damaged because it held no record | Simulator: a group refused with a majority up | After a recovery, a member that has kept its incarnation votes |

@@ -76,6 +76,11 @@ class Fetch : public std::enable_shared_from_this<Fetch> {
 
 }  // namespace
 
+bool Fetched::is_out_of_reach(const Environment& environment) const {
+  return std::ranges::all_of(
+      silent, [&](ServerId memory) { return environment.contact(memory) == Contact::kSilent; });
+}
+
 void fetch(Environment& environment, const LogId& log, FetchRequest request, Lifetime::Watch asker,
            std::function<void(Fetched)> done) {
   // A read must be long enough to say how long its first entry is.

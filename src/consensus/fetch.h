@@ -18,6 +18,9 @@ struct Fetched {
   Bytes entries;  // Whole and sound, from the start of the range.
   // If it fell short: the sources that did not answer, and so may have the rest.
   std::vector<ServerId> silent;
+
+  // Whether asking again is pointless until some memory comes back.
+  bool is_out_of_reach(const Environment& environment) const;
 };
 
 // Reads decided entries. Where one source has a gap or damage, it reads on from the next. It needs

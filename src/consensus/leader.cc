@@ -48,7 +48,7 @@ void Leader::flush() {
   if (confirmed_round_ == round_) round_ = std::max(round_, wanted_round_);
   for (const Seat& seat : seats_) {
     if (!seat.replica) continue;
-    seat.replica->feed(log_, leading());
+    seat.replica->feed(log_, leading() || mandate_.last_resort);
     if (confirmed_round_ < round_) seat.replica->confirm(round_);
     if (leading()) seat.scrub->advance(log_, archive_);
   }

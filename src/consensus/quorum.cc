@@ -16,19 +16,21 @@ const Finding* finding_of(Findings findings, ServerId memory) {
   return found == findings.end() ? nullptr : *found;
 }
 
-Standing standing_of(Findings findings, const Member& member) {
+Standing standing_of(Findings findings, const Record& record, const Member& member) {
   const Finding* finding = finding_of(findings, member.memory);
   if (!finding) return Standing::kSilent;
   if (planted(Bug::kIgnoreIncarnation)) return Standing::kVotes;
-  // No member is ever without a record, so one that has none is damaged.
-  if (!finding->newest || !finding->descends_from(member.incarnation)) return Standing::kLost;
-  return finding->info.incarnation == member.incarnation ? Standing::kVotes : Standing::kHeir;
+  const bool itself = finding->info.incarnation == member.incarnation;
+  // Only an operator's recovery makes a member of a memory without a record. Any other is damaged.
+  const bool damaged = !finding->newest && !(itself && !record.forks.empty());
+  if (damaged || !finding->descends_from(member.incarnation)) return Standing::kLost;
+  return itself ? Standing::kVotes : Standing::kHeir;
 }
 
 // The best that the record's members come to, if each silent one turns out as given.
 Verdict::Kind count(Findings findings, const Record& record, Standing silent) {
   const auto standing = [&](const Member& member) {
-    const Standing found = standing_of(findings, member);
+    const Standing found = standing_of(findings, record, member);
     return found == Standing::kSilent ? silent : found;
   };
   const auto votes = [&](const Member& member) { return standing(member) == Standing::kVotes; };
@@ -62,8 +64,8 @@ std::string_view describe(memory::Origin origin) {
   }
 }
 
-std::string_view describe(Findings findings, const Member& member) {
-  switch (standing_of(findings, member)) {
+std::string_view describe(Findings findings, const Record& record, const Member& member) {
+  switch (standing_of(findings, record, member)) {
     case Standing::kVotes:
       return "votes";
     case Standing::kHeir:
@@ -93,7 +95,7 @@ std::vector<ServerId> memories_of(const Record& record) {
 std::vector<ServerId> voters_of(const Record& record, Findings findings) {
   std::vector<ServerId> voters;
   for (const Member& member : record.after) {
-    if (standing_of(findings, member) == Standing::kVotes) voters.push_back(member.memory);
+    if (standing_of(findings, record, member) == Standing::kVotes) voters.push_back(member.memory);
   }
   return voters;
 }
@@ -126,7 +128,8 @@ std::string explain(const Settings& settings, Findings findings) {
     std::copy_if(record.before.begin(), record.before.end(), std::back_inserter(members),
                  [&](const Member& old) { return !std::ranges::count(record.after, old); });
     for (const Member& member : members) {
-      parts.push_back(fmt::format("memory {} {}", member.memory, describe(findings, member)));
+      parts.push_back(
+          fmt::format("memory {} {}", member.memory, describe(findings, record, member)));
     }
   } else {
     parts.push_back(fmt::format("{} of the cell's {} memories answer, and none holds the group",

@@ -65,13 +65,13 @@ void Replica::fetch_missing(const Log& log, bool may_skip) {
   const Range missing{*log_end_, log.tail_start};
   const FetchRequest request{missing, log.sources(environment_.settings(), missing.from),
                              kChunkBytes};
-  fetch(environment_, log.id, request, lifetime_.watch(), [=, this, &log](Fetched fetched) {
+  fetch(environment_, log.id, request, lifetime_.watch(), [=, this](Fetched fetched) {
     fetching_ = false;
     if (!fetched.entries.empty()) {
       fetch_after_ = kLongAgo;
       log_end_ = missing.from + fetched.entries.size();
       write_log(missing.from, std::move(fetched.entries));
-    } else if (may_skip && log.is_lost(fetched)) {
+    } else if (may_skip && fetched.is_out_of_reach(environment_)) {
       widen_gap(missing);
       log_end_ = missing.to;
     } else {

@@ -27,8 +27,8 @@ class Replica {
   // It lags, and the last search for the entries that it needs found none.
   bool starved() const { return fetch_after_ != kLongAgo; }
 
-  // Writes what the memory lacks, up to the newest record. With `may_skip`, entries that every
-  // member has lost become part of its gap, instead of holding it back for ever.
+  // Writes what the memory lacks, up to the newest record. With `may_skip`, entries that no
+  // memory in reach has become part of its gap, instead of holding it back for ever.
   void feed(const Log& log, bool may_skip);
   void confirm(uint64_t round);
 

@@ -11,6 +11,8 @@ struct Mandate {
   // Left out of the takeover's quorum, because what they hold could not be finished last time.
   std::vector<ServerId> shunned;
   bool recovery = false;
+  // Shunning has not helped, so old entries that no memory in reach has may be passed over.
+  bool last_resort = false;
 };
 
 // Looks at a group's memories without taking any permission, so that a process which could not lead

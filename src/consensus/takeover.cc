@@ -72,9 +72,7 @@ void Leader::load(Fetched fetched) {
   if (mandate_.recovery) return fork();
   if (!complete) {
     end("no memory that answers has the log since the last checkpoint");
-    ending_->log_missing = std::ranges::all_of(fetched.silent, [&](ServerId memory) {
-      return environment_.contact(memory) == Contact::kSilent;
-    });
+    ending_->log_missing = fetched.is_out_of_reach(environment_);
     ending_->log_lost = lost;
     return;
   }

@@ -47,7 +47,6 @@ void Office::stand(bool standing) {
   if (standing == std::exchange(standing_, standing)) return;
   survey_.reset();
   refusal_.reset();
-  dead_end_.reset();
   trouble_.clear();
   // A refusal that passes in a moment is not worth a word.
   complain_at_ = now() + context_.tuning.timeout;
@@ -82,13 +81,19 @@ Instant Office::advance() {
 void Office::campaign() {
   if (!survey_ && now() < survey_after_) return;
   if (!survey_) survey_ = std::make_unique<consensus::Survey>(*this, shunned_);
+  for (const consensus::Finding* finding : survey_->findings()) {
+    if (dead_end_ && finding->newest && finding->newest->ballot > dead_end_->ballot)
+      dead_end_.reset();
+  }
   const bool resting = shunned_.empty() && is_at_dead_end();
   if (auto mandate = resting ? std::nullopt : survey_->mandate(highest_)) {
+    mandate->last_resort = has_shunned_;
     term_ = std::make_unique<Term>(*this, std::move(*mandate));
     survey_.reset();
     refusal_.reset();
   } else if (survey_->finished() && !shunned_.empty()) {
     shunned_.clear();
+    has_shunned_ = true;
     survey_.reset();
   } else if (survey_->finished()) {
     refusal_ = std::move(survey_);
@@ -109,6 +114,7 @@ void Office::serve() {
   leader.advance();
   if (leader.leading()) {
     shunned_.clear();
+    has_shunned_ = false;
     dead_end_.reset();
     due_ = term_->desk.advance();
     if (const auto recoverer = std::exchange(term_->recoverer, std::nullopt)) {
@@ -121,11 +127,12 @@ void Office::serve() {
 
   if (const auto ending = leader.ending()) {
     highest_ = std::max(highest_, ending->highest);
+    has_shunned_ |= !shunned_.empty();
     shunned_ = ending->shun;
     if (ending->log_missing) {
       // Leaving memories out, to adopt an older record, is tried once.
       if (is_at_dead_end()) shunned_.clear();
-      dead_end_ = {reach(), ending->log_lost};
+      dead_end_ = {leader.ballot(), reach(), ending->log_lost};
     }
     trouble_ = ending->reason;
     resign(ending->reason);

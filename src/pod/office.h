@@ -40,6 +40,7 @@ class Office : public consensus::Environment {
 
   // A takeover found the log missing from all these memories, and another would find the same.
   struct DeadEnd {
+    Ballot ballot;  // A record under a higher one shows that another process has found a way.
     std::vector<Incarnation> reach;
     bool log_lost;
   };
@@ -72,6 +73,7 @@ class Office : public consensus::Environment {
   Instant survey_after_ = kLongAgo;
   Ballot highest_;
   std::vector<ServerId> shunned_;
+  bool has_shunned_ = false;  // Since it last led.
   std::optional<DeadEnd> dead_end_;
   std::unique_ptr<consensus::Survey> survey_;
   std::unique_ptr<consensus::Survey> refusal_;  // The last survey, if it allowed no takeover.
