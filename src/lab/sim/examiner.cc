@@ -114,7 +114,8 @@ Examiner::Complaint Examiner::complain_of_memories(GroupId group,
   for (const ServerId id : status.memories) {
     const Memory& memory = pod_.memory(id);
     if (!memory.running()) {
-      if (has_spare && tuning.replace_after < 1min) return fmt::format("keeps dead memory {}", id);
+      if (intact && has_spare && tuning.replace_after < 1min)
+        return fmt::format("keeps dead memory {}", id);
     } else if (!chronicle.has_vote(id)) {
       return fmt::format("gives memory {} no vote", id);
     } else if (intact && !std::ranges::count(status.whole, id)) {

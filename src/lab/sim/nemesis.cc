@@ -80,7 +80,9 @@ void Nemesis::strike(Fault fault, Aim aim) {
   Memory& memory = pod_.memory(aim.memory);
   switch (fault) {
     case Fault::kKillProcess:
-      return kill_process(aim.process);
+      if (dice_.chance(0.6)) return kill_process(aim.process);
+      for (const ServerId id : with_company(aim.process)) kill_process(id);
+      return;
     case Fault::kPauseProcess:
       return pause_process(aim.process);
     case Fault::kHoldWrites:

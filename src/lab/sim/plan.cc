@@ -76,7 +76,7 @@ Weather draw_weather(Dice& dice) {
   weather.permission_delay = dice.across(2us, 1000us);
   weather.step_delay = dice.across(20us, 500us);
   if (dice.chance(0.5)) weather.piece_delay = dice.across(1us, 50us);
-  weather.piece_bytes = dice.among({16U, 40U, 128U});
+  weather.piece_bytes = dice.among({16U, 56U, 56U, 104U, 104U});
   if (dice.chance(0.3)) weather.loss = dice.among({0.003, 0.02, 0.1});
   if (dice.chance(0.3)) weather.repeats = dice.among({0.01, 0.1});
   if (dice.chance(0.4)) weather.stragglers = dice.among({0.003, 0.02, 0.1});
@@ -134,6 +134,13 @@ Plan draw_plan(uint64_t seed, std::optional<uint32_t> servers) {
   plan.sync_writes = dice.chance(0.5);
   plan.weather = draw_weather(dice);
   plan.storm = draw_storm(dice, plan);
+  // After a recovery, 68 epochs must pass with nothing to see. Where one is likely, keep them
+  // short.
+  const auto cuts_power = [](Fault fault) {
+    return fault == Fault::kPowerCut || fault == Fault::kBlackout;
+  };
+  if (std::ranges::any_of(plan.storm.faults, cuts_power) && !plan.sync_writes)
+    plan.shape.epoch = 5ms;
   plan.load = {.calls_per_epoch = dice.between(1, 6),
                .at_once_share = dice.among({0.0, 0.3, 0.9}),
                .watchers = dice.between(0, 2)};

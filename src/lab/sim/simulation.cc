@@ -61,7 +61,8 @@ void Simulation::weather_storm() {
   nemesis_.begin_storm();
   stage.scheduler.run_for(stage.plan.storm.length);
   nemesis_.end_storm();
-  stage.scheduler.run_for(stage.plan.tuning.timeout);
+  // Timing is not stable until the last straggler is in.
+  stage.scheduler.run_for(std::max(stage.plan.tuning.timeout, pod.wire.clear_at() - stage.now()));
 }
 
 void Simulation::examine() {

@@ -30,9 +30,14 @@ class Wire {
   template <typename Deliver>
   void carry(Traffic traffic, ServerId from, ServerId to, Deliver deliver) {
     const Fate fate = decide(traffic, from, to);
+    clear_at_ =
+        std::max({clear_at_, fate.arrives.value_or(clear_at_), fate.again.value_or(clear_at_)});
     if (fate.again) stage_.scheduler.at(*fate.again, deliver);
     if (fate.arrives) stage_.scheduler.at(*fate.arrives, std::move(deliver));
   }
+
+  // When the last of what is on its way will arrive.
+  Instant clear_at() const { return clear_at_; }
 
   void set_stormy(bool stormy) { stormy_ = stormy; }
   CutId cut(Cut cut) { return cuts_.insert(cuts_.end(), std::move(cut)); }
@@ -51,6 +56,7 @@ class Wire {
 
   Stage& stage_;
   bool stormy_ = false;
+  Instant clear_at_{};
   std::list<Cut> cuts_;
   std::vector<Duration> lateness_;
   // For each kind of traffic between two servers, the last arrival that the next must follow.
