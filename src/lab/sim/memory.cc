@@ -119,11 +119,13 @@ void Memory::damage(Region region) {
   if (spaces.empty()) return;
   const memory::Space space = stage_.dice.among(spaces);
   const uint64_t size = disk_.store.size(space, region);
-  if (size == 0) return;
-  const uint64_t offset = stage_.dice.below(size);
-  stage_.note("m{} s{}: byte {} of {} rots", id_, space, offset,
-              region == Region::kLog ? "the log" : "a buffer");
-  disk_.store.flip({space, region, offset});
+  if (size > 0) rot({space, region, stage_.dice.below(size)});
+}
+
+void Memory::rot(memory::Address at) {
+  stage_.note("m{} s{}: byte {} of {} rots", id_, at.space, at.offset,
+              at.region == Region::kLog ? "the log" : "a buffer");
+  disk_.store.flip(at);
   rotten_ = true;
   ++losses_;
 }

@@ -46,7 +46,8 @@ class Memory {
   void set_disk(memory::Access health);
   // The disk turns busy once some of the next write has landed.
   void stall_next_write() { pieces_until_stall_ = stage_.dice.between(1, 6); }
-  // Flips a bit somewhere in a log.
+  // Flips a bit behind the host's back: that one, or any in a log.
+  void rot(memory::Address at);
   void rot() { damage(memory::Region::kLog); }
   // Takes the copy that Back::kOld puts back.
   void copy_disk() { old_disk_ = disk_; }

@@ -1,0 +1,102 @@
+// Runs with faults placed by hand, under the same checks as the random ones.
+
+#include <gtest/gtest.h>
+
+#include "lab/sim/simulation.h"
+
+namespace tenure::sim {
+namespace {
+
+void expect_progress(Simulation& simulation) {
+  simulation.examine();
+  const auto& failure = simulation.stage.failure();
+  EXPECT_FALSE(failure) << failure->check << ": " << failure->detail;
+}
+
+// The most epochs by which any leader's group trails the true time.
+uint64_t worst_lag(Simulation& simulation) {
+  uint64_t lag = 0;
+  for (const Process& process : simulation.pod.processes) {
+    for (const pod::GroupStatus& group : process.node().led_groups()) {
+      const Epoch now = simulation.stage.epoch();
+      lag = std::max(lag, now - std::min(now, group.settled_epoch));
+    }
+  }
+  return lag;
+}
+
+class WrongClock : public testing::TestWithParam<Duration> {};
+
+TEST_P(WrongClock, NeitherSealsTheFutureNorDelaysAnyGroup) {
+  Plan plan = calm_plan(1, 12, 5, 24);
+  plan.tuning.leaders_per_cell = 2;
+  Simulation simulation(plan);
+  Process& first_in_line = simulation.pod.processes.front();
+  first_in_line.crash();
+  first_in_line.skew(GetParam());
+  first_in_line.start();
+
+  simulation.stage.scheduler.run_for(500ms);
+  for (int epoch = 0; epoch < 10; ++epoch) {
+    simulation.stage.scheduler.run_for(plan.shape.epoch);
+    EXPECT_EQ(worst_lag(simulation), 0);
+  }
+  EXPECT_FALSE(first_in_line.node().led_groups().empty());
+  EXPECT_LE(simulation.auditor.earliest_seal(), 1ms);
+  expect_progress(simulation);
+}
+
+INSTANTIATE_TEST_SUITE_P(AheadOrBehind, WrongClock, testing::Values(1500ms, -1500ms));
+
+TEST(Survivor, IsNotSetBackForEverByStaleSignals) {
+  Plan plan = calm_plan(1, 16, 5, 16);
+  plan.shape.epoch = 40ms;
+  plan.tuning.leaders_per_cell = 8;
+  Simulation simulation(plan);
+  Scheduler& scheduler = simulation.stage.scheduler;
+  Process& survivor = simulation.pod.processes.front();
+
+  scheduler.run_for(500ms);
+  survivor.pause();
+  scheduler.run_for(30ms);
+  for (Process& other : simulation.pod.processes) {
+    if (&other != &survivor) other.crash();
+  }
+  scheduler.run_for(300ms);
+  survivor.resume();
+  expect_progress(simulation);
+}
+
+TEST(Survivor, AnyOneOf48ThatStartsAfterTheRestHaveDiedSettlesEveryShard) {
+  for (const uint32_t survivor : {0, 21, 47}) {
+    Simulation simulation(calm_plan(survivor, 48, 5, 480));
+    simulation.stage.scheduler.run_for(413ms);
+    for (Process& process : simulation.pod.processes) process.crash();
+    simulation.pod.processes[survivor].start();
+    expect_progress(simulation);
+    EXPECT_EQ(simulation.stage.tally().at("groups that end settling"), 48);
+  }
+}
+
+TEST(Recovery, KeepsTheHistoryBeforeACheckpointThatIsDamagedEverywhere) {
+  Plan plan = calm_plan(1, 3, 3, 1);
+  plan.shape.epoch = 10ms;
+  plan.tuning.checkpoint_bytes = 200;
+  Simulation simulation(plan);
+  const Chronicle& chronicle = simulation.auditor.chronicle(GroupId(0));
+  simulation.stage.scheduler.run_for(1005ms);
+  while (chronicle.last_decided().record.checkpoint == chronicle.last_decided().record.position) {
+    simulation.stage.scheduler.run_for(plan.shape.epoch);
+  }
+
+  const uint64_t checkpoint = chronicle.last_decided().record.checkpoint.value;
+  for (Memory& memory : simulation.pod.memories) memory.rot({{}, memory::Region::kLog, checkpoint});
+  simulation.pod.processes.front().crash();
+  expect_progress(simulation);
+  EXPECT_EQ(simulation.stage.tally().at("recovered by an operator"), 1);
+  EXPECT_TRUE(simulation.auditor.is_in_history(GroupId(0), Epoch(80)));
+  EXPECT_FALSE(simulation.stage.tally().contains("groups that lost history"));
+}
+
+}  // namespace
+}  // namespace tenure::sim

@@ -1,0 +1,102 @@
+#include <gmock/gmock.h>
+
+#include "base/planted.h"
+#include "lab/sim/sweep.h"
+
+namespace tenure::sim {
+namespace {
+
+static_assert(!planted(Bug::kReportEarly), "an ordinary build has no planted bugs");
+
+std::string story_of(uint64_t seed) {
+  std::string story;
+  run(draw_plan(seed), {[&](std::string_view line) { story.append(line) += '\n'; }, true});
+  return story;
+}
+
+void expect_pass(const Verdict& verdict) {
+  EXPECT_FALSE(verdict.failure) << verdict.failure->check << ": " << verdict.failure->detail
+                                << "\nReplay: tenure sim --trace --seeds " << verdict.seed;
+}
+
+TEST(Simulator, ThousandsOfSeedsKeepThePromisesAndMeetEveryFault) {
+  const Summary summary = sweep({.first_seed = 1, .last_seed = 3000});
+  for (const Verdict& verdict : summary.failures) expect_pass(verdict);
+  ASSERT_EQ(summary.seeds, 3000);
+
+  std::vector<std::string> expected = {"weather: lost",
+                                       "weather: late",
+                                       "weather: reordered",
+                                       "weather: repeated",
+                                       "held writes landed late",
+                                       "stale writes refused",
+                                       "writes torn by a crash",
+                                       "writes torn by a revocation",
+                                       "torn record seen",
+                                       "accessors evicted",
+                                       "members changed",
+                                       "memory whole",
+                                       "history mended",
+                                       "recovered by an operator",
+                                       "ends with one process",
+                                       "groups that end refusing",
+                                       "memory started: kept",
+                                       "memory started: unwitnessed",
+                                       "memory started: empty",
+                                       "memory started: unsynced",
+                                       "memory started: old",
+                                       "memory started: damaged",
+                                       "decided",
+                                       "undecided",
+                                       "unavailable",
+                                       "refused",
+                                       "epochs watched"};
+  for (int fault = 0; fault <= static_cast<int>(Fault::kRecovery); ++fault) {
+    expected.push_back(fmt::format("fault: {}", name(static_cast<Fault>(fault))));
+  }
+  for (int cue = 0; cue <= static_cast<int>(Cue::kRescue); ++cue) {
+    expected.push_back(fmt::format("aimed at: {}", name(static_cast<Cue>(cue))));
+  }
+  for (const std::string& what : expected) {
+    EXPECT_THAT(summary.tally, testing::Contains(testing::Pair(what, testing::Gt(0))));
+  }
+}
+
+// Those beyond the first 3,000 that once showed a bug, in the protocol or in the checks. A seed
+// keeps its world and its mix of faults, but any change to the protocol shifts the run itself. So
+// where a bug can be reached by hand, scripted_test.cc does that too.
+TEST(Simulator, SeedsThatOnceFailedPass) {
+  for (const uint64_t seed :
+       {3498,  4814,  5057,  5766,  6440,  9318,  9348,  13024, 13108, 14013,
+        14999, 15268, 15452, 15574, 16014, 19192, 21357, 25920, 27424, 29929}) {
+    expect_pass(run(draw_plan(seed)));
+  }
+}
+
+// With many cells, rescuers compete for places.
+TEST(Simulator, PodsOf48KeepThePromises) {
+  const Summary summary = sweep({.first_seed = 1, .last_seed = 30, .servers = 48});
+  for (const Verdict& verdict : summary.failures) expect_pass(verdict);
+}
+
+// Hash maps are salted with their addresses, so any dependence on their order shows here.
+TEST(Simulator, OneSeedReplaysOneRun) {
+  std::vector<uint64_t> digests;
+  for (uint64_t seed = 1; seed <= 100; ++seed) digests.push_back(run(draw_plan(seed)).digest);
+  for (uint64_t seed = 100; seed >= 1; --seed) {
+    EXPECT_EQ(run(draw_plan(seed)).digest, digests[seed - 1]) << "seed " << seed;
+  }
+  EXPECT_EQ(std::set(digests.begin(), digests.end()).size(), digests.size());
+}
+
+TEST(Simulator, TracingChangesNothing) {
+  for (uint64_t seed = 1; seed <= 10; ++seed) {
+    EXPECT_EQ(run(draw_plan(seed), {[](std::string_view) {}, true}).digest,
+              run(draw_plan(seed)).digest);
+  }
+  EXPECT_THAT(story_of(3), testing::HasSubstr("the storm is over"));
+  EXPECT_TRUE(story_of(3) == story_of(3));
+}
+
+}  // namespace
+}  // namespace tenure::sim
