@@ -13,3 +13,4 @@
 | Once one epoch was late under load, all were late for ever: each question about any epoch but the last replayed a whole segment, and watches queued behind them | `stale-and-torn` without its faults; `majority-dies` on a busy machine | Tables keep an undo list, three earlier ones stay at hand, and one read of a segment answers all who wait for it |
 | A memory that lagged, and needed old entries that only a dead member still had, never caught up. If the majority needed it, the group stopped | Simulator: rot on one memory and the death of another | It skips to the checkpoint and keeps an explicit gap; in a takeover, only after leaving memories out has not helped |
 | A memory chosen by a recovery, but down until it was over, was taken for damaged because it held no record | Simulator: a group refused with a majority up | After a recovery, a member that has kept its incarnation votes |
+| A leader that had lived through a few checkpoints kept three old tables that nobody asked for, which doubled its heap | The aged pod's test | At a checkpoint it drops those more than 32 epochs old |

@@ -9,6 +9,8 @@ namespace tenure::ownership {
 namespace {
 
 constexpr size_t kEarlierTables = 3;
+// Late questions are about recent epochs. Older tables are worth their RAM only until a checkpoint.
+constexpr uint64_t kRecentEpochs = 32;
 
 }  // namespace
 
@@ -38,6 +40,8 @@ void Ledger::recall(ByteView entries) {
 }
 
 bool Ledger::restore(ByteView state) {
+  earlier_.remove_if(
+      [&](const Table& old) { return old.settled() + kRecentEpochs < table_.settled(); });
   keep(std::exchange(table_, Table(table_.values().size())));
   return table_.restore(state);
 }
