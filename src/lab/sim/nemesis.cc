@@ -100,6 +100,8 @@ void Nemesis::strike(Fault fault, Aim aim) {
       return cut_power(with_company(dice_.among({aim.process, aim.memory})));
     case Fault::kBlackout:
       return cut_power(pod_.servers());
+    case Fault::kKillCell:
+      return kill_cell(stage_.layout.cell_of(aim.memory));
     case Fault::kMassacre:
       for (const ServerId id : dice_.sample(pod_.servers(), pod_.processes.size() - 1)) {
         kill_process(id);
@@ -133,6 +135,10 @@ void Nemesis::undo_later(Undo undo) {
   const Duration timeout = stage_.plan.tuning.timeout;
   const Duration length =
       dice_.chance(0.25) ? dice_.across(100us, timeout) : dice_.between(timeout, 5 * timeout);
+  undo_after(length, std::move(undo));
+}
+
+void Nemesis::undo_after(Duration length, Undo undo) {
   undos_.emplace(++undos_given_, std::move(undo));
   stage_.scheduler.after(length, [this, number = undos_given_] {
     if (const auto due = undos_.extract(number)) due.mapped()();
@@ -157,6 +163,21 @@ void Nemesis::kill_process(ServerId id) {
   if (!process.running()) return;
   process.crash();
   undo_later([&process] { process.start(); });
+}
+
+// A rescuer that falls silent keeps the one free place, so the next has to evict.
+void Nemesis::kill_cell(CellId cell) {
+  const Duration timeout = stage_.plan.tuning.timeout;
+  for (const ServerId id : stage_.layout.servers_in(cell)) {
+    Process& process = pod_.process(id);
+    process.crash();
+    undo_after(dice_.between(3 * timeout, 9 * timeout), [&process] { process.start(); });
+  }
+  stage_.scheduler.after(dice_.between(timeout, 4 * timeout), [this] {
+    if (!storming_) return;
+    const Fault fault = dice_.among({Fault::kKillProcess, Fault::kPauseProcess, Fault::kCut});
+    strike(fault, {last_contender_, last_contender_});
+  });
 }
 
 void Nemesis::pause_process(ServerId id) {

@@ -31,10 +31,12 @@ class Nemesis {
   void strike_at_random();
   void strike(Fault fault, Aim aim);
   void undo_later(Undo undo);
+  void undo_after(Duration length, Undo undo);
   Aim random_aim();
   std::vector<ServerId> with_company(ServerId server);
 
   void kill_process(ServerId id);
+  void kill_cell(CellId cell);
   void pause_process(ServerId id);
   void hold_writes(ServerId id);
   void kill_memory(ServerId id, Death death);

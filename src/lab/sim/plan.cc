@@ -10,11 +10,24 @@
 namespace tenure::sim {
 namespace {
 
-constexpr std::array kFaultNames = {
-    "kill process", "pause process", "hold writes", "kill memory", "stop memory",
-    "pause memory", "tear write",    "power cut",   "blackout",    "all but one dead",
-    "full disk",    "stall disk",    "rot",         "cut",         "slow",
-    "skew",         "recovery"};
+constexpr std::array kFaultNames = {"kill process",
+                                    "pause process",
+                                    "hold writes",
+                                    "kill memory",
+                                    "stop memory",
+                                    "pause memory",
+                                    "tear write",
+                                    "power cut",
+                                    "blackout",
+                                    "kill cell",
+                                    "all but one dead",
+                                    "full disk",
+                                    "stall disk",
+                                    "rot",
+                                    "cut",
+                                    "slow",
+                                    "skew",
+                                    "recovery"};
 constexpr std::array kCueNames = {"ballot", "grant",  "takeover read", "rewrite", "record",
                                   "change", "refill", "decided",       "rescue"};
 constexpr std::array kBackNames = {"intact", "empty", "old", "corrupt"};
@@ -43,7 +56,9 @@ uint32_t draw_servers(Dice& dice) {
   const double size = dice.fraction();
   if (size < 0.62) return dice.between(3, 5);
   if (size < 0.85) return dice.between(6, 8);
-  return size < 0.97 ? dice.between(9, 12) : dice.between(13, 20);
+  if (size < 0.95) return dice.between(9, 12);
+  // Places run short only in cells of 8.
+  return size < 0.98 ? 16 : dice.between(13, 20);
 }
 
 void draw_shape(Dice& dice, pod::Shape& shape) {

@@ -20,6 +20,7 @@ enum class Fault : uint8_t {
   kTearWrite,  // A host dies part of the way through a write.
   kPowerCut,   // Of some servers.
   kBlackout,   // Of every server.
+  kKillCell,   // Its processes, so that a rescuer must come. Then often the rescuer too.
   kMassacre,   // All processes die but one.
   kFullDisk,
   kStallDisk,  // Part of the way through a write, whose writer is often paused as well.
