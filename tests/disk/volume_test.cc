@@ -74,7 +74,7 @@ class Volume : public FullDisk {
     fs::create_directory(mount_point());
     const bool mounted = unshare(CLONE_NEWNS) == 0 &&
                          mount(nullptr, "/", nullptr, MS_REC | MS_PRIVATE, nullptr) == 0 &&
-                         shell("truncate -s 40M {0} && mkfs.ext4 -q -b 4096 -m 0 {0}") && attach();
+                         shell("truncate -s 256M {0} && mkfs.ext4 -q -b 4096 -m 0 {0}") && attach();
     if (!mounted) GTEST_SKIP() << "cannot mount a file system here";
     fs::copy(site.dir, mount_point() / "memory");
     site.dir = mount_point() / "memory";
@@ -101,7 +101,8 @@ class Volume : public FullDisk {
   }
   // Ext4 refuses a large file the last block, and gives it to a small one.
   void fill() const {
-    shell("sync -f {1}; dd if=/dev/zero bs=4k > {1}/ballast; sync -f {1}");
+    shell("fallocate -l 200M {1}/ballast; sync -f {1}");
+    shell("dd if=/dev/zero bs=4k >> {1}/ballast; sync -f {1}");
     shell("for i in $(seq 100); do echo crumb > {1}/crumb$i || break; done; sync -f {1}");
     ASSERT_EQ(fs::space(mount_point()).available, 0);
   }
