@@ -38,7 +38,6 @@ class Chart {
     for (size_t i = 0; i < report_.faults.size(); ++i) draw_mark(i);
     const double limit = y_of(in_ms(report_.epoch));
     add(R"(<path class="limit" d="M{} {:.1f}H{}"/>)", kLeft, limit, kRight);
-    add(R"(<text class="limit" x="{}" y="{:.1f}">one epoch</text>)", kLeft + 6, limit - 5);
     return svg_ + "</svg>\n";
   }
 

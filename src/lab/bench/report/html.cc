@@ -23,17 +23,18 @@ svg text { font-size: 12px; fill: #616e7c } .grid { stroke: #d9dee3 }
 .settled { fill: #3b78c3; background: #3b78c3 } .missed { fill: #c0262d; background: #c0262d }
 .out { fill: #1f2933; background: #1f2933 } .span { fill: #f0a02024; background: #f0a02060 }
 path.fault { stroke: #c77700 } svg text.fault { fill: #9a5c00 }
-path.limit { stroke: #c0262d; stroke-dasharray: 5 4 } svg text.limit { fill: #c0262d }
+path.limit { stroke: #c0262d; stroke-dasharray: 5 4 }
+i.limit { width: 1.6em; height: .3em; border-top: 1px dashed #c0262d }
 )";
 
 constexpr std::string_view kLegend = R"(<p class="quiet">
-<i class="settled"></i>settled in time <i class="missed"></i>missed
+<i class="settled"></i>settled in time <i class="missed"></i>missed <i class="limit"></i>one epoch
 <i class="span"></i>a fault is in force <i class="out"></i>shards without a memory majority</p>
 )";
 
-std::string verdict(const Report& report) {
-  if (report.passed()) return R"(<p class="good">Every answer kept the promises.</p>)";
-  std::string html;
+std::string findings(const Report& report) {
+  const bool good = report.passed() && report.missed_epochs() == 0;
+  std::string html = fmt::format(R"(<p class="{}">{}</p>)", good ? "good" : "bad", verdict(report));
   for (const std::string& example : report.violations.examples()) {
     html += fmt::format(R"(<p class="bad">Violation of {}</p>)", escape_html(example));
   }
@@ -81,7 +82,7 @@ std::string to_html(const Report& report) {
 <h2>Settle time of each epoch</h2>
 {4}{5}{6}{7}</html>
 )",
-                     escape_html(report.scenario), kStyle, headline(report), verdict(report),
+                     escape_html(report.scenario), kStyle, headline(report), findings(report),
                      settle_chart(report), kLegend, summary_tables(report), fault_table(report));
 }
 

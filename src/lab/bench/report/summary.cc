@@ -17,6 +17,11 @@ std::string grouped(double number) {
 // Rounded down, so that only all of them makes 100%.
 std::string percent(double share) { return fmt::format("{:.3f}%", std::floor(share * 1e5) / 1e3); }
 
+std::string in_own_unit(double us) {
+  if (us < 1000) return fmt::format("{:.1f} µs", us);
+  return us < 1e6 ? fmt::format("{:.1f} ms", us / 1e3) : fmt::format("{:.2f} s", us / 1e6);
+}
+
 class Rows {
  public:
   void add(std::string label, std::string text, bool alarming = false) {
@@ -29,10 +34,11 @@ class Rows {
   void add_share(std::string label, std::optional<double> share) {
     if (share) add(label, percent(*share));
   }
-  void add_times(std::string label, std::optional<Distribution> times, std::string_view unit) {
+  void add_times(std::string label, std::optional<Distribution> times, Duration unit) {
     if (!times) return;
-    add(label, fmt::format("p50 {:.1f}   p99 {:.1f}   max {:.1f} {}", times->p50, times->p99,
-                           times->max, unit));
+    const auto text = [&](double count) { return in_own_unit(count * in_us(unit)); };
+    add(label, fmt::format("p50 {:<9} p99 {:<9} max {}", text(times->p50), text(times->p99),
+                           text(times->max)));
   }
   SummaryPart titled(std::string title) { return {std::move(title), std::move(rows_)}; }
 
@@ -44,9 +50,9 @@ SummaryPart main_job(const Report& report) {
   Rows rows;
   rows.add_bad("violations", report.violations.count());
   rows.add_bad("missed epochs", report.missed_epochs());
-  rows.add_times("failover", report.failover_ms(), "ms");
-  rows.add_times("settle", report.settle_ms(), "ms");
-  rows.add_times("repair", report.repair_ms(), "ms");
+  rows.add_times("failover", report.failover_ms(), 1ms);
+  rows.add_times("settle", report.settle_ms(), 1ms);
+  rows.add_times("repair", report.repair_ms(), 1ms);
   if (report.unfinished() > 0) rows.add_bad("never finished", report.unfinished());
   if (!report.knows_faults) return rows.titled("Epochs");
   rows.add_count("shards left out", report.shards_left_out());
@@ -61,17 +67,17 @@ SummaryPart at_clients(const Report& report) {
   rows.add_count("moves a second", report.moves_per_second);
   if (report.knows_faults) rows.add_share("moves on time", report.moves_on_time);
   rows.add_share("reads answered", report.reads_answered());
-  rows.add_times("propose", report.calls.propose_us, "µs");
-  rows.add_times("read", report.calls.read_us, "µs");
+  rows.add_times("propose", report.calls.propose_us, 1us);
+  rows.add_times("read", report.calls.read_us, 1us);
   return rows.titled("At clients");
 }
 
 SummaryPart in_servers(const Report& report) {
   const Counters& counters = report.counters;
   Rows rows;
-  rows.add_times("commit", counters.commit_us, "µs");
-  rows.add_times("memory operation", counters.memory_op_us, "µs");
-  rows.add_times("message", counters.message_us, "µs");
+  rows.add_times("commit", counters.commit_us, 1us);
+  rows.add_times("memory operation", counters.memory_op_us, 1us);
+  rows.add_times("message", counters.message_us, 1us);
   rows.add_count("most remote accessors", counters.max_remote_accessors);
   rows.add_count("ballots", counters.ballots);
   rows.add_count("permission changes", counters.permission_changes);
@@ -104,6 +110,13 @@ std::string headline(const Report& report) {
   return fmt::format("{} servers, {} shards, {} epochs of {:g} ms, seed {}, {} cores",
                      grouped(report.servers), grouped(report.shards), grouped(report.epochs.size()),
                      in_ms(report.epoch), report.seed, report.cores);
+}
+
+std::string verdict(const Report& report) {
+  if (!report.passed()) return "FAILED";
+  const uint64_t missed = report.missed_epochs();
+  if (missed == 0) return "No violation, and no missed epoch.";
+  return fmt::format("No violation, but {} of {} epochs missed.", missed, report.epochs.size());
 }
 
 std::vector<SummaryPart> summarize(const Report& report) {

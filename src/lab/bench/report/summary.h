@@ -17,6 +17,7 @@ struct SummaryPart {
 };
 
 std::string headline(const Report& report);
+std::string verdict(const Report& report);
 // Leaves out what was not measured.
 std::vector<SummaryPart> summarize(const Report& report);
 // Such as "failover 212.0 ms" or "caught a write". It may be empty.

@@ -47,7 +47,7 @@ std::string to_text(const Report& report) {
     text += fmt::format("VIOLATION of {}\n", example);
   }
   for (const std::string& error : report.errors) text += fmt::format("ERROR: {}\n", error);
-  return text + (report.passed() ? "Every answer kept the promises.\n" : "FAILED\n");
+  return text + verdict(report) + "\n";
 }
 
 }  // namespace tenure::bench
