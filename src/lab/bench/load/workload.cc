@@ -9,7 +9,7 @@ namespace {
 // A call that has no answer this long after it could have had one counts as unanswered.
 constexpr Duration kCallPatience = 5s;
 // A shard with no live candidate cannot move. Up to this many are drawn for each that does.
-constexpr uint32_t kDrawsPerMove = 16;
+constexpr int kDrawsPerMove = 16;
 
 std::vector<uint16_t> live_among_all(const std::vector<bool>& live) {
   std::vector<uint16_t> servers;
@@ -80,23 +80,44 @@ std::vector<pod::ProposeCall> Moves::take(const std::vector<bool>& live) {
   const Batch batch = batches_.front();
   batches_.pop_front();
   const scenario::Load& load = batch.phase->load;
-  const Popularity& popularity = *batch.phase->popularity;
   std::vector calls(load.contenders,
                     pod::ProposeCall{.epoch = epoch_,
                                      .at_once = load.at_once,
                                      .deadline = geometry_.tick_of(epoch_) + kCallPatience});
+  // Where every shard moves, none is left to draw in another's place.
+  const bool all_move = load.moves_per_epoch >= geometry_.shards;
+  const std::vector<uint32_t>& taken = calls.front().shards;
+  for (int round = 0; round < (all_move ? 1 : kDrawsPerMove) && taken.size() < batch.size;
+       ++round) {
+    offer(draw(batch.size - taken.size(), *batch.phase->popularity, all_move), live, calls);
+  }
+  if (batches_.empty()) plan_next_epoch();
+  if (taken.empty()) calls.clear();
+  return calls;
+}
 
+std::vector<uint32_t> Moves::draw(size_t count, const Popularity& popularity, bool in_turn) {
+  std::vector<uint32_t> shards;
+  shards.reserve(count);
+  while (shards.size() < count) {
+    const std::optional<uint32_t> shard =
+        in_turn ? distinct_.next_in_turn(popularity, random_) : distinct_.draw(popularity, random_);
+    if (!shard) break;
+    shards.push_back(*shard);
+    // At millions of shards, waiting for each list of candidates in turn would cap the load.
+    __builtin_prefetch(geometry_.candidates_of(*shard).data());
+  }
+  return shards;
+}
+
+void Moves::offer(std::span<const uint32_t> shards, const std::vector<bool>& live,
+                  std::span<pod::ProposeCall> calls) {
   std::vector<uint16_t> choices;
   if (geometry_.candidates_per_shard == 0) choices = live_among_all(live);
-  const bool all_move = load.moves_per_epoch >= geometry_.shards;
-  for (uint32_t draws = batch.size * (all_move ? 1 : kDrawsPerMove);
-       draws > 0 && calls.front().shards.size() < batch.size; --draws) {
-    const std::optional<uint32_t> shard = all_move ? distinct_.next_in_turn(popularity, random_)
-                                                   : distinct_.draw(popularity, random_);
-    if (!shard) break;
+  for (const uint32_t shard : shards) {
     if (geometry_.candidates_per_shard > 0) {
       choices.clear();
-      std::ranges::copy_if(geometry_.candidates_of(*shard), std::back_inserter(choices),
+      std::ranges::copy_if(geometry_.candidates_of(shard), std::back_inserter(choices),
                            [&](uint16_t server) { return live[server]; });
     }
     if (choices.empty()) continue;
@@ -104,14 +125,11 @@ std::vector<pod::ProposeCall> Moves::take(const std::vector<bool>& live) {
     for (pod::ProposeCall& call : calls) {
       if (++last_tag_ == 0) ++last_tag_;  // That one marks a failover.
       if (++choice == choices.size()) choice = 0;
-      call.shards.push_back(*shard);
+      call.shards.push_back(shard);
       call.primaries.push_back(choices[choice]);
       call.tags.push_back(last_tag_);
     }
   }
-  if (batches_.empty()) plan_next_epoch();
-  if (calls.front().shards.empty()) calls.clear();
-  return calls;
 }
 
 Reads::Reads(const Geometry& geometry, const Phases& phases, const Window& window, uint64_t seed)

@@ -44,6 +44,9 @@ class Moves {
 
   void plan_next_epoch();
   void plan(Instant from, Instant until, uint32_t moves, const Phases::Phase& phase);
+  std::vector<uint32_t> draw(size_t count, const Popularity& popularity, bool in_turn);
+  void offer(std::span<const uint32_t> shards, const std::vector<bool>& live,
+             std::span<pod::ProposeCall> calls);
 
   const Geometry& geometry_;
   const Phases& phases_;

@@ -33,7 +33,7 @@ constexpr std::string_view kLegend = R"(<p class="quiet">
 )";
 
 std::string findings(const Report& report) {
-  const bool good = report.passed() && report.missed_epochs() == 0;
+  const bool good = report.passed() && report.missed_epochs() == 0 && report.bench_kept_up();
   std::string html = fmt::format(R"(<p class="{}">{}</p>)", good ? "good" : "bad", verdict(report));
   for (const std::string& example : report.violations.examples()) {
     html += fmt::format(R"(<p class="bad">Violation of {}</p>)", escape_html(example));

@@ -85,6 +85,7 @@ Json promised_keys(const Report& report) {
 
 Json about_the_bench(const Report& report) {
   return {
+      {"kept_up", report.bench_kept_up()},
       {"entries_checked", report.entries_checked},
       {"copies_read_back", json_of(report.copies_read_back)},
       {"load_lag_ms", json_of(report.calls.worst_lag)},

@@ -55,6 +55,8 @@ struct Report {
   Usage own_usage;
 
   bool passed() const { return violations.count() == 0 && errors.empty(); }
+  // Otherwise the pod had an easier load, or other faults, than the scenario asked for.
+  bool bench_kept_up() const { return calls.worst_lag < epoch && fault_lag < epoch; }
   uint64_t missed_epochs() const;
   uint32_t shards_left_out() const;
   std::optional<Distribution> settle_ms() const;

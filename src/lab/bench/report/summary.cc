@@ -96,9 +96,11 @@ SummaryPart the_bench(const Report& report) {
   Rows rows;
   rows.add_count("answers checked", report.entries_checked);
   rows.add_count("copies read back", report.copies_read_back);
-  rows.add("most behind time", fmt::format("load {:.1f}   faults {:.1f}   checker {:.0f} ms",
-                                           in_ms(report.calls.worst_lag), in_ms(report.fault_lag),
-                                           in_ms(report.checker_lag)));
+  rows.add(
+      "most behind time",
+      fmt::format("load {:.1f}   faults {:.1f}   checker {:.0f} ms", in_ms(report.calls.worst_lag),
+                  in_ms(report.fault_lag), in_ms(report.checker_lag)),
+      !report.bench_kept_up());
   rows.add("used", fmt::format("{:.2f} cores, {} MB", report.own_usage.cpu_cores,
                                grouped(report.own_usage.rss_mb)));
   return rows.titled("The bench itself");
@@ -115,8 +117,11 @@ std::string headline(const Report& report) {
 std::string verdict(const Report& report) {
   if (!report.passed()) return "FAILED";
   const uint64_t missed = report.missed_epochs();
-  if (missed == 0) return "No violation, and no missed epoch.";
-  return fmt::format("No violation, but {} of {} epochs missed.", missed, report.epochs.size());
+  const std::string text = missed == 0 ? "No violation, and no missed epoch."
+                                       : fmt::format("No violation, but {} of {} epochs missed.",
+                                                     missed, report.epochs.size());
+  if (report.bench_kept_up()) return text;
+  return text + " The bench itself fell an epoch behind, so do not trust the figures.";
 }
 
 std::vector<SummaryPart> summarize(const Report& report) {
