@@ -26,7 +26,7 @@ class Workload : public ::testing::Test {
 
   void use(std::string_view text) {
     scenario = scenario::parse(text, "test", std::array<std::string, 1>{"pod.shards=1000"}).value();
-    phases.emplace(scenario, geometry.shards);
+    phases.emplace(scenario, geometry);
   }
 
   std::vector<Sent> all_moves(std::vector<bool> live = {true, true, true, true}) {

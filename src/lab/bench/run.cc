@@ -57,7 +57,7 @@ class Run {
         geometry_(system.geometry()),
         options_(options),
         seeds_(~scenario.seed),
-        phases_(scenario, geometry_.shards),
+        phases_(scenario, geometry_),
         judges_(geometry_, std::min(threads_of_a_kind(), geometry_.groups)) {}
 
   Result<Report> execute() {

@@ -13,14 +13,18 @@ constexpr int kRedraws = 8;
 
 }  // namespace
 
-Popularity::Popularity(uint32_t shards, const scenario::Load& load, uint64_t seed)
-    : shards_(shards) {
-  if (load.hot_shards == scenario::HotShards::kScattered) scattered_ = shuffled(shards, seed);
+Popularity::Popularity(const Geometry& geometry, const scenario::Load& load, uint64_t seed)
+    : shards_(geometry.shards), candidates_per_shard_(geometry.candidates_per_shard) {
+  if (load.hot_shards == scenario::HotShards::kScattered) scattered_ = shuffled(shards_, seed);
+  candidates_.reserve(geometry.candidates.size());
+  for (uint32_t rank = 0; rank < shards_; ++rank) {
+    std::ranges::copy(geometry.candidates_of(shard_of(rank)), std::back_inserter(candidates_));
+  }
   if (load.zipf == 0) return;
   // Summed from the tail, so that small weights are not lost beside large ones.
-  tail_weight_.resize(shards);
+  tail_weight_.resize(shards_);
   double sum = 0;
-  for (uint32_t rank = shards; rank-- > 0;) {
+  for (uint32_t rank = shards_; rank-- > 0;) {
     tail_weight_[rank] = sum += std::pow(rank + 1.0, -load.zipf);
   }
 }
@@ -60,7 +64,7 @@ uint32_t DistinctShards::take_from(uint32_t rank, const Popularity& popularity) 
   taken_[popularity.shard_of(rank)] = true;
   ++count_;
   turn_ = rank;
-  return popularity.shard_of(rank);
+  return rank;
 }
 
 }  // namespace tenure::bench

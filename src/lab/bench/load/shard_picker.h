@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "base/random.h"
+#include "lab/bench/geometry.h"
 #include "lab/scenario/scenario.h"
 
 namespace tenure::bench {
@@ -12,10 +13,13 @@ namespace tenure::bench {
 class Popularity {
  public:
   // The same seed scatters the ranks in the same way, whatever the skew.
-  Popularity(uint32_t shards, const scenario::Load& load, uint64_t seed);
+  Popularity(const Geometry& geometry, const scenario::Load& load, uint64_t seed);
 
-  uint32_t shards() const { return shards_; }
   uint32_t shard_of(uint32_t rank) const { return scattered_.empty() ? rank : scattered_[rank]; }
+  // The geometry has them too, but walking the ranks would miss the cache there every time.
+  std::span<const uint16_t> candidates_of(uint32_t rank) const {
+    return {candidates_.data() + size_t{rank} * candidates_per_shard_, candidates_per_shard_};
+  }
   // Among the ranks from `least` on.
   uint32_t draw_rank(Random& random, uint32_t least = 0) const;
 
@@ -23,9 +27,11 @@ class Popularity {
   uint32_t shards_;
   std::vector<double> tail_weight_;  // Of each rank and all after it. Empty: uniform.
   std::vector<uint32_t> scattered_;
+  uint32_t candidates_per_shard_;
+  std::vector<uint16_t> candidates_;
 };
 
-// Draws shards by popularity, each at most once until the next reset.
+// Draws the ranks of shards by popularity, each shard at most once until the next reset.
 class DistinctShards {
  public:
   explicit DistinctShards(uint32_t shards) : taken_(shards) {}

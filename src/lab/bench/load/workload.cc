@@ -9,7 +9,7 @@ namespace {
 // A call that has no answer this long after it could have had one counts as unanswered.
 constexpr Duration kCallPatience = 5s;
 // A shard with no live candidate cannot move. Up to this many are drawn for each that does.
-constexpr int kDrawsPerMove = 16;
+constexpr uint32_t kDrawsPerMove = 16;
 
 std::vector<uint16_t> live_among_all(const std::vector<bool>& live) {
   std::vector<uint16_t> servers;
@@ -21,7 +21,7 @@ std::vector<uint16_t> live_among_all(const std::vector<bool>& live) {
 
 }  // namespace
 
-Phases::Phases(const scenario::Scenario& scenario, uint32_t shards) {
+Phases::Phases(const scenario::Scenario& scenario, const Geometry& geometry) {
   for (const auto& [from, load] : scenario.phases) {
     Phase* before = phases_.empty() ? nullptr : &phases_.back();
     if (before) before->until = from;
@@ -29,7 +29,7 @@ Phases::Phases(const scenario::Scenario& scenario, uint32_t shards) {
         before && before->load.zipf == load.zipf && before->load.hot_shards == load.hot_shards;
     phases_.push_back(
         {load,
-         same ? before->popularity : std::make_shared<Popularity>(shards, load, scenario.seed),
+         same ? before->popularity : std::make_shared<Popularity>(geometry, load, scenario.seed),
          scenario.length + 1h});
   }
 }
@@ -84,51 +84,49 @@ std::vector<pod::ProposeCall> Moves::take(const std::vector<bool>& live) {
                     pod::ProposeCall{.epoch = epoch_,
                                      .at_once = load.at_once,
                                      .deadline = geometry_.tick_of(epoch_) + kCallPatience});
+  for (pod::ProposeCall& call : calls) {
+    call.shards.reserve(batch.size);
+    call.primaries.reserve(batch.size);
+    call.tags.reserve(batch.size);
+  }
+  const Popularity& popularity = *batch.phase->popularity;
+  const std::vector<uint16_t> all_live = live_among_all(live);
+  const bool none_dead = all_live.size() == live.size();
   // Where every shard moves, none is left to draw in another's place.
   const bool all_move = load.moves_per_epoch >= geometry_.shards;
-  const std::vector<uint32_t>& taken = calls.front().shards;
-  for (int round = 0; round < (all_move ? 1 : kDrawsPerMove) && taken.size() < batch.size;
-       ++round) {
-    offer(draw(batch.size - taken.size(), *batch.phase->popularity, all_move), live, calls);
+
+  std::vector<uint16_t> some_live;
+  for (uint32_t draws = batch.size * (all_move ? 1 : kDrawsPerMove);
+       draws > 0 && calls.front().shards.size() < batch.size; --draws) {
+    const std::optional<uint32_t> rank = all_move ? distinct_.next_in_turn(popularity, random_)
+                                                  : distinct_.draw(popularity, random_);
+    if (!rank) break;
+    std::span<const uint16_t> choices = popularity.candidates_of(*rank);
+    if (choices.empty()) {
+      choices = all_live;
+    } else if (!none_dead) {
+      some_live.clear();
+      std::ranges::copy_if(choices, std::back_inserter(some_live),
+                           [&](auto id) { return live[id]; });
+      choices = some_live;
+    }
+    if (!choices.empty()) offer(popularity.shard_of(*rank), choices, calls);
   }
   if (batches_.empty()) plan_next_epoch();
-  if (taken.empty()) calls.clear();
+  if (calls.front().shards.empty()) calls.clear();
   return calls;
 }
 
-std::vector<uint32_t> Moves::draw(size_t count, const Popularity& popularity, bool in_turn) {
-  std::vector<uint32_t> shards;
-  shards.reserve(count);
-  while (shards.size() < count) {
-    const std::optional<uint32_t> shard =
-        in_turn ? distinct_.next_in_turn(popularity, random_) : distinct_.draw(popularity, random_);
-    if (!shard) break;
-    shards.push_back(*shard);
-    // At millions of shards, waiting for each list of candidates in turn would cap the load.
-    __builtin_prefetch(geometry_.candidates_of(*shard).data());
-  }
-  return shards;
-}
-
-void Moves::offer(std::span<const uint32_t> shards, const std::vector<bool>& live,
+// Contenders name different primaries, as far as there are any.
+void Moves::offer(uint32_t shard, std::span<const uint16_t> primaries,
                   std::span<pod::ProposeCall> calls) {
-  std::vector<uint16_t> choices;
-  if (geometry_.candidates_per_shard == 0) choices = live_among_all(live);
-  for (const uint32_t shard : shards) {
-    if (geometry_.candidates_per_shard > 0) {
-      choices.clear();
-      std::ranges::copy_if(geometry_.candidates_of(shard), std::back_inserter(choices),
-                           [&](uint16_t server) { return live[server]; });
-    }
-    if (choices.empty()) continue;
-    size_t choice = random_.below(choices.size());
-    for (pod::ProposeCall& call : calls) {
-      if (++last_tag_ == 0) ++last_tag_;  // That one marks a failover.
-      if (++choice == choices.size()) choice = 0;
-      call.shards.push_back(shard);
-      call.primaries.push_back(choices[choice]);
-      call.tags.push_back(last_tag_);
-    }
+  size_t choice = random_.below(primaries.size());
+  for (pod::ProposeCall& call : calls) {
+    if (++last_tag_ == 0) ++last_tag_;  // That one marks a failover.
+    call.shards.push_back(shard);
+    call.primaries.push_back(primaries[choice]);
+    call.tags.push_back(last_tag_);
+    choice = choice + 1 == primaries.size() ? 0 : choice + 1;
   }
 }
 

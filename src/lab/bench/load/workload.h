@@ -18,7 +18,7 @@ class Phases {
     Duration until;  // From the first measured tick.
   };
 
-  explicit Phases(const scenario::Scenario& scenario, uint32_t shards);
+  Phases(const scenario::Scenario& scenario, const Geometry& geometry);
   const Phase& at(Duration time) const;
 
  private:
@@ -44,8 +44,7 @@ class Moves {
 
   void plan_next_epoch();
   void plan(Instant from, Instant until, uint32_t moves, const Phases::Phase& phase);
-  std::vector<uint32_t> draw(size_t count, const Popularity& popularity, bool in_turn);
-  void offer(std::span<const uint32_t> shards, const std::vector<bool>& live,
+  void offer(uint32_t shard, std::span<const uint16_t> primaries,
              std::span<pod::ProposeCall> calls);
 
   const Geometry& geometry_;
