@@ -85,7 +85,9 @@ def test_the_dist_folder_needs_only_the_c_library(spawn, tmp_path):
     for program in (folder / "bin").iterdir():
         found = re.findall(r"(\S+) => (\S+)", subprocess.check_output(["ldd", program], text=True))
         assert found
-        assert all(path.startswith(str(folder)) or f"/{name}\n" in c_library for name, path in found)
+        assert all(
+            path.startswith(str(folder)) or f"/{name}\n" in c_library for name, path in found
+        )
 
     up = [folder / "bin/tenure", "up", "--dir", tmp_path / "pod", "--detach", *TINY]
     subprocess.run(up, check=True, env={}, timeout=PATIENCE_S)

@@ -47,7 +47,9 @@ def hostile_texts(choose):
     for _ in range(100):
         yield choose.randbytes(choose.randrange(2000))
         frames = (
-            frame(choose.randrange(10), choose.randrange(64), choose.randrange(4), choose.randbytes(8))
+            frame(
+                choose.randrange(10), choose.randrange(64), choose.randrange(4), choose.randbytes(8)
+            )
             for _ in range(5)
         )
         yield call_opening("/tenure.v1.Tenure/Read") + b"".join(frames)

@@ -138,7 +138,9 @@ def test_the_memory_of_another_pod_is_refused_and_kept(make_pod):
     done = tenure("up", "--dir", ours.dir, "--detach", check=False)
     assert done.returncode == 2 and "pod" in done.stderr.split("tenure-memory: ")[1]
     assert daemons_under(ours.dir) == []
-    assert [*snapshot(ours.memories[1].dir).values()] == [*snapshot(theirs.memories[1].dir).values()]
+    assert [*snapshot(ours.memories[1].dir).values()] == [
+        *snapshot(theirs.memories[1].dir).values()
+    ]
 
 
 def test_ctrl_c_leaves_nothing_behind(spawn, tmp_path):

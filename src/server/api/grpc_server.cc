@@ -40,8 +40,6 @@ void configure(grpc::ServerBuilder& builder) {
   builder.SetResourceQuota(grpc::ResourceQuota().Resize(kMaxBufferBytes));
   const std::pair<const char*, int> arguments[] = {
       {GRPC_ARG_SERVER_HANDSHAKE_TIMEOUT_MS, 10'000},
-      // The Node keeps deadlines. gRPC would wake a timer thread to keep them again.
-      {GRPC_ARG_ENABLE_DEADLINE_CHECKS, 0},
       {GRPC_ARG_ENABLE_CHANNELZ, 0},
       // A fixed window, in place of probing each connection with pings.
       {GRPC_ARG_HTTP2_BDP_PROBE, 0},
