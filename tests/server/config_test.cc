@@ -109,18 +109,19 @@ TEST_F(ConfigTest, WhatInitWritesIsReadBackFromAnywhere) {
 
 TEST_F(ConfigTest, AMistakeInAPlanIsNamedWithItsLine) {
   const std::pair<std::string, const char*> cases[] = {
-      {"", "plan.toml:1: servers: this key is missing"},
+      {"", "plan.toml:1: servers: is missing"},
       {"servers = 3", "plan.toml:1: servers: must be a list"},
       {"servers = [", "plan.toml:1: "},
-      {"[[servers]]\naddress = 'a b'\nrack = 0", "plan.toml:2: address: must look like"},
-      {"[[servers]]\naddress = 'a'\nrak = 0", "plan.toml:3: rak: unknown key"},
+      {"[[servers]]\naddress = 'a b'\nrack = 0", "plan.toml:2: servers.address: must look like"},
+      {"[[servers]]\naddress = 'a'\nrak = 0", "plan.toml:3: servers.rak: unknown key"},
       {"servers = [{address = 'a', rack = 0},\n{address = 'a:7103', rack = 0}]",
-       "plan.toml:2: address: overlaps server 0"},
-      {kServers + std::string("[pod]\nshards = -1"), "plan.toml:7: shards: must be a whole number"},
+       "plan.toml:2: servers.address: overlaps server 0"},
+      {kServers + std::string("[pod]\nshards = -1"),
+       "plan.toml:7: pod.shards: must be a whole number"},
       {kServers + std::string("[pod]\nshards = 1.5"),
-       "plan.toml:7: shards: must be a whole number"},
-      {kServers + std::string("[pod]\ntls = 1"), "plan.toml:7: tls: must be true or false"},
-      {kServers + std::string("[pod]\ndurability = 'tape'"), "must be \"memory\" or \"disk\""},
+       "plan.toml:7: pod.shards: must be a whole number"},
+      {kServers + std::string("[pod]\ntls = 1"), "plan.toml:7: pod.tls: must be true or false"},
+      {kServers + std::string("[pod]\ndurability = 'tape'"), "one of \"memory\", \"disk\""},
       {kServers + std::string("[pod]\nheartbeat_ms = 9\ntimeout_ms = 9"), "must be longer than"},
       {kServers + std::string("[formatted]"), "plan.toml:6: formatted: unknown key"},
   };

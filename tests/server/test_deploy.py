@@ -49,7 +49,7 @@ def test_daemons_start_from_inits_folders_anywhere_and_in_any_order(pod, spawn, 
     [
         (plan_for(["a", "b"]), "3 to 4096 servers"),
         (plan_for("abc", "tls = false"), "allow_plaintext = true"),
-        (plan_for("abc", "shard = 5"), "plan.toml:5: shard: unknown key"),
+        (plan_for("abc", "shard = 5"), "plan.toml:5: pod.shard: unknown key"),
     ],
 )
 def test_init_refuses_a_bad_plan(tmp_path, plan, words):

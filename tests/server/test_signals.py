@@ -83,7 +83,7 @@ def test_reflection_describes_the_api(pod, tmp_path):
         assert absent.error_response.error_code == StatusCode.NOT_FOUND.value[0]
 
 
-def test_json_agrees_with_grpc(pod):
+def test_json_agrees_with_grpc_and_the_page_is_served(pod):
     address, token = pod.json["servers"][2]["http"], pod.json["read_token"]
     epoch, value = pod.move([7], 3)
     history = json.loads(get(address, f"/api/history?shard=7&from={epoch - 1}&count=2", token)[1])
@@ -93,6 +93,7 @@ def test_json_agrees_with_grpc(pod):
     assert (status["answered_by"], status["servers"][2]["http"]) == (2, address)
     for query in "", "shard=x", "shard=200", "shard=4294967296", "shard=1&from=1&count=257":
         assert get(address, f"/api/history?{query}", token)[0] == 400, query
+    assert get(address, "/")[1] == (ROOT / "web/index.html").read_text()
     assert get(address, "/../pod.json")[0] == 404
 
 

@@ -5,12 +5,13 @@
 #include <sstream>
 
 #include "lab/scenario/overrides.h"
-#include "lab/scenario/section.h"
 #include "pod/layout.h"
-#include "server/config/option_keys.h"
+#include "server/config/toml_file.h"
 
 namespace tenure::scenario {
 namespace {
+
+using server::Section;
 
 constexpr int64_t kMaxMs = 1'000'000'000;
 constexpr uint32_t kMaxListedServers = 1'000'000;
@@ -40,22 +41,6 @@ void check_shape(Section& section, const server::PodOptions& pod) {
   check("epoch_ms");
   shape.shards = pod.shards;
   check("shards");
-}
-
-void read_options(Section& section, std::string_view table, server::PodOptions& pod) {
-  server::for_each_option(
-      [&]<typename Value>(const server::OptionKey& key, Value& value) {
-        if (key.table != table) return;
-        if constexpr (std::is_enum_v<Value>) {
-          section.choose(key.name, value, server::names_of(value));
-        } else if constexpr (std::is_same_v<Value, bool>) {
-          section.get(key.name, value);
-        } else {
-          section.get(key.name, value, key.least, key.most);
-        }
-      },
-      pod);
-  section.reject_the_rest();
 }
 
 void read_pod(Section& root, server::PodOptions& pod) {

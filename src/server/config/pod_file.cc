@@ -1,7 +1,9 @@
 #include "server/config/pod_file.h"
 
+#include <algorithm>
 #include <charconv>
 #include <map>
+#include <set>
 
 #include "base/codec.h"
 #include "server/config/option_keys.h"
@@ -14,9 +16,7 @@ namespace {
 constexpr uint32_t kCoresPerPlannedServer = 2;
 
 // These follow from the list of servers.
-bool is_counted(const OptionKey& key) {
-  return key.name == std::string_view("servers") || key.name == std::string_view("racks");
-}
+constexpr const char* kCountedKeys[] = {"servers", "racks"};
 
 // Servers that disagreed about any of this could give different answers.
 std::string fingerprint(const PodFile& pod) {
@@ -29,97 +29,98 @@ std::string fingerprint(const PodFile& pod) {
   return fmt::format("{:016x}", checksum(bytes, shape.pod.value));
 }
 
-void read_options(TomlFile::Table root, PodOptions& options) {
-  for_each_option(
-      [&]<typename Value>(const OptionKey& key, Value& value) {
-        if (is_counted(key)) return;
-        const TomlFile::Table table = root.table(key.table);
-        if constexpr (std::is_enum_v<Value>) {
-          if (const auto index = table.choice(key.name, names_of(value))) value = Value(*index);
-        } else if constexpr (std::is_same_v<Value, bool>) {
-          value = table.flag(key.name).value_or(value);
-        } else {
-          value = table.number(key.name, key.least, key.most).value_or(value);
-        }
-      },
-      options);
-}
-
-void read_servers(TomlFile::Table root, PodFile& pod) {
+void read_servers(Section& root, PodFile& pod) {
   root.require("servers");
   std::map<std::pair<std::string, uint16_t>, size_t> user_of_port;
   std::set<RackId> racks;
-  for (const TomlFile::Table& table : root.tables("servers")) {
-    table.require("address");
-    table.require("rack");
-    const RackId rack(table.number("rack", 0, INT32_MAX).value_or(0));
-    const auto address = Address::parse(table.text("address").value_or(""));
+  for (Section& section : root.tables("servers")) {
+    std::string text;
+    RackId rack;
+    section.get("address", text);
+    section.get("rack", rack.value, 0, INT32_MAX);
+    section.reject_the_rest();
+    section.require("rack");
+    const auto address = Address::parse(text);
     if (!address) {
-      table.reject("address", "must look like \"host\", \"10.0.0.1:7100\" or \"[::1]:7100\"");
-      continue;
+      return section.reject("address",
+                            "must look like \"host\", \"10.0.0.1:7100\" or \"[::1]:7100\"");
     }
     for (uint16_t i = 0; i < kPortsPerServer; ++i) {
       const auto [user, is_free] =
           user_of_port.try_emplace({address->host, address->first_port + i}, pod.servers.size());
       if (is_free) continue;
-      table.reject("address", fmt::format("overlaps server {}; each server needs {} ports in a row",
-                                          user->second, kPortsPerServer));
+      section.reject("address",
+                     fmt::format("overlaps server {}; each server needs {} ports in a row",
+                                 user->second, kPortsPerServer));
     }
     racks.insert(rack);
     pod.servers.push_back({rack, *address});
   }
   pod.options.servers = pod.servers.size();
   pod.options.racks = racks.size();
+  pod.cores = pod.options.servers * kCoresPerPlannedServer;
 }
 
-void read_formatted(TomlFile::Table root, PodFile& pod) {
-  if (!root.has("formatted")) {
-    return root.reject("formatted", "missing, so this is only a plan; give it to `tenure init`");
-  }
-  const TomlFile::Table table = root.table("formatted");
-  for (const char* key : {"id", "genesis_unix_ns", "fingerprint"}) table.require(key);
-  const std::string id = table.text("id").value_or("");
-  std::from_chars(id.data(), id.data() + id.size(), pod.id.value, 16);
-  pod.genesis = WallTime(Duration(table.number("genesis_unix_ns", 0, INT64_MAX).value_or(0)));
-  if (table.text("fingerprint") != fingerprint(pod)) {
-    table.reject("fingerprint",
-                 "the pod's servers, racks, shards, replicas, candidates, groups, epoch or "
-                 "durability were edited after formatting; copy this file from another server");
-  }
-  for (const char* key : {"heartbeat_ms", "timeout_ms"}) {
-    root.table("pod").require(key);
-    root.table("pod").number(key, 1, UINT32_MAX);
-  }
-}
-
-template <typename ReadRest>
-Result<PodFile> read_pod(const Path& path, PodFile pod, ReadRest read_rest) {
-  auto file = TomlFile::read(path);
-  if (!file) return tl::unexpected(file.error());
-  const TomlFile::Table root = file->root();
+void read_settings(Section& root, Section& section, PodFile& pod) {
   read_servers(root, pod);
-  read_options(root, pod.options);
-  pod.cores = root.table("pod")
-                  .number("cores", 1, UINT32_MAX)
-                  .value_or(pod.options.servers * kCoresPerPlannedServer);
-  read_rest(root, pod);
-  if (auto read = file->finish(); !read) return tl::unexpected(read.error());
-  if (auto ok = check_ranges(pod.options); !ok) return fail("{}: {}", path.string(), ok.error());
-  return pod;
+  for (const char* key : kCountedKeys) {
+    if (section.has(key)) section.reject(key, "follows from the list of servers; leave it out");
+  }
+  section.get("cores", pod.cores, 1, UINT32_MAX);
+  read_options(section, "pod", pod.options);
+  Section fabric = root.table("fabric");
+  read_options(fabric, "fabric", pod.options);
+  if (auto valid = check_ranges(pod.options); !valid) section.reject("timeout_ms", valid.error());
+}
+
+void read_formatted(Section& root, PodFile& pod) {
+  if (!root.has("formatted")) {
+    return root.reject("formatted", "is missing, so this is only a plan; give it to `tenure init`");
+  }
+  Section section = root.table("formatted");
+  std::string id;
+  std::string written_fingerprint;
+  uint64_t genesis_ns = 0;
+  section.get("id", id);
+  section.get("genesis_unix_ns", genesis_ns, 0, INT64_MAX);
+  section.get("fingerprint", written_fingerprint);
+  section.reject_the_rest();
+  std::from_chars(id.data(), id.data() + id.size(), pod.id.value, 16);
+  pod.genesis = WallTime(Duration(genesis_ns));
+  if (written_fingerprint != fingerprint(pod)) {
+    section.reject("fingerprint",
+                   "the pod's servers, racks, shards, replicas, candidates, groups, epoch or "
+                   "durability were edited after formatting; copy this file from another server");
+  }
 }
 
 }  // namespace
 
 Result<PodFile> PodFile::read_plan(const Path& file) {
   // Real machines bring their own delays, and their own strangers.
-  const PodOptions defaults{
-      .tls = true, .memory_us = 0, .message_us = 0, .permission_us = 0, .attach_us = 0};
-  return read_pod(file, {.options = defaults}, [](TomlFile::Table root, PodFile& pod) {
-    pod.allow_plaintext = root.table("pod").flag("allow_plaintext").value_or(false);
-  });
+  PodFile pod{
+      .options = {
+          .tls = true, .memory_us = 0, .message_us = 0, .permission_us = 0, .attach_us = 0}};
+  const auto read = [&](Section& root) {
+    Section section = root.table("pod");
+    section.get("allow_plaintext", pod.allow_plaintext);
+    read_settings(root, section, pod);
+  };
+  return read_toml(file, Readers::kAnyone, read).map([&] { return pod; });
 }
 
-Result<PodFile> PodFile::read(const Path& file) { return read_pod(file, {}, read_formatted); }
+Result<PodFile> PodFile::read(const Path& file) {
+  PodFile pod;
+  const auto read = [&](Section& root) {
+    Section section = root.table("pod");
+    read_settings(root, section, pod);
+    read_formatted(root, pod);
+    // The memory host needs it, and cannot choose.
+    if (pod.options.timeout_ms == 0)
+      section.reject("timeout_ms", "must be given in a formatted pod");
+  };
+  return read_toml(file, Readers::kAnyone, read).map([&] { return pod; });
+}
 
 std::string PodFile::to_toml() const {
   std::string text = fmt::format(
@@ -134,7 +135,7 @@ std::string PodFile::to_toml() const {
   std::string_view table = "pod";
   for_each_option(
       [&](const OptionKey& key, auto value) {
-        if (is_counted(key)) return;
+        if (std::ranges::count(kCountedKeys, std::string_view(key.name)) != 0) return;
         if (std::exchange(table, key.table) != key.table) text += fmt::format("\n[{}]\n", table);
         text += fmt::format("{} = {}\n", key.name, server::to_toml(value));
       },

@@ -31,28 +31,28 @@ Secrets Secrets::generate() {
   return secrets;
 }
 
-Result<Secrets> Secrets::read(const Path& path) {
-  auto file = TomlFile::read(path, Readers::kOwner);
-  if (!file) return tl::unexpected(file.error());
-  const TomlFile::Table root = file->root();
-
+Result<Secrets> Secrets::read(const Path& file) {
   Secrets secrets;
-  const std::string hex = root.text("pod_key").value_or("");
-  if (hex.size() != 2 * secrets.pod_key.size() ||
-      sodium_hex2bin(secrets.pod_key.data(), secrets.pod_key.size(), hex.data(), hex.size(),
-                     nullptr, nullptr, nullptr) != 0) {
-    root.reject("pod_key", "must be 64 hexadecimal digits; copy this file from another server");
-  }
-  const TomlFile::Table table = root.table("tokens");
-  for (size_t role = 0; role < kRoleNames.size(); ++role) {
-    secrets.tokens[role] = table.texts(kRoleNames[role]);
-    for (const std::string& token : secrets.tokens[role]) {
-      if (token.size() >= kLeastTokenLength) continue;
-      table.reject(kRoleNames[role],
-                   fmt::format("a token needs at least {} characters", kLeastTokenLength));
+  const auto read = [&](Section& root) {
+    std::string hex;
+    root.get("pod_key", hex);
+    if (hex.size() != 2 * secrets.pod_key.size() ||
+        sodium_hex2bin(secrets.pod_key.data(), secrets.pod_key.size(), hex.data(), hex.size(),
+                       nullptr, nullptr, nullptr) != 0) {
+      root.reject("pod_key", "must be 64 hexadecimal digits; copy this file from another server");
     }
-  }
-  return file->finish().map([&] { return secrets; });
+    Section section = root.table("tokens");
+    for (size_t role = 0; role < kRoleNames.size(); ++role) {
+      section.get(kRoleNames[role], secrets.tokens[role]);
+      for (const std::string& token : secrets.tokens[role]) {
+        if (token.size() >= kLeastTokenLength) continue;
+        section.reject(kRoleNames[role],
+                       fmt::format("a token needs at least {} characters", kLeastTokenLength));
+      }
+    }
+    section.reject_the_rest();
+  };
+  return read_toml(file, Readers::kOwner, read).map([&] { return secrets; });
 }
 
 Result<> Secrets::write(const Path& file) const {

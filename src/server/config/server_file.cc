@@ -6,31 +6,37 @@
 
 namespace tenure::server {
 
-Result<ServerFile> ServerFile::read(const Path& path) {
-  auto file = TomlFile::read(path);
-  if (!file) return tl::unexpected(file.error());
-  const TomlFile::Table root = file->root();
-  for (const char* key : {"version", "id", "cell", "pod", "secrets", "memory_dir", "ram_dir"}) {
-    root.require(key);
-  }
-  const std::vector<uint32_t> cell = root.numbers("cell");
-  const ServerFile server{
-      .id = ServerId(root.number("id", 0, INT32_MAX).value_or(0)),
-      .cell = std::vector<ServerId>(cell.begin(), cell.end()),
-      .pod_file = root.path("pod"),
-      .secrets_file = root.path("secrets"),
-      .listen = root.text("listen").value_or(""),
-      .allow_plaintext = root.flag("allow_plaintext").value_or(false),
-      .tls_certificate = root.path("tls_certificate"),
-      .tls_key = root.path("tls_key"),
-      .memory_dir = root.path("memory_dir"),
-      .ram_dir = root.path("ram_dir"),
-      .fault_control = root.path("fault_control"),
+Result<ServerFile> ServerFile::read(const Path& file) {
+  ServerFile server;
+  const auto read = [&](Section& root) {
+    const auto get_path = [&](std::string_view key, Path& path) {
+      std::string name;
+      root.get(key, name);
+      if (!name.empty())
+        path = (std::filesystem::absolute(file).parent_path() / name).lexically_normal();
+    };
+    std::vector<uint32_t> cell;
+    root.get("id", server.id.value, 0, INT32_MAX);
+    root.get("cell", cell);
+    for (const uint32_t id : cell) server.cell.emplace_back(id);
+    get_path("pod", server.pod_file);
+    get_path("secrets", server.secrets_file);
+    root.get("listen", server.listen);
+    root.get("allow_plaintext", server.allow_plaintext);
+    get_path("tls_certificate", server.tls_certificate);
+    get_path("tls_key", server.tls_key);
+    get_path("memory_dir", server.memory_dir);
+    get_path("ram_dir", server.ram_dir);
+    get_path("fault_control", server.fault_control);
+    root.reject_the_rest();
+    for (const char* key : {"version", "id", "cell", "pod", "secrets", "memory_dir", "ram_dir"}) {
+      root.require(key);
+    }
+    if (root.has("listen") && !Address{server.listen}.is_numeric()) {
+      root.reject("listen", "must be an IP address without a port, such as \"0.0.0.0\" or \"::\"");
+    }
   };
-  if (root.has("listen") && !Address{server.listen}.is_numeric()) {
-    root.reject("listen", "must be an IP address without a port, such as \"0.0.0.0\" or \"::\"");
-  }
-  return file->finish().map([&] { return server; });
+  return read_toml(file, Readers::kAnyone, read).map([&] { return server; });
 }
 
 std::string ServerFile::to_toml() const {

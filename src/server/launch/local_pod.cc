@@ -24,7 +24,7 @@ Path folder_of(const Path& dir, size_t server) { return dir / "servers" / std::t
 // How long start_all may take, with a margin. If it takes longer, the first epochs are sealed late
 // or without some of the processes, which costs some needless failovers and nothing more.
 Duration time_to_start(const PodFile& pod) {
-  return 250ms + pod.options.servers * (Duration(2ms) + Duration(40ms) / pod.cores);
+  return 300ms + pod.options.servers * (Duration(3ms) + Duration(40ms) / pod.cores);
 }
 
 Result<PodFile> plan_for(const PodOptions& options) {

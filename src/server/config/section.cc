@@ -1,11 +1,11 @@
-#include "lab/scenario/section.h"
+#include "server/config/section.h"
 
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <cmath>
 
-namespace tenure::scenario {
+namespace tenure::server {
 
 Section::Section(const toml::table& root, std::string_view file, std::optional<std::string>& error)
     : table_(&root), file_(file), error_(&error) {}
@@ -112,4 +112,4 @@ void Section::reject_the_rest() {
   }
 }
 
-}  // namespace tenure::scenario
+}  // namespace tenure::server

@@ -9,9 +9,9 @@
 
 #include "base/time.h"
 
-namespace tenure::scenario {
+namespace tenure::server {
 
-// One table of a scenario file. A key that is absent leaves its variable as it was. The first
+// One table of a TOML file. A key that is absent leaves its variable as it was. The first
 // mistake in the file is kept as an error that names the file, the line and the key.
 class Section {
  public:
@@ -33,6 +33,21 @@ class Section {
   template <std::unsigned_integral Number>
   void get(std::string_view key, Number& value, int64_t least, int64_t most) {
     if (const auto number = integer(key, least, most)) value = static_cast<Number>(*number);
+  }
+
+  template <typename Item>
+  void get(std::string_view key, std::vector<Item>& items) {
+    const toml::node* node = ask(key);
+    if (!node) return;
+    items.clear();
+    if (const toml::array* array = node->as_array()) {
+      for (const toml::node& item : *array) {
+        if (auto value = item.value<Item>()) items.push_back(*std::move(value));
+      }
+      if (items.size() == array->size()) return;
+    }
+    reject(key,
+           std::is_integral_v<Item> ? "must be a list of numbers" : "must be a list of strings");
   }
 
   template <typename Enum>
@@ -59,4 +74,4 @@ class Section {
   std::vector<std::string_view> known_;
 };
 
-}  // namespace tenure::scenario
+}  // namespace tenure::server
