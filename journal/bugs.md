@@ -14,3 +14,8 @@
 | A memory that lagged, and needed old entries that only a dead member still had, never caught up. If the majority needed it, the group stopped | Simulator: rot on one memory and the death of another | It skips to the checkpoint and keeps an explicit gap; in a takeover, only after leaving memories out has not helped |
 | A memory chosen by a recovery, but down until it was over, was taken for damaged because it held no record | Simulator: a group refused with a majority up | After a recovery, a member that has kept its incarnation votes |
 | A leader that had lived through a few checkpoints kept three old tables that nobody asked for, which doubled its heap | The aged pod's test | At a checkpoint it drops those more than 32 epochs old |
+| A stranger could make a process buffer a request of any size up to 512 MiB, through the health service | `tests/server/test_limits.py`: 417 MiB | A quota of 128 MiB on gRPC's buffers |
+| A flood of connections used up a process's descriptors, and gRPC then stopped accepting | `tests/server/test_limits.py` | The process accepts for gRPC, and keeps half of the table back |
+| `make dist` copied the libraries, but the programs did not look there: `$ORIGIN` was mangled on its way to the linker | `tests/server/test_deploy.py`, which asks `ldd` | CMake's own `BUILD_RPATH` |
+| `up --port` with impossible ports left the parents of its directory behind | `tests/server/test_up_and_down.py` | Ports are checked before anything is made |
+| A group that refused logged a line at each change of its reason: 4 million in three minutes | A pod of 1,000 servers on a swamped machine | At most one line a group in 10 s |
