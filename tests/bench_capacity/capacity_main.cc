@@ -95,24 +95,28 @@ class TableSystem : public System {
       group.tags.push_back(slots_[shard].value.tag);
     };
     for (uint32_t shard = 0; settled_ == Epoch(1) && shard < geometry_.shards; ++shard) list(shard);
-    for (const auto& [call, done] : due) {
-      for (size_t i = 0; call.epoch == settled_ && i < call.shards.size(); ++i) {
-        if (slots_[call.shards[i]].moved == settled_) continue;
-        slots_[call.shards[i]] = {{call.primaries[i], call.tags[i]}, settled_};
-        list(call.shards[i]);
-      }
-    }
+    std::vector<std::optional<pod::Answers>> answers;
+    // Reads go last, to see the whole of the new epoch.
+    std::ranges::stable_partition(due,
+                                  [](const Call& call) { return call.proposal.epoch != Epoch(0); });
+    for (const auto& [call, done] : due) answers.push_back(decide(call, list));
     for (pod::Settled& group : groups) watchers_[group.group](std::move(group));
-    for (const auto& [call, done] : due) done(answer(call));
+    for (size_t i = 0; i < due.size(); ++i) due[i].done(std::move(answers[i]));
   }
 
-  std::optional<pod::Answers> answer(const pod::ProposeCall& call) const {
+  std::optional<pod::Answers> decide(const pod::ProposeCall& call, const auto& on_moved) {
     if (call.epoch != Epoch(0) && call.epoch != settled_) return std::nullopt;
+    for (const uint32_t shard : call.shards) __builtin_prefetch(&slots_[shard]);
     pod::Answers answers{.outcomes = std::vector(call.shards.size(), pod::Outcome::kDecided),
                          .epochs = std::vector(call.shards.size(), settled_.value)};
-    for (const uint32_t shard : call.shards) {
-      answers.primaries.push_back(slots_[shard].value.primary);
-      answers.tags.push_back(slots_[shard].value.tag);
+    for (size_t i = 0; i < call.shards.size(); ++i) {
+      Slot& slot = slots_[call.shards[i]];
+      if (call.epoch == settled_ && slot.moved != settled_) {
+        slot = {{call.primaries[i], call.tags[i]}, settled_};
+        on_moved(call.shards[i]);
+      }
+      answers.primaries.push_back(slot.value.primary);
+      answers.tags.push_back(slot.value.tag);
     }
     return answers;
   }

@@ -1,10 +1,19 @@
 #include "lab/bench/check/group_checker.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 
 #include "lab/bench/clock.h"
 
 namespace tenure::bench {
+namespace {
+
+std::pair<Epoch, uint32_t> instance_of(const GroupChecker::Unwatched& told) {
+  return {told.epoch, told.index};
+}
+
+}  // namespace
 
 GroupChecker::GroupChecker(const Geometry& geometry, GroupId group, Spill& spill,
                            Violations& violations)
@@ -14,15 +23,6 @@ GroupChecker::GroupChecker(const Geometry& geometry, GroupId group, Spill& spill
       history_(spill, geometry.shards_in(group.value), geometry.first_epoch),
       answered_settled_(geometry.shards_in(group.value)),
       clock_lead_(geometry.clock_error) {}
-
-const GroupChecker::Offer* GroupChecker::Instance::standing(Value value) const {
-  const auto offer = std::ranges::find(offers, value, &Offer::value);
-  return offer == offers.end() || offer->refused ? nullptr : &*offer;
-}
-
-GroupChecker::Instance& GroupChecker::open_instance(Epoch epoch, uint32_t index) {
-  return open_.try_emplace(epoch, last_open_size_).first->second[index];
-}
 
 void GroupChecker::on_conditions(const Conditions& conditions, Instant at) {
   clock_lead_ = geometry_.clock_error + conditions.clock_lead[group_.value];
@@ -35,12 +35,14 @@ void GroupChecker::on_conditions(const Conditions& conditions, Instant at) {
 
 void GroupChecker::on_offer(Epoch epoch, uint32_t index, Value value, bool at_once, Instant at) {
   if (epoch < history_.next()) return;  // It cannot win, and its answer must match the history.
-  open_instance(epoch, index).offers.push_back({.value = value, .sent = at, .at_once = at_once});
+  OpenEpoch& open = open_[epoch];
+  open.offered.push_back({index, value});
+  if (at_once) open.early[index].offers.emplace_back(value, at);
 }
 
 void GroupChecker::on_refusal(Epoch epoch, uint32_t index, Value value) {
   if (epoch >= history_.next()) {
-    for (Offer& offer : open_instance(epoch, index).offers) offer.refused |= offer.value == value;
+    open_[epoch].refused.push_back({index, value});
   } else if (history_.holds(epoch) && history_.value_at(epoch, index) == value) {
     violations_.add(Rule::kValidity, "shard {} epoch {} decided {}, and then refused it",
                     shard_at(index), epoch, to_text(value));
@@ -53,18 +55,27 @@ void GroupChecker::on_decision(Epoch epoch, uint32_t index, Value value, bool as
   if (history_.holds(epoch)) {
     return check_agreement(epoch, index, history_.value_at(epoch, index), value);
   }
-  Instance& instance = open_instance(epoch, index);
-  if (!instance.told) instance.told = value;
-  check_agreement(epoch, index, *instance.told, value);
-
-  const Offer* offer = instance.standing(value);
-  if (as_newest || !offer || !offer->at_once) {
+  OpenEpoch& open = open_[epoch];
+  open.told.push_back({index, value});
+  const std::optional<Instant> sent_at_once = note_early(open, index, value);
+  if (as_newest || !sent_at_once) {
     check_seal_time(epoch, at);
     answered_settled_[index] = std::max(answered_settled_[index], epoch);
-  } else if (outage_since_ && offer->sent > *outage_since_) {
+  } else if (outage_since_ && *sent_at_once > *outage_since_) {
     violations_.add(Rule::kMajority, "shard {} epoch {} was decided without a memory majority",
                     shard_at(index), epoch);
   }
+}
+
+// Returns when the value was proposed at once, if it was.
+std::optional<Instant> GroupChecker::note_early(OpenEpoch& open, uint32_t index, Value value) {
+  const auto early = open.early.find(index);
+  if (early == open.early.end()) return std::nullopt;
+  early->second.told = true;
+  for (const auto& [offered, sent] : early->second.offers) {
+    if (offered == value) return sent;
+  }
+  return std::nullopt;
 }
 
 void GroupChecker::check_seal_time(Epoch epoch, Instant at) {
@@ -84,10 +95,8 @@ void GroupChecker::check_agreement(Epoch epoch, uint32_t index, Value earlier, V
                   epoch, to_text(earlier), to_text(later));
 }
 
-// For a value that differs from that of the epoch before.
-void GroupChecker::check_validity(Epoch epoch, uint32_t index, Value value,
-                                  const Instance* instance) {
-  if (instance && instance->standing(value)) return;
+// For a new value that is no standing proposal.
+void GroupChecker::check_failover(Epoch epoch, uint32_t index, Value value) {
   if (value.tag == 0) {
     if (value.primary == ownership::kNoPrimary) return;
     const auto candidates = geometry_.candidates_of(shard_at(index));
@@ -154,31 +163,44 @@ void GroupChecker::extend_history(std::span<const Assignment> changes) {
   history_.append(changes);
   const OpenEpoch open = std::move(open_[epoch]);
   open_.erase(epoch);
-  last_open_size_ = open.size();
 
-  for (const auto& [index, instance] : open) {
-    if (instance.told) check_agreement(epoch, index, *instance.told, history_.newest()[index]);
-  }
+  const std::span<const Value> values = history_.newest();
+  for (const auto& [index, value] : open.told) check_agreement(epoch, index, value, values[index]);
   // A pod that ran before the bench came holds values of other clients.
   if (epoch == history_.first() && epoch > Epoch(1)) return;
-  for (const Assignment& change : changes) {
-    const auto instance = open.find(change.index);
-    check_validity(epoch, change.index, change.value,
-                   instance == open.end() ? nullptr : &instance->second);
+
+  std::vector<bool> proposed(values.size());
+  for (const auto& [index, value] : open.offered) {
+    if (values[index] == value) proposed[index] = true;
+  }
+  for (const auto& [index, value] : open.refused) {
+    if (values[index] == value) proposed[index] = false;
+  }
+  for (const auto& [index, value] : changes) {
+    if (!proposed[index]) check_failover(epoch, index, value);
   }
 }
 
 void GroupChecker::finish() {
-  // Any earlier epoch may have taken the value, and the later ones left it unchanged.
-  absl::flat_hash_map<uint32_t, Instance> so_far;
+  const auto key = [](Assignment one) {
+    return std::tuple(one.index, one.value.primary, one.value.tag);
+  };
+  const std::vector<Unwatched> all = all_unwatched();
+  auto told = all.begin();
+  // Any earlier epoch may have taken a value, and the later ones left it unchanged.
+  absl::flat_hash_set<std::tuple<uint32_t, int32_t, uint32_t>> standing;
   for (const auto& [epoch, open] : open_) {
-    for (const auto& [index, instance] : open) {
-      Instance& all = so_far[index];
-      all.offers.insert(all.offers.end(), instance.offers.begin(), instance.offers.end());
-      const Value last = history_.newest()[index];
-      if (!instance.told || *instance.told == last) continue;
-      if (last == kUnknown && history_.first() > Epoch(1)) continue;
-      check_validity(epoch, index, *instance.told, &all);
+    if (told == all.end()) break;
+    for (const Assignment& offer : open.offered) standing.insert(key(offer));
+    for (const Assignment& offer : open.refused) standing.erase(key(offer));
+    for (auto first = told; told != all.end() && told->epoch == epoch; ++told) {
+      if (told->index != first->index) first = told;
+      check_agreement(epoch, told->index, first->value, told->value);
+      const Value last = history_.newest()[told->index];
+      const bool inherited =
+          told->value == last || (last == kUnknown && history_.first() > Epoch(1));
+      if (inherited || standing.contains(key({told->index, told->value}))) continue;
+      check_failover(epoch, told->index, told->value);
     }
   }
 }
@@ -187,8 +209,8 @@ bool GroupChecker::known_decided(Epoch epoch, uint32_t index) const {
   if (epoch <= known_settled(index)) return true;
   const auto open = open_.find(epoch);
   if (open == open_.end()) return false;
-  const auto instance = open->second.find(index);
-  return instance != open->second.end() && instance->second.told;
+  const auto early = open->second.early.find(index);
+  return early != open->second.early.end() && early->second.told;
 }
 
 Epoch GroupChecker::known_settled(uint32_t index) const {
@@ -196,13 +218,18 @@ Epoch GroupChecker::known_settled(uint32_t index) const {
   return std::max(answered_settled_[index], watched ? history_.next() - 1 : Epoch(0));
 }
 
-std::vector<GroupChecker::Unwatched> GroupChecker::unwatched() const {
+std::vector<GroupChecker::Unwatched> GroupChecker::all_unwatched() const {
   std::vector<Unwatched> decisions;
   for (const auto& [epoch, open] : open_) {
-    for (const auto& [index, instance] : open) {
-      if (instance.told) decisions.push_back({epoch, index, *instance.told});
-    }
+    for (const auto& [index, value] : open.told) decisions.push_back({epoch, index, value});
   }
+  std::ranges::stable_sort(decisions, {}, instance_of);
+  return decisions;
+}
+
+std::vector<GroupChecker::Unwatched> GroupChecker::unwatched() const {
+  std::vector<Unwatched> decisions = all_unwatched();
+  decisions.erase(std::ranges::unique(decisions, {}, instance_of).begin(), decisions.end());
   return decisions;
 }
 

@@ -41,31 +41,32 @@ class GroupChecker {
   GroupId group() const { return group_; }
   uint32_t shard_at(uint32_t index) const { return index * geometry_.groups + group_.value; }
   const History& history() const { return history_; }
+  // In order of epoch and then of index, and each instance once.
   std::vector<Unwatched> unwatched() const;
 
  private:
-  struct Offer {
-    Value value;
-    Instant sent;
-    bool at_once = false;
-    bool refused = false;
+  // What has been said of an epoch that no watch has reached. It is only listed here, and is held
+  // against the whole table once that is known: a look-up for each entry would miss the cache.
+  struct OpenEpoch {
+    struct Early {
+      absl::InlinedVector<std::pair<Value, Instant>, 1> offers;  // With when they were sent.
+      bool told = false;
+    };
+    std::vector<Assignment> offered;
+    std::vector<Assignment> refused;
+    std::vector<Assignment> told;
+    absl::flat_hash_map<uint32_t, Early> early;  // By index: where a proposal was at once.
   };
-  struct Instance {
-    absl::InlinedVector<Offer, 2> offers;
-    std::optional<Value> told;
-    // The offer of this value, unless there is none or it was refused.
-    const Offer* standing(Value value) const;
-  };
-  using OpenEpoch = absl::flat_hash_map<uint32_t, Instance>;
   struct Stream {
     Epoch next;
     std::vector<Value> values;
   };
 
-  Instance& open_instance(Epoch epoch, uint32_t index);
+  std::vector<Unwatched> all_unwatched() const;
+  static std::optional<Instant> note_early(OpenEpoch& open, uint32_t index, Value value);
   void check_seal_time(Epoch epoch, Instant at);
   void check_agreement(Epoch epoch, uint32_t index, Value earlier, Value later);
-  void check_validity(Epoch epoch, uint32_t index, Value value, const Instance* instance);
+  void check_failover(Epoch epoch, uint32_t index, Value value);
   std::vector<Assignment> advance(Stream& stream, const pod::Settled& settled);
   void compare_with_history(Epoch epoch, std::span<const Assignment> changes, Stream& stream);
   void extend_history(std::span<const Assignment> changes);
@@ -77,7 +78,6 @@ class GroupChecker {
   std::map<Epoch, OpenEpoch> open_;
   std::map<uint32_t, Stream> streams_;   // By watcher.
   std::vector<Epoch> answered_settled_;  // By index: the newest that an answer showed settled.
-  size_t last_open_size_ = 0;
   std::optional<Instant> outage_since_;
   Duration clock_lead_;
 };

@@ -78,8 +78,7 @@ uint64_t read_back(const GroupChecker& told, std::span<const ServerId> memories,
                    Insides& insides, Violations& violations) {
   const History& history = told.history();
   const size_t epochs = history.next() - history.first();
-  std::vector<Unwatched> unwatched = told.unwatched();
-  std::ranges::sort(unwatched, {}, [](auto one) { return std::pair(one.epoch, one.index); });
+  const std::vector<Unwatched> unwatched = told.unwatched();
 
   std::vector<uint32_t> holders(epochs + unwatched.size());
   for (const ServerId memory : memories) {
