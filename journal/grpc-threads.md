@@ -30,6 +30,9 @@ token before a byte of the request is parsed, and a malformed request gets `INVA
 price is our own health and reflection, about 100 lines. The library's bring back the callback
 server's 16 threads, and the synchronous server.
 
+In `tenure bench scenarios/steady.toml --seconds 10`, by the kernel's count for each thread over 5 s,
+the gRPC threads of all 48 processes took 0.35 cores, the Nodes 2.2 and the memory hosts 1.1.
+
 ## Threads
 
 gRPC sizes its pools by the machine's cores and has no setting for it, so the daemon defines
