@@ -6,8 +6,8 @@ namespace tenure::pod {
 namespace {
 
 constexpr Duration kInterestLasts = 2s;
-// Anything older is as good as never.
-constexpr Duration kOldest = 1h;
+// Each silent cell widens the search for a hub by this many.
+constexpr uint32_t kWidening = 4;
 
 }  // namespace
 
@@ -20,85 +20,109 @@ Gossip::Gossip(Context& context) : context_(context), peers_(context.layout.serv
 
 void Gossip::want(CellId id) {
   Cell& cell = cells_[id.value];
-  if (cell.wanted_until < context_.now()) {
-    if (id != context_.home) context_.roster.doubt(id);
+  if (!is_wanted(cell)) {
+    if (all_wanted_until_ < context_.now() && id != context_.home) {
+      context_.roster.doubt(id);
+      cell.silent = false;
+    }
     // Its last speaker gets half a beat to answer before everyone is asked.
     cell.heard = context_.now() - context_.beats(1.5);
     cell.overdue_since.reset();
-    cell.silent = false;
     tend_at_ = kLongAgo;
   }
-  cell.wanted_until = context_.now() + std::max(kInterestLasts, context_.beats(4));
+  cell.wanted_until = interest_ends();
 }
 
-void Gossip::want_all() {
+void Gossip::want_each() {
   for (CellId id; id.value < cells_.size(); ++id) want(id);
 }
 
-void Gossip::on_signal(ServerId from, const Signal& incoming) {
-  if (incoming.summary) take(from, *incoming.summary);
-  bool owed = !incoming.summary;
-  if (incoming.subscribe) {
-    const Instant until = context_.now() + std::max(context_.tuning.timeout, context_.beats(4));
-    owed = subscribers_.insert_or_assign(from, until).second;
+void Gossip::want_all() {
+  if (all_wanted_until_ < context_.now()) {
+    for (CellId id; id.value < cells_.size(); ++id) {
+      if (is_wanted(cells_[id.value]) || id == context_.home) continue;
+      context_.roster.doubt(id);
+      cells_[id.value].silent = false;
+    }
+    tend_at_ = kLongAgo;
   }
-  if (owed) signal(from, summarise());
+  all_wanted_until_ = interest_ends();
 }
 
-void Gossip::take(ServerId from, const Summary& summary) {
-  const Layout& layout = context_.layout;
-  const CellId id = layout.cell_of(from);
-  const auto members = layout.servers_in(id);
-  if (summary.processes.size() != members.size() || !std::ranges::count(members, summary.speaker)) {
-    return;
-  }
-  const Instant now = context_.now();
+Instant Gossip::interest_ends() const {
+  return context_.now() + std::max(kInterestLasts, context_.beats(4));
+}
+
+void Gossip::on_summary(ServerId from, ByteView bytes) {
+  const auto summary = decode<Summary>(bytes);
+  if (!summary) return;
   // Summaries go only to those who have lately asked, so this shows that both directions work.
-  peers_[from.value].heard = now;
+  peers_[from.value].heard = context_.now();
   peers_[from.value].unanswered_since = kNever;
-  context_.clock.compare(from, summary.own_time);
+  context_.clock.compare(from, summary->own_time);
+
   const uint64_t leader_changes = context_.roster.leader_changes();
-  for (const auto& [claim, ago] : summary.claims) {
-    context_.roster.saw(claim, std::clamp(ago, 0ns, kOldest));
+  for (const auto& [claim, ago] : summary->claims) {
+    context_.roster.saw(claim, std::clamp(ago, 0ns, kOldestNews));
   }
-  if (id == context_.home) return;
+  if (leader_changes != context_.roster.leader_changes()) tend_at_ = kLongAgo;
+  for (const CellView& view : summary->cells) {
+    take(view, &view == summary->cells.data() ? std::optional(from) : std::nullopt);
+  }
+}
 
+void Gossip::take(const CellView& view, std::optional<ServerId> first_hand_from) {
+  const Layout& layout = context_.layout;
+  if (view.speaker.value >= layout.servers()) return;
+  const CellId id = layout.cell_of(view.speaker);
+  const auto members = layout.servers_in(id);
+  if (id == context_.home || view.processes.size() != members.size()) return;
+
+  const Instant now = context_.now();
   for (size_t i = 0; i < members.size(); ++i) {
-    const Summary::Process& process = summary.processes[i];
-    context_.roster.saw(members[i], std::clamp(process.ago, 0ns, kOldest), process.fit);
+    const CellView::Process& process = view.processes[i];
+    context_.roster.saw(members[i], std::clamp(process.ago, 0ns, kOldestNews), process.fit);
   }
-  if (summary.vouched_ago) {
-    context_.roster.vouch(id, now - std::clamp(*summary.vouched_ago, 0ns, kOldest));
+  if (view.vouched_ago) {
+    context_.roster.vouch(id, now - std::clamp(*view.vouched_ago, 0ns, kOldestNews));
   }
+
   Cell& cell = cells_[id.value];
-  if (cell.overdue_since || leader_changes != context_.roster.leader_changes()) tend_at_ = kLongAgo;
-  if (!answers(cell.informant)) cell.informant = from;
-  if (from == cell.informant || from == summary.speaker) cell.speaker = summary.speaker;
-  cell.heard = now;
-  cell.overdue_since.reset();
-  cell.silent = false;
-}
-
-void Gossip::set_home(ServerId speaker, bool complete) {
-  cells_[context_.home.value].speaker = speaker;
-  complete_ = complete;
-}
-
-void Gossip::beat() {
-  std::erase_if(subscribers_, [&](const auto& entry) { return entry.second < context_.now(); });
-  publish_at_ = context_.now() + context_.beats(1.0 / 3);
-  complete_ = published_complete_ = false;
-  tend_at_ = kLongAgo;
+  if (!first_hand_from) {
+    if (is_wanted(cell)) return;
+    cell.speaker = cell.informant = view.speaker;
+    cell.silent = view.silent;
+  } else if (const ServerId from = *first_hand_from; layout.cell_of(from) == id) {
+    if (cell.overdue_since) tend_at_ = kLongAgo;
+    if (!answers(cell.informant)) cell.informant = from;
+    if (from == cell.informant || from == view.speaker) cell.speaker = view.speaker;
+    cell.heard = now;
+    cell.overdue_since.reset();
+    cell.silent = false;
+  }
 }
 
 Instant Gossip::advance() {
-  if (context_.now() >= tend_at_) {
-    tend_at_ = kNever;
-    for (CellId id; id.value < cells_.size(); ++id) {
-      if (cells_[id.value].wanted_until >= context_.now()) tend_at_ = std::min(tend_at_, tend(id));
-    }
+  if (context_.now() < tend_at_) return tend_at_;
+  find_hub();
+  tend_at_ = kNever;
+  for (CellId id; id.value < cells_.size(); ++id) {
+    if (is_wanted(cells_[id.value])) tend_at_ = std::min(tend_at_, tend(id));
   }
-  return std::min(tend_at_, publish());
+  return tend_at_;
+}
+
+void Gossip::find_hub() {
+  hub_.reset();
+  if (all_wanted_until_ < context_.now()) return;
+  CellId first;
+  while (first != context_.home && cells_[first.value].silent) ++first;
+  if (first == context_.home || cells_.size() <= context_.tuning.most_cells_without_hub) {
+    return want_each();
+  }
+  for (CellId id; id.value <= first.value * kWidening && id < context_.home; ++id) want(id);
+  const Cell& cell = cells_[first.value];
+  hub_ = answers(cell.speaker) || !answers(cell.informant) ? cell.speaker : cell.informant;
 }
 
 Instant Gossip::tend(CellId id) {
@@ -121,10 +145,17 @@ Instant Gossip::tend(CellId id) {
     cell.swept = kLongAgo;
   }
   sweep(id, context_.beats(cell.silent ? 1.5 : 0.9));
+  // A rescue may start early, since the rescuer reads the board before it takes anything.
   const Duration timeout = context_.tuning.timeout;
-  const Instant silent_at = std::max(cell.heard + timeout + 1ns, *cell.overdue_since + timeout / 2);
+  const Instant silent_at = *cell.overdue_since + std::min(context_.beats(1), timeout / 2);
   if (now < silent_at) return silent_at;
-  news_ |= !std::exchange(cell.silent, true);
+  if (!std::exchange(cell.silent, true)) {
+    news_ = true;
+    return now;
+  }
+  const Instant dead_at = std::max(cell.heard + timeout + 1ns, *cell.overdue_since + timeout / 2);
+  if (now < dead_at) return dead_at;
+  news_ |= context_.roster.vouched_until(id) < dead_at;
   context_.roster.vouch(id, now);
   return kNever;
 }
@@ -135,7 +166,9 @@ void Gossip::subscribe(CellId id) {
   const auto need = [&](ServerId source) {
     if (source == context_.self || context_.layout.cell_of(source) != id) return;
     Peer& peer = peers_[source.value];
-    const bool is_new = peer.needed_until < context_.now();
+    const Scope scope = source == hub_ ? Scope::kPod : Scope::kCell;
+    const bool is_new =
+        std::exchange(peer.scope, scope) != scope || peer.needed_until < context_.now();
     peer.needed_until = context_.now() + context_.beats(1.5);
     if (is_new || context_.now() - peer.asked >= context_.beats(1.9)) signal(source, std::nullopt);
     answered |= answers(source);
@@ -144,7 +177,7 @@ void Gossip::subscribe(CellId id) {
   for (const GroupId group : context_.layout.groups_in(id)) {
     if (const auto claim = context_.roster.claim_on(group)) need(consensus::proposer_of(*claim));
   }
-  if (!answered) need(cell.informant);
+  if (!answered || cell.informant == hub_) need(cell.informant);
 }
 
 void Gossip::sweep(CellId id, Duration every) {
@@ -154,45 +187,7 @@ void Gossip::sweep(CellId id, Duration every) {
   for (const ServerId member : context_.layout.servers_in(id)) signal(member, std::nullopt);
 }
 
-Instant Gossip::publish() {
-  if (subscribers_.empty()) return kNever;
-  // The summary waits a little for the period's beats, and goes again when the last one is in.
-  const bool due = context_.now() >= publish_at_ || (complete_ && !published_complete_);
-  const bool new_leader = published_leader_changes_ != context_.roster.leader_changes();
-  if (!due && !new_leader) return publish_at_;
-  published_leader_changes_ = context_.roster.leader_changes();
-
-  const Summary summary = summarise();
-  Bytes claims;
-  for (const Summary::Sighting& sighting : summary.claims) put(claims, sighting.claim);
-  if (!due && claims == published_claims_) return publish_at_;
-  for (const auto& [subscriber, until] : subscribers_) signal(subscriber, summary);
-  published_claims_ = claims;
-  published_complete_ = complete_;
-  if (due) publish_at_ = kNever;
-  return publish_at_;
-}
-
-Summary Gossip::summarise() const {
-  const Roster& roster = context_.roster;
-  const auto ago = [&](Instant then) { return std::min(context_.now() - then, kOldest); };
-  Summary summary{.speaker = cells_[context_.home.value].speaker,
-                  .own_time = context_.clock.own_time()};
-  for (const ServerId member : context_.layout.servers_in(context_.home)) {
-    summary.processes.push_back({ago(roster.heard(member)), roster.is_fit(member)});
-  }
-  if (const auto as_of = roster.vouched_until(context_.home)) summary.vouched_ago = ago(*as_of);
-  for (GroupId group; group.value < context_.layout.groups(); ++group) {
-    const auto claim = roster.claim_on(group, context_.beats(3));
-    if (claim && (context_.layout.cell_of(group) == context_.home ||
-                  consensus::proposer_of(*claim) == context_.self)) {
-      summary.claims.push_back({{group, *claim}, ago(roster.claim_heard(group))});
-    }
-  }
-  return summary;
-}
-
-void Gossip::signal(ServerId to, std::optional<Summary> summary) {
+void Gossip::signal(ServerId to, std::optional<Bytes> summary) {
   Peer& peer = peers_[to.value];
   const Instant now = context_.now();
   const bool subscribe = peer.needed_until >= now;
@@ -201,7 +196,8 @@ void Gossip::signal(ServerId to, std::optional<Summary> summary) {
     peer.unanswered_since = std::min(peer.unanswered_since, now);
     peer.asked = now;
   }
-  Bytes message = encode(Item(Signal{subscribe, std::move(summary)}));
+  Bytes message = encode(
+      Item(Signal{subscribe ? std::optional(peer.scope) : std::nullopt, std::move(summary)}));
   if (message.size() <= kMaxSignalBytes) return context_.network.signal(to, std::move(message));
   context_.network.send(to, std::move(message));
 }

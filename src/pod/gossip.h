@@ -5,29 +5,36 @@
 
 namespace tenure::pod {
 
-// How a process learns about other cells, and tells them of its own.
+// How a process learns about other cells.
 //
 // Whoever wants to know about a cell subscribes to its speaker and its leaders, which send a
 // summary at every beat. When those stop, it asks every process of the cell at once, so it need not
-// wait for a succession there. A cell in which nobody answers is silent, and counts as dead.
+// wait for a succession there. A cell in which nobody answers is silent, and soon counts as dead.
+//
+// In a large pod only a hub does that for every cell, and the others subscribe to the hub. It is
+// whoever answers for the first cell that is not silent.
 class Gossip {
  public:
   explicit Gossip(Context& context);
 
-  // Keeps this cell's news coming for a while.
+  // These keep news coming for a while: straight from a cell, straight from each, or in any way.
   void want(CellId cell);
+  void want_each();
   void want_all();
-  void on_signal(ServerId from, const Signal& signal);
 
-  // The home cell's first process in line, and whether its board has all of this period's beats.
-  void set_home(ServerId speaker, bool complete);
-  void beat();
+  void on_summary(ServerId from, ByteView summary);
+  // Sends a summary, and with it renews any subscription to that process.
+  void tell(ServerId to, Bytes summary) { signal(to, std::move(summary)); }
+
+  void set_home_speaker(ServerId speaker) { cells_[context_.home.value].speaker = speaker; }
+  void beat() { tend_at_ = kLongAgo; }
   // Returns when to call again.
   Instant advance();
 
-  // Whether a cell has fallen silent since this was last asked.
+  // Whether a cell has fallen silent, or been found dead, since this was last asked.
   bool take_news() { return std::exchange(news_, false); }
-  bool has_subscribers() const { return !subscribers_.empty(); }
+  ServerId speaker_of(CellId cell) const { return cells_[cell.value].speaker; }
+  bool is_silent(CellId cell) const { return cells_[cell.value].silent; }
   // Whether the cell is silent, or has no process that is fit to lead.
   bool needs_rescue(CellId cell) const;
   // Who acts for a cell: its speaker, or else that of the next cell which needs no rescue.
@@ -50,29 +57,26 @@ class Gossip {
     Instant asked = kLongAgo;
     Instant unanswered_since = kNever;
     Instant needed_until = kLongAgo;
+    Scope scope = Scope::kCell;  // Of the last subscription.
   };
 
+  void find_hub();
   Instant tend(CellId cell);
   void subscribe(CellId cell);
   void sweep(CellId cell, Duration every);
-  void take(ServerId from, const Summary& summary);
-  Instant publish();
-  Summary summarise() const;
-  void signal(ServerId to, std::optional<Summary> summary);
+  void take(const CellView& view, std::optional<ServerId> first_hand_from);
+  void signal(ServerId to, std::optional<Bytes> summary);
   bool answers(ServerId process) const;
+  bool is_wanted(const Cell& cell) const { return cell.wanted_until >= context_.now(); }
+  Instant interest_ends() const;
 
   Context& context_;
   std::vector<Cell> cells_;
   std::vector<Peer> peers_;
+  Instant all_wanted_until_ = kLongAgo;
+  std::optional<ServerId> hub_;
   Instant tend_at_ = kLongAgo;
   bool news_ = false;
-
-  std::map<ServerId, Instant> subscribers_;  // And when each subscription ends.
-  bool complete_ = false;
-  Instant publish_at_ = kNever;
-  bool published_complete_ = false;
-  uint64_t published_leader_changes_ = 0;
-  Bytes published_claims_;
 };
 
 }  // namespace tenure::pod

@@ -7,31 +7,42 @@
 
 namespace tenure::pod {
 
-// One cell, as one of its processes sees it.
-struct Summary {
+// Anything older is as good as never.
+inline constexpr Duration kOldestNews = 1h;
+
+struct CellView {
   struct Process {
     Duration ago;  // Since it last showed life.
     bool fit = false;
     TENURE_FIELDS(ago, fit)
   };
-  // It carries its age, or two processes could keep a withdrawn claim fresh for each other.
-  struct Sighting {
-    Claim claim;
-    Duration ago;
-    TENURE_FIELDS(claim, ago)
-  };
+  ServerId speaker;  // This also says which cell it is.
+  bool silent = false;
   std::vector<Process> processes;
-  std::optional<Duration> vouched_ago;  // Empty while the sender is too new to call anyone dead.
-  ServerId speaker;
-  std::vector<Sighting> claims;  // On the cell's groups, and the sender's own on any other.
-  WallTime own_time;
-  TENURE_FIELDS(processes, vouched_ago, speaker, claims, own_time)
+  std::optional<Duration> vouched_ago;  // Empty while it is too soon to call anyone dead.
+  TENURE_FIELDS(speaker, silent, processes, vouched_ago)
 };
+
+// It carries its age, or two processes could keep a withdrawn claim fresh for each other.
+struct Sighting {
+  Claim claim;
+  Duration ago;
+  TENURE_FIELDS(claim, ago)
+};
+
+struct Summary {
+  std::vector<CellView> cells;  // The sender's own first.
+  std::vector<Sighting> claims;
+  WallTime own_time;
+  TENURE_FIELDS(cells, claims, own_time)
+};
+
+enum class Scope : uint8_t { kCell, kPod };
 
 // Without a summary it asks for one.
 struct Signal {
-  bool subscribe = false;  // Asks for one at every beat, for a while.
-  std::optional<Summary> summary;
+  std::optional<Scope> subscribe;  // Asks for one at every beat, for a while.
+  std::optional<Bytes> summary;    // Encoded, since many subscribers get the same.
   TENURE_FIELDS(subscribe, summary)
 };
 

@@ -2,6 +2,7 @@
 
 #include "base/overloaded.h"
 #include "pod/front.h"
+#include "pod/herald.h"
 #include "pod/rescue.h"
 #include "pod/watches.h"
 
@@ -26,8 +27,7 @@ struct Node::Parts {
 
   void deliver(const Path& from, Item item) {
     std::visit(Overloaded{[&](Signal& signal) {
-                            if (!from.via) gossip.on_signal(from.to, signal);
-                            news = true;
+                            if (!from.via) take(from.to, signal);
                           },
                           [&](Query& query) {
                             take({from, std::move(query)});
@@ -35,6 +35,12 @@ struct Node::Parts {
                           [&](Response& response) { asker.on_response(std::move(response)); },
                           [](Relayed&) {}},
                item);
+  }
+
+  void take(ServerId from, const Signal& signal) {
+    if (signal.summary) gossip.on_summary(from, *signal.summary);
+    herald.on_signal(from, signal);
+    news = true;
   }
 
   void take(Inquiry inquiry) {
@@ -55,6 +61,7 @@ struct Node::Parts {
     last_beat = context.clock.last_beat();
     for_each_station([](Station& station) { station.beat(); });
     gossip.beat();
+    herald.beat();
     asker.beat();
     front.beat();
     news = true;
@@ -67,19 +74,20 @@ struct Node::Parts {
 
   Instant advance() {
     const bool had_news = std::exchange(news, false);
-    const bool attentive = is_on_duty() || gossip.has_subscribers();
+    const bool attentive = is_on_duty() || herald.has_subscribers();
     Instant due = home.advance(attentive, had_news);
     for (const auto& [cell, mission] : rescue.missions()) {
       due = std::min(due, mission.station->advance(false, had_news || home.had_news()));
     }
     if (had_news || home.had_news()) {
-      gossip.set_home(home.speaker().value_or(context.self), home.board().is_complete());
+      gossip.set_home_speaker(home.speaker().value_or(context.self));
+      if (herald.is_hub()) gossip.want_each();
       if (is_on_duty()) gossip.want_all();
       rescue.review(is_on_duty());
     }
     watches.deliver();
     asker.advance();
-    due = std::min(due, gossip.advance());
+    due = std::min({due, gossip.advance(), herald.advance(home.board().is_complete())});
     news = gossip.take_news();
     return due;
   }
@@ -93,6 +101,7 @@ struct Node::Parts {
   Context context;
   Courier courier{context, [this](const Path& from, Item item) { deliver(from, std::move(item)); }};
   Gossip gossip{context};
+  Herald herald{context, gossip};
   Station home{context, courier, context.home};
   Rescue rescue{context, courier, gossip};
   Asker asker{context, courier, gossip};

@@ -10,7 +10,7 @@ Tuning choose_tuning(uint32_t servers, uint32_t cores, Duration epoch, Duration 
   if (timeout == Duration::zero()) {
     // A process that is merely waiting for a core must not be taken for dead.
     const Duration crowded = Duration(4ms) * servers / std::max(cores, 1U);
-    timeout = std::max(std::min<Duration>(50ms + crowded, 150ms), heartbeat * 3);
+    timeout = std::max(std::min<Duration>(50ms + crowded, 125ms), heartbeat * 3);
   }
   if (heartbeat == Duration::zero()) heartbeat = timeout / kBeatsPerTimeout;
 

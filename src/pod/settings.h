@@ -30,6 +30,8 @@ struct Tuning {
   bool roll_call = true;
   // Over how many of a cell's processes its groups are spread at first.
   uint32_t leaders_per_cell = 1;
+  // In a pod with more cells than this, a hub gathers their news and passes it on.
+  uint32_t most_cells_without_hub = 12;
   // How long a call waits for a memory majority before it is answered UNAVAILABLE.
   Duration patience = 1s;
   // How long a memory may stay away before another of its cell replaces it.

@@ -251,12 +251,14 @@ std::vector<Bytes> message_seeds() {
   const auto ask = [&](pod::Question question) {
     return Message{0, stranger, query(std::move(question))};
   };
-  const pod::Summary summary{std::vector(SmallPod::layout().servers_in(CellId(1)).size(),
-                                         pod::Summary::Process{1ms, true}),
-                             1ms,
-                             stranger,
-                             {{GroupId(1), consensus::make_ballot(3, stranger)}},
-                             WallTime(kAge)};
+  const pod::CellView view{stranger, false,
+                           std::vector(SmallPod::layout().servers_in(CellId(1)).size(),
+                                       pod::CellView::Process{1ms, true}),
+                           1ms};
+  const Bytes summary =
+      encode(pod::Summary{{view},
+                          {{{GroupId(1), consensus::make_ballot(3, stranger)}, 1ms}},
+                          SmallPod::layout().shape().genesis});
   const pod::Item relayed =
       pod::Relayed{stranger, mate, SmallPod::server_of(0), encode(query(pod::StatusQuestion{}))};
   const pod::Beat beat{mate,
@@ -273,7 +275,7 @@ std::vector<Bytes> message_seeds() {
                     ask(pod::WatchQuestion{Epoch(1), true, 1})}),
       script<Step>({ask(pod::RecoverQuestion{true}), ask(pod::CensusQuestion{CellId(1)}),
                     Message{0, mate, relayed}}),
-      script<Step>({Message{0, stranger, pod::Item(pod::Signal{true, summary})}}),
+      script<Step>({Message{0, stranger, pod::Item(pod::Signal{pod::Scope::kPod, summary})}}),
       script<Step>({FalseBeat{uint8_t(mate.value), 0, beat, relayed}}),
   };
 }

@@ -1,0 +1,90 @@
+#include "pod/herald.h"
+
+namespace tenure::pod {
+
+Herald::Herald(Context& context, Gossip& gossip) : context_(context), gossip_(gossip) {}
+
+void Herald::on_signal(ServerId from, const Signal& signal) {
+  bool owed = !signal.summary;
+  if (signal.subscribe) {
+    const bool to_pod = signal.subscribe == Scope::kPod;
+    const Instant until = context_.now() + std::max(context_.tuning.timeout, context_.beats(4));
+    owed = (to_pod ? pod_ : cell_).subscribers.insert_or_assign(from, until).second;
+    (to_pod ? cell_ : pod_).subscribers.erase(from);
+  }
+  if (owed) gossip_.tell(from, encode(summarise(signal.subscribe.value_or(Scope::kCell))));
+}
+
+void Herald::beat() {
+  for (Edition* edition : {&cell_, &pod_}) {
+    std::erase_if(edition->subscribers,
+                  [&](const auto& entry) { return entry.second < context_.now(); });
+    edition->was_complete = false;
+  }
+  // A summary waits a little for the period's beats, and goes again when the last one is in.
+  cell_.due = context_.now() + context_.beats(1.0 / 3);
+  pod_.due = context_.now() + context_.beats(2.0 / 3);
+}
+
+Instant Herald::advance(bool complete) {
+  const Instant due = publish(cell_, complete);
+  if (!is_hub()) return due;
+  const WallTime beat = context_.clock.last_beat() - context_.beats(1.0 / 3);
+  return std::min(due, publish(pod_, context_.roster.roll_called_at() >= beat));
+}
+
+Instant Herald::publish(Edition& edition, bool complete) {
+  if (edition.subscribers.empty()) return kNever;
+  const bool due = context_.now() >= edition.due || (complete && !edition.was_complete);
+  const uint64_t leader_changes = context_.roster.leader_changes();
+  if (std::exchange(edition.leader_changes, leader_changes) == leader_changes && !due)
+    return edition.due;
+
+  Bytes claims;
+  for (const Sighting& sighting : sightings(edition.scope)) put(claims, sighting.claim);
+  if (!due && claims == edition.claims) return edition.due;
+  const Bytes summary = encode(summarise(edition.scope));
+  for (const auto& [subscriber, until] : edition.subscribers) gossip_.tell(subscriber, summary);
+  edition.claims = std::move(claims);
+  edition.was_complete = complete;
+  if (due) edition.due = kNever;
+  return edition.due;
+}
+
+Summary Herald::summarise(Scope scope) const {
+  Summary summary{{view_of(context_.home)}, sightings(scope), context_.clock.own_time()};
+  for (CellId cell; scope == Scope::kPod && cell.value < context_.layout.cells(); ++cell) {
+    if (cell != context_.home) summary.cells.push_back(view_of(cell));
+  }
+  return summary;
+}
+
+std::vector<Sighting> Herald::sightings(Scope scope) const {
+  const Layout& layout = context_.layout;
+  std::vector<Sighting> sightings;
+  for (GroupId group; group.value < layout.groups(); ++group) {
+    const auto claim = context_.roster.claim_on(group, context_.beats(3));
+    if (!claim) continue;
+    const ServerId leader = consensus::proposer_of(*claim);
+    // A cell's own leaders are found by asking it. A rescuer could be anywhere, so a hub tells.
+    const bool rescued = layout.cell_of(leader) != layout.cell_of(group);
+    if (layout.cell_of(group) == context_.home || leader == context_.self ||
+        (rescued && scope == Scope::kPod)) {
+      sightings.push_back({{group, *claim}, ago(context_.roster.claim_heard(group))});
+    }
+  }
+  return sightings;
+}
+
+CellView Herald::view_of(CellId cell) const {
+  const Roster& roster = context_.roster;
+  CellView view{.speaker = gossip_.speaker_of(cell), .silent = gossip_.is_silent(cell)};
+  view.processes.reserve(context_.layout.servers_in(cell).size());
+  for (const ServerId member : context_.layout.servers_in(cell)) {
+    view.processes.push_back({ago(roster.heard(member)), roster.is_fit(member)});
+  }
+  if (const auto as_of = roster.vouched_until(cell)) view.vouched_ago = ago(*as_of);
+  return view;
+}
+
+}  // namespace tenure::pod

@@ -1,0 +1,43 @@
+#pragma once
+
+#include "pod/gossip.h"
+
+namespace tenure::pod {
+
+// Tells other processes what this one knows: of its own cell or, as a hub, of the whole pod. A
+// subscriber gets a summary at every beat, and at once when there is a new leader.
+class Herald {
+ public:
+  Herald(Context& context, Gossip& gossip);
+
+  void on_signal(ServerId from, const Signal& signal);
+  void beat();
+  // `complete`: the home board has all of this period's beats. Returns when to call again.
+  Instant advance(bool complete);
+
+  bool has_subscribers() const { return !cell_.subscribers.empty() || is_hub(); }
+  bool is_hub() const { return !pod_.subscribers.empty(); }
+
+ private:
+  struct Edition {
+    Scope scope;
+    std::map<ServerId, Instant> subscribers;  // And when each subscription ends.
+    Instant due = kNever;
+    bool was_complete = false;
+    uint64_t leader_changes = 0;
+    Bytes claims;
+  };
+
+  Instant publish(Edition& edition, bool complete);
+  Summary summarise(Scope scope) const;
+  std::vector<Sighting> sightings(Scope scope) const;
+  CellView view_of(CellId cell) const;
+  Duration ago(Instant then) const { return std::min(context_.now() - then, kOldestNews); }
+
+  Context& context_;
+  Gossip& gossip_;
+  Edition cell_{Scope::kCell};
+  Edition pod_{Scope::kPod};
+};
+
+}  // namespace tenure::pod
