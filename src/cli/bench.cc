@@ -1,5 +1,3 @@
-#include <grpc/grpc.h>
-
 #include <fstream>
 
 #include "cli/command.h"
@@ -31,16 +29,6 @@ struct Flags {
   std::optional<etcd::Options> etcd;  // Empty: Tenure.
   bench::RunOptions run;
 };
-
-// By default one thread at a time polls for all of a program's gRPC clients, and they hand that job
-// round. The bench's clients stand for separate programs, so each polls for itself.
-void let_clients_poll_apart() {
-  constexpr char kSetting[] = "GRPC_POLL_STRATEGY";
-  if (std::getenv(kSetting) != nullptr) return;
-  ::setenv(kSetting, "poll", 0);
-  grpc_init();
-  ::unsetenv(kSetting);  // The pod's programs must not inherit it.
-}
 
 Result<bench::Report> run_on_fresh_pod(const scenario::Scenario& scenario, const Flags& flags) {
   server::PodOptions options = scenario.pod;
@@ -115,7 +103,6 @@ Exit run_bench(Flags flags) {
   const auto given_pod = flags.pod.empty() ? client::Options{} : options_for({.dir = flags.pod});
   if (!given_pod) return complain(Exit::kBadInput, given_pod.error());
 
-  let_clients_poll_apart();
   const Interrupt interrupt;
   flags.run.interrupted = [&] { return interrupt.came(); };
   if (!flags.quiet) {

@@ -88,6 +88,10 @@ class Narrator {
 
 Exit apply(const scenario::Scenario& scenario, bench::LocalSystem& system) {
   const Interrupt interrupt;
+  for (const scenario::Fault& fault : scenario.faults) {
+    // Asking brings up to date where the groups lie.
+    if (fault.pick.kind == scenario::Pick::Kind::kMemories) system.insides()->whole_memories();
+  }
   const Instant start = bench::now() + bench::FaultClock::lead_time(scenario);
   bench::FaultClock clock(scenario, system, start, [](const auto&) { return bench::now(); });
   Narrator narrator(start);

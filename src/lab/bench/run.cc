@@ -26,7 +26,10 @@ constexpr Duration kHeadStart = 100ms;
 constexpr Duration kDrainPatience = 10s;
 // No real client would draw a large pod's whole table through one stream.
 constexpr uint32_t kShardsPerWatcher = 1 << 16;
-constexpr uint32_t kMaxThreadsOfAKind = 8;
+// All of a program's gRPC clients share one poller, and a dozen busy ones swamp it.
+constexpr uint32_t kCallers = 3;
+constexpr uint32_t kMaxWatchers = 4;
+constexpr uint32_t kMaxJudges = 8;
 
 using Clients = std::vector<std::unique_ptr<Client>>;
 
@@ -34,8 +37,6 @@ uint32_t usable_cores() {
   cpu_set_t cores;
   return ::sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
 }
-
-uint32_t threads_of_a_kind() { return std::clamp(usable_cores() / 4, 1U, kMaxThreadsOfAKind); }
 
 // Each begins at another server, as long as there are others.
 Result<Clients> connect(System& system, uint32_t count, uint64_t seed) {
@@ -58,7 +59,7 @@ class Run {
         options_(options),
         seeds_(~scenario.seed),
         phases_(scenario, geometry_),
-        judges_(geometry_, std::min(threads_of_a_kind(), geometry_.groups)) {}
+        judges_(geometry_, std::clamp(usable_cores() / 4, 1U, kMaxJudges)) {}
 
   Result<Report> execute() {
     return connect_clients()
@@ -70,14 +71,12 @@ class Run {
 
  private:
   Result<> connect_clients() {
-    uint32_t callers = options_.callers > 0
-                           ? options_.callers
-                           : std::min(std::max(threads_of_a_kind(), 2U), geometry_.servers());
+    uint32_t callers = options_.callers > 0 ? options_.callers : kCallers;
     for (const auto& phase : scenario_.phases) callers = std::max(callers, phase.load.contenders);
     const uint32_t watchers =
         options_.watchers > 0
             ? options_.watchers
-            : std::min((geometry_.shards - 1) / kShardsPerWatcher + 1, threads_of_a_kind());
+            : std::min((geometry_.shards - 1) / kShardsPerWatcher + 1, kMaxWatchers);
 
     auto calling = connect(system_, callers, seeds_.next());
     if (!calling) return tl::unexpected(calling.error());
