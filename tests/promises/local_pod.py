@@ -59,6 +59,7 @@ class LocalPod:
         self.ledger = Ledger()
         self.processes = []
         self.memories = []
+        self.contested = ()  # The shards for which background traffic is proposing.
         self._stubs = {}
         self._tags = itertools.count(1)
 
@@ -171,15 +172,20 @@ class LocalPod:
         return eventually(lambda: attempt(self.epoch_now() + next(ahead)), "a proposal wins")
 
     def move(self, shards, primary, via=0, at_once=False):
-        """Proposes until the shards have gone to `primary`. Returns the epoch and the value."""
+        """Proposes until the shards have gone to `primary`. Returns the epoch and the value.
+
+        Those that are contested must decide too, but may rightly go to a rival.
+        """
 
         def attempt(epoch):
             value = (primary, self.fresh_tag())
             answers = self.propose(epoch, dict.fromkeys(shards, value), via, at_once)
-            won = outcomes_of(answers) == {pb.OUTCOME_DECIDED} and set(values_of(answers)) == {
-                value
+            ours = {
+                v for shard, v in zip(shards, values_of(answers)) if shard not in self.contested
             }
-            return won and (epoch, value)
+            return (
+                outcomes_of(answers) == {pb.OUTCOME_DECIDED} and ours == {value} and (epoch, value)
+            )
 
         return self.in_time(attempt, ticks=20 if at_once else 2)
 

@@ -5,7 +5,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 import tenure_pb2 as pb
 from local_pod import eventually, outcomes_of, values_of
-from traffic import traffic
+from traffic import HOT_SHARDS, traffic
 
 
 @pytest.mark.parametrize("at_once", [False, True])
@@ -64,8 +64,8 @@ def test_leaders_that_wake_up_deposed_decide_nothing_else(pod):
             other = (leader + 1) % len(pod.servers)
             pod.processes[leader].pause()
             eventually(lambda: leader_other_than(leader, other), "another process leads")
-            epoch, value = pod.move(range(10), primary=other, via=other)
+            epoch, value = pod.move(pod.shards, primary=other, via=other)
             pod.processes[leader].resume()
-            assert pod.decided(epoch, range(10), via=leader) == [value] * 10
+            assert set(pod.decided(epoch, via=leader)[HOT_SHARDS:]) == {value}
     pod.restart_processes()
     pod.read_back()

@@ -3,7 +3,7 @@
 import itertools
 
 import pytest
-from traffic import traffic
+from traffic import HOT_SHARDS, traffic
 
 
 def destroy_now(pod, memories):
@@ -38,5 +38,5 @@ def test_a_report_that_a_lagging_minority_never_saw(pod):
         destroy_now(pod, (2, 3))
     for program in pod.memories[:2] + pod.processes:
         program.start()
-    assert set(pod.decided(epoch)) == {value}
+    assert set(pod.decided(epoch)[HOT_SHARDS:]) == {value}
     pod.read_back()

@@ -19,7 +19,7 @@ EXCUSED = {
 
 def contend(pod, seed, stop):
     chance = random.Random(seed)
-    hot = pod.shards[:HOT_SHARDS]
+    hot = pod.contested
     while not stop.wait(0.005):
         via = chance.choice(pod.servers)
         epoch = pod.epoch_now() + chance.randint(1, 2)
@@ -38,6 +38,7 @@ def contend(pod, seed, stop):
 def traffic(pod):
     """Rival proposals and reads, through random servers. The pod's ledger checks the answers."""
     stop = threading.Event()
+    pod.contested = pod.shards[:HOT_SHARDS]
     with ThreadPoolExecutor(CLIENTS) as pool:
         clients = [pool.submit(contend, pod, seed, stop) for seed in range(CLIENTS)]
         try:
@@ -46,3 +47,4 @@ def traffic(pod):
             stop.set()
         for client in clients:
             client.result()
+    pod.contested = ()
