@@ -108,3 +108,30 @@ def test_commands_speak_tls_to_a_pod_that_asks_for_it(tmp_path):
         assert tenure("read", 0, *in_clear, check=False).returncode == 1
     finally:
         tenure("down", "--dir", tmp_path)
+
+
+def test_recover_acts_only_on_the_words_that_it_asks_for(make_pod):
+    pod = make_pod(servers=3, replicas=3)
+    for memory in pod.memories[:2]:
+        memory.kill()
+        memory.wipe()
+    pod.restart_dead()
+
+    def refusing():
+        return all(group.needs_recovery for group in pod.status().groups)
+
+    def answer(words):
+        keyboard, terminal = os.openpty()
+        os.write(keyboard, words + b"\n")
+        try:
+            return pod.cli("recover", stdin=terminal, check=False)
+        finally:
+            os.close(keyboard)
+            os.close(terminal)
+
+    eventually(refusing, "every group refuses")
+    declined = answer(b"yes")
+    assert declined.returncode == 1 and "unavailable for ever" in declined.stdout
+    assert refusing()
+    assert answer(b"lose these epochs").returncode == 0
+    pod.settles()
