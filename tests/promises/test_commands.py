@@ -2,6 +2,7 @@
 
 import json
 import os
+import re
 import stat
 
 from local_pod import eventually, tenure
@@ -133,5 +134,8 @@ def test_recover_acts_only_on_the_words_that_it_asks_for(make_pod):
     declined = answer(b"yes")
     assert declined.returncode == 1 and "unavailable for ever" in declined.stdout
     assert refusing()
-    assert answer(b"lose these epochs").returncode == 0
-    pod.settles()
+    agreed = answer(b"lose these epochs")
+    assert agreed.returncode == 0
+    given_up = re.findall(r"to (\d+) are unavailable for ever", agreed.stdout)
+    assert len(given_up) == len(pod.groups)
+    pod.decided(max(map(int, given_up)) + 1)

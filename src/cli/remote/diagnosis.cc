@@ -51,6 +51,7 @@ Finding describe(const v1::StatusResponse& status, Ailment ailment,
     const Group& first = *groups.front();
     const std::string what = fmt::format("{}: {}", name_all("group", ids), ailing);
     if (first.trouble().empty()) return what;
+    if (groups.size() == 1) return fmt::format("group {}: {}", first.id(), first.trouble());
     return fmt::format("{} (group {}: {})", what, first.id(), first.trouble());
   };
 
@@ -120,7 +121,7 @@ std::vector<Finding> diagnose(const v1::StatusResponse& status) {
   warn([](const Server& server) { return !server.memory_up(); }, "the memory host is down",
        "Start it. If its files are gone, start it with none: it is refilled.");
   warn([](const Server& server) { return !server.process_up(); }, "the process is down",
-       "Start it. It needs no state, and its shards have moved to live candidates meanwhile.");
+       "Start it. It needs no state, and its shards go to whichever candidates are alive.");
   return findings;
 }
 

@@ -1,0 +1,78 @@
+# How a client gets past a silent server
+
+Failover is timed at clients, and when 25 of 48 processes go silent, the client's own server is among
+them more often than not. So the client is part of the headline number. Its budget is the pod's own
+timeout: if it has moved by the time that the pod has noticed the fault and sealed, it costs nothing.
+
+## Judge the server, not the call
+
+A proposal rightly waits for its tick, up to 64 epochs, so a call's silence means nothing, and a
+stopped process's kernel goes on acknowledging TCP. Anything that a server sends counts as life, and a
+server that has been quiet for a quarter of the allowed silence is pinged. Under load no pings are sent.
+
+Keepalives inside the watch would be half the messages, but a client that only proposes has no watch.
+gRPC's own keepalive closes the connection first and looks for another afterwards, so every false
+alarm costs a move. Neither was built into the C++ client.
+
+Silence only starts a search. The client moves if another server answers before its own does, so a
+client that was itself held up, or a machine on which everything is late, usually causes no move.
+
+## Measurements
+
+`ninja -C build client-speed && build/bin/client-speed [--silent 47] [--standbys 0] [--silence-ms N]`
+pauses the client's server and others in a pod of 48, and times the next answer; 20 rounds a row. The
+pod's timeout was 56 ms, and so the client's silence 34 ms. 32-core Intel Xeon 2.6 GHz VM, Debian 12,
+**busy** with other work (load average 30 and more) throughout.
+
+| Search | 25 silent: median | worst | 47 silent: median | worst |
+|---|---|---|---|---|
+| **Waves of 16, 64, …, over open connections** (chosen) | 43.6 ms | 52.8 | 45.4 | 48.7 |
+| The same, connecting only when needed (`--standbys 0`) | 45.6 | 56.2 | 68.8 | 97.4 |
+| One more server every 4 ms (`search.cc` with waves of 1) | 43.2 | 58.8 | 190.6 | 282.2 |
+
+With half of the pod alive any search will do. It is the lone survivor that needs both the waves and
+the open connections. Opening them beforehand mattered less than I had guessed: on loopback a handshake
+is cheap, and part of that row's loss is the longer pause before each wave of new connections. At most
+64 are kept open, so at 1,000 servers a client finds a live one among them unless nearly all are dead.
+
+| Silence | 25 silent: median | worst | Moves in 6 s of full load with no fault |
+|---|---|---|---|
+| 4 ms | 9.4 ms | 13.0 | 21 |
+| 12 ms | 18.0 | 34.5 | 0 |
+| **34 ms: three fifths of the pod's timeout** (chosen) | 43.6 | 52.8 | 0, in each of 6 runs |
+
+Shorter is not better once the client is ahead of the pod, and each needless move repeats every call in
+flight. Tying it to the pod's timeout, which a ping reports, lets it follow the pod to slower machines.
+
+One client, with 64 calls in flight, carried 13,000 to 27,000 single reads a second in those runs, and
+7 to 13 million a second in batches of 2,048.
+
+## A server that answers pings and nothing else
+
+Under a cut, one side may reach some groups and the other side the rest, so no one server is right.
+Moving the whole client whenever a group stalls would flap for ever, also when a group has simply lost
+its majority. What made it easy: an epoch's changes are the same from every server, so any number of
+streams can feed one watch, and the first to bring a group's next epoch counts. Overdue groups are
+streamed from a second server *as well*, until the first has caught up. If that does not help, the
+second server is changed, ever more slowly. The client moves only if the second does better for most
+groups, and at most every 5 s.
+
+"Overdue" needs the time of the tick. The genesis time would bring in the client's wall clock, and the
+last arrival may itself have been late. So the tick is estimated from the promptest arrivals.
+
+## Wrong guesses
+
+- I first put every `UNAVAILABLE` entry to a second server. But an overloaded pod gives that answer too,
+  which I saw when `majority-dies` collapsed for another reason, and asking twice doubles its load. Second
+  opinions now come out of an allowance, which only time and those that help refill. I did not measure
+  what share of that collapse they were.
+- A thread for each client looked like isolation. It is not: gRPC's default poller is one for the whole
+  program, and many busy clients hand it round. One client carries a lot, so programs should share one.
+
+## The tests on real pods
+
+`tests/promises` checks every answer against a ledger of all that clients sent and were told, with
+rival clients running during the faults. One mistake there cost minutes of each run before it failed
+one: a test waited until their proposal had won *every* shard, including those that the rivals were
+deciding at once, which rightly beat a proposal for the tick. It passed only by chance, often after 3 to 12 s.
+Contested shards must now decide, and are checked by the ledger, but may go to a rival: 0.2 s.
