@@ -20,3 +20,4 @@
 | `up --port` with impossible ports left the parents of its directory behind | `tests/server/test_up_and_down.py` | Ports are checked before anything is made |
 | A group that refused logged a line at each change of its reason: 4 million in three minutes | A pod of 1,000 servers on a swamped machine | At most one line a group in 10 s |
 | The client library put every `UNAVAILABLE` entry to a second server, which doubles the load of a pod that is merely overloaded | Reading the client after a collapse in `majority-dies` | Second opinions come out of an allowance |
+| Under gRPC's `poll` strategy a client could find no standby connected, and wait until its own server came back | `majority-dies` with that strategy: failovers of 1.5 s | A ping waits on each standby that is not connected |

@@ -66,6 +66,11 @@ last arrival may itself have been late. So the tick is estimated from the prompt
   which I saw when `majority-dies` collapsed for another reason, and asking twice doubles its load. Second
   opinions now come out of an allowance, which only time and those that help refill. I did not measure
   what share of that collapse they were.
+- I kept the standbys connected by asking each channel for its state, with "try to connect". That works
+  only because gRPC's default poller serves every socket of the program. With `GRPC_POLL_STRATEGY=poll`,
+  the first failover of a 32-server `majority-dies` took 324, 70 and 1,475 ms on three seeds. My reading
+  is that nobody carried the handshakes on. A standby that is not connected now has a ping waiting for
+  it, and the same seeds took 71, 74 and 67 ms.
 - A thread for each client looked like isolation. It is not: gRPC's default poller is one for the whole
   program, and many busy clients hand it round. One client carries a lot, so programs should share one.
 

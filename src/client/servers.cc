@@ -77,10 +77,24 @@ Duration Servers::pod_timeout() const {
 
 Instant Servers::poll(Instant now) {
   if (now >= reconnect_at_) {
-    for (const size_t server : standbys()) connection(server).channel->GetState(true);
+    for (const size_t server : standbys()) keep_connected(server);
     reconnect_at_ = now + kReconnectEvery;
   }
   return reconnect_at_;
+}
+
+// Merely asking a channel to connect is not enough: some of gRPC's pollers carry a handshake on
+// only for a call that waits for it.
+void Servers::keep_connected(size_t server) {
+  Connection& standby = connection(server);
+  if (standby.greeting || standby.channel->GetState(false) == GRPC_CHANNEL_READY) return;
+  Done<v1::PingResponse> done = [&standby](auto) { standby.greeting.reset(); };
+  standby.greeting = call(server, &v1::Tenure::Stub::AsyncPing, v1::PingRequest(),
+                          now() + kPingTimeout, std::move(done), Unconnected::kWait);
+}
+
+void Servers::rest() {
+  for (Connection& connection : connections_) connection.greeting.reset();
 }
 
 void Servers::hurry(size_t server) {

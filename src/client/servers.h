@@ -29,6 +29,9 @@ using Method = std::unique_ptr<grpc::ClientAsyncResponseReader<Response>> (v1::T
 // retries. Callbacks never run inside the call that they were given to.
 class Servers {
  public:
+  // What a call does if its server cannot be reached.
+  enum class Unconnected { kFail, kWait };
+
   Servers(Loop& loop, const Options& options, uint64_t seed);
 
   size_t size() const { return connections_.size(); }
@@ -42,12 +45,14 @@ class Servers {
 
   // Reconnects to the standbys. Returns when it is next due.
   Instant poll(Instant now);
+  // Stops doing so until the next poll.
+  void rest();
   // Ends the wait between two attempts to connect.
   void hurry(size_t server);
 
   template <typename Request, typename Response>
   Attempt call(size_t server, Method<Request, Response> method, const Request& request,
-               Instant deadline, Done<Response> done);
+               Instant deadline, Done<Response> done, Unconnected unconnected = Unconnected::kFail);
   // It fails with UNAVAILABLE if the server is of no use: dead, silent, or of another pod.
   Attempt ping(size_t server, Done<v1::PingResponse> done);
   Attempt watch(size_t server, const v1::WatchRequest& request,
@@ -58,6 +63,7 @@ class Servers {
   struct Connection {
     std::shared_ptr<grpc::Channel> channel;
     std::unique_ptr<v1::Tenure::Stub> stub;
+    Attempt greeting;
   };
   // What gRPC needs until a call's last completion, which may come long after its Attempt is gone.
   struct Exchange {
@@ -71,6 +77,7 @@ class Servers {
   // Why a server that answered a ping like this is of no use.
   std::optional<std::string> objection(const Reply<v1::PingResponse>& reply) const;
   Connection& connection(size_t server);
+  void keep_connected(size_t server);
   Attempt begin(const std::shared_ptr<Exchange>& exchange, Instant deadline) const;
   void read_next(const std::shared_ptr<Stream>& stream, bool open);
 
@@ -86,12 +93,13 @@ class Servers {
 
 template <typename Request, typename Response>
 Attempt Servers::call(size_t server, Method<Request, Response> method, const Request& request,
-                      Instant deadline, Done<Response> done) {
+                      Instant deadline, Done<Response> done, Unconnected unconnected) {
   struct Unary : Exchange {
     Response response;
   };
   const auto unary = std::make_shared<Unary>();
   Attempt attempt = begin(unary, deadline);
+  unary->context.set_wait_for_ready(unconnected == Unconnected::kWait);
   void* tag = loop_.on_completion([unary, done = std::move(done)](bool) {
     if (!std::exchange(unary->wanted, false)) return;
     if (!unary->status.ok()) return done(tl::unexpected(unary->status));

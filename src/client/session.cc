@@ -29,6 +29,7 @@ Session::~Session() {
     second_opinions_.close();
     main_.rest();
     spare_.rest();
+    servers_.rest();
   });
 }
 

@@ -63,6 +63,18 @@ TEST(Client, BeginsElsewhereIfThePreferredServerIsSilent) {
   EXPECT_EQ(Client::open(pod.options()).value()->ping().value().server(), 1);
 }
 
+TEST(Client, GreetsEveryStandbyBeforeItNeedsOne) {
+  FakePod pod(4);
+  pod.kill(3);
+  const auto client = Client::open(patient(pod.options())).value();
+  const auto greeted = [&](size_t server) {
+    return pod.wait_until([&](const State& state) { return state.servers[server].pings > 0; });
+  };
+  EXPECT_TRUE(greeted(1) && greeted(2));
+  pod.restart(3);
+  EXPECT_TRUE(greeted(3));
+}
+
 TEST(Client, PassesOnAServersRefusal) {
   FakePod pod(2);
   const auto reply = Client::open(pod.options()).value()->read(read_of({FakePod::kShards}));
