@@ -1,5 +1,6 @@
 #include "lab/bench/run.h"
 
+#include <absl/synchronization/mutex.h>
 #include <sched.h>
 #include <unistd.h>
 
@@ -24,11 +25,12 @@ constexpr Duration kWarmUpPatience = 60s;
 constexpr Duration kHeadStart = 100ms;
 // After the measured time, for what is still owed. What is owed even then counts against the pod.
 constexpr Duration kDrainPatience = 10s;
-// No real client would draw a large pod's whole table through one stream.
+// A client uses one server, and no real pod would have all of a large load pass through a few.
+constexpr double kEntriesPerSecondPerCaller = 400'000;
 constexpr uint32_t kShardsPerWatcher = 1 << 16;
-// All of a program's gRPC clients share one poller, and a dozen busy ones swamp it.
-constexpr uint32_t kCallers = 3;
-constexpr uint32_t kMaxWatchers = 4;
+constexpr uint32_t kLeastCallers = 3;
+constexpr uint32_t kMaxCallers = 24;
+constexpr uint32_t kMaxWatchers = 8;
 constexpr uint32_t kMaxJudges = 8;
 
 using Clients = std::vector<std::unique_ptr<Client>>;
@@ -36,6 +38,18 @@ using Clients = std::vector<std::unique_ptr<Client>>;
 uint32_t usable_cores() {
   cpu_set_t cores;
   return ::sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
+}
+
+uint32_t count_callers(const scenario::Scenario& scenario, Duration epoch, uint32_t chosen) {
+  uint32_t count = chosen > 0 ? chosen : kLeastCallers;
+  for (const auto& [from, load] : scenario.phases) {
+    const double entries_per_second =
+        load.moves_per_epoch / in_seconds(epoch) * load.contenders + load.reads_per_second;
+    const double needed =
+        std::min<double>(entries_per_second / kEntriesPerSecondPerCaller, kMaxCallers);
+    count = std::max({count, load.contenders, chosen > 0 ? 0 : static_cast<uint32_t>(needed)});
+  }
+  return count;
 }
 
 // Each begins at another server, as long as there are others.
@@ -71,8 +85,7 @@ class Run {
 
  private:
   Result<> connect_clients() {
-    uint32_t callers = options_.callers > 0 ? options_.callers : kCallers;
-    for (const auto& phase : scenario_.phases) callers = std::max(callers, phase.load.contenders);
+    const uint32_t callers = count_callers(scenario_, geometry_.epoch, options_.callers);
     const uint32_t watchers =
         options_.watchers > 0
             ? options_.watchers
@@ -261,6 +274,9 @@ Result<Report> run(const scenario::Scenario& scenario, System& system, const Run
   if (!scenario.faults.empty() && (!system.machines() || !system.placement())) {
     return fail("the bench injects faults only into a pod that it has started");
   }
+  // Debian's Abseil looks for deadlocks under one global lock whenever gRPC takes a mutex. A dozen
+  // busy clients would do little else than wait for it.
+  absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
   return std::make_unique<Run>(scenario, system, options)->execute();
 }
 

@@ -5,8 +5,8 @@
 namespace tenure::bench {
 
 struct RunOptions {
-  // How many clients propose and read, and how many share the measured watch. 0: a few. There
-  // are never fewer callers than contenders.
+  // How many clients propose and read, and how many share the measured watch. 0: chosen to suit the
+  // load. There are never fewer callers than contenders.
   uint32_t callers = 0;
   uint32_t watchers = 0;
   // Runs about once a second, on the calling thread.
