@@ -56,7 +56,7 @@ class Host {
   // Call it too whenever the store has synced or has begun to fail.
   Instant advance(Instant now, uint64_t turns);
 
-  // Makes the host die part of the way through the next guarded write of any bytes.
+  // Makes the host die part of the way through the next write of any bytes to a buffer.
   void tear_next_write() { regions_.tear_next_write(); }
   // It has, and will do nothing more. The caller should kill it, and not stop its store cleanly.
   bool dead() const { return regions_.torn(); }

@@ -79,7 +79,8 @@ Turn Regions::write(Job& job, const Write& write, Place place) {
     if (const Status status = begin_write(job, write); status != Status::kOk || job.pieces.done()) {
       return end_write(job, write, status);
     }
-    if (tear_wanted_) {
+    // Half a record is what a leader must see through; half of the log is merely written again.
+    if (tear_wanted_ && write.to.region != Region::kLog) {
       tear(write);
       return Turn::kMoved;
     }
