@@ -7,8 +7,8 @@
 namespace tenure::pod {
 namespace {
 
-// Every process beats into every memory, so listening to a few is enough.
-constexpr size_t kListenTo = 2;
+constexpr size_t kMainViews = 2;
+
 constexpr memory::Address kBoard{{}, memory::Region::kBoard, 0};
 
 }  // namespace
@@ -48,12 +48,30 @@ void Board::beat() {
   beaten_at_ = context_.clock.instant_of(context_.clock.last_beat());
   listen_at_ = context_.now() + context_.beats(1.0 / 16);
   for (const View& view : views_) context_.memories.tend(view.memory);
+  choose_views();
   stamp();
+  const uint64_t turn = context_.clock.last_beat().time_since_epoch() / context_.beats(2);
+  const bool visits = std::exchange(turn_, turn) != turn;
   for (View& view : views_) {
+    if (!view.in_use && !(visits && &view == &views_[turn % views_.size()])) continue;
     write(view);
     read(view);
   }
   news_ = true;
+}
+
+void Board::choose_views() {
+  // A rescuer must keep its places, and be seen by whichever member comes back.
+  const bool all = cell_ != context_.home || !as_of();
+  std::vector<ServerId> main;
+  for (View& view : views_) {
+    view.in_use = all || main.size() < kMainViews;
+    if (main.size() < kMainViews && context_.now() - view.answered_at < context_.beats(1.9) &&
+        context_.memories.is_swift(view.memory) && shows_everyone(view)) {
+      main.push_back(view.memory);
+    }
+  }
+  if (mail_) mail_->set_carriers(std::move(main));
 }
 
 void Board::announce(const std::vector<uint64_t>& rounds) {
@@ -63,7 +81,7 @@ void Board::announce(const std::vector<uint64_t>& rounds) {
   own_.rounds = rounds;
   stamp();
   for (const View& view : views_) {
-    if (changed || mail_->written_on(view.memory) > 0) write(view);
+    if (view.in_use) write(view);
   }
 }
 
@@ -78,11 +96,12 @@ void Board::stamp() {
 Instant Board::listen() {
   if (is_complete()) return kNever;
   if (context_.now() < listen_at_) return listen_at_;
-  for (size_t tried = 0, chosen = 0; tried < views_.size() && chosen < kListenTo; ++tried) {
+  for (size_t tried = 0; tried < views_.size(); ++tried) {
     View& view = views_[next_view_++ % views_.size()];
-    if (view.reads_in_flight == 0 && context_.memories.contact(view.memory) == Contact::kPrompt) {
+    if (view.in_use && view.reads_in_flight == 0 &&
+        context_.memories.contact(view.memory) == Contact::kPrompt) {
       read(view);
-      ++chosen;
+      break;
     }
   }
   const Duration pause = std::clamp((context_.now() - beaten_at_) / 2, context_.beats(1.0 / 16),
@@ -114,25 +133,28 @@ void Board::take(View& view, Instant posted, ByteView slots) {
   if (posted < view.read_at) return;
   // After a spell without any memory, the others may need a moment to be back on the board too.
   if (now - answered_ > context_.tuning.timeout) warm_at_ = now + warm_up_;
-  answered_ = now;
+  answered_ = view.answered_at = now;
 
   for (uint32_t place = 0; place < memory::kPlaces; ++place) {
     const ByteView slot = slots.substr(
         std::min<size_t>(place * memory::kBoardSlotBytes, slots.size()), memory::kBoardSlotBytes);
     const auto sum = Reader(slot).fixed<uint64_t>();
-    if (sum == view.checksums[place]) continue;
+    if (sum == view.slots[place].checksum) continue;
     const auto beat = parse_slot(slot, context_.layout.shape().pod);
     if (!beat) continue;
-    view.checksums[place] = sum;
+    view.slots[place] = {sum, beat->process};
     if (beat->process == context_.self || beat->process.value >= context_.layout.servers() ||
         beat->rounds.size() != own_.rounds.size()) {
       continue;
     }
     // Its time says how old it is. Should the clocks disagree, it is no older than our last read.
-    take(*beat, std::clamp(context_.clock.time() - beat->time, 0ns, now - view.read_at));
+    const Duration ago = std::clamp(context_.clock.time() - beat->time, 0ns, now - view.read_at);
+    view.slots[place].heard = now - ago;
+    take(*beat, ago);
     if (mail_) mail_->collect(view.memory, place, beat->process, beat->life, beat->mail_written);
   }
   view.read_at = posted;
+  if (!view.in_use) return;
   news_ |= posted > as_of_;
   as_of_ = std::max(as_of_, posted);
 }
@@ -158,6 +180,19 @@ void Board::take(const Beat& beat, Duration ago) {
   }
 }
 
+bool Board::is_dead(const Presence& presence) const {
+  return as_of_ - presence.heard > context_.tuning.timeout;
+}
+
+bool Board::shows_everyone(const View& view) const {
+  return std::ranges::all_of(presences_, [&](const auto& entry) {
+    const auto is_recent = [&](const Slot& slot) {
+      return slot.process == entry.first && slot.heard >= entry.second.heard - context_.beats(1.5);
+    };
+    return is_dead(entry.second) || std::ranges::any_of(view.slots, is_recent);
+  });
+}
+
 bool Board::is_fit() const {
   const size_t swift = std::ranges::count_if(
       views_, [&](const View& view) { return context_.memories.is_swift(view.memory); });
@@ -173,9 +208,7 @@ std::optional<Instant> Board::as_of() const {
 
 bool Board::is_complete() const {
   return std::ranges::all_of(presences_, [&](const auto& entry) {
-    const Instant heard = entry.second.heard;
-    return heard >= beaten_at_ - context_.beats(1.0 / 3) ||
-           as_of_ - heard > context_.tuning.timeout;
+    return entry.second.heard >= beaten_at_ - context_.beats(1.0 / 3) || is_dead(entry.second);
   });
 }
 

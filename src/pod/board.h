@@ -20,9 +20,12 @@ struct Beat {
 Bytes make_slot(const Beat& beat, PodId pod);
 std::optional<Beat> parse_slot(ByteView slot, PodId pod);
 
-// Liveness through memory. Every process attached to a cell beats into all its memories and reads
-// the others' beats there, so any two that could both lead a group see each other, whatever has
-// happened to messages.
+// Liveness through memory. The processes attached to a cell beat into its memories and read each
+// other's beats there, whatever has happened to messages.
+//
+// A process uses the cell's memories in order, until it has two that answer and on which it finds
+// everyone it knows to be alive. That is nearly always the first two. It visits the others in turn,
+// so any two processes that could both lead a group come to see each other.
 class Board {
  public:
   struct Presence {
@@ -53,18 +56,28 @@ class Board {
   bool is_complete() const;
 
  private:
+  struct Slot {
+    uint64_t checksum = 0;
+    ServerId process;
+    Instant heard = kLongAgo;
+  };
   struct View {
     ServerId memory;
     Instant read_at = kLongAgo;
+    Instant answered_at = kLongAgo;
     int reads_in_flight = 0;
-    std::array<uint64_t, memory::kPlaces> checksums{};
+    bool in_use = false;
+    std::array<Slot, memory::kPlaces> slots{};
   };
 
+  void choose_views();
   void stamp();
   void write(const View& view);
   void read(View& view);
   void take(View& view, Instant posted, ByteView slots);
   void take(const Beat& beat, Duration ago);
+  bool is_dead(const Presence& presence) const;
+  bool shows_everyone(const View& view) const;
 
   Context& context_;
   CellId cell_;
@@ -79,7 +92,9 @@ class Board {
   Instant warm_at_;
   Instant beaten_at_ = kLongAgo;
   Instant listen_at_ = kNever;
+
   size_t next_view_ = 0;
+  uint64_t turn_ = 0;
   bool news_ = false;
   Lifetime lifetime_;
 };

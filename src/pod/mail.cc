@@ -5,7 +5,6 @@
 namespace tenure::pod {
 namespace {
 
-constexpr size_t kCarriers = 2;
 constexpr uint64_t kLap = memory::kMailSlotBytes;
 
 }  // namespace
@@ -19,17 +18,6 @@ void Mail::send(ByteView message) {
   if (written_ % kLap + size >= kLap) written_ += kLap - written_ % kLap;
   put_fixed(letter, checksum(message, context_.life + written_));
 
-  const auto is_prompt = [&](ServerId memory) {
-    return context_.memories.contact(memory) == Contact::kPrompt;
-  };
-  std::erase_if(carriers_, std::not_fn(is_prompt));
-  // Starting from its own, so that the cell's mail is spread.
-  const auto cell = context_.layout.servers_in(context_.home);
-  const size_t own = std::ranges::find(cell, context_.self) - cell.begin();
-  for (size_t i = 0; i < cell.size() && carriers_.size() < kCarriers; ++i) {
-    const ServerId memory = cell[(own + i) % cell.size()];
-    if (is_prompt(memory) && !std::ranges::count(carriers_, memory)) carriers_.push_back(memory);
-  }
   for (const ServerId memory : carriers_) {
     const memory::Address to{{}, memory::Region::kMail, written_ % kLap};
     context_.memories.post(memory, Memories::kBoardLane, memory::Write{to, letter}, {}, {});

@@ -13,6 +13,8 @@ class Mail {
  public:
   explicit Mail(Context& context) : context_(context) {}
 
+  // The memories that everyone in the cell is reading.
+  void set_carriers(std::vector<ServerId> memories) { carriers_ = std::move(memories); }
   void send(ByteView message);
   // Whether something has been sent that no beat has announced yet.
   bool has_unannounced() const { return unannounced_; }

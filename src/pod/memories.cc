@@ -8,7 +8,7 @@ namespace tenure::pod {
 namespace {
 
 constexpr Duration kLongestWait = 10s;
-constexpr int kBeatsBetweenInfos = 32;
+constexpr int kBeatsBetweenInfos = 64;
 
 size_t bytes_moved(const memory::Verb& verb) {
   return std::visit(Overloaded{[](const memory::Read& read) -> size_t { return read.length; },
@@ -32,7 +32,7 @@ void Memories::tend(ServerId memory) {
   const Instant now = clock_.now();
   link.slowest -= link.slowest / 32;
   const Duration wait = std::max(tuning_.timeout * 3, std::min(link.slowest * 3, kLongestWait));
-  if (now - link.answered > wait) link.attached = false;
+  if (link.unanswered_since < now - wait) link.attached = false;
   expire(link, now - wait);
   if (now - link.attach_asked >= clock_.period() * (link.attached ? kBeatsBetweenInfos : 1.5)) {
     attach(memory, link);
@@ -57,9 +57,10 @@ void Memories::leave(ServerId memory) {
 
 void Memories::post(ServerId memory, Lane lane, memory::Verb verb, Lifetime::Watch asker,
                     OnAnswer done) {
-  auto& pending = links_[memory].pending;
-  pending.emplace_hint(pending.end(), queue(memory, lane, std::move(verb)),
-                       Pending{lane, std::move(asker), std::move(done)});
+  Link& link = links_[memory];
+  link.unanswered_since = std::min(link.unanswered_since, clock_.now());
+  link.pending.emplace_hint(link.pending.end(), queue(memory, lane, std::move(verb)),
+                            Pending{lane, std::move(asker), std::move(done)});
 }
 
 memory::OpId Memories::queue(ServerId memory, Lane lane, memory::Verb verb) {
@@ -90,7 +91,7 @@ void Memories::on_reply(ServerId memory, memory::Reply reply) {
   Link& link = found->second;
   for (memory::Completion& completion : reply.completions) {
     if (completion.id <= first_id_ || completion.id > last_id_) continue;
-    link.answered = clock_.now();
+    link.unanswered_since = kNever;
     link.slowest = std::max(link.slowest, clock_.now() - posted_at(completion.id));
     if (link.attached && link.pending.contains(completion.id) &&
         (completion.status == memory::Status::kNotAttached ||
@@ -127,16 +128,17 @@ void Memories::expire(Link& link, Instant posted_before) {
 Contact Memories::contact(ServerId memory) const {
   const auto link = links_.find(memory);
   if (link == links_.end() || !link->second.attached) return Contact::kSilent;
-  const bool prompt = clock_.now() - link->second.answered < clock_.period() * 2 &&
-                      link->second.board_latency < clock_.period() * 2;
-  return prompt ? Contact::kPrompt : Contact::kLate;
+  return answers_within(link->second, clock_.period() * 2) ? Contact::kPrompt : Contact::kLate;
 }
 
 bool Memories::is_swift(ServerId memory) const {
   const auto link = links_.find(memory);
   return link != links_.end() && link->second.attached &&
-         clock_.now() - link->second.answered < tuning_.timeout &&
-         link->second.board_latency < tuning_.timeout;
+         answers_within(link->second, tuning_.timeout);
+}
+
+bool Memories::answers_within(const Link& link, Duration limit) const {
+  return link.unanswered_since > clock_.now() - limit && link.board_latency < limit;
 }
 
 const memory::HostInfo& Memories::last_info(ServerId memory) const {

@@ -48,7 +48,7 @@ class Memories {
     bool attached = false;
     memory::HostInfo info;
     Instant attach_asked = kLongAgo;
-    Instant answered = kLongAgo;
+    Instant unanswered_since = kNever;
     Duration board_latency{};
     Duration slowest{};  // Lately, even of replies that came too late to be used.
     std::map<memory::OpId, Pending> pending;
@@ -61,6 +61,7 @@ class Memories {
     size_t bytes = 0;
   };
 
+  bool answers_within(const Link& link, Duration limit) const;
   void attach(ServerId memory, Link& link);
   void expire(Link& link, Instant posted_before);
   void complete(Link& link, Incarnation incarnation, memory::Completion& completion);
