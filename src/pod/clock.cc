@@ -45,7 +45,7 @@ void Clock::follow_wall(Duration base) {
     if (!cures && monotonic_ - wall_agreed_ < kBelieveStepAfter) return;
     base_ = base;
     if (cures || !samples_.empty()) correction_ -= step;
-    proven_ = correction_;
+    proven_ = Duration::zero();
     samples_.clear();
   }
   wall_agreed_ = monotonic_;
