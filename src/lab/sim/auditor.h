@@ -22,6 +22,7 @@ class Auditor {
   void check_last_decision(GroupId group) { check_stored(group, chronicle(group).last_decided()); }
 
   const Chronicle& chronicle(GroupId group) const { return books_[group.value].chronicle; }
+  Epoch settled(GroupId group) const { return books_[group.value].settled; }
   // Whether the epoch's seal is in the log as it now stands, and so not written off by an operator.
   bool is_in_history(GroupId group, Epoch epoch) const;
   Epoch lost_through(GroupId group) const { return books_[group.value].lost_through; }

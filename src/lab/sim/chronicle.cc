@@ -65,7 +65,8 @@ Proposal& Chronicle::find_or_add(consensus::Accepted accepted) {
   for (auto later = decided_.lower_bound(position); later != decided_.end(); ++later) {
     check_against(*later->second, added);
   }
-  if (added.is_restart() && branch_of(added.record) == added.ballot) {
+  if (added.is_restart() && branch_of(added.record) == added.ballot &&
+      added.ballot > last_decided().ballot) {
     if (can_resume()) stage_.fail("recovery", "group {} was restarted without need", group_);
     for (Proposal& old : proposals_) old.superseded = &old != &added;
   }

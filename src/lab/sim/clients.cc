@@ -17,6 +17,7 @@ void Clients::start_load() {
 void Clients::call_at_random() {
   if (!loading_) return;
   stage_.dice.chance(0.5) ? propose_at_random() : read_at_random();
+  if (stage_.dice.chance(0.03)) lose_interest();
   // Long epochs get their calls by the heartbeat, so that every fault meets some.
   const Duration period = std::clamp(stage_.plan.shape.epoch, stage_.plan.tuning.heartbeat,
                                      2 * stage_.plan.tuning.heartbeat);
@@ -44,6 +45,27 @@ void Clients::read_at_random() {
   const Epoch epoch = dice.among({Epoch(0), old, near});
   Process& via = pod_.any_process();
   read(via, epoch, some_shards());
+}
+
+// Asks for the status or reads, and often cancels the call while its questions are on their way.
+void Clients::lose_interest() {
+  Process& via = pod_.any_process();
+  via.call([this, &via](pod::Node& node) {
+    const auto cancelled = std::make_shared<bool>(false);
+    const auto done = [this, cancelled](const auto&) {
+      if (*cancelled) stage_.fail("call", "a call was answered after it was cancelled");
+    };
+    const auto id =
+        stage_.dice.chance(0.5) ? node.status(done) : node.read({{}, some_shards()}, done);
+    const Duration patience = stage_.dice.across(10us, stage_.plan.tuning.timeout);
+    stage_.scheduler.after(patience, [&via, id = id.value(), life = via.life(), cancelled] {
+      if (via.life() != life) return;
+      via.call([id, cancelled](pod::Node& same_node) {
+        same_node.cancel(id);
+        *cancelled = true;
+      });
+    });
+  });
 }
 
 // The read that is likeliest to be stale is one that follows hard on the news.

@@ -44,6 +44,7 @@ class Clients {
   void call_at_random();
   void propose_at_random();
   void read_at_random();
+  void lose_interest();
   void read_again_elsewhere(Instance instance);
   std::vector<uint32_t> some_shards();
   int32_t some_primary(uint32_t shard);

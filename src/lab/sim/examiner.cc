@@ -19,13 +19,11 @@ Examiner::Examiner(Pod& pod, Auditor& auditor, Clients& clients)
       stage_(pod.stage),
       auditor_(auditor),
       clients_(clients),
-      watcher_(pod, clients, Watcher::Habits::kDiligent),
-      deadline_(stage_.now() + stage_.plan.tuning.timeout * kTimeoutsToRest +
-                stage_.plan.shape.epoch * 10) {}
+      watcher_(pod, clients, Watcher::Habits::kDiligent) {}
 
 void Examiner::examine() {
   const Instant began = stage_.now();
-  if (!await_rest()) return;
+  if (!await_rest([this] { return complain(); })) return;
   stage_.note("the pod is at rest");
 
   for (GroupId group; group.value < stage_.layout.groups(); ++group) read_back(group);
@@ -41,7 +39,23 @@ void Examiner::examine() {
       stage_.now() - 3 * tuning.patience - stage_.plan.shape.epoch * int{pod::kMaxTicksAhead + 8}));
 }
 
-bool Examiner::await_rest() {
+void Examiner::examine_under_cut() {
+  await_rest([this] {
+    for (GroupId group; group.value < stage_.layout.groups(); ++group) {
+      if (!is_on_time(auditor_.settled(group)))
+        return fmt::format("group {} stops under a cut", group);
+    }
+    return Complaint();
+  });
+}
+
+void Examiner::extend_deadline() {
+  deadline_ =
+      stage_.now() + stage_.plan.tuning.timeout * kTimeoutsToRest + stage_.plan.shape.epoch * 10;
+}
+
+bool Examiner::await_rest(absl::FunctionRef<Complaint()> look) {
+  extend_deadline();
   const pod::Tuning& tuning = stage_.plan.tuning;
   // Long enough for the dead to be noticed, and then to lose their shards.
   const Duration rest = 2 * tuning.timeout + 2 * stage_.plan.shape.epoch + pod_.clock_error.ahead +
@@ -51,7 +65,7 @@ bool Examiner::await_rest() {
   Complaint last;
   while (stage_.now() - quiet_since < rest && !stage_.failure()) {
     stage_.scheduler.run_for(tuning.heartbeat);
-    Complaint complaint = complain();
+    Complaint complaint = look();
     if (std::exchange(ballots, pod_.ballots) != ballots && complaint.empty()) {
       complaint = "leadership does not come to rest";
     }
@@ -85,16 +99,15 @@ Examiner::Complaint Examiner::complain() {
   return first;
 }
 
-bool Examiner::is_on_time(GroupId group) const {
-  return watcher_.reached(group) + 1 >=
-         stage_.layout.epoch_at(stage_.wall() - pod_.clock_error.behind);
+bool Examiner::is_on_time(Epoch settled) const {
+  return settled + 1 >= stage_.layout.epoch_at(stage_.wall() - pod_.clock_error.behind);
 }
 
 Examiner::Complaint Examiner::complain_of_resumable(GroupId group, const pod::GroupStatus* status) {
   if (!status) return "has no leader";
   // Epochs that an operator wrote off have to pass first.
   if (const Epoch lost = auditor_.lost_through(group); lost >= stage_.epoch()) {
-    deadline_ = std::max(deadline_, stage_.now() + stage_.plan.tuning.timeout * kTimeoutsToRest);
+    extend_deadline();
     return "waits for its lost epochs to pass";
   }
   if (!is_on_time(group)) return fmt::format("does not settle on time. {}", status->trouble);

@@ -15,17 +15,22 @@ class Examiner {
 
   // Runs the pod until all of that holds, or fails the run with a stall.
   void examine();
+  // Either side may rightly keep a group, and a client's server may not reach it. But leadership
+  // must come to rest again, with every group sealing on time.
+  void examine_under_cut();
 
  private:
   // Empty if there is nothing to complain of.
   using Complaint = std::string;
 
-  bool await_rest();
+  bool await_rest(absl::FunctionRef<Complaint()> look);
+  void extend_deadline();
   Complaint complain();
   Complaint complain_of_resumable(GroupId group, const pod::GroupStatus* status);
   Complaint complain_of_memories(GroupId group, const pod::GroupStatus& status) const;
   Complaint complain_of_refusing(GroupId group, const pod::GroupStatus* status);
-  bool is_on_time(GroupId group) const;
+  bool is_on_time(Epoch settled) const;
+  bool is_on_time(GroupId group) const { return is_on_time(watcher_.reached(group)); }
   void ask_status();
 
   void read_back(GroupId group);

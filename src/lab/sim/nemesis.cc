@@ -118,7 +118,10 @@ void Nemesis::strike(Fault fault, Aim aim) {
       if (may_wipe()) memory.rot();
       return;
     case Fault::kCut:
-      return cut(dice_.among({aim.process, aim.process, aim.memory}));
+      return undo_later([this, handle = cut(dice_.among({aim.process, aim.process, aim.memory}))] {
+        stage_.note("a cut heals");
+        pod_.wire.heal(handle);
+      });
     case Fault::kSlow: {
       const ServerId id = dice_.among({aim.process, aim.memory});
       pod_.wire.slow(id, dice_.across(200us, 2 * stage_.plan.tuning.timeout));
@@ -236,7 +239,7 @@ void Nemesis::cut_power(const std::vector<ServerId>& servers) {
   }
 }
 
-void Nemesis::cut(ServerId id) {
+Wire::CutId Nemesis::cut(ServerId id) {
   const uint32_t links = dice_.below(3);
   Cut cut{std::vector<bool>(pod_.processes.size()), links != 0, links != 1, dice_.chance(0.35)};
   const std::vector<ServerId> picked = with_company(id);
@@ -245,10 +248,12 @@ void Nemesis::cut(ServerId id) {
   stage_.note("cut around {}: messages {}, memory {}, one way {}, picked {}",
               fmt::join(picked, ","), cut.messages, cut.memory, cut.one_way,
               bool{cut.picked[id.value]});
-  undo_later([this, handle = pod_.wire.cut(std::move(cut))] {
-    stage_.note("a cut heals");
-    pod_.wire.heal(handle);
-  });
+  return pod_.wire.cut(std::move(cut));
+}
+
+void Nemesis::cut_for_good() {
+  stage_.count("ends under a cut");
+  cut(random_aim().process);
 }
 
 // One clock at most is ever wrong, so that its neighbours can outvote it.

@@ -22,6 +22,8 @@ class Nemesis {
   // Undoes every fault, and then kills what the plan leaves dead.
   void end_storm();
 
+  void cut_for_good();
+
   // The process has come to that moment, in dealing with that memory if with any.
   void cue(Cue cue, ServerId process, std::optional<ServerId> memory);
 
@@ -43,7 +45,7 @@ class Nemesis {
   void revive_memory(ServerId id);
   void tear_write(ServerId id);
   void cut_power(const std::vector<ServerId>& servers);
-  void cut(ServerId id);
+  Wire::CutId cut(ServerId id);
   void skew(ServerId id);
   bool may_wipe();
 

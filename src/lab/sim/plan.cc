@@ -72,6 +72,12 @@ void draw_shape(Dice& dice, pod::Shape& shape) {
   shape.candidates = dice.chance(0.6) ? 0 : dice.between(1, racks);
   shape.groups_per_server = dice.chance(0.9) ? 1 : 2;
   shape.epoch = dice.among({5ms, 10ms, 10ms, 20ms, 40ms});
+  // Only with thousands of shards to a group is a record too long for a takeover's first read.
+  if (servers == 3 && dice.chance(0.01)) {
+    shape.shards = 15'000;
+    shape.groups_per_server = 1;
+    shape.epoch = 40ms;
+  }
 }
 
 void draw_tuning(Dice& dice, pod::Tuning& tuning) {
@@ -114,6 +120,7 @@ Storm draw_storm(Dice& dice, const Plan& plan) {
     storm.processes_left_dead = dice.chance(0.5) ? servers - 1 : dice.between(1, servers - 1);
   }
   if (dice.chance(0.2)) storm.memories_left_dead = dice.between(1, plan.shape.replicas / 2 + 1);
+  storm.lasting_cut = storm.processes_left_dead + storm.memories_left_dead == 0 && dice.chance(0.2);
   return storm;
 }
 
@@ -154,7 +161,8 @@ Plan draw_plan(uint64_t seed, std::optional<uint32_t> servers) {
   const auto cuts_power = [](Fault fault) {
     return fault == Fault::kPowerCut || fault == Fault::kBlackout;
   };
-  if (std::ranges::any_of(plan.storm.faults, cuts_power) && !plan.sync_writes)
+  if (std::ranges::any_of(plan.storm.faults, cuts_power) && !plan.sync_writes &&
+      plan.shape.shards < 1000)
     plan.shape.epoch = 5ms;
   plan.load = {.calls_per_epoch = dice.between(1, 6),
                .at_once_share = dice.among({0.0, 0.3, 0.9}),

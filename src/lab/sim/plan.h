@@ -76,6 +76,8 @@ struct Storm {
   uint32_t most_wipes = 0;  // Faults that cost a memory some of its contents.
   uint32_t processes_left_dead = 0;
   uint32_t memories_left_dead = 0;
+  // Once the pod has come to rest, a cut begins that never heals. Only if nothing is left dead.
+  bool lasting_cut = false;
 };
 
 struct Load {

@@ -67,7 +67,12 @@ void Simulation::weather_storm() {
 
 void Simulation::examine() {
   clients.stop_load();
-  Examiner(pod, auditor, clients).examine();
+  Examiner examiner(pod, auditor, clients);
+  examiner.examine();
+  if (stage.plan.storm.lasting_cut && !stage.failure()) {
+    nemesis_.cut_for_good();
+    examiner.examine_under_cut();
+  }
   stage.scheduler.halt();
 }
 
