@@ -91,9 +91,10 @@ Examiner::Complaint Examiner::complain() {
   for (GroupId group; group.value < stage_.layout.groups(); ++group) {
     const auto found = led.find(group);
     const pod::GroupStatus* status = found == led.end() ? nullptr : &found->second;
-    const Complaint complaint = auditor_.chronicle(group).can_resume() || is_on_time(group)
+    // A group may find a way that the chronicle does not demand. Then it must go all the way.
+    const Complaint complaint = status || auditor_.chronicle(group).can_resume()
                                     ? complain_of_resumable(group, status)
-                                    : complain_of_refusing(group, status);
+                                    : complain_of_refusing(group);
     if (first.empty() && !complaint.empty()) first = fmt::format("group {} {}", group, complaint);
   }
   return first;
@@ -141,13 +142,12 @@ Examiner::Complaint Examiner::complain_of_memories(GroupId group,
   return {};
 }
 
-Examiner::Complaint Examiner::complain_of_refusing(GroupId group, const pod::GroupStatus* status) {
-  if (!status) {
-    ask_status();
-    const auto found = std::ranges::find(status_.groups, group, &pod::GroupStatus::id);
-    status = found == status_.groups.end() ? nullptr : &*found;
+Examiner::Complaint Examiner::complain_of_refusing(GroupId group) {
+  ask_status();
+  const auto status = std::ranges::find(status_.groups, group, &pod::GroupStatus::id);
+  if (status == status_.groups.end() || status->trouble.empty()) {
+    return "cannot resume, and does not say why";
   }
-  if (!status || status->trouble.empty()) return "cannot resume, and does not say why";
 
   // While memories are missing, the remedy is to bring them back.
   const auto cell = stage_.layout.servers_in(stage_.layout.cell_of(group));
