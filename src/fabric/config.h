@@ -55,8 +55,6 @@ struct Config {
   // False forces TCP between programs on one machine too.
   bool rings = true;
   Spin spin = Spin::kAuto;
-  // How long a host lets heartbeats gather after the first.
-  Duration doze = std::atoi(std::getenv("TENURE_DOZE_US") ?: "0") * 1us;
 
   // This program's own, created if missing; best in RAM-backed storage. Empty: they die with it.
   std::filesystem::path gauges_file;

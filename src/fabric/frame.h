@@ -18,8 +18,6 @@ struct Frame {
   // When it was sent, on the sender's clock. A reply carries the stamp of its request.
   Instant stamp;
   bool held = false;  // A request that the `hold` fault has caught.
-  // A heartbeat or its reply, which is not worth waking a dozing peer for.
-  bool lazy = false;
   Bytes payload;
 };
 

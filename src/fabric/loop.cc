@@ -81,12 +81,6 @@ void Loop::sleep(Instant until) {
   Duration longest = until <= now ? Duration::zero() : std::min(until - now, kLongestSleep);
   if (longest == Duration::zero()) {
     if (now - kernel_asked_at_ < kBusyKernelPeriod) return;
-  } else if (now < doze_until_) {
-    const bool idle =
-        std::ranges::all_of(polled_, [](Polled* polled) { return !polled || polled->doze(); });
-    asleep_ = true;
-    longest = woken_ || !idle ? Duration::zero() : std::min(longest, doze_until_ - now);
-    sleeps_.add();
   } else {
     std::erase_if(polled_, [](Polled* polled) { return !polled || polled->rest(); });
     asleep_ = true;
@@ -98,7 +92,6 @@ void Loop::sleep(Instant until) {
   asleep_.store(false, std::memory_order_relaxed);
   kernel_asked_at_ = clock_now();
   woken_.exchange(false);
-  if (now < doze_until_) look(kernel_asked_at_);
 }
 
 }  // namespace tenure::fabric

@@ -22,8 +22,6 @@ class Loop : private Poller::Watcher {
     virtual bool poll() = 0;
     // Arranges for a descriptor to announce further work. False if some came meanwhile.
     virtual bool rest() = 0;
-    // Likewise for urgent work only. It goes on being polled.
-    virtual bool doze() = 0;
 
    protected:
     ~Polled() = default;
@@ -40,9 +38,6 @@ class Loop : private Poller::Watcher {
 
   // What the action refers to must last for as long as wait() is called.
   void at(Instant due, std::function<void()> action) { timers_.emplace(due, std::move(action)); }
-
-  // Until then, only urgent work in the rings that are being polled ends a sleep.
-  void doze_until(Instant until) { doze_until_ = until; }
 
   // Returns once something has happened, and by `until` in any case.
   void wait(Instant until);
@@ -61,7 +56,6 @@ class Loop : private Poller::Watcher {
   SpinPolicy policy_;
   std::vector<Polled*> polled_;
   std::multimap<Instant, std::function<void()>> timers_;
-  Instant doze_until_ = kLongAgo;
   Instant kernel_asked_at_ = kLongAgo;
 
   alignas(64) std::atomic<bool> woken_ = false;

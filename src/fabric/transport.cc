@@ -14,13 +14,6 @@ bool writes_a_record(const memory::Request& request) {
   });
 }
 
-bool is_heartbeat(const memory::Request& request) {
-  return std::ranges::any_of(request.ops, [](const memory::Op& op) {
-    const auto* write = std::get_if<memory::Write>(&op.verb);
-    return write && write->to.region == memory::Region::kBoard;
-  });
-}
-
 }  // namespace
 
 Transport::Transport(Station& station)
@@ -57,11 +50,7 @@ void Transport::post(ServerId memory, memory::Request request) {
   if (faults.hold_armed(self_) && writes_a_record(request)) faults.catch_hold(self_);
   if (!reaches(memory, Links::kMemory)) return;
 
-  Frame frame{.stamp = now, .held = faults.holding(self_), .lazy = is_heartbeat(request)};
-  if (frame.lazy && now >= next_doze_) {
-    station_.loop.doze_until(now + station_.config.doze * 3 / 2);
-    next_doze_ = now + station_.config.doze * 2;
-  }
+  Frame frame{.stamp = now, .held = faults.holding(self_)};
   frame.payload.reserve(kUsualFrameBytes);
   put(frame.payload, request);
   dialer_for(memory, Role::kMemory).send(std::move(frame), now);

@@ -37,7 +37,6 @@ class Transport final : public pod::Network {
   Station& station_;
   Gauges& gauges_;
   const ServerId self_;
-  Instant next_doze_ = kLongAgo;
   Inbox replies_;
   Inbox messages_;
   Listener listener_;

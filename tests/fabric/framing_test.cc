@@ -12,7 +12,7 @@ class FramingTest : public testing::Test {
  protected:
   Bytes write(Bytes payload) {
     Bytes stream;
-    writer_.append({.stamp = Instant(5s), .payload = std::move(payload)}, stream);
+    writer_.append({Instant(5s), false, std::move(payload)}, stream);
     return stream;
   }
 

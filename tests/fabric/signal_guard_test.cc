@@ -18,9 +18,7 @@ class SignalGuardTest : public testing::Test {
     return std::make_unique<SignalGuard>(Key::of_pod(pod, Bytes(32, 's')), self, 3, now += 1ms);
   }
 
-  Bytes wrap(Bytes payload) {
-    return sender->wrap(kReceiver, {.stamp = now += 1ms, .payload = payload});
-  }
+  Bytes wrap(Bytes payload) { return sender->wrap(kReceiver, {now += 1ms, false, payload}); }
 
   // Carries a datagram and all that follows from it, and returns the signals that arrive.
   std::vector<Bytes> carry(const Bytes& datagram, ServerId to = kReceiver) {

@@ -11,7 +11,7 @@ void FrameWriter::append(const Frame& frame, Bytes& stream) {
   TENURE_CHECK(size <= kMaxFrameBytes);
   const size_t start = stream.size();
   stream.reserve(start + sizeof(FrameHeader) + size + kTagBytes);
-  put_fixed(stream, FrameHeader{static_cast<uint32_t>(size), frame.held, frame.lazy,
+  put_fixed(stream, FrameHeader{static_cast<uint32_t>(size), frame.held,
                                 frame.stamp.time_since_epoch().count()});
   stream.append(frame.payload);
   if (!key_) return;
@@ -46,8 +46,7 @@ Result<> FrameReader::feed(ByteView bytes, absl::FunctionRef<void(Frame)> delive
     }
     body_.resize(size);
     header_bytes_ = 0;
-    deliver(Frame{stamp_from(header.stamp_ns), header.held == 1, header.lazy == 1,
-                  std::exchange(body_, {})});
+    deliver(Frame{stamp_from(header.stamp_ns), header.held == 1, std::exchange(body_, {})});
   }
   return {};
 }

@@ -215,7 +215,6 @@ void Link::send(Frame frame, Instant now) {
     return station_.gauges->frames_dropped.add();
   }
   if (state_ != State::kOpen) return station_.gauges->frames_dropped.add();
-  if (rings_ && !frame.lazy) rings_->urge();
   if (blocked()) return backlog_.push(std::move(frame), now);
   writer_.append(frame, stream_);
   // The peer is woken from the loop, so that the stores to several rings overlap.

@@ -37,16 +37,11 @@ class Link final : private Poller::Watcher, private Loop::Polled {
   // longer intervals, and deliver what it had when that was of no use any more.
   void close_if_silent(Instant now);
   void close();
-  // Has the loop look at its rings when a doze ends.
-  void expect() {
-    if (state_ == State::kOpen && rings_) start_polling();
-  }
 
  private:
   void on_ready(int descriptor) override;
   bool poll() override;
   bool rest() override;
-  bool doze() override { return rings_->doze(); }
 
   void greet();
   bool say(ByteView bytes);

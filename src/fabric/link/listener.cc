@@ -49,12 +49,6 @@ void Listener::on_arrival(Arrival arrival, Instant now) {
   Accepted& from = accepted_.at(arrival.from);
   from.last_stamp = std::max(from.last_stamp, arrival.frame.stamp);
   arrival.route = uint64_t{from.number} << kStampBits | (ns_of(arrival.frame.stamp) & kStampMask);
-  from.lazy = arrival.frame.lazy;
-  if (from.lazy && now >= next_doze_ && station_.config.doze > 0s) {
-    station_.loop.doze_until(now + station_.config.doze);
-    next_doze_ = now + station_.config.doze * 3;
-    for (auto& [process, accepted] : accepted_) accepted.link->expect();
-  }
   arrived_(std::move(arrival), now);
 }
 
@@ -62,7 +56,7 @@ void Listener::reply(ServerId process, uint64_t route, Bytes payload, Instant no
   const Accepted& to = accepted_.at(process);
   if (route >> kStampBits != to.number) return station_.gauges->frames_dropped.add();
   const Instant stamp = to.last_stamp - Duration((ns_of(to.last_stamp) - route) & kStampMask);
-  to.link->send({.stamp = stamp, .lazy = to.lazy, .payload = std::move(payload)}, now);
+  to.link->send({.stamp = stamp, .payload = std::move(payload)}, now);
 }
 
 void Listener::on_ready(int descriptor) {

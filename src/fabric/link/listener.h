@@ -27,7 +27,6 @@ class Listener final : private Poller::Watcher {
     std::unique_ptr<Link> link;
     uint16_t number = 0;  // Counts the links from one process.
     Instant last_stamp;
-    bool lazy = false;  // Of its last request.
   };
 
   void on_ready(int descriptor) override;
@@ -39,7 +38,6 @@ class Listener final : private Poller::Watcher {
   Station& station_;
   const std::function<void(Arrival, Instant now)> arrived_;
   const Link::Handlers handlers_;
-  Instant next_doze_ = kLongAgo;
   Descriptor tcp_;
   Descriptor unix_;
   std::vector<std::unique_ptr<Link>> greeting_;  // Oldest first.

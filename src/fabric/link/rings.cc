@@ -23,7 +23,6 @@ constexpr int kSeals = F_SEAL_SHRINK | F_SEAL_GROW | F_SEAL_SEAL;
 // What a sleeper waits for.
 constexpr uint32_t kBytes = 1;
 constexpr uint32_t kRoom = 2;
-constexpr uint32_t kUrged = 4;
 
 constexpr size_t footprint(size_t chunk_bytes) {
   return (kWord + chunk_bytes + kLine - 1) / kLine * kLine;
@@ -161,15 +160,6 @@ bool Rings::sleep(bool wants_room) {
   std::atomic_thread_fence(std::memory_order_seq_cst);
   return in_->size_at(read_).load(std::memory_order_relaxed) == 0 &&
          (!wants_room || out_->read.load(std::memory_order_relaxed) == read_by_peer_);
-}
-
-void Rings::urge() { news_ |= kUrged; }
-
-bool Rings::doze() {
-  notify();
-  in_->reader_awaits.store(kUrged, std::memory_order_relaxed);
-  std::atomic_thread_fence(std::memory_order_seq_cst);
-  return in_->size_at(read_).load(std::memory_order_relaxed) == 0;
 }
 
 void Rings::wake() { in_->reader_awaits.store(0, std::memory_order_relaxed); }

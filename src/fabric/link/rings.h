@@ -33,10 +33,6 @@ class Rings {
 
   // Wakes the peer if it sleeps, and waits for what was written or read since the last call.
   void notify();
-  // The next notice is to wake even a peer that dozes.
-  void urge();
-  // Like sleep(), but only what is urged rings the bell.
-  bool doze();
   // Asks for the bell to be rung when bytes come, or room. False if that has happened already.
   bool sleep(bool wants_room);
   void wake();
