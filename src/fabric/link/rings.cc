@@ -95,7 +95,11 @@ std::optional<size_t> Rings::write(ByteView bytes) {
     if (room == 0) break;
     const size_t size = std::min(wanted, room - kWord);
     out_->size_at(written_ + footprint(size)).store(0, std::memory_order_relaxed);
-    std::memcpy(out_->chunk_at(written_), bytes.data() + done, size);
+    // The reader keeps taking the first line back, so that one is written last and in one go.
+    const size_t first = std::min(size, kLine - kWord);
+    std::memcpy(out_->chunk_at(written_) + first, bytes.data() + done + first, size - first);
+    std::atomic_signal_fence(std::memory_order_release);
+    std::memcpy(out_->chunk_at(written_), bytes.data() + done, first);
     out_->size_at(written_).store(size, std::memory_order_release);
     written_ += footprint(size);
     done += size;
@@ -135,6 +139,10 @@ std::optional<bool> Rings::read(absl::FunctionRef<void(ByteView)> take) {
       read_ += left;
     } else {
       if (size > left - kWord) return {};
+      // All at once, with the word that follows, instead of one cache miss after another.
+      for (size_t at = kLine; at <= std::min(footprint(size), kPage); at += kLine) {
+        __builtin_prefetch(in_->chunk_at(read_ + at));
+      }
       take({in_->chunk_at(read_), size});
       read_ += footprint(size);
     }
