@@ -22,8 +22,12 @@ void put_fixed(Bytes& out, Number number) {
 }
 
 inline void put_varint(Bytes& out, uint64_t number) {
-  for (; number >= 0x80; number >>= 7) out.push_back(static_cast<char>(number | 0x80));
-  out.push_back(static_cast<char>(number));
+  if (number < 0x80) return out.push_back(static_cast<char>(number));
+  char bytes[10];
+  size_t size = 0;
+  for (; number >= 0x80; number >>= 7) bytes[size++] = static_cast<char>(number | 0x80);
+  bytes[size++] = static_cast<char>(number);
+  out.append(bytes, size);
 }
 
 // Reads bytes that may be hostile. After any failure it yields zeros, and ok() stays false.
