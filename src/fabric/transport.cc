@@ -7,6 +7,9 @@
 namespace tenure::fabric {
 namespace {
 
+// A flood of them must not keep a step from ending, since seals and heartbeats leave only then.
+constexpr size_t kMaxMessagesAtOnce = 4096;
+
 bool writes_a_record(const memory::Request& request) {
   return std::ranges::any_of(request.ops, [](const memory::Op& op) {
     const auto* write = std::get_if<memory::Write>(&op.verb);
@@ -93,7 +96,9 @@ void Transport::deliver(Instant now, Receiver receiver) {
     gauges_.memory_op.record(now - arrival->frame.stamp);
     receiver.reply(arrival->from, std::move(*reply));
   }
-  while (const std::optional<Arrival> arrival = messages_.pop(now)) {
+  for (size_t count = 0; count < kMaxMessagesAtOnce; ++count) {
+    const std::optional<Arrival> arrival = messages_.pop(now);
+    if (!arrival) break;
     if (arrival->same_clock) gauges_.message.record(now - arrival->frame.stamp);
     receiver.message(arrival->from, arrival->frame.payload);
   }

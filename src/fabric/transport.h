@@ -24,7 +24,7 @@ class Transport final : public pod::Network {
   void send(ServerId process, Bytes message) override;
   void signal(ServerId process, Bytes message) override;
 
-  // Hands over all that is due by `now`.
+  // Hands over every reply that is due by `now`, and then a few thousand messages at most.
   void deliver(Instant now, Receiver receiver);
   Instant next_due() const { return std::min(replies_.next_due(), messages_.next_due()); }
 
