@@ -16,7 +16,13 @@ function(fuzz_target name runs)
   add_executable(${name}_fuzz ${name}_fuzz.cc)
   target_link_libraries(${name}_fuzz PRIVATE fuzz_driver ${ARGN})
   add_dependencies(fuzzers ${name}_fuzz)
-  add_test(NAME fuzz-${name} COMMAND ${name}_fuzz -runs=${runs})
+  if(TENURE_SANITIZE MATCHES "fuzzer")
+    add_test(NAME fuzz-${name}
+      COMMAND sh -c [[rm -rf "$1" && mkdir "$1" && exec "$0" "$1" -seed=1 -runs=$2 -verbosity=0]]
+              $<TARGET_FILE:${name}_fuzz> ${name}-corpus ${runs})
+  else()
+    add_test(NAME fuzz-${name} COMMAND ${name}_fuzz -runs=${runs})
+  endif()
 endfunction()
 
 fuzz_target(beat 100000 tenure_pod)

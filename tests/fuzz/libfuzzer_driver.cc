@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "fuzz/mutate.h"
 #include "fuzz/target.h"
 
 extern "C" int LLVMFuzzerInitialize(const int* count, char*** arguments) {
@@ -22,4 +23,12 @@ extern "C" int LLVMFuzzerInitialize(const int* count, char*** arguments) {
 extern "C" int LLVMFuzzerTestOneInput(const char* data, size_t size) {
   tenure::fuzz::run({data, size});
   return 0;
+}
+
+extern "C" size_t LLVMFuzzerMutate(char* data, size_t size, size_t most);
+
+extern "C" size_t LLVMFuzzerCustomMutator(char* data, size_t size, size_t most, unsigned seed) {
+  tenure::Random random(seed);
+  if (size == 0 || random.chance(0.5)) return LLVMFuzzerMutate(data, size, most);
+  return tenure::fuzz::mutate({data, size}, random).copy(data, most);
 }

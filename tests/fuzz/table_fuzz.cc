@@ -1,7 +1,8 @@
-// Snapshots and changes of ownership, applied to a ledger.
+// Snapshots and changes of ownership: applied to a ledger, and recalled from a log.
 #include <algorithm>
 
 #include "base/overloaded.h"
+#include "consensus/checkpoint.h"
 #include "fuzz/target.h"
 #include "ownership/ledger.h"
 
@@ -19,16 +20,34 @@ struct Snapshot {
 // A Change is encoded in place, so that the fuzzer can alter its length.
 using Step = std::variant<Snapshot, Change, Bytes>;
 
+void append(Bytes& log, consensus::EntryKind kind, ByteView payload) {
+  log += consensus::make_entry({}, consensus::Position(log.size()), kind, payload);
+}
+
+void read_past(Ledger& ledger, Epoch epoch) {
+  const Table* table = ledger.find(epoch);
+  if (table == nullptr) return;
+  for (const Move& move : table->moves_in(epoch)) {
+    TENURE_CHECK(move.to == table->value_in(epoch, move.index));
+  }
+}
+
 }  // namespace
 
 void run(ByteView input) {
   Ledger ledger(kShards, [] { return Epoch(); });
   const Table& table = ledger.table();
-  const auto restore = [&](const Snapshot& snapshot) { ledger.restore(snapshot.bytes); };
+  Bytes log;
+  const auto restore = [&](const Snapshot& snapshot) {
+    ledger.restore(snapshot.bytes);
+    append(log, consensus::EntryKind::kCheckpoint,
+           consensus::make_checkpoint({{consensus::Landmark{}}, snapshot.bytes}));
+  };
   const auto apply = [&](const Bytes& bytes) {
     const Epoch before = table.settled();
     ledger.apply(bytes);
     TENURE_CHECK(table.settled() >= before);
+    append(log, consensus::EntryKind::kChange, bytes);
   };
   for (const Step& step : steps_of<Step>(input)) {
     std::visit(Overloaded{restore, apply, [&](const Change& change) { apply(encode(change)); }},
@@ -39,6 +58,11 @@ void run(ByteView input) {
   TENURE_CHECK(copy.restore(table.snapshot()));
   TENURE_CHECK(copy.settled() == table.settled() && copy.early_count() == table.early_count());
   TENURE_CHECK(std::ranges::equal(copy.values(), table.values()));
+
+  ledger.recall(log);
+  for (const Epoch epoch : {Epoch(1), Epoch(4), table.settled(), Epoch(UINT64_MAX)}) {
+    read_past(ledger, epoch);
+  }
 }
 
 std::vector<Bytes> seeds() {
