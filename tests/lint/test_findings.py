@@ -1,0 +1,62 @@
+"""Each check of tools/lint finds what it is for, in a small tree made for the purpose."""
+
+import json
+import shutil
+import subprocess
+from pathlib import Path
+
+import pytest
+
+ROOT = Path(__file__).parents[2]
+
+
+def lint(tree, check, file, text):
+    """Runs the check on a built tree whose only source is this file."""
+
+    def run(*command):
+        return subprocess.run(command, cwd=tree, capture_output=True, text=True)
+
+    for name in ["tools/lint", ".clang-format", ".clang-tidy", file]:
+        (tree / name).parent.mkdir(parents=True, exist_ok=True)
+        if name != file:
+            shutil.copy(ROOT / name, tree / name)
+    (tree / file).write_text(text)
+    run("git", "init")
+    command = f"g++ -std=c++20 -O2 -o x.cc.o -c {tree / file}"
+    run(*command.split())
+    for folder in ["memory", "consensus", "ownership", "pod"]:
+        (tree / "build/src" / folder).mkdir(parents=True)
+        run("ar", "rc", f"build/src/{folder}/libtenure_{folder}.a", *tree.glob("*.o"))
+    entry = {"directory": str(tree), "command": command, "file": str(tree / file)}
+    (tree / "build/compile_commands.json").write_text(json.dumps([entry]))
+    return run("tools/lint", *check.split())
+
+
+def test_passes_sound_code(tmp_path):
+    done = lint(tmp_path, "", "src/pod/x.cc", "#include <map>\nint one() { return 1; }\n")
+    assert done.returncode == 0, done.stdout + done.stderr
+
+
+@pytest.mark.parametrize(
+    "check, file, text, finding",
+    [
+        ("format", "src/pod/x.cc", "int  x;\n", "not formatted"),
+        ("layers", "src/consensus/x.cc", '#include "pod/node.h"\n', "includes pod/node.h"),
+        ("layers", "src/pod/x.cc", '#include "../fabric/loop.h"\n', "includes ../fabric"),
+        ("layers", "src/client/x.cc", '#include "server/api/rpc.h"\n', "may use only base"),
+        ("layers", "src/lab/sim/x.cc", '#include "fabric/clock.h"\n', "includes fabric"),
+        ("layers", "src/new/x.cc", "", "give it a place"),
+        ("purity", "src/pod/x.cc", "#include <thread>\n", "<thread> is not known"),
+        ("purity", "src/pod/x.cc", '#include "unistd.h"\nint f() { return close(0); }', "close"),
+        (
+            "purity",
+            "src/memory/x.cc",
+            '#include "chrono"\nauto f() { return std::chrono::steady_clock::now(); }',
+            "steady_clock::now",
+        ),
+        ("tidy", "src/pod/x.cc", "bool f(int x) { return x == x; }", "misc-redundant-expression"),
+    ],
+)
+def test_finds(tmp_path, check, file, text, finding):
+    done = lint(tmp_path, check, file, text)
+    assert done.returncode == 1 and finding in done.stdout, done.stdout + done.stderr
