@@ -1,4 +1,4 @@
-.PHONY: run build test dist format clean
+.PHONY: run build test test-all lint fuzz dist format clean test-packages
 .DEFAULT_GOAL := build
 
 # For another pod than the usual one: make run ARGS="--servers 8 --shards 1000"
@@ -10,11 +10,30 @@ build:
 	@cmake --preset release >/dev/null
 	@cmake --build --preset release --target programs
 
-test:
-	@tools/install-packages tools/packages.txt tools/test-packages.txt
+# docs/testing.md says what these run.
+CORES := $(shell nproc)
+SANITIZERS = $(shell [ $(CORES) -ge 16 ] && echo some || echo none)
+FUZZ_SECONDS = 300
+
+test: test-packages
+	@tools/sanitize $(SANITIZERS)
 	@cmake --preset release >/dev/null
 	@cmake --build --preset release
-	@ctest --preset release -j $$(nproc)
+	@ctest --preset release -j $(CORES)
+
+test-all: lint
+	@$(MAKE) --no-print-directory test SANITIZERS=all
+
+lint: test-packages build
+	@tools/lint
+
+fuzz: test-packages
+	@cmake --preset fuzz >/dev/null
+	@cmake --build --preset fuzz
+	@tools/fuzz $(FUZZ_SECONDS)
+
+test-packages:
+	@tools/install-packages tools/packages.txt tools/test-packages.txt
 
 dist: build
 	@tools/make-dist build/bin build/dist

@@ -9,3 +9,10 @@ add_compile_options(-fsanitize=${TENURE_SANITIZE} -fno-sanitize-recover=all)
 add_link_options(-fsanitize=${TENURE_SANITIZE})
 # An index that is beyond a vector's size but within its capacity is invisible to ASan.
 add_compile_definitions(_GLIBCXX_ASSERTIONS)
+if(TENURE_SANITIZE STREQUAL "thread")
+  # Compiled from its headers, spdlog is instrumented too.
+  add_compile_options(-USPDLOG_COMPILED_LIB -USPDLOG_SHARED_LIB)
+endif()
+
+# Folders of tests that replace the allocator, repeat the simulator, or run no C++ of their own.
+set(TENURE_NOT_SANITIZED "aged|planted|spec|lint|web|etcd")
