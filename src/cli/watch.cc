@@ -102,7 +102,7 @@ Result<std::set<uint32_t>> parse_set(const std::string& text, const char* noun, 
   if (text.empty()) return std::set<uint32_t>();
   const auto numbers = parse_ranges(text, pod::kMaxCallEntries);
   if (!numbers) return tl::unexpected(numbers.error());
-  const std::set set(numbers->begin(), numbers->end());
+  std::set set(numbers->begin(), numbers->end());
   if (*set.rbegin() < count) return set;
   return fail("there is no {} {}: the pod's are 0 to {}", noun, *set.rbegin(), count - 1);
 }

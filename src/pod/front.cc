@@ -92,7 +92,7 @@ Accepted Front::begin(CallId id, const Batch& batch, std::function<void(Answers)
   const Instant deadline =
       std::min(std::max(context_.now(), batch.not_before) + context_.tuning.patience,
                context_.clock.from_monotonic(batch.deadline) - context_.beats(1));
-  const Accepted accepted =
+  Accepted accepted =
       open(id, deadline, size, [answers, done = std::move(done)] { done(std::move(*answers)); });
   if (!accepted) return accepted;
 
@@ -134,8 +134,8 @@ std::vector<Front::Part> Front::split(const Batch& batch, Answers& answers) {
 Accepted Front::status(CallId id, std::function<void(PodStatus)> done) {
   const Layout& layout = context_.layout;
   const auto pod = std::make_shared<PodStatus>();
-  const Accepted accepted = open(id, context_.now() + context_.tuning.timeout * 4, 0,
-                                 [pod, done = std::move(done)] { done(std::move(*pod)); });
+  Accepted accepted = open(id, context_.now() + context_.tuning.timeout * 4, 0,
+                           [pod, done = std::move(done)] { done(std::move(*pod)); });
   if (!accepted) return accepted;
 
   for (ServerId server; server.value < layout.servers(); ++server) pod->servers.push_back({server});
@@ -168,9 +168,8 @@ Accepted Front::recover(CallId id, RecoverCall call, std::function<void(Recovery
   }
   const auto recovery = std::make_shared<Recovery>(
       Recovery{.detail = "no process that reaches its memories answered in time; try again"});
-  const Accepted accepted =
-      open(id, context_.now() + context_.tuning.patience * 4, 0,
-           [recovery, done = std::move(done)] { done(std::move(*recovery)); });
+  Accepted accepted = open(id, context_.now() + context_.tuning.patience * 4, 0,
+                           [recovery, done = std::move(done)] { done(std::move(*recovery)); });
   if (!accepted) return accepted;
   ask(id, call.group, RecoverQuestion{call.confirmed}, kLongAgo, [recovery](Reply& reply) {
     if (auto* answer = std::get_if<Recovery>(&reply)) *recovery = std::move(*answer);

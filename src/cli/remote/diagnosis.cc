@@ -49,7 +49,7 @@ Finding describe(const v1::StatusResponse& status, Ailment ailment,
       down.empty() ? "Wait: leaders refill memories by themselves." : start + ".";
   const auto say = [&](std::string_view ailing) {
     const Group& first = *groups.front();
-    const std::string what = fmt::format("{}: {}", name_all("group", ids), ailing);
+    std::string what = fmt::format("{}: {}", name_all("group", ids), ailing);
     if (first.trouble().empty()) return what;
     if (groups.size() == 1) return fmt::format("group {}: {}", first.id(), first.trouble());
     return fmt::format("{} (group {}: {})", what, first.id(), first.trouble());

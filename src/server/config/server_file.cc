@@ -36,7 +36,7 @@ Result<ServerFile> ServerFile::read(const Path& file) {
       root.reject("listen", "must be an IP address without a port, such as \"0.0.0.0\" or \"::\"");
     }
   };
-  return read_toml(file, Readers::kAnyone, read).map([&] { return server; });
+  return read_toml(file, Readers::kAnyone, read).map([&] { return std::move(server); });
 }
 
 std::string ServerFile::to_toml() const {

@@ -117,9 +117,9 @@ std::string headline(const Report& report) {
 std::string verdict(const Report& report) {
   if (!report.passed()) return "FAILED";
   const uint64_t missed = report.missed_epochs();
-  const std::string text = missed == 0 ? "No violation, and no missed epoch."
-                                       : fmt::format("No violation, but {} of {} epochs missed.",
-                                                     missed, report.epochs.size());
+  std::string text = missed == 0 ? "No violation, and no missed epoch."
+                                 : fmt::format("No violation, but {} of {} epochs missed.", missed,
+                                               report.epochs.size());
   if (report.bench_kept_up()) return text;
   return text + " The bench itself fell an epoch behind, so do not trust the figures.";
 }
