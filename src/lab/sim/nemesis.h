@@ -31,6 +31,7 @@ class Nemesis {
   using Undo = std::function<void()>;
 
   void strike_at_random();
+  void keep_minority_down();
   void strike(Fault fault, Aim aim);
   void undo_later(Undo undo);
   void undo_after(Duration length, Undo undo);
