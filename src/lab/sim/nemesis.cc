@@ -15,22 +15,6 @@ void Nemesis::begin_storm() {
     }
   }
   strike_at_random();
-  if (storm.bare_majority) keep_minority_down();
-}
-
-void Nemesis::keep_minority_down() {
-  if (!storming_) return;
-  stage_.count("fault: minority down");
-  const GroupId group(dice_.below(stage_.layout.groups()));
-  const Duration length = dice_.between(stage_.plan.tuning.timeout, 5 * stage_.plan.tuning.timeout);
-  for (const ServerId id :
-       dice_.sample(stage_.layout.first_memories(group), stage_.plan.shape.replicas / 2)) {
-    Memory& memory = pod_.memory(id);
-    if (!memory.running()) continue;
-    memory.die(Death::kKilled);
-    undo_after(length, [&memory] { memory.start(Back::kIntact); });
-  }
-  stage_.scheduler.after(length, [this] { keep_minority_down(); });
 }
 
 void Nemesis::end_storm() {

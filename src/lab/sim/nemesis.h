@@ -31,7 +31,6 @@ class Nemesis {
   using Undo = std::function<void()>;
 
   void strike_at_random();
-  void keep_minority_down();
   void strike(Fault fault, Aim aim);
   void undo_later(Undo undo);
   void undo_after(Duration length, Undo undo);

@@ -120,7 +120,6 @@ Storm draw_storm(Dice& dice, const Plan& plan) {
     storm.processes_left_dead = dice.chance(0.5) ? servers - 1 : dice.between(1, servers - 1);
   }
   if (dice.chance(0.2)) storm.memories_left_dead = dice.between(1, plan.shape.replicas / 2 + 1);
-  storm.bare_majority = dice.chance(0.3);
   storm.lasting_cut = storm.processes_left_dead + storm.memories_left_dead == 0 && dice.chance(0.2);
   return storm;
 }

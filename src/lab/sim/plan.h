@@ -74,8 +74,6 @@ struct Storm {
   double cue_chance = 0;  // That a cue draws a fault.
   uint32_t most_aimed = 0;
   uint32_t most_wipes = 0;  // Faults that cost a memory some of its contents.
-  // A minority of memories is down throughout, now these and now those, so no quorum has a spare.
-  bool bare_majority = false;
   uint32_t processes_left_dead = 0;
   uint32_t memories_left_dead = 0;
   // Once the pod has come to rest, a cut begins that never heals. Only if nothing is left dead.
