@@ -21,3 +21,6 @@
 | A group that refused logged a line at each change of its reason: 4 million in three minutes | A pod of 1,000 servers on a swamped machine | At most one line a group in 10 s |
 | The client library put every `UNAVAILABLE` entry to a second server, which doubles the load of a pod that is merely overloaded | Reading the client after a collapse in `majority-dies` | Second opinions come out of an allowance |
 | Under gRPC's `poll` strategy a client could find no standby connected, and wait until its own server came back | `majority-dies` with that strategy: failovers of 1.5 s | A ping waits on each standby that is not connected |
+| The bench's load fell seconds behind at 10 million moves a second, and the report still said "no missed epoch" | `bench_capacity` | Candidates lie in the order of the walk, and a report says when the bench did not keep up |
+| A dozen busy clients in the bench starved each other, and the pod was blamed for every epoch | `stale-and-torn` without faults, and a profile | Abseil's deadlock detector is turned off |
+| A `hold` that was shorter than the wait for the next write never paused its process | Reading a report of `stale-and-torn` | It waits only if a tick comes in time |

@@ -17,7 +17,7 @@ p { margin: .3em 0 } .quiet, th { color: #616e7c; font-weight: normal }
 table { border-collapse: collapse; width: 100%; font-variant-numeric: tabular-nums }
 th, td { text-align: left; padding: .2em 1em .2em 0; border-top: 1px solid #e4e7eb;
          white-space: pre-wrap; vertical-align: top }
-.parts th { width: 12em }
+.parts { font-size: 14px } .parts th { width: 12em }
 i { display: inline-block; width: .8em; height: .8em; margin: 0 .35em 0 1.2em }
 svg text { font-size: 12px; fill: #616e7c } .grid { stroke: #d9dee3 }
 .settled { fill: #3b78c3; background: #3b78c3 } .missed { fill: #c0262d; background: #c0262d }
