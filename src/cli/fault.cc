@@ -49,14 +49,20 @@ Result<scenario::Scenario> plan(const Flags& flags, const server::PodOptions& po
 
   overrides.insert(overrides.end(), flags.keys.begin(), flags.keys.end());
   overrides.insert(overrides.end(), {"fault.0.at_ms=0", "fault.0.do=" + flags.harm});
-  return scenario::parse("[[fault]]", "the fault", overrides).map([](scenario::Scenario scenario) {
-    scenario.seed = std::random_device()();
-    scenario.length = std::max(scenario.length, scenario.faults.front().until + 1ms);
-    return scenario;
-  });
+  auto scenario = scenario::parse("[[fault]]", "", overrides);
+  if (!scenario) {
+    // There is no file, so the message begins with the key.
+    constexpr std::string_view kTable = "fault.";
+    const size_t table = scenario.error().find(kTable);
+    return fail("{}",
+                scenario.error().substr(table == std::string::npos ? 0 : table + kTable.size()));
+  }
+  scenario->seed = std::random_device()();
+  scenario->length = std::max(scenario->length, scenario->faults.front().until + 1ms);
+  return scenario;
 }
 
-// Says what has been done and undone since it was last asked. Returns whether there was any.
+// Says what has been done and undone since it was last asked, and returns whether there was any.
 class Narrator {
  public:
   explicit Narrator(Instant start) : start_(start) {}
