@@ -24,3 +24,4 @@
 | The bench's load fell seconds behind at 10 million moves a second, and the report still said "no missed epoch" | `bench_capacity` | Candidates lie in the order of the walk, and a report says when the bench did not keep up |
 | A dozen busy clients in the bench starved each other, and the pod was blamed for every epoch | `stale-and-torn` without faults, and a profile | Abseil's deadlock detector is turned off |
 | A `hold` that was shorter than the wait for the next write never paused its process | Reading a report of `stale-and-torn` | It waits only if a tick comes in time |
+| In the design and the first draft, heirs counted towards an ordinary majority once all members had answered a takeover, so one rolled-back disk could let two values be decided | Writing the Spin model, which then gave the run ([model.md](model.md)) | A quorum is a majority as themselves, or every member as itself or an heir |

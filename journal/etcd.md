@@ -1,0 +1,92 @@
+# etcd beside it
+
+Anyone with this job would try etcd first, so the comparison is worth something only if etcd is given
+every chance. `tenure bench FILE --system etcd` runs a scenario on Debian's etcd 3.4.23 with the same load,
+faults, clock and checker. The code is in `src/lab/etcd`.
+
+```
+apt-get install etcd-server python3-matplotlib   # the first also starts a service that is not needed
+tools/sweep                                      # about 7 minutes; saves build/sweep/
+cp build/sweep/sweep.txt docs/reports/ && tools/plot-sweep
+```
+
+Figures here are from a 32-core Intel Xeon 2.6 GHz VM with Debian 12, which was busy with other work.
+They use the pod and load of `majority-dies`. The newest sweep is in
+[docs/reports/sweep.txt](../docs/reports/sweep.txt).
+
+## How etcd was helped
+
+The obvious design puts proposals, liveness and reads all through etcd. We gave it only the one thing that
+needs consensus: five transactions a second.
+
+| Need | The obvious way | What we built |
+|---|---|---|
+| Values | A key for each instance | A key for each group of 5,208 shards, with only the changes, all in one transaction per epoch |
+| Liveness | Leases, which last a second at the least | Datagrams, with Tenure's own roll call, heartbeat and timeout |
+| Who seals | A second election, by lease or lock | The settler beside etcd's leader. One election, and no forwarded write |
+| Fencing | | The transaction holds only if the seal before is still the newest |
+| Proposals | A write each | Datagrams to the five settlers that could come to seal |
+| Reads | Fetch the packed keys | One small linearizable read of the newest epoch, shared by all waiting reads; values come from the clients' copy |
+| A member dies under a client | Time out, reconnect, watch again | Clients watch all five, and take the first to deliver |
+| Disk | | In RAM, and intact even after a power cut |
+
+So etcd does less than Tenure does. All of its clients share one copy of the whole history in the bench's
+own process, whose CPU is not counted; Tenure's servers answer every read and proposal over gRPC. It has no
+tokens and no injected delays, faults of memories leave it alone, and its files are not read back at the end.
+
+**The election timeout.** etcd's leader was silenced 13 times in each run
+(`--etcd-election-ms N`, `pick = "leader:0"`). CPU moved by 30% between equal runs, so read it loosely.
+
+| Election timeout | Worst failover | Worst settle | Cores |
+|---|---|---|---|
+| 20 ms | 215 ms | 49 ms | 2.9 |
+| 33 ms, two runs | 211, 219 ms | 67, 55 ms | 2.6, 1.8 |
+| 50 ms | 200 ms | 77 ms | 2.3 |
+
+It hardly matters (the last run merely missed the worst moment). That moment is just after a seal, and then any of these elections is over
+long before the next tick. We use three quarters of the settlers' timeout, 49 ms here. Holding etcd to 1, 2
+or 4 threads gained nothing that rose above the noise.
+
+## Results
+
+Commit db82c4b, `chrt -r 1 tools/sweep --picks 2`. The dead return after 700 ms. No run had a violation.
+
+| | Tenure | etcd, packed | etcd, a key per instance |
+|---|---|---|---|
+| No fault: CPU | 7.1 cores | **3.4** | 13.1 |
+| No fault: memory | 1,333 MB | **1,246** | 12,798 |
+| No fault: settle time, p50 and p99 | **3.5, 9.8 ms** | 8.7, 16.9 | 3,761, 5,411: every epoch missed |
+| 1 to 25 dead, 14 faults: worst failover | 219 ms | 226 ms | |
+| 30 to 47 dead, 10 faults: worst failover | **319 ms** | None until the dead returned | |
+| Missed epochs, of 205 | **0** | 41 | |
+
+Those 14 picks happened to spare etcd's majority. The chance that they do not is 3% with 8 dead, 20% with
+16, 54% with 25 and 89% with 35. In the first 20 s of `majority-dies` it lost it in 3 faults of 5.
+
+With a key for each instance, etcd kept up with 10,000 shards (6.1 cores) and not with 20,000. Its ten
+watches, five by settlers and five by clients, are part of that cost.
+
+## Where etcd wins
+
+- **CPU:** half of Tenure's at this load, though with its clients doing part of the work.
+- **While 3 of its 5 members live, it fails over just as fast.** The epoch sets the floor, not the protocol.
+  Nothing in Tenure's design helps against one dead process, or one dead rack.
+- **If its members do not share the pod's fate, it does not stall at all.** Here a server's process takes its
+  member with it, while Tenure's memory hosts stay up. That is the premise of the job: memory outlives its
+  process. Put etcd on five machines with their own power, and this comparison is a draw on failover.
+- **When whole servers die, memories included, neither is safe.** With 25 dead at random, etcd loses
+  everything 54% of the time and nothing otherwise. Tenure loses about half of its groups nearly every time.
+- It has had a decade in production, and needs no RDMA.
+
+Tenure wins when most *processes* die and memories do not. It also settles sooner, and has no single leader
+through which every change must pass.
+
+## What went wrong on the way
+
+- **Our settler made etcd look bad.** One run stalled for 9 s after a leader's death. A restarted settler
+  made calls that fail at once on an unconnected gRPC channel, and such a channel goes on connecting only
+  while a call waits on it, or else every five seconds. If its member won the election meanwhile, nobody
+  sealed. That is inferred, not traced; but with calls that wait, 52 deaths of the leader had no stall.
+- **The first sweep measured the epoch, not the systems.** Twelve sizes of fault, each 17 ms later in the epoch
+  than the last, came round to nearly the same moment every time, so etcd seemed to fail over *faster* the
+  more died: 211 ms with 1, 123 ms with 25. Now every size meets the same moments.
