@@ -1,0 +1,97 @@
+# The simulator
+
+On real processes a scenario meets a handful of faults in 30 seconds, and a failure cannot be run again. The
+protocol has no I/O and no clock of its own, so a simulator can run the same code about 50 times faster than
+real time on one core, and replay any run. [`docs/testing.md`](../docs/testing.md) says what it does. Figures are from a
+busy 32-core Intel Xeon 2.6 GHz VM, Debian 12.
+
+## Checking at the memories, not only at the clients
+
+A wrong record does harm only if it wins and a client then asks the right question. So the simulator also watches
+every write and acknowledgement, counts quorums by itself, and fails at the first *proposal* that contradicts a
+decision. Of the 15 planted bugs, only the skipped confirmation is first caught by what clients were told. Three
+first show as stalls, and the other 11 at the memories.
+
+Progress needs the same care. "Every group resumes" is false once disks are lost, and "some groups may refuse"
+checks nothing. So the simulator works out from the stores which groups must resume, and the rest must refuse and
+then accept an operator's recovery. Most of the real bugs were found here.
+
+## What it found
+
+No run has broken one of the safety promises. The bugs are in [`bugs.md`](bugs.md). All but one were about
+progress, in three families:
+
+- **State that outlives its reason.** A clock correction from stale signals, and a withdrawn claim that two
+  processes kept fresh for each other. Each stopped a healthy group for ever, and neither needed a lost byte.
+- **Two memories damaged in different ways,** such as one flipped bit and one wipe. The promises allow a refusal
+  there, but the group churned through ballots, and an operator had no remedy.
+- **Recovery itself:** a reused ballot, and history dropped with its index.
+
+The checks were wrong about as often as the protocol. They took a record in a buffer for usable history, although
+nothing in it shows that it won. They judged progress while signals from the storm were still on their way. They
+took the late write of a paused recovery for a needless one, and a group in the middle of a takeover for one that
+refuses. And the simulated disk lost unsynced writes out of order, which a journal does not.
+
+## Wrong guesses about dealing faults
+
+We expected aimed faults, and leaving most kinds of fault out of each seed, to find much more than plain random
+mixing. Here is how many of seeds 1 to 2,000 catch each of seven planted bugs:
+
+| Planted bug | As built | None aimed, and as many at random | Every kind in every seed |
+|---|---|---|---|
+| Overwrite the only copy | 7 | 5 | 11 |
+| Trust a length | 4 | 6 | 4 |
+| Grant to a process | 23 | 49 | 23 |
+| One set of members | 321 | 304 | 337 |
+| Keep a loser | 61 | 72 | 28 |
+| Unguarded takeover read | 10 | 5 | 9 |
+| Skip the confirmation | 175 | 206 | 105 |
+
+Leaving kinds out doubles the catch of two bugs, and makes little difference to the rest. Aiming shows no gain on
+these: with 5 to 40 ms epochs, a random fault often lands in the middle of something anyway. It stays because it is
+the only way to stop a process between two posts of one step.
+
+We also expected quorum bugs to show sooner if a minority of memories were down throughout, so that no quorum has a
+spare. For the four rarest bugs it made 13, 4, 23 and 5 catches in 2,000 seeds, against 18, 0, 31 and 10 without
+(commit f48219a, removed).
+
+Two faults did need aiming. A revocation tore only 14 writes in 20,000 seeds, until a disk could stall in the middle
+of a write while its writer was paused: then 286 in 30,000. And accessors were evicted 74 times in 30,000 seeds,
+until a fault killed a whole cell and then its rescuer, and more pods had cells of 8: then 158 times in 3,000.
+
+One planted bug had to be made stronger. Merely dropping the guard from a takeover's reads survived 1,500 seeds:
+the reads still followed the grant in one request, and a reader that has been deposed cannot decide (see
+[the model](model.md)). Nothing orders an unguarded read, so the planted version now reads before the grant.
+
+## Cost and replay
+
+A seed takes about 19 ms of one core and simulates 0.9 s. The profile is flat: about 45% in the processes and 25% in
+the hosts, much of it heartbeats, whose cost grows with the square of a cell. So most seeds have 3 to 5 servers.
+Seeds 1 to 500 give the same counts of every event under GCC 12 and Clang 19.
+
+A seed names a run only for one version of the code, since any change to what is sent shifts the dice. Seeds that
+once failed still keep their world and their mix of faults, and stay as tests; the clock's bug and the lost
+checkpoint are also kept as scripts.
+
+## A pod aged by a day
+
+432,000 epochs, with 1% of the shards moved in each, on 3 servers with 3 replicas. Takeovers are the worst of 20 in
+the simulator, where they are counted from the first ballot; on real processes they are of 15, from the leader's
+death, and include 36 ms of waiting for it.
+
+| | New | Aged |
+|---|---|---|
+| **Simulated,** 300 shards (`build/tests/aged/aged_test`) | | |
+| Takeover | 153 µs | 161 µs |
+| Bytes read for it | 50,733 | 59,855 |
+| The leader's heap | 201 kB | 258 kB |
+| **Real processes,** 3,000 shards, 1 ms epochs (`tests/aged/age_real_pod.py`) | | |
+| Takeover, median and worst | 41.2 and 54.8 ms | 42.0 and 57.9 ms |
+| Resident memory of the processes | 52 MB | 56 MB |
+| Of the hosts | 23 MB | 26 MB |
+
+Every sampled old epoch read back right: over 1,700 in each. In the simulator none cost more than 72 kB of reads,
+and on real processes the median took 2.2 ms. The day's history came to 93 MB in the simulator and 307 MB on real
+processes, over all three copies. The real pod's callers do not reach every epoch, so its share of moves is lower.
+
+The simulated test also caught a later change, a cache of old tables that doubled an old leader's heap to 422 kB.
