@@ -34,6 +34,7 @@ Board::Board(Context& context, CellId cell, Duration warm_up, Mail* mail)
       warm_up_(warm_up),
       mail_(mail),
       own_{.process = context.self, .life = context.life},
+      answered_(context.now() - context.tuning.timeout - 1ns),
       warm_at_(context.now() + warm_up + context.tuning.timeout) {
   for (const ServerId memory : context.layout.servers_in(cell)) views_.push_back({memory});
   own_.rounds.resize(context.layout.groups_in(cell).size());
@@ -148,7 +149,8 @@ void Board::take(View& view, Instant posted, ByteView slots) {
       continue;
     }
     // Its time says how old it is. Should the clocks disagree, it is no older than our last read.
-    const Duration ago = std::clamp(context_.clock.time() - beat->time, 0ns, now - view.read_at);
+    const Duration ago = std::clamp(context_.clock.slowed(context_.clock.time() - beat->time), 0ns,
+                                    now - view.read_at);
     view.slots[place].heard = now - ago;
     take(*beat, ago);
     if (mail_) mail_->collect(view.memory, place, beat->process, beat->life, beat->mail_written);
@@ -191,6 +193,11 @@ bool Board::shows_everyone(const View& view) const {
     };
     return is_dead(entry.second) || std::ranges::any_of(view.slots, is_recent);
   });
+}
+
+bool Board::has_just_gone_blind() const {
+  const Duration blind = context_.now() - answered_;
+  return blind > context_.tuning.timeout && blind < context_.tuning.patience / 2;
 }
 
 bool Board::is_fit() const {

@@ -48,6 +48,8 @@ class Board {
   bool take_news() { return std::exchange(news_, false); }
   // Whether this process reaches enough of the memories, fast enough, to lead.
   bool is_fit() const;
+  // No memory answers, and so it sees no one; but that may be its own fault, and pass.
+  bool has_just_gone_blind() const;
   // The others that have been seen here.
   const std::map<ServerId, Presence>& presences() const { return presences_; }
   // Every beat before this moment has been seen. Empty while warming up.
@@ -88,7 +90,7 @@ class Board {
   std::map<ServerId, Presence> presences_;
 
   Instant as_of_ = kLongAgo;
-  Instant answered_ = kLongAgo;
+  Instant answered_;
   Instant warm_at_;
   Instant beaten_at_ = kLongAgo;
   Instant listen_at_ = kNever;

@@ -10,6 +10,7 @@ using std::chrono::abs;
 // A step of the wall clock is more often a fault than a cure, so it must last to be believed.
 constexpr Duration kBelieveStepAfter = 60s;
 constexpr Duration kSmallestStep = 500us;
+constexpr int kSlowestPace = 16;
 constexpr int kTimeoutsToProve = 16;
 // Time for a beat to be written, read and passed on to other cells before the tick.
 constexpr Duration kLongestLead = 3ms;
@@ -26,17 +27,32 @@ Clock::Clock(const Layout& layout, const Tuning& tuning, Now now)
       period_(period_of(layout.shape().epoch, tuning.heartbeat)),
       lead_(std::min(period_ / 4, kLongestLead)),
       monotonic_(now.instant),
+      now_(now.instant),
       base_(now.wall.time_since_epoch() - now.instant.time_since_epoch()),
       wall_agreed_(now.instant) {}
 
 void Clock::begin_step(Now now) {
+  const Instant awake_until = due_ < now.instant - period_ ? due_ + period_ : now.instant;
+  now_ += slowed(std::max(awake_until - monotonic_, 0ns));
   monotonic_ = now.instant;
-  if (due_ < monotonic_ - period_) overslept_ += monotonic_ - period_ - due_;
   due_ = kNever;
   follow_wall(now.wall.time_since_epoch() - now.instant.time_since_epoch());
 }
 
-Instant Clock::sleep_until(Instant due) { return due_ = std::max(due, now()) + overslept_; }
+Instant Clock::sleep_until(Instant due) {
+  const double wait_ns = static_cast<double>((std::max(due, now_) - now_).count());
+  // Never a moment short, or the step would find nothing due and sleep for no time at all.
+  return due_ = monotonic_ + Duration(static_cast<int64_t>(wait_ns / pace_) +
+                                      (wait_ns > 0 && pace_ < 1 ? kSlowestPace + 1 : 0));
+}
+
+void Clock::beat(Duration late) {
+  // One long pause counts for little, but lateness that lasts adds up fast.
+  strain_ += (std::clamp(late, 0ns, period_ + strain_ * 4) - strain_) / 8;
+  const double excess = std::max(strain_ - period_ / 4, 0ns) / (period_ * 1.0);
+  pace_ = 1 / std::min<double>(1 + excess * 4, kSlowestPace);
+  correct();
+}
 
 void Clock::follow_wall(Duration base) {
   const Duration step = base - base_;

@@ -9,7 +9,9 @@ namespace tenure::pod {
 // A process's two ideas of time.
 //
 // now() measures timeouts. It stands still while the process is kept from running, so that one
-// which wakes from a pause does not find everyone else overdue.
+// which wakes from a pause does not find everyone else overdue. And it slows down while the process
+// is late for beat after beat: on a machine that is short of CPU, suspicion would only make more
+// work.
 //
 // time() says when epochs tick. It is the wall clock as it stood at start, carried on by the
 // monotonic clock, and corrected when most other processes disagree.
@@ -21,13 +23,17 @@ class Clock {
   // Translates to the monotonic clock.
   Instant sleep_until(Instant due);
   Instant from_monotonic(Instant instant) const {
-    return instant == kNever ? kNever : instant - overslept_;
+    return instant == kNever ? kNever : now_ + slowed(instant - monotonic_);
+  }
+  // What a stretch of real time comes to on now().
+  Duration slowed(Duration real) const {
+    return pace_ == 1 ? real : Duration(static_cast<int64_t>(real.count() * pace_));
   }
 
-  Instant now() const { return monotonic_ - overslept_; }
+  Instant now() const { return now_; }
   WallTime time() const { return own_time() + correction_; }
   WallTime own_time() const { return WallTime(monotonic_.time_since_epoch() + base_); }
-  Instant instant_of(WallTime when) const { return now() + (when - time()); }
+  Instant instant_of(WallTime when) const { return now_ + slowed(when - time()); }
 
   // Beats fall at the same moments in every process, and one of them just ahead of each tick.
   Duration period() const { return period_; }
@@ -36,8 +42,8 @@ class Clock {
 
   // Another process's own_time(), as it was a moment ago.
   void compare(ServerId other, WallTime theirs);
-  // Once a beat.
-  void correct();
+  // Once a beat, with how late it is.
+  void beat(Duration late);
 
  private:
   struct Sample {
@@ -46,6 +52,7 @@ class Clock {
   };
 
   void follow_wall(Duration base);
+  void correct();
   void follow_samples();
   bool agrees(Duration a, Duration b) const;
 
@@ -56,7 +63,9 @@ class Clock {
 
   Instant monotonic_;
   Instant due_ = kNever;
-  Duration overslept_{};
+  Instant now_;
+  Duration strain_{};  // How late its beats have been.
+  double pace_ = 1;
 
   Duration base_;
   Instant wall_agreed_;

@@ -170,7 +170,8 @@ void Gossip::subscribe(CellId id) {
     const bool is_new =
         std::exchange(peer.scope, scope) != scope || peer.needed_until < context_.now();
     peer.needed_until = context_.now() + context_.beats(1.5);
-    if (is_new || context_.now() - peer.asked >= context_.beats(1.9)) signal(source, std::nullopt);
+    if (is_new || context_.now() - peer.asked >= context_.clock.slowed(context_.beats(1.9)))
+      signal(source, std::nullopt);
     answered |= answers(source);
   };
   need(cell.speaker);

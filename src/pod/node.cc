@@ -57,7 +57,7 @@ struct Node::Parts {
   }
 
   void beat() {
-    context.clock.correct();
+    context.clock.beat(context.clock.time() - (last_beat + context.clock.period()));
     last_beat = context.clock.last_beat();
     for_each_station([](Station& station) { station.beat(); });
     gossip.beat();
@@ -69,7 +69,9 @@ struct Node::Parts {
 
   // Whoever seals, or may be about to, must know who is alive in the whole pod.
   bool is_on_duty() const {
-    return home.leads() || home.speaker() == context.self || !rescue.missions().empty();
+    return home.leads() ||
+           (home.speaker() == context.self && !home.board().has_just_gone_blind()) ||
+           !rescue.missions().empty();
   }
 
   Instant advance() {
@@ -107,7 +109,7 @@ struct Node::Parts {
   Asker asker{context, courier, gossip};
   Front front{context, asker};
   Watches watches{context, asker};
-  WallTime last_beat;
+  WallTime last_beat = context.clock.last_beat() - context.clock.period();
   bool news = false;  // Of who is alive.
   CallId last_call;
 };

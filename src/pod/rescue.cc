@@ -50,7 +50,9 @@ bool Rescue::is_ours(CellId cell) const {
     const ServerId leader = claim ? consensus::proposer_of(*claim) : context_.self;
     return leader != context_.self && context_.layout.cell_of(leader) != cell;
   };
-  return gossip_.needs_rescue(cell) && gossip_.stand_in(cell) == context_.self &&
+  // A pod that is starting has cells that are not there yet.
+  return context_.current_epoch() > Epoch(0) && gossip_.needs_rescue(cell) &&
+         gossip_.stand_in(cell) == context_.self &&
          !std::ranges::all_of(context_.layout.groups_in(cell), has_other_rescuer);
 }
 

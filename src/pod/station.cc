@@ -34,7 +34,10 @@ void Station::beat() {
 
 Instant Station::advance(bool attentive, bool news) {
   had_news_ = board_.take_news();
-  if (had_news_) consider();
+  if (had_news_) {
+    const auto as_of = board_.as_of();
+    if (std::exchange(considered_, as_of) != as_of) consider();
+  }
   Instant due = kNever;
   leads_ = false;
   for (size_t slot = 0; slot < offices_.size(); ++slot) {

@@ -40,6 +40,7 @@ class Station {
   std::vector<std::unique_ptr<Office>> offices_;
   std::vector<Instant> held_at_;  // When each group was last seen to have a holder.
   std::vector<uint64_t> rounds_;
+  std::optional<Instant> considered_;
   bool leads_ = false;
   bool had_news_ = false;
   std::optional<ServerId> speaker_;

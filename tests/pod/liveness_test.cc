@@ -17,7 +17,7 @@ class LivenessTest : public testing::Test {
       roster.saw(id, 0ns, true);
       clock.compare(id, now.wall + ahead);
     }
-    clock.correct();
+    clock.beat(0ns);
   }
 
   const Layout layout = Layout::make(shape_of(8)).value();
@@ -33,6 +33,15 @@ TEST_F(LivenessTest, TimeoutsDoNotRunWhileTheProcessIsPaused) {
   pass(10s);
   EXPECT_EQ(clock.now() - before, 5ms + clock.period());
   EXPECT_EQ(clock.time(), now.wall);
+}
+
+TEST_F(LivenessTest, TimeoutsStretchOnlyWhileBeatAfterBeatIsLate) {
+  clock.beat(10s);
+  EXPECT_EQ(clock.slowed(1s), 1s);
+  for (int beat = 0; beat < 10; ++beat) clock.beat(clock.period() * 2);
+  EXPECT_LT(clock.slowed(1s), 250ms);
+  for (int beat = 0; beat < 20; ++beat) clock.beat(0ns);
+  EXPECT_EQ(clock.slowed(1s), 1s);
 }
 
 TEST_F(LivenessTest, AStepOfTheWallClockIsBelievedOnlyIfItLasts) {
@@ -51,7 +60,7 @@ TEST_F(LivenessTest, AClockThatStartedWrongFollowsTheOthers) {
 TEST_F(LivenessTest, OneWrongClockMovesNoOther) {
   hear_from_all();
   clock.compare(ServerId(3), now.wall + 1h);
-  clock.correct();
+  clock.beat(0ns);
   EXPECT_EQ(clock.time(), now.wall);
 }
 
