@@ -20,7 +20,8 @@ class Desk {
   // Call only while leading. Returns when to call again, if nothing else happens.
   Instant advance();
 
-  Duration settle_time() const { return settle_time_; }
+  bool awaits_roll_call() const { return awaits_roll_call_; }
+ Duration settle_time() const { return settle_time_; }
 
  private:
   void note_progress();
@@ -46,6 +47,7 @@ class Desk {
   Epoch settled_;
   Duration settle_time_{};
   bool seal_has_waited_ = false;
+ bool awaits_roll_call_ = false;
 
   // An inquiry is in exactly one of these until it is answered.
   std::vector<Inquiry> unsorted_;

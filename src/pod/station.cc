@@ -29,6 +29,7 @@ Station::Station(Context& context, Courier& courier, CellId cell)
 
 void Station::beat() {
   board_.beat();
+ beaten_ = true;
   if (cell_ == context_.home) context_.roster.saw(context_.self, 0ns, board_.is_fit());
 }
 
@@ -38,11 +39,11 @@ Instant Station::advance(bool attentive, bool news) {
     const auto as_of = board_.as_of();
     if (std::exchange(considered_, as_of) != as_of) consider();
   }
-  Instant due = kNever;
-  leads_ = false;
+  const bool beaten = std::exchange(beaten_, false);
+ Instant due = kNever; leads_ = false;
   for (size_t slot = 0; slot < offices_.size(); ++slot) {
     Office& office = *offices_[slot];
-    if (news || had_news_) office.wake();
+    if (beaten || ((news || had_news_) && office.awaits_roll_call())) office.wake();
     due = std::min(due, office.advance());
     rounds_[slot] = consensus::round_of(office.claim().value_or(Ballot()));
     leads_ |= rounds_[slot] != 0;

@@ -41,7 +41,8 @@ class Station {
   std::vector<Instant> held_at_;  // When each group was last seen to have a holder.
   std::vector<uint64_t> rounds_;
   std::optional<Instant> considered_;
-  bool leads_ = false;
+  bool beaten_ = false;
+ bool leads_ = false;
   bool had_news_ = false;
   std::optional<ServerId> speaker_;
 };
