@@ -3,21 +3,26 @@ pkg_check_modules(GRPC REQUIRED IMPORTED_TARGET GLOBAL grpc++ protobuf)
 find_program(PROTOC protoc REQUIRED)
 find_program(PROTOC_GRPC grpc_cpp_plugin REQUIRED)
 
-set(out ${CMAKE_CURRENT_BINARY_DIR})
-add_custom_command(
-  OUTPUT tenure.pb.h tenure.pb.cc tenure.grpc.pb.h tenure.grpc.pb.cc
-  COMMAND ${PROTOC} --cpp_out=${out} --grpc_out=${out} --plugin=protoc-gen-grpc=${PROTOC_GRPC}
-          tenure.proto
-  DEPENDS tenure.proto
-  WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+# tenure_grpc_library(NAME STEM): the generated code of this folder's STEM.proto, as tenure_NAME.
+function(tenure_grpc_library name stem)
+  set(out ${CMAKE_CURRENT_BINARY_DIR})
+  add_custom_command(
+    OUTPUT ${stem}.pb.h ${stem}.pb.cc ${stem}.grpc.pb.h ${stem}.grpc.pb.cc
+    COMMAND ${PROTOC} --cpp_out=${out} --grpc_out=${out} --plugin=protoc-gen-grpc=${PROTOC_GRPC}
+            ${stem}.proto
+    DEPENDS ${stem}.proto
+    WORKING_DIRECTORY ${CMAKE_CURRENT_SOURCE_DIR})
+  add_library(tenure_${name} STATIC ${out}/${stem}.pb.cc ${out}/${stem}.grpc.pb.cc)
+  target_include_directories(tenure_${name} SYSTEM PUBLIC $<BUILD_INTERFACE:${out}>)
+  target_compile_options(tenure_${name} PRIVATE -w)
+  target_link_libraries(tenure_${name} PUBLIC PkgConfig::GRPC)
+endfunction()
 
-# The generated code of the client API: #include "tenure.grpc.pb.h", namespace tenure::v1.
-add_library(tenure_proto STATIC ${out}/tenure.pb.cc ${out}/tenure.grpc.pb.cc)
-target_include_directories(tenure_proto SYSTEM PUBLIC $<BUILD_INTERFACE:${out}>)
-target_compile_options(tenure_proto PRIVATE -w)
-target_link_libraries(tenure_proto PUBLIC PkgConfig::GRPC)
+# The client API: #include "tenure.grpc.pb.h", namespace tenure::v1.
+tenure_grpc_library(proto tenure)
 
 # The same messages with gRPC linked statically, for the daemon: see journal/grpc-threads.md.
+set(out ${CMAKE_CURRENT_BINARY_DIR})
 set(archives "")
 foreach(name ${GRPC_STATIC_LIBRARIES})
   if(name MATCHES "^(grpc|gpr|upb|absl_|protobuf|re2|cares|address_sorting)")
