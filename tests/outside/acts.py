@@ -1,0 +1,219 @@
+"""The faults. An act begins with a whole pod, and whatever it leaves is healed after it.
+
+All but the last stay within what the promises cover: at most a minority of any group forgets.
+"""
+
+import asyncio
+
+import grpc
+
+from pod import memories, processes
+from record import Recovery
+from stage import PATIENCE_S, Stage, Stuck
+
+DAMAGE = ("empty", "old", "corrupt")
+ACTS = {}
+
+
+def act(function):
+    ACTS[function.__name__] = function
+    return function
+
+
+def ids(servers) -> str:
+    return "ids:" + ",".join(map(str, sorted(servers)))
+
+
+async def stop(s: Stage, programs) -> None:
+    """Loudly or silently."""
+    await s.do(s.rng.choice((s.pod.kill, s.pod.pause)), programs)
+
+
+async def cut(s: Stage, servers, links: str, one_way: bool) -> None:
+    await s.do(s.pod.fault, "cut", "--what", "server", "--pick", ids(servers), "--links", links,
+               *["--one-way"] * one_way)
+    await s.linger(1)
+    await s.demand()
+    await s.do(s.pod.fault, "undo")
+
+
+@act
+async def lone_survivor(s: Stage) -> None:
+    """One process is left, perhaps a newly started one, with a bare majority of memories."""
+    survivor = s.some(s.pod.servers, 1)
+    await stop(s, memories(m for cell in s.cells() for m in s.some(cell, s.minority)))
+    await stop(s, processes(set(s.pod.servers) - set(survivor)))
+    await s.demand()
+    await s.do(s.pod.kill, processes(s.pod.servers))
+    await s.do(s.pod.revive, processes(s.some(s.pod.servers, 1)))
+    await s.demand()
+
+
+@act
+async def stale_leaders(s: Stage) -> None:
+    """Leaders sleep through their own replacement, and wake to calls and to writes held back."""
+    await s.do(s.pod.pause, processes({group.leader for group in s.status.groups}))
+    await s.demand()
+    await s.linger()
+    await s.do(s.pod.revive, set(s.pod.paused))
+    for _ in range(2):
+        await s.linger()
+        await s.do(s.pod.fault, "hold", "--pick", f"leader:{s.group().id}", "--for-ms",
+                   s.rng.randint(100, 700))
+
+
+@act
+async def leader_cut_off(s: Stage) -> None:
+    await cut(s, [s.group().leader], "both", s.rng.random() < 0.5)
+
+
+@act
+async def memory_links_cut(s: Stage) -> None:
+    servers = {s.group().leader, *s.some(s.pod.servers, s.minority - 1)}
+    await cut(s, servers, "memory", s.rng.random() < 0.5)
+
+
+@act
+async def messages_split(s: Stage) -> None:
+    await cut(s, s.some(s.pod.servers, s.shape.servers // 2), "messages", s.rng.random() < 0.5)
+
+
+@act
+async def no_majority(s: Stage) -> None:
+    """A cell is left one memory short, first under its old leader and then under a new one."""
+    group = s.group()
+    cell = s.cells()[group.cell]
+    await stop(s, memories(cell - set(s.some(group.memories, s.minority))))
+    with s.outage(s.groups_in(cell)):
+        await asyncio.sleep(1)
+        await stop(s, processes([group.leader]))
+        await asyncio.sleep(0.7)
+
+
+@act
+async def one_copy_left(s: Stage) -> None:
+    """A minority sleeps through some decisions, another forgets them, and all processes die."""
+    chosen = memories(s.some(s.group().memories, 2 * s.minority))
+    behind, forgetful = chosen[:s.minority], chosen[s.minority:]
+    await s.do(s.pod.back_up, forgetful)
+    await s.do(s.pod.kill, behind)
+    await s.demand()
+    await s.linger()
+    await s.do(s.pod.kill, forgetful + processes(s.pod.servers))
+    for memory in forgetful:
+        await s.do(s.pod.damage, memory, s.rng.choice(DAMAGE), s.rng)
+
+
+@act
+async def false_majority(s: Stage) -> None:
+    """Those that slept and those that forgot are a majority, and nobody else answers."""
+    group = s.group()
+    chosen = memories(s.some(group.memories, s.minority + 1))
+    behind, forgetful = chosen[1:], chosen[0]
+    await s.do(s.pod.kill, behind)
+    await s.do(s.pod.back_up, [forgetful])
+    await s.demand()
+    await s.linger()
+    cell = s.cells()[group.cell]
+    await s.do(s.pod.kill, memories(cell) + processes(s.pod.servers))
+    await s.do(s.pod.damage, forgetful, s.rng.choice(("old", "old", "empty")), s.rng)
+    with s.outage(s.groups_in(cell)):
+        await s.do(s.pod.revive, chosen + processes(s.pod.servers))
+        await asyncio.sleep(1.5)
+
+
+@act
+async def every_disk_replaced(s: Stage) -> None:
+    """A minority at a time, trusting the status for when it is safe to go on."""
+    servers = s.some(s.group().memories, s.shape.replicas)
+    for first in range(0, len(servers), s.minority):
+        if first:
+            await s.heal()
+        batch = memories(servers[first:first + s.minority])
+        await s.do(s.pod.kill, batch)
+        for memory in batch:
+            await s.do(s.pod.damage, memory, s.rng.choice(("empty", "corrupt")), s.rng)
+
+
+@act
+async def torn_writes(s: Stage) -> None:
+    """All of a group's memories die in mid-write, and its leader soon after."""
+    group = s.group()
+    await s.do(s.pod.fault, "tear", "--what", "memory", "--pick", ids(group.memories))
+    await s.do(s.pod.kill, processes([group.leader]))
+    await s.do(s.pod.revive, processes([group.leader]))
+    await s.do(s.pod.fault, "undo")
+
+
+@act
+async def blackout(s: Stage) -> None:
+    """Everything stops: by a power cut if every write is synced, and otherwise by SIGKILL."""
+    if s.durability == "disk":
+        await s.do(s.pod.fault, "power", "--what", "server", "--pick", "all", "--for-ms", 300)
+    else:
+        await s.do(s.pod.kill, memories(s.pod.servers) + processes(s.pod.servers))
+
+
+@act
+async def late_and_early(s: Stage) -> None:
+    """A leader's clock is wrong, and other servers are slow."""
+    await s.do(s.pod.fault, "skew", "--pick", ids([s.group().leader]),
+               f"--by-ms={s.rng.choice((-2000, 2000))}")
+    await s.do(s.pod.fault, "slow", "--what", "server", "--by-ms", s.rng.choice((10, 60, 300)),
+               "--pick", ids(s.some(s.pod.servers, s.minority)))
+    await s.linger(1)
+    await s.demand()
+    await s.do(s.pod.fault, "undo")
+
+
+@act
+async def storm(s: Stage) -> None:
+    """Anything stops and starts, too fast for a takeover or a repair to finish."""
+    everything = processes(s.pod.servers) + memories(s.pod.servers)
+    forgetful = memories(m for cell in s.cells() for m in s.some(cell, s.minority))
+    await s.do(s.pod.back_up, forgetful)
+    for _ in range(40):
+        chosen = s.rng.sample(everything, s.rng.randint(1, len(everything) // 4))
+        await stop(s, chosen)
+        for memory in sorted(s.pod.killed.intersection(chosen, forgetful)):
+            await s.do(s.pod.damage, memory, s.rng.choice(DAMAGE), s.rng)
+        await s.linger(0.05)
+        away = sorted(s.pod.killed | s.pod.paused)
+        await s.do(s.pod.revive, [program for program in away if s.rng.random() < 0.6])
+        await s.linger(0.05)
+
+
+async def too_much_lost(s: Stage) -> None:
+    """Most of a cell's disks are rolled back. It must refuse until an operator recovers it."""
+    cell = s.rng.choice(s.cells())
+    groups, rolled_back = s.groups_in(cell), memories(s.some(cell, len(cell) - s.minority))
+    await s.do(s.pod.back_up, rolled_back)
+    await s.demand()
+    await s.linger()
+    await s.do(s.pod.kill, rolled_back)
+    with s.outage(groups):
+        for memory in rolled_back:
+            await s.do(s.pod.damage, memory, "old", s.rng)
+        await s.do(s.pod.revive, rolled_back)
+        await s.await_status("asking for recovery",
+                             lambda group: group.needs_recovery == (group.id in groups))
+        await asyncio.sleep(1)
+    for group in sorted(groups):
+        await recover(s, group)
+
+
+async def recover(s: Stage, group: int) -> None:
+    deadline, answer = s.clients.now() + PATIENCE_S, None
+    while s.clients.now() < deadline:
+        try:
+            answer = await s.clients.ask(s.some(s.pod.servers, 1)[0], "Recover", PATIENCE_S,
+                                         group=group, confirmed=True)
+            if answer.done:
+                s.record.recoveries.append(
+                    Recovery(s.clients.now(), group, answer.known_through, answer.lost_through))
+                return
+        except grpc.RpcError as error:
+            answer = error.details()
+        await asyncio.sleep(0.1)
+    s.record.mishaps.append(f"group {group} could not be recovered: {answer}")
+    raise Stuck

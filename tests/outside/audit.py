@@ -1,0 +1,120 @@
+#!/usr/bin/python3
+"""Runs a pod under load and faults, records what clients are told, and checks the promises."""
+
+import argparse
+import asyncio
+import os
+import pickle
+import random
+import shutil
+import signal
+import sys
+import tempfile
+from collections import Counter
+from pathlib import Path
+
+os.environ["GRPC_ENABLE_FORK_SUPPORT"] = "0"  # Children only ever exec.
+
+from acts import ACTS, too_much_lost
+from clients import Clients, Load, generate_messages
+from pod import Pod
+from record import DECIDED, REFUSED, UNAVAILABLE, UNDECIDED, Record
+from rules import check
+from stage import Stage, Stuck
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    add = parser.add_argument
+    add("--bin", type=Path, default=Path(__file__).resolve().parents[2] / "build" / "bin")
+    add("--seed", type=int, default=1, help="fixes the choice of faults, but not their timing")
+    add("--seconds", type=float, default=0, help="repeat the acts for so long; 0: each once")
+    add("--servers", type=int, default=11)
+    add("--shards", type=int, default=331)
+    add("--durability", choices=("memory", "disk"), default="memory")
+    add("--acts", nargs="+", choices=ACTS, default=list(ACTS), metavar="ACT", help=" ".join(ACTS))
+    add("--keep", action="store_true", help="keep the logs and the record even if all is well")
+    add("flags", nargs="*", help="after --: more flags for `tenure up`")
+    return parser.parse_args()
+
+
+async def perform(stage: Stage, options: argparse.Namespace) -> None:
+    async def play(act) -> None:
+        print(f"{stage.clients.now():8.3f} s  {act.__name__}", flush=True)
+        await act(stage)
+        await stage.heal()
+
+    await stage.heal()
+    names = stage.rng.sample(options.acts, len(options.acts))
+    while names or stage.clients.now() < options.seconds:
+        await play(ACTS[names.pop() if names else stage.rng.choice(options.acts)])
+    await stage.sweep()
+    await play(too_much_lost)
+    await stage.sweep()
+
+
+async def observe(pod: Pod, messages, options: argparse.Namespace) -> Record:
+    clients = Clients(messages, pod.description)
+    record = await clients.open()
+    load = Load(clients, random.Random(f"load {options.seed}"))
+    load.start()
+    try:
+        await perform(Stage(pod, clients, random.Random(options.seed), options.durability), options)
+    except Stuck:
+        print(f"{clients.now():8.3f} s  gave up", flush=True)
+    finally:
+        await load.stop()
+        await clients.close()
+    record.mishaps += [f"{program} ended by itself" for program in pod.crashed()]
+    return record
+
+
+def tally(record: Record) -> Counter:
+    """How often each kind of thing was seen. A run that lacks one has not tested its rule."""
+    names = {DECIDED: "decided", UNDECIDED: "undecided", UNAVAILABLE: "unavailable",
+             REFUSED: "refused"}
+    seen = Counter(dict.fromkeys(
+        [*names.values(), "won at the tick", "won at once", "lost", "watched"], 0))
+    for call in record.calls:
+        seen.update(names.get(answer.outcome, "other") for answer in call.answers)
+        won = "won at once" if call.at_once else "won at the tick"
+        seen.update(won if answer.value == value else "lost"
+                    for value, answer in zip(call.values or (), call.answers)
+                    if answer.outcome == DECIDED)
+    seen["watched"] = sum(len(watch.settled) for watch in record.watches)
+    return seen
+
+
+def main() -> int:
+    options = parse_arguments()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    folder = Path(tempfile.mkdtemp(prefix="tenure-audit-"))
+    messages = generate_messages(folder)
+    pod = Pod(options.bin.resolve(), folder)
+    pod.up([f"--servers={options.servers}", f"--shards={options.shards}",
+            f"--durability={options.durability}", f"--candidate-seed={options.seed}",
+            *(options.flags or ["--epoch-ms=100", "--candidates=4"])])
+    try:
+        record = asyncio.run(observe(pod, messages, options))
+    finally:
+        pod.revive(set(pod.paused))
+        pod.down()
+
+    seen, broken = tally(record), check(record)
+    print(f"{len(record.calls)} calls:", ", ".join(f"{n} {what}" for what, n in seen.items()))
+    for name, breaches in broken.items():
+        print(f"BROKEN {name}, {len(breaches)} times:", *breaches[:3], sep="\n  ")
+    if not broken and not all(seen.values()):
+        print("The run proves too little: some kind of answer never came.")
+    passed = not broken and all(seen.values())
+    if passed and not options.keep:
+        shutil.rmtree(folder)
+    else:
+        (folder / "record.pickle").write_bytes(pickle.dumps(record))
+        print(f"The record and the pod's logs are in {folder}")
+    print(f"Seed {options.seed}: {'every rule held' if passed else 'FAILED'}")
+    return 0 if passed else 1
+
+
+if __name__ == "__main__":
+    sys.exit(main())

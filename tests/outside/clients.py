@@ -1,0 +1,197 @@
+"""Bare gRPC calls that write themselves into the record, and the load made of them."""
+
+import asyncio
+import importlib
+import itertools
+import random
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import grpc
+
+from record import Answer, Call, GroupStatus, Record, Settled, Shape, Status, Watch
+
+PROTO = Path(__file__).resolve().parents[2] / "proto" / "tenure.proto"
+DEADLINE_S = 3
+HOT_SHARDS = 40  # Half of all traffic, so that calls meet on the same instances.
+
+
+def generate_messages(folder: Path):
+    subprocess.run(["protoc", f"-I{PROTO.parent}", f"--python_out={folder}", PROTO], check=True)
+    sys.path.insert(0, str(folder))
+    return importlib.import_module("tenure_pb2")
+
+
+class Clients:
+    def __init__(self, messages, description: dict):
+        self.messages = messages
+        self._metadata = [("authorization", f"Bearer {description['token']}")]
+        options = [("grpc.initial_reconnect_backoff_ms", 100), ("grpc.enable_http_proxy", 0),
+                   ("grpc.max_reconnect_backoff_ms", 200)]
+        self._channels = [grpc.aio.insecure_channel(server["grpc"], options)
+                          for server in description["servers"]]
+        self._tags = itertools.count(1)
+
+    async def open(self) -> Record:
+        status = await self.ask(0, "Status", timeout=60)
+        listed = await self.ask(0, "GetCandidates", timeout=60, shards=range(status.shards))
+        everyone = set(range(len(status.servers)))
+        self._genesis = time.monotonic() - (time.time_ns() - status.genesis_unix_ns) / 1e9
+        self.shape = Shape(len(everyone), status.shards, len(status.groups), status.replicas,
+                           status.epoch_ms / 1000,
+                           [set(shard.servers) or everyone for shard in listed.candidates])
+        self.record = Record(self.shape)
+        return self.record
+
+    async def close(self) -> None:
+        for channel in self._channels:
+            await channel.close()
+
+    def now(self) -> float:
+        return time.monotonic() - self._genesis
+
+    def epoch(self) -> int:
+        """The last that has ticked."""
+        return int(self.now() / self.shape.epoch_s)
+
+    def ask(self, server: int, name: str, timeout: float = DEADLINE_S, **fields):
+        method = self.messages.DESCRIPTOR.services_by_name["Tenure"].methods_by_name[name]
+        request = getattr(self.messages, method.input_type.name)
+        response = getattr(self.messages, method.output_type.name)
+        channel = self._channels[server]
+        bind = channel.unary_stream if name == "Watch" else channel.unary_unary
+        call = bind(f"/tenure.v1.Tenure/{name}", request.SerializeToString, response.FromString)
+        return call(request(**fields), timeout=timeout, metadata=self._metadata)
+
+    async def read(self, server: int, epoch: int, shards: list[int]) -> Call:
+        return await self._call(Call(server, self.now(), epoch, shards), "Read")
+
+    async def propose(self, server: int, epoch: int, primaries: dict[int, int], at_once: bool):
+        tags = [next(self._tags) for _ in primaries]
+        call = Call(server, self.now(), epoch, list(primaries), list(zip(primaries.values(), tags)),
+                    at_once)
+        await self._call(call, "Propose", primaries=primaries.values(), tags=tags, at_once=at_once)
+
+    async def status(self, server: int):
+        """The StatusResponse, or None."""
+        try:
+            got = await self.ask(server, "Status")
+        except grpc.RpcError:
+            return None
+        groups = [GroupStatus(set(g.memories), set(g.voting), set(g.whole), g.settled_epoch)
+                  for g in got.groups]
+        accessors = [len(s.remote_accessors) for s in got.servers]
+        self.record.statuses.append(Status(server, self.now(), accessors, groups))
+        return got
+
+    async def watch(self, watch: Watch, servers: list[int], seconds: float, nap_s: float) -> None:
+        """Watches at each server in turn for so long, resuming where the last one left off."""
+        self.record.watches.append(watch)
+        last: dict[int, int] = {}
+        for server in servers:
+            if len(last) == len(watch.groups) or watch.from_epoch == 0:
+                where = {"resume_after": [last.get(group, 0) for group in watch.groups]}
+            elif not last:
+                where = {"from_epoch": watch.from_epoch}
+            else:
+                return  # No request means "resume some groups, and begin others at an epoch".
+            stream = self.ask(server, "Watch", seconds, groups=watch.groups, primary=watch.primary,
+                              **where)
+            try:
+                await asyncio.sleep(nap_s)
+                async for response in stream:
+                    for got in response.settled:
+                        values = dict(zip(got.shards, zip(got.primaries, got.tags)))
+                        watch.settled.append(Settled(self.now(), got.group, got.epoch, values))
+                        last[got.group] = got.epoch
+                watch.endings.append((self.now(), "OK"))
+            except grpc.RpcError as error:
+                watch.endings.append((self.now(), error.code().name))
+
+    async def _call(self, call: Call, name: str, **fields) -> Call:
+        self.record.calls.append(call)
+        try:
+            got = await self.ask(call.server, name, epoch=call.epoch, shards=call.shards, **fields)
+            call.code = "OK"
+            call.answers = list(map(Answer, got.outcomes, got.epochs, zip(got.primaries, got.tags)))
+        except grpc.RpcError as error:
+            call.code = error.code().name
+        call.end = self.now()
+        return call
+
+
+class Load:
+    """Clients that know of no fault, and call any server, be it dead, paused or cut off."""
+
+    def __init__(self, clients: Clients, rng: random.Random):
+        self._clients, self._shape, self._rng = clients, clients.shape, rng
+        self._tasks: set[asyncio.Task] = set()
+        self._errors: list[BaseException] = []
+
+    def start(self) -> None:
+        for period_s, action in ((0.03, self._contend), (0.008, self._read), (0.4, self._watch),
+                                 (0.1, lambda: self._clients.status(self._server()))):
+            self._spawn(self._repeat(period_s, action))
+
+    async def stop(self) -> None:
+        while self._tasks:
+            for task in self._tasks:
+                task.cancel()
+            await asyncio.wait(self._tasks)
+        if self._errors:
+            raise self._errors[0]
+
+    def _spawn(self, coroutine) -> None:
+        task = asyncio.create_task(coroutine)
+        self._tasks.add(task)
+        task.add_done_callback(self._reap)
+
+    def _reap(self, task: asyncio.Task) -> None:
+        self._tasks.discard(task)
+        if not task.cancelled() and task.exception():
+            self._errors.append(task.exception())
+
+    async def _repeat(self, period_s: float, action) -> None:
+        while True:
+            await asyncio.sleep(self._rng.uniform(0, 2 * period_s))
+            self._spawn(action())
+
+    def _server(self) -> int:
+        return self._rng.randrange(self._shape.servers)
+
+    def _shards(self) -> list[int]:
+        among = self._rng.choice((min(HOT_SHARDS, self._shape.shards), self._shape.shards))
+        return self._rng.sample(range(among), self._rng.randint(1, min(among, 24)))
+
+    def _primary(self, shard: int) -> int:
+        if self._rng.random() < 0.05:
+            return self._server()  # Perhaps no candidate.
+        return self._rng.choice(sorted(self._shape.candidates[shard]))
+
+    async def _contend(self) -> None:
+        ahead = self._rng.choice((-3, 0, 1, 1, 1, 1, 1, 2, 2, 5, 20, 63, 66, 200))
+        epoch, shards = max(1, self._clients.epoch() + ahead), self._shards()
+
+        async def rival() -> None:
+            primaries = {shard: self._primary(shard) for shard in shards}
+            await self._clients.propose(self._server(), epoch, primaries, self._rng.random() < 0.4)
+            await self._clients.read(self._server(), epoch, shards)
+
+        await asyncio.gather(*(rival() for _ in range(self._rng.randint(1, 3))))
+
+    async def _read(self) -> None:
+        now = self._clients.epoch()
+        near = max(1, now + self._rng.randint(-4, 3))
+        epoch = self._rng.choice((0, 0, near, near, self._rng.randint(1, now + 70)))
+        await self._clients.read(self._server(), epoch, self._shards())
+
+    async def _watch(self) -> None:
+        rng, now = self._rng, self._clients.epoch()
+        watch = Watch(self._clients.now(),
+                      rng.choice((0, 0, now + 3, rng.randint(max(1, now - 200), now + 1))),
+                      rng.sample(range(self._shape.groups), min(3, self._shape.groups)),
+                      rng.choice((None, None, self._server())))
+        await self._clients.watch(watch, [self._server() for _ in range(4)], rng.uniform(0.3, 1.5),
+                                  rng.choice((0, 0, 0.2)))

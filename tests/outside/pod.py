@@ -1,0 +1,147 @@
+"""A real pod, and the harm that can be done to it: through pod.json, signals and `tenure`."""
+
+import json
+import os
+import random
+import shutil
+import signal
+import subprocess
+import time
+from collections.abc import Iterable
+from pathlib import Path
+from typing import NamedTuple
+
+
+class Program(NamedTuple):
+    kind: str  # "process" or "memory"
+    server: int
+
+
+def processes(servers: Iterable[int]) -> list[Program]:
+    return [Program("process", server) for server in servers]
+
+
+def memories(servers: Iterable[int]) -> list[Program]:
+    return [Program("memory", server) for server in servers]
+
+
+def _thread_states(pid: int) -> set[str]:
+    try:
+        return {stat.read_text().rpartition(")")[2].split()[0]
+                for stat in Path(f"/proc/{pid}/task").glob("*/stat")}
+    except OSError:  # A thread ended meanwhile.
+        return {"?"}
+
+
+class Pod:
+    """Each method returns only once its harm is certain, since the rules rely on those times."""
+
+    def __init__(self, programs: Path, folder: Path):
+        self._tenure = programs / "tenure"
+        self._folder = folder
+        self._dir = folder / "pod"
+        self._children: dict[Program, subprocess.Popen] = {}
+        self._pids: dict[Program, int] = {}
+        self.killed: set[Program] = set()
+        self.paused: set[Program] = set()
+
+    def up(self, flags: Iterable[str] = ()) -> None:
+        self._run("up", "--detach", *flags)
+        self.description = json.loads((self._dir / "pod.json").read_text())
+        self.servers = range(len(self.description["servers"]))
+        self._adopt()
+
+    def down(self) -> None:
+        self._run("down")
+        for child in self._children.values():
+            child.wait()
+
+    def fault(self, *words: object) -> None:
+        """`tenure fault`, for what signals cannot do."""
+        self._run("fault", *map(str, words))
+        self._adopt()
+
+    def live(self) -> set[int]:
+        return {s for s in self.servers if Program("process", s) not in self.killed | self.paused}
+
+    def crashed(self) -> list[Program]:
+        return [p for p, pid in self._pids.items() if p not in self.killed and not self._is(p, pid)]
+
+    def kill(self, programs: Iterable[Program]) -> None:
+        programs = set(programs) - self.killed
+        self.killed |= self._signal(programs, signal.SIGKILL, until={"Z"})
+        self.paused -= programs
+
+    def pause(self, programs: Iterable[Program]) -> None:
+        self.paused |= self._signal(set(programs) - self.killed, signal.SIGSTOP, until={"T", "Z"})
+
+    def revive(self, programs: Iterable[Program]) -> None:
+        programs = set(programs)
+        self._signal(programs & self.paused, signal.SIGCONT)
+        for program in sorted(programs & self.killed):
+            if program in self._children:
+                self._children[program].wait()
+            with open(self._folder / f"{program.kind}-{program.server}.log", "ab") as log:
+                child = subprocess.Popen(self._entry(program)["command"], stdout=log, stderr=log)
+            self._children[program], self._pids[program] = child, child.pid
+            while child.poll() is None and not self._is(program, child.pid):
+                time.sleep(0.001)
+        self.killed -= programs
+        self.paused -= programs
+
+    def back_up(self, programs: Iterable[Program]) -> None:
+        for program in programs:
+            self.pause([program])
+            shutil.rmtree(self._copy(program), ignore_errors=True)
+            shutil.copytree(self._entry(program)["dir"], self._copy(program))
+            self.revive([program])
+
+    def damage(self, program: Program, how: str, rng: random.Random) -> None:
+        """Leaves the disk of a killed program "empty", "old" (as last backed up) or "corrupt"."""
+        disk = Path(self._entry(program)["dir"])
+        for file in sorted(disk.iterdir()):
+            if how != "corrupt":
+                file.unlink()
+            elif rng.random() < 0.7 and (data := bytearray(file.read_bytes())):
+                for _ in range(rng.randint(1, 20)):
+                    data[rng.randrange(len(data))] ^= rng.randint(1, 255)
+                file.write_bytes(data)
+        if how == "old":
+            shutil.copytree(self._copy(program), disk, dirs_exist_ok=True)
+
+    def _run(self, command: str, *words: str) -> None:
+        done = subprocess.run([self._tenure, command, "--dir", self._dir, *words], text=True,
+                              stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+        if done.returncode != 0:
+            raise RuntimeError(f"tenure {command} {' '.join(words)}: {done.stdout}")
+
+    def _adopt(self) -> None:
+        """Learns the pids of the programs that `tenure` has started."""
+        for server in json.loads((self._dir / "pod.json").read_text())["servers"]:
+            for kind in ("process", "memory"):
+                program, pid = Program(kind, server["id"]), server[kind]["pid"]
+                if self._is(program, pid) or program not in self._pids:
+                    self._pids[program] = pid
+
+    def _entry(self, program: Program) -> dict:
+        return self.description["servers"][program.server][program.kind]
+
+    def _copy(self, program: Program) -> Path:
+        return self._folder / f"copy-of-{program.kind}-{program.server}"
+
+    def _is(self, program: Program, pid: int) -> bool:
+        try:
+            words = Path(f"/proc/{pid}/cmdline").read_text().split("\0")[:-1]
+        except OSError:
+            return False
+        return words == self._entry(program)["command"]
+
+    def _signal(self, programs: set[Program], number: int, until: set[str] | None = None):
+        """Returns those that were there to be signalled: the others have crashed."""
+        there = {program for program in programs if self._is(program, self._pids[program])}
+        for program in there:
+            os.kill(self._pids[program], number)
+        for program in there:
+            while until and not _thread_states(self._pids[program]) <= until:
+                time.sleep(0.001)
+        return there

@@ -1,0 +1,132 @@
+"""What clients sent and got back, and what was done to the pod meanwhile. Plain data.
+
+Times are seconds since the pod's genesis. A call's `start` is taken before it is sent and its `end`
+after it is answered, so a slow client can hide a violation but never invent one.
+"""
+
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+DECIDED, UNDECIDED, UNAVAILABLE, REFUSED = 1, 2, 3, 4
+NO_PRIMARY = -1
+
+Value = tuple[int, int]  # Primary and tag.
+
+
+class Answer(NamedTuple):
+    outcome: int
+    epoch: int
+    value: Value
+
+
+@dataclass
+class Shape:
+    servers: int
+    shards: int
+    groups: int
+    replicas: int
+    epoch_s: float
+    candidates: list[set[int]]  # For each shard.
+
+    def tick(self, epoch: int) -> float:
+        return epoch * self.epoch_s
+
+    def shards_of(self, group: int) -> range:
+        return range(group, self.shards, self.groups)
+
+
+@dataclass
+class Call:
+    """A Propose if it has `values`, else a Read. No two proposals share a tag, and none has 0."""
+
+    server: int
+    start: float
+    epoch: int
+    shards: list[int]
+    values: list[Value] | None = None
+    at_once: bool = False
+    end: float = float("inf")
+    code: str = "CANCELLED"
+    answers: list[Answer] = field(default_factory=list)
+
+
+class Settled(NamedTuple):
+    at: float
+    group: int
+    epoch: int
+    values: dict[int, Value]
+
+
+@dataclass
+class Watch:
+    """All that one watcher got, from however many servers it had to resume at."""
+
+    start: float
+    from_epoch: int
+    groups: list[int]
+    primary: int | None = None
+    settled: list[Settled] = field(default_factory=list)
+    endings: list[tuple[float, str]] = field(default_factory=list)
+
+
+class GroupStatus(NamedTuple):
+    memories: set[int]
+    voting: set[int]
+    whole: set[int]
+    settled_epoch: int
+
+
+@dataclass
+class Status:
+    server: int
+    at: float
+    accessors: list[int]  # How many each memory has.
+    groups: list[GroupStatus]
+
+
+@dataclass
+class Outage:
+    """Throughout, these groups certainly had no majority of memories that ran and remembered."""
+
+    start: float
+    end: float
+    groups: set[int]
+
+
+@dataclass
+class Demand:
+    """Throughout, every group had a majority, and exactly these servers' processes ran."""
+
+    start: float
+    end: float
+    live: set[int]
+
+
+@dataclass
+class Sweep:
+    """Every instance up to this epoch was asked for, from processes that had just started."""
+
+    start: float
+    end: float
+    through: int
+
+
+@dataclass
+class Recovery:
+    at: float
+    group: int
+    known_through: int
+    lost_through: int
+
+
+@dataclass
+class Record:
+    shape: Shape
+    calls: list[Call] = field(default_factory=list)
+    watches: list[Watch] = field(default_factory=list)
+    statuses: list[Status] = field(default_factory=list)
+    outages: list[Outage] = field(default_factory=list)
+    demands: list[Demand] = field(default_factory=list)
+    sweeps: list[Sweep] = field(default_factory=list)
+    recoveries: list[Recovery] = field(default_factory=list)
+    mishaps: list[str] = field(default_factory=list)  # Crashes, and repairs that never ended.

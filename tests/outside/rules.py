@@ -1,0 +1,248 @@
+"""The promises, as rules over a record. Each yields a sentence for every breach that it finds."""
+
+from collections.abc import Callable, Iterator
+
+from evidence import Evidence
+from record import (DECIDED, NO_PRIMARY, REFUSED, UNAVAILABLE, UNDECIDED, Answer, Call, Demand,
+                    Record, Shape)
+
+CLOCK_SLACK_S = 0.25  # A process follows its neighbours' clocks only to within a few beats.
+HORIZON_TICKS = 64
+MAX_ACCESSORS = 8
+HARMLESS_CODES = {"OK", "UNAVAILABLE", "DEADLINE_EXCEEDED", "RESOURCE_EXHAUSTED", "CANCELLED"}
+
+Breaches = Iterator[str]
+RULES: list[Callable[[Evidence], Breaches]] = []
+
+
+def rule(function):
+    RULES.append(function)
+    return function
+
+
+def check(record: Record) -> dict[str, list[str]]:
+    """The breaches of each rule that has any."""
+    evidence = Evidence(record)
+    found = {function.__name__: list(function(evidence)) for function in RULES}
+    return {name: breaches for name, breaches in found.items() if breaches}
+
+
+def entries(ev: Evidence) -> Iterator[tuple[Call, int, Answer]]:
+    for call in ev.record.calls:
+        for shard, answer in zip(call.shards, call.answers):
+            yield call, shard, answer
+
+
+def told(call: Call, shard: int, answer: Answer) -> str:
+    verb = "proposal" if call.values else "read"
+    return (f"server {call.server} answered a {verb} of shard {shard}, epoch {call.epoch} "
+            f"({call.start:.3f} to {call.end:.3f} s) with {answer}")
+
+
+@rule
+def one_value(ev: Evidence) -> Breaches:
+    """Promises 1 to 3: whoever is told of an instance, whenever and however, is told the same."""
+    for seen in ev.sightings():
+        first = ev.first[seen.shard, seen.epoch]
+        if seen.value != first.value:
+            yield f"{first}, but {seen}"
+
+
+@rule
+def proposed(ev: Evidence) -> Breaches:
+    """Promise 1: a value is a client's for that instance, the one before, or a failover's."""
+    for seen in ev.first.values():
+        primary, tag = seen.value
+        before = ev.value(seen.shard, seen.epoch - 1)
+        if ev.given_up(seen.shard % ev.shape.groups, seen.epoch - 1):
+            before = None
+        proposal = ev.proposals.get(tag)
+        if primary != NO_PRIMARY and primary not in ev.shape.candidates[seen.shard]:
+            yield f"{seen} names no candidate"
+        elif tag == 0:
+            if before and before[0] == primary and before[1] != 0:
+                yield f"{seen} has lost the tag of {before}"
+        elif not proposal or (proposal.shard, proposal.value) != (seen.shard, seen.value):
+            yield f"nobody proposed {seen}"
+        elif proposal.refused:
+            yield f"{seen} was refused"
+        elif proposal.call.start > seen.at or proposal.call.epoch > seen.epoch:
+            yield f"{seen} came before its proposal"
+        elif proposal.call.epoch < seen.epoch and before not in (None, seen.value):
+            yield f"{seen} was proposed for epoch {proposal.call.epoch}, and follows {before}"
+
+
+@rule
+def never_stale(ev: Evidence) -> Breaches:
+    """Promise 3: a call that begins after anyone was told of a decision does not deny it."""
+    for call, shard, answer in entries(ev):
+        if answer.outcome == UNDECIDED or (call.epoch == 0 and answer.outcome == DECIDED):
+            sealed = ev.sealed_before(shard % ev.shape.groups, call.start)
+            first = ev.first.get((shard, call.epoch))
+            if answer.outcome == DECIDED:
+                stale = answer.epoch < sealed
+            else:
+                stale = 0 < sealed >= call.epoch or (first and first.at < call.start)
+            if stale:
+                yield f"{told(call, shard, answer)}; known: epoch {sealed} settled, {first}"
+
+
+@rule
+def kept(ev: Evidence) -> Breaches:
+    """Promises 2 and 3: after all the faults, fresh processes can still read all of history."""
+    for sweep in ev.record.sweeps:
+        read = {(shard, answer.epoch) for call, shard, answer in entries(ev)
+                if answer.outcome == DECIDED and sweep.start <= call.start <= sweep.end}
+        for epoch in range(1, sweep.through + 1):
+            missing = [shard for shard in range(ev.shape.shards) if (shard, epoch) not in read
+                       and not ev.given_up(shard % ev.shape.groups, epoch, sweep.start)]
+            if missing:
+                yield f"at {sweep.end:.3f} s, epoch {epoch} of shards {missing[:5]} is unreadable"
+
+
+def meets(shape: Shape, demand: Demand, shard: int, answer: Answer) -> bool:
+    """Whether this is a decision since the demand began, for a live primary if there can be one."""
+    allowed = shape.candidates[shard] & demand.live or {NO_PRIMARY}
+    return (answer.outcome == DECIDED and shape.tick(answer.epoch) > demand.start
+            and answer.value[0] in allowed)
+
+
+@rule
+def progress(ev: Evidence) -> Breaches:
+    """Promise 4: with a majority of memories, any live process settles and fails over all."""
+    for demand in ev.record.demands:
+        waiting = set(range(ev.shape.shards))
+        for call in ev.record.calls:
+            if call.epoch == 0 and demand.start <= call.end <= demand.end:
+                waiting -= {shard for shard, answer in zip(call.shards, call.answers)
+                            if meets(ev.shape, demand, shard, answer)}
+        if waiting:
+            groups = sorted({shard % ev.shape.groups for shard in waiting})
+            yield f"{len(waiting)} shards of groups {groups} got no live primary during {demand}"
+
+
+@rule
+def no_guess(ev: Evidence) -> Breaches:
+    """Promises 2 and 5: without a majority nothing is decided, nor called undecided or newest."""
+    for outage in ev.record.outages:
+        for call, shard, answer in entries(ev):
+            if (outage.start < call.start and call.end < outage.end
+                    and shard % ev.shape.groups in outage.groups
+                    and (answer.outcome == UNDECIDED
+                         or (answer.outcome == DECIDED and call.epoch == 0))):
+                yield f"{told(call, shard, answer)} during {outage}"
+        for seen in ev.first.values():
+            if seen.at < outage.end and seen.shard % ev.shape.groups in outage.groups:
+                proposal = ev.proposals.get(seen.value[1])
+                if proposal and proposal.call.start > outage.start:
+                    yield f"{seen} was proposed and decided during {outage}"
+        for (group, epoch), at in ev.seals.items():
+            if (group in outage.groups and at < outage.end
+                    and ev.shape.tick(epoch) > outage.start + CLOCK_SLACK_S):
+                yield f"group {group} settled epoch {epoch} during {outage}"
+
+
+@rule
+def not_before_the_tick(ev: Evidence) -> Breaches:
+    """Only a proposal at once is decided ahead of its tick, whatever a leader's clock says."""
+    for (group, epoch), at in ev.seals.items():
+        if at < ev.shape.tick(epoch) - CLOCK_SLACK_S and not ev.given_up(group, epoch):
+            yield f"group {group} settled epoch {epoch} {ev.shape.tick(epoch) - at:.3f} s early"
+
+
+@rule
+def watches_in_order(ev: Evidence) -> Breaches:
+    """A watch begins where it was asked to, with every shard, and has no gap and no repeat."""
+    for watch in ev.record.watches:
+        last: dict[int, int] = {}
+        for at, group, epoch, values in watch.settled:
+            what = f"a watch from {watch.from_epoch} got group {group}, epoch {epoch} at {at:.3f} s"
+            shards = set(ev.shape.shards_of(group))
+            if group not in watch.groups or not shards.issuperset(values):
+                yield f"{what}, with shards that it did not ask for"
+            elif group in last:
+                if epoch != last[group] + 1:
+                    yield f"{what}, after epoch {last[group]}"
+            elif watch.primary is None and len(values) != len(shards):
+                yield f"{what} first, without all its shards"
+            elif watch.from_epoch not in (0, epoch):
+                yield f"{what} first"
+            elif watch.from_epoch == 0 and epoch < ev.sealed_before(group, watch.start):
+                yield f"{what} first, which was not the newest"
+            last[group] = epoch
+
+
+@rule
+def filters_miss_nothing(ev: Evidence) -> Breaches:
+    """A server that watches only its own shards always knows exactly which those are."""
+    for watch in ev.record.watches:
+        if watch.primary is None:
+            continue
+        held = {}
+        for _, group, epoch, values in watch.settled:
+            held.update(values)
+            for shard in ev.shape.shards_of(group):
+                truth, belief = ev.value(shard, epoch), held.get(shard, (NO_PRIMARY, 0))
+                if truth and truth != belief and watch.primary in (truth[0], belief[0]):
+                    yield (f"server {watch.primary} believes {belief} of shard {shard} in epoch "
+                           f"{epoch}, which decided {truth}")
+
+
+@rule
+def answers_well_formed(ev: Evidence) -> Breaches:
+    """An entry for each shard, of the epoch asked for, with an outcome that the call can have."""
+    for call in ev.record.calls:
+        if call.code not in HARMLESS_CODES:
+            yield f"server {call.server} failed a call with {call.code} at {call.end:.3f} s"
+        elif call.code == "OK" and len(call.answers) != len(call.shards):
+            yield f"server {call.server} gave {len(call.answers)} entries for {len(call.shards)}"
+    for call, shard, answer in entries(ev):
+        if (answer.outcome not in (DECIDED, UNAVAILABLE, REFUSED if call.values else UNDECIDED)
+                or (answer.outcome == DECIDED and call.epoch not in (0, answer.epoch))):
+            yield told(call, shard, answer)
+    for watch in ev.record.watches:
+        recovered = any(r.group in watch.groups for r in ev.record.recoveries)
+        for at, code in watch.endings:
+            if code not in HARMLESS_CODES - {"OK"} and not (code == "DATA_LOSS" and recovered):
+                yield f"a watch ended with {code} at {at:.3f} s"
+
+
+@rule
+def refusals_have_cause(ev: Evidence) -> Breaches:
+    """Only a proposal that names no candidate, or a far epoch, is refused."""
+    near_s = ev.shape.tick(HORIZON_TICKS) / 2  # The other half is for wrong clocks.
+    for call, shard, (primary, _), refused in ev.proposals.values():
+        tick = ev.shape.tick(call.epoch)
+        if (refused and primary in ev.shape.candidates[shard]
+                and call.end - near_s < tick < call.start + near_s):
+            yield f"server {call.server} refused {primary} for shard {shard}, epoch {call.epoch}"
+
+
+@rule
+def losses_are_owned(ev: Evidence) -> Breaches:
+    """Recovery keeps what its memories hold, and what it gives up stays unavailable."""
+    for recovery in ev.record.recoveries:
+        swept = max((s.through for s in ev.record.sweeps if s.end < recovery.at), default=0)
+        if recovery.known_through < swept:
+            yield f"{recovery} gave up epochs that every memory held"
+    for call, shard, answer in entries(ev):
+        if (answer.outcome in (DECIDED, UNDECIDED)
+                and ev.given_up(shard % ev.shape.groups, call.epoch or answer.epoch, call.start)):
+            yield f"{told(call, shard, answer)}, though that epoch was given up"
+
+
+@rule
+def status_is_sound(ev: Evidence) -> Breaches:
+    """No memory has over 8 remote accessors, and only a member that votes is whole."""
+    for status in ev.record.statuses:
+        if max(status.accessors) > MAX_ACCESSORS:
+            yield f"at {status.at:.3f} s the memories had {status.accessors} accessors"
+        for group in status.groups:
+            if not group.whole <= group.voting <= group.memories:
+                yield f"at {status.at:.3f} s server {status.server} showed {group}"
+
+
+@rule
+def no_mishap(ev: Evidence) -> Breaches:
+    """No program ends by itself, and every memory that returns becomes whole again."""
+    yield from ev.record.mishaps

@@ -1,0 +1,114 @@
+"""What the acts stand on: the pod, its placement, and the ways to wait for it."""
+
+import asyncio
+import random
+from contextlib import contextmanager
+
+from clients import Clients
+from pod import Pod, processes
+from record import DECIDED, Demand, Outage, Sweep
+from rules import meets
+
+PATIENCE_S = 45  # Not a speed limit: a pod that takes this long has stopped.
+NEWS_S = 0.6  # A status may lag, so only one about an epoch this long after a fault is believed.
+
+
+class Stuck(Exception):
+    """The pod did not do what it must. The record says what, and further faults would blur it."""
+
+
+class Stage:
+    def __init__(self, pod: Pod, clients: Clients, rng: random.Random, durability: str):
+        self.pod, self.clients, self.rng, self.durability = pod, clients, rng, durability
+        self.record, self.shape = clients.record, clients.shape
+        self.minority = self.shape.replicas // 2
+
+    async def do(self, method, *arguments) -> None:
+        """Calls a method of the pod, while the load goes on."""
+        await asyncio.to_thread(method, *arguments)
+
+    async def linger(self, most_s: float = 0.5) -> None:
+        await asyncio.sleep(self.rng.uniform(0.2 * most_s, most_s))
+
+    def some(self, servers, count: int) -> list[int]:
+        return self.rng.sample(sorted(servers), count)
+
+    def group(self):
+        """A group's status, as of the last time that the pod was whole."""
+        return self.rng.choice(self.status.groups)
+
+    def cells(self) -> list[set[int]]:
+        numbers = sorted({server.cell for server in self.status.servers})
+        return [{s.id for s in self.status.servers if s.cell == cell} for cell in numbers]
+
+    def groups_in(self, cell: set[int]) -> set[int]:
+        return {group.id for group in self.status.groups if cell.issuperset(group.memories)}
+
+    @contextmanager
+    def outage(self, groups: set[int]):
+        start = self.clients.now()
+        yield
+        self.record.outages.append(Outage(start, self.clients.now(), groups))
+
+    async def demand(self) -> None:
+        """Reads until every shard has a live primary in a new epoch."""
+        start = self.clients.now()
+        demand = Demand(start, start + PATIENCE_S, self.pod.live())
+        self.record.demands.append(demand)
+        waiting = list(range(self.shape.shards))
+        while waiting and self.clients.now() < demand.end:
+            await asyncio.sleep(0.05)
+            call = await self.clients.read(self.some(demand.live, 1)[0], 0, waiting)
+            met = {shard for shard, answer in zip(call.shards, call.answers)
+                   if meets(self.shape, demand, shard, answer)}
+            waiting = [shard for shard in waiting if shard not in met]
+        demand.end = self.clients.now()
+        if waiting:
+            raise Stuck
+
+    async def await_status(self, what: str, holds) -> None:
+        deadline, status = self.clients.now() + PATIENCE_S, None
+        while self.clients.now() < deadline:
+            status = await self.clients.status(self.some(self.pod.live(), 1)[0]) or status
+            if status and all(map(holds, status.groups)):
+                self.status = status
+                return
+            await asyncio.sleep(0.05)
+        first = status and next(group for group in status.groups if not holds(group))
+        shown = " ".join(str(first).split())
+        self.record.mishaps.append(f"after {PATIENCE_S} s, not {what}: {shown}")
+        raise Stuck
+
+    async def heal(self) -> None:
+        """Undoes everything, and waits until the pod can take a full share of faults again."""
+        await self.do(self.pod.revive, self.pod.killed | self.pod.paused)
+        since = self.clients.now() + NEWS_S
+        await self.await_status("whole", lambda group: (
+            self.shape.tick(group.settled_epoch) > since and group.leader >= 0
+            and group.whole_memories == len(group.memories) == self.shape.replicas))
+        await self.demand()
+        if self.pod.crashed():
+            raise Stuck
+
+    async def sweep(self) -> None:
+        """Restarts all processes, so that no cache answers, and reads every instance so far."""
+        through = self.clients.epoch()
+        await self.do(self.pod.kill, processes(self.pod.servers))
+        await self.heal()
+        start = self.clients.now()
+        lost = {r.group: range(r.known_through + 1, r.lost_through + 1)
+                for r in self.record.recoveries}
+        for epoch in range(1, through + 1):
+            shards, deadline = list(range(self.shape.shards)), self.clients.now() + PATIENCE_S
+            while shards and self.clients.now() < deadline:
+                call = await self.clients.read(self.some(self.pod.servers, 1)[0], epoch, shards)
+                if call.answers:
+                    shards = [s for s, answer in zip(shards, call.answers)
+                              if answer.outcome != DECIDED
+                              and epoch not in lost.get(s % self.shape.groups, ())]
+                if shards:
+                    await asyncio.sleep(0.05)
+            if shards:
+                self.record.sweeps.append(Sweep(start, self.clients.now(), epoch))
+                raise Stuck
+        self.record.sweeps.append(Sweep(start, self.clients.now(), through))

@@ -1,0 +1,149 @@
+"""A small honest record passes, and each way of doctoring it breaks the rule that it should."""
+
+import pytest
+
+from record import (DECIDED, REFUSED, UNAVAILABLE, UNDECIDED, Answer, Call, Demand, GroupStatus,
+                    Outage, Record, Recovery, Settled, Shape, Status, Sweep, Watch)
+from rules import RULES, check
+
+FIRST, WON, LOST, NO_CANDIDATE, NONE = (0, 0), (1, 7), (2, 8), (3, 9), (0, 0)
+
+
+def call(start, epoch, *answers, shard=0, value=None, at_once=False, took=0.1, code="OK"):
+    return Call(0, start, epoch, [shard], value and [value], at_once, start + took, code,
+                [Answer(*answer) for answer in answers])
+
+
+def honest() -> Record:
+    """Epoch e ticks at e seconds. Shard 0 moves in epoch 2. Shard 1, of the same group, stays."""
+    record = Record(Shape(4, 2, 1, 3, 1.0, [{0, 1, 2}, {0, 1, 2}]))
+    record.calls = [
+        call(1.5, 2, (DECIDED, 2, WON), value=WON, took=0.6),
+        call(1.6, 2, (DECIDED, 2, WON), value=LOST, took=0.5),
+        call(1.6, 2, (REFUSED, 2, NONE), value=NO_CANDIDATE),
+        call(1.6, 99, (REFUSED, 99, NONE), value=(1, 10)),
+        call(1.9, 2, (UNDECIDED, 2, NONE), took=0.5),  # Answered late, but begun in time.
+        call(3.2, 0, (DECIDED, 3, WON)),
+        call(3.2, 0, (DECIDED, 3, FIRST), shard=1),
+        call(3.3, 9, (DECIDED, 9, (2, 11)), value=(2, 11), at_once=True),
+        call(3.6, 1, (DECIDED, 1, FIRST)),
+        call(3.6, 1, (DECIDED, 1, FIRST), shard=1),
+        call(5.0, 0, (UNAVAILABLE, 0, NONE)),
+        call(5.0, 2, (DECIDED, 2, WON)),  # A cache may serve this without a majority.
+    ]
+    record.watches = [
+        Watch(0.5, 1, [0], None, [Settled(1.1, 0, 1, {0: FIRST, 1: FIRST}),
+                                  Settled(2.1, 0, 2, {0: WON}), Settled(3.1, 0, 3, {})]),
+        Watch(0.5, 1, [0], 1, [Settled(1.1, 0, 1, {}), Settled(2.1, 0, 2, {0: WON})]),
+    ]
+    record.statuses = [Status(0, 3.5, [8, 2], [GroupStatus({0, 1, 2}, {0, 1}, {0}, 3)])]
+    record.demands = [Demand(2.5, 3.5, {0, 1})]
+    record.sweeps = [Sweep(3.5, 3.9, 1)]
+    record.outages = [Outage(4.5, 7.5, {0})]
+    return record
+
+
+def adding(field, *items):
+    return lambda record: getattr(record, field).extend(items)
+
+
+def calls(*items):
+    return adding("calls", *items)
+
+
+def watch(from_epoch, *settled, start=0.5, primary=None, endings=()):
+    return adding("watches", Watch(start, from_epoch, [0], primary, list(settled), list(endings)))
+
+
+def both(*changes):
+    return lambda record: [change(record) for change in changes]
+
+
+EPOCH_1 = Settled(3.5, 0, 1, {0: FIRST, 1: FIRST})
+EPOCH_3 = Settled(3.5, 0, 3, {0: WON, 1: FIRST})
+
+DOCTORED = {
+    "one_value": {
+        "a rival is told that it won": calls(call(3.6, 2, (DECIDED, 2, LOST))),
+        "a watch leaves out a change": watch(1, EPOCH_1, Settled(3.5, 0, 2, {})),
+        "history changes": calls(call(9, 1, (DECIDED, 1, (2, 0)))),
+    },
+    "proposed": {
+        "an unknown tag": calls(call(4.1, 4, (DECIDED, 4, (1, 99)))),
+        "another shard's value": calls(call(4.1, 4, (DECIDED, 4, WON), shard=1)),
+        "a tag with another primary": calls(call(4.1, 4, (DECIDED, 4, (2, 7)))),
+        "a loser wins an epoch later": calls(call(4.1, 4, (DECIDED, 4, LOST))),
+        "a tag is dropped": calls(call(4.1, 4, (DECIDED, 4, (1, 0)))),
+        "a failover to no candidate": calls(call(4.1, 4, (DECIDED, 4, (3, 0)))),
+        "a refused proposal wins": calls(call(99.1, 99, (DECIDED, 99, (1, 10)))),
+        "a value for a later epoch": calls(call(4.1, 4, (DECIDED, 4, (2, 11)))),
+        "a value before its proposal": calls(call(4.1, 4, (DECIDED, 4, (2, 12))),
+                                             call(4.3, 4, (DECIDED, 4, (2, 12)), value=(2, 12))),
+    },
+    "never_stale": {
+        "undecided after the seal": calls(call(3.6, 3, (UNDECIDED, 3, NONE))),
+        "undecided after a decision at once": calls(call(3.6, 9, (UNDECIDED, 9, NONE))),
+        "an old epoch as the newest": calls(call(3.6, 0, (DECIDED, 2, WON))),
+        "undecided after its group's seal": calls(call(4.1, 4, (DECIDED, 4, WON)),
+                                                  call(4.3, 4, (UNDECIDED, 4, NONE), shard=1)),
+    },
+    "kept": {"an epoch cannot be read again": adding("sweeps", Sweep(3.5, 3.9, 2))},
+    "progress": {
+        "no new epoch": adding("demands", Demand(3.1, 4.0, {0, 1})),
+        "a dead primary keeps its shard": adding("demands", Demand(2.5, 3.5, {0})),
+    },
+    "no_guess": {
+        "undecided": calls(call(5, 8, (UNDECIDED, 8, NONE))),
+        "newest": calls(call(5, 0, (DECIDED, 3, WON))),
+        "a decision": calls(call(5, 8, (DECIDED, 8, (2, 12)), value=(2, 12), at_once=True)),
+        "a seal": watch(6, Settled(6.1, 0, 6, {0: WON, 1: FIRST})),
+    },
+    "not_before_the_tick": {"the future is sealed": calls(call(9, 20, (DECIDED, 20, FIRST)))},
+    "watches_in_order": {
+        "a gap": watch(1, EPOCH_1, EPOCH_3),
+        "a repeat": watch(1, EPOCH_1, EPOCH_1),
+        "a late start": watch(2, EPOCH_3),
+        "a stale start": watch(0, EPOCH_1, start=3.2),
+        "a partial start": watch(1, Settled(3.5, 0, 1, {0: FIRST})),
+        "another group": adding("watches", Watch(0.5, 1, [], None, [EPOCH_1])),
+    },
+    "filters_miss_nothing": {
+        "a gain": watch(3, Settled(3.5, 0, 3, {}), primary=1),
+        "a loss": watch(1, EPOCH_1, Settled(3.5, 0, 2, {}), primary=0),
+    },
+    "answers_well_formed": {
+        "no entry": calls(call(3.6, 1)),
+        "another epoch": calls(call(3.6, 2, (DECIDED, 3, WON))),
+        "a refused read": calls(call(3.6, 2, (REFUSED, 2, NONE))),
+        "an undecided proposal": calls(call(3.6, 4, (UNDECIDED, 4, NONE), value=(2, 12))),
+        "an internal error": calls(call(3.6, 1, code="INTERNAL")),
+        "a loss that nobody chose": watch(1, endings=[(3.5, "DATA_LOSS")]),
+    },
+    "refusals_have_cause": {"no cause": calls(call(3.6, 4, (REFUSED, 4, NONE), value=(2, 12)))},
+    "losses_are_owned": {
+        "too much is given up": adding("recoveries", Recovery(8, 0, 0, 70)),
+        "a lost epoch returns": both(adding("recoveries", Recovery(8, 0, 2, 70)),
+                                     calls(call(9, 3, (DECIDED, 3, WON)))),
+    },
+    "status_is_sound": {
+        "a ninth accessor": adding("statuses", Status(0, 3.5, [9], [])),
+        "whole without a vote": adding("statuses",
+                                       Status(0, 3.5, [1], [GroupStatus({0}, set(), {0}, 3)])),
+    },
+    "no_mishap": {"a crash": adding("mishaps", "a process ended by itself")},
+}
+
+
+def test_an_honest_record_passes():
+    assert check(honest()) == {}
+
+
+def test_every_rule_is_tried():
+    assert set(DOCTORED) == {rule.__name__ for rule in RULES}
+
+
+@pytest.mark.parametrize("rule, how", [(rule, how) for rule in DOCTORED for how in DOCTORED[rule]])
+def test_a_doctored_record_breaks_its_rule_and_no_other(rule, how):
+    record = honest()
+    DOCTORED[rule][how](record)
+    assert list(check(record)) == [rule]
