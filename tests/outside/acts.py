@@ -139,10 +139,11 @@ async def every_disk_replaced(s: Stage) -> None:
 async def torn_writes(s: Stage) -> None:
     """All of a group's memories die in mid-write, and its leader soon after."""
     group = s.group()
-    await s.do(s.pod.fault, "tear", "--what", "memory", "--pick", ids(group.memories))
+    tearing = asyncio.create_task(s.do(s.pod.fault, "tear", "--what", "memory", "--for-ms", 700,
+                                       "--pick", ids(group.memories)))
+    await s.linger()
     await s.do(s.pod.kill, processes([group.leader]))
-    await s.do(s.pod.revive, processes([group.leader]))
-    await s.do(s.pod.fault, "undo")
+    await tearing
 
 
 @act
