@@ -1,9 +1,11 @@
 # The audit shares nothing with the other tests: it gets the programs and the .proto, and no more.
 add_test(NAME outside-rules
   COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider ${CMAKE_CURRENT_SOURCE_DIR})
-add_test(NAME outside-audit
-  COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/audit.py --bin ${PROJECT_BINARY_DIR}/bin)
-set_tests_properties(outside-audit PROPERTIES PROCESSORS 2)
+set(audit /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/audit.py --bin ${PROJECT_BINARY_DIR}/bin)
+add_test(NAME outside-audit COMMAND ${audit})
+add_test(NAME outside-audit-disk
+  COMMAND ${audit} --durability disk --servers 7 --acts blackout witnesses_lost storm)
+set_tests_properties(outside-audit outside-audit-disk PROPERTIES PROCESSORS 2)
 
 if(CMAKE_CXX_FLAGS MATCHES TENURE_PLANTED_BUGS)
   target_sources(tenure-server PRIVATE plant.cc)

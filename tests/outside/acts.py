@@ -29,11 +29,11 @@ async def stop(s: Stage, programs) -> None:
     await s.do(s.rng.choice((s.pod.kill, s.pod.pause)), programs)
 
 
-async def cut(s: Stage, servers, links: str, one_way: bool) -> None:
+async def cut(s: Stage, servers, links: str, one_way: bool, via: set[int] | None = None) -> None:
     await s.do(s.pod.fault, "cut", "--what", "server", "--pick", ids(servers), "--links", links,
                *["--one-way"] * one_way)
     await s.linger(1)
-    await s.demand()
+    await s.demand(via)
     await s.do(s.pod.fault, "undo")
 
 
@@ -75,7 +75,14 @@ async def memory_links_cut(s: Stage) -> None:
 
 @act
 async def messages_split(s: Stage) -> None:
-    await cut(s, s.some(s.pod.servers, s.shape.servers // 2), "messages", s.rng.random() < 0.5)
+    """Each side has some of every cell, so one server must still answer for all, through memory."""
+    side = [server for cell in s.cells() for server in s.some(cell, len(cell) // 2)]
+    await cut(s, side, "messages", s.rng.random() < 0.5, via=set(s.some(s.pod.servers, 1)))
+
+
+@act
+async def cell_unheard(s: Stage) -> None:
+    await cut(s, s.rng.choice(s.cells()), "messages", s.rng.random() < 0.5)
 
 
 @act
@@ -153,6 +160,19 @@ async def blackout(s: Stage) -> None:
         await s.do(s.pod.fault, "power", "--what", "server", "--pick", "all", "--for-ms", 300)
     else:
         await s.do(s.pod.kill, memories(s.pod.servers) + processes(s.pod.servers))
+
+
+@act
+async def witnesses_lost(s: Stage) -> None:
+    """Memories lose power. If they sync, all of a group's do, and it must wait for the last."""
+    group = s.group()
+    absent, *rest = s.some(group.memories, s.shape.replicas)
+    await s.do(s.pod.kill, memories([absent]))
+    await s.do(s.pod.fault, "power", "--what", "memory", "--for-ms", 100,
+               "--pick", ids(rest if s.durability == "disk" else rest[:s.minority]))
+    if s.durability == "disk":
+        with s.outage({group.id}):
+            await asyncio.sleep(1.5)
 
 
 @act

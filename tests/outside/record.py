@@ -100,6 +100,7 @@ class Demand:
     start: float
     end: float
     live: set[int]
+    via: set[int]  # Only answers from these servers count.
 
 
 @dataclass

@@ -113,7 +113,7 @@ def progress(ev: Evidence) -> Breaches:
     for demand in ev.record.demands:
         waiting = set(range(ev.shape.shards))
         for call in ev.record.calls:
-            if call.epoch == 0 and demand.start <= call.end <= demand.end:
+            if call.epoch == 0 and call.server in demand.via and demand.start < call.end <= demand.end:
                 waiting -= {shard for shard, answer in zip(call.shards, call.answers)
                             if meets(ev.shape, demand, shard, answer)}
         if waiting:

@@ -10,6 +10,7 @@ from record import DECIDED, Demand, Outage, Sweep
 from rules import meets
 
 PATIENCE_S = 45  # Not a speed limit: a pod that takes this long has stopped.
+SWEEPERS = 8
 NEWS_S = 0.6  # A status may lag, so only one about an epoch this long after a fault is believed.
 
 
@@ -50,15 +51,15 @@ class Stage:
         yield
         self.record.outages.append(Outage(start, self.clients.now(), groups))
 
-    async def demand(self) -> None:
+    async def demand(self, via: set[int] | None = None) -> None:
         """Reads until every shard has a live primary in a new epoch."""
         start = self.clients.now()
-        demand = Demand(start, start + PATIENCE_S, self.pod.live())
+        demand = Demand(start, start + PATIENCE_S, self.pod.live(), via or self.pod.live())
         self.record.demands.append(demand)
         waiting = list(range(self.shape.shards))
         while waiting and self.clients.now() < demand.end:
             await asyncio.sleep(0.05)
-            call = await self.clients.read(self.some(demand.live, 1)[0], 0, waiting)
+            call = await self.clients.read(self.some(demand.via, 1)[0], 0, waiting)
             met = {shard for shard, answer in zip(call.shards, call.answers)
                    if meets(self.shape, demand, shard, answer)}
             waiting = [shard for shard in waiting if shard not in met]
@@ -96,19 +97,25 @@ class Stage:
         await self.do(self.pod.kill, processes(self.pod.servers))
         await self.heal()
         start = self.clients.now()
-        lost = {r.group: range(r.known_through + 1, r.lost_through + 1)
-                for r in self.record.recoveries}
-        for epoch in range(1, through + 1):
-            shards, deadline = list(range(self.shape.shards)), self.clients.now() + PATIENCE_S
-            while shards and self.clients.now() < deadline:
-                call = await self.clients.read(self.some(self.pod.servers, 1)[0], epoch, shards)
-                if call.answers:
-                    shards = [s for s, answer in zip(shards, call.answers)
-                              if answer.outcome != DECIDED
-                              and epoch not in lost.get(s % self.shape.groups, ())]
-                if shards:
-                    await asyncio.sleep(0.05)
-            if shards:
-                self.record.sweeps.append(Sweep(start, self.clients.now(), epoch))
-                raise Stuck
-        self.record.sweeps.append(Sweep(start, self.clients.now(), through))
+        for first in range(1, through + 1, SWEEPERS):
+            epochs = range(first, min(first + SWEEPERS, through + 1))
+            complete = all(await asyncio.gather(*map(self._read_all, epochs)))
+            if not complete:
+                break
+        self.record.sweeps.append(Sweep(start, self.clients.now(), epochs[-1]))
+        if not complete:
+            raise Stuck
+
+    async def _read_all(self, epoch: int) -> bool:
+        lost = {r.group for r in self.record.recoveries
+                if r.known_through < epoch <= r.lost_through}
+        shards, deadline = list(range(self.shape.shards)), self.clients.now() + PATIENCE_S
+        while self.clients.now() < deadline:
+            call = await self.clients.read(self.some(self.pod.servers, 1)[0], epoch, shards)
+            if call.answers:
+                shards = [shard for shard, answer in zip(shards, call.answers)
+                          if answer.outcome != DECIDED and shard % self.shape.groups not in lost]
+            if not shards:
+                return True
+            await asyncio.sleep(0.05)
+        return False

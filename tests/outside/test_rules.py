@@ -37,7 +37,7 @@ def honest() -> Record:
         Watch(0.5, 1, [0], 1, [Settled(1.1, 0, 1, {}), Settled(2.1, 0, 2, {0: WON})]),
     ]
     record.statuses = [Status(0, 3.5, [8, 2], [GroupStatus({0, 1, 2}, {0, 1}, {0}, 3)])]
-    record.demands = [Demand(2.5, 3.5, {0, 1})]
+    record.demands = [Demand(2.5, 3.5, {0, 1}, {0})]
     record.sweeps = [Sweep(3.5, 3.9, 1)]
     record.outages = [Outage(4.5, 7.5, {0})]
     return record
@@ -89,8 +89,9 @@ DOCTORED = {
     },
     "kept": {"an epoch cannot be read again": adding("sweeps", Sweep(3.5, 3.9, 2))},
     "progress": {
-        "no new epoch": adding("demands", Demand(3.1, 4.0, {0, 1})),
-        "a dead primary keeps its shard": adding("demands", Demand(2.5, 3.5, {0})),
+        "no new epoch": adding("demands", Demand(3.1, 4.0, {0, 1}, {0})),
+        "only another server answers": adding("demands", Demand(2.5, 3.5, {0, 1}, {1})),
+        "a dead primary keeps its shard": adding("demands", Demand(2.5, 3.5, {0}, {0})),
     },
     "no_guess": {
         "undecided": calls(call(5, 8, (UNDECIDED, 8, NONE))),

@@ -1,0 +1,18 @@
+"""docs/promises.md names only checks that exist."""
+
+import re
+from pathlib import Path
+
+TESTS = Path(__file__).resolve().parents[1]
+
+
+def test_every_check_in_the_list_of_promises_exists():
+    source = "\n".join(file.read_text() for suffix in ("py", "cc", "txt")
+                       for file in TESTS.rglob(f"*.{suffix}"))
+    known = {*re.findall(r"def (\w+)\(", source), *re.findall(r"add_test\(NAME (\S+)", source)}
+    for suite, name in re.findall(r"TEST\w*\((\w+),\s*(\w+)", source):
+        known |= {f"{suite}.{name}", f"{suite}.*"}
+    rows = re.findall(r"^\|.*\|(.*)\|$", (TESTS.parent / "docs/promises.md").read_text(), re.M)
+    named = {name for checks in rows for name in re.findall(r"`([^`]+)`", checks)}
+    assert len(named) > 100
+    assert {name for name in named - known if not (TESTS.parent / name).exists()} == set()
