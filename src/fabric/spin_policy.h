@@ -12,7 +12,8 @@ class SpinPolicy {
   // Covers a round trip to a peer that was asleep.
   static constexpr Duration kShortest = 100us;
   static constexpr Duration kLongest = 3ms;
-  static constexpr Duration kAbstinence = 20ms;
+  static constexpr Duration kShortestAbstinence = 20ms;
+  static constexpr Duration kLongestAbstinence = 2s;
 
   explicit SpinPolicy(bool allowed) : allowed_(allowed) {}
 
@@ -28,12 +29,19 @@ class SpinPolicy {
   }
 
   // The core was taken away in mid-spin, so there is none to spare. A sleeper gets its core back
-  // as soon as it is woken, but a spinner has to wait for its turn.
-  void on_preempted(Instant now) { abstain_until_ = now + kAbstinence; }
+  // as soon as it is woken, but a spinner has to wait for its turn. While that goes on
+  // happening, each try costs such a wait, so the tries become rarer.
+  void on_preempted(Instant now) {
+    if (now < abstain_until_) return;
+    const bool again = now - abstain_until_ < 10 * kShortestAbstinence;
+    abstinence_ = again ? std::min(abstinence_ * 4, kLongestAbstinence) : kShortestAbstinence;
+    abstain_until_ = now + abstinence_;
+  }
 
  private:
   bool allowed_;
   Duration window_ = kShortest;
+  Duration abstinence_ = kShortestAbstinence;
   Instant abstain_until_ = kLongAgo;
 };
 

@@ -40,7 +40,23 @@ TEST(SpinPolicy, SpinsLongOnlyWhileWorkIsDenseAndTheCoreIsFree) {
   policy.on_preempted(kNow);
   EXPECT_EQ(policy.window(kNow), 0s);
   for (int i = 0; i < 3; ++i) policy.on_work(12ms);
-  EXPECT_EQ(policy.window(kNow + SpinPolicy::kAbstinence), SpinPolicy::kShortest);
+  EXPECT_EQ(policy.window(kNow + SpinPolicy::kShortestAbstinence), SpinPolicy::kShortest);
+}
+
+TEST(SpinPolicy, TriesEverLessOftenWhileItIsPreempted) {
+  SpinPolicy policy(true);
+  Instant now{1000s};
+  const auto abstinence = [&] {
+    const Instant start = now;
+    policy.on_preempted(now);
+    while (policy.window(now) == 0s) now += 1ms;
+    return now - start;
+  };
+  for (const auto expected : {20ms, 80ms, 320ms, 1280ms, 2000ms, 2000ms}) {
+    EXPECT_EQ(abstinence(), expected);
+  }
+  now += 1s;
+  EXPECT_EQ(abstinence(), 20ms);
 }
 
 }  // namespace
