@@ -25,3 +25,4 @@
 | A dozen busy clients in the bench starved each other, and the pod was blamed for every epoch | `stale-and-torn` without faults, and a profile | Abseil's deadlock detector is turned off |
 | A `hold` that was shorter than the wait for the next write never paused its process | Reading a report of `stale-and-torn` | It waits only if a tick comes in time |
 | In the design and the first draft, heirs counted towards an ordinary majority once all members had answered a takeover, so one rolled-back disk could let two values be decided | Writing the Spin model, which then gave the run ([model.md](model.md)) | A quorum is a majority as themselves, or every member as itself or an heir |
+| On a machine busy with other work, a small pod went on trying to spin, lost its turn on the cores, and missed epochs that it met over TCP | `one-decision` on both carriers under load | The pause after a preemption grows, up to 2 s |

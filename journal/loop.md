@@ -62,5 +62,5 @@ What is left to gain is in the protocol: fewer beats, or beats to fewer memories
 Spinning is what delivers 2 µs ([rings against TCP](rings-against-tcp.md)), and it would ruin a
 crowded machine. So a program spins only if the machine has three cores for each server on it. Even
 then it spins for 100 µs, and doubles that, up to 3 ms, only while longer spinning would have caught
-the next piece of work. If it is preempted in mid-spin it stops for 20 ms. These constants are
+the next piece of work. If it is preempted in mid-spin it stops for a while. These constants are
 reasoned and not tuned.
