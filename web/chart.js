@@ -27,17 +27,15 @@ export class Chart {
     const x = (at) => PLOT.right - ((seenAt - at) / SPAN_MS) * (PLOT.right - PLOT.left);
     const y = (ms) =>
       PLOT.bottom - Math.min(ms / (epochMs * HEADROOM), 1) * (PLOT.bottom - PLOT.top);
-    const marks = events
-      .filter(isRecent)
-      .map(({ at, tone }) =>
-        svg("rect", {
-          class: `mark ${tone}`,
-          x: x(at) - 1.5,
-          y: MARK_ROWS[tone],
-          width: 3,
-          height: 11,
-        }),
-      );
+    const marks = events.filter(isRecent).map(({ at, tone }) =>
+      svg("rect", {
+        class: `mark ${tone}`,
+        x: x(at) - 1.5,
+        y: MARK_ROWS[tone],
+        width: 3,
+        height: 11,
+      }),
+    );
     byId("chart").replaceChildren(
       ...this.#refusals(x),
       ...axes(epochMs, (ago) => x(seenAt - ago), y),

@@ -29,8 +29,9 @@ export function interpret(status) {
     epoch: Number(group.settled_epoch),
     settleMs: Number(group.settle_us) / 1000,
   }));
+  const serverById = new Map(servers.map((server) => [server.id, server]));
   for (const group of groups) {
-    const leader = servers[group.leader];
+    const leader = serverById.get(group.leader);
     if (leader) (leader.cell === group.cell ? leader.leads : leader.rescues).push(group);
   }
 
@@ -44,6 +45,7 @@ export function interpret(status) {
     // The browser's clock, since that of the answering server changes with the server.
     seenAt: Date.now(),
     servers,
+    server: (id) => serverById.get(id),
     groups,
     epoch: Math.max(0, ...groups.map((group) => group.epoch)),
     refusing: groups.length - settling.length,

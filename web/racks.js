@@ -57,6 +57,8 @@ function paint(element, kind, [state, text]) {
   if (element.textContent !== text) element.textContent = text;
 }
 
+const placesOf = (pod) => pod.servers.map(({ id, rack }) => `${id}:${rack}`).join();
+
 export class Racks {
   #tiles = [];
   #pod;
@@ -64,9 +66,9 @@ export class Racks {
   #pointedAt = null;
 
   update(pod) {
-    if (!this.#pod) this.#build(pod);
+    if (!this.#pod || placesOf(pod) !== placesOf(this.#pod)) this.#build(pod);
     this.#pod = pod;
-    const chosen = pod.servers[this.#chosen];
+    const chosen = pod.server(this.#chosen);
     const cells = chosen && [chosen.cell, ...cellsOf(chosen.rescues)];
     for (const server of pod.servers) {
       const tile = this.#tiles[server.id];
@@ -83,7 +85,7 @@ export class Racks {
   }
 
   #showCaption() {
-    const server = this.#pod.servers[this.#pointedAt ?? this.#chosen];
+    const server = this.#pod.server(this.#pointedAt ?? this.#chosen);
     show(byId("server"), server ? describe(server) : overview(this.#pod));
   }
 
@@ -91,6 +93,7 @@ export class Racks {
     const racks = [...groupBy(pod.servers, (server) => server.rack)].sort(([a], [b]) => a - b);
     const fullest = Math.max(...racks.map(([, servers]) => servers.length));
     const root = byId("racks");
+    root.replaceChildren();
     root.classList.toggle("dense", pod.servers.length > MOST_SERVERS_WITH_WORDS);
     root.style.setProperty("--columns", Math.ceil(fullest / Math.ceil(fullest / MOST_COLUMNS)));
     for (const [rack, servers] of racks) {

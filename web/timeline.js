@@ -13,7 +13,9 @@ function faultsBetween(before, pod) {
   ];
   return halves.flatMap(([key, one, many]) =>
     [true, false].flatMap((up) => {
-      const changed = pod.servers.filter((s) => s[key] === up && before.servers[s.id][key] !== up);
+      const changed = pod.servers.filter(
+        (s) => s[key] === up && before.server(s.id)?.[key] === !up,
+      );
       if (changed.length === 0) return [];
       return {
         tone: up ? "good" : "bad",
@@ -49,7 +51,7 @@ export class Timeline {
       if (old) taken.push({ ...group, former: old.leader });
       this.#led.set(group.id, group);
     }
-    const isHome = (group) => pod.servers[group.leader].cell === group.cell;
+    const isHome = (group) => pod.server(group.leader)?.cell === group.cell;
     return [
       ...eventsOf(
         taken.filter((group) => !isHome(group)),

@@ -24,15 +24,15 @@ class MadeUpPod(ThreadingHTTPServer):
         return range(server // CELL * CELL, server // CELL * CELL + CELL)
 
     def status(self):
-        dead = self.dead
+        servers, dead = self.servers, self.dead
         return {
             "pod_id": "made-up",
             "epoch_ms": 200,
             "shards": 250_000,
             "replicas": 5,
             "answered_by": 0,
-            "servers": [self._server(id, dead) for id in self.servers],
-            "groups": [self._group(id, dead) for id in self.servers],
+            "servers": [self._server(id, dead) for id in servers],
+            "groups": [self._group(id, dead) for id in servers],
         }
 
     def _server(self, id, dead):

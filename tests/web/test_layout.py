@@ -37,6 +37,12 @@ def test_a_chosen_server_is_described(page):
     assert len(page.texts(".server:not(.unrelated)")) == 8
 
 
+def test_servers_may_join(page):
+    pod = open_page(page)
+    pod.servers = range(56)
+    eventually(lambda: len(page.texts(".server")) == 56, "the new servers show")
+
+
 def test_history_can_be_paged_back(page):
     open_page(page)
     eventually(lambda: page.texts("#shard-axis span") == ["epoch 851", "epoch 1,000"], "it shows")
