@@ -6,7 +6,10 @@ void RpcLoop::run() {
   for (;;) {
     void* tag = nullptr;
     bool ok = false;
-    if (queue_->AsyncNext(&tag, &ok, run_timers()) == grpc::CompletionQueue::GOT_EVENT) {
+    if (queue_->AsyncNext(&tag, &ok, run_timers()) != grpc::CompletionQueue::GOT_EVENT) continue;
+    if (tag == &bell_) {
+      run_posted();
+    } else {
       std::exchange(*static_cast<Completion*>(tag), nullptr)(ok);
     }
   }
@@ -18,8 +21,7 @@ void RpcLoop::post(Task task) {
     posted_.push_back(std::move(task));
     if (posted_.size() > 1) return;
   }
-  on_bell_ = [this](bool) { run_posted(); };
-  bell_.Set(queue_.get(), gpr_inf_past(GPR_CLOCK_MONOTONIC), &on_bell_);
+  bell_.Set(queue_.get(), gpr_inf_past(GPR_CLOCK_MONOTONIC), &bell_);
 }
 
 void RpcLoop::run_posted() {

@@ -18,7 +18,7 @@ namespace tenure::server {
 class RpcLoop {
  public:
   using Task = absl::AnyInvocable<void()>;
-  // Every tag on the queue points to one of these, which is emptied as it runs.
+  // Every tag on the queue but the bell points to one of these, which is emptied as it runs.
   using Completion = absl::AnyInvocable<void(bool ok)>;
 
   explicit RpcLoop(std::unique_ptr<grpc::ServerCompletionQueue> queue) : queue_(std::move(queue)) {}
@@ -44,7 +44,6 @@ class RpcLoop {
   std::vector<Task> posted_;
   // Set while `posted_` is not empty, so a burst of tasks costs one wake-up.
   grpc::Alarm bell_;
-  Completion on_bell_;
 };
 
 }  // namespace tenure::server
