@@ -26,3 +26,4 @@
 | A `hold` that was shorter than the wait for the next write never paused its process | Reading a report of `stale-and-torn` | It waits only if a tick comes in time |
 | In the design and the first draft, heirs counted towards an ordinary majority once all members had answered a takeover, so one rolled-back disk could let two values be decided | Writing the Spin model, which then gave the run ([model.md](model.md)) | A quorum is a majority as themselves, or every member as itself or an heir |
 | On a machine busy with other work, a small pod went on trying to spin, lost its turn on the cores, and missed epochs that it met over TCP | `one-decision` on both carriers under load | The pause after a preemption grows, up to 2 s |
+| An interrupted recovery left its record on a spare memory, and the old log resumed when a missing disk was found. Any later takeover that heard the spare preferred that record, and dropped all that had been decided since | Review; `AnInterruptedRecoveryUndoesNothingThatIsDecidedAfterIt` | Between two branches the higher ballot wins, not the younger branch |

@@ -98,12 +98,10 @@ Entry pop_entry(ByteView& entries) {
 }
 
 bool outranks(const Accepted& a, const Accepted& b) {
-  const auto rank = [](const Accepted& accepted) {
-    const auto& forks = accepted.record.forks;
-    return std::tuple(forks.empty() ? Ballot() : forks.back().ballot, accepted.record.position,
-                      accepted.ballot);
-  };
-  return rank(a) > rank(b);
+  // Positions on two branches say nothing of each other. Nor need the younger branch win: its
+  // recovery may have been interrupted, and the old log may have gone on since.
+  if (a.record.forks != b.record.forks) return a.ballot > b.ballot;
+  return std::tie(a.record.position, a.ballot) > std::tie(b.record.position, b.ballot);
 }
 
 Bytes make_buffer(const LogId& log, Ballot ballot, const Record& record, Incarnation written_for,

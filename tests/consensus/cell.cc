@@ -64,6 +64,9 @@ bool Process::step() {
 Instant Process::now() const { return cell_.now_; }
 
 void Process::post(ServerId memory, memory::Verb verb, Lifetime::Watch asker, OnAnswer done) {
+  if (std::holds_alternative<memory::Write>(verb) && delayed_from_first_write.erase(memory.value)) {
+    delayed.insert(memory.value);
+  }
   posted_.push_back({memory, std::move(verb), std::move(asker), std::move(done)});
 }
 
@@ -126,6 +129,17 @@ void Cell::lose_witness(uint32_t id) {
   identity.forebears.push_back(std::exchange(identity.incarnation, ++last_incarnation_));
   identity.origin = memory::Origin::kUnwitnessed;
   restart(id);
+}
+
+std::function<void()> Cell::unmount(uint32_t id) {
+  auto mount = [this, id, store = memories_[id].store, identity = memories_[id].identity] {
+    stop(id);
+    memories_[id].store = store;
+    memories_[id].identity = identity;
+    lose_witness(id);
+  };
+  wipe(id);
+  return mount;
 }
 
 Answer Cell::perform(ServerId process, ServerId memory, memory::Verb verb) {

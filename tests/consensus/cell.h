@@ -50,6 +50,8 @@ class Process : public Environment {
 
   // What it sends to these is held back, and it does not know.
   std::set<uint32_t> delayed;
+  // These join `delayed` when it first writes to them.
+  std::set<uint32_t> delayed_from_first_write;
   // It knows that it cannot reach these.
   std::set<uint32_t> unreachable;
 
@@ -97,6 +99,8 @@ class Cell {
   void restart(uint32_t id);
   void wipe(uint32_t id);
   void lose_witness(uint32_t id);
+  // Starts it empty, as if its disk had failed to mount. The result starts it on that disk again.
+  std::function<void()> unmount(uint32_t id);
 
  private:
   friend class Process;

@@ -9,6 +9,7 @@ using memory::Region;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
+using testing::Not;
 using testing::SizeIs;
 
 class LeaderTest : public testing::Test {
@@ -199,6 +200,35 @@ class SpareTest : public LeaderTest {
  protected:
   SpareTest() : LeaderTest(4) {}
 };
+
+TEST_F(SpareTest, AnInterruptedRecoveryUndoesNothingThatIsDecidedAfterIt) {
+  ASSERT_TRUE(a.append("before"));
+  a.leader.reset();
+  const auto mount = cell.unmount(0);
+  cell.lose_witness(1);
+  cell.lose_witness(2);
+  ASSERT_FALSE(b.take_over());
+
+  // The recovery chooses the spare, and its record reaches no other memory.
+  Mandate mandate = b.survey->mandate_to_recover({});
+  std::ranges::reverse(mandate.memories);
+  b.delayed_from_first_write = {1, 2};
+  b.leader = std::make_unique<Leader>(b, b.machine, std::move(mandate));
+  cell.run();
+  ASSERT_FALSE(b.leader->leading());
+  ASSERT_THAT(cell.store(3).view(kSpace, Region::kBuffer0), Not(IsEmpty()));
+  b.leader.reset();
+
+  mount();
+  a.unreachable = {3};
+  ASSERT_TRUE(a.take_over());
+  a.keep_house();
+  ASSERT_TRUE(a.append("after"));
+
+  cell.stop(1);
+  ASSERT_TRUE(c.take_over());
+  EXPECT_THAT(c.machine.words, ElementsAre("before", "after"));
+}
 
 TEST_F(SpareTest, AMemoryThatStaysAwayIsReplacedWithAllTheHistory) {
   append_many(40);
