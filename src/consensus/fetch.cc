@@ -20,25 +20,24 @@ class Fetch : public std::enable_shared_from_this<Fetch> {
     std::stable_sort(request_.sources.begin(), request_.sources.end(), [&](ServerId a, ServerId b) {
       return environment.contact(a) < environment.contact(b);
     });
+    source_ = request_.sources.at(0);
   }
 
   void go_on() {
-    if (rest().empty() || fetched_.entries.size() >= request_.enough_bytes ||
-        failures_ == request_.sources.size()) {
+    if (rest().empty() || fetched_.entries.size() >= request_.enough_bytes) {
       return done_(std::move(fetched_));
     }
-    if (environment_.contact(source()) == Contact::kSilent) return try_next_source(true);
+    if (environment_.contact(source_) == Contact::kSilent) return try_next_source(true);
     read(std::min({rest().size(), request_.enough_bytes, kChunkBytes}));
   }
 
  private:
   Range rest() const { return {request_.range.from + fetched_.entries.size(), request_.range.to}; }
-  ServerId source() const { return request_.sources[turn_ % request_.sources.size()]; }
 
   void read(uint64_t length) {
     const auto from = environment_.settings().address(memory::Region::kLog, rest().from.value);
     environment_.post(
-        source(), memory::Read{from, static_cast<uint32_t>(length)}, asker_,
+        source_, memory::Read{from, static_cast<uint32_t>(length)}, asker_,
         [self = shared_from_this(), length](Answer& answer) { self->take(answer, length); });
   }
 
@@ -48,7 +47,7 @@ class Fetch : public std::enable_shared_from_this<Fetch> {
     if (const uint64_t sound = sound_prefix(log_, rest().from, bytes); sound > 0) {
       fetched_.entries.append(bytes.substr(0, sound));
       fetched_.silent.clear();
-      failures_ = 0;
+      failed_.clear();
       return go_on();
     }
     const uint64_t claimed = claimed_entry_size(bytes);
@@ -58,9 +57,13 @@ class Fetch : public std::enable_shared_from_this<Fetch> {
   }
 
   void try_next_source(bool silent) {
-    if (silent) fetched_.silent.push_back(source());
-    ++turn_;
-    ++failures_;
+    if (silent) fetched_.silent.push_back(source_);
+    failed_.push_back(source_);
+    // The promptest again, if it has not failed at this entry: the next in turn may be dead.
+    const auto untried = std::ranges::find_if(
+        request_.sources, [&](ServerId source) { return !std::ranges::count(failed_, source); });
+    if (untried == request_.sources.end()) return done_(std::move(fetched_));
+    source_ = *untried;
     go_on();
   }
 
@@ -70,8 +73,8 @@ class Fetch : public std::enable_shared_from_this<Fetch> {
   Lifetime::Watch asker_;
   std::function<void(Fetched)> done_;
   Fetched fetched_;
-  size_t turn_ = 0;
-  size_t failures_ = 0;  // Since the last entry was found.
+  ServerId source_;
+  std::vector<ServerId> failed_;  // Since the last entry was found.
 };
 
 }  // namespace
