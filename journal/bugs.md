@@ -27,3 +27,5 @@
 | In the design and the first draft, heirs counted towards an ordinary majority once all members had answered a takeover, so one rolled-back disk could let two values be decided | Writing the Spin model, which then gave the run ([model.md](model.md)) | A quorum is a majority as themselves, or every member as itself or an heir |
 | On a machine busy with other work, a small pod went on trying to spin, lost its turn on the cores, and missed epochs that it met over TCP | `one-decision` on both carriers under load | The pause after a preemption grows, up to 2 s |
 | An interrupted recovery left its record on a spare memory, and the old log resumed when a missing disk was found. Any later takeover that heard the spare preferred that record, and dropped all that had been decided since | Review; `AnInterruptedRecoveryUndoesNothingThatIsDecidedAfterIt` | Between two branches the higher ballot wins, not the younger branch |
+| A read of history that met damage on two memories waited for a dead third, instead of going back to the first | Simulator: an old epoch was unavailable | After each entry found, the promptest source is tried first again |
+| With a cell's groups spread over its processes, the one that answers for a group without a leader could be last in line for it, and not know for seconds that it needed recovery | Simulator | The speaker takes its turn second at the latest |

@@ -18,11 +18,11 @@ then accept an operator's recovery. Most of the real bugs were found here.
 
 ## What it found
 
-No run has broken one of the safety promises. The bugs are in [`bugs.md`](bugs.md). All but one were about
+No run has broken one of the safety promises. The bugs are in [`bugs.md`](bugs.md). Most were about
 progress, in three families:
 
 - **State that outlives its reason.** A clock correction from stale signals, and a withdrawn claim that two
-  processes kept fresh for each other. Each stopped a healthy group for ever, and neither needed a lost byte.
+  processes kept fresh for each other. One made a healthy group late for ever, the other made it unreachable.
 - **Two memories damaged in different ways,** such as one flipped bit and one wipe. The promises allow a refusal
   there, but the group churned through ballots, and an operator had no remedy.
 - **Recovery itself:** a reused ballot, and history dropped with its index.
@@ -92,6 +92,6 @@ death, and include 36 ms of waiting for it.
 
 Every sampled old epoch read back right: over 1,700 in each. In the simulator none cost more than 72 kB of reads,
 and on real processes the median took 2.2 ms. The day's history came to 93 MB in the simulator and 307 MB on real
-processes, over all three copies. The real pod's callers do not reach every epoch, so its share of moves is lower.
+processes, over all three copies. On real processes the 1% is an aim: an epoch that no caller reaches has no moves.
 
 The simulated test also caught a later change, a cache of old tables that doubled an old leader's heap to 422 kB.

@@ -29,7 +29,7 @@ Station::Station(Context& context, Courier& courier, CellId cell)
 
 void Station::beat() {
   board_.beat();
- beaten_ = true;
+  beaten_ = true;
   if (cell_ == context_.home) context_.roster.saw(context_.self, 0ns, board_.is_fit());
 }
 
@@ -40,7 +40,8 @@ Instant Station::advance(bool attentive, bool news) {
     if (std::exchange(considered_, as_of) != as_of) consider();
   }
   const bool beaten = std::exchange(beaten_, false);
- Instant due = kNever; leads_ = false;
+  Instant due = kNever;
+  leads_ = false;
   for (size_t slot = 0; slot < offices_.size(); ++slot) {
     Office& office = *offices_[slot];
     if (beaten || ((news || had_news_) && office.awaits_roll_call())) office.wake();
@@ -87,8 +88,9 @@ void Station::consider(size_t slot, std::span<const Contender> contenders) {
   const bool too_soon =
       self.order != 0 && context_.clock.time() < context_.layout.tick_of(Epoch(1)) - timeout;
   // Those further back try in their turn, in case they reach memories that the first does not.
-  office.stand(!too_soon &&
-               context_.now() - held_at_[slot] >= timeout * 3 * static_cast<int>(place));
+  // The speaker is asked about a group without a leader, so it must find out soon what is wrong.
+  const int turn = static_cast<int>(speaker_ == context_.self ? std::min<size_t>(place, 1) : place);
+  office.stand(!too_soon && context_.now() - held_at_[slot] >= timeout * 3 * turn);
 }
 
 std::vector<Contender> Station::contenders(std::optional<size_t> slot, Instant heard_since) const {
