@@ -8,7 +8,6 @@
 #include <string_view>
 #include <vector>
 
-#include "base/disk_paxos.h"
 #include "base/event.h"
 #include "base/lifetime.h"
 #include "memory/verbs.h"
@@ -25,7 +24,6 @@ struct Settings {
   GroupId group;
   ServerId self;
   uint32_t replicas = 0;
-  uint32_t servers = 0;
   std::vector<Site> cell;  // Every memory that the group may use.
   Duration retry_after{};
   Duration takeover_limit{};
@@ -35,14 +33,6 @@ struct Settings {
 
   memory::Address address(memory::Region region, uint64_t offset = 0) const {
     return {memory::Space(group.value), region, offset};
-  }
-
-  memory::Address ballot_word(ServerId proposer) const {
-    return address(memory::Region::kBuffer1, proposer.value * sizeof(uint64_t));
-  }
-  uint32_t ballot_bytes() const { return servers * sizeof(uint64_t); }
-  memory::Space space_of(ServerId proposer) const {
-    return memory::Space(kDiskPaxos ? space_of_proposer(group.value, proposer.value) : group.value);
   }
 };
 
@@ -70,8 +60,6 @@ class Environment {
   // Hints, which safety never rests on.
   virtual Contact contact(ServerId memory) const = 0;
   virtual const memory::HostInfo& last_info(ServerId memory) const = 0;
-  // For Disk Paxos: the ballots last seen, whose owners' buffers are worth reading unasked.
-  std::vector<uint64_t> ballots_seen;
   virtual void note(Event event, std::string_view detail) = 0;
 };
 

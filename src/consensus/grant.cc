@@ -1,7 +1,6 @@
 #include "consensus/grant.h"
 
 #include "base/planted.h"
-#include "consensus/inspect.h"
 
 namespace tenure::consensus {
 
@@ -9,16 +8,6 @@ Grant::Grant(Environment& environment, ServerId memory, Incarnation incarnation,
     : environment_(environment), memory_(memory), next_{incarnation, key, 0} {
   granted_ = planted(Bug::kUnguardedTakeoverRead);
   if (!granted_) ask();
-  if (!kDiskPaxos) return;
-  Bytes word;
-  put_fixed(word, key.major);
-  write(environment.settings().ballot_word(environment.settings().self), std::move(word), [] {});
-}
-
-void Grant::read_back(std::function<void()> done) {
-  const Settings& settings = environment_.settings();
-  read(settings.ballot_word(ServerId(0)), settings.ballot_bytes(),
-       [done = std::move(done)](Answer&) { done(); });
 }
 
 void Grant::ask() {
@@ -29,20 +18,12 @@ void Grant::ask() {
 void Grant::read(memory::Address from, uint32_t length, OnAnswer done) {
   const bool unguarded =
       from.region == memory::Region::kInfo || (planted(Bug::kUnguardedTakeoverRead) && length > 0);
-  const bool of_ballots = holds_ballots(environment_.settings(), from);
   post(memory::Read{from, length, unguarded ? std::nullopt : std::optional(next_guard())},
-       [this, of_ballots, done = std::move(done)](Answer& answer) {
+       [this, done = std::move(done)](Answer& answer) {
          // An earlier life of this process may have been given the same key, and then operations
          // under it would work although this request for it was refused.
          if (!granted_) {
            failure_ = Answer{};
-           return;
-         }
-         for (Reader in(of_ballots ? ByteView(answer.data) : ByteView());
-              !in.rest().empty() && in.ok();) {
-           const auto ballot = in.fixed<uint64_t>();
-           if (ballot <= next_.key.major) continue;
-           failure_ = Answer{.highest_key = {ballot, 0}};
            return;
          }
          done(answer);

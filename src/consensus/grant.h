@@ -20,8 +20,6 @@ class Grant {
 
   void read(memory::Address from, uint32_t length, OnAnswer done);
   void write(memory::Address to, Bytes data, std::function<void()> done);
-  // Reads every proposer's ballot word. A higher ballot breaks the grant.
-  void read_back(std::function<void()> done);
 
  private:
   void ask();

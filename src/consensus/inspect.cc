@@ -12,7 +12,6 @@ using memory::Region;
 
 // Holds any head, and most records whole.
 constexpr uint32_t kFirstReadBytes = 8 << 10;
-constexpr uint32_t kHeadBytes = 512;
 
 class Inspection : public std::enable_shared_from_this<Inspection> {
  public:
@@ -22,60 +21,29 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
     finding_.memory = memory;
   }
 
-  void start(const std::vector<uint64_t>* expected) {
-    const memory::Space shared = settings_.address({}).space;
-    if (kDiskPaxos) {
-      read(shared, Region::kInfo, kFirstReadBytes);
-      read(shared, Region::kBuffer1, settings_.ballot_bytes());
-      read(shared, Region::kBuffer0, kHeadBytes);
-      thorough_ = expected != nullptr;
-      if (!thorough_) return;
-      for (const uint64_t ballot : *expected) {
-        read_buffers_of(proposer_of(Ballot(ballot)), ballot == std::ranges::max(*expected));
-      }
-      return read_buffers_of(settings_.self, false);
-    }
+  void start() {
     for (const Region region : {Region::kInfo, Region::kBuffer0, Region::kBuffer1}) {
-      read(shared, region, kFirstReadBytes);
+      read(region, kFirstReadBytes);
     }
   }
 
  private:
   struct Buffer {
-    memory::Space space;
     Region region;
     Bytes bytes;
     BufferHead head;
     bool read_whole = false;
   };
 
-  void read_buffers_of(ServerId proposer, bool likely_newest) {
-    if (std::ranges::count(proposers_, proposer)) return;
-    proposers_.push_back(proposer);
-    for (const Region region : {Region::kBuffer0, Region::kBuffer1}) {
-      read(settings_.space_of(proposer), region, likely_newest ? kFirstReadBytes : kHeadBytes);
-    }
-  }
-
-  void take_ballots(ByteView words) {
-    for (Reader in(words); !in.rest().empty() && in.ok();) {
-      const auto ballot = in.fixed<uint64_t>();
-      if (ballot == 0) continue;
-      finding_.ballots.push_back(ballot);
-      finding_.highest_key = std::max(finding_.highest_key, memory::Key{ballot, 0});
-      if (thorough_) read_buffers_of(proposer_of(Ballot(ballot)), true);
-    }
-  }
-
-  void read(memory::Space space, Region region, uint32_t length) {
+  void read(Region region, uint32_t length) {
     ++awaited_;
-    read_({space, region}, length, [self = shared_from_this(), space, region](Answer& answer) {
-      self->take(space, region, answer);
+    read_(settings_.address(region), length, [self = shared_from_this(), region](Answer& answer) {
+      self->take(region, answer);
       if (--self->awaited_ == 0) self->conclude();
     });
   }
 
-  void take(memory::Space space, Region region, Answer& answer) {
+  void take(Region region, Answer& answer) {
     failed_ |= !answer.ok() || answer.incarnation != incarnation_.value_or(answer.incarnation);
     incarnation_ = answer.incarnation;
     if (region == Region::kInfo) {
@@ -84,13 +52,10 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
       if (info) finding_.info = std::move(*info);
       return;
     }
-    if (holds_ballots(settings_, {space, region})) return take_ballots(answer.data);
     finding_.highest_key = std::max(finding_.highest_key, answer.highest_key);
-    const bool again = std::erase_if(buffers_, [&](auto& old) {
-                         return old.space == space && old.region == region;
-                       }) > 0;
+    const bool again = std::erase_if(buffers_, [&](auto& old) { return old.region == region; }) > 0;
     if (auto head = parse_buffer_head(settings_.pod, settings_.group, answer.data)) {
-      buffers_.push_back({space, region, std::move(answer.data), std::move(*head), again});
+      buffers_.push_back({region, std::move(answer.data), std::move(*head), again});
     } else {
       finding_.torn |= !answer.data.empty();
     }
@@ -110,7 +75,7 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
       const Buffer& buffer = buffers_.back();
       const uint64_t size = buffer.head.buffer_size();
       if (size > buffer.bytes.size() && size <= memory::kMaxOpBytes && !buffer.read_whole) {
-        return read(buffer.space, buffer.region, size);
+        return read(buffer.region, size);
       }
       finding_.newest = parse_buffer(settings_.pod, settings_.group, buffer.bytes);
       finding_.spare = other_buffer(buffer.region);
@@ -126,8 +91,6 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
   Finding finding_;
   std::vector<Buffer> buffers_;
   std::optional<Incarnation> incarnation_;
-  std::vector<ServerId> proposers_;
-  bool thorough_ = false;
   int awaited_ = 0;
   bool failed_ = false;
 };
@@ -144,9 +107,8 @@ Region other_buffer(Region buffer) {
 }
 
 void inspect(const Settings& settings, ServerId memory, ReadFunction read,
-             std::function<void(std::optional<Finding>)> done,
-             const std::vector<uint64_t>* expected) {
-  std::make_shared<Inspection>(settings, memory, std::move(read), std::move(done))->start(expected);
+             std::function<void(std::optional<Finding>)> done) {
+  std::make_shared<Inspection>(settings, memory, std::move(read), std::move(done))->start();
 }
 
 }  // namespace tenure::consensus

@@ -68,8 +68,7 @@ void Leader::append(ByteView change) {
 bool Leader::keep_house() {
   TENURE_CHECK(idle());
   const Settings& settings = environment_.settings();
-  // The experiment keeps the members that a group was formatted with.
-  if (!kDiskPaxos && environment_.now() >= plan_after_) {
+  if (environment_.now() >= plan_after_) {
     plan_after_ = environment_.now() + settings.retry_after;
     move_ = plan_move(environment_, seats_, members_);
     seat_members();

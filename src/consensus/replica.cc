@@ -19,13 +19,10 @@ Replica::Replica(Environment& environment, ServerId memory, Incarnation incarnat
   const auto read = [this](memory::Address from, uint32_t length, OnAnswer done) {
     grant_.read(from, length, std::move(done));
   };
-  inspect(
-      environment.settings(), memory, read,
-      [this](std::optional<Finding> finding) {
-        finding_ = std::move(finding);
-        if (finding_ && finding_->torn) environment_.note(Event::kTornRecord, {});
-      },
-      &environment.ballots_seen);
+  inspect(environment.settings(), memory, read, [this](std::optional<Finding> finding) {
+    finding_ = std::move(finding);
+    if (finding_ && finding_->torn) environment_.note(Event::kTornRecord, {});
+  });
 }
 
 void Replica::feed(const Log& log, bool may_skip) {
@@ -90,17 +87,12 @@ void Replica::write_record(const Log& log) {
   const Position position = log.newest.position;
   posted_ = position;
   ++writes_in_flight_;
-  const Settings& settings = environment_.settings();
-  const auto accept = [this, position] {
-    --writes_in_flight_;
-    accepted_ = std::max(accepted_.value_or(position), position);
-  };
-  grant_.write({settings.space_of(settings.self),
-                planted(Bug::kOverwriteOnlyCopy) ? Region::kBuffer0 : buffer},
-               make_buffer(log.id, ballot_, log.newest, incarnation(), gap_),
-               kDiskPaxos ? std::function<void()>([] {}) : accept);
-  // It travels in the same request, so it costs no round trip.
-  if (kDiskPaxos) grant_.read_back(accept);
+  grant_.write(
+      environment_.settings().address(planted(Bug::kOverwriteOnlyCopy) ? Region::kBuffer0 : buffer),
+      make_buffer(log.id, ballot_, log.newest, incarnation(), gap_), [this, position] {
+        --writes_in_flight_;
+        accepted_ = std::max(accepted_.value_or(position), position);
+      });
 }
 
 void Replica::write_log(Position position, Bytes entries, std::function<void()> done) {
@@ -115,7 +107,6 @@ void Replica::write_log(Position position, Bytes entries, std::function<void()> 
 void Replica::confirm(uint64_t round) {
   if (!finding_ || failure() || asked_ > confirmed_ || confirmed_ >= round) return;
   asked_ = round;
-  if (kDiskPaxos) return grant_.read_back([this] { confirmed_ = asked_; });
   grant_.read(environment_.settings().address(Region::kBuffer0), 0,
               [this](Answer&) { confirmed_ = asked_; });
 }

@@ -14,9 +14,8 @@ Survey::Survey(Environment& environment, std::vector<ServerId> shunned)
                           memory::Address from, uint32_t length, OnAnswer done) {
       environment.post(memory, memory::Read{from, length}, asker, std::move(done));
     };
-    inspect(settings_, memory, read, [this, &environment](std::optional<Finding> finding) {
+    inspect(settings_, memory, read, [this](std::optional<Finding> finding) {
       --awaited_;
-      if (finding) environment.ballots_seen = finding->ballots;
       if (finding) findings_.push_back(std::move(*finding));
     });
   }

@@ -1,18 +1,11 @@
 #include "memory/grants.h"
 
-#include "base/disk_paxos.h"
 #include "base/planted.h"
 
 namespace tenure::memory {
 
-Space scope(Space space, Key key) {
-  constexpr uint64_t kProposerMask = 4095;
-  if (!kDiskPaxos) return space;
-  return Space(space_of_proposer(group_of_space(space.value), key.major & kProposerMask));
-}
-
 void Grants::give(Space space, Key key, ServerId taker) {
-  in_force_[scope(space, key)] = InForce{.key = key, .taker = taker};
+  in_force_[space] = InForce{.key = key, .taker = taker};
 }
 
 bool Grants::begin(Space space, const Guard& guard, ServerId from) {
@@ -24,7 +17,7 @@ bool Grants::begin(Space space, const Guard& guard, ServerId from) {
 }
 
 bool Grants::permits(Space space, const Guard& guard, ServerId from) const {
-  const auto found = in_force_.find(scope(space, guard.key));
+  const auto found = in_force_.find(space);
   if (found == in_force_.end() || guard.incarnation != incarnation_) return false;
   if (planted(Bug::kGrantToProcess) && found->second.taker == from) return true;
   return found->second.key == guard.key;
@@ -38,11 +31,11 @@ void Grants::finish(Space space, const Guard& guard) {
 }
 
 void Grants::end(Space space, const Guard& guard) {
-  if (named_by(space, guard) != nullptr) in_force_.erase(scope(space, guard.key));
+  if (named_by(space, guard) != nullptr) in_force_.erase(space);
 }
 
 Grants::InForce* Grants::named_by(Space space, const Guard& guard) {
-  const auto found = in_force_.find(scope(space, guard.key));
+  const auto found = in_force_.find(space);
   if (found == in_force_.end() || guard.incarnation != incarnation_) return nullptr;
   return found->second.key == guard.key ? &found->second : nullptr;
 }

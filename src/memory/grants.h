@@ -6,10 +6,6 @@
 
 namespace tenure::memory {
 
-// What a key is compared within. Under Disk Paxos that is its proposer's own space, so every
-// proposer has a sequence of its own, which no other can end.
-Space scope(Space space, Key key);
-
 // The grants in force, at most one for each space, and how far each has come.
 class Grants {
  public:

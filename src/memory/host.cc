@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <bit>
 
-#include "base/disk_paxos.h"
 #include "base/overloaded.h"
 
 namespace tenure::memory {
@@ -186,7 +185,7 @@ Turn Host::take_turn(Job& job, Place place, Instant now) {
 
 // A grant that is sure to be refused changes no permission, and so costs nothing.
 Turn Host::change_permission(Job& job, const Grant& grant, Instant now) {
-  if (!kDiskPaxos && !job.permission_paid && regions_.check(grant) == Status::kOk) {
+  if (!job.permission_paid && regions_.check(grant) == Status::kOk) {
     job.permission_paid = true;
     job.not_before = wait_in_line(permission_cost_, now);
     if (job.not_before > now) return Turn::kMoved;

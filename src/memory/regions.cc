@@ -1,7 +1,6 @@
 #include "memory/regions.h"
 
 #include "base/check.h"
-#include "base/disk_paxos.h"
 
 namespace tenure::memory {
 namespace {
@@ -162,7 +161,7 @@ void Regions::tear(const Write& write) {
 }
 
 Status Regions::check(const Grant& grant) const {
-  const std::optional<Key> highest = store_.highest_key(scope(grant.space, grant.key));
+  const std::optional<Key> highest = store_.highest_key(grant.space);
   if (grant.incarnation != incarnation_ || grant.key <= highest.value_or(Key{})) {
     return Status::kRefused;
   }
@@ -173,17 +172,17 @@ Status Regions::check(const Grant& grant) const {
 Turn Regions::grant(Job& job, const Grant& grant) {
   Status status = check(grant);
   if (status == Status::kOk) {
-    const Access access = store_.raise_key(scope(grant.space, grant.key), grant.key);
+    const Access access = store_.raise_key(grant.space, grant.key);
     if (access == Access::kBusy) return Turn::kStalled;
     if (access == Access::kFailed) status = Status::kDiskFailed;
   }
   if (status == Status::kOk) {
     grants_.give(grant.space, grant.key, job.from.server);
     ++counters_.grants;
-    counters_.permission_changes += !kDiskPaxos && !std::exchange(job.granted, true);
+    counters_.permission_changes += !std::exchange(job.granted, true);
     job.must_sync = true;
   }
-  job.complete(status, highest_key(scope(grant.space, grant.key)));
+  job.complete(status, highest_key(grant.space));
   return Turn::kMoved;
 }
 

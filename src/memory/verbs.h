@@ -20,7 +20,7 @@ inline constexpr uint32_t kMaxReplyBytes = 2 * kMaxOpBytes;
 // A request with more operations is dropped.
 inline constexpr uint32_t kMaxOps = 4096;
 // A grant that would make one more space is invalid.
-inline constexpr uint32_t kMaxSpaces = 1024;
+inline constexpr uint32_t kMaxSpaces = 128;
 // Where a log ends at the latest. Common file systems allow a file twice as long.
 inline constexpr uint64_t kMaxLogBytes = uint64_t{8} << 40;
 

@@ -1,8 +1,5 @@
 #include "pod/office.h"
 
-#include <bit>
-#include <cstdio>
-
 namespace tenure::pod {
 namespace {
 
@@ -20,7 +17,6 @@ consensus::Settings settings_for(const Context& context, GroupId group) {
                                .group = group,
                                .self = context.self,
                                .replicas = layout.shape().replicas,
-                               .servers = layout.servers(),
                                .retry_after = context.beats(1),
                                .takeover_limit = context.tuning.patience * 4,
                                .replace_after = context.tuning.replace_after,
@@ -84,7 +80,6 @@ Instant Office::advance() {
 
 void Office::campaign() {
   if (!survey_ && now() < survey_after_) return;
-  if (!survey_) tally_ = {now()};
   if (!survey_) survey_ = std::make_unique<consensus::Survey>(*this, shunned_);
   for (const consensus::Finding* finding : survey_->findings()) {
     if (dead_end_ && finding->newest && finding->newest->ballot > dead_end_->ballot)
@@ -223,31 +218,10 @@ std::vector<Incarnation> Office::reach() const {
 // clocks.
 Epoch Office::horizon() const { return context_.current_epoch() + (kMaxTicksAhead + 4); }
 
-void Office::note(Event event, std::string_view detail) {
-  context_.observer.on_event(event, group(), detail);
-  if (event == Event::kLeading) {
-    print_tally("takeover");
-    tally_ = {now()};
-  } else if (event == Event::kRecordDecided && std::has_single_bit(++tally_.records) &&
-             tally_.records >= 16) {
-    print_tally("leading");
-  }
-}
-
-void Office::print_tally(const char* kind) const {
-  std::fprintf(stderr, "tally %s %u %lu %ld %lu %lu %lu %lu\n", kind, group().value,
-               consensus::round_of(term_->leader.ballot()), (now() - tally_.since) / 1us,
-               tally_.records, tally_.operations, tally_.bytes_written, tally_.bytes_read);
-}
-
 void Office::post(ServerId memory, memory::Verb verb, Lifetime::Watch asker, OnAnswer done) {
-  ++tally_.operations;
-  if (const auto* write = std::get_if<memory::Write>(&verb))
-    tally_.bytes_written += write->data.size();
   context_.memories.post(memory, Memories::kGroupLane, std::move(verb), std::move(asker),
                          [this, done = std::move(done)](Answer& answer) {
                            wake();
-                           tally_.bytes_read += answer.data.size();
                            done(answer);
                          });
 }

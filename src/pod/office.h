@@ -61,18 +61,9 @@ class Office : public consensus::Environment {
   const memory::HostInfo& last_info(ServerId memory) const override {
     return context_.memories.last_info(memory);
   }
-  void note(Event event, std::string_view detail) override;
-
-  // What this office has asked of memories since its survey began, or since it came to lead.
-  struct Tally {
-    Instant since;
-    uint64_t records = 0;
-    uint64_t operations = 0;
-    uint64_t bytes_written = 0;
-    uint64_t bytes_read = 0;
-  };
-  void print_tally(const char* kind) const;
-  Tally tally_;
+  void note(Event event, std::string_view detail) override {
+    context_.observer.on_event(event, group(), detail);
+  }
 
   Context& context_;
   Courier& courier_;

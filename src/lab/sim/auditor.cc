@@ -13,11 +13,11 @@ Auditor::Auditor(Pod& pod) : pod_(pod), stage_(pod.stage) {
 }
 
 const Proposal* Auditor::posted(const memory::Write& write) {
-  return books_.at(group_of_space(write.to.space.value)).chronicle.posted(write);
+  return books_.at(write.to.space.value).chronicle.posted(write);
 }
 
 void Auditor::acknowledged(ServerId memory, const memory::Write& write) {
-  const GroupId group(group_of_space(write.to.space.value));
+  const GroupId group(write.to.space.value);
   if (const Proposal* decided = books_.at(group.value).chronicle.acknowledged(memory, write)) {
     interpret(group, *decided);
   }

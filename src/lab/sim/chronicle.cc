@@ -259,14 +259,6 @@ bool Chronicle::has(const Memory& memory, const Record& record) const {
     const auto accepted = in_buffer(memory, buffer);
     return accepted && is_same(accepted->record, record);
   };
-  for (const memory::Space space : memory.store().list_spaces()) {
-    if (!kDiskPaxos || group_of_space(space.value) != group_.value) continue;
-    for (const Region buffer : {Region::kBuffer0, Region::kBuffer1}) {
-      const auto accepted = consensus::parse_buffer(stage_.plan.shape.pod, group_,
-                                                    memory.store().view(space, buffer));
-      if (accepted && is_same(accepted->record, record)) return true;
-    }
-  }
   return has_in_log(memory, record) || has_in(Region::kBuffer0) || has_in(Region::kBuffer1);
 }
 

@@ -23,16 +23,6 @@ bool is_routine(const memory::Op& op) {
       op.verb);
 }
 
-// Under Disk Paxos a record counts only if the read behind it shows no higher ballot.
-bool is_read_back(const memory::Write& write, std::span<const memory::Completion> after) {
-  if (is_ballot_word(write.to) || after.empty() || after[0].status != memory::Status::kOk)
-    return false;
-  for (Reader in(after[0].data); !in.rest().empty() && in.ok();) {
-    if (in.fixed<uint64_t>() > write.guard->key.major) return false;
-  }
-  return true;
-}
-
 }  // namespace
 
 Memory::Memory(Pod& pod, ServerId id, std::span<const Incarnation> incarnations)
@@ -246,8 +236,6 @@ void Memory::answer(memory::Sender to, memory::Reply reply) {
       }
       const auto* write = std::get_if<memory::Write>(&verb);
       if (write && write->guard && reply.completions[i].status == memory::Status::kOk) {
-        if (kDiskPaxos && !is_read_back(*write, std::span(reply.completions).subspan(i + 1)))
-          continue;
         pod_.hooks.acknowledging(id_, *write);
       }
     }

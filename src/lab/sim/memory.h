@@ -6,17 +6,11 @@
 #include <memory>
 #include <span>
 
-#include "base/disk_paxos.h"
 #include "lab/sim/stage.h"
 #include "memory/host.h"
 #include "memory/ram_store.h"
 
 namespace tenure::sim {
-
-inline bool is_ballot_word(memory::Address at) {
-  return kDiskPaxos && at.space.value == group_of_space(at.space.value) &&
-         at.region == memory::Region::kBuffer1;
-}
 
 class Pod;
 

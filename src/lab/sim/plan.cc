@@ -1,7 +1,5 @@
 #include "lab/sim/plan.h"
 
-#include "base/disk_paxos.h"
-
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -158,17 +156,6 @@ Plan draw_plan(uint64_t seed, std::optional<uint32_t> servers) {
   plan.sync_writes = dice.chance(0.5);
   plan.weather = draw_weather(dice);
   plan.storm = draw_storm(dice, plan);
-  if (kDiskPaxos) {
-    // The experiment has no repair, so no memory may lose its vote.
-    for (Fault& fault : plan.storm.faults) {
-      if (std::ranges::count(std::array{Fault::kStopMemory, Fault::kPowerCut, Fault::kBlackout,
-                                        Fault::kRot, Fault::kRecovery},
-                             fault))
-        fault = Fault::kHoldWrites;
-    }
-    plan.storm.backs = {Back::kIntact};
-    plan.tuning.replace_after = 1h;
-  }
   // After a recovery, 68 epochs must pass with nothing to see. Where one is likely, keep them
   // short.
   const auto cuts_power = [](Fault fault) {

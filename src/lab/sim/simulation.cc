@@ -32,8 +32,7 @@ void Simulation::on_posting(ServerId process, ServerId memory, const memory::Ver
   } else if (const auto* read = std::get_if<memory::Read>(&verb)) {
     if (read->from.region == memory::Region::kBuffer1) cue(Cue::kTakeoverRead);
   } else if (const auto& write = std::get<memory::Write>(verb); write.guard) {
-    if (is_ballot_word(write.to)) return;
-    const GroupId group(group_of_space(write.to.space.value));
+    const GroupId group(write.to.space.value);
     const Proposal* proposal = auditor.posted(write);
     if (!auditor.chronicle(group).has_vote(memory)) cue(Cue::kRefill);
     if (!proposal) return;

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/disk_paxos.h"
-#include "consensus/record.h"
 #include "lab/bench/clock.h"
 #include "lab/bench/pod/pod_client.h"
 #include "pod/audit.h"
@@ -122,21 +120,7 @@ void LocalSystem::read_back(GroupId group, ServerId memory, bool accepted,
   const auto found = dead.remains.spaces.find(memory::Space(group.value));
   if (found == dead.remains.spaces.end()) return;
   const disk::Remains::Space& space = found->second;
-  pod::GroupRegions regions{space.buffer0, space.buffer1, space.log};
-  if (kDiskPaxos) {
-    std::optional<consensus::Accepted> newest;
-    regions.buffer1 = {};
-    for (const auto& [id, other] : dead.remains.spaces) {
-      if (group_of_space(id.value) != group.value) continue;
-      for (const ByteView buffer : {other.buffer0, other.buffer1}) {
-        auto record = consensus::parse_buffer(pod_.layout().shape().pod, group, buffer);
-        if (!record || (newest && !outranks(*record, *newest))) continue;
-        newest = std::move(record);
-        regions.buffer0 = buffer;
-      }
-    }
-  }
-  pod::audit(pod_.layout(), group, regions, accepted,
+  pod::audit(pod_.layout(), group, {space.buffer0, space.buffer1, space.log}, accepted,
              {.settled = visitor.settled, .early = visitor.early});
 }
 
