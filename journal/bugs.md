@@ -29,3 +29,4 @@
 | An interrupted recovery left its record on a spare memory, and the old log resumed when a missing disk was found. Any later takeover that heard the spare preferred that record, and dropped all that had been decided since | Review; `AnInterruptedRecoveryUndoesNothingThatIsDecidedAfterIt` | Between two branches the higher ballot wins, not the younger branch |
 | A read of history that met damage on two memories waited for a dead third, instead of going back to the first | Simulator: an old epoch was unavailable | After each entry found, the promptest source is tried first again |
 | With a cell's groups spread over its processes, the one that answers for a group without a leader could be last in line for it, and not know for seconds that it needed recovery | Simulator | The speaker takes its turn second at the latest |
+| A process that was told to stop destroyed its logger while the gRPC thread could still log, and might crash on its way out | TSan, on real pods | Stopping drains the log's queue and keeps the logger |

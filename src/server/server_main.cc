@@ -6,6 +6,7 @@
 #include "server/api/events.h"
 #include "server/api/grpc_server.h"
 #include "server/daemon/daemon.h"
+#include "server/daemon/log.h"
 #include "server/http/http_server.h"
 #include "server/http/routes.h"
 
@@ -49,7 +50,7 @@ Result<> serve(const Config& config) {
   // A process keeps nothing, and clients must cope with its death at any moment. So this is all
   // there is to stopping, and no client that has stopped reading can hold it up.
   spdlog::info("event=stopped");
-  spdlog::shutdown();
+  stop_log();
   std::_Exit(0);
 }
 

@@ -53,7 +53,7 @@ int run_daemon(int argc, char** argv, const char* name, const char* summary,
     fabric::make_room_for_descriptors(1024 + 6 * config.pod.servers.size());
     start_log(name, config.server.id, verbose);
     const Result<> result = serve(config);
-    spdlog::shutdown();
+    stop_log();
     return result;
   });
   if (served) return 0;

@@ -36,4 +36,7 @@ void start_log(std::string_view program, ServerId server, bool verbose) {
   spdlog::set_default_logger(std::move(logger));
 }
 
+// spdlog::shutdown() would also destroy the logger, which another thread may be about to use.
+void stop_log() { spdlog::details::registry::instance().set_tp(nullptr); }
+
 }  // namespace tenure::server
