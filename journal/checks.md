@@ -60,8 +60,8 @@ does not exist in Debian 12's version.
 ## What clang-tidy checks
 
 Whole families (`bugprone-*`, `modernize-*` and so on) with the static analyser took 30 s a file, or
-about two hours of CPU for `src/`. On a sample of 44 files they gave 82 findings and no bug: 31 were
-optionals checked in a way that it cannot follow, and most others were taste. So `.clang-tidy` lists
+about two hours of CPU for `src/`. On a sample of 44 files they gave 85 findings: 31 were
+uses of an optional whose check it could not see, and most others were taste. So `.clang-tidy` lists
 only checks whose every finding is worth an edit, and `tools/lint` skips files whose objects have not
 been rebuilt since they passed.
 
