@@ -160,8 +160,8 @@ Instant Desk::write_next_record() {
   const Instant ready_at = opened_ + context_.clock.lead();
   const Epoch epoch = context_.now() < ready_at ? Epoch(0) : sealable_epoch();
   awaits_roll_call_ = std::max(epoch, table_.settled()) < context_.current_epoch();
- if (epoch > table_.settled()) {
- // Those at once that came before the tick go first, but a stream of them cannot starve a seal.
+  if (epoch > table_.settled()) {
+    // Those at once that came before the tick go first, but a stream of them cannot starve a seal.
     seal_has_waited_ = !at_once_.empty() && !seal_has_waited_;
     seal_has_waited_ ? decide_at_once() : seal(epoch);
   } else if (!leader_.keep_house() && !at_once_.empty()) {

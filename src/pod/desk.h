@@ -21,7 +21,7 @@ class Desk {
   Instant advance();
 
   bool awaits_roll_call() const { return awaits_roll_call_; }
- Duration settle_time() const { return settle_time_; }
+  Duration settle_time() const { return settle_time_; }
 
  private:
   void note_progress();
@@ -47,7 +47,7 @@ class Desk {
   Epoch settled_;
   Duration settle_time_{};
   bool seal_has_waited_ = false;
- bool awaits_roll_call_ = false;
+  bool awaits_roll_call_ = false;
 
   // An inquiry is in exactly one of these until it is answered.
   std::vector<Inquiry> unsorted_;

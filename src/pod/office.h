@@ -15,7 +15,7 @@ class Office : public consensus::Environment {
   GroupId group() const { return settings_.group; }
   std::optional<Ballot> claim() const;
   GroupStatus status() const;
- bool awaits_roll_call() const { return term_ && term_->desk.awaits_roll_call(); }
+  bool awaits_roll_call() const { return term_ && term_->desk.awaits_roll_call(); }
 
   void stand(bool standing);
   void resign(std::string_view reason);

@@ -42,7 +42,7 @@ class Station {
   std::vector<uint64_t> rounds_;
   std::optional<Instant> considered_;
   bool beaten_ = false;
- bool leads_ = false;
+  bool leads_ = false;
   bool had_news_ = false;
   std::optional<ServerId> speaker_;
 };
