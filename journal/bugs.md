@@ -30,3 +30,4 @@
 | A read of history that met damage on two memories waited for a dead third, instead of going back to the first | Simulator: an old epoch was unavailable | After each entry found, the promptest source is tried first again |
 | With a cell's groups spread over its processes, the one that answers for a group without a leader could be last in line for it, and not know for seconds that it needed recovery | Simulator | The speaker takes its turn second at the latest |
 | A process that was told to stop destroyed its logger while the gRPC thread could still log, and might crash on its way out | TSan, on real pods | Stopping drains the log's queue and keeps the logger |
+| A confirmed recovery forked the log, but after a change of leader or a repeated call the operator was told that none was needed, and never learnt what was lost | The outside audit, on a swamped machine | Checkpoints record the last loss, and any leader reports it |

@@ -95,7 +95,9 @@ void Table::decide_early(const std::vector<Early>& earlies) {
 }
 
 void Table::write_off(Epoch through) {
+  const Epoch known = last_loss_ && !is_decision_ ? last_loss_->known_through : settled_;
   settled_ = std::max({settled_, through, early_.empty() ? Epoch() : early_.rbegin()->first});
+  last_loss_ = {known, settled_};
   is_decision_ = false;
   restored_at_ = settled_;
   early_.clear();
@@ -112,6 +114,7 @@ Bytes Table::snapshot() const {
   put(bytes, is_decision_);
   put(bytes, values_);
   put(bytes, earlies);
+  put(bytes, last_loss_);
   return bytes;
 }
 
@@ -126,6 +129,7 @@ bool Table::restore(ByteView snapshot) {
   get(in, is_decision_);
   get(in, values_);
   get(in, earlies);
+  get(in, last_loss_);
   if (!in.ok() || values_.size() != shards || !fits(earlies)) {
     *this = Table(shards);
     return false;

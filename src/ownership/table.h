@@ -32,6 +32,13 @@ struct Move {
   Value to;
 };
 
+// Epochs that a recovery has written off: those after the first, through the second.
+struct Loss {
+  Epoch known_through;
+  Epoch lost_through;
+  TENURE_FIELDS(known_through, lost_through)
+};
+
 // The values of one group's shards: in its last settled epoch, in every epoch since the table was
 // restored, and ahead of their seals.
 class Table {
@@ -58,6 +65,7 @@ class Table {
   bool apply(ByteView bytes);
   // Gives up on every epoch through this one.
   void write_off(Epoch through);
+  const std::optional<Loss>& last_loss() const { return last_loss_; }
 
   Bytes snapshot() const;
   // No bytes stand for the state before the first seal.
@@ -86,6 +94,7 @@ class Table {
   Epoch settled_;
   bool is_decision_ = false;
   std::vector<Value> values_;
+  std::optional<Loss> last_loss_;
 
   std::map<Epoch, std::map<uint32_t, Value>> early_;
 

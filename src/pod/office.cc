@@ -117,11 +117,8 @@ void Office::serve() {
     has_shunned_ = false;
     dead_end_.reset();
     due_ = term_->desk.advance();
-    if (const auto recoverer = std::exchange(term_->recoverer, std::nullopt)) {
-      term_->recovery->done = true;
-      term_->recovery->lost_through = term_->ledger.table().settled();
-      courier_.respond(*recoverer, *term_->recovery);
-    }
+    if (auto recoverer = std::exchange(term_->recoverer, std::nullopt))
+      recover(*std::move(recoverer));
   }
   leader.flush();
 
@@ -171,17 +168,12 @@ GroupStatus Office::status() const {
 }
 
 void Office::recover(Inquiry inquiry) {
-  if (term_ && term_->recovery && !term_->recovery->done) {
+  if (term_ && !term_->leader.leading()) {
     term_->recoverer = std::move(inquiry);
     return;
   }
   const bool confirmed = std::get<RecoverQuestion>(inquiry.query.question).confirmed;
-  if (term_) {
-    const Recovery needless{.detail = "it has a leader, and needs no recovery"};
-    // The same confirmation may come twice.
-    const bool repeated = confirmed && term_->recovery && inquiry.query.id == term_->recovery_query;
-    return courier_.respond(inquiry, repeated ? *term_->recovery : needless);
-  }
+  if (term_) return courier_.respond(inquiry, recovery_under_leader(confirmed));
   if (!refusal_) return;
 
   const auto findings = refusal_->findings();
@@ -197,12 +189,23 @@ void Office::recover(Inquiry inquiry) {
   const Duration age = std::max(context_.clock.time() - context_.layout.shape().genesis, 0ns);
   highest_ = std::max(highest_, consensus::make_ballot(age / 1ms, context_.self));
   term_ = std::make_unique<Term>(*this, refusal_->mandate_to_recover(highest_));
-  term_->recovery = recovery;
-  term_->recovery_query = inquiry.query.id;
   term_->recoverer = std::move(inquiry);
   survey_.reset();
   refusal_.reset();
   wake();
+}
+
+// A confirmation may come again, and to a later leader than the one that acted on it.
+Recovery Office::recovery_under_leader(bool confirmed) const {
+  const auto& loss = term_->ledger.table().last_loss();
+  const WallTime asked_since = context_.clock.time() - context_.tuning.patience * 4;
+  if (!confirmed || !loss || context_.layout.tick_of(loss->lost_through) < asked_since) {
+    return {.detail = "it has a leader, and needs no recovery"};
+  }
+  return {.possible = true,
+          .done = true,
+          .known_through = loss->known_through,
+          .lost_through = loss->lost_through};
 }
 
 std::vector<Incarnation> Office::reach() const {

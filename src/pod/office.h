@@ -34,9 +34,7 @@ class Office : public consensus::Environment {
     ownership::Ledger ledger;
     consensus::Leader leader;
     Desk desk;
-    std::optional<Recovery> recovery;
-    QueryId recovery_query;
-    std::optional<Inquiry> recoverer;
+    std::optional<Inquiry> recoverer;  // Waits for the takeover to end.
   };
 
   // A takeover found the log missing from all these memories, and another would find the same.
@@ -49,6 +47,7 @@ class Office : public consensus::Environment {
   void campaign();
   void serve();
   void recover(Inquiry inquiry);
+  Recovery recovery_under_leader(bool confirmed) const;
   Epoch horizon() const;
   std::vector<Incarnation> reach() const;
   bool is_at_dead_end() const { return dead_end_ && dead_end_->reach == reach(); }

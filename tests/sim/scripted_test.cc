@@ -98,5 +98,40 @@ TEST(Recovery, KeepsTheHistoryBeforeACheckpointThatIsDamagedEverywhere) {
   EXPECT_FALSE(simulation.stage.tally().contains("groups that lost history"));
 }
 
+TEST(Recovery, IsReportedByTheNextLeaderToo) {
+  Simulation simulation(calm_plan(1, 5, 5, 1));
+  Scheduler& scheduler = simulation.stage.scheduler;
+  Pod& pod = simulation.pod;
+  const auto recover = [&](bool confirmed) {
+    pod::Recovery recovery;
+    pod.processes.back().call([&](pod::Node& node) {
+      std::ignore = node.recover({GroupId(0), confirmed}, [&](auto answer) { recovery = answer; });
+    });
+    scheduler.run_for(500ms);
+    return recovery;
+  };
+  scheduler.run_for(1005ms);
+  EXPECT_FALSE(recover(true).done);
+
+  for (const uint32_t id : {0, 1, 2}) pod.memories[id].die(Death::kKilled);
+  pod.processes[0].crash();
+  for (const uint32_t id : {0, 1, 2}) pod.memories[id].start(Back::kEmpty);
+  scheduler.run_for(500ms);
+  const pod::Recovery foreseen = recover(false);
+  const pod::Recovery first = recover(true);
+  ASSERT_TRUE(first.done) << first.detail;
+  EXPECT_EQ(first.known_through, foreseen.known_through);
+  EXPECT_TRUE(simulation.auditor.is_in_history(GroupId(0), first.known_through));
+  EXPECT_FALSE(simulation.auditor.is_in_history(GroupId(0), first.known_through + 1));
+
+  ASSERT_FALSE(pod.processes[1].node().led_groups().empty());
+  pod.processes[1].crash();
+  const pod::Recovery second = recover(true);
+  EXPECT_TRUE(second.done) << second.detail;
+  EXPECT_EQ(second.known_through, first.known_through);
+  EXPECT_EQ(second.lost_through, first.lost_through);
+  EXPECT_FALSE(recover(false).possible);
+}
+
 }  // namespace
 }  // namespace tenure::sim
