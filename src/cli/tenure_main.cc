@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <cstdlib>
 #include <map>
 
 #include "cli/command.h"
@@ -21,6 +22,9 @@ const char* title_of(Section section) {
 }
 
 Exit run(int argc, char** argv) {
+  // gRPC's own resolver asks DNS even for a name in /etc/hosts, and waits seconds if DNS is down.
+  ::setenv("GRPC_DNS_RESOLVER", "native", 0);
+
   CLI::App app("Tenure agrees on one primary for every shard in every epoch.", "tenure");
   app.set_version_flag("--version", "tenure " TENURE_VERSION);
   app.require_subcommand(0, 1);
