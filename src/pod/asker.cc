@@ -64,7 +64,7 @@ std::optional<Asker::Route> Asker::route_for(const Open& open) {
     wanted_all_at_ = context_.now();
     gossip_.want_all();
   }
-  if (open.needs_leader) return std::nullopt;
+  if (open.needs_leader || gossip_.awaits(open.cell)) return std::nullopt;
   return Route{gossip_.path_to(gossip_.stand_in(open.cell))};
 }
 

@@ -28,6 +28,7 @@ void Gossip::want(CellId id) {
     // Its last speaker gets half a beat to answer before everyone is asked.
     cell.heard = context_.now() - context_.beats(1.5);
     cell.overdue_since.reset();
+    cell.awaited = id != context_.home;
     tend_at_ = kLongAgo;
   }
   cell.wanted_until = interest_ends();
@@ -98,7 +99,7 @@ void Gossip::take(const CellView& view, std::optional<ServerId> first_hand_from)
     if (from == cell.informant || from == view.speaker) cell.speaker = view.speaker;
     cell.heard = now;
     cell.overdue_since.reset();
-    cell.silent = false;
+    cell.awaited = cell.silent = false;
   }
 }
 

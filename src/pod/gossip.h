@@ -35,6 +35,8 @@ class Gossip {
   bool take_news() { return std::exchange(news_, false); }
   ServerId speaker_of(CellId cell) const { return cells_[cell.value].speaker; }
   bool is_silent(CellId cell) const { return cells_[cell.value].silent; }
+  // Whether the cell has only just been asked for news, so that what is known of it means nothing.
+  bool awaits(CellId cell) const { return cells_[cell.value].awaited && !is_silent(cell); }
   // Whether the cell is silent, or has no process that is fit to lead.
   bool needs_rescue(CellId cell) const;
   // Who acts for a cell: its speaker, or else that of the next cell which needs no rescue.
@@ -48,6 +50,7 @@ class Gossip {
     Instant heard = kLongAgo;
     Instant swept = kLongAgo;
     std::optional<Instant> overdue_since;
+    bool awaited = false;
     bool silent = false;
     ServerId speaker;
     ServerId informant;  // Any process there that answers.

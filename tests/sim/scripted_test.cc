@@ -78,6 +78,26 @@ TEST(Survivor, AnyOneOf48ThatStartsAfterTheRestHaveDiedSettlesEveryShard) {
   }
 }
 
+TEST(Status, NamesEveryLeaderAtAProcessThatHasNotAskedAboutOtherCellsBefore) {
+  Simulation simulation(calm_plan(1, 24, 5, 48));
+  Scheduler& scheduler = simulation.stage.scheduler;
+  // Leaders stay until they fail, so afterwards none is the first of its cell.
+  for (CellId cell; cell.value < simulation.stage.layout.cells(); ++cell) {
+    Process& first = simulation.pod.processes[simulation.stage.layout.servers_in(cell)[0].value];
+    first.crash();
+    scheduler.after(1s, [&first] { first.start(); });
+  }
+  scheduler.run_for(4s);
+
+  pod::PodStatus status;
+  simulation.pod.processes.back().call([&](pod::Node& node) {
+    ASSERT_TRUE(node.status([&](pod::PodStatus answer) { status = std::move(answer); }));
+  });
+  scheduler.run_for(1s);
+  ASSERT_EQ(status.groups.size(), 24);
+  for (const pod::GroupStatus& group : status.groups) EXPECT_EQ(group.trouble, "");
+}
+
 TEST(Recovery, KeepsTheHistoryBeforeACheckpointThatIsDamagedEverywhere) {
   Plan plan = calm_plan(1, 3, 3, 1);
   plan.shape.epoch = 10ms;
