@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include "base/random.h"
+
 namespace tenure::consensus {
 namespace {
 
@@ -10,6 +12,13 @@ constexpr uint64_t kFillBytes = 1 << 20;
 // Damage comes in patches, so this much after any is checked without a pause.
 constexpr uint64_t kHurryBytes = 16 << 20;
 
+// A process takes over many groups at one tick. If all their scrubs kept step from then on, they
+// would fill its network link with megabytes at once, again and again, and just at a tick.
+Duration first_pause(const Settings& settings, ServerId memory) {
+  Random random(mix(settings.group.value) ^ memory.value);
+  return std::chrono::duration_cast<Duration>(settings.scrub_pause * (0.5 + random.fraction()));
+}
+
 }  // namespace
 
 Scrub::Scrub(Environment& environment, Replica& replica, ServerId memory, bool just_back)
@@ -17,7 +26,7 @@ Scrub::Scrub(Environment& environment, Replica& replica, ServerId memory, bool j
       replica_(replica),
       memory_(memory),
       hurry_until_(just_back ? kHurryBytes : 0),
-      check_after_(environment.now() + environment.settings().scrub_pause) {}
+      check_after_(environment.now() + first_pause(environment.settings(), memory)) {}
 
 void Scrub::advance(const Log& log, Archive& archive) {
   if (!replica_.accepted() || replica_.failure()) return;

@@ -145,6 +145,21 @@ TEST_F(LeaderTest, TheScrubMendsOldHistory) {
   EXPECT_EQ(a.events.count(Event::kHistoryMended), 1);
 }
 
+TEST_F(LeaderTest, ScrubsThatBeginTogetherDoNotReadTogether) {
+  append_many(40);
+  for (uint32_t memory = 0; memory < 3; ++memory) {
+    cell.store(memory).flip(
+        {kSpace, Region::kLog, log_of(memory).find("word " + std::to_string(memory))});
+  }
+  std::set<size_t> mended_so_far;
+  for (int step = 0; step < 200; ++step) {
+    cell.pass(a.settings().scrub_pause / 100);
+    cell.run();
+    mended_so_far.insert(a.events.count(Event::kHistoryMended));
+  }
+  EXPECT_THAT(mended_so_far, ElementsAre(0, 1, 2, 3));
+}
+
 TEST_F(LeaderTest, AGapInOneMemoryIsReadFromAnother) {
   append_many(40);
   for (uint32_t memory = 0; memory < 3; ++memory) {
