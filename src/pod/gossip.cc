@@ -6,12 +6,17 @@ namespace tenure::pod {
 namespace {
 
 constexpr Duration kInterestLasts = 2s;
-// Each silent cell widens the search for a hub by this many.
+// Each dead cell widens the search for a hub by this many.
 constexpr uint32_t kWidening = 4;
+// A process may ask everyone in the pod once, and after that this many in each beat. Without a
+// limit, a pod that is short of CPU finds its cells silent, and spends what CPU it has on asking
+// them.
+constexpr size_t kSweptPerBeat = 48;
 
 }  // namespace
 
-Gossip::Gossip(Context& context) : context_(context), peers_(context.layout.servers()) {
+Gossip::Gossip(Context& context)
+    : context_(context), peers_(context.layout.servers()), may_sweep_(peers_.size()) {
   for (CellId id; id.value < context.layout.cells(); ++id) {
     const ServerId first = context.layout.servers_in(id).front();
     cells_.push_back({.speaker = first, .informant = first});
@@ -19,6 +24,10 @@ Gossip::Gossip(Context& context) : context_(context), peers_(context.layout.serv
 }
 
 void Gossip::want(CellId id) {
+  want(id, context_.now() + std::max(kInterestLasts, context_.beats(4)));
+}
+
+void Gossip::want(CellId id, Instant until) {
   Cell& cell = cells_[id.value];
   if (!is_wanted(cell)) {
     if (all_wanted_until_ < context_.now() && id != context_.home) {
@@ -31,11 +40,7 @@ void Gossip::want(CellId id) {
     cell.awaited = id != context_.home;
     tend_at_ = kLongAgo;
   }
-  cell.wanted_until = interest_ends();
-}
-
-void Gossip::want_each() {
-  for (CellId id; id.value < cells_.size(); ++id) want(id);
+  cell.wanted_until = std::max(cell.wanted_until, until);
 }
 
 void Gossip::want_all() {
@@ -47,11 +52,12 @@ void Gossip::want_all() {
     }
     tend_at_ = kLongAgo;
   }
-  all_wanted_until_ = interest_ends();
+  all_wanted_until_ = context_.now() + context_.beats(4);
 }
 
-Instant Gossip::interest_ends() const {
-  return context_.now() + std::max(kInterestLasts, context_.beats(4));
+void Gossip::beat() {
+  may_sweep_ = std::min(may_sweep_ + kSweptPerBeat, peers_.size() + kSweptPerBeat);
+  tend_at_ = kLongAgo;
 }
 
 void Gossip::on_summary(ServerId from, ByteView bytes) {
@@ -107,7 +113,9 @@ Instant Gossip::advance() {
   if (context_.now() < tend_at_) return tend_at_;
   find_hub();
   tend_at_ = kNever;
-  for (CellId id; id.value < cells_.size(); ++id) {
+  // Starting after the cell last swept gives each its turn when sweeps are short.
+  for (size_t i = 0, start = last_swept_.value + 1; i < cells_.size(); ++i) {
+    const CellId id((start + i) % cells_.size());
     if (is_wanted(cells_[id.value])) tend_at_ = std::min(tend_at_, tend(id));
   }
   return tend_at_;
@@ -117,19 +125,38 @@ void Gossip::find_hub() {
   hub_.reset();
   if (all_wanted_until_ < context_.now()) return;
   CellId first;
-  while (first != context_.home && cells_[first.value].silent) ++first;
-  if (first == context_.home || cells_.size() <= context_.tuning.most_cells_without_hub) {
-    return want_each();
+  uint32_t dead = 0;
+  for (; first != context_.home && cells_[first.value].silent; ++first) {
+    if (dead == first.value && is_dead(first)) ++dead;
+    // Silence may be no more than a busy hub, and a new hub would add to everyone's work.
+    if (first.value > dead * kWidening) break;
   }
-  for (CellId id; id.value <= first.value * kWidening && id < context_.home; ++id) want(id);
   const Cell& cell = cells_[first.value];
-  hub_ = answers(cell.speaker) || !answers(cell.informant) ? cell.speaker : cell.informant;
+  const bool is_hub =
+      first == context_.home && (cell.speaker == context_.self || path_to(cell.speaker).via);
+  const size_t direct =
+      is_hub || !is_large()
+          ? cells_.size()
+          : std::min(std::max(first.value, dead * kWidening), context_.home.value) + 1;
+  for (CellId id; id.value < direct; ++id) want(id, all_wanted_until_);
+  if (is_hub || !is_large()) return;
+  hub_ = answers(cell.speaker) || !answers(cell.informant) || first == context_.home
+             ? cell.speaker
+             : cell.informant;
+}
+
+bool Gossip::is_large() const { return cells_.size() > context_.tuning.most_cells_without_hub; }
+
+bool Gossip::is_dead(CellId id) const {
+  return std::ranges::all_of(context_.layout.servers_in(id), [&](ServerId member) {
+    return context_.roster.life_of(member) == Life::kDead;
+  });
 }
 
 Instant Gossip::tend(CellId id) {
-  subscribe(id);
-  if (id == context_.home) return kNever;
   Cell& cell = cells_[id.value];
+  if (!cell.silent) subscribe(id);
+  if (id == context_.home) return kNever;
   const Instant now = context_.now();
   if (const Instant overdue_at = cell.heard + context_.beats(2); now < overdue_at) {
     // A group without a known leader may have one that the speaker cannot see.
@@ -141,11 +168,12 @@ Instant Gossip::tend(CellId id) {
     return overdue_at;
   }
 
+  // Its silence counts from when everyone in it was asked.
   if (!cell.overdue_since) {
+    if (!sweep(id, 0ns)) return kNever;
     cell.overdue_since = now;
-    cell.swept = kLongAgo;
   }
-  sweep(id, context_.beats(cell.silent ? 1.5 : 0.9));
+  sweep(id, context_.beats(1.5));
   // A rescue may start early, since the rescuer reads the board before it takes anything.
   const Duration timeout = context_.tuning.timeout;
   const Instant silent_at = *cell.overdue_since + std::min(context_.beats(1), timeout / 2);
@@ -182,11 +210,15 @@ void Gossip::subscribe(CellId id) {
   if (!answered || cell.informant == hub_) need(cell.informant);
 }
 
-void Gossip::sweep(CellId id, Duration every) {
+bool Gossip::sweep(CellId id, Duration every) {
   Cell& cell = cells_[id.value];
-  if (context_.now() - cell.swept < every) return;
+  const auto members = context_.layout.servers_in(id);
+  if (context_.now() - cell.swept < every || may_sweep_ < members.size()) return false;
   cell.swept = context_.now();
-  for (const ServerId member : context_.layout.servers_in(id)) signal(member, std::nullopt);
+  may_sweep_ -= members.size();
+  last_swept_ = id;
+  for (const ServerId member : members) signal(member, std::nullopt);
+  return true;
 }
 
 void Gossip::signal(ServerId to, std::optional<Bytes> summary) {

@@ -12,14 +12,14 @@ namespace tenure::pod {
 // wait for a succession there. A cell in which nobody answers is silent, and soon counts as dead.
 //
 // In a large pod only a hub does that for every cell, and the others subscribe to the hub. It is
-// whoever answers for the first cell that is not silent.
+// the speaker of the first cell that is not silent. Anyone else who is asked passes its news on.
 class Gossip {
  public:
   explicit Gossip(Context& context);
 
-  // These keep news coming for a while: straight from a cell, straight from each, or in any way.
+  // These keep news coming for a while: straight from one cell, or of all in any way.
   void want(CellId cell);
-  void want_each();
+
   void want_all();
 
   void on_summary(ServerId from, ByteView summary);
@@ -27,7 +27,7 @@ class Gossip {
   void tell(ServerId to, Bytes summary) { signal(to, std::move(summary)); }
 
   void set_home_speaker(ServerId speaker) { cells_[context_.home.value].speaker = speaker; }
-  void beat() { tend_at_ = kLongAgo; }
+  void beat();
   // Returns when to call again.
   Instant advance();
 
@@ -63,19 +63,23 @@ class Gossip {
     Scope scope = Scope::kCell;  // Of the last subscription.
   };
 
+  void want(CellId cell, Instant until);
   void find_hub();
+  bool is_large() const;
+  bool is_dead(CellId cell) const;
   Instant tend(CellId cell);
   void subscribe(CellId cell);
-  void sweep(CellId cell, Duration every);
+  bool sweep(CellId cell, Duration every);
   void take(const CellView& view, std::optional<ServerId> first_hand_from);
   void signal(ServerId to, std::optional<Bytes> summary);
   bool answers(ServerId process) const;
   bool is_wanted(const Cell& cell) const { return cell.wanted_until >= context_.now(); }
-  Instant interest_ends() const;
 
   Context& context_;
   std::vector<Cell> cells_;
   std::vector<Peer> peers_;
+  size_t may_sweep_;
+  CellId last_swept_;
   Instant all_wanted_until_ = kLongAgo;
   std::optional<ServerId> hub_;
   Instant tend_at_ = kLongAgo;

@@ -1,5 +1,7 @@
 #include "pod/herald.h"
 
+#include <algorithm>
+
 namespace tenure::pod {
 
 Herald::Herald(Context& context, Gossip& gossip) : context_(context), gossip_(gossip) {}
@@ -62,16 +64,17 @@ Summary Herald::summarise(Scope scope) const {
 std::vector<Sighting> Herald::sightings(Scope scope) const {
   const Layout& layout = context_.layout;
   std::vector<Sighting> sightings;
-  for (GroupId group; group.value < layout.groups(); ++group) {
-    const auto claim = context_.roster.claim_on(group, context_.beats(3));
-    if (!claim) continue;
-    const ServerId leader = consensus::proposer_of(*claim);
-    // A cell's own leaders are found by asking it. A rescuer could be anywhere, so a hub tells.
-    const bool rescued = layout.cell_of(leader) != layout.cell_of(group);
-    if (layout.cell_of(group) == context_.home || leader == context_.self ||
-        (rescued && scope == Scope::kPod)) {
+  const auto add = [&](GroupId group) {
+    if (const auto claim = context_.roster.claim_on(group, context_.beats(3))) {
       sightings.push_back({{group, *claim}, ago(context_.roster.claim_heard(group))});
     }
+  };
+  std::ranges::for_each(layout.groups_in(context_.home), add);
+  // A cell's own leaders are found by asking it. A rescuer could be anywhere, so a hub tells.
+  for (const auto& [group, rescuer] : context_.roster.rescuers()) {
+    if (layout.cell_of(group) != context_.home &&
+        (rescuer == context_.self || scope == Scope::kPod))
+      add(group);
   }
   return sightings;
 }

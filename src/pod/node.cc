@@ -83,8 +83,8 @@ struct Node::Parts {
     }
     if (had_news || home.had_news()) {
       gossip.set_home_speaker(home.speaker().value_or(context.self));
-      if (herald.is_hub()) gossip.want_each();
-      if (is_on_duty()) gossip.want_all();
+
+      if (is_on_duty() || herald.is_hub()) gossip.want_all();
       rescue.review(is_on_duty());
     }
     watches.deliver();

@@ -64,6 +64,9 @@ void Roster::saw(Claim claim, Duration ago) {
   } else if (known < claim.ballot) {
     group = {claim.ballot, heard};
     ++leader_changes_;
+    const ServerId leader = consensus::proposer_of(claim.ballot);
+    rescuers_.erase(claim.group);
+    if (layout_.cell_of(leader) != layout_.cell_of(claim.group)) rescuers_[claim.group] = leader;
   }
 }
 

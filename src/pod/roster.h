@@ -45,6 +45,8 @@ class Roster {
   std::optional<Ballot> claim_on(GroupId group, Duration within) const;
   std::optional<Ballot> claim_on(GroupId group) const { return claim_on(group, timeout_); }
   Instant claim_heard(GroupId group) const { return groups_[group.value].heard; }
+  // The groups whose last known leader is from another cell.
+  const std::map<GroupId, ServerId>& rescuers() const { return rescuers_; }
   // Rises whenever a group is seen to have a new leader.
   uint64_t leader_changes() const { return leader_changes_; }
 
@@ -65,6 +67,7 @@ class Roster {
   std::vector<Process> processes_;
   std::vector<std::optional<Instant>> as_of_;
   std::vector<Group> groups_;
+  std::map<GroupId, ServerId> rescuers_;
   uint64_t leader_changes_ = 0;
   mutable std::optional<WallTime> roll_called_at_;
 };

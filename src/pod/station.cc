@@ -5,11 +5,23 @@
 namespace tenure::pod {
 namespace {
 
+constexpr Duration kTimeForTakeover = 25ms;
+
 // A needless takeover costs a millisecond and moves no shard, so a leader is given up on sooner
 // than a primary, and the takeover is over by the time the seal may go.
 Duration leader_timeout(const Context& context) {
   const Duration timeout = context.tuning.timeout;
-  return std::max(timeout * 3 / 5, std::min(timeout, context.beats(2.5)));
+  return std::max(
+      {timeout * 3 / 5, timeout - kTimeForTakeover, std::min(timeout, context.beats(2.5))});
+}
+
+// How late the first in line may be before the next starts to follow the pod. One that may have to
+// ask every cell needs a head start. One that has only to ask a hub should not trouble it for
+// nothing.
+Duration speaker_timeout(const Context& context) {
+  const bool has_hub =
+      context.home != CellId(0) && context.layout.cells() > context.tuning.most_cells_without_hub;
+  return std::max(context.beats(1.5), has_hub ? leader_timeout(context) - context.beats(0.5) : 0ns);
 }
 
 }  // namespace
@@ -60,7 +72,7 @@ void Station::consider() {
   }
   if (!as_of) return;
 
-  auto line = contenders(std::nullopt, *as_of - context_.beats(1.5));
+  auto line = contenders(std::nullopt, *as_of - speaker_timeout(context_));
   std::erase_if(line, [](const Contender& contender) { return contender.outsider; });
   for (const Contender& contender : line) {
     if (place_in_line(line, contender) == 0) speaker_ = contender.process;
