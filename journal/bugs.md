@@ -31,3 +31,5 @@
 | With a cell's groups spread over its processes, the one that answers for a group without a leader could be last in line for it, and not know for seconds that it needed recovery | Simulator | The speaker takes its turn second at the latest |
 | A process that was told to stop destroyed its logger while the gRPC thread could still log, and might crash on its way out | TSan, on real pods | Stopping drains the log's queue and keeps the logger |
 | A confirmed recovery forked the log, but after a change of leader or a repeated call the operator was told that none was needed, and never learnt what was lost | The outside audit, on a swamped machine | Checkpoints record the last loss, and any leader reports it |
+| With messages cut round a whole cell, calls across the cut hung, an epoch was missed, and live processes lost their shards | The outside audit | The would-be rescuer stays as a visitor, and queries are referred to it ([liveness.md](liveness.md)) |
+| When mail moved to another memory, a reader could look there for letters that had been written only to the old one, and lose them | `CutMessages` in the simulator | Recent letters are copied to a new carrier |

@@ -35,3 +35,11 @@ and summaries carry claims, the highest ballot wins, and leadership can be stick
 **When messages are cut,** one option was for any process of a cell to tail the log and serve watches from it. It needs
 a second kind of reader, an eager write to mark each decision, and still cannot take proposals or fresh reads. Passing
 the messages themselves through the memories (`Mail`, about 80 lines) serves every call, at up to a beat each way.
+
+**When a whole cell is cut off** there is no cell-mate to pass anything on. We had missed that, and the simulator asked
+only that groups keep sealing under a cut, which they did. The outside audit showed an epoch missed at each cut, and reads
+that hung until it healed. Answering UNAVAILABLE at once would have left each client to find a server on the right side
+for each group, and the cell's live processes would still have lost their shards. But the would-be rescuer was already on the
+cell's board, with a slot in its mail region, so it now carries the traffic. Others hand it whole queries rather than
+messages addressed to a leader. That way they need not learn the cell's claims, and a process that is cut off alone, and can
+learn nothing, is served by the same rule.

@@ -1,6 +1,11 @@
 #include "pod/asker.h"
 
 namespace tenure::pod {
+namespace {
+
+constexpr size_t kMostOpenToHelp = 1 << 15;
+
+}  // namespace
 
 // Ids start at random, so that an answer to an earlier life of this process matches nothing.
 Asker::Asker(Context& context, Courier& courier, Gossip& gossip)
@@ -11,6 +16,36 @@ Asker::Asker(Context& context, Courier& courier, Gossip& gossip)
       absences_(context.layout.groups()) {}
 
 QueryId Asker::ask(GroupId group, Question question, Instant not_before, OnReply on_reply) {
+  Open open = open_for({++last_id_, group, std::move(question)}, not_before, std::move(on_reply));
+  send_if_due(open_.emplace_hint(open_.end(), last_id_, std::move(open))->second);
+  return last_id_;
+}
+
+void Asker::on_referral(const Path& from, const Referral& referral) {
+  auto item = decode<Item>(referral.query);
+  Query* query = item ? std::get_if<Query>(&*item) : nullptr;
+  if (!query || query->group.value >= context_.layout.groups() || open_.size() >= kMostOpenToHelp)
+    return;
+  const auto* census = std::get_if<CensusQuestion>(&query->question);
+  if (census && census->cell.value >= context_.layout.cells()) return;
+
+  // The query keeps its id, so one that is repeated is known again.
+  const QueryId id = query->id;
+  const Instant not_before = context_.now() + std::clamp(referral.not_within, 0ns, kOldestNews);
+  const auto [entry, is_new] = open_.try_emplace(id);
+  Open& open = entry->second;
+  if (is_new) open = open_for(std::move(*query), not_before, {});
+  open.ends_at = not_before + context_.tuning.patience;
+  open.on_reply = [this, from, id](Reply& reply) {
+    courier_.respond({from, {id}}, std::move(reply));
+    return true;
+  };
+  send_if_due(open);
+}
+
+Asker::Open Asker::open_for(Query query, Instant not_before, OnReply on_reply) const {
+  const GroupId group = query.group;
+  const Question& question = query.question;
   Open open{.cell = context_.layout.cell_of(group),
             .group = group,
             .on_reply = std::move(on_reply),
@@ -23,21 +58,25 @@ QueryId Asker::ask(GroupId group, Question question, Instant not_before, OnReply
   open.needs_leader = std::holds_alternative<ProposeQuestion>(question) ||
                       std::holds_alternative<ReadQuestion>(question) ||
                       std::holds_alternative<WatchQuestion>(question);
-  open.item = encode(Item(Query{++last_id_, group, std::move(question)}));
-  send_if_due(open_.emplace_hint(open_.end(), last_id_, std::move(open))->second);
-  return last_id_;
+  open.item = encode(Item(std::move(query)));
+  return open;
 }
 
 void Asker::on_response(Response response) {
   // The callback may withdraw questions, this one too.
   auto node = open_.extract(response.id);
-  if (node && !node.mapped().on_reply(response.reply)) open_.insert(std::move(node));
+  if (!node) return;
+  const Open& open = node.mapped();
+  // It has a leader, though perhaps none that can be heard from here.
+  if (open.needs_leader) absences_[open.group->value].since = kNever;
+  if (!open.on_reply(response.reply)) open_.insert(std::move(node));
 }
 
 void Asker::advance() {
   const uint64_t leader_changes = context_.roster.leader_changes();
   if (!std::exchange(review_, false) && leader_changes == leader_changes_) return;
   leader_changes_ = leader_changes;
+  std::erase_if(open_, [&](const auto& entry) { return entry.second.ends_at < context_.now(); });
   for (auto& [id, open] : open_) send_if_due(open);
 }
 
@@ -49,23 +88,38 @@ void Asker::send_if_due(Open& open) {
       route == open.route ? std::min(open.wait * 2, tuning.patience / 2) : tuning.timeout * 2;
   open.again_at = std::max(context_.now(), open.not_before) + open.wait;
   open.route = route;
-  courier_.send(route->path, open.item);
+  if (!route->refers) return courier_.send(route->path, open.item);
+  const Duration not_within = std::max(open.not_before, context_.now()) - context_.now();
+  courier_.send(route->path, encode(Item(Referral{open.item, not_within})));
 }
 
 std::optional<Asker::Route> Asker::route_for(const Open& open) {
-  gossip_.want(open.cell);
-  if (const auto claim = open.group ? context_.roster.claim_on(*open.group) : std::nullopt) {
-    const ServerId leader = consensus::proposer_of(*claim);
-    gossip_.want(context_.layout.cell_of(leader));
-    return Route{gossip_.path_to(leader), *claim};
+  const CellId cell = open.needs_leader ? context_.layout.cell_of(*open.group) : open.cell;
+  gossip_.want(cell);
+  const auto claim = open.group ? context_.roster.claim_on(*open.group) : std::nullopt;
+  const CellId led_from = claim ? context_.layout.cell_of(consensus::proposer_of(*claim)) : cell;
+  gossip_.want(led_from);
+  // Nothing is referred twice, so nothing goes round in a circle.
+  if (open.ends_at == kNever && gossip_.is_silent(led_from)) {
+    if (const auto referral = referral_for(led_from)) return referral;
   }
+  if (claim) return Route{gossip_.path_to(consensus::proposer_of(*claim)), *claim};
   // Its rescuer could be anywhere.
-  if (wanted_all_at_ != context_.now() && gossip_.needs_rescue(open.cell)) {
-    wanted_all_at_ = context_.now();
-    gossip_.want_all();
-  }
-  if (open.needs_leader || gossip_.awaits(open.cell)) return std::nullopt;
-  return Route{gossip_.path_to(gossip_.stand_in(open.cell))};
+  if (gossip_.needs_rescue(cell)) want_all();
+  if (open.needs_leader || gossip_.awaits(cell)) return std::nullopt;
+  return Route{gossip_.path_to(gossip_.stand_in(cell))};
+}
+
+std::optional<Asker::Route> Asker::referral_for(CellId cell) {
+  want_all();
+  const ServerId stand_in = gossip_.stand_in(cell);
+  if (stand_in == context_.self) return std::nullopt;
+  gossip_.want(context_.layout.cell_of(stand_in));
+  return Route{.path = gossip_.path_to(stand_in), .refers = true};
+}
+
+void Asker::want_all() {
+  if (std::exchange(wanted_all_at_, context_.now()) != context_.now()) gossip_.want_all();
 }
 
 bool Asker::is_abandoned(GroupId group) {

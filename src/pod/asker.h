@@ -7,6 +7,9 @@ namespace tenure::pod {
 
 // Gets questions answered. Each goes to whoever leads its group, and goes again whenever that or
 // the way there changes, or the answer is overdue, until it is answered or withdrawn.
+//
+// A question for a silent cell is referred to the cell's stand-in. That visits the cell's board,
+// and if the cell is only cut off, reaches its leaders by mail.
 class Asker {
  public:
   // Returns false to have the question asked again later.
@@ -22,6 +25,7 @@ class Asker {
   bool is_abandoned(GroupId group);
 
   void on_response(Response response);
+  void on_referral(const Path& from, const Referral& referral);
   void beat() { review_ = true; }
   void advance();
 
@@ -29,6 +33,7 @@ class Asker {
   struct Route {
     Path path;
     Ballot ballot;
+    bool refers = false;
     friend bool operator==(const Route&, const Route&) = default;
   };
   struct Open {
@@ -41,13 +46,17 @@ class Asker {
     std::optional<Route> route;
     Duration wait{};
     Instant again_at = kNever;
+    Instant ends_at = kNever;  // Only another process's question ends by itself.
   };
   struct Absence {
     Instant since = kNever;
     Instant checked = kLongAgo;
   };
 
+  Open open_for(Query query, Instant not_before, OnReply on_reply) const;
   std::optional<Route> route_for(const Open& open);
+  std::optional<Route> referral_for(CellId cell);
+  void want_all();
   void send_if_due(Open& open);
 
   Context& context_;

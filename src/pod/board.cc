@@ -28,7 +28,7 @@ std::optional<Beat> parse_slot(ByteView slot, PodId pod) {
   return sum == checksum(body, pod.value) ? decode<Beat>(body) : std::nullopt;
 }
 
-Board::Board(Context& context, CellId cell, Duration warm_up, Mail* mail)
+Board::Board(Context& context, CellId cell, Duration warm_up, Mail& mail)
     : context_(context),
       cell_(cell),
       warm_up_(warm_up),
@@ -42,6 +42,7 @@ Board::Board(Context& context, CellId cell, Duration warm_up, Mail* mail)
 }
 
 Board::~Board() {
+  mail_.close();
   for (const View& view : views_) context_.memories.leave(view.memory);
 }
 
@@ -72,11 +73,11 @@ void Board::choose_views() {
       main.push_back(view.memory);
     }
   }
-  if (mail_) mail_->set_carriers(std::move(main));
+  mail_.set_carriers(std::move(main));
 }
 
 void Board::announce(const std::vector<uint64_t>& rounds) {
-  const bool mailed = mail_ && mail_->take_unannounced();
+  const bool mailed = mail_.take_unannounced();
   const bool changed = rounds != own_.rounds;
   if (!mailed && !changed) return;
   own_.rounds = rounds;
@@ -112,7 +113,7 @@ Instant Board::listen() {
 
 void Board::write(const View& view) {
   if (context_.memories.contact(view.memory) == Contact::kSilent) return;
-  own_.mail_written = mail_ ? mail_->written_on(view.memory) : 0;
+  own_.mail_written = mail_.written_on(view.memory);
   context_.memories.post(view.memory, Memories::kBoardLane,
                          memory::Write{kBoard, make_slot(own_, context_.layout.shape().pod)}, {},
                          {});
@@ -153,7 +154,7 @@ void Board::take(View& view, Instant posted, ByteView slots) {
                                     now - view.read_at);
     view.slots[place].heard = now - ago;
     take(*beat, ago);
-    if (mail_) mail_->collect(view.memory, place, beat->process, beat->life, beat->mail_written);
+    mail_.collect(view.memory, place, beat->process, beat->life, beat->mail_written);
   }
   view.read_at = posted;
   if (!view.in_use) return;

@@ -33,8 +33,8 @@ class Board {
     Instant heard = kLongAgo;
   };
 
-  // A newcomer calls nobody dead until it has watched for `warm_up`. Only a home board has mail.
-  Board(Context& context, CellId cell, Duration warm_up, Mail* mail);
+  // A newcomer calls nobody dead until it has watched for `warm_up`.
+  Board(Context& context, CellId cell, Duration warm_up, Mail& mail);
   ~Board();
 
   // Once a period.
@@ -84,7 +84,7 @@ class Board {
   Context& context_;
   CellId cell_;
   Duration warm_up_;
-  Mail* mail_;
+  Mail& mail_;
   std::vector<View> views_;
   Beat own_;
   std::map<ServerId, Presence> presences_;

@@ -1,5 +1,7 @@
 #include "pod/courier.h"
 
+#include <algorithm>
+
 namespace tenure::pod {
 namespace {
 
@@ -18,6 +20,11 @@ void Courier::respond(const Inquiry& inquiry, Reply reply) {
   send(inquiry.from, encode(Item(Response{inquiry.query.id, std::move(reply)})));
 }
 
+bool Courier::has_unannounced_mail() const {
+  return std::ranges::any_of(mails_,
+                             [](const auto& entry) { return entry.second.has_unannounced(); });
+}
+
 void Courier::flush() {
   for (auto& [path, message] : outgoing_) {
     if (!message.empty()) dispatch(path, std::move(message));
@@ -31,7 +38,10 @@ void Courier::dispatch(const Path& path, Bytes message) {
 
   const Bytes relayed =
       encode(Item(Relayed{context_.self, *path.via, path.to, std::move(message)}));
-  if (context_.layout.cell_of(*path.via) == context_.home) return mail_.send(relayed);
+  if (path.via == context_.self) return mail(context_.layout.cell_of(path.to)).send(relayed);
+  if (path.via == path.to || context_.layout.cell_of(*path.via) == context_.home) {
+    return mail(context_.home).send(relayed);
+  }
   context_.network.send(*path.via, relayed);
 }
 
@@ -51,7 +61,9 @@ void Courier::receive(const Path& from, ByteView message) {
 bool Courier::receive_local() {
   const std::vector<Bytes> own = std::exchange(to_self_, {});
   for (const Bytes& message : own) receive({context_.self}, message);
-  const std::vector<Bytes> letters = mail_.take_arrived();
+  std::vector<Bytes> letters;
+  for (auto& [cell, mail] : mails_)
+    std::ranges::move(mail.take_arrived(), std::back_inserter(letters));
   for (const Bytes& letter : letters) {
     auto item = decode<Item>(letter);
     if (auto* relayed = item ? std::get_if<Relayed>(&*item) : nullptr) {
@@ -72,7 +84,7 @@ void Courier::relay(Relayed relayed, bool from_mail) {
     return;
   Bytes message = encode(Item(std::move(relayed)));
   if (from_mail) return context_.network.send(to, std::move(message));
-  mail_.send(message);
+  mail(context_.home).send(message);
 }
 
 }  // namespace tenure::pod

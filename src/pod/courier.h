@@ -13,10 +13,11 @@ class Courier {
  public:
   using Deliver = std::function<void(const Path& from, Item item)>;
 
-  Courier(Context& context, Deliver deliver)
-      : context_(context), deliver_(std::move(deliver)), mail_(context) {}
+  Courier(Context& context, Deliver deliver) : context_(context), deliver_(std::move(deliver)) {}
 
-  Mail& mail() { return mail_; }
+  // On the board of that cell.
+  Mail& mail(CellId cell) { return mails_.try_emplace(cell, context_).first->second; }
+  bool has_unannounced_mail() const;
 
   // Takes an encoded Item.
   void send(const Path& path, ByteView item);
@@ -33,7 +34,7 @@ class Courier {
 
   Context& context_;
   Deliver deliver_;
-  Mail mail_;
+  std::map<CellId, Mail> mails_;  // They outlast visits, so that readers can keep their place.
   std::map<Path, Bytes> outgoing_;
   std::vector<Bytes> to_self_;
 };

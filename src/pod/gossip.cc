@@ -240,6 +240,12 @@ bool Gossip::answers(ServerId process) const {
   return context_.now() - peers_[process.value].heard < context_.beats(2);
 }
 
+bool Gossip::is_cut_off(CellId id) const {
+  return is_silent(id) && std::ranges::any_of(context_.layout.servers_in(id), [&](ServerId member) {
+           return context_.now() - context_.roster.heard(member) < context_.beats(2);
+         });
+}
+
 bool Gossip::needs_rescue(CellId id) const {
   const auto can_lead = [&](ServerId member) {
     return context_.roster.life_of(member) != Life::kDead && context_.roster.is_fit(member);
@@ -261,10 +267,11 @@ ServerId Gossip::stand_in(CellId id) const {
 }
 
 Path Gossip::path_to(ServerId process) const {
+  const CellId id = context_.layout.cell_of(process);
+  if (is_cut_off(id)) return {process, context_.self};
   // One that has died is not seen alive after it stopped answering.
   const Instant seen = context_.roster.heard(process) - context_.beats(2);
   if (process == context_.self || seen < peers_[process.value].unanswered_since) return {process};
-  const CellId id = context_.layout.cell_of(process);
   const ServerId via = id == context_.home ? context_.self : cells_[id.value].informant;
   return {process, via == process ? std::nullopt : std::optional(via)};
 }

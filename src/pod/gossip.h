@@ -37,6 +37,8 @@ class Gossip {
   bool is_silent(CellId cell) const { return cells_[cell.value].silent; }
   // Whether the cell has only just been asked for news, so that what is known of it means nothing.
   bool awaits(CellId cell) const { return cells_[cell.value].awaited && !is_silent(cell); }
+  // Whether the cell is silent, and yet one of its processes has just been seen alive.
+  bool is_cut_off(CellId cell) const;
   // Whether the cell is silent, or has no process that is fit to lead.
   bool needs_rescue(CellId cell) const;
   // Who acts for a cell: its speaker, or else that of the next cell which needs no rescue.

@@ -28,6 +28,11 @@ void Herald::beat() {
   pod_.due = context_.now() + context_.beats(2.0 / 3);
 }
 
+void Herald::set_visited(std::vector<CellId> cells) {
+  if (cells != visited_) cell_.was_complete = false;
+  visited_ = std::move(cells);
+}
+
 Instant Herald::advance(bool complete) {
   const Instant due = publish(cell_, complete);
   if (!is_hub()) return due;
@@ -55,6 +60,9 @@ Instant Herald::publish(Edition& edition, bool complete) {
 
 Summary Herald::summarise(Scope scope) const {
   Summary summary{{view_of(context_.home)}, sightings(scope), context_.clock.own_time()};
+  if (scope == Scope::kCell) {
+    for (const CellId cell : visited_) summary.cells.push_back(view_of(cell));
+  }
   for (CellId cell; scope == Scope::kPod && cell.value < context_.layout.cells(); ++cell) {
     if (cell != context_.home) summary.cells.push_back(view_of(cell));
   }

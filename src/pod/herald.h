@@ -12,7 +12,10 @@ class Herald {
 
   void on_signal(ServerId from, const Signal& signal);
   void beat();
-  // `complete`: the home board has all of this period's beats. Returns when to call again.
+  // Cells that are cut off but alive, as this process sees on their boards. It speaks for them too.
+  void set_visited(std::vector<CellId> cells);
+  // `complete`: those boards and its own have all of this period's beats. Returns when to call
+  // again.
   Instant advance(bool complete);
 
   bool has_subscribers() const { return !cell_.subscribers.empty() || is_hub(); }
@@ -36,6 +39,7 @@ class Herald {
 
   Context& context_;
   Gossip& gossip_;
+  std::vector<CellId> visited_;
   Edition cell_{Scope::kCell};
   Edition pod_{Scope::kPod};
 };

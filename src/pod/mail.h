@@ -6,15 +6,17 @@
 
 namespace tenure::pod {
 
-// Messages between the processes of a cell that travel through its memories, for when the network
-// between them is cut. Each process appends to a ring in its own slot, and its beats say how far it
-// has written. Like any message, one may be lost.
+// Messages between the processes on a cell's board that travel through its memories, for when the
+// network between them is cut. Each process appends to a ring in its own slot, and its beats say
+// how far it has written. Like any message, one may be lost.
 class Mail {
  public:
   explicit Mail(Context& context) : context_(context) {}
 
-  // The memories that everyone in the cell is reading.
-  void set_carriers(std::vector<ServerId> memories) { carriers_ = std::move(memories); }
+  // Once a beat: the memories that everyone on the board is reading. Without any, messages wait.
+  void set_carriers(std::vector<ServerId> memories);
+  // This process has left the board.
+  void close();
   void send(ByteView message);
   // Whether something has been sent that no beat has announced yet.
   bool has_unannounced() const { return unannounced_; }
@@ -33,11 +35,20 @@ class Mail {
     uint64_t read = 0;
   };
 
+  struct Letter {
+    Instant sent;
+    memory::Write write;
+  };
+
+  void post(ServerId memory, const Letter& letter);
   void unpack(uint64_t life, uint64_t offset, ByteView letters);
 
   Context& context_;
   uint64_t written_ = 0;
   std::vector<ServerId> carriers_;
+  std::vector<Letter> recent_;
+  std::vector<Bytes> waiting_;
+  size_t waiting_bytes_ = 0;
   bool unannounced_ = false;
   std::map<ServerId, Cursor> cursors_;
   std::vector<Bytes> arrived_;

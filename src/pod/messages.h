@@ -117,7 +117,15 @@ struct Response {
   TENURE_FIELDS(id, reply)
 };
 
-// A message that goes round a cut: between `via` and its cell-mate it travels through memory.
+// Asks another process to get a query answered, since the cell that it is for seems silent.
+struct Referral {
+  Bytes query;
+  Duration not_within;  // No answer is expected sooner.
+  TENURE_FIELDS(query, not_within)
+};
+
+// A message that goes round a cut: between `via` and its cell-mate it travels through memory. So it
+// does between a visitor, which is then `via` too, and a process of the cell that it visits.
 struct Relayed {
   ServerId from;
   ServerId via;
@@ -126,7 +134,7 @@ struct Relayed {
   TENURE_FIELDS(from, via, to, message)
 };
 
-using Item = std::variant<Signal, Query, Response, Relayed>;
+using Item = std::variant<Signal, Query, Response, Relayed, Referral>;
 
 // How to reach a process.
 struct Path {

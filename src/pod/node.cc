@@ -26,15 +26,16 @@ struct Node::Parts {
   }
 
   void deliver(const Path& from, Item item) {
-    std::visit(Overloaded{[&](Signal& signal) {
-                            if (!from.via) take(from.to, signal);
-                          },
-                          [&](Query& query) {
-                            take({from, std::move(query)});
-                          },
-                          [&](Response& response) { asker.on_response(std::move(response)); },
-                          [](Relayed&) {}},
-               item);
+    std::visit(
+        Overloaded{[&](Signal& signal) {
+                     if (!from.via) take(from.to, signal);
+                   },
+                   [&](Query& query) {
+                     take({from, std::move(query)});
+                   },
+                   [&](Response& response) { asker.on_response(std::move(response)); },
+                   [&](Referral& referral) { asker.on_referral(from, referral); }, [](Relayed&) {}},
+        item);
   }
 
   void take(ServerId from, const Signal& signal) {
@@ -78,9 +79,18 @@ struct Node::Parts {
     const bool had_news = std::exchange(news, false);
     const bool attentive = is_on_duty() || herald.has_subscribers();
     Instant due = home.advance(attentive, had_news);
+    std::vector<CellId> visited;
+    bool board_news = false;
+    bool complete = home.board().is_complete();
     for (const auto& [cell, mission] : rescue.missions()) {
-      due = std::min(due, mission.station->advance(false, had_news || home.had_news()));
+      const bool is_cut_off = gossip.is_cut_off(cell);
+      due = std::min(due, mission.station->advance(is_cut_off, had_news || home.had_news()));
+      if (!is_cut_off) continue;
+      visited.push_back(cell);
+      complete &= mission.station->board().is_complete();
+      board_news |= mission.station->had_news();
     }
+    herald.set_visited(std::move(visited));
     if (had_news || home.had_news()) {
       gossip.set_home_speaker(home.speaker().value_or(context.self));
 
@@ -89,8 +99,8 @@ struct Node::Parts {
     }
     watches.deliver();
     asker.advance();
-    due = std::min({due, gossip.advance(), herald.advance(home.board().is_complete())});
-    news = gossip.take_news();
+    due = std::min({due, gossip.advance(), herald.advance(complete)});
+    news = gossip.take_news() || board_news;
     return due;
   }
 
@@ -132,7 +142,7 @@ Instant Node::end_step() {
     due = parts.advance();
     parts.context.memories.flush();
     parts.courier.flush();
-  } while (parts.courier.receive_local() || parts.news || parts.courier.mail().has_unannounced());
+  } while (parts.courier.receive_local() || parts.news || parts.courier.has_unannounced_mail());
   return clock.sleep_until(std::min(due, clock.instant_of(clock.last_beat() + clock.period())));
 }
 

@@ -31,7 +31,7 @@ Station::Station(Context& context, Courier& courier, CellId cell)
       cell_(cell),
       // A rescuer has waited out the cell's silence already.
       board_(context, cell, cell == context.home ? context.tuning.timeout : context.beats(1.5),
-             cell == context.home ? &courier.mail() : nullptr) {
+             courier.mail(cell)) {
   for (const GroupId group : context.layout.groups_in(cell)) {
     offices_.push_back(std::make_unique<Office>(context, courier, group));
   }
