@@ -51,6 +51,7 @@ TEST(Simulator, ThousandsOfSeedsKeepThePromisesAndMeetEveryFault) {
                                        "unavailable",
                                        "refused",
                                        "ends under a cut",
+                                       "memory back: unmounted",
                                        "epochs watched"};
   for (int fault = 0; fault <= static_cast<int>(Fault::kRecovery); ++fault) {
     expected.push_back(fmt::format("fault: {}", name(static_cast<Fault>(fault))));

@@ -205,13 +205,14 @@ bool Chronicle::can_resume() const {
     return has_quorum(record, answers) && is_logged({record.checkpoint, record.position});
   };
   const Record& last = last_decided().record;
-  const auto may_be_adopted = [&](const Record& record) {
-    return std::pair(branch_of(record), record.position) >
-               std::pair(branch_of(last), last.position) &&
-           on_some_memory([&](const Memory& memory) { return has(memory, record); });
+  const auto may_be_adopted = [&](const Proposal& proposal) {
+    const Record& record = proposal.record;
+    const bool later = record.forks == last.forks ? record.position > last.position
+                                                  : proposal.ballot > last_decided().ballot;
+    return later && on_some_memory([&](const Memory& memory) { return has(memory, record); });
   };
   return can_finish(last) && std::ranges::all_of(proposals_, [&](const Proposal& proposal) {
-           return !may_be_adopted(proposal.record) || can_finish(proposal.record);
+           return !may_be_adopted(proposal) || can_finish(proposal.record);
          });
 }
 

@@ -42,8 +42,8 @@ void Examiner::examine() {
 void Examiner::examine_under_cut() {
   await_rest([this] {
     for (GroupId group; group.value < stage_.layout.groups(); ++group) {
-      if (!is_on_time(auditor_.settled(group)))
-        return fmt::format("group {} stops under a cut", group);
+      if (is_on_time(auditor_.settled(group))) continue;
+      return fmt::format("group {} stops under a cut", group);
     }
     return Complaint();
   });
@@ -128,8 +128,9 @@ Examiner::Complaint Examiner::complain_of_memories(GroupId group,
   for (const ServerId id : status.memories) {
     const Memory& memory = pod_.memory(id);
     if (!memory.running()) {
-      if (intact && has_spare && tuning.replace_after < 1min)
+      if (intact && has_spare && tuning.replace_after < 1min) {
         return fmt::format("keeps dead memory {}", id);
+      }
     } else if (!chronicle.has_vote(id)) {
       return fmt::format("gives memory {} no vote", id);
     } else if (intact && !std::ranges::count(status.whole, id)) {

@@ -97,7 +97,8 @@ void Memory::start(Back back) {
 }
 
 void Memory::tamper(Back back) {
-  if (back == Back::kEmpty) {
+  if (back == Back::kEmpty || back == Back::kUnmounted) {
+    if (back == Back::kUnmounted) old_disk_ = disk_;
     disk_ = blank_disk();
     disk_.condition = memory::Condition::kMissing;
     ++losses_;

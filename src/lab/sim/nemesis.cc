@@ -209,10 +209,9 @@ void Nemesis::kill_memory(ServerId id, Death death) {
   undo_later([this, id] { revive_memory(id); });
 }
 
-void Nemesis::revive_memory(ServerId id) {
+void Nemesis::revive_memory(ServerId id, Back back) {
   Memory& memory = pod_.memory(id);
   if (memory.running()) return;
-  Back back = dice_.among(stage_.plan.storm.backs);
   if (back != Back::kIntact && !may_wipe()) back = Back::kIntact;
   if (back == Back::kOld && !memory.has_witness()) {
     // Nothing can detect this, so the promises hold only while it is done to a minority.
@@ -221,6 +220,19 @@ void Nemesis::revive_memory(ServerId id) {
   }
   stage_.count(fmt::format("memory back: {}", name(back)));
   memory.start(back);
+  if (back == Back::kUnmounted && storming_) remount_later(id);
+}
+
+// A hasty operator may begin a recovery before the disk is found.
+void Nemesis::remount_later(ServerId id) {
+  const Duration timeout = stage_.plan.tuning.timeout;
+  stage_.scheduler.after(dice_.between(timeout, 4 * timeout), [this, id] {
+    if (storming_) strike(Fault::kRecovery, {id, id});
+  });
+  undo_after(dice_.between(2 * timeout, 6 * timeout), [this, id] {
+    pod_.memory(id).die(Death::kShutDown);
+    revive_memory(id, Back::kOld);
+  });
 }
 
 // Whether or not it has caught a write by then, the host is restarted.

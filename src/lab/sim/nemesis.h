@@ -42,7 +42,9 @@ class Nemesis {
   void pause_process(ServerId id);
   void hold_writes(ServerId id);
   void kill_memory(ServerId id, Death death);
-  void revive_memory(ServerId id);
+  void revive_memory(ServerId id) { revive_memory(id, dice_.among(stage_.plan.storm.backs)); }
+  void revive_memory(ServerId id, Back back);
+  void remount_later(ServerId id);
   void tear_write(ServerId id);
   void cut_power(const std::vector<ServerId>& servers);
   Wire::CutId cut(ServerId id);

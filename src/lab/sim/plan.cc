@@ -30,7 +30,7 @@ constexpr std::array kFaultNames = {"kill process",
                                     "recovery"};
 constexpr std::array kCueNames = {"ballot", "grant",  "takeover read", "rewrite", "record",
                                   "change", "refill", "decided",       "rescue"};
-constexpr std::array kBackNames = {"intact", "empty", "old", "corrupt"};
+constexpr std::array kBackNames = {"intact", "empty", "old", "corrupt", "unmounted"};
 
 // Any time will do, but not one whose arithmetic is the same as that of zero.
 constexpr WallTime kGenesis{1'800'000'000s + 123'456'789ns};

@@ -45,7 +45,13 @@ enum class Cue : uint8_t {
 };
 
 // What a host finds on its disk when it starts again.
-enum class Back : uint8_t { kIntact, kEmpty, kOld, kCorrupt };
+enum class Back : uint8_t {
+  kIntact,
+  kEmpty,
+  kOld,
+  kCorrupt,
+  kUnmounted,  // Empty for now. The disk is set aside, and is the old copy from then on.
+};
 
 std::string_view name(Fault fault);
 std::string_view name(Cue cue);
