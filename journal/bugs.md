@@ -33,3 +33,4 @@
 | A confirmed recovery forked the log, but after a change of leader or a repeated call the operator was told that none was needed, and never learnt what was lost | The outside audit, on a swamped machine | Checkpoints record the last loss, and any leader reports it |
 | With messages cut round a whole cell, calls across the cut hung, an epoch was missed, and live processes lost their shards | The outside audit | The would-be rescuer stays as a visitor, and queries are referred to it ([liveness.md](liveness.md)) |
 | When mail moved to another memory, a reader could look there for letters that had been written only to the old one, and lose them | `CutMessages` in the simulator | Recent letters are copied to a new carrier |
+| One read of history that waited for a memory which had just died held up all old epochs of its group, for as long as the slowest recent answer allowed | Simulator: an old epoch was unavailable with a majority up | A second read may start once the first is overdue |

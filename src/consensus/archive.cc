@@ -75,13 +75,17 @@ const Archive::Piece* Archive::read(Range range, uint64_t enough_bytes) {
     return piece.range.from == range.from &&
            (piece.entries.size() >= enough_bytes || piece.state != State::kFound);
   };
-  if (const Piece* cached = touch(pieces_, serves); cached || reading_) return cached;
+  // One read at a time, unless that one may be waiting for a memory that has just died.
+  const bool busy = reads_ > 1 || environment_.now() < overdue_at_;
+  if (const Piece* cached = touch(pieces_, serves); cached || busy) return cached;
 
-  reading_ = true;
+  ++reads_;
+  overdue_at_ = environment_.now() + environment_.settings().retry_after * 4;
   const FetchRequest request{range, log_.sources(environment_.settings(), range.from),
                              enough_bytes};
   fetch(environment_, log_.id, request, lifetime_.watch(), [=, this](Fetched fetched) {
-    reading_ = false;
+    --reads_;
+    overdue_at_ = kLongAgo;
     State state = State::kFound;
     if (fetched.entries.size() < enough_bytes) {
       state = log_.is_lost(fetched) ? State::kLost : State::kUnavailable;

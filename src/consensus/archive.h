@@ -46,7 +46,8 @@ class Archive {
   const Log& log_;
   std::list<Piece> pieces_;  // Both with the most recently used first.
   std::list<Index> indexes_;
-  bool reading_ = false;
+  int reads_ = 0;  // In flight.
+  Instant overdue_at_ = kLongAgo;
   Instant forget_failures_at_ = kNever;
   Lifetime lifetime_;
 };

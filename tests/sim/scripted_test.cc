@@ -98,6 +98,23 @@ TEST(Status, NamesEveryLeaderAtAProcessThatHasNotAskedAboutOtherCellsBefore) {
   for (const pod::GroupStatus& group : status.groups) EXPECT_EQ(group.trouble, "");
 }
 
+TEST(History, IsNotHeldUpByAMemoryThatHasJustDied) {
+  for (const uint32_t dead : {0, 1, 2}) {
+    Plan plan = calm_plan(1, 3, 3, 1);
+    plan.shape.epoch = 10ms;
+    plan.tuning.checkpoint_bytes = 200;
+    Simulation simulation(plan);
+    simulation.stage.scheduler.run_for(1s);
+
+    simulation.pod.memories[dead].die(Death::kKilled);
+    std::vector<pod::Outcome> outcomes;
+    simulation.clients.read(simulation.pod.processes.front(), Epoch(1), {0},
+                            [&](const pod::Answers& answers) { outcomes = answers.outcomes; });
+    simulation.stage.scheduler.run_for(plan.tuning.timeout);
+    EXPECT_EQ(outcomes, std::vector{pod::Outcome::kDecided}) << "memory " << dead;
+  }
+}
+
 TEST(Recovery, KeepsTheHistoryBeforeACheckpointThatIsDamagedEverywhere) {
   Plan plan = calm_plan(1, 3, 3, 1);
   plan.shape.epoch = 10ms;
