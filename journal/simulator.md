@@ -2,7 +2,7 @@
 
 On real processes a scenario meets a handful of faults in 30 seconds, and a failure cannot be run again. The
 protocol has no I/O and no clock of its own, so a simulator can run the same code about 50 times faster than
-real time on one core, and replay any run. [`docs/testing.md`](../docs/testing.md) says what it does. Figures are from a
+real time on one core, and replay any run. [`docs/simulator.md`](../docs/simulator.md) says what it does. Figures are from a
 busy 32-core Intel Xeon 2.6 GHz VM, Debian 12.
 
 ## Checking at the memories, not only at the clients
@@ -18,7 +18,9 @@ then accept an operator's recovery. Most of the real bugs were found here.
 
 ## What it found
 
-No run has broken one of the safety promises. The bugs are in [`bugs.md`](bugs.md). Most were about
+It found no breach of the safety promises, and it missed one: an interrupted recovery could outrank the old log, which
+was found by reading. That needs a disk that fails to mount and is later found again, a fault that we had not
+thought of and now deal. The bugs are in [`bugs.md`](bugs.md). Most were about
 progress, in three families:
 
 - **State that outlives its reason.** A clock correction from stale signals, and a withdrawn claim that two
