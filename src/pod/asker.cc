@@ -87,13 +87,30 @@ void Asker::send_if_due(Open& open) {
   open.wait =
       route == open.route ? std::min(open.wait * 2, tuning.patience / 2) : tuning.timeout * 2;
   open.again_at = std::max(context_.now(), open.not_before) + open.wait;
+  if (route != open.route) open.late_at = open.again_at - open.wait + context_.beats(3);
   open.route = route;
   if (!route->refers) return courier_.send(route->path, open.item);
   const Duration not_within = std::max(open.not_before, context_.now()) - context_.now();
   courier_.send(route->path, encode(Item(Referral{open.item, not_within})));
 }
 
+// Following every cell of a large pod would cost more than the calls do. There, the last known
+// leader is trusted for as long as the hub finds it alive and its answers are not late.
+std::optional<Asker::Route> Asker::trusted_route(const Open& open) {
+  if (!open.group || !gossip_.is_large()) return std::nullopt;
+  want_all();
+  const auto claim = context_.roster.claim_on(*open.group, kOldestNews);
+  if (!claim || context_.now() >= open.late_at) return std::nullopt;
+  const ServerId leader = consensus::proposer_of(*claim);
+  if (context_.roster.life_of(leader) != Life::kAlive) return std::nullopt;
+  // A way round a cut lasts only while the leader's cell is followed.
+  const Path path = gossip_.path_to(leader);
+  if (path.via || gossip_.is_silent(context_.layout.cell_of(leader))) return std::nullopt;
+  return Route{path, *claim};
+}
+
 std::optional<Asker::Route> Asker::route_for(const Open& open) {
+  if (const auto trusted = trusted_route(open)) return trusted;
   const CellId cell = open.needs_leader ? context_.layout.cell_of(*open.group) : open.cell;
   gossip_.want(cell);
   const auto claim = open.group ? context_.roster.claim_on(*open.group) : std::nullopt;
@@ -125,7 +142,7 @@ void Asker::want_all() {
 bool Asker::is_abandoned(GroupId group) {
   Absence& absence = absences_[group.value];
   const Instant now = context_.now();
-  if (context_.roster.claim_on(group)) {
+  if (context_.roster.claim_on(group) || trusted_route({.group = group})) {
     absence.since = kNever;
     return false;
   }

@@ -45,6 +45,7 @@ class Asker {
     Instant not_before;
     std::optional<Route> route;
     Duration wait{};
+    Instant late_at = kNever;
     Instant again_at = kNever;
     Instant ends_at = kNever;  // Only another process's question ends by itself.
   };
@@ -54,6 +55,7 @@ class Asker {
   };
 
   Open open_for(Query query, Instant not_before, OnReply on_reply) const;
+  std::optional<Route> trusted_route(const Open& open);
   std::optional<Route> route_for(const Open& open);
   std::optional<Route> referral_for(CellId cell);
   void want_all();

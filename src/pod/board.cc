@@ -7,8 +7,6 @@
 namespace tenure::pod {
 namespace {
 
-constexpr size_t kMainViews = 2;
-
 constexpr memory::Address kBoard{{}, memory::Region::kBoard, 0};
 
 }  // namespace
@@ -48,11 +46,15 @@ Board::~Board() {
 
 void Board::beat() {
   beaten_at_ = context_.clock.instant_of(context_.clock.last_beat());
+  const WallTime next_tick =
+      context_.layout.tick_of(context_.layout.epoch_at(context_.clock.last_beat()) + 1);
+  at_tick_ = next_tick - context_.clock.last_beat() < context_.beats(1);
   listen_at_ = context_.now() + context_.beats(1.0 / 16);
   for (const View& view : views_) context_.memories.tend(view.memory);
   choose_views();
   stamp();
-  const uint64_t turn = context_.clock.last_beat().time_since_epoch() / context_.beats(2);
+  const uint64_t turn = context_.clock.last_beat().time_since_epoch() /
+                        context_.beats(4.0 / context_.tuning.boards_in_use);
   const bool visits = std::exchange(turn_, turn) != turn;
   for (View& view : views_) {
     if (!view.in_use && !(visits && &view == &views_[turn % views_.size()])) continue;
@@ -65,10 +67,11 @@ void Board::beat() {
 void Board::choose_views() {
   // A rescuer must keep its places, and be seen by whichever member comes back.
   const bool all = cell_ != context_.home || !as_of();
+  const size_t enough = context_.tuning.boards_in_use;
   std::vector<ServerId> main;
   for (View& view : views_) {
-    view.in_use = all || main.size() < kMainViews;
-    if (main.size() < kMainViews && context_.now() - view.answered_at < context_.beats(1.9) &&
+    view.in_use = all || main.size() < enough;
+    if (main.size() < enough && context_.now() - view.answered_at < context_.beats(1.9) &&
         context_.memories.is_swift(view.memory) && shows_everyone(view)) {
       main.push_back(view.memory);
     }
@@ -96,7 +99,7 @@ void Board::stamp() {
 }
 
 Instant Board::listen() {
-  if (is_complete()) return kNever;
+  if (is_complete() || !is_urgent()) return kNever;
   if (context_.now() < listen_at_) return listen_at_;
   for (size_t tried = 0; tried < views_.size(); ++tried) {
     View& view = views_[next_view_++ % views_.size()];
@@ -212,6 +215,13 @@ std::optional<Instant> Board::as_of() const {
   if (context_.now() < warm_at_) return std::nullopt;
   // With no memory to read, the others count as dead in the end, or nobody would ever act for them.
   return std::max(as_of_, context_.now() - context_.tuning.timeout);
+}
+
+// A beat that has only just been missed can wait for the next read, unless a seal waits for it.
+bool Board::is_urgent() const {
+  return at_tick_ || std::ranges::any_of(presences_, [&](const auto& entry) {
+           return entry.second.heard < beaten_at_ - context_.beats(1.5) && !is_dead(entry.second);
+         });
 }
 
 bool Board::is_complete() const {

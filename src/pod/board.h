@@ -74,6 +74,7 @@ class Board {
 
   void choose_views();
   void stamp();
+  bool is_urgent() const;
   void write(const View& view);
   void read(View& view);
   void take(View& view, Instant posted, ByteView slots);
@@ -97,6 +98,7 @@ class Board {
 
   size_t next_view_ = 0;
   uint64_t turn_ = 0;
+  bool at_tick_ = false;
   bool news_ = false;
   Lifetime lifetime_;
 };

@@ -24,7 +24,7 @@ Gossip::Gossip(Context& context)
 }
 
 void Gossip::want(CellId id) {
-  want(id, context_.now() + std::max(kInterestLasts, context_.beats(4)));
+  want(id, context_.now() + std::max(is_large() ? 0s : kInterestLasts, context_.beats(6)));
 }
 
 void Gossip::want(CellId id, Instant until) {

@@ -33,6 +33,8 @@ class Gossip {
 
   // Whether a cell has fallen silent, or been found dead, since this was last asked.
   bool take_news() { return std::exchange(news_, false); }
+  // Whether the pod has a hub.
+  bool is_large() const;
   ServerId speaker_of(CellId cell) const { return cells_[cell.value].speaker; }
   bool is_silent(CellId cell) const { return cells_[cell.value].silent; }
   // Whether the cell has only just been asked for news, so that what is known of it means nothing.
@@ -67,7 +69,7 @@ class Gossip {
 
   void want(CellId cell, Instant until);
   void find_hub();
-  bool is_large() const;
+
   bool is_dead(CellId cell) const;
   Instant tend(CellId cell);
   void subscribe(CellId cell);

@@ -41,7 +41,7 @@ struct Node::Parts {
   void take(ServerId from, const Signal& signal) {
     if (signal.summary) gossip.on_summary(from, *signal.summary);
     herald.on_signal(from, signal);
-    news = true;
+    news |= signal.summary.has_value();
   }
 
   void take(Inquiry inquiry) {

@@ -7,6 +7,7 @@ namespace tenure::pod {
 Tuning choose_tuning(uint32_t servers, uint32_t cores, Duration epoch, Duration heartbeat,
                      Duration timeout) {
   constexpr int kBeatsPerTimeout = 5;
+  constexpr uint32_t kCrowd = 12;  // Servers to a core at which beats are most of the work.
   if (timeout == Duration::zero()) {
     // A process that is merely waiting for a core must not be taken for dead.
     const Duration crowded = Duration(4ms) * servers / std::max(cores, 1U);
@@ -17,6 +18,7 @@ Tuning choose_tuning(uint32_t servers, uint32_t cores, Duration epoch, Duration 
   Tuning tuning;
   tuning.heartbeat = heartbeat;
   tuning.timeout = timeout;
+  if (servers > cores * kCrowd && timeout >= heartbeat * kBeatsPerTimeout) tuning.boards_in_use = 1;
   tuning.patience = std::max<Duration>({1s, timeout * 5, std::min<Duration>(epoch * 2, 5s)});
   return tuning;
 }

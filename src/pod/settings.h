@@ -30,6 +30,8 @@ struct Tuning {
   bool roll_call = true;
   // Over how many of a cell's processes its groups are spread at first.
   uint32_t leaders_per_cell = 1;
+  // How many of a cell's memories carry every beat. With one, its failure delays a few beats.
+  uint32_t boards_in_use = 2;
   // In a pod with more cells than this, a hub gathers their news and passes it on.
   uint32_t most_cells_without_hub = 12;
   // How long a call waits for a memory majority before it is answered UNAVAILABLE.

@@ -168,6 +168,7 @@ Plan draw_plan(uint64_t seed, std::optional<uint32_t> servers) {
                .at_once_share = dice.among({0.0, 0.3, 0.9}),
                .watchers = dice.between(0, 2)};
   if (dice.chance(0.5)) plan.tuning.most_cells_without_hub = 0;
+  if (dice.chance(0.2)) plan.tuning.boards_in_use = 1;
   return plan;
 }
 
