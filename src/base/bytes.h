@@ -21,13 +21,20 @@ void put_fixed(Bytes& out, Number number) {
   out.append(reinterpret_cast<const char*>(&number), sizeof number);
 }
 
+inline constexpr size_t kMaxVarintBytes = 10;
+
+// Writes where the caller has made room, and moves on.
+inline void put_varint(char*& out, uint64_t number) {
+  for (; number >= 0x80; number >>= 7) *out++ = static_cast<char>(number | 0x80);
+  *out++ = static_cast<char>(number);
+}
+
 inline void put_varint(Bytes& out, uint64_t number) {
   if (number < 0x80) return out.push_back(static_cast<char>(number));
-  char bytes[10];
-  size_t size = 0;
-  for (; number >= 0x80; number >>= 7) bytes[size++] = static_cast<char>(number | 0x80);
-  bytes[size++] = static_cast<char>(number);
-  out.append(bytes, size);
+  char bytes[kMaxVarintBytes];
+  char* end = bytes;
+  put_varint(end, number);
+  out.append(bytes, end - bytes);
 }
 
 // Reads bytes that may be hostile. After any failure it yields zeros, and ok() stays false.
@@ -63,11 +70,14 @@ class Reader {
 
   uint64_t varint() {
     uint64_t number = 0;
-    for (int shift = 0; shift < 64 && !rest_.empty(); shift += 7) {
-      const auto byte = static_cast<uint8_t>(rest_.front());
-      rest_.remove_prefix(1);
-      number |= static_cast<uint64_t>(byte & 0x7f) << shift;
-      if (byte < 0x80) return number;
+#pragma GCC unroll 10
+    for (size_t i = 0; i < kMaxVarintBytes; ++i) {
+      if (i == rest_.size()) break;
+      const auto byte = static_cast<uint8_t>(rest_[i]);
+      number |= static_cast<uint64_t>(byte & 0x7f) << (7 * i);
+      if (byte >= 0x80) continue;
+      rest_.remove_prefix(i + 1);
+      return number;
     }
     fail();
     return 0;

@@ -7,7 +7,7 @@
 //   variant                    varint index, then the value
 //   struct                     its fields, in order
 //
-// Decoding allocates only in proportion to the bytes that it has consumed. An enum may decode to a
+// Decoding allocates only in proportion to the bytes that it is given. An enum may decode to a
 // value that has no name.
 #pragma once
 
@@ -30,8 +30,14 @@ namespace tenure {
 template <typename T>
 struct Codec;
 
+// A flat type is a number, or a struct of flat types. It takes at most kMostBytes, so it can also
+// be put through a bare pointer, which is several times faster than appending.
 template <typename T>
-void put(Bytes& out, const T& value) {
+concept Flat = Codec<T>::kMostBytes >
+0;
+
+template <typename T>
+void put(auto& out, const T& value) {
   Codec<T>::put(out, value);
 }
 
@@ -60,7 +66,9 @@ std::optional<T> decode(ByteView bytes) {
 template <typename T>
 requires std::is_unsigned_v<T> || std::is_enum_v<T>
 struct Codec<T> {
-  static void put(Bytes& out, T value) { put_varint(out, static_cast<uint64_t>(value)); }
+  static constexpr size_t kMostBytes = kMaxVarintBytes;
+
+  static void put(auto& out, T value) { put_varint(out, static_cast<uint64_t>(value)); }
   static void get(Reader& in, T& value) {
     const uint64_t wide = in.varint();
     value = static_cast<T>(wide);
@@ -70,7 +78,9 @@ struct Codec<T> {
 
 template <std::signed_integral T>
 struct Codec<T> {
-  static void put(Bytes& out, int64_t value) {
+  static constexpr size_t kMostBytes = kMaxVarintBytes;
+
+  static void put(auto& out, int64_t value) {
     put_varint(out, (static_cast<uint64_t>(value) << 1) ^ static_cast<uint64_t>(value >> 63));
   }
   static void get(Reader& in, T& value) {
@@ -83,7 +93,9 @@ struct Codec<T> {
 
 template <typename Tag, typename Rep>
 struct Codec<Strong<Tag, Rep>> {
-  static void put(Bytes& out, Strong<Tag, Rep> id) { tenure::put(out, id.value); }
+  static constexpr size_t kMostBytes = kMaxVarintBytes;
+
+  static void put(auto& out, Strong<Tag, Rep> id) { tenure::put(out, id.value); }
   static void get(Reader& in, Strong<Tag, Rep>& id) { tenure::get(in, id.value); }
 };
 
@@ -135,6 +147,32 @@ struct Codec<std::vector<T>> {
   }
 };
 
+// The same bytes, for the lists that have an element for every shard.
+template <Flat T>
+struct Codec<std::vector<T>> {
+  [[gnu::flatten]] static void put(Bytes& out, const std::vector<T>& items) {
+    char chunk[4096];
+    char* end = chunk;
+    put_varint(end, items.size());
+    for (const T& item : items) {
+      if (end + Codec<T>::kMostBytes > std::end(chunk)) {
+        out.append(chunk, end - chunk);
+        end = chunk;
+      }
+      tenure::put(end, item);
+    }
+    out.append(chunk, end - chunk);
+  }
+  [[gnu::flatten]] static void get(Reader& in, std::vector<T>& items) {
+    const uint64_t count = in.varint();
+    if (count > in.rest().size() / (Codec<T>::kMostBytes / kMaxVarintBytes)) return in.fail();
+    items.resize(count);
+    Reader in_registers = in;
+    for (T& item : items) tenure::get(in_registers, item);
+    in = in_registers;
+  }
+};
+
 template <typename T>
 struct Codec<std::optional<T>> {
   static void put(Bytes& out, const std::optional<T>& maybe) {
@@ -163,10 +201,25 @@ struct Codec<std::variant<Cases...>> {
   }
 };
 
+// 0 unless every field is flat.
+template <typename Fields>
+inline constexpr size_t kMostBytesOf = 0;
+template <Flat... Fields>
+inline constexpr size_t kMostBytesOf<std::tuple<Fields&...>> = (0 + ... +
+                                                                Codec<Fields>::kMostBytes);
+
 template <typename T>
 requires requires(T value) { value.fields(); }
 struct Codec<T> {
-  static void put(Bytes& out, const T& value) {
+  static constexpr size_t kMostBytes = kMostBytesOf<decltype(std::declval<T&>().fields())>;
+
+  static void put(Bytes& out, const T& value) requires(kMostBytes > 0) {
+    char bytes[kMostBytes];
+    char* end = bytes;
+    put(end, value);
+    out.append(bytes, end - bytes);
+  }
+  static void put(auto& out, const T& value) {
     std::apply([&](const auto&... field) { (tenure::put(out, field), ...); }, value.fields());
   }
   static void get(Reader& in, T& value) {
