@@ -9,6 +9,7 @@ namespace {
 
 // A flood of them must not keep a step from ending, since seals and heartbeats leave only then.
 constexpr size_t kMaxMessagesAtOnce = 4096;
+constexpr size_t kMaxBytesAtOnce = 512 << 10;
 
 bool writes_a_record(const memory::Request& request) {
   return std::ranges::any_of(request.ops, [](const memory::Op& op) {
@@ -96,10 +97,12 @@ void Transport::deliver(Instant now, Receiver receiver) {
     gauges_.memory_op.record(now - arrival->frame.stamp);
     receiver.reply(arrival->from, std::move(*reply));
   }
-  for (size_t count = 0; count < kMaxMessagesAtOnce; ++count) {
+  for (size_t count = 0, bytes = 0; count < kMaxMessagesAtOnce && bytes < kMaxBytesAtOnce;
+       ++count) {
     const std::optional<Arrival> arrival = messages_.pop(now);
     if (!arrival) break;
     if (arrival->same_clock) gauges_.message.record(now - arrival->frame.stamp);
+    bytes += arrival->frame.payload.size();
     receiver.message(arrival->from, arrival->frame.payload);
   }
 }

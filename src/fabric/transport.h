@@ -24,7 +24,7 @@ class Transport final : public pod::Network {
   void send(ServerId process, Bytes message) override;
   void signal(ServerId process, Bytes message) override;
 
-  // Hands over every reply that is due by `now`, and then a few thousand messages at most.
+  // Hands over every reply that is due by `now`, and then a millisecond's worth of messages.
   void deliver(Instant now, Receiver receiver);
   Instant next_due() const { return std::min(replies_.next_due(), messages_.next_due()); }
 

@@ -24,6 +24,10 @@ class Candidates {
   bool allows(uint32_t shard, ServerId server) const;
 
  private:
+  // Draws them in order, until one is wanted.
+  template <typename Wanted>
+  bool any_of(uint32_t shard, Wanted wanted) const;
+
   std::vector<RackId> racks_;
   uint32_t count_;
   uint64_t seed_;

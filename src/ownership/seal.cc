@@ -86,6 +86,7 @@ Seal make_seal(const Table& table, const SealInput& input) {
   }
 
   Seal seal{input.epoch};
+  seal.changes.reserve(next.size());
   std::optional<Placer> placer;
   for (uint32_t index = 0; index < next.size(); ++index) {
     if (!decided[index] && !is_live(input.lives, next[index].primary)) {

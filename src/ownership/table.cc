@@ -71,6 +71,8 @@ void Table::settle(const Seal& seal) {
     const auto& [epoch, values] = *early_.begin();
     for (const auto& [index, value] : values) set(epoch, index, value);
   }
+  // Growing by steps would touch twice the memory, just when a failover is waiting.
+  if (undo_.size() == 1) undo_.reserve(1 + seal.changes.size());
   for (const Assignment& change : seal.changes) set(seal.epoch, change.index, change.value);
   settled_ = seal.epoch;
   is_decision_ = true;

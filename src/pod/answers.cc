@@ -74,16 +74,25 @@ std::vector<Settled> settled_epochs(const Layout& layout, GroupId group,
     epochs.back().tags.push_back(move.to.tag);
     ++entries;
   };
+  const auto make_room = [&](size_t moves) {
+    if (watch.primary) return;
+    epochs.back().shards.reserve(moves);
+    epochs.back().primaries.reserve(moves);
+    epochs.back().tags.reserve(moves);
+  };
   Epoch epoch = watch.epoch;
   do {
     epochs.push_back({group, epoch});
     if (watch.whole && epoch == watch.epoch) {
+      make_room(table.values().size());
       for (uint32_t index = 0; index < table.values().size(); ++index) {
         const ownership::Value value = table.value_in(epoch, index);
         add({index, value, value});
       }
     } else {
-      std::ranges::for_each(table.moves_in(epoch), add);
+      const std::vector<ownership::Move> moves = table.moves_in(epoch);
+      make_room(moves.size());
+      std::ranges::for_each(moves, add);
     }
   } while (table.knows(++epoch) && epochs.size() < kMostEpochsInAnswer &&
            entries < kEnoughEntriesInAnswer);

@@ -17,7 +17,9 @@ void Courier::send(const Path& path, ByteView item) {
 }
 
 void Courier::respond(const Inquiry& inquiry, Reply reply) {
-  send(inquiry.from, encode(Item(Response{inquiry.query.id, std::move(reply)})));
+  Bytes& message = outgoing_[inquiry.from];
+  put(message, Item(Response{inquiry.query.id, std::move(reply)}));
+  if (message.size() >= kFullMessageBytes) dispatch(inquiry.from, std::exchange(message, {}));
 }
 
 bool Courier::has_unannounced_mail() const {

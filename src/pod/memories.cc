@@ -8,6 +8,7 @@ namespace tenure::pod {
 namespace {
 
 constexpr Duration kLongestWait = 10s;
+constexpr size_t kHeavyBytes = 64 << 10;
 constexpr int kBeatsBetweenInfos = 64;
 
 size_t bytes_moved(const memory::Verb& verb) {
@@ -83,6 +84,12 @@ memory::OpId Memories::queue(ServerId memory, Lane lane, memory::Verb verb) {
 void Memories::flush() {
   for (Outgoing& outgoing : outgoing_) network_.post(outgoing.memory, std::move(outgoing.request));
   outgoing_.clear();
+}
+
+void Memories::flush_if_heavy() {
+  size_t bytes = 0;
+  for (const Outgoing& outgoing : outgoing_) bytes += outgoing.bytes;
+  if (bytes >= kHeavyBytes) flush();
 }
 
 void Memories::on_reply(ServerId memory, memory::Reply reply) {

@@ -31,6 +31,9 @@ class Memories {
   void post(ServerId memory, Lane lane, memory::Verb verb, Lifetime::Watch asker, OnAnswer done);
   void on_reply(ServerId memory, memory::Reply reply);
   void flush();
+  // Large writes should leave at once: the memories can start on them, and the next ones reuse
+  // their RAM instead of touching more.
+  void flush_if_heavy();
 
   Contact contact(ServerId memory) const;
   // Whether it answers well within the failure timeout.

@@ -121,6 +121,7 @@ void Office::serve() {
       recover(*std::move(recoverer));
   }
   leader.flush();
+  context_.memories.flush_if_heavy();
 
   if (const auto ending = leader.ending()) {
     highest_ = std::max(highest_, ending->highest);
