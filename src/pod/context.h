@@ -39,6 +39,7 @@ struct Context {
   Clock clock;
   Memories memories;
   Roster roster;
+  uint64_t effort = 0;  // Roughly, how many values it has handled as a leader.
 };
 
 }  // namespace tenure::pod

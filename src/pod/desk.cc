@@ -13,6 +13,7 @@ constexpr size_t kMostWeightHeld = 4 * kMaxCallEntries;
 constexpr size_t kWeightOfInquiry = 16;
 // So that a checkpoint always fits in one write.
 constexpr size_t kMostEarlyValues = 1 << 20;
+constexpr size_t kWeightInSlice = 1 << 13;
 constexpr size_t kMostAwaitingHistory = 1024;
 
 size_t weight_of(const Inquiry& inquiry) {
@@ -48,6 +49,8 @@ void Desk::take(Inquiry inquiry) {
 }
 
 Instant Desk::advance() {
+  // A failover waits for watchers, so proposers wait until the other groups have had a turn.
+  answer_some_proposers();
   note_progress();
   if (leader_.idle()) {
     for (Inquiry& inquiry : std::exchange(in_record_, {})) sort(std::move(inquiry));
@@ -60,18 +63,29 @@ Instant Desk::advance() {
   const Instant due = leader_.idle() ? write_next_record() : kNever;
 
   // Old segments take work, so one is read at a time, and a seal never waits behind many.
-  return recall_history() && !awaiting_history_.empty() ? context_.now() : due;
+  const bool recalling = recall_history() && !awaiting_history_.empty();
+  return recalling || !sealed_.empty() ? context_.now() : due;
 }
 
 void Desk::note_progress() {
   if (settled_ == table_.settled()) return;
   settled_ = table_.settled();
+  context_.effort += table_.values().size();
   settle_time_ = std::max(context_.clock.time() - context_.layout.tick_of(settled_), 0ns);
   context_.observer.on_event(Event::kSealed, group_, {});
   while (!awaiting_seal_.empty() && awaiting_seal_.begin()->first <= settled_) {
     auto inquiries = std::move(awaiting_seal_.extract(awaiting_seal_.begin()).mapped());
-    std::stable_partition(inquiries.begin(), inquiries.end(), is_watch);
-    for (Inquiry& inquiry : inquiries) answer_settled(std::move(inquiry));
+    for (Inquiry& inquiry : inquiries) {
+      is_watch(inquiry) ? answer_settled(std::move(inquiry))
+                        : sealed_.push_back(std::move(inquiry));
+    }
+  }
+}
+
+void Desk::answer_some_proposers() {
+  for (size_t weight = 0; !sealed_.empty() && weight < kWeightInSlice; sealed_.pop_front()) {
+    weight += weight_of(sealed_.front());
+    answer_settled(std::move(sealed_.front()));
   }
 }
 
@@ -152,6 +166,7 @@ bool Desk::recall_history() {
 
 void Desk::respond(const Inquiry& inquiry, Reply reply) {
   weight_held_ -= weight_of(inquiry);
+  context_.effort += weight_of(inquiry);
   courier_.respond(inquiry, std::move(reply));
 }
 
@@ -236,6 +251,7 @@ void Desk::seal(Epoch epoch) {
       input.proposals.emplace_back(propose->proposals);
     }
   }
+  context_.effort += table_.values().size();
   leader_.append(encode(ownership::Change(make_seal(table_, input))));
 }
 

@@ -25,6 +25,7 @@ class Desk {
 
  private:
   void note_progress();
+  void answer_some_proposers();
   void sort(Inquiry inquiry);
   void answer_confirmed(Inquiry inquiry);
   void answer_settled(Inquiry inquiry);
@@ -52,6 +53,7 @@ class Desk {
   // An inquiry is in exactly one of these until it is answered.
   std::vector<Inquiry> unsorted_;
   std::map<Epoch, std::vector<Inquiry>> awaiting_seal_;
+  std::deque<Inquiry> sealed_;  // Proposals whose epoch has settled.
   std::vector<Inquiry> at_once_;
   std::vector<Inquiry> in_record_;
   std::deque<std::pair<uint64_t, Inquiry>> awaiting_confirmation_;

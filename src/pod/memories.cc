@@ -87,8 +87,13 @@ void Memories::flush() {
 }
 
 void Memories::flush_if_heavy() {
+  // Reads do not count, or a takeover's grants would be parted, and each cost a permission change.
   size_t bytes = 0;
-  for (const Outgoing& outgoing : outgoing_) bytes += outgoing.bytes;
+  for (const Outgoing& outgoing : outgoing_) {
+    for (const memory::Op& op : outgoing.request.ops) {
+      if (const auto* write = std::get_if<memory::Write>(&op.verb)) bytes += write->data.size();
+    }
+  }
   if (bytes >= kHeavyBytes) flush();
 }
 

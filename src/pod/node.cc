@@ -130,7 +130,10 @@ Node::Node(const Layout& layout, const Tuning& tuning, ServerId self, uint64_t s
 
 Node::~Node() = default;
 
-void Node::begin_step(Now now) { parts_->context.clock.begin_step(now); }
+void Node::begin_step(Now now) {
+  parts_->context.clock.begin_step(now);
+  parts_->for_each_station([](Station& station) { station.begin_step(); });
+}
 
 Instant Node::end_step() {
   Parts& parts = *parts_;

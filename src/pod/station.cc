@@ -6,6 +6,9 @@ namespace tenure::pod {
 namespace {
 
 constexpr Duration kTimeForTakeover = 25ms;
+// A millisecond or two. Beats leave only between steps, and a leader whose beats are late is
+// deposed.
+constexpr uint64_t kMostEffortInStep = 1 << 16;
 
 // A needless takeover costs a millisecond and moves no shard, so a leader is given up on sooner
 // than a primary, and the takeover is over by the time the seal may go.
@@ -52,17 +55,30 @@ Instant Station::advance(bool attentive, bool news) {
     if (std::exchange(considered_, as_of) != as_of) consider();
   }
   const bool beaten = std::exchange(beaten_, false);
-  Instant due = kNever;
+  for (const auto& office : offices_) {
+    if (beaten || ((news || had_news_) && office->awaits_roll_call())) office->wake();
+  }
+  const Instant due = advance_offices();
+  context_.memories.flush();
   leads_ = false;
   for (size_t slot = 0; slot < offices_.size(); ++slot) {
-    Office& office = *offices_[slot];
-    if (beaten || ((news || had_news_) && office.awaits_roll_call())) office.wake();
-    due = std::min(due, office.advance());
-    rounds_[slot] = consensus::round_of(office.claim().value_or(Ballot()));
+    rounds_[slot] = consensus::round_of(offices_[slot]->claim().value_or(Ballot()));
     leads_ |= rounds_[slot] != 0;
   }
   board_.announce(rounds_);
   return attentive ? std::min(due, board_.listen()) : due;
+}
+
+Instant Station::advance_offices() {
+  Instant due = kNever;
+  for (size_t turn = 0; turn < offices_.size(); ++turn) {
+    if (effort_in_step_ >= kMostEffortInStep) return context_.now();
+    const uint64_t before = context_.effort;
+    due = std::min(due, offices_[next_slot_]->advance());
+    effort_in_step_ += context_.effort - before;
+    next_slot_ = (next_slot_ + 1) % offices_.size();
+  }
+  return due;
 }
 
 void Station::consider() {

@@ -12,6 +12,7 @@ class Station {
  public:
   Station(Context& context, Courier& courier, CellId cell);
 
+  void begin_step() { effort_in_step_ = 0; }
   void beat();
   // `attentive`: others depend on this process to know promptly who is alive here. `news`:
   // something has been learnt that a seal may be waiting for. Returns when to call again.
@@ -28,6 +29,8 @@ class Station {
   std::vector<ServerStatus> census() const;
 
  private:
+  // In turn, for as long as the step has effort left.
+  Instant advance_offices();
   void consider();
   void consider(size_t slot, std::span<const Contender> contenders);
   // This process first, then the others heard since. Without a slot, claims on any group count.
@@ -41,6 +44,8 @@ class Station {
   std::vector<Instant> held_at_;  // When each group was last seen to have a holder.
   std::vector<uint64_t> rounds_;
   std::optional<Instant> considered_;
+  size_t next_slot_ = 0;
+  uint64_t effort_in_step_ = 0;
   bool beaten_ = false;
   bool leads_ = false;
   bool had_news_ = false;

@@ -6,6 +6,7 @@ namespace tenure::fabric {
 namespace {
 
 constexpr size_t kBatchBytes = 64 << 10;
+constexpr size_t kHeavyFrameBytes = 8 << 10;
 // One peer must not keep the loop from the others.
 constexpr int kBatchesPerTurn = 16;
 // With thousands of links, a buffer that once held a burst is not kept.
@@ -215,11 +216,18 @@ void Link::send(Frame frame, Instant now) {
     return station_.gauges->frames_dropped.add();
   }
   if (state_ != State::kOpen) return station_.gauges->frames_dropped.add();
-  if (blocked()) return backlog_.push(std::move(frame), now);
-  writer_.append(frame, stream_);
-  // The peer is woken from the loop, so that the stores to several rings overlap.
+  const bool heavy = frame.payload.size() > kHeavyFrameBytes;
+  if (blocked()) {
+    backlog_.push(std::move(frame), now);
+    if (!heavy) return;
+  } else {
+    writer_.append(frame, stream_);
+  }
   if (rings_) start_polling();
   flush();
+  // For light frames the peer is woken from the loop, so that the stores to several rings overlap.
+  // Heavy ones come in long steps, whose end it should not wait for.
+  if (rings_ && heavy) rings_->notify();
 }
 
 // Says whether any bytes left.
