@@ -30,7 +30,29 @@ TEST(Codec, RejectsEveryTruncationAndAnyExcess) {
   EXPECT_FALSE(decode<Sample>(bytes + '\0'));
 }
 
+struct Pair {
+  int32_t left = 0;
+  uint64_t right = 0;
+  friend bool operator==(Pair, Pair) = default;
+  TENURE_FIELDS(left, right)
+};
+static_assert(Flat<Pair> && !Flat<Sample>);
+
+TEST(Codec, WritesALongListOfNumbersAsItsCountAndItsElements) {
+  std::vector<Pair> pairs;
+  Bytes expected = encode(3000U);
+  for (int32_t i = 0; i < 3000; ++i) {
+    pairs.push_back({i * (i % 2 ? -7 : 7), UINT64_MAX >> (i % 64)});
+    expected += encode(pairs.back().left) + encode(pairs.back().right);
+  }
+  EXPECT_EQ(encode(pairs), expected);
+  EXPECT_EQ(decode<std::vector<Pair>>(expected), pairs);
+  expected.pop_back();
+  EXPECT_FALSE(decode<std::vector<Pair>>(expected));
+}
+
 TEST(Codec, RejectsNumbersThatDoNotFit) {
+  EXPECT_FALSE(decode<std::vector<uint8_t>>(encode(std::vector{1U, 256U, 1U})));
   EXPECT_FALSE(decode<uint8_t>(encode(256U)));
   EXPECT_FALSE(decode<bool>(encode(2U)));
   EXPECT_FALSE(decode<int32_t>(encode(int64_t{1} << 40)));
