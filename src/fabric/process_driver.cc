@@ -71,7 +71,7 @@ class ProcessDriver::Parts final : private pod::Observer {
     Gauges& gauges = *station->gauges;
     gauges.count_of(event).add();
     if (event == pod::Event::kRecordPosted) {
-      posted_at_.at(group.value) = clock_now();
+      transport.stamp_next_post(posted_at_.at(group.value));
     } else if (event == pod::Event::kRecordDecided) {
       const Instant posted = std::exchange(posted_at_.at(group.value), kNever);
       if (posted != kNever) gauges.commit.record(clock_now() - posted);

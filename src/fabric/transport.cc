@@ -49,6 +49,8 @@ bool Transport::reaches(ServerId server, Links links) const {
 
 void Transport::post(ServerId memory, memory::Request request) {
   const Instant now = clock_now();
+  for (Instant* stamp : to_stamp_) *stamp = now;
+  to_stamp_.clear();
   gauges_.requests_posted.add();
   Faults& faults = station_.faults;
   if (faults.hold_armed(self_) && writes_a_record(request)) faults.catch_hold(self_);

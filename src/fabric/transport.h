@@ -24,6 +24,9 @@ class Transport final : public pod::Network {
   void send(ServerId process, Bytes message) override;
   void signal(ServerId process, Bytes message) override;
 
+  // Sets `stamp`, which must last until then, to the moment at which the next post begins.
+  void stamp_next_post(Instant& stamp) { to_stamp_.push_back(&stamp); }
+
   // Hands over every reply that is due by `now`, and then a millisecond's worth of messages.
   void deliver(Instant now, Receiver receiver);
   Instant next_due() const { return std::min(replies_.next_due(), messages_.next_due()); }
@@ -37,6 +40,7 @@ class Transport final : public pod::Network {
   Station& station_;
   Gauges& gauges_;
   const ServerId self_;
+  std::vector<Instant*> to_stamp_;
   Inbox replies_;
   Inbox messages_;
   Listener listener_;
