@@ -65,7 +65,7 @@ void Leader::append(ByteView change) {
   propose(EntryKind::kChange, change, members_);
 }
 
-bool Leader::keep_house() {
+bool Leader::keep_house(bool bad_moment) {
   TENURE_CHECK(idle());
   const Settings& settings = environment_.settings();
   if (environment_.now() >= plan_after_) {
@@ -84,10 +84,9 @@ bool Leader::keep_house() {
     return true;
   }
   const uint64_t checkpoint_size = claimed_entry_size(log_.tail);
-  if (log_.tail.size() - checkpoint_size <
-      std::max<uint64_t>(settings.checkpoint_bytes, checkpoint_size * kChangesPerCheckpoint)) {
-    return false;
-  }
+  const uint64_t due_after =
+      std::max<uint64_t>(settings.checkpoint_bytes, checkpoint_size * kChangesPerCheckpoint);
+  if (log_.tail.size() - checkpoint_size < due_after * (bad_moment ? 2 : 1)) return false;
   propose_checkpoint();
   return true;
 }

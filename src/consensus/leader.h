@@ -32,9 +32,10 @@ class Leader {
   const std::optional<Ending>& ending() const { return ending_; }
 
   bool idle() const { return leading() && !in_flight_; }
-  // Both need idle(). The second changes members or writes a checkpoint, if either is due.
+  // Both need idle(). The second changes members or writes a checkpoint, if either is due. At a
+  // `bad_moment` a checkpoint is put off, unless it is long overdue.
   void append(ByteView change);
-  bool keep_house();
+  bool keep_house(bool bad_moment = false);
 
   // Once is_confirmed(ticket), no other leader had decided anything when the ticket was drawn.
   uint64_t draw_ticket() { return wanted_round_ = round_ + 1; }

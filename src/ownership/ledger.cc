@@ -42,7 +42,7 @@ void Ledger::recall(ByteView entries) {
 bool Ledger::restore(ByteView state) {
   earlier_.remove_if(
       [&](const Table& old) { return old.settled() + kRecentEpochs < table_.settled(); });
-  keep(std::exchange(table_, Table(table_.values().size())));
+  if (table_.knows(table_.settled())) keep(std::exchange(table_, Table(table_.values().size())));
   return table_.restore(state);
 }
 

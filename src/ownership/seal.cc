@@ -26,7 +26,10 @@ class Placer {
   }
 
  private:
-  using Rank = std::tuple<Life, uint32_t, uint32_t>;  // Life, load, distance from the turn.
+  // Life, load and distance from the turn, in that order of weight.
+  using Rank = uint64_t;
+  static constexpr Rank kLoadUnit = Rank{1} << 16;
+  static constexpr Rank kLifeUnit = kLoadUnit << 32;
 
   int32_t idlest_of(const Candidates::List& candidates) {
     const ServerId best = *std::ranges::min_element(candidates, {}, [&](ServerId server) {
@@ -44,15 +47,16 @@ class Placer {
       for (uint32_t distance = 0; distance < servers; ++distance) {
         const uint32_t server = server_at(distance);
         if (input_.lives[server] != Life::kDead) {
-          queue_.emplace(input_.lives[server], load_[server], distance);
+          queue_.push(static_cast<Rank>(input_.lives[server]) * kLifeUnit +
+                      load_[server] * kLoadUnit + distance);
         }
       }
     }
     if (queue_.empty()) return kNoPrimary;
-    const auto [life, load, distance] = queue_.top();
+    const Rank idlest = queue_.top();
     queue_.pop();
-    queue_.emplace(life, load + 1, distance);
-    return static_cast<int32_t>(server_at(distance));
+    queue_.push(idlest + kLoadUnit);
+    return static_cast<int32_t>(server_at(idlest % kLoadUnit));
   }
 
   const SealInput& input_;

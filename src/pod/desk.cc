@@ -179,7 +179,7 @@ Instant Desk::write_next_record() {
     // Those at once that came before the tick go first, but a stream of them cannot starve a seal.
     seal_has_waited_ = !at_once_.empty() && !seal_has_waited_;
     seal_has_waited_ ? decide_at_once() : seal(epoch);
-  } else if (!leader_.keep_house() && !at_once_.empty()) {
+  } else if (!leader_.keep_house(has_just_sealed()) && !at_once_.empty()) {
     decide_at_once();
   }
   if (!leader_.idle()) return kNever;
@@ -190,6 +190,12 @@ Instant Desk::write_next_record() {
   const bool calling = table_.settled() < current && context_.clock.time() < call_ends;
   return context_.clock.instant_of(
       calling ? call_ends : layout.tick_of(std::max(table_.settled(), current) + 1));
+}
+
+// Then other groups are likely to be sealing, and clients to be waiting for answers.
+bool Desk::has_just_sealed() const {
+  const Layout& layout = context_.layout;
+  return context_.clock.time() - layout.tick_of(settled_) < settle_time_ + layout.shape().epoch / 4;
 }
 
 void Desk::decide_at_once() {

@@ -34,6 +34,7 @@ class Desk {
   void respond(const Inquiry& inquiry, Reply reply);
 
   Instant write_next_record();
+  bool has_just_sealed() const;
   void decide_at_once();
   Epoch sealable_epoch() const;
   void seal(Epoch epoch);

@@ -6,7 +6,8 @@ namespace tenure::fabric {
 namespace {
 
 constexpr size_t kBatchBytes = 64 << 10;
-constexpr size_t kHeavyFrameBytes = 8 << 10;
+// Worth waking the peer for, which can take the waker tens of microseconds.
+constexpr size_t kHeavyFrameBytes = 40 << 10;
 // One peer must not keep the loop from the others.
 constexpr int kBatchesPerTurn = 16;
 // With thousands of links, a buffer that once held a burst is not kept.
