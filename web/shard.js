@@ -89,8 +89,9 @@ export class ShardHistory {
     show(byId("tenures"), ...runs.map(barOf));
     const ends = epochs.length > 0 ? [epochs[0], epochs.at(-1)] : [];
     show(byId("shard-axis"), ...ends.map((epoch) => html("span", {}, `epoch ${number(epoch)}`)));
-    const { id, memories } = this.#group;
-    show(byId("shard-now"), `in group ${id}, on memories ${memories.join(", ")}`);
+    const { id, memories, state } = this.#group;
+    const warning = state === "well" ? "" : ` (${state})`;
+    show(byId("shard-now"), `in group ${id}${warning}, on memories ${memories.join(", ")}`);
     byId("older").disabled = !(epochs[0] > 1);
     byId("newer").disabled = byId("newest").disabled = this.#pinnedEnd === null;
   }
