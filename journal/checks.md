@@ -32,7 +32,7 @@ four bounds checks out of the code, one at a time:
 | An index in a change of ownership | **Missed** in 6,549 |
 
 The first miss needs a list to lose an element and its count together, which no mutation did. There
-is now one that does.
+is now one that does, but the four trials have not been repeated with it.
 
 `node` is slow, at 10 to 50 inputs a second, because each input starts two processes and lets them
 take over nine groups. It is the target that would gain most from a long run.
