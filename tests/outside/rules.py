@@ -113,7 +113,8 @@ def progress(ev: Evidence) -> Breaches:
     for demand in ev.record.demands:
         waiting = set(range(ev.shape.shards))
         for call in ev.record.calls:
-            if call.epoch == 0 and call.server in demand.via and demand.start < call.end <= demand.end:
+            in_time = demand.start <= call.end <= demand.end
+            if in_time and call.epoch == 0 and call.server in demand.via:
                 waiting -= {shard for shard, answer in zip(call.shards, call.answers)
                             if meets(ev.shape, demand, shard, answer)}
         if waiting:
