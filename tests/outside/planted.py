@@ -17,13 +17,14 @@ ROOT = HERE.parents[1]
 BUGS = re.findall(r"^  k(\w+),", (ROOT / "src/base/planted.h").read_text(), re.MULTILINE)
 
 
-def broken_rules(bug: str, flags: list[str]) -> list[str]:
+def broken_rules(bug: str, flags: list[str]) -> dict[str, str]:
+    """Each with its first breach."""
     with tempfile.TemporaryDirectory() as scratch:
         done = subprocess.run(
             [sys.executable, "-B", HERE / "audit.py", "--bin", ROOT / "build/planted/bin", *flags],
             env={**os.environ, "TENURE_PLANT": str(BUGS.index(bug)), "TMPDIR": scratch},
             stdout=subprocess.PIPE, text=True)
-    rules = re.findall(r"^BROKEN (\w+)", done.stdout, re.MULTILINE)
+    rules = dict(re.findall(r"^BROKEN (\w+).*\n +(.*)", done.stdout, re.MULTILINE))
     if done.returncode != 0 and not rules:
         sys.exit(f"The audit did not run to its end with {bug}.")
     return rules
@@ -37,7 +38,8 @@ def main() -> int:
     as_expected = True
     for bug in options.bugs:
         rules = broken_rules(bug, flags)
-        print(f"{bug}: {', '.join(rules) or 'no rule broken'}", flush=True)
+        print(f"{bug}: {', '.join(rules) or 'no rule broken'}",
+              *(f"  {breach[:160]}" for breach in rules.values()), sep="\n", flush=True)
         as_expected &= bool(rules) == (bug != "None")
     return 0 if as_expected else 1
 
