@@ -29,11 +29,11 @@ async def stop(s: Stage, programs) -> None:
     await s.do(s.rng.choice((s.pod.kill, s.pod.pause)), programs)
 
 
-async def cut(s: Stage, servers, links: str, one_way: bool, via: set[int] | None = None) -> None:
+async def cut(s: Stage, servers, links: str, **terms) -> None:
     await s.do(s.pod.fault, "cut", "--what", "server", "--pick", ids(servers), "--links", links,
-               *["--one-way"] * one_way)
+               *s.rng.choice(([], ["--one-way"])))
     await s.linger(1)
-    await s.demand(via)
+    await s.demand(**terms)
     await s.do(s.pod.fault, "undo")
 
 
@@ -52,7 +52,8 @@ async def lone_survivor(s: Stage) -> None:
 @act
 async def stale_leaders(s: Stage) -> None:
     """Leaders sleep through their own replacement, and wake to calls and to writes held back."""
-    await s.do(s.pod.pause, processes({group.leader for group in s.status.groups}))
+    leaders = sorted({group.leader for group in s.status.groups})
+    await s.do(s.pod.pause, processes(leaders[:s.shape.servers - 1]))
     await s.demand()
     await s.linger()
     await s.do(s.pod.revive, set(s.pod.paused))
@@ -64,25 +65,26 @@ async def stale_leaders(s: Stage) -> None:
 
 @act
 async def leader_cut_off(s: Stage) -> None:
-    await cut(s, [s.group().leader], "both", s.rng.random() < 0.5)
+    leader = {s.group().leader}
+    await cut(s, leader, "both", adrift=leader)
 
 
 @act
 async def memory_links_cut(s: Stage) -> None:
     servers = {s.group().leader, *s.some(s.pod.servers, s.minority - 1)}
-    await cut(s, servers, "memory", s.rng.random() < 0.5)
+    await cut(s, servers, "memory", adrift=servers)
 
 
 @act
 async def messages_split(s: Stage) -> None:
     """Each side has some of every cell, so one server must still answer for all, through memory."""
     side = [server for cell in s.cells() for server in s.some(cell, len(cell) // 2)]
-    await cut(s, side, "messages", s.rng.random() < 0.5, via=set(s.some(s.pod.servers, 1)))
+    await cut(s, side, "messages", via=set(s.some(s.pod.servers, 1)))
 
 
 @act
 async def cell_unheard(s: Stage) -> None:
-    await cut(s, s.rng.choice(s.cells()), "messages", s.rng.random() < 0.5)
+    await cut(s, s.rng.choice(s.cells()), "messages")
 
 
 @act

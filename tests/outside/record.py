@@ -101,6 +101,7 @@ class Demand:
     end: float
     live: set[int]
     via: set[int]  # Only answers from these servers count.
+    adrift: set[int] = field(default_factory=set)  # Cut off from memories, so perhaps not live.
 
 
 @dataclass

@@ -102,7 +102,9 @@ def kept(ev: Evidence) -> Breaches:
 
 def meets(shape: Shape, demand: Demand, shard: int, answer: Answer) -> bool:
     """Whether this is a decision since the demand began, for a live primary if there can be one."""
-    allowed = shape.candidates[shard] & demand.live or {NO_PRIMARY}
+    allowed = shape.candidates[shard] & demand.live
+    if allowed <= demand.adrift:
+        allowed.add(NO_PRIMARY)
     return (answer.outcome == DECIDED and shape.tick(answer.epoch) > demand.start
             and answer.value[0] in allowed)
 

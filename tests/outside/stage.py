@@ -51,10 +51,10 @@ class Stage:
         yield
         self.record.outages.append(Outage(start, self.clients.now(), groups))
 
-    async def demand(self, via: set[int] | None = None) -> None:
+    async def demand(self, via: set[int] | None = None, adrift=()) -> None:
         """Reads until every shard has a live primary in a new epoch."""
-        start = self.clients.now()
-        demand = Demand(start, start + PATIENCE_S, self.pod.live(), via or self.pod.live())
+        start, live = self.clients.now(), self.pod.live()
+        demand = Demand(start, start + PATIENCE_S, live, via or live, set(adrift))
         self.record.demands.append(demand)
         waiting = list(range(self.shape.shards))
         while waiting and self.clients.now() < demand.end:

@@ -90,6 +90,9 @@ DOCTORED = {
     "kept": {"an epoch cannot be read again": adding("sweeps", Sweep(3.5, 3.9, 2))},
     "progress": {
         "no new epoch": adding("demands", Demand(3.1, 4.0, {0, 1}, {0})),
+        "no primary, though a candidate is in touch": both(
+            calls(call(4.1, 0, (DECIDED, 4, (-1, 0))), call(4.1, 0, (DECIDED, 4, FIRST), shard=1)),
+            adding("demands", Demand(3.5, 4.4, {0, 1}, {0}, {1}))),
         "only another server answers": adding("demands", Demand(2.5, 3.5, {0, 1}, {1})),
         "a dead primary keeps its shard": adding("demands", Demand(2.5, 3.5, {0}, {0})),
     },
