@@ -11,6 +11,11 @@ constexpr int kWavesPerSilence = 8;
 constexpr Duration kFirstWaveGap = 25ms;
 constexpr Duration kLeastPause = 2ms;
 constexpr Duration kMostPause = 200ms;
+// A server that has just been given all of a client's work is at its busiest. If it is left for
+// that, the next will be too, so each move that soon follows another doubles the wait, until all is
+// calm.
+constexpr Duration kCalmAfter = 1s;
+constexpr int kMostLenience = 16;
 
 }  // namespace
 
@@ -59,7 +64,9 @@ Instant Link::poll(Instant now) {
 
 // Short enough that the client has moved by the time the pod has noticed the same fault and sealed.
 Duration Link::silence() const {
-  return options_.silence > Duration::zero() ? options_.silence : servers_.pod_timeout() * 3 / 5;
+  const Duration usual =
+      options_.silence > Duration::zero() ? options_.silence : servers_.pod_timeout() * 3 / 5;
+  return now() - moved_at_ < kCalmAfter ? usual * lenience_ : usual;
 }
 
 Instant Link::judge(Instant now) {
@@ -89,6 +96,8 @@ void Link::start_search(Search::Plan plan) {
 }
 
 void Link::settle_on(size_t server, Instant now) {
+  const bool restless = server_ && now - moved_at_ < kCalmAfter;
+  lenience_ = restless ? std::min(lenience_ * 2, kMostLenience) : 2;
   rest();
   server_ = server;
   moved_at_ = heard_at_ = now;

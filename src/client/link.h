@@ -58,6 +58,7 @@ class Link {
   Attempt ping_;
   std::optional<Search> search_;
   Duration pause_{};  // Before a search, when servers fail as soon as they are found.
+  int lenience_ = 1;
 };
 
 }  // namespace tenure::client

@@ -7,6 +7,7 @@ namespace {
 
 // The client's clock may run fast by one part in this many.
 constexpr int kDrift = 1000;
+constexpr Duration kFirstEpochPerGroup = 4ms;
 // Keeps products of epochs and durations from overflowing.
 constexpr uint64_t kMostEpochs = 10'000;
 
@@ -80,7 +81,9 @@ void Progress::note_tick(uint64_t epoch, Instant now) {
 
 // The next epoch's tick; but a stream that is catching up is due only since it last moved.
 Instant Progress::next_due(Mark mark) const {
-  if (mark.epoch == 0 || mark.epoch > tick_.epoch) return mark.at + epoch_length_;
+  // Asking a second server for every shard would only slow the first down.
+  if (mark.epoch == 0) return mark.at + epoch_length_ + kFirstEpochPerGroup * groups_.size();
+  if (mark.epoch > tick_.epoch) return mark.at + epoch_length_;
   const auto behind = static_cast<int64_t>(std::min(tick_.epoch - mark.epoch, kMostEpochs));
   return std::max(mark.at, tick_.at + epoch_length_ * (1 - behind));
 }

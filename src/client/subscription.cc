@@ -10,6 +10,9 @@ namespace {
 constexpr int kReviewsPerMargin = 8;
 constexpr Duration kMostSparePatience = 3s;
 constexpr Duration kReopenPause = 20ms;
+// A server needs about this long to reach a group's leader for the first time, and fetch its
+// shards.
+constexpr Duration kStartUpPerGroup = 1ms;
 
 grpc::Status check(const v1::WatchRequest& request, uint32_t groups) {
   if (!request.resume_after().empty() && request.resume_after_size() != request.groups_size()) {
@@ -71,7 +74,7 @@ void Subscription::review_detour(Instant now) {
     return;
   }
   if (detour_.groups.empty() || overdue.helped > 0) {
-    spare_patience_ = margin() / 2;
+    spare_patience_ = margin() / 2 + kStartUpPerGroup * overdue.groups.size();
     next_spare_at_ = now + spare_patience_;
   }
   if (overdue.helped * 2 > progress_->size()) routes_.spare_did_better();
