@@ -34,3 +34,4 @@
 | With messages cut round a whole cell, calls across the cut hung, an epoch was missed, and live processes lost their shards | The outside audit | The would-be rescuer stays as a visitor, and queries are referred to it ([liveness.md](liveness.md)) |
 | When mail moved to another memory, a reader could look there for letters that had been written only to the old one, and lose them | `CutMessages` in the simulator | Recent letters are copied to a new carrier |
 | One read of history that waited for a memory which had just died held up all old epochs of its group, for as long as the slowest recent answer allowed | Simulator: an old epoch was unavailable with a majority up | A second read may start once the first is overdue |
+| Under heavy load a leader's beats waited behind long steps, and it was deposed | `full-churn` at 5 million values a second | A step's work is bounded. Beyond that load it still happens ([hot-paths.md](hot-paths.md)) |

@@ -60,7 +60,8 @@ up exactly.
 
 `commit_us` includes the first and last rows, which are half of it and not the fabric's. To reach
 5 µs the leader would have to build a record's head once instead of five times, and post it before
-the rest of its step.
+the rest of its step. (Since then the first row has been taken out of `commit_us`: see
+[hot-paths.md](hot-paths.md).)
 
 | Tried | Result |
 |---|---|
