@@ -34,6 +34,8 @@ struct Strong {
 using PodId = Strong<struct PodTag, uint64_t>;
 // Names both halves of a server: its process and its memory.
 using ServerId = Strong<struct ServerTag, uint32_t>;
+// A ballot has room for no more ids.
+inline constexpr uint32_t kMaxServers = 4096;
 using RackId = Strong<struct RackTag, uint32_t>;
 using CellId = Strong<struct CellTag, uint32_t>;
 using GroupId = Strong<struct GroupTag, uint32_t>;

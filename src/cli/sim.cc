@@ -33,7 +33,7 @@ bool parse_seeds(std::string_view text, sim::SweepOptions& options) {
 sim::Summary trace_one(const Flags& flags) {
   const sim::Trace trace{[](std::string_view line) { fmt::print("{}\n", line); }, flags.verbose};
   sim::Summary summary;
-  summary.add(sim::run(sim::draw_plan(flags.sweep.first_seed, flags.sweep.servers), trace));
+  summary.add(sim::run(flags.sweep.plan_for(flags.sweep.first_seed), trace));
   return summary;
 }
 
@@ -72,8 +72,9 @@ Exit simulate(Flags flags) {
   if (summary.failures.empty()) return Exit::kOk;
   if (!tracing) {
     const auto servers = flags.sweep.servers;
-    fmt::print("To replay: tenure sim --seeds {}{} --trace\n", summary.failures[0].seed,
-               servers ? fmt::format(" --servers {}", *servers) : "");
+    fmt::print("To replay: tenure sim --seeds {}{}{} --trace\n", summary.failures[0].seed,
+               servers ? fmt::format(" --servers {}", *servers) : "",
+               flags.sweep.changes ? " --changes" : "");
   }
   return Exit::kFailed;
 }
@@ -89,6 +90,7 @@ Command::Run define(CLI::App& command) {
   command.add_option("--most-failures", flags->sweep.most_failures, "Stop after this many")
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
+  command.add_flag("--changes", flags->sweep.changes, "Add, remove and drain servers meanwhile");
   command.add_flag("--trace", flags->trace, "Tell the story of one seed: faults and events");
   command.add_flag("--verbose", flags->verbose, "Trace every memory operation and call too");
   command.add_flag("--coverage", flags->coverage, "Count the faults dealt and the events reached");

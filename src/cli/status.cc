@@ -112,8 +112,13 @@ Exit run(const Flags& flags, Target target) {
     print_json(to_json(*status));
     return Exit::kOk;
   }
-  print_summary(*status);
-  flags.servers ? print_servers(*status) : print_racks(*status);
+  Status shown = *status;
+  shown.clear_servers();
+  for (const Status::Server& server : status->servers()) {
+    if (server.standing() != v1::STANDING_REMOVED) *shown.add_servers() = server;
+  }
+  print_summary(shown);
+  flags.servers ? print_servers(shown) : print_racks(shown);
   print_groups(*status, flags.groups);
   if (!diagnose(*status).empty()) fmt::print("\n`tenure doctor` says what to do.\n");
   return Exit::kOk;

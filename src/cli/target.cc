@@ -115,9 +115,10 @@ Command::Run on_pod(CLI::App& command, std::function<Exit(Target)> run) {
       options.call_timeout = std::chrono::duration_cast<Duration>(timeout);
       return client::Client::open(std::move(options));
     };
-    const auto client = choose(*flags).and_then(options_for).and_then(open);
+    const Result<Context> context = choose(*flags);
+    const auto client = context.and_then(options_for).and_then(open);
     if (!client) return complain(Exit::kBadInput, client.error());
-    return run({**client, flags->json});
+    return run({**client, flags->json, context->dir});
   };
 }
 

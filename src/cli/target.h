@@ -11,7 +11,8 @@ namespace tenure::cli {
 // The pod that a command is aimed at.
 struct Target {
   client::Client& client;
-  bool json;  // The output is for a program.
+  bool json;        // The output is for a program.
+  std::string dir;  // The pod's, if it was named by one.
 };
 
 // Declares --dir, --server, --token and --ca-file.

@@ -89,6 +89,10 @@ Reply<v1::RecoverResponse> Client::recover(const v1::RecoverRequest& request, Ti
   return call_and_wait(*session_, &Stub::AsyncRecover, request, timeout);
 }
 
+Reply<v1::ChangeResponse> Client::change(const v1::ChangeRequest& request, Timeout timeout) {
+  return call_and_wait(*session_, &Stub::AsyncChange, request, timeout);
+}
+
 Watch Client::watch(v1::WatchRequest request, Watcher watcher) {
   return Watch(session_->watch(std::move(request), std::move(watcher)));
 }

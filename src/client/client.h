@@ -54,6 +54,7 @@ class Client {
   Reply<v1::StatusResponse> status(Timeout timeout = {});
   Reply<v1::PingResponse> ping(Timeout timeout = {});
   Reply<v1::RecoverResponse> recover(const v1::RecoverRequest& request, Timeout timeout = {});
+  Reply<v1::ChangeResponse> change(const v1::ChangeRequest& request, Timeout timeout = {});
 
   Watch watch(v1::WatchRequest request, Watcher watcher);
 

@@ -17,6 +17,7 @@ namespace tenure::consensus {
 struct Site {
   ServerId memory;
   RackId rack;
+  bool leaving = false;  // It is to be replaced as soon as can be.
 };
 
 struct Settings {

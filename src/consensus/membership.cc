@@ -23,8 +23,9 @@ std::optional<ServerId> best_spare(const Environment& environment, const Members
   std::optional<ServerId> best;
   // Each group starts looking elsewhere, so that they do not all pick the same memory.
   for (size_t i = 0; i < settings.cell.size(); ++i) {
-    const ServerId spare = settings.cell[(settings.group.value + i) % settings.cell.size()].memory;
-    if (std::ranges::count(members, spare, &Member::memory) ||
+    const auto [spare, rack, leaving_too] =
+        settings.cell[(settings.group.value + i) % settings.cell.size()];
+    if (leaving_too || std::ranges::count(members, spare, &Member::memory) ||
         environment.contact(spare) == Contact::kSilent ||
         environment.last_info(spare).disk_failing) {
       continue;
@@ -56,7 +57,9 @@ std::optional<Move> plan_move(const Environment& environment, const Seats& seats
   for (const Member& member : members) {
     const ServerId from = member.memory;
     const Seat* seat = seats.find(from);
-    const bool gone = !seat || environment.now() - seat->useful_at > settings.replace_after;
+    const auto site = std::ranges::find(settings.cell, from, &Site::memory);
+    const bool gone = !seat || site == settings.cell.end() || site->leaving ||
+                      environment.now() - seat->useful_at > settings.replace_after;
     const ptrdiff_t crowd = crowding(settings, members, from, from);
     if (!gone && crowd == 0) continue;
     const auto to = best_spare(environment, members, from);

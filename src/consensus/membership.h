@@ -10,7 +10,8 @@ struct Move {
   ServerId to;
 };
 
-// Replaces a member that has been of no use for too long, or one that shares its rack needlessly.
+// Replaces a member that is leaving, has been of no use for too long, or shares its rack
+// needlessly.
 std::optional<Move> plan_move(const Environment& environment, const Seats& seats,
                               const Members& members);
 

@@ -22,12 +22,14 @@ struct Endpoint {
   // From "host:port" or "[address]:port".
   static Result<Endpoint> parse(std::string_view text);
   std::string text() const;
+  friend bool operator==(const Endpoint&, const Endpoint&) = default;
 };
 
 struct ServerEndpoints {
   Endpoint process;  // TCP for messages, and UDP for signals.
   Endpoint memory;   // TCP.
 
+  friend bool operator==(const ServerEndpoints&, const ServerEndpoints&) = default;
   const Endpoint& of(Role role) const { return role == Role::kProcess ? process : memory; }
 };
 

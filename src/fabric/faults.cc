@@ -36,27 +36,28 @@ struct Faults::Server {
   std::atomic<Trap> tear;
 };
 
-size_t Faults::file_bytes(uint32_t servers) { return sizeof(File) + servers * sizeof(Server); }
+// With room for any server that may be added. Pages that are never touched cost nothing.
+size_t Faults::file_bytes() { return sizeof(File) + kMaxServers * sizeof(Server); }
 
 Faults::File& Faults::file() const { return memory_.as<File>(); }
 
 Faults::Server& Faults::at(ServerId server) const {
-  TENURE_CHECK(server.value < servers_);
+  TENURE_CHECK(server.value < kMaxServers);
   return reinterpret_cast<Server*>(&file() + 1)[server.value];
 }
 
-Result<Faults> Faults::create(const std::filesystem::path& path, uint32_t servers) {
+Result<Faults> Faults::create(const std::filesystem::path& path) {
   std::error_code ignored;  // The mapping reports what matters.
   std::filesystem::remove(path, ignored);
-  return SharedMemory::map(path, file_bytes(servers), SharedMemory::IfMissing::kCreate)
-      .map([&](SharedMemory memory) { return Faults(std::move(memory), servers); });
+  return SharedMemory::map(path, file_bytes(), SharedMemory::IfMissing::kCreate)
+      .map([&](SharedMemory memory) { return Faults(std::move(memory)); });
 }
 
-Result<Faults> Faults::open(const std::filesystem::path& path, uint32_t servers) {
-  if (path.empty()) return Faults(SharedMemory::anonymous(file_bytes(servers)), servers);
-  auto memory = SharedMemory::map(path, file_bytes(servers), SharedMemory::IfMissing::kFail);
+Result<Faults> Faults::open(const std::filesystem::path& path) {
+  if (path.empty()) return Faults(SharedMemory::anonymous(file_bytes()));
+  auto memory = SharedMemory::map(path, file_bytes(), SharedMemory::IfMissing::kFail);
   if (!memory) return fail("{}; `tenure up` makes the faults file of a local pod", memory.error());
-  return Faults(std::move(*memory), servers);
+  return Faults(std::move(*memory));
 }
 
 Result<CutId> Faults::cut(std::span<const ServerId> picked, Links links, bool one_way) {
@@ -78,7 +79,7 @@ void Faults::heal(CutId cut) {
   file().message_cuts &= others;
   file().memory_cuts &= others;
   file().two_way_cuts &= others;
-  for (uint32_t id = 0; id < servers_; ++id) at(ServerId(id)).picked_by_cuts &= others;
+  for (uint32_t id = 0; id < kMaxServers; ++id) at(ServerId(id)).picked_by_cuts &= others;
   file().cuts_taken &= others;
 }
 

@@ -18,9 +18,9 @@ class Faults {
   static constexpr uint32_t kMaxCuts = 64;
 
   // With no fault in force. Call it while no program of the pod runs.
-  static Result<Faults> create(const std::filesystem::path& path, uint32_t servers);
+  static Result<Faults> create(const std::filesystem::path& path);
   // With an empty path, no other program can inject anything.
-  static Result<Faults> open(const std::filesystem::path& path, uint32_t servers);
+  static Result<Faults> open(const std::filesystem::path& path);
 
   // ---- For the lab ----
 
@@ -68,14 +68,12 @@ class Faults {
   struct File;
   struct Server;
 
-  explicit Faults(SharedMemory memory, uint32_t servers)
-      : memory_(std::move(memory)), servers_(servers) {}
-  static size_t file_bytes(uint32_t servers);
+  explicit Faults(SharedMemory memory) : memory_(std::move(memory)) {}
+  static size_t file_bytes();
   File& file() const;
   Server& at(ServerId server) const;
 
   SharedMemory memory_;
-  uint32_t servers_;
 };
 
 }  // namespace tenure::fabric

@@ -21,7 +21,7 @@ class PeerAddress {
  private:
   struct Lookup;
 
-  const Endpoint& endpoint_;
+  const Endpoint endpoint_;
   std::optional<SocketAddress> address_;
   std::string trouble_;
   Instant next_lookup_ = kLongAgo;

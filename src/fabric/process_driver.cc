@@ -81,6 +81,8 @@ class ProcessDriver::Parts final : private pod::Observer {
     observer_.on_event(event, group, detail);
   }
 
+  void on_map(const pod::Layout& layout) override { observer_.on_map(layout); }
+
   void publish_ballots() {
     auto& ballots = station->gauges->ballots;
     for (const pod::GroupStatus& group : node_.led_groups()) {
@@ -116,6 +118,10 @@ ProcessDriver::ProcessDriver(std::unique_ptr<Parts> parts) : parts_(std::move(pa
 ProcessDriver::~ProcessDriver() = default;
 
 void ProcessDriver::run() { parts_->run(); }
+
+void ProcessDriver::set_endpoints(ServerId server, const ServerEndpoints& endpoints) {
+  parts_->transport.set_endpoints(server, endpoints);
+}
 
 bool ProcessDriver::submit(Task task) {
   if (!parts_->tasks.push(std::move(task))) return false;

@@ -16,7 +16,7 @@ class ProcessDriver {
   using Task = absl::AnyInvocable<void(pod::Node&)>;
   static constexpr size_t kMaxWaitingTasks = 1 << 16;
 
-  // Listens and makes the Node. The layout and the observer must outlive the driver. The observer
+  // Listens and makes the Node. The observer must outlive the driver. The observer
   // hears every event, on the thread that calls run().
   static Result<std::unique_ptr<ProcessDriver>> open(const Config& config,
                                                      const pod::Layout& layout,
@@ -26,6 +26,9 @@ class ProcessDriver {
 
   // Steps the Node on this thread until stop(). Every task that was accepted has run by the end.
   void run();
+
+  // Only from the observer: for a server that the pod map has added or moved, in order of id.
+  void set_endpoints(ServerId server, const ServerEndpoints& endpoints);
 
   // The rest may be called from any thread, and from a task or one of the Node's callbacks.
 

@@ -29,6 +29,7 @@ class SignalGuard {
   using Verdict = std::variant<Forged, Useless, Answer, Arrival>;
 
   SignalGuard(const Key& pod_key, ServerId self, uint32_t servers, Instant now);
+  void admit(uint32_t servers) { servers_ = servers; }
 
   Bytes wrap(ServerId to, Frame signal);
   Verdict unwrap(ByteView datagram, Instant now);
@@ -53,7 +54,7 @@ class SignalGuard {
 
   const Key key_;
   const ServerId self_;
-  const uint32_t servers_;
+  uint32_t servers_;
   const Instant started_;
   const uint64_t ticket_;
   absl::flat_hash_map<ServerId, Sending> sending_;

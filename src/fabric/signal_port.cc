@@ -28,6 +28,11 @@ void SignalPort::send(ServerId to, Frame signal) {
   transmit(to, guard_.wrap(to, std::move(signal)), now);
 }
 
+void SignalPort::readdress(ServerId server) {
+  addresses_.erase(server);
+  guard_.admit(station_.servers());
+}
+
 void SignalPort::transmit(ServerId to, ByteView datagram, Instant now) {
   std::unique_ptr<PeerAddress>& peer = addresses_[to];
   if (!peer) peer = std::make_unique<PeerAddress>(station_.config.servers.at(to.value).process);

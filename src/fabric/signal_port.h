@@ -14,6 +14,8 @@ class SignalPort final : private Poller::Watcher {
 
   Result<> listen();
   void send(ServerId to, Frame signal);
+  // The station has a new address for this server, or its first.
+  void readdress(ServerId server);
 
  private:
   void on_ready(int descriptor) override;

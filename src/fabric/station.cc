@@ -42,7 +42,7 @@ Result<std::unique_ptr<Station>> Station::open(const Config& config, Role role) 
   const auto listen = SocketAddress::resolve(endpoint, SocketAddress::Lookup::kMayBlock);
   if (!listen) return tl::unexpected(listen.error());
 
-  auto faults = Faults::open(config.faults_file, servers);
+  auto faults = Faults::open(config.faults_file);
   if (!faults) return tl::unexpected(faults.error());
   auto gauges = GaugeFile::keep(config.gauges_file);
   if (!gauges) return tl::unexpected(gauges.error());

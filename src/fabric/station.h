@@ -16,6 +16,8 @@ struct Station {
   static Result<std::unique_ptr<Station>> open(const Config& config, Role role);
 
   uint32_t servers() const { return static_cast<uint32_t>(config.servers.size()); }
+  // A memory host is not told of servers that are added, and goes by the pod's key alone.
+  uint32_t ids_admitted() const { return role == Role::kMemory ? kMaxServers : servers(); }
   const Endpoint& endpoint() const { return config.servers[config.self.value].of(role); }
   bool on_this_machine(const SocketAddress& peer) const;
   Result<> watch_for_input(const Descriptor& socket, Poller::Watcher& watcher);
@@ -25,7 +27,7 @@ struct Station {
   // Counts a stranger, too.
   void refuse(const SocketAddress& peer, std::string_view why);
 
-  const Config config;
+  Config config;  // Only its list of servers changes.
   const Role role;
   const Key key;
   const SocketAddress own_address;

@@ -33,6 +33,17 @@ Result<> Transport::listen() {
   return listener_.listen().and_then([&] { return signals_.listen(); });
 }
 
+void Transport::set_endpoints(ServerId server, const ServerEndpoints& endpoints) {
+  std::vector<ServerEndpoints>& servers = station_.config.servers;
+  if (server.value == servers.size()) servers.emplace_back();
+  if (std::exchange(servers.at(server.value), endpoints) == endpoints) return;
+  for (auto& dialers : dialers_) {
+    dialers.resize(servers.size());
+    dialers[server.value].reset();
+  }
+  signals_.readdress(server);
+}
+
 Dialer& Transport::dialer_for(ServerId server, Role role) {
   std::unique_ptr<Dialer>& dialer = dialers_[static_cast<size_t>(role)][server.value];
   if (!dialer) {

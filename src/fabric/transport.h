@@ -19,6 +19,8 @@ class Transport final : public pod::Network {
   // It must last for as long as the station's loop runs.
   explicit Transport(Station& station);
   Result<> listen();
+  // For a server that is known, or the next after them.
+  void set_endpoints(ServerId server, const ServerEndpoints& endpoints);
 
   void post(ServerId memory, memory::Request request) override;
   void send(ServerId process, Bytes message) override;

@@ -25,7 +25,7 @@ const Table* Ledger::find(Epoch epoch) {
 
 void Ledger::recall(ByteView entries) {
   if (entries.empty()) return;
-  Table table(table_.values().size());
+  Table table(table_.first_shards());
   const auto checkpoint = consensus::parse_checkpoint(consensus::pop_entry(entries));
   if (!checkpoint || !table.restore(checkpoint->state)) return;
   while (!entries.empty()) {
@@ -42,7 +42,7 @@ void Ledger::recall(ByteView entries) {
 bool Ledger::restore(ByteView state) {
   earlier_.remove_if(
       [&](const Table& old) { return old.settled() + kRecentEpochs < table_.settled(); });
-  if (table_.knows(table_.settled())) keep(std::exchange(table_, Table(table_.values().size())));
+  if (table_.knows(table_.settled())) keep(std::exchange(table_, Table(table_.first_shards())));
   return table_.restore(state);
 }
 

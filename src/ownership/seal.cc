@@ -10,6 +10,17 @@ bool is_live(std::span<const Life> lives, int32_t primary) {
   return static_cast<uint32_t>(primary) < lives.size() && lives[primary] != Life::kDead;
 }
 
+// One that is no longer a candidate is as good as dead.
+Life life_as_primary(const SealInput& input, uint32_t index, int32_t primary) {
+  if (!is_live(input.lives, primary)) return Life::kDead;
+  if (input.check_candidates) {
+    const Candidates::List candidates = input.candidates(index);
+    if (!candidates.empty() && !std::ranges::count(candidates, ServerId(primary)))
+      return Life::kDead;
+  }
+  return input.lives[primary];
+}
+
 // Finds new primaries, spreading the load.
 class Placer {
  public:
@@ -83,7 +94,8 @@ Seal make_seal(const Table& table, const SealInput& input) {
   std::vector<Value> next = unchanged;
   for (const auto proposals : input.proposals) {
     for (const auto& [index, value] : proposals) {
-      if (decided[index] || !is_live(input.lives, value.primary)) continue;
+      if (decided[index] || life_as_primary(input, index, value.primary) >= Life::kDrained)
+        continue;
       next[index] = value;
       decided[index] = true;
     }
@@ -93,9 +105,12 @@ Seal make_seal(const Table& table, const SealInput& input) {
   seal.changes.reserve(next.size());
   std::optional<Placer> placer;
   for (uint32_t index = 0; index < next.size(); ++index) {
-    if (!decided[index] && !is_live(input.lives, next[index].primary)) {
+    const Life life =
+        decided[index] ? Life::kAlive : life_as_primary(input, index, next[index].primary);
+    if (life >= Life::kDrained) {
       if (!placer) placer.emplace(input, next, table.settled() == Epoch(0));
-      next[index] = {placer->place(index), 0};
+      const int32_t heir = placer->place(index);
+      if (life == Life::kDead || input.lives[heir] == Life::kAlive) next[index] = {heir, 0};
     }
     if (next[index] != unchanged[index]) seal.changes.push_back({index, next[index]});
   }

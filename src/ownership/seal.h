@@ -7,8 +7,9 @@
 
 namespace tenure::ownership {
 
-// A doubtful server keeps its shards, but is given more only for want of a better candidate.
-enum class Life : uint8_t { kAlive, kDoubtful, kDead };
+// A doubtful server keeps its shards, but is given more only for want of a better candidate. A
+// drained one keeps only those that no other candidate is surely alive to take.
+enum class Life : uint8_t { kAlive, kDoubtful, kDrained, kDead };
 
 struct SealInput {
   Epoch epoch;
@@ -18,6 +19,8 @@ struct SealInput {
   std::function<Candidates::List(uint32_t index)> candidates;
   // Where the search for an idle server starts, so that groups do not all pick the same.
   uint32_t turn = 0;
+  // Whether candidates may have changed since a primary was proposed or decided.
+  bool check_candidates = false;
 };
 
 // For each shard that is still open: the first proposal that names a live primary; otherwise the

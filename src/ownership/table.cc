@@ -7,6 +7,7 @@
 namespace tenure::ownership {
 
 Value Table::value_in(Epoch epoch, uint32_t index) const {
+  if (index >= values_.size()) return {};
   return epoch == settled_ ? values_[index] : undo_from(first_undo_after(epoch), index);
 }
 
@@ -49,14 +50,19 @@ size_t Table::early_count() const {
 std::optional<Change> Table::parse(ByteView bytes) const {
   auto change = decode<Change>(bytes);
   const Overloaded follows{[&](const Seal& seal) { return fits(seal.epoch, seal.changes); },
-                           [&](const std::vector<Early>& earlies) { return fits(earlies); }};
+                           [&](const std::vector<Early>& earlies) { return fits(earlies); },
+                           [&](Growth growth) {
+                             return growth.shards >= values_.size() &&
+                                    growth.shards <= kMaxShardsPerGroup;
+                           }};
   if (change && !std::visit(follows, *change)) change.reset();
   return change;
 }
 
 void Table::apply(const Change& change) {
   std::visit(Overloaded{[&](const Seal& seal) { settle(seal); },
-                        [&](const std::vector<Early>& earlies) { decide_early(earlies); }},
+                        [&](const std::vector<Early>& earlies) { decide_early(earlies); },
+                        [&](Growth growth) { grow(growth.shards); }},
              change);
 }
 
@@ -64,6 +70,11 @@ bool Table::apply(ByteView bytes) {
   const auto change = parse(bytes);
   if (change) apply(*change);
   return change.has_value();
+}
+
+void Table::grow(size_t shards) {
+  values_.resize(shards);
+  last_undo_.resize(shards);
 }
 
 void Table::settle(const Seal& seal) {
@@ -121,7 +132,7 @@ Bytes Table::snapshot() const {
 }
 
 bool Table::restore(ByteView snapshot) {
-  const size_t shards = values_.size();
+  const size_t shards = first_shards_;
   *this = Table(shards);
   if (snapshot.empty()) return true;
 
@@ -132,10 +143,11 @@ bool Table::restore(ByteView snapshot) {
   get(in, values_);
   get(in, earlies);
   get(in, last_loss_);
-  if (!in.ok() || values_.size() != shards || !fits(earlies)) {
+  if (!in.ok() || values_.size() < shards || !fits(earlies)) {
     *this = Table(shards);
     return false;
   }
+  grow(values_.size());
   decide_early(earlies);
   restored_at_ = settled_;
   return true;

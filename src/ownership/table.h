@@ -22,8 +22,17 @@ struct Early {
   TENURE_FIELDS(epoch, values)
 };
 
+// A group's checkpoint must fit in one write.
+inline constexpr uint32_t kMaxShardsPerGroup = 1 << 20;
+
+// The group has this many shards from now on. The new ones had no primary in any earlier epoch.
+struct Growth {
+  uint32_t shards = 0;
+  TENURE_FIELDS(shards)
+};
+
 // What one record of a group's log says.
-using Change = std::variant<Seal, std::vector<Early>>;
+using Change = std::variant<Seal, std::vector<Early>, Growth>;
 
 // A shard whose value differs from that of the epoch before.
 struct Move {
@@ -43,8 +52,10 @@ struct Loss {
 // restored, and ahead of their seals.
 class Table {
  public:
-  explicit Table(uint32_t shards) : values_(shards), last_undo_(shards) {}
+  // With as many shards as the group was formatted with.
+  explicit Table(uint32_t shards) : first_shards_(shards), values_(shards), last_undo_(shards) {}
 
+  uint32_t first_shards() const { return first_shards_; }
   Epoch settled() const { return settled_; }
   // Whether values() is that epoch's decision. It is not before the first seal, or after a loss.
   bool is_decision() const { return is_decision_; }
@@ -83,6 +94,7 @@ class Table {
     uint32_t undo;
   };
 
+  void grow(size_t shards);
   void settle(const Seal& seal);
   void set(Epoch epoch, uint32_t index, Value value);
   uint32_t first_undo_after(Epoch epoch) const;
@@ -91,6 +103,7 @@ class Table {
   bool fits(Epoch epoch, std::span<const Assignment> assignments) const;
   bool fits(const std::vector<Early>& earlies) const;
 
+  uint32_t first_shards_;
   Epoch settled_;
   bool is_decision_ = false;
   std::vector<Value> values_;

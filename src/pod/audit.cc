@@ -43,6 +43,7 @@ class Auditor {
       return visit_settled();
     }
     table_.apply(change);
+    if (std::holds_alternative<ownership::Growth>(change)) return;
     for (const ownership::Early& early : std::get<std::vector<ownership::Early>>(change)) {
       for (const ownership::Assignment& value : early.values) visit_early(early.epoch, value.index);
     }
@@ -75,7 +76,7 @@ void audit(const Layout& layout, GroupId group, GroupRegions regions, bool accep
   consensus::LogId log{pod, group};
   if (newest) log.forks = newest->record.forks;
 
-  Auditor auditor(layout.shards_in(group), visitor);
+  Auditor auditor(layout.first_shards_in(group), visitor);
   Position reached;
   for (uint64_t offset = 0; offset < regions.log.size();) {
     const ByteView rest = regions.log.substr(offset);

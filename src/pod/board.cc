@@ -34,14 +34,39 @@ Board::Board(Context& context, CellId cell, Duration warm_up, Mail& mail)
       own_{.process = context.self, .life = context.life},
       answered_(context.now() - context.tuning.timeout - 1ns),
       warm_at_(context.now() + warm_up + context.tuning.timeout) {
-  for (const ServerId memory : context.layout.servers_in(cell)) views_.push_back({memory});
-  own_.rounds.resize(context.layout.groups_in(cell).size());
+  rearrange({});
   beat();
 }
 
 Board::~Board() {
   mail_.close();
   for (const View& view : views_) context_.memories.leave(view.memory);
+}
+
+void Board::rearrange(std::span<const GroupId> groups_before) {
+  const Layout& layout = context_.layout;
+  const auto memories =
+      layout.is_removed(context_.self) ? std::span<const ServerId>() : layout.servers_in(cell_);
+  for (const View& view : std::exchange(views_, {})) {
+    std::ranges::count(memories, view.memory) ? views_.push_back(view)
+                                              : context_.memories.abandon(view.memory);
+  }
+  for (const ServerId memory : memories) {
+    if (!std::ranges::count(views_, memory, &View::memory)) views_.push_back({memory});
+  }
+
+  const auto reorder = [&](std::vector<uint64_t>& rounds) {
+    const std::vector<uint64_t> before = std::exchange(rounds, {});
+    for (const GroupId group : layout.groups_in(cell_)) {
+      const size_t slot = std::ranges::find(groups_before, group) - groups_before.begin();
+      rounds.push_back(slot < before.size() ? before[slot] : 0);
+    }
+  };
+  reorder(own_.rounds);
+  std::erase_if(presences_, [&](const auto& entry) { return layout.is_removed(entry.first); });
+  for (auto& [process, presence] : presences_) reorder(presence.beat.rounds);
+  own_.map_version = layout.map().version;
+  news_ = true;
 }
 
 void Board::beat() {
@@ -127,9 +152,12 @@ void Board::read(View& view) {
   ++view.reads_in_flight;
   context_.memories.post(view.memory, Memories::kBoardLane,
                          memory::Read{kBoard, memory::kPlaces * memory::kBoardSlotBytes},
-                         lifetime_.watch(), [this, &view, posted = context_.now()](Answer& answer) {
-                           --view.reads_in_flight;
-                           if (answer.ok()) take(view, posted, answer.data);
+                         lifetime_.watch(),
+                         [this, memory = view.memory, posted = context_.now()](Answer& answer) {
+                           const auto view = std::ranges::find(views_, memory, &View::memory);
+                           if (view == views_.end()) return;
+                           --view->reads_in_flight;
+                           if (answer.ok()) take(*view, posted, answer.data);
                          });
 }
 
@@ -145,13 +173,21 @@ void Board::take(View& view, Instant posted, ByteView slots) {
         std::min<size_t>(place * memory::kBoardSlotBytes, slots.size()), memory::kBoardSlotBytes);
     const auto sum = Reader(slot).fixed<uint64_t>();
     if (sum == view.slots[place].checksum) continue;
-    const auto beat = parse_slot(slot, context_.layout.shape().pod);
+    auto beat = parse_slot(slot, context_.layout.shape().pod);
     if (!beat) continue;
     view.slots[place] = {sum, beat->process};
+    newest_map_ = std::max(newest_map_, {beat->map_version, beat->process});
     if (beat->process == context_.self || beat->process.value >= context_.layout.servers() ||
-        beat->rounds.size() != own_.rounds.size()) {
+        context_.layout.is_removed(beat->process)) {
       continue;
     }
+    if (beat->map_version != own_.map_version) {
+      // Its claims may be on other groups. Until one of us has caught up, the last ones stand.
+      beat->rounds = presences_[beat->process].beat.rounds;
+      beat->rounds.resize(own_.rounds.size());
+      presences_[beat->process].beat.rounds = beat->rounds;
+    }
+    if (beat->rounds.size() != own_.rounds.size()) continue;
     // Its time says how old it is. Should the clocks disagree, it is no older than our last read.
     const Duration ago = std::clamp(context_.clock.slowed(context_.clock.time() - beat->time), 0ns,
                                     now - view.read_at);

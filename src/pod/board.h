@@ -14,7 +14,8 @@ struct Beat {
   bool fit = false;
   std::vector<uint64_t> rounds;  // Of its claim on each of the cell's groups, or 0.
   uint64_t mail_written = 0;
-  TENURE_FIELDS(process, life, count, time, own_time, fit, rounds, mail_written)
+  uint64_t map_version = 0;
+  TENURE_FIELDS(process, life, count, time, own_time, fit, rounds, mail_written, map_version)
 };
 
 Bytes make_slot(const Beat& beat, PodId pod);
@@ -37,6 +38,8 @@ class Board {
   Board(Context& context, CellId cell, Duration warm_up, Mail& mail);
   ~Board();
 
+  // Follows the context's layout, in which the cell had these groups before.
+  void rearrange(std::span<const GroupId> groups_before);
   // Once a period.
   void beat();
   // Beats out of turn if the claims have changed, or mail has been sent.
@@ -56,6 +59,8 @@ class Board {
   std::optional<Instant> as_of() const;
   // Whether every process that is not dead has been seen to beat in this period.
   bool is_complete() const;
+  // The highest version of the pod map that a beat has named since this was last asked, and whose.
+  std::pair<uint64_t, ServerId> take_newest_map() { return std::exchange(newest_map_, {}); }
 
  private:
   struct Slot {
@@ -100,6 +105,7 @@ class Board {
   uint64_t turn_ = 0;
   bool at_tick_ = false;
   bool news_ = false;
+  std::pair<uint64_t, ServerId> newest_map_;
   Lifetime lifetime_;
 };
 

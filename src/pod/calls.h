@@ -4,9 +4,11 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <variant>
 #include <vector>
 
 #include "base/codec.h"
+#include "ownership/candidates.h"
 
 namespace tenure::pod {
 
@@ -86,8 +88,9 @@ struct GroupStatus {
   std::string trouble;     // Why the group refuses or is degraded. Empty if all is well.
   // It has lost a majority of its votes and will not resume until an operator recovers it.
   bool needs_recovery = false;
+  uint64_t map_version = 0;  // Of the pod map by which its leader sealed that epoch.
   TENURE_FIELDS(id, leader, ballot, memories, voting, whole, settled_epoch, settle_time, trouble,
-                needs_recovery)
+                needs_recovery, map_version)
 };
 
 struct ServerStatus {
@@ -116,6 +119,51 @@ struct Recovery {
   Epoch lost_through;
   std::string detail;  // What each memory holds, or why recovery is not possible.
   TENURE_FIELDS(possible, done, known_through, lost_through, detail)
+};
+
+struct Drain {
+  std::vector<ServerId> servers;
+  bool drained = true;
+};
+
+struct Add {
+  struct Newcomer {
+    RackId rack;
+    std::string address;  // One that is in the map already is not added again.
+  };
+  std::vector<Newcomer> newcomers;
+};
+
+struct Remove {
+  std::vector<ServerId> servers;
+};
+
+// Another machine, with an empty memory, is about to take this server's id and its place.
+struct Replace {
+  ServerId server;
+  std::string address;  // Empty: the same.
+};
+
+struct Reshard {
+  uint32_t shards = 0;  // In all. 0: as many as there are.
+  std::vector<ownership::Choice> candidates;
+};
+
+using Change = std::variant<Drain, Add, Remove, Replace, Reshard>;
+
+struct ChangeCall {
+  Change change;
+  bool restart_map = false;  // If the map's log has lost a majority of its votes.
+};
+
+struct Changed {
+  // Numbered as in the client API. A change that was unavailable may yet be decided.
+  enum class Verdict : uint8_t { kDecided = 1, kRefused, kUnavailable };
+  Verdict verdict;
+  std::string reason;
+  // If decided: a map in which the change has begun.
+  uint64_t map_version = 0;
+  Bytes map;  // An encoded PodMap.
 };
 
 }  // namespace tenure::pod

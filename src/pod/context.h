@@ -18,9 +18,9 @@ struct Context {
         observer(observer),
         random(seed),
         life(random.next()),
-        clock(layout, this->tuning, now),
+        clock(this->layout, this->tuning, now),
         memories(this->tuning, clock, network, random.next()),
-        roster(layout, this->tuning, clock) {}
+        roster(this->layout, this->tuning, clock) {}
 
   Instant now() const { return clock.now(); }
   Duration beats(double count) const {
@@ -28,7 +28,7 @@ struct Context {
   }
   Epoch current_epoch() const { return layout.epoch_at(clock.time()); }
 
-  const Layout& layout;
+  Layout layout;  // Replaced when a newer map is adopted, and only between the parts' turns.
   const Tuning tuning;
   const ServerId self;
   const CellId home;

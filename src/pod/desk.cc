@@ -39,7 +39,7 @@ Desk::Desk(Context& context, Courier& courier, GroupId group, consensus::Leader&
       opened_(context.now()) {}
 
 void Desk::take(Inquiry inquiry) {
-  if (!is_within(inquiry.query.question, table_.values().size())) return;
+  if (!is_within(inquiry.query.question, context_.layout.shards_in(group_))) return;
   weight_held_ += weight_of(inquiry);
   // Watchers keep their place when proposals flood in.
   if (weight_held_ > kMostWeightHeld * (is_watch(inquiry) ? 2 : 1)) {
@@ -71,6 +71,7 @@ void Desk::note_progress() {
   if (settled_ == table_.settled()) return;
   settled_ = table_.settled();
   context_.effort += table_.values().size();
+  settled_by_map_ = sealing_by_map_;
   settle_time_ = std::max(context_.clock.time() - context_.layout.tick_of(settled_), 0ns);
   context_.observer.on_event(Event::kSealed, group_, {});
   while (!awaiting_seal_.empty() && awaiting_seal_.begin()->first <= settled_) {
@@ -171,6 +172,10 @@ void Desk::respond(const Inquiry& inquiry, Reply reply) {
 }
 
 Instant Desk::write_next_record() {
+  if (const uint32_t shards = context_.layout.shards_in(group_); table_.values().size() < shards) {
+    leader_.append(encode(ownership::Change(ownership::Growth{shards})));
+    return kNever;
+  }
   // Proposals that the last leader held are on their way here.
   const Instant ready_at = opened_ + context_.clock.lead();
   const Epoch epoch = context_.now() < ready_at ? Epoch(0) : sealable_epoch();
@@ -246,12 +251,17 @@ Epoch Desk::sealable_epoch() const {
 
 void Desk::seal(Epoch epoch) {
   const Layout& layout = context_.layout;
-  const std::vector<Life> lives = context_.roster.lives();
+  std::vector<Life> lives = context_.roster.lives();
+  for (ServerId id; id.value < lives.size(); ++id) {
+    if (!layout.is_serving(id)) lives[id.value] = std::max(lives[id.value], Life::kDrained);
+  }
+  sealing_by_map_ = layout.map().version;
   ownership::SealInput input{
       .epoch = epoch,
       .lives = lives,
       .candidates = [&](uint32_t i) { return layout.candidates().of(layout.shard_at(group_, i)); },
-      .turn = group_.value};
+      .turn = group_.value,
+      .check_candidates = layout.candidates().any_chosen()};
   for (const Inquiry& inquiry : awaiting_seal_[epoch]) {
     if (const auto* propose = std::get_if<ProposeQuestion>(&inquiry.query.question)) {
       input.proposals.emplace_back(propose->proposals);

@@ -22,6 +22,8 @@ class Desk {
 
   bool awaits_roll_call() const { return awaits_roll_call_; }
   Duration settle_time() const { return settle_time_; }
+  // Of the pod map by which it sealed the last settled epoch. 0 if it was not this leader that did.
+  uint64_t map_version() const { return settled_by_map_; }
 
  private:
   void note_progress();
@@ -48,6 +50,8 @@ class Desk {
   Instant opened_;
   Epoch settled_;
   Duration settle_time_{};
+  uint64_t sealing_by_map_ = 0;
+  uint64_t settled_by_map_ = 0;
   bool seal_has_waited_ = false;
   bool awaits_roll_call_ = false;
 

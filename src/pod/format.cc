@@ -9,7 +9,9 @@ namespace tenure::pod {
 std::vector<memory::Write> format_memory(const Layout& layout, ServerId memory,
                                          std::span<const Incarnation> incarnations) {
   std::vector<memory::Write> writes;
-  for (const GroupId group : layout.groups_in(layout.cell_of(memory))) {
+  std::vector<GroupId> logs{kMapGroup};
+  std::ranges::copy(layout.groups_in(layout.cell_of(memory)), std::back_inserter(logs));
+  for (const GroupId group : logs) {
     consensus::Members members;
     for (const ServerId member : layout.first_memories(group)) {
       members.push_back({member, incarnations[member.value]});

@@ -43,8 +43,10 @@ Accepted Front::propose(CallId id, const ProposeCall& call, std::function<void(A
 
   const bool too_far = call.epoch > context_.current_epoch() + kMaxTicksAhead;
   const auto is_refused = [&](uint32_t entry) {
-    return too_far ||
-           !layout.candidates().allows(call.shards[entry], ServerId(call.primaries[entry]));
+    const ServerId primary(call.primaries[entry]);
+    // A seal passes over a drained server by itself, but nothing looks at a value decided at once.
+    return too_far || !layout.candidates().allows(call.shards[entry], primary) ||
+           (call.at_once && !layout.is_serving(primary));
   };
   const auto question = [&](const Part& part) {
     ProposeQuestion propose{call.epoch, call.at_once};
@@ -140,6 +142,7 @@ Accepted Front::status(CallId id, std::function<void(PodStatus)> done) {
 
   for (ServerId server; server.value < layout.servers(); ++server) pod->servers.push_back({server});
   for (CellId cell; cell.value < layout.cells(); ++cell) {
+    if (layout.servers_in(cell).empty()) continue;
     ask(id, {}, CensusQuestion{cell}, kLongAgo, [pod = pod.get()](Reply& reply) {
       auto* servers = std::get_if<std::vector<ServerStatus>>(&reply);
       if (!servers) return;

@@ -15,11 +15,20 @@ constexpr size_t kSweptPerBeat = 48;
 
 }  // namespace
 
-Gossip::Gossip(Context& context)
-    : context_(context), peers_(context.layout.servers()), may_sweep_(peers_.size()) {
-  for (CellId id; id.value < context.layout.cells(); ++id) {
-    const ServerId first = context.layout.servers_in(id).front();
+Gossip::Gossip(Context& context) : context_(context), may_sweep_(context.layout.servers()) {
+  rearrange();
+}
+
+void Gossip::rearrange() {
+  const Layout& layout = context_.layout;
+  const auto& servers = layout.map().servers;
+  peers_.resize(layout.servers());
+  for (CellId id(cells_.size()); id.value < layout.cells(); ++id) {
+    const ServerId any(std::ranges::find(servers, id, &PodMap::Server::cell) - servers.begin());
+    const ServerId first = is_vacant(id) ? any : layout.servers_in(id).front();
     cells_.push_back({.speaker = first, .informant = first});
+    // Seals must not wait for a new cell, which the roster takes for dead until it is heard.
+    if (all_wanted_until_ >= context_.now()) cells_.back().silent = true;
   }
 }
 
@@ -28,6 +37,7 @@ void Gossip::want(CellId id) {
 }
 
 void Gossip::want(CellId id, Instant until) {
+  if (is_vacant(id)) return;
   Cell& cell = cells_[id.value];
   if (!is_wanted(cell)) {
     if (all_wanted_until_ < context_.now() && id != context_.home) {
@@ -126,7 +136,7 @@ void Gossip::find_hub() {
   if (all_wanted_until_ < context_.now()) return;
   CellId first;
   uint32_t dead = 0;
-  for (; first != context_.home && cells_[first.value].silent; ++first) {
+  for (; first != context_.home && is_silent(first); ++first) {
     if (dead == first.value && is_dead(first)) ++dead;
     // Silence may be no more than a busy hub, and a new hub would add to everyone's work.
     if (first.value > dead * kWidening) break;
@@ -230,8 +240,8 @@ void Gossip::signal(ServerId to, std::optional<Bytes> summary) {
     peer.unanswered_since = std::min(peer.unanswered_since, now);
     peer.asked = now;
   }
-  Bytes message = encode(
-      Item(Signal{subscribe ? std::optional(peer.scope) : std::nullopt, std::move(summary)}));
+  Bytes message = encode(Item(Signal{subscribe ? std::optional(peer.scope) : std::nullopt,
+                                     std::move(summary), context_.layout.map().version}));
   if (message.size() <= kMaxSignalBytes) return context_.network.signal(to, std::move(message));
   context_.network.send(to, std::move(message));
 }
@@ -250,9 +260,8 @@ bool Gossip::needs_rescue(CellId id) const {
   const auto can_lead = [&](ServerId member) {
     return context_.roster.life_of(member) != Life::kDead && context_.roster.is_fit(member);
   };
-  return cells_[id.value].silent ||
-         (context_.roster.vouched_until(id) &&
-          std::ranges::none_of(context_.layout.servers_in(id), can_lead));
+  return is_silent(id) || (context_.roster.vouched_until(id) &&
+                           std::ranges::none_of(context_.layout.servers_in(id), can_lead));
 }
 
 ServerId Gossip::stand_in(CellId id) const {
@@ -261,7 +270,7 @@ ServerId Gossip::stand_in(CellId id) const {
     const CellId next((id.value + distance) % cells_.size());
     const Cell& cell = cells_[next.value];
     if (!needs_rescue(next)) return cell.speaker;
-    if (!unfit && !cell.silent) unfit = cell.speaker;
+    if (!unfit && !is_silent(next)) unfit = cell.speaker;
   }
   return unfit.value_or(context_.self);
 }

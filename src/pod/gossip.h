@@ -16,6 +16,8 @@ namespace tenure::pod {
 class Gossip {
  public:
   explicit Gossip(Context& context);
+  // Follows the context's layout.
+  void rearrange();
 
   // These keep news coming for a while: straight from one cell, or of all in any way.
   void want(CellId cell);
@@ -36,7 +38,7 @@ class Gossip {
   // Whether the pod has a hub.
   bool is_large() const;
   ServerId speaker_of(CellId cell) const { return cells_[cell.value].speaker; }
-  bool is_silent(CellId cell) const { return cells_[cell.value].silent; }
+  bool is_silent(CellId cell) const { return cells_[cell.value].silent || is_vacant(cell); }
   // Whether the cell has only just been asked for news, so that what is known of it means nothing.
   bool awaits(CellId cell) const { return cells_[cell.value].awaited && !is_silent(cell); }
   // Whether the cell is silent, and yet one of its processes has just been seen alive.
@@ -76,6 +78,7 @@ class Gossip {
   bool sweep(CellId cell, Duration every);
   void take(const CellView& view, std::optional<ServerId> first_hand_from);
   void signal(ServerId to, std::optional<Bytes> summary);
+  bool is_vacant(CellId cell) const { return context_.layout.servers_in(cell).empty(); }
   bool answers(ServerId process) const;
   bool is_wanted(const Cell& cell) const { return cell.wanted_until >= context_.now(); }
 

@@ -1,20 +1,17 @@
 #include "pod/layout.h"
 
 #include <algorithm>
+#include <map>
 #include <numeric>
 #include <set>
 
 #include "base/random.h"
+#include "ownership/table.h"
 
 namespace tenure::pod {
 namespace {
 
-// Seven neighbours leave each memory one place for a rescuer.
-constexpr uint32_t kCellSize = 8;
-constexpr uint32_t kMaxServers = 4096;
 constexpr uint32_t kMaxGroupsPerServer = 4;
-// A group's checkpoint must fit in one write.
-constexpr uint32_t kMaxShardsPerGroup = 1 << 20;
 
 Result<> validate(const Shape& shape) {
   const size_t servers = shape.racks.size();
@@ -41,36 +38,114 @@ Result<> validate(const Shape& shape) {
   return {};
 }
 
+// The first servers rack by rack, so that each run of them is striped across racks. Then the rest.
+std::vector<uint32_t> dealing_order(std::span<const RackId> racks, uint32_t first_servers) {
+  std::vector<uint32_t> depth(racks.size(), UINT32_MAX);
+  std::map<RackId, uint32_t> dealt;
+  for (uint32_t i = 0; i < first_servers; ++i) depth[i] = dealt[racks[i]]++;
+  std::vector<uint32_t> order(racks.size());
+  std::iota(order.begin(), order.end(), 0);
+  std::stable_sort(order.begin(), order.end(), [&](auto a, auto b) { return depth[a] < depth[b]; });
+  return order;
+}
+
+uint64_t most_shards(uint32_t groups) {
+  return std::min<uint64_t>(uint64_t{ownership::kMaxShardsPerGroup} * groups, 1 << 30);
+}
+
+// It may have come from a peer.
+bool is_sound(const PodMap& map) {
+  const size_t servers = map.servers.size();
+  const auto is_member = [&](ServerId id) {
+    return id.value < servers && map.standing_of(id) != Standing::kRemoved;
+  };
+  return servers > 0 && servers <= kMaxServers && map.candidates.is_sound(servers) &&
+         std::ranges::all_of(map.keepers, is_member) &&
+         std::ranges::all_of(map.servers,
+                             [&](const PodMap::Server& server) {
+                               return server.cell.value < servers &&
+                                      server.standing <= Standing::kRemoved;
+                             }) &&
+         std::ranges::all_of(map.groups, [cells = map.cells()](const PodMap::Group& group) {
+           return std::max(group.home, group.goal).value < cells;
+         });
+}
+
 }  // namespace
 
 Result<Layout> Layout::make(Shape shape) {
   if (auto valid = validate(shape); !valid) return tl::unexpected(valid.error());
   Layout layout(std::move(shape));
-  if (const uint64_t most = uint64_t{kMaxShardsPerGroup} * layout.groups();
-      layout.shape_.shards > std::min<uint64_t>(most, 1 << 30)) {
-    return fail("this pod holds at most {} shards; add servers or raise groups_per_server",
-                std::min<uint64_t>(most, 1 << 30));
+  if (const uint64_t most = most_shards(layout.groups()); layout.shape_.shards > most) {
+    return fail("this pod holds at most {} shards; add servers or raise groups_per_server", most);
   }
   return layout;
 }
 
+Result<Layout> Layout::with(PodMap map) const {
+  if (map.shards > most_shards(groups())) {
+    return fail("this pod's {} groups hold at most {} shards", groups(), most_shards(groups()));
+  }
+  if (map.candidates.shards.size() > ownership::Choices::kMostShards) {
+    return fail("candidates can be set for at most {} shards", ownership::Choices::kMostShards);
+  }
+  if (map.groups.size() != groups() || map.shards < first_shards_ ||
+      map.servers.size() < first_servers_ || !is_sound(map)) {
+    return fail("that is no map of this pod");
+  }
+  Layout layout = *this;
+  layout.follow(std::move(map));
+  for (const Cell& cell : layout.cells_) {
+    if (cell.servers.size() > kCellSize ||
+        (!cell.groups.empty() && cell.servers.size() < shape_.replicas)) {
+      return fail("a cell with groups has {} to {} servers", shape_.replicas, kCellSize);
+    }
+  }
+  return layout;
+}
+
+void Layout::follow(PodMap map) {
+  map_ = std::make_shared<const PodMap>(std::move(map));
+  in_flux_ = map_->is_in_flux();
+  candidates_.choose({map_, &map_->candidates});
+  shape_.shards = map_->shards;
+
+  // Those that were in a cell at first keep their order in its line.
+  cells_.assign(map_->cells(), {});
+  shape_.racks.clear();
+  cell_of_server_.clear();
+  for (const PodMap::Server& server : map_->servers) {
+    shape_.racks.push_back(server.rack);
+    cell_of_server_.push_back(server.cell);
+  }
+  for (const uint32_t id : dealing_order(shape_.racks, first_servers_)) {
+    if (map_->servers[id].standing == Standing::kRemoved) continue;
+    cells_[cell_of_server_[id].value].servers.emplace_back(id);
+  }
+  for (GroupId id; id.value < groups(); ++id) {
+    cell_of_group_[id.value] = map_->groups[id.value].home;
+    cells_[cell_of(id).value].groups.push_back(id);
+  }
+}
+
 Layout::Layout(Shape shape)
     : shape_(std::move(shape)),
+      first_servers_(servers()),
+      first_shards_(shape_.shards),
       candidates_(shape_.racks, shape_.candidates,
                   shape_.candidate_seed != 0 ? mix(shape_.candidate_seed) : shape_.pod.value) {
   form_cells();
   place_groups();
+
+  PodMap map{.shards = shape_.shards};
+  for (ServerId id; id.value < servers(); ++id) map.servers.push_back({rack_of(id), cell_of(id)});
+  for (const CellId cell : cell_of_group_) map.groups.push_back({cell, cell});
+  map.choose_keepers();
+  map_ = std::make_shared<const PodMap>(std::move(map));
 }
 
 void Layout::form_cells() {
-  // Deal the servers out rack by rack, so that each run of them is striped across racks.
-  std::vector<uint32_t> depth(servers());
-  for (uint32_t i = 0; i < servers(); ++i) {
-    depth[i] = std::count(shape_.racks.begin(), shape_.racks.begin() + i, shape_.racks[i]);
-  }
-  std::vector<uint32_t> order(servers());
-  std::iota(order.begin(), order.end(), 0);
-  std::stable_sort(order.begin(), order.end(), [&](auto a, auto b) { return depth[a] < depth[b]; });
+  const std::vector<uint32_t> order = dealing_order(shape_.racks, servers());
 
   // Cells are of even size, unless that would leave all of them too small to hold a group.
   cells_.resize((servers() + kCellSize - 1) / kCellSize);
@@ -94,6 +169,7 @@ void Layout::place_groups() {
 }
 
 std::vector<ServerId> Layout::first_memories(GroupId group) const {
+  if (group == kMapGroup) return {map_->keepers.begin(), map_->keepers.begin() + shape_.replicas};
   const CellId cell = cell_of(group);
   const auto siblings = groups_in(cell);
   const auto turn = std::find(siblings.begin(), siblings.end(), group) - siblings.begin();

@@ -1,10 +1,11 @@
 #pragma once
 
+#include <memory>
 #include <span>
 #include <vector>
 
 #include "base/result.h"
-#include "ownership/candidates.h"
+#include "pod/pod_map.h"
 #include "pod/settings.h"
 
 namespace tenure::pod {
@@ -15,27 +16,34 @@ class Layout {
   // Fails with a message that says which shapes would work.
   static Result<Layout> make(Shape shape);
 
+  // The same pod under another version of its map.
+  Result<Layout> with(PodMap map) const;
+
+  const PodMap& map() const { return *map_; }
+  bool is_in_flux() const { return in_flux_; }
   const Shape& shape() const { return shape_; }
   uint32_t servers() const { return static_cast<uint32_t>(shape_.racks.size()); }
   uint32_t cells() const { return static_cast<uint32_t>(cells_.size()); }
   uint32_t groups() const { return static_cast<uint32_t>(cell_of_group_.size()); }
+  bool is_serving(ServerId server) const { return map_->standing_of(server) == Standing::kServing; }
+  bool is_removed(ServerId server) const { return map_->standing_of(server) == Standing::kRemoved; }
   RackId rack_of(ServerId server) const { return shape_.racks[server.value]; }
 
   CellId cell_of(ServerId server) const { return cell_of_server_[server.value]; }
   CellId cell_of(GroupId group) const { return cell_of_group_[group.value]; }
+  // Removed servers are left out, so a cell may have none.
   std::span<const ServerId> servers_in(CellId cell) const { return cells_[cell.value].servers; }
   std::span<const GroupId> groups_in(CellId cell) const { return cells_[cell.value].groups; }
 
-  // The memories that hold a group when the pod is formatted.
+  // The memories that hold a group, or the map, when the pod is formatted.
   std::vector<ServerId> first_memories(GroupId group) const;
 
   GroupId group_of_shard(uint32_t shard) const { return GroupId(shard % groups()); }
   // Within its group, a shard is known by its index.
   uint32_t index_of_shard(uint32_t shard) const { return shard / groups(); }
   uint32_t shard_at(GroupId group, uint32_t index) const { return index * groups() + group.value; }
-  uint32_t shards_in(GroupId group) const {
-    return (shape_.shards - group.value + groups() - 1) / groups();
-  }
+  uint32_t shards_in(GroupId group) const { return share_of(shape_.shards, group); }
+  uint32_t first_shards_in(GroupId group) const { return share_of(first_shards_, group); }
   const ownership::Candidates& candidates() const { return candidates_; }
 
   // The newest epoch whose tick is at or before this time. 0 before the first.
@@ -52,8 +60,16 @@ class Layout {
   explicit Layout(Shape shape);
   void form_cells();
   void place_groups();
+  void follow(PodMap map);
+  uint32_t share_of(uint32_t shards, GroupId group) const {
+    return (shards - group.value + groups() - 1) / groups();
+  }
 
   Shape shape_;
+  uint32_t first_servers_;
+  uint32_t first_shards_;
+  std::shared_ptr<const PodMap> map_;
+  bool in_flux_ = false;
   ownership::Candidates candidates_;
   std::vector<Cell> cells_;
   std::vector<CellId> cell_of_server_;

@@ -56,6 +56,13 @@ void Memories::leave(ServerId memory) {
   queue(memory, kBoardLane, memory::Attach{.wanted = false});
 }
 
+void Memories::abandon(ServerId memory) {
+  Link& link = links_[memory];
+  link.attached = false;
+  expire(link, kNever);
+  leave(memory);
+}
+
 void Memories::post(ServerId memory, Lane lane, memory::Verb verb, Lifetime::Watch asker,
                     OnAnswer done) {
   Link& link = links_[memory];

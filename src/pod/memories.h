@@ -27,6 +27,8 @@ class Memories {
   void tend(ServerId memory);
   // Gives the place up. Operations in flight are forgotten.
   void leave(ServerId memory);
+  // Likewise, but they time out at once.
+  void abandon(ServerId memory);
 
   void post(ServerId memory, Lane lane, memory::Verb verb, Lifetime::Watch asker, OnAnswer done);
   void on_reply(ServerId memory, memory::Reply reply);

@@ -1,6 +1,7 @@
 // What processes say to each other. A message is any number of Items, one after another.
 #pragma once
 
+#include "memory/verbs.h"
 #include "ownership/value.h"
 #include "pod/calls.h"
 #include "pod/roster.h"
@@ -43,7 +44,8 @@ enum class Scope : uint8_t { kCell, kPod };
 struct Signal {
   std::optional<Scope> subscribe;  // Asks for one at every beat, for a while.
   std::optional<Bytes> summary;    // Encoded, since many subscribers get the same.
-  TENURE_FIELDS(subscribe, summary)
+  uint64_t map_version = 0;
+  TENURE_FIELDS(subscribe, summary, map_version)
 };
 
 struct ProposeQuestion {
@@ -134,7 +136,40 @@ struct Relayed {
   TENURE_FIELDS(from, via, to, message)
 };
 
-using Item = std::variant<Signal, Query, Response, Relayed, Referral>;
+using ErrandId = Strong<struct ErrandTag, uint64_t>;
+
+// An operation that a neighbour of the memory is asked to perform there.
+struct Errand {
+  ErrandId id;
+  ServerId memory;
+  memory::Verb verb;
+  TENURE_FIELDS(id, memory, verb)
+};
+
+struct ErrandDone {
+  ErrandId id;
+  std::optional<memory::Status> status;  // Empty: it timed out.
+  Incarnation incarnation;
+  memory::Key highest_key;
+  Bytes data;
+  TENURE_FIELDS(id, status, incarnation, highest_key, data)
+};
+
+// Without a map it asks for a newer one.
+struct MapNews {
+  uint64_t version = 0;
+  std::optional<Bytes> map;
+  TENURE_FIELDS(version, map)
+};
+
+// This version of the map is about to be proposed.
+struct Omen {
+  uint64_t version = 0;
+  TENURE_FIELDS(version)
+};
+
+using Item =
+    std::variant<Signal, Query, Response, Relayed, Referral, Errand, ErrandDone, MapNews, Omen>;
 
 // How to reach a process.
 struct Path {

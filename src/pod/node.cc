@@ -4,6 +4,7 @@
 #include "pod/front.h"
 #include "pod/herald.h"
 #include "pod/rescue.h"
+#include "pod/steward.h"
 #include "pod/watches.h"
 
 namespace tenure::pod {
@@ -26,19 +27,23 @@ struct Node::Parts {
   }
 
   void deliver(const Path& from, Item item) {
-    std::visit(
-        Overloaded{[&](Signal& signal) {
-                     if (!from.via) take(from.to, signal);
-                   },
-                   [&](Query& query) {
-                     take({from, std::move(query)});
-                   },
-                   [&](Response& response) { asker.on_response(std::move(response)); },
-                   [&](Referral& referral) { asker.on_referral(from, referral); }, [](Relayed&) {}},
-        item);
+    std::visit(Overloaded{[&](Signal& signal) {
+                            if (!from.via) take(from.to, signal);
+                          },
+                          [&](Query& query) {
+                            take({from, std::move(query)});
+                          },
+                          [&](Response& response) { asker.on_response(std::move(response)); },
+                          [&](Referral& referral) { asker.on_referral(from, referral); },
+                          [&](Errand& errand) { courier.relays().take(from, std::move(errand)); },
+                          [&](ErrandDone& done) { courier.relays().take(std::move(done)); },
+                          [&](MapNews& news) { atlas.take(from, news); },
+                          [&](Omen omen) { steward.take(omen); }, [](Relayed&) {}},
+               item);
   }
 
   void take(ServerId from, const Signal& signal) {
+    atlas.hear_of(signal.map_version, from);
     if (signal.summary) gossip.on_summary(from, *signal.summary);
     herald.on_signal(from, signal);
     news |= signal.summary.has_value();
@@ -51,9 +56,9 @@ struct Node::Parts {
         courier.respond(inquiry, station->census());
       }
     } else if (group.value < context.layout.groups()) {
-      if (Station* station = station_in(context.layout.cell_of(group))) {
-        station->office(group)->take(std::move(inquiry));
-      }
+      Station* station = station_in(context.layout.cell_of(group));
+      if (Office* office = station ? station->office(group) : nullptr)
+        office->take(std::move(inquiry));
     }
   }
 
@@ -65,6 +70,34 @@ struct Node::Parts {
     herald.beat();
     asker.beat();
     front.beat();
+    beat_for_map();
+    news = true;
+  }
+
+  void beat_for_map() {
+    courier.relays().beat();
+    if (courier.relays().is_searching()) gossip.want_all();
+    const bool is_speaker = home.speaker() == context.self;
+    for_each_station([&](Station& station) {
+      atlas.tend_notices(station.cell(), &station == &home ? is_speaker : station.leads());
+    });
+    steward.beat(is_speaker);
+  }
+
+  void follow_map() {
+    for_each_station([&](Station& station) {
+      const auto [version, process] = station.board().take_newest_map();
+      atlas.hear_of(version, process);
+    });
+    map_log.advance();
+    std::optional<Layout> newer = atlas.take_newer();
+    if (!newer) return;
+    context.layout = *std::move(newer);
+    context.observer.on_map(context.layout);
+    context.roster.rearrange();
+    gossip.rearrange();
+    map_log.rearrange();
+    for_each_station([](Station& station) { station.rearrange(); });
     news = true;
   }
 
@@ -76,6 +109,7 @@ struct Node::Parts {
   }
 
   Instant advance() {
+    follow_map();
     const bool had_news = std::exchange(news, false);
     const bool attentive = is_on_duty() || herald.has_subscribers();
     Instant due = home.advance(attentive, had_news);
@@ -122,6 +156,9 @@ struct Node::Parts {
   WallTime last_beat = context.clock.last_beat() - context.clock.period();
   bool news = false;  // Of who is alive.
   CallId last_call;
+  Atlas atlas{context, courier};
+  MapLog map_log{context, courier, atlas};
+  Steward steward{context, gossip, front, map_log, last_call};
 };
 
 Node::Node(const Layout& layout, const Tuning& tuning, ServerId self, uint64_t seed, Now now,
@@ -175,6 +212,11 @@ Node::Accepted Node::recover(RecoverCall call, Done<Recovery> done) {
       [&](CallId id) { return parts_->front.recover(id, call, std::move(done)); });
 }
 
+Node::Accepted Node::change(ChangeCall call, Done<Changed> done) {
+  return parts_->accept(
+      [&](CallId) { return parts_->steward.change(std::move(call), std::move(done)); });
+}
+
 Node::Accepted Node::watch(WatchCall call, WatchSink sink) {
   return parts_->accept(
       [&](CallId id) { return parts_->watches.begin(id, call, std::move(sink)); });
@@ -188,6 +230,8 @@ void Node::cancel(CallId call) {
 }
 
 bool Node::ready() const { return parts_->home.board().is_fit(); }
+
+const Layout& Node::layout() const { return parts_->context.layout; }
 
 std::vector<GroupStatus> Node::led_groups() const {
   std::vector<GroupStatus> groups;

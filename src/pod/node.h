@@ -20,7 +20,8 @@ class Node {
   using Done = std::function<void(T)>;
   using Accepted = tl::expected<CallId, Rejection>;
 
-  // The seed must differ each time that a process starts. The references must outlive the Node.
+  // The seed must differ each time that a process starts. The layout may be of any decided
+  // map that has this server. The network and the observer must outlive the Node.
   Node(const Layout& layout, const Tuning& tuning, ServerId self, uint64_t seed, Now now,
        Network& network, Observer& observer);
   ~Node();
@@ -37,12 +38,16 @@ class Node {
   Accepted read(ReadCall call, Done<Answers> done);
   Accepted status(Done<PodStatus> done);
   Accepted recover(RecoverCall call, Done<Recovery> done);
+  // Done once the change is decided. It is carried out whether or not the call is cancelled.
+  Accepted change(ChangeCall call, Done<Changed> done);
   Accepted watch(WatchCall call, WatchSink sink);
   void resume(CallId watch);
   void cancel(CallId call);
 
   // Whether this process reaches enough of its cell's memories to lead.
   bool ready() const;
+  // By the newest map that it knows of.
+  const Layout& layout() const;
   // The groups that it leads or is taking over.
   std::vector<GroupStatus> led_groups() const;
 

@@ -11,6 +11,8 @@ constexpr char kLogMissing[] =
     "the log since the last checkpoint is damaged on every memory that answers. Bring back those "
     "that do not";
 
+}  // namespace
+
 consensus::Settings settings_for(const Context& context, GroupId group) {
   const Layout& layout = context.layout;
   consensus::Settings settings{.pod = layout.shape().pod,
@@ -22,22 +24,48 @@ consensus::Settings settings_for(const Context& context, GroupId group) {
                                .replace_after = context.tuning.replace_after,
                                .scrub_pause = context.tuning.scrub_pause,
                                .checkpoint_bytes = context.tuning.checkpoint_bytes};
-  for (const ServerId memory : layout.servers_in(layout.cell_of(group))) {
-    settings.cell.push_back({memory, layout.rack_of(memory)});
+  const auto add = [&](std::span<const ServerId> memories, bool leaving) {
+    for (const ServerId id : memories) {
+      settings.cell.push_back({id, layout.rack_of(id), leaving || !layout.map().stays(id)});
+    }
+  };
+  if (group == kMapGroup) {
+    add(layout.map().keepers, false);
+    return settings;
   }
+  const auto [home, goal] = layout.map().groups[group.value];
+  if (home != goal) add(layout.servers_in(home), true);
+  add(layout.servers_in(goal), false);
   return settings;
 }
 
-}  // namespace
+Ballot ballot_above_all(const Context& context) {
+  const Duration age = std::max(context.clock.time() - context.layout.shape().genesis, 0ns);
+  return consensus::make_ballot(age / 1ms, context.self);
+}
 
 Office::Term::Term(Office& office, consensus::Mandate mandate)
-    : ledger(office.context_.layout.shards_in(office.group()),
+    : ledger(office.context_.layout.first_shards_in(office.group()),
              [&office] { return office.horizon(); }),
       leader(office, ledger, std::move(mandate)),
       desk(office.context_, office.courier_, office.group(), leader, ledger) {}
 
 Office::Office(Context& context, Courier& courier, GroupId group)
     : context_(context), courier_(courier), settings_(settings_for(context, group)) {}
+
+void Office::rearrange() {
+  settings_ = settings_for(context_, group());
+  const auto [home, goal] = context_.layout.map().groups[group().value];
+  goal_ = home == goal ? std::nullopt : std::optional(goal);
+  wake();
+}
+
+void Office::reach_out() {
+  if (!goal_) return;
+  for (const ServerId memory : context_.layout.servers_in(*goal_)) {
+    courier_.relays().want(memory, standing_ || term_);
+  }
+}
 
 std::optional<Ballot> Office::claim() const {
   return term_ ? std::optional(term_->leader.ballot()) : std::nullopt;
@@ -151,6 +179,7 @@ GroupStatus Office::status() const {
     status.trouble = std::move(health.trouble);
     status.settled_epoch = term_->ledger.table().settled();
     status.settle_time = term_->desk.settle_time();
+    status.map_version = term_->desk.map_version();
     return status;
   }
   status.memories = context_.layout.first_memories(group());
@@ -185,10 +214,7 @@ void Office::recover(Inquiry inquiry) {
                           .detail = bar.empty() ? trouble_ : bar + " (" + trouble_ + ")"};
   if (!confirmed || !recovery.possible) return courier_.respond(inquiry, recovery);
 
-  // The memories that knew the highest ballots may be the ones that were lost. No group goes
-  // through a round in every millisecond, so this is above them all the same.
-  const Duration age = std::max(context_.clock.time() - context_.layout.shape().genesis, 0ns);
-  highest_ = std::max(highest_, consensus::make_ballot(age / 1ms, context_.self));
+  highest_ = std::max(highest_, ballot_above_all(context_));
   term_ = std::make_unique<Term>(*this, refusal_->mandate_to_recover(highest_));
   term_->recoverer = std::move(inquiry);
   survey_.reset();
@@ -223,11 +249,15 @@ std::vector<Incarnation> Office::reach() const {
 Epoch Office::horizon() const { return context_.current_epoch() + (kMaxTicksAhead + 4); }
 
 void Office::post(ServerId memory, memory::Verb verb, Lifetime::Watch asker, OnAnswer done) {
+  auto woken = [this, done = std::move(done)](Answer& answer) {
+    wake();
+    done(answer);
+  };
+  if (is_far(memory)) {
+    return courier_.relays().post(memory, std::move(verb), std::move(asker), std::move(woken));
+  }
   context_.memories.post(memory, Memories::kGroupLane, std::move(verb), std::move(asker),
-                         [this, done = std::move(done)](Answer& answer) {
-                           wake();
-                           done(answer);
-                         });
+                         std::move(woken));
 }
 
 }  // namespace tenure::pod

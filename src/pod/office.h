@@ -6,6 +6,12 @@
 
 namespace tenure::pod {
 
+// For a group's log, or the map's.
+consensus::Settings settings_for(const Context& context, GroupId group);
+// For a log that is restarted: the memories that knew the highest ballots may be the ones that were
+// lost. No log goes through a round in every millisecond, so this is above them all the same.
+Ballot ballot_above_all(const Context& context);
+
 // One process's part in one group. It is vacant until the succession tells it to stand. Then it
 // surveys the memories, takes over if they allow, and leads until it is deposed.
 class Office : public consensus::Environment {
@@ -17,6 +23,10 @@ class Office : public consensus::Environment {
   GroupStatus status() const;
   bool awaits_roll_call() const { return term_ && term_->desk.awaits_roll_call(); }
 
+  // Follows the context's layout.
+  void rearrange();
+  // Once a beat: keeps ways open to the cell that the group is moving to, if it is moving.
+  void reach_out();
   void stand(bool standing);
   void resign(std::string_view reason);
   void take(Inquiry inquiry);
@@ -48,6 +58,9 @@ class Office : public consensus::Environment {
   void serve();
   void recover(Inquiry inquiry);
   Recovery recovery_under_leader(bool confirmed) const;
+  bool is_far(ServerId memory) const {
+    return goal_ && std::ranges::count(context_.layout.servers_in(*goal_), memory);
+  }
   Epoch horizon() const;
   std::vector<Incarnation> reach() const;
   bool is_at_dead_end() const { return dead_end_ && dead_end_->reach == reach(); }
@@ -56,9 +69,12 @@ class Office : public consensus::Environment {
   const consensus::Settings& settings() const override { return settings_; }
   Instant now() const override { return context_.now(); }
   void post(ServerId memory, memory::Verb verb, Lifetime::Watch asker, OnAnswer done) override;
-  Contact contact(ServerId memory) const override { return context_.memories.contact(memory); }
+  Contact contact(ServerId memory) const override {
+    return is_far(memory) ? courier_.relays().contact(memory) : context_.memories.contact(memory);
+  }
   const memory::HostInfo& last_info(ServerId memory) const override {
-    return context_.memories.last_info(memory);
+    return is_far(memory) ? courier_.relays().last_info(memory)
+                          : context_.memories.last_info(memory);
   }
   void note(Event event, std::string_view detail) override {
     context_.observer.on_event(event, group(), detail);
@@ -67,6 +83,7 @@ class Office : public consensus::Environment {
   Context& context_;
   Courier& courier_;
   consensus::Settings settings_;
+  std::optional<CellId> goal_;  // While the group is moving.
   Instant due_ = kNever;
 
   bool standing_ = false;

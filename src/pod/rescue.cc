@@ -19,6 +19,7 @@ Rescue::Rescue(Context& context, Courier& courier, const Gossip& gossip)
 
 void Rescue::review(bool on_duty) {
   const Instant now = context_.now();
+  begin_after_.resize(context_.layout.cells(), kLongAgo);
   for (auto& [cell, mission] : missions_) {
     if (mission.station->leads() || mission.station->board().is_fit()) mission.useful_at = now;
   }

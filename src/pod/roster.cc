@@ -28,7 +28,14 @@ void Roster::doubt(CellId cell) {
   roll_called_at_.reset();
 }
 
+void Roster::rearrange() {
+  processes_.resize(layout_.servers());
+  as_of_.resize(layout_.cells(), clock_.now());
+  roll_called_at_.reset();
+}
+
 Life Roster::life_of(ServerId process) const {
+  if (layout_.is_removed(process)) return Life::kDead;
   const auto as_of = vouched_until(layout_.cell_of(process));
   if (as_of && *as_of - heard(process) > timeout_) return Life::kDead;
   return clock_.now() - heard(process) > clock_.period() * 3 ? Life::kDoubtful : Life::kAlive;

@@ -32,6 +32,8 @@ class Roster {
   // Nobody has been watching this cell.
   void doubt(CellId cell);
   void saw(Claim claim, Duration ago);
+  // Follows the layout. A server that has been added is dead until it shows life.
+  void rearrange();
 
   Life life_of(ServerId process) const;
   std::vector<Life> lives() const;

@@ -8,7 +8,7 @@
 
 namespace tenure::pod {
 
-// What a pod is. Fixed when it is formatted, and the same on every server.
+// What a pod is when it is formatted. The pod map may add to its servers and shards.
 struct Shape {
   PodId pod;
   std::vector<RackId> racks;  // Of each server, by id.

@@ -31,20 +31,48 @@ Duration speaker_timeout(const Context& context) {
 
 Station::Station(Context& context, Courier& courier, CellId cell)
     : context_(context),
+      courier_(courier),
       cell_(cell),
       // A rescuer has waited out the cell's silence already.
       board_(context, cell, cell == context.home ? context.tuning.timeout : context.beats(1.5),
              courier.mail(cell)) {
-  for (const GroupId group : context.layout.groups_in(cell)) {
-    offices_.push_back(std::make_unique<Office>(context, courier, group));
+  open_offices();
+}
+
+void Station::rearrange() {
+  std::vector<GroupId> groups_before;
+  for (const auto& office : offices_) groups_before.push_back(office->group());
+  open_offices();
+  board_.rearrange(groups_before);
+}
+
+void Station::open_offices() {
+  auto before = std::exchange(offices_, {});
+  const auto held_before = std::exchange(held_at_, {});
+  rounds_.clear();
+  next_slot_ = 0;
+  for (const GroupId group : context_.layout.groups_in(cell_)) {
+    if (context_.layout.is_removed(context_.self)) break;
+    const auto old = std::ranges::find_if(
+        before, [&](const auto& office) { return office && office->group() == group; });
+    const bool is_new = old == before.end();
+    offices_.push_back(is_new ? std::make_unique<Office>(context_, courier_, group)
+                              : std::move(*old));
+    offices_.back()->rearrange();
+    held_at_.push_back(is_new ? context_.now() : held_before[old - before.begin()]);
+    rounds_.push_back(consensus::round_of(offices_.back()->claim().value_or(Ballot())));
   }
-  held_at_.resize(offices_.size(), context.now());
-  rounds_.resize(offices_.size());
+  for (const auto& office : before) {
+    if (office && office->claim()) office->resign("the group has gone to another cell");
+  }
 }
 
 void Station::beat() {
   board_.beat();
   beaten_ = true;
+  if (context_.layout.is_in_flux()) {
+    for (const auto& office : offices_) office->reach_out();
+  }
   if (cell_ == context_.home) context_.roster.saw(context_.self, 0ns, board_.is_fit());
 }
 
@@ -82,6 +110,7 @@ Instant Station::advance_offices() {
 }
 
 void Station::consider() {
+  if (context_.layout.is_removed(context_.self)) return speaker_.reset();
   const auto as_of = board_.as_of();
   if (cell_ == context_.home) {
     as_of ? context_.roster.vouch(cell_, *as_of) : context_.roster.doubt(cell_);
@@ -135,7 +164,8 @@ std::vector<Contender> Station::contenders(std::optional<size_t> slot, Instant h
                           .outsider = rank == members.size(),
                           .claim = round == 0 ? std::nullopt : std::optional(ballot),
                           .order = static_cast<uint32_t>(
-                              (rank + members.size() - first % members.size()) % members.size())});
+                              (rank + members.size() - first % members.size()) % members.size()),
+                          .standing = context_.layout.map().standing_of(process)});
   };
   add(context_.self, board_.is_fit(), rounds_);
   for (const auto& [process, presence] : board_.presences()) {
@@ -151,9 +181,8 @@ bool Station::is_mid_epoch() const {
 }
 
 Office* Station::office(GroupId group) {
-  const auto groups = context_.layout.groups_in(cell_);
-  const auto found = std::ranges::find(groups, group);
-  return found == groups.end() ? nullptr : offices_[found - groups.begin()].get();
+  const auto found = std::ranges::find(offices_, group, &Office::group);
+  return found == offices_.end() ? nullptr : found->get();
 }
 
 std::vector<ServerStatus> Station::census() const {

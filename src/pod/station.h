@@ -13,6 +13,8 @@ class Station {
   Station(Context& context, Courier& courier, CellId cell);
 
   void begin_step() { effort_in_step_ = 0; }
+  // Follows the context's layout: opens and closes offices.
+  void rearrange();
   void beat();
   // `attentive`: others depend on this process to know promptly who is alive here. `news`:
   // something has been learnt that a seal may be waiting for. Returns when to call again.
@@ -21,6 +23,8 @@ class Station {
   Office* office(GroupId group);
   const std::vector<std::unique_ptr<Office>>& offices() const { return offices_; }
   const Board& board() const { return board_; }
+  Board& board() { return board_; }
+  CellId cell() const { return cell_; }
   bool leads() const { return leads_; }
   // Whether the last advance() found the board changed.
   bool had_news() const { return had_news_; }
@@ -31,6 +35,7 @@ class Station {
  private:
   // In turn, for as long as the step has effort left.
   Instant advance_offices();
+  void open_offices();
   void consider();
   void consider(size_t slot, std::span<const Contender> contenders);
   // This process first, then the others heard since. Without a slot, claims on any group count.
@@ -38,6 +43,7 @@ class Station {
   bool is_mid_epoch() const;
 
   Context& context_;
+  Courier& courier_;
   CellId cell_;
   Board board_;
   std::vector<std::unique_ptr<Office>> offices_;

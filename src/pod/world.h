@@ -9,6 +9,8 @@
 
 namespace tenure::pod {
 
+class Layout;
+
 inline constexpr size_t kMaxSignalBytes = 1200;
 
 // Any of these may be lost, late or repeated, and the sender is not told.
@@ -25,11 +27,13 @@ class Network {
 
 using tenure::Event;
 
-// For logs and metrics. It has no effect on the protocol.
+// For logs, metrics and addresses. It has no effect on the protocol.
 class Observer {
  public:
   virtual ~Observer() = default;
   virtual void on_event(Event event, GroupId group, std::string_view detail) = 0;
+  // The process goes by a newer map from now on, and may send to the servers that it adds.
+  virtual void on_map(const Layout&) {}
 };
 
 }  // namespace tenure::pod

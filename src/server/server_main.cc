@@ -21,18 +21,49 @@ void run_on_thread(const char* name, Server& server) {
   }).detach();
 }
 
+// Passes each new pod map on to the fabric and to the other threads.
+class MapFollower : public EventLog {
+ public:
+  MapFollower(const Config& config, const pod::Layout& layout) : current(layout), config_(config) {}
+
+  void on_map(const pod::Layout& layout) override {
+    spdlog::info("event=pod_map version={}", layout.map().version);
+    current.set(layout);
+    for (ServerId id; id.value < layout.servers(); ++id) {
+      driver->set_endpoints(id, endpoints_at(address_of(id, layout.map(), config_.pod)));
+    }
+    const ServerId self = config_.server.id;
+    if (layout.is_removed(self) ||
+        address_of(self, layout.map(), config_.pod) != config_.own_address()) {
+      spdlog::warn(
+          "event=retired detail=\"this server was removed or replaced; stop its memory too\"");
+      driver->stop();
+    }
+  }
+
+  CurrentLayout current;
+  fabric::ProcessDriver* driver = nullptr;  // Set before it runs.
+
+ private:
+  const Config& config_;
+};
+
 Result<> serve(const Config& config) {
-  const auto layout = pod::Layout::make(config.pod.shape());
-  if (!layout) return fail("{}: {}", config.server.pod_file.string(), layout.error());
+  const auto layout = CurrentLayout::from(config);
+  if (!layout) return tl::unexpected(layout.error());
   const pod::Tuning tuning = config.pod.tuning();
 
-  EventLog events;
-  const auto driver = open_patiently([&] {
-    return fabric::ProcessDriver::open(fabric_config(config, fabric::Role::kProcess), *layout,
-                                       tuning, events);
-  });
+  fabric::Config fabric = fabric_config(config, fabric::Role::kProcess);
+  fabric.servers.resize(layout->servers());
+  for (ServerId id; id.value < layout->servers(); ++id) {
+    fabric.servers[id.value] = endpoints_at(address_of(id, layout->map(), config.pod));
+  }
+  MapFollower events(config, *layout);
+  const auto driver =
+      open_patiently([&] { return fabric::ProcessDriver::open(fabric, *layout, tuning, events); });
   if (!driver) return tl::unexpected(driver.error());
-  Backend backend(config, *layout, tuning, **driver);
+  events.driver = driver->get();
+  Backend backend(config, events.current, tuning, **driver);
   const auto http = open_patiently([&] { return HttpServer::listen(config); });
   if (!http) return tl::unexpected(http.error());
   const auto grpc = open_patiently([&] { return GrpcServer::listen(backend); });

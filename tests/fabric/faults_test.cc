@@ -140,7 +140,7 @@ TEST_P(FaultsTest, ATearKillsTheHostAtItsNextWrite) {
 }
 
 TEST(Cuts, OverlapAndHealOneByOne) {
-  Faults faults = Faults::open("", 3).value();
+  Faults faults = Faults::open("").value();
   const CutId first = *faults.cut(std::array{kA, kB}, Links::kBoth, false);
   const CutId second = *faults.cut(std::array{kA}, Links::kMessages, true);
   EXPECT_TRUE(faults.lost(kA, kB, Links::kMessages));
@@ -156,7 +156,7 @@ TEST(Cuts, OverlapAndHealOneByOne) {
 }
 
 TEST(Cuts, AreLimited) {
-  Faults faults = Faults::open("", 3).value();
+  Faults faults = Faults::open("").value();
   for (uint32_t i = 0; i < Faults::kMaxCuts; ++i) ASSERT_TRUE(faults.cut({}, Links::kBoth, false));
   EXPECT_FALSE(faults.cut({}, Links::kBoth, false));
   faults.heal(CutId(5));

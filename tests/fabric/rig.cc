@@ -73,7 +73,7 @@ Rig::Rig(uint32_t servers, Carrier carrier)
   for (uint16_t port = kFirstPort; config.servers.size() < servers; port += 2) {
     config.servers.push_back({{host, port}, {host, static_cast<uint16_t>(port + 1)}});
   }
-  faults_ = Faults::create(config.faults_file, servers).value();
+  faults_ = Faults::create(config.faults_file).value();
 }
 
 Rig::~Rig() {

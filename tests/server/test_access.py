@@ -16,6 +16,7 @@ NEEDS = {
     **dict.fromkeys(["Read", "Watch", "GetCandidates", "Status", "Ping"], "read_token"),
     "Propose": "write_token",
     "Recover": "token",
+    "Change": "token",
 }
 TOKENS = ["read_token", "write_token", "token"]
 
@@ -25,8 +26,9 @@ def test_every_call_needs_a_token_of_this_pod_that_is_strong_enough(make_pod):
     assert set(NEEDS) == set(pb.DESCRIPTOR.services_by_name["Tenure"].methods_by_name)
     channel = channel_to(pod.json["servers"][0]["grpc"])
     proposal = pb.ProposeRequest(epoch=1, shards=[0], primaries=[0], tags=[1]).SerializeToString()
+    no_change = pb.ChangeRequest(drain=pb.ChangeRequest.Servers()).SerializeToString()
     for method, weakest in NEEDS.items():
-        request = proposal if method == "Propose" else b""
+        request = {"Propose": proposal, "Change": no_change}.get(method, b"")
         for token in None, "guess", pod.json["token"][:-1], other.json["token"]:
             assert code_of(channel, method, request, token) == StatusCode.UNAUTHENTICATED
         for name in TOKENS:

@@ -28,7 +28,7 @@ Ailment ailment_of(const v1::StatusResponse& status, const Group& group) {
 std::vector<uint32_t> servers_where(const v1::StatusResponse& status, auto condition) {
   std::vector<uint32_t> ids;
   for (const Server& server : status.servers()) {
-    if (condition(server)) ids.push_back(server.id());
+    if (server.standing() != v1::STANDING_REMOVED && condition(server)) ids.push_back(server.id());
   }
   return ids;
 }
@@ -122,6 +122,10 @@ std::vector<Finding> diagnose(const v1::StatusResponse& status) {
        "Start it. If its files are gone, start it with none: it is refilled.");
   warn([](const Server& server) { return !server.process_up(); }, "the process is down",
        "Start it. It needs no state, and its shards go to whichever candidates are alive.");
+  warn([](const Server& server) { return server.standing() == v1::STANDING_DRAINED; }, "drained",
+       "Run `tenure server undrain` when the maintenance is over.");
+  warn([](const Server& server) { return server.standing() == v1::STANDING_JOINING; },
+       "added, but not yet joined", "Start both daemons on each: they all join together.");
   return findings;
 }
 

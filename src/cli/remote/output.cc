@@ -1,5 +1,7 @@
 #include "cli/remote/output.h"
 
+#include <absl/strings/ascii.h>
+#include <absl/strings/strip.h>
 #include <fmt/chrono.h>
 
 #include "base/check.h"
@@ -28,6 +30,8 @@ Json value_of(const Message& message, const FieldDescriptor* field, int index) {
       return one ? in.GetBool(message, field) : in.GetRepeatedBool(message, field, index);
     case FieldDescriptor::CPPTYPE_STRING:
       return one ? in.GetString(message, field) : in.GetRepeatedString(message, field, index);
+    case FieldDescriptor::CPPTYPE_ENUM:
+      return (one ? in.GetEnum(message, field) : in.GetRepeatedEnum(message, field, index))->name();
     default:
       TENURE_CHECK(field->cpp_type() == FieldDescriptor::CPPTYPE_MESSAGE);
       return to_json(one ? in.GetMessage(message, field)
@@ -69,6 +73,10 @@ std::string outcome_text(v1::Outcome outcome) {
     default:
       return "unavailable";
   }
+}
+
+std::string standing_text(v1::Standing standing) {
+  return absl::AsciiStrToLower(absl::StripPrefix(v1::Standing_Name(standing), "STANDING_"));
 }
 
 void print_answers(std::span<const uint32_t> shards, const v1::Answers& answers, bool json) {

@@ -16,6 +16,8 @@ void print_json(const Json& json);
 
 // As "decided", "undecided", "unavailable" or "refused".
 std::string outcome_text(v1::Outcome outcome);
+// As "serving", "drained" and so on.
+std::string standing_text(v1::Standing standing);
 // One row or JSON object for each shard.
 void print_answers(std::span<const uint32_t> shards, const v1::Answers& answers, bool json);
 

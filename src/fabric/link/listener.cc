@@ -74,9 +74,9 @@ void Listener::on_ready(int descriptor) {
       return;
     }
     if (greeting_.size() >= kMaxGreeting + station_.servers()) greeting_.erase(greeting_.begin());
-    greeting_.push_back(
-        std::make_unique<Link>(station_, handlers_, std::move(socket), address,
-                               Handshake::as_listener(station_.key, terms, station_.servers())));
+    greeting_.push_back(std::make_unique<Link>(
+        station_, handlers_, std::move(socket), address,
+        Handshake::as_listener(station_.key, terms, station_.ids_admitted())));
   }
 }
 

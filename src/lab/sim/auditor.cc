@@ -35,6 +35,9 @@ void Auditor::interpret(GroupId group, const Proposal& decided) {
   if (const auto* seal = std::get_if<ownership::Seal>(&*change)) {
     return settle(book, *seal, decided);
   }
+  if (const auto* growth = std::get_if<ownership::Growth>(&*change)) {
+    return book.values.resize(growth->shards);
+  }
   for (const auto& [epoch, values] : std::get<std::vector<ownership::Early>>(*change)) {
     if (epoch <= book.settled) stage_.fail("agreement", "epoch {} was decided again", epoch);
     for (const auto& [index, value] : values)
@@ -69,7 +72,7 @@ void Auditor::settle(Book& book, const ownership::Seal& seal, const Proposal& by
 void Auditor::check_checkpoint(GroupId group, const consensus::Entry& entry, const Proposal& by) {
   Book& book = books_[group.value];
   const auto checkpoint = consensus::parse_checkpoint(entry);
-  ownership::Table table(book.values.size());
+  ownership::Table table(stage_.layout.first_shards_in(group));
   if (!checkpoint || !table.restore(checkpoint->state)) {
     return stage_.fail("format", "group {} decided a checkpoint that makes no sense", group);
   }
@@ -110,7 +113,8 @@ void Auditor::check_reported(Instance instance, Value value) {
   if (const auto early = book.early.find({instance.epoch, index}); early != book.early.end()) {
     decision = early->second;
   } else if (const auto sealed = book.epochs.find(instance.epoch); sealed != book.epochs.end()) {
-    decision = {sealed->second.values[index], sealed->second.by};
+    const auto& [values, by] = sealed->second;
+    decision = {index < values.size() ? values[index] : Value(), by};
   } else {
     return stage_.fail("promise 2", "{} was reported before a majority had it", instance);
   }

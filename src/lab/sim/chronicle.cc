@@ -230,9 +230,14 @@ bool Chronicle::is_logged(consensus::Range range) const {
 }
 
 bool Chronicle::on_some_memory(absl::FunctionRef<bool(const Memory&)> holds) const {
-  return std::ranges::any_of(
-      stage_.layout.servers_in(stage_.layout.cell_of(group_)),
-      [&](ServerId id) { return pod_.memory(id).running() && holds(pod_.memory(id)); });
+  const pod::Layout& layout = stage_.layout;
+  const auto on_any = [&](std::span<const ServerId> ids) {
+    return std::ranges::any_of(
+        ids, [&](ServerId id) { return pod_.memory(id).running() && holds(pod_.memory(id)); });
+  };
+  if (group_ == pod::kMapGroup) return on_any(layout.map().keepers);
+  const auto [home, goal] = layout.map().groups[group_.value];
+  return on_any(layout.servers_in(home)) || (goal != home && on_any(layout.servers_in(goal)));
 }
 
 bool Chronicle::is_whole(const Memory& memory) const {

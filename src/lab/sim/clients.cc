@@ -51,6 +51,7 @@ void Clients::read_at_random() {
 void Clients::lose_interest() {
   Process& via = pod_.any_process();
   via.call([this, &via](pod::Node& node) {
+    if (is_behind(node)) return;
     const auto cancelled = std::make_shared<bool>(false);
     const auto done = [this, cancelled](const auto&) {
       if (*cancelled) stage_.fail("call", "a call was answered after it was cancelled");
@@ -77,7 +78,7 @@ void Clients::read_again_elsewhere(Instance instance) {
 
 std::vector<uint32_t> Clients::some_shards() {
   std::vector<uint32_t> shards(stage_.dice.between(1, 3));
-  for (uint32_t& shard : shards) shard = stage_.dice.below(stage_.plan.shape.shards);
+  for (uint32_t& shard : shards) shard = stage_.dice.below(stage_.layout.shape().shards);
   return shards;
 }
 
@@ -100,6 +101,7 @@ void Clients::propose(Process& via, Epoch epoch, std::vector<uint32_t> shards, b
     }
   }
   via.call([this, &via, call = std::move(call)](pod::Node& node) {
+    if (is_behind(node)) return;
     const uint64_t debt = open_debt(via);
     const auto accepted = node.propose(call, [this, call, debt](pod::Answers answers) {
       if (close_debt(debt, answers, call.shards.size())) check_proposed(call, answers);
@@ -111,6 +113,7 @@ void Clients::propose(Process& via, Epoch epoch, std::vector<uint32_t> shards, b
 void Clients::read(Process& via, Epoch epoch, std::vector<uint32_t> shards, Done done) {
   via.call([this, &via, call = pod::ReadCall{epoch, std::move(shards)},
             done = std::move(done)](pod::Node& node) {
+    if (is_behind(node)) return;
     if (stage_.verbose()) {
       stage_.note("client reads {} via p{}", Instance{call.epoch, call.shards[0]}, via.id());
     }
@@ -173,6 +176,12 @@ void Clients::told(Instance instance, Value value) {
 void Clients::told_settled(GroupId group, Epoch epoch) {
   ledger_.settled(group, epoch);
   auditor_.check_settled(group, epoch);
+}
+
+// It would rightly reject a call that names a shard or a server of which it has not heard.
+bool Clients::is_behind(const pod::Node& node) const {
+  return node.layout().servers() < stage_.layout.servers() ||
+         node.layout().shape().shards < stage_.layout.shape().shards;
 }
 
 uint64_t Clients::open_debt(const Process& process) {

@@ -49,6 +49,7 @@ class Clients {
   std::vector<uint32_t> some_shards();
   int32_t some_primary(uint32_t shard);
 
+  bool is_behind(const pod::Node& node) const;
   uint64_t open_debt(const Process& process);
   // False if the answers are too malformed to look at.
   bool close_debt(uint64_t debt, const pod::Answers& answers, size_t entries);

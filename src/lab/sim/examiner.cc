@@ -97,7 +97,8 @@ Examiner::Complaint Examiner::complain() {
                                     : complain_of_refusing(group);
     if (first.empty() && !complaint.empty()) first = fmt::format("group {} {}", group, complaint);
   }
-  return first;
+  const Complaint more = more_ ? more_() : Complaint();
+  return first.empty() ? more : first;
 }
 
 bool Examiner::is_on_time(Epoch settled) const {
@@ -202,6 +203,19 @@ void Examiner::read(GroupId group, Epoch epoch, Outcome expected) {
   });
 }
 
+void Examiner::check_standing(Instance instance, ServerId primary) {
+  const pod::Layout& layout = stage_.layout;
+  const auto could_take = [&](const Process& other) {
+    return other.running() && other.node().ready() && layout.is_serving(other.id()) &&
+           layout.candidates().allows(instance.shard, other.id());
+  };
+  if (!layout.candidates().allows(instance.shard, primary)) {
+    stage_.fail("stall", "{} stays with {}, which is a candidate no longer", instance, primary);
+  } else if (!layout.is_serving(primary) && std::ranges::any_of(pod_.processes, could_take)) {
+    stage_.fail("stall", "{} stays with {}, which is drained", instance, primary);
+  }
+}
+
 void Examiner::check_primaries(const std::vector<uint32_t>& shards, const pod::Answers& answers) {
   // One that cannot reach its memories may or may not count as live.
   const auto is_surely_live = [&](ServerId id) {
@@ -218,6 +232,8 @@ void Examiner::check_primaries(const std::vector<uint32_t>& shards, const pod::A
     if (primary == ownership::kNoPrimary ? std::ranges::any_of(pod_.processes, may_serve)
                                          : !pod_.process(ServerId(primary)).running()) {
       stage_.fail("stall", "{} has no live primary, but {}", instance, primary);
+    } else if (primary != ownership::kNoPrimary) {
+      check_standing(instance, ServerId(primary));
     }
   }
 }

@@ -15,6 +15,8 @@ class Examiner {
 
   // Runs the pod until all of that holds, or fails the run with a stall.
   void examine();
+  // Adds a condition of rest: `more` says what keeps the pod from it, or nothing.
+  void expect(std::function<std::string()> more) { more_ = std::move(more); }
   // Either side may rightly keep a group, and a client's server may not reach it. But leadership
   // must come to rest again, with every group sealing on time.
   void examine_under_cut();
@@ -34,6 +36,7 @@ class Examiner {
   void ask_status();
 
   void read_back(GroupId group);
+  void check_standing(Instance instance, ServerId primary);
   void check_primaries(const std::vector<uint32_t>& shards, const pod::Answers& answers);
   void read(GroupId group, Epoch epoch, pod::Outcome expected);
 
@@ -42,6 +45,7 @@ class Examiner {
   Auditor& auditor_;
   Clients& clients_;
   Watcher watcher_;
+  std::function<Complaint()> more_;
   Instant deadline_;
   pod::PodStatus status_;
   bool asking_status_ = false;

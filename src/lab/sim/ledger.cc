@@ -31,10 +31,11 @@ void Ledger::decided(Instance instance, Value value) {
 }
 
 void Ledger::check_origin(Instance instance, Value value) {
-  const pod::Layout& layout = stage_.layout;
-  const ServerId primary(value.primary);
-  if (value.primary != ownership::kNoPrimary &&
-      (primary.value >= layout.servers() || !layout.candidates().allows(instance.shard, primary))) {
+  const auto allows = [&, primary = ServerId(value.primary)](const pod::Layout& layout) {
+    return primary.value < layout.servers() && layout.candidates().allows(instance.shard, primary);
+  };
+  if (value.primary != ownership::kNoPrimary && !allows(stage_.layout) &&
+      std::ranges::none_of(stage_.earlier_layouts, allows)) {
     return stage_.fail("validity", "{} decided {}, which is no candidate", instance, value);
   }
   if (value.tag == 0) return;

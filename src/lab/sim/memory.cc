@@ -27,6 +27,7 @@ bool is_routine(const memory::Op& op) {
 
 Memory::Memory(Pod& pod, ServerId id, std::span<const Incarnation> incarnations)
     : pod_(pod), stage_(pod.stage), id_(id), disk_(blank_disk()) {
+  if (incarnations.empty()) return;
   for (const memory::Write& write : pod::format_memory(stage_.layout, id, incarnations)) {
     disk_.store.write(write.to, write.data);
   }
@@ -116,7 +117,9 @@ void Memory::tamper(Back back) {
 }
 
 void Memory::damage(Region region) {
-  const std::vector<memory::Space> spaces = disk_.store.list_spaces();
+  std::vector<memory::Space> spaces = disk_.store.list_spaces();
+  // Where the pod never changes, damage to the map would be a fault wasted.
+  if (stage_.plan.storm.changes == 0) std::erase(spaces, memory::Space(pod::kMapGroup.value));
   if (spaces.empty()) return;
   const memory::Space space = stage_.dice.among(spaces);
   const uint64_t size = disk_.store.size(space, region);

@@ -23,6 +23,7 @@ enum class Death : uint8_t {
 // One server's memory: the real Host, and a stand-in for its disk and its witness.
 class Memory {
  public:
+  // Formats it and starts it; or, with no incarnations, leaves it blank and stopped.
   Memory(Pod& pod, ServerId id, std::span<const Incarnation> incarnations);
 
   ServerId id() const { return id_; }

@@ -51,6 +51,8 @@ std::vector<RackId> stripe(uint32_t servers, uint32_t racks) {
   return of_server;
 }
 
+bool cuts_power(Fault fault) { return fault == Fault::kPowerCut || fault == Fault::kBlackout; }
+
 // Most pods are small, because a run's cost grows with the square of the cell.
 uint32_t draw_servers(Dice& dice) {
   const double size = dice.fraction();
@@ -158,9 +160,6 @@ Plan draw_plan(uint64_t seed, std::optional<uint32_t> servers) {
   plan.storm = draw_storm(dice, plan);
   // After a recovery, 68 epochs must pass with nothing to see. Where one is likely, keep them
   // short.
-  const auto cuts_power = [](Fault fault) {
-    return fault == Fault::kPowerCut || fault == Fault::kBlackout;
-  };
   if (std::ranges::any_of(plan.storm.faults, cuts_power) && !plan.sync_writes &&
       plan.shape.shards < 1000)
     plan.shape.epoch = 5ms;
@@ -169,6 +168,19 @@ Plan draw_plan(uint64_t seed, std::optional<uint32_t> servers) {
                .watchers = dice.between(0, 2)};
   if (dice.chance(0.5)) plan.tuning.most_cells_without_hub = 0;
   if (dice.chance(0.2)) plan.tuning.boards_in_use = 1;
+  return plan;
+}
+
+Plan with_changes(Plan plan) {
+  Dice dice(mix(plan.seed));
+  plan.storm.changes = dice.between(1, 8);
+  plan.storm.length *= 2;
+  plan.storm.mean_gap *= dice.between(2, 6);
+  // A change can finish only on servers that run. In the end all processes but one die instead.
+  plan.storm.processes_left_dead = plan.storm.memories_left_dead = 0;
+  plan.storm.lasting_cut = false;
+  // Disks that are written behind may all forget a change, and with it the servers that it added.
+  plan.sync_writes |= std::ranges::any_of(plan.storm.faults, cuts_power);
   return plan;
 }
 

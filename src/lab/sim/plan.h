@@ -82,6 +82,7 @@ struct Storm {
   uint32_t most_wipes = 0;  // Faults that cost a memory some of its contents.
   uint32_t processes_left_dead = 0;
   uint32_t memories_left_dead = 0;
+  uint32_t changes = 0;  // Of the pod, by an operator.
   // Once the pod has come to rest, a cut begins that never heals. Only if nothing is left dead.
   bool lasting_cut = false;
 };
@@ -106,6 +107,9 @@ struct Plan {
 Plan calm_plan(uint64_t seed, uint32_t servers, uint32_t replicas, uint32_t shards);
 // With `servers` left out, the seed chooses that too.
 Plan draw_plan(uint64_t seed, std::optional<uint32_t> servers = {});
+
+// The same, with an operator who changes the pod during the storm.
+Plan with_changes(Plan plan);
 
 inline double in_ms(Duration duration) { return duration / 1.0ms; }
 

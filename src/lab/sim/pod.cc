@@ -13,7 +13,9 @@ Pod::Pod(Stage& own_stage) : stage(own_stage), wire(own_stage) {
 
 std::vector<ServerId> Pod::servers() const {
   std::vector<ServerId> ids;
-  for (ServerId id; id.value < stage.layout.servers(); ++id) ids.push_back(id);
+  for (ServerId id; id.value < stage.layout.servers(); ++id) {
+    if (!stage.layout.is_removed(id)) ids.push_back(id);
+  }
   return ids;
 }
 
@@ -32,6 +34,35 @@ void Pod::recover(GroupId group) {
                  recovery.detail);
       if (recovery.done) stage.count("recovered by an operator");
     });
+  });
+}
+
+void Pod::replace(ServerId id) {
+  process(id).crash();
+  memory(id).die(Death::kKilled);
+  memory(id).start(Back::kEmpty);
+  process(id).start();
+}
+
+void Pod::follow(const pod::Layout& layout) {
+  if (layout.map().version <= stage.layout.map().version) return;
+  stage.earlier_layouts.push_back(std::exchange(stage.layout, layout));
+  stage.most_shards = std::max(stage.most_shards, layout.shape().shards);
+  for (ServerId id(processes.size()); id.value < layout.servers(); ++id) {
+    wire.add_server();
+    memories.emplace_back(*this, id, std::span<const Incarnation>());
+    processes.emplace_back(*this, id);
+    stage.scheduler.after(stage.dice.across(1ms, stage.plan.tuning.timeout), [this, id] {
+      memory(id).start(Back::kEmpty);
+      process(id).start();
+    });
+  }
+  stage.scheduler.after(0ns, [this] {
+    for (ServerId id; id.value < stage.layout.servers(); ++id) {
+      if (!stage.layout.is_removed(id)) continue;
+      process(id).crash();
+      memory(id).die(Death::kKilled);
+    }
   });
 }
 

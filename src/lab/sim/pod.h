@@ -17,6 +17,7 @@ struct Hooks {
   // A host is about to say that this guarded write has landed.
   std::function<void(ServerId memory, const memory::Write&)> acknowledging = [](auto&&...) {};
   std::function<void(ServerId process, Event, GroupId)> event = [](auto&&...) {};
+  std::function<void(ServerId process, const pod::PodMap&)> adopting = [](auto&&...) {};
 };
 
 // The servers of one run, formatted and started, and the wire between them.
@@ -38,12 +39,17 @@ class Pod {
 
   Process& process(ServerId id) { return processes[id.value]; }
   Memory& memory(ServerId id) { return memories[id.value]; }
+  // Those that have not been removed.
   std::vector<ServerId> servers() const;
   // A running one, if there is any.
   Process& any_process();
 
   // What an operator does with `tenure recover`.
   void recover(GroupId group);
+  // Puts a blank machine in the server's place.
+  void replace(ServerId id);
+  // A process goes by this layout now. If it is the first, machines are brought and taken away.
+  void follow(const pod::Layout& layout);
 
   void carry(Traffic traffic, ServerId from, ServerId to, Bytes message);
   void carry(ServerId from, uint64_t life, ServerId memory, memory::Request request);

@@ -20,18 +20,19 @@ bool writes_under_grant(const memory::Op& op) {
 
 }  // namespace
 
-Process::Process(Pod& pod, ServerId id) : pod_(pod), stage_(pod.stage), id_(id) {}
+Process::Process(Pod& pod, ServerId id)
+    : pod_(pod), stage_(pod.stage), id_(id), first_layout_(pod.stage.layout) {}
 
 Now Process::clocks() const { return {stage_.now() + uptime_at_genesis_, stage_.wall() + skew_}; }
 
 void Process::start() {
-  if (running_) return;
+  if (running_ || stage_.layout.is_removed(id_)) return;
   TENURE_CHECK(!stepping_);
   stage_.note("p{} starts", id_);
   running_ = true;
   ++life_;
   uptime_at_genesis_ = stage_.dice.across(1ms, 1000h);
-  node_ = std::make_unique<pod::Node>(stage_.layout, stage_.plan.tuning, id_, stage_.dice.next(),
+  node_ = std::make_unique<pod::Node>(first_layout_, stage_.plan.tuning, id_, stage_.dice.next(),
                                       clocks(), static_cast<Network&>(*this),
                                       static_cast<Observer&>(*this));
   wake_after(stage_.now());
@@ -131,6 +132,13 @@ void Process::signal(ServerId process, Bytes message) {
     stage_.fail("signal", "p{} sent a signal of {} bytes", id_, message.size());
   }
   if (running_) pod_.carry(Traffic::kSignal, id_, process, std::move(message));
+}
+
+void Process::on_map(const pod::Layout& layout) {
+  if (!running_) return;
+  stage_.note("p{} goes by pod map {}", id_, layout.map().version);
+  pod_.hooks.adopting(id_, layout.map());
+  pod_.follow(layout);
 }
 
 void Process::on_event(Event event, GroupId group, std::string_view detail) {

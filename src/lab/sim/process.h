@@ -65,6 +65,8 @@ class Process : pod::Network, pod::Observer {
   void signal(ServerId process, Bytes message) override;
   void on_event(Event event, GroupId group, std::string_view detail) override;
 
+  void on_map(const pod::Layout& layout) override;
+
   bool should_hold(ServerId memory, const memory::Request& request);
   void enqueue(Input input);
   void wake_after(Instant due);
@@ -73,6 +75,7 @@ class Process : pod::Network, pod::Observer {
   Pod& pod_;
   Stage& stage_;
   ServerId id_;
+  const pod::Layout first_layout_;  // All that its configuration says.
   std::unique_ptr<pod::Node> node_;
   bool running_ = false;
   bool stepping_ = false;

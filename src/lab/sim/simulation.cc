@@ -16,7 +16,12 @@ Simulation::Simulation(Plan plan, Trace trace)
     for (const memory::Op& op : request.ops) on_posting(process, memory, op.verb);
   };
   pod.hooks.acknowledging = [this](ServerId memory, const memory::Write& write) {
-    auditor.acknowledged(memory, write);
+    if (write.to.space == pod::kNoticeSpace) return;
+    write.to.space.value == pod::kMapGroup.value ? map_auditor.acknowledged(memory, write)
+                                                 : auditor.acknowledged(memory, write);
+  };
+  pod.hooks.adopting = [this](ServerId process, const pod::PodMap& map) {
+    map_auditor.check_adopted(process, map);
   };
   pod.hooks.event = [this](ServerId process, Event event, GroupId group) {
     on_event(process, event, group);
@@ -30,9 +35,16 @@ void Simulation::on_posting(ServerId process, ServerId memory, const memory::Ver
   } else if (std::holds_alternative<memory::Attach>(verb)) {
     if (stage.layout.cell_of(process) != stage.layout.cell_of(memory)) cue(Cue::kRescue);
   } else if (const auto* read = std::get_if<memory::Read>(&verb)) {
+    if (read->from.space == pod::kNoticeSpace) return;
     if (read->from.region == memory::Region::kBuffer1) cue(Cue::kTakeoverRead);
   } else if (const auto& write = std::get<memory::Write>(verb); write.guard) {
     const GroupId group(write.to.space.value);
+    if (write.to.space == pod::kNoticeSpace) return;
+    if (group == pod::kMapGroup) {
+      // The process that posts it is most often a relay.
+      if (map_auditor.posted(write)) cue(Cue::kChange);
+      return;
+    }
     const Proposal* proposal = auditor.posted(write);
     if (!auditor.chronicle(group).has_vote(memory)) cue(Cue::kRefill);
     if (!proposal) return;
@@ -59,6 +71,7 @@ void Simulation::weather_storm() {
   // Some storms begin before the pod has found its feet.
   stage.scheduler.run_for(stage.plan.tuning.timeout * stage.dice.between(1, 6) / 2);
   nemesis_.begin_storm();
+  human.begin_changes();
   stage.scheduler.run_for(stage.plan.storm.length);
   nemesis_.end_storm();
   // Timing is not stable until the last straggler is in.
@@ -68,7 +81,15 @@ void Simulation::weather_storm() {
 void Simulation::examine() {
   clients.stop_load();
   Examiner examiner(pod, auditor, clients);
+  if (stage.plan.storm.changes > 0) examiner.expect([this] { return human.complaint(); });
   examiner.examine();
+  if (stage.plan.storm.changes > 0 && !stage.failure()) {
+    // It starts from its configuration, which is as old as the server.
+    const ServerId survivor = stage.dice.among(pod.servers());
+    for (Process& process : pod.processes) process.crash();
+    pod.process(survivor).start();
+    examiner.examine();
+  }
   if (stage.plan.storm.lasting_cut && !stage.failure()) {
     nemesis_.cut_for_good();
     examiner.examine_under_cut();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "lab/sim/nemesis.h"
+#include "lab/sim/operator.h"
 #include "lab/sim/watcher.h"
 
 namespace tenure::sim {
@@ -14,7 +15,9 @@ class Simulation {
   Stage stage;
   Pod pod;
   Auditor auditor;
+  MapAuditor map_auditor{pod};
   Clients clients;
+  Operator human{pod, map_auditor};
 
   // Load and faults, as planned, until the faults have all been undone.
   void weather_storm();

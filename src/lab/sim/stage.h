@@ -36,7 +36,10 @@ class Stage {
   explicit Stage(Plan plan, Trace trace = {});
 
   const Plan plan;
-  const pod::Layout layout;
+  pod::Layout layout;  // By the newest map that any process has gone by.
+  std::vector<pod::Layout> earlier_layouts;
+  uint32_t most_shards =
+      plan.shape.shards;  // In any of them: a restart of the map may forget some.
   Scheduler scheduler;
   Dice dice;
 

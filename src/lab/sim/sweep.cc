@@ -33,7 +33,7 @@ Summary sweep(const SweepOptions& options, const std::function<void(const Summar
            summary.failures.size() < options.most_failures) {
       const uint64_t seed = options.first_seed + begun++;
       lock.unlock();
-      Verdict verdict = run(draw_plan(seed, options.servers));
+      Verdict verdict = run(options.plan_for(seed));
       lock.lock();
       summary.add(std::move(verdict));
       if (progress) progress(summary);

@@ -15,6 +15,11 @@ struct SweepOptions {
   uint32_t threads = 0;  // 0: one for each core.
   // No new seed is begun once this many have failed.
   size_t most_failures = 20;
+  bool changes = false;  // Whether an operator changes the pod.
+
+  Plan plan_for(uint64_t seed) const {
+    return changes ? with_changes(draw_plan(seed, servers)) : draw_plan(seed, servers);
+  }
 };
 
 struct Summary {

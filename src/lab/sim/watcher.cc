@@ -77,7 +77,7 @@ void Watcher::open(pod::WatchCall call) {
 
 bool Watcher::is_well_formed(const pod::Settled& settled) const {
   const auto in_group = [&](uint32_t shard) {
-    return shard < stage_.plan.shape.shards && stage_.layout.group_of_shard(shard) == settled.group;
+    return shard < stage_.most_shards && stage_.layout.group_of_shard(shard) == settled.group;
   };
   return followed_.contains(settled.group) && settled.primaries.size() == settled.shards.size() &&
          settled.tags.size() == settled.shards.size() &&
@@ -98,7 +98,7 @@ void Watcher::take(const pod::Settled& settled) {
   for (size_t i = 0; i < settled.shards.size(); ++i) {
     values[settled.shards[i]] = {settled.primaries[i], settled.tags[i]};
   }
-  if (!primary_ && values.size() != stage_.layout.shards_in(settled.group)) {
+  if (!primary_ && values.size() < stage_.layout.first_shards_in(settled.group)) {
     return stage_.fail("watch", "the first epoch of group {} left shards out", settled.group);
   }
 

@@ -13,9 +13,11 @@ bool is_memory(Traffic traffic) {
 
 bool Wire::severed(Traffic traffic, ServerId from, ServerId to) const {
   return std::any_of(cuts_.begin(), cuts_.end(), [&](const Cut& cut) {
-    return (is_memory(traffic) ? cut.memory : cut.messages) &&
-           cut.picked[from.value] != cut.picked[to.value] &&
-           (cut.picked[from.value] || !cut.one_way);
+    const auto picked = [&](ServerId id) {
+      return id.value < cut.picked.size() && cut.picked[id.value];
+    };
+    return (is_memory(traffic) ? cut.memory : cut.messages) && picked(from) != picked(to) &&
+           (picked(from) || !cut.one_way);
   });
 }
 

@@ -39,6 +39,7 @@ class Wire {
   // When the last of what is on its way will arrive.
   Instant clear_at() const { return clear_at_; }
 
+  void add_server() { lateness_.emplace_back(); }
   void set_stormy(bool stormy) { stormy_ = stormy; }
   CutId cut(Cut cut) { return cuts_.insert(cuts_.end(), std::move(cut)); }
   void heal(CutId cut) { cuts_.erase(cut); }

@@ -53,10 +53,17 @@ Backend::Ticket Backend::ask(pod::RecoverCall call, Done<pod::Recovery> done) {
   });
 }
 
+Backend::Ticket Backend::ask(pod::ChangeCall call, Done<pod::Changed> done) {
+  return start(calls_, 1, std::move(done),
+               [call = std::move(call)](pod::Node& node, auto answer) mutable {
+                 return node.change(std::move(call), std::move(answer));
+               });
+}
+
 Backend::Ticket Backend::status(Done<pod::PodStatus> done) {
   // A group's status weighs about as much as this many entries.
   constexpr size_t kEntriesPerGroup = 16;
-  return start(calls_, layout.groups() * kEntriesPerGroup, std::move(done),
+  return start(calls_, layout()->groups() * kEntriesPerGroup, std::move(done),
                [](pod::Node& node, auto answer) { return node.status(std::move(answer)); });
 }
 

@@ -4,7 +4,7 @@
 
 #include "fabric/process_driver.h"
 #include "server/api/budget.h"
-#include "server/config/server_file.h"
+#include "server/api/current_layout.h"
 
 namespace tenure::server {
 
@@ -20,14 +20,15 @@ class Backend {
   using Ticket = std::shared_ptr<Call>;
 
   // The references must outlive it.
-  Backend(const Config& config, const pod::Layout& layout, const pod::Tuning& tuning,
+  Backend(const Config& config, const CurrentLayout& layout, const pod::Tuning& tuning,
           fabric::ProcessDriver& driver)
-      : config(config), layout(layout), tuning(tuning), driver_(driver) {}
+      : config(config), tuning(tuning), layout_(layout), driver_(driver) {}
 
   // All of these may be called from any thread.
   Ticket ask(pod::ProposeCall call, Done<pod::Answers> done);
   Ticket ask(pod::ReadCall call, Done<pod::Answers> done);
   Ticket ask(pod::RecoverCall call, Done<pod::Recovery> done);
+  Ticket ask(pod::ChangeCall call, Done<pod::Changed> done);
   Ticket status(Done<pod::PodStatus> done);
   // `accepted` runs before anything reaches the sink.
   Ticket watch(pod::WatchCall call, pod::WatchSink sink, Done<void> accepted);
@@ -38,12 +39,12 @@ class Backend {
   // not taken for a dead one. False if even that is spent.
   bool peek(absl::AnyInvocable<void(const pod::Node&)> look);
 
+  std::shared_ptr<const pod::Layout> layout() const { return layout_.get(); }
   const fabric::Gauges& gauges() const { return driver_.gauges(); }
   size_t open_calls() const { return calls_.used(); }
   size_t open_watches() const { return watches_.used(); }
 
   const Config& config;
-  const pod::Layout& layout;
   const pod::Tuning& tuning;
 
  private:
@@ -58,6 +59,7 @@ class Backend {
   template <typename T, typename Start>
   Ticket start(Budget& places, size_t entries, Done<T> done, Start start);
 
+  const CurrentLayout& layout_;
   fabric::ProcessDriver& driver_;
   Budget calls_{kMaxCalls};
   Budget entries_{kMaxEntries};

@@ -23,11 +23,12 @@ void fill(RepeatedField<Field>* column, const std::vector<T>& items) {
 }
 
 void describe(v1::StatusResponse::Server& out, const pod::ServerStatus& server,
-              const Backend& backend) {
-  const Address& address = backend.config.pod.servers[server.id.value].address;
+              const pod::Layout& layout, const PodFile& pod) {
+  const Address address = address_of(server.id, layout.map(), pod);
+  out.set_standing(static_cast<v1::Standing>(layout.map().standing_of(server.id)));
   out.set_id(server.id.value);
-  out.set_rack(backend.layout.rack_of(server.id).value);
-  out.set_cell(backend.layout.cell_of(server.id).value);
+  out.set_rack(layout.rack_of(server.id).value);
+  out.set_cell(layout.cell_of(server.id).value);
   out.set_process_up(server.process_up);
   out.set_memory_up(server.memory_up);
   out.set_disk_failing(server.disk_failing);
@@ -37,9 +38,11 @@ void describe(v1::StatusResponse::Server& out, const pod::ServerStatus& server,
 }
 
 void describe(v1::StatusResponse::Group& out, const pod::GroupStatus& group,
-              const Backend& backend) {
+              const pod::Layout& layout) {
   out.set_id(group.id.value);
-  out.set_cell(backend.layout.cell_of(group.id).value);
+  out.set_cell(layout.cell_of(group.id).value);
+  out.set_goal_cell(layout.map().groups[group.id.value].goal.value);
+  out.set_map_version(group.map_version);
   out.set_leader(group.leader ? static_cast<int32_t>(group.leader->value) : -1);
   out.set_ballot(group.ballot);
   fill(out.mutable_memories(), group.memories);
@@ -93,7 +96,8 @@ v1::RecoverResponse to_message(const pod::Recovery& recovery) {
 }
 
 v1::StatusResponse to_message(const pod::PodStatus& status, const Backend& backend) {
-  const pod::Shape& shape = backend.layout.shape();
+  const auto layout = backend.layout();
+  const pod::Shape& shape = layout->shape();
   v1::StatusResponse out;
   out.set_pod_id(to_text(shape.pod));
   out.set_genesis_unix_ns(shape.genesis.time_since_epoch().count());
@@ -106,8 +110,14 @@ v1::StatusResponse to_message(const pod::PodStatus& status, const Backend& backe
   out.set_timeout_us(backend.tuning.timeout / 1us);
   out.set_now_unix_ns(std::chrono::system_clock::now().time_since_epoch() / 1ns);
   out.set_version(TENURE_VERSION);
-  for (const auto& server : status.servers) describe(*out.add_servers(), server, backend);
-  for (const auto& group : status.groups) describe(*out.add_groups(), group, backend);
+  out.set_map_version(layout->map().version);
+  for (ServerId id; id.value < layout->servers(); ++id) {
+    // It may have been added since the status was asked for.
+    describe(*out.add_servers(),
+             id.value < status.servers.size() ? status.servers[id.value] : pod::ServerStatus{id},
+             *layout, backend.config.pod);
+  }
+  for (const auto& group : status.groups) describe(*out.add_groups(), group, *layout);
   return out;
 }
 
@@ -121,7 +131,8 @@ void append(v1::WatchResponse& response, const pod::Settled& settled) {
 }
 
 v1::PingResponse ping_response(bool ready, const Backend& backend) {
-  const pod::Shape& shape = backend.layout.shape();
+  const auto layout = backend.layout();
+  const pod::Shape& shape = layout->shape();
   v1::PingResponse out;
   out.set_server(backend.config.server.id.value);
   out.set_ready(ready);
@@ -130,7 +141,7 @@ v1::PingResponse ping_response(bool ready, const Backend& backend) {
   out.set_epoch_ms(shape.epoch / 1ms);
   out.set_genesis_unix_ns(shape.genesis.time_since_epoch().count());
   out.set_shards(shape.shards);
-  out.set_groups(backend.layout.groups());
+  out.set_groups(layout->groups());
   return out;
 }
 

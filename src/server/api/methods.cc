@@ -1,5 +1,6 @@
 #include "server/api/methods.h"
 
+#include "server/api/changes.h"
 #include "server/api/messages.h"
 
 namespace tenure::server {
@@ -66,7 +67,7 @@ void serve_read(Api& api, Rpc& rpc) {
 void serve_candidates(Api& api, Rpc& rpc) {
   rpc.read<v1::GetCandidatesRequest>([&](const v1::GetCandidatesRequest& request) {
     if (refuse_if_too_long(rpc, {request.shards_size()})) return;
-    const auto response = candidates_response(request, api.backend.layout);
+    const auto response = candidates_response(request, *api.backend.layout());
     if (!response) return rpc.finish(grpc::INVALID_ARGUMENT, response.error());
     rpc.reply(*response);
   });
@@ -89,6 +90,15 @@ void serve_recover(Api& api, Rpc& rpc) {
   rpc.read<v1::RecoverRequest>([&](const v1::RecoverRequest& request) {
     const pod::RecoverCall call{GroupId(request.group()), request.confirmed()};
     cancel_with(api, rpc, api.backend.ask(call, reply_to<pod::Recovery>(api, rpc)));
+  });
+}
+
+void serve_change(Api& api, Rpc& rpc) {
+  rpc.read<v1::ChangeRequest>([&](const v1::ChangeRequest& request) {
+    if (refuse_if_too_long(rpc, {request.shards().candidates_size()})) return;
+    auto call = to_call(request, api.backend);
+    if (!call) return rpc.finish(grpc::INVALID_ARGUMENT, call.error());
+    cancel_with(api, rpc, api.backend.ask(*std::move(call), reply_to<pod::Changed>(api, rpc)));
   });
 }
 

@@ -19,6 +19,7 @@ void serve_candidates(Api& api, Rpc& rpc);
 void serve_status(Api& api, Rpc& rpc);
 void serve_ping(Api& api, Rpc& rpc);
 void serve_recover(Api& api, Rpc& rpc);
+void serve_change(Api& api, Rpc& rpc);
 
 // The standard services.
 void serve_health_check(Api& api, Rpc& rpc);

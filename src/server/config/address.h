@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <cstdlib>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -22,6 +23,10 @@ struct Address {
   uint16_t port(Port which) const { return first_port + static_cast<uint16_t>(which); }
   // As host:port.
   std::string of(Port which) const;
+  friend bool operator==(const Address&, const Address&) = default;
+  bool overlaps(const Address& other) const {
+    return host == other.host && std::abs(first_port - other.first_port) < kPortsPerServer;
+  }
   bool is_numeric() const;
   bool is_loopback() const;
 };

@@ -28,7 +28,13 @@ Result<ServerFile> ServerFile::read(const Path& file) {
     get_path("memory_dir", server.memory_dir);
     get_path("ram_dir", server.ram_dir);
     get_path("fault_control", server.fault_control);
+    root.get("address", server.address);
+    get_path("map", server.map_file);
     root.reject_the_rest();
+    if (root.has("address") && !Address::parse(server.address)) {
+      root.reject("address", "must look like \"10.0.0.1:7100\"");
+    }
+    if (root.has("address")) root.require("map");
     for (const char* key : {"version", "id", "cell", "pod", "secrets", "memory_dir", "ram_dir"}) {
       root.require(key);
     }
@@ -55,6 +61,8 @@ std::string ServerFile::to_toml() const {
   add("memory_dir", memory_dir);
   add("ram_dir", ram_dir);
   add("fault_control", fault_control);
+  add("address", address);
+  add("map", map_file);
   return text;
 }
 
@@ -66,7 +74,7 @@ Result<Config> Config::load(const Path& server_file) {
   auto secrets = Secrets::read(server->secrets_file);
   if (!secrets) return tl::unexpected(secrets.error());
 
-  if (server->id.value >= pod->servers.size()) {
+  if (server->id.value >= (server->address.empty() ? pod->servers.size() : kMaxServers)) {
     return fail("{}: id is {}, but {} lists only {} servers", server_file.string(), server->id,
                 server->pod_file.string(), pod->servers.size());
   }
@@ -85,8 +93,13 @@ Result<Config> Config::load(const Path& server_file) {
   return config;
 }
 
+Address Config::own_address() const {
+  return server.address.empty() ? pod.servers[server.id.value].address
+                                : *Address::parse(server.address);
+}
+
 Address Config::listen_address() const {
-  Address address = pod.servers[server.id.value].address;
+  Address address = own_address();
   if (!server.listen.empty()) address.host = server.listen;
   return address;
 }

@@ -21,6 +21,9 @@ struct ServerFile {
   // In RAM, so that a power cut empties it. It holds the memory's witness and both daemons' gauges.
   Path ram_dir;
   Path fault_control;  // Empty, except for a local pod.
+  // Only for a server that was added or replaced: where it is, and the pod map as it then was.
+  std::string address;
+  Path map_file;
 
   static Result<ServerFile> read(const Path& file);
   std::string to_toml() const;
@@ -38,6 +41,7 @@ struct Config {
 
   static Result<Config> load(const Path& server_file);
 
+  Address own_address() const;
   Address listen_address() const;
 };
 

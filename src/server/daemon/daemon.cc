@@ -75,11 +75,16 @@ fabric::Config fabric_config(const Config& config, fabric::Role role) {
       .gauges_file = is_process ? config.server.process_gauges() : config.server.memory_gauges(),
       .faults_file = config.server.fault_control,
   };
-  for (const auto& [rack, address] : config.pod.servers) {
-    fabric.servers.push_back({.process = {address.host, address.port(Port::kMessages)},
-                              .memory = {address.host, address.port(Port::kMemory)}});
-  }
+  for (const auto& [rack, address] : config.pod.servers)
+    fabric.servers.push_back(endpoints_at(address));
+  fabric.servers.resize(std::max<size_t>(fabric.servers.size(), fabric.self.value + 1));
+  fabric.servers[fabric.self.value] = endpoints_at(config.own_address());
   return fabric;
+}
+
+fabric::ServerEndpoints endpoints_at(const Address& address) {
+  return {.process = {address.host, address.port(Port::kMessages)},
+          .memory = {address.host, address.port(Port::kMemory)}};
 }
 
 StopOnSignals::StopOnSignals(std::function<void()> stop) {

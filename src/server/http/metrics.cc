@@ -56,7 +56,7 @@ class Page {
 };
 
 void add_pod(Page& page, const Backend& backend, bool ready) {
-  const pod::Layout& layout = backend.layout;
+  const pod::Layout layout = *backend.layout();
   const ServerId self = backend.config.server.id;
   page.gauge("tenure_server_info", "Which server this is.", 1,
              {{"pod_id", to_text(layout.shape().pod)},
@@ -66,6 +66,8 @@ void add_pod(Page& page, const Backend& backend, bool ready) {
               {"version", TENURE_VERSION}});
   page.gauge("tenure_ready", "1 if this process reaches enough memories to lead.", ready);
   page.gauge("tenure_pod_servers", "Servers in the pod.", layout.servers());
+  page.gauge("tenure_pod_map_version", "Of the newest pod map that this process knows.",
+             layout.map().version);
   page.gauge("tenure_pod_groups", "Groups in the pod.", layout.groups());
   page.gauge("tenure_pod_shards", "Shards in the pod.", layout.shape().shards);
   page.gauge("tenure_pod_replicas", "Memories that each group should have.",
@@ -159,7 +161,7 @@ void add_resources(Page& page) {
 std::string render_metrics(const Backend& backend, const GrpcServer& grpc, const NodeView& node) {
   Page page;
   add_pod(page, backend, node.ready);
-  for (const pod::GroupStatus& group : node.led_groups) add_group(page, backend.layout, group);
+  for (const pod::GroupStatus& group : node.led_groups) add_group(page, *backend.layout(), group);
   add_process(page, backend.gauges());
   if (const auto memory = fabric::GaugeFile::open(backend.config.server.memory_gauges())) {
     add_memory(page, **memory);

@@ -45,11 +45,13 @@ Response as_error(const pod::Rejection& rejection) {
   return {rejection.kind == pod::Rejection::Kind::kInvalid ? 400U : 429U, rejection.message + "\n"};
 }
 
-Response addresses(const PodFile& pod) {
+Response addresses(const Backend& backend) {
   nlohmann::json lists;
-  for (const PodFile::Server& server : pod.servers) {
-    lists["grpc"].push_back(server.address.of(Port::kGrpc));
-    lists["http"].push_back(server.address.of(Port::kHttp));
+  const auto layout = backend.layout();
+  for (ServerId id; id.value < layout->servers(); ++id) {
+    const Address address = address_of(id, layout->map(), backend.config.pod);
+    lists["grpc"].push_back(address.of(Port::kGrpc));
+    lists["http"].push_back(address.of(Port::kHttp));
   }
   return {200, lists.dump(), kJson};
 }
@@ -132,7 +134,7 @@ void Routes::serve_api(const Request& request, Respond respond) {
   if (!backend_.config.secrets.role_of(request.authorization)) {
     return respond({401, "send \"Authorization: Bearer TOKEN\" with a token of this pod\n"});
   }
-  if (request.path == "/api/servers") return respond(addresses(backend_.config.pod));
+  if (request.path == "/api/servers") return respond(addresses(backend_));
   if (request.path == "/api/read") return serve_epochs(request, "epoch", std::move(respond));
   if (request.path == "/api/history") return serve_epochs(request, "from", std::move(respond));
   if (request.path != "/api/status") return respond({404, "not found\n"});

@@ -19,8 +19,6 @@ namespace fs = std::filesystem;
 constexpr char kLoopback[] = "127.0.0.1";
 constexpr uint32_t kMaxLocalServers = 4096;
 
-Path folder_of(const Path& dir, size_t server) { return dir / "servers" / std::to_string(server); }
-
 // How long start_all may take, with a margin. If it takes longer, the first epochs are sealed late
 // or without some of the processes, which costs some needless failovers and nothing more.
 Duration time_to_start(const PodFile& pod) {
@@ -84,7 +82,7 @@ Result<> write_files(PodFile& pod, const pod::Layout& layout, const Path& dir) {
   return Secrets::generate()
       .write(dir / "secrets.toml")
       .and_then([&] { return format_servers(layout, common, folders, true); })
-      .and_then([&] { return fabric::Faults::create(common.fault_control, layout.servers()); })
+      .and_then([&] { return fabric::Faults::create(common.fault_control); })
       .and_then([&](const fabric::Faults&) {
         // Last, since formatting takes as long as the disk likes, and this file makes it a pod.
         pod.genesis = std::chrono::system_clock::now() + time_to_start(pod) - layout.shape().epoch;
@@ -169,18 +167,36 @@ Result<LocalPod> LocalPod::open(const Path& given, Lifetime lifetime) {
   std::unique_ptr<State> state(
       new State{dir, lifetime, std::move(config->pod), config->secrets, *std::move(layout)});
   state->fault_control = config->server.fault_control;
-  for (const auto& [rack, address] : state->pod.servers) {
-    const auto server = ServerFile::read(folder_of(dir, state->servers.size()) / "server.toml");
-    if (!server) return tl::unexpected(server.error());
-    const auto process = describe(dir, *server, Half::kProcess);
-    const auto memory = describe(dir, *server, Half::kMemory);
-    if (!process || !memory) return tl::unexpected(process ? memory.error() : process.error());
-    state->servers.push_back({ServerId(state->servers.size()), rack, address.of(Port::kGrpc),
-                              address.of(Port::kHttp), *process, *memory, server->witness()});
-  }
   LocalPod pod(std::move(state));
-  pod.find_programs();
+  if (auto read = pod.read_servers(); !read) return tl::unexpected(read.error());
   return pod;
+}
+
+Result<> LocalPod::read_servers() {
+  std::vector<PodFile::Server>& listed = state_->pod.servers;
+  std::error_code ignored;
+  for (ServerId id(servers().size());; ++id) {
+    const Path folder = folder_of(dir(), id.value);
+    if (id.value >= listed.size() && !fs::exists(folder / "server.toml", ignored)) break;
+    const auto server = ServerFile::read(folder / "server.toml");
+    if (!server) return tl::unexpected(server.error());
+    if (id.value == listed.size()) {
+      const auto map = decode<pod::PodMap>(read_file(server->map_file).value_or(""));
+      if (!map || id.value >= map->servers.size()) return fail("{} lacks its map", folder.string());
+      listed.push_back(
+          {map->servers[id.value].rack, Address::parse(server->address).value_or(Address())});
+    }
+    const auto process = describe(dir(), *server, Half::kProcess);
+    const auto memory = describe(dir(), *server, Half::kMemory);
+    if (!process || !memory) return tl::unexpected(process ? memory.error() : process.error());
+    const auto& [rack, address] = listed[id.value];
+    state_->servers.push_back({id, rack, address.of(Port::kGrpc), address.of(Port::kHttp), *process,
+                               *memory, server->witness(),
+                               fs::exists(folder / kRemovedMark, ignored)});
+    state_->programs.resize(2 * servers().size());
+  }
+  find_programs();
+  return {};
 }
 
 Result<> LocalPod::write_pod_json() {

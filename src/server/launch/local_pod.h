@@ -32,6 +32,7 @@ struct LocalServer {
   Program process;
   Program memory;
   std::filesystem::path witness;  // Of its memory, in RAM. A power cut would take it.
+  bool removed = false;           // From the pod. Its programs are not started again.
 
   const Program& half(Half which) const { return which == Half::kProcess ? process : memory; }
 };
@@ -69,7 +70,7 @@ class LocalPod {
 
   const std::filesystem::path& dir() const;
   const PodOptions& options() const;
-  const pod::Layout& layout() const;
+  const pod::Layout& layout() const;  // As it was formatted.
   const pod::Tuning& tuning() const;
   const std::vector<LocalServer>& servers() const;
   const Tokens& tokens() const;
@@ -100,6 +101,14 @@ class LocalPod {
   // Brings the pids in pod.json up to date.
   Result<> write_pod_json();
 
+  // For servers that are to be added, as host:port.
+  Result<std::vector<std::string>> free_addresses(uint32_t count) const;
+  // Makes the files of the servers that this map adds, and starts those that are joining.
+  Result<> bring_in(const pod::PodMap& map);
+  // Both kill the server's programs. The first starts them again with nothing in its memory.
+  Result<> replace(ServerId server);
+  Result<> retire(ServerId server);
+
   // Stops every program of the pod cleanly, whoever started it, paused ones too. Fails if one had
   // to be killed.
   Result<> stop();
@@ -109,6 +118,10 @@ class LocalPod {
  private:
   struct State;
   explicit LocalPod(std::unique_ptr<State> state);
+  // Those beyond the ones that are known.
+  Result<> read_servers();
+  Result<> start_server(ServerId server);
+
   std::unique_ptr<State> state_;
 };
 

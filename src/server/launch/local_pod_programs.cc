@@ -85,7 +85,8 @@ Result<> LocalPod::check_ports() {
   for (const LocalServer& server : servers()) {
     for (const Port which : {Port::kGrpc, Port::kHttp, Port::kMessages, Port::kMemory}) {
       const uint16_t port = state_->pod.servers[server.id.value].address.port(which);
-      if (pid(server.id, which == Port::kMemory ? Half::kMemory : Half::kProcess)) continue;
+      if (server.removed || pid(server.id, which == Port::kMemory ? Half::kMemory : Half::kProcess))
+        continue;
       // A program that has just been killed may need a moment to let go.
       for (const Instant give_up = now() + 500ms; !port_is_free(port);) {
         if (now() > give_up) {
@@ -106,7 +107,7 @@ Result<> LocalPod::start_all() {
   // After a reboot, nothing is left in RAM.
   if (auto staked = stake(state_->claim()); !staked) return tl::unexpected(staked.error());
   if (std::ranges::all_of(state_->programs, [](Running& program) { return program.await_end(); })) {
-    auto faults = fabric::Faults::create(fault_control(), servers().size());
+    auto faults = fabric::Faults::create(fault_control());
     if (!faults) return tl::unexpected(faults.error());
   }
 
@@ -121,7 +122,7 @@ Result<> LocalPod::start_all() {
   for (const Half half : kHalves) {
     for (const LocalServer& server : servers()) {
       Running& running = state_->program(server.id, half);
-      if (!running.await_end()) continue;
+      if (server.removed || !running.await_end()) continue;
       const Program& program = server.half(half);
       auto spawned = make_folder(program.dir).and_then([&] {
         return state_->spawner.spawn(program.command, program.log, &ready);

@@ -10,10 +10,16 @@ namespace tenure::server {
 
 inline constexpr Half kHalves[] = {Half::kMemory, Half::kProcess};
 
+inline constexpr char kRemovedMark[] = "removed";
+
+inline Path folder_of(const Path& dir, size_t server) {
+  return dir / "servers" / std::to_string(server);
+}
+
 struct LocalPod::State {
   Path dir;
   Lifetime lifetime;
-  PodFile pod;
+  PodFile pod;  // With the servers that were added later at the end of its list.
   Secrets secrets;
   pod::Layout layout;
   pod::Tuning tuning = pod.tuning();
@@ -22,14 +28,13 @@ struct LocalPod::State {
   Spawner spawner{lifetime != Lifetime::kDetached};
   std::vector<LocalServer> servers;
   Path fault_control;
-  std::vector<Running> programs = std::vector<Running>(2 * pod.servers.size());
+  std::vector<Running> programs;
 
   Running& program(ServerId server, Half half) {
     return programs.at(2 * server.value + (half == Half::kMemory));
   }
   Claim claim() const {
-    return {pod.id, dir, pod.servers.front().address.first_port,
-            static_cast<uint32_t>(pod.servers.size() * kPortsPerServer),
+    return {pod.id, dir, pod.servers.front().address.first_port, layout.servers() * kPortsPerServer,
             lifetime == Lifetime::kTemporary};
   }
 };

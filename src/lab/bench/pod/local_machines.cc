@@ -45,7 +45,7 @@ disk::Site site_of(const server::LocalPod& pod, ServerId memory) {
 }
 
 Result<std::unique_ptr<LocalMachines>> LocalMachines::open(server::LocalPod& pod, uint64_t seed) {
-  auto faults = fabric::Faults::open(pod.fault_control(), pod.servers().size());
+  auto faults = fabric::Faults::open(pod.fault_control());
   if (!faults) return tl::unexpected(faults.error());
   return std::unique_ptr<LocalMachines>(new LocalMachines(pod, std::move(*faults), seed));
 }

@@ -1,0 +1,95 @@
+#include "cli/changing.h"
+
+#include <thread>
+
+#include "cli/remote/output.h"
+#include "cli/remote/text.h"
+
+namespace tenure::cli {
+namespace {
+
+constexpr Duration kLookEvery = 50ms;
+
+std::string what_is_in_flux(const v1::StatusResponse& status) {
+  for (const auto& group : status.groups()) {
+    if (group.cell() == group.goal_cell()) continue;
+    return fmt::format("group {} is moving to cell {}. {}", group.id(), group.goal_cell(),
+                       group.trouble());
+  }
+  for (const auto& server : status.servers()) {
+    if (server.standing() == v1::STANDING_JOINING || server.standing() == v1::STANDING_LEAVING) {
+      return fmt::format("server {} is {}", server.id(), standing_text(server.standing()));
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Command::Run Changing::define(CLI::App& command,
+                              std::function<Result<std::string>(Changing&)> run) {
+  const auto flags = std::make_shared<Flags>();
+  command.add_option("--wait", flags->wait_s, "How long to wait for the change to finish")
+      ->check(CLI::Range(0.0, 1e7).description(""))
+      ->type_name("SECONDS")
+      ->capture_default_str();
+  command.add_flag("--restart-map", flags->restart_map,
+                   "If the pod map's log has lost its majority, go on from the newest map known");
+  return on_pod(command, [flags, run = std::move(run)](Target target) {
+    Changing changing(target, *flags);
+    const Result<std::string> done = run(changing);
+    if (!done) return complain(changing.bad_input ? Exit::kBadInput : Exit::kFailed, done.error());
+    target.json ? print_json({{"map_version", changing.version_}, {"done", *done}})
+                : fmt::print("{}\n", *done);
+    return Exit::kOk;
+  });
+}
+
+Result<v1::ChangeResponse> Changing::decide(v1::ChangeRequest request) {
+  request.set_restart_map(flags_.restart_map);
+  const auto response = target.client.change(request);
+  if (!response) {
+    bad_input = response.error().error_code() == grpc::INVALID_ARGUMENT;
+    return fail("{}", response.error().error_message());
+  }
+  if (response->verdict() == v1::ChangeResponse::REFUSED) {
+    return fail("refused, and nothing has changed: {}", response->reason());
+  }
+  if (response->verdict() != v1::ChangeResponse::DECIDED) {
+    return fail("{}. The change may yet take effect, and is safe to repeat", response->reason());
+  }
+  version_ = response->map_version();
+  return *response;
+}
+
+Result<Changing::Status> Changing::status() {
+  return target.client.status().map_error(
+      [](const grpc::Status& error) { return error.error_message(); });
+}
+
+Result<Changing::Status> Changing::await(uint64_t version,
+                                         const std::function<std::string(const Status&)>& lacking) {
+  const auto look = [&](const Status& now) -> Result<Status> {
+    if (now.map_version() < version) return fail("the new pod map has not got round");
+    for (const auto& group : now.groups()) {
+      if (group.map_version() >= now.map_version()) continue;
+      return fail("group {} has not sealed an epoch by the new map. {}", group.id(),
+                  group.trouble());
+    }
+    const std::string lack = lacking(now);
+    return lack.empty() ? Result<Status>(now) : fail("{}", lack);
+  };
+  const auto give_up = std::chrono::steady_clock::now() + flags_.wait_s * 1s;
+  for (;; std::this_thread::sleep_for(kLookEvery)) {
+    const Result<Status> done = status().and_then(look);
+    if (done) return done;
+    if (std::chrono::steady_clock::now() < give_up) continue;
+    return fail("the change is decided and goes on, but is not finished: {}", done.error());
+  }
+}
+
+Result<Changing::Status> Changing::await_rest(uint64_t version) {
+  return await(version, what_is_in_flux);
+}
+
+}  // namespace tenure::cli

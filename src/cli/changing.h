@@ -1,0 +1,40 @@
+// What the commands that change a pod have in common.
+#pragma once
+
+#include "cli/target.h"
+
+namespace tenure::cli {
+
+// One run of such a command. Each step yields an error that is fit to print.
+class Changing {
+ public:
+  using Status = v1::StatusResponse;
+
+  struct Flags {
+    double wait_s = 600;
+    bool restart_map = false;
+  };
+
+  // Declares the flags of all of them, and returns a command that runs `run`, which says what it
+  // did.
+  static Command::Run define(CLI::App& command, std::function<Result<std::string>(Changing&)> run);
+
+  Result<v1::ChangeResponse> decide(v1::ChangeRequest request);
+  Result<Status> status();
+  // Waits until `lacking` is empty for a status in which this version of the map is in force.
+  Result<Status> await(uint64_t version, const std::function<std::string(const Status&)>& lacking);
+  // Waits until no server is joining or leaving, and no group is moving.
+  Result<Status> await_rest(uint64_t version);
+
+  const Target target;
+  // Set before an error that is the fault of the input.
+  bool bad_input = false;
+
+ private:
+  Changing(Target aimed_at, Flags flags) : target(aimed_at), flags_(flags) {}
+
+  Flags flags_;
+  uint64_t version_ = 0;
+};
+
+}  // namespace tenure::cli

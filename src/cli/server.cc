@@ -1,0 +1,99 @@
+#include "cli/server.h"
+
+#include <map>
+
+#include "cli/remote/output.h"
+#include "cli/remote/text.h"
+
+namespace tenure::cli {
+namespace {
+
+Exit list(Target target) {
+  const auto status = target.client.status();
+  if (!status) return complain(status.error());
+  if (target.json) {
+    print_json(to_json(*status)["servers"]);
+    return Exit::kOk;
+  }
+  std::vector<Row> rows = {{"SERVER", "RACK", "CELL", "ADDRESS", "STANDING"}};
+  for (const auto& server : status->servers()) {
+    rows.push_back({std::to_string(server.id()), std::to_string(server.rack()),
+                    std::to_string(server.cell()), server.grpc(),
+                    standing_text(server.standing())});
+  }
+  fmt::print("pod map {}\n\n{}", status->map_version(), table(rows));
+  for (const auto& group : status->groups()) {
+    if (group.cell() == group.goal_cell()) continue;
+    fmt::print("group {} is moving from cell {} to cell {}, and is now on memories {}\n",
+               group.id(), group.cell(), group.goal_cell(),
+               ranges({group.memories().begin(), group.memories().end()}));
+  }
+  return Exit::kOk;
+}
+
+Command::Run define_for_ids(CLI::App& command, Result<std::string> (*run)(Changing&, const Ids&)) {
+  const auto text = std::make_shared<std::string>();
+  command.add_option("SERVERS", *text, "Such as 3 or 0-7,12")->required();
+  return Changing::define(command, [text, run](Changing& changing) {
+    const Result<Ids> ids = parse_ranges(*text, kMaxServers);
+    changing.bad_input = !ids;
+    return ids.and_then([&](const Ids& parsed) { return run(changing, parsed); });
+  });
+}
+
+std::shared_ptr<Folders> add_folder_flags(CLI::App& command) {
+  const auto folders = std::make_shared<Folders>();
+  command.add_option("--like", folders->like, "Any server's server.toml, to take settings from")
+      ->type_name("FILE");
+  command.add_option("--out", folders->out, "Where to write a folder for each new machine")
+      ->type_name("DIR");
+  return folders;
+}
+
+Command::Run define_add(CLI::App& command) {
+  const auto newcomers = std::make_shared<Newcomers>();
+  auto* places = command.add_option("PLACES", newcomers->places, "Each as ADDRESS@RACK");
+  command.add_option("--count", newcomers->count, "For a local pod: how many to make and start")
+      ->check(CLI::Range(1U, kMaxServers))
+      ->excludes(places);
+  return Changing::define(command,
+                          [newcomers, folders = add_folder_flags(command)](Changing& changing) {
+                            return add(changing, *newcomers, *folders);
+                          });
+}
+
+Command::Run define_replace(CLI::App& command) {
+  const auto id = std::make_shared<uint32_t>();
+  const auto address = std::make_shared<std::string>();
+  command.add_option("SERVER", *id, "Its id")->required();
+  command.add_option("--address", *address, "Of the new machine, if it differs");
+  return Changing::define(command, [=, folders = add_folder_flags(command)](Changing& changing) {
+    return replace(changing, *id, *address, *folders);
+  });
+}
+
+Command::Run define(CLI::App& command) {
+  std::map<const CLI::App*, Command::Run> runs;
+  const auto sub = [&](const char* name, const char* summary, auto define_one, auto... more) {
+    CLI::App* flags = command.add_subcommand(name, summary);
+    runs[flags] = define_one(*flags, more...);
+  };
+  sub("list", "Show each server's standing, and the groups that are moving", on_pod, list);
+  sub("drain", "Move primaries and leadership off servers, for maintenance", define_for_ids, drain);
+  sub("undrain", "Let drained servers gain primaries again", define_for_ids, undrain);
+  sub("add", "Add servers, and give them their share of the groups", define_add);
+  sub("remove", "Move all history off servers, and take them out for good", define_for_ids, remove);
+  sub("replace", "Put a blank machine in a server's place", define_replace);
+  command.require_subcommand(1);
+  command.footer(
+      "A change goes on by itself once it is decided, and is safe to repeat. One that would cost "
+      "a\n"
+      "group its majority is refused. All but `list` need an admin token.");
+  return [&command, runs] { return runs.at(command.get_subcommands().front())(); };
+}
+
+const Command kServer("server", Section::kOperator, "Drain, add, remove or replace servers",
+                      define);
+
+}  // namespace
+}  // namespace tenure::cli

@@ -1,0 +1,30 @@
+// The subcommands of `tenure server`. Each returns what it did.
+#pragma once
+
+#include "base/ids.h"
+#include "cli/changing.h"
+
+namespace tenure::cli {
+
+using Ids = std::vector<uint32_t>;
+
+// For machines that the command cannot reach: where to take their files from, and where to put
+// them.
+struct Folders {
+  std::string like;
+  std::string out;
+};
+
+struct Newcomers {
+  uint32_t count = 0;               // For a local pod.
+  std::vector<std::string> places;  // For any other: each ADDRESS@RACK.
+};
+
+Result<std::string> drain(Changing& changing, const Ids& ids);
+Result<std::string> undrain(Changing& changing, const Ids& ids);
+Result<std::string> add(Changing& changing, const Newcomers& newcomers, const Folders& folders);
+Result<std::string> remove(Changing& changing, const Ids& ids);
+Result<std::string> replace(Changing& changing, uint32_t id, const std::string& address,
+                            const Folders& folders);
+
+}  // namespace tenure::cli

@@ -1,0 +1,100 @@
+#include "cli/remote/text.h"
+#include "cli/server.h"
+
+namespace tenure::cli {
+namespace {
+
+using Status = v1::StatusResponse;
+
+constexpr uint32_t kShardsInCall = 1 << 16;
+
+bool can_take_over(const Status::Server& server) {
+  return server.process_up() && server.standing() == v1::STANDING_SERVING;
+}
+
+// The shards that these servers hold although another candidate could, and those that none could.
+struct Held {
+  size_t movable = 0;
+  size_t stuck = 0;
+};
+
+Result<Held> count_held(client::Client& client, const Status& status, const Ids& ids) {
+  Held held;
+  for (uint32_t first = 0; first < status.shards(); first += kShardsInCall) {
+    v1::ReadRequest read;
+    for (uint32_t shard = first; shard < std::min(first + kShardsInCall, status.shards());
+         ++shard) {
+      read.add_shards(shard);
+    }
+    const auto answers = client.read(read);
+    if (!answers) return fail("{}", answers.error().error_message());
+    v1::GetCandidatesRequest theirs;
+    for (int i = 0; i < answers->outcomes_size(); ++i) {
+      if (answers->outcomes(i) != v1::OUTCOME_DECIDED)
+        return fail("shard {} cannot be read", first + i);
+      if (std::ranges::count(ids, answers->primaries(i))) theirs.add_shards(first + i);
+    }
+    const auto lists = client.candidates(theirs);
+    if (!lists) return fail("{}", lists.error().error_message());
+    for (const auto& list : lists->candidates()) {
+      const bool movable = std::ranges::any_of(status.servers(), [&](const Status::Server& server) {
+        return can_take_over(server) &&
+               (list.servers().empty() || std::ranges::count(list.servers(), server.id()));
+      });
+      ++(movable ? held.movable : held.stuck);
+    }
+  }
+  return held;
+}
+
+std::string still_led(const Status& status, const Ids& ids) {
+  for (const Status::Group& group : status.groups()) {
+    const auto could_lead = [&](const Status::Server& server) {
+      return can_take_over(server) && server.cell() == group.cell();
+    };
+    if (std::ranges::count(ids, group.leader()) &&
+        std::ranges::any_of(status.servers(), could_lead)) {
+      return fmt::format("server {} still leads group {}", group.leader(), group.id());
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<std::string> drain(Changing& changing, const Ids& ids) {
+  v1::ChangeRequest request;
+  request.mutable_drain()->mutable_servers()->Add(ids.begin(), ids.end());
+  Result<Held> held;
+  const auto lacking = [&](const Status& status) {
+    if (std::string led = still_led(status, ids); !led.empty()) return led;
+    held = count_held(changing.target.client, status, ids);
+    if (!held) return held.error();
+    return held->movable == 0 ? "" : fmt::format("{} shards have yet to move", held->movable);
+  };
+  return changing.decide(request)
+      .and_then([&](const auto& decided) { return changing.await(decided.map_version(), lacking); })
+      .map([&](const Status&) {
+        const std::string done = fmt::format("Drained {}.", name_all("server", ids));
+        if (held->stuck == 0) return done;
+        return fmt::format("{} {} shards stay, because no other candidate of theirs is serving.",
+                           done, held->stuck);
+      });
+}
+
+Result<std::string> undrain(Changing& changing, const Ids& ids) {
+  v1::ChangeRequest request;
+  request.mutable_undrain()->mutable_servers()->Add(ids.begin(), ids.end());
+  // So that whoever goes on to the next server knows that this one is back.
+  const auto lacking = [&](const Status& status) -> std::string {
+    for (const uint32_t id : ids) {
+      if (!status.servers(id).process_up()) return fmt::format("process {} is down", id);
+    }
+    return {};
+  };
+  return changing.decide(request)
+      .and_then([&](const auto& decided) { return changing.await(decided.map_version(), lacking); })
+      .map([&](const Status&) { return fmt::format("Undrained {}.", name_all("server", ids)); });
+}
+
+}  // namespace tenure::cli

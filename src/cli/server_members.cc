@@ -1,0 +1,199 @@
+// Adding, removing and replacing servers. In a local pod these also start and stop the programs.
+
+#include <absl/strings/numbers.h>
+
+#include "cli/remote/diagnosis.h"
+#include "cli/remote/text.h"
+#include "cli/server.h"
+#include "server/launch/join.h"
+#include "server/launch/local_pod.h"
+
+namespace tenure::cli {
+namespace {
+
+using server::LocalPod;
+using Status = v1::StatusResponse;
+
+Result<pod::PodMap> map_in(const v1::ChangeResponse& response) {
+  if (auto map = decode<pod::PodMap>(response.map())) return *std::move(map);
+  return fail("the pod's map makes no sense to this version of `tenure`");
+}
+
+Result<> check(Changing& changing, const Folders& folders) {
+  changing.bad_input = true;
+  if (folders.like.empty() || folders.out.empty()) {
+    return fail("for a pod that is not local, give --like SERVER_TOML and --out DIR");
+  }
+  return server::Config::load(folders.like).map([&](const auto&) { changing.bad_input = false; });
+}
+
+Result<std::string> write_folders(const pod::PodMap& map, const Ids& ids, const Folders& folders) {
+  for (const uint32_t id : ids) {
+    const server::Path folder = server::Path(folders.out) / fmt::format("server-{}", id);
+    const auto written = server::write_joining_server(folders.like, map, ServerId(id), folder);
+    if (!written) return tl::unexpected(written.error());
+  }
+  return fmt::format(
+      "The files of {} are in {}. Move each folder to its machine, add tls.pem and tls.key\n"
+      "if the pod uses TLS, and start both daemons. The pod does the rest: see `tenure server "
+      "list`.",
+      name_all("server", ids), folders.out);
+}
+
+Ids joining_in(const pod::PodMap& map) {
+  Ids ids;
+  for (ServerId id; id.value < map.servers.size(); ++id) {
+    if (map.standing_of(id) == pod::Standing::kJoining) ids.push_back(id.value);
+  }
+  return ids;
+}
+
+std::string moves_between(const Status& before, const Status& after) {
+  Ids moved;
+  for (const Status::Group& group : after.groups()) {
+    if (group.cell() != before.groups(group.id()).cell()) moved.push_back(group.id());
+  }
+  return moved.empty() ? "No group changed its cell."
+                       : fmt::format("Moved {}.", name_all("group", moved));
+}
+
+// Those that an interrupted run has left joining come first. Others go to the emptiest racks.
+Result<v1::ChangeRequest> local_newcomers(const LocalPod& pod, const Status& status,
+                                          uint32_t count) {
+  v1::ChangeRequest request;
+  auto& newcomers = *request.mutable_add()->mutable_newcomers();
+  std::map<uint32_t, uint32_t> in_rack;
+  for (const Status::Server& server : status.servers()) {
+    in_rack[server.rack()] += server.standing() != v1::STANDING_REMOVED;
+    if (server.standing() == v1::STANDING_JOINING && count > 0) --count;
+  }
+  if (count == 0) return request;
+  return pod.free_addresses(count).map([&](const std::vector<std::string>& addresses) {
+    for (const std::string& address : addresses) {
+      auto& [rack, servers] =
+          *std::ranges::min_element(in_rack, {}, [](auto in) { return in.second; });
+      ++servers;
+      auto& newcomer = *newcomers.Add();
+      newcomer.set_address(address);
+      newcomer.set_rack(rack);
+    }
+    return request;
+  });
+}
+
+Result<std::string> add_locally(Changing& changing, uint32_t count) {
+  auto pod = LocalPod::open(changing.target.dir);
+  if (!pod) return tl::unexpected(pod.error());
+  const auto before = changing.status();
+  if (!before) return tl::unexpected(before.error());
+  return local_newcomers(*pod, *before, count)
+      .and_then([&](const v1::ChangeRequest& request) { return changing.decide(request); })
+      .and_then(map_in)
+      .and_then([&](const pod::PodMap& map) {
+        return pod->bring_in(map)
+            .and_then([&] { return changing.await_rest(map.version); })
+            .map([&](const Status& after) {
+              return fmt::format("Added {}. {}", name_all("server", joining_in(map)),
+                                 moves_between(*before, after));
+            });
+      });
+}
+
+Result<std::string> replace_locally(Changing& changing, uint32_t id,
+                                    const v1::ChangeRequest& request) {
+  auto pod = LocalPod::open(changing.target.dir);
+  if (!pod) return tl::unexpected(pod.error());
+  const auto map = changing.decide(request).and_then(map_in);
+  if (!map) return tl::unexpected(map.error());
+  const bool serving = map->standing_of(ServerId(id)) == pod::Standing::kServing;
+
+  std::optional<uint64_t> since;
+  const auto lacking = [&](const Status& status) -> std::string {
+    // A status may lag, so only that of a leader who has sealed well after the swap counts.
+    if (!since)
+      since = current_epoch(status) + 2 + 3 * status.timeout_us() / 1000 / status.epoch_ms();
+    if (!status.servers(id).memory_up()) return fmt::format("memory {} is down", id);
+    for (const Status::Group& group : status.groups()) {
+      if (!std::ranges::count(group.memories(), id)) continue;
+      if (group.settled_epoch() >= since && std::ranges::count(group.whole(), id)) continue;
+      return fmt::format("memory {} lacks some of group {}", id, group.id());
+    }
+    return {};
+  };
+  // A group may have lost another memory during the drain, so the pod is asked again.
+  return (serving ? drain(changing, {id}) : "")
+      .and_then([&](const auto&) { return changing.decide(request); })
+      .and_then([&](const auto&) { return pod->replace(ServerId(id)); })
+      .and_then([&] { return changing.await(0, lacking); })
+      .and_then([&](const Status&) { return serving ? undrain(changing, {id}) : ""; })
+      .map([&](const auto&) {
+        return fmt::format("Replaced server {}. Its memory is whole{}.", id,
+                           serving ? "" : ", and it stays drained");
+      });
+}
+
+}  // namespace
+
+Result<std::string> add(Changing& changing, const Newcomers& newcomers, const Folders& folders) {
+  if (LocalPod::is_in(changing.target.dir) && newcomers.places.empty()) {
+    return add_locally(changing, std::max(newcomers.count, 1U));
+  }
+  changing.bad_input = true;
+  if (newcomers.places.empty()) return fail("name each new server as ADDRESS@RACK");
+  v1::ChangeRequest request;
+  for (const std::string& place : newcomers.places) {
+    const size_t at = place.rfind('@');
+    uint32_t rack = 0;
+    if (at == place.npos || !absl::SimpleAtoi(place.substr(at + 1), &rack)) {
+      return fail("write {:?} as ADDRESS@RACK, such as 10.0.3.7@3", place);
+    }
+    auto& newcomer = *request.mutable_add()->add_newcomers();
+    newcomer.set_address(place.substr(0, at));
+    newcomer.set_rack(rack);
+  }
+  return check(changing, folders)
+      .and_then([&] { return changing.decide(request); })
+      .and_then(map_in)
+      .and_then([&](const pod::PodMap& map) -> Result<std::string> {
+        if (joining_in(map).empty()) return "They have all joined already.";
+        return write_folders(map, joining_in(map), folders);
+      });
+}
+
+Result<std::string> remove(Changing& changing, const Ids& ids) {
+  v1::ChangeRequest request;
+  request.mutable_remove()->mutable_servers()->Add(ids.begin(), ids.end());
+  const auto before = changing.status();
+  if (!before) return tl::unexpected(before.error());
+  const auto after = changing.decide(request).and_then(
+      [&](const auto& decided) { return changing.await_rest(decided.map_version()); });
+  if (!after) return tl::unexpected(after.error());
+
+  const std::string done =
+      fmt::format("Removed {}. {}", name_all("server", ids), moves_between(*before, *after));
+  if (!LocalPod::is_in(changing.target.dir))
+    return done + " Their daemons can be stopped for good.";
+  return LocalPod::open(changing.target.dir).and_then([&](LocalPod pod) -> Result<std::string> {
+    for (const uint32_t id : ids) {
+      if (id >= pod.servers().size()) continue;
+      if (auto retired = pod.retire(ServerId(id)); !retired) return tl::unexpected(retired.error());
+    }
+    return done;
+  });
+}
+
+Result<std::string> replace(Changing& changing, uint32_t id, const std::string& address,
+                            const Folders& folders) {
+  v1::ChangeRequest request;
+  request.mutable_replace()->set_server(id);
+  request.mutable_replace()->set_address(address);
+  if (LocalPod::is_in(changing.target.dir) && address.empty()) {
+    return replace_locally(changing, id, request);
+  }
+  return check(changing, folders)
+      .and_then([&] { return changing.decide(request); })
+      .and_then(map_in)
+      .and_then([&](const pod::PodMap& map) { return write_folders(map, {id}, folders); });
+}
+
+}  // namespace tenure::cli

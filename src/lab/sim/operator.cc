@@ -1,0 +1,104 @@
+#include "lab/sim/operator.h"
+
+#include <array>
+
+namespace tenure::sim {
+namespace {
+
+using Verdict = pod::Changed::Verdict;
+
+constexpr std::array kChangeNames = {"drain", "add", "remove", "replace", "reshard"};
+constexpr std::array kVerdictNames = {"", "decided", "refused", "unavailable"};
+
+}  // namespace
+
+void Operator::change(Process& via, pod::Change change, Done done) {
+  stage_.note("the operator asks p{} to {}", via.id(), kChangeNames[change.index()]);
+  const auto answered = [this, change, done, counted = open_calls_](const pod::Changed& changed) {
+    const std::string outcome = fmt::format("{}: {}", kChangeNames[change.index()],
+                                            kVerdictNames[static_cast<size_t>(changed.verdict)]);
+    stage_.note("{} {}", outcome, changed.reason);
+    stage_.count(outcome);
+    const auto* replace = std::get_if<pod::Replace>(&change);
+    if (replace && changed.verdict == Verdict::kDecided) {
+      stage_.scheduler.after(0ns, [this, id = replace->server] { pod_.replace(id); });
+    }
+    if (done) done(changed);
+  };
+  via.call([call = pod::ChangeCall{std::move(change), true}, answered](pod::Node& node) {
+    std::ignore = node.change(call, answered);
+  });
+}
+
+void Operator::begin_changes() {
+  const Plan& plan = stage_.plan;
+  for (uint32_t i = 0; i < plan.storm.changes; ++i) {
+    // Often two at once, so that proposers meet, and share relays.
+    const uint32_t rivals = dice_.among({1, 1, 2});
+    stage_.scheduler.after(dice_.between(0ns, plan.storm.length * 3 / 4), [this, rivals] {
+      for (uint32_t rival = 0; rival < rivals; ++rival) {
+        Process& via = pod_.any_process();
+        change(via, draw_change());
+        if (!dice_.chance(0.3)) continue;
+        stage_.scheduler.after(dice_.across(100us, stage_.plan.tuning.timeout), [this, &via] {
+          if (!via.running()) return;
+          stage_.count("whoever ran a change died");
+          via.crash();
+          via.start();
+        });
+      }
+    });
+  }
+}
+
+std::vector<ServerId> Operator::some_servers(uint32_t most) {
+  const uint32_t count = dice_.between(1, most);
+  return dice_.sample(pod_.servers(), count);
+}
+
+pod::Change Operator::draw_change() {
+  const pod::Layout& layout = stage_.layout;
+  const uint32_t kind = dice_.below(10);
+  if (kind < 2) return pod::Drain{some_servers(3), dice_.chance(0.7)};
+  if (kind < 5 && layout.servers() < 24) {
+    pod::Add add;
+    for (uint32_t count = dice_.among({1, 2, 5, 8, 12}); count > 0; --count) {
+      add.newcomers.push_back({RackId(dice_.below(6)), fmt::format("{}", ++addresses_given_)});
+    }
+    return add;
+  }
+  if (kind < 7) return pod::Remove{some_servers(3)};
+  if (kind < 8) {
+    const auto cell = layout.servers_in(layout.cell_of(dice_.among(pod_.servers())));
+    return dice_.chance(0.7) ? pod::Change(pod::Remove{{cell.begin(), cell.end()}})
+                             : pod::Replace{dice_.among(cell)};
+  }
+  pod::Reshard reshard{layout.shape().shards + dice_.between(0, 5)};
+  for (uint32_t count = dice_.below(4); count > 0; --count) {
+    const uint32_t shard = dice_.below(reshard.shards);
+    reshard.candidates.push_back({shard, some_servers(3)});
+  }
+  return reshard;
+}
+
+std::string Operator::complaint() {
+  const pod::PodMap& map = stage_.layout.map();
+  std::string complaint;
+  for (const ServerId id : pod_.servers()) {
+    const Process& process = pod_.process(id);
+    if (process.running() && process.node().layout().map().version != map.version) {
+      complaint = fmt::format("p{} lacks pod map {}", id, map.version);
+    }
+  }
+  if (complaint.empty() && map.is_in_flux()) complaint = "a change is not finished";
+  if (complaint.empty() && auditor_.newest_version() > map.version)
+    complaint = "a decided map is unknown";
+  // The map's log may have lost its votes, and only an operator restarts it.
+  if (!complaint.empty() && stage_.now() >= nudge_after_ && !auditor_.chronicle().can_resume()) {
+    nudge_after_ = stage_.now() + stage_.plan.tuning.patience * 2;
+    change(pod_.any_process(), pod::Drain{});
+  }
+  return complaint.empty() && open_calls_.use_count() > 1 ? "a change is unanswered" : complaint;
+}
+
+}  // namespace tenure::sim

@@ -1,0 +1,36 @@
+#pragma once
+
+#include "lab/sim/map_auditor.h"
+
+namespace tenure::sim {
+
+// Changes the pod through any process, and does what a person would then do to the machines.
+class Operator {
+ public:
+  using Done = std::function<void(const pod::Changed&)>;
+
+  Operator(Pod& pod, const MapAuditor& auditor)
+      : pod_(pod), auditor_(auditor), stage_(pod.stage), dice_(pod.stage.dice) {}
+
+  // `done` never runs if the process dies first.
+  void change(Process& via, pod::Change change, Done done = {});
+  // The plan's changes, at random moments of the storm. Whoever runs one often dies.
+  void begin_changes();
+
+  // Why the pod has not come to rest under one map. Empty if it has.
+  std::string complaint();
+
+ private:
+  pod::Change draw_change();
+  std::vector<ServerId> some_servers(uint32_t most);
+
+  Pod& pod_;
+  const MapAuditor& auditor_;
+  Stage& stage_;
+  Dice& dice_;
+  std::shared_ptr<char> open_calls_ = std::make_shared<char>();  // Counted by its copies.
+  uint32_t addresses_given_ = 0;
+  Instant nudge_after_ = kLongAgo;
+};
+
+}  // namespace tenure::sim

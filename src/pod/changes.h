@@ -1,0 +1,25 @@
+// What each change makes of the pod map. All can be made twice, and the second time changes
+// nothing.
+#pragma once
+
+#include "pod/calls.h"
+#include "pod/layout.h"
+
+namespace tenure::pod {
+
+// Only a leader that has finished its takeover knows which memories are whole.
+inline bool is_led(const GroupStatus& group) { return !group.whole.empty(); }
+
+// Whether the change can be judged only with the pod's status at hand.
+bool needs_status(const Change& change);
+
+// The map with the change begun, under the same version; or why it is refused.
+Result<PodMap> begin_change(const Layout& layout, const Change& change, const PodStatus& status);
+
+// The map with every step taken that the status allows. Servers that have come up are given their
+// share of groups, groups whose memories have all moved go home, and servers that no log needs any
+// more are removed. `map_memories` are those of the map's own log.
+PodMap carry_on(const Layout& layout, const PodStatus& status,
+                std::span<const ServerId> map_memories);
+
+}  // namespace tenure::pod

@@ -1,0 +1,159 @@
+#include "pod/map_log.h"
+
+#include "pod/office.h"
+
+namespace tenure::pod {
+namespace {
+
+using Verdict = Changed::Verdict;
+
+}  // namespace
+
+MapLog::MapLog(Context& context, Courier& courier, Atlas& atlas)
+    : context_(context), courier_(courier), relays_(courier.relays()), atlas_(atlas) {
+  rearrange();
+}
+
+void MapLog::rearrange() {
+  settings_ = settings_for(context_, kMapGroup);
+  // Nobody leads for long enough to wait as a group would.
+  settings_.replace_after = std::min(settings_.replace_after, context_.tuning.patience);
+}
+
+void MapLog::move(Motion motion) {
+  motions_.emplace_back(std::move(motion), now() + context_.tuning.patience * 4);
+}
+
+void MapLog::advance() {
+  while (!motions_.empty() && motions_.front().second <= now()) {
+    conclude(Verdict::kUnavailable, trouble_);
+  }
+  if (motions_.empty() && !(leader_ && now() < mend_until_ && needs_mending())) {
+    survey_.reset();
+    leader_.reset();
+    logged_.reset();
+    log_lost_ = false;
+    return;
+  }
+  for (const consensus::Site& site : settings_.cell) relays_.want(site.memory, true);
+  if (!leader_) campaign();
+  if (leader_) serve();
+}
+
+void MapLog::campaign() {
+  if (!survey_) {
+    const size_t in_reach = std::ranges::count_if(settings_.cell, [&](const consensus::Site& site) {
+      return contact(site.memory) != Contact::kSilent;
+    });
+    if (in_reach < consensus::majority_of(settings_.replicas)) {
+      trouble_ = "too few of the pod map's memories can be reached";
+      return;
+    }
+    if (now() < survey_after_) return;
+    survey_ = std::make_unique<consensus::Survey>(static_cast<Environment&>(*this),
+                                                  std::vector<ServerId>());
+  }
+  std::optional<consensus::Mandate> mandate;
+  if (!log_lost_) mandate = survey_->mandate(highest_);
+  if (!mandate && !survey_->finished()) return;
+  if (!mandate && !bar_to_recovery(settings_, survey_->findings(), log_lost_).empty()) {
+    trouble_ = "too few of the pod map's memories answer. Bring them back";
+  } else if (!mandate && !motions_.front().first.may_restart) {
+    conclude(Verdict::kUnavailable,
+             "the pod map's log has lost too much to go on. Try again with --restart-map");
+  } else if (!mandate && motions_.front().second - now() < context_.tuning.patience * 3) {
+    // By now it has heard of any newer map that a process or a notice still has.
+    mandate = survey_->mandate_to_recover(std::max(highest_, ballot_above_all(context_)));
+  }
+  survey_.reset();
+  survey_after_ = now() + context_.beats(1);
+  if (!mandate) return;
+  mandate->last_resort = true;
+  leader_ = std::make_unique<consensus::Leader>(static_cast<Environment&>(*this),
+                                                static_cast<Machine&>(*this), *std::move(mandate));
+}
+
+void MapLog::serve() {
+  leader_->advance();
+  if (leader_->leading()) {
+    // Only now is a restart of the log decided.
+    if (logged_ && logged_->map().version > context_.layout.map().version) {
+      atlas_.offer(logged_->map());
+    }
+    if (leader_->idle() && !leader_->keep_house() && !motions_.empty()) consider();
+  }
+  leader_->flush();
+
+  if (const auto ending = leader_->ending()) {
+    highest_ = std::max(highest_, ending->highest);
+    log_lost_ = ending->log_lost;
+    trouble_ = "the pod map could not be led: " + ending->reason;
+    leader_.reset();
+    logged_.reset();
+    ticket_.reset();
+    // Whoever won needs time to finish.
+    survey_after_ = now() + context_.beats(1 + 8 * context_.random.fraction());
+  }
+}
+
+void MapLog::consider() {
+  mend_until_ = now() + context_.tuning.patience * 2;
+  // "Refused" and "there is nothing to do" are true only of the newest map.
+  if (!ticket_) ticket_ = leader_->draw_ticket();
+  if (!leader_->is_confirmed(*ticket_)) return;
+
+  const consensus::Health health = leader_->health();
+  Result<PodMap> map = motions_.front().first.amend(newest(), health.memories);
+  if (map && *map == newest().map()) return conclude(Verdict::kDecided);
+  const auto next = map.and_then([&](PodMap& amended) {
+    ++amended.version;
+    return newest().with(std::move(amended));
+  });
+  if (!next) return conclude(Verdict::kRefused, next.error());
+
+  for (const ServerId keeper : next->map().keepers) {
+    courier_.send({keeper}, encode(Item(Omen{next->map().version})));
+  }
+  leader_->append(encode(next->map()));
+}
+
+void MapLog::conclude(Verdict verdict, std::string detail) {
+  const Motion motion = std::move(motions_.front().first);
+  motions_.pop_front();
+  ticket_.reset();
+  const PodMap& map = newest().map();
+  motion.done(verdict == Verdict::kDecided ? Changed{verdict, {}, map.version, encode(map)}
+                                           : Changed{verdict, std::move(detail)});
+  // The next is looked at when its confirmation arrives.
+  if (!motions_.empty() && leader_ && leader_->leading()) ticket_ = leader_->draw_ticket();
+}
+
+bool MapLog::needs_mending() const {
+  if (!leader_->idle()) return true;
+  const consensus::Health health = leader_->health();
+  return health.whole != health.memories || !std::ranges::all_of(health.memories, [&](ServerId id) {
+           return id.value < newest().servers() && newest().map().stays(id);
+         });
+}
+
+const Layout& MapLog::newest() const {
+  const bool is_ahead = logged_ && logged_->map().version > context_.layout.map().version;
+  return is_ahead ? *logged_ : context_.layout;
+}
+
+bool MapLog::apply(ByteView change) {
+  auto map = decode<PodMap>(change);
+  if (!map) return false;
+  auto layout = context_.layout.with(*std::move(map));
+  if (layout) logged_ = *std::move(layout);
+  return layout.has_value();
+}
+
+void MapLog::write_off() {
+  PodMap map = newest().map();
+  // Above any that was lost, for the same reason as the ballot is.
+  map.version = std::max(map.version + 1, consensus::round_of(leader_->ballot()));
+  logged_ = *context_.layout.with(std::move(map));
+}
+
+}  // namespace tenure::pod

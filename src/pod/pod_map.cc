@@ -1,0 +1,40 @@
+#include "pod/pod_map.h"
+
+#include <algorithm>
+
+namespace tenure::pod {
+
+bool PodMap::has(Standing standing) const {
+  return std::ranges::count(servers, standing, &Server::standing) > 0;
+}
+
+bool PodMap::is_moving() const {
+  return std::ranges::any_of(groups, [](const Group& group) { return group.home != group.goal; });
+}
+
+uint32_t PodMap::cells() const {
+  return std::ranges::max(servers, {}, &Server::cell).cell.value + 1;
+}
+
+void PodMap::choose_keepers() {
+  const auto crowding = [&](ServerId id) {
+    std::tuple<bool, int, int> crowd{standing_of(id) == Standing::kJoining, 0, 0};
+    for (const ServerId keeper : keepers) {
+      if (!stays(keeper)) continue;
+      std::get<1>(crowd) += servers[keeper.value].cell == servers[id.value].cell;
+      std::get<2>(crowd) += servers[keeper.value].rack == servers[id.value].rack;
+    }
+    return crowd;
+  };
+  while (std::ranges::count_if(keepers, [&](ServerId id) { return stays(id); }) < kCellSize) {
+    std::optional<ServerId> best;
+    for (ServerId id; id.value < servers.size(); ++id) {
+      if (!stays(id) || std::ranges::count(keepers, id)) continue;
+      if (!best || crowding(id) < crowding(*best)) best = id;
+    }
+    if (!best) return;
+    keepers.push_back(*best);
+  }
+}
+
+}  // namespace tenure::pod

@@ -1,0 +1,70 @@
+// All that can change about a pod once it has been formatted. docs/pod-map.md says how.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "base/codec.h"
+#include "memory/verbs.h"
+#include "ownership/candidates.h"
+
+namespace tenure::pod {
+
+// Two spaces that are no group's: the map's log, and each memory's copy of the newest map.
+inline constexpr GroupId kMapGroup(1 << 16);
+inline constexpr memory::Space kNoticeSpace(kMapGroup.value + 1);
+
+// Seven neighbours leave each memory one place for a rescuer.
+inline constexpr uint32_t kCellSize = 8;
+// A beat has room for a claim on this many.
+inline constexpr uint32_t kMaxGroupsPerCell = 32;
+
+// Numbered as in the client API. Only a server that is serving gains primaries.
+enum class Standing : uint8_t {
+  kServing,
+  kDrained,
+  kJoining,  // Added, and not yet seen running.
+  kLeaving,  // Its memory is being replaced in every log.
+  kRemoved,  // Its id is never used again.
+};
+
+struct PodMap {
+  struct Server {
+    RackId rack;
+    CellId cell;
+    Standing standing{};
+    std::string address;  // Means nothing here. Empty: the one that it was formatted with.
+    friend bool operator==(const Server&, const Server&) = default;
+    TENURE_FIELDS(rack, cell, standing, address)
+  };
+  struct Group {
+    CellId home;  // Whose processes lead it.
+    CellId goal;  // Where its memories should lie. While the two differ, it is moving.
+    friend bool operator==(const Group&, const Group&) = default;
+    TENURE_FIELDS(home, goal)
+  };
+
+  uint64_t version = 0;
+  uint32_t shards = 0;
+  std::vector<Server> servers;
+  std::vector<Group> groups;
+  std::vector<ServerId> keepers;  // The memories that the map's own log may use.
+  ownership::Choices candidates;
+  friend bool operator==(const PodMap&, const PodMap&) = default;
+  TENURE_FIELDS(version, shards, servers, groups, keepers, candidates)
+
+  Standing standing_of(ServerId server) const { return servers[server.value].standing; }
+  bool stays(ServerId server) const { return standing_of(server) < Standing::kLeaving; }
+  bool has(Standing standing) const;
+  bool is_moving() const;
+  // Whether a change has begun and is not finished.
+  bool is_in_flux() const {
+    return is_moving() || has(Standing::kJoining) || has(Standing::kLeaving);
+  }
+  uint32_t cells() const;
+
+  // Adds keepers until there are enough that stay, in as many cells and racks as can be.
+  void choose_keepers();
+};
+
+}  // namespace tenure::pod

@@ -1,0 +1,102 @@
+#include "server/api/changes.h"
+
+namespace tenure::server {
+namespace {
+
+using Request = v1::ChangeRequest;
+
+std::vector<ServerId> ids_of(const google::protobuf::RepeatedField<uint32_t>& ids) {
+  return {ids.begin(), ids.end()};
+}
+
+// As the map keeps it. It must not overlap the ports of any server but `owner`; or, with no owner,
+// but one that was added at this very address, since the call may be a repeat.
+Result<std::string> check_address(const std::string& text, std::optional<ServerId> owner,
+                                  const Backend& backend) {
+  const auto address = Address::parse(text);
+  if (!address) {
+    return fail("{:?} is no address: write \"host\", \"10.0.0.1:7100\" or \"[::1]:7100\"", text);
+  }
+  const std::string spelt = address->of(Port::kGrpc);
+  const auto layout = backend.layout();
+  for (ServerId id; id.value < layout->servers(); ++id) {
+    const bool is_own = owner ? id == owner : layout->map().servers[id.value].address == spelt;
+    const Address other = address_of(id, layout->map(), backend.config.pod);
+    if (!is_own && !layout->is_removed(id) && other.overlaps(*address)) {
+      return fail("{} overlaps server {}; each needs {} ports in a row", spelt, id,
+                  kPortsPerServer);
+    }
+  }
+  return spelt;
+}
+
+Result<pod::Change> to_change(const Request::Add& request, const Backend& backend) {
+  if (request.newcomers_size() > int{kMaxServers}) return fail("that is too many servers");
+  pod::Add add;
+  for (const Request::Newcomer& newcomer : request.newcomers()) {
+    const auto address = check_address(newcomer.address(), std::nullopt, backend);
+    if (!address) return tl::unexpected(address.error());
+    for (const pod::Add::Newcomer& other : add.newcomers) {
+      if (!Address::parse(other.address)->overlaps(*Address::parse(*address))) continue;
+      return fail("{} overlaps {}; each needs {} ports in a row", *address, other.address,
+                  kPortsPerServer);
+    }
+    add.newcomers.push_back({RackId(newcomer.rack()), *address});
+  }
+  return add;
+}
+
+Result<pod::Change> to_change(const Request::Replace& request, const Backend& backend) {
+  const ServerId id(request.server());
+  if (request.address().empty()) return pod::Replace{id};
+  return check_address(request.address(), id, backend).map([&](const std::string& address) {
+    return pod::Change(pod::Replace{id, address});
+  });
+}
+
+pod::Change to_change(const Request::Shards& request) {
+  pod::Reshard reshard{request.total()};
+  for (const Request::Choice& choice : request.candidates()) {
+    reshard.candidates.push_back({choice.shard(), ids_of(choice.servers())});
+  }
+  return reshard;
+}
+
+Result<pod::Change> to_change(const Request& request, const Backend& backend) {
+  switch (request.change_case()) {
+    case Request::kDrain:
+      return pod::Drain{ids_of(request.drain().servers())};
+    case Request::kUndrain:
+      return pod::Drain{ids_of(request.undrain().servers()), false};
+    case Request::kAdd:
+      return to_change(request.add(), backend);
+    case Request::kRemove:
+      return pod::Remove{ids_of(request.remove().servers())};
+    case Request::kReplace:
+      return to_change(request.replace(), backend);
+    case Request::kShards:
+      return to_change(request.shards());
+    case Request::CHANGE_NOT_SET:
+      break;
+  }
+  return fail("say what to change: drain, undrain, add, remove, replace or shards");
+}
+
+}  // namespace
+
+Result<pod::ChangeCall> to_call(const Request& request, const Backend& backend) {
+  return to_change(request, backend).map([&](pod::Change change) {
+    return pod::ChangeCall{std::move(change), request.restart_map()};
+  });
+}
+
+v1::ChangeResponse to_message(const pod::Changed& changed) {
+  v1::ChangeResponse out;
+  out.set_verdict(static_cast<v1::ChangeResponse::Verdict>(changed.verdict));
+  out.set_reason(changed.reason);
+  out.set_map_version(changed.map_version);
+  out.set_map(changed.map);
+  return out;
+}
+
+}  // namespace tenure::server

@@ -1,0 +1,42 @@
+#include "server/launch/join.h"
+
+namespace tenure::server {
+
+namespace fs = std::filesystem;
+
+Result<> write_joining_server(const Path& pattern, const pod::PodMap& map, ServerId id,
+                              const Path& folder) {
+  const auto config = Config::load(pattern);
+  if (!config) return tl::unexpected(config.error());
+  const Path own_folder = fs::absolute(pattern).parent_path().lexically_normal();
+
+  ServerFile server = config->server;
+  server.id = id;
+  server.address = map.servers[id.value].address;
+  server.listen.clear();
+  server.memory_dir = "memory";
+  server.map_file = "map";
+  server.cell.clear();
+  for (ServerId other; other.value < map.servers.size(); ++other) {
+    if (map.servers[other.value].cell == map.servers[id.value].cell && map.stays(other)) {
+      server.cell.push_back(other);
+    }
+  }
+  for (Path* file :
+       {&server.pod_file, &server.secrets_file, &server.tls_certificate, &server.tls_key}) {
+    if (file->empty()) continue;
+    const bool is_own = file->parent_path() == own_folder;
+    *file = file->lexically_relative(own_folder);
+    if (!is_own || file == &server.tls_certificate || file == &server.tls_key) continue;
+    const Readers readers = file == &server.secrets_file ? Readers::kOwner : Readers::kAnyone;
+    auto copied = read_file(own_folder / *file).and_then([&](const std::string& text) {
+      return write_file(folder / *file, text, readers);
+    });
+    if (!copied) return copied;
+  }
+  return make_folder(folder / server.memory_dir)
+      .and_then([&] { return write_file(folder / server.map_file, encode(map)); })
+      .and_then([&] { return write_file(folder / "server.toml", server.to_toml()); });
+}
+
+}  // namespace tenure::server

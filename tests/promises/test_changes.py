@@ -1,0 +1,169 @@
+"""A pod is drained, grown, shrunk and resharded while clients use it."""
+
+import json
+import subprocess
+
+import tenure_pb2 as pb
+from local_pod import TENURE, eventually, outcomes_of, tenure
+from program import Program
+from traffic import traffic
+
+
+def server(pod, verb, *arguments, **options):
+    return tenure("server", verb, "--dir", pod.dir, *arguments, **options)
+
+
+def follow_programs(pod):
+    """The commands have started and stopped some."""
+    pod.json = json.loads((pod.dir / "pod.json").read_text())
+    for half, programs in ("process", pod.processes), ("memory", pod.memories):
+        for i, listed in enumerate(pod.json["servers"]):
+            if listed[half]["pid"] and (i == len(programs) or programs[i].pid != listed[half]["pid"]):
+                programs[i : i + 1] = [Program(listed[half], pod.dir / "restarted.log")]
+            programs[i].expected_up = programs[i].running()
+
+
+def primaries(pod, via=0):
+    return [primary for primary, _ in pod.settles(via=via)]
+
+
+def cells(pod):
+    return [group.cell for group in pod.status().groups]
+
+
+def test_a_rolling_restart_never_stops_a_primary(make_pod):
+    pod = make_pod(servers=10, candidates=3)
+    pod.decided(1)
+    for victim in pod.servers:
+        via = (victim + 1) % len(pod.servers)
+        server(pod, "drain", victim)
+        assert victim not in {group.leader for group in pod.status(via).groups}
+        first = min(pod.read(via=via).epochs)
+        pod.processes[victim].restart_empty()
+        for epoch in range(first, pod.epoch_now() + 1):
+            assert not {victim, -1} & {primary for primary, _ in pod.decided(epoch, via=via)}
+        server(pod, "undrain", victim)
+
+
+def test_a_drained_server_gains_nothing_until_it_is_undrained(pod):
+    server(pod, "drain", 2)
+    epoch = pod.epoch_now() + 10
+    at_once = pod.propose(epoch, {0: (2, pod.fresh_tag())}, at_once=True)
+    assert outcomes_of(at_once) == {pb.OUTCOME_REFUSED}
+    assert pod.propose(epoch, {0: (2, pod.fresh_tag())}).primaries[0] != 2
+    pod.restart_processes()
+    eventually(lambda: pod.status().servers[2].standing == pb.STANDING_DRAINED, "the map is found")
+    assert "drained" in server(pod, "list").stdout
+    server(pod, "undrain", 2)
+    pod.move([0], primary=2)
+
+
+def test_growing_and_shrinking_keep_all_history(make_pod):
+    pod = make_pod(servers=8)
+    pod.decided(1)
+    with traffic(pod):
+        server(pod, "add", "--count", 8)
+    follow_programs(pod)
+    assert sorted(cells(pod)) == [0] * 4 + [1] * 4
+    pod.move(pod.shards[50:], primary=12)
+    pod.read_back(via=15)
+
+    pod.servers = range(8, 16)
+    with traffic(pod):
+        server(pod, "remove", "0-7")
+    follow_programs(pod)
+    assert not any(program.running() for program in pod.processes[:8] + pod.memories[:8])
+    pod.read_back(via=8)
+
+    # The last to start knows the pod only as it was when it joined.
+    for process in pod.processes[8:]:
+        process.kill()
+    pod.processes[11].start()
+    eventually(lambda: set(primaries(pod, via=11)) == {11}, "the survivor has every shard")
+    pod.read_back(via=11)
+    pod.down()
+    tenure("up", "--dir", pod.dir, "--detach")
+    pod.read_back(via=9)
+
+
+def test_a_removal_finishes_though_the_command_and_its_server_die(make_pod):
+    pod = make_pod(servers=10)
+    leaving = [each.id for each in pod.status().servers if each.cell == 1]
+    pod.decided(1)
+    request = pb.ChangeRequest(remove=pb.ChangeRequest.Servers(servers=leaving))
+    assert pod.call("Change", request).verdict == pb.ChangeResponse.DECIDED
+    pod.processes[0].kill()
+
+    def removed():
+        return all(pod.status(1).servers[i].standing == pb.STANDING_REMOVED for i in leaving)
+
+    eventually(removed, "they are removed")
+    eventually(lambda: not any(pod.processes[i].running() for i in leaving), "their processes stop")
+    follow_programs(pod)
+    for i in leaving:
+        pod.memories[i].kill()
+    pod.read_back(via=1)
+    pod.settles(via=1)
+
+
+def test_servers_are_added_from_folders_on_other_machines(make_pod, tmp_path):
+    pod = make_pod()
+    like = pod.memories[0].command[-1]
+    port = int(pod.json["servers"][0]["grpc"].rsplit(":", 1)[1])
+    taken = server(pod, "add", f"127.0.0.1:{port + 1}@0", "--like", like, "--out", tmp_path, check=False)
+    assert taken.returncode == 2 and "overlaps server 0" in taken.stderr
+
+    # Beside the others, so that the paths to the files that they share still hold.
+    server(pod, "add", f"127.0.0.2:{port}@0", "--like", like, "--out", pod.dir / "servers")
+    config = pod.dir / "servers" / "server-5" / "server.toml"
+    daemons = [
+        subprocess.Popen([TENURE.with_name(name), "--config", config])
+        for name in ("tenure-memory", "tenure-server")
+    ]
+    try:
+        eventually(lambda: pod.status().servers[5].standing == pb.STANDING_SERVING, "it has joined")
+        pod.move([0], primary=5)
+    finally:
+        for daemon in daemons:
+            daemon.kill()
+            daemon.wait()
+
+
+def test_replacing_every_server_keeps_all_history(pod):
+    pod.move(pod.shards, primary=4)
+    for victim in pod.servers:
+        server(pod, "replace", victim)
+    follow_programs(pod)
+    pod.read_back()
+
+
+def test_changes_that_would_cost_a_majority_are_refused(pod):
+    removal = server(pod, "remove", 4, check=False)
+    assert removal.returncode == 1 and "would lose its majority" in removal.stderr
+    pod.memories[0].kill()
+    pod.memories[1].kill()
+    eventually(lambda: all(g.whole_memories == 3 for g in pod.status().groups), "they are missed")
+    replacement = server(pod, "replace", 2, check=False)
+    assert replacement.returncode == 1 and "2 whole memories" in replacement.stderr
+    assert pod.memories[2].running()
+    assert pod.status().map_version == 0
+
+
+def test_shards_are_added_and_their_candidates_set(pod, tmp_path):
+    old, _ = pod.move([0], primary=4)
+    file = tmp_path / "candidates"
+    file.write_text("# New volumes\n200-249 = 3,1\n\n0 = 2  # Moved\n")
+    pod.cli("shards", "--total", 300, "--file", file, "299=0")
+    pod.shards = range(300)
+    now = primaries(pod)
+    assert (now[0], now[299]) == (2, 0) and set(now[200:250]) <= {1, 3} and -1 not in now
+    assert pod.decided(old, [250]) == [(-1, 0)]
+    assert outcomes_of(pod.propose(pod.epoch_now() + 5, {200: (4, 1)})) == {pb.OUTCOME_REFUSED}
+
+    pod.restart_processes()
+    eventually(lambda: pod.status().shards == 300, "the map is found")
+    lists = pod.call("GetCandidates", pb.GetCandidatesRequest(shards=[200, 250])).candidates
+    assert [list(each.servers) for each in lists] == [[3, 1], []]
+    pod.read_back()
+    assert pod.cli("shards", "--total", 10, check=False).returncode == 1
+    assert pod.cli("shards", "7=x", check=False).returncode == 2

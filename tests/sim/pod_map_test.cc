@@ -1,0 +1,266 @@
+// The pod map and the changes that it serves, under the same checks as any other run.
+
+#include <gmock/gmock.h>
+
+#include <set>
+
+#include "lab/sim/sweep.h"
+
+namespace tenure::sim {
+namespace {
+
+using testing::HasSubstr;
+using Verdict = pod::Changed::Verdict;
+
+class PodMap : public testing::Test {
+ protected:
+  void start(Plan plan) {
+    simulation_.emplace(std::move(plan));
+    run_for(413ms);
+  }
+  void TearDown() override {
+    if (simulation_ && stage().failure()) FAIL() << stage().failure()->detail;
+  }
+
+  Stage& stage() { return simulation_->stage; }
+  Pod& pod() { return simulation_->pod; }
+  const pod::PodMap& map() { return stage().layout.map(); }
+  void run_for(Duration time) { stage().scheduler.run_for(time); }
+  // False if it has not come true in the end.
+  bool run_until(const std::function<bool()>& holds) {
+    for (int ms = 0; ms < 10'000 && !holds() && !stage().failure(); ++ms) run_for(1ms);
+    return holds();
+  }
+
+  std::shared_ptr<std::optional<pod::Changed>> ask(uint32_t via, pod::Change change) {
+    const auto answer = std::make_shared<std::optional<pod::Changed>>();
+    simulation_->human.change(pod().processes[via], std::move(change),
+                              [answer](const pod::Changed& changed) { *answer = changed; });
+    return answer;
+  }
+  pod::Changed decide(uint32_t via, pod::Change change) {
+    const auto answer = ask(via, std::move(change));
+    EXPECT_TRUE(run_until([&] { return answer->has_value(); }));
+    return answer->value_or(pod::Changed{});
+  }
+
+  // Also fails the test if any group's epoch is still open at the next tick.
+  void finish_on_time() {
+    EXPECT_TRUE(run_until([&] {
+      for (GroupId group; group.value < stage().layout.groups(); ++group) {
+        EXPECT_GE(simulation_->auditor.settled(group) + 1, stage().epoch()) << group.value;
+      }
+      return HasFailure() || simulation_->human.complaint().empty();
+    }));
+  }
+
+  size_t moved_since(const pod::PodMap& before) {
+    size_t moved = 0;
+    for (size_t i = 0; i < before.groups.size(); ++i) moved += before.groups[i] != map().groups[i];
+    return moved;
+  }
+
+  // Counts what processes do to the map's memories from now on.
+  void observe() {
+    pod().hooks.posting = [this, checks = pod().hooks.posting](ServerId process, ServerId memory,
+                                                               const memory::Request& request) {
+      for (const memory::Op& op : request.ops) {
+        const auto* grant = std::get_if<memory::Grant>(&op.verb);
+        if (grant && grant->space.value == pod::kMapGroup.value) {
+          grants_.push_back(
+              {process, memory, consensus::proposer_of(consensus::Ballot(grant->key.major))});
+        }
+        const auto* read = std::get_if<memory::Read>(&op.verb);
+        reads_ += read && read->from.space.value >= pod::kMapGroup.value;
+        if (std::holds_alternative<memory::Attach>(op.verb) &&
+            stage().layout.cell_of(process) != stage().layout.cell_of(memory)) {
+          attached_to_.insert(stage().layout.cell_of(memory));
+        }
+      }
+      checks(process, memory, request);
+    };
+  }
+
+  struct Grant {
+    ServerId relay, memory, proposer;
+  };
+  std::optional<Simulation> simulation_;
+  std::vector<Grant> grants_;
+  size_t reads_ = 0;
+  std::set<CellId> attached_to_;
+};
+
+pod::Add newcomers(uint32_t count) {
+  pod::Add add;
+  for (uint32_t i = 0; i < count; ++i) add.newcomers.push_back({RackId(i % 6), std::to_string(i)});
+  return add;
+}
+
+std::vector<ServerId> ids(uint32_t first, uint32_t last) {
+  std::vector<ServerId> ids;
+  for (uint32_t id = first; id <= last; ++id) ids.emplace_back(id);
+  return ids;
+}
+
+TEST_F(PodMap, CostsNothingWhileNothingChanges) {
+  start(calm_plan(1, 48, 5, 480));
+  observe();
+  run_for(3s);
+  EXPECT_EQ(reads_ + grants_.size(), 0);
+}
+
+TEST_F(PodMap, IsReachedThroughOwnersWhileTheyLive) {
+  start(calm_plan(1, 48, 5, 480));
+  observe();
+  EXPECT_EQ(decide(47, pod::Drain{ids(3, 3)}).verdict, Verdict::kDecided);
+  ASSERT_EQ(grants_.size(), 5);
+  for (const Grant& grant : grants_) EXPECT_EQ(grant.relay, grant.memory);
+  EXPECT_TRUE(attached_to_.empty());
+}
+
+TEST_F(PodMap, DecidesWith36Of48DeadAndAttachesOnlyWhereNoNeighbourLives) {
+  int without_attaching = 0;
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    start(calm_plan(seed, 48, 5, 48));
+    for (const ServerId id : stage().dice.sample(pod().servers(), 36)) pod().process(id).crash();
+    attached_to_.clear();
+    observe();
+    EXPECT_EQ(decide(pod().any_process().id().value, pod::Drain{ids(3, 3)}).verdict,
+              Verdict::kDecided);
+    finish_on_time();
+    for (const CellId cell : attached_to_) {
+      for (const ServerId id : stage().layout.servers_in(cell))
+        EXPECT_FALSE(pod().process(id).running());
+    }
+    without_attaching += attached_to_.empty();
+    TearDown();
+  }
+  EXPECT_GT(without_attaching, 0);
+}
+
+TEST_F(PodMap, DecidesWithOneProcessAlive) {
+  start(calm_plan(1, 48, 5, 48));
+  for (Process& process : pod().processes) process.crash();
+  pod().processes[29].start();
+  EXPECT_EQ(decide(29, pod::Drain{ids(3, 3)}).verdict, Verdict::kDecided);
+}
+
+TEST_F(PodMap, StaysRightWhenProposersShareRelaysThatDieRepeatAndReorder) {
+  int shared = 0;
+  for (uint64_t seed = 1; seed <= 20; ++seed) {
+    Plan plan = calm_plan(seed, 24, 5, 24);
+    plan.weather = {.repeats = 0.2, .stragglers = 0.05, .overtaking = true};
+    start(plan);
+    grants_.clear();
+    observe();
+    pod().wire.set_stormy(true);
+    const auto first = ask(22, pod::Drain{ids(1, 1)});
+    const auto second = ask(23, pod::Drain{ids(2, 2)});
+    ASSERT_TRUE(run_until([&] { return !grants_.empty(); }));
+    if (grants_.front().relay.value < 22) pod().process(grants_.front().relay).crash();
+    run_for(1s);
+    pod().wire.set_stormy(false);
+
+    ASSERT_TRUE(run_until([&] { return *first && *second; }));
+    run_for(200ms);
+    EXPECT_EQ(map().standing_of(ServerId(1)), pod::Standing::kDrained);
+    EXPECT_EQ(map().standing_of(ServerId(2)), pod::Standing::kDrained);
+    EXPECT_EQ(map().version, 2);
+    shared += std::ranges::any_of(grants_, [&](const Grant& a) {
+      return std::ranges::any_of(grants_, [&](const Grant& b) {
+        return a.relay == b.relay && a.memory == b.memory && a.proposer != b.proposer;
+      });
+    });
+    TearDown();
+  }
+  EXPECT_GT(shared, 10);
+}
+
+TEST_F(PodMap, GrowingFrom48To56AndBackMovesSixGroupsEachWay) {
+  start(calm_plan(1, 48, 5, 480));
+  simulation_->clients.start_load();
+  const pod::PodMap formatted = map();
+  ASSERT_EQ(decide(5, newcomers(8)).verdict, Verdict::kDecided);
+  finish_on_time();
+  EXPECT_EQ(moved_since(formatted), 6);
+  EXPECT_EQ(stage().layout.groups_in(CellId(6)).size(), 6);
+
+  const pod::PodMap grown = map();
+  ASSERT_EQ(decide(5, pod::Remove{ids(48, 55)}).verdict, Verdict::kDecided);
+  finish_on_time();
+  EXPECT_EQ(moved_since(grown), 6);
+  EXPECT_EQ(pod().servers().size(), 48);
+  simulation_->examine();
+}
+
+TEST_F(PodMap, AChangeFinishesWhoeverDiesHalfWay) {
+  for (int death_ms = 0; death_ms < 600; death_ms += 40) {
+    start(calm_plan(death_ms, 16, 5, 32));
+    const auto cell = stage().layout.servers_in(CellId(1));
+    ask(0, pod::Remove{{cell.begin(), cell.end()}});
+    ASSERT_TRUE(run_until([&] { return map().version > 0; }));
+    run_for(death_ms * 1ms);
+    // It ran the change, and is the steward and a leader too.
+    pod().processes[0].crash();
+    finish_on_time();
+    EXPECT_EQ(pod().servers().size(), 8);
+    simulation_->examine();
+    TearDown();
+  }
+}
+
+TEST_F(PodMap, AProcessThatStartsAloneFindsGroupsThatHaveMoved) {
+  start(calm_plan(1, 8, 5, 16));
+  ASSERT_EQ(decide(0, newcomers(8)).verdict, Verdict::kDecided);
+  finish_on_time();
+  run_for(100ms);
+  for (Process& process : pod().processes) process.crash();
+  for (const ServerId keeper : map().keepers) {
+    if (keeper.value < 3) pod().memory(keeper).die(Death::kKilled);
+  }
+  pod().processes[7].start();
+  ASSERT_TRUE(run_until(
+      [&] { return pod().processes[7].node().layout().groups_in(CellId(1)).size() == 4; }));
+  const Epoch epoch = stage().epoch() + 1;
+  for (const GroupId group : stage().layout.groups_in(CellId(1))) {
+    EXPECT_TRUE(run_until([&] { return simulation_->auditor.settled(group) >= epoch; }));
+  }
+}
+
+TEST_F(PodMap, RefusesWhatWouldCostAGroupItsMajority) {
+  start(calm_plan(1, 6, 5, 6));
+  EXPECT_THAT(decide(0, pod::Remove{ids(4, 5)}).reason, HasSubstr("would lose its majority"));
+  for (const ServerId id : ids(1, 2)) pod().memory(id).die(Death::kKilled);
+  run_for(500ms);
+  EXPECT_THAT(decide(0, pod::Remove{ids(5, 5)}).reason, HasSubstr("3 working memories"));
+  const pod::Changed replaced = decide(0, pod::Replace{ServerId(3)});
+  EXPECT_EQ(replaced.verdict, Verdict::kRefused);
+  EXPECT_THAT(replaced.reason, HasSubstr("would have 2 whole memories"));
+  EXPECT_EQ(map().version, 0);
+  EXPECT_EQ(decide(0, pod::Replace{ServerId(1)}).verdict, Verdict::kDecided);
+}
+
+TEST_F(PodMap, KeepsItsMajorityWhileItsMemoriesAreWipedOneAfterAnother) {
+  start(calm_plan(1, 16, 5, 16));
+  for (const ServerId keeper : std::vector(map().keepers)) {
+    pod().replace(keeper);
+    run_for(1s);
+  }
+  EXPECT_EQ(decide(0, pod::Drain{ids(3, 3)}).verdict, Verdict::kDecided);
+  EXPECT_FALSE(stage().tally().contains("pod map restarted"));
+}
+
+TEST(Changes, HoldUnderRandomFaults) {
+  const Summary summary = sweep({.first_seed = 1, .last_seed = 500, .changes = true});
+  for (const sim::Verdict& verdict : summary.failures) {
+    ADD_FAILURE() << "seed " << verdict.seed << ": " << verdict.failure->detail;
+  }
+  for (const char* event :
+       {"add: decided", "remove: decided", "remove: refused", "drain: decided", "replace: decided",
+        "reshard: decided", "whoever ran a change died", "pod map restarted"}) {
+    EXPECT_TRUE(summary.tally.contains(event)) << event;
+  }
+}
+
+}  // namespace
+}  // namespace tenure::sim
