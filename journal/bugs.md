@@ -35,3 +35,6 @@
 | When mail moved to another memory, a reader could look there for letters that had been written only to the old one, and lose them | `CutMessages` in the simulator | Recent letters are copied to a new carrier |
 | One read of history that waited for a memory which had just died held up all old epochs of its group, for as long as the slowest recent answer allowed | Simulator: an old epoch was unavailable with a majority up | A second read may start once the first is overdue |
 | Under heavy load a leader's beats waited behind long steps, and it was deposed | `full-churn` at 5 million values a second | A step's work is bounded. Beyond that load it still happens ([hot-paths.md](hot-paths.md)) |
+| All the scrubs of a process read at the same moment, every 2 s from its takeover, and made a lone survivor miss an epoch | A pod on 48 machines ([real-machines.md](real-machines.md)) | Each starts at its own offset |
+| A status showed healthy groups as leaderless wherever a cell's first server was not its leader | A pod on 48 machines | The question waits for news of the cell |
+| Every command took 3 s when servers had names and DNS did not answer | A pod on 48 machines | `tenure` uses the system's resolver |

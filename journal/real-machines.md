@@ -1,0 +1,78 @@
+# What separate machines showed
+
+**Problem.** On one machine all processes share a clock, a round trip is microseconds, bytes are
+free, and names are never looked up. Anything that leans on one of those passes every test there.
+[docs/real-machines.md](../docs/real-machines.md) has the hardware and the figures. Safety held from the
+first run. What broke was time, and what the pod says about itself.
+
+## The scrubs kept step
+
+Three times in the first run, an epoch was slow some 2 s after a mass fault that was already over: 75,
+226 and 56 ms, with no shard moved. The first guess was checkpoints, since a failover writes a large record.
+But those come by volume, and this came by the clock. Four constants are 2 s: a ping's timeout, a dial's
+patience, an interest in a cell, and the scrub's pause.
+
+It was the scrub. Each group reads 128 KiB from each of its memories every 2 s, counted from the takeover. A
+survivor takes 48 groups at one tick, and 2 s is exactly ten epochs. So it asked for 30 MB at once, just at
+a tick. Through shared memory nobody had noticed.
+
+| Option | |
+|---|---|
+| Read less at a time | Slows the scrub, and keeps the burst |
+| One scrub at a time in each process | Right, but couples groups that share nothing now |
+| **Start each scrub at its own offset** | Chosen: five lines, in `bb48e8a` |
+
+Only the last was built. With the same faults again, none of the three slow epochs came back.
+
+## A healthy pod was reported as critical
+
+`tenure status` showed 8 to 26 of 48 groups without a leader, different ones each time, while the bench
+missed nothing. `tenure doctor` called it critical. A process that had not lately asked about a cell sent its
+question at once to the cell's first server, which truthfully said that it did not lead. On one machine all
+start together, so the first server *is* the leader. Here they started up to 0.3 s apart, and leaders are sticky.
+
+A question now waits until the cell has been heard from or found silent (`6fcf111`). The simulator shows the bug
+as soon as a test moves the leaders first.
+
+## Every command took 3 s
+
+The servers' names were in `/etc/hosts`, and no DNS server answered. gRPC's own resolver finds the IPv4 address
+in the file, and still waits for DNS to deny an IPv6 one. `tenure status` took 3.05 s, and 0.04 s with the system's
+resolver. It also showed as reads of up to 680 ms in the bench, which we first took for lost packets. DNS is likely to be
+down just when an operator needs `doctor`, so `tenure` now chooses the system's resolver (`1970d7e`). The choice
+is for a whole program, so the library leaves it to its user.
+
+## Clocks that are a little wrong cost more than clocks that are very wrong
+
+We expected trouble from a step of 5 s, and there was none: the processes outvote it. But differences of under two
+beats are left alone, since a sample may be that old, and then an epoch settles by the slowest clock.
+
+| Spread of the clocks | Median settle time |
+|---|---|
+| Just set, 5 ms | 10 to 14 ms |
+| 14 to 20 ms | 17 to 22 ms |
+| About 30 ms | 26 ms |
+
+A fast clock also beats early. The worst failover, 294 ms, was of processes that died 1 ms before a tick and had
+already answered its roll call, so the next epoch had to move their shards, and that one took 93 ms. Correcting small differences
+would need round trips to be measured. NTP does that already, so we left it.
+
+## One survivor needs about an epoch
+
+With 47 of 48 dead, that epoch settled in 110 to 212 ms over six faults. In the slowest, the survivor led its own cell's groups 50 ms after
+the fault, the first of another cell after 130 ms, and the last after 190 ms. It must connect to 40 memories, and load
+each group's log since its checkpoint, on two cores that also run the tunnel. We did not find out which of those weighs most, and it
+is not fixed.
+
+## Measuring failover from outside
+
+The first recipe was to take the last epoch after the fault in which any shard failed over. It is wrong when
+processes come back: shards that had no candidate left get a primary again, and that looks the same. `tools/failover`
+reads the epochs back afterwards, finds the first that gave nothing to a dead process, and takes its time from the
+bench's report. So it adds no load while the clock runs. Faults were struck by each machine at an agreed time, corrected for
+its clock's offset from the client's.
+
+## An upgrade by accident
+
+Once we restarted the pod with programs whose checkpoints had gained a field. Every group refused, saying that the log made no sense to
+this version, and none guessed. But the would-be leaders tried again without a pause, and one wrote 2.4 MB of log in 90 s.
