@@ -5,7 +5,9 @@ processes that would have told it are among them, and without taking a busy mach
 
 **Within a cell** beats go through memory, to all 8 memories rather than a few. With a few, two processes on different
 sides of a fault can pick different ones and each find the other dead. Writing to all also tells a process which
-memories are up, and keeps its places from being evicted.
+memories are up, and keeps its places from being evicted. (That cost too many wake-ups. Processes now use
+two memories, and more only while those do not show everyone; and large pods do have a hub. See
+[overload.md](overload.md).)
 
 **Between cells** we weighed three shapes on paper:
 

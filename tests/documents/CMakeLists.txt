@@ -1,0 +1,1 @@
+tenure_pytests(documents)
