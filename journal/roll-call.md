@@ -45,6 +45,6 @@ With the roll call, the timeout bounds settle time and no longer failover. So we
 | 110 ms | 22 ms | 0 | 5.8 ms | 1.5 |
 
 **We guessed wrong about what "busy" means.** Busy loops hurt nobody, because Linux shares CPU between sessions first. What
-does cause needless failovers is a burst among the pod's own programs, or a starved virtual CPU. At 56 ms we saw 1,451 shards
-moved in one of the two overloaded runs above, and 19,119 in a run of `stale-and-torn` at a load average of 90. So a short timeout
+does cause needless failovers is a burst among the pod's own programs, or a starved virtual CPU. At 56 ms we saw about 1,500 shards
+moved in two of the four overloaded runs above, and 19,119 in a run of `stale-and-torn` at a load average of 90. So a short timeout
 costs CPU for certain, buys no failover time, and adds risk. The pod picks 50 ms plus 4 ms for each server to a core, up to 125 ms.
