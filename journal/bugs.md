@@ -38,3 +38,4 @@
 | All the scrubs of a process read at the same moment, every 2 s from its takeover, and made a lone survivor miss an epoch | A pod on 48 machines ([real-machines.md](real-machines.md)) | Each starts at its own offset |
 | A status showed healthy groups as leaderless wherever a cell's first server was not its leader | A pod on 48 machines | The question waits for news of the cell |
 | Every command took 3 s when servers had names and DNS did not answer | A pod on 48 machines | `tenure` uses the system's resolver |
+| In the middle of a change of members, with the old set present only through heirs and the new set through a majority, a group called itself hopeless and an operator wrote off epochs for nothing | Simulator: a recovery without need | Each set is judged by itself |

@@ -45,7 +45,10 @@ Verdict::Kind count(Findings findings, const Record& record, Standing silent) {
   if (before && majority(record.after, votes) && !waits_for_all) return Verdict::Kind::kQuorum;
   // A disk may have been rolled back unseen. Only by hearing all is one that was not sure to be
   // heard.
-  if (all_present(record.before) && all_present(record.after)) return Verdict::Kind::kHeirs;
+  const auto suffices = [&](const Members& members) {
+    return (majority(members, votes) && !waits_for_all) || all_present(members);
+  };
+  if (suffices(record.before) && suffices(record.after)) return Verdict::Kind::kHeirs;
   return Verdict::Kind::kTooFew;
 }
 
