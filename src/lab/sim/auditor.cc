@@ -133,6 +133,11 @@ void Auditor::check_settled(GroupId group, Epoch epoch) {
               epoch, group);
 }
 
+void Auditor::ballot_begun(GroupId group, ServerId process) {
+  books_[group.value].chronicle.ballot_begun(process);
+  check_stored(group, chronicle(group).last_decided());
+}
+
 void Auditor::check_stored(GroupId group, const Proposal& decided) {
   const std::pair found(&decided, stage_.scheduler.actions_run());
   if (decided.superseded || std::exchange(last_found_, found) == found) return;

@@ -18,8 +18,8 @@ class Auditor {
 
   void check_reported(Instance instance, ownership::Value value);
   void check_settled(GroupId group, Epoch epoch);
-  // It must still be there when the next leader looks for it.
-  void check_last_decision(GroupId group) { check_stored(group, chronicle(group).last_decided()); }
+  // The last decision must still be there when the next leader looks for it.
+  void ballot_begun(GroupId group, ServerId process);
 
   const Chronicle& chronicle(GroupId group) const { return books_[group.value].chronicle; }
   Epoch settled(GroupId group) const { return books_[group.value].settled; }

@@ -67,10 +67,16 @@ Proposal& Chronicle::find_or_add(consensus::Accepted accepted) {
   }
   if (added.is_restart() && branch_of(added.record) == added.ballot &&
       added.ballot > last_decided().ballot) {
-    if (can_resume()) stage_.fail("recovery", "group {} was restarted without need", group_);
+    if (!began_stuck_.contains(consensus::proposer_of(added.ballot)) && can_resume())
+      stage_.fail("recovery", "group {} was restarted without need", group_);
     for (Proposal& old : proposals_) old.superseded = &old != &added;
   }
   return added;
+}
+
+void Chronicle::ballot_begun(ServerId process) {
+  began_stuck_.erase(process);
+  if (!can_resume()) began_stuck_.insert(process);
 }
 
 // The heart of Paxos: a higher ballot has heard of every decision, and proposes nothing against it.

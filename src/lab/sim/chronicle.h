@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "consensus/record.h"
 #include "lab/sim/pod.h"
@@ -39,6 +40,9 @@ class Chronicle {
   const Proposal* posted(const memory::Write& write);
   // Returns the proposal that this decides, unless its position was decided before.
   const Proposal* acknowledged(ServerId memory, const memory::Write& write);
+
+  // A recovery was needed if it was when it began, whatever disk has turned up since.
+  void ballot_begun(ServerId process);
 
   const Proposal& last_decided() const { return *decided_.rbegin()->second; }
   const std::map<consensus::Position, Proposal*>& decided() const { return decided_; }
@@ -76,6 +80,7 @@ class Chronicle {
   std::multimap<consensus::Position, Proposal*> by_position_;
   std::map<consensus::Position, Proposal*> decided_;  // On the present branch.
   std::vector<Proposal*> ever_decided_;
+  std::set<ServerId> began_stuck_;  // Processes whose last ballot began when it could not resume.
 };
 
 }  // namespace tenure::sim

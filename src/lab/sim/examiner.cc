@@ -40,8 +40,18 @@ void Examiner::examine() {
 }
 
 void Examiner::examine_under_cut() {
-  await_rest([this] {
-    for (GroupId group; group.value < stage_.layout.groups(); ++group) {
+  // Where rot has not been scrubbed yet, the only sound copy may lie beyond the cut.
+  std::vector<GroupId> sound;
+  for (GroupId group; group.value < stage_.layout.groups(); ++group) {
+    const Chronicle& chronicle = auditor_.chronicle(group);
+    const auto is_whole = [&](const consensus::Member& member) {
+      return chronicle.is_whole(pod_.memory(member.memory));
+    };
+    if (std::ranges::all_of(chronicle.last_decided().record.after, is_whole))
+      sound.push_back(group);
+  }
+  await_rest([&] {
+    for (const GroupId group : sound) {
       if (is_on_time(auditor_.settled(group))) continue;
       return fmt::format("group {} stops under a cut", group);
     }

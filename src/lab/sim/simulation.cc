@@ -56,7 +56,7 @@ void Simulation::on_posting(ServerId process, ServerId memory, const memory::Ver
 
 void Simulation::on_event(ServerId process, Event event, GroupId group) {
   if (event == Event::kBallot) {
-    auditor.check_last_decision(group);
+    auditor.ballot_begun(group, process);
     nemesis_.cue(Cue::kBallot, process, {});
   } else if (event == Event::kRecordDecided) {
     nemesis_.cue(Cue::kDecided, process, {});
