@@ -39,3 +39,4 @@
 | A status showed healthy groups as leaderless wherever a cell's first server was not its leader | A pod on 48 machines | The question waits for news of the cell |
 | Every command took 3 s when servers had names and DNS did not answer | A pod on 48 machines | `tenure` uses the system's resolver |
 | In the middle of a change of members, with the old set present only through heirs and the new set through a majority, a group called itself hopeless and an operator wrote off epochs for nothing | Simulator: a recovery without need | Each set is judged by itself |
+| The C++ table of primaries ignored shards that were added after it was made | Reading it, after the bench's checker had tripped over added shards | It grows |

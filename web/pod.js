@@ -22,7 +22,9 @@ function stateOf(group, replicas) {
 }
 
 export function interpret(status) {
-  const servers = status.servers.map((server) => ({ ...server, leads: [], rescues: [] }));
+  const servers = status.servers
+    .filter((server) => server.standing !== "STANDING_REMOVED")
+    .map((server) => ({ ...server, leads: [], rescues: [] }));
   const groups = status.groups.map((group) => ({
     ...group,
     state: stateOf(group, status.replicas),

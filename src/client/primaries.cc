@@ -3,6 +3,11 @@
 #include <algorithm>
 
 namespace tenure::client {
+namespace {
+
+constexpr uint32_t kMostShards = 1 << 30;  // In any pod.
+
+}  // namespace
 
 Reply<std::unique_ptr<Primaries>> Primaries::follow(Client& client, Timeout timeout) {
   return client.ping(timeout).map([&](const v1::PingResponse& pod) {
@@ -45,7 +50,9 @@ void Primaries::apply(const v1::Settled& settled) {
       std::min({settled.shards_size(), settled.primaries_size(), settled.tags_size()});
   const std::lock_guard lock(mutex_);
   for (int entry = 0; entry < entries; ++entry) {
-    if (settled.shards(entry) >= values_.size()) continue;
+    if (settled.shards(entry) >= kMostShards) continue;
+    // Shards may have been added since the table was made.
+    if (settled.shards(entry) >= values_.size()) values_.resize(settled.shards(entry) + 1);
     values_[settled.shards(entry)] = {settled.primaries(entry), settled.tags(entry)};
   }
   epochs_[settled.group()] = settled.epoch();

@@ -23,7 +23,7 @@ class FakePod::Service final : public v1::Tenure::Service {
     response->set_pod_id(me_.pod_id);
     response->set_timeout_ms(20);
     response->set_epoch_ms(20);
-    response->set_shards(kShards);
+    response->set_shards(pod_.state_.shards_in_pings);
     response->set_groups(kGroups);
     return grpc::Status::OK;
   }

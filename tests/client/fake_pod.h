@@ -34,6 +34,7 @@ class FakePod {
   };
   struct State {
     uint64_t epoch = 1;
+    uint32_t shards_in_pings = kShards;
     std::string token;
     std::vector<Server> servers;
   };

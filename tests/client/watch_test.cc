@@ -156,5 +156,14 @@ TEST(Primaries, KnowsEachShardsOwnerAndEpochAcrossAMove) {
   EXPECT_EQ(primaries->wait_for(8, 1ms).error().error_code(), grpc::DEADLINE_EXCEEDED);
 }
 
+TEST(Primaries, LearnsOfShardsThatAreAddedLater) {
+  FakePod pod(1);
+  pod.change([](FakePod::State& state) { state.shards_in_pings = 4; });
+  const auto client = Client::open(pod.options()).value();
+  const auto primaries = Primaries::follow(*client).value();
+  ASSERT_TRUE(primaries->wait_for(1, 60s));
+  EXPECT_EQ(primaries->owner(10), (Primaries::Owner{FakePod::primary_in(1), 10, 1}));
+}
+
 }  // namespace
 }  // namespace tenure::client

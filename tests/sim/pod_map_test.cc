@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <numeric>
 #include <set>
 
 #include "lab/sim/sweep.h"
@@ -191,6 +192,38 @@ TEST_F(PodMap, GrowingFrom48To56AndBackMovesSixGroupsEachWay) {
   EXPECT_EQ(moved_since(grown), 6);
   EXPECT_EQ(pod().servers().size(), 48);
   simulation_->examine();
+}
+
+TEST_F(PodMap, ARollingRestartOfAll48LeavesNoShardWithoutALivePrimary) {
+  Plan plan = calm_plan(1, 48, 5, 480);
+  plan.shape.candidates = 3;
+  plan.shape.epoch = 50ms;
+  start(plan);
+  std::vector<uint32_t> shards(480);
+  std::iota(shards.begin(), shards.end(), 0);
+  for (const ServerId victim : pod().servers()) {
+    const uint32_t other = (victim.value + 1) % 48;
+    ASSERT_EQ(decide(other, pod::Drain{{victim}}).verdict, Verdict::kDecided);
+    run_for(2 * plan.shape.epoch);
+    EXPECT_TRUE(pod().process(victim).node().led_groups().empty());
+
+    const Epoch first = stage().epoch();
+    pod().process(victim).crash();
+    run_for(2 * plan.shape.epoch);
+    int epochs_read = 0;
+    for (Epoch epoch = first; epoch < first + 2; ++epoch) {
+      simulation_->clients.read(
+          pod().processes[other], epoch, shards, [&](const pod::Answers& answers) {
+            ++epochs_read;
+            EXPECT_THAT(answers.primaries,
+                        testing::Each(testing::AllOf(testing::Ge(0), testing::Ne(victim.value))));
+          });
+    }
+    ASSERT_TRUE(run_until([&] { return epochs_read == 2; }));
+    pod().process(victim).start();
+    ASSERT_EQ(decide(other, pod::Drain{{victim}, false}).verdict, Verdict::kDecided);
+    finish_on_time();
+  }
 }
 
 TEST_F(PodMap, AChangeFinishesWhoeverDiesHalfWay) {

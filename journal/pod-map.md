@@ -1,0 +1,66 @@
+# The pod map
+
+The problem: members, cells and shards must change under load, on any process's say, with no epoch missed, and
+a process that starts alone must still find every group. [docs/pod-map.md](../docs/pod-map.md) says what was
+built. Only one version of each choice below was built; the others were set aside by argument, not measured.
+
+## Choices
+
+**The map bears on no decision's safety.** A group's members are in its own log, so the map only says where to
+look. That let processes adopt it whenever they hear of it, with no barrier, and it is why epochs never wait.
+
+**A moving group reaches its new cell through relays.** The first plan was for its leader to take the free
+place on the new cell's memories, as a rescuer does. But growing from 48 to 56 sends groups from six cells to
+one, and there is one free place: the moves would have had to take turns, and each would have shut out a
+rescuer. The map's relays need no place, so all groups move at once. The price is that messages, which a group
+at rest does not need, must flow between the two cells for that time.
+
+**A proposer leaves a dead cell to its rescuer.** We expected proposers to attach wherever no neighbour lived.
+That would take the one place that the cell's rescuer needs, and so make epochs wait for the map. The rescuer is
+a neighbour like any other, so a proposer attaches only in a cell that has no groups.
+
+**Notices.** A lone process could read the map's log, but then a group that has moved would need a majority of
+the map's memories as well as of its own, which is more than promise 4 allows. A copy on every memory costs one
+read of 48 bytes when a process attaches.
+
+**No standing leader.** A pod at rest sends nothing for the map (`PodMap.CostsNothingWhileNothingChanges`). We
+had not seen what else a leader does: it refills memories, and it is the one who knows that a record was
+decided. Both had to be given to someone, as the table below shows.
+
+**Candidates are in the map, not in each group's log.** In the log they would scale without limit. But then only
+a leader could refuse a proposal, and one that was sent to two leaders could be refused by the second after
+winning under the first; "refused" must mean that it never wins. In the map, the process that takes the call
+refuses before it sends anything. The price is a limit of 262,144 shards with candidates set by hand.
+
+**Replacing keeps the id.** Candidates name ids, so a new id would have left every shard of the old server a
+candidate short. Quorums count incarnations, so a blank memory under an old id is already safe.
+
+## What the simulator found
+
+The first 2,000 seeds of `tenure sim --changes` had 13 failures. None was a wrong answer to a client.
+
+| What happened | Cure |
+|---|---|
+| A map was decided, and all who knew of it died. It lay in the log until the next change | A speaker looks at the map's memories when it starts, and failed attempts are repeated |
+| Only speakers wrote notices, so a map known only to a new server never reached the old ones | Any process writes them if the speaker has not |
+| A leaving server ranked with the drained, stayed speaker, and so nobody was steward | Standings rank in order |
+| Restarts of the map's log added 1,000 to the version, and two of them chose the same | The version is the age of the pod in milliseconds, as the ballot is |
+| The end of the map's log was damaged on every memory, and no restart was allowed | It is, as for a group |
+
+On real processes a removal was refused because a status, taken in an unlucky moment, showed a group with no
+leader. It is now asked for again for up to a second.
+
+## Measured
+
+48 servers and 250,000 shards under the `steady` load, on a 32-core Intel Xeon 2.6 GHz VM with Debian 12. The
+machine was busy, so these ran at real-time priority. One run each, on a pod a few seconds old: a move takes
+longer with more history to copy.
+
+| `chrt -r 1 tools/measure-changes …` | Took | Groups moved | Violations | Missed epochs | Worst settle |
+|---|---|---|---|---|---|
+| `grow 10`: add 8 servers | 0.59 s | 6 | 0 | 0 | 15 ms |
+| and remove them | 0.69 s | the same 6 | 0 | 0 | 15 ms |
+| `roll 50`: drain, wipe, refill and undrain each of the 48 | 42 s | 0 | 0 | 0 | 36 ms |
+
+The bench's checker takes the number of shards to be fixed, so shards cannot be added under it. The simulator's
+checker covers that.
