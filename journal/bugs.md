@@ -40,3 +40,7 @@
 | Every command took 3 s when servers had names and DNS did not answer | A pod on 48 machines | `tenure` uses the system's resolver |
 | In the middle of a change of members, with the old set present only through heirs and the new set through a majority, a group called itself hopeless and an operator wrote off epochs for nothing | Simulator: a recovery without need | Each set is judged by itself |
 | The C++ table of primaries ignored shards that were added after it was made | Reading it, after the bench's checker had tripped over added shards | It grows |
+| A recovery could be decided by spares alone. If a missing disk returned before the fork had reached an old member, both branches were live | Review; `ADiskThatReturnsDuringARecoveryLeavesOneBranch` | Old members that answer stay members, and a fork needs all its members, to be decided and to be adopted |
+| With the clocks set back over a power cut, a recovery wrote off too few epochs, even where the log showed the clocks to be wrong | Review; `IsRefusedWhileTheClocksAreBehindTheLog` | It refuses then, and counts from the later of the clock and the last seal. A step back that the log cannot show remains an assumption |
+| Members that all lacked a piece of history counted as whole, and the group showed no trouble | Review; `NoMemoryIsWholeWhileHistoryIsLost` | The scrub remembers the loss until it is mended |
+| During a takeover, a group's status showed epoch 0 and its first memories | Review; `ShowsWhatTheSurveyFoundDuringATakeover` | It shows what the survey found |

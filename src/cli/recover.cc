@@ -66,6 +66,8 @@ void print(const Recoveries& recoveries, bool json) {
 bool operator_consents() {
   fmt::print(
       "\nThis cannot be undone. If a memory can still be brought back, do that first.\n"
+      "It is safe only if the servers' clocks have not been set back since the loss, and if\n"
+      "the disks that are given up never return. Check the clocks, and erase those disks.\n"
       "To go ahead, type '{}': ",
       kConsent);
   std::fflush(stdout);
@@ -116,7 +118,8 @@ Command::Run define(CLI::App& command) {
   command.footer(
       "A group that has lost a majority of its memories cannot know its last decisions, and\n"
       "refuses. This shows what is known and what could be lost, and asks before it acts. The\n"
-      "epochs in doubt are never decided again. It needs an admin token.");
+      "epochs in doubt are never decided again, provided that the clocks have not been set back\n"
+      "since the loss and the lost disks never return. It needs an admin token.");
   return on_pod(command, [flags](Target target) { return run(*flags, target); });
 }
 

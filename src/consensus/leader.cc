@@ -78,8 +78,9 @@ bool Leader::keep_house(bool bad_moment) {
       return true;
     }
   }
-  // While a change of members is the newest record, a takeover needs both sets. End that soon.
-  if (log_.newest.before != log_.newest.after) {
+  // While a change of members is the newest record, a takeover needs both sets, and while a fork
+  // is, it needs every member. End that soon.
+  if (log_.newest.before != log_.newest.after || log_.newest.starts_branch()) {
     propose(EntryKind::kMembers, encode(members_), members_);
     return true;
   }
@@ -112,10 +113,11 @@ void Leader::propose_checkpoint() {
 
 template <typename Holds>
 bool Leader::is_quorum(const Members& members, Holds holds) const {
-  return seats_.quorum(members, [&](ServerId memory) {
+  const auto holder = [&](ServerId memory) {
     const Replica* replica = seats_.replica_of(memory);
     return replica && holds(*replica) ? std::optional(replica->incarnation()) : std::nullopt;
-  });
+  };
+  return seats_.quorum(members, holder, needs_all());
 }
 
 void Leader::count_votes() {
@@ -184,7 +186,8 @@ bool Leader::has_majority_in_reach() const {
     if (!seats_.find(memory) || environment_.contact(memory) == Contact::kSilent) return {};
     return environment_.last_info(memory).incarnation;
   };
-  return seats_.quorum(members_, in_reach) && seats_.quorum(log_.newest.after, in_reach);
+  return seats_.quorum(members_, in_reach) &&
+         seats_.quorum(log_.newest.after, in_reach, needs_all());
 }
 
 void Leader::end(std::string reason, Ballot highest) {

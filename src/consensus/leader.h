@@ -42,7 +42,7 @@ class Leader {
   bool is_confirmed(uint64_t ticket) const { return confirmed_round_ >= ticket; }
 
   Archive& archive() { return archive_; }
-  Health health() const { return assess(environment_, seats_, members_); }
+  Health health() const { return assess(environment_, seats_, members_, log_.id); }
 
  private:
   enum class Phase { kTaking, kLoading, kRewriting, kLeading, kEnded };
@@ -58,6 +58,7 @@ class Leader {
   void propose_checkpoint();
   template <typename Holds>
   bool is_quorum(const Members& members, Holds holds) const;
+  bool needs_all() const { return in_flight_ && log_.newest.starts_branch(); }
   void count_votes();
   void decide();
   bool replay(ByteView entries);

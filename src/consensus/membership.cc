@@ -91,10 +91,13 @@ Members admit(const Seats& seats, const Members& members, std::optional<Move> mo
 
 Members choose_afresh(const Settings& settings, Findings findings) {
   std::vector<const Finding*> rest(findings.begin(), findings.end());
+  const Accepted* newest = judge(settings, findings).newest;
+  const Members old = newest ? newest->record.after : Members();
   Members members;
   while (members.size() < settings.replicas) {
     const auto best = std::ranges::min_element(rest, {}, [&](const Finding* finding) {
-      return std::pair(crowding(settings, members, finding->memory, {}), !finding->newest);
+      return std::tuple(!std::ranges::count(old, finding->memory, &Member::memory),
+                        !finding->newest, crowding(settings, members, finding->memory, {}));
     });
     members.push_back({(*best)->memory, (*best)->info.incarnation});
     rest.erase(best);
@@ -102,7 +105,8 @@ Members choose_afresh(const Settings& settings, Findings findings) {
   return members;
 }
 
-Health assess(const Environment& environment, const Seats& seats, const Members& members) {
+Health assess(const Environment& environment, const Seats& seats, const Members& members,
+              const LogId& log) {
   Health health;
   std::vector<std::string> troubles;
   for (const Member& member : members) {
@@ -117,6 +121,17 @@ Health assess(const Environment& environment, const Seats& seats, const Members&
       trouble = "lacks old history, which is being copied";
     }
     troubles.push_back(fmt::format("memory {} {}", member.memory, trouble));
+  }
+
+  std::optional<Position> lost;
+  for (const Seat& seat : seats) {
+    if (seat.scrub) lost = std::max(lost, seat.scrub->lost());
+  }
+  if (lost) {
+    troubles.push_back(
+        fmt::format("some history is lost: no member has the log at byte {}", *lost));
+    // A recovered group starts from what was left, or its memories could never be whole again.
+    if (log.forks.empty() || *lost >= log.forks.back().position) health.whole.clear();
   }
   health.trouble = fmt::format("{}", fmt::join(troubles, ", "));
   return health;

@@ -19,7 +19,8 @@ std::optional<Move> plan_move(const Environment& environment, const Seats& seats
 // ones, and the target of the move.
 Members admit(const Seats& seats, const Members& members, std::optional<Move> move);
 
-// The members of a group that an operator restarts: those that answer, spread over racks.
+// The members of a group that an operator restarts: every old member that answers, so that
+// the old branch has no quorum left that misses the fork, and then spares, spread over racks.
 Members choose_afresh(const Settings& settings, Findings findings);
 
 // The state of a group's memories, for operators.
@@ -30,6 +31,7 @@ struct Health {
   std::string trouble;
 };
 
-Health assess(const Environment& environment, const Seats& seats, const Members& members);
+Health assess(const Environment& environment, const Seats& seats, const Members& members,
+              const LogId& log);
 
 }  // namespace tenure::consensus

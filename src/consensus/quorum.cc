@@ -40,7 +40,8 @@ Verdict::Kind count(Findings findings, const Record& record, Standing silent) {
     return std::all_of(members.begin(), members.end(), present);
   };
 
-  const bool waits_for_all = planted(Bug::kWaitForAll) && !all_present(record.after);
+  const bool waits_for_all =
+      record.starts_branch() || (planted(Bug::kWaitForAll) && !all_present(record.after));
   const bool before = majority(record.before, votes) || planted(Bug::kOneSetOfMembers);
   if (before && majority(record.after, votes) && !waits_for_all) return Verdict::Kind::kQuorum;
   // A disk may have been rolled back unseen. Only by hearing all is one that was not sure to be

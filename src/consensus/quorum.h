@@ -27,9 +27,9 @@ std::vector<ServerId> voters_of(const Record& record, Findings findings);
 
 struct Verdict {
   enum class Kind {
-    kQuorum,  // Majorities of the members before and after the newest record have answered.
-    kHeirs,   // Too many lost their witnesses, but every member has answered, itself or by an heir.
-    kTooFew,  // More answers could make it one of those.
+    kQuorum,    // Majorities of the members before and after the newest record have answered.
+    kHeirs,     // A majority will not do, but every member has answered, itself or by an heir.
+    kTooFew,    // More answers could make it one of those.
     kHopeless,  // They could not.
   };
   Kind kind = Kind::kTooFew;

@@ -86,6 +86,9 @@ struct Record {
   Bytes entry;
 
   Position end() const { return position + entry.size(); }
+  // Whether an operator restarted the log with it. Only all of its members decide such a record:
+  // a mere majority of them might share no memory with a quorum of the old branch.
+  bool starts_branch() const { return !forks.empty() && forks.back().position == position; }
 };
 
 // A record as one memory accepted it.

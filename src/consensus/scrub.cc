@@ -42,6 +42,7 @@ void Scrub::advance(const Log& log, Archive& archive) {
     if (!end) return;
     environment_.note(Event::kHistoryLost, fmt::format("no member has the log from byte {} to {}",
                                                        replica_.gap().from, *end));
+    lost_ = std::max(lost_, std::optional(replica_.gap().from));
     replica_.shrink_gap(*end);
     mending_ = false;
     state_ = State::kIdle;
@@ -64,6 +65,7 @@ void Scrub::check(const Log& log) {
         [this, range](Fetched fetched) {
           state_ = State::kIdle;
           checked_ = range.from + fetched.entries.size();
+          forget_loss_in({range.from, checked_});
           if (checked_ >= range.to) {
             checked_ = hurry_until_ = Position(0);
           } else if (!fetched.silent.empty()) {
@@ -92,14 +94,19 @@ void Scrub::fill(const Log& log) {
 
 void Scrub::write(Position position, Bytes entries) {
   const Position end = position + entries.size();
-  replica_.write_log(position, std::move(entries), [this, end] {
+  replica_.write_log(position, std::move(entries), [this, position, end] {
     state_ = State::kIdle;
+    forget_loss_in({position, end});
     replica_.shrink_gap(end);
     if (!replica_.gap().empty()) return;
     environment_.note(mending_ ? Event::kHistoryMended : Event::kMemoryWhole,
                       fmt::format("memory {}", memory_));
     if (std::exchange(mending_, false)) hurry_until_ = end + kHurryBytes;
   });
+}
+
+void Scrub::forget_loss_in(Range sound) {
+  if (lost_ >= sound.from && lost_ < sound.to) lost_.reset();
 }
 
 std::optional<Position> Scrub::end_of_segment(Position position, const Log& log,

@@ -13,6 +13,8 @@ class Scrub {
   Scrub(Environment& environment, Replica& replica, ServerId memory, bool just_back);
 
   void advance(const Log& log, Archive& archive);
+  // The latest entry that it could get from no member. Every round tries again.
+  std::optional<Position> lost() const { return lost_; }
 
  private:
   enum class State { kIdle, kBusy, kFoundDamage, kFoundLoss };
@@ -20,6 +22,7 @@ class Scrub {
   void check(const Log& log);
   void fill(const Log& log);
   void write(Position position, Bytes entries);
+  void forget_loss_in(Range sound);
   std::optional<Position> end_of_segment(Position position, const Log& log, Archive& archive) const;
 
   Environment& environment_;
@@ -30,6 +33,7 @@ class Scrub {
   Position hurry_until_;
   Instant check_after_;
   Instant fill_after_ = kLongAgo;
+  std::optional<Position> lost_;
   bool mending_ = false;
   Lifetime lifetime_;
 };

@@ -50,7 +50,7 @@ class Seats {
   // each as itself or an heir. An heir's disk may have been rolled back and have forgotten a higher
   // ballot, so heirs never count towards a mere majority. `holds` gives the memory's incarnation.
   template <typename Holds>
-  bool quorum(const Members& members, Holds holds) const {
+  bool quorum(const Members& members, Holds holds, bool needs_all = false) const {
     size_t selves = 0;
     size_t present = 0;
     for (const Member& member : members) {
@@ -60,7 +60,7 @@ class Seats {
       selves += incarnation == member.incarnation || planted(Bug::kIgnoreIncarnation) ||
                 planted(Bug::kResumeOnMajority);
     }
-    return selves >= majority_of(members.size()) || present == members.size();
+    return (!needs_all && selves >= majority_of(members.size())) || present == members.size();
   }
 
  private:

@@ -1,15 +1,24 @@
 #include "pod/office.h"
 
+#include <fmt/format.h>
+
 namespace tenure::pod {
 namespace {
 
 constexpr Duration kComplainEvery = 1min;
+constexpr uint64_t kClockErrorTicks = 3;
 constexpr char kLogLost[] =
     "the log since the last checkpoint is damaged on every memory. It stays unavailable until an "
     "operator runs `tenure recover`";
 constexpr char kLogMissing[] =
     "the log since the last checkpoint is damaged on every memory that answers. Bring back those "
     "that do not";
+
+// The last epoch whose tick this table shows to have come. Those written off need not have.
+Epoch last_sealed(const ownership::Table& table) {
+  const auto& loss = table.last_loss();
+  return loss && loss->lost_through == table.settled() ? loss->known_through : table.settled();
+}
 
 }  // namespace
 
@@ -46,7 +55,7 @@ Ballot ballot_above_all(const Context& context) {
 
 Office::Term::Term(Office& office, consensus::Mandate mandate)
     : ledger(office.context_.layout.first_shards_in(office.group()),
-             [&office] { return office.horizon(); }),
+             [&office, this] { return office.horizon(last_sealed(ledger.table())); }),
       leader(office, ledger, std::move(mandate)),
       desk(office.context_, office.courier_, office.group(), leader, ledger) {}
 
@@ -116,6 +125,7 @@ void Office::campaign() {
   const bool resting = shunned_.empty() && is_at_dead_end();
   if (auto mandate = resting ? std::nullopt : survey_->mandate(highest_)) {
     mandate->last_resort = has_shunned_;
+    remember(survey_->findings());
     term_ = std::make_unique<Term>(*this, std::move(*mandate));
     survey_.reset();
     refusal_.reset();
@@ -125,6 +135,7 @@ void Office::campaign() {
     survey_.reset();
   } else if (survey_->finished()) {
     refusal_ = std::move(survey_);
+    remember(refusal_->findings());
     survey_after_ = now() + context_.beats(1.5);
     trouble_ = !resting        ? explain(settings_, refusal_->findings())
                : is_log_lost() ? kLogLost
@@ -134,6 +145,15 @@ void Office::campaign() {
       complain_at_ = now() + kComplainEvery;
     }
   }
+}
+
+void Office::remember(consensus::Findings findings) {
+  const consensus::Accepted* newest = judge(settings_, findings).newest;
+  surveyed_ = {};
+  if (!newest) return;
+  surveyed_.memories = memories_of(newest->record);
+  surveyed_.voting = voters_of(newest->record, findings);
+  surveyed_.settled_epoch = Epoch(newest->record.mark);
 }
 
 void Office::serve() {
@@ -184,16 +204,14 @@ GroupStatus Office::status() const {
   }
   status.memories = context_.layout.first_memories(group());
   if (status.trouble.empty()) status.trouble = "a process is about to take it over";
-  if (!refusal_) return status;
-
-  const auto findings = refusal_->findings();
-  const consensus::Verdict verdict = judge(settings_, findings);
-  status.needs_recovery = verdict.kind == consensus::Verdict::Kind::kHopeless || is_log_lost();
-  if (verdict.newest) {
-    status.memories = memories_of(verdict.newest->record);
-    status.voting = voters_of(verdict.newest->record, findings);
-    status.settled_epoch = Epoch(verdict.newest->record.mark);
+  if ((term_ || refusal_) && !surveyed_.memories.empty()) {
+    status.memories = surveyed_.memories;
+    status.voting = surveyed_.voting;
+    status.settled_epoch = surveyed_.settled_epoch;
   }
+  status.needs_recovery =
+      refusal_ && (is_log_lost() || judge(settings_, refusal_->findings()).kind ==
+                                        consensus::Verdict::Kind::kHopeless);
   return status;
 }
 
@@ -206,8 +224,7 @@ void Office::recover(Inquiry inquiry) {
   if (term_) return courier_.respond(inquiry, recovery_under_leader(confirmed));
   if (!refusal_) return;
 
-  const auto findings = refusal_->findings();
-  const std::string bar = bar_to_recovery(settings_, findings, is_log_lost());
+  const std::string bar = bar_to_recovery();
   const Recovery recovery{.possible = bar.empty(),
                           .known_through = status().settled_epoch,
                           .lost_through = horizon(),
@@ -220,6 +237,24 @@ void Office::recover(Inquiry inquiry) {
   survey_.reset();
   refusal_.reset();
   wake();
+}
+
+// The clock alone says how far the lost records may have gone, so it must not be known to be wrong.
+std::string Office::bar_to_recovery() const {
+  const auto findings = refusal_->findings();
+  const Epoch now = context_.current_epoch();
+  for (const consensus::Finding* finding : findings) {
+    if (!finding->newest) continue;
+    const consensus::Record& record = finding->newest->record;
+    // An earlier recovery may have settled epochs that are still to come.
+    if (Epoch(record.mark) > (record.forks.empty() ? now + kClockErrorTicks : horizon())) {
+      return fmt::format(
+          "the pod's time is in epoch {}, but memory {} has seen epoch {} settled. Set the clocks "
+          "right first",
+          now, finding->memory, record.mark);
+    }
+  }
+  return consensus::bar_to_recovery(settings_, findings, is_log_lost());
 }
 
 // A confirmation may come again, and to a later leader than the one that acted on it.
@@ -246,7 +281,9 @@ std::vector<Incarnation> Office::reach() const {
 
 // No leader decides further ahead than one tick beyond a client's limit. The rest allows for
 // clocks.
-Epoch Office::horizon() const { return context_.current_epoch() + (kMaxTicksAhead + 4); }
+Epoch Office::horizon(Epoch sealed) const {
+  return std::max(context_.current_epoch(), sealed) + (kMaxTicksAhead + 1 + kClockErrorTicks);
+}
 
 void Office::post(ServerId memory, memory::Verb verb, Lifetime::Watch asker, OnAnswer done) {
   auto woken = [this, done = std::move(done)](Answer& answer) {

@@ -55,13 +55,15 @@ class Office : public consensus::Environment {
   };
 
   void campaign();
+  void remember(consensus::Findings findings);
   void serve();
   void recover(Inquiry inquiry);
   Recovery recovery_under_leader(bool confirmed) const;
   bool is_far(ServerId memory) const {
     return goal_ && std::ranges::count(context_.layout.servers_in(*goal_), memory);
   }
-  Epoch horizon() const;
+  std::string bar_to_recovery() const;
+  Epoch horizon(Epoch sealed = {}) const;
   std::vector<Incarnation> reach() const;
   bool is_at_dead_end() const { return dead_end_ && dead_end_->reach == reach(); }
   bool is_log_lost() const { return is_at_dead_end() && dead_end_->log_lost; }
@@ -94,6 +96,7 @@ class Office : public consensus::Environment {
   std::optional<DeadEnd> dead_end_;
   std::unique_ptr<consensus::Survey> survey_;
   std::unique_ptr<consensus::Survey> refusal_;  // The last survey, if it allowed no takeover.
+  GroupStatus surveyed_;  // What the survey behind the refusal or the term found.
   std::string trouble_;
   Instant complain_at_ = kLongAgo;
   std::unique_ptr<Term> term_;

@@ -9,6 +9,7 @@ using memory::Region;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
+using testing::IsSupersetOf;
 using testing::Not;
 using testing::SizeIs;
 
@@ -145,6 +146,33 @@ TEST_F(LeaderTest, TheScrubMendsOldHistory) {
   EXPECT_EQ(a.events.count(Event::kHistoryMended), 1);
 }
 
+TEST_F(LeaderTest, NoMemoryIsWholeWhileHistoryIsLost) {
+  append_many(40);
+  for (const uint32_t id : {0, 1, 2}) cell.store(id).flip({kSpace, Region::kLog, 100});
+  a.keep_house();
+  ASSERT_TRUE(a.events.contains(Event::kHistoryLost));
+  EXPECT_THAT(a.leader->health().voting, SizeIs(3));
+  EXPECT_THAT(a.leader->health().whole, IsEmpty());
+  EXPECT_THAT(a.leader->health().trouble, HasSubstr("history is lost"));
+
+  cell.store(0).flip({kSpace, Region::kLog, 100});
+  a.keep_house();
+  EXPECT_THAT(a.leader->health().whole, SizeIs(3));
+  EXPECT_EQ(a.leader->health().trouble, "");
+}
+
+TEST_F(LeaderTest, HistoryLostBeforeARecoveryIsReportedButHeldAgainstNoMemory) {
+  append_many(40);
+  a.leader.reset();
+  cell.wipe(0);
+  cell.wipe(1);
+  cell.store(2).flip({kSpace, Region::kLog, 100});
+  ASSERT_TRUE(b.recover());
+  b.keep_house();
+  EXPECT_THAT(b.leader->health().whole, SizeIs(3));
+  EXPECT_THAT(b.leader->health().trouble, HasSubstr("history is lost"));
+}
+
 TEST_F(LeaderTest, ScrubsThatBeginTogetherDoNotReadTogether) {
   append_many(40);
   for (uint32_t memory = 0; memory < 3; ++memory) {
@@ -211,6 +239,81 @@ TEST_F(LeaderTest, OnlyAHopelessGroupCanBeRecovered) {
   EXPECT_THAT(c.machine.words, ElementsAre("known", "(lost)"));
 }
 
+TEST_F(LeaderTest, OnceARecoveryIsOverAMajorityWillDoAgain) {
+  a.leader.reset();
+  cell.wipe(0);
+  cell.wipe(1);
+  ASSERT_TRUE(b.recover());
+  b.keep_house();
+  cell.stop(2);
+  EXPECT_TRUE(c.take_over());
+}
+
+TEST_F(LeaderTest, AForkIsFinishedWithTheHelpOfAnHeir) {
+  a.leader.reset();
+  cell.wipe(0);
+  cell.wipe(1);
+  ASSERT_TRUE(b.recover());
+  b.leader.reset();
+  cell.lose_witness(2);
+  EXPECT_TRUE(c.take_over());
+}
+
+// After a power cut, memory 0 is up without its disk. The spares could make a majority.
+class TwoSparesTest : public LeaderTest {
+ protected:
+  TwoSparesTest() : LeaderTest(5) {}
+
+  std::function<void()> cut_power() {
+    a.leader.reset();
+    cell.lose_witness(1);
+    cell.lose_witness(2);
+    return cell.unmount(0);
+  }
+  // The spares answer first.
+  void begin_recovery() {
+    ASSERT_FALSE(b.take_over());
+    Mandate mandate = b.survey->mandate_to_recover({});
+    std::ranges::reverse(mandate.memories);
+    b.leader = std::make_unique<Leader>(b, b.machine, std::move(mandate));
+    cell.run();
+  }
+};
+
+TEST_F(TwoSparesTest, ARecoveryKeepsEveryMemberThatAnswers) {
+  cut_power();
+  b.unreachable = {2};
+  begin_recovery();
+  ASSERT_TRUE(b.leader->leading());
+  EXPECT_THAT(b.leader->health().memories, IsSupersetOf({ServerId(0), ServerId(1)}));
+}
+
+TEST_F(TwoSparesTest, ADiskThatReturnsDuringARecoveryLeavesOneBranch) {
+  const auto mount = cut_power();
+  b.unreachable = {2};
+  b.delayed_from_first_write = {1};
+  begin_recovery();
+  EXPECT_FALSE(b.leader->leading());
+  b.leader.reset();
+  c.unreachable = {1, 2};
+  EXPECT_FALSE(c.take_over());
+
+  mount();
+  a.unreachable = {3, 4};
+  ASSERT_TRUE(a.take_over());
+  EXPECT_TRUE(a.append("x"));
+}
+
+TEST_F(TwoSparesTest, ARecoveryThatLosesAMemberGivesUp) {
+  cut_power();
+  b.unreachable = {2};
+  b.delayed_from_first_write = {1};
+  begin_recovery();
+  cell.stop(1);
+  cell.run();
+  EXPECT_TRUE(b.leader->ending());
+}
+
 class SpareTest : public LeaderTest {
  protected:
   SpareTest() : LeaderTest(4) {}
@@ -222,12 +325,13 @@ TEST_F(SpareTest, AnInterruptedRecoveryUndoesNothingThatIsDecidedAfterIt) {
   const auto mount = cell.unmount(0);
   cell.lose_witness(1);
   cell.lose_witness(2);
+  b.unreachable = {2};
   ASSERT_FALSE(b.take_over());
 
-  // The recovery chooses the spare, and its record reaches no other memory.
+  // The recovery chooses the spare, and its record reaches no other disk that stays.
   Mandate mandate = b.survey->mandate_to_recover({});
   std::ranges::reverse(mandate.memories);
-  b.delayed_from_first_write = {1, 2};
+  b.delayed_from_first_write = {1};
   b.leader = std::make_unique<Leader>(b, b.machine, std::move(mandate));
   cell.run();
   ASSERT_FALSE(b.leader->leading());

@@ -135,6 +135,57 @@ TEST(Recovery, KeepsTheHistoryBeforeACheckpointThatIsDamagedEverywhere) {
   EXPECT_FALSE(simulation.stage.tally().contains("groups that lost history"));
 }
 
+TEST(Recovery, IsRefusedWhileTheClocksAreBehindTheLog) {
+  Simulation simulation(calm_plan(1, 3, 3, 1));
+  Scheduler& scheduler = simulation.stage.scheduler;
+  Pod& pod = simulation.pod;
+  const auto recover_with_clocks_off_by = [&](Duration skew) {
+    for (Process& process : pod.processes) {
+      process.crash();
+      process.skew(skew);
+      process.start();
+    }
+    scheduler.run_for(500ms);
+    pod::Recovery recovery;
+    pod.processes.back().call([&](pod::Node& node) {
+      std::ignore = node.recover({GroupId(0), true}, [&](auto answer) { recovery = answer; });
+    });
+    scheduler.run_for(500ms);
+    return recovery;
+  };
+  scheduler.run_for(5005ms);
+  for (const uint32_t id : {0, 1}) pod.memories[id].die(Death::kKilled);
+  for (const uint32_t id : {0, 1}) pod.memories[id].start(Back::kEmpty);
+
+  const pod::Recovery refused = recover_with_clocks_off_by(-3s);
+  EXPECT_FALSE(refused.possible);
+  EXPECT_NE(refused.detail.find("clock"), std::string::npos) << refused.detail;
+  // Too little behind to be refused, so the log says where to count from.
+  const pod::Recovery done = recover_with_clocks_off_by(-2200ms);
+  ASSERT_TRUE(done.done) << done.detail;
+  EXPECT_GE(done.lost_through, done.known_through + (pod::kMaxTicksAhead + 4));
+}
+
+TEST(Status, ShowsWhatTheSurveyFoundDuringATakeover) {
+  Simulation simulation(calm_plan(1, 3, 3, 1));
+  Scheduler& scheduler = simulation.stage.scheduler;
+  Pod& pod = simulation.pod;
+  scheduler.run_for(1005ms);
+  pod::PodStatus status;
+  pod.hooks.event = [&](ServerId id, Event event, GroupId) {
+    if (event != Event::kBallot) return;
+    pod.process(id).call([&](pod::Node& node) {
+      std::ignore = node.status([&](pod::PodStatus answer) { status = std::move(answer); });
+    });
+    pod.process(id).hold_writes();
+  };
+  pod.processes.front().crash();
+  scheduler.run_for(200ms);
+  ASSERT_EQ(status.groups.size(), 1);
+  EXPECT_NE(status.groups[0].trouble, "");
+  EXPECT_GE(status.groups[0].settled_epoch, Epoch(4));
+}
+
 TEST(Recovery, IsReportedByTheNextLeaderToo) {
   Simulation simulation(calm_plan(1, 5, 5, 1));
   Scheduler& scheduler = simulation.stage.scheduler;

@@ -76,7 +76,7 @@ void Auditor::check_checkpoint(GroupId group, const consensus::Entry& entry, con
   if (!checkpoint || !table.restore(checkpoint->state)) {
     return stage_.fail("format", "group {} decided a checkpoint that makes no sense", group);
   }
-  if (by.is_restart()) return write_off(book, table);
+  if (by.record.starts_branch()) return write_off(book, table);
 
   const size_t early =
       std::distance(book.early.lower_bound({book.settled + 1, 0}), book.early.end());

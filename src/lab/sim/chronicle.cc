@@ -65,7 +65,7 @@ Proposal& Chronicle::find_or_add(consensus::Accepted accepted) {
   for (auto later = decided_.lower_bound(position); later != decided_.end(); ++later) {
     check_against(*later->second, added);
   }
-  if (added.is_restart() && branch_of(added.record) == added.ballot &&
+  if (added.record.starts_branch() && branch_of(added.record) == added.ballot &&
       added.ballot > last_decided().ballot) {
     if (!began_stuck_.contains(consensus::proposer_of(added.ballot)) && can_resume())
       stage_.fail("recovery", "group {} was restarted without need", group_);
@@ -171,13 +171,15 @@ void Chronicle::follow_branch(const Record& restart) {
   }
 }
 
-// Of each set, a majority as themselves; or else all, as themselves or by their heirs.
+// Of each set, a majority as themselves; or else all, as themselves or by their heirs. A restart
+// needs all.
 template <typename Counts>
 bool Chronicle::has_quorum(const Record& record, Counts counts) const {
   const auto suffices = [&](const Members& members) {
     const auto itself = [&](const Member& member) { return counts(member, false); };
     const auto or_heir = [&](const Member& member) { return counts(member, true); };
-    return 2 * std::ranges::count_if(members, itself) > std::ssize(members) ||
+    return (!record.starts_branch() &&
+            2 * std::ranges::count_if(members, itself) > std::ssize(members)) ||
            std::ranges::all_of(members, or_heir);
   };
   return suffices(record.before) && suffices(record.after);

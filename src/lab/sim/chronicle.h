@@ -23,11 +23,6 @@ struct Proposal {
   std::vector<Acknowledgement> acknowledgements;
   // An operator has since restarted the log, which frees the memories to forget this.
   bool superseded = false;
-
-  // Whether this is the record with which an operator restarted the log.
-  bool is_restart() const {
-    return !record.forks.empty() && record.forks.back().position == record.position;
-  }
 };
 
 // One group's log as an all-seeing bystander knows it, from the writes that go to the memories. It
