@@ -45,3 +45,7 @@ for each group, and the cell's live processes would still have lost their shards
 cell's board, with a slot in its mail region, so it now carries the traffic. Others hand it whole queries rather than
 messages addressed to a leader. That way they need not learn the cell's claims, and a process that is cut off alone, and can
 learn nothing, is served by the same rule.
+
+**A rescuer's first look.** It used to read a rescued cell's board only at its own beats, and watch for a beat and a half. It now reads
+each memory as soon as it has a place there, and again half a beat later. The first outage of `lone-survivor` (`--seconds 4`, three
+seeds, old and new in turn, on a busy 32-core Xeon VM) went from 146, 157 and 147 ms to 130, 137 and 141.

@@ -139,6 +139,15 @@ Instant Board::listen() {
   return listen_at_ = context_.now() + pause;
 }
 
+Instant Board::hurry() {
+  if (as_of_ >= warm_at_) return kNever;
+  const bool warm = context_.now() >= warm_at_;
+  for (View& view : views_) {
+    if (view.asked_at < (warm ? warm_at_ : kLongAgo + 1ns)) read(view);
+  }
+  return warm ? kNever : warm_at_;
+}
+
 void Board::write(const View& view) {
   if (context_.memories.contact(view.memory) == Contact::kSilent) return;
   own_.mail_written = mail_.written_on(view.memory);
@@ -150,6 +159,7 @@ void Board::write(const View& view) {
 void Board::read(View& view) {
   if (context_.memories.contact(view.memory) == Contact::kSilent) return;
   ++view.reads_in_flight;
+  view.asked_at = context_.now();
   context_.memories.post(view.memory, Memories::kBoardLane,
                          memory::Read{kBoard, memory::kPlaces * memory::kBoardSlotBytes},
                          lifetime_.watch(),

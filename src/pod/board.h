@@ -47,6 +47,9 @@ class Board {
   // For one who must know promptly: reads again while some live process's beat is not yet seen.
   // Returns when to call again.
   Instant listen();
+  // For a newcomer: reads each memory as soon as it has a place there, and again once it has warmed
+  // up, without waiting for a beat. Returns when to call again.
+  Instant hurry();
 
   bool take_news() { return std::exchange(news_, false); }
   // Whether this process reaches enough of the memories, fast enough, to lead.
@@ -70,6 +73,7 @@ class Board {
   };
   struct View {
     ServerId memory;
+    Instant asked_at = kLongAgo;
     Instant read_at = kLongAgo;
     Instant answered_at = kLongAgo;
     int reads_in_flight = 0;

@@ -34,7 +34,7 @@ Station::Station(Context& context, Courier& courier, CellId cell)
       courier_(courier),
       cell_(cell),
       // A rescuer has waited out the cell's silence already.
-      board_(context, cell, cell == context.home ? context.tuning.timeout : context.beats(1.5),
+      board_(context, cell, cell == context.home ? context.tuning.timeout : context.beats(0.5),
              courier.mail(cell)) {
   open_offices();
 }
@@ -94,7 +94,7 @@ Instant Station::advance(bool attentive, bool news) {
     leads_ |= rounds_[slot] != 0;
   }
   board_.announce(rounds_);
-  return attentive ? std::min(due, board_.listen()) : due;
+  return std::min({due, board_.hurry(), attentive ? board_.listen() : kNever});
 }
 
 Instant Station::advance_offices() {
