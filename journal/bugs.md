@@ -44,3 +44,5 @@
 | With the clocks set back over a power cut, a recovery wrote off too few epochs, even where the log showed the clocks to be wrong | Review; `IsRefusedWhileTheClocksAreBehindTheLog` | It refuses then, and counts from the later of the clock and the last seal. A step back that the log cannot show remains an assumption |
 | Members that all lacked a piece of history counted as whole, and the group showed no trouble | Review; `NoMemoryIsWholeWhileHistoryIsLost` | The scrub remembers the loss until it is mended |
 | During a takeover, a group's status showed epoch 0 and its first memories | Review; `ShowsWhatTheSurveyFoundDuringATakeover` | It shows what the survey found |
+| With one cell of six cut off altogether, a watcher tried servers at random for the overdue groups, and missed 10 epochs in 5 cuts | `tenure bench`, cutting `neighbors:0` of 48 servers | A ping names the groups that its server is near, and the detour goes there |
+| A client stayed with a server that was cut off and said so, and its calls hung until the cut healed | `tenure bench`, cutting `leader:0` | It leaves a server that is not ready |

@@ -16,6 +16,8 @@ constexpr Duration kMostPause = 200ms;
 // calm.
 constexpr Duration kCalmAfter = 1s;
 constexpr int kMostLenience = 16;
+// It may be that no server is ready.
+constexpr Duration kLeastBetweenUnready = 1s;
 
 }  // namespace
 
@@ -74,11 +76,8 @@ Instant Link::judge(Instant now) {
   if (!ping_) {
     if (now < heard_at_ + quiet) return heard_at_ + quiet;
     pinged_at_ = now;
-    ping_ = servers_.ping(*server_, [this, server = *server_](auto reply) {
-      ping_.reset();
-      if (!reply && is_transport_error(reply.error())) return leave(server);
-      heard_from(server);
-    });
+    ping_ =
+        servers_.ping(*server_, [this, server = *server_](auto reply) { on_ping(server, reply); });
   }
   if (search_) return kNever;
   // Counted from the ping, so that a client that was held up does not blame the server.
@@ -88,7 +87,19 @@ Instant Link::judge(Instant now) {
   return kNever;
 }
 
+void Link::on_ping(size_t server, const Reply<v1::PingResponse>& reply) {
+  ping_.reset();
+  if (!reply && is_transport_error(reply.error())) return leave(server);
+  // It is probably cut off, and would sit on its calls until its patience ran out.
+  if (reply && !reply->ready() && now() - left_unready_at_ > kLeastBetweenUnready) {
+    left_unready_at_ = now();
+    return leave(server);
+  }
+  heard_from(server);
+}
+
 void Link::start_search(Search::Plan plan) {
+  plan.near_group = near_group_;
   plan.never = apart_from_ ? apart_from_->server() : server_;
   plan.wave_gap = silence() / kWavesPerSilence;
   if (!servers_.pod()) plan.wave_gap = std::max(plan.wave_gap, kFirstWaveGap);

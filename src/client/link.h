@@ -30,6 +30,8 @@ class Link {
   void heard_from(size_t server);
   // That server failed, or is of no use. Another is found, or the same one if no other answers.
   void leave(size_t server);
+  // From now on it looks first for a server that is near this group.
+  void seek(uint32_t group) { near_group_ = group; }
   // The next poll moves there.
   void move_to(size_t server) { chosen_ = server; }
   // Forgets its server, and sends nothing until the next poll.
@@ -41,6 +43,7 @@ class Link {
  private:
   Duration silence() const;
   Instant judge(Instant now);
+  void on_ping(size_t server, const Reply<v1::PingResponse>& reply);
   void start_search(Search::Plan plan);
   void settle_on(size_t server, Instant now);
 
@@ -52,7 +55,9 @@ class Link {
 
   std::optional<size_t> server_;
   std::optional<size_t> chosen_;
+  std::optional<uint32_t> near_group_;
   Instant moved_at_ = kLongAgo;
+  Instant left_unready_at_ = kLongAgo;
   Instant heard_at_ = kLongAgo;
   Instant pinged_at_ = kLongAgo;
   Attempt ping_;

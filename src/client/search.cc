@@ -72,7 +72,9 @@ void Search::on_reply(size_t server, const Reply<v1::PingResponse>& reply) {
     return;
   }
   // A server that turns the ping away is alive, and will tell the caller what is wrong.
-  const bool good = reply && reply->ready() && server != plan_.last_resort;
+  const bool good =
+      reply && reply->ready() && server != plan_.last_resort &&
+      (!plan_.near_group || std::ranges::count(reply->near_groups(), *plan_.near_group));
   const bool asked_alone = first_round_ && next_ == 0;
   const Instant take_at = now() + plan_.wave_gap * (good || asked_alone ? 0 : kGapsForBetter);
   if (take_at >= take_best_at_) return;

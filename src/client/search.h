@@ -17,6 +17,7 @@ class Search {
     std::optional<size_t> first;        // Asked alone, and given time to answer.
     std::optional<size_t> last_resort;  // Taken only if no other answers.
     std::optional<size_t> never;
+    std::optional<uint32_t> near_group;  // A server that is near it is better than any other.
     Instant start;
     Duration wave_gap;
   };

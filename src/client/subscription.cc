@@ -77,6 +77,7 @@ void Subscription::review_detour(Instant now) {
     spare_patience_ = margin() / 2 + kStartUpPerGroup * overdue.groups.size();
     next_spare_at_ = now + spare_patience_;
   }
+  routes_.spare.seek(overdue.groups.front());
   if (overdue.helped * 2 > progress_->size()) routes_.spare_did_better();
   if (now >= next_spare_at_ && routes_.spare.server()) {
     routes_.spare.leave(*routes_.spare.server());

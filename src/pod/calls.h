@@ -107,6 +107,11 @@ struct PodStatus {
   std::vector<GroupStatus> groups;
 };
 
+struct Readiness {
+  bool ready = false;                // It reaches enough of its cell's memories to lead.
+  std::vector<GroupId> near_groups;  // Those of its cell whose leaders it hears.
+};
+
 struct RecoverCall {
   GroupId group;
   bool confirmed = false;  // False: only report what recovery would do.

@@ -233,6 +233,15 @@ bool Node::ready() const { return parts_->home.board().is_fit(); }
 
 const Layout& Node::layout() const { return parts_->context.layout; }
 
+Readiness Node::readiness() const {
+  const Context& context = parts_->context;
+  Readiness readiness{ready()};
+  for (const GroupId group : context.layout.groups_in(context.home)) {
+    if (context.roster.claim_on(group)) readiness.near_groups.push_back(group);
+  }
+  return readiness;
+}
+
 std::vector<GroupStatus> Node::led_groups() const {
   std::vector<GroupStatus> groups;
   parts_->for_each_station([&](const Station& station) {

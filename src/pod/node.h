@@ -46,6 +46,7 @@ class Node {
 
   // Whether this process reaches enough of its cell's memories to lead.
   bool ready() const;
+  Readiness readiness() const;
   // By the newest map that it knows of.
   const Layout& layout() const;
   // The groups that it leads or is taking over.

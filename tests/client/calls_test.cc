@@ -182,6 +182,17 @@ TEST(Client, UsesAServerThatIsNotReadyIfThereIsNoOther) {
   EXPECT_EQ(Client::open(pod.options()).value()->ping().value().server(), 1);
 }
 
+TEST(Client, LeavesAServerThatIsNoLongerReady) {
+  FakePod pod(2);
+  const auto client = Client::open(pod.options()).value();
+  auto proposal = start_proposal(*client, 2, 0);
+  ASSERT_TRUE(pod.wait_until([](const State& state) { return state.servers[0].proposals > 0; }));
+  pod.change([](State& state) { state.servers[0].ready = false; });
+  ASSERT_TRUE(pod.wait_until([](const State& state) { return state.servers[1].proposals > 0; }));
+  pod.settle_through(2);
+  EXPECT_TRUE(proposal.get());
+}
+
 TEST(Client, PutsUnavailableEntriesToAnotherServer) {
   FakePod pod(2);
   pod.change([](State& state) {

@@ -25,6 +25,7 @@ class FakePod::Service final : public v1::Tenure::Service {
     response->set_epoch_ms(20);
     response->set_shards(pod_.state_.shards_in_pings);
     response->set_groups(kGroups);
+    response->mutable_near_groups()->Add(me_.near_groups.begin(), me_.near_groups.end());
     return grpc::Status::OK;
   }
 
@@ -48,6 +49,7 @@ class FakePod::Service final : public v1::Tenure::Service {
                      grpc::ServerWriter<v1::WatchResponse>* writer) override {
     Lock lock(pod_.mutex_);
     std::vector<Cursor> cursors = cursors_for(*request);
+    ++me_.watches;
     ++me_.open_watches;
     v1::WatchResponse response;
     const auto has_news = [&] { return me_.ends_next_watch_with || fill(cursors, response); };

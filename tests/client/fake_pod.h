@@ -27,9 +27,11 @@ class FakePod {
     bool ready = true;
     std::string pod_id = "ours";
     std::set<uint32_t> cut_off_from;  // Groups.
+    std::set<uint32_t> near_groups;
     std::optional<grpc::StatusCode> ends_next_watch_with;
     size_t pings = 0;
     size_t proposals = 0;
+    size_t watches = 0;
     size_t open_watches = 0;
   };
   struct State {

@@ -130,12 +130,13 @@ void append(v1::WatchResponse& response, const pod::Settled& settled) {
   fill(out.mutable_tags(), settled.tags);
 }
 
-v1::PingResponse ping_response(bool ready, const Backend& backend) {
+v1::PingResponse ping_response(const pod::Readiness& readiness, const Backend& backend) {
   const auto layout = backend.layout();
   const pod::Shape& shape = layout->shape();
   v1::PingResponse out;
   out.set_server(backend.config.server.id.value);
-  out.set_ready(ready);
+  out.set_ready(readiness.ready);
+  for (const GroupId group : readiness.near_groups) out.add_near_groups(group.value);
   out.set_pod_id(to_text(shape.pod));
   out.set_timeout_ms(backend.tuning.timeout / 1ms);
   out.set_epoch_ms(shape.epoch / 1ms);

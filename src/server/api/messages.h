@@ -18,7 +18,7 @@ v1::RecoverResponse to_message(const pod::Recovery& recovery);
 v1::StatusResponse to_message(const pod::PodStatus& status, const Backend& backend);
 void append(v1::WatchResponse& response, const pod::Settled& settled);
 
-v1::PingResponse ping_response(bool ready, const Backend& backend);
+v1::PingResponse ping_response(const pod::Readiness& readiness, const Backend& backend);
 Result<v1::GetCandidatesResponse> candidates_response(const v1::GetCandidatesRequest& request,
                                                       const pod::Layout& layout);
 

@@ -81,8 +81,9 @@ void serve_status(Api& api, Rpc& rpc) {
 
 void serve_ping(Api& api, Rpc& rpc) {
   rpc.read<v1::PingRequest>([&](const v1::PingRequest&) {
-    ask_ready(api, rpc,
-              [&api](Rpc& rpc, bool ready) { rpc.reply(ping_response(ready, api.backend)); });
+    ask_ready(api, rpc, [&api](Rpc& rpc, const auto& readiness) {
+      rpc.reply(ping_response(readiness, api.backend));
+    });
   });
 }
 
@@ -116,13 +117,13 @@ bool refuse_if_too_long(Rpc& rpc, std::initializer_list<int> column_sizes) {
   return true;
 }
 
-void ask_ready(Api& api, Rpc& rpc, std::function<void(Rpc&, bool ready)> then) {
-  const bool asked = api.backend.peek(
-      [&api, weak = rpc.weak_from_this(), then = std::move(then)](const pod::Node& node) mutable {
-        api.loop.post([weak = std::move(weak), then = std::move(then), ready = node.ready()] {
-          if (const auto rpc = weak.lock(); rpc && !rpc->finished()) then(*rpc, ready);
-        });
-      });
+void ask_ready(Api& api, Rpc& rpc, std::function<void(Rpc&, const pod::Readiness&)> then) {
+  const bool asked = api.backend.peek([&api, weak = rpc.weak_from_this(),
+                                       then = std::move(then)](const pod::Node& node) mutable {
+    api.loop.post([weak = std::move(weak), then = std::move(then), readiness = node.readiness()] {
+      if (const auto rpc = weak.lock(); rpc && !rpc->finished()) then(*rpc, readiness);
+    });
+  });
   if (!asked) rpc.finish(grpc::UNAVAILABLE, "this process is not running; use another server");
 }
 

@@ -31,6 +31,6 @@ void refuse(Rpc& rpc, const pod::Rejection& rejection);
 bool refuse_if_too_long(Rpc& rpc, std::initializer_list<int> column_sizes);
 
 // Asks the Node's thread whether it is ready, and runs `then` back on the loop, if the call lasts.
-void ask_ready(Api& api, Rpc& rpc, std::function<void(Rpc&, bool ready)> then);
+void ask_ready(Api& api, Rpc& rpc, std::function<void(Rpc&, const pod::Readiness&)> then);
 
 }  // namespace tenure::server

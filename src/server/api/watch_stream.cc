@@ -132,7 +132,8 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
       return api_.loop.at(last_write_ + *keepalive_, later(&WatchStream::keep_alive));
     }
     // By way of the Node's thread: a process whose Node is stuck must fall silent.
-    ask_ready(api_, rpc_, [then = handoff(&WatchStream::on_node_running)](Rpc&, bool) { then(); });
+    ask_ready(api_, rpc_,
+              [then = handoff(&WatchStream::on_node_running)](Rpc&, const auto&) { then(); });
   }
 
   void on_node_running() {
