@@ -49,3 +49,8 @@ learn nothing, is served by the same rule.
 **A rescuer's first look.** It used to read a rescued cell's board only at its own beats, and watch for a beat and a half. It now reads
 each memory as soon as it has a place there, and again half a beat later. The first outage of `lone-survivor` (`--seconds 4`, three
 seeds, old and new in turn, on a busy 32-core Xeon VM) went from 146, 157 and 147 ms to 130, 137 and 141.
+
+**A shorter warm-up was tried and dropped.** A process that starts watches the board for one timeout before it stands. We let
+it stop as soon as it saw every member at work. With all 48 processes killed for 400 ms, the first epoch after their return then settled in
+305–332 ms instead of 319–355 ms (9 and 10 restarts, on a busy machine; a tenth, at 2.5 s, is unexplained, though the machine was being swamped at about that time). That epoch is missed
+either way, since it is 210 ms late before any process starts, and the wait gives cells that start later time to keep their shards.
