@@ -79,7 +79,9 @@ void Subscription::review_detour(Instant now) {
   }
   routes_.spare.seek(overdue.groups.front());
   if (overdue.helped * 2 > progress_->size()) routes_.spare_did_better();
-  if (now >= next_spare_at_ && routes_.spare.server()) {
+  // A server's time to show that it helps begins when it has been found.
+  if (!routes_.spare.server()) next_spare_at_ = now + spare_patience_;
+  if (now >= next_spare_at_) {
     routes_.spare.leave(*routes_.spare.server());
     spare_patience_ = std::min(spare_patience_ * 3 / 2, kMostSparePatience);
     next_spare_at_ = now + spare_patience_;

@@ -49,7 +49,6 @@ class FakePod::Service final : public v1::Tenure::Service {
                      grpc::ServerWriter<v1::WatchResponse>* writer) override {
     Lock lock(pod_.mutex_);
     std::vector<Cursor> cursors = cursors_for(*request);
-    ++me_.watches;
     ++me_.open_watches;
     v1::WatchResponse response;
     const auto has_news = [&] { return me_.ends_next_watch_with || fill(cursors, response); };

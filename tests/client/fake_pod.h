@@ -31,7 +31,6 @@ class FakePod {
     std::optional<grpc::StatusCode> ends_next_watch_with;
     size_t pings = 0;
     size_t proposals = 0;
-    size_t watches = 0;
     size_t open_watches = 0;
   };
   struct State {
