@@ -21,7 +21,9 @@ if(CCACHE)
 endif()
 find_program(MOLD mold)
 if(MOLD)
-  add_link_options(-fuse-ld=mold)
+  # Otherwise mold 1.10 may begin the read-only range on a page that is not mapped, and the program
+  # cannot start. That happens when its code ends a few bytes short of a page.
+  add_link_options(-fuse-ld=mold LINKER:-z,separate-code)
 endif()
 
 add_compile_definitions(TENURE_VERSION="${PROJECT_VERSION}")

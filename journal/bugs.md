@@ -46,3 +46,4 @@
 | During a takeover, a group's status showed epoch 0 and its first memories | Review; `ShowsWhatTheSurveyFoundDuringATakeover` | It shows what the survey found |
 | With one cell of six cut off altogether, a watcher tried servers at random for the overdue groups, and missed 10 epochs in 5 cuts | `tenure bench`, cutting `neighbors:0` of 48 servers | A ping names the groups that its server is near, and the detour goes there |
 | A client stayed with a server that was cut off and said so, and its calls hung until the cut healed | `tenure bench`, cutting `leader:0` | It leaves a server that is not ready |
+| A program whose code ended just short of a page could not be loaded: mold 1.10 began its RELRO range on an unmapped page | The client's tests, by chance | What follows the code starts on a page of its own |
