@@ -7,10 +7,17 @@ using memory::Region;
 
 constexpr uint32_t kHeadBytes = 24;
 
+// Ids are never given up, and no server changes its cell. All that is kept by id relies on that.
+bool extends(const PodMap& newer, const PodMap& older) {
+  return newer.servers.size() >= older.servers.size() &&
+         std::ranges::equal(older.servers, std::span(newer.servers).first(older.servers.size()), {},
+                            &PodMap::Server::cell, &PodMap::Server::cell);
+}
+
 }  // namespace
 
 void Atlas::offer(PodMap map) {
-  if (map.version <= version() || map.servers.size() < context_.layout.servers()) return;
+  if (map.version <= version() || !extends(map, context_.layout.map())) return;
   auto layout = context_.layout.with(std::move(map));
   if (!layout) return;
   newer_ = *std::move(layout);

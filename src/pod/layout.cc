@@ -93,6 +93,9 @@ Result<Layout> Layout::with(PodMap map) const {
       map.servers.size() < first_servers_ || !is_sound(map)) {
     return fail("that is no map of this pod");
   }
+  std::set<CellId> cells;
+  for (const PodMap::Server& server : map.servers) cells.insert(server.cell);
+  if (cells.size() != map.cells()) return fail("that map has a cell that never had a server");
   Layout layout = *this;
   layout.follow(std::move(map));
   for (const Cell& cell : layout.cells_) {
