@@ -47,6 +47,12 @@ The first 2,000 seeds of `tenure sim --changes` had 13 failures. None was a wron
 | Restarts of the map's log added 1,000 to the version, and two of them chose the same | The version is the age of the pod in milliseconds, as the ballot is |
 | The end of the map's log was damaged on every memory, and no restart was allowed | It is, as for a group |
 
+After that, seeds 1 to 11,000 had 3 failures, which stand. In 8603 and 9872 the last map of a removal was known
+to one process, which died; the simulator had already destroyed the removed machines; and faults then cost the
+map's log its majority. The rest wait for those machines before they allow a restart. (`tenure server remove`
+returns only when every leader has that map.) Seed 9168 decides no change: a confirmed recovery was held up until
+the lost memories were back, and the checker calls it needless.
+
 On real processes a removal was refused because a status, taken in an unlucky moment, showed a group with no
 leader. It is now asked for again for up to a second.
 
