@@ -142,17 +142,15 @@ void Gossip::find_hub() {
     if (first.value > dead * kWidening) break;
   }
   const Cell& cell = cells_[first.value];
-  const bool is_hub =
-      first == context_.home && (cell.speaker == context_.self || path_to(cell.speaker).via);
-  const size_t direct =
-      is_hub || !is_large()
-          ? cells_.size()
-          : std::min(std::max(first.value, dead * kWidening), context_.home.value) + 1;
-  for (CellId id; id.value < direct; ++id) want(id, all_wanted_until_);
-  if (is_hub || !is_large()) return;
-  hub_ = answers(cell.speaker) || !answers(cell.informant) || first == context_.home
-             ? cell.speaker
-             : cell.informant;
+  const bool at_home = first == context_.home;
+  if (!is_large() || (at_home && (cell.speaker == context_.self || path_to(cell.speaker).via))) {
+    for (CellId id; id.value < cells_.size(); ++id) want(id, all_wanted_until_);
+    return;
+  }
+  const CellId last = std::min(std::max(first, CellId(dead * kWidening)), context_.home);
+  for (CellId id; id <= last; ++id) want(id, all_wanted_until_);
+  const bool stands_in = !at_home && !answers(cell.speaker) && answers(cell.informant);
+  hub_ = stands_in ? cell.informant : cell.speaker;
 }
 
 bool Gossip::is_large() const { return cells_.size() > context_.tuning.most_cells_without_hub; }

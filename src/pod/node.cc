@@ -108,33 +108,43 @@ struct Node::Parts {
            !rescue.missions().empty();
   }
 
-  Instant advance() {
-    follow_map();
-    const bool had_news = std::exchange(news, false);
-    const bool attentive = is_on_duty() || herald.has_subscribers();
-    Instant due = home.advance(attentive, had_news);
+  // What the cells that this process rescues, or visits because their messages are cut, came to.
+  struct Abroad {
+    Instant due = kNever;
+    bool complete = true;
+    bool news = false;
+  };
+
+  Abroad advance_abroad(bool had_news) {
+    Abroad abroad;
     std::vector<CellId> visited;
-    bool board_news = false;
-    bool complete = home.board().is_complete();
     for (const auto& [cell, mission] : rescue.missions()) {
       const bool is_cut_off = gossip.is_cut_off(cell);
-      due = std::min(due, mission.station->advance(is_cut_off, had_news || home.had_news()));
+      abroad.due = std::min(abroad.due, mission.station->advance(is_cut_off, had_news));
       if (!is_cut_off) continue;
       visited.push_back(cell);
-      complete &= mission.station->board().is_complete();
-      board_news |= mission.station->had_news();
+      abroad.complete &= mission.station->board().is_complete();
+      abroad.news |= mission.station->had_news();
     }
     herald.set_visited(std::move(visited));
-    if (had_news || home.had_news()) {
-      gossip.set_home_speaker(home.speaker().value_or(context.self));
+    return abroad;
+  }
 
+  Instant advance() {
+    follow_map();
+    const Instant home_due = home.advance(is_on_duty() || herald.has_subscribers(), news);
+    const bool had_news = news || home.had_news();
+    const Abroad abroad = advance_abroad(had_news);
+    if (had_news) {
+      gossip.set_home_speaker(home.speaker().value_or(context.self));
       if (is_on_duty() || herald.is_hub()) gossip.want_all();
       rescue.review(is_on_duty());
     }
     watches.deliver();
     asker.advance();
-    due = std::min({due, gossip.advance(), herald.advance(complete)});
-    news = gossip.take_news() || board_news;
+    const Instant due = std::min({home_due, abroad.due, gossip.advance(),
+                                  herald.advance(home.board().is_complete() && abroad.complete)});
+    news = gossip.take_news() || abroad.news;
     return due;
   }
 
