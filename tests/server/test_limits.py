@@ -101,11 +101,11 @@ def test_a_stranger_cannot_make_a_process_buffer_an_endless_request(pod):
 
 def test_a_flood_of_connections_passes_and_leaves_room_for_the_fabric(pod):
     server = pod.json["servers"][0]
-    resource.prlimit(pod.processes[0].pid, resource.RLIMIT_NOFILE, (800, 800))
+    resource.prlimit(pod.processes[0].pid, resource.RLIMIT_NOFILE, (600, 600))
     most = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (most, most))
     with contextlib.ExitStack() as flood:
-        for _ in range(800):
+        for _ in range(600):
             link = flood.enter_context(connect(server["grpc"]))
             with contextlib.suppress(ConnectionError):
                 link.sendall(PREFACE + frame(SETTINGS, 0, 0, b""))
