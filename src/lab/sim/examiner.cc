@@ -139,7 +139,7 @@ Examiner::Complaint Examiner::complain_of_memories(GroupId group,
   for (const ServerId id : status.memories) {
     const Memory& memory = pod_.memory(id);
     if (!memory.running()) {
-      if (intact && has_spare && tuning.replace_after < 1min) {
+      if (has_spare && tuning.replace_after < 1min) {
         return fmt::format("keeps dead memory {}", id);
       }
     } else if (!chronicle.has_vote(id)) {
