@@ -99,6 +99,19 @@ def test_a_value_that_the_bench_never_proposed_is_a_violation(pod, tmp_path):
     assert bench.returncode == 1
 
 
+def test_a_tear_that_is_undone_before_any_write_leaves_no_host_doomed(make_pod):
+    pod = make_pod(epoch_ms=1000)
+    doomed = pids_in(pod.dir / "pod.json", "memory")
+    pod.cli("fault", "tear", "--pick=ids:0,1,2")
+    pod.cli("fault", "undo")
+    pod.up()
+    pod.move([0], primary=1, via=0)
+    pod.becomes_whole()
+    hosts = pids_in(pod.dir / "pod.json", "memory")
+    assert [old != new for old, new in zip(doomed, hosts)] == [True] * 3 + [False] * 2
+    assert all(state_of(pid) not in ("", "T", "Z") for pid in hosts)
+
+
 def test_faults_by_hand_stay_until_they_are_undone(pod):
     def primaries():
         return {primary for primary, _ in pod.settles(via=4)}

@@ -168,6 +168,10 @@ Result<> LocalMachines::undo_everything() {
     const Role role = target.memory ? Role::kMemory : Role::kProcess;
     faults_.add_lateness(target.server, role, -faults_.lateness(target.server, role));
     faults_.add_skew(target.server, -faults_.skew(target.server));
+    if (target.memory && (faults_.tear_armed(target.server) || trap_sprung(target))) {
+      // A host that has seen the trap dies at its next write, even if the trap is cleared by then.
+      if (auto ended = prepare_restart(target, false, Back::kIntact, {}); !ended) return ended;
+    }
     clear_trap(target);
     signal(target, SIGCONT);
     if (state(target) != State::kEnded) continue;
