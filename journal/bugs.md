@@ -47,3 +47,5 @@
 | With one cell of six cut off altogether, a watcher tried servers at random for the overdue groups, and missed 10 epochs in 5 cuts | `tenure bench`, cutting `neighbors:0` of 48 servers | A ping names the groups that its server is near, and the detour goes there |
 | A client stayed with a server that was cut off and said so, and its calls hung until the cut healed | `tenure bench`, cutting `leader:0` | It leaves a server that is not ready |
 | A program whose code ended just short of a page could not be loaded: mold 1.10 began its RELRO range on an unmapped page | The client's tests, by chance | What follows the code starts on a page of its own |
+| `tenure fault undo` straight after a `tear` could leave a host dead: it had seen the trap, and killed itself after `undo` had found it running | The outside audit | `undo` restarts every host whose trap was set |
+| A checkpoint's bytes changed without a new format version, and a leader that could not follow the old log tried again about 200 times a second | An older pod on 48 machines | Both format versions are raised, so a host refuses old files at its start; such a leader rests for a second |

@@ -145,7 +145,7 @@ void Leader::decide() {
   const Record& record = log_.newest;
   log_.append(record.entry);
   if (!replay(record.entry) || log_.index.empty()) {
-    return end("the log makes no sense to this version");
+    return end_at_unreadable_log();
   }
 
   if (members_ != record.after) {
@@ -194,6 +194,11 @@ void Leader::end(std::string reason, Ballot highest) {
   ending_ = Ending{std::move(reason), std::max(highest, ballot())};
   if (!leading() && highest == Ballot()) ending_->shun = adopted_from_;
   phase_ = Phase::kEnded;
+}
+
+void Leader::end_at_unreadable_log() {
+  end("the log makes no sense to this version");
+  ending_->log_unreadable = true;
 }
 
 }  // namespace tenure::consensus

@@ -17,6 +17,8 @@ class Leader {
     // No memory in reach has what the takeover must load; and, if `log_lost`, all members are.
     bool log_missing = false;
     bool log_lost = false;
+    // Its checksums are right, but this version cannot follow it. Trying again will not help.
+    bool log_unreadable = false;
   };
 
   Leader(Environment& environment, Machine& machine, Mandate mandate);
@@ -65,6 +67,7 @@ class Leader {
   void seat_members();
   bool has_majority_in_reach() const;
   void end(std::string reason, Ballot highest = {});
+  void end_at_unreadable_log();
 
   Environment& environment_;
   Machine& machine_;

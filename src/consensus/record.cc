@@ -7,7 +7,9 @@
 namespace tenure::consensus {
 namespace {
 
-constexpr uint64_t kFormatVersion = 1;
+// Raise disk::kFormatVersion with it, so that a host refuses old files and nobody takes them for
+// damaged.
+constexpr uint64_t kFormatVersion = 2;
 constexpr size_t kChecksumBytes = 8;
 constexpr size_t kFrameHeaderBytes = 12;
 // Far beyond any real log, and far enough below 2^64 that sums of positions cannot wrap.

@@ -68,7 +68,7 @@ void Leader::load(Fetched fetched) {
     log_.tail_start = Position(0);
     return salvage();
   }
-  if (!replay(log_.tail)) return end("the log makes no sense to this version");
+  if (!replay(log_.tail)) return end_at_unreadable_log();
   if (mandate_.recovery) return fork();
   if (!complete) {
     end("no memory that answers has the log since the last checkpoint");
@@ -93,7 +93,7 @@ void Leader::salvage() {
   fetch(environment_, log_.id, std::move(request), lifetime_.watch(), [this](Fetched fetched) {
     if (ending_) return;
     if (fetched.entries.empty()) {
-      return replay(log_.tail) ? fork() : end("the log makes no sense to this version");
+      return replay(log_.tail) ? fork() : end_at_unreadable_log();
     }
     started_ = environment_.now();
     for (ByteView entries = fetched.entries; !entries.empty();) {
@@ -109,7 +109,7 @@ void Leader::salvage() {
 // checkpoint, though, holds only decided state either way.
 void Leader::fork() {
   if (log_.newest.position == log_.newest.checkpoint && !replay(log_.newest.entry)) {
-    return end("the log makes no sense to this version");
+    return end_at_unreadable_log();
   }
   const Position position = log_.tail_start + log_.tail.size();
   std::erase_if(log_.id.forks, [&](const Fork& fork) { return fork.position >= position; });

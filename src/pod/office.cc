@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kComplainEvery = 1min;
 constexpr uint64_t kClockErrorTicks = 3;
+constexpr Duration kRestAfterUnreadableLog = 1s;
 constexpr char kLogLost[] =
     "the log since the last checkpoint is damaged on every memory. It stays unavailable until an "
     "operator runs `tenure recover`";
@@ -182,6 +183,7 @@ void Office::serve() {
     }
     trouble_ = ending->reason;
     resign(ending->reason);
+    if (ending->log_unreadable) survey_after_ += kRestAfterUnreadableLog;
   }
 }
 

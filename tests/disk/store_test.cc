@@ -57,10 +57,10 @@ TEST_F(Files, OfAnotherPodOrServerAreAnErrorAndStayUntouched) {
 
 TEST_F(Files, OfAnotherVersionAreAnError) {
   Bytes label = read_file(journal()).substr(0, kLabelBytes - 8);
-  label[kJournalMagic.size()] = 2;
+  label[kJournalMagic.size()] = 1;
   put_fixed(label, checksum(label, 0));
   write_file(journal(), label);
-  EXPECT_THAT(error_of_opening(site), HasSubstr("has format version 2"));
+  EXPECT_THAT(error_of_opening(site), HasSubstr("has format version 1"));
 }
 
 TEST_F(Files, InUseAreAnError) {

@@ -11,7 +11,7 @@
 namespace tenure::disk {
 
 inline constexpr uint64_t kLabelBytes = 512;
-inline constexpr uint32_t kFormatVersion = 1;
+inline constexpr uint32_t kFormatVersion = 2;
 
 // Eight letters each.
 inline constexpr ByteView kJournalMagic = "tenure:J";
