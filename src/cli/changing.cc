@@ -81,7 +81,7 @@ Result<Changing::Status> Changing::await(uint64_t version,
   };
   const auto give_up = std::chrono::steady_clock::now() + flags_.wait_s * 1s;
   for (;; std::this_thread::sleep_for(kLookEvery)) {
-    const Result<Status> done = status().and_then(look);
+    Result<Status> done = status().and_then(look);
     if (done) return done;
     if (std::chrono::steady_clock::now() < give_up) continue;
     return fail("the change is decided and goes on, but is not finished: {}", done.error());

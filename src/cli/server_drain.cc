@@ -75,7 +75,7 @@ Result<std::string> drain(Changing& changing, const Ids& ids) {
   return changing.decide(request)
       .and_then([&](const auto& decided) { return changing.await(decided.map_version(), lacking); })
       .map([&](const Status&) {
-        const std::string done = fmt::format("Drained {}.", name_all("server", ids));
+        std::string done = fmt::format("Drained {}.", name_all("server", ids));
         if (held->stuck == 0) return done;
         return fmt::format("{} {} shards stay, because no other candidate of theirs is serving.",
                            done, held->stuck);

@@ -145,8 +145,9 @@ bool MapLog::apply(ByteView change) {
   auto map = decode<PodMap>(change);
   if (!map) return false;
   auto layout = context_.layout.with(*std::move(map));
-  if (layout) logged_ = *std::move(layout);
-  return layout.has_value();
+  if (!layout) return false;
+  logged_ = *std::move(layout);
+  return true;
 }
 
 void MapLog::write_off() {

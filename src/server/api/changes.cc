@@ -17,7 +17,7 @@ Result<std::string> check_address(const std::string& text, std::optional<ServerI
   if (!address) {
     return fail("{:?} is no address: write \"host\", \"10.0.0.1:7100\" or \"[::1]:7100\"", text);
   }
-  const std::string spelt = address->of(Port::kGrpc);
+  std::string spelt = address->of(Port::kGrpc);
   const auto layout = backend.layout();
   for (ServerId id; id.value < layout->servers(); ++id) {
     const bool is_own = owner ? id == owner : layout->map().servers[id.value].address == spelt;

@@ -3,7 +3,7 @@
 namespace tenure::server {
 
 Result<pod::Layout> CurrentLayout::from(const Config& config) {
-  const auto formatted = pod::Layout::make(config.pod.shape());
+  auto formatted = pod::Layout::make(config.pod.shape());
   if (!formatted) return fail("{}: {}", config.server.pod_file.string(), formatted.error());
   const Path& file = config.server.map_file;
   if (file.empty()) return formatted;
