@@ -10,8 +10,8 @@ tools/sweep                                      # about 7 minutes; saves build/
 cp build/sweep/sweep.txt docs/reports/ && tools/plot-sweep
 ```
 
-Figures here are from a 32-core Intel Xeon 2.6 GHz VM with Debian 12, which was busy with other work.
-They use the pod and load of `majority-dies`. The newest sweep is in
+Unless marked, figures are from a 32-core Intel Xeon 2.6 GHz VM with Debian 12, which was busy with other work.
+All use the pod and load of `majority-dies`. The newest sweep is in
 [docs/reports/sweep.txt](../docs/reports/sweep.txt).
 
 ## How etcd was helped
@@ -49,26 +49,31 @@ or 4 threads gained nothing that rose above the noise.
 
 ## Results
 
-Commit db82c4b, `chrt -r 1 tools/sweep --picks 2`. The dead return after 700 ms. No run had a violation.
+Commit de6be52, `tools/sweep --picks 6`, run once on an otherwise idle 32-core AMD EPYC VM with Debian 12.
+The dead return after 700 ms. No run had a violation.
 
 | | Tenure | etcd, packed | etcd, a key per instance |
 |---|---|---|---|
-| No fault: CPU | 7.1 cores | **3.4** | 13.1 |
-| No fault: memory | 1,333 MB | **1,246** | 12,798 |
-| No fault: settle time, p50 and p99 | **3.5, 9.8 ms** | 8.7, 16.9 | 3,761, 5,411: every epoch missed |
-| 1 to 25 dead, 14 faults: worst failover | 219 ms | 226 ms | |
-| 30 to 47 dead, 10 faults: worst failover | **319 ms** | None until the dead returned | |
-| Missed epochs, of 205 | **0** | 41 | |
+| No fault: CPU | 3.1 cores | **1.9** | 10.0 |
+| No fault: memory | 1,311 MB | **1,238** | 13,046 |
+| No fault: settle time, p50 and p99 | **5.1**, 10.6 ms | 7.4, **9.0** | 3,313, 4,876: every epoch missed |
+| 1 to 12 dead, 24 faults: worst failover | 211 ms | 218 ms | |
+| 16 to 25 dead, 18 faults: worst failover | **212 ms** | 230 ms in 14; in 4, none until the dead returned | |
+| 30 to 47 dead, 30 faults: worst failover | **274 ms** | 132 ms in 2; in 28, none until the dead returned | |
+| Missed epochs, of 600 | **1** | 138 | |
 
-Those 14 picks happened to spare etcd's majority. The chance that they do not is 3% with 8 dead, 20% with
-16, 54% with 25 and 89% with 35. In the first 20 s of `majority-dies` it lost it in 3 faults of 5.
+Tenure's missed epoch came with 47 dead, when one process must take over every group. We did not trace it.
 
-With a key for each instance, etcd kept up with 10,000 shards (6.1 cores) and not with 20,000. Its ten
-watches, five by settlers and five by clients, are part of that cost.
+The chance that a pick takes etcd's majority is 3% with 8 dead, 20% with 16, 54% with 25 and 89% with 35.
+Here it did in 0, 1, 2 and 5 faults of 6.
+
+With a key for each instance, etcd kept up with 10,000 shards (3.4 cores). On the busy Xeon it did not with
+20,000. Its ten watches, five by settlers and five by clients, are part of that cost.
 
 ## Where etcd wins
 
-- **CPU:** half of Tenure's at this load, though with its clients doing part of the work.
+- **CPU:** 60% of Tenure's at this load, though with its clients doing part of the work. With no fault it
+  also used a little less memory, and its slowest epochs settled a little sooner.
 - **While 3 of its 5 members live, it fails over just as fast.** The epoch sets the floor, not the protocol.
   Nothing in Tenure's design helps against one dead process, or one dead rack.
 - **If its members do not share the pod's fate, it does not stall at all.** Here a server's process takes its
@@ -78,8 +83,8 @@ watches, five by settlers and five by clients, are part of that cost.
   everything 54% of the time and nothing otherwise. Tenure loses about half of its groups nearly every time.
 - It has had a decade in production, and needs no RDMA.
 
-Tenure wins when most *processes* die and memories do not. It also settles sooner, and has no single leader
-through which every change must pass.
+Tenure wins when most *processes* die and memories do not. With no fault its median epoch settles sooner, and
+it has no single leader through which every change must pass.
 
 ## What went wrong on the way
 
