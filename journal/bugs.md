@@ -49,3 +49,4 @@
 | A program whose code ended just short of a page could not be loaded: mold 1.10 began its RELRO range on an unmapped page | The client's tests, by chance | What follows the code starts on a page of its own |
 | `tenure fault undo` straight after a `tear` could leave a host dead: it had seen the trap, and killed itself after `undo` had found it running | The outside audit | `undo` restarts every host whose trap was set |
 | A checkpoint's bytes changed without a new format version, and a leader that could not follow the old log tried again about 200 times a second | An older pod on 48 machines | Both format versions are raised, so a host refuses old files at its start; such a leader rests for a second |
+| A process with an old map, cut off in a cell whose disks were all lost, could be told to recover a group that had moved away, and start a second branch | Reading the code | It refuses while nothing outside its cell answers. Asking for a live process there stalled 18 of 3,000 seeds; a memory, which holds a notice of the map, will do |

@@ -21,6 +21,19 @@ Epoch last_sealed(const ownership::Table& table) {
   return loss && loss->lost_through == table.settled() ? loss->known_through : table.settled();
 }
 
+// Their signals, or the notices in their memories, would have told of a newer map.
+bool hears_other_cells(const Context& context) {
+  for (ServerId id; id.value < context.layout.servers(); ++id) {
+    if (context.layout.cell_of(id) == context.home) continue;
+    if (context.roster.life_of(id) == Life::kAlive ||
+        context.memories.contact(id) != Contact::kSilent) {
+      return true;
+    }
+  }
+  return std::ranges::all_of(context.layout.map().groups,
+                             [&](const auto& place) { return place.home == context.home; });
+}
+
 }  // namespace
 
 consensus::Settings settings_for(const Context& context, GroupId group) {
@@ -256,7 +269,10 @@ std::string Office::bar_to_recovery() const {
           now, finding->memory, record.mark);
     }
   }
-  return consensus::bar_to_recovery(settings_, findings, is_log_lost());
+  const std::string bar = consensus::bar_to_recovery(settings_, findings, is_log_lost());
+  if (!bar.empty() || hears_other_cells(context_)) return bar;
+  return "nothing outside this cell answers, so the group may have moved without its knowing. "
+         "Start or reconnect another cell";
 }
 
 // A confirmation may come again, and to a later leader than the one that acted on it.

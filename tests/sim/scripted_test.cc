@@ -135,6 +135,33 @@ TEST(Recovery, KeepsTheHistoryBeforeACheckpointThatIsDamagedEverywhere) {
   EXPECT_FALSE(simulation.stage.tally().contains("groups that lost history"));
 }
 
+TEST(Recovery, IsRefusedByACellThatHearsNoOtherAndSoMayHaveAnOldMap) {
+  Simulation simulation(calm_plan(1, 16, 3, 16));
+  Scheduler& scheduler = simulation.stage.scheduler;
+  Pod& pod = simulation.pod;
+  const auto recover = [&] {
+    scheduler.run_for(2s);
+    pod::Recovery recovery;
+    pod.processes.front().call([&](pod::Node& node) {
+      std::ignore = node.recover({GroupId(0), true}, [&](auto answer) { recovery = answer; });
+    });
+    scheduler.run_for(1s);
+    return recovery;
+  };
+  scheduler.run_for(1005ms);
+  for (uint32_t id = 0; id < 8; ++id) {
+    pod.processes[8 + id].crash();
+    pod.memories[8 + id].die(Death::kKilled);
+    pod.memories[id].die(Death::kKilled);
+    pod.memories[id].start(Back::kEmpty);
+  }
+  const pod::Recovery refused = recover();
+  EXPECT_FALSE(refused.possible);
+  EXPECT_NE(refused.detail.find("may have moved"), std::string::npos) << refused.detail;
+  pod.processes.back().start();
+  EXPECT_TRUE(recover().done);
+}
+
 TEST(Recovery, IsRefusedWhileTheClocksAreBehindTheLog) {
   Simulation simulation(calm_plan(1, 3, 3, 1));
   Scheduler& scheduler = simulation.stage.scheduler;
