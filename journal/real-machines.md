@@ -38,7 +38,7 @@ as soon as a test moves the leaders first.
 
 The servers' names were in `/etc/hosts`, and no DNS server answered. gRPC's own resolver finds the IPv4 address
 in the file, and still waits for DNS to deny an IPv6 one. `tenure status` took 3.05 s, and 0.04 s with the system's
-resolver. It also showed as reads of up to 680 ms in the bench, which we first took for lost packets. DNS is likely to be
+resolver. Most likely it also caused reads of up to 680 ms in the bench, which we first took for lost packets. DNS is likely to be
 down just when an operator needs `doctor`, so `tenure` now chooses the system's resolver (`1970d7e`). The choice
 is for a whole program, so the library leaves it to its user.
 
