@@ -76,3 +76,27 @@ its clock's offset from the client's.
 
 Once we restarted the pod with programs whose checkpoints had gained a field. Every group refused, saying that the log made no sense to
 this version, and none guessed. But the would-be leaders tried again without a pause, and one wrote 2.4 MB of log in 90 s.
+
+## 1,000 servers kept their own network congested
+
+Not fixed. The pod was calm without load. With it, the round trip rose from 1.3 ms to 17, with a tail of seconds, and
+takeovers went from 40 a second to over 200 within 8 s. From then on the load no longer mattered. We guessed that the
+timeout was merely too short for that network, and restarted with 200 ms. That was wrong, or not all of it: the pod
+collapsed with no client at all. Its start was spread over 3 s, on a network that had not yet gone quiet.
+
+| After the second start | |
+|---|---|
+| Takeovers by one process, at least | 369, 317 and 292 for the three busiest. A cell has 8 groups |
+| TCP connections begun, each second by each machine | about 5,000, and 48,000 at most, with some 800 open |
+| TCP segments sent, each second by each machine | 100,000 to 170,000, and 10,000 to 24,000 retransmitted |
+| Datagrams sent, each second by each machine | 4,000 to 41,000 |
+
+Our reading, which no experiment has yet confirmed, is that three things which each make one failover fast all answer silence with more
+traffic. A silent cell is asked whole, and then rescued. A link without an acknowledgement for 120 ms is reset, which
+throws away what TCP had learnt about the congestion. And a silent peer is dialled again every 30 ms, for ever. The brake that we had
+slows a process whose own beats run late, so it sees a lack of CPU. Here the machines had cores to spare.
+
+What to try first: let dials back off, with one allowance for the whole process; and take no more rescues while the
+process's own cell answers slowly. The simulator would need links of limited capacity to show any of this.
+
+Five times a group also said that its log was "damaged on every memory that answers", though nothing had harmed a disk. We did not find out why.
