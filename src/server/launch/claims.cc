@@ -19,6 +19,8 @@ namespace fs = std::filesystem;
 // Above the ports of most well-known services.
 constexpr uint32_t kLowestPort = 10'100;
 constexpr uint32_t kPorts = 1 << 16;
+// Beside a claim: a line for each further run, with its first port and its length.
+constexpr char kMorePorts[] = "more-ports";
 
 Path root() { return fmt::format("/dev/shm/tenure-{}", ::geteuid()); }
 
@@ -50,8 +52,11 @@ void sweep(std::vector<bool>& taken) {
         continue;
       }
     }
-    std::fill_n(taken.begin() + claim.first_port, std::min(claim.ports, kPorts - claim.first_port),
-                true);
+    std::ifstream more(folder / kMorePorts);
+    do {
+      std::fill_n(taken.begin() + claim.first_port,
+                  std::min(claim.ports, kPorts - claim.first_port), true);
+    } while (more >> claim.first_port >> claim.ports);
   }
 }
 
@@ -97,6 +102,19 @@ Result<uint16_t> stake(Claim claim) {
   return choose_ports(taken, claim.ports).and_then([&](uint16_t first_port) {
     claim.first_port = first_port;
     return record();
+  });
+}
+
+Result<uint16_t> stake_more(PodId pod, uint32_t ports) {
+  const auto lock = lock_root();
+  if (!lock) return tl::unexpected(lock.error());
+  std::vector<bool> taken(kPorts);
+  sweep(taken);
+  const Path file = ram_dir_of(pod) / kMorePorts;
+  return choose_ports(taken, ports).and_then([&](uint16_t first_port) {
+    const std::string runs =
+        read_file(file).value_or("") + fmt::format("{} {}\n", first_port, ports);
+    return write_file(file, runs).map([&] { return first_port; });
   });
 }
 

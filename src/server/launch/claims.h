@@ -23,6 +23,8 @@ Path ram_dir_of(PodId pod);
 // chosen outside the range that the kernel gives to outgoing connections, so that they stay free
 // while a program is dead.
 Result<uint16_t> stake(Claim claim);
+// Adds another run of ports to a pod's claim, for servers that join it, and returns the first.
+Result<uint16_t> stake_more(PodId pod, uint32_t ports);
 void give_up_claim(PodId pod);
 
 // Whether a program could listen there on loopback now.

@@ -6,10 +6,7 @@
 namespace tenure::server {
 
 Result<std::vector<std::string>> LocalPod::free_addresses(uint32_t count) const {
-  const PodId passing(random_id());
-  const auto first = stake({passing, dir(), 0, count * kPortsPerServer});
-  give_up_claim(passing);
-  return first.map([&](uint16_t port) {
+  return stake_more(state_->pod.id, count * kPortsPerServer).map([&](uint16_t port) {
     std::vector<std::string> addresses;
     for (; addresses.size() < count; port += kPortsPerServer) {
       addresses.push_back(Address{state_->pod.servers.front().address.host, port}.of(Port::kGrpc));
