@@ -84,6 +84,15 @@ bool Fetched::is_out_of_reach(const Environment& environment) const {
       silent, [&](ServerId memory) { return environment.contact(memory) == Contact::kSilent; });
 }
 
+std::vector<Incarnation> reach_of(const Environment& environment) {
+  std::vector<Incarnation> incarnations;
+  for (const Site& site : environment.settings().cell) {
+    if (environment.contact(site.memory) == Contact::kSilent) continue;
+    incarnations.push_back(environment.last_info(site.memory).incarnation);
+  }
+  return incarnations;
+}
+
 void fetch(Environment& environment, const LogId& log, FetchRequest request, Lifetime::Watch asker,
            std::function<void(Fetched)> done) {
   // A read must be long enough to say how long its first entry is.

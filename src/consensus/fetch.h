@@ -23,6 +23,9 @@ struct Fetched {
   bool is_out_of_reach(const Environment& environment) const;
 };
 
+// The incarnations that a fetch can ask. While they stay the same, it finds nothing new.
+std::vector<Incarnation> reach_of(const Environment& environment);
+
 // Reads decided entries. Where one source has a gap or damage, it reads on from the next. It needs
 // no permission, since a sound entry in any memory's log is decided. May call back at once.
 void fetch(Environment& environment, const LogId& log, FetchRequest request, Lifetime::Watch asker,

@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "base/random.h"
 
 namespace tenure::consensus {
@@ -49,12 +51,20 @@ void Scrub::advance(const Log& log, Archive& archive) {
   }
   if (state_ != State::kIdle) return;
 
+  look_again_if_possible();
   const Instant now = environment_.now();
   if (!replica_.gap().empty()) {
     if (now >= fill_after_) fill(log);
   } else if (now >= check_after_ || checked_ < hurry_until_) {
     check(log);
   }
+}
+
+// What was given up for lost may be on a memory that has come back since.
+void Scrub::look_again_if_possible() {
+  if (!given_up_ || !replica_.gap().empty() || given_up_->reach == reach_of(environment_)) return;
+  checked_ = std::exchange(given_up_, std::nullopt)->from;
+  hurry_until_ = checked_ + kHurryBytes;
 }
 
 void Scrub::check(const Log& log) {
@@ -84,12 +94,15 @@ void Scrub::fill(const Log& log) {
     return write(gap.from, Bytes(entries.substr(0, claimed_entry_size(entries))));
   }
   const FetchRequest request{gap, log.sources(environment_.settings(), gap.from), kFillBytes};
-  fetch(environment_, log.id, request, lifetime_.watch(), [this, gap, &log](Fetched fetched) {
-    if (!fetched.entries.empty()) return write(gap.from, std::move(fetched.entries));
-    const bool lost = log.is_lost(fetched);
-    state_ = lost ? State::kFoundLoss : State::kIdle;
-    if (!lost) fill_after_ = environment_.now() + environment_.settings().retry_after;
-  });
+  const std::vector<Incarnation> reach = reach_of(environment_);
+  fetch(environment_, log.id, request, lifetime_.watch(),
+        [this, gap, reach, &log](Fetched fetched) {
+          if (!fetched.entries.empty()) return write(gap.from, std::move(fetched.entries));
+          const bool lost = log.is_lost(fetched);
+          if (lost && !given_up_) given_up_ = {gap.from, reach};
+          state_ = lost ? State::kFoundLoss : State::kIdle;
+          if (!lost) fill_after_ = environment_.now() + environment_.settings().retry_after;
+        });
 }
 
 void Scrub::write(Position position, Bytes entries) {

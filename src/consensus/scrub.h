@@ -18,7 +18,12 @@ class Scrub {
 
  private:
   enum class State { kIdle, kBusy, kFoundDamage, kFoundLoss };
+  struct GivenUp {
+    Position from;
+    std::vector<Incarnation> reach;
+  };
 
+  void look_again_if_possible();
   void check(const Log& log);
   void fill(const Log& log);
   void write(Position position, Bytes entries);
@@ -34,6 +39,7 @@ class Scrub {
   Instant check_after_;
   Instant fill_after_ = kLongAgo;
   std::optional<Position> lost_;
+  std::optional<GivenUp> given_up_;
   bool mending_ = false;
   Lifetime lifetime_;
 };

@@ -192,7 +192,7 @@ void Office::serve() {
     if (ending->log_missing) {
       // Leaving memories out, to adopt an older record, is tried once.
       if (is_at_dead_end()) shunned_.clear();
-      dead_end_ = {leader.ballot(), reach(), ending->log_lost};
+      dead_end_ = {leader.ballot(), reach_of(*this), ending->log_lost};
     }
     trouble_ = ending->reason;
     resign(ending->reason);
@@ -286,15 +286,6 @@ Recovery Office::recovery_under_leader(bool confirmed) const {
           .done = true,
           .known_through = loss->known_through,
           .lost_through = loss->lost_through};
-}
-
-std::vector<Incarnation> Office::reach() const {
-  std::vector<Incarnation> incarnations;
-  for (const consensus::Site& site : settings_.cell) {
-    if (contact(site.memory) == Contact::kSilent) continue;
-    incarnations.push_back(last_info(site.memory).incarnation);
-  }
-  return incarnations;
 }
 
 // No leader decides further ahead than one tick beyond a client's limit. The rest allows for

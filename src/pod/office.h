@@ -64,8 +64,7 @@ class Office : public consensus::Environment {
   }
   std::string bar_to_recovery() const;
   Epoch horizon(Epoch sealed = {}) const;
-  std::vector<Incarnation> reach() const;
-  bool is_at_dead_end() const { return dead_end_ && dead_end_->reach == reach(); }
+  bool is_at_dead_end() const { return dead_end_ && dead_end_->reach == reach_of(*this); }
   bool is_log_lost() const { return is_at_dead_end() && dead_end_->log_lost; }
 
   const consensus::Settings& settings() const override { return settings_; }
