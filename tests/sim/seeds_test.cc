@@ -68,9 +68,11 @@ TEST(Simulator, ThousandsOfSeedsKeepThePromisesAndMeetEveryFault) {
 // keeps its world and its mix of faults, but any change to the protocol shifts the run itself. So
 // where a bug can be reached by hand, scripted_test.cc does that too.
 TEST(Simulator, SeedsThatOnceFailedPass) {
-  for (const uint64_t seed : {3498,  4814,  5057,  5581,  5766,  6440,  9318,  9348,   13024, 13108,
-                              14013, 14999, 15268, 15452, 15574, 16014, 19192, 21357,  25920, 27424,
-                              29071, 29929, 31666, 57632, 57887, 62990, 64331, 117157, 150428}) {
+  for (const uint64_t seed :
+       {3498,   4814,   5057,   5581,   5766,   6440,   9318,   9348,   13024,
+        13108,  14013,  14999,  15268,  15452,  15574,  16014,  19192,  21357,
+        25920,  27424,  29071,  29929,  31666,  57632,  57887,  62990,  64331,
+        117157, 150428, 152899, 176326, 194594, 298363, 299386, 343115, 398829}) {
     expect_pass(run(draw_plan(seed)));
   }
 }

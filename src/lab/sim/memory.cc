@@ -113,6 +113,7 @@ void Memory::tamper(Back back) {
     if (stage_.dice.chance(0.3)) return;
     damage(stage_.dice.among({Region::kBuffer0, Region::kBuffer1}));
     disk_.condition = memory::Condition::kDamaged;
+    ++losses_;  // Even if that buffer was empty: the host no longer trusts any of its files.
   }
 }
 
