@@ -269,7 +269,7 @@ std::string Office::bar_to_recovery() const {
           now, finding->memory, record.mark);
     }
   }
-  const std::string bar = consensus::bar_to_recovery(settings_, findings, is_log_lost());
+  std::string bar = consensus::bar_to_recovery(settings_, findings, is_log_lost());
   if (!bar.empty() || hears_other_cells(context_)) return bar;
   return "nothing outside this cell answers, so the group may have moved without its knowing. "
          "Start or reconnect another cell";
