@@ -252,8 +252,10 @@ TEST_F(PodMap, AProcessThatStartsAloneFindsGroupsThatHaveMoved) {
     if (keeper.value < 3) pod().memory(keeper).die(Death::kKilled);
   }
   pod().processes[7].start();
-  ASSERT_TRUE(run_until(
-      [&] { return pod().processes[7].node().layout().groups_in(CellId(1)).size() == 4; }));
+  ASSERT_TRUE(run_until([&] {
+    const pod::Layout& known = pod().processes[7].node().layout();
+    return known.cells() > 1 && known.groups_in(CellId(1)).size() == 4;
+  }));
   const Epoch epoch = stage().epoch() + 1;
   for (const GroupId group : stage().layout.groups_in(CellId(1))) {
     EXPECT_TRUE(run_until([&] { return simulation_->auditor.settled(group) >= epoch; }));
