@@ -52,3 +52,4 @@
 | A process with an old map, cut off in a cell whose disks were all lost, could be told to recover a group that had moved away, and start a second branch | Reading the code | It refuses while nothing outside its cell answers. Asking for a live process there stalled 18 of 3,000 seeds; a memory, which holds a notice of the map, will do |
 | The ports of servers added to a local pod were not claimed, so another pod could take them while it was down | `test_changes.py`, among other tests at once | They are added to the pod's claim |
 | History that had been given up for lost, and then came back on a remounted disk or a former member, was not copied until the scrub came round | Simulator: a memory counted as whole, and was not | The scrub looks again when the memories in reach change |
+| On a busy machine a `hold` gave up on a leader's write half an epoch after the tick, and was a mere pause | `test_scenarios.py` at a load of 250 | For a leader it waits up to half of its time |

@@ -13,7 +13,10 @@ using scenario::Harm;
 Instant end_of_waiting(const scenario::Fault& hold, Instant at, const Geometry& geometry) {
   const Instant tick = geometry.tick_of(geometry.epoch_at(at) + 1);
   if (hold.lasts && at + *hold.lasts <= tick) return at + *hold.lasts / 4;
-  return tick + geometry.epoch / 2;
+  const Instant usual = tick + geometry.epoch / 2;
+  // One that was picked for leading will write, however late a busy machine makes it.
+  const bool leads = hold.pick.kind == scenario::Pick::Kind::kLeader;
+  return leads && hold.lasts ? std::max(usual, at + *hold.lasts / 2) : usual;
 }
 
 }  // namespace
