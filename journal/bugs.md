@@ -53,3 +53,5 @@
 | The ports of servers added to a local pod were not claimed, so another pod could take them while it was down | `test_changes.py`, among other tests at once | They are added to the pod's claim |
 | History that had been given up for lost, and then came back on a remounted disk or a former member, was not copied until the scrub came round | Simulator: a memory counted as whole, and was not | The scrub looks again when the memories in reach change |
 | On a busy machine a `hold` gave up on a leader's write half an epoch after the tick, and was a mere pause | `test_scenarios.py` at a load of 250 | For a leader it waits up to half of its time |
+| A decision was on two memories of three, and one's copy in the log rotted. The other still had it in a buffer, could not know that it had won, and wrote over it | Seed 1,489,445 of a million | A record names the entry before it by checksum, so that copy goes into the log |
+| A recovery under a clock set to before the pod began reused a ballot | Seed 1,821,839 | Recovery is refused before the first tick |

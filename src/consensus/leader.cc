@@ -100,7 +100,8 @@ void Leader::propose(EntryKind kind, ByteView payload, Members after) {
                  .before = members_,
                  .after = std::move(after),
                  .forks = log_.id.forks,
-                 .entry = make_entry(log_.id, position, kind, payload)};
+                 .entry = make_entry(log_.id, position, kind, payload),
+                 .follows = log_.newest.end() == position ? checksum_in(log_.newest.entry) : 0};
   in_flight_ = true;
   environment_.note(Event::kRecordPosted, {});
 }

@@ -9,7 +9,7 @@ namespace {
 
 // Raise disk::kFormatVersion with it, so that a host refuses old files and nobody takes them for
 // damaged.
-constexpr uint64_t kFormatVersion = 2;
+constexpr uint64_t kFormatVersion = 3;
 constexpr size_t kChecksumBytes = 8;
 constexpr size_t kFrameHeaderBytes = 12;
 // Far beyond any real log, and far enough below 2^64 that sums of positions cannot wrap.
@@ -42,8 +42,6 @@ void end_frame(Bytes& frame, uint64_t seed) {
   std::memcpy(frame.data(), &sum, sizeof sum);
 }
 
-uint64_t checksum_in(ByteView frame) { return Reader(frame).fixed<uint64_t>(); }
-
 // The size of the sound frame at the start of these bytes, or 0.
 uint64_t sound_frame_size(ByteView bytes, uint64_t seed) {
   const uint64_t size = claimed_entry_size(bytes);
@@ -55,7 +53,7 @@ uint64_t sound_frame_size(ByteView bytes, uint64_t seed) {
 template <typename R>
 auto head_fields(R& record) {
   return std::tie(record.position, record.checkpoint, record.mark, record.before, record.after,
-                  record.forks);
+                  record.forks, record.follows);
 }
 
 bool is_plausible(const BufferHead& head) {
@@ -81,6 +79,8 @@ uint64_t claimed_entry_size(ByteView bytes) {
   in.take(kChecksumBytes);
   return kFrameHeaderBytes + in.fixed<uint32_t>();
 }
+
+uint64_t checksum_in(ByteView entry) { return Reader(entry).fixed<uint64_t>(); }
 
 uint64_t sound_prefix(const LogId& log, Position position, ByteView bytes) {
   uint64_t sound = 0;

@@ -70,6 +70,7 @@ struct Entry {
 Bytes make_entry(const LogId& log, Position position, EntryKind kind, ByteView payload);
 // The size that the entry at the start of these bytes claims to have, unchecked.
 uint64_t claimed_entry_size(ByteView bytes);
+uint64_t checksum_in(ByteView entry);
 // How many of these bytes, from the start, are whole and sound entries.
 uint64_t sound_prefix(const LogId& log, Position position, ByteView bytes);
 // Takes the first entry off bytes that are known to be sound.
@@ -84,6 +85,7 @@ struct Record {
   Members after;
   std::vector<Fork> forks;
   Bytes entry;
+  uint64_t follows = 0;  // The checksum of the entry before, which is decided.
 
   Position end() const { return position + entry.size(); }
   // Whether an operator restarted the log with it. Only all of its members decide such a record:

@@ -53,7 +53,10 @@ void Replica::find_place(const Log& log) {
   // Its own last record may be a loser, so the log goes on from where that record starts.
   gap_ = own->gap;
   log_end_ = std::min(own->record.position, log.newest.position);
-  if (planted(Bug::kKeepLoser) && own->record.end() <= log.newest.position) {
+  // Unless the newest record names it. Then it may even be the last sound copy.
+  const bool won = own->record.end() == log.newest.position &&
+                   checksum_in(own->record.entry) == log.newest.follows;
+  if (won || (planted(Bug::kKeepLoser) && own->record.end() <= log.newest.position)) {
     write_log(*log_end_, own->record.entry);
     log_end_ = own->record.end();
   }

@@ -258,6 +258,7 @@ void Office::recover(Inquiry inquiry) {
 std::string Office::bar_to_recovery() const {
   const auto findings = refusal_->findings();
   const Epoch now = context_.current_epoch();
+  if (now == Epoch(0)) return "the pod's time is before its first tick. Set the clocks right first";
   for (const consensus::Finding* finding : findings) {
     if (!finding->newest) continue;
     const consensus::Record& record = finding->newest->record;

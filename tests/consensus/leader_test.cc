@@ -92,6 +92,20 @@ TEST_F(LeaderTest, ALaggingMemorysLoserNeverEntersTheLog) {
   EXPECT_THAT(c.machine.words, ElementsAre("first", "second"));
 }
 
+TEST_F(LeaderTest, TheLastSoundCopyOfADecisionIsTakenFromABuffer) {
+  const Bytes word(200, 'x');
+  a.delayed = {2};
+  ASSERT_TRUE(a.append(word));
+  a.delayed = {1, 2};
+  ASSERT_TRUE(a.leader->keep_house());  // A checkpoint, which reaches only memory 0.
+  cell.run();
+  a.leader.reset();
+  cell.store(0).flip({kSpace, Region::kLog, log_of(0).find(word)});
+  b.unreachable = {2};
+  ASSERT_TRUE(b.take_over());
+  EXPECT_THAT(Bytes(log_of(1)), HasSubstr(word));
+}
+
 TEST_F(LeaderTest, ATornRecordIsAbsentAndTheOneBeforeItStands) {
   ASSERT_TRUE(a.append("x"));
   a.delayed = {1, 2};
