@@ -21,7 +21,7 @@ class FakePod::Service final : public v1::Tenure::Service {
     response->set_server(id_);
     response->set_ready(me_.ready);
     response->set_pod_id(me_.pod_id);
-    response->set_timeout_ms(20);
+    response->set_timeout_ms(pod_.state_.timeout_ms);
     response->set_epoch_ms(20);
     response->set_shards(pod_.state_.shards_in_pings);
     response->set_groups(kGroups);
@@ -49,6 +49,7 @@ class FakePod::Service final : public v1::Tenure::Service {
                      grpc::ServerWriter<v1::WatchResponse>* writer) override {
     Lock lock(pod_.mutex_);
     std::vector<Cursor> cursors = cursors_for(*request);
+    ++me_.watches;
     ++me_.open_watches;
     v1::WatchResponse response;
     const auto has_news = [&] { return me_.ends_next_watch_with || fill(cursors, response); };

@@ -31,11 +31,13 @@ class FakePod {
     std::optional<grpc::StatusCode> ends_next_watch_with;
     size_t pings = 0;
     size_t proposals = 0;
+    size_t watches = 0;
     size_t open_watches = 0;
   };
   struct State {
     uint64_t epoch = 1;
     uint32_t shards_in_pings = kShards;
+    uint32_t timeout_ms = 20;
     std::string token;
     std::vector<Server> servers;
   };

@@ -113,6 +113,25 @@ TEST(Watch, TakesEachGroupFromWhicheverSideOfACutHasIt) {
   }
 }
 
+TEST(Watch, AsksAServerThatIsNearAnOverdueGroup) {
+  FakePod pod(12);
+  pod.change([](State& state) {
+    for (auto& server : state.servers) server.cut_off_from = {1};
+    state.servers[7] = {.near_groups = {0, 1, 2, 3}};
+    state.timeout_ms = 1000;  // So that no server is given up on for being slow.
+  });
+  Options options = pod.options();
+  options.silence = 1min;  // So that it would wait a long time for a better server.
+  const auto client = Client::open(options).value();
+  Follower follower(*client, 1);
+  ASSERT_TRUE(follower.reaches(1));
+  pod.change([](State& state) {
+    for (size_t id = 1; id < state.servers.size(); ++id) {
+      EXPECT_EQ(state.servers[id].watches > 0, id == 7) << "server " << id;
+    }
+  });
+}
+
 TEST(Watch, EndsWhenNoServerCouldDoBetter) {
   FakePod pod(1);
   const auto client = Client::open(pod.options()).value();
