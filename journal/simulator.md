@@ -97,3 +97,31 @@ and on real processes the median took 2.2 ms. The day's history came to 93 MB in
 processes, over all three copies. On real processes the 1% is an aim: an epoch that no caller reaches has no moves.
 
 The simulated test also caught a later change, a cache of old tables that doubled an old leader's heap to 422 kB.
+
+## Two more millions
+
+Near the end we ran two fresh millions on 20 AMD EPYC VMs of 8 cores, two minutes each
+(`tenure sim --seeds A..B --most-failures 1000 --coverage`). Each simulated about 247 hours.
+[docs/reports/simulator.txt](../docs/reports/simulator.txt) counts the faults of the second.
+
+| Seeds | Commit | Failed a safety check | Failed a check of progress |
+|---|---|---|---|
+| 1,000,001 to 2,000,000 | e0367da | 4 | 21 |
+| 2,000,001 to 3,000,000 | 03714b9 | 0 | 19 |
+
+The first million was worth it. No client got a wrong answer in any of its four, but:
+
+- **1,489,445 lost a decision.** It was on two memories of three. One's copy rotted, and the other wrote over its own, which was
+  still in a buffer and could not be told from a loser. We had told ourselves that the log holds all that matters. A record now
+  names the entry before it, which proves the winner.
+- **1,821,839** reused a ballot in a recovery whose clock stood before the pod's first tick. That is now refused.
+- **1,793,530** was the check's own mistake about a damaged memory, mended in 709824c.
+- **1,889,754 is not fixed, and cannot be by the pod.** An operator recovered a group while every clock was 60 ticks behind, and too
+  few epochs were written off. `tenure recover` states that it assumes the clocks.
+
+**The 19 that stall are open.** In 10, a dead memory is not replaced (2,060,266, for one); we did not confirm that these are all groups
+with lost history, where that demand was once relaxed. In 4, a group waits for a recovery or does not ask for one (2,147,550;
+2,125,687). In 3, a group is late or has no leader when the time is up (2,908,315; 2,402,787). In 2, one read just after the faults is
+UNAVAILABLE although the history is there (2,834,974; 2,915,237). We have not traced them further.
+
+A failed seed guards little once the protocol has changed, since the dice fall differently. Bugs that matter have scripts as well.
