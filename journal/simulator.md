@@ -9,8 +9,8 @@ busy 32-core Intel Xeon 2.6 GHz VM, Debian 12.
 
 A wrong record does harm only if it wins and a client then asks the right question. So the simulator also watches
 every write and acknowledgement, counts quorums by itself, and fails at the first *proposal* that contradicts a
-decision. Of the 15 planted bugs, only the skipped confirmation is first caught by what clients were told. Three
-first show as stalls, and the other 11 at the memories.
+decision. Of the 15 planted bugs, only two are first caught by what clients were told. Two first show as stalls,
+and the other 11 at the memories.
 
 Progress needs the same care. "Every group resumes" is false once disks are lost, and "some groups may refuse"
 checks nothing. So the simulator works out from the stores which groups must resume, and the rest must refuse and
@@ -18,10 +18,11 @@ then accept an operator's recovery. Most of the real bugs were found here.
 
 ## What it found
 
-It found no breach of the safety promises, and it missed one: an interrupted recovery could outrank the old log, which
-was found by reading. That needs a disk that fails to mount and is later found again, a fault that we had not
-thought of and now deal. The bugs are in [`bugs.md`](bugs.md). Most were about
-progress, in three families:
+No run gave a client a wrong answer. One, among the million below, lost a copy of a decided record. And it missed a
+safety bug that was found by reading: an interrupted recovery could outrank the old log. That needs a disk that
+fails to mount and is later found again, a fault that we had not thought of and now deal.
+
+The bugs are in [`bugs.md`](bugs.md). Most were about progress, in three families:
 
 - **State that outlives its reason.** A clock correction from stale signals, and a withdrawn claim that two
   processes kept fresh for each other. One made a healthy group late for ever, the other made it unreachable.
@@ -33,6 +34,36 @@ The checks were wrong about as often as the protocol. They took a record in a bu
 nothing in it shows that it won. They judged progress while signals from the storm were still on their way. They
 took the late write of a paused recovery for a needless one, and a group in the middle of a takeover for one that
 refuses. And the simulated disk lost unsynced writes out of order, which a journal does not.
+
+## A million seeds
+
+`tenure sim --seeds 1..1000000 --coverage --most-failures 1000`, run once in ten parts: seeds up to 200,000 at commit
+d5e492a, and the rest at bddccd7, which has the pod map (`--changes` was not used). It simulated **10.3 days** in 4.7
+hours of one core, 38 minutes on the busy machine. **17 seeds failed.**
+
+| Dealt | Times | Reached | Times |
+|---|---|---|---|
+| Faults, each of 18 kinds at least 460,000 times | 9,556,248 | Takeovers | 6,918,774 |
+| Of those, aimed | 2,797,276 | Records decided | 170,640,696 |
+| Transmissions lost | 26,678,950 | Reports checked at the memories | 425,345,337 |
+| Late or reordered | 40,731,677 | Stale writes refused | 21,528,527 |
+| Repeated | 40,101,353 | Writes torn by a crash, and by a revocation | 220,514 and 8,494 |
+| Held writes that landed late | 67,775 | Changes of members | 1,357,446 |
+| Memories back empty, old, corrupt or unmounted | 1,526,535 | Recoveries reported done | 866,766 |
+| Runs that end with one process | 191,148 | Accessors evicted | 50,144 |
+| Runs that end under a cut | 112,115 | Groups that end settling, and refusing | 2,881,527 and 320,276 |
+
+| Seeds | What happened | State |
+|---|---|---|
+| 263919 | **Promise 2.** A record was decided on two of three memories while the third was wiped. Then it rotted in one's log. The other had it only in a buffer, which cannot show that it won, and wrote over it to catch up from the checkpoint. The group went on, and that entry was lost | **Open.** Not skipping stops the group for good. A record that named the checksum of the one before would let the buffer's copy be verified |
+| 62990 | A needless recovery in the middle of a change of members | Mended |
+| 298363, 343115, 398829, 961626 | History that was given up came back on a disk, and was not copied while the scrub was off | Mended |
+| 217226 | The same, and the mend does not reach it | Open; it needs the scrub to be off |
+| 331737, 452672, 741645 | Two processes were left, one with its clock behind. A tie goes to the clock that is behind, so epochs settled late by its error and up to a beat more | Open |
+| 57632, 57887, 299386 | The check was wrong: it wanted progress under a cut from a rotten log, blamed a recovery for a disk that came back after it began, and did not count a damaged memory as wiped | Checks mended |
+| 152899, 194594, 176326, 411013 | Two needless recoveries, late epochs, and an old epoch unavailable soon after two memories died | Not traced. The first three pass at bddccd7, but that deals them anew |
+
+So about one seed in 100,000 may still fail. To replay one, use the commit that it ran on.
 
 ## Wrong guesses about dealing faults
 
