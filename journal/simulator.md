@@ -55,7 +55,7 @@ hours of one core, 38 minutes on the busy machine. **17 seeds failed.**
 
 | Seeds | What happened | State |
 |---|---|---|
-| 263919 | **Promise 2.** A record was decided on two of three memories while the third was wiped. Then it rotted in one's log. The other had it only in a buffer, which cannot show that it won, and wrote over it to catch up from the checkpoint. The group went on, and that entry was lost | **Open.** Not skipping stops the group for good. A record that named the checksum of the one before would let the buffer's copy be verified |
+| 263919 | **Promise 2.** A record was decided on two of three memories while the third was wiped. Then it rotted in one's log. The other had it only in a buffer, which cannot show that it won, and wrote over it to catch up from the checkpoint. The group went on, and that entry was lost | Not skipping stops the group for good. Since 03714b9 a record names the one before, which saves such a copy when the newest record is the next one (see the end of this page). The seed now passes, but is dealt anew |
 | 62990 | A needless recovery in the middle of a change of members | Mended |
 | 298363, 343115, 398829, 961626 | History that was given up came back on a disk, and was not copied while the scrub was off | Mended |
 | 217226 | The same, and the mend does not reach it | Open; it needs the scrub to be off |
