@@ -1,0 +1,32 @@
+# The baseline
+
+The baseline is commit **a7f3dac**, the first in which the whole system ran under `tenure bench`. It already had the roll
+call, which is what sets the failover time.
+
+These figures were taken later, in turns with 114f9ad, on an otherwise idle 32-vCPU AMD EPYC VM with Debian 12. The runs are
+short because we expected it to collapse. Build it in another folder, and then:
+
+    tools/measure --tenure ../old/build/bin/tenure majority-dies 41 42 43 -- --seconds 20
+
+| Scenario | Seed | Length | Missed epochs | Worst failover | Settle: median, worst | p99 read | Cores |
+|---|---|---|---|---|---|---|---|
+| `majority-dies` | 41 | 20 s | **1** | 200 ms | 7.0, **238** ms | 68 ms | 4.4 |
+| | 42 | 20 s | 0 | 202 ms | 7.1, **106** ms | 47 ms | 4.3 |
+| | 43 | 20 s | 0 | 202 ms | 7.2, **111** ms | 47 ms | 3.9 |
+| `lone-survivor` | 41 | 15 s | 0 | 261 ms | 4.7, 186 ms | 141 ms | 2.8 |
+| `steady` | 41 | 10 s | 0 | | 4.6, 7.2 ms | **5.4** ms | **4.1** |
+
+Figures in bold miss their target. [docs/reports/targets.txt](../docs/reports/targets.txt) has the rest of each run.
+
+**Good.** It had no violation and no needless failover, and answered every read. We were wrong to expect a collapse: on an idle
+machine, it failed over in one epoch from the start.
+
+**Bad.** Its worst settle time was over 100 ms in every run of `majority-dies`, and once over an epoch, at 11.4 s, just after 25
+processes had restarted. A calm pod took 4.1 cores. And once an epoch was late, each question about it replayed a whole
+segment, so under heavier load it fell behind and stayed there ([overload.md](overload.md)). These runs did not provoke
+that, nor the faults behind [bugs.md](bugs.md).
+
+**Since then,** the worst settle time has fallen to 74 ms, the p99 read under faults to 20 ms, and a calm pod to 2.4 cores. Worst
+failover has not fallen: it is 216 ms, in runs that try 13 moments of the epoch where these try 5. Short runs were a
+mistake, since they leave open whether those 14 ms are a loss.
+[docs/performance.md](../docs/performance.md#against-the-baseline) has the two side by side.
