@@ -122,6 +122,8 @@ async def false_majority(s: Stage) -> None:
     await s.do(s.pod.kill, behind)
     await s.do(s.pod.back_up, [forgetful])
     await s.demand()
+    # A copy is old only after a second. Sooner, the host's files may not have changed since.
+    await asyncio.sleep(1)
     await s.linger()
     cell = s.cells()[group.cell]
     await s.do(s.pod.kill, memories(cell) + processes(s.pod.servers))
