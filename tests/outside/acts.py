@@ -12,6 +12,8 @@ from record import Recovery
 from stage import PATIENCE_S, Stage, Stuck
 
 DAMAGE = ("empty", "old", "corrupt")
+# Sooner than this, a host's files may not have changed since they were copied.
+COPY_IS_OLD_S = 1
 ACTS = {}
 
 
@@ -122,8 +124,7 @@ async def false_majority(s: Stage) -> None:
     await s.do(s.pod.kill, behind)
     await s.do(s.pod.back_up, [forgetful])
     await s.demand()
-    # A copy is old only after a second. Sooner, the host's files may not have changed since.
-    await asyncio.sleep(1)
+    await asyncio.sleep(COPY_IS_OLD_S)
     await s.linger()
     cell = s.cells()[group.cell]
     await s.do(s.pod.kill, memories(cell) + processes(s.pod.servers))
@@ -214,6 +215,7 @@ async def too_much_lost(s: Stage) -> None:
     groups, rolled_back = s.groups_in(cell), memories(s.some(cell, len(cell) - s.minority))
     await s.do(s.pod.back_up, rolled_back)
     await s.demand()
+    await asyncio.sleep(COPY_IS_OLD_S)
     await s.linger()
     await s.do(s.pod.kill, rolled_back)
     with s.outage(groups):
