@@ -20,8 +20,8 @@ call. Fewer would make a takeover's read and an old epoch's segment longer.
 
 **One leader for each cell.** We had expected to spread a cell's groups over its 8 processes. That does settle 5 ms sooner, but
 a call of 128 shards then wakes 45 leaders instead of 6, and the pod takes 80% more CPU; at the ceiling of load it misses epochs
-sooner ([hot-paths.md](hot-paths.md)). One leader also takes all of a cell's permissions in one request to each host. The setting
-stays, for pods on separate machines, where the idle cores are real.
+sooner ([hot-paths.md](hot-paths.md)). One leader also takes all of a cell's permissions in one request to each host. The setting,
+`leaders_per_cell`, is removed; 9f3d8f0 has it. We never measured it on separate machines, where the idle cores are real.
 
 **Durability** is the operator's choice, since it changes what a power cut means. Syncing costs 6 ms for each commit here, and
 nothing in failover. The default acknowledges from RAM, as the hardware would.

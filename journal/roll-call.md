@@ -26,8 +26,8 @@ epochs; the columns are comparable with each other, not with [the final figures]
 
 **Chosen: the roll call.** It gains 75 ms and costs nothing that we could measure in a calm pod. Its price is that the one
 epoch in which anything dies just before the tick settles a timeout late, for every shard. The wait is capped at 0.7 epochs,
-so that it cannot itself miss one. `pod.roll_call = false` is the loser, and is still there: the simulator uses it for half
-its seeds, since seals that wait for nothing meet more races.
+so that it cannot itself miss one. `pod.roll_call = false` is the loser, and is removed; 9f3d8f0 has it. Until then the
+simulator used it for half its seeds, since seals that wait for nothing meet more races.
 
 **It does not help** a value decided at once, which stands for its epoch though its primary dies: that takes two epochs.
 

@@ -227,19 +227,16 @@ Epoch Desk::sealable_epoch() const {
   WallTime until = context_.clock.time();
   if (layout.epoch_at(until) <= table_.settled()) return table_.settled();
 
-  if (tuning.roll_call) {
-    // A process that died just before the tick must not be sealed in for a whole epoch more, so
-    // wait until each has beaten at the tick or has timed out. But not so long as to miss the
-    // epoch.
-    // Where epochs are shorter than beats, one beat has to do for several ticks.
-    const Duration slack = context_.clock.lead() + context_.beats(1.0 / 3) +
-                           std::max(context_.beats(1) - layout.shape().epoch, 0ns);
-    WallTime called = context_.roster.roll_called_at() + slack;
-    if (context_.now() - opened_ > tuning.timeout) {
-      called = std::max(called, until - longest_roll_call(layout));
-    }
-    until = std::min(until, called);
+  // A process that died just before the tick must not be sealed in for a whole epoch more, so wait
+  // until each has beaten at the tick or has timed out. But not so long as to miss the epoch.
+  // Where epochs are shorter than beats, one beat has to do for several ticks.
+  const Duration slack = context_.clock.lead() + context_.beats(1.0 / 3) +
+                         std::max(context_.beats(1) - layout.shape().epoch, 0ns);
+  WallTime called = context_.roster.roll_called_at() + slack;
+  if (context_.now() - opened_ > tuning.timeout) {
+    called = std::max(called, until - longest_roll_call(layout));
   }
+  until = std::min(until, called);
   if (table_.settled() != Epoch(0)) return layout.epoch_at(until);
 
   // Shards stay where they are first put, so give every server of a new pod time to start.

@@ -26,10 +26,6 @@ struct Tuning {
   Duration heartbeat = 10ms;
   // Silence after which a process counts as dead.
   Duration timeout = 60ms;
-  // Whether a seal waits until every process has shown life at the tick, or has timed out.
-  bool roll_call = true;
-  // Over how many of a cell's processes its groups are spread at first.
-  uint32_t leaders_per_cell = 1;
   // How many of a cell's memories carry every beat. With one, its failure delays a few beats.
   uint32_t boards_in_use = 2;
   // In a pod with more cells than this, a hub gathers their news and passes it on.

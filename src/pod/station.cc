@@ -152,7 +152,6 @@ void Station::consider(size_t slot, std::span<const Contender> contenders) {
 
 std::vector<Contender> Station::contenders(std::optional<size_t> slot, Instant heard_since) const {
   const auto members = context_.layout.servers_in(cell_);
-  const size_t first = slot.value_or(0) % std::max(context_.tuning.leaders_per_cell, 1U);
   std::vector<Contender> contenders;
   contenders.reserve(memory::kPlaces);
   const auto add = [&](ServerId process, bool fit, const std::vector<uint64_t>& rounds) {
@@ -163,8 +162,7 @@ std::vector<Contender> Station::contenders(std::optional<size_t> slot, Instant h
                           .fit = fit,
                           .outsider = rank == members.size(),
                           .claim = round == 0 ? std::nullopt : std::optional(ballot),
-                          .order = static_cast<uint32_t>(
-                              (rank + members.size() - first % members.size()) % members.size()),
+                          .order = static_cast<uint32_t>(rank % members.size()),
                           .standing = context_.layout.map().standing_of(process)});
   };
   add(context_.self, board_.is_fit(), rounds_);

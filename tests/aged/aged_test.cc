@@ -17,7 +17,7 @@ constexpr uint32_t kMovesPerEpoch = 3;  // One shard in a hundred, as in the ste
 Plan plan_for_ageing() {
   Plan plan = calm_plan(1, 3, 3, kShards);
   // Heartbeats would only make the day slow to simulate.
-  plan.tuning = {.heartbeat = 1s, .timeout = 4s, .roll_call = false, .patience = 20s};
+  plan.tuning = {.heartbeat = 1s, .timeout = 4s, .patience = 20s};
   plan.tuning.scrub_pause = 1h;
   // A read takes time in proportion to its size: about 10 Gbit/s.
   plan.weather.piece_bytes = 1024;

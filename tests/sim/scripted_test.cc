@@ -29,7 +29,6 @@ class WrongClock : public testing::TestWithParam<Duration> {};
 
 TEST_P(WrongClock, NeitherSealsTheFutureNorDelaysAnyGroup) {
   Plan plan = calm_plan(1, 12, 5, 24);
-  plan.tuning.leaders_per_cell = 2;
   Simulation simulation(plan);
   Process& first_in_line = simulation.pod.processes.front();
   first_in_line.crash();
@@ -51,7 +50,6 @@ INSTANTIATE_TEST_SUITE_P(AheadOrBehind, WrongClock, testing::Values(1500ms, -150
 TEST(Survivor, IsNotSetBackForEverByStaleSignals) {
   Plan plan = calm_plan(1, 16, 5, 16);
   plan.shape.epoch = 40ms;
-  plan.tuning.leaders_per_cell = 8;
   Simulation simulation(plan);
   Scheduler& scheduler = simulation.stage.scheduler;
   Process& survivor = simulation.pod.processes.front();

@@ -84,8 +84,9 @@ void draw_shape(Dice& dice, pod::Shape& shape) {
 
 void draw_tuning(Dice& dice, pod::Tuning& tuning) {
   tuning.timeout = tuning.heartbeat * dice.between(3, 4);
-  tuning.roll_call = dice.chance(0.5);
-  tuning.leaders_per_cell = dice.among({1U, 1U, 2U, 8U});
+  // Two throws that nothing uses. Without them, every seed on record would name another world.
+  dice.chance(0.5);
+  dice.below(4);
   tuning.patience = tuning.timeout * dice.between(3, 6);
   tuning.replace_after = dice.chance(0.4) ? 1h : tuning.timeout * dice.between(1, 4);
   tuning.scrub_pause = dice.chance(0.5) ? 1h : tuning.heartbeat * dice.between(1, 3);
@@ -188,18 +189,18 @@ std::string describe(const Plan& plan) {
   const auto& [seed, shape, tuning, sync_writes, weather, storm, load] = plan;
   return fmt::format(
       "seed {}: {} servers, {} replicas, {} shards, {} candidates, epoch {:g} ms, durability {}\n"
-      "tuning: heartbeat {:g} ms, timeout {:g} ms, roll call {}, {} leaders a cell, replace after "
-      "{:g} ms, scrub pause {:g} ms, checkpoint {} bytes\n"
+      "tuning: heartbeat {:g} ms, timeout {:g} ms, replace after {:g} ms, scrub pause {:g} ms, "
+      "checkpoint {} bytes\n"
       "weather: memory {:.3f} ms, message {:.3f} ms, step {:.3f} ms, loss {}, repeats {}, "
       "stragglers {}, overtaking {}\n"
       "storm: {:g} ms of {}; back {}; aimed at {}; leaves {} processes and {} memories dead",
       seed, shape.racks.size(), shape.replicas, shape.shards, shape.candidates, in_ms(shape.epoch),
       sync_writes ? "disk" : "memory", in_ms(tuning.heartbeat), in_ms(tuning.timeout),
-      tuning.roll_call, tuning.leaders_per_cell, in_ms(tuning.replace_after),
-      in_ms(tuning.scrub_pause), tuning.checkpoint_bytes, in_ms(weather.memory_delay),
-      in_ms(weather.message_delay), in_ms(weather.step_delay), weather.loss, weather.repeats,
-      weather.stragglers, weather.overtaking, in_ms(storm.length), names(storm.faults),
-      names(storm.backs), names(storm.cues), storm.processes_left_dead, storm.memories_left_dead);
+      in_ms(tuning.replace_after), in_ms(tuning.scrub_pause), tuning.checkpoint_bytes,
+      in_ms(weather.memory_delay), in_ms(weather.message_delay), in_ms(weather.step_delay),
+      weather.loss, weather.repeats, weather.stragglers, weather.overtaking, in_ms(storm.length),
+      names(storm.faults), names(storm.backs), names(storm.cues), storm.processes_left_dead,
+      storm.memories_left_dead);
 }
 
 }  // namespace tenure::sim

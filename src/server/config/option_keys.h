@@ -41,10 +41,6 @@ void for_each_option(Visit visit, Options&... options) {
         options.timeout_ms...);
   visit(K{"pod", "groups_per_server", "More groups make smaller records", 1},
         options.groups_per_server...);
-  visit(K{"pod", "leaders_per_cell", "Processes that share a cell's groups at first", 1, 16},
-        options.leaders_per_cell...);
-  visit(K{"pod", "roll_call", "A seal waits until every process shows life or times out"},
-        options.roll_call...);
   visit(K{"pod", "replace_after_ms", "How long a memory may stay away before it is replaced", 1},
         options.replace_after_ms...);
   visit(K{"pod", "tls", "Serve gRPC and HTTP over TLS"}, options.tls...);

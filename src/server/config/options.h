@@ -21,8 +21,6 @@ struct PodOptions {
   uint32_t heartbeat_ms = 0;  // 0: chosen to suit the number of servers per core.
   uint32_t timeout_ms = 0;    // Likewise.
   uint32_t groups_per_server = 1;
-  uint32_t leaders_per_cell = 1;
-  bool roll_call = true;
   uint32_t replace_after_ms = 60'000;
   bool tls = false;  // For gRPC and HTTP.
 

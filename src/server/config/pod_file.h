@@ -37,8 +37,6 @@ struct PodFile {
   pod::Tuning tuning() const {
     pod::Tuning tuning = pod::choose_tuning(options.servers, cores, options.epoch_ms * 1ms,
                                             options.heartbeat_ms * 1ms, options.timeout_ms * 1ms);
-    tuning.roll_call = options.roll_call;
-    tuning.leaders_per_cell = options.leaders_per_cell;
     tuning.replace_after = options.replace_after_ms * 1ms;
     return tuning;
   }
