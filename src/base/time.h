@@ -15,6 +15,10 @@ inline constexpr Instant kNever = Instant::max();
 // Before anything happened, yet safe to subtract from.
 inline constexpr Instant kLongAgo{-24h * 365};
 
+constexpr double in_seconds(Duration span) { return span / 1.0s; }
+constexpr double in_ms(Duration span) { return span / 1.0ms; }
+constexpr double in_us(Duration span) { return span / 1.0us; }
+
 // Both clocks, read together. The protocol is told the time and never asks for it.
 struct Now {
   Instant instant;

@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "base/clock.h"
 #include "cli/remote/output.h"
 #include "cli/remote/text.h"
 
@@ -79,11 +80,11 @@ Result<Changing::Status> Changing::await(uint64_t version,
     const std::string lack = lacking(now);
     return lack.empty() ? Result<Status>(now) : fail("{}", lack);
   };
-  const auto give_up = std::chrono::steady_clock::now() + flags_.wait_s * 1s;
+  const auto give_up = clock_now() + flags_.wait_s * 1s;
   for (;; std::this_thread::sleep_for(kLookEvery)) {
     Result<Status> done = status().and_then(look);
     if (done) return done;
-    if (std::chrono::steady_clock::now() < give_up) continue;
+    if (clock_now() < give_up) continue;
     return fail("the change is decided and goes on, but is not finished: {}", done.error());
   }
 }

@@ -1,5 +1,6 @@
 #include <thread>
 
+#include "base/clock.h"
 #include "cli/command.h"
 #include "server/config/files.h"
 #include "server/launch/local_pod.h"
@@ -25,13 +26,13 @@ std::vector<pid_t> running_programs(server::LocalPod& pod) {
 // The init of a container may be slow to reap its orphans, and until then `kill -0` and pgrep
 // would tell a script that they still run.
 void await_reaping(const std::vector<pid_t>& pids) {
-  const auto give_up = std::chrono::steady_clock::now() + 3s;
+  const auto give_up = clock_now() + 3s;
   for (const pid_t pid : pids) {
     const auto is_orphan = [pid] {
       const auto status = server::read_file(fmt::format("/proc/{}/status", pid));
       return status && status->find("\nPPid:\t1\n") != std::string::npos;
     };
-    while (is_orphan() && std::chrono::steady_clock::now() < give_up) {
+    while (is_orphan() && clock_now() < give_up) {
       std::this_thread::sleep_for(10ms);
     }
   }

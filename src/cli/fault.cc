@@ -4,10 +4,10 @@
 #include <set>
 #include <thread>
 
+#include "base/clock.h"
 #include "cli/command.h"
 #include "cli/local/interrupt.h"
 #include "cli/remote/text.h"
-#include "lab/bench/clock.h"
 #include "lab/bench/faults/fault_clock.h"
 #include "lab/bench/pod/local_system.h"
 
@@ -81,8 +81,8 @@ class Narrator {
   void say(Instant at, std::string_view verb, const bench::Strike& strike) const {
     std::vector<uint32_t> servers;
     for (const ServerId server : strike.servers) servers.push_back(server.value);
-    std::printf("%s\n", fmt::format("{:7.3f} s  {:<6}  {}: {}{}", bench::in_seconds(at - start_),
-                                    verb, describe(strike.fault), name_all("server", servers),
+    std::printf("%s\n", fmt::format("{:7.3f} s  {:<6}  {}: {}{}", in_seconds(at - start_), verb,
+                                    describe(strike.fault), name_all("server", servers),
                                     strike.caught_write ? ", caught a write" : "")
                             .c_str());
     std::fflush(stdout);
@@ -98,8 +98,8 @@ Exit apply(const scenario::Scenario& scenario, bench::LocalSystem& system) {
     // Asking brings up to date where the groups lie.
     if (fault.pick.kind == scenario::Pick::Kind::kMemories) system.insides()->whole_memories();
   }
-  const Instant start = bench::now() + bench::FaultClock::lead_time(scenario);
-  bench::FaultClock clock(scenario, system, start, [](const auto&) { return bench::now(); });
+  const Instant start = clock_now() + bench::FaultClock::lead_time(scenario);
+  bench::FaultClock clock(scenario, system, start, [](const auto&) { return clock_now(); });
   Narrator narrator(start);
   for (bool finished = false; !finished;) {
     std::this_thread::sleep_for(kPollPause);

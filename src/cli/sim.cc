@@ -4,6 +4,7 @@
 #include <charconv>
 #include <chrono>
 
+#include "base/clock.h"
 #include "cli/command.h"
 #include "lab/sim/sweep.h"
 
@@ -57,7 +58,7 @@ Exit simulate(Flags flags) {
     return complain(Exit::kBadInput, "a trace is of one run: give --seeds a single seed");
   }
 
-  const auto began = std::chrono::steady_clock::now();
+  const auto began = clock_now();
   const sim::Summary summary = tracing ? trace_one(flags) : sweep_with_progress(flags.sweep);
   if (flags.coverage) {
     for (const auto& [what, times] : summary.tally) fmt::print("{:>14}  {}\n", times, what);
@@ -67,8 +68,8 @@ Exit simulate(Flags flags) {
                verdict.failure->detail);
   }
   fmt::print("{} seeds, {} failed; {:.1f} s simulated in {:.1f} s\n", summary.seeds,
-             summary.failures.size(), sim::in_ms(summary.simulated) / 1000,
-             sim::in_ms(std::chrono::steady_clock::now() - began) / 1000);
+             summary.failures.size(), in_ms(summary.simulated) / 1000,
+             in_ms(clock_now() - began) / 1000);
   if (summary.failures.empty()) return Exit::kOk;
   if (!tracing) {
     const auto servers = flags.sweep.servers;

@@ -2,6 +2,7 @@
 #include <map>
 #include <set>
 
+#include "base/clock.h"
 #include "cli/remote/output.h"
 #include "cli/remote/text.h"
 #include "cli/target.h"
@@ -72,7 +73,7 @@ class Printer {
   }
 
   void count(const v1::Settled& settled) {
-    const auto now = std::chrono::system_clock::now().time_since_epoch();
+    const auto now = wall_now().time_since_epoch();
     Tally& tally = open_[settled.epoch()];
     ++tally.groups;
     tally.shards += settled.shards_size();

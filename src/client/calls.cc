@@ -4,6 +4,8 @@
 
 #include <vector>
 
+#include "base/clock.h"
+
 namespace tenure::client {
 namespace {
 
@@ -42,7 +44,7 @@ Instant Calls::poll(Instant now) {
 
 void Calls::on_error(uint64_t id, size_t server, const grpc::Status& status) {
   // A server may cancel a call at its deadline just before gRPC does so here.
-  const bool expired = now() >= calls_.at(id).deadline - 1ms;
+  const bool expired = clock_now() >= calls_.at(id).deadline - 1ms;
   if (status.error_code() == grpc::DEADLINE_EXCEEDED || (expired && is_transport_error(status))) {
     return fail(id, timed_out());
   }

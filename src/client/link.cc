@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/clock.h"
+
 namespace tenure::client {
 namespace {
 
@@ -35,16 +37,16 @@ std::string Link::trouble() const {
 
 void Link::heard_from(size_t server) {
   if (server != server_) return;
-  heard_at_ = now();
+  heard_at_ = clock_now();
   search_.reset();
 }
 
 void Link::leave(size_t server) {
   if (server != server_) return;
   rest();
-  const bool at_once = now() - moved_at_ < silence();
+  const bool at_once = clock_now() - moved_at_ < silence();
   pause_ = at_once ? std::clamp(pause_ * 2, kLeastPause, kMostPause) : Duration::zero();
-  start_search({.last_resort = server, .start = now() + pause_});
+  start_search({.last_resort = server, .start = clock_now() + pause_});
 }
 
 void Link::rest() {
@@ -68,7 +70,7 @@ Instant Link::poll(Instant now) {
 Duration Link::silence() const {
   const Duration usual =
       options_.silence > Duration::zero() ? options_.silence : servers_.pod_timeout() * 3 / 5;
-  return now() - moved_at_ < kCalmAfter ? usual * lenience_ : usual;
+  return clock_now() - moved_at_ < kCalmAfter ? usual * lenience_ : usual;
 }
 
 Instant Link::judge(Instant now) {
@@ -91,8 +93,8 @@ void Link::on_ping(size_t server, const Reply<v1::PingResponse>& reply) {
   ping_.reset();
   if (!reply && is_transport_error(reply.error())) return leave(server);
   // It is probably cut off, and would sit on its calls until its patience ran out.
-  if (reply && !reply->ready() && now() - left_unready_at_ > kLeastBetweenUnready) {
-    left_unready_at_ = now();
+  if (reply && !reply->ready() && clock_now() - left_unready_at_ > kLeastBetweenUnready) {
+    left_unready_at_ = clock_now();
     return leave(server);
   }
   heard_from(server);

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/clock.h"
 
 namespace tenure::client {
 namespace {
@@ -10,7 +11,7 @@ namespace {
 using Completion = std::function<void(bool)>;
 
 gpr_timespec to_timespec(Instant due) {
-  const Duration wait = std::clamp<Instant>(due, now(), now() + 1h) - now();
+  const Duration wait = std::clamp<Instant>(due, clock_now(), clock_now() + 1h) - clock_now();
   return gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC),
                       gpr_time_from_nanos(wait.count(), GPR_TIMESPAN));
 }

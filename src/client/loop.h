@@ -13,8 +13,6 @@
 
 namespace tenure::client {
 
-inline Instant now() { return std::chrono::steady_clock::now(); }
-
 // The client's one thread. It runs gRPC completions and posted tasks, and polls after each.
 class Loop {
  public:

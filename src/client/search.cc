@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <random>
 
+#include "base/clock.h"
+
 namespace tenure::client {
 namespace {
 
@@ -68,7 +70,7 @@ void Search::on_reply(size_t server, const Reply<v1::PingResponse>& reply) {
   pings_.erase(server);
   if (!reply && is_transport_error(reply.error())) {
     last_error_ = reply.error().error_message();
-    if (pings_.empty() && first_round_) wave_at_ = now();
+    if (pings_.empty() && first_round_) wave_at_ = clock_now();
     return;
   }
   // A server that turns the ping away is alive, and will tell the caller what is wrong.
@@ -76,7 +78,7 @@ void Search::on_reply(size_t server, const Reply<v1::PingResponse>& reply) {
       reply && reply->ready() && server != plan_.last_resort &&
       (!plan_.near_group || std::ranges::count(reply->near_groups(), *plan_.near_group));
   const bool asked_alone = first_round_ && next_ == 0;
-  const Instant take_at = now() + plan_.wave_gap * (good || asked_alone ? 0 : kGapsForBetter);
+  const Instant take_at = clock_now() + plan_.wave_gap * (good || asked_alone ? 0 : kGapsForBetter);
   if (take_at >= take_best_at_) return;
   best_ = server;
   take_best_at_ = take_at;

@@ -6,6 +6,8 @@
 #include <numeric>
 #include <random>
 
+#include "base/clock.h"
+
 namespace tenure::client {
 namespace {
 
@@ -90,7 +92,7 @@ void Servers::keep_connected(size_t server) {
   if (standby.greeting || standby.channel->GetState(false) == GRPC_CHANNEL_READY) return;
   Done<v1::PingResponse> done = [&standby](auto) { standby.greeting.reset(); };
   standby.greeting = call(server, &v1::Tenure::Stub::AsyncPing, v1::PingRequest(),
-                          now() + kPingTimeout, std::move(done), Unconnected::kWait);
+                          clock_now() + kPingTimeout, std::move(done), Unconnected::kWait);
 }
 
 void Servers::rest() {
@@ -109,7 +111,7 @@ Attempt Servers::ping(size_t server, Done<v1::PingResponse> done) {
     if (!knows_pod()) pod_ = reply;
     done(std::move(reply));
   };
-  return call(server, &v1::Tenure::Stub::AsyncPing, v1::PingRequest(), now() + kPingTimeout,
+  return call(server, &v1::Tenure::Stub::AsyncPing, v1::PingRequest(), clock_now() + kPingTimeout,
               std::move(learn));
 }
 
@@ -165,7 +167,7 @@ Attempt Servers::begin(const std::shared_ptr<Exchange>& exchange, Instant deadli
     exchange->context.AddMetadata("authorization", "Bearer " + options_.token);
   }
   if (deadline != kNever) {
-    exchange->context.set_deadline(std::chrono::system_clock::now() + (deadline - now()));
+    exchange->context.set_deadline(wall_now() + (deadline - clock_now()));
   }
   return {exchange.get(), [exchange](void*) {
             if (std::exchange(exchange->wanted, false)) exchange->context.TryCancel();

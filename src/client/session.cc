@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <future>
 
+#include "base/clock.h"
+
 namespace tenure::client {
 namespace {
 
@@ -53,7 +55,7 @@ void Session::unwatch(const std::shared_ptr<Subscription>& subscription) {
 }
 
 Instant Session::poll() {
-  const Instant instant = now();
+  const Instant instant = clock_now();
   Instant due = main_.poll(instant);
   for (const auto& subscription : subscriptions_) due = std::min(due, subscription->poll(instant));
 
@@ -83,8 +85,8 @@ void Session::on_spare_moved() {
 }
 
 void Session::promote_spare() {
-  if (!spare_.server() || now() < promoted_at_ + kLeastBetweenPromotions) return;
-  promoted_at_ = now();
+  if (!spare_.server() || clock_now() < promoted_at_ + kLeastBetweenPromotions) return;
+  promoted_at_ = clock_now();
   main_.move_to(*spare_.server());
 }
 

@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "base/clock.h"
 #include "client/allowance.h"
 #include "client/calls.h"
 #include "client/loop.h"
@@ -58,7 +59,8 @@ void Session::call(Method<Request, Response> method, Request request,
     const grpc::Status full(grpc::RESOURCE_EXHAUSTED, "too many calls in flight; wait for some");
     return loop_.post([done, full] { done(tl::unexpected(full)); });
   }
-  const Instant deadline = now() + std::min<Duration>(timeout.value_or(options_.call_timeout), 24h);
+  const Instant deadline =
+      clock_now() + std::min<Duration>(timeout.value_or(options_.call_timeout), 24h);
   const auto shared = std::make_shared<const Request>(std::move(request));
   Done<Response> finish = [=, this, done = std::move(done)](Reply<Response> reply) mutable {
     --in_flight_;
@@ -82,7 +84,7 @@ void Session::seek_second_opinion(Method<Request, v1::Answers> method, const Req
   }
   std::vector<int> places = unavailable(first);
   if (places.empty() || options_.second_opinion == 0s || servers_.size() < 2 ||
-      !allowance_.take(now())) {
+      !allowance_.take(clock_now())) {
     return done(std::move(first));
   }
   auto part = std::make_shared<const Request>(narrow(request, places));
@@ -96,7 +98,8 @@ void Session::seek_second_opinion(Method<Request, v1::Answers> method, const Req
     done(std::move(first));
   };
   second_opinions_.start(method, std::move(part),
-                         std::min(deadline, now() + options_.second_opinion), std::move(finish));
+                         std::min(deadline, clock_now() + options_.second_opinion),
+                         std::move(finish));
 }
 
 }  // namespace tenure::client

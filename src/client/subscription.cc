@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/clock.h"
+
 namespace tenure::client {
 namespace {
 
@@ -108,12 +110,12 @@ void Subscription::reopen(Leg& leg) {
         [this, &leg, server](const auto& response) { on_response(leg, server, response); },
         [this, &leg, server](const auto& status) { on_ended(leg, server, status); }));
   }
-  if (&leg == &main_) progress_->restart_main(now());
+  if (&leg == &main_) progress_->restart_main(clock_now());
   leg.reopen_at = kNever;
 }
 
 void Subscription::on_response(Leg& leg, size_t server, const v1::WatchResponse& response) {
-  const Instant arrived = now();
+  const Instant arrived = clock_now();
   for (const v1::Settled& settled : response.settled()) {
     const auto verdict =
         progress_->receive(settled.group(), settled.epoch(), &leg == &main_, arrived);
@@ -130,7 +132,7 @@ void Subscription::on_response(Leg& leg, size_t server, const v1::WatchResponse&
 void Subscription::on_ended(Leg& leg, size_t server, const grpc::Status& status) {
   if (status.ok() || is_transport_error(status)) return leg.link.leave(server);
   if (status.error_code() != grpc::RESOURCE_EXHAUSTED) return end(status);
-  leg.reopen_at = std::min(leg.reopen_at, now() + kReopenPause);
+  leg.reopen_at = std::min(leg.reopen_at, clock_now() + kReopenPause);
 }
 
 void Subscription::end(const grpc::Status& status) {

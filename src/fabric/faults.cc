@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/check.h"
+#include "base/clock.h"
 
 namespace tenure::fabric {
 namespace {
@@ -131,8 +132,8 @@ bool Faults::release_hold(ServerId process) {
   Server& server = at(process);
   const bool caught = server.hold.exchange(Trap::kLanding) == Trap::kCaught;
   // A host that died meanwhile never counts down.
-  const Instant give_up = std::chrono::steady_clock::now() + kLongestLanding;
-  while (server.held_requests > 0 && std::chrono::steady_clock::now() < give_up) {
+  const Instant give_up = clock_now() + kLongestLanding;
+  while (server.held_requests > 0 && clock_now() < give_up) {
     std::this_thread::sleep_for(100us);
   }
   server.hold = Trap::kIdle;

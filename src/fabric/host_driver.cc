@@ -3,7 +3,7 @@
 #include <csignal>
 #include <functional>
 
-#include "fabric/clock.h"
+#include "base/clock.h"
 #include "fabric/link/listener.h"
 
 namespace tenure::fabric {

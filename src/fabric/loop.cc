@@ -3,7 +3,7 @@
 #include <sys/eventfd.h>
 
 #include "base/check.h"
-#include "fabric/clock.h"
+#include "base/clock.h"
 
 namespace tenure::fabric {
 namespace {

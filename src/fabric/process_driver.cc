@@ -1,6 +1,6 @@
 #include "fabric/process_driver.h"
 
-#include "fabric/clock.h"
+#include "base/clock.h"
 #include "fabric/task_queue.h"
 #include "fabric/transport.h"
 
@@ -44,9 +44,7 @@ class ProcessDriver::Parts final : private pod::Observer {
  private:
   ServerId self() const { return station->config.self; }
 
-  Now read_clocks() const {
-    return {clock_now(), std::chrono::system_clock::now() + station->faults.skew(self())};
-  }
+  Now read_clocks() const { return {clock_now(), wall_now() + station->faults.skew(self())}; }
 
   Instant step() {
     // What was heard of may not be due yet, and a step would only be in its way.

@@ -1,7 +1,7 @@
 #include "fabric/signal_port.h"
 
+#include "base/clock.h"
 #include "base/overloaded.h"
-#include "fabric/clock.h"
 
 namespace tenure::fabric {
 namespace {

@@ -4,7 +4,7 @@
 #include <spdlog/spdlog.h>
 #include <sys/eventfd.h>
 
-#include "fabric/clock.h"
+#include "base/clock.h"
 
 namespace tenure::fabric {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <functional>
 
-#include "fabric/clock.h"
+#include "base/clock.h"
 
 namespace tenure::fabric {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <csignal>
 
+#include "base/clock.h"
 #include "bench/story.h"
-#include "lab/bench/clock.h"
 #include "lab/bench/faults/injector.h"
 #include "lab/bench/faults/schedule.h"
 
@@ -26,7 +26,7 @@ scenario::Scenario with_fault(std::string_view keys) {
 class Faults : public ::testing::Test, protected Machines, private Placement {
  protected:
   size_t strike(std::string_view keys, uint64_t seed = 1) {
-    const size_t number = injector.strike(with_fault(keys).faults.at(0), seed, now());
+    const size_t number = injector.strike(with_fault(keys).faults.at(0), seed, clock_now());
     injector.poll();
     return number;
   }
@@ -61,7 +61,7 @@ class Faults : public ::testing::Test, protected Machines, private Placement {
                       if (conditions.live != told.live) actions.push_back("tell who is live");
                       if (conditions.in_outage != told.in_outage) actions.push_back("tell outage");
                       told = conditions;
-                      return now();
+                      return clock_now();
                     }};
 
  private:

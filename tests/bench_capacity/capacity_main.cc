@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "base/clock.h"
 #include "lab/bench/run.h"
 #include "lab/bench/sleep.h"
 
@@ -19,7 +20,7 @@ class TableSystem : public System {
       : geometry_{.racks = std::vector<RackId>(pod.servers),
                   .shards = pod.shards,
                   .groups = pod.servers,
-                  .genesis = now() + 1s,
+                  .genesis = clock_now() + 1s,
                   .epoch = pod.epoch_ms * 1ms,
                   .candidates_per_shard = pod.candidates},
         slots_(pod.shards) {

@@ -6,6 +6,7 @@
 #include <unistd.h>
 
 #include "base/check.h"
+#include "base/clock.h"
 
 namespace tenure::client {
 
@@ -164,7 +165,7 @@ void FakePod::settle_through(uint64_t epoch) {
 
 void FakePod::kill(size_t server) {
   Listener& listener = listeners_[server];
-  if (listener.server) listener.server->Shutdown(std::chrono::system_clock::now());
+  if (listener.server) listener.server->Shutdown(wall_now());
   listener.server.reset();
 }
 

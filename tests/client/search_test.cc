@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "base/clock.h"
 #include "client/fake_pod.h"
 
 namespace tenure::client {
@@ -19,12 +20,13 @@ TEST(Search, PrefersAServerThatIsNearTheGroup) {
   Loop loop;
   Servers servers(loop, options, 1);
   std::optional<Search> search(std::in_place, servers,
-                               Search::Plan{.near_group = 1, .start = now(), .wave_gap = 15s}, 1);
+                               Search::Plan{.near_group = 1, .start = clock_now(), .wave_gap = 15s},
+                               1);
   std::promise<size_t> found;
   loop.start([&] {
     if (!search) return kNever;
-    const auto server = search->found(now());
-    if (!server) return search->poll(now());
+    const auto server = search->found(clock_now());
+    if (!server) return search->poll(clock_now());
     found.set_value(*server);
     search.reset();
     return kNever;

@@ -8,6 +8,7 @@
 #include <semaphore>
 #include <thread>
 
+#include "base/clock.h"
 #include "client/client.h"
 #include "client/loop.h"
 #include "server/launch/local_pod.h"
@@ -16,7 +17,6 @@ namespace tenure {
 namespace {
 
 using client::Client;
-using client::now;
 using server::LocalPod;
 
 struct Flags {
@@ -39,10 +39,10 @@ double time_failover_ms(LocalPod& pod, const client::Options& options, uint32_t 
   std::shuffle(victims.begin() + 1, victims.end(), random);
   victims.resize(silent);
 
-  const Instant fault = now();
+  const Instant fault = clock_now();
   for (const uint32_t id : victims) pod.signal(ServerId(id), server::Half::kProcess, SIGSTOP);
   while (std::ranges::count(victims, client->ping().value().server()) != 0) continue;
-  const double took_ms = (now() - fault) / 1.0ms;
+  const double took_ms = (clock_now() - fault) / 1.0ms;
   for (const uint32_t id : victims) pod.signal(ServerId(id), server::Half::kProcess, SIGCONT);
   return took_ms;
 }
@@ -54,8 +54,8 @@ double reads_per_second(Client& client, uint32_t batch, Duration length) {
   for (uint32_t shard = 0; shard < batch; ++shard) request.add_shards(shard);
   std::counting_semaphore<> room(kInFlight);
   size_t answered = 0;
-  const Instant start = now();
-  while (now() < start + length) {
+  const Instant start = clock_now();
+  while (clock_now() < start + length) {
     room.acquire();
     client.read(request, [&](const client::Reply<v1::Answers>& reply) {
       if (reply) answered += std::ranges::count(reply->outcomes(), v1::OUTCOME_DECIDED);
@@ -63,7 +63,7 @@ double reads_per_second(Client& client, uint32_t batch, Duration length) {
     });
   }
   for (int call = 0; call < kInFlight; ++call) room.acquire();
-  return answered / ((now() - start) / 1.0s);
+  return answered / ((clock_now() - start) / 1.0s);
 }
 
 void measure(LocalPod& pod, const Flags& flags) {

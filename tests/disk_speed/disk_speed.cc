@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "base/check.h"
+#include "base/clock.h"
 #include "fabric/disk/file_store.h"
 #include "memory/host.h"
 
@@ -16,8 +17,6 @@ using namespace memory;
 namespace fs = std::filesystem;
 
 constexpr uint32_t kGroups = 5;
-
-Instant clock_now() { return std::chrono::steady_clock::now(); }
 
 // Times each iteration, and reports the distribution.
 class Latencies {

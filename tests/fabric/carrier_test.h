@@ -3,7 +3,6 @@
 #include <gmock/gmock.h>
 
 #include "base/random.h"
-#include "fabric/clock.h"
 #include "fabric/rig.h"
 
 namespace tenure::fabric {

@@ -4,6 +4,7 @@
 #include <numeric>
 #include <thread>
 
+#include "base/clock.h"
 #include "fabric/carrier_test.h"
 
 namespace tenure::fabric {
@@ -18,7 +19,7 @@ class ProcessDriverTest : public testing::Test, private pod::Observer {
                                                 .racks = {RackId(0), RackId(1), RackId(2)},
                                                 .shards = 30,
                                                 .replicas = 3,
-                                                .genesis = std::chrono::system_clock::now()})
+                                                .genesis = wall_now()})
                                  .value();
   const pod::Tuning tuning{};
   const std::unique_ptr<ProcessDriver> driver =

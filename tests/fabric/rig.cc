@@ -4,7 +4,7 @@
 #include <sys/wait.h>
 
 #include "base/check.h"
-#include "fabric/clock.h"
+#include "base/clock.h"
 #include "fabric/host_driver.h"
 #include "memory/ram_store.h"
 

@@ -5,7 +5,7 @@
 #include <CLI/CLI.hpp>
 
 #include "base/check.h"
-#include "fabric/clock.h"
+#include "base/clock.h"
 #include "fabric/rig.h"
 
 namespace tenure::fabric {
@@ -22,8 +22,6 @@ struct Options {
   Carrier carrier() const { return tcp ? Carrier::kTcp : Carrier::kRings; }
   Duration period(Duration usual) const { return period_us == 0 ? usual : period_us * 1us; }
 };
-
-double in_us(Duration duration) { return duration / 1.0us; }
 
 void print(std::string_view name, const Histogram& histogram) {
   fmt::print("{}: p50 {:.2f} us, p99 {:.1f} us, max {:.0f} us, of {}\n", name,

@@ -44,7 +44,7 @@ def test_passes_sound_code(tmp_path):
         ("layers", "src/consensus/x.cc", '#include "pod/node.h"\n', "includes pod/node.h"),
         ("layers", "src/pod/x.cc", '#include "../fabric/loop.h"\n', "includes ../fabric"),
         ("layers", "src/client/x.cc", '#include "server/api/rpc.h"\n', "may use only base"),
-        ("layers", "src/lab/sim/x.cc", '#include "fabric/clock.h"\n', "includes fabric"),
+        ("layers", "src/lab/sim/x.cc", '#include "fabric/loop.h"\n', "includes fabric"),
         ("layers", "src/new/x.cc", "", "give it a place"),
         ("purity", "src/pod/x.cc", "#include <thread>\n", "<thread> is not known"),
         ("purity", "src/pod/x.cc", '#include "unistd.h"\nint f() { return close(0); }', "close"),

@@ -5,6 +5,8 @@
 #include <csignal>
 #include <thread>
 
+#include "base/clock.h"
+
 namespace tenure::cli {
 namespace {
 
@@ -23,7 +25,7 @@ bool Interrupt::came() const { return interrupted; }
 
 bool Interrupt::sleep_until(WallTime time) const {
   while (!came()) {
-    const Duration left = time - std::chrono::system_clock::now();
+    const Duration left = time - wall_now();
     if (left <= Duration::zero()) return true;
     std::this_thread::sleep_for(std::min<Duration>(left, 50ms));
   }

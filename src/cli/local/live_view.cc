@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "base/clock.h"
 #include "client/client.h"
 #include "server/config/pod_file.h"
 
@@ -56,7 +57,7 @@ Row row_of(const v1::StatusResponse& status, Epoch due) {
 class Screen {
  public:
   void show(const Row& row) {
-    const Instant now = std::chrono::steady_clock::now();
+    const Instant now = clock_now();
     const bool changed = std::exchange(state_, row.state) != row.state;
     std::string text = row.figures + " " + row.state;
     if (::isatty(STDOUT_FILENO)) {
@@ -122,9 +123,9 @@ Result<> show_epochs(LocalPod& pod, const Interrupt& interrupt) {
   const Duration least_gap = std::max<Duration>(50ms, layout.servers() * 1ms);
   const Duration after_tick = std::min<Duration>(layout.shape().epoch * 3 / 4, 1s);
   Screen screen;
-  for (Epoch epoch = std::max(layout.epoch_at(std::chrono::system_clock::now()), Epoch(1));
+  for (Epoch epoch = std::max(layout.epoch_at(wall_now()), Epoch(1));
        interrupt.sleep_until(layout.tick_of(epoch) + after_tick);
-       epoch = std::max(epoch + 1, layout.epoch_at(std::chrono::system_clock::now() + least_gap))) {
+       epoch = std::max(epoch + 1, layout.epoch_at(wall_now() + least_gap))) {
     const auto status = (*client)->status();
     if (!status && !anything_runs(pod)) break;
     screen.show(status ? row_of(*status, epoch)

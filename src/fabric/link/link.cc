@@ -1,6 +1,6 @@
 #include "fabric/link/link.h"
 
-#include "fabric/clock.h"
+#include "base/clock.h"
 
 namespace tenure::fabric {
 namespace {

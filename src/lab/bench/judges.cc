@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <set>
 
+#include "base/clock.h"
 #include "lab/bench/check/read_back.h"
-#include "lab/bench/clock.h"
 
 namespace tenure::bench {
 
@@ -30,7 +30,7 @@ void Judges::set_window(const Window& window) {
 }
 
 void Judges::look(const FaultLog& faults, const std::function<void(const Timing&)>& at) {
-  const Instant end = now();
+  const Instant end = clock_now();
   recorder_.flush();
   recorder_.inspect([&] { at(Timing(geometry_, tallies_, faults, end)); });
 }

@@ -1,7 +1,7 @@
 #include "lab/bench/recorder.h"
 
+#include "base/clock.h"
 #include "base/overloaded.h"
-#include "lab/bench/clock.h"
 
 namespace tenure::bench {
 namespace {
@@ -45,7 +45,7 @@ Instant Recorder::record(Event::What what) {
   });
 
   const std::lock_guard lock(mutex_);
-  event->at = now();
+  event->at = clock_now();
   for (const auto& lane : lanes_) lane->queue.push_back(event);
   return event->at;
 }
@@ -57,7 +57,7 @@ void Recorder::drain(Lane& lane) {
     const std::lock_guard lock(mutex_);
     events.swap(lane.queue);
   }
-  if (!events.empty()) lane.worst_lag = std::max(lane.worst_lag, now() - events.front()->at);
+  if (!events.empty()) lane.worst_lag = std::max(lane.worst_lag, clock_now() - events.front()->at);
   for (auto& event : events) lane.listener(*std::exchange(event, nullptr));
 }
 

@@ -6,7 +6,7 @@
 
 #include <algorithm>
 
-#include "lab/bench/clock.h"
+#include "base/clock.h"
 #include "lab/bench/faults/fault_clock.h"
 #include "lab/bench/judges.h"
 #include "lab/bench/load/watchers.h"
@@ -102,10 +102,10 @@ class Run {
 
   // Until clients hold an epoch that ticked after they began, and a live primary for every shard.
   Result<> warm_up() {
-    const Epoch fresh = geometry_.epoch_at(now()) + 1;
+    const Epoch fresh = geometry_.epoch_at(clock_now()) + 1;
     const Instant give_up = geometry_.tick_of(fresh) + kWarmUpPatience;
     while (!complete_through(fresh)) {
-      if (now() > give_up) {
+      if (clock_now() > give_up) {
         return fail("after {:.0f} s, clients still lack an epoch or a primary of some shard",
                     in_seconds(kWarmUpPatience));
       }
@@ -116,7 +116,7 @@ class Run {
 
   Result<> measure() {
     const Duration lead = std::max(geometry_.epoch, FaultClock::lead_time(scenario_)) + kHeadStart;
-    window_ = Window::of(geometry_, geometry_.epoch_at(now() + lead) + 1, scenario_.length);
+    window_ = Window::of(geometry_, geometry_.epoch_at(clock_now() + lead) + 1, scenario_.length);
     next_to_show_ = window_.first;
     judges_.set_window(window_);
     callers_->start(Moves(geometry_, phases_, window_, seeds_.next()),
@@ -153,14 +153,13 @@ class Run {
   }
 
   Result<> pass_time(Instant until) {
-    Instant next_progress = std::max(now(), window_.start) + kProgressPause;
-    while (now() < until) {
+    Instant next_progress = std::max(clock_now(), window_.start) + kProgressPause;
+    while (clock_now() < until) {
       const auto passed =
-          watchers_->set_slow(scenario_.load_at(now() - window_.start).slow_watchers).and_then([&] {
-            return pause(until);
-          });
+          watchers_->set_slow(scenario_.load_at(clock_now() - window_.start).slow_watchers)
+              .and_then([&] { return pause(until); });
       if (!passed) return passed;
-      if (now() < next_progress || !options_.on_progress) continue;
+      if (clock_now() < next_progress || !options_.on_progress) continue;
       next_progress += kProgressPause;
       options_.on_progress(progress());
     }
@@ -168,13 +167,14 @@ class Run {
   }
 
   Result<> drain() {
-    const Instant give_up = now() + std::max(kDrainPatience, geometry_.epoch * 4);
+    const Instant give_up = clock_now() + std::max(kDrainPatience, geometry_.epoch * 4);
     const auto repairing = [&] {
-      return repairs_ && !std::ranges::all_of(repair_times(fault_log(), repairs_->mended(), now()),
-                                              &Elapsed::finished);
+      return repairs_ &&
+             !std::ranges::all_of(repair_times(fault_log(), repairs_->mended(), clock_now()),
+                                  &Elapsed::finished);
     };
-    while (now() < give_up && (callers_->figures().in_flight > 0 ||
-                               !complete_through(window_.last()) || repairing())) {
+    while (clock_now() < give_up && (callers_->figures().in_flight > 0 ||
+                                     !complete_through(window_.last()) || repairing())) {
       if (const auto paused = pause(); !paused) return paused;
     }
     return {};
@@ -184,7 +184,7 @@ class Run {
     if (faults_) faults_->stop();
     const FaultLog faults = fault_log();
     const Mended mended = repairs_ ? repairs_->mended() : Mended{};
-    const Instant end = now();
+    const Instant end = clock_now();
     repairs_.reset();
 
     // Clients listen to the last, so that the memories are also held to the very last report.
@@ -216,10 +216,11 @@ class Run {
 
   Progress progress() {
     const FaultLog faults = fault_log();
-    Progress progress{.elapsed = now() - window_.start, .violations = judges_.violations().count()};
+    Progress progress{.elapsed = clock_now() - window_.start,
+                      .violations = judges_.violations().count()};
     judges_.look(faults, [&](const Timing& timing) {
       // An epoch is shown once it has had all of its time.
-      const Epoch due = std::min(geometry_.epoch_at(now()) - 1, window_.last());
+      const Epoch due = std::min(geometry_.epoch_at(clock_now()) - 1, window_.last());
       for (; next_to_show_ <= due; ++next_to_show_)
         progress.epochs.push_back(timing.of(next_to_show_));
       for (; strikes_shown_ < faults.strikes.size(); ++strikes_shown_) {
@@ -244,7 +245,7 @@ class Run {
   }
 
   Result<> pause(Instant at_most_until = kNever) {
-    std::this_thread::sleep_until(std::min(now() + kPollPause, at_most_until));
+    std::this_thread::sleep_until(std::min(clock_now() + kPollPause, at_most_until));
     if (options_.interrupted && options_.interrupted()) return fail("interrupted");
     return {};
   }

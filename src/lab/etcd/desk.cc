@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "lab/bench/clock.h"
+#include "base/clock.h"
 
 namespace tenure::etcd {
 namespace {
@@ -78,7 +78,7 @@ void Desk::keep_answering(std::stop_token stop) {
     }
     const std::scoped_lock lock(answering_);
     catch_up();
-    const Instant now = bench::now();
+    const Instant now = clock_now();
     const auto is_ready = [&](const Waiting& one) { return one.needs && *one.needs <= newest_; };
     for (Waiting& each :
          take_if([&](const Waiting& one) { return is_ready(one) || one.call.deadline < now; })) {

@@ -53,6 +53,4 @@ struct Plan {
   sockaddr_in settler_address(ServerId server) const;
 };
 
-inline WallTime wall_now() { return std::chrono::system_clock::now(); }
-
 }  // namespace tenure::etcd

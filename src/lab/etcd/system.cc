@@ -2,7 +2,7 @@
 
 #include <unistd.h>
 
-#include "lab/bench/clock.h"
+#include "base/clock.h"
 #include "lab/etcd/client.h"
 #include "lab/etcd/servers.h"
 #include "pod/settings.h"
@@ -49,7 +49,7 @@ bench::Geometry geometry_of(const Plan& plan) {
   bench::Geometry geometry{.racks = plan.racks,
                            .shards = plan.shards,
                            .groups = plan.groups,
-                           .genesis = bench::instant_of(plan.genesis),
+                           .genesis = instant_of(plan.genesis),
                            .epoch = plan.epoch,
                            .candidates_per_shard = plan.candidates_per_shard};
   const ownership::Candidates candidates = plan.candidates();
@@ -60,7 +60,7 @@ bench::Geometry geometry_of(const Plan& plan) {
 }
 
 bool await(const std::function<bool()>& condition) {
-  for (const Instant give_up = bench::now() + kPatience; bench::now() < give_up;) {
+  for (const Instant give_up = clock_now() + kPatience; clock_now() < give_up;) {
     if (condition()) return true;
     std::this_thread::sleep_for(kStartPoll);
   }

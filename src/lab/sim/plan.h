@@ -111,8 +111,6 @@ Plan draw_plan(uint64_t seed, std::optional<uint32_t> servers = {});
 // The same, with an operator who changes the pod during the storm.
 Plan with_changes(Plan plan);
 
-inline double in_ms(Duration duration) { return duration / 1.0ms; }
-
 std::string describe(const Plan& plan);
 
 }  // namespace tenure::sim

@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "base/clock.h"
+
 namespace tenure::server {
 namespace {
 
@@ -35,7 +37,7 @@ void EventLog::on_event(pod::Event event, GroupId group, std::string_view detail
   const auto level = level_of(event);
   if (!spdlog::should_log(level)) return;
   if (event == pod::Event::kRefusing) {
-    const Instant now = std::chrono::steady_clock::now();
+    const Instant now = clock_now();
     Instant& quiet_until = refusal_quiet_until_[group];
     if (now < quiet_until) return;
     quiet_until = now + 10s;

@@ -1,5 +1,7 @@
 #include "server/api/messages.h"
 
+#include "base/clock.h"
+
 namespace tenure::server {
 namespace {
 
@@ -108,7 +110,7 @@ v1::StatusResponse to_message(const pod::PodStatus& status, const Backend& backe
   out.set_answered_by(backend.config.server.id.value);
   out.set_heartbeat_us(backend.tuning.heartbeat / 1us);
   out.set_timeout_us(backend.tuning.timeout / 1us);
-  out.set_now_unix_ns(std::chrono::system_clock::now().time_since_epoch() / 1ns);
+  out.set_now_unix_ns(wall_now().time_since_epoch() / 1ns);
   out.set_version(TENURE_VERSION);
   out.set_map_version(layout->map().version);
   for (ServerId id; id.value < layout->servers(); ++id) {

@@ -1,5 +1,6 @@
 #include "server/api/methods.h"
 
+#include "base/clock.h"
 #include "server/api/changes.h"
 #include "server/api/messages.h"
 
@@ -11,7 +12,7 @@ namespace {
 Instant node_deadline(const Rpc& rpc) {
   const Instant deadline = rpc.deadline();
   if (deadline == kNever) return kNever;
-  const Duration left = deadline - std::chrono::steady_clock::now();
+  const Duration left = deadline - clock_now();
   return deadline - std::clamp<Duration>(left / 8, 1ms, 100ms);
 }
 

@@ -3,6 +3,7 @@
 #include <grpcpp/impl/codegen/proto_utils.h>
 
 #include "base/check.h"
+#include "base/clock.h"
 
 namespace tenure::server {
 namespace {
@@ -42,9 +43,9 @@ std::string_view Rpc::authorization() const {
 }
 
 Instant Rpc::deadline() const {
-  const auto now = std::chrono::system_clock::now();
+  const auto now = wall_now();
   if (context_.deadline() > now + 24h) return kNever;
-  return std::chrono::steady_clock::now() + (context_.deadline() - now);
+  return clock_now() + (context_.deadline() - now);
 }
 
 void Rpc::read_into(Message& request, grpc::StatusCode if_none, RpcLoop::Task then) {

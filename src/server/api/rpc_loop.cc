@@ -1,5 +1,7 @@
 #include "server/api/rpc_loop.h"
 
+#include "base/clock.h"
+
 namespace tenure::server {
 
 void RpcLoop::run() {
@@ -35,7 +37,7 @@ void RpcLoop::run_posted() {
 
 gpr_timespec RpcLoop::run_timers() {
   while (!timers_.empty()) {
-    const Duration left = timers_.begin()->first - std::chrono::steady_clock::now();
+    const Duration left = timers_.begin()->first - clock_now();
     if (left > Duration::zero()) {
       return gpr_time_add(gpr_now(GPR_CLOCK_MONOTONIC),
                           gpr_time_from_nanos(left.count(), GPR_TIMESPAN));

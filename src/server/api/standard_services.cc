@@ -3,6 +3,7 @@
 
 #include <google/protobuf/descriptor.pb.h>
 
+#include "base/clock.h"
 #include "grpc/health/v1/health.pb.h"
 #include "grpc/reflection/v1/reflection.pb.h"
 #include "server/api/methods.h"
@@ -33,7 +34,7 @@ void follow_health(Api& api, Rpc& rpc, std::optional<bool> told) {
   ask_ready(api, rpc, [&api, told](Rpc& rpc, const pod::Readiness& readiness) {
     const bool ready = readiness.ready;
     auto again = [&api, weak = rpc.weak_from_this(), ready] {
-      api.loop.at(std::chrono::steady_clock::now() + kHealthPeriod, [&api, weak, ready] {
+      api.loop.at(clock_now() + kHealthPeriod, [&api, weak, ready] {
         if (const auto rpc = weak.lock()) follow_health(api, *rpc, ready);
       });
     };

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "base/clock.h"
 #include "server/api/messages.h"
 #include "server/api/methods.h"
 
@@ -18,8 +19,6 @@ constexpr Duration kLeastKeepalive = 5ms;
 
 // In entries, with an allowance for a Settled that has none.
 size_t weight_of(const pod::Settled& settled) { return settled.shards.size() + 8; }
-
-Instant now() { return std::chrono::steady_clock::now(); }
 
 // The Rpc owns it. It lives on the loop's thread; the Node's thread shares only `backlog_weight_`.
 class WatchStream : public std::enable_shared_from_this<WatchStream> {
@@ -68,7 +67,7 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
     if (!accepted) return refuse(rpc_, accepted.error());
     // The client learns at once that its watch stands, even if the first epoch is far off.
     if (!rpc_.writing()) rpc_.write_headers(later(&WatchStream::send));
-    last_write_ = now();
+    last_write_ = clock_now();
     if (keepalive_) keep_alive();
   }
 
@@ -108,7 +107,7 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
   }
 
   void write(const v1::WatchResponse& response) {
-    last_write_ = now();
+    last_write_ = clock_now();
     rpc_.write(response, later(&WatchStream::send));
   }
 
@@ -120,7 +119,7 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
   void end_if_blocked() {
     guarded_ = false;
     if (backlog_.empty()) return;
-    if (now() - last_write_ < kMaxBlocked) return guard_against_blocking();
+    if (clock_now() - last_write_ < kMaxBlocked) return guard_against_blocking();
     rpc_.finish(grpc::RESOURCE_EXHAUSTED,
                 "this watcher fell too far behind; watch again from the first epoch that it lacks");
     let_go();
@@ -128,7 +127,7 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
 
   void keep_alive() {
     if (rpc_.finished()) return;
-    if (now() - last_write_ < *keepalive_) {
+    if (clock_now() - last_write_ < *keepalive_) {
       return api_.loop.at(last_write_ + *keepalive_, later(&WatchStream::keep_alive));
     }
     // By way of the Node's thread: a process whose Node is stuck must fall silent.
@@ -137,8 +136,8 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
   }
 
   void on_node_running() {
-    if (!rpc_.writing() && now() - last_write_ >= *keepalive_) write({});
-    api_.loop.at(now() + *keepalive_, later(&WatchStream::keep_alive));
+    if (!rpc_.writing() && clock_now() - last_write_ >= *keepalive_) write({});
+    api_.loop.at(clock_now() + *keepalive_, later(&WatchStream::keep_alive));
   }
 
   // Keeps the ticket, and so this watcher's place, for as long as its stream holds any memory.

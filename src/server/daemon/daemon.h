@@ -4,6 +4,7 @@
 #include <functional>
 #include <thread>
 
+#include "base/clock.h"
 #include "fabric/config.h"
 #include "server/config/server_file.h"
 
@@ -31,10 +32,10 @@ void announce_ready();
 // it is killed, while the dying one still holds its ports and locks.
 template <typename Open>
 auto open_patiently(Open open) {
-  const Instant give_up = std::chrono::steady_clock::now() + 1s;
+  const Instant give_up = clock_now() + 1s;
   for (;;) {
     auto opened = open();
-    if (opened || std::chrono::steady_clock::now() > give_up) return opened;
+    if (opened || clock_now() > give_up) return opened;
     std::this_thread::sleep_for(5ms);
   }
 }

@@ -6,6 +6,7 @@
 
 #include <fstream>
 
+#include "base/clock.h"
 #include "server/api/events.h"
 
 namespace tenure::server {
@@ -21,8 +22,6 @@ constexpr std::array<const char*, std::tuple_size_v<CallCounts>> kCodeNames = {
     "DATA_LOSS", "UNAUTHENTICATED"};
 constexpr Duration kBuckets[] = {5us, 25us, 100us, 250us, 1ms, 2500us, 10ms, 25ms, 100ms, 1s};
 
-double seconds(Duration duration) { return std::chrono::duration<double>(duration).count(); }
-
 class Page {
  public:
   void gauge(const char* name, const char* help, double value, Labels labels = {}) {
@@ -36,10 +35,10 @@ class Page {
   void histogram(const char* name, const char* help, const fabric::Histogram& measured) {
     auto& out = add(name, help, MetricType::Histogram, {}).histogram;
     for (const Duration bound : kBuckets) {
-      out.bucket.push_back({measured.count_up_to(bound), seconds(bound)});
+      out.bucket.push_back({measured.count_up_to(bound), in_seconds(bound)});
     }
     out.sample_count = measured.count();
-    out.sample_sum = seconds(measured.sum());
+    out.sample_sum = in_seconds(measured.sum());
   }
 
   std::string text() const { return prometheus::TextSerializer().Serialize(families_); }
@@ -72,18 +71,19 @@ void add_pod(Page& page, const Backend& backend, bool ready) {
   page.gauge("tenure_pod_shards", "Shards in the pod.", layout.shape().shards);
   page.gauge("tenure_pod_replicas", "Memories that each group should have.",
              layout.shape().replicas);
-  page.gauge("tenure_pod_epoch_seconds", "The length of an epoch.", seconds(layout.shape().epoch));
+  page.gauge("tenure_pod_epoch_seconds", "The length of an epoch.",
+             in_seconds(layout.shape().epoch));
 }
 
 void add_group(Page& page, const pod::Layout& layout, const pod::GroupStatus& group) {
   const Labels labels = {{"group", fmt::to_string(group.id)}};
-  const Duration lag = std::chrono::system_clock::now() - layout.tick_of(group.settled_epoch + 1);
+  const Duration lag = wall_now() - layout.tick_of(group.settled_epoch + 1);
   page.gauge("tenure_group_settled_epoch", "The group's newest settled epoch.",
              group.settled_epoch.value, labels);
   page.gauge("tenure_group_settle_seconds", "From that epoch's tick until its seal was decided.",
-             seconds(group.settle_time), labels);
+             in_seconds(group.settle_time), labels);
   page.gauge("tenure_group_lag_seconds", "Since the tick of the oldest epoch that has not settled.",
-             std::max(seconds(lag), 0.0), labels);
+             std::max(in_seconds(lag), 0.0), labels);
   page.gauge("tenure_group_voting_memories", "Its memories that answer and have their vote.",
              group.voting.size(), labels);
   page.gauge("tenure_group_whole_memories", "Those of them that hold all of its history.",

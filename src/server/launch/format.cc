@@ -3,6 +3,7 @@
 #include <atomic>
 #include <future>
 
+#include "base/clock.h"
 #include "fabric/disk/file_store.h"
 #include "pod/format.h"
 #include "server/launch/certificates.h"
@@ -126,7 +127,7 @@ Result<PodFile> init_pod(PodFile plan, const Path& out) {
         "allow_plaintext = true",
         server.address.host);
   }
-  plan.genesis = std::chrono::system_clock::now();
+  plan.genesis = wall_now();
   const auto layout = settle_plan(plan);
   if (!layout) return tl::unexpected(layout.error());
   if (auto vacant = check_vacant(out); !vacant) return tl::unexpected(vacant.error());

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/file.h>
 
+#include "base/clock.h"
 #include "fabric/faults.h"
 #include "server/config/option_keys.h"
 #include "server/launch/certificates.h"
@@ -85,7 +86,7 @@ Result<> write_files(PodFile& pod, const pod::Layout& layout, const Path& dir) {
       .and_then([&] { return fabric::Faults::create(common.fault_control); })
       .and_then([&](const fabric::Faults&) {
         // Last, since formatting takes as long as the disk likes, and this file makes it a pod.
-        pod.genesis = std::chrono::system_clock::now() + time_to_start(pod) - layout.shape().epoch;
+        pod.genesis = wall_now() + time_to_start(pod) - layout.shape().epoch;
         return write_file(dir / "pod.toml", pod.to_toml());
       });
 }

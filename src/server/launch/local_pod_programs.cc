@@ -7,6 +7,7 @@
 #include <csignal>
 #include <thread>
 
+#include "base/clock.h"
 #include "fabric/faults.h"
 #include "server/launch/local_pod_state.h"
 #include "tenure.grpc.pb.h"
@@ -17,8 +18,6 @@ namespace {
 constexpr Duration kStartPatience = 60s;
 constexpr Duration kStopPatience = 30s;
 
-Instant now() { return std::chrono::steady_clock::now(); }
-
 std::string last_line_of(const Path& log) {
   const std::string text(absl::StripAsciiWhitespace(read_file(log).value_or("")));
   return text.substr(text.rfind('\n') + 1);
@@ -28,10 +27,10 @@ std::string last_line_of(const Path& log) {
 size_t end_all(std::span<Running> programs, int signal) {
   for (Running& program : programs) program.signal(signal);
   for (Running& program : programs) program.signal(SIGCONT);
-  const Instant give_up = now() + kStopPatience;
+  const Instant give_up = clock_now() + kStopPatience;
   size_t killed = 0;
   for (Running& program : programs) {
-    if (program.await_end(give_up - now())) continue;
+    if (program.await_end(give_up - clock_now())) continue;
     program.signal(SIGKILL);
     program.await_end(kStopPatience);
     ++killed;
@@ -63,7 +62,7 @@ Result<v1::StatusResponse> ask_status(const LocalPod& pod, const LocalServer& se
       v1::Tenure::NewStub(grpc::CreateCustomChannel("ipv4:" + server.grpc, credentials, arguments));
   grpc::ClientContext context;
   context.AddMetadata("authorization", "Bearer " + pod.tokens().read);
-  context.set_deadline(std::chrono::system_clock::now() + 2s);
+  context.set_deadline(wall_now() + 2s);
   v1::StatusResponse status;
   const grpc::Status call = stub->Status(&context, {}, &status);
   if (!call.ok()) return fail("server {} does not answer: {}", server.id, call.error_message());
@@ -88,8 +87,8 @@ Result<> LocalPod::check_ports() {
       if (server.removed || pid(server.id, which == Port::kMemory ? Half::kMemory : Half::kProcess))
         continue;
       // A program that has just been killed may need a moment to let go.
-      for (const Instant give_up = now() + 500ms; !port_is_free(port);) {
-        if (now() > give_up) {
+      for (const Instant give_up = clock_now() + 500ms; !port_is_free(port);) {
+        if (clock_now() > give_up) {
           return fail(
               "port {0} of server {1} is in use by another program; `ss -lpn src :{0}` names it",
               port, server.id);
@@ -134,13 +133,13 @@ Result<> LocalPod::start_all() {
       for (const pid_t pid : ready.take({})) starting.erase(pid);
     }
   }
-  for (const Instant give_up = now() + kStartPatience; !starting.empty();) {
+  for (const Instant give_up = clock_now() + kStartPatience; !starting.empty();) {
     const std::vector<pid_t> listening = ready.take(50ms);
     for (const pid_t pid : listening) starting.erase(pid);
     if (!listening.empty()) continue;
     for (const auto& [pid, waited] : starting) {
       const auto [running, program] = waited;
-      if (!running->await_end() && now() < give_up) continue;
+      if (!running->await_end() && clock_now() < give_up) continue;
       return abandon(fmt::format("a program did not start. {} ends: {}", program->log.string(),
                                  last_line_of(program->log)));
     }
@@ -150,13 +149,13 @@ Result<> LocalPod::start_all() {
 }
 
 Result<> LocalPod::await_epoch(Duration patience, const std::function<bool()>& interrupted) {
-  const Epoch wanted = layout().epoch_at(std::chrono::system_clock::now()) + 1;
+  const Epoch wanted = layout().epoch_at(wall_now()) + 1;
   const WallTime tick = layout().tick_of(wanted);
   Result<> settled = fail("no process is running");
-  for (size_t asked = 0; std::chrono::system_clock::now() < tick + patience;) {
+  for (size_t asked = 0; wall_now() < tick + patience;) {
     if (interrupted && interrupted()) return fail("interrupted");
     std::this_thread::sleep_for(20ms);
-    if (std::chrono::system_clock::now() < tick) continue;
+    if (wall_now() < tick) continue;
     const auto status = ask_status(*this, servers()[asked % servers().size()]);
     if (!status) ++asked;
     settled = status.and_then([&](const auto& status) { return check_settled(status, wanted); });

@@ -17,6 +17,7 @@
 #include <optional>
 
 #include "base/check.h"
+#include "base/clock.h"
 
 namespace tenure::server {
 namespace {
@@ -28,11 +29,11 @@ const char* name_of(Half half) {
 }
 
 bool await_readable(const fabric::Descriptor& descriptor, Duration patience) {
-  const Instant give_up = std::chrono::steady_clock::now() + patience;
+  const Instant give_up = clock_now() + patience;
   pollfd wanted{descriptor.get(), POLLIN};
   int ready = 0;
   do {
-    const Duration left = std::max(give_up - std::chrono::steady_clock::now(), Duration::zero());
+    const Duration left = std::max(give_up - clock_now(), Duration::zero());
     ready = ::poll(&wanted, 1, std::chrono::ceil<std::chrono::milliseconds>(left).count());
   } while (ready < 0 && errno == EINTR);
   return ready > 0;

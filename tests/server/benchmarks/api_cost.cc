@@ -10,6 +10,7 @@
 #include <thread>
 
 #include "base/check.h"
+#include "base/clock.h"
 #include "server/config/files.h"
 #include "server/launch/local_pod.h"
 #include "tenure.grpc.pb.h"
@@ -18,8 +19,6 @@ namespace tenure::server {
 namespace {
 
 constexpr Duration kLength = 4s;
-
-Instant now() { return std::chrono::steady_clock::now(); }
 
 Duration cpu_time_of(pid_t pid) {
   clockid_t clock = 0;
@@ -39,16 +38,16 @@ void measure(LocalPod& pod, int calls_per_second) {
   std::this_thread::sleep_for(kLength);
   const Duration before = cpu_time_of(pid);
   std::vector<Duration> latencies;
-  for (Instant due = now(), end = due + kLength; due < end;
+  for (Instant due = clock_now(), end = due + kLength; due < end;
        due += Duration(1s) / calls_per_second) {
     std::this_thread::sleep_until(due);
     grpc::ClientContext context;
     context.AddMetadata("authorization", "Bearer " + pod.tokens().read);
-    context.set_deadline(std::chrono::system_clock::now() + 1s);
+    context.set_deadline(wall_now() + 1s);
     v1::PingResponse response;
-    const Instant sent = now();
+    const Instant sent = clock_now();
     TENURE_CHECK(stub->Ping(&context, {}, &response).ok());
-    latencies.push_back(now() - sent);
+    latencies.push_back(clock_now() - sent);
   }
   const Duration extra = cpu_time_of(pid) - before - (before - at_start);
   const auto threads =
@@ -59,12 +58,12 @@ void measure(LocalPod& pod, int calls_per_second) {
     pod.kill(id, Half::kProcess);
     const Path& log = pod.servers()[0].process.log;
     std::filesystem::resize_file(log, 0);
-    const Instant begun = now();
+    const Instant begun = clock_now();
     TENURE_CHECK(pod.start(id, Half::kProcess).has_value());
     while (read_file(log)->find("event=started") == std::string::npos) {
       std::this_thread::sleep_for(200us);
     }
-    starts.push_back(now() - begun);
+    starts.push_back(clock_now() - begun);
   }
   std::ranges::sort(latencies);
   std::ranges::sort(starts);

@@ -4,7 +4,7 @@
 
 #include <algorithm>
 
-#include "lab/bench/clock.h"
+#include "base/time.h"
 
 namespace tenure::bench {
 namespace {

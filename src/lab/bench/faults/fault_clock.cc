@@ -6,7 +6,7 @@
 #include <asio/thread_pool.hpp>
 #include <condition_variable>
 
-#include "lab/bench/clock.h"
+#include "base/clock.h"
 #include "lab/bench/faults/schedule.h"
 
 namespace tenure::bench {
@@ -51,7 +51,8 @@ class FaultClock::Loop {
   void hurry() {
     const std::lock_guard lock(mutex_);
     plan_.clear();
-    for (const auto& [due, undo] : std::exchange(undoings_, {})) undoings_.emplace(now(), undo);
+    for (const auto& [due, undo] : std::exchange(undoings_, {}))
+      undoings_.emplace(clock_now(), undo);
   }
 
   void stop() {
@@ -81,14 +82,15 @@ class FaultClock::Loop {
     while (!stopping_ || background_jobs_ > 0) {
       // Of two things that are due together, the undoing comes first.
       Agenda& agenda = next_in(undoings_) <= next_in(plan_) ? undoings_ : plan_;
-      if (next_in(agenda) <= now()) {
+      if (next_in(agenda) <= clock_now()) {
         agenda.extract(agenda.begin()).mapped()();
       } else if (!returns_.empty()) {
         for (const auto& then : std::exchange(returns_, {})) then();
       } else {
         const bool busy = injector_.poll();
         if (!busy) injector_.check_alive(kProgramsPerLook);
-        wake_.wait_until(lock, std::min(next_in(agenda), now() + (busy ? kBusyPause : kIdlePause)));
+        wake_.wait_until(lock,
+                         std::min(next_in(agenda), clock_now() + (busy ? kBusyPause : kIdlePause)));
       }
     }
   }

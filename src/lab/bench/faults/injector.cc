@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "lab/bench/clock.h"
+#include "base/clock.h"
 #include "lab/bench/faults/schedule.h"
 
 namespace tenure::bench {
@@ -78,7 +78,7 @@ void Injector::undo(size_t strike) {
       publish();
       apply_disturbances();
     }
-    log_.strikes[strike].undone = now();
+    log_.strikes[strike].undone = clock_now();
     return;
   }
   undoing_[strike] = targets.size();
@@ -110,9 +110,9 @@ void Injector::on_waking(Target target, bool restart) {
 
 void Injector::on_undone(Target target, size_t strike) {
   if (target.memory && program(target).up()) {
-    log_.absences[open_absences_.extract(target.server).mapped()].away.until = now();
+    log_.absences[open_absences_.extract(target.server).mapped()].away.until = clock_now();
   }
-  if (!publish_by_) publish_by_ = now() + kGatherReturns;
+  if (!publish_by_) publish_by_ = clock_now() + kGatherReturns;
   if (--undoing_[strike] > 0) return;
   undoing_.erase(strike);
   log_.strikes[strike].undone = publish();
@@ -120,7 +120,7 @@ void Injector::on_undone(Target target, size_t strike) {
 }
 
 bool Injector::poll() {
-  const Instant start = now();
+  const Instant start = clock_now();
   bool again = false;
   for (Program& one : programs_) again |= one.poll(start);
   if (update_outages() || (publish_by_ && *publish_by_ <= start)) publish();
@@ -145,7 +145,7 @@ void Injector::apply_disturbances() {
 }
 
 void Injector::note_membership() {
-  Membership current{.from = now()};
+  Membership current{.from = clock_now()};
   for (uint32_t group = 0; group < geometry_.groups; ++group) {
     current.memories.push_back(placement_.memories(GroupId(group)));
   }
@@ -177,7 +177,7 @@ void Injector::note_clock_leads() {
 // Returns whether any outage has begun or ended.
 bool Injector::update_outages() {
   if (open_absences_.empty()) return false;
-  const Instant replaceable = now() - pod_.replace_after_ms * 1ms;
+  const Instant replaceable = clock_now() - pod_.replace_after_ms * 1ms;
   bool changed = false;
   for (uint32_t group = 0; group < geometry_.groups; ++group) {
     const bool was = conditions_.in_outage[group];

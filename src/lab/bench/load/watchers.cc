@@ -1,5 +1,6 @@
 #include "lab/bench/load/watchers.h"
 
+#include "base/clock.h"
 #include "lab/bench/sleep.h"
 
 namespace tenure::bench {
@@ -45,10 +46,11 @@ Result<> Watchers::set_slow(uint32_t count) {
         geometry.first_epoch, groups_in({}, geometry),
         [&recorder = recorder_, watcher = ++last_watcher_, stop = slow.stalls.get_token(),
          random = Random(random_.next()),
-         stall_at = now() + kReadingSpell](pod::Settled settled) mutable {
+         stall_at = clock_now() + kReadingSpell](pod::Settled settled) mutable {
           if (recorder.record(Watched{watcher, std::move(settled)}) < stall_at) return;
-          sleep_until(now() + kShortestStall + Duration(random.below(kExtraStall.count())), stop);
-          stall_at = now() + kReadingSpell;
+          sleep_until(clock_now() + kShortestStall + Duration(random.below(kExtraStall.count())),
+                      stop);
+          stall_at = clock_now() + kReadingSpell;
         });
   }
   return {};

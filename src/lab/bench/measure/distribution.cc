@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "lab/bench/clock.h"
+#include "base/time.h"
 
 namespace tenure::bench {
 

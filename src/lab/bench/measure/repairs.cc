@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/clock.h"
 #include "lab/bench/sleep.h"
 
 namespace tenure::bench {
@@ -45,7 +46,7 @@ RepairWatch::RepairWatch(Insides& insides, std::function<FaultLog()> log, Durati
       log_(std::move(log)),
       replace_after_(replace_after),
       thread_([this](std::stop_token stop) {
-        while (sleep_until(now() + kPollPause, stop)) look();
+        while (sleep_until(clock_now() + kPollPause, stop)) look();
       }) {}
 
 Mended RepairWatch::mended() {
@@ -55,7 +56,7 @@ Mended RepairWatch::mended() {
 
 void RepairWatch::look() {
   const FaultLog log = log_();
-  const Instant start = now();
+  const Instant start = clock_now();
   std::vector<size_t> awaited;
   for (size_t i = 0; i < log.absences.size(); ++i) {
     const Absence& absence = log.absences[i];
@@ -73,7 +74,7 @@ void RepairWatch::look() {
   if (!whole) return;
   const std::lock_guard lock(mutex_);
   for (const size_t i : awaited) {
-    if ((*whole)[log.absences[i].memory.value]) mended_[i] = now();
+    if ((*whole)[log.absences[i].memory.value]) mended_[i] = clock_now();
   }
 }
 

@@ -5,6 +5,7 @@
 
 #include <fstream>
 
+#include "base/clock.h"
 #include "lab/bench/sleep.h"
 
 namespace tenure::bench {
@@ -42,11 +43,11 @@ double pss_mb(pid_t pid) {
 }  // namespace
 
 UsageMeter::UsageMeter(std::function<std::vector<pid_t>()> pids) : pids_(std::move(pids)) {
-  start_ = now();
+  start_ = clock_now();
   sample_cpu();
   cpu_ = {};
   thread_ = std::jthread([this](std::stop_token stop) {
-    for (int sample = 0; sleep_until(now() + kCpuPause, stop); ++sample) {
+    for (int sample = 0; sleep_until(clock_now() + kCpuPause, stop); ++sample) {
       sample_cpu();
       if (sample % kCpuSamplesPerMemorySample == 0) sample_memory();
     }
@@ -72,7 +73,7 @@ void UsageMeter::sample_memory() {
 
 Usage UsageMeter::finish() {
   thread_ = {};
-  const Duration length = now() - start_;
+  const Duration length = clock_now() - start_;
   sample_cpu();
   sample_memory();
   Usage usage{.cpu_cores = in_seconds(cpu_) / in_seconds(length), .rss_mb = peak_rss_mb_};

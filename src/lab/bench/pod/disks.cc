@@ -3,8 +3,8 @@
 #include <algorithm>
 #include <fstream>
 
+#include "base/clock.h"
 #include "base/random.h"
-#include "lab/bench/clock.h"
 
 namespace tenure::bench {
 namespace {
@@ -79,7 +79,7 @@ Result<> OldDisks::copy(const fs::path& dir) {
 
   lock.lock();
   std::vector<Copy>& copies = copies_[dir];
-  copies.push_back({now(), place});
+  copies.push_back({clock_now(), place});
   if (copies.size() > kMaxCopies) {
     std::error_code ignored;
     fs::remove_all(copies[1].place, ignored);

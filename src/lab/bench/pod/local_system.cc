@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "lab/bench/clock.h"
+#include "base/clock.h"
 #include "lab/bench/pod/pod_client.h"
 #include "pod/audit.h"
 #include "server/config/files.h"

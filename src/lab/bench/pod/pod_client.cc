@@ -1,7 +1,7 @@
 #include "lab/bench/pod/pod_client.h"
 
+#include "base/clock.h"
 #include "client/client.h"
-#include "lab/bench/clock.h"
 
 namespace tenure::bench {
 namespace {
@@ -30,7 +30,7 @@ client::Done<v1::Answers> passing_on(Client::Done done) {
   };
 }
 
-Duration time_left(Instant deadline) { return std::max<Duration>(deadline - now(), 1ms); }
+Duration time_left(Instant deadline) { return std::max<Duration>(deadline - clock_now(), 1ms); }
 
 class PodClient : public Client {
  public:

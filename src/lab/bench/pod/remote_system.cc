@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
+#include "base/clock.h"
 #include "client/client.h"
-#include "lab/bench/clock.h"
 #include "lab/bench/pod/pod_client.h"
 
 namespace tenure::bench {
@@ -68,7 +68,7 @@ Result<std::unique_ptr<System>> join_pod(client::Options options, Duration clock
   if (const auto learnt = learn_candidates(**client, geometry); !learnt) {
     return tl::unexpected(learnt.error());
   }
-  geometry.first_epoch = std::max(geometry.epoch_at(now()), Epoch(1));
+  geometry.first_epoch = std::max(geometry.epoch_at(clock_now()), Epoch(1));
   return std::make_unique<RemoteSystem>(std::move(options), std::move(geometry));
 }
 

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "lab/bench/clock.h"
+#include "base/time.h"
 #include "lab/bench/report/summary.h"
 
 namespace tenure::bench {

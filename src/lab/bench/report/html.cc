@@ -1,6 +1,6 @@
 #include <fmt/format.h>
 
-#include "lab/bench/clock.h"
+#include "base/time.h"
 #include "lab/bench/report/chart.h"
 #include "lab/bench/report/summary.h"
 

@@ -1,7 +1,7 @@
 #include <cmath>
 #include <nlohmann/json.hpp>
 
-#include "lab/bench/clock.h"
+#include "base/time.h"
 #include "lab/bench/report/report.h"
 
 namespace tenure::bench {

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "lab/bench/clock.h"
+#include "base/clock.h"
 #include "lab/bench/measure/distribution.h"
 
 namespace tenure::bench {
@@ -84,7 +84,7 @@ void add_measures(Report& report, const Geometry& geometry, const Window& window
   report.servers = geometry.servers();
   report.shards = geometry.shards;
   report.epoch = geometry.epoch;
-  report.start = std::chrono::system_clock::now() - (now() - window.start);
+  report.start = wall_now() - (clock_now() - window.start);
   report.length = window.end - window.start;
   report.errors = faults.errors;
   for (const Target crashed : faults.crashes) {

@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "lab/bench/clock.h"
+#include "base/time.h"
 
 namespace tenure::bench {
 namespace {

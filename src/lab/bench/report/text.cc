@@ -1,6 +1,6 @@
 #include <algorithm>
 
-#include "lab/bench/clock.h"
+#include "base/time.h"
 #include "lab/bench/report/summary.h"
 
 namespace tenure::bench {

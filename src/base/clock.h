@@ -1,0 +1,24 @@
+// This machine's clocks. Not for the protocol, which is told the time.
+#pragma once
+
+#include <algorithm>
+
+#include "base/time.h"
+
+namespace tenure {
+
+inline Instant clock_now() { return std::chrono::steady_clock::now(); }
+inline WallTime wall_now() { return std::chrono::system_clock::now(); }
+
+// Errs early, by the time that one reading of a clock takes, so that no tick is thought later than
+// it was.
+inline Instant instant_of(WallTime time) {
+  Instant latest = Instant::min();
+  for (int reading = 0; reading < 16; ++reading) {
+    const Instant instant = clock_now();
+    latest = std::max(latest, instant + (time - wall_now()));
+  }
+  return latest;
+}
+
+}  // namespace tenure
