@@ -10,9 +10,7 @@ add_subdirectory(proto)
 
 # Each folder depends only on those before it.
 foreach(folder base memory consensus ownership pod fabric server client lab cli)
-  if(EXISTS ${PROJECT_SOURCE_DIR}/src/${folder}/CMakeLists.txt)
-    add_subdirectory(src/${folder})
-  endif()
+  add_subdirectory(src/${folder})
 endforeach()
 
 file(GLOB test_lists CONFIGURE_DEPENDS tests/*/CMakeLists.txt)

@@ -4,6 +4,16 @@ set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
 
+# Each folder is compiled as one unit, which is far quicker from cold (journal/build.md).
+# So two files of a folder cannot both define a name, even in unnamed namespaces.
+option(CMAKE_UNITY_BUILD "Compile each folder as one unit; OFF is quicker after editing one file" ON)
+set(CMAKE_UNITY_BUILD_BATCH_SIZE 0)
+# A program then carries only what it uses of a folder.
+add_compile_options(-ffunction-sections -fdata-sections)
+add_link_options(LINKER:--gc-sections)
+# Failed checks name their files from the root of the repository.
+add_compile_options(-fmacro-prefix-map=${PROJECT_SOURCE_DIR}/=)
+
 add_compile_options(-Wall -Wextra -Wno-missing-field-initializers -fno-omit-frame-pointer)
 if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
   add_compile_options(-Werror)

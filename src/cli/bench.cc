@@ -8,7 +8,7 @@
 #include "lab/bench/run.h"
 #include "lab/etcd/system.h"
 
-namespace tenure::cli {
+namespace tenure::cli::bench_command {
 namespace {
 
 using server::LocalPod;
@@ -171,4 +171,4 @@ const Command kBench("bench", Section::kLab, "Run a scenario, check every answer
                      define);
 
 }  // namespace
-}  // namespace tenure::cli
+}  // namespace tenure::cli::bench_command

@@ -1,4 +1,5 @@
-// A command of `tenure` is one file in this folder, which ends with one line such as
+// A command of `tenure` is one file in this folder, with a namespace of its own such as
+// `down_command`. It ends with one line such as
 //
 //   const Command kDown("down", Section::kLocalPod, "Stop a local pod", define);
 #pragma once

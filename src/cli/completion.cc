@@ -4,7 +4,7 @@
 
 #include "cli/command.h"
 
-namespace tenure::cli {
+namespace tenure::cli::completion_command {
 namespace {
 
 std::vector<const CLI::App*> commands_of(const CLI::App& app) { return app.get_subcommands({}); }
@@ -65,4 +65,4 @@ const Command kCompletion("completion", Section::kOperator, "Print a shell's com
                           define);
 
 }  // namespace
-}  // namespace tenure::cli
+}  // namespace tenure::cli::completion_command

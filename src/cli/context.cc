@@ -2,7 +2,7 @@
 #include "cli/remote/text.h"
 #include "cli/target.h"
 
-namespace tenure::cli {
+namespace tenure::cli::context_command {
 namespace {
 
 struct Flags {
@@ -84,4 +84,4 @@ Command::Run define(CLI::App& command) {
 const Command kContext("context", Section::kOperator, "Name the pods that you work with", define);
 
 }  // namespace
-}  // namespace tenure::cli
+}  // namespace tenure::cli::context_command

@@ -6,7 +6,7 @@
 #include "cli/remote/text.h"
 #include "cli/target.h"
 
-namespace tenure::cli {
+namespace tenure::cli::doctor_command {
 namespace {
 
 const char* name_of(Finding::Severity severity) {
@@ -72,4 +72,4 @@ const Command kDoctor("doctor", Section::kOperator,
                       "Say what is wrong, what more the pod can take, and what to do", define);
 
 }  // namespace
-}  // namespace tenure::cli
+}  // namespace tenure::cli::doctor_command

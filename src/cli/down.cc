@@ -5,7 +5,7 @@
 #include "server/config/files.h"
 #include "server/launch/local_pod.h"
 
-namespace tenure::cli {
+namespace tenure::cli::down_command {
 namespace {
 
 struct Flags {
@@ -63,4 +63,4 @@ Command::Run define(CLI::App& command) {
 const Command kDown("down", Section::kLocalPod, "Stop every program of a local pod", define);
 
 }  // namespace
-}  // namespace tenure::cli
+}  // namespace tenure::cli::down_command

@@ -11,7 +11,7 @@
 #include "lab/bench/faults/fault_clock.h"
 #include "lab/bench/pod/local_system.h"
 
-namespace tenure::cli {
+namespace tenure::cli::fault_command {
 namespace {
 
 constexpr Duration kPollPause = 20ms;
@@ -169,4 +169,4 @@ const Command kFault("fault", Section::kLocalPod, "Kill, pause or cut off parts 
                      define);
 
 }  // namespace
-}  // namespace tenure::cli
+}  // namespace tenure::cli::fault_command

@@ -6,7 +6,7 @@
 #include "cli/remote/text.h"
 #include "cli/target.h"
 
-namespace tenure::cli {
+namespace tenure::cli::history_command {
 namespace {
 
 constexpr size_t kReadsInFlight = 128;
@@ -119,4 +119,4 @@ Command::Run define(CLI::App& command) {
 const Command kHistory("history", Section::kClient, "Show who has held a shard, and when", define);
 
 }  // namespace
-}  // namespace tenure::cli
+}  // namespace tenure::cli::history_command

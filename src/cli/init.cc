@@ -1,7 +1,7 @@
 #include "cli/command.h"
 #include "server/launch/format.h"
 
-namespace tenure::cli {
+namespace tenure::cli::init_command {
 namespace {
 
 struct Flags {
@@ -48,4 +48,4 @@ const Command kInit("init", Section::kOperator,
                     define);
 
 }  // namespace
-}  // namespace tenure::cli
+}  // namespace tenure::cli::init_command

@@ -4,7 +4,7 @@
 #include "cli/target.h"
 #include "pod/calls.h"
 
-namespace tenure::cli {
+namespace tenure::cli::propose_command {
 namespace {
 
 // So that the proposal reaches its leader before the tick.
@@ -99,4 +99,4 @@ Command::Run define(CLI::App& command) {
 const Command kPropose("propose", Section::kClient, "Propose a primary for some shards", define);
 
 }  // namespace
-}  // namespace tenure::cli
+}  // namespace tenure::cli::propose_command

@@ -5,7 +5,7 @@
 #include "cli/target.h"
 #include "pod/calls.h"
 
-namespace tenure::cli {
+namespace tenure::cli::read_command {
 namespace {
 
 struct Flags {
@@ -38,4 +38,4 @@ Command::Run define(CLI::App& command) {
 const Command kRead("read", Section::kClient, "Show the primary of some shards", define);
 
 }  // namespace
-}  // namespace tenure::cli
+}  // namespace tenure::cli::read_command

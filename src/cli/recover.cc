@@ -9,7 +9,7 @@
 #include "cli/target.h"
 #include "pod/calls.h"
 
-namespace tenure::cli {
+namespace tenure::cli::recover_command {
 namespace {
 
 constexpr std::string_view kConsent = "lose these epochs";
@@ -127,4 +127,4 @@ const Command kRecover("recover", Section::kOperator,
                        "Resume groups that have lost a majority of their memories", define);
 
 }  // namespace
-}  // namespace tenure::cli
+}  // namespace tenure::cli::recover_command

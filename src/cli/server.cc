@@ -5,7 +5,7 @@
 #include "cli/remote/output.h"
 #include "cli/remote/text.h"
 
-namespace tenure::cli {
+namespace tenure::cli::server_command {
 namespace {
 
 Exit list(Target target) {
@@ -96,4 +96,4 @@ const Command kServer("server", Section::kOperator, "Drain, add, remove or repla
                       define);
 
 }  // namespace
-}  // namespace tenure::cli
+}  // namespace tenure::cli::server_command

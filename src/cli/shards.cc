@@ -6,7 +6,7 @@
 #include "cli/remote/text.h"
 #include "ownership/candidates.h"
 
-namespace tenure::cli {
+namespace tenure::cli::shards_command {
 namespace {
 
 using Request = v1::ChangeRequest::Shards;
@@ -97,4 +97,4 @@ Command::Run define(CLI::App& command) {
 const Command kShards("shards", Section::kOperator, "Add shards, or set their candidates", define);
 
 }  // namespace
-}  // namespace tenure::cli
+}  // namespace tenure::cli::shards_command

@@ -8,7 +8,7 @@
 #include "cli/command.h"
 #include "lab/sim/sweep.h"
 
-namespace tenure::cli {
+namespace tenure::cli::sim_command {
 namespace {
 
 struct Flags {
@@ -102,4 +102,4 @@ const Command kSim("sim", Section::kLab, "Run the protocol under simulated fault
                    define);
 
 }  // namespace
-}  // namespace tenure::cli
+}  // namespace tenure::cli::sim_command

@@ -6,7 +6,7 @@
 #include "cli/remote/text.h"
 #include "cli/target.h"
 
-namespace tenure::cli {
+namespace tenure::cli::status_command {
 namespace {
 
 using Status = v1::StatusResponse;
@@ -134,4 +134,4 @@ Command::Run define(CLI::App& command) {
 const Command kStatus("status", Section::kClient, "Show a pod's servers and groups", define);
 
 }  // namespace
-}  // namespace tenure::cli
+}  // namespace tenure::cli::status_command

@@ -6,7 +6,7 @@
 #include "lab/scenario/scenario.h"
 #include "server/config/option_keys.h"
 
-namespace tenure::cli {
+namespace tenure::cli::up_command {
 namespace {
 
 using server::LocalPod;
@@ -143,4 +143,4 @@ Command::Run define(CLI::App& command) {
 const Command kUp("up", Section::kLocalPod, "Start a pod on this machine, or resume one", define);
 
 }  // namespace
-}  // namespace tenure::cli
+}  // namespace tenure::cli::up_command

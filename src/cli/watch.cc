@@ -8,7 +8,7 @@
 #include "cli/target.h"
 #include "pod/calls.h"
 
-namespace tenure::cli {
+namespace tenure::cli::watch_command {
 namespace {
 
 // An epoch that some group has not settled is shown as it is, once this many more have begun.
@@ -159,4 +159,4 @@ Command::Run define(CLI::App& command) {
 const Command kWatch("watch", Section::kClient, "Follow epochs as they settle", define);
 
 }  // namespace
-}  // namespace tenure::cli
+}  // namespace tenure::cli::watch_command

@@ -6,7 +6,7 @@
 namespace tenure::consensus {
 namespace {
 
-constexpr uint64_t kChunkBytes = 1 << 20;
+constexpr uint64_t kLongestReadBytes = 1 << 20;
 
 class Fetch : public std::enable_shared_from_this<Fetch> {
  public:
@@ -28,7 +28,7 @@ class Fetch : public std::enable_shared_from_this<Fetch> {
       return done_(std::move(fetched_));
     }
     if (environment_.contact(source_) == Contact::kSilent) return try_next_source(true);
-    read(std::min({rest().size(), request_.enough_bytes, kChunkBytes}));
+    read(std::min({rest().size(), request_.enough_bytes, kLongestReadBytes}));
   }
 
  private:

@@ -14,11 +14,11 @@ constexpr Duration kLongestLanding = 50ms;
 // Keeps sums of times from overflowing, whatever the file holds.
 constexpr Duration kMostSkew = 24h * 365 * 10;
 
-enum class Trap : uint32_t { kIdle, kArmed, kCaught, kLanding };
-
 Duration bounded(int64_t ns, Duration least) { return std::clamp(Duration(ns), least, kMostSkew); }
 
 }  // namespace
+
+enum class Trap : uint32_t { kIdle, kArmed, kCaught, kLanding };
 
 // Cut number i is bit i of each mask.
 struct Faults::File {

@@ -7,7 +7,7 @@ namespace tenure::fabric {
 namespace {
 
 constexpr size_t kBatch = 16;
-constexpr int kBatchesPerTurn = 16;
+constexpr int kReceivesPerTurn = 16;
 
 }  // namespace
 
@@ -51,7 +51,7 @@ void SignalPort::on_ready(int) {
   std::array<mmsghdr, kBatch> headers;
 
   int received = kBatch;
-  for (int batch = 0; batch < kBatchesPerTurn && received == kBatch; ++batch) {
+  for (int batch = 0; batch < kReceivesPerTurn && received == kBatch; ++batch) {
     for (size_t i = 0; i < kBatch; ++i) {
       places[i] = {datagrams[i].data(), datagrams[i].size()};
       headers[i] = {{sources[i].get(), sizeof sources[i].storage, &places[i], 1}, 0};

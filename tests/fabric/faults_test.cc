@@ -1,5 +1,6 @@
 #include <sys/wait.h>
 
+#include "base/clock.h"
 #include "fabric/carrier_test.h"
 
 namespace tenure::fabric {

@@ -1,5 +1,6 @@
 #include <thread>
 
+#include "base/clock.h"
 #include "fabric/carrier_test.h"
 
 namespace tenure::fabric {

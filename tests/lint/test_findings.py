@@ -22,12 +22,15 @@ def lint(tree, check, file, text):
             shutil.copy(ROOT / name, tree / name)
     (tree / file).write_text(text)
     run("git", "init")
-    command = f"g++ -std=c++20 -O2 -o x.cc.o -c {tree / file}"
+    unit = tree / "build/Unity/unit.cxx"
+    unit.parent.mkdir(parents=True)
+    unit.write_text(f'#include "{tree / file}"\n')
+    command = f"g++ -std=c++20 -O2 -o x.cc.o -c {unit}"
     run(*command.split())
     for folder in ["memory", "consensus", "ownership", "pod"]:
         (tree / "build/src" / folder).mkdir(parents=True)
         run("ar", "rc", f"build/src/{folder}/libtenure_{folder}.a", *tree.glob("*.o"))
-    entry = {"directory": str(tree), "command": command, "file": str(tree / file)}
+    entry = {"directory": str(tree), "command": command, "file": str(unit)}
     (tree / "build/compile_commands.json").write_text(json.dumps([entry]))
     return run("tools/lint", *check.split())
 

@@ -11,7 +11,7 @@ namespace tenure::sim {
 namespace {
 
 using testing::HasSubstr;
-using Verdict = pod::Changed::Verdict;
+using enum pod::Changed::Verdict;
 
 class PodMap : public testing::Test {
  protected:
@@ -113,7 +113,7 @@ TEST_F(PodMap, CostsNothingWhileNothingChanges) {
 TEST_F(PodMap, IsReachedThroughOwnersWhileTheyLive) {
   start(calm_plan(1, 48, 5, 480));
   observe();
-  EXPECT_EQ(decide(47, pod::Drain{ids(3, 3)}).verdict, Verdict::kDecided);
+  EXPECT_EQ(decide(47, pod::Drain{ids(3, 3)}).verdict, kDecided);
   ASSERT_EQ(grants_.size(), 5);
   for (const Grant& grant : grants_) EXPECT_EQ(grant.relay, grant.memory);
   EXPECT_TRUE(attached_to_.empty());
@@ -126,8 +126,7 @@ TEST_F(PodMap, DecidesWith36Of48DeadAndAttachesOnlyWhereNoNeighbourLives) {
     for (const ServerId id : stage().dice.sample(pod().servers(), 36)) pod().process(id).crash();
     attached_to_.clear();
     observe();
-    EXPECT_EQ(decide(pod().any_process().id().value, pod::Drain{ids(3, 3)}).verdict,
-              Verdict::kDecided);
+    EXPECT_EQ(decide(pod().any_process().id().value, pod::Drain{ids(3, 3)}).verdict, kDecided);
     finish_on_time();
     for (const CellId cell : attached_to_) {
       for (const ServerId id : stage().layout.servers_in(cell))
@@ -143,7 +142,7 @@ TEST_F(PodMap, DecidesWithOneProcessAlive) {
   start(calm_plan(1, 48, 5, 48));
   for (Process& process : pod().processes) process.crash();
   pod().processes[29].start();
-  EXPECT_EQ(decide(29, pod::Drain{ids(3, 3)}).verdict, Verdict::kDecided);
+  EXPECT_EQ(decide(29, pod::Drain{ids(3, 3)}).verdict, kDecided);
 }
 
 TEST_F(PodMap, StaysRightWhenProposersShareRelaysThatDieRepeatAndReorder) {
@@ -181,13 +180,13 @@ TEST_F(PodMap, GrowingFrom48To56AndBackMovesSixGroupsEachWay) {
   start(calm_plan(1, 48, 5, 480));
   simulation_->clients.start_load();
   const pod::PodMap formatted = map();
-  ASSERT_EQ(decide(5, newcomers(8)).verdict, Verdict::kDecided);
+  ASSERT_EQ(decide(5, newcomers(8)).verdict, kDecided);
   finish_on_time();
   EXPECT_EQ(moved_since(formatted), 6);
   EXPECT_EQ(stage().layout.groups_in(CellId(6)).size(), 6);
 
   const pod::PodMap grown = map();
-  ASSERT_EQ(decide(5, pod::Remove{ids(48, 55)}).verdict, Verdict::kDecided);
+  ASSERT_EQ(decide(5, pod::Remove{ids(48, 55)}).verdict, kDecided);
   finish_on_time();
   EXPECT_EQ(moved_since(grown), 6);
   EXPECT_EQ(pod().servers().size(), 48);
@@ -203,7 +202,7 @@ TEST_F(PodMap, ARollingRestartOfAll48LeavesNoShardWithoutALivePrimary) {
   std::iota(shards.begin(), shards.end(), 0);
   for (const ServerId victim : pod().servers()) {
     const uint32_t other = (victim.value + 1) % 48;
-    ASSERT_EQ(decide(other, pod::Drain{{victim}}).verdict, Verdict::kDecided);
+    ASSERT_EQ(decide(other, pod::Drain{{victim}}).verdict, kDecided);
     run_for(2 * plan.shape.epoch);
     EXPECT_TRUE(pod().process(victim).node().led_groups().empty());
 
@@ -221,7 +220,7 @@ TEST_F(PodMap, ARollingRestartOfAll48LeavesNoShardWithoutALivePrimary) {
     }
     ASSERT_TRUE(run_until([&] { return epochs_read == 2; }));
     pod().process(victim).start();
-    ASSERT_EQ(decide(other, pod::Drain{{victim}, false}).verdict, Verdict::kDecided);
+    ASSERT_EQ(decide(other, pod::Drain{{victim}, false}).verdict, kDecided);
     finish_on_time();
   }
 }
@@ -244,7 +243,7 @@ TEST_F(PodMap, AChangeFinishesWhoeverDiesHalfWay) {
 
 TEST_F(PodMap, AProcessThatStartsAloneFindsGroupsThatHaveMoved) {
   start(calm_plan(1, 8, 5, 16));
-  ASSERT_EQ(decide(0, newcomers(8)).verdict, Verdict::kDecided);
+  ASSERT_EQ(decide(0, newcomers(8)).verdict, kDecided);
   finish_on_time();
   run_for(100ms);
   for (Process& process : pod().processes) process.crash();
@@ -269,10 +268,10 @@ TEST_F(PodMap, RefusesWhatWouldCostAGroupItsMajority) {
   run_for(500ms);
   EXPECT_THAT(decide(0, pod::Remove{ids(5, 5)}).reason, HasSubstr("3 working memories"));
   const pod::Changed replaced = decide(0, pod::Replace{ServerId(3)});
-  EXPECT_EQ(replaced.verdict, Verdict::kRefused);
+  EXPECT_EQ(replaced.verdict, kRefused);
   EXPECT_THAT(replaced.reason, HasSubstr("would have 2 whole memories"));
   EXPECT_EQ(map().version, 0);
-  EXPECT_EQ(decide(0, pod::Replace{ServerId(1)}).verdict, Verdict::kDecided);
+  EXPECT_EQ(decide(0, pod::Replace{ServerId(1)}).verdict, kDecided);
 }
 
 TEST_F(PodMap, KeepsItsMajorityWhileItsMemoriesAreWipedOneAfterAnother) {
@@ -281,13 +280,13 @@ TEST_F(PodMap, KeepsItsMajorityWhileItsMemoriesAreWipedOneAfterAnother) {
     pod().replace(keeper);
     run_for(1s);
   }
-  EXPECT_EQ(decide(0, pod::Drain{ids(3, 3)}).verdict, Verdict::kDecided);
+  EXPECT_EQ(decide(0, pod::Drain{ids(3, 3)}).verdict, kDecided);
   EXPECT_FALSE(stage().tally().contains("pod map restarted"));
 }
 
 TEST(Changes, HoldUnderRandomFaults) {
   const Summary summary = sweep({.first_seed = 1, .last_seed = 500, .changes = true});
-  for (const sim::Verdict& verdict : summary.failures) {
+  for (const Verdict& verdict : summary.failures) {
     ADD_FAILURE() << "seed " << verdict.seed << ": " << verdict.failure->detail;
   }
   for (const char* event :

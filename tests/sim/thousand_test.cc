@@ -5,12 +5,12 @@
 namespace tenure::sim {
 namespace {
 
-constexpr uint32_t kServers = 1000;
+constexpr uint32_t kThousand = 1000;
 
 // Kills all but so many of 1,000 processes under load. The examination then wants every group to
 // settle on time, and a live primary for every shard.
 void survive(uint32_t survivors) {
-  Plan plan = calm_plan(survivors, kServers, 5, 5 * kServers);
+  Plan plan = calm_plan(survivors, kThousand, 5, 5 * kThousand);
   plan.tuning = {.heartbeat = 50ms, .timeout = 150ms};
   plan.load.calls_per_epoch = 50;
   plan.load.at_once_share = 0.3;
@@ -19,14 +19,14 @@ void survive(uint32_t survivors) {
 
   simulation.clients.start_load();
   stage.scheduler.run_for(613ms);
-  for (const ServerId id : stage.dice.sample(simulation.pod.servers(), kServers - survivors)) {
+  for (const ServerId id : stage.dice.sample(simulation.pod.servers(), kThousand - survivors)) {
     simulation.pod.process(id).crash();
   }
   stage.scheduler.run_for(400ms);
   simulation.examine();
 
   ASSERT_FALSE(stage.failure()) << stage.failure()->check << ": " << stage.failure()->detail;
-  EXPECT_EQ(stage.tally().at("groups that end settling"), kServers);
+  EXPECT_EQ(stage.tally().at("groups that end settling"), kThousand);
 }
 
 TEST(ThousandServers, SettleEveryShardWith501Dead) { survive(499); }

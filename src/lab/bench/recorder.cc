@@ -9,7 +9,7 @@ namespace {
 // About a gigabyte of events.
 constexpr size_t kMaxWaitingEntries = 64 << 20;
 // Lanes poll, since waking them for each event would cost the clients more than the event does.
-constexpr Duration kPollPause = 10ms;
+constexpr Duration kDrainEvery = 10ms;
 
 size_t entries_of(const Event::What& what) {
   constexpr size_t kOverhead = 16;
@@ -28,7 +28,7 @@ Recorder::Recorder(std::vector<Listener> listeners) {
     Lane& lane = *lanes_.emplace_back(std::make_unique<Lane>(std::move(listener)));
     lane.thread = std::jthread([this, &lane](std::stop_token stop) {
       while (!stop.stop_requested()) {
-        std::this_thread::sleep_for(kPollPause);
+        std::this_thread::sleep_for(kDrainEvery);
         drain(lane);
       }
     });

@@ -5,8 +5,6 @@
 namespace tenure::sim {
 namespace {
 
-using Verdict = pod::Changed::Verdict;
-
 constexpr std::array kChangeNames = {"drain", "add", "remove", "replace", "reshard"};
 constexpr std::array kVerdictNames = {"", "decided", "refused", "unavailable"};
 
@@ -20,7 +18,7 @@ void Operator::change(Process& via, pod::Change change, Done done) {
     stage_.note("{} {}", outcome, changed.reason);
     stage_.count(outcome);
     const auto* replace = std::get_if<pod::Replace>(&change);
-    if (replace && changed.verdict == Verdict::kDecided) {
+    if (replace && changed.verdict == pod::Changed::Verdict::kDecided) {
       stage_.scheduler.after(0ns, [this, id = replace->server] { pod_.replace(id); });
     }
     if (done) done(changed);

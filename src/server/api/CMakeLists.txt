@@ -9,7 +9,7 @@ add_custom_command(
 add_library(tenure_standard_proto STATIC ${generated})
 target_include_directories(tenure_standard_proto SYSTEM PUBLIC ${out})
 target_compile_options(tenure_standard_proto PRIVATE -w)
-
+set_target_properties(tenure_standard_proto PROPERTIES UNITY_BUILD OFF)
 target_link_libraries(tenure_standard_proto PUBLIC tenure_proto_static)
 
 tenure_library(api tenure_config tenure_fabric tenure_pod tenure_standard_proto)

@@ -8,7 +8,7 @@
 namespace tenure::bench {
 namespace {
 
-constexpr Duration kPollPause = 20ms;
+constexpr Duration kLookEvery = 20ms;
 constexpr Duration kMembershipPause = 500ms;
 // For so long after a memory has gone, "whole" may be what its leader believed before.
 constexpr Duration kStaleFor = 250ms;
@@ -46,7 +46,7 @@ RepairWatch::RepairWatch(Insides& insides, std::function<FaultLog()> log, Durati
       log_(std::move(log)),
       replace_after_(replace_after),
       thread_([this](std::stop_token stop) {
-        while (sleep_until(clock_now() + kPollPause, stop)) look();
+        while (sleep_until(clock_now() + kLookEvery, stop)) look();
       }) {}
 
 Mended RepairWatch::mended() {
