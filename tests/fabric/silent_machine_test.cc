@@ -2,6 +2,7 @@
 // and needs no privilege.
 #include <linux/filter.h>
 
+#include "base/clock.h"
 #include "fabric/carrier_test.h"
 
 namespace tenure::fabric {

@@ -1,5 +1,7 @@
 #include "fabric/carrier_test.h"
 
+#include "base/clock.h"
+
 namespace tenure::fabric {
 namespace {
 

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/check.h"
+#include "base/clock.h"
 #include "etcd.grpc.pb.h"
 
 namespace tenure::etcd {

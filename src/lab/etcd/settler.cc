@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "base/clock.h"
 #include "base/overloaded.h"
 
 namespace tenure::etcd {
