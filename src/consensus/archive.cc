@@ -66,18 +66,19 @@ const Index* Archive::index_at(Position checkpoint, State& state) {
   return &indexes_.emplace_front(std::move(parsed->index));
 }
 
+const Archive::Piece* Archive::collect(Position from, uint64_t enough_bytes) {
+  const Piece* found = touch(pieces_, [&](const Piece& piece) {
+    return piece.range.from == from && piece.entries.size() >= enough_bytes;
+  });
+  if (found || failure_.range.from != from || environment_.now() > tell_failure_by_) return found;
+  tell_failure_by_ = kLongAgo;
+  return &failure_;
+}
+
 const Archive::Piece* Archive::read(Range range, uint64_t enough_bytes) {
-  if (environment_.now() >= forget_failures_at_) {
-    pieces_.remove_if([](const Piece& piece) { return piece.state != State::kFound; });
-    forget_failures_at_ = kNever;
-  }
-  const auto serves = [&](const Piece& piece) {
-    return piece.range.from == range.from &&
-           (piece.entries.size() >= enough_bytes || piece.state != State::kFound);
-  };
   // One read at a time, unless that one may be waiting for a memory that has just died.
   const bool busy = reads_ > 1 || environment_.now() < overdue_at_;
-  if (const Piece* cached = touch(pieces_, serves); cached || busy) return cached;
+  if (const Piece* piece = collect(range.from, enough_bytes); piece || busy) return piece;
 
   ++reads_;
   overdue_at_ = environment_.now() + environment_.settings().retry_after * 4;
@@ -86,16 +87,16 @@ const Archive::Piece* Archive::read(Range range, uint64_t enough_bytes) {
   fetch(environment_, log_.id, request, lifetime_.watch(), [=, this](Fetched fetched) {
     --reads_;
     overdue_at_ = kLongAgo;
-    State state = State::kFound;
     if (fetched.entries.size() < enough_bytes) {
-      state = log_.is_lost(fetched) ? State::kLost : State::kUnavailable;
-      // Long enough for whoever asked to be told, even if it is woken only by the clock.
-      forget_failures_at_ = environment_.now() + environment_.settings().retry_after * 4;
+      const State state = log_.is_lost(fetched) ? State::kLost : State::kUnavailable;
+      failure_ = {range, state, std::move(fetched.entries)};
+      tell_failure_by_ = environment_.now() + environment_.settings().retry_after;
+      return;
     }
-    pieces_.push_front({range, state, std::move(fetched.entries)});
+    pieces_.push_front({range, State::kFound, std::move(fetched.entries)});
     if (pieces_.size() > kCachedPieces) pieces_.pop_back();
   });
-  return touch(pieces_, serves);
+  return collect(range.from, enough_bytes);
 }
 
 }  // namespace tenure::consensus

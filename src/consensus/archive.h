@@ -14,7 +14,8 @@ class Archive {
 
   struct Segment {
     State state = State::kPending;
-    // Valid until the step ends. Unless it was found whole, this is the part that could be read.
+    // Valid until the next question. Unless it was found whole, this is the part that could be
+    // read.
     ByteView entries;
   };
 
@@ -33,13 +34,14 @@ class Archive {
   };
   struct Piece {
     Range range;
-    State state;
+    State state = State::kFound;
     Bytes entries;
   };
 
   template <typename IsBefore>
   Bracket narrow(IsBefore is_before);
   const Index* index_at(Position checkpoint, State& state);
+  const Piece* collect(Position from, uint64_t enough_bytes);
   const Piece* read(Range range, uint64_t enough_bytes);
 
   Environment& environment_;
@@ -48,7 +50,9 @@ class Archive {
   std::list<Index> indexes_;
   int reads_ = 0;  // In flight.
   Instant overdue_at_ = kLongAgo;
-  Instant forget_failures_at_ = kNever;
+  // A read that failed is told of once, and soon: the next to ask may fare better.
+  Piece failure_;
+  Instant tell_failure_by_ = kLongAgo;
   Lifetime lifetime_;
 };
 

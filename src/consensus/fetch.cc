@@ -59,12 +59,19 @@ class Fetch : public std::enable_shared_from_this<Fetch> {
   void try_next_source(bool silent) {
     if (silent) fetched_.silent.push_back(source_);
     failed_.push_back(source_);
+    if (failed_.size() == request_.sources.size()) give_second_chance();
     // The promptest again, if it has not failed at this entry: the next in turn may be dead.
     const auto untried = std::ranges::find_if(
         request_.sources, [&](ServerId source) { return !std::ranges::count(failed_, source); });
     if (untried == request_.sources.end()) return done_(std::move(fetched_));
     source_ = *untried;
     go_on();
+  }
+
+  // One lost request, or a host that has just restarted, is no reason to fall short.
+  void give_second_chance() {
+    if (fetched_.is_out_of_reach(environment_) || std::exchange(gave_second_chance_, true)) return;
+    for (const ServerId source : std::exchange(fetched_.silent, {})) std::erase(failed_, source);
   }
 
   Environment& environment_;
@@ -75,9 +82,14 @@ class Fetch : public std::enable_shared_from_this<Fetch> {
   Fetched fetched_;
   ServerId source_;
   std::vector<ServerId> failed_;  // Since the last entry was found.
+  bool gave_second_chance_ = false;
 };
 
 }  // namespace
+
+bool Fetched::heard_all(const std::vector<ServerId>& memories) const {
+  return std::ranges::find_first_of(memories, silent) == memories.end();
+}
 
 bool Fetched::is_out_of_reach(const Environment& environment) const {
   return std::ranges::all_of(

@@ -19,6 +19,8 @@ struct Fetched {
   // If it fell short: the sources that did not answer, and so may have the rest.
   std::vector<ServerId> silent;
 
+  // Whether none of these was silent.
+  bool heard_all(const std::vector<ServerId>& memories) const;
   // Whether asking again is pointless until some memory comes back.
   bool is_out_of_reach(const Environment& environment) const;
 };

@@ -57,6 +57,7 @@ void Leader::flush() {
   if (!leading() && environment_.now() - started_ > environment_.settings().takeover_limit &&
       std::any_of(seats_.begin(), seats_.end(), is_stuck)) {
     end("no memory that answers has the log before the newest record");
+    ending_->shun = adopted_from_;
   }
 }
 
@@ -70,6 +71,7 @@ bool Leader::keep_house(bool bad_moment) {
   const Settings& settings = environment_.settings();
   if (environment_.now() >= plan_after_) {
     plan_after_ = environment_.now() + settings.retry_after;
+    log_.gone = seats_.gone();
     move_ = plan_move(environment_, seats_, members_);
     seat_members();
     if (Members next = admit(seats_, members_, move_); next != members_) {
@@ -191,15 +193,14 @@ bool Leader::has_majority_in_reach() const {
          seats_.quorum(log_.newest.after, in_reach, needs_all());
 }
 
-void Leader::end(std::string reason, Ballot highest) {
-  ending_ = Ending{std::move(reason), std::max(highest, ballot())};
-  if (!leading() && highest == Ballot()) ending_->shun = adopted_from_;
+void Leader::end(std::string reason, Ballot outbid_by) {
+  ending_ = Ending{std::move(reason), ballot(), outbid_by};
   phase_ = Phase::kEnded;
 }
 
 void Leader::end_at_unreadable_log() {
-  end("the log makes no sense to this version");
-  ending_->log_unreadable = true;
+  end("the log makes no sense to this version. Run the version that wrote it");
+  ending_->log = Ending::Log::kUnreadable;
 }
 
 }  // namespace tenure::consensus

@@ -11,14 +11,14 @@ class Leader {
  public:
   // Why it no longer leads, and what the next takeover should know.
   struct Ending {
+    enum class Log { kNoTrouble, kNotLoaded, kUnreadable };
+
     std::string reason;
-    Ballot highest;
+    Ballot ballot;
+    Ballot outbid_by;
     std::vector<ServerId> shun;
-    // No memory in reach has what the takeover must load; and, if `log_lost`, all members are.
-    bool log_missing = false;
-    bool log_lost = false;
-    // Its checksums are right, but this version cannot follow it. Trying again will not help.
-    bool log_unreadable = false;
+    // kUnreadable: its checksums are right, but this version cannot follow it.
+    Log log = Log::kNoTrouble;
   };
 
   Leader(Environment& environment, Machine& machine, Mandate mandate);
@@ -66,7 +66,7 @@ class Leader {
   bool replay(ByteView entries);
   void seat_members();
   bool has_majority_in_reach() const;
-  void end(std::string reason, Ballot highest = {});
+  void end(std::string reason, Ballot outbid_by = {});
   void end_at_unreadable_log();
 
   Environment& environment_;

@@ -1,7 +1,6 @@
 #include "consensus/log.h"
 
 #include "base/random.h"
-#include "consensus/quorum.h"
 
 namespace tenure::consensus {
 
@@ -23,10 +22,10 @@ std::vector<ServerId> Log::sources(const Settings& settings, Position position) 
   return members;
 }
 
-bool Log::is_lost(const Fetched& fetched) const {
-  return std::ranges::none_of(memories_of(newest), [&](ServerId member) {
-    return std::ranges::count(fetched.silent, member) > 0;
-  });
+std::vector<ServerId> Log::members_awaited() const {
+  std::vector<ServerId> members = memories_of(newest);
+  std::erase_if(members, [&](ServerId member) { return std::ranges::count(gone, member) > 0; });
+  return members;
 }
 
 }  // namespace tenure::consensus

@@ -2,6 +2,7 @@
 
 #include "consensus/checkpoint.h"
 #include "consensus/fetch.h"
+#include "consensus/quorum.h"
 
 namespace tenure::consensus {
 
@@ -10,8 +11,9 @@ struct Log {
   LogId id;
   Record newest;  // Decided, or in flight.
   Position tail_start;
-  Bytes tail;   // The last checkpoint, and every decided entry after it.
-  Index index;  // That checkpoint's.
+  Bytes tail;                  // The last checkpoint, and every decided entry after it.
+  Index index;                 // That checkpoint's.
+  std::vector<ServerId> gone;  // Members that have been of no use for so long that they must go.
 
   ByteView slice(Range range) const {
     return ByteView(tail).substr(range.from - tail_start, range.size());
@@ -24,7 +26,9 @@ struct Log {
   // cell.
   std::vector<ServerId> sources(const Settings& settings, Position position) const;
   // Whether every member has said that it does not have what a fetch fell short of.
-  bool is_lost(const Fetched& fetched) const;
+  bool is_lost(const Fetched& fetched) const { return fetched.heard_all(memories_of(newest)); }
+  // Those that are worth waiting for, if they are silent and may have the only copy of an entry.
+  std::vector<ServerId> members_awaited() const;
 };
 
 }  // namespace tenure::consensus

@@ -53,13 +53,13 @@ std::string_view ailment(const Environment& environment, const Seats& seats, con
 std::optional<Move> plan_move(const Environment& environment, const Seats& seats,
                               const Members& members) {
   const Settings& settings = environment.settings();
+  const std::vector<ServerId> overdue = seats.gone();
   std::optional<Move> for_spread;
   for (const Member& member : members) {
     const ServerId from = member.memory;
-    const Seat* seat = seats.find(from);
     const auto site = std::ranges::find(settings.cell, from, &Site::memory);
-    const bool gone = !seat || site == settings.cell.end() || site->leaving ||
-                      environment.now() - seat->useful_at > settings.replace_after;
+    const bool gone = !seats.find(from) || site == settings.cell.end() || site->leaving ||
+                      std::ranges::count(overdue, from) > 0;
     const ptrdiff_t crowd = crowding(settings, members, from, from);
     if (!gone && crowd == 0) continue;
     const auto to = best_spare(environment, members, from);

@@ -88,6 +88,10 @@ struct Record {
   uint64_t follows = 0;  // The checksum of the entry before, which is decided.
 
   Position end() const { return position + entry.size(); }
+  // Whether this one shows that the other, just before it, was decided.
+  bool names(const Record& other) const {
+    return other.end() == position && checksum_in(other.entry) == follows;
+  }
   // Whether an operator restarted the log with it. Only all of its members decide such a record:
   // a mere majority of them might share no memory with a quorum of the old branch.
   bool starts_branch() const { return !forks.empty() && forks.back().position == position; }

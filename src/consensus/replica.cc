@@ -11,6 +11,11 @@ using memory::Region;
 constexpr size_t kMostWritesInFlight = 16;
 constexpr uint64_t kChunkBytes = 1 << 20;
 
+Range hull(Range a, Range b) {
+  if (a.empty() || b.empty()) return a.empty() ? b : a;
+  return {std::min(a.from, b.from), std::max(a.to, b.to)};
+}
+
 }  // namespace
 
 Replica::Replica(Environment& environment, ServerId memory, Incarnation incarnation,
@@ -54,9 +59,8 @@ void Replica::find_place(const Log& log) {
   gap_ = own->gap;
   log_end_ = std::min(own->record.position, log.newest.position);
   // Unless the newest record names it. Then it may even be the last sound copy.
-  const bool won = own->record.end() == log.newest.position &&
-                   checksum_in(own->record.entry) == log.newest.follows;
-  if (won || (planted(Bug::kKeepLoser) && own->record.end() <= log.newest.position)) {
+  if (log.newest.names(own->record) ||
+      (planted(Bug::kKeepLoser) && own->record.end() <= log.newest.position)) {
     write_log(*log_end_, own->record.entry);
     log_end_ = own->record.end();
   }
@@ -89,10 +93,11 @@ void Replica::write_record(const Log& log) {
   finding_->spare = other_buffer(buffer);
   const Position position = log.newest.position;
   posted_ = position;
+  const Range lacking = hull(gap_, given_up_);
   ++writes_in_flight_;
   grant_.write(
       environment_.settings().address(planted(Bug::kOverwriteOnlyCopy) ? Region::kBuffer0 : buffer),
-      make_buffer(log.id, ballot_, log.newest, incarnation(), gap_), [this, position] {
+      make_buffer(log.id, ballot_, log.newest, incarnation(), lacking), [this, position] {
         --writes_in_flight_;
         accepted_ = std::max(accepted_.value_or(position), position);
       });
@@ -114,8 +119,11 @@ void Replica::confirm(uint64_t round) {
               [this](Answer&) { confirmed_ = asked_; });
 }
 
-void Replica::widen_gap(Range range) {
-  gap_ = gap_.empty() ? range : Range{std::min(gap_.from, range.from), std::max(gap_.to, range.to)};
+void Replica::widen_gap(Range range) { gap_ = hull(gap_, range); }
+
+void Replica::give_up_until(Position end) {
+  given_up_ = hull(given_up_, {gap_.from, end});
+  shrink_gap(end);
 }
 
 }  // namespace tenure::consensus

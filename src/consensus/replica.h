@@ -21,7 +21,7 @@ class Replica {
   std::optional<Position> accepted() const { return accepted_; }
   // The last round in which it showed that the grant still held.
   uint64_t confirmed() const { return confirmed_; }
-  // Old entries that it lacks.
+  // Old entries that it lacks, and that are still looked for.
   Range gap() const { return gap_; }
   bool whole() const { return accepted_ && gap_.empty(); }
   // It lags, and the last search for the entries that it needs found none.
@@ -34,6 +34,10 @@ class Replica {
 
   void widen_gap(Range range);
   void shrink_gap(Position from) { gap_.from = std::max(gap_.from, from); }
+  // Stops looking for the start of the gap. The memory's records go on saying that it lacks that,
+  // so that the next leader looks again.
+  void give_up_until(Position end);
+  void look_again() { widen_gap(std::exchange(given_up_, {})); }
   void write_log(Position position, Bytes entries, std::function<void()> done = {});
 
  private:
@@ -49,6 +53,7 @@ class Replica {
   std::optional<Position> log_end_;  // Like the next two, once all that is posted has landed.
   std::optional<Position> posted_;
   Range gap_;
+  Range given_up_;
   std::optional<Position> accepted_;
   size_t writes_in_flight_ = 0;
   bool fetching_ = false;

@@ -45,7 +45,7 @@ void Scrub::advance(const Log& log, Archive& archive) {
     environment_.note(Event::kHistoryLost, fmt::format("no member has the log from byte {} to {}",
                                                        replica_.gap().from, *end));
     lost_ = std::max(lost_, std::optional(replica_.gap().from));
-    replica_.shrink_gap(*end);
+    replica_.give_up_until(*end);
     mending_ = false;
     state_ = State::kIdle;
   }
@@ -62,9 +62,10 @@ void Scrub::advance(const Log& log, Archive& archive) {
 
 // What was given up for lost may be on a memory that has come back since.
 void Scrub::look_again_if_possible() {
-  if (!given_up_ || !replica_.gap().empty() || given_up_->reach == reach_of(environment_)) return;
-  checked_ = std::exchange(given_up_, std::nullopt)->from;
-  hurry_until_ = checked_ + kHurryBytes;
+  if (!given_up_with_ || !replica_.gap().empty() || given_up_with_ == reach_of(environment_))
+    return;
+  given_up_with_.reset();
+  replica_.look_again();
 }
 
 void Scrub::check(const Log& log) {
@@ -98,8 +99,8 @@ void Scrub::fill(const Log& log) {
   fetch(environment_, log.id, request, lifetime_.watch(),
         [this, gap, reach, &log](Fetched fetched) {
           if (!fetched.entries.empty()) return write(gap.from, std::move(fetched.entries));
-          const bool lost = log.is_lost(fetched);
-          if (lost && !given_up_) given_up_ = {gap.from, reach};
+          const bool lost = fetched.heard_all(log.members_awaited());
+          if (lost && !given_up_with_) given_up_with_ = reach;
           state_ = lost ? State::kFoundLoss : State::kIdle;
           if (!lost) fill_after_ = environment_.now() + environment_.settings().retry_after;
         });

@@ -18,10 +18,6 @@ class Scrub {
 
  private:
   enum class State { kIdle, kBusy, kFoundDamage, kFoundLoss };
-  struct GivenUp {
-    Position from;
-    std::vector<Incarnation> reach;
-  };
 
   void look_again_if_possible();
   void check(const Log& log);
@@ -39,7 +35,7 @@ class Scrub {
   Instant check_after_;
   Instant fill_after_ = kLongAgo;
   std::optional<Position> lost_;
-  std::optional<GivenUp> given_up_;
+  std::optional<std::vector<Incarnation>> given_up_with_;  // The memories that were in reach.
   bool mending_ = false;
   Lifetime lifetime_;
 };

@@ -20,6 +20,16 @@ std::vector<const Finding*> Seats::findings() const {
   return findings;
 }
 
+std::vector<ServerId> Seats::gone() const {
+  std::vector<ServerId> memories;
+  for (const Seat& seat : seats_) {
+    if (environment_.now() - seat.useful_at > environment_.settings().replace_after) {
+      memories.push_back(seat.memory);
+    }
+  }
+  return memories;
+}
+
 void Seats::add(ServerId memory) {
   if (find(memory) || !std::ranges::count(environment_.settings().cell, memory, &Site::memory)) {
     return;

@@ -29,6 +29,8 @@ class Seats {
   // Null unless the memory has a grant.
   const Replica* replica_of(ServerId memory) const;
   std::vector<const Finding*> findings() const;
+  // The memories that have been of no use for longer than the settings allow.
+  std::vector<ServerId> gone() const;
 
   // Memories outside the cell are ignored.
   void add(ServerId memory);

@@ -1,22 +1,22 @@
 #include "consensus/survey.h"
 
+#include "consensus/tail.h"
+
 namespace tenure::consensus {
 
-Survey::Survey(Environment& environment, std::vector<ServerId> shunned)
-    : settings_(environment.settings()), shunned_(std::move(shunned)) {
+Survey::Survey(Environment& environment, Caution caution)
+    : environment_(environment), settings_(environment.settings()), caution_(std::move(caution)) {
   for (const Site& site : settings_.cell) {
     const ServerId memory = site.memory;
-    if (environment.contact(memory) == Contact::kSilent || std::ranges::count(shunned_, memory)) {
-      continue;
-    }
+    if (environment.contact(memory) == Contact::kSilent) continue;
     ++awaited_;
     const auto read = [&environment, memory, asker = lifetime_.watch()](
                           memory::Address from, uint32_t length, OnAnswer done) {
       environment.post(memory, memory::Read{from, length}, asker, std::move(done));
     };
     inspect(settings_, memory, read, [this](std::optional<Finding> finding) {
-      --awaited_;
       if (finding) findings_.push_back(std::move(*finding));
+      if (--awaited_ == 0) try_loading();
     });
   }
 }
@@ -27,10 +27,50 @@ std::vector<const Finding*> Survey::findings() const {
   return pointers;
 }
 
+const Record* Survey::newest() const {
+  const Accepted* accepted = judge(settings_, findings()).newest;
+  return accepted ? &accepted->record : nullptr;
+}
+
+std::vector<const Finding*> Survey::heeded() const {
+  std::vector<const Finding*> pointers = findings();
+  std::erase_if(pointers, [&](const Finding* finding) {
+    return std::ranges::count(caution_.shunned, finding->memory) > 0;
+  });
+  return pointers;
+}
+
+const Record* Survey::record_in_doubt() const {
+  const Verdict verdict = judge(settings_, heeded());
+  const bool in_doubt = verdict.may_lead() && verdict.newest->ballot < caution_.failed_to_load;
+  return in_doubt && tail_ != Tail::kLoaded ? &verdict.newest->record : nullptr;
+}
+
+void Survey::try_loading() {
+  const Record* record = record_in_doubt();
+  if (!record) return;
+  ++awaited_;
+  fetch(environment_, {settings_.pod, settings_.group, record->forks},
+        request_for_tail(settings_, *record, findings()), lifetime_.watch(),
+        [this, record](Fetched fetched) {
+          --awaited_;
+          const bool complete = complete_tail(fetched.entries, *record, heeded());
+          tail_ = complete ? Tail::kLoaded : diagnose(*record, fetched);
+        });
+}
+
+Survey::Tail Survey::diagnose(const Record& record, const Fetched& fetched) const {
+  if (fetched.heard_all(memories_of(record))) return Tail::kLost;
+  const bool fell_silent = std::ranges::any_of(findings_, [&](const Finding& finding) {
+    return std::ranges::count(fetched.silent, finding.memory) > 0;
+  });
+  return fell_silent ? Tail::kTimedOut : Tail::kMissing;
+}
+
 std::optional<Mandate> Survey::mandate(Ballot floor) const {
-  const Verdict verdict = judge(settings_, findings());
-  if (!verdict.may_lead()) return std::nullopt;
-  return Mandate{next_ballot(floor), memories_of(verdict.newest->record), shunned_};
+  const Verdict verdict = judge(settings_, heeded());
+  if (!verdict.may_lead() || record_in_doubt()) return std::nullopt;
+  return Mandate{next_ballot(floor), memories_of(verdict.newest->record), caution_.shunned};
 }
 
 Mandate Survey::mandate_to_recover(Ballot floor) const {
@@ -45,6 +85,31 @@ Ballot Survey::next_ballot(Ballot floor) const {
     if (finding.newest) floor = std::max(floor, finding.newest->ballot);
   }
   return make_ballot(round_of(floor) + 1, settings_.self);
+}
+
+bool Survey::needs_recovery() const {
+  return tail_ == Tail::kLost || judge(settings_, findings()).kind == Verdict::Kind::kHopeless;
+}
+
+std::string Survey::trouble() const {
+  switch (tail_) {
+    case Tail::kTimedOut:
+      return "reads of its log time out. Look for a congested network or a slow disk";
+    case Tail::kMissing:
+      return "the log since the last checkpoint is damaged on every memory that answers. Bring "
+             "back those that do not";
+    case Tail::kLost:
+      return "the log since the last checkpoint is damaged on every memory. It stays unavailable "
+             "until an operator runs `tenure recover`";
+    case Tail::kNotTried:
+    case Tail::kLoaded:
+      break;
+  }
+  return explain(settings_, findings());
+}
+
+std::string Survey::bar_to_recovery() const {
+  return consensus::bar_to_recovery(settings_, findings(), tail_ == Tail::kLost);
 }
 
 }  // namespace tenure::consensus

@@ -2,6 +2,7 @@
 
 #include "base/planted.h"
 #include "consensus/leader.h"
+#include "consensus/tail.h"
 
 namespace tenure::consensus {
 namespace {
@@ -43,25 +44,16 @@ void Leader::adopt(const Verdict& verdict) {
   log_.tail_start = log_.newest.checkpoint;
   phase_ = Phase::kLoading;
 
-  // Those that hold the record have just answered, and have the log before it.
-  FetchRequest request{.range = {log_.tail_start, log_.newest.position}};
-  for (const Finding* finding : seats_.findings()) {
-    if (finding->newest && finding->newest->record.position == log_.newest.position) {
-      adopted_from_.push_back(finding->memory);
-    }
-  }
-  request.sources = adopted_from_;
-  for (const Site& site : settings.cell) {
-    if (!std::ranges::count(adopted_from_, site.memory)) request.sources.push_back(site.memory);
-  }
-  fetch(environment_, log_.id, std::move(request), lifetime_.watch(),
+  const auto findings = seats_.findings();
+  adopted_from_ = holders_of(log_.newest, findings);
+  fetch(environment_, log_.id, request_for_tail(settings, log_.newest, findings), lifetime_.watch(),
         [this](Fetched fetched) { load(std::move(fetched)); });
 }
 
 void Leader::load(Fetched fetched) {
   if (ending_) return;
   log_.tail = std::move(fetched.entries);
-  const bool complete = log_.tail_start + log_.tail.size() == log_.newest.position;
+  const bool complete = complete_tail(log_.tail, log_.newest, seats_.findings());
   const bool lost = !complete && log_.is_lost(fetched);
   if (mandate_.recovery && had_quorum_ && !lost) return end("it needs no recovery after all");
   if (mandate_.recovery && log_.tail.empty() && log_.newest.checkpoint != log_.newest.position) {
@@ -71,9 +63,8 @@ void Leader::load(Fetched fetched) {
   if (!replay(log_.tail)) return end_at_unreadable_log();
   if (mandate_.recovery) return fork();
   if (!complete) {
-    end("no memory that answers has the log since the last checkpoint");
-    ending_->log_missing = fetched.is_out_of_reach(environment_);
-    ending_->log_lost = lost;
+    end("the log since the last checkpoint could not be read");
+    ending_->log = Ending::Log::kNotLoaded;
     return;
   }
 

@@ -72,7 +72,10 @@ WallTime Clock::last_beat() const {
     return (since % period + period) % period;
   };
   const Duration epoch = layout_.shape().epoch;
-  Duration since = time() + lead_ - layout_.shape().genesis;
+  // Beats that fall just after those of the clock that is followed would find its time equally
+  // stale at every look, and stay that far behind it. Looking a little sooner closes the distance.
+  const Duration sooner = correction_ == Duration::zero() ? Duration::zero() : period_ / 8;
+  Duration since = time() + lead_ + sooner - layout_.shape().genesis;
   // Counting from each tick keeps rounding from adding up.
   if (period_ < epoch) since = phase(since, epoch);
   return time() - phase(since, period_);

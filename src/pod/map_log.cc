@@ -1,6 +1,7 @@
 #include "pod/map_log.h"
 
-#include "pod/office.h"
+#include "pod/log_settings.h"
+#include "pod/recovery.h"
 
 namespace tenure::pod {
 namespace {
@@ -32,7 +33,6 @@ void MapLog::advance() {
     survey_.reset();
     leader_.reset();
     logged_.reset();
-    log_lost_ = false;
     return;
   }
   for (const consensus::Site& site : settings_.cell) relays_.want(site.memory, true);
@@ -50,13 +50,11 @@ void MapLog::campaign() {
       return;
     }
     if (now() < survey_after_) return;
-    survey_ = std::make_unique<consensus::Survey>(static_cast<Environment&>(*this),
-                                                  std::vector<ServerId>());
+    survey_ = std::make_unique<consensus::Survey>(static_cast<Environment&>(*this), caution_);
   }
-  std::optional<consensus::Mandate> mandate;
-  if (!log_lost_) mandate = survey_->mandate(highest_);
+  std::optional<consensus::Mandate> mandate = survey_->mandate(highest_);
   if (!mandate && !survey_->finished()) return;
-  if (!mandate && !bar_to_recovery(settings_, survey_->findings(), log_lost_).empty()) {
+  if (!mandate && !survey_->bar_to_recovery().empty()) {
     trouble_ = "too few of the pod map's memories answer. Bring them back";
   } else if (!mandate && !motions_.front().first.may_restart) {
     conclude(Verdict::kUnavailable,
@@ -85,8 +83,10 @@ void MapLog::serve() {
   leader_->flush();
 
   if (const auto ending = leader_->ending()) {
-    highest_ = std::max(highest_, ending->highest);
-    log_lost_ = ending->log_lost;
+    highest_ = std::max({highest_, ending->ballot, ending->outbid_by});
+    if (ending->log == consensus::Leader::Ending::Log::kNotLoaded) {
+      caution_.failed_to_load = ending->ballot;
+    }
     trouble_ = "the pod map could not be led: " + ending->reason;
     leader_.reset();
     logged_.reset();

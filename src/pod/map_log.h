@@ -66,7 +66,7 @@ class MapLog : consensus::Environment, consensus::Machine {
   Instant mend_until_ = kLongAgo;
   Instant survey_after_ = kLongAgo;
   Ballot highest_;
-  bool log_lost_ = false;  // The last takeover found no member with its end.
+  consensus::Caution caution_;
   std::string trouble_;
   std::optional<Layout> logged_;
   std::unique_ptr<consensus::Survey> survey_;

@@ -16,7 +16,7 @@ bool Process::recover() {
 
 void Process::look() {
   leader.reset();
-  survey = std::make_unique<Survey>(*this, std::vector<ServerId>{});
+  survey = std::make_unique<Survey>(*this);
   cell_.run();
 }
 
@@ -54,7 +54,7 @@ bool Process::step() {
   Posted posted = std::move(*next);
   posted_.erase(next);
   Answer answer;
-  if (contact(posted.memory) != Contact::kSilent) {
+  if (contact(posted.memory) != Contact::kSilent && !losing.erase(posted.memory.value)) {
     answer = cell_.perform(settings_.self, posted.memory, std::move(posted.verb));
   }
   if (!posted.asker.expired()) posted.done(answer);

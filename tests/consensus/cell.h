@@ -52,6 +52,8 @@ class Process : public Environment {
   std::set<uint32_t> delayed;
   // These join `delayed` when it first writes to them.
   std::set<uint32_t> delayed_from_first_write;
+  // What it next sends to each of these is lost, and times out.
+  std::set<uint32_t> losing;
   // It knows that it cannot reach these.
   std::set<uint32_t> unreachable;
 

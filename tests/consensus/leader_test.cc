@@ -27,6 +27,13 @@ class LeaderTest : public testing::Test {
   }
   ByteView log_of(uint32_t memory) { return cell.store(memory).view(kSpace, Region::kLog); }
 
+  Archive::State read_first_segment() {
+    for (;; cell.run()) {
+      const Archive::State state = a.leader->archive().segment_reaching(1).state;
+      if (state != Archive::State::kPending) return state;
+    }
+  }
+
   Cell cell;
   Process& a = cell.process(0);
   Process& b = cell.process(1);
@@ -213,6 +220,47 @@ TEST_F(LeaderTest, AGapInOneMemoryIsReadFromAnother) {
   EXPECT_EQ(segment.state, Archive::State::kFound);
   EXPECT_THAT(Bytes(segment.entries),
               AllOf(HasSubstr("word 0"), HasSubstr("word 1"), HasSubstr("word 2")));
+}
+
+TEST_F(LeaderTest, AFailedReadOfHistoryIsNotHeldAgainstTheNext) {
+  append_many(40);
+  for (const uint32_t id : {0, 1}) cell.store(id).flip({kSpace, Region::kLog, 20});
+  a.unreachable = {2};
+  EXPECT_EQ(read_first_segment(), Archive::State::kUnavailable);
+  a.unreachable = {};
+  EXPECT_EQ(read_first_segment(), Archive::State::kFound);
+}
+
+TEST_F(LeaderTest, OneLostRequestDoesNotFailAReadOfHistory) {
+  append_many(40);
+  for (const uint32_t id : {0, 1}) cell.store(id).flip({kSpace, Region::kLog, 20});
+  a.losing = {2};
+  EXPECT_EQ(read_first_segment(), Archive::State::kFound);
+}
+
+TEST_F(LeaderTest, TheNextLeaderLooksForWhatWasGivenUpWithoutWaitingForItsScrub) {
+  append_many(40);
+  for (const uint32_t id : {0, 2}) cell.store(id).flip({kSpace, Region::kLog, 100});
+  cell.wipe(1);
+  ASSERT_TRUE(a.append("x"));
+  a.keep_house();
+  ASSERT_TRUE(a.events.contains(Event::kHistoryLost));
+  ASSERT_TRUE(a.append("y"));
+  a.leader.reset();
+
+  cell.store(0).flip({kSpace, Region::kLog, 100});
+  ASSERT_TRUE(b.take_over());
+  EXPECT_EQ(log_of(1), log_of(0));
+}
+
+TEST_F(LeaderTest, ATakeoverLoadsTheLastEntryFromABufferIfNoLogHasIt) {
+  ASSERT_TRUE(a.append("only in a buffer"));
+  a.delayed = {1};
+  ASSERT_TRUE(a.append("newest"));
+  cell.store(0).flip({kSpace, Region::kLog, log_of(0).find("only in")});
+  cell.stop(2);
+  ASSERT_TRUE(b.take_over());
+  EXPECT_THAT(b.machine.words, ElementsAre("only in a buffer", "newest"));
 }
 
 TEST_F(LeaderTest, WithoutWitnessesItResumesOnlyWhenAllAnswer) {

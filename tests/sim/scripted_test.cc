@@ -1,17 +1,9 @@
 // Runs with faults placed by hand, under the same checks as the random ones.
 
-#include <gtest/gtest.h>
-
-#include "lab/sim/simulation.h"
+#include "sim/scripts.h"
 
 namespace tenure::sim {
 namespace {
-
-void expect_progress(Simulation& simulation) {
-  simulation.examine();
-  const auto& failure = simulation.stage.failure();
-  EXPECT_FALSE(failure) << failure->check << ": " << failure->detail;
-}
 
 // The most epochs by which any leader's group trails the true time.
 uint64_t worst_lag(Simulation& simulation) {
@@ -46,6 +38,25 @@ TEST_P(WrongClock, NeitherSealsTheFutureNorDelaysAnyGroup) {
 }
 
 INSTANTIATE_TEST_SUITE_P(AheadOrBehind, WrongClock, testing::Values(1500ms, -1500ms));
+
+// Neither can know which is right, so the later time holds. But no later than that.
+TEST(TwoClocks, ThatDisagreeSettleByTheOneThatIsBehind) {
+  for (Duration behind = 30ms; behind < 40ms; behind += 500us) {
+    Plan plan = calm_plan(1, 3, 3, 1);
+    plan.shape.epoch = 5ms;
+    Simulation simulation(plan);
+    for (Process& process : simulation.pod.processes) process.crash();
+    simulation.pod.processes[1].skew(-behind);
+    simulation.pod.processes[0].start();
+    simulation.pod.processes[1].start();
+    simulation.stage.scheduler.run_for(2500ms);
+
+    const Stage& stage = simulation.stage;
+    EXPECT_GE(simulation.auditor.settled(GroupId(0)),
+              stage.layout.epoch_at(stage.wall() - behind - plan.tuning.heartbeat / 4))
+        << in_ms(behind);
+  }
+}
 
 TEST(Survivor, IsNotSetBackForEverByStaleSignals) {
   Plan plan = calm_plan(1, 16, 5, 16);
@@ -87,11 +98,7 @@ TEST(Status, NamesEveryLeaderAtAProcessThatHasNotAskedAboutOtherCellsBefore) {
   }
   scheduler.run_for(4s);
 
-  pod::PodStatus status;
-  simulation.pod.processes.back().call([&](pod::Node& node) {
-    ASSERT_TRUE(node.status([&](pod::PodStatus answer) { status = std::move(answer); }));
-  });
-  scheduler.run_for(1s);
+  const pod::PodStatus status = status_of(simulation, 1s);
   ASSERT_EQ(status.groups.size(), 24);
   for (const pod::GroupStatus& group : status.groups) EXPECT_EQ(group.trouble, "");
 }
@@ -158,6 +165,23 @@ TEST(Recovery, IsRefusedByACellThatHearsNoOtherAndSoMayHaveAnOldMap) {
   EXPECT_NE(refused.detail.find("may have moved"), std::string::npos) << refused.detail;
   pod.processes.back().start();
   EXPECT_TRUE(recover().done);
+}
+
+TEST(Recovery, IsAllowedWhereANeighbourLeadsTheOnlyOtherCell) {
+  Simulation simulation(calm_plan(1, 16, 3, 16));
+  Scheduler& scheduler = simulation.stage.scheduler;
+  Pod& pod = simulation.pod;
+  scheduler.run_for(1005ms);
+  for (Process& process : pod.processes) {
+    if (process.id() != ServerId(1)) process.crash();
+  }
+  scheduler.run_for(1s);
+  // With no group left to lead at home, the first of the cell speaks for it, and rescues nothing.
+  pod.processes.front().start();
+  for (uint32_t id = 0; id < 8; ++id) pod.memories[id].die(Death::kKilled);
+  scheduler.run_for(1s);
+  for (uint32_t id = 0; id < 8; ++id) pod.memories[id].start(Back::kEmpty);
+  expect_progress(simulation);
 }
 
 TEST(Recovery, IsRefusedWhileTheClocksAreBehindTheLog) {

@@ -1,0 +1,35 @@
+#include "consensus/tail.h"
+
+namespace tenure::consensus {
+
+std::vector<ServerId> holders_of(const Record& record, Findings findings) {
+  std::vector<ServerId> holders;
+  for (const Finding* finding : findings) {
+    if (finding->newest && finding->newest->record.position == record.position) {
+      holders.push_back(finding->memory);
+    }
+  }
+  return holders;
+}
+
+FetchRequest request_for_tail(const Settings& settings, const Record& record, Findings findings) {
+  FetchRequest request{{record.checkpoint, record.position}, holders_of(record, findings)};
+  for (const Site& site : settings.cell) {
+    if (!std::ranges::count(request.sources, site.memory)) request.sources.push_back(site.memory);
+  }
+  return request;
+}
+
+bool complete_tail(Bytes& tail, const Record& record, Findings findings) {
+  const Position end = record.checkpoint + tail.size();
+  if (end == record.position) return true;
+  const auto lagging = std::ranges::find_if(findings, [&](const Finding* finding) {
+    return finding->newest && finding->newest->record.position == end &&
+           record.names(finding->newest->record);
+  });
+  if (lagging == findings.end()) return false;
+  tail.append((*lagging)->newest->record.entry);
+  return true;
+}
+
+}  // namespace tenure::consensus

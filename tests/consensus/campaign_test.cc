@@ -1,0 +1,87 @@
+#include "consensus/campaign.h"
+
+#include <gmock/gmock.h>
+
+#include "consensus/cell.h"
+
+namespace tenure::consensus {
+namespace {
+
+using memory::Region;
+using testing::ElementsAre;
+using testing::HasSubstr;
+
+class CampaignTest : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_TRUE(a.take_over()); }
+
+  // Returns whether b has come to lead.
+  bool campaign_for(Duration length, Machine& machine, Duration step = 1ms) {
+    for (; length > 0s && !(b.leader && b.leader->leading()); length -= step) {
+      if (auto mandate = b.leader ? std::nullopt : campaign.advance()) {
+        b.leader = std::make_unique<Leader>(b, machine, *std::move(mandate));
+      }
+      cell.run();
+      if (b.leader && b.leader->ending()) {
+        campaign.note_ending(*b.leader->ending());
+        b.leader.reset();
+      }
+      cell.pass(step);
+    }
+    return b.leader && b.leader->leading();
+  }
+  void damage(uint32_t memory, ByteView word) {
+    memory::RamStore& store = cell.store(memory);
+    store.flip({kSpace, Region::kLog, store.view(kSpace, Region::kLog).find(word)});
+  }
+
+  Cell cell;
+  Process& a = cell.process(0);
+  Process& b = cell.process(1);
+  Random random{1};
+  Campaign campaign{b, random};
+};
+
+TEST_F(CampaignTest, ALogThatIsDamagedEverywhereCostsOneBallot) {
+  ASSERT_TRUE(a.append("first"));
+  ASSERT_TRUE(a.append("second"));
+  for (const uint32_t id : {0, 1, 2}) damage(id, "first");
+  EXPECT_FALSE(campaign_for(1s, b.machine));
+  EXPECT_EQ(b.events.count(Event::kBallot), 1);
+  ASSERT_TRUE(campaign.refusal());
+  EXPECT_TRUE(campaign.refusal()->needs_recovery());
+
+  cell.store(2).flip({kSpace, Region::kLog, cell.store(2).view(kSpace, Region::kLog).size() - 5});
+  EXPECT_TRUE(campaign_for(1s, b.machine));
+}
+
+TEST_F(CampaignTest, ItGoesOnOnceAMemoryWithTheMissingEntryAnswers) {
+  ASSERT_TRUE(a.append("first"));
+  a.delayed = {2};
+  ASSERT_TRUE(a.append("second"));
+  a.delayed = {1, 2};
+  a.append("undecided");
+  damage(0, "second");
+  // Memory 1 has the entry in a buffer, and no log has it.
+  b.unreachable = {1};
+  EXPECT_FALSE(campaign_for(1s, b.machine));
+  EXPECT_THAT(campaign.trouble(), HasSubstr("damaged on every memory that answers"));
+  b.unreachable = {};
+  EXPECT_TRUE(campaign_for(1s, b.machine));
+  EXPECT_THAT(b.machine.words, ElementsAre("first", "second", "undecided"));
+}
+
+TEST_F(CampaignTest, ALogThatMakesNoSenseIsTriedLessAndLessOften) {
+  struct OtherVersion : Words {
+    bool apply(ByteView) override { return false; }
+  } machine;
+  ASSERT_TRUE(a.append("first"));
+  ASSERT_TRUE(a.append("second"));
+  EXPECT_FALSE(campaign_for(10min, machine, 100ms));
+  EXPECT_EQ(b.events.count(Event::kBallot), 10);
+  campaign.withdraw();
+  EXPECT_THAT(campaign.trouble(), HasSubstr("makes no sense"));
+}
+
+}  // namespace
+}  // namespace tenure::consensus

@@ -1,0 +1,111 @@
+// Logs that are damaged on some memories while others are away, and logs that only seem so.
+
+#include <gmock/gmock.h>
+
+#include "sim/scripts.h"
+
+namespace tenure::sim {
+namespace {
+
+using memory::Region;
+using testing::HasSubstr;
+using testing::Not;
+
+constexpr GroupId kGroup(0);
+
+// One group on three memories, and no scrub to mend anything by chance.
+Plan small_plan(uint64_t seed, uint32_t servers) {
+  Plan plan = calm_plan(seed, servers, 3, 1);
+  plan.shape.epoch = 10ms;
+  plan.tuning.scrub_pause = 1h;
+  return plan;
+}
+
+void rot(Simulation& simulation, std::initializer_list<uint32_t> memories, uint64_t offset) {
+  for (const uint32_t id : memories) simulation.pod.memories[id].rot({{}, Region::kLog, offset});
+}
+
+// Kills the leader, and acts once when its successor is about to read the log.
+void at_next_load(Simulation& simulation, std::function<void()> act) {
+  auto& posting = simulation.pod.hooks.posting;
+  posting = [usual = posting, act = std::move(act)](ServerId process, ServerId memory,
+                                                    const memory::Request& request) mutable {
+    usual(process, memory, request);
+    for (const memory::Op& op : request.ops) {
+      const auto* read = std::get_if<memory::Read>(&op.verb);
+      if (act && read && read->from.region == Region::kLog) std::exchange(act, {})();
+    }
+  };
+  simulation.pod.processes.front().crash();
+}
+
+TEST(DeadMemory, IsReplacedThoughItAloneHasSomeOldHistory) {
+  Plan plan = small_plan(1, 4);
+  plan.tuning.checkpoint_bytes = 200;
+  plan.tuning.replace_after = 200ms;
+  Simulation simulation(plan);
+  simulation.stage.scheduler.run_for(1005ms);
+  rot(simulation, {0, 1}, 100);
+  simulation.pod.memories[2].die(Death::kKilled);
+  simulation.stage.scheduler.run_for(1s);
+
+  const pod::GroupStatus status = status_of(simulation, 100ms).groups.at(0);
+  EXPECT_THAT(status.voting, testing::ElementsAre(ServerId(0), ServerId(1), ServerId(3)));
+  EXPECT_THAT(status.trouble, HasSubstr("history is lost"));
+
+  // The next leader too knows what to fetch from it.
+  simulation.pod.processes.front().crash();
+  simulation.stage.scheduler.run_for(1s);
+  simulation.pod.memories[2].start(Back::kIntact);
+  expect_progress(simulation);
+  EXPECT_TRUE(simulation.auditor.chronicle(kGroup).is_whole(simulation.pod.memories[3]));
+}
+
+// The search for the log fails in the very step in which the memory that has it is attached again.
+TEST(Takeover, GoesOnOnceTheOnlySoundLogIsBack) {
+  Plan plan = small_plan(1, 3);
+  plan.weather.step_delay = 500us;
+  Simulation simulation(plan);
+  simulation.stage.scheduler.run_for(205ms);
+  rot(simulation, {0, 2}, 20);
+  simulation.pod.processes[1].crash();
+  at_next_load(simulation, [&] {
+    simulation.pod.memories[1].die(Death::kKilled);
+    simulation.pod.memories[1].start(Back::kIntact);
+  });
+  expect_progress(simulation);
+}
+
+TEST(Takeover, DoesNotCallALogDamagedWhenItsReadsOnlyTimedOut) {
+  std::string story;
+  Simulation simulation(small_plan(1, 3), {[&](std::string_view line) { story += line; }});
+  simulation.stage.scheduler.run_for(205ms);
+  at_next_load(simulation, [&] {
+    for (Memory& memory : simulation.pod.memories) memory.pause();
+  });
+  simulation.stage.scheduler.run_for(2s);
+
+  EXPECT_THAT(story, Not(HasSubstr("damaged")));
+  EXPECT_THAT(story, HasSubstr("p1 g0: refusing no memory majority"));
+  for (Memory& memory : simulation.pod.memories) memory.resume();
+  expect_progress(simulation);
+}
+
+TEST(Takeover, TakesNoMorePermissionsWhileTheOnlySoundLogIsAway) {
+  Simulation simulation(small_plan(1, 3));
+  simulation.stage.scheduler.run_for(205ms);
+  rot(simulation, {0, 2}, 20);
+  simulation.pod.memories[1].die(Death::kKilled);
+  simulation.pod.processes.front().crash();
+  simulation.stage.scheduler.run_for(2s);
+  const uint64_t ballots = simulation.pod.ballots;
+
+  EXPECT_THAT(status_of(simulation, 2s).groups.at(0).trouble,
+              HasSubstr("damaged on every memory that answers"));
+  EXPECT_EQ(simulation.pod.ballots, ballots);
+  simulation.pod.memories[1].start(Back::kIntact);
+  expect_progress(simulation);
+}
+
+}  // namespace
+}  // namespace tenure::sim
