@@ -66,15 +66,22 @@ TEST(Simulator, ThousandsOfSeedsKeepThePromisesAndMeetEveryFault) {
 
 // Those beyond the first 3,000 that once showed a bug, in the protocol or in the checks. A seed
 // keeps its world and its mix of faults, but any change to the protocol shifts the run itself. So
-// where a bug can be reached by hand, scripted_test.cc does that too.
+// where a bug can be reached by hand, a script does that too.
 TEST(Simulator, SeedsThatOnceFailedPass) {
   for (const uint64_t seed :
-       {3498,   4814,   5057,   5581,   5766,   6440,   9318,    9348,    13024,  13108,
-        14013,  14999,  15268,  15452,  15574,  16014,  19192,   21357,   25920,  27424,
-        29071,  29929,  31666,  57632,  57887,  62990,  64331,   117157,  150428, 152899,
-        176326, 194594, 298363, 299386, 343115, 398829, 1489445, 1793530, 1821839}) {
+       {3498,    4814,    5057,    5581,    5766,    6440,    9318,    9348,    13024,   13108,
+        14013,   14999,   15268,   15452,   15574,   16014,   19192,   21357,   25920,   27424,
+        29071,   29929,   31666,   57632,   57887,   62990,   64331,   117157,  150428,  152899,
+        176326,  194594,  298363,  299386,  343115,  398829,  1489445, 1793530, 1821839, 217226,
+        263919,  331737,  411013,  452672,  741645,  961626,  2060266, 2097787, 2113204, 2125687,
+        2147550, 2262391, 2373184, 2402787, 2523301, 2523820, 2744809, 2810946, 2834974, 2864839,
+        2879820, 2908315, 2915237, 2935424, 2942569}) {
     expect_pass(run(draw_plan(seed)));
   }
+}
+
+TEST(Simulator, SeedsThatOnceFailedPassWithChanges) {
+  for (const uint64_t seed : {8603, 9168, 9872}) expect_pass(run(with_changes(draw_plan(seed))));
 }
 
 // With many cells, rescuers compete for places.

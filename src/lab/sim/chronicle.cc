@@ -201,51 +201,79 @@ size_t Chronicle::keepers(const Proposal& proposal, const Members& members) cons
 }
 
 bool Chronicle::can_resume() const {
+  Holdings holdings;
+  for (const ServerId id : memories_of_cell()) {
+    if (pod_.memory(id).running()) holdings.emplace(id, newest_in(pod_.memory(id)));
+  }
   const auto answers = [&](const Member& member, bool or_heir) {
     const Memory& memory = pod_.memory(member.memory);
-    if (!memory.running()) return false;
+    if (!holdings.contains(member.memory)) return false;
     if (memory.incarnation() == member.incarnation) return true;
     // One that was rolled back to before it joined the group is known to be old.
     return or_heir && memory.inherited(member.incarnation, memory.incarnation()) &&
-           (in_buffer(memory, Region::kBuffer0) || in_buffer(memory, Region::kBuffer1));
+           holdings.at(member.memory);
   };
-  const auto can_finish = [&](const Record& record) {
-    return has_quorum(record, answers) && is_logged({record.checkpoint, record.position});
+  const consensus::Accepted* newest = nullptr;
+  for (const auto& [id, held] : holdings) {
+    if (held && (!newest || outranks(*held, *newest))) newest = &*held;
+  }
+  return newest && has_quorum(newest->record, answers) && can_load(newest->record, holdings);
+}
+
+// A buffer will do only for the entry that the record names: nothing else shows that one won.
+bool Chronicle::can_load(const Record& record, const Holdings& holdings) const {
+  const auto is_in_buffer = [&](const Record& entry) {
+    return record.names(entry) && std::ranges::any_of(record.before, [&](const Member& member) {
+             const auto held = holdings.find(member.memory);
+             return held != holdings.end() && held->second && is_same(held->second->record, entry);
+           });
   };
+  // The record may be of a branch that the chronicle has left, or never followed.
+  for (Position position = record.checkpoint; position < record.position;) {
+    const auto [first, end] = by_position_.equal_range(position);
+    const auto found = std::find_if(first, end, [&](const auto& known) {
+      const Record& entry = known.second->record;
+      return entry.forks == record.forks && (is_logged(entry) || is_in_buffer(entry));
+    });
+    if (found == end) return false;
+    position = found->second->record.end();
+  }
+  return true;
+}
+
+bool Chronicle::can_any_majority_load() const {
   const Record& last = last_decided().record;
-  const auto may_be_adopted = [&](const Proposal& proposal) {
-    const Record& record = proposal.record;
-    const bool later = record.forks == last.forks ? record.position > last.position
-                                                  : proposal.ballot > last_decided().ballot;
-    return later && on_some_memory([&](const Memory& memory) { return has(memory, record); });
+  const auto is_on_majority = [&](const auto& decided) {
+    return 2 * std::ranges::count_if(last.after,
+                                     [&](const Member& member) {
+                                       return has_in_log(pod_.memory(member.memory),
+                                                         decided.second->record);
+                                     }) >
+           std::ssize(last.after);
   };
-  return can_finish(last) && std::ranges::all_of(proposals_, [&](const Proposal& proposal) {
-           return !may_be_adopted(proposal) || can_finish(proposal.record);
-         });
+  return std::all_of(decided_.lower_bound(last.checkpoint), decided_.lower_bound(last.position),
+                     is_on_majority);
 }
 
 bool Chronicle::is_intact() const {
-  return is_logged({Position(0), last_decided().record.position});
+  return std::all_of(decided_.begin(), std::prev(decided_.end()),
+                     [&](const auto& decided) { return is_logged(decided.second->record); });
 }
 
-// A buffer will not do: nothing in it shows that its record won.
-bool Chronicle::is_logged(consensus::Range range) const {
-  return std::all_of(
-      decided_.lower_bound(range.from), decided_.lower_bound(range.to), [&](const auto& decided) {
-        return on_some_memory(
-            [&](const Memory& memory) { return has_in_log(memory, decided.second->record); });
-      });
+bool Chronicle::is_logged(const Record& record) const {
+  return std::ranges::any_of(memories_of_cell(), [&](ServerId id) {
+    return pod_.memory(id).running() && has_in_log(pod_.memory(id), record);
+  });
 }
 
-bool Chronicle::on_some_memory(absl::FunctionRef<bool(const Memory&)> holds) const {
+// Of both cells, while the group moves.
+Chronicle::Ids Chronicle::memories_of_cell() const {
   const pod::Layout& layout = stage_.layout;
-  const auto on_any = [&](std::span<const ServerId> ids) {
-    return std::ranges::any_of(
-        ids, [&](ServerId id) { return pod_.memory(id).running() && holds(pod_.memory(id)); });
-  };
-  if (group_ == pod::kMapGroup) return on_any(layout.map().keepers);
+  if (group_ == pod::kMapGroup) return {layout.map().keepers.begin(), layout.map().keepers.end()};
   const auto [home, goal] = layout.map().groups[group_.value];
-  return on_any(layout.servers_in(home)) || (goal != home && on_any(layout.servers_in(goal)));
+  Ids ids(layout.servers_in(home).begin(), layout.servers_in(home).end());
+  if (goal != home) std::ranges::copy(layout.servers_in(goal), std::back_inserter(ids));
+  return ids;
 }
 
 bool Chronicle::is_whole(const Memory& memory) const {
@@ -266,6 +294,12 @@ bool Chronicle::has_in_log(const Memory& memory, const Record& record) const {
 std::optional<consensus::Accepted> Chronicle::in_buffer(const Memory& memory, Region buffer) const {
   return consensus::parse_buffer(stage_.plan.shape.pod, group_,
                                  memory.store().view(memory::Space(group_.value), buffer));
+}
+
+std::optional<consensus::Accepted> Chronicle::newest_in(const Memory& memory) const {
+  auto first = in_buffer(memory, Region::kBuffer0);
+  auto second = in_buffer(memory, Region::kBuffer1);
+  return !first || (second && outranks(*second, *first)) ? std::move(second) : std::move(first);
 }
 
 bool Chronicle::has(const Memory& memory, const Record& record) const {

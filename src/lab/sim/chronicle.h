@@ -1,6 +1,6 @@
 #pragma once
 
-#include <absl/functional/function_ref.h>
+#include <absl/container/inlined_vector.h>
 
 #include <deque>
 #include <map>
@@ -45,15 +45,19 @@ class Chronicle {
 
   // How many of these members have the record in their bytes now, or had it until a fault.
   size_t keepers(const Proposal& proposal, const consensus::Members& members) const;
-  // Whether the memories that are running have all that a takeover needs, whichever record it
-  // adopts.
+  // Whether the memories that are running have all that a takeover needs.
   bool can_resume() const;
+  // Whether the log since the last checkpoint is sound on so many that any majority has all of it.
+  bool can_any_majority_load() const;
   // Whether every entry before the last is still in the log of some memory that is running.
   bool is_intact() const;
   // Whether the memory's log has every decided entry but the last.
   bool is_whole(const Memory& memory) const;
 
  private:
+  using Ids = absl::InlinedVector<ServerId, 16>;
+  using Holdings = std::map<ServerId, std::optional<consensus::Accepted>>;  // Each one's newest.
+
   Proposal& find_or_add(consensus::Accepted accepted);
   void decide(Proposal& proposal);
   void follow_branch(const consensus::Record& restart);
@@ -62,10 +66,12 @@ class Chronicle {
   // `counts(member, or_heir)` says whether the member takes part, as itself or else by an heir.
   template <typename Counts>
   bool has_quorum(const consensus::Record& record, Counts counts) const;
-  bool is_logged(consensus::Range range) const;
-  bool on_some_memory(absl::FunctionRef<bool(const Memory&)> holds) const;
+  bool can_load(const consensus::Record& record, const Holdings& holdings) const;
+  bool is_logged(const consensus::Record& record) const;
+  Ids memories_of_cell() const;
   bool has_in_log(const Memory& memory, const consensus::Record& record) const;
   std::optional<consensus::Accepted> in_buffer(const Memory& memory, memory::Region buffer) const;
+  std::optional<consensus::Accepted> newest_in(const Memory& memory) const;
   bool has(const Memory& memory, const consensus::Record& record) const;
 
   Pod& pod_;

@@ -43,12 +43,7 @@ void Examiner::examine_under_cut() {
   // Where rot has not been scrubbed yet, the only sound copy may lie beyond the cut.
   std::vector<GroupId> sound;
   for (GroupId group; group.value < stage_.layout.groups(); ++group) {
-    const Chronicle& chronicle = auditor_.chronicle(group);
-    const auto is_whole = [&](const consensus::Member& member) {
-      return chronicle.is_whole(pod_.memory(member.memory));
-    };
-    if (std::ranges::all_of(chronicle.last_decided().record.after, is_whole))
-      sound.push_back(group);
+    if (auditor_.chronicle(group).can_any_majority_load()) sound.push_back(group);
   }
   await_rest([&] {
     for (const GroupId group : sound) {
