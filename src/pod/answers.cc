@@ -19,6 +19,60 @@ void for_each_index(const Question& question, Visit visit) {
   }
 }
 
+std::vector<Settled> settled_epochs(const Layout& layout, GroupId group,
+                                    const ownership::Table& table, const WatchQuestion& watch) {
+  std::vector<Settled> epochs;
+  size_t entries = 0;
+  const auto add = [&](const ownership::Move& move) {
+    if (watch.primary && watch.primary != move.from.primary && watch.primary != move.to.primary)
+      return;
+    epochs.back().shards.push_back(layout.shard_at(group, move.index));
+    epochs.back().primaries.push_back(move.to.primary);
+    epochs.back().tags.push_back(move.to.tag);
+    ++entries;
+  };
+  const auto make_room = [&](size_t moves) {
+    if (watch.primary) return;
+    epochs.back().shards.reserve(moves);
+    epochs.back().primaries.reserve(moves);
+    epochs.back().tags.reserve(moves);
+  };
+  Epoch epoch = watch.epoch;
+  do {
+    epochs.push_back({group, epoch});
+    if (watch.whole && epoch == watch.epoch) {
+      make_room(table.values().size());
+      for (uint32_t index = 0; index < table.values().size(); ++index) {
+        const ownership::Value value = table.value_in(epoch, index);
+        add({index, value, value});
+      }
+    } else {
+      const std::vector<ownership::Move> moves = table.moves_in(epoch);
+      make_room(moves.size());
+      std::ranges::for_each(moves, add);
+    }
+  } while (table.knows(++epoch) && epochs.size() < kMostEpochsInAnswer &&
+           entries < kEnoughEntriesInAnswer);
+  return epochs;
+}
+
+Handovers handovers_in(const Layout& layout, GroupId group, const ownership::Table& table,
+                       const WatchQuestion& watch) {
+  Handovers answer{watch.epoch};
+  if (watch.whole) {
+    answer.handovers.reserve(table.values().size());
+    for (uint32_t index = 0; index < table.values().size(); ++index) {
+      const ownership::Value value = table.value_in(watch.epoch, index);
+      answer.handovers.push_back({{layout.shard_at(group, index), value}, value.primary});
+    }
+  } else {
+    for (const auto& [index, from, to] : table.moves_in(watch.epoch)) {
+      answer.handovers.push_back({{layout.shard_at(group, index), to}, from.primary});
+    }
+  }
+  return answer;
+}
+
 }  // namespace
 
 Epoch epoch_of(const Question& question) {
@@ -62,41 +116,13 @@ Values early_values(const ownership::Table& table, const Question& question) {
   return answer;
 }
 
-std::vector<Settled> settled_epochs(const Layout& layout, GroupId group,
-                                    const ownership::Table& table, const WatchQuestion& watch) {
-  std::vector<Settled> epochs;
-  size_t entries = 0;
-  const auto add = [&](const ownership::Move& move) {
-    if (watch.primary && watch.primary != move.from.primary && watch.primary != move.to.primary)
-      return;
-    epochs.back().shards.push_back(layout.shard_at(group, move.index));
-    epochs.back().primaries.push_back(move.to.primary);
-    epochs.back().tags.push_back(move.to.tag);
-    ++entries;
-  };
-  const auto make_room = [&](size_t moves) {
-    if (watch.primary) return;
-    epochs.back().shards.reserve(moves);
-    epochs.back().primaries.reserve(moves);
-    epochs.back().tags.reserve(moves);
-  };
-  Epoch epoch = watch.epoch;
-  do {
-    epochs.push_back({group, epoch});
-    if (watch.whole && epoch == watch.epoch) {
-      make_room(table.values().size());
-      for (uint32_t index = 0; index < table.values().size(); ++index) {
-        const ownership::Value value = table.value_in(epoch, index);
-        add({index, value, value});
-      }
-    } else {
-      const std::vector<ownership::Move> moves = table.moves_in(epoch);
-      make_room(moves.size());
-      std::ranges::for_each(moves, add);
-    }
-  } while (table.knows(++epoch) && epochs.size() < kMostEpochsInAnswer &&
-           entries < kEnoughEntriesInAnswer);
-  return epochs;
+Reply watched_epochs(const Layout& layout, GroupId group, const ownership::Table& table,
+                     const WatchQuestion& watch) {
+  if (watch.form == WatchQuestion::Form::kSettled)
+    return settled_epochs(layout, group, table, watch);
+  if (watch.form == WatchQuestion::Form::kHandovers)
+    return handovers_in(layout, group, table, watch);
+  return Handovers{watch.epoch};
 }
 
 }  // namespace tenure::pod

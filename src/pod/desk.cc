@@ -144,7 +144,7 @@ bool Desk::answer_at_hand(const Inquiry& inquiry) {
       epoch == table_.settled() && table_.is_decision() && (!watch || watch->whole);
   const ownership::Table* table = is_last ? &table_ : ledger_.find(epoch);
   if (!table) return false;
-  respond(inquiry, watch ? Reply(settled_epochs(context_.layout, group_, *table, *watch))
+  respond(inquiry, watch ? watched_epochs(context_.layout, group_, *table, *watch)
                          : Reply(settled_values(*table, epoch, question)));
   return true;
 }

@@ -5,6 +5,7 @@
 #include "ownership/value.h"
 #include "pod/calls.h"
 #include "pod/roster.h"
+#include "pod/watch_messages.h"
 
 namespace tenure::pod {
 
@@ -63,10 +64,13 @@ struct ReadQuestion {
 
 // Answered once the epoch has settled: with it, and perhaps some that follow.
 struct WatchQuestion {
+  // An exchange asks for one of the last two, and is answered with the Handovers of one epoch.
+  enum class Form : uint8_t { kSettled, kHandovers, kEpochOnly };
   Epoch epoch;  // 0: the newest.
   bool whole = false;
   std::optional<int32_t> primary;
-  TENURE_FIELDS(epoch, whole, primary)
+  Form form = Form::kSettled;
+  TENURE_FIELDS(epoch, whole, primary, form)
 };
 
 struct StatusQuestion {
@@ -101,7 +105,7 @@ struct Values {
 };
 
 using Reply = std::variant<Unavailable, Values, std::vector<Settled>, GroupStatus, Recovery,
-                           std::vector<ServerStatus>>;
+                           std::vector<ServerStatus>, Handovers>;
 
 using QueryId = Strong<struct QueryTag, uint64_t>;
 
@@ -168,8 +172,8 @@ struct Omen {
   TENURE_FIELDS(version)
 };
 
-using Item =
-    std::variant<Signal, Query, Response, Relayed, Referral, Errand, ErrandDone, MapNews, Omen>;
+using Item = std::variant<Signal, Query, Response, Relayed, Referral, Errand, ErrandDone, MapNews,
+                          Omen, Order, Delivery>;
 
 // How to reach a process.
 struct Path {

@@ -1,6 +1,7 @@
 #include "pod/node.h"
 
 #include "base/overloaded.h"
+#include "pod/exchange.h"
 #include "pod/front.h"
 #include "pod/herald.h"
 #include "pod/rescue.h"
@@ -35,6 +36,8 @@ struct Node::Parts {
                           },
                           [&](Response& response) { asker.on_response(std::move(response)); },
                           [&](Referral& referral) { asker.on_referral(from, referral); },
+                          [&](Order& order) { exchange.take(from, std::move(order)); },
+                          [&](Delivery& delivery) { orders.on_delivery(std::move(delivery)); },
                           [&](Errand& errand) { courier.relays().take(from, std::move(errand)); },
                           [&](ErrandDone& done) { courier.relays().take(std::move(done)); },
                           [&](MapNews& news) { atlas.take(from, news); },
@@ -141,8 +144,10 @@ struct Node::Parts {
       rescue.review(is_on_duty());
     }
     watches.deliver();
+    const Instant exchange_due = exchange.advance();
+    const Instant orders_due = orders.advance();
     asker.advance();
-    const Instant due = std::min({home_due, abroad.due, gossip.advance(),
+    const Instant due = std::min({home_due, abroad.due, exchange_due, orders_due, gossip.advance(),
                                   herald.advance(home.board().is_complete() && abroad.complete)});
     news = gossip.take_news() || abroad.news;
     return due;
@@ -162,7 +167,9 @@ struct Node::Parts {
   Rescue rescue{context, courier, gossip};
   Asker asker{context, courier, gossip};
   Front front{context, asker};
-  Watches watches{context, asker};
+  Orders orders{context, courier, gossip};
+  Exchange exchange{context, courier, asker, orders};
+  Watches watches{context, asker, orders, gossip};
   WallTime last_beat = context.clock.last_beat() - context.clock.period();
   bool news = false;  // Of who is alive.
   CallId last_call;

@@ -4,6 +4,27 @@ namespace tenure::pod {
 namespace {
 
 constexpr size_t kMostWatches = 256;
+// An exchange fetches one epoch at a time, and for every primary. Leaders are better at catching
+// up.
+constexpr uint64_t kMostEpochsBehindForExchange = 128;
+
+// A Settled for each group of the delivery, which is to a single primary.
+void unpack(const Layout& layout, const Delivery& delivery, Epoch epoch,
+            std::vector<Settled>& epochs) {
+  const std::vector<GroupId> groups = delivery.groups.list();
+  std::vector<uint32_t> place_of_group(layout.groups());
+  epochs.reserve(epochs.size() + groups.size());
+  for (const GroupId group : groups) {
+    place_of_group[group.value] = epochs.size();
+    epochs.push_back({group, epoch});
+  }
+  for (const auto& [shard, value] : delivery.shards.front()) {
+    Settled& settled = epochs[place_of_group[layout.group_of_shard(shard).value]];
+    settled.shards.push_back(shard);
+    settled.primaries.push_back(value.primary);
+    settled.tags.push_back(value.tag);
+  }
+}
 
 }  // namespace
 
@@ -18,54 +39,100 @@ Accepted Watches::begin(CallId id, const WatchCall& call, WatchSink sink) {
   }
   if (watches_.size() >= kMostWatches) return overloaded("watches");
 
-  Watch watch{std::move(sink)};
+  Watch watch{std::move(sink), call.primary};
+  GroupSet listed;
   for (size_t i = 0; i < (call.groups.empty() ? layout.groups() : call.groups.size()); ++i) {
     const GroupId group = call.groups.empty() ? GroupId(i) : call.groups[i];
     if (group.value >= layout.groups()) {
       return invalid("there is no group {}: the last is {}", group, layout.groups() - 1);
     }
-    WatchQuestion first{call.from_epoch, true, call.primary};
+    Topic first{call.from_epoch, true};
     if (!call.resume_after.empty()) {
       first.whole = call.resume_after[i] == Epoch(0);
       first.epoch =
           first.whole ? Epoch(0) : std::max(call.resume_after[i], call.resume_after[i] + 1);
     }
-    if (watch.streams.emplace(group, Stream{first}).second) watch.idle.push_back(group);
+    if (!listed.has(group)) watch.idle[first].add(group);
+    listed.add(group);
   }
   ask(id, watches_.emplace(id, std::move(watch)).first->second);
   return {};
 }
 
 void Watches::ask(CallId id, Watch& watch) {
-  for (const GroupId group : std::exchange(watch.idle, {})) {
-    Stream& stream = watch.streams.at(group);
-    const Instant tick = context_.clock.instant_of(context_.layout.tick_of(stream.next.epoch));
-    stream.query = asker_.ask(group, stream.next, tick,
-                              [=, this](Reply& reply) { return take(id, group, reply); });
+  std::erase_if(watch.orders, [&](const auto& entry) {
+    const auto& [topic, order] = entry;
+    const GroupSet awaited = orders_.awaited(order);
+    if (!awaited.empty() && is_for_exchange(watch, topic)) return false;
+    if (!awaited.empty()) watch.idle[topic] |= awaited;
+    orders_.withdraw(order);
+    return true;
+  });
+  for (const auto& [next, groups] : std::exchange(watch.idle, {})) {
+    const Topic topic = next;
+    if (!is_for_exchange(watch, topic)) {
+      for (const GroupId group : groups.list()) ask_leader(id, watch, group, topic);
+      continue;
+    }
+    const auto [order, is_new] = watch.orders.try_emplace(topic);
+    if (is_new) {
+      order->second = orders_.place({}, topic, {*watch.primary},
+                                    [=, this](Delivery& delivery) { take(id, topic, delivery); });
+    }
+    orders_.extend(order->second, groups);
   }
 }
 
-bool Watches::take(CallId id, GroupId group, Reply& reply) {
+bool Watches::is_for_exchange(const Watch& watch, Topic topic) const {
+  const Epoch current = context_.current_epoch();
+  return watch.primary && gossip_.is_large() &&
+         (topic.is_newest() || topic.epoch >= current ||
+          current - topic.epoch <= kMostEpochsBehindForExchange);
+}
+
+void Watches::ask_leader(CallId id, Watch& watch, GroupId group, Topic topic) {
+  const Instant tick = context_.clock.instant_of(context_.layout.tick_of(topic.epoch));
+  watch.queries[group] =
+      asker_.ask(group, WatchQuestion{topic.epoch, topic.whole, watch.primary}, tick,
+                 [=, this](Reply& reply) { return take(id, group, topic, reply); });
+}
+
+bool Watches::take(CallId id, GroupId group, Topic topic, Reply& reply) {
   Watch& watch = watches_.at(id);
-  Stream& stream = watch.streams.at(group);
   const auto* unavailable = std::get_if<Unavailable>(&reply);
   auto* epochs = std::get_if<std::vector<Settled>>(&reply);
   if (unavailable && unavailable->for_ever) {
-    watch.lost = group;
+    watch.lost = {group, topic.epoch};
   } else if (!epochs) {
     return false;
   } else {
     for (Settled& settled : *epochs) {
-      if (stream.next.epoch != Epoch(0) && settled.epoch != stream.next.epoch) break;
-      stream.next.epoch = settled.epoch + 1;
-      stream.next.whole = false;
+      if (!topic.is_newest() && settled.epoch != topic.epoch) break;
+      topic = {settled.epoch + 1};
       watch.arrived.push_back(std::move(settled));
     }
-    watch.idle.push_back(group);
+    watch.idle[topic].add(group);
   }
-  stream.query.reset();
-  if (with_news_.empty() || with_news_.back() != id) with_news_.push_back(id);
+  watch.queries.erase(group);
+  note_news(id);
   return true;
+}
+
+void Watches::take(CallId id, Topic topic, const Delivery& delivery) {
+  Watch& watch = watches_.at(id);
+  if (!delivery.lost.empty()) {
+    watch.lost = {delivery.lost.list().front(), topic.epoch};
+  } else if (topic.is_newest()) {
+    for (const auto& [group, epoch] : delivery.newest) watch.idle[{epoch, true}].add(group);
+  } else if (!delivery.groups.empty()) {
+    unpack(context_.layout, delivery, topic.epoch, watch.arrived);
+    watch.idle[{topic.epoch + 1}] |= delivery.groups;
+  }
+  note_news(id);
+}
+
+void Watches::note_news(CallId id) {
+  if (with_news_.empty() || with_news_.back() != id) with_news_.push_back(id);
 }
 
 void Watches::deliver() {
@@ -76,7 +143,7 @@ void Watches::deliver() {
     if (!watch.arrived.empty())
       watch.paused |= !watch.sink.settled(std::exchange(watch.arrived, {}));
     if (watch.lost) {
-      watch.sink.lost(*watch.lost, watch.streams.at(*watch.lost).next.epoch);
+      watch.sink.lost(watch.lost->first, watch.lost->second);
       cancel(id);
     } else if (!watch.paused) {
       ask(id, watch);
@@ -94,9 +161,8 @@ void Watches::resume(CallId id) {
 void Watches::cancel(CallId id) {
   const auto node = watches_.extract(id);
   if (!node) return;
-  for (const auto& [group, stream] : node.mapped().streams) {
-    if (stream.query) asker_.withdraw(*stream.query);
-  }
+  for (const auto& [group, query] : node.mapped().queries) asker_.withdraw(query);
+  for (const auto& [topic, order] : node.mapped().orders) orders_.withdraw(order);
 }
 
 }  // namespace tenure::pod

@@ -25,6 +25,10 @@ class Auditor {
   Epoch settled(GroupId group) const { return books_[group.value].settled; }
   // Whether the epoch's seal is in the log as it now stands, and so not written off by an operator.
   bool is_in_history(GroupId group, Epoch epoch) const;
+  // By index. The epoch must have settled.
+  std::span<const ownership::Value> values_in(GroupId group, Epoch epoch) const {
+    return books_[group.value].epochs.at(epoch).values;
+  }
   Epoch lost_through(GroupId group) const { return books_[group.value].lost_through; }
   // The most by which any seal has come before its tick.
   Duration earliest_seal() const { return earliest_seal_; }

@@ -178,6 +178,15 @@ void Clients::told_settled(GroupId group, Epoch epoch) {
   auditor_.check_settled(group, epoch);
 }
 
+void Clients::told_held(GroupId group, Epoch epoch, int32_t primary, size_t shards) {
+  if (stage_.failure()) return;
+  const size_t held =
+      std::ranges::count(auditor_.values_in(group, epoch), primary, &Value::primary);
+  if (held == shards) return;
+  stage_.fail("watch", "server {} was told of {} of its {} shards in epoch {} of group {}", primary,
+              shards, held, epoch, group);
+}
+
 // It would rightly reject a call that names a shard or a server of which it has not heard.
 bool Clients::is_behind(const pod::Node& node) const {
   return node.layout().servers() < stage_.layout.servers() ||

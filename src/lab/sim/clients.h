@@ -28,6 +28,8 @@ class Clients {
   // Whatever any client learns passes through these.
   void told(Instance instance, ownership::Value value);
   void told_settled(GroupId group, Epoch epoch);
+  // That the server holds just so many of the group's shards in that epoch, which has settled.
+  void told_held(GroupId group, Epoch epoch, int32_t primary, size_t shards);
 
   // Fails the run if a process that is still running owes an answer since before that time.
   void check_answered(Instant asked_before);

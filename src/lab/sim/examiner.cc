@@ -14,12 +14,14 @@ constexpr uint32_t kOldEpochsRead = 4;
 
 }  // namespace
 
-Examiner::Examiner(Pod& pod, Auditor& auditor, Clients& clients)
+Examiner::Examiner(Pod& pod, Auditor& auditor, Clients& clients,
+                   const std::deque<Watcher>& server_watchers)
     : pod_(pod),
       stage_(pod.stage),
       auditor_(auditor),
       clients_(clients),
-      watcher_(pod, clients, Watcher::Habits::kDiligent) {}
+      watcher_(pod, clients, Watcher::Habits::kDiligent),
+      server_watchers_(server_watchers) {}
 
 void Examiner::examine() {
   const Instant began = stage_.now();
@@ -118,6 +120,10 @@ Examiner::Complaint Examiner::complain_of_resumable(GroupId group, const pod::Gr
     return "waits for its lost epochs to pass";
   }
   if (!is_on_time(group)) return fmt::format("does not settle on time. {}", status->trouble);
+  for (const Watcher& watcher : server_watchers_) {
+    if (!watcher.via().running() || is_on_time(watcher.reached(group))) continue;
+    return fmt::format("is late at the watcher of server {}", watcher.via().id());
+  }
   return complain_of_memories(group, *status);
 }
 

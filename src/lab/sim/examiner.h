@@ -11,7 +11,8 @@ namespace tenure::sim {
 // other group must refuse, and say why.
 class Examiner {
  public:
-  Examiner(Pod& pod, Auditor& auditor, Clients& clients);
+  Examiner(Pod& pod, Auditor& auditor, Clients& clients,
+           const std::deque<Watcher>& server_watchers);
 
   // Runs the pod until all of that holds, or fails the run with a stall.
   void examine();
@@ -45,6 +46,7 @@ class Examiner {
   Auditor& auditor_;
   Clients& clients_;
   Watcher watcher_;
+  const std::deque<Watcher>& server_watchers_;
   std::function<Complaint()> more_;
   Instant deadline_;
   pod::PodStatus status_;

@@ -6,6 +6,7 @@
 #include <array>
 
 #include "lab/sim/dice.h"
+#include "pod/pod_map.h"
 
 namespace tenure::sim {
 namespace {
@@ -169,6 +170,7 @@ Plan draw_plan(uint64_t seed, std::optional<uint32_t> servers) {
                .watchers = dice.between(0, 2)};
   if (dice.chance(0.5)) plan.tuning.most_cells_without_hub = 0;
   if (dice.chance(0.2)) plan.tuning.boards_in_use = 1;
+  plan.load.server_watchers = dice.chance(plan.shape.racks.size() > pod::kCellSize ? 0.5 : 0.1);
   return plan;
 }
 

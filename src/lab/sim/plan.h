@@ -91,6 +91,7 @@ struct Load {
   uint32_t calls_per_epoch = 0;
   double at_once_share = 0;
   uint32_t watchers = 0;
+  bool server_watchers = false;  // Every server follows its own shards.
 };
 
 struct Plan {

@@ -63,8 +63,14 @@ void Simulation::on_event(ServerId process, Event event, GroupId group) {
   }
 }
 
+const std::deque<Watcher>& Simulation::start_server_watchers() {
+  for (const ServerId id : pod.servers()) server_watchers_.emplace_back(pod, clients, id);
+  return server_watchers_;
+}
+
 void Simulation::weather_storm() {
   clients.start_load();
+  if (stage.plan.load.server_watchers) start_server_watchers();
   for (uint32_t i = 0; i < stage.plan.load.watchers; ++i) {
     watchers_.emplace_back(pod, clients, Watcher::Habits::kRandom);
   }
@@ -80,7 +86,7 @@ void Simulation::weather_storm() {
 
 void Simulation::examine() {
   clients.stop_load();
-  Examiner examiner(pod, auditor, clients);
+  Examiner examiner(pod, auditor, clients, server_watchers_);
   if (stage.plan.storm.changes > 0) examiner.expect([this] { return human.complaint(); });
   examiner.examine();
   if (stage.plan.storm.changes > 0 && !stage.failure()) {

@@ -19,6 +19,8 @@ class Simulation {
   Clients clients;
   Operator human{pod, map_auditor};
 
+  // Every server follows its own shards from now on, and must be on time in the examination.
+  const std::deque<Watcher>& start_server_watchers();
   // Load and faults, as planned, until the faults have all been undone.
   void weather_storm();
   // Stops the load and checks progress. Nothing may follow.
@@ -30,6 +32,7 @@ class Simulation {
 
   Nemesis nemesis_;
   std::deque<Watcher> watchers_;
+  std::deque<Watcher> server_watchers_;
   std::vector<consensus::Ballot>
       last_ballots_;  // By group: the last under which a record was posted.
 };

@@ -14,6 +14,18 @@ Watcher::Watcher(Pod& pod, Clients& clients, Habits habits)
   look_around();
 }
 
+Watcher::Watcher(Pod& pod, Clients& clients, ServerId server)
+    : pod_(pod),
+      stage_(pod.stage),
+      clients_(clients),
+      habits_(Habits::kDiligent),
+      primary_(server.value),
+      own_(&pod.process(server)) {
+  for (GroupId group; group.value < stage_.layout.groups(); ++group) followed_[group];
+  start_afresh();
+  look_around();
+}
+
 Epoch Watcher::reached(GroupId group) const { return followed_.at(group).reached; }
 
 void Watcher::start_afresh() {
@@ -39,6 +51,10 @@ void Watcher::look_around() {
   const bool restless = habits_ == Habits::kRandom;
   if (met_loss_ || (restless && stage_.dice.chance(0.03))) {
     start_afresh();
+  } else if (own_) {
+    if (own_->running() && own_->life() != via_life_) {
+      stage_.dice.chance(0.5) ? start_afresh() : open(resumption());
+    }
   } else if (!via_->live() || via_->life() != via_life_ || (restless && stage_.dice.chance(0.05))) {
     open(resumption());
   } else if (stalled_ && stream_ && stage_.dice.chance(0.5)) {
@@ -55,7 +71,8 @@ void Watcher::open(pod::WatchCall call) {
   stream_.reset();
   stalled_ = met_loss_ = false;
   asked_from_ = call.from_epoch;
-  via_ = &pod_.any_process();
+  asked_at_ = clients_.ledger().moment();
+  via_ = own_ ? own_ : &pod_.any_process();
   via_life_ = via_->life();
 
   const auto is_current = [this, number = ++streams_opened_] { return number == streams_opened_; };
@@ -94,8 +111,13 @@ void Watcher::take(const pod::Settled& settled) {
     return stage_.fail("watch", "group {} sent epoch {} when {} was due", settled.group,
                        settled.epoch, expected);
   }
+  if (expected == Epoch(0)) clients_.ledger().newest(settled.group, settled.epoch, asked_at_);
   reached = settled.epoch;
   for (size_t i = 0; i < settled.shards.size(); ++i) {
+    if (primary_ && primary_ != settled.primaries[i] && !values.contains(settled.shards[i])) {
+      return stage_.fail("watch", "shard {} is no concern of server {}", settled.shards[i],
+                         *primary_);
+    }
     values[settled.shards[i]] = {settled.primaries[i], settled.tags[i]};
   }
   if (!primary_ && values.size() < stage_.layout.first_shards_in(settled.group)) {
@@ -104,8 +126,11 @@ void Watcher::take(const pod::Settled& settled) {
 
   clients_.told_settled(settled.group, settled.epoch);
   for (const auto& [shard, value] : values) clients_.told({settled.epoch, shard}, value);
-  // Of a shard that the server has lost, it hears no more.
-  if (primary_) std::erase_if(values, [&](auto entry) { return entry.second.primary != primary_; });
+  if (primary_) {
+    // Of a shard that the server has lost, it hears no more.
+    std::erase_if(values, [&](auto entry) { return entry.second.primary != primary_; });
+    clients_.told_held(settled.group, settled.epoch, *primary_, values.size());
+  }
   stage_.count("epochs watched");
 }
 

@@ -14,7 +14,11 @@ class Watcher {
   enum class Habits { kRandom, kDiligent };
 
   Watcher(Pod& pod, Clients& clients, Habits habits);
+  // A server's own: it follows that server's shards through its process, and waits while that is
+  // dead. Then it resumes, or starts afresh.
+  Watcher(Pod& pod, Clients& clients, ServerId server);
 
+  const Process& via() const { return *via_; }
   // The last epoch of the group that it has been sent, or 0.
   Epoch reached(GroupId group) const;
   // Starts again from each group's newest epoch.
@@ -39,11 +43,13 @@ class Watcher {
   std::optional<int32_t> primary_;
   std::map<GroupId, Followed> followed_;
 
+  Process* own_ = nullptr;
   Process* via_ = nullptr;
   uint64_t via_life_ = 0;
   std::optional<pod::CallId> stream_;
   uint64_t streams_opened_ = 0;
   Epoch asked_from_;
+  Ledger::Moment asked_at_ = 0;
   bool stalled_ = false;
   bool met_loss_ = false;
 };
