@@ -69,6 +69,7 @@ void Pod::follow(const pod::Layout& layout) {
 // A message may reach a later life of the process than the one that it was meant for.
 void Pod::carry(Traffic traffic, ServerId from, ServerId to, Bytes message) {
   ++volume_.messages;
+  hooks.sending(traffic, from, to, message);
   stage.absorb(checksum(message, 0));
   wire.carry(traffic, from, to, [this, from, to, message = std::move(message)]() mutable {
     process(to).receive(from, std::move(message));

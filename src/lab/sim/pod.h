@@ -16,6 +16,8 @@ struct Hooks {
       [](auto&&...) {};
   // A host is about to say that this guarded write has landed.
   std::function<void(ServerId memory, const memory::Write&)> acknowledging = [](auto&&...) {};
+  std::function<void(Traffic, ServerId from, ServerId to, ByteView message)> sending =
+      [](auto&&...) {};
   std::function<void(ServerId process, Event, GroupId)> event = [](auto&&...) {};
   std::function<void(ServerId process, const pod::PodMap&)> adopting = [](auto&&...) {};
 };
