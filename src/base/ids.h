@@ -36,6 +36,7 @@ using PodId = Strong<struct PodTag, uint64_t>;
 using ServerId = Strong<struct ServerTag, uint32_t>;
 // A ballot has room for no more ids.
 inline constexpr uint32_t kMaxServers = 4096;
+enum class Half : uint8_t { kProcess, kMemory };
 using RackId = Strong<struct RackTag, uint32_t>;
 using CellId = Strong<struct CellTag, uint32_t>;
 using GroupId = Strong<struct GroupTag, uint32_t>;

@@ -16,7 +16,7 @@ struct Flags {
 std::vector<pid_t> running_programs(server::LocalPod& pod) {
   std::vector<pid_t> pids;
   for (const server::LocalServer& server : pod.servers()) {
-    for (const server::Half half : {server::Half::kProcess, server::Half::kMemory}) {
+    for (const Half half : {Half::kProcess, Half::kMemory}) {
       if (const auto pid = pod.pid(server.id, half)) pids.push_back(*pid);
     }
   }

@@ -12,9 +12,6 @@
 
 namespace tenure::fabric {
 
-// The two programs of a server.
-enum class Role : uint8_t { kProcess, kMemory };
-
 struct Endpoint {
   std::string host;  // A name, or an IPv4 or IPv6 address.
   uint16_t port = 0;
@@ -30,7 +27,7 @@ struct ServerEndpoints {
   Endpoint memory;   // TCP.
 
   friend bool operator==(const ServerEndpoints&, const ServerEndpoints&) = default;
-  const Endpoint& of(Role role) const { return role == Role::kProcess ? process : memory; }
+  const Endpoint& of(Half half) const { return half == Half::kProcess ? process : memory; }
 };
 
 // Whether a program polls its rings for a while before it sleeps.

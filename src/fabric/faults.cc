@@ -30,7 +30,7 @@ struct Faults::File {
 
 struct Faults::Server {
   std::atomic<uint64_t> picked_by_cuts;
-  std::atomic<int64_t> lateness_ns[2];  // By role.
+  std::atomic<int64_t> lateness_ns[2];  // By half.
   std::atomic<int64_t> skew_ns;
   std::atomic<Trap> hold;
   std::atomic<int32_t> held_requests;
@@ -92,12 +92,12 @@ bool Faults::lost(ServerId from, ServerId to, Links links) const {
   return (crossed & (sender | file().two_way_cuts)) != 0;
 }
 
-void Faults::add_lateness(ServerId server, Role role, Duration by) {
-  at(server).lateness_ns[static_cast<size_t>(role)] += by.count();
+void Faults::add_lateness(ServerId server, Half half, Duration by) {
+  at(server).lateness_ns[static_cast<size_t>(half)] += by.count();
 }
 
-Duration Faults::lateness(ServerId server, Role role) const {
-  return bounded(at(server).lateness_ns[static_cast<size_t>(role)], Duration::zero());
+Duration Faults::lateness(ServerId server, Half half) const {
+  return bounded(at(server).lateness_ns[static_cast<size_t>(half)], Duration::zero());
 }
 
 void Faults::add_skew(ServerId server, Duration by) { at(server).skew_ns += by.count(); }

@@ -29,7 +29,7 @@ class Faults {
   void heal(CutId cut);
 
   // These add up, and are undone by adding the opposite.
-  void add_lateness(ServerId server, Role role, Duration by);
+  void add_lateness(ServerId server, Half half, Duration by);
   void add_skew(ServerId server, Duration by);
 
   // The process's next record is held at the hosts, with whatever it posts after it, and at the end
@@ -50,7 +50,7 @@ class Faults {
 
   // `links` is what the traffic would travel on: kMessages or kMemory.
   bool lost(ServerId from, ServerId to, Links links) const;
-  Duration lateness(ServerId server, Role role) const;
+  Duration lateness(ServerId server, Half half) const;
   Duration skew(ServerId server) const;
 
   bool hold_armed(ServerId process) const;

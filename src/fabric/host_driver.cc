@@ -45,7 +45,7 @@ class HostDriver::Parts {
 
  private:
   void on_request(Arrival request, Instant now) {
-    const Instant due = now + faults_.lateness(request.from, Role::kProcess);
+    const Instant due = now + faults_.lateness(request.from, Half::kProcess);
     if (!requests_.push(due, std::move(request))) gauges_.frames_dropped.add();
   }
 
@@ -121,7 +121,7 @@ class HostDriver::Parts {
 };
 
 Result<std::unique_ptr<HostDriver>> HostDriver::open(const Config& config) {
-  auto station = Station::open(config, Role::kMemory);
+  auto station = Station::open(config, Half::kMemory);
   if (!station) return tl::unexpected(station.error());
   auto parts = std::make_unique<Parts>(std::move(*station));
   if (auto listening = parts->listener.listen(); !listening) {

@@ -103,7 +103,7 @@ Result<std::unique_ptr<ProcessDriver>> ProcessDriver::open(const Config& config,
     return fail("the pod has {} servers but {} addresses; give each server one", layout.servers(),
                 config.servers.size());
   }
-  auto station = Station::open(config, Role::kProcess);
+  auto station = Station::open(config, Half::kProcess);
   if (!station) return tl::unexpected(station.error());
   auto parts = std::make_unique<Parts>(std::move(*station), layout, tuning, observer);
   if (auto listening = parts->transport.listen(); !listening) {

@@ -25,7 +25,7 @@ bool may_spin(const Config& config) {
 
 }  // namespace
 
-Result<std::unique_ptr<Station>> Station::open(const Config& config, Role role) {
+Result<std::unique_ptr<Station>> Station::open(const Config& config, Half half) {
   const auto servers = static_cast<uint32_t>(config.servers.size());
   if (config.self.value >= servers) {
     return fail("server {} is not one of the pod's {}; check its id", config.self, servers);
@@ -35,7 +35,7 @@ Result<std::unique_ptr<Station>> Station::open(const Config& config, Role role) 
                 config.secret.size(), Key::kLeastSecretBytes);
   }
 
-  Endpoint endpoint = config.servers[config.self.value].of(role);
+  Endpoint endpoint = config.servers[config.self.value].of(half);
   const auto own = SocketAddress::resolve(endpoint, SocketAddress::Lookup::kMayBlock);
   if (!own) return tl::unexpected(own.error());
   if (!config.listen_host.empty()) endpoint.host = config.listen_host;
@@ -48,7 +48,7 @@ Result<std::unique_ptr<Station>> Station::open(const Config& config, Role role) 
   if (!gauges) return tl::unexpected(gauges.error());
 
   // A process may have three for each link, to and from every server, and some for its clients.
-  make_room_for_descriptors(static_cast<int>(role == Role::kProcess ? 1024 + 6 * servers : 256));
+  make_room_for_descriptors(static_cast<int>(half == Half::kProcess ? 1024 + 6 * servers : 256));
   auto poller = Poller::open();
   if (!poller) return tl::unexpected(poller.error());
   Descriptor bell(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
@@ -56,7 +56,7 @@ Result<std::unique_ptr<Station>> Station::open(const Config& config, Role role) 
 
   Counter& sleeps = (*gauges)->sleeps;
   return std::unique_ptr<Station>(new Station{
-      config, role, Key::of_pod(config.pod, config.secret), *own, *listen, std::move(*gauges),
+      config, half, Key::of_pod(config.pod, config.secret), *own, *listen, std::move(*gauges),
       std::move(*faults), Loop(std::move(*poller), std::move(bell), may_spin(config), sleeps)});
 }
 

@@ -13,12 +13,12 @@ namespace tenure::fabric {
 
 // What all the parts of one program's fabric share.
 struct Station {
-  static Result<std::unique_ptr<Station>> open(const Config& config, Role role);
+  static Result<std::unique_ptr<Station>> open(const Config& config, Half half);
 
   uint32_t servers() const { return static_cast<uint32_t>(config.servers.size()); }
   // A memory host is not told of servers that are added, and goes by the pod's key alone.
-  uint32_t ids_admitted() const { return role == Role::kMemory ? kMaxServers : servers(); }
-  const Endpoint& endpoint() const { return config.servers[config.self.value].of(role); }
+  uint32_t ids_admitted() const { return half == Half::kMemory ? kMaxServers : servers(); }
+  const Endpoint& endpoint() const { return config.servers[config.self.value].of(half); }
   bool on_this_machine(const SocketAddress& peer) const;
   Result<> watch_for_input(const Descriptor& socket, Poller::Watcher& watcher);
 
@@ -28,7 +28,7 @@ struct Station {
   void refuse(const SocketAddress& peer, std::string_view why);
 
   Config config;  // Only its list of servers changes.
-  const Role role;
+  const Half half;
   const Key key;
   const SocketAddress own_address;
   const SocketAddress listen_address;

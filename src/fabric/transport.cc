@@ -44,11 +44,11 @@ void Transport::set_endpoints(ServerId server, const ServerEndpoints& endpoints)
   signals_.readdress(server);
 }
 
-Dialer& Transport::dialer_for(ServerId server, Role role) {
-  std::unique_ptr<Dialer>& dialer = dialers_[static_cast<size_t>(role)][server.value];
+Dialer& Transport::dialer_for(ServerId server, Half half) {
+  std::unique_ptr<Dialer>& dialer = dialers_[static_cast<size_t>(half)][server.value];
   if (!dialer) {
-    const auto arrived = role == Role::kMemory ? &Transport::on_reply : &Transport::on_message;
-    dialer = std::make_unique<Dialer>(station_, server, role, std::bind_front(arrived, this));
+    const auto arrived = half == Half::kMemory ? &Transport::on_reply : &Transport::on_message;
+    dialer = std::make_unique<Dialer>(station_, server, half, std::bind_front(arrived, this));
   }
   return *dialer;
 }
@@ -70,14 +70,14 @@ void Transport::post(ServerId memory, memory::Request request) {
   Frame frame{.stamp = now, .held = faults.holding(self_)};
   frame.payload.reserve(kUsualFrameBytes);
   put(frame.payload, request);
-  dialer_for(memory, Role::kMemory).send(std::move(frame), now);
+  dialer_for(memory, Half::kMemory).send(std::move(frame), now);
 }
 
 void Transport::send(ServerId process, Bytes message) {
   gauges_.messages_sent.add();
   if (!reaches(process, Links::kMessages)) return;
   const Instant now = clock_now();
-  dialer_for(process, Role::kProcess).send({.stamp = now, .payload = std::move(message)}, now);
+  dialer_for(process, Half::kProcess).send({.stamp = now, .payload = std::move(message)}, now);
 }
 
 void Transport::signal(ServerId process, Bytes message) {
@@ -88,7 +88,7 @@ void Transport::signal(ServerId process, Bytes message) {
 
 void Transport::on_reply(Arrival reply, Instant now) {
   const Instant floor = std::min(reply.frame.stamp, now) + station_.config.memory_cost;
-  const Instant due = std::max(floor, now) + station_.faults.lateness(reply.from, Role::kMemory);
+  const Instant due = std::max(floor, now) + station_.faults.lateness(reply.from, Half::kMemory);
   if (!replies_.push(due, std::move(reply))) gauges_.frames_dropped.add();
 }
 
@@ -96,7 +96,7 @@ void Transport::on_message(Arrival message, Instant now) {
   // From another machine, all that is known is that it was not sent after it arrived.
   const Instant sent = message.same_clock ? std::min(message.frame.stamp, now) : now;
   const Instant due = std::max(sent + station_.config.message_cost, now) +
-                      station_.faults.lateness(message.from, Role::kProcess);
+                      station_.faults.lateness(message.from, Half::kProcess);
   if (!messages_.push(due, std::move(message))) gauges_.frames_dropped.add();
 }
 

@@ -34,7 +34,7 @@ class Transport final : public pod::Network {
   Instant next_due() const { return std::min(replies_.next_due(), messages_.next_due()); }
 
  private:
-  Dialer& dialer_for(ServerId server, Role role);
+  Dialer& dialer_for(ServerId server, Half half);
   bool reaches(ServerId server, Links links) const;
   void on_reply(Arrival reply, Instant now);
   void on_message(Arrival message, Instant now);
@@ -47,7 +47,7 @@ class Transport final : public pod::Network {
   Inbox messages_;
   Listener listener_;
   SignalPort signals_;
-  std::array<std::vector<std::unique_ptr<Dialer>>, 2> dialers_;  // By role and server.
+  std::array<std::vector<std::unique_ptr<Dialer>>, 2> dialers_;  // By half and server.
 };
 
 }  // namespace tenure::fabric

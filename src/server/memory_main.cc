@@ -48,7 +48,7 @@ class DiskAlarm {
 
 Result<> serve(const Config& config) {
   const auto opened = open_patiently(
-      [&] { return fabric::HostDriver::open(fabric_config(config, fabric::Role::kMemory)); });
+      [&] { return fabric::HostDriver::open(fabric_config(config, Half::kMemory)); });
   if (!opened) return tl::unexpected(opened.error());
   fabric::HostDriver& driver = **opened;
   const StopOnSignals stopper([&] { driver.stop(); });

@@ -53,7 +53,7 @@ Result<> serve(const Config& config) {
   if (!layout) return tl::unexpected(layout.error());
   const pod::Tuning tuning = config.pod.tuning();
 
-  fabric::Config fabric = fabric_config(config, fabric::Role::kProcess);
+  fabric::Config fabric = fabric_config(config, Half::kProcess);
   fabric.servers.resize(layout->servers());
   for (ServerId id; id.value < layout->servers(); ++id) {
     fabric.servers[id.value] = endpoints_at(address_of(id, layout->map(), config.pod));

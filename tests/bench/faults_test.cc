@@ -66,7 +66,8 @@ class Faults : public ::testing::Test, protected Machines, private Placement {
 
  private:
   Result<> note(std::string_view action, Target target) {
-    actions.push_back(fmt::format("{} {}{}", action, target.memory ? 'm' : 'p', target.server));
+    actions.push_back(
+        fmt::format("{} {}{}", action, target.is_memory() ? 'm' : 'p', target.server));
     return {};
   }
   void signal(Target target, int number) override {
@@ -140,7 +141,7 @@ TEST_F(Faults, AnOutageIsToldOnlyWhileAMajorityIsSeenToBeSilent) {
   strike("do = 'pause', what = 'memory', pick = 'ids:0,3'");
   const size_t tear = strike("do = 'tear', pick = 'ids:1'");
   EXPECT_THAT(done(), ElementsAre("STOP m0", "STOP m3", "trap m1"));
-  states[{ServerId(1), true}] = State::kEnded;
+  states[{ServerId(1), Half::kMemory}] = State::kEnded;
   injector.poll();
   EXPECT_TRUE(told.in_outage[0]);
   done();
@@ -166,10 +167,10 @@ TEST_F(Faults, ASealMayBeEarlyOnlyIfMostNeighborsAreSkewed) {
 
 TEST_F(Faults, AProgramThatEndsByItselfIsACrash) {
   strike("do = 'kill', pick = 'ids:0'");
-  states[{ServerId(0), false}] = states[{ServerId(3), true}] = State::kEnded;
+  states[{ServerId(0), Half::kProcess}] = states[{ServerId(3), Half::kMemory}] = State::kEnded;
   injector.check_alive(SIZE_MAX);
   injector.check_alive(SIZE_MAX);
-  EXPECT_THAT(injector.log().crashes, ElementsAre(Target{ServerId(3), true}));
+  EXPECT_THAT(injector.log().crashes, ElementsAre(Target{ServerId(3), Half::kMemory}));
 }
 
 TEST_F(Faults, Picks) {

@@ -40,10 +40,10 @@ double time_failover_ms(LocalPod& pod, const client::Options& options, uint32_t 
   victims.resize(silent);
 
   const Instant fault = clock_now();
-  for (const uint32_t id : victims) pod.signal(ServerId(id), server::Half::kProcess, SIGSTOP);
+  for (const uint32_t id : victims) pod.signal(ServerId(id), Half::kProcess, SIGSTOP);
   while (std::ranges::count(victims, client->ping().value().server()) != 0) continue;
   const double took_ms = (clock_now() - fault) / 1.0ms;
-  for (const uint32_t id : victims) pod.signal(ServerId(id), server::Half::kProcess, SIGCONT);
+  for (const uint32_t id : victims) pod.signal(ServerId(id), Half::kProcess, SIGCONT);
   return took_ms;
 }
 

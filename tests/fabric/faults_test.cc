@@ -75,8 +75,8 @@ TEST_P(FaultsTest, UnderAOneWayCutAWriteLandsButItsReplyIsLost) {
 }
 
 TEST_P(FaultsTest, WhatASlowServerSendsOrServesIsLateAndStaysInOrder) {
-  rig.faults().add_lateness(kA, Role::kProcess, 30ms);
-  rig.faults().add_lateness(kA, Role::kMemory, 20ms);
+  rig.faults().add_lateness(kA, Half::kProcess, 30ms);
+  rig.faults().add_lateness(kA, Half::kMemory, 20ms);
   Instant start = clock_now();
   rig.call(b, kA, memory::Attach{});
   EXPECT_GE(clock_now() - start, 20ms);
@@ -88,7 +88,7 @@ TEST_P(FaultsTest, WhatASlowServerSendsOrServesIsLateAndStaysInOrder) {
   a.transport.send(kB, "first");
   ASSERT_TRUE(
       rig.run_until([&] { return b.transport.next_due() != kNever || !b.messages.empty(); }));
-  rig.faults().add_lateness(kA, Role::kProcess, -30ms);
+  rig.faults().add_lateness(kA, Half::kProcess, -30ms);
   a.transport.send(kB, "second");
   ASSERT_TRUE(rig.run_until([&] { return !b.messages.empty(); }));
   EXPECT_GE(clock_now() - start, 30ms);

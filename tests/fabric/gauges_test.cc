@@ -34,7 +34,7 @@ TEST(Histogram, AddsSubtractsAndRanks) {
 
 TEST(GaugeFile, CarriesOnUnlessItIsDamaged) {
   const Rig rig(1, Carrier::kTcp);
-  const std::filesystem::path path = rig.config_of(kA, Role::kProcess).gauges_file;
+  const std::filesystem::path path = rig.config_of(kA, Half::kProcess).gauges_file;
   EXPECT_FALSE(GaugeFile::open(path));
   GaugeFile::keep(path).value()->messages_sent.add(2);
   GaugeFile::keep(path).value()->messages_sent.add(3);

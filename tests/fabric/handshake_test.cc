@@ -7,7 +7,7 @@ namespace {
 
 using testing::HasSubstr;
 
-constexpr Handshake::Terms kTerms{PodId(0xabc), ServerId(2), Role::kMemory, Carrier::kTcp};
+constexpr Handshake::Terms kTerms{PodId(0xabc), ServerId(2), Half::kMemory, Carrier::kTcp};
 constexpr uint32_t kServers = 5;
 
 Key pod_key(char secret = 's') { return Key::of_pod(kTerms.pod, Bytes(32, secret)); }
@@ -65,12 +65,12 @@ TEST(Handshake, BothEndsSayWhatIsWrong) {
     EXPECT_THAT(meeting.dialer.error, HasSubstr(error));
     EXPECT_THAT(meeting.listener.error, HasSubstr(error));
   };
-  const auto [pod, server, role, carrier] = kTerms;
+  const auto [pod, server, half, carrier] = kTerms;
   expect(pod_key('t'), kTerms, "secret");
-  expect(pod_key(), {PodId(0xdef), server, role, carrier}, "belongs to pod");
-  expect(pod_key(), {pod, ServerId(3), role, carrier}, "memory of server 3");
-  expect(pod_key(), {pod, server, Role::kProcess, carrier}, "process of server 2");
-  expect(pod_key(), {pod, server, role, Carrier::kRings}, "between rings and TCP");
+  expect(pod_key(), {PodId(0xdef), server, half, carrier}, "belongs to pod");
+  expect(pod_key(), {pod, ServerId(3), half, carrier}, "memory of server 3");
+  expect(pod_key(), {pod, server, Half::kProcess, carrier}, "process of server 2");
+  expect(pod_key(), {pod, server, half, Carrier::kRings}, "between rings and TCP");
 }
 
 TEST(Handshake, RefusesAnotherVersion) {

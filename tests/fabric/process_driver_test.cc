@@ -23,7 +23,7 @@ class ProcessDriverTest : public testing::Test, private pod::Observer {
                                  .value();
   const pod::Tuning tuning{};
   const std::unique_ptr<ProcessDriver> driver =
-      ProcessDriver::open(rig.config_of(kA, Role::kProcess), layout, tuning, *this).value();
+      ProcessDriver::open(rig.config_of(kA, Half::kProcess), layout, tuning, *this).value();
 };
 
 TEST_F(ProcessDriverTest, RunsEveryTaskThatItAcceptedInOrder) {

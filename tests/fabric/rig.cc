@@ -46,7 +46,7 @@ void leave_parent(int kept_descriptor) {
 }
 
 Process::Process(const Config& config)
-    : station(Station::open(config, Role::kProcess).value()), transport(*station) {
+    : station(Station::open(config, Half::kProcess).value()), transport(*station) {
   TENURE_CHECK(transport.listen());
 }
 
@@ -81,15 +81,15 @@ Rig::~Rig() {
   std::filesystem::remove_all(dir_);
 }
 
-Config Rig::config_of(ServerId server, Role role) const {
+Config Rig::config_of(ServerId server, Half half) const {
   Config own = config;
   own.self = server;
-  own.gauges_file = dir_ / fmt::format("gauges-{}-{}", server, static_cast<int>(role));
+  own.gauges_file = dir_ / fmt::format("gauges-{}-{}", server, static_cast<int>(half));
   return own;
 }
 
 Process& Rig::start_process(ServerId server) {
-  return *(processes_[server] = std::make_unique<Process>(config_of(server, Role::kProcess)));
+  return *(processes_[server] = std::make_unique<Process>(config_of(server, Half::kProcess)));
 }
 
 void Rig::start_host(ServerId server) {
@@ -98,7 +98,7 @@ void Rig::start_host(ServerId server) {
   const Descriptor listening(ends[0]);
   const pid_t pid = fork();
   TENURE_CHECK(pid >= 0);
-  if (pid == 0) be_a_host(config_of(server, Role::kMemory), ends[1]);
+  if (pid == 0) be_a_host(config_of(server, Half::kMemory), ends[1]);
   hosts_[server] = pid;
   close(ends[1]);
   char byte = 0;
@@ -125,7 +125,7 @@ void Rig::pause_host(ServerId host) {
 void Rig::resume_host(ServerId host) { kill(hosts_.at(host), SIGCONT); }
 
 GaugeFile Rig::host_gauges(ServerId host) const {
-  return GaugeFile::open(config_of(host, Role::kMemory).gauges_file).value();
+  return GaugeFile::open(config_of(host, Half::kMemory).gauges_file).value();
 }
 
 bool Rig::run_until(const std::function<bool()>& done) {

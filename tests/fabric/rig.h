@@ -35,7 +35,7 @@ class Rig {
 
   // Change it before starting a program.
   Config config;
-  Config config_of(ServerId server, Role role) const;
+  Config config_of(ServerId server, Half half) const;
   Faults& faults() { return *faults_; }
 
   Process& start_process(ServerId server);

@@ -118,7 +118,7 @@ TEST_P(StrangersTest, SilentConnectionsArePushedOutAndKeepNobodyOut) {
 
 TEST(Secret, MustBeLongEnough) {
   const Config config{.servers = {{}}, .secret = "short"};
-  EXPECT_THAT(Station::open(config, Role::kMemory).error(), testing::HasSubstr("needs 32"));
+  EXPECT_THAT(Station::open(config, Half::kMemory).error(), testing::HasSubstr("needs 32"));
 }
 
 }  // namespace

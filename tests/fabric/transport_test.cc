@@ -149,7 +149,7 @@ TEST_P(TransportTest, AReplyNeverReachesALaterLifeOfTheProcess) {
   rig.start_host(kB);
   Process* a = &rig.start_process(kA);
   rig.connect_to_host(*a, kB);
-  rig.faults().add_lateness(kA, Role::kProcess, 300ms);
+  rig.faults().add_lateness(kA, Half::kProcess, 300ms);
   a->transport.post(kB, request_of(1, grant(1)));
   a->turn(kLongAgo);
   rig.stop_process(kA);
@@ -183,7 +183,7 @@ TEST_P(TransportTest, AServerThatThePodLacksIsSilent) {
 
 TEST_P(TransportTest, APortInUseIsAClearError) {
   rig.start_process(kA);
-  const auto station = Station::open(rig.config, Role::kProcess).value();
+  const auto station = Station::open(rig.config, Half::kProcess).value();
   EXPECT_THAT(Transport(*station).listen().error(),
               HasSubstr(rig.config.servers[0].process.text() + ": Address already in use"));
 }

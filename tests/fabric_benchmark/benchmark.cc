@@ -94,7 +94,7 @@ void heartbeats(const Options& options) {
     processes.push_back(fork());
     TENURE_CHECK(processes.back() >= 0);
     if (processes.back() == 0) {
-      beat(rig.config_of(id, Role::kProcess), options.period(12ms), start, start + length);
+      beat(rig.config_of(id, Half::kProcess), options.period(12ms), start, start + length);
     }
   }
 
@@ -102,7 +102,7 @@ void heartbeats(const Options& options) {
   for (ServerId id; id.value < options.servers; ++id) {
     waitpid(processes[id.value], nullptr, 0);
     operations.add(
-        GaugeFile::open(rig.config_of(id, Role::kProcess).gauges_file).value()->memory_op);
+        GaugeFile::open(rig.config_of(id, Half::kProcess).gauges_file).value()->memory_op);
   }
   for (ServerId host; host.value < options.servers; ++host) rig.kill_host(host);
   rusage usage{};

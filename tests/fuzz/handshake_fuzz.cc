@@ -8,7 +8,7 @@ namespace {
 
 using fabric::Handshake;
 
-constexpr Handshake::Terms kTerms{kPod, ServerId(1), fabric::Role::kMemory, fabric::Carrier::kTcp};
+constexpr Handshake::Terms kTerms{kPod, ServerId(1), Half::kMemory, fabric::Carrier::kTcp};
 
 Handshake new_dialer() { return Handshake::as_dialer(pod_key(), kTerms, ServerId(2)); }
 Handshake new_listener() { return Handshake::as_listener(pod_key(), kTerms, 8); }

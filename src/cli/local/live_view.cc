@@ -85,7 +85,7 @@ class Screen {
 bool anything_runs(LocalPod& pod) {
   pod.find_programs();
   return std::ranges::any_of(pod.servers(), [&](const server::LocalServer& server) {
-    return pod.pid(server.id, server::Half::kProcess) || pod.pid(server.id, server::Half::kMemory);
+    return pod.pid(server.id, Half::kProcess) || pod.pid(server.id, Half::kMemory);
   });
 }
 

@@ -18,13 +18,13 @@ bool greeting(const std::unique_ptr<Link>& link) {
 
 }  // namespace
 
-Dialer::Dialer(Station& station, ServerId peer, Role role,
+Dialer::Dialer(Station& station, ServerId peer, Half half,
                std::function<void(Arrival, Instant now)> arrived)
     : station_(station),
       peer_(peer),
-      role_(role),
+      half_(half),
       handlers_{.opened = [this](Link& link) { adopt(link); }, .arrived = std::move(arrived)},
-      address_(station.config.servers.at(peer.value).of(role)),
+      address_(station.config.servers.at(peer.value).of(half)),
       waiting_(kLongestWaitForLink, station.gauges->frames_dropped) {}
 
 void Dialer::send(Frame frame, Instant now) {
@@ -84,14 +84,14 @@ void Dialer::dial(Attempt& attempt, Instant now) {
   SocketAddress address = *found;
   Descriptor socket;
   if (config.rings && station_.on_this_machine(address)) {
-    const auto rings = SocketAddress::of_rings(config.pod, config.servers[peer_.value].of(role_));
+    const auto rings = SocketAddress::of_rings(config.pod, config.servers[peer_.value].of(half_));
     socket = start_connecting(rings);
     if (socket) address = rings;
   }
   if (!socket) socket = start_connecting(address);
   if (!socket) return give_up(now + kRedialPause);
 
-  const Handshake::Terms terms{config.pod, peer_, role_,
+  const Handshake::Terms terms{config.pod, peer_, half_,
                                address.is_unix() ? Carrier::kRings : Carrier::kTcp};
   attempt = {std::make_unique<Link>(station_, handlers_, std::move(socket), address,
                                     Handshake::as_dialer(station_.key, terms, config.self)),

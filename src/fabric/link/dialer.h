@@ -9,7 +9,7 @@ namespace tenure::fabric {
 class Dialer {
  public:
   // It must last for as long as the station's loop runs.
-  Dialer(Station& station, ServerId peer, Role role,
+  Dialer(Station& station, ServerId peer, Half half,
          std::function<void(Arrival, Instant now)> arrived);
 
   void send(Frame frame, Instant now);
@@ -29,7 +29,7 @@ class Dialer {
 
   Station& station_;
   const ServerId peer_;
-  const Role role_;
+  const Half half_;
   const Link::Handlers handlers_;
   PeerAddress address_;
 

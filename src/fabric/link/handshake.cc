@@ -11,7 +11,7 @@ constexpr std::array<char, 4> kMagic{'T', 'N', 'R', 'F'};
 struct Hello {
   std::array<char, 4> magic;
   uint16_t version;
-  Role role;
+  Half half;
   Carrier carrier;
   uint64_t pod;
   uint32_t dialer;
@@ -20,7 +20,7 @@ struct Hello {
 };
 static_assert(sizeof(Hello) == Handshake::kHelloBytes);
 
-const char* name_of(Role role) { return role == Role::kProcess ? "process" : "memory"; }
+const char* name_of(Half half) { return half == Half::kProcess ? "process" : "memory"; }
 
 }  // namespace
 
@@ -55,7 +55,7 @@ Result<> Handshake::feed(ByteView bytes) {
 void Handshake::say_hello() {
   put_fixed(hello_, Hello{kMagic,
                           kWireVersion,
-                          terms_.role,
+                          terms_.half,
                           terms_.carrier,
                           terms_.pod.value,
                           dialer_.value,
@@ -80,10 +80,10 @@ Result<> Handshake::hear_hello() {
     return fail("it belongs to pod {:016x}, not {:016x}; check the addresses in both pods",
                 hello.pod, terms_.pod);
   }
-  if (hello.listener != terms_.listener.value || hello.role != terms_.role) {
+  if (hello.listener != terms_.listener.value || hello.half != terms_.half) {
     return fail("it {} the {} of server {}, not the {} of server {}; check the pod's addresses",
-                dialing_ ? "is" : "wants", name_of(hello.role), hello.listener,
-                name_of(terms_.role), terms_.listener);
+                dialing_ ? "is" : "wants", name_of(hello.half), hello.listener,
+                name_of(terms_.half), terms_.listener);
   }
   if (!dialing_ && hello.dialer >= servers_) {
     return fail("it calls itself server {}, but the pod has {}; check its configuration",

@@ -19,7 +19,7 @@ class Handshake {
   struct Terms {
     PodId pod;
     ServerId listener;
-    Role role;  // Of the listener. Only processes dial.
+    Half half;  // Of the listener. Only processes dial.
     Carrier carrier;
   };
 

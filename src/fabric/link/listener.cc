@@ -62,7 +62,7 @@ void Listener::reply(ServerId process, uint64_t route, Bytes payload, Instant no
 void Listener::on_ready(int descriptor) {
   const bool rings = descriptor == unix_.get();
   const Descriptor& listening = rings ? unix_ : tcp_;
-  const Handshake::Terms terms{station_.config.pod, station_.config.self, station_.role,
+  const Handshake::Terms terms{station_.config.pod, station_.config.self, station_.half,
                                rings ? Carrier::kRings : Carrier::kTcp};
   std::erase_if(greeting_, [](const auto& link) { return link->ended(); });
 

@@ -36,7 +36,9 @@ class Client {
 // One of a server's two programs.
 struct Target {
   ServerId server;
-  bool memory = false;
+  Half half = Half::kProcess;
+
+  bool is_memory() const { return half == Half::kMemory; }
   friend auto operator<=>(const Target&, const Target&) = default;
 };
 

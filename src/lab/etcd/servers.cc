@@ -66,7 +66,7 @@ Result<> Servers::start_settlers() {
 }
 
 void Servers::signal(bench::Target target, int number) {
-  if (target.memory) return;
+  if (target.is_memory()) return;
   Server& server = servers_[target.server.value];
   const std::scoped_lock lock(server.mutex);
   server.settler.signal(number);
@@ -74,19 +74,19 @@ void Servers::signal(bench::Target target, int number) {
 }
 
 Result<> Servers::prepare_restart(bench::Target target, bool, scenario::Back, Instant) {
-  if (!target.memory) kill(target.server);
+  if (!target.is_memory()) kill(target.server);
   return {};
 }
 
 Result<> Servers::start(bench::Target target) {
-  if (target.memory) return {};
+  if (target.is_memory()) return {};
   const Result<> member =
       plan_.has_member(target.server) ? start_member(target.server) : Result<>();
   return member.and_then([&] { return start_settler(target.server); });
 }
 
 Servers::State Servers::state(bench::Target target) {
-  if (target.memory) return State::kRunning;
+  if (target.is_memory()) return State::kRunning;
   Server& server = servers_[target.server.value];
   const std::scoped_lock lock(server.mutex);
   const bool ended =

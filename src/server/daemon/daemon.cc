@@ -61,9 +61,9 @@ int run_daemon(int argc, char** argv, const char* name, const char* summary,
   return kBadInput;
 }
 
-fabric::Config fabric_config(const Config& config, fabric::Role role) {
+fabric::Config fabric_config(const Config& config, Half half) {
   const PodOptions& options = config.pod.options;
-  const bool is_process = role == fabric::Role::kProcess;
+  const bool is_process = half == Half::kProcess;
   fabric::Config fabric{
       .pod = config.pod.id,
       .self = config.server.id,

@@ -15,7 +15,7 @@ namespace tenure::server {
 int run_daemon(int argc, char** argv, const char* name, const char* summary,
                Result<> (*serve)(const Config&));
 
-fabric::Config fabric_config(const Config& config, fabric::Role role);
+fabric::Config fabric_config(const Config& config, Half half);
 fabric::ServerEndpoints endpoints_at(const Address& address);
 
 // While it lives, SIGTERM and SIGINT call `stop`, in a signal handler. After it they are ignored.

@@ -13,7 +13,6 @@
 #include "base/result.h"
 #include "pod/layout.h"
 #include "server/config/options.h"
-#include "server/launch/half.h"
 
 namespace tenure::server {
 

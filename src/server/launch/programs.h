@@ -7,7 +7,6 @@
 #include "base/time.h"
 #include "fabric/descriptor.h"
 #include "server/config/files.h"
-#include "server/launch/half.h"
 
 namespace tenure::server {
 

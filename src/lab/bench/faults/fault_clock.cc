@@ -123,8 +123,8 @@ class FaultClock::Loop {
     for (const ServerId server :
          pick_servers(known ? fault.pick : scenario::Pick{}, geometry, *system_.placement(),
                       std::vector(geometry.servers(), true), 0)) {
-      if (fault.hits_process()) copy_disk({server, false});
-      if (fault.hits_memory()) copy_disk({server, true});
+      if (fault.hits_process()) copy_disk({server, Half::kProcess});
+      if (fault.hits_memory()) copy_disk({server, Half::kMemory});
     }
   }
 

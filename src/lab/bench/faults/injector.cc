@@ -40,8 +40,8 @@ Injector::Injector(const server::PodOptions& pod, const Geometry& geometry, Mach
           .on_undone = std::bind_front(&Injector::on_undone, this)},
       conditions_(Conditions::without_faults(geometry)) {
   for (uint32_t id = 0; id < geometry.servers(); ++id) {
-    programs_.emplace_back(Target{ServerId(id), false}, context_);
-    programs_.emplace_back(Target{ServerId(id), true}, context_);
+    programs_.emplace_back(Target{ServerId(id), Half::kProcess}, context_);
+    programs_.emplace_back(Target{ServerId(id), Half::kMemory}, context_);
   }
   note_membership();
 }
@@ -49,7 +49,7 @@ Injector::Injector(const server::PodOptions& pod, const Geometry& geometry, Mach
 size_t Injector::strike(const scenario::Fault& fault, uint64_t seed, Instant due) {
   std::vector<bool> up(geometry_.servers(), true);
   for (const Program& one : programs_) {
-    const bool hit = one.target().memory ? fault.hits_memory() : fault.hits_process();
+    const bool hit = one.target().is_memory() ? fault.hits_memory() : fault.hits_process();
     if (hit && !one.running()) up[one.target().server.value] = false;
   }
   const size_t number = log_.strikes.size();
@@ -65,7 +65,7 @@ size_t Injector::strike(const scenario::Fault& fault, uint64_t seed, Instant due
 
   log_.worst_lag = std::max(log_.worst_lag, strike.at - due);
   for (const Target target : targets) {
-    if (target.memory) open_absence(target.server, fault, strike.at);
+    if (target.is_memory()) open_absence(target.server, fault, strike.at);
   }
   note_membership();
   return number;
@@ -89,8 +89,8 @@ std::vector<Target> Injector::targets_of(const Strike& strike) const {
   std::vector<Target> targets;
   if (!strike.fault.stops()) return targets;
   for (const ServerId server : strike.servers) {
-    if (strike.fault.hits_process()) targets.push_back({server, false});
-    if (strike.fault.hits_memory()) targets.push_back({server, true});
+    if (strike.fault.hits_process()) targets.push_back({server, Half::kProcess});
+    if (strike.fault.hits_memory()) targets.push_back({server, Half::kMemory});
   }
   return targets;
 }
@@ -103,13 +103,13 @@ void Injector::open_absence(ServerId memory, const scenario::Fault& fault, Insta
 }
 
 void Injector::on_waking(Target target, bool restart) {
-  if (!target.memory) return;
+  if (!target.is_memory()) return;
   log_.absences[open_absences_.at(target.server)].restarted |= restart;
   if (update_outages()) publish();
 }
 
 void Injector::on_undone(Target target, size_t strike) {
-  if (target.memory && program(target).up()) {
+  if (target.is_memory() && program(target).up()) {
     log_.absences[open_absences_.extract(target.server).mapped()].away.until = clock_now();
   }
   if (!publish_by_) publish_by_ = clock_now() + kGatherReturns;
@@ -183,7 +183,7 @@ bool Injector::update_outages() {
     const bool was = conditions_.in_outage[group];
     const std::vector<ServerId>& members = log_.memberships.back().memories[group];
     const auto silent = std::ranges::count_if(members, [&](ServerId member) {
-      if (!program({member, true}).silent()) return false;
+      if (!program({member, Half::kMemory}).silent()) return false;
       // One that has long been away may have been replaced, unless the group was stuck already.
       return was || log_.absences[open_absences_.at(member)].away.from > replaceable;
     });
@@ -196,8 +196,8 @@ bool Injector::update_outages() {
 Instant Injector::publish() {
   publish_by_.reset();
   for (uint32_t id = 0; id < geometry_.servers(); ++id) {
-    conditions_.live[id] = program({ServerId(id), false}).up();
-    conditions_.touched[id] = !conditions_.live[id] || !program({ServerId(id), true}).up();
+    conditions_.live[id] = program({ServerId(id), Half::kProcess}).up();
+    conditions_.touched[id] = !conditions_.live[id] || !program({ServerId(id), Half::kMemory}).up();
   }
   for (const auto& [strike, disturbance] : disturbances_) {
     for (const ServerId server : disturbance.servers) conditions_.touched[server.value] = true;

@@ -29,7 +29,9 @@ class Injector {
   const FaultLog& log() const { return log_; }
 
  private:
-  Program& program(Target target) { return programs_[target.server.value * 2 + target.memory]; }
+  Program& program(Target target) {
+    return programs_[target.server.value * 2 + target.is_memory()];
+  }
   std::vector<Target> targets_of(const Strike& strike) const;
   void open_absence(ServerId memory, const scenario::Fault& fault, Instant at);
   void on_waking(Target target, bool restart);

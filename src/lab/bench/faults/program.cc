@@ -56,10 +56,10 @@ void Program::apply(size_t strike, const scenario::Fault& fault, Instant at) {
     if (fault.back != scenario::Back::kIntact) death_->back = fault.back;
   }
   // The other half of a server that tears or holds just dies or pauses.
-  if (fault.harm == (target_.memory ? Harm::kTear : Harm::kHold)) {
+  if (fault.harm == (target_.is_memory() ? Harm::kTear : Harm::kHold)) {
     if (const auto set = context_.machines.set_trap(target_); !set) context_.complain(set.error());
     traps_.push_back(
-        {strike, target_.memory ? kNever : end_of_waiting(fault, at, context_.geometry)});
+        {strike, target_.is_memory() ? kNever : end_of_waiting(fault, at, context_.geometry)});
   } else {
     const bool dies_aloud = fault.harm == Harm::kKill || fault.harm == Harm::kTear;
     context_.machines.signal(target_, dies_aloud ? SIGKILL : SIGSTOP);
@@ -74,12 +74,12 @@ bool Program::poll(Instant now) {
     const bool caught = context_.machines.trap_sprung(target_);
     if (caught) context_.on_caught_write(trap.strike);
     trap.sprung = caught || now >= trap.pause_at;
-    if (trap.sprung && !target_.memory) context_.machines.signal(target_, SIGSTOP);
+    if (trap.sprung && !target_.is_memory()) context_.machines.signal(target_, SIGSTOP);
   }
-  if (target_.memory && !silent_) {
+  if (target_.is_memory() && !silent_) {
     silent_ = context_.machines.state(target_) != Machines::State::kRunning;
   }
-  return (target_.memory && !silent_) || !std::ranges::all_of(traps_, &Trap::sprung);
+  return (target_.is_memory() && !silent_) || !std::ranges::all_of(traps_, &Trap::sprung);
 }
 
 bool Program::notice_crash() {

@@ -12,15 +12,10 @@
 namespace tenure::bench {
 namespace {
 
-using fabric::Role;
 using scenario::Back;
 using scenario::Harm;
 
 constexpr Duration kDeathPatience = 60s;
-
-server::Half half_of(Target target) {
-  return target.memory ? server::Half::kMemory : server::Half::kProcess;
-}
 
 fabric::Links links_of(scenario::Links links) {
   if (links == scenario::Links::kBoth) return fabric::Links::kBoth;
@@ -56,10 +51,10 @@ LocalMachines::LocalMachines(server::LocalPod& pod, fabric::Faults faults, uint6
       seed_(seed),
       slots_(pod.servers().size() * 2),
       old_disks_(pod.dir() / fmt::format("old-disks-{}", ::getpid())) {
-  for (const bool memory : {false, true}) {
+  for (const Half half : {Half::kProcess, Half::kMemory}) {
     for (const server::LocalServer& server : pod.servers()) {
-      const Target target = targets_.emplace_back(server.id, memory);
-      if (const auto pid = pod.pid(server.id, half_of(target))) adopt(target, *pid);
+      const Target target = targets_.emplace_back(server.id, half);
+      if (const auto pid = pod.pid(server.id, target.half)) adopt(target, *pid);
     }
   }
 }
@@ -70,7 +65,7 @@ void LocalMachines::adopt(Target target, pid_t pid) {
 }
 
 const std::filesystem::path& LocalMachines::dir_of(Target target) const {
-  return pod_.servers()[target.server.value].half(half_of(target)).dir;
+  return pod_.servers()[target.server.value].half(target.half).dir;
 }
 
 void LocalMachines::signal(Target target, int number) { slot(target).running.signal(number); }
@@ -83,7 +78,7 @@ Result<> LocalMachines::prepare_restart(Target target, bool lost_power, Back bac
   }
   dying.pid = 0;
   Random random(seed_ ^ mix((&dying - slots_.data()) << 32 | ++dying.restarts));
-  if (lost_power && target.memory) {
+  if (lost_power && target.is_memory()) {
     if (auto cut = disk::cut_power(site_of(pod_, target.server), random.next()); !cut) return cut;
   }
   switch (back) {
@@ -101,7 +96,7 @@ Result<> LocalMachines::prepare_restart(Target target, bool lost_power, Back bac
 
 Result<> LocalMachines::start(Target target) {
   const std::lock_guard lock(starting_);
-  return pod_.start(target.server, half_of(target)).map([&](pid_t pid) { adopt(target, pid); });
+  return pod_.start(target.server, target.half).map([&](pid_t pid) { adopt(target, pid); });
 }
 
 Machines::State LocalMachines::state(Target target) {
@@ -119,16 +114,18 @@ Machines::State LocalMachines::state(Target target) {
 Result<> LocalMachines::copy_disk(Target target) { return old_disks_.copy(dir_of(target)); }
 
 Result<> LocalMachines::set_trap(Target target) {
-  target.memory ? faults_.arm_tear(target.server) : faults_.arm_hold(target.server);
+  target.is_memory() ? faults_.arm_tear(target.server) : faults_.arm_hold(target.server);
   return {};
 }
 
 bool LocalMachines::trap_sprung(Target target) {
-  return target.memory ? faults_.tear_caught(target.server) : faults_.hold_caught(target.server);
+  return target.is_memory() ? faults_.tear_caught(target.server)
+                            : faults_.hold_caught(target.server);
 }
 
 bool LocalMachines::clear_trap(Target target) {
-  return target.memory ? faults_.disarm_tear(target.server) : faults_.release_hold(target.server);
+  return target.is_memory() ? faults_.disarm_tear(target.server)
+                            : faults_.release_hold(target.server);
 }
 
 void LocalMachines::shift_times(const Disturbance& disturbance, int sign) {
@@ -136,8 +133,8 @@ void LocalMachines::shift_times(const Disturbance& disturbance, int sign) {
   for (const ServerId server : disturbance.servers) {
     if (fault.harm == Harm::kSkew) faults_.add_skew(server, fault.by * sign);
     if (fault.harm != Harm::kSlow) continue;
-    if (fault.hits_process()) faults_.add_lateness(server, Role::kProcess, fault.by * sign);
-    if (fault.hits_memory()) faults_.add_lateness(server, Role::kMemory, fault.by * sign);
+    if (fault.hits_process()) faults_.add_lateness(server, Half::kProcess, fault.by * sign);
+    if (fault.hits_memory()) faults_.add_lateness(server, Half::kMemory, fault.by * sign);
   }
 }
 
@@ -165,10 +162,9 @@ Result<> LocalMachines::disturb(std::span<const Disturbance> all) {
 Result<> LocalMachines::undo_everything() {
   for (uint32_t cut = 0; cut < fabric::Faults::kMaxCuts; ++cut) faults_.heal(fabric::CutId(cut));
   for (const Target target : targets_) {
-    const Role role = target.memory ? Role::kMemory : Role::kProcess;
-    faults_.add_lateness(target.server, role, -faults_.lateness(target.server, role));
+    faults_.add_lateness(target.server, target.half, -faults_.lateness(target.server, target.half));
     faults_.add_skew(target.server, -faults_.skew(target.server));
-    if (target.memory && (faults_.tear_armed(target.server) || trap_sprung(target))) {
+    if (target.is_memory() && (faults_.tear_armed(target.server) || trap_sprung(target))) {
       // A host that has seen the trap dies at its next write, even if the trap is cleared by then.
       if (auto ended = prepare_restart(target, false, Back::kIntact, {}); !ended) return ended;
     }

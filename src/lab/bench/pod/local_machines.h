@@ -49,7 +49,7 @@ class LocalMachines : public Machines {
   };
 
   LocalMachines(server::LocalPod& pod, fabric::Faults faults, uint64_t seed);
-  Slot& slot(Target target) { return slots_[target.server.value * 2 + target.memory]; }
+  Slot& slot(Target target) { return slots_[target.server.value * 2 + target.is_memory()]; }
   const std::filesystem::path& dir_of(Target target) const;
   void adopt(Target target, pid_t pid);
   void shift_times(const Disturbance& disturbance, int sign);

@@ -89,7 +89,7 @@ void add_measures(Report& report, const Geometry& geometry, const Window& window
   report.errors = faults.errors;
   for (const Target crashed : faults.crashes) {
     report.errors.push_back(fmt::format("the {} of server {} ended, though no fault had hit it",
-                                        crashed.memory ? "memory host" : "process",
+                                        crashed.is_memory() ? "memory host" : "process",
                                         crashed.server));
   }
   report.fault_lag = faults.worst_lag;
