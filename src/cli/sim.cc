@@ -85,7 +85,7 @@ Command::Run define(CLI::App& command) {
   command.add_option("--seeds", flags->seeds, "A seed, or a range A..B with both ends included")
       ->required();
   command.add_option("--servers", flags->sweep.servers, "Default: each seed chooses 3 to 20")
-      ->check(CLI::Range(3, 4096));
+      ->check(CLI::Range(3U, kMaxServers));
   command.add_option("--threads", flags->sweep.threads, "Default: one for each core")
       ->check(CLI::Range(1, 1024));
   command.add_option("--most-failures", flags->sweep.most_failures, "Stop after this many")

@@ -107,7 +107,7 @@ CLI::Option* add_setting(CLI::App& command, const server::OptionKey& key, Value&
   if constexpr (std::is_same_v<Value, bool>) {
     return command.add_flag(fmt::format("--{0},!--no-{0}", name), value, key.help);
   } else if constexpr (std::is_enum_v<Value>) {
-    const auto names = names_of(value);
+    const auto names = server::names_of(value);
     const auto choose = [&value, names](const std::string& text) {
       value = Value(std::ranges::find(names, text) - names.begin());
     };

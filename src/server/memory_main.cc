@@ -56,14 +56,13 @@ Result<> serve(const Config& config) {
   const PodOptions& options = config.pod.options;
   const disk::Site site{config.pod.id, config.server.id, config.server.memory_dir,
                         config.server.witness()};
-  const auto durability = options.durability == Durability::kDisk ? memory::Durability::kDisk
-                                                                  : memory::Durability::kMemory;
   DiskAlarm alarm;
   const auto wake = [&] {
     driver.wake();
     alarm.check();
   };
-  const auto store = open_patiently([&] { return disk::FileStore::open(site, durability, wake); });
+  const auto store =
+      open_patiently([&] { return disk::FileStore::open(site, options.durability, wake); });
   if (!store) return tl::unexpected(store.error());
 
   memory::Host host({.owner = config.server.id,

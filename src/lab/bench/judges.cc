@@ -4,6 +4,7 @@
 #include <set>
 
 #include "base/clock.h"
+#include "base/cores.h"
 #include "lab/bench/check/read_back.h"
 
 namespace tenure::bench {
@@ -77,7 +78,7 @@ uint64_t Judges::read_back(System& system, std::span<const ServerId> lacking) {
   };
 
   std::atomic<uint32_t> next = 0;
-  std::vector<Violations> found(std::max(std::thread::hardware_concurrency() / 2, 1U));
+  std::vector<Violations> found(std::max(available_cores() / 2, 1U));
   std::vector<std::jthread> threads;
   for (Violations& own : found) {
     threads.emplace_back([&] {

@@ -1,12 +1,12 @@
 #include "lab/bench/run.h"
 
 #include <absl/synchronization/mutex.h>
-#include <sched.h>
 #include <unistd.h>
 
 #include <algorithm>
 
 #include "base/clock.h"
+#include "base/cores.h"
 #include "lab/bench/faults/fault_clock.h"
 #include "lab/bench/judges.h"
 #include "lab/bench/load/watchers.h"
@@ -34,11 +34,6 @@ constexpr uint32_t kMaxWatchers = 8;
 constexpr uint32_t kMaxJudges = 8;
 
 using Clients = std::vector<std::unique_ptr<Client>>;
-
-uint32_t usable_cores() {
-  cpu_set_t cores;
-  return ::sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
-}
 
 uint32_t count_callers(const scenario::Scenario& scenario, Duration epoch, uint32_t chosen) {
   uint32_t count = chosen > 0 ? chosen : kLeastCallers;
@@ -73,7 +68,7 @@ class Run {
         options_(options),
         seeds_(~scenario.seed),
         phases_(scenario, geometry_),
-        judges_(geometry_, std::clamp(usable_cores() / 4, 1U, kMaxJudges)) {}
+        judges_(geometry_, std::clamp(available_cores() / 4, 1U, kMaxJudges)) {}
 
   Result<Report> execute() {
     return connect_clients()
@@ -204,7 +199,7 @@ class Run {
     }
     report_.scenario = scenario_.name;
     report_.seed = scenario_.seed;
-    report_.cores = usable_cores();
+    report_.cores = available_cores();
     report_.knows_faults = system_.machines() != nullptr;
     report_.calls = callers_->figures();
     report_.repairs = repair_times(faults, mended, end);

@@ -1,20 +1,12 @@
 #include "lab/sim/sweep.h"
 
-#include <sched.h>
-
 #include <algorithm>
 #include <mutex>
 #include <thread>
 
+#include "base/cores.h"
+
 namespace tenure::sim {
-namespace {
-
-uint32_t usable_cores() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
-}
-
-}  // namespace
 
 void Summary::add(Verdict verdict) {
   ++seeds;
@@ -40,7 +32,7 @@ Summary sweep(const SweepOptions& options, const std::function<void(const Summar
     }
   };
 
-  std::vector<std::thread> threads(options.threads > 0 ? options.threads : usable_cores());
+  std::vector<std::thread> threads(options.threads > 0 ? options.threads : available_cores());
   for (std::thread& thread : threads) thread = std::thread(work);
   for (std::thread& thread : threads) thread.join();
   std::ranges::sort(summary.failures, {}, &Verdict::seed);

@@ -2,9 +2,11 @@
 
 #include <cstdint>
 
+#include "memory/store.h"
+
 namespace tenure::server {
 
-enum class Durability { kMemory, kDisk };
+using memory::Durability;
 // kAuto: shared-memory rings between programs on one machine, and TCP otherwise.
 enum class Transport { kAuto, kTcp };
 

@@ -4,10 +4,10 @@
 #include <sys/file.h>
 
 #include "base/clock.h"
+#include "base/cores.h"
 #include "fabric/faults.h"
 #include "server/config/option_keys.h"
 #include "server/launch/certificates.h"
-#include "server/launch/cores.h"
 #include "server/launch/format.h"
 #include "server/launch/local_pod_state.h"
 #include "server/launch/pod_json.h"
@@ -18,7 +18,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr char kLoopback[] = "127.0.0.1";
-constexpr uint32_t kMaxLocalServers = 4096;
 
 // How long start_all may take, with a margin. If it takes longer, the first epochs are sealed late
 // or without some of the processes, which costs some needless failovers and nothing more.
@@ -28,8 +27,8 @@ Duration time_to_start(const PodFile& pod) {
 
 Result<PodFile> plan_for(const PodOptions& options) {
   if (auto valid = check_ranges(options); !valid) return tl::unexpected(valid.error());
-  if (options.servers > kMaxLocalServers) {
-    return fail("a pod has 3 to {} servers, not {}", kMaxLocalServers, options.servers);
+  if (options.servers > kMaxServers) {
+    return fail("a pod has 3 to {} servers, not {}", kMaxServers, options.servers);
   }
   PodFile pod{.options = options, .cores = available_cores()};
   for (uint32_t i = 0; i < options.servers; ++i) {

@@ -1,6 +1,5 @@
-#include "server/launch/cores.h"
+#include "base/cores.h"
 
-#include <absl/strings/str_split.h>
 #include <sched.h>
 
 #include <algorithm>
@@ -8,7 +7,7 @@
 #include <fstream>
 #include <thread>
 
-namespace tenure::server {
+namespace tenure {
 namespace {
 
 // In cores. "max" and -1 both mean that there is none.
@@ -31,10 +30,13 @@ uint32_t available_cores() {
                        : std::thread::hardware_concurrency();
   std::ifstream memberships("/proc/self/cgroup");
   for (std::string line; std::getline(memberships, line);) {
-    const std::vector<std::string> fields = absl::StrSplit(line, absl::MaxSplits(':', 2));
-    if (fields.size() != 3) continue;
-    std::filesystem::path group = std::filesystem::path("/sys/fs/cgroup") / fields[1];
-    for (const auto& name : std::filesystem::path(fields[2])) {
+    // Each line reads NUMBER:CONTROLLERS:PATH.
+    const size_t first = line.find(':');
+    const size_t second = line.find(':', first + 1);
+    if (second == line.npos) continue;
+    auto group =
+        std::filesystem::path("/sys/fs/cgroup") / line.substr(first + 1, second - first - 1);
+    for (const auto& name : std::filesystem::path(line.substr(second + 1))) {
       if (name != "/") group /= name;
       cores = std::min(cores, quota_of(group));
     }
@@ -42,4 +44,4 @@ uint32_t available_cores() {
   return std::max(cores, 1U);
 }
 
-}  // namespace tenure::server
+}  // namespace tenure
