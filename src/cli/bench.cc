@@ -13,7 +13,6 @@ namespace {
 
 using server::LocalPod;
 
-// A pod of 1,000 servers on two cores needs most of this.
 constexpr Duration kFirstEpochPatience = 60s;
 
 struct Flags {
@@ -106,7 +105,7 @@ Exit run_bench(Flags flags) {
   const Interrupt interrupt;
   flags.run.interrupted = [&] { return interrupt.came(); };
   if (!flags.quiet) {
-    fmt::print(stderr, "Running {} for {:g} s.\n", scenario->name, scenario->length / 1.0s);
+    fmt::print(stderr, "Running {} for {:g} s.\n", scenario->name, in_seconds(scenario->length));
     flags.run.on_progress = [](const bench::Progress& progress) {
       std::fputs(to_text(progress).c_str(), stderr);
     };

@@ -31,7 +31,7 @@ Command::Run Changing::define(CLI::App& command,
                               std::function<Result<std::string>(Changing&)> run) {
   const auto flags = std::make_shared<Flags>();
   command.add_option("--wait", flags->wait_s, "How long to wait for the change to finish")
-      ->check(CLI::Range(0.0, 1e7).description(""))
+      ->check(unlisted(CLI::Range(0.0, 1e7)))
       ->type_name("SECONDS")
       ->capture_default_str();
   command.add_flag("--restart-map", flags->restart_map,

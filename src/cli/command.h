@@ -36,6 +36,9 @@ struct Command {
   Define define;
 };
 
+// A check on a flag's value that --help does not spell out.
+inline CLI::Validator unlisted(CLI::Validator check) { return check.description(""); }
+
 // Prints "tenure: MESSAGE" on standard error, and returns `code`.
 Exit complain(Exit code, std::string_view message);
 

@@ -106,7 +106,7 @@ Exit run(const Flags& flags, Target target) {
 
 Command::Run define(CLI::App& command) {
   const auto flags = std::make_shared<Flags>();
-  const auto positive = CLI::Validator(CLI::PositiveNumber).description("");
+  const auto positive = unlisted(CLI::PositiveNumber);
   command.add_option("SHARD", flags->shard, "The shard's number")->required();
   command.add_option("--from", flags->from, "The first epoch to show")->check(positive);
   command.add_option("--to", flags->to, "The last. Default: the newest")->check(positive);

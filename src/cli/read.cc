@@ -31,7 +31,7 @@ Command::Run define(CLI::App& command) {
   const auto flags = std::make_shared<Flags>();
   command.add_option("SHARDS", flags->shards, "Such as 7 or 0-9,20")->required();
   command.add_option("--epoch", flags->epoch, "Default: each shard's newest settled epoch")
-      ->check(CLI::Validator(CLI::NonNegativeNumber).description(""));
+      ->check(unlisted(CLI::NonNegativeNumber));
   return on_pod(command, [flags](Target target) { return run(*flags, target); });
 }
 

@@ -86,9 +86,8 @@ Command::Run define(CLI::App& command) {
   sub("replace", "Put a blank machine in a server's place", define_replace);
   command.require_subcommand(1);
   command.footer(
-      "A change goes on by itself once it is decided, and is safe to repeat. One that would cost "
-      "a\n"
-      "group its majority is refused. All but `list` need an admin token.");
+      "A change goes on by itself once it is decided, and is safe to repeat. One that would\n"
+      "cost a group its majority is refused. All but `list` need an admin token.");
   return [&command, runs] { return runs.at(command.get_subcommands().front())(); };
 }
 

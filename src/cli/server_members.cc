@@ -35,8 +35,8 @@ Result<std::string> write_folders(const pod::PodMap& map, const Ids& ids, const 
   }
   return fmt::format(
       "The files of {} are in {}. Move each folder to its machine, add tls.pem and tls.key\n"
-      "if the pod uses TLS, and start both daemons. The pod does the rest: see `tenure server "
-      "list`.",
+      "if the pod uses TLS, and start both daemons. The pod does the rest:\n"
+      "see `tenure server list`.",
       name_all("server", ids), folders.out);
 }
 

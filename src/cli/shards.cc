@@ -88,9 +88,8 @@ Command::Run define(CLI::App& command) {
   command.add_option("--total", flags->total, "Add shards until there are this many");
   command.add_option("--file", flags->file, "A file with one SHARDS=SERVERS on each line");
   command.footer(
-      "Servers are listed in order of preference; `any` stands for all. A shard whose primary is "
-      "no\n"
-      "longer a candidate moves in the next epoch. It needs an admin token.");
+      "Servers are listed in order of preference; `any` stands for all. A shard whose primary\n"
+      "is no longer a candidate moves in the next epoch. It needs an admin token.");
   return Changing::define(command, [flags](Changing& changing) { return run(*flags, changing); });
 }
 

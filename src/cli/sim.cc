@@ -68,8 +68,8 @@ Exit simulate(Flags flags) {
                verdict.failure->detail);
   }
   fmt::print("{} seeds, {} failed; {:.1f} s simulated in {:.1f} s\n", summary.seeds,
-             summary.failures.size(), in_ms(summary.simulated) / 1000,
-             in_ms(clock_now() - began) / 1000);
+             summary.failures.size(), in_seconds(summary.simulated),
+             in_seconds(clock_now() - began));
   if (summary.failures.empty()) return Exit::kOk;
   if (!tracing) {
     const auto servers = flags.sweep.servers;

@@ -104,7 +104,7 @@ Command::Run on_pod(CLI::App& command, std::function<Exit(Target)> run) {
       ->excludes("--dir")
       ->group(kGroup);
   command.add_option("--timeout", flags->timeout_s, "How long to wait for an answer")
-      ->check(CLI::Range(0.001, 86'400.0).description(""))
+      ->check(unlisted(CLI::Range(0.001, 86'400.0)))
       ->type_name("SECONDS")
       ->capture_default_str()
       ->group(kGroup);

@@ -147,9 +147,9 @@ Command::Run define(CLI::App& command) {
   command.add_option("--groups", flags->groups, "Only these groups")->excludes("SHARDS");
   command.add_option("--primary", flags->primary, "Only what this server holds, gains or loses");
   command.add_option("--from-epoch", flags->from_epoch, "Default: the newest settled epoch")
-      ->check(CLI::Validator(CLI::NonNegativeNumber).description(""));
+      ->check(unlisted(CLI::NonNegativeNumber));
   command.add_option("--epochs", flags->epochs, "Stop after this many. Default: at Ctrl-C")
-      ->check(CLI::Validator(CLI::PositiveNumber).description(""));
+      ->check(unlisted(CLI::PositiveNumber));
   command.footer(
       "Without SHARDS, prints for each epoch how many groups settled it, how many shards they\n"
       "listed (all at first, then those that changed), and how long after the tick it arrived.");

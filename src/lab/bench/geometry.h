@@ -13,7 +13,7 @@ struct Geometry {
   std::vector<RackId> racks;  // Of each server, by id.
   uint32_t shards = 0;
   uint32_t groups = 0;  // Shard s is in group s % groups, where its index is s / groups.
-  Instant genesis;      // On the bench's own clock: see instant_of() in clock.h.
+  Instant genesis;      // On the bench's own clock: see instant_of() in base/clock.h.
   Duration epoch{};
   // Watches begin here, and no earlier epoch is read.
   Epoch first_epoch{1};

@@ -8,6 +8,7 @@
 #include "fabric/faults.h"
 #include "server/config/option_keys.h"
 #include "server/launch/certificates.h"
+#include "server/launch/daemons.h"
 #include "server/launch/format.h"
 #include "server/launch/local_pod_state.h"
 #include "server/launch/pod_json.h"

@@ -9,6 +9,7 @@
 
 #include "base/clock.h"
 #include "fabric/faults.h"
+#include "server/launch/daemons.h"
 #include "server/launch/local_pod_state.h"
 #include "tenure.grpc.pb.h"
 

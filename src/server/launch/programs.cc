@@ -1,8 +1,6 @@
 #include "server/launch/programs.h"
 
 #include <absl/cleanup/cleanup.h>
-#include <absl/strings/numbers.h>
-#include <absl/strings/str_split.h>
 #include <fcntl.h>
 #include <poll.h>
 #include <spawn.h>
@@ -14,19 +12,12 @@
 
 #include <algorithm>
 #include <cstring>
-#include <optional>
 
 #include "base/check.h"
 #include "base/clock.h"
 
 namespace tenure::server {
 namespace {
-
-namespace fs = std::filesystem;
-
-const char* name_of(Half half) {
-  return half == Half::kProcess ? "tenure-server" : "tenure-memory";
-}
 
 bool await_readable(const fabric::Descriptor& descriptor, Duration patience) {
   const Instant give_up = clock_now() + patience;
@@ -37,21 +28,6 @@ bool await_readable(const fabric::Descriptor& descriptor, Duration patience) {
     ready = ::poll(&wanted, 1, std::chrono::ceil<std::chrono::milliseconds>(left).count());
   } while (ready < 0 && errno == EINTR);
   return ready > 0;
-}
-
-std::optional<FoundDaemon> as_daemon(const Path& proc) {
-  pid_t pid = 0;
-  if (!absl::SimpleAtoi(proc.filename().string(), &pid)) return std::nullopt;
-  const std::vector<std::string> words =
-      absl::StrSplit(read_file(proc / "cmdline").value_or(""), absl::ByChar('\0'));
-  const auto flag = std::ranges::find(words, "--config");
-  if (std::distance(flag, words.end()) < 2) return std::nullopt;
-  for (const Half half : {Half::kProcess, Half::kMemory}) {
-    if (Path(words.front()).filename() != name_of(half)) continue;
-    std::error_code ignored;
-    return FoundDaemon{half, fs::weakly_canonical(proc / "cwd" / flag[1], ignored), pid};
-  }
-  return std::nullopt;
 }
 
 std::vector<char*> to_pointers(std::span<const std::string> words) {
@@ -73,15 +49,6 @@ std::vector<std::string> environment_for(const ReadySocket* ready) {
 
 }  // namespace
 
-Result<Path> daemon_path(Half half) {
-  std::error_code ignored;
-  const Path here = fs::read_symlink("/proc/self/exe", ignored).parent_path();
-  for (const Path& folder : {here, Path(TENURE_BUILD_BIN)}) {
-    if (fs::exists(folder / name_of(half), ignored)) return folder / name_of(half);
-  }
-  return fail("{} is not in {}; `make build` makes it", name_of(half), here.string());
-}
-
 Running::Running(pid_t pid) : pid_(pid), handle_(::syscall(SYS_pidfd_open, pid, 0)) {}
 
 bool Running::signal(int number) const {
@@ -95,17 +62,6 @@ bool Running::await_end(Duration patience) {
   ::waitid(P_PIDFD, handle_.get(), &ending, WEXITED | WNOHANG);
   handle_ = {};
   return true;
-}
-
-std::vector<FoundDaemon> find_daemons(const Path& dir) {
-  std::vector<FoundDaemon> found;
-  std::error_code ignored;
-  for (const auto& entry : fs::directory_iterator("/proc", ignored)) {
-    const auto daemon = as_daemon(entry);
-    if (daemon && daemon->config.string().starts_with((dir / "").string()))
-      found.push_back(*daemon);
-  }
-  return found;
 }
 
 ReadySocket::ReadySocket() : socket_(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0)) {

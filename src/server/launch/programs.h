@@ -1,4 +1,4 @@
-// Starting, finding and signalling the daemons of a local pod.
+// Starting programs, and signalling them.
 #pragma once
 
 #include <span>
@@ -9,9 +9,6 @@
 #include "server/config/files.h"
 
 namespace tenure::server {
-
-// Beside this program, or else where this program was built.
-Result<Path> daemon_path(Half half);
 
 // A program that was running. It is held by a descriptor, so a reused pid is never mistaken for it.
 class Running {
@@ -28,15 +25,6 @@ class Running {
   pid_t pid_ = 0;
   fabric::Descriptor handle_;
 };
-
-struct FoundDaemon {
-  Half half;
-  Path config;  // Canonical.
-  pid_t pid;
-};
-
-// Every daemon on this machine whose configuration lies under `dir`, whoever started it.
-std::vector<FoundDaemon> find_daemons(const Path& dir);
 
 // Hears daemons say that they are listening, as systemd would.
 class ReadySocket {
