@@ -11,5 +11,5 @@ they were measured at the time; the current ones are in [docs/performance.md](..
 | Cost | [Groups, leaders, durability and transport](groups-and-leaders.md) · [The hot paths](hot-paths.md) · [Four collapses](overload.md) · [etcd beside it](etcd.md) |
 | Memory hosts | [Their rules](memory-rules.md) · [Their storage](memory-storage.md) |
 | The fabric | [Rings against TCP](rings-against-tcp.md) · [The event loop](loop.md) · [Reconnecting](reconnecting.md) · [Authentication](authentication.md) |
-| Running it | [gRPC](grpc-threads.md) · [Local pods](local-pods.md) · [The live page](live-page.md) · [Separate machines](real-machines.md) |
+| Running it | [gRPC](grpc-threads.md) · [Local pods](local-pods.md) · [The live page](live-page.md) · [Separate machines](real-machines.md) · [Backups](backup.md) |
 | Evidence | [Bugs, and what found them](bugs.md) · [The simulator](simulator.md) · [The model](model.md) · [The bench](bench.md) · [Fuzzers and lint](checks.md) |

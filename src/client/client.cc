@@ -93,6 +93,14 @@ Reply<v1::ChangeResponse> Client::change(const v1::ChangeRequest& request, Timeo
   return call_and_wait(*session_, &Stub::AsyncChange, request, timeout);
 }
 
+Reply<v1::DescribeResponse> Client::describe(Timeout timeout) {
+  return call_and_wait(*session_, &Stub::AsyncDescribe, v1::DescribeRequest(), timeout);
+}
+
+Reply<v1::ReadLogResponse> Client::read_log(const v1::ReadLogRequest& request, Timeout timeout) {
+  return call_and_wait(*session_, &Stub::AsyncReadLog, request, timeout);
+}
+
 Watch Client::watch(v1::WatchRequest request, Watcher watcher) {
   return Watch(session_->watch(std::move(request), std::move(watcher)));
 }

@@ -44,6 +44,7 @@ class Leader {
   bool is_confirmed(uint64_t ticket) const { return confirmed_round_ >= ticket; }
 
   Archive& archive() { return archive_; }
+  const Log& log() const { return log_; }
   Health health() const { return assess(environment_, seats_, members_, log_.id); }
 
  private:

@@ -57,7 +57,8 @@ Asker::Open Asker::open_for(Query query, Instant not_before, OnReply on_reply) c
   }
   open.needs_leader = std::holds_alternative<ProposeQuestion>(question) ||
                       std::holds_alternative<ReadQuestion>(question) ||
-                      std::holds_alternative<WatchQuestion>(question);
+                      std::holds_alternative<WatchQuestion>(question) ||
+                      std::holds_alternative<LogQuestion>(question);
   open.item = encode(Item(std::move(query)));
   return open;
 }

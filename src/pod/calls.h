@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/codec.h"
+#include "consensus/record.h"
 #include "ownership/candidates.h"
 
 namespace tenure::pod {
@@ -124,6 +125,20 @@ struct Recovery {
   Epoch lost_through;
   std::string detail;  // What each memory holds, or why recovery is not possible.
   TENURE_FIELDS(possible, done, known_through, lost_through, detail)
+};
+
+struct LogCall {
+  GroupId group;
+  consensus::Position from;  // 0, or the `next` of an earlier piece.
+};
+
+// A part of a group's decided log, for a backup.
+struct LogPiece {
+  Bytes entries;  // None if the history from here to `next` is lost.
+  consensus::Position next;
+  consensus::Position end;  // Beyond every record that had been reported when the call began.
+  std::vector<consensus::Fork> forks;
+  TENURE_FIELDS(entries, next, end, forks)
 };
 
 struct Drain {

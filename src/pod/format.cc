@@ -7,7 +7,8 @@
 namespace tenure::pod {
 
 std::vector<memory::Write> format_memory(const Layout& layout, ServerId memory,
-                                         std::span<const Incarnation> incarnations) {
+                                         std::span<const Incarnation> incarnations,
+                                         const LastRecord& last_record) {
   std::vector<memory::Write> writes;
   std::vector<GroupId> logs{kMapGroup};
   std::ranges::copy(layout.groups_in(layout.cell_of(memory)), std::back_inserter(logs));
@@ -18,9 +19,11 @@ std::vector<memory::Write> format_memory(const Layout& layout, ServerId memory,
     }
     if (!std::ranges::count(members, memory, &consensus::Member::memory)) continue;
     const consensus::LogId log{layout.shape().pod, group};
-    writes.push_back(
-        {{memory::Space(group.value), memory::Region::kBuffer0},
-         make_buffer(log, {}, first_record(log, members), incarnations[memory.value], {})});
+    consensus::Record record =
+        last_record && group != kMapGroup ? last_record(log) : first_record(log, {});
+    record.before = record.after = members;
+    writes.push_back({{memory::Space(group.value), memory::Region::kBuffer0},
+                      make_buffer(log, {}, record, incarnations[memory.value], {})});
   }
   return writes;
 }

@@ -165,17 +165,31 @@ Accepted Front::status(CallId id, std::function<void(PodStatus)> done) {
 }
 
 Accepted Front::recover(CallId id, RecoverCall call, std::function<void(Recovery)> done) {
-  if (call.group.value >= context_.layout.groups()) {
-    return invalid("there is no group {}: the last is {}", call.group,
-                   context_.layout.groups() - 1);
+  return ask_one<Recovery>(
+      id, call.group, RecoverQuestion{call.confirmed},
+      [done = std::move(done)](std::optional<Recovery> recovery) {
+        done(recovery.value_or(Recovery{
+            .detail = "no process that reaches its memories answered in time; try again"}));
+      });
+}
+
+Accepted Front::read_log(CallId id, LogCall call,
+                         std::function<void(std::optional<LogPiece>)> done) {
+  return ask_one<LogPiece>(id, call.group, LogQuestion{call.from}, std::move(done));
+}
+
+template <typename T>
+Accepted Front::ask_one(CallId id, GroupId group, Question question,
+                        std::function<void(std::optional<T>)> done) {
+  if (group.value >= context_.layout.groups()) {
+    return invalid("there is no group {}: the last is {}", group, context_.layout.groups() - 1);
   }
-  const auto recovery = std::make_shared<Recovery>(
-      Recovery{.detail = "no process that reaches its memories answered in time; try again"});
+  const auto answer = std::make_shared<std::optional<T>>();
   Accepted accepted = open(id, context_.now() + context_.tuning.patience * 4, 0,
-                           [recovery, done = std::move(done)] { done(std::move(*recovery)); });
+                           [answer, done = std::move(done)] { done(std::move(*answer)); });
   if (!accepted) return accepted;
-  ask(id, call.group, RecoverQuestion{call.confirmed}, kLongAgo, [recovery](Reply& reply) {
-    if (auto* answer = std::get_if<Recovery>(&reply)) *recovery = std::move(*answer);
+  ask(id, group, std::move(question), kLongAgo, [answer](Reply& reply) {
+    if (auto* given = std::get_if<T>(&reply)) *answer = std::move(*given);
   });
   return {};
 }

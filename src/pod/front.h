@@ -15,6 +15,7 @@ class Front {
   Accepted read(CallId id, const ReadCall& call, std::function<void(Answers)> done);
   Accepted status(CallId id, std::function<void(PodStatus)> done);
   Accepted recover(CallId id, RecoverCall call, std::function<void(Recovery)> done);
+  Accepted read_log(CallId id, LogCall call, std::function<void(std::optional<LogPiece>)> done);
   void cancel(CallId id);
 
   // Ends the calls whose time is up, with what they have.
@@ -44,6 +45,9 @@ class Front {
 
   Accepted begin(CallId id, const Batch& batch, std::function<void(Answers)> done);
   std::vector<Part> split(const Batch& batch, Answers& answers);
+  template <typename T>
+  Accepted ask_one(CallId id, GroupId group, Question question,
+                   std::function<void(std::optional<T>)> done);
   Accepted open(CallId id, Instant deadline, size_t entries, std::function<void()> finish);
   void ask(CallId id, GroupId group, Question question, Instant not_before,
            std::function<void(Reply&)> take);

@@ -49,6 +49,11 @@ std::vector<uint32_t> dealing_order(std::span<const RackId> racks, uint32_t firs
   return order;
 }
 
+uint64_t candidate_seed_of(const Shape& shape) {
+  if (shape.candidate_seed != 0) return mix(shape.candidate_seed);
+  return (shape.ancestor != PodId() ? shape.ancestor : shape.pod).value;
+}
+
 uint64_t most_shards(uint32_t groups) {
   return std::min<uint64_t>(uint64_t{ownership::kMaxShardsPerGroup} * groups, 1 << 30);
 }
@@ -135,8 +140,7 @@ Layout::Layout(Shape shape)
     : shape_(std::move(shape)),
       first_servers_(servers()),
       first_shards_(shape_.shards),
-      candidates_(shape_.racks, shape_.candidates,
-                  shape_.candidate_seed != 0 ? mix(shape_.candidate_seed) : shape_.pod.value) {
+      candidates_(shape_.racks, shape_.candidates, candidate_seed_of(shape_)) {
   form_cells();
   place_groups();
 

@@ -82,6 +82,11 @@ struct RecoverQuestion {
   TENURE_FIELDS(confirmed)
 };
 
+struct LogQuestion {
+  consensus::Position from;
+  TENURE_FIELDS(from)
+};
+
 // About a cell's servers; every other question is about a group.
 struct CensusQuestion {
   CellId cell;
@@ -89,7 +94,7 @@ struct CensusQuestion {
 };
 
 using Question = std::variant<ProposeQuestion, ReadQuestion, WatchQuestion, StatusQuestion,
-                              RecoverQuestion, CensusQuestion>;
+                              RecoverQuestion, CensusQuestion, LogQuestion>;
 
 struct Unavailable {
   bool for_ever = false;
@@ -105,7 +110,7 @@ struct Values {
 };
 
 using Reply = std::variant<Unavailable, Values, std::vector<Settled>, GroupStatus, Recovery,
-                           std::vector<ServerStatus>, Handovers>;
+                           std::vector<ServerStatus>, Handovers, LogPiece>;
 
 using QueryId = Strong<struct QueryTag, uint64_t>;
 

@@ -229,6 +229,11 @@ Node::Accepted Node::recover(RecoverCall call, Done<Recovery> done) {
       [&](CallId id) { return parts_->front.recover(id, call, std::move(done)); });
 }
 
+Node::Accepted Node::read_log(LogCall call, Done<std::optional<LogPiece>> done) {
+  return parts_->accept(
+      [&](CallId id) { return parts_->front.read_log(id, call, std::move(done)); });
+}
+
 Node::Accepted Node::change(ChangeCall call, Done<Changed> done) {
   return parts_->accept(
       [&](CallId) { return parts_->steward.change(std::move(call), std::move(done)); });

@@ -38,6 +38,8 @@ class Node {
   Accepted read(ReadCall call, Done<Answers> done);
   Accepted status(Done<PodStatus> done);
   Accepted recover(RecoverCall call, Done<Recovery> done);
+  // Yields nothing if the group is unavailable.
+  Accepted read_log(LogCall call, Done<std::optional<LogPiece>> done);
   // Done once the change is decided. It is carried out whether or not the call is cancelled.
   Accepted change(ChangeCall call, Done<Changed> done);
   Accepted watch(WatchCall call, WatchSink sink);

@@ -14,7 +14,8 @@ Office::Term::Term(Office& office, consensus::Mandate mandate)
     : ledger(office.context_.layout.first_shards_in(office.group()),
              [&office, this] { return last_epoch_at_risk(office.context_, ledger.table()); }),
       leader(office, ledger, std::move(mandate)),
-      desk(office.context_, office.courier_, office.group(), leader, ledger) {}
+      desk(office.context_, office.courier_, office.group(), leader, ledger),
+      copyist(office, office.courier_, leader) {}
 
 Office::Office(Context& context, Courier& courier, GroupId group)
     : context_(context),
@@ -61,7 +62,8 @@ void Office::take(Inquiry inquiry) {
   if (std::holds_alternative<StatusQuestion>(question)) return courier_.respond(inquiry, status());
   if (std::holds_alternative<RecoverQuestion>(question)) return recover(std::move(inquiry));
   if (!term_) return;
-  term_->desk.take(std::move(inquiry));
+  std::holds_alternative<LogQuestion>(question) ? term_->copyist.take(std::move(inquiry))
+                                                : term_->desk.take(std::move(inquiry));
   wake();
 }
 
@@ -89,6 +91,7 @@ void Office::serve() {
   if (leader.leading()) {
     campaign_.note_success();
     due_ = term_->desk.advance();
+    term_->copyist.advance();
     if (auto recoverer = std::exchange(term_->recoverer, std::nullopt))
       recover(*std::move(recoverer));
   }

@@ -2,6 +2,7 @@
 
 #include "consensus/campaign.h"
 #include "ownership/ledger.h"
+#include "pod/copyist.h"
 #include "pod/desk.h"
 
 namespace tenure::pod {
@@ -38,6 +39,7 @@ class Office : public consensus::Environment {
     ownership::Ledger ledger;
     consensus::Leader leader;
     Desk desk;
+    Copyist copyist;
     std::optional<Inquiry> recoverer;  // Waits for the takeover to end.
   };
 

@@ -5,6 +5,7 @@ add_subdirectory(daemon)
 add_subdirectory(api)
 add_subdirectory(http)
 add_subdirectory(launch)
+add_subdirectory(backup)
 
 tenure_program(tenure-server server_main.cc tenure_daemon tenure_http tenure_api)
 tenure_program(tenure-memory memory_main.cc tenure_daemon tenure_disk tenure_memory)

@@ -25,6 +25,7 @@ function(fuzz_target name runs)
   endif()
 endfunction()
 
+fuzz_target(backup 3000 tenure_backup)
 fuzz_target(beat 100000 tenure_pod)
 fuzz_target(config 5000 tenure_config tenure_pod)
 fuzz_target(files 1000 tenure_disk)

@@ -18,6 +18,7 @@ from program import Program
 TENURE = Path(os.environ["TENURE_BUILD"]) / "bin" / "tenure"
 # Of every wait. It is far beyond what is needed: these tests are not about speed.
 PATIENCE_S = 60
+LOG_START = 4096  # In a log's file.
 CHANNEL_OPTIONS = [
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 100),
@@ -66,11 +67,15 @@ class LocalPod:
     def up(self, **flags):
         words = [f"--{name.replace('_', '-')}={value}" for name, value in flags.items()]
         tenure("up", "--dir", self.dir, "--detach", *words)
+        self.attach()
+
+    def attach(self):
+        """To a pod that is running. One that is not local has no programs to control."""
         self.json = json.loads((self.dir / "pod.json").read_text())
         servers = self.json["servers"]
         log = self.dir / "restarted.log"
-        self.processes = [Program(server["process"], log) for server in servers]
-        self.memories = [Program(server["memory"], log) for server in servers]
+        self.processes = [Program(server.get("process"), log) for server in servers]
+        self.memories = [Program(server.get("memory"), log) for server in servers]
         self.shape = self.status()
         self.servers = range(len(servers))
         self.shards = range(self.shape.shards)
@@ -215,6 +220,18 @@ class LocalPod:
         assert len(witnesses) == len(self.memories)
         for witness in witnesses:
             witness.unlink()
+
+    def rot_everywhere(self, group, position):
+        """Spoils that byte of the group's log on every memory, and restarts the pod."""
+        # Until a host has started once more, its journal would put the byte right.
+        self.down()
+        self.up()
+        self.down()
+        for log in self.dir.glob(f"servers/*/memory/log-{group}"):
+            with open(log, "r+b") as file:
+                file.seek(LOG_START + position)
+                file.write(b"rot")
+        self.up()
 
     def kill_everything(self):
         for program in self.programs():

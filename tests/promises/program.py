@@ -12,11 +12,15 @@ class Program:
     """Signals go through a pidfd, so that they can never reach a stranger that has the pid now."""
 
     def __init__(self, entry, log):
-        self.command = entry["command"]
-        self.dir = Path(entry["dir"])
+        self.pid = entry and entry["pid"]
+        self.expected_up = False
         self._log = log
         self._child = None
-        self._adopt(entry["pid"])
+        if entry:
+            self.command = entry["command"]
+            self.dir = Path(entry["dir"])
+        if self.pid:
+            self._adopt(self.pid)
 
     def _adopt(self, pid):
         self.pid = pid

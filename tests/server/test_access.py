@@ -15,8 +15,7 @@ from local_pod import tenure
 NEEDS = {
     **dict.fromkeys(["Read", "Watch", "GetCandidates", "Status", "Ping"], "read_token"),
     "Propose": "write_token",
-    "Recover": "token",
-    "Change": "token",
+    **dict.fromkeys(["Recover", "Change", "Describe", "ReadLog"], "token"),
 }
 TOKENS = ["read_token", "write_token", "token"]
 

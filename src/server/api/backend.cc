@@ -60,6 +60,14 @@ Backend::Ticket Backend::ask(pod::ChangeCall call, Done<pod::Changed> done) {
                });
 }
 
+Backend::Ticket Backend::ask(pod::LogCall call, Done<std::optional<pod::LogPiece>> done) {
+  // A piece weighs about as much as this many entries.
+  constexpr size_t kEntriesPerPiece = 1 << 15;
+  return start(calls_, kEntriesPerPiece, std::move(done), [call](pod::Node& node, auto answer) {
+    return node.read_log(call, std::move(answer));
+  });
+}
+
 Backend::Ticket Backend::status(Done<pod::PodStatus> done) {
   // A group's status weighs about as much as this many entries.
   constexpr size_t kEntriesPerGroup = 16;

@@ -29,6 +29,7 @@ class Backend {
   Ticket ask(pod::ReadCall call, Done<pod::Answers> done);
   Ticket ask(pod::RecoverCall call, Done<pod::Recovery> done);
   Ticket ask(pod::ChangeCall call, Done<pod::Changed> done);
+  Ticket ask(pod::LogCall call, Done<std::optional<pod::LogPiece>> done);
   Ticket status(Done<pod::PodStatus> done);
   // `accepted` runs before anything reaches the sink.
   Ticket watch(pod::WatchCall call, pod::WatchSink sink, Done<void> accepted);

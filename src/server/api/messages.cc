@@ -87,6 +87,24 @@ v1::Answers to_message(const pod::Answers& answers) {
   return out;
 }
 
+v1::ReadLogResponse to_message(const std::optional<pod::LogPiece>& piece) {
+  v1::ReadLogResponse out;
+  out.set_available(piece.has_value());
+  if (piece) out.set_piece(encode(*piece));
+  return out;
+}
+
+v1::DescribeResponse describe_response(const Backend& backend) {
+  const auto layout = backend.layout();
+  v1::DescribeResponse out;
+  out.set_pod_id(to_text(backend.config.pod.id));
+  out.set_pod_toml(backend.config.pod.to_toml());
+  out.set_map(encode(layout->map()));
+  out.set_groups(layout->groups());
+  out.set_now_unix_ns(wall_now().time_since_epoch() / 1ns);
+  return out;
+}
+
 v1::RecoverResponse to_message(const pod::Recovery& recovery) {
   v1::RecoverResponse out;
   out.set_possible(recovery.possible);

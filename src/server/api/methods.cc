@@ -104,6 +104,18 @@ void serve_change(Api& api, Rpc& rpc) {
   });
 }
 
+void serve_describe(Api& api, Rpc& rpc) {
+  rpc.read<v1::DescribeRequest>(
+      [&](const v1::DescribeRequest&) { rpc.reply(describe_response(api.backend)); });
+}
+
+void serve_read_log(Api& api, Rpc& rpc) {
+  rpc.read<v1::ReadLogRequest>([&](const v1::ReadLogRequest& request) {
+    const pod::LogCall call{GroupId(request.group()), consensus::Position(request.position())};
+    cancel_with(api, rpc, api.backend.ask(call, reply_to<std::optional<pod::LogPiece>>(api, rpc)));
+  });
+}
+
 void refuse(Rpc& rpc, const pod::Rejection& rejection) {
   const bool invalid = rejection.kind == pod::Rejection::Kind::kInvalid;
   rpc.finish(invalid ? grpc::INVALID_ARGUMENT : grpc::RESOURCE_EXHAUSTED, rejection.message);

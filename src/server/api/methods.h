@@ -20,6 +20,8 @@ void serve_status(Api& api, Rpc& rpc);
 void serve_ping(Api& api, Rpc& rpc);
 void serve_recover(Api& api, Rpc& rpc);
 void serve_change(Api& api, Rpc& rpc);
+void serve_describe(Api& api, Rpc& rpc);
+void serve_read_log(Api& api, Rpc& rpc);
 
 // The standard services.
 void serve_health_check(Api& api, Rpc& rpc);

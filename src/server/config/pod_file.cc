@@ -26,6 +26,11 @@ std::string fingerprint(const PodFile& pod) {
       [&](const auto&... field) { (put(bytes, field), ...); },
       std::tie(shape.racks, shape.shards, shape.replicas, shape.candidates, shape.candidate_seed,
                shape.groups_per_server, shape.genesis, shape.epoch, pod.options.durability));
+  if (pod.lineage) {
+    const auto& [first, genesis, servers, restores] = *pod.lineage;
+    std::apply([&](const auto&... field) { (put(bytes, field), ...); },
+               std::tie(first, genesis, servers, restores));
+  }
   return fmt::format("{:016x}", checksum(bytes, shape.pod.value));
 }
 
@@ -73,20 +78,39 @@ void read_settings(Section& root, Section& section, PodFile& pod) {
   if (auto valid = check_ranges(pod.options); !valid) section.reject("timeout_ms", valid.error());
 }
 
+void read_birth(Section& section, PodId& id, WallTime& genesis) {
+  std::string text;
+  uint64_t genesis_ns = 0;
+  section.get("id", text);
+  section.get("genesis_unix_ns", genesis_ns, 0, INT64_MAX);
+  std::from_chars(text.data(), text.data() + text.size(), id.value, 16);
+  genesis = WallTime(Duration(genesis_ns));
+}
+
+std::string birth_to_toml(PodId id, WallTime genesis) {
+  return fmt::format("id = \"{}\"\ngenesis_unix_ns = {}\n", to_text(id),
+                     genesis.time_since_epoch().count());
+}
+
+void read_lineage(Section& root, PodFile& pod) {
+  if (!root.has("lineage")) return;
+  Section section = root.table("lineage");
+  Lineage& lineage = pod.lineage.emplace();
+  read_birth(section, lineage.pod, lineage.genesis);
+  section.get("servers", lineage.servers, 0, kMaxServers);
+  section.get("restores", lineage.restores, 1, INT32_MAX);
+  section.reject_the_rest();
+}
+
 void read_formatted(Section& root, PodFile& pod) {
   if (!root.has("formatted")) {
     return root.reject("formatted", "is missing, so this is only a plan; give it to `tenure init`");
   }
   Section section = root.table("formatted");
-  std::string id;
   std::string written_fingerprint;
-  uint64_t genesis_ns = 0;
-  section.get("id", id);
-  section.get("genesis_unix_ns", genesis_ns, 0, INT64_MAX);
+  read_birth(section, pod.id, pod.genesis);
   section.get("fingerprint", written_fingerprint);
   section.reject_the_rest();
-  std::from_chars(id.data(), id.data() + id.size(), pod.id.value, 16);
-  pod.genesis = WallTime(Duration(genesis_ns));
   if (written_fingerprint != fingerprint(pod)) {
     section.reject("fingerprint",
                    "the pod's servers, racks, shards, replicas, candidates, groups, epoch or "
@@ -110,16 +134,21 @@ Result<PodFile> PodFile::read_plan(const Path& file) {
 }
 
 Result<PodFile> PodFile::read(const Path& file) {
+  return read_file(file).and_then([&](const std::string& text) { return parse(text, file); });
+}
+
+Result<PodFile> PodFile::parse(std::string_view text, const Path& file) {
   PodFile pod;
   const auto read = [&](Section& root) {
     Section section = root.table("pod");
     read_settings(root, section, pod);
+    read_lineage(root, pod);
     read_formatted(root, pod);
     // The memory host needs it, and cannot choose.
     if (pod.options.timeout_ms == 0)
       section.reject("timeout_ms", "must be given in a formatted pod");
   };
-  return read_toml(file, Readers::kAnyone, read).map([&] { return pod; });
+  return parse_toml(text, file, read).map([&] { return pod; });
 }
 
 std::string PodFile::to_toml() const {
@@ -140,9 +169,13 @@ std::string PodFile::to_toml() const {
         text += fmt::format("{} = {}\n", key.name, server::to_toml(value));
       },
       options);
-  return text +
-         fmt::format("\n[formatted]\nid = \"{}\"\ngenesis_unix_ns = {}\nfingerprint = \"{}\"\n",
-                     to_text(id), genesis.time_since_epoch().count(), fingerprint(*this));
+  if (lineage) {
+    text += fmt::format("\n[lineage]\n{}servers = {}\nrestores = {}\n",
+                        birth_to_toml(lineage->pod, lineage->genesis), lineage->servers,
+                        lineage->restores);
+  }
+  return text + fmt::format("\n[formatted]\n{}fingerprint = \"{}\"\n", birth_to_toml(id, genesis),
+                            fingerprint(*this));
 }
 
 pod::Shape PodFile::shape() const {
@@ -155,6 +188,10 @@ pod::Shape PodFile::shape() const {
                    .genesis = genesis,
                    .epoch = std::chrono::milliseconds(options.epoch_ms)};
   for (const Server& server : servers) shape.racks.push_back(server.rack);
+  if (lineage) {
+    shape.ancestor = lineage->pod;
+    shape.racks.resize(lineage->servers);
+  }
   return shape;
 }
 

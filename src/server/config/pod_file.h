@@ -2,6 +2,7 @@
 // the plan that `tenure init` takes; formatting adds that table and settles every default.
 #pragma once
 
+#include <optional>
 #include <vector>
 
 #include "pod/settings.h"
@@ -10,6 +11,15 @@
 #include "server/config/options.h"
 
 namespace tenure::server {
+
+// Of a pod that was restored from a backup: the pod that was first formatted, and how many restores
+// have followed.
+struct Lineage {
+  PodId pod;
+  WallTime genesis;
+  uint32_t servers = 0;  // Those after them were added later.
+  uint32_t restores = 0;
+};
 
 struct PodFile {
   struct Server {
@@ -26,10 +36,12 @@ struct PodFile {
 
   PodId id;
   WallTime genesis;
+  std::optional<Lineage> lineage;
 
   static Result<PodFile> read_plan(const Path& file);
   // Refuses a file in which the pod's shape was edited after formatting.
   static Result<PodFile> read(const Path& file);
+  static Result<PodFile> parse(std::string_view text, const Path& file);
 
   std::string to_toml() const;
   pod::Shape shape() const;

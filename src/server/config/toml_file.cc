@@ -7,11 +7,16 @@
 namespace tenure::server {
 
 Result<> read_toml(const Path& file, Readers readers, const std::function<void(Section&)>& read) {
-  const auto text = read_file(file, readers);
-  if (!text) return tl::unexpected(text.error());
+  return read_file(file, readers).and_then([&](const std::string& text) {
+    return parse_toml(text, file, read);
+  });
+}
+
+Result<> parse_toml(std::string_view text, const Path& file,
+                    const std::function<void(Section&)>& read) {
   toml::table table;
   try {
-    table = toml::parse(*text);
+    table = toml::parse(text);
   } catch (const toml::parse_error& error) {
     return fail("{}:{}: {}", file.string(), error.source().begin.line, error.description());
   }

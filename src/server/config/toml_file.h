@@ -15,6 +15,10 @@ inline constexpr uint32_t kConfigVersion = 1;
 // keys. A key that it leaves is an error.
 Result<> read_toml(const Path& file, Readers readers, const std::function<void(Section&)>& read);
 
+// The same for text that came from this file.
+Result<> parse_toml(std::string_view text, const Path& file,
+                    const std::function<void(Section&)>& read);
+
 // Takes those options that belong in the table of this name.
 void read_options(Section& section, std::string_view table, PodOptions& options);
 

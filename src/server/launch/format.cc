@@ -47,7 +47,8 @@ Result<> write_certificates(const PodFile& pod, const std::vector<Path>& folders
   return result;
 }
 
-Result<> write_pod(const PodFile& pod, const pod::Layout& layout, const Path& out) {
+Result<> write_pod(const PodFile& pod, const pod::Layout& layout, const Path& out,
+                   const Past* past) {
   ServerFile common{.pod_file = "pod.toml",
                     .secrets_file = "secrets.toml",
                     .allow_plaintext = pod.allow_plaintext,
@@ -64,27 +65,38 @@ Result<> write_pod(const PodFile& pod, const pod::Layout& layout, const Path& ou
   }
   const Secrets secrets = Secrets::generate();
   const std::string pod_toml = pod.to_toml();
-  return for_each_in_parallel(
-             folders.size(),
-             [&](size_t i) {
-               return write_file(folders[i] / common.pod_file, pod_toml).and_then([&] {
-                 return secrets.write(folders[i] / common.secrets_file);
-               });
-             })
-      .and_then([&] { return format_servers(layout, common, folders, false); })
-      .and_then([&] { return write_pod_json(out, pod_json(out, pod, secrets)); });
+  const auto finish_folder = [&](size_t i) -> Result<> {
+    std::error_code ignored;
+    if (layout.is_removed(ServerId(i))) {
+      fs::remove_all(folders[i], ignored);
+      return {};
+    }
+    return write_file(folders[i] / common.pod_file, pod_toml).and_then([&] {
+      return secrets.write(folders[i] / common.secrets_file);
+    });
+  };
+  nlohmann::ordered_json clients = pod_json(out, pod, secrets);
+  for (size_t i = folders.size(); i-- > 0;) {
+    if (layout.is_removed(ServerId(i))) clients["servers"].erase(i);
+  }
+  // No daemon starts without pod.toml, so none can start from a memory that is half written.
+  return format_servers(layout, common, folders, false, past)
+      .and_then([&] { return for_each_in_parallel(folders.size(), finish_folder); })
+      .and_then([&] { return write_pod_json(out, clients); });
 }
 
 }  // namespace
 
-Result<pod::Layout> settle_plan(PodFile& pod) {
+Result<pod::Layout> settle_plan(PodFile& pod, const Past* past) {
   pod.id = PodId(random_id());
-  return pod::Layout::make(pod.shape()).map([&](pod::Layout layout) {
-    const pod::Tuning tuning = pod.tuning();
-    pod.options.heartbeat_ms = std::max<int64_t>(tuning.heartbeat / 1ms, 1);
-    pod.options.timeout_ms = std::max<int64_t>(tuning.timeout / 1ms, pod.options.heartbeat_ms + 1);
-    return layout;
-  });
+  return pod::Layout::make(pod.shape())
+      .and_then([&](const pod::Layout& layout) -> Result<pod::Layout> {
+        const pod::Tuning tuning = pod.tuning();
+        pod.options.heartbeat_ms = std::max<int64_t>(tuning.heartbeat / 1ms, 1);
+        pod.options.timeout_ms =
+            std::max<int64_t>(tuning.timeout / 1ms, pod.options.heartbeat_ms + 1);
+        return past ? layout.with(past->map) : layout;
+      });
 }
 
 Result<> check_vacant(const Path& dir) {
@@ -102,39 +114,50 @@ void vacate(const Path& dir, bool existed) {
 }
 
 Result<> format_servers(const pod::Layout& layout, const ServerFile& common,
-                        const std::vector<Path>& folders, bool with_witnesses) {
+                        const std::vector<Path>& folders, bool with_witnesses, const Past* past) {
   std::vector<Incarnation> incarnations(layout.servers());
   for (Incarnation& incarnation : incarnations) incarnation = Incarnation(random_id());
-  return for_each_in_parallel(folders.size(), [&](size_t i) {
+  const Bytes map = past ? encode(past->map) : Bytes();
+  std::vector<disk::Site> sites(folders.size());
+  const auto format_server = [&](size_t i) {
     ServerFile server = common;
     server.id = ServerId(i);
     const auto cell = layout.servers_in(layout.cell_of(server.id));
     server.cell.assign(cell.begin(), cell.end());
-    const disk::Site site{layout.shape().pod, server.id, folders[i] / server.memory_dir,
-                          with_witnesses ? server.witness() : Path()};
-    return write_file(folders[i] / "server.toml", server.to_toml()).and_then([&] {
-      return disk::format(site, incarnations[i],
-                          pod::format_memory(layout, server.id, incarnations));
-    });
+    if (past) server.map_file = "map";
+    sites[i] = {layout.shape().pod, server.id, folders[i] / server.memory_dir,
+                with_witnesses ? server.witness() : Path()};
+    return write_file(folders[i] / "server.toml", server.to_toml())
+        .and_then([&] { return past ? write_file(folders[i] / server.map_file, map) : Result<>(); })
+        .and_then([&] {
+          return disk::format(sites[i], incarnations[i],
+                              pod::format_memory(layout, server.id, incarnations,
+                                                 past ? past->last_record : nullptr));
+        });
+  };
+  return for_each_in_parallel(folders.size(), format_server).and_then([&] {
+    return past ? past->write_logs(layout, sites) : Result<>();
   });
 }
 
-Result<PodFile> init_pod(PodFile plan, const Path& out) {
-  for (const PodFile::Server& server : plan.servers) {
-    if (plan.options.tls || plan.allow_plaintext || server.address.is_loopback()) continue;
-    return fail(
-        "{} is beyond loopback, so [pod] needs tls = true or, if the network is trusted, "
-        "allow_plaintext = true",
-        server.address.host);
-  }
-  plan.genesis = wall_now();
-  const auto layout = settle_plan(plan);
+Result<PodFile> init_pod(PodFile plan, const Path& out, const Past* past) {
+  if (!past) plan.genesis = wall_now();
+  const auto layout = settle_plan(plan, past);
   if (!layout) return tl::unexpected(layout.error());
+  for (ServerId id; id.value < layout->servers(); ++id) {
+    const Address& address = plan.servers[id.value].address;
+    if (plan.options.tls || plan.allow_plaintext || address.is_loopback() || layout->is_removed(id))
+      continue;
+    return fail(
+        "{} is beyond loopback, so {}", address.host,
+        past ? "this pod without TLS needs --allow-plaintext, if the network is trusted"
+             : "[pod] needs tls = true or, if the network is trusted, allow_plaintext = true");
+  }
   if (auto vacant = check_vacant(out); !vacant) return tl::unexpected(vacant.error());
 
   std::error_code ignored;
   const bool existed = fs::exists(out, ignored);
-  if (auto written = write_pod(plan, *layout, fs::absolute(out)); !written) {
+  if (auto written = write_pod(plan, *layout, fs::absolute(out), past); !written) {
     vacate(out, existed);
     return tl::unexpected(written.error());
   }

@@ -1,13 +1,22 @@
 // Making a new pod: the one act that turns blank memories into members of groups.
 #pragma once
 
-#include "pod/layout.h"
+#include "fabric/disk/site.h"
+#include "pod/format.h"
 #include "server/config/server_file.h"
 
 namespace tenure::server {
 
+// What a pod that is restored starts from.
+struct Past {
+  pod::PodMap map;
+  pod::LastRecord last_record;
+  // Into memories that have just been formatted, which are listed by server.
+  std::function<Result<>(const pod::Layout&, std::span<const disk::Site>)> write_logs;
+};
+
 // Gives a plan its id and the pace that suits its cores. Fails if it makes no pod.
-Result<pod::Layout> settle_plan(PodFile& pod);
+Result<pod::Layout> settle_plan(PodFile& pod, const Past* past);
 
 // Fails unless `dir` is empty or absent.
 Result<> check_vacant(const Path& dir);
@@ -17,10 +26,10 @@ void vacate(const Path& dir, bool existed);
 // Writes each server's server.toml into `folders[id]`, from `common` with the id and the cell
 // filled in, and formats its memory. Memories that will run on this machine get their witnesses.
 Result<> format_servers(const pod::Layout& layout, const ServerFile& common,
-                        const std::vector<Path>& folders, bool with_witnesses);
+                        const std::vector<Path>& folders, bool with_witnesses, const Past* past);
 
 // Makes `out` hold a folder for each server, to be copied to its machine, and what clients need.
 // A failure leaves nothing behind.
-Result<PodFile> init_pod(PodFile plan, const Path& out);
+Result<PodFile> init_pod(PodFile plan, const Path& out, const Past* past = nullptr);
 
 }  // namespace tenure::server

@@ -67,7 +67,7 @@ Result<> write_certificate(const PodFile& pod, const Path& dir) {
       .and_then([&] { return write_file(dir / "tls.key", issued.leaves[0].key, Readers::kOwner); });
 }
 
-Result<> write_files(PodFile& pod, const pod::Layout& layout, const Path& dir) {
+Result<> write_files(PodFile& pod, const pod::Layout& layout, const Path& dir, const Past* past) {
   ServerFile common{.pod_file = "../../pod.toml",
                     .secrets_file = "../../secrets.toml",
                     .memory_dir = "memory",
@@ -80,13 +80,18 @@ Result<> write_files(PodFile& pod, const pod::Layout& layout, const Path& dir) {
   }
   std::vector<Path> folders;
   for (size_t i = 0; i < pod.servers.size(); ++i) folders.push_back(folder_of(dir, i));
+  for (ServerId id; id.value < layout.servers(); ++id) {
+    if (!layout.is_removed(id)) continue;
+    if (auto marked = write_file(folders[id.value] / kRemovedMark, ""); !marked) return marked;
+  }
   return Secrets::generate()
       .write(dir / "secrets.toml")
-      .and_then([&] { return format_servers(layout, common, folders, true); })
+      .and_then([&] { return format_servers(layout, common, folders, true, past); })
       .and_then([&] { return fabric::Faults::create(common.fault_control); })
       .and_then([&](const fabric::Faults&) {
         // Last, since formatting takes as long as the disk likes, and this file makes it a pod.
-        pod.genesis = wall_now() + time_to_start(pod) - layout.shape().epoch;
+        const WallTime first_tick = wall_now() + time_to_start(pod);
+        if (!past) pod.genesis = first_tick - layout.shape().epoch;
         return write_file(dir / "pod.toml", pod.to_toml());
       });
 }
@@ -123,11 +128,24 @@ Result<> LocalPod::check(const PodOptions& options) {
 
 Result<LocalPod> LocalPod::create(const Path& wanted, const PodOptions& options, Lifetime lifetime,
                                   uint16_t first_port) {
-  auto pod = plan_for(options);
-  if (!pod) return tl::unexpected(pod.error());
-  const auto layout = settle_plan(*pod);
+  return plan_for(options).and_then(
+      [&](PodFile pod) { return format(wanted, std::move(pod), nullptr, lifetime, first_port); });
+}
+
+Result<LocalPod> LocalPod::restore(const Path& dir, PodFile plan, const Past& past) {
+  for (PodFile::Server& server : plan.servers) server.address = {kLoopback, 0};
+  // A pace that was chosen for other machines would not suit this one.
+  if (std::exchange(plan.cores, available_cores()) != available_cores()) {
+    plan.options.heartbeat_ms = plan.options.timeout_ms = 0;
+  }
+  return format(dir, std::move(plan), &past, Lifetime::kDetached, 0);
+}
+
+Result<LocalPod> LocalPod::format(const Path& wanted, PodFile pod, const Past* past,
+                                  Lifetime lifetime, uint16_t first_port) {
+  const auto layout = settle_plan(pod, past);
   if (!layout) return tl::unexpected(layout.error());
-  if (auto free = check_chosen_ports(*pod, first_port); !free) return tl::unexpected(free.error());
+  if (auto free = check_chosen_ports(pod, first_port); !free) return tl::unexpected(free.error());
 
   std::error_code ignored;
   const bool existed = fs::exists(wanted, ignored);
@@ -138,11 +156,11 @@ Result<LocalPod> LocalPod::create(const Path& wanted, const PodOptions& options,
   ::flock(lock.get(), LOCK_EX);
   if (auto vacant = check_vacant(*dir); !vacant) return tl::unexpected(vacant.error());
 
-  auto made = assign_ports(*pod, *dir, first_port, lifetime == Lifetime::kTemporary)
-                  .and_then([&] { return write_files(*pod, *layout, *dir); })
+  auto made = assign_ports(pod, *dir, first_port, lifetime == Lifetime::kTemporary)
+                  .and_then([&] { return write_files(pod, *layout, *dir, past); })
                   .and_then([&] { return open(*dir, lifetime); });
   if (!made) {
-    give_up_claim(pod->id);
+    give_up_claim(pod.id);
     vacate(*dir, existed);
   }
   return made;

@@ -12,7 +12,7 @@
 
 #include "base/result.h"
 #include "pod/layout.h"
-#include "server/config/options.h"
+#include "server/launch/format.h"
 
 namespace tenure::server {
 
@@ -54,10 +54,12 @@ class LocalPod {
   // Whether a pod could have these options. If not, says which would work.
   static Result<> check(const PodOptions& options);
   // Formats a new pod in `dir`, which must be empty or absent; an empty path picks a fresh one
-  // under $TMPDIR. Nothing runs yet. Epoch 1 ticks as soon as start_all can have finished, so call
-  // it next. With `first_port` 0, free ports are chosen. A failure leaves nothing behind.
+  // under $TMPDIR. Nothing runs yet. Epoch 1 ticks as soon as start_all can have finished, so
+  // call it next. With `first_port` 0, free ports are chosen. A failure leaves nothing behind.
   static Result<LocalPod> create(const std::filesystem::path& dir, const PodOptions& options,
                                  Lifetime lifetime, uint16_t first_port = 0);
+  // Likewise, from a backup's plan and past.
+  static Result<LocalPod> restore(const std::filesystem::path& dir, PodFile plan, const Past& past);
   // Whether `dir` looks like a local pod's.
   static bool is_in(const std::filesystem::path& dir);
   // The pod that is in `dir`, running or not.
@@ -117,6 +119,8 @@ class LocalPod {
  private:
   struct State;
   explicit LocalPod(std::unique_ptr<State> state);
+  static Result<LocalPod> format(const std::filesystem::path& wanted, PodFile pod, const Past* past,
+                                 Lifetime lifetime, uint16_t first_port);
   // Those beyond the ones that are known.
   Result<> read_servers();
   Result<> start_server(ServerId server);

@@ -1,0 +1,144 @@
+#include "server/backup/restore.h"
+
+#include <absl/time/time.h>
+
+#include "cli/command.h"
+#include "server/launch/local_pod.h"
+
+namespace tenure::cli::restore_command {
+namespace {
+
+using backup::Contents;
+using backup::Restoration;
+
+struct Flags {
+  std::string file;
+  std::string dir;
+  std::string out;
+  std::vector<std::string> addresses;
+  bool allow_plaintext = false;
+  uint64_t after_epoch = 0;
+};
+
+std::vector<ServerId> present_servers(const pod::PodMap& map) {
+  std::vector<ServerId> ids;
+  for (ServerId id; id.value < map.servers.size(); ++id) {
+    if (map.standing_of(id) != pod::Standing::kRemoved) ids.push_back(id);
+  }
+  return ids;
+}
+
+void describe(const Contents& contents) {
+  Epoch settled(UINT64_MAX);
+  uint64_t lost_bytes = 0;
+  for (const Contents::Group& group : contents.groups) {
+    settled = std::min(settled, group.table.settled());
+    lost_bytes += group.lost_bytes;
+  }
+  const absl::Time taken_at = absl::FromUnixSeconds(contents.taken_at.time_since_epoch() / 1s);
+  fmt::print(
+      "{} is a sound backup of pod {}, taken {}:\n"
+      "{} servers, {} shards, and every group's history through epoch {}.\n",
+      contents.path.string(), server::to_text(contents.pod.id),
+      absl::FormatTime("%F %T UTC", taken_at, absl::UTCTimeZone()),
+      present_servers(contents.map).size(), contents.map.shards, settled);
+  if (lost_bytes > 0) fmt::print("The pod had lost {} bytes of that history.\n", lost_bytes);
+}
+
+Result<std::map<ServerId, server::Address>> new_addresses(const Flags& flags,
+                                                          const pod::PodMap& map) {
+  const std::vector<ServerId> ids = present_servers(map);
+  if (!flags.addresses.empty() && flags.addresses.size() != ids.size()) {
+    return fail("the pod has {} servers, so give as many addresses, not {}", ids.size(),
+                flags.addresses.size());
+  }
+  std::map<ServerId, server::Address> addresses;
+  for (const std::string& text : flags.addresses) {
+    const auto address = server::Address::parse(text);
+    if (!address) return fail("'{}' is no address: write host, or 10.0.0.1:7100", text);
+    for (const auto& [other, taken] : addresses) {
+      if (taken.overlaps(*address)) return fail("{} overlaps the ports of server {}", text, other);
+    }
+    addresses[ids[addresses.size()]] = *address;
+  }
+  return addresses;
+}
+
+Result<PodId> format(const Flags& flags, Restoration& restoration) {
+  if (flags.out.empty()) {
+    return server::LocalPod::restore(flags.dir, restoration.plan, restoration.past)
+        .map([](const server::LocalPod& pod) { return pod.layout().shape().pod; });
+  }
+  restoration.plan.allow_plaintext = flags.allow_plaintext;
+  return server::init_pod(restoration.plan, flags.out, &restoration.past)
+      .map([](const server::PodFile& pod) { return pod.id; });
+}
+
+Result<> restore(const Flags& flags, const Contents& contents) {
+  const auto addresses = new_addresses(flags, contents.map);
+  if (!addresses) return tl::unexpected(addresses.error());
+  auto restoration = server::check_vacant(flags.out.empty() ? flags.dir : flags.out).and_then([&] {
+    return backup::prepare_restore(contents, Epoch(flags.after_epoch));
+  });
+  if (!restoration) return tl::unexpected(restoration.error());
+  for (const auto& [id, address] : *addresses)
+    restoration->plan.servers[id.value].address = address;
+
+  return format(flags, *restoration).map([&](PodId id) {
+    fmt::print(
+        "\nRestored it as pod {}, which goes on at epoch {}.\n"
+        "The epochs between the backup and that one are unavailable for ever.\n"
+        "Stop the original if it still runs, and give clients the new pod.json.\n\n",
+        server::to_text(id), restoration->lost_through + 1);
+    if (flags.out.empty()) return fmt::print("  tenure up --dir {}\n", flags.dir);
+    fmt::print(
+        "Move each {}/server-N to its machine and start both daemons, as after `tenure init`.\n"
+        "The pod begins once every memory host has been up.\n",
+        flags.out);
+  });
+}
+
+Exit run(const Flags& flags) {
+  const auto contents = Contents::read(flags.file);
+  if (!contents) return complain(Exit::kBadInput, contents.error());
+  describe(*contents);
+  if (flags.dir.empty() && flags.out.empty()) {
+    fmt::print("Nothing was restored: that takes --dir or --out.\n");
+    return Exit::kOk;
+  }
+  const Result<> restored = restore(flags, *contents);
+  return restored ? Exit::kOk : complain(Exit::kBadInput, restored.error());
+}
+
+Command::Run define(CLI::App& command) {
+  const auto flags = std::make_shared<Flags>();
+  command.add_option("FILE", flags->file, "From `tenure backup`. Alone, it is only checked")
+      ->required();
+  CLI::Option* out = command.add_option(
+      "--out", flags->out, "Write a folder for each real machine here, as `tenure init` does");
+  command.add_option("--dir", flags->dir, "Make a pod on this machine, here")->excludes(out);
+  command
+      .add_option("--addresses", flags->addresses,
+                  "Of the new machines, by server id, with commas. Default: the original's")
+      ->delimiter(',')
+      ->allow_extra_args(false)
+      ->needs(out);
+  command
+      .add_flag("--allow-plaintext", flags->allow_plaintext,
+                "Let a pod without TLS listen beyond loopback")
+      ->needs(out);
+  command.add_option("--after-epoch", flags->after_epoch,
+                     "The highest epoch seen from a pod that was restored elsewhere");
+  command.footer(
+      "The restored pod has a new id and new secrets, and numbers its epochs over a year ahead of\n"
+      "the original's. So it never decides one again, even if the original is still running, and\n"
+      "storage that fences by epoch prefers its primaries. Restores are counted in a file beside\n"
+      "the backup, and each goes a year further.");
+  return [flags] { return run(*flags); };
+}
+
+const Command kRestore("restore", Section::kOperator, "Check a backup, or make a pod from it",
+                       define);
+
+}  // namespace
+}  // namespace tenure::cli::restore_command

@@ -1,0 +1,1 @@
+tenure_library(backup tenure_launch)

@@ -1,0 +1,58 @@
+// A backup's file: a pod's description, each group's log, and the pod map. It holds no secret.
+// docs/formats.md gives the bytes.
+#pragma once
+
+#include "fabric/disk/file.h"
+#include "pod/calls.h"
+#include "pod/pod_map.h"
+#include "server/config/files.h"
+
+namespace tenure::backup {
+
+// Comes first.
+struct Opening {
+  std::string pod_toml;
+  TENURE_FIELDS(pod_toml)
+};
+
+// Decided entries. Those of a group come in order, with a gap where its history was lost.
+struct Stretch {
+  GroupId group;
+  consensus::Position position;
+  std::vector<consensus::Fork> forks;
+  Bytes entries;
+  TENURE_FIELDS(group, position, forks, entries)
+};
+
+// Comes last, so a file that is cut short shows it.
+struct Closing {
+  pod::PodMap map;
+  WallTime taken_at;  // By the pod's clock.
+  TENURE_FIELDS(map, taken_at)
+};
+
+using Part = std::variant<Opening, Stretch, Closing>;
+
+// The file appears under its name only once it is whole and on disk.
+class Writer {
+ public:
+  static Result<std::unique_ptr<Writer>> open(server::Path path);
+  ~Writer();
+
+  Result<> append(const Part& part);
+  Result<> finish();
+  uint64_t bytes() const { return bytes_; }
+
+ private:
+  Writer(server::Path path, disk::File file) : path_(std::move(path)), file_(std::move(file)) {}
+
+  server::Path path_;
+  disk::File file_;
+  uint64_t bytes_ = 0;
+  uint64_t checksum_ = 0;
+};
+
+// Visits every part, each only once its checksum has passed. Stops at the first failure.
+Result<> read_parts(const server::Path& path, const std::function<Result<>(Part&)>& visit);
+
+}  // namespace tenure::backup

@@ -1,0 +1,158 @@
+#include "server/backup/restore.h"
+
+#include <charconv>
+
+#include "base/clock.h"
+#include "fabric/disk/log_files.h"
+
+namespace tenure::backup {
+namespace {
+
+using consensus::LogId;
+
+// Under a lock, so that two restores at once get different counts.
+Result<Leap> count_restore(const Contents& contents, Epoch after) {
+  const server::PodFile& pod = contents.pod;
+  const server::Path folder = std::filesystem::absolute(contents.path).parent_path();
+  const std::string name = server::to_text(pod.lineage ? pod.lineage->pod : pod.id) + ".restores";
+  const auto file = disk::File::open(folder / name, O_RDWR | O_CREAT);
+  if (!file) return fail("{}; restores are counted beside the backup", file.error());
+  const auto text = file->lock().and_then([&] { return file->read(0, 32); });
+  if (!text) return tl::unexpected(text.error());
+
+  Rivals rivals{.epoch = after};
+  const char* end = text->data() + text->size();
+  if (!text->empty() && std::from_chars(text->data(), end, rivals.restores).ec != std::errc()) {
+    return fail("{} must hold the number of restores so far", file->path().string());
+  }
+  auto leap = plan_leap(pod, contents.taken_at, wall_now(), rivals);
+  if (!leap) return leap;
+  TENURE_DISK_TRY(file->write(0, fmt::format("{}\n", leap->lineage.restores)));
+  TENURE_DISK_TRY(file->sync_data());
+  TENURE_DISK_TRY(disk::sync_directory(folder));
+  return leap;
+}
+
+// As after a recovery, a checkpoint writes off what is unknown and starts a branch, so that history
+// which was lost before it is held against no memory.
+consensus::Record record_of_loss(const LogId& log, const Contents::Group& group, Epoch through) {
+  ownership::Table table = group.table;
+  table.write_off(through);
+  const Bytes state = table.snapshot();
+  const uint64_t mark = table.settled().value;
+  const Bytes payload =
+      consensus::make_checkpoint({extend_index(group.index, mark, group.end), state});
+  return {.position = group.end,
+          .checkpoint = group.end,
+          .mark = mark,
+          .forks = {{group.end, {}}},
+          .entry = make_entry(log, group.end, consensus::EntryKind::kCheckpoint, payload)};
+}
+
+// Checksums name the pod and the branch. Sizes and positions stay as they were.
+Bytes rebind(const Stretch& stretch, PodId pod) {
+  Bytes rebound;
+  rebound.reserve(stretch.entries.size());
+  for (ByteView rest = stretch.entries; !rest.empty();) {
+    const auto [kind, payload] = consensus::pop_entry(rest);
+    rebound += make_entry({pod, stretch.group}, stretch.position + rebound.size(), kind, payload);
+  }
+  return rebound;
+}
+
+// Writes one group's log after another into its members' files.
+class LogCopier {
+ public:
+  LogCopier(const Contents& contents, const pod::Layout& layout, std::span<const disk::Site> sites)
+      : contents_(contents), layout_(layout), sites_(sites) {}
+
+  Result<> operator()(const Opening&) { return {}; }
+  Result<> operator()(const Closing&) { return end_group(); }
+
+  Result<> operator()(const Stretch& stretch) {
+    const LogId old{contents_.pod.id, stretch.group, stretch.forks};
+    if (stretch.group.value >= layout_.groups() ||
+        sound_prefix(old, stretch.position, stretch.entries) != stretch.entries.size()) {
+      return changed();
+    }
+    if (stretch.group != group_) {
+      TENURE_DISK_TRY(end_group());
+      TENURE_DISK_TRY(begin_group(stretch.group));
+    }
+    const Bytes entries = rebind(stretch, layout_.shape().pod);
+    const memory::Address to{memory::Space(stretch.group.value), memory::Region::kLog,
+                             stretch.position.value};
+    for (disk::LogWriter& writer : writers_) {
+      TENURE_DISK_TRY(writer.write(disk::Change::of_write(to, entries)));
+    }
+    end_ = stretch.position + entries.size();
+    return {};
+  }
+
+ private:
+  Result<> begin_group(GroupId group) {
+    group_ = group;
+    for (const ServerId memory : layout_.first_memories(group)) {
+      auto writer = disk::LogWriter::open(sites_[memory.value]);
+      if (!writer) return tl::unexpected(writer.error());
+      writers_.push_back(*std::move(writer));
+    }
+    return {};
+  }
+
+  Result<> end_group() {
+    if (group_ && end_ != contents_.groups[group_->value].end) return changed();
+    for (disk::LogWriter& writer : writers_) TENURE_DISK_TRY(writer.stamp());
+    for (disk::LogWriter& writer : writers_) TENURE_DISK_TRY(writer.sync());
+    writers_.clear();
+    return {};
+  }
+
+  Result<> changed() const {
+    return fail("{} changed while it was being restored", contents_.path.string());
+  }
+
+  const Contents& contents_;
+  const pod::Layout& layout_;
+  std::span<const disk::Site> sites_;
+  std::optional<GroupId> group_;
+  consensus::Position end_;
+  std::vector<disk::LogWriter> writers_;
+};
+
+// Every server goes into pod.toml, so the map keeps no address.
+void move_addresses(pod::PodMap& map, server::PodFile& plan) {
+  plan.servers.resize(map.servers.size());
+  for (ServerId id; id.value < map.servers.size(); ++id) {
+    pod::PodMap::Server& server = map.servers[id.value];
+    server::Address& address = plan.servers[id.value].address;
+    plan.servers[id.value].rack = server.rack;
+    address = server::Address::parse(std::exchange(server.address, {})).value_or(address);
+    // Another may have its ports by now.
+    if (server.standing == pod::Standing::kRemoved) address.host = fmt::format("{}.invalid", id);
+  }
+  plan.options.servers = plan.servers.size();
+}
+
+}  // namespace
+
+Result<Restoration> prepare_restore(const Contents& contents, Epoch after) {
+  const Result<Leap> leap = count_restore(contents, after);
+  if (!leap) return tl::unexpected(leap.error());
+
+  Restoration restoration{contents.pod, {contents.map}, leap->lost_through};
+  restoration.plan.lineage = leap->lineage;
+  restoration.plan.genesis = leap->genesis;
+  move_addresses(restoration.past.map, restoration.plan);
+  restoration.past.last_record = [&contents, through = leap->lost_through](const LogId& log) {
+    return record_of_loss(log, contents.groups[log.group.value], through);
+  };
+  restoration.past.write_logs = [&contents](const pod::Layout& layout,
+                                            std::span<const disk::Site> sites) {
+    LogCopier copier(contents, layout, sites);
+    return read_parts(contents.path, [&](Part& part) { return std::visit(copier, part); });
+  };
+  return restoration;
+}
+
+}  // namespace tenure::backup

@@ -1,0 +1,22 @@
+// Making a new pod out of a backup. It has another id and other secrets, so no program or disk of
+// the original can take part in it.
+#pragma once
+
+#include "server/backup/contents.h"
+#include "server/backup/leap.h"
+#include "server/launch/format.h"
+
+namespace tenure::backup {
+
+// What to format. Its servers have the addresses of the original's.
+struct Restoration {
+  server::PodFile plan;
+  server::Past past;  // Refers to the contents.
+  Epoch lost_through;
+};
+
+// Counts the restore in a file beside the backup, where the next will find it. `after`, if not 0,
+// is an epoch that some pod of the lineage has reached.
+Result<Restoration> prepare_restore(const Contents& contents, Epoch after);
+
+}  // namespace tenure::backup

@@ -1,0 +1,2 @@
+tenure_tests(backup tenure_backup)
+tenure_pytests(backup)

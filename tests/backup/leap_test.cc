@@ -1,0 +1,74 @@
+#include "server/backup/leap.h"
+
+#include <gmock/gmock.h>
+
+namespace tenure::backup {
+namespace {
+
+using server::PodFile;
+using testing::HasSubstr;
+
+constexpr Duration kDay = 24h;
+constexpr Duration kEpoch = 200ms;
+constexpr WallTime kGenesis(kDay * 365 * 56);
+constexpr WallTime kTaken = kGenesis + kDay * 400;
+
+PodFile original() { return {.servers = {{}, {}, {}}, .id = PodId(7), .genesis = kGenesis}; }
+
+PodFile restored(const Leap& leap) {
+  return {.id = PodId(8), .genesis = leap.genesis, .lineage = leap.lineage};
+}
+
+// The furthest that the pod can have decided anything by then.
+Epoch reach(WallTime genesis, WallTime time) { return Epoch((time - genesis) / kEpoch + 65); }
+
+TEST(Leap, TheFirstEpochIsAboutToTick) {
+  const WallTime now = kTaken + 1234567us;
+  const Leap leap = plan_leap(original(), kTaken, now, {}).value();
+  EXPECT_EQ(leap.lost_through, Epoch((now - leap.genesis) / kEpoch));
+}
+
+TEST(Leap, AnOriginalThatRunsOnForAYearDoesNotReachIt) {
+  for (const WallTime taken : {kGenesis + 1s, kTaken}) {
+    const Leap leap = plan_leap(original(), taken, taken, {}).value();
+    EXPECT_GT(leap.lost_through, reach(kGenesis, taken + kDay * 364));
+  }
+}
+
+TEST(Leap, AClockThatIsMonthsBehindDoesNoHarm) {
+  const Leap leap = plan_leap(original(), kTaken, kTaken + 1h, {}).value();
+  EXPECT_GT(leap.lost_through, reach(kGenesis, kTaken + kDay * 300));
+}
+
+TEST(Leap, AClockThatIsBeforeTheBackupIsRefused) {
+  EXPECT_THAT(plan_leap(original(), kTaken, kTaken - 1h, {}).error(), HasSubstr("3600 s before"));
+}
+
+TEST(Leap, EachKnownRestoreIsLeftAYearBehind) {
+  const WallTime now = kTaken + kDay;
+  const Leap first = plan_leap(original(), kTaken, kTaken, {}).value();
+  const Epoch in_a_year = reach(first.genesis, now + kDay * 363);
+  EXPECT_GT(plan_leap(restored(first), now, now, {})->lost_through, in_a_year);
+  EXPECT_GT(plan_leap(original(), kTaken, now, {.restores = 1})->lost_through, in_a_year);
+  const Epoch seen = reach(first.genesis, now);
+  EXPECT_GT(plan_leap(original(), kTaken, now, {.epoch = seen})->lost_through, in_a_year);
+}
+
+TEST(Leap, ARestoreThatIsUnknownAndHasStoppedIsPassedWhicheverBackupItCameFrom) {
+  const WallTime older = kTaken - kDay * 30;
+  const WallTime now = kTaken + 1min;
+  for (const auto& [one, other] : {std::pair(older, kTaken), std::pair(kTaken, older)}) {
+    const Leap first = plan_leap(original(), one, kTaken, {}).value();
+    EXPECT_GT(plan_leap(original(), other, now, {})->lost_through, reach(first.genesis, now));
+  }
+}
+
+TEST(Leap, TheEndOfEpochsIsARefusal) {
+  EXPECT_TRUE(plan_leap(original(), kTaken, kTaken, {.restores = 40}));
+  EXPECT_FALSE(plan_leap(original(), kTaken, kTaken, {.restores = 48}));
+  EXPECT_FALSE(plan_leap(original(), kTaken, kTaken, {.restores = UINT32_MAX}));
+  EXPECT_FALSE(plan_leap(original(), kTaken, kTaken, {.epoch = Epoch(UINT64_MAX)}));
+}
+
+}  // namespace
+}  // namespace tenure::backup
