@@ -59,3 +59,10 @@ def test_the_pod_resumes_after_a_power_cut_of_everything(run):
     report = run("power-cut")
     assert report["shards_left_out"] == report["shards"]
     assert report["shards_left_out_by_epoch"][-1] == 0
+
+
+def test_every_server_watches_its_own_shards_through_a_mass_fault(run):
+    report = run("server-watchers")
+    assert sum(report["shards_failed_over_by_epoch"]) > report["shards"] / 3
+    assert report["server_watch_settle_ms"]["max"] > 0
+    assert report["traffic"]["messages_per_second"] > 0 and report["traffic"]["connections"] > 0

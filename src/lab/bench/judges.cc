@@ -72,9 +72,8 @@ uint64_t Judges::read_back(System& system, std::span<const ServerId> lacking) {
     // A member may have been replaced by a neighbour's memory since anyone last asked.
     std::set all(members.begin(), members.end());
     for (const ServerId neighbor : system.placement()->neighbors(group)) all.insert(neighbor);
-    const GroupChecker& told = lanes_[group.value % lanes_.size()]->checker.group(group);
-    copies += bench::read_back(told, std::vector(all.begin(), all.end()), needed, *system.insides(),
-                               found);
+    copies += bench::read_back(checker_of(group), std::vector(all.begin(), all.end()), needed,
+                               *system.insides(), found);
   };
 
   std::atomic<uint32_t> next = 0;

@@ -23,6 +23,7 @@ class Judges {
   void finish();
   const std::vector<GroupTally>& tallies() const { return tallies_; }
   uint64_t entries_checked() const;
+  const History& history_of(GroupId group) const { return checker_of(group).history(); }
   // Compares the halted system's memories with what clients were told. A memory in `lacking` may
   // have lost its copy to a fault. Returns how many copies of a group's epoch it found to agree.
   uint64_t read_back(System& system, std::span<const ServerId> lacking);
@@ -36,6 +37,9 @@ class Judges {
   };
 
   std::vector<Recorder::Listener> make_lanes(uint32_t count);
+  const GroupChecker& checker_of(GroupId group) const {
+    return lanes_[group.value % lanes_.size()]->checker.group(group);
+  }
 
   const Geometry& geometry_;
   std::vector<GroupTally> tallies_;

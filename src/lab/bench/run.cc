@@ -9,6 +9,7 @@
 #include "base/cores.h"
 #include "lab/bench/faults/fault_clock.h"
 #include "lab/bench/judges.h"
+#include "lab/bench/load/server_watchers.h"
 #include "lab/bench/load/watchers.h"
 #include "lab/bench/measure/repairs.h"
 #include "lab/bench/shuffle.h"
@@ -92,7 +93,8 @@ class Run {
     auto watching = connect(system_, std::min(watchers, geometry_.groups), seeds_.next());
     if (!watching) return tl::unexpected(watching.error());
     watchers_.emplace(std::move(*watching), system_, judges_.recorder(), seeds_.next());
-    return {};
+    if (!scenario_.server_watchers) return {};
+    return server_watchers_.emplace(geometry_).start(system_);
   }
 
   // Until clients hold an epoch that ticked after they began, and a live primary for every shard.
@@ -128,7 +130,9 @@ class Run {
     }
     if (const auto waited = pass_time(window_.end); !waited) return waited;
     if (insides) {
-      report_.history_bytes = insides->counters().history_bytes;
+      const Counters counters = insides->counters();
+      report_.history_bytes = counters.history_bytes;
+      report_.traffic = counters.traffic;
       report_.usage = usage->finish();
     }
     report_.own_usage = own_usage.finish();
@@ -139,6 +143,7 @@ class Run {
   void start_faults() {
     faults_.emplace(scenario_, system_, window_.start, [this](const Conditions& conditions) {
       callers_->set_live(conditions.live);
+      if (server_watchers_) server_watchers_->set_live(conditions.live);
       return judges_.recorder().record(conditions);
     });
     if (!system_.insides()) return;
@@ -172,6 +177,11 @@ class Run {
                                      !complete_through(window_.last()) || repairing())) {
       if (const auto paused = pause(); !paused) return paused;
     }
+    // What servers' watchers were told is checked against what the others were.
+    const Epoch newest = server_watchers_ ? server_watchers_->stop() : Epoch(0);
+    while (server_watchers_ && clock_now() < give_up && !received_through(newest)) {
+      if (const auto paused = pause(); !paused) return paused;
+    }
     return {};
   }
 
@@ -193,6 +203,9 @@ class Run {
       report_.copies_read_back = judges_.read_back(system_, still_lacking(faults, mended));
 
     report_.violations = judges_.violations();
+    if (server_watchers_) {
+      report_.server_watches = server_watchers_->conclude(judges_, window_, report_.violations);
+    }
     if (const auto most = report_.counters.max_remote_accessors;
         most > memory::kMaxRemoteAccessors) {
       report_.violations.add(Rule::kAccessors, "a memory had {} remote accessors", *most);
@@ -203,7 +216,7 @@ class Run {
     report_.knows_faults = system_.machines() != nullptr;
     report_.calls = callers_->figures();
     report_.repairs = repair_times(faults, mended, end);
-    report_.entries_checked = judges_.entries_checked();
+    report_.entries_checked = judges_.entries_checked() + report_.server_watches.entries_checked;
     report_.checker_lag = judges_.recorder().worst_lag();
     add_measures(report_, geometry_, window_, judges_.tallies(), faults, end);
     return std::move(report_);
@@ -229,7 +242,15 @@ class Run {
 
   FaultLog fault_log() { return faults_ ? faults_->log() : FaultLog{}; }
 
+  bool received_through(Epoch epoch) {
+    bool received = false;
+    judges_.look(fault_log(),
+                 [&](const Timing& timing) { received = timing.received_through(epoch); });
+    return received;
+  }
+
   bool complete_through(Epoch epoch) {
+    if (server_watchers_ && !server_watchers_->have(epoch)) return false;
     bool complete = false;
     judges_.look(fault_log(), [&](const Timing& timing) {
       // Of a pod that it did not start, the bench does not know who is live.
@@ -260,6 +281,7 @@ class Run {
   Judges judges_;
   std::optional<Callers> callers_;
   std::optional<Watchers> watchers_;
+  std::optional<ServerWatchers> server_watchers_;
   std::optional<FaultClock> faults_;
   std::optional<RepairWatch> repairs_;
 };

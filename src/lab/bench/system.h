@@ -33,6 +33,17 @@ class Client {
                      std::function<void(pod::Settled)> settled) = 0;
 };
 
+// Hears the watches with which servers follow their own shards. Callbacks may run on any thread,
+// but for each server one at a time.
+class OwnWatchSink {
+ public:
+  virtual ~OwnWatchSink() = default;
+
+  // What follows is from a new stream, which begins at each group's newest epoch.
+  virtual void on_stream(ServerId server) = 0;
+  virtual void on_settled(ServerId server, std::span<const pod::Settled> epochs) = 0;
+};
+
 // One of a server's two programs.
 struct Target {
   ServerId server;
@@ -100,6 +111,16 @@ struct Distribution {
   double max = 0;
 };
 
+// What all programs together have sent, and how many connections they have now. A connection counts
+// at each of its ends. Those of clients are left out.
+struct Traffic {
+  uint64_t messages = 0;  // With signals.
+  uint64_t memory_requests = 0;
+  uint64_t bytes = 0;
+  uint64_t connections = 0;
+  uint64_t most_connections = 0;  // Of any one server.
+};
+
 // By the servers' own count, over all lives of all programs. What a system lacks stays empty.
 struct Counters {
   std::optional<Distribution> commit_us;
@@ -111,6 +132,7 @@ struct Counters {
   std::optional<uint64_t> stale_writes_refused;
   std::optional<uint64_t> torn_records_seen;
   std::optional<uint64_t> history_bytes;  // Over all copies.
+  std::optional<Traffic> traffic;
 };
 
 // Takes in what one memory holds of one group, epoch by epoch in rising order, with any gaps.
@@ -146,6 +168,11 @@ class System {
   virtual const Geometry& geometry() const = 0;
   // A client that begins at this server, if it answers.
   virtual Result<std::unique_ptr<Client>> connect(ServerId first_choice) = 0;
+  // Every server watches its own shards through its own process, and again whenever that has
+  // restarted, until the result is destroyed.
+  virtual Result<std::shared_ptr<void>> watch_own_shards(OwnWatchSink&) {
+    return fail("server_watchers needs a Tenure pod that the bench has started");
+  }
 
   virtual Machines* machines() { return nullptr; }
   virtual Placement* placement() { return nullptr; }

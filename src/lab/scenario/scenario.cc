@@ -72,9 +72,8 @@ void read_load(Section& section, const server::PodOptions& pod, Load& load) {
   }
 }
 
-std::vector<Phase> read_phases(Section& root, const server::PodOptions& pod) {
+std::vector<Phase> read_phases(Section& root, Section& base, const server::PodOptions& pod) {
   std::vector<Phase> phases(1);
-  Section base = root.table("load");
   read_load(base, pod, phases.front().load);
 
   // Each phase builds on the one before it in time, wherever that stands in the file.
@@ -148,7 +147,9 @@ Scenario read_scenario(Section root) {
   root.get("seconds", scenario.length, 1s, 0.001, kMaxMs / 1000);
   read_pod(root, scenario.pod);
   if (!root.ok()) return scenario;
-  scenario.phases = read_phases(root, scenario.pod);
+  Section load = root.table("load");
+  load.get("server_watchers", scenario.server_watchers);
+  scenario.phases = read_phases(root, load, scenario.pod);
   for (Section& fault : root.tables("fault")) {
     scenario.faults.push_back(read_fault(fault, scenario.pod));
   }

@@ -73,6 +73,7 @@ struct Scenario {
   Duration length = 30s;
   server::PodOptions pod;
   std::vector<Phase> phases{Phase{}};  // In order. The first is [load], from time 0.
+  bool server_watchers = false;  // Every server watches its own shards, through its own process.
   std::vector<Fault> faults;
 
   // The load in force at a time. Before time 0, that of time 0.

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/clock.h"
+#include "lab/bench/pod/own_watches.h"
 #include "lab/bench/pod/pod_client.h"
 #include "pod/audit.h"
 #include "server/config/files.h"
@@ -65,6 +66,10 @@ LocalSystem::LocalSystem(server::LocalPod& pod, client::Options options,
 
 Result<std::unique_ptr<Client>> LocalSystem::connect(ServerId first_choice) {
   return connect_to_pod(options_, first_choice);
+}
+
+Result<std::shared_ptr<void>> LocalSystem::watch_own_shards(OwnWatchSink& sink) {
+  return start_own_watches(options_, sink);
 }
 
 std::vector<ServerId> LocalSystem::memories(GroupId group) {

@@ -29,6 +29,14 @@ std::unique_ptr<PodGauges::Sums> PodGauges::add_up() const {
     sums->permission_changes += memory->permission_changes.get();
     sums->stale_writes_refused += memory->stale_writes_refused.get();
     sums->history_bytes += disk::history_bytes(memory_dir);
+
+    Traffic& traffic = sums->traffic;
+    const uint64_t connections = process->links.get() + memory->links.get();
+    traffic.messages += process->messages_sent.get() + process->signals_sent.get();
+    traffic.memory_requests += process->requests_posted.get();
+    traffic.bytes += process->bytes_sent.get() + memory->bytes_sent.get();
+    traffic.connections += connections;
+    traffic.most_connections = std::max(traffic.most_connections, connections);
   }
   return sums;
 }
@@ -38,6 +46,9 @@ Counters PodGauges::counters() const {
   sums->commit.subtract(before_->commit);
   sums->memory_op.subtract(before_->memory_op);
   sums->message.subtract(before_->message);
+  sums->traffic.messages -= before_->traffic.messages;
+  sums->traffic.memory_requests -= before_->traffic.memory_requests;
+  sums->traffic.bytes -= before_->traffic.bytes;
   // History shrinks when a memory is wiped.
   const auto since = [&](uint64_t Sums::*count) {
     return *sums.*count - std::min(*sums.*count, *before_.*count);
@@ -50,7 +61,8 @@ Counters PodGauges::counters() const {
           .permission_changes = since(&Sums::permission_changes),
           .stale_writes_refused = since(&Sums::stale_writes_refused),
           .torn_records_seen = since(&Sums::torn_records_seen),
-          .history_bytes = since(&Sums::history_bytes)};
+          .history_bytes = since(&Sums::history_bytes),
+          .traffic = sums->traffic};
 }
 
 std::optional<ServerId> PodGauges::leader(GroupId group) const {

@@ -28,6 +28,7 @@ class PodGauges {
     uint64_t stale_writes_refused = 0;
     uint64_t torn_records_seen = 0;
     uint64_t history_bytes = 0;
+    Traffic traffic;
   };
   struct Server {
     fabric::GaugeFile process;

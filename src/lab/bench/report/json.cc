@@ -83,6 +83,19 @@ Json promised_keys(const Report& report) {
   };
 }
 
+Json traffic_of(const Report& report) {
+  if (!report.traffic) return {};
+  const Traffic& traffic = *report.traffic;
+  const auto a_second = [&](uint64_t count) { return rounded(count / in_seconds(report.length)); };
+  return {
+      {"messages_per_second", a_second(traffic.messages)},
+      {"memory_requests_per_second", a_second(traffic.memory_requests)},
+      {"bytes_per_second", a_second(traffic.bytes)},
+      {"connections", traffic.connections},
+      {"most_connections", traffic.most_connections},
+  };
+}
+
 Json about_the_bench(const Report& report) {
   return {
       {"kept_up", report.bench_kept_up()},
@@ -106,6 +119,8 @@ std::string to_json(const Report& report) {
   json["shards"] = report.shards;
   json["epoch_ms"] = json_of(report.epoch);
   json["seconds"] = in_seconds(report.length);
+  json["traffic"] = traffic_of(report);
+  json["server_watch_settle_ms"] = json_of(report.server_watches.settle_ms);
   json["unfinished"] = report.unfinished();
   json["violation_examples"] = report.violations.examples();
   json["errors"] = report.errors;

@@ -59,7 +59,7 @@ std::optional<double> Report::history_bytes_per_epoch() const {
 }
 
 uint64_t Report::unfinished() const {
-  uint64_t count = 0;
+  uint64_t count = server_watches.unfinished;
   for (const auto& times :
        {present(epochs, &EpochTiming::settle), present(faults, &FaultReport::failover), repairs}) {
     count += std::ranges::count(times, false, &Elapsed::finished);

@@ -3,6 +3,7 @@
 
 #include "lab/bench/check/violations.h"
 #include "lab/bench/load/callers.h"
+#include "lab/bench/load/server_watchers.h"
 #include "lab/bench/measure/timing.h"
 #include "lab/bench/measure/usage.h"
 
@@ -45,7 +46,9 @@ struct Report {
   CallFigures calls;
   Counters counters;
   std::optional<uint64_t> history_bytes;  // Written in the measured time.
+  std::optional<Traffic> traffic;         // In the measured time, and at its end.
   std::optional<Usage> usage;
+  ServerWatchFigures server_watches;
 
   // Of the bench itself, to show that it did its work and was not the bottleneck.
   uint64_t entries_checked = 0;
@@ -64,7 +67,7 @@ struct Report {
   std::optional<Distribution> repair_ms() const;
   std::optional<double> reads_answered() const;
   std::optional<double> history_bytes_per_epoch() const;
-  // Epochs, failovers and repairs that had not finished when the run ended.
+  // Epochs, failovers, repairs and servers' watches that had not finished when the run ended.
   uint64_t unfinished() const;
 };
 

@@ -52,6 +52,7 @@ SummaryPart main_job(const Report& report) {
   rows.add_bad("missed epochs", report.missed_epochs());
   rows.add_times("failover", report.failover_ms(), 1ms);
   rows.add_times("settle", report.settle_ms(), 1ms);
+  rows.add_times("settle at every server", report.server_watches.settle_ms, 1ms);
   rows.add_times("repair", report.repair_ms(), 1ms);
   if (report.unfinished() > 0) rows.add_bad("never finished", report.unfinished());
   if (!report.knows_faults) return rows.titled("Epochs");
@@ -84,6 +85,14 @@ SummaryPart in_servers(const Report& report) {
   rows.add_count("stale writes refused", counters.stale_writes_refused);
   rows.add_count("torn records seen", counters.torn_records_seen);
   rows.add_count("history bytes an epoch", report.history_bytes_per_epoch());
+  if (const auto& traffic = report.traffic) {
+    const double server_seconds = report.servers * in_seconds(report.length);
+    rows.add("each server",
+             fmt::format("{} messages and {} memory requests a second, {} connections",
+                         grouped(traffic->messages / server_seconds),
+                         grouped(traffic->memory_requests / server_seconds),
+                         grouped(1.0 * traffic->connections / report.servers)));
+  }
   if (const auto& usage = report.usage) {
     rows.add("CPU", fmt::format("{:.2f} cores", usage->cpu_cores));
     rows.add("memory", fmt::format("{} MB at the peak; {} MB with shared pages counted once",

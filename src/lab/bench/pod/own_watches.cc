@@ -1,0 +1,87 @@
+#include "lab/bench/pod/own_watches.h"
+
+#include <deque>
+
+#include "base/clock.h"
+#include "client/servers.h"
+
+namespace tenure::bench {
+namespace {
+
+constexpr size_t kOwnWatchesPerThread = 250;
+constexpr Duration kRewatchPause = 200ms;
+
+// The watches of a run of servers.
+class OwnWatches {
+ public:
+  OwnWatches(client::Options options, OwnWatchSink& sink, size_t first, size_t end)
+      : options_(std::move(options)), sink_(sink), servers_(loop_, options_, 0) {
+    for (size_t server = first; server < end; ++server) watches_.push_back({ServerId(server)});
+    loop_.start([this] { return reopen_ended(); });
+  }
+  OwnWatches(const OwnWatches&) = delete;
+  OwnWatches& operator=(const OwnWatches&) = delete;
+  ~OwnWatches() {
+    loop_.stop([this] { watches_.clear(); });
+  }
+
+ private:
+  struct Watch {
+    ServerId server;
+    client::Attempt stream;
+    bool ended = true;
+    bool heard = false;
+  };
+
+  Instant reopen_ended() {
+    if (clock_now() < reopen_at_) return reopen_at_;
+    for (Watch& watch : watches_) {
+      if (!std::exchange(watch.ended, false)) continue;
+      v1::WatchRequest request;
+      request.set_primary(static_cast<int32_t>(watch.server.value));
+      watch.heard = false;
+      watch.stream = servers_.watch(
+          watch.server.value, request,
+          [this, &watch](const v1::WatchResponse& response) { pass_on(watch, response); },
+          [&watch](const grpc::Status&) { watch.ended = true; });
+    }
+    return reopen_at_ = clock_now() + kRewatchPause;
+  }
+
+  void pass_on(Watch& watch, const v1::WatchResponse& response) {
+    if (!std::exchange(watch.heard, true)) sink_.on_stream(watch.server);
+    const size_t size = response.settled_size();
+    epochs_.resize(std::max(epochs_.size(), size));
+    auto out = epochs_.begin();
+    for (const v1::Settled& settled : response.settled()) {
+      out->group = GroupId(settled.group());
+      out->epoch = Epoch(settled.epoch());
+      out->shards.assign(settled.shards().begin(), settled.shards().end());
+      out->primaries.assign(settled.primaries().begin(), settled.primaries().end());
+      out->tags.assign(settled.tags().begin(), settled.tags().end());
+      ++out;
+    }
+    sink_.on_settled(watch.server, std::span(epochs_).first(size));
+  }
+
+  client::Options options_;
+  OwnWatchSink& sink_;
+  client::Loop loop_;
+  client::Servers servers_;
+  std::vector<Watch> watches_;
+  std::vector<pod::Settled> epochs_;  // Kept for the sake of its memory.
+  Instant reopen_at_ = kLongAgo;
+};
+
+}  // namespace
+
+std::shared_ptr<void> start_own_watches(const client::Options& options, OwnWatchSink& sink) {
+  auto threads = std::make_shared<std::deque<OwnWatches>>();
+  const size_t servers = options.servers.size();
+  for (size_t first = 0; first < servers; first += kOwnWatchesPerThread) {
+    threads->emplace_back(options, sink, first, std::min(first + kOwnWatchesPerThread, servers));
+  }
+  return threads;
+}
+
+}  // namespace tenure::bench
