@@ -34,7 +34,7 @@ simulator used it for half its seeds, since seals that wait for nothing meet mor
 ## The timeout
 
 With the roll call, the timeout bounds settle time and no longer failover. So we looked at what a shorter one would cost.
-`steady` for 20 s, each pod on 8 cores that it shared with 24 busy loops in sessions of their own
+`steady` for 20 s, each pod on 8 cores that it shared with 24 busy loops in scheduling groups of their own
 (`--set pod.timeout_ms=…`, seed 14, same commit and machine):
 
 | Timeout | Beat | Needless failovers | p99 settle | Cores |
@@ -44,7 +44,7 @@ With the roll call, the timeout bounds settle time and no longer failover. So we
 | 56 ms | 11 ms | 0 | 6.5 ms | 1.9 |
 | 110 ms | 22 ms | 0 | 5.8 ms | 1.5 |
 
-**We guessed wrong about what "busy" means.** Busy loops hurt nobody, because Linux shares CPU between sessions first. What
+**We guessed wrong about what "busy" means.** Busy loops hurt nobody, because Linux shares CPU between such groups first. What
 does cause needless failovers is a burst among the pod's own programs, or a starved virtual CPU. At 56 ms we saw about 1,500 shards
 moved in two of the four overloaded runs above, and 19,119 in a run of `stale-and-torn` at a load average of 90. So a short timeout
 costs CPU for certain, buys no failover time, and adds risk. The pod picks 50 ms plus 4 ms for each server to a core, up to 125 ms.

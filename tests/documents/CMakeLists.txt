@@ -1,1 +1,1 @@
-tenure_pytests(documents)
+tenure_pytests(documents python_client)

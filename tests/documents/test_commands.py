@@ -1,9 +1,10 @@
-"""Runs the commands that the README and the quick start tell a reader to type."""
+"""Runs what the documents tell a reader to type."""
 
 import os
 import pathlib
 import re
 import subprocess
+import sys
 
 import pytest
 
@@ -11,8 +12,8 @@ ROOT = pathlib.Path(__file__).resolve().parents[2]
 BUILD = pathlib.Path(os.environ["TENURE_BUILD"])
 
 
-def commands_in(document):
-    blocks = re.findall(r"^```sh\n(.*?)^```", (ROOT / document).read_text(), re.M | re.S)
+def commands_in(document, language="sh"):
+    blocks = re.findall(rf"^```{language}\n(.*?)^```", (ROOT / document).read_text(), re.M | re.S)
     return [line for block in blocks for line in block.splitlines()]
 
 
@@ -29,3 +30,14 @@ def test_every_command_succeeds(document, tmp_path):
     finally:
         if (tmp_path / "pod").exists():
             subprocess.run([BUILD / "bin/tenure", "down", "--dir", tmp_path / "pod"], check=False)
+
+
+def test_the_python_example_runs(pod, tmp_path):
+    (tmp_path / "my-pod").symlink_to(pod.dir)
+    script = "\n".join(commands_in("clients/python/README.md", "python"))
+    command = [sys.executable, "-u", "-c", script]
+    with subprocess.Popen(command, cwd=tmp_path, stdout=subprocess.PIPE, text=True) as example:
+        # It ends in a watch, which goes on for ever.
+        proposed, owner, watched = (example.stdout.readline() for _ in range(3))
+        example.kill()
+    assert "DECIDED" in proposed and "primary=" in owner and watched.split()[0].isdigit()

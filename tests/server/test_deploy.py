@@ -2,7 +2,6 @@
 
 import json
 import re
-import shutil
 import signal
 import subprocess
 
@@ -116,7 +115,6 @@ def test_the_dashboards_queries_parse(tmp_path):
     subprocess.run(["promtool", "check", "rules", tmp_path / "rules.yml"], check=True)
 
 
-@pytest.mark.skipif(not shutil.which("systemd-analyze"), reason="systemd is not installed")
 def test_the_units_are_hardened():
     units = list((ROOT / "deploy/systemd").iterdir())
     judge = ["systemd-analyze", "security", "--offline=true", "--threshold=20", *units]

@@ -49,6 +49,13 @@ def test_pod_json_describes_what_runs(pod):
             assert not Path(program["command"][-1]).is_relative_to(program["dir"])
 
 
+def test_a_process_keeps_nothing_on_disk(pod):
+    pod.move([0], 2)
+    for server in pod.json["servers"]:
+        assert not list(Path(server["process"]["dir"]).iterdir())
+        assert list(Path(server["memory"]["dir"]).iterdir())
+
+
 def test_flags_override_the_scenario(tmp_path):
     scenario = tmp_path / "scenario.toml"
     scenario.write_text("[pod]\nservers = 4\nreplicas = 3\nshards = 9\n[fabric]\nattach_us = 7\n")

@@ -1,5 +1,7 @@
 """The live page, as a person would read it."""
 
+import os
+
 from selenium import webdriver
 from selenium.webdriver.chrome.service import Service
 from selenium.webdriver.common.by import By
@@ -8,8 +10,10 @@ from selenium.webdriver.common.by import By
 class Page:
     def __init__(self, width=1440, height=900):
         options = webdriver.ChromeOptions()
-        for flag in ["headless", "no-sandbox", "no-proxy-server", "disable-background-networking"]:
+        for flag in ["headless", "no-proxy-server", "disable-background-networking"]:
             options.add_argument(f"--{flag}")
+        if os.geteuid() == 0:  # Chromium does not start as root otherwise.
+            options.add_argument("--no-sandbox")
         options.set_capability("goog:loggingPrefs", {"browser": "ALL"})
         self.driver = webdriver.Chrome(service=Service("/usr/bin/chromedriver"), options=options)
         self.resize(width, height)
