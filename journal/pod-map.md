@@ -12,8 +12,10 @@ look. That let processes adopt it whenever they hear of it, with no barrier, and
 **A moving group reaches its new cell through relays.** The first plan was for its leader to take the free
 place on the new cell's memories, as a rescuer does. But growing from 48 to 56 sends groups from six cells to
 one, and there is one free place: the moves would have had to take turns, and each would have shut out a
-rescuer. The map's relays need no place, so all groups move at once. The price is that messages, which a group
-at rest does not need, must flow between the two cells for that time.
+rescuer. The map's relays need no place, so all groups move at once. The price seemed to be that a cut of messages between the two cells stops the group, and that the cure was to
+carry errands by mail. It was simpler: a cell that is cut off gets a visitor, which has a place on its memories, and so is a
+relay. A test that cuts at each step of a move then found a second cause. Errands that were lost in the cut were waited for
+for a whole second, although another way had opened meanwhile.
 
 **A proposer leaves a dead cell to its rescuer.** We expected proposers to attach wherever no neighbour lived.
 That would take the one place that the cell's rescuer needs, and so make epochs wait for the map. The rescuer is

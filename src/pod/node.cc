@@ -78,7 +78,7 @@ struct Node::Parts {
   }
 
   void beat_for_map() {
-    courier.relays().beat();
+    courier.relays().beat(gossip);
     if (courier.relays().is_searching()) gossip.want_all();
     const bool is_speaker = home.speaker() == context.self;
     for_each_station([&](Station& station) {

@@ -2,6 +2,7 @@
 
 #include "base/overloaded.h"
 #include "pod/courier.h"
+#include "pod/gossip.h"
 
 namespace tenure::pod {
 namespace {
@@ -34,12 +35,12 @@ void Relays::want(ServerId memory, bool must) {
   if (is_new && !is_at_hand(memory)) probe(memory, memory);
 }
 
-void Relays::beat() {
+void Relays::beat(const Gossip& gossip) {
   const Instant now = context_.now();
   for (auto next = ways_.begin(); next != ways_.end();) {
     auto& [memory, way] = *next;
     if (way.wanted_until >= now) {
-      tend(memory, way);
+      tend(memory, way, gossip);
       ++next;
     } else {
       detach(memory, way);
@@ -49,7 +50,7 @@ void Relays::beat() {
   give_up([&](const Pending& pending) { return now - pending.sent > context_.tuning.patience; });
 }
 
-void Relays::tend(ServerId memory, Way& way) {
+void Relays::tend(ServerId memory, Way& way, const Gossip& gossip) {
   const Layout& layout = context_.layout;
   const Instant now = context_.now();
   const CellId cell = layout.cell_of(memory);
@@ -62,16 +63,25 @@ void Relays::tend(ServerId memory, Way& way) {
   } else {
     detach(memory, way);
   }
+  if (is_at_hand(memory)) drop_relay(memory, way);
   if (is_at_hand(memory) && !way.attaching) return;
   if (way.relay && now - way.answered < context_.beats(1.5)) return probe(memory, *way.relay);
 
   for (const ServerId neighbour : layout.servers_in(cell)) probe(memory, neighbour);
+  // If the cell is only cut off, that one takes no group there, but has a place all the same.
+  if (gossip.is_silent(cell)) probe(memory, gossip.stand_in(cell));
   for (const GroupId group : layout.groups_in(cell)) {
     const auto claim = context_.roster.claim_on(group);
     if (claim && layout.cell_of(consensus::proposer_of(*claim)) != cell) {
       return probe(memory, consensus::proposer_of(*claim));
     }
   }
+}
+
+// What it was carrying may be lost, and a seal could be waiting for that.
+void Relays::drop_relay(ServerId memory, Way& way) {
+  if (!std::exchange(way.relay, std::nullopt)) return;
+  give_up([&](const Pending& pending) { return pending.memory == memory; });
 }
 
 void Relays::detach(ServerId memory, Way& way) {
@@ -89,11 +99,10 @@ void Relays::probe(ServerId memory, ServerId neighbour) {
     way.neighbour_heard = context_.now();
     auto info = answer.ok() ? decode<memory::HostInfo>(answer.data) : std::nullopt;
     if (!info) return;
-    if (way.relay != neighbour) {
-      if (context_.now() - way.answered < context_.beats(2)) return;
-      const bool had_relay = std::exchange(way.relay, neighbour).has_value();
-      if (had_relay) give_up([&](const Pending& pending) { return pending.memory == memory; });
-    }
+    const Duration lapse = context_.now() - way.answered;
+    if (way.relay != neighbour && lapse < context_.beats(2)) return;
+    if (way.relay != neighbour || lapse > context_.tuning.timeout) drop_relay(memory, way);
+    way.relay = neighbour;
     way.answered = context_.now();
     way.info = std::move(*info);
   });

@@ -6,10 +6,11 @@
 namespace tenure::pod {
 
 class Courier;
+class Gossip;
 
 // Neighbour simulation: the way to memories where this process has no place. Each operation goes
 // as a message to a process that has one, which performs it there: the memory's owner, or else any
-// live neighbour, or the rescuer of its cell.
+// live neighbour, or the rescuer of its cell, or whoever visits it because its messages are cut.
 //
 // A relay keeps nothing and is trusted with nothing. It may die, or repeat or reorder what it
 // carries, since the host applies only the next operation under the current key.
@@ -20,7 +21,7 @@ class Relays {
   // Keeps a way to the memory open for a few beats. One who `must` reach it takes a place there
   // itself, if the memory has no live neighbour and is not due a rescuer.
   void want(ServerId memory, bool must);
-  void beat();
+  void beat(const Gossip& gossip);
   // Whether some memory lacks a relay, so that it would help to know of rescuers.
   bool is_searching() const;
 
@@ -49,11 +50,12 @@ class Relays {
     OnAnswer done;
   };
 
-  void tend(ServerId memory, Way& way);
+  void tend(ServerId memory, Way& way, const Gossip& gossip);
   void probe(ServerId memory, ServerId neighbour);
   void send(ServerId relay, ServerId memory, memory::Verb verb, Lifetime::Watch asker,
             OnAnswer done);
   void give_up(const std::function<bool(const Pending&)>& is_hopeless);
+  void drop_relay(ServerId memory, Way& way);
   void detach(ServerId memory, Way& way);
   bool is_at_hand(ServerId memory) const {
     return context_.memories.contact(memory) != Contact::kSilent;

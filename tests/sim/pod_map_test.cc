@@ -241,6 +241,36 @@ TEST_F(PodMap, AChangeFinishesWhoeverDiesHalfWay) {
   }
 }
 
+// The groups of cell 1 are bound for all the others. The cut comes at each step of their way.
+TEST_F(PodMap, GroupsSettleAndMoveOnWhileMessagesBetweenTheirCellsAreCut) {
+  for (const auto& cut_cells : std::vector<std::vector<uint32_t>>{{0}, {1}, {2}, {1, 3}}) {
+    for (uint32_t arrived = 0; arrived <= 10; ++arrived) {
+      SCOPED_TRACE(fmt::format("cells {}, after {}", fmt::join(cut_cells, " "), arrived));
+      start(calm_plan(arrived, 32, 5, 64));
+      const auto leaving = stage().layout.servers_in(CellId(1));
+      const GroupId group = stage().layout.groups_in(CellId(1)).front();
+      uint32_t changes = 0;
+      pod().hooks.event = [&, checks = pod().hooks.event](ServerId process, Event event,
+                                                          GroupId of) {
+        changes += event == Event::kMembersChanged && of == group;
+        checks(process, event, of);
+      };
+      ask(0, pod::Remove{{leaving.begin(), leaving.end()}});
+      ASSERT_TRUE(run_until([&] { return map().version > 0 && changes >= arrived / 2; }));
+
+      Cut cut{.picked = std::vector(32, false), .memory = false, .one_way = arrived % 2 == 1};
+      for (const uint32_t cell : cut_cells) {
+        for (const ServerId id : stage().layout.servers_in(CellId(cell)))
+          cut.picked[id.value] = true;
+      }
+      pod().wire.cut(cut);
+      finish_on_time();
+      EXPECT_EQ(pod().servers().size(), 24);
+      TearDown();
+    }
+  }
+}
+
 TEST_F(PodMap, AProcessThatStartsAloneFindsGroupsThatHaveMoved) {
   start(calm_plan(1, 8, 5, 16));
   ASSERT_EQ(decide(0, newcomers(8)).verdict, kDecided);
