@@ -56,3 +56,5 @@
 | A decision was on two memories of three, and one's copy in the log rotted. The other still had it in a buffer, could not know that it had won, and wrote over it | Seed 1,489,445 of a million | A record names the entry before it by checksum, so that copy goes into the log |
 | A recovery under a clock set to before the pod began reused a ballot | Seed 1,821,839 | Recovery is refused before the first tick |
 | The audit took a true majority for a false one: its "old" copy of a host's files was under 250 ms old, so the witness still held every later change and the host rightly kept its vote | `audit.py --seed 9301 --servers 5` | The copy is now a second old, as a scenario's is |
+| A group that was moving missed five epochs when messages between its cells were cut, or stopped moving | A simulator test that cuts at each step of a move | A visitor relays, and errands are given up with their relay |
+| Once a group had lost some history it counted as leaderless, so no server of its cell could be removed or replaced, and `doctor` said to wait | Reading the refusal's message | A status tells *filled* memories from *whole* ones |

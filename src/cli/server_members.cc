@@ -115,7 +115,7 @@ Result<std::string> replace_locally(Changing& changing, uint32_t id,
     if (!status.servers(id).memory_up()) return fmt::format("memory {} is down", id);
     for (const Status::Group& group : status.groups()) {
       if (!std::ranges::count(group.memories(), id)) continue;
-      if (group.settled_epoch() >= since && std::ranges::count(group.whole(), id)) continue;
+      if (group.settled_epoch() >= since && std::ranges::count(group.filled(), id)) continue;
       return fmt::format("memory {} lacks some of group {}", id, group.id());
     }
     return {};
@@ -127,7 +127,7 @@ Result<std::string> replace_locally(Changing& changing, uint32_t id,
       .and_then([&] { return changing.await(0, lacking); })
       .and_then([&](const Status&) { return serving ? undrain(changing, {id}) : ""; })
       .map([&](const auto&) {
-        return fmt::format("Replaced server {}. Its memory is whole{}.", id,
+        return fmt::format("Replaced server {}. Its memory is refilled{}.", id,
                            serving ? "" : ", and it stays drained");
       });
 }

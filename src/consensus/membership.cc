@@ -115,7 +115,7 @@ Health assess(const Environment& environment, const Seats& seats, const Members&
     if (trouble.empty()) {
       health.voting.push_back(member.memory);
       if (seats.voter(member)->whole()) {
-        health.whole.push_back(member.memory);
+        health.filled.push_back(member.memory);
         continue;
       }
       trouble = "lacks old history, which is being copied";
@@ -123,6 +123,7 @@ Health assess(const Environment& environment, const Seats& seats, const Members&
     troubles.push_back(fmt::format("memory {} {}", member.memory, trouble));
   }
 
+  health.whole = health.filled;
   std::optional<Position> lost;
   for (const Seat& seat : seats) {
     if (seat.scrub) lost = std::max(lost, seat.scrub->lost());

@@ -27,7 +27,8 @@ Members choose_afresh(const Settings& settings, Findings findings);
 struct Health {
   std::vector<ServerId> memories;
   std::vector<ServerId> voting;
-  std::vector<ServerId> whole;
+  std::vector<ServerId> filled;  // With all the history that any memory has.
+  std::vector<ServerId> whole;   // The same, but none if some history is lost.
   std::string trouble;
 };
 

@@ -84,14 +84,15 @@ struct GroupStatus {
   std::vector<ServerId> memories;
   std::vector<ServerId> voting;  // Those of `memories` that answer and have their vote.
   std::vector<ServerId> whole;   // Those of `voting` that hold all of the history.
+  std::vector<ServerId> filled;  // Likewise, or all that is left of it if some is lost.
   Epoch settled_epoch;
   Duration settle_time{};  // From that epoch's tick until the leader had decided its seal.
   std::string trouble;     // Why the group refuses or is degraded. Empty if all is well.
   // It has lost a majority of its votes and will not resume until an operator recovers it.
   bool needs_recovery = false;
   uint64_t map_version = 0;  // Of the pod map by which its leader sealed that epoch.
-  TENURE_FIELDS(id, leader, ballot, memories, voting, whole, settled_epoch, settle_time, trouble,
-                needs_recovery, map_version)
+  TENURE_FIELDS(id, leader, ballot, memories, voting, whole, filled, settled_epoch, settle_time,
+                trouble, needs_recovery, map_version)
 };
 
 struct ServerStatus {

@@ -164,7 +164,7 @@ Result<> make(PodMap& map, const Layout& layout, const Replace& replace, const P
     const bool is_gone = replace.server.value >= status.servers.size() ||
                          !status.servers[replace.server.value].memory_up;
     if ((cell != home && cell != goal) || is_gone) continue;
-    const size_t others = group.whole.size() - std::ranges::count(group.whole, replace.server);
+    const size_t others = group.filled.size() - std::ranges::count(group.filled, replace.server);
     if (others >= needed) continue;
     return fail(
         "without memory {}, group {} would have {} whole memories, and a majority is {}: {}",

@@ -7,8 +7,8 @@
 
 namespace tenure::pod {
 
-// Only a leader that has finished its takeover knows which memories are whole.
-inline bool is_led(const GroupStatus& group) { return !group.whole.empty(); }
+// Only a leader that has finished its takeover knows which memories are filled.
+inline bool is_led(const GroupStatus& group) { return !group.filled.empty(); }
 
 // Whether the change can be judged only with the pod's status at hand.
 bool needs_status(const Change& change);

@@ -131,7 +131,8 @@ void MapLog::conclude(Verdict verdict, std::string detail) {
 bool MapLog::needs_mending() const {
   if (!leader_->idle()) return true;
   const consensus::Health health = leader_->health();
-  return health.whole != health.memories || !std::ranges::all_of(health.memories, [&](ServerId id) {
+  return health.filled != health.memories ||
+         !std::ranges::all_of(health.memories, [&](ServerId id) {
            return id.value < newest().servers() && newest().map().stays(id);
          });
 }

@@ -115,6 +115,7 @@ GroupStatus Office::status_as_leader() const {
   status.memories = std::move(health.memories);
   status.voting = std::move(health.voting);
   status.whole = std::move(health.whole);
+  status.filled = std::move(health.filled);
   status.settled_epoch = term_->ledger.table().settled();
   status.settle_time = term_->desk.settle_time();
   status.map_version = term_->desk.map_version();

@@ -137,6 +137,22 @@ def test_replacing_every_server_keeps_all_history(pod):
     pod.read_back()
 
 
+def test_a_pod_that_has_lost_some_history_can_still_be_changed(make_pod):
+    pod = make_pod(servers=6, shards=12000)
+    epochs = [pod.move(pod.shards, primary=i % 2)[0] for i in range(12)]
+    pod.rot_everywhere(group=0, position=40_000)
+    eventually(lambda: "history is lost" in pod.status().groups[0].trouble, "the scrub finds it")
+    assert "New epochs are safe" in pod.cli("doctor", check=False).stdout
+
+    first, second = [id for id in pod.status().groups[0].memories if id != 0][:2]
+    server(pod, "replace", first)
+    server(pod, "remove", second)
+    follow_programs(pod)
+    assert second not in pod.status().groups[0].memories
+    pod.decided(1)
+    pod.decided(epochs[-1])
+
+
 def test_changes_that_would_cost_a_majority_are_refused(pod):
     removal = server(pod, "remove", 4, check=False)
     assert removal.returncode == 1 and "would lose its majority" in removal.stderr

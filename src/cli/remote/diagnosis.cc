@@ -14,13 +14,22 @@ using Severity = Finding::Severity;
 
 constexpr uint64_t kStatusLagMs = 2000;
 
-enum class Ailment { kNeedsRecovery, kNoMajority, kStalled, kOnTheEdge, kDegraded, kNone };
+enum class Ailment {
+  kNeedsRecovery,
+  kNoMajority,
+  kStalled,
+  kOnTheEdge,
+  kLostHistory,
+  kDegraded,
+  kNone
+};
 
 Ailment ailment_of(const v1::StatusResponse& status, const Group& group) {
   if (group.needs_recovery()) return Ailment::kNeedsRecovery;
   if (memories_to_spare(group) < 0) return Ailment::kNoMajority;
   if (is_stalled(status, group)) return Ailment::kStalled;
   if (memories_to_spare(group) == 0) return Ailment::kOnTheEdge;
+  if (group.whole().empty() && !group.filled().empty()) return Ailment::kLostHistory;
   const bool whole = static_cast<int>(group.whole_memories()) == group.memories_size();
   return whole && group.trouble().empty() ? Ailment::kNone : Ailment::kDegraded;
 }
@@ -68,6 +77,10 @@ Finding describe(const v1::StatusResponse& status, Ailment ailment,
               "Check the leader's log, and that the servers' clocks agree."};
     case Ailment::kOnTheEdge:
       return {Severity::kWarning, say("one more lost memory would stop it"), mend};
+    case Ailment::kLostHistory:
+      return {Severity::kWarning, say("some old epochs are lost"),
+              "New epochs are safe. Check the disks. A backup from before the damage has the old "
+              "ones."};
     default:
       return {Severity::kWarning, say("not every memory is whole"), mend};
   }
