@@ -75,7 +75,8 @@ std::optional<Mandate> Survey::mandate(Ballot floor) const {
 
 Mandate Survey::mandate_to_recover(Ballot floor) const {
   Mandate mandate{.ballot = next_ballot(floor), .recovery = true};
-  for (const Finding& finding : findings_) mandate.memories.push_back(finding.memory);
+  // One that has come back since the survey may make the recovery needless.
+  for (const Site& site : settings_.cell) mandate.memories.push_back(site.memory);
   return mandate;
 }
 

@@ -36,7 +36,7 @@ class Survey {
 
   // As soon as the findings allow a takeover. Its ballot is above `floor` and all that were seen.
   std::optional<Mandate> mandate(Ballot floor) const;
-  // To restart a hopeless group on every memory that answered.
+  // To restart a hopeless group on the memories that answer.
   Mandate mandate_to_recover(Ballot floor) const;
 
   // The rest are for a survey that has finished without a mandate.

@@ -17,7 +17,8 @@ bool extends(const PodMap& newer, const PodMap& older) {
 }  // namespace
 
 void Atlas::offer(PodMap map) {
-  if (map.version <= version() || !extends(map, context_.layout.map())) return;
+  if (map.version <= version()) return;
+  if (!extends(map, context_.layout.map())) return context_.observer.on_map_forgotten();
   auto layout = context_.layout.with(std::move(map));
   if (!layout) return;
   newer_ = *std::move(layout);

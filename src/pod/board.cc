@@ -49,7 +49,7 @@ void Board::rearrange(std::span<const GroupId> groups_before) {
       layout.is_removed(context_.self) ? std::span<const ServerId>() : layout.servers_in(cell_);
   for (const View& view : std::exchange(views_, {})) {
     std::ranges::count(memories, view.memory) ? views_.push_back(view)
-                                              : context_.memories.abandon(view.memory);
+                                              : context_.memories.leave(view.memory);
   }
   for (const ServerId memory : memories) {
     if (!std::ranges::count(views_, memory, &View::memory)) views_.push_back({memory});

@@ -252,13 +252,15 @@ void Desk::seal(Epoch epoch) {
   for (ServerId id; id.value < lives.size(); ++id) {
     if (!layout.is_serving(id)) lives[id.value] = std::max(lives[id.value], Life::kDrained);
   }
+  // A restart of the map may have forgotten the candidates that a primary was chosen from.
+  const bool is_new_map = sealing_by_map_ != layout.map().version;
   sealing_by_map_ = layout.map().version;
   ownership::SealInput input{
       .epoch = epoch,
       .lives = lives,
       .candidates = [&](uint32_t i) { return layout.candidates().of(layout.shard_at(group_, i)); },
       .turn = group_.value,
-      .check_candidates = layout.candidates().any_chosen()};
+      .check_candidates = is_new_map || layout.candidates().any_chosen()};
   for (const Inquiry& inquiry : awaiting_seal_[epoch]) {
     if (const auto* propose = std::get_if<ProposeQuestion>(&inquiry.query.question)) {
       input.proposals.emplace_back(propose->proposals);

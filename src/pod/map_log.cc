@@ -1,5 +1,6 @@
 #include "pod/map_log.h"
 
+#include "consensus/tail.h"
 #include "pod/log_settings.h"
 #include "pod/recovery.h"
 
@@ -54,6 +55,7 @@ void MapLog::campaign() {
   }
   std::optional<consensus::Mandate> mandate = survey_->mandate(highest_);
   if (!mandate && !survey_->finished()) return;
+  if (!mandate) read_decided_maps();
   if (!mandate && !survey_->bar_to_recovery().empty()) {
     trouble_ = "too few of the pod map's memories answer. Bring them back";
   } else if (!mandate && !motions_.front().first.may_restart) {
@@ -69,6 +71,23 @@ void MapLog::campaign() {
   mandate->last_resort = true;
   leader_ = std::make_unique<consensus::Leader>(static_cast<Environment&>(*this),
                                                 static_cast<Machine&>(*this), *std::move(mandate));
+}
+
+// The log may have moved to memories that only a newer map names, and be the last to have that map.
+void MapLog::read_decided_maps() {
+  const consensus::Record* record = survey_->newest();
+  if (!record || record->mark <= context_.layout.map().version) return;
+  fetch(*this, {settings_.pod, settings_.group, record->forks},
+        request_for_tail(settings_, *record, survey_->findings()), lifetime_.watch(),
+        [this](const consensus::Fetched& fetched) {
+          for (ByteView entries = fetched.entries; !entries.empty();) {
+            const consensus::Entry entry = consensus::pop_entry(entries);
+            if (entry.kind == consensus::EntryKind::kMembers) continue;
+            const auto checkpoint = consensus::parse_checkpoint(entry);
+            auto map = decode<PodMap>(checkpoint ? checkpoint->state : entry.payload);
+            if (map) atlas_.offer(*std::move(map));
+          }
+        });
 }
 
 void MapLog::serve() {
@@ -111,9 +130,6 @@ void MapLog::consider() {
   });
   if (!next) return conclude(Verdict::kRefused, next.error());
 
-  for (const ServerId keeper : next->map().keepers) {
-    courier_.send({keeper}, encode(Item(Omen{next->map().version})));
-  }
   leader_->append(encode(next->map()));
 }
 

@@ -32,6 +32,7 @@ class MapLog : consensus::Environment, consensus::Machine {
 
  private:
   void campaign();
+  void read_decided_maps();
   void serve();
   void consider();
   void conclude(Changed::Verdict verdict, std::string detail = {});
@@ -71,6 +72,7 @@ class MapLog : consensus::Environment, consensus::Machine {
   std::optional<Layout> logged_;
   std::unique_ptr<consensus::Survey> survey_;
   std::unique_ptr<consensus::Leader> leader_;
+  Lifetime lifetime_;
 };
 
 }  // namespace tenure::pod

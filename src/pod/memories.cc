@@ -29,6 +29,7 @@ Memories::Memories(const Tuning& tuning, const Clock& clock, Network& network, u
       last_id_(first_id_) {}
 
 void Memories::tend(ServerId memory) {
+  for (Pending& orphan : std::exchange(orphans_, {})) orphan.time_out();
   Link& link = links_[memory];
   const Instant now = clock_.now();
   link.slowest -= link.slowest / 32;
@@ -51,16 +52,11 @@ void Memories::attach(ServerId memory, Link& link) {
 }
 
 void Memories::leave(ServerId memory) {
-  links_.erase(memory);
+  if (const auto link = links_.extract(memory)) {
+    for (auto& [id, pending] : link.mapped().pending) orphans_.push_back(std::move(pending));
+  }
   std::erase_if(outgoing_, [&](const Outgoing& outgoing) { return outgoing.memory == memory; });
   queue(memory, kBoardLane, memory::Attach{.wanted = false});
-}
-
-void Memories::abandon(ServerId memory) {
-  Link& link = links_[memory];
-  link.attached = false;
-  expire(link, kNever);
-  leave(memory);
 }
 
 void Memories::post(ServerId memory, Lane lane, memory::Verb verb, Lifetime::Watch asker,
@@ -133,14 +129,17 @@ void Memories::complete(Link& link, Incarnation incarnation, memory::Completion&
   if (!node.mapped().asker.expired()) node.mapped().done(answer);
 }
 
+void Memories::Pending::time_out() const {
+  Answer none;
+  if (!asker.expired()) done(none);
+}
+
 void Memories::expire(Link& link, Instant posted_before) {
   // Callbacks may post again.
   const memory::OpId last = last_id_;
   while (!link.pending.empty() && link.pending.begin()->first <= last &&
          posted_at(link.pending.begin()->first) < posted_before) {
-    const auto node = link.pending.extract(link.pending.begin());
-    Answer timed_out;
-    if (!node.mapped().asker.expired()) node.mapped().done(timed_out);
+    link.pending.extract(link.pending.begin()).mapped().time_out();
   }
 }
 

@@ -25,10 +25,8 @@ class Memories {
 
   // Once a beat for each memory in use: asks for a place there if it has none, and times out.
   void tend(ServerId memory);
-  // Gives the place up. Operations in flight are forgotten.
+  // Gives the place up. Operations in flight time out at the next beat.
   void leave(ServerId memory);
-  // Likewise, but they time out at once.
-  void abandon(ServerId memory);
 
   void post(ServerId memory, Lane lane, memory::Verb verb, Lifetime::Watch asker, OnAnswer done);
   void on_reply(ServerId memory, memory::Reply reply);
@@ -47,6 +45,8 @@ class Memories {
     Lane lane;
     Lifetime::Watch asker;
     OnAnswer done;
+
+    void time_out() const;
   };
 
   struct Link {
@@ -82,6 +82,7 @@ class Memories {
   memory::OpId last_id_;
   std::map<ServerId, Link> links_;
   std::vector<Outgoing> outgoing_;
+  std::vector<Pending> orphans_;  // Of places that were given up.
   Lifetime lifetime_;
 };
 

@@ -171,14 +171,8 @@ struct MapNews {
   TENURE_FIELDS(version, map)
 };
 
-// This version of the map is about to be proposed.
-struct Omen {
-  uint64_t version = 0;
-  TENURE_FIELDS(version)
-};
-
 using Item = std::variant<Signal, Query, Response, Relayed, Referral, Errand, ErrandDone, MapNews,
-                          Omen, Order, Delivery>;
+                          Order, Delivery>;
 
 // How to reach a process.
 struct Path {

@@ -40,8 +40,7 @@ struct Node::Parts {
                           [&](Delivery& delivery) { orders.on_delivery(std::move(delivery)); },
                           [&](Errand& errand) { courier.relays().take(from, std::move(errand)); },
                           [&](ErrandDone& done) { courier.relays().take(std::move(done)); },
-                          [&](MapNews& news) { atlas.take(from, news); },
-                          [&](Omen omen) { steward.take(omen); }, [](Relayed&) {}},
+                          [&](MapNews& news) { atlas.take(from, news); }, [](Relayed&) {}},
                item);
   }
 

@@ -86,7 +86,7 @@ void Relays::drop_relay(ServerId memory, Way& way) {
 
 void Relays::detach(ServerId memory, Way& way) {
   if (!std::exchange(way.attaching, false)) return;
-  context_.memories.abandon(memory);
+  context_.memories.leave(memory);
 }
 
 void Relays::probe(ServerId memory, ServerId neighbour) {

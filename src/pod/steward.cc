@@ -8,6 +8,11 @@ namespace {
 constexpr size_t kMostChangesWaiting = 64;
 constexpr int kMostDoublings = 8;
 
+uint64_t version_after(const consensus::Record& record) {
+  ByteView entry = record.entry;
+  return record.mark + (consensus::pop_entry(entry).kind == consensus::EntryKind::kChange);
+}
+
 }  // namespace
 
 Accepted Steward::change(ChangeCall call, std::function<void(Changed)> done) {
@@ -40,12 +45,6 @@ void Steward::begin(const Request& request, PodStatus status) {
     return begin_change(layout, change, status);
   };
   log_.move({amend, request.done, request.call.restart_map});
-}
-
-void Steward::take(Omen omen) {
-  foretold_ = std::max(foretold_, omen.version);
-  const Duration pause = context_.tuning.patience + context_.beats(16 * context_.random.fraction());
-  sit_at_ = std::min(sit_at_, context_.now() + pause);
 }
 
 void Steward::beat(bool is_speaker) {
@@ -86,35 +85,38 @@ void Steward::carry_on_with(PodStatus status) {
 }
 
 // Nobody leads the map's log, so nobody would notice that one of its memories has lost its vote, or
-// holds a map of which all who knew have died. Each is looked at once in each of its lives.
+// holds a map of which all who knew have died. Each is looked at when it starts, and now and then.
 void Steward::watch_keepers() {
-  for (const ServerId keeper : context_.layout.map().keepers) {
-    if (context_.layout.cell_of(keeper) != context_.home ||
-        context_.memories.contact(keeper) == Contact::kSilent) {
-      keepers_seen_.erase(keeper);
+  for (const ServerId id : context_.layout.map().keepers) {
+    if (context_.layout.cell_of(id) != context_.home ||
+        context_.memories.contact(id) == Contact::kSilent) {
+      keepers_.erase(id);
       continue;
     }
-    const Incarnation incarnation = context_.memories.last_info(keeper).incarnation;
-    if (std::exchange(keepers_seen_[keeper], incarnation) == incarnation) continue;
+    Keeper& keeper = keepers_[id];
+    const Incarnation incarnation = context_.memories.last_info(id).incarnation;
+    if (keeper.incarnation != incarnation) keeper = {incarnation};
+    if (context_.now() < keeper.look_after) continue;
+    keeper.look_after = context_.now() + context_.tuning.patience;
     const auto read = [=, this](memory::Address from, uint32_t length, OnAnswer done) {
-      context_.memories.post(keeper, Memories::kGroupLane, memory::Read{from, length},
+      context_.memories.post(id, Memories::kGroupLane, memory::Read{from, length},
                              lifetime_.watch(), std::move(done));
     };
-    consensus::inspect(log_.settings(), keeper, read, [=, this](auto finding) {
+    consensus::inspect(log_.settings(), id, read, [=, this](auto finding) {
       if (finding) return judge(*finding);
-      keepers_seen_.erase(keeper);
+      keepers_.erase(id);
     });
   }
 }
 
 void Steward::judge(const consensus::Finding& finding) {
+  const uint64_t version = finding.newest ? version_after(finding.newest->record) : 0;
+  if (std::exchange(keepers_[finding.memory].version, version) == version) return;
+  foretold_ = std::max(foretold_, version);
   if (!finding.newest) {
     must_mend_ |= finding.info.origin != memory::Origin::kKept;
   } else {
     const consensus::Record& record = finding.newest->record;
-    ByteView entry = record.entry;
-    const bool is_map = consensus::pop_entry(entry).kind == consensus::EntryKind::kChange;
-    foretold_ = std::max(foretold_, record.mark + is_map);
     must_mend_ |= std::ranges::any_of(record.after, [&](const consensus::Member& member) {
       return member.memory == finding.memory && member.incarnation != finding.info.incarnation;
     });

@@ -15,8 +15,6 @@ class Steward {
       : context_(context), gossip_(gossip), front_(front), log_(log), last_call_(last_call) {}
 
   Accepted change(ChangeCall call, std::function<void(Changed)> done);
-  // A proposer is about to decide this version, and may die before it has told anyone.
-  void take(Omen omen);
   void beat(bool is_speaker);
 
  private:
@@ -24,6 +22,12 @@ class Steward {
     ChangeCall call;
     std::function<void(Changed)> done;
     Instant judge_by;
+  };
+
+  struct Keeper {
+    Incarnation incarnation;
+    Instant look_after = kLongAgo;
+    std::optional<uint64_t> version;  // Of the map that it was last seen to hold.
   };
 
   void look_at(const Request& request);
@@ -47,7 +51,7 @@ class Steward {
   bool must_mend_ = false;
   Instant sit_at_ = kNever;
   int failed_sittings_ = 0;
-  std::map<ServerId, Incarnation> keepers_seen_;
+  std::map<ServerId, Keeper> keepers_;
   Lifetime lifetime_;
 };
 

@@ -34,6 +34,9 @@ class Observer {
   virtual void on_event(Event event, GroupId group, std::string_view detail) = 0;
   // The process goes by a newer map from now on, and may send to the servers that it adds.
   virtual void on_map(const Layout&) {}
+  // The map was restarted from one that lacks servers which this process knows of. It cannot forget
+  // them, so it stays behind until it is started afresh.
+  virtual void on_map_forgotten() {}
 };
 
 }  // namespace tenure::pod

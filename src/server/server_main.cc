@@ -41,6 +41,13 @@ class MapFollower : public EventLog {
     }
   }
 
+  void on_map_forgotten() override {
+    spdlog::warn(
+        "event=map_forgotten detail=\"the pod map was restarted without some servers; start this "
+        "process again, unless it is one of them\"");
+    driver->stop();
+  }
+
   CurrentLayout current;
   fabric::ProcessDriver* driver = nullptr;  // Set before it runs.
 

@@ -376,6 +376,16 @@ TEST_F(TwoSparesTest, ARecoveryThatLosesAMemberGivesUp) {
   EXPECT_TRUE(b.leader->ending());
 }
 
+TEST_F(TwoSparesTest, ARecoveryHearsAMemoryThatHasComeBackSinceItsSurvey) {
+  cut_power();
+  b.unreachable = {2};
+  ASSERT_FALSE(b.take_over());
+  b.unreachable = {};
+  b.leader = std::make_unique<Leader>(b, b.machine, b.survey->mandate_to_recover({}));
+  cell.run();
+  EXPECT_THAT(b.leader->health().memories, ElementsAre(ServerId(1), ServerId(2), ServerId(0)));
+}
+
 class SpareTest : public LeaderTest {
  protected:
   SpareTest() : LeaderTest(4) {}

@@ -141,6 +141,15 @@ void Process::on_map(const pod::Layout& layout) {
   pod_.follow(layout);
 }
 
+// The daemon stops, and is started again unless its own configuration is of the forgotten map.
+void Process::on_map_forgotten() {
+  if (!running_) return;
+  stage_.count("processes stopped by a forgotten map");
+  crash();
+  if (id_.value >= stage_.layout.servers()) return;
+  stage_.scheduler.after(stage_.plan.tuning.timeout, [this] { start(); });
+}
+
 void Process::on_event(Event event, GroupId group, std::string_view detail) {
   if (!running_) return;
   stage_.note("p{} g{}: {} {}", id_, group, name(event), detail);

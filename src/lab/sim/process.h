@@ -66,6 +66,7 @@ class Process : pod::Network, pod::Observer {
   void on_event(Event event, GroupId group, std::string_view detail) override;
 
   void on_map(const pod::Layout& layout) override;
+  void on_map_forgotten() override;
 
   bool should_hold(ServerId memory, const memory::Request& request);
   void enqueue(Input input);

@@ -1,0 +1,84 @@
+// Maps that are decided, and then known to few or to none.
+
+#include "sim/pod_map_scripts.h"
+
+namespace tenure::sim {
+namespace {
+
+class LostMap : public PodMap {
+ protected:
+  // Spoils both buffers of a space, past a notice's head.
+  void spoil(memory::Space space, const std::vector<ServerId>& memories) {
+    for (const ServerId id : memories) {
+      for (const auto buffer : {memory::Region::kBuffer0, memory::Region::kBuffer1}) {
+        if (pod().memory(id).store().size(space, buffer) > 0) {
+          pod().memory(id).rot({space, buffer, 25});
+        }
+      }
+    }
+  }
+  // These processes start afresh, and find no notice of any change.
+  void forget_map(const std::vector<ServerId>& servers) {
+    spoil(pod::kNoticeSpace, servers);
+    for (const ServerId id : servers) pod().process(id).crash();
+    for (const ServerId id : servers) pod().process(id).start();
+  }
+};
+
+TEST_F(LostMap, AMapIsFoundThoughItsProposerToldNobody) {
+  start(calm_plan(1, 3, 3, 3));
+  pod().hooks.acknowledging = [&, checks = pod().hooks.acknowledging](ServerId memory,
+                                                                      const memory::Write& write) {
+    checks(memory, write);
+    if (simulation_->map_auditor.newest_version() > 0) pod().processes[2].crash();
+  };
+  pod().wire.cut({{false, false, true}, true, false, false});
+  ask(2, pod::Drain{ids(1, 1), true});
+  EXPECT_TRUE(run_until([&] { return !stage().layout.is_serving(ServerId(1)); }));
+}
+
+TEST_F(LostMap, IsReadFromItsLogEvenWithoutAQuorum) {
+  start(calm_plan(1, 3, 3, 3));
+  ASSERT_EQ(decide(0, pod::Drain{ids(1, 1), true}).verdict, kDecided);
+  ASSERT_EQ(decide(0, pod::Drain{ids(2, 2), true}).verdict, kDecided);
+  run_for(500ms);
+  forget_map(ids(0, 2));
+  spoil(memory::Space(pod::kMapGroup.value), ids(1, 2));
+  EXPECT_TRUE(
+      run_until([&] { return !pod().processes[0].node().layout().is_serving(ServerId(1)); }));
+}
+
+TEST_F(LostMap, ShardsLeaveCandidatesThatARestartHasForgotten) {
+  Plan plan = calm_plan(1, 3, 3, 1);
+  plan.shape.candidates = 1;
+  start(plan);
+  const ServerId other((stage().layout.candidates().of(0).front().value + 1) % 3);
+  ASSERT_EQ(decide(0, pod::Reshard{0, {{0, {other}}}}).verdict, kDecided);
+  run_for(500ms);
+  forget_map(ids(0, 2));
+  spoil(memory::Space(pod::kMapGroup.value), ids(0, 2));
+  ASSERT_EQ(decide(0, pod::Drain{}).verdict, kDecided);
+  ASSERT_FALSE(stage().layout.candidates().allows(0, other));
+  simulation_->examine();
+}
+
+TEST_F(LostMap, AProcessWithServersThatARestartHasForgottenStartsAfresh) {
+  start(calm_plan(1, 5, 3, 5));
+  ASSERT_EQ(decide(0, newcomers(1)).verdict, kDecided);
+  finish_on_time();
+  pod().processes[4].pause();
+  pod().processes[5].crash();
+  forget_map(ids(0, 3));
+  spoil(pod::kNoticeSpace, ids(4, 5));
+  spoil(memory::Space(pod::kMapGroup.value), ids(0, 5));
+  ASSERT_EQ(decide(0, pod::Drain{}).verdict, kDecided);
+  ASSERT_EQ(map().servers.size(), 5);
+  pod().processes[4].resume();
+  EXPECT_TRUE(run_until([&] {
+    const Process& late = pod().processes[4];
+    return late.running() && late.node().layout().map() == map();
+  }));
+}
+
+}  // namespace
+}  // namespace tenure::sim
