@@ -193,10 +193,10 @@ bool Chronicle::has_vote(ServerId memory) const {
 size_t Chronicle::keepers(const Proposal& proposal, const Members& members) const {
   return std::ranges::count_if(members, [&](const Member& member) {
     const Memory& memory = pod_.memory(member.memory);
-    return std::ranges::any_of(proposal.acknowledgements, [&](const auto& given) {
-      return given.by.memory == member.memory &&
-             (given.losses != memory.losses() || has(memory, proposal.record));
-    });
+    return has(memory, proposal.record) ||
+           std::ranges::any_of(proposal.acknowledgements, [&](const auto& given) {
+             return given.by.memory == member.memory && given.losses != memory.losses();
+           });
   });
 }
 

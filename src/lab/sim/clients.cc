@@ -101,7 +101,7 @@ void Clients::propose(Process& via, Epoch epoch, std::vector<uint32_t> shards, b
     }
   }
   via.call([this, &via, call = std::move(call)](pod::Node& node) {
-    if (is_behind(node)) return;
+    if (is_behind(node) || is_forgotten(node, call.shards, call.primaries)) return;
     const uint64_t debt = open_debt(via);
     const auto accepted = node.propose(call, [this, call, debt](pod::Answers answers) {
       if (close_debt(debt, answers, call.shards.size())) check_proposed(call, answers);
@@ -113,7 +113,7 @@ void Clients::propose(Process& via, Epoch epoch, std::vector<uint32_t> shards, b
 void Clients::read(Process& via, Epoch epoch, std::vector<uint32_t> shards, Done done) {
   via.call([this, &via, call = pod::ReadCall{epoch, std::move(shards)},
             done = std::move(done)](pod::Node& node) {
-    if (is_behind(node)) return;
+    if (is_behind(node) || is_forgotten(node, call.shards)) return;
     if (stage_.verbose()) {
       stage_.note("client reads {} via p{}", Instance{call.epoch, call.shards[0]}, via.id());
     }
@@ -191,6 +191,15 @@ void Clients::told_held(GroupId group, Epoch epoch, int32_t primary, size_t shar
 bool Clients::is_behind(const pod::Node& node) const {
   return node.layout().servers() < stage_.layout.servers() ||
          node.layout().shape().shards < stage_.layout.shape().shards;
+}
+
+// Likewise, if the call was made under a map that a restart of the map has since forgotten.
+bool Clients::is_forgotten(const pod::Node& node, std::span<const uint32_t> shards,
+                           std::span<const int32_t> primaries) const {
+  const pod::Layout& layout = node.layout();
+  return stage_.tally().contains("pod map restarted") &&
+         (std::ranges::any_of(shards, [&](uint32_t id) { return id >= layout.shape().shards; }) ||
+          std::ranges::any_of(primaries, [&](uint32_t id) { return id >= layout.servers(); }));
 }
 
 uint64_t Clients::open_debt(const Process& process) {

@@ -52,6 +52,8 @@ class Clients {
   int32_t some_primary(uint32_t shard);
 
   bool is_behind(const pod::Node& node) const;
+  bool is_forgotten(const pod::Node& node, std::span<const uint32_t> shards,
+                    std::span<const int32_t> primaries = {}) const;
   uint64_t open_debt(const Process& process);
   // False if the answers are too malformed to look at.
   bool close_debt(uint64_t debt, const pod::Answers& answers, size_t entries);

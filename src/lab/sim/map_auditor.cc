@@ -4,6 +4,11 @@
 
 namespace tenure::sim {
 
+void MapAuditor::asked(const memory::Grant& grant) {
+  const consensus::Ballot ballot(grant.key.major);
+  if (ballots_.insert(ballot).second) chronicle_.ballot_begun(consensus::proposer_of(ballot));
+}
+
 void MapAuditor::acknowledged(ServerId memory, const memory::Write& write) {
   const Proposal* decided = chronicle_.acknowledged(memory, write);
   if (!decided) return;

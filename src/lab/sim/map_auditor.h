@@ -13,6 +13,7 @@ class MapAuditor {
   explicit MapAuditor(Pod& pod) : stage_(pod.stage), chronicle_(pod, pod::kMapGroup) {}
 
   const Proposal* posted(const memory::Write& write) { return chronicle_.posted(write); }
+  void asked(const memory::Grant& grant);
   void acknowledged(ServerId memory, const memory::Write& write);
   void check_adopted(ServerId process, const pod::PodMap& map);
 
@@ -23,6 +24,7 @@ class MapAuditor {
   Stage& stage_;
   Chronicle chronicle_;
   std::map<uint64_t, pod::PodMap> decided_;  // By version.
+  std::set<consensus::Ballot> ballots_;
 };
 
 }  // namespace tenure::sim

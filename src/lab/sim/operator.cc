@@ -79,6 +79,21 @@ pod::Change Operator::draw_change() {
   return reshard;
 }
 
+// Machines are taken away as soon as any process has a map without them. If all who had that map
+// then lose it, the pod asks for them back, and gets blank ones.
+void Operator::bring_back_machines() {
+  for (Memory& memory : pod_.memories) {
+    const ServerId id = memory.id();
+    const auto asks_for_it = [&](const Process& process) {
+      return process.running() && id.value < process.node().layout().servers() &&
+             !process.node().layout().is_removed(id);
+    };
+    if (memory.running() || std::ranges::none_of(pod_.processes, asks_for_it)) continue;
+    stage_.count("machines brought back");
+    memory.start(Back::kEmpty);
+  }
+}
+
 std::string Operator::complaint() {
   const pod::PodMap& map = stage_.layout.map();
   std::string complaint;
@@ -94,6 +109,7 @@ std::string Operator::complaint() {
   // The map's log may have lost its votes, and only an operator restarts it.
   if (!complaint.empty() && stage_.now() >= nudge_after_ && !auditor_.chronicle().can_resume()) {
     nudge_after_ = stage_.now() + stage_.plan.tuning.patience * 2;
+    bring_back_machines();
     change(pod_.any_process(), pod::Drain{});
   }
   return complaint.empty() && open_calls_.use_count() > 1 ? "a change is unanswered" : complaint;

@@ -21,6 +21,7 @@ class Operator {
   std::string complaint();
 
  private:
+  void bring_back_machines();
   pod::Change draw_change();
   std::vector<ServerId> some_servers(uint32_t most);
 

@@ -47,6 +47,15 @@ void Pod::replace(ServerId id) {
 void Pod::follow(const pod::Layout& layout) {
   if (layout.map().version <= stage.layout.map().version) return;
   stage.earlier_layouts.push_back(std::exchange(stage.layout, layout));
+  // A restart of the map may have forgotten a removal.
+  for (const ServerId id : servers()) {
+    const pod::Layout& before = stage.earlier_layouts.back();
+    if (id.value >= before.servers() || !before.is_removed(id)) continue;
+    stage.scheduler.after(0ns, [this, id] {
+      memory(id).start(Back::kEmpty);
+      process(id).start();
+    });
+  }
   stage.most_shards = std::max(stage.most_shards, layout.shape().shards);
   for (ServerId id(processes.size()); id.value < layout.servers(); ++id) {
     wire.add_server();

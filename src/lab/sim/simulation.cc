@@ -30,7 +30,8 @@ Simulation::Simulation(Plan plan, Trace trace)
 
 void Simulation::on_posting(ServerId process, ServerId memory, const memory::Verb& verb) {
   const auto cue = [&](Cue moment) { nemesis_.cue(moment, process, memory); };
-  if (std::holds_alternative<memory::Grant>(verb)) {
+  if (const auto* grant = std::get_if<memory::Grant>(&verb)) {
+    if (grant->space.value == pod::kMapGroup.value) map_auditor.asked(*grant);
     cue(Cue::kGrant);
   } else if (std::holds_alternative<memory::Attach>(verb)) {
     if (stage.layout.cell_of(process) != stage.layout.cell_of(memory)) cue(Cue::kRescue);
