@@ -70,5 +70,6 @@ longer with more history to copy.
 | and remove them | 0.69 s | the same 6 | 0 | 0 | 15 ms |
 | `roll 50`: drain, wipe, refill and undrain each of the 48 | 42 s | 0 | 0 | 0 | 36 ms |
 
-The bench's checker takes the number of shards to be fixed, so shards cannot be added under it. The simulator's
-checker covers that.
+Shards are changed by the bench itself, from a scenario's `[reshard]`. A checker that found out about a change by asking the
+pod would hear of it after the watch did, and would have to excuse whatever came in between. One that makes the change knows
+that nothing may show before it asks.

@@ -205,7 +205,7 @@ TEST_F(CheckerTest, AnswersThatDoNotFitTheirQuestions) {
 TEST(History, FindsEveryValueOfEveryEpoch) {
   constexpr uint32_t kShards = 3000;
   Spill spill;
-  History history(spill, kShards, Epoch(7));
+  History history(spill, kShards, kShards, Epoch(7));
   Random random(1);
   std::vector<std::vector<Value>> tables;
   std::vector<Value> table(kShards);

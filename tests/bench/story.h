@@ -40,7 +40,7 @@ class Story {
   using Proposal = std::shared_ptr<const pod::ProposeCall>;
   using Read = std::shared_ptr<const pod::ReadCall>;
 
-  Story() {
+  explicit Story(Geometry pod = tiny_pod()) : geometry(std::move(pod)) {
     meter.set_window(window);
     at(201).settle(1, {{0, {0, 0}}, {1, {1, 0}}, {2, {2, 0}}, {3, {3, 0}}});
   }
@@ -111,7 +111,7 @@ class Story {
     return report;
   }
 
-  const Geometry geometry = tiny_pod();
+  const Geometry geometry;
   const Window window = Window::of(geometry, Epoch(2), 800ms);
   Conditions conditions = Conditions::without_faults(geometry);
   FaultLog faults;

@@ -41,6 +41,12 @@ def test_processes_die_pause_and_are_held(run):
     assert report["stale_writes_refused"] > 0
 
 
+def test_shards_are_added_and_given_other_candidates_while_processes_die(run):
+    report = run("reshard")
+    assert report["reshard_ms"] > 0
+    assert sum(report["shards_failed_over_by_epoch"]) > 1000
+
+
 def test_memories_forget_tear_and_stop(run):
     report = run("memories")
     assert only(report, "tear")["caught_write"]

@@ -8,7 +8,7 @@ namespace tenure::bench {
 
 bool well_formed(const pod::Settled& settled, const Geometry& geometry) {
   const auto in_group = [&](uint32_t shard) {
-    return shard < geometry.shards && shard % geometry.groups == settled.group.value;
+    return shard < geometry.all_shards() && shard % geometry.groups == settled.group.value;
   };
   const auto in_pod = [&](int32_t primary) {
     return primary >= ownership::kNoPrimary && primary < static_cast<int32_t>(geometry.servers());

@@ -55,8 +55,15 @@ struct Conditions {
   }
 };
 
+// How far the geometry's change of shards has come. Asking is recorded before it is done.
+struct Resharding {
+  bool asked = false;
+  std::optional<Epoch> in_force_from;
+};
+
 struct Event {
-  using What = std::variant<Proposing, Reading, ProposeEnded, ReadEnded, Watched, Conditions>;
+  using What =
+      std::variant<Proposing, Reading, ProposeEnded, ReadEnded, Watched, Conditions, Resharding>;
   Instant at;
   What what;
 };

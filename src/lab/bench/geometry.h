@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <span>
 #include <vector>
 
@@ -8,7 +9,13 @@
 
 namespace tenure::bench {
 
-// What never changes about the system under test, as far as clients can tell.
+// A change of shards that the bench is going to make.
+struct Reshard {
+  uint32_t added = 0;
+  std::map<uint32_t, std::vector<uint16_t>> candidates;  // Of every added shard, and some others.
+};
+
+// The system under test as a run finds it, as far as clients can tell.
 struct Geometry {
   std::vector<RackId> racks;  // Of each server, by id.
   uint32_t shards = 0;
@@ -22,9 +29,15 @@ struct Geometry {
 
   uint32_t candidates_per_shard = 0;  // 0: any server.
   std::vector<uint16_t> candidates;   // Those of shard 0, then those of shard 1, and so on.
+  Reshard reshard;
 
   uint32_t servers() const { return static_cast<uint32_t>(racks.size()); }
   uint32_t shards_in(uint32_t group) const { return (shards - group + groups - 1) / groups; }
+  // These two count the shards that are to be added.
+  uint32_t all_shards() const { return shards + reshard.added; }
+  uint32_t all_shards_in(uint32_t group) const {
+    return (all_shards() - group + groups - 1) / groups;
+  }
   std::span<const uint16_t> candidates_of(uint32_t shard) const {
     return {candidates.data() + size_t{shard} * candidates_per_shard, candidates_per_shard};
   }

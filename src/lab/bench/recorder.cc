@@ -16,6 +16,7 @@ size_t entries_of(const Event::What& what) {
   return kOverhead + std::visit(Overloaded{
                                     [](const Watched& seen) { return seen.settled.shards.size(); },
                                     [](const Conditions& now) { return now.clock_lead.size(); },
+                                    [](const Resharding&) { return size_t{0}; },
                                     [](const auto& other) { return other.call->shards.size(); },
                                 },
                                 what);

@@ -9,6 +9,7 @@
 #include "base/cores.h"
 #include "lab/bench/faults/fault_clock.h"
 #include "lab/bench/judges.h"
+#include "lab/bench/load/resharder.h"
 #include "lab/bench/load/server_watchers.h"
 #include "lab/bench/load/watchers.h"
 #include "lab/bench/measure/repairs.h"
@@ -65,7 +66,7 @@ class Run {
   Run(const scenario::Scenario& scenario, System& system, const RunOptions& options)
       : scenario_(scenario),
         system_(system),
-        geometry_(system.geometry()),
+        geometry_(with_reshard(system.geometry(), scenario)),
         options_(options),
         seeds_(~scenario.seed),
         phases_(scenario, geometry_),
@@ -119,6 +120,10 @@ class Run {
     callers_->start(Moves(geometry_, phases_, window_, seeds_.next()),
                     Reads(geometry_, phases_, window_, seeds_.next()));
     if (system_.machines() && system_.placement()) start_faults();
+    if (scenario_.reshard) {
+      resharder_.emplace(geometry_, system_, *callers_, judges_.recorder(), window_,
+                         window_.start + scenario_.reshard->at, seeds_.next());
+    }
     if (const auto waited = pass_time(window_.start - kPollPause); !waited) return waited;
 
     Insides* insides = system_.insides();
@@ -185,7 +190,17 @@ class Run {
     return {};
   }
 
+  void conclude_reshard() {
+    const Result<Duration> took = resharder_->stop();
+    if (!took) return report_.errors.push_back(took.error());
+    report_.reshard_time = *took;
+    if (!complete_through(window_.last())) {
+      report_.errors.emplace_back("after the shards were changed, some lack a live primary");
+    }
+  }
+
   Report conclude() {
+    if (resharder_) conclude_reshard();
     if (faults_) faults_->stop();
     const FaultLog faults = fault_log();
     const Mended mended = repairs_ ? repairs_->mended() : Mended{};
@@ -268,7 +283,7 @@ class Run {
 
   const scenario::Scenario& scenario_;
   System& system_;
-  const Geometry& geometry_;
+  const Geometry geometry_;
   const RunOptions& options_;
   Random seeds_;
   Phases phases_;
@@ -280,6 +295,7 @@ class Run {
   // Each of these has threads that use those before it.
   Judges judges_;
   std::optional<Callers> callers_;
+  std::optional<Resharder> resharder_;
   std::optional<Watchers> watchers_;
   std::optional<ServerWatchers> server_watchers_;
   std::optional<FaultClock> faults_;

@@ -7,6 +7,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <stop_token>
 
 #include "base/result.h"
 #include "lab/bench/geometry.h"
@@ -172,6 +173,11 @@ class System {
   // restarted, until the result is destroyed.
   virtual Result<std::shared_ptr<void>> watch_own_shards(OwnWatchSink&) {
     return fail("server_watchers needs a Tenure pod that the bench has started");
+  }
+
+  // Returns an epoch from which every group seals by the change. Keeps trying until it is stopped.
+  virtual Result<Epoch> reshard(uint32_t /*total*/, const Reshard&, const std::stop_token&) {
+    return fail("this system cannot change its shards");
   }
 
   virtual Machines* machines() { return nullptr; }

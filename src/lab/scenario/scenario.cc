@@ -140,6 +140,18 @@ Fault read_fault(Section& section, const server::PodOptions& pod) {
   return fault;
 }
 
+Reshard read_reshard(Section section, const server::PodOptions& pod) {
+  constexpr uint32_t kMost = ownership::Choices::kMostShards;
+  Reshard reshard;
+  section.get("at_ms", reshard.at, 1ms, 0, kMaxMs);
+  section.get("add_shards", reshard.add_shards, 0, kMost);
+  section.get("new_candidates", reshard.new_candidates, 0,
+              std::min(pod.shards, kMost - reshard.add_shards));
+  section.reject_the_rest();
+  section.require("at_ms");
+  return reshard;
+}
+
 Scenario read_scenario(Section root) {
   Scenario scenario;
   root.get("name", scenario.name);
@@ -153,6 +165,7 @@ Scenario read_scenario(Section root) {
   for (Section& fault : root.tables("fault")) {
     scenario.faults.push_back(read_fault(fault, scenario.pod));
   }
+  if (root.has("reshard")) scenario.reshard = read_reshard(root.table("reshard"), scenario.pod);
   root.reject_the_rest();
   return scenario;
 }

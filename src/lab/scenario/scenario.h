@@ -67,6 +67,13 @@ struct Fault {
   bool kills() const { return harm == Harm::kKill || harm == Harm::kPower || harm == Harm::kTear; }
 };
 
+// A change of shards during the run. Candidates are drawn for all that it concerns.
+struct Reshard {
+  Duration at{};
+  uint32_t add_shards = 0;
+  uint32_t new_candidates = 0;  // For this many of the shards that there were.
+};
+
 struct Scenario {
   std::string name = "unnamed";
   uint64_t seed = 1;
@@ -75,6 +82,7 @@ struct Scenario {
   std::vector<Phase> phases{Phase{}};  // In order. The first is [load], from time 0.
   bool server_watchers = false;  // Every server watches its own shards, through its own process.
   std::vector<Fault> faults;
+  std::optional<Reshard> reshard;
 
   // The load in force at a time. Before time 0, that of time 0.
   const Load& load_at(Duration time) const;

@@ -127,4 +127,10 @@ void Checker::on(const Conditions& event, Instant at) {
   }
 }
 
+void Checker::on(const Resharding& event, Instant) {
+  for (const auto& group : groups_) {
+    if (group) group->on_resharding(event);
+  }
+}
+
 }  // namespace tenure::bench

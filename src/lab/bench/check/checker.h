@@ -26,6 +26,7 @@ class Checker {
   void on(const ReadEnded& event, Instant at);
   void on(const Watched& event, Instant at);
   void on(const Conditions& event, Instant at);
+  void on(const Resharding& event, Instant at);
 
   // Calls visit(entry's place, its group's checker, its shard's index) for those in the share.
   template <typename Visit>

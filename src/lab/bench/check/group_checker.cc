@@ -20,9 +20,14 @@ GroupChecker::GroupChecker(const Geometry& geometry, GroupId group, Spill& spill
     : geometry_(geometry),
       group_(group),
       violations_(violations),
-      history_(spill, geometry.shards_in(group.value), geometry.first_epoch),
-      answered_settled_(geometry.shards_in(group.value)),
-      clock_lead_(geometry.clock_error) {}
+      history_(spill, geometry.shards_in(group.value), geometry.all_shards_in(group.value),
+               geometry.first_epoch),
+      answered_settled_(geometry.all_shards_in(group.value)),
+      clock_lead_(geometry.clock_error) {
+  for (const auto& [shard, servers] : geometry.reshard.candidates) {
+    if (shard % geometry.groups == group.value) new_candidates_[shard / geometry.groups] = servers;
+  }
+}
 
 void GroupChecker::on_conditions(const Conditions& conditions, Instant at) {
   clock_lead_ = geometry_.clock_error + conditions.clock_lead[group_.value];
@@ -41,6 +46,8 @@ void GroupChecker::on_offer(Epoch epoch, uint32_t index, Value value, bool at_on
 }
 
 void GroupChecker::on_refusal(Epoch epoch, uint32_t index, Value value) {
+  // A client that changes its server sends another copy, which may meet another map.
+  if (resharding_.asked && new_candidates_.contains(index)) return;
   if (epoch >= history_.next()) {
     open_[epoch].refused.push_back({index, value});
   } else if (history_.holds(epoch) && history_.value_at(epoch, index) == value) {
@@ -97,30 +104,47 @@ void GroupChecker::check_agreement(Epoch epoch, uint32_t index, Value earlier, V
 
 // For a new value that is no standing proposal.
 void GroupChecker::check_failover(Epoch epoch, uint32_t index, Value value) {
-  if (value.tag == 0) {
-    if (value.primary == ownership::kNoPrimary) return;
-    const auto candidates = geometry_.candidates_of(shard_at(index));
-    if (candidates.empty() ? static_cast<uint32_t>(value.primary) < geometry_.servers()
-                           : std::ranges::count(candidates, value.primary) > 0) {
-      return;
-    }
-  }
+  if (value.tag == 0 && may_hold(epoch, index, value.primary)) return;
   violations_.add(Rule::kValidity,
                   "shard {} epoch {} decided {}, which is no standing proposal and no failover",
                   shard_at(index), epoch, to_text(value));
 }
 
+// From when a change is asked for until it is in force, the old candidates or the new will do.
+bool GroupChecker::may_hold(Epoch epoch, uint32_t index, int32_t primary) const {
+  if (primary == ownership::kNoPrimary) return true;
+  if (const auto chosen = new_candidates_.find(index);
+      resharding_.asked && chosen != new_candidates_.end()) {
+    if (std::ranges::count(chosen->second, primary) > 0) return true;
+    if (resharding_.in_force_from && epoch >= resharding_.in_force_from) return false;
+  }
+  if (shard_at(index) >= geometry_.shards) return false;
+  const auto candidates = geometry_.candidates_of(shard_at(index));
+  return candidates.empty() ? static_cast<uint32_t>(primary) < geometry_.servers()
+                            : std::ranges::count(candidates, primary) > 0;
+}
+
+// Neither a proposal nor the value before may keep a former candidate, unless it was at once.
+void GroupChecker::check_new_candidates(Epoch epoch, const OpenEpoch& open) {
+  for (const auto& [index, servers] : new_candidates_) {
+    const Value value = history_.newest()[index];
+    if (open.early.contains(index) || may_hold(epoch, index, value.primary)) continue;
+    violations_.add(Rule::kValidity, "shard {} epoch {} decided {}, which is no candidate by then",
+                    shard_at(index), epoch, to_text(value));
+  }
+}
+
 void GroupChecker::on_watched(uint32_t watcher, const pod::Settled& settled, Instant at) {
   Stream& stream = streams_[watcher];
   if (stream.values.empty()) {
-    stream = {history_.first(), std::vector(history_.newest().size(), kUnknown)};
+    stream = {history_.first(), history_.blank()};
   }
   if (settled.epoch != stream.next) {
     return violations_.add(Rule::kWatchOrder, "watcher {} got epoch {} of group {}, not epoch {}",
                            watcher, settled.epoch, group_, stream.next);
   }
   const std::vector<Assignment> changes = advance(stream, settled);
-  if (settled.epoch == history_.first() && changes.size() != stream.values.size()) {
+  if (settled.epoch == history_.first() && std::ranges::count(stream.values, kUnknown) > 0) {
     violations_.add(Rule::kWatchOrder, "watcher {} began group {} with {} of its {} shards",
                     watcher, group_, changes.size(), stream.values.size());
   }
@@ -169,6 +193,7 @@ void GroupChecker::extend_history(std::span<const Assignment> changes) {
   // A pod that ran before the bench came holds values of other clients.
   if (epoch == history_.first() && epoch > Epoch(1)) return;
 
+  check_new_candidates(epoch, open);
   std::vector<bool> proposed(values.size());
   for (const auto& [index, value] : open.offered) {
     if (values[index] == value) proposed[index] = true;

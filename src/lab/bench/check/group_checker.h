@@ -25,6 +25,7 @@ class GroupChecker {
   GroupChecker(const Geometry& geometry, GroupId group, Spill& spill, Violations& violations);
 
   void on_conditions(const Conditions& conditions, Instant at);
+  void on_resharding(const Resharding& resharding) { resharding_ = resharding; }
   void on_offer(Epoch epoch, uint32_t index, Value value, bool at_once, Instant at);
   void on_refusal(Epoch epoch, uint32_t index, Value value);
   // With `as_newest`, the answer also says that the epoch is settled.
@@ -67,6 +68,8 @@ class GroupChecker {
   void check_seal_time(Epoch epoch, Instant at);
   void check_agreement(Epoch epoch, uint32_t index, Value earlier, Value later);
   void check_failover(Epoch epoch, uint32_t index, Value value);
+  bool may_hold(Epoch epoch, uint32_t index, int32_t primary) const;
+  void check_new_candidates(Epoch epoch, const OpenEpoch& open);
   std::vector<Assignment> advance(Stream& stream, const pod::Settled& settled);
   void compare_with_history(Epoch epoch, std::span<const Assignment> changes, Stream& stream);
   void extend_history(std::span<const Assignment> changes);
@@ -80,6 +83,8 @@ class GroupChecker {
   std::vector<Epoch> answered_settled_;  // By index: the newest that an answer showed settled.
   std::optional<Instant> outage_since_;
   Duration clock_lead_;
+  Resharding resharding_;
+  std::map<uint32_t, std::span<const uint16_t>> new_candidates_;  // By index.
 };
 
 }  // namespace tenure::bench

@@ -12,8 +12,16 @@ constexpr size_t kEpochsPerSnapshot = 64;
 
 }  // namespace
 
-History::History(Spill& spill, uint32_t shards, Epoch first)
-    : spill_(spill), first_(first), newest_(shards, kUnknown) {}
+History::History(Spill& spill, uint32_t shards, uint32_t all_shards, Epoch first)
+    : spill_(spill), shards_(shards), first_(first), newest_(all_shards) {
+  newest_ = blank();
+}
+
+std::vector<Value> History::blank() const {
+  std::vector<Value> values(shards_, kUnknown);
+  values.resize(newest_.size());
+  return values;
+}
 
 void History::append(std::span<const Assignment> changes) {
   for (const Assignment& change : changes) newest_[change.index] = change.value;

@@ -15,7 +15,11 @@ inline constexpr Value kUnknown{.primary = -2};
 // Every value of one group that clients have been told, in an unbroken run of epochs.
 class History {
  public:
-  History(Spill& spill, uint32_t shards, Epoch first);
+  // Shards that are yet to be added have no primary until they get one.
+  History(Spill& spill, uint32_t shards, uint32_t all_shards, Epoch first);
+
+  // The values before the first epoch.
+  std::vector<Value> blank() const;
 
   Epoch first() const { return first_; }
   Epoch next() const { return first_ + epochs_.size(); }
@@ -31,6 +35,7 @@ class History {
 
  private:
   Spill& spill_;
+  uint32_t shards_;
   Epoch first_;
   std::vector<Value> newest_;
   std::vector<std::span<const Assignment>> epochs_;

@@ -13,7 +13,7 @@ class Comparison {
   Comparison(const History& history, std::span<const Unwatched> unwatched)
       : history_(history),
         unwatched_(unwatched),
-        replayed_(history.newest().size(), kUnknown),
+        replayed_(history.blank()),
         next_(history.first()),
         agrees_(history.next() - history.first() + unwatched.size()) {}
 
@@ -29,6 +29,12 @@ class Comparison {
 
  private:
   void on_settled(Epoch epoch, std::span<const Value> values) {
+    std::vector<Value> grown;
+    if (values.size() < replayed_.size()) {
+      grown.assign(values.begin(), values.end());
+      grown.resize(replayed_.size());
+      values = grown;
+    }
     if (values.size() != replayed_.size()) return;
     if (!history_.holds(epoch)) {
       for (const Unwatched& told : unwatched_in(epoch)) compare(told, values[told.index]);

@@ -43,6 +43,12 @@ void Callers::start(Moves moves, Reads reads) {
   reader_ = std::jthread([=, this](std::stop_token stop) { send_reads(reads, stop); });
 }
 
+void Callers::send(pod::ProposeCall moves, pod::ReadCall reads, uint64_t number) {
+  Client& client = *clients_[number % clients_.size()];
+  propose(client, std::move(moves), clock_now());
+  read(client, std::move(reads), clock_now());
+}
+
 void Callers::set_live(const std::vector<bool>& live) {
   auto copy = std::make_shared<const std::vector<bool>>(live);
   const std::lock_guard lock(mutex_);

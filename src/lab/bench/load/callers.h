@@ -28,6 +28,8 @@ class Callers {
   ~Callers() { stop(); }
 
   void start(Moves moves, Reads reads);
+  // Besides those, at once, through a client that the number picks.
+  void send(pod::ProposeCall moves, pod::ReadCall reads, uint64_t number);
   // Moves name only these from now on.
   void set_live(const std::vector<bool>& live);
   // Gives up the calls in flight.

@@ -16,7 +16,7 @@ Meter::Meter(const Geometry& geometry, std::span<GroupTally> tallies, Share shar
   for (uint32_t id = 0; id < geometry.groups; ++id) {
     if (!share.has(id)) continue;
     groups_[id] =
-        std::make_unique<Group>(id, tallies[id], std::vector<Value>(geometry.shards_in(id)));
+        std::make_unique<Group>(id, tallies[id], std::vector<Value>(geometry.all_shards_in(id)));
     count_stranded(*groups_[id], kLongAgo);
   }
 }
@@ -25,6 +25,7 @@ void Meter::on_event(const Event& event) {
   std::visit(Overloaded{
                  [&](const Proposing& proposing) { on_proposing(proposing); },
                  [&](const Conditions& conditions) { on_conditions(conditions, event.at); },
+                 [&](const Resharding& resharding) { on_resharding(resharding, event.at); },
                  [&](const Watched& watched) {
                    if (watched.watcher == kMeasuredWatcher) on_settled(watched.settled, event.at);
                  },
@@ -103,9 +104,20 @@ void Meter::on_conditions(const Conditions& conditions, Instant at) {
   }
 }
 
+void Meter::on_resharding(const Resharding& resharding, Instant at) {
+  resharding_ = resharding;
+  for (const auto& group : groups_) {
+    if (group) count_stranded(*group, at);
+  }
+}
+
 bool Meter::stranded(uint32_t shard, int32_t primary) const {
   const auto live = [&](int32_t server) { return live_since_[server] != kNever; };
   if (primary != ownership::kNoPrimary && live(primary)) return false;
+  const auto& chosen = geometry_.reshard.candidates;
+  if (resharding_.in_force_from && chosen.contains(shard))
+    return std::ranges::any_of(chosen.at(shard), live);
+  if (shard >= geometry_.shards) return false;
   const auto candidates = geometry_.candidates_of(shard);
   return candidates.empty() ? any_live_ : std::ranges::any_of(candidates, live);
 }
@@ -122,6 +134,7 @@ void Meter::count_stranded(Group& group, Instant at) {
 
 void Meter::judge_failover(Group& group, uint32_t shard, Epoch epoch, int32_t from) {
   if (from == ownership::kNoPrimary) return;
+  if (resharding_.asked && geometry_.reshard.candidates.contains(shard)) return;
   if (touched_until_[from] >= geometry_.tick_of(epoch - 1) - kTouchLingers) return;
   if (group.tally.needless_failovers++ > 0) return;
   group.tally.first_needless_failover =

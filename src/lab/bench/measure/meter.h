@@ -60,6 +60,7 @@ class Meter {
   void on_proposing(const Proposing& event);
   void on_settled(const pod::Settled& settled, Instant at);
   void on_conditions(const Conditions& conditions, Instant at);
+  void on_resharding(const Resharding& resharding, Instant at);
   bool stranded(uint32_t shard, int32_t primary) const;
   void count_stranded(Group& group, Instant at);
   void judge_failover(Group& group, uint32_t shard, Epoch epoch, int32_t from);
@@ -72,6 +73,7 @@ class Meter {
   std::vector<Instant> live_since_;     // kNever while it is not live.
   std::vector<Instant> touched_until_;  // kNever while a fault applies.
   bool any_live_ = true;
+  Resharding resharding_;
 };
 
 }  // namespace tenure::bench

@@ -5,6 +5,7 @@
 #include "base/clock.h"
 #include "lab/bench/pod/own_watches.h"
 #include "lab/bench/pod/pod_client.h"
+#include "lab/bench/pod/reshard.h"
 #include "pod/audit.h"
 #include "server/config/files.h"
 
@@ -70,6 +71,13 @@ Result<std::unique_ptr<Client>> LocalSystem::connect(ServerId first_choice) {
 
 Result<std::shared_ptr<void>> LocalSystem::watch_own_shards(OwnWatchSink& sink) {
   return start_own_watches(options_, sink);
+}
+
+Result<Epoch> LocalSystem::reshard(uint32_t total, const Reshard& change,
+                                   const std::stop_token& stop) {
+  client::Options options = options_;
+  options.token = pod_.tokens().admin;
+  return reshard_pod(options, total, change, stop);
 }
 
 std::vector<ServerId> LocalSystem::memories(GroupId group) {

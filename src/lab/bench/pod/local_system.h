@@ -15,6 +15,8 @@ class LocalSystem : public System, private Placement, private Insides {
 
   const Geometry& geometry() const override { return geometry_; }
   Result<std::unique_ptr<Client>> connect(ServerId first_choice) override;
+  Result<Epoch> reshard(uint32_t total, const Reshard& change,
+                        const std::stop_token& stop) override;
   Result<std::shared_ptr<void>> watch_own_shards(OwnWatchSink& sink) override;
   LocalMachines* machines() override { return machines_.get(); }
   Placement* placement() override { return this; }

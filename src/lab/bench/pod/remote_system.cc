@@ -5,6 +5,7 @@
 #include "base/clock.h"
 #include "client/client.h"
 #include "lab/bench/pod/pod_client.h"
+#include "lab/bench/pod/reshard.h"
 
 namespace tenure::bench {
 namespace {
@@ -20,6 +21,11 @@ class RemoteSystem : public System {
   const Geometry& geometry() const override { return geometry_; }
   Result<std::unique_ptr<Client>> connect(ServerId first_choice) override {
     return connect_to_pod(options_, first_choice);
+  }
+
+  Result<Epoch> reshard(uint32_t total, const Reshard& change,
+                        const std::stop_token& stop) override {
+    return reshard_pod(options_, total, change, stop);
   }
 
  private:

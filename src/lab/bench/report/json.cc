@@ -122,6 +122,7 @@ std::string to_json(const Report& report) {
   json["traffic"] = traffic_of(report);
   json["server_watch_settle_ms"] = json_of(report.server_watches.settle_ms);
   json["unfinished"] = report.unfinished();
+  json["reshard_ms"] = json_of(report.reshard_time);
   json["violation_examples"] = report.violations.examples();
   json["errors"] = report.errors;
   json["bench"] = about_the_bench(report);

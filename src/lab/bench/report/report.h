@@ -38,6 +38,7 @@ struct Report {
   std::vector<EpochTiming> epochs;
   std::vector<FaultReport> faults;
   std::vector<Elapsed> repairs;
+  std::optional<Duration> reshard_time;  // Until every group had sealed by the change.
   uint64_t needless_failovers = 0;
   std::string first_needless_failover;
   double instances_per_second = 0;

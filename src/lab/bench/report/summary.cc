@@ -54,6 +54,7 @@ SummaryPart main_job(const Report& report) {
   rows.add_times("settle", report.settle_ms(), 1ms);
   rows.add_times("settle at every server", report.server_watches.settle_ms, 1ms);
   rows.add_times("repair", report.repair_ms(), 1ms);
+  if (report.reshard_time) rows.add("shards changed in", in_own_unit(in_us(*report.reshard_time)));
   if (report.unfinished() > 0) rows.add_bad("never finished", report.unfinished());
   if (!report.knows_faults) return rows.titled("Epochs");
   rows.add_count("shards left out", report.shards_left_out());
