@@ -13,6 +13,8 @@ foreach(folder base memory consensus ownership pod fabric server client lab cli)
   add_subdirectory(src/${folder})
 endforeach()
 
+add_subdirectory(benchmarks)
+
 file(GLOB test_lists CONFIGURE_DEPENDS tests/*/CMakeLists.txt)
 if(TENURE_SANITIZE)
   list(FILTER test_lists EXCLUDE REGEX "/tests/(${TENURE_NOT_SANITIZED})/CMakeLists.txt$")

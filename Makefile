@@ -1,4 +1,4 @@
-.PHONY: run build test test-all lint fuzz dist format clean test-packages
+.PHONY: run build test test-all lint fuzz benchmarks dist format clean test-packages
 .DEFAULT_GOAL := build
 
 # For another pod than the usual one: make run ARGS="--servers 8 --shards 1000"
@@ -31,6 +31,10 @@ fuzz: test-packages
 	@cmake --preset fuzz >/dev/null
 	@cmake --build --preset fuzz
 	@tools/fuzz $(FUZZ_SECONDS)
+
+benchmarks: test-packages
+	@cmake --preset release >/dev/null
+	@cmake --build --preset release --target benchmarks
 
 test-packages:
 	@tools/install-packages tools/packages.txt tools/test-packages.txt

@@ -67,6 +67,4 @@ been rebuilt since they passed.
 
 ## What a small machine skips
 
-A cold build is about 40 minutes of CPU (371 files, at a mean of 6.4 s in a sample of 24). Each
-sanitizer is another, so below 16 cores `make test` does none of them. Precompiled headers might
-shorten all of these builds, and have not been tried.
+Each sanitizer is another whole [build](build.md), so below 16 cores `make test` does none of them.

@@ -19,7 +19,7 @@ client that was itself held up, or a machine on which everything is late, usuall
 
 ## Measurements
 
-`ninja -C build client-speed && build/bin/client-speed [--silent 47] [--standbys 0] [--silence-ms N]`
+`make benchmarks && build/benchmarks/client_speed [--silent 47] [--standbys 0] [--silence-ms N]`
 pauses the client's server and others in a pod of 48, and times the next answer; 20 rounds a row. The
 pod's timeout was 56 ms, and so the client's silence 34 ms. 32-core Intel Xeon 2.6 GHz VM, Debian 12,
 **busy** with other work (load average 30 and more) throughout.

@@ -2,7 +2,7 @@
 
 Figures are from a 32-core Intel Xeon 2.6 GHz VM with Debian 12 and gRPC 1.51. It was busy with other
 work throughout, so differences under about 15% mean nothing. Unless said otherwise they come from
-`build/tests/server/api_cost`, which sends a real process 500 Pings a second. At that rate caches are
+`build/benchmarks/api_cost`, which sends a real process 500 Pings a second. At that rate caches are
 cold and every call wakes every thread, as in a pod of 48 servers that shares its reads.
 
 ## The problem

@@ -8,7 +8,7 @@ no acknowledgement, a full disk must raise no signal, and a start must tell its 
 ones without reading the history.
 
 All figures are from a 32-core Intel Xeon 2.6 GHz VM with Debian 12 and ext4, busy with other work. Each cell
-has two runs of `build/tests/disk_speed/disk_speed`. The alternatives are in it at commit a3efac3.
+has two runs of `build/benchmarks/disk_speed`. The alternatives are in it at commit a3efac3.
 
 ## What a write touches before it is acknowledged
 

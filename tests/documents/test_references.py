@@ -9,7 +9,7 @@ import pytest
 from local_pod import TENURE
 
 ROOT = Path(__file__).resolve().parents[2]
-FOLDERS = "clients cmake deploy docs examples journal proto scenarios spec src tests tools web".split()
+FOLDERS = "benchmarks clients cmake deploy docs examples journal proto scenarios spec src tests tools web".split()
 DOCUMENTS = sorted([*ROOT.glob("*.md"), *(p for top in FOLDERS for p in (ROOT / top).rglob("*.md"))])
 # The journal speaks of the code as it was, so only its links have to hold.
 CURRENT = [document for document in DOCUMENTS if document.parent.name != "journal"]

@@ -1,10 +1,10 @@
 """The comparison with etcd does the job, and stops doing it without a majority."""
 
 import json
-import os
 import subprocess
 
 import pytest
+from local_pod import TENURE
 
 SMALL_POD = """
 seconds = 4
@@ -28,7 +28,7 @@ old_read_share = 0.5
 def bench(folder, system, fault):
     scenario, report = folder / "scenario.toml", folder / "report.json"
     scenario.write_text(f"{SMALL_POD}\n[[fault]]\nat_ms = 1050\n{fault}")
-    done = subprocess.run([os.environ["TENURE"], "bench", scenario, "--system", system,
+    done = subprocess.run([TENURE, "bench", scenario, "--system", system,
                            "--json", report], capture_output=True, text=True, timeout=300)
     return done, json.loads(report.read_text()) if report.exists() else None
 

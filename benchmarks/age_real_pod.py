@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Ages a real pod by a day of epochs, at 1 ms each, and compares it with itself when new.
 
-A benchmark, not a test: it takes about 8 minutes. Build with `make test` first.
+It takes about 8 minutes. Build with `make test` first.
 """
 
 import argparse
@@ -16,9 +16,9 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-TESTS = Path(__file__).resolve().parent.parent
-BUILD = Path(os.environ.setdefault("TENURE_BUILD", str(TESTS.parent / "build")))
-sys.path += [str(TESTS / "promises"), str(BUILD / "tests" / "promises")]
+ROOT = Path(__file__).resolve().parents[1]
+BUILD = Path(os.environ.setdefault("TENURE_BUILD", str(ROOT / "build")))
+sys.path += [str(ROOT / "tests/promises"), str(BUILD / "tests/promises")]
 sys.dont_write_bytecode = True
 
 import tenure_pb2 as pb  # noqa: E402

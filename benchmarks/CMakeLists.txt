@@ -1,0 +1,23 @@
+# Programs that time one part. They are not tests, and only `make benchmarks` builds them.
+add_custom_target(benchmarks)
+
+# tenure_benchmark(NAME DEPENDENCY...): NAME.cc, as build/benchmarks/NAME.
+function(tenure_benchmark name)
+  add_executable(${name} EXCLUDE_FROM_ALL ${name}.cc)
+  target_link_libraries(${name} PRIVATE ${ARGN})
+  add_dependencies(benchmarks ${name})
+endfunction()
+
+tenure_benchmark(api_cost tenure_launch)
+tenure_benchmark(bench_capacity tenure_bench)
+tenure_benchmark(client_speed tenure_client tenure_launch)
+
+tenure_benchmark(fabric_benchmark tenure_fabric)
+target_sources(fabric_benchmark PRIVATE ../tests/fabric/rig.cc)
+target_include_directories(fabric_benchmark PRIVATE ../tests)
+
+# `make build` does not install this library.
+find_package(benchmark QUIET)
+if(benchmark_FOUND)
+  tenure_benchmark(disk_speed tenure_disk benchmark::benchmark_main)
+endif()
