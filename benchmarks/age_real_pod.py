@@ -109,7 +109,9 @@ def main():
         report(pod, "new")
         bytes_before = history_bytes(pod)
         samples += live(pod, epochs)
-        print(f"{history_bytes(pod) - bytes_before} bytes of history in {epochs} epochs, all copies")
+        print(
+            f"{history_bytes(pod) - bytes_before} bytes of history in {epochs} epochs, all copies"
+        )
         report(pod, "aged")
 
         random.shuffle(samples)

@@ -197,7 +197,11 @@ def test_a_damaged_backup_restores_nothing(pod, file, tmp_path):
     assert "sound backup" in tenure("restore", file).stdout
     sound = file.read_bytes()
     flipped = lambda at: sound[:at] + bytes([sound[at] ^ 4]) + sound[at + 1 :]  # noqa: E731
-    cases = [(flipped(0), "not a backup"), (flipped(8), "has version 5."), (sound + b"x", "damaged")]
+    cases = [
+        (flipped(0), "not a backup"),
+        (flipped(8), "has version 5."),
+        (sound + b"x", "damaged"),
+    ]
     for at in range(16, len(sound), len(sound) // 15):
         cases += [(flipped(at), "damaged"), (sound[:at], "cut short")]
     for contents, words in cases:

@@ -10,7 +10,9 @@ from local_pod import TENURE
 
 ROOT = Path(__file__).resolve().parents[2]
 FOLDERS = "benchmarks clients cmake deploy docs examples journal proto scenarios spec src tests tools web".split()
-DOCUMENTS = sorted([*ROOT.glob("*.md"), *(p for top in FOLDERS for p in (ROOT / top).rglob("*.md"))])
+DOCUMENTS = sorted(
+    [*ROOT.glob("*.md"), *(p for top in FOLDERS for p in (ROOT / top).rglob("*.md"))]
+)
 # The journal speaks of the code as it was, so only its links have to hold.
 CURRENT = [document for document in DOCUMENTS if document.parent.name != "journal"]
 
@@ -59,7 +61,9 @@ def test_every_command_and_flag_that_is_shown_exists():
     assert dangling(CURRENT, r"(?:^|`|bin/|=\.\.\. )tenure ([a-z][^`#|\n]*)", exists) == []
 
 
-@pytest.mark.parametrize("pattern", [r"`(tenure_[a-z_]+)`", r"`event=(\w+)"], ids=["metric", "event"])
+@pytest.mark.parametrize(
+    "pattern", [r"`(tenure_[a-z_]+)`", r"`event=(\w+)"], ids=["metric", "event"]
+)
 def test_every_signal_that_the_runbook_names_is_given(pattern):
     source = "".join(file.read_text() for file in (ROOT / "src/server").rglob("*.*"))
     given = set(re.findall(r'"(?:event=)?(\w+)', source))

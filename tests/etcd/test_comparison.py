@@ -28,8 +28,12 @@ old_read_share = 0.5
 def bench(folder, system, fault):
     scenario, report = folder / "scenario.toml", folder / "report.json"
     scenario.write_text(f"{SMALL_POD}\n[[fault]]\nat_ms = 1050\n{fault}")
-    done = subprocess.run([TENURE, "bench", scenario, "--system", system,
-                           "--json", report], capture_output=True, text=True, timeout=300)
+    done = subprocess.run(
+        [TENURE, "bench", scenario, "--system", system, "--json", report],
+        capture_output=True,
+        text=True,
+        timeout=300,
+    )
     return done, json.loads(report.read_text()) if report.exists() else None
 
 

@@ -32,8 +32,17 @@ async def stop(s: Stage, programs) -> None:
 
 
 async def cut(s: Stage, servers, links: str, **terms) -> None:
-    await s.do(s.pod.fault, "cut", "--what", "server", "--pick", ids(servers), "--links", links,
-               *s.rng.choice(([], ["--one-way"])))
+    await s.do(
+        s.pod.fault,
+        "cut",
+        "--what",
+        "server",
+        "--pick",
+        ids(servers),
+        "--links",
+        links,
+        *s.rng.choice(([], ["--one-way"])),
+    )
     await s.linger(1)
     await s.demand(**terms)
     await s.do(s.pod.fault, "undo")
@@ -55,14 +64,20 @@ async def lone_survivor(s: Stage) -> None:
 async def stale_leaders(s: Stage) -> None:
     """Leaders sleep through their own replacement, and wake to calls and to writes held back."""
     leaders = sorted({group.leader for group in s.status.groups})
-    await s.do(s.pod.pause, processes(leaders[:s.shape.servers - 1]))
+    await s.do(s.pod.pause, processes(leaders[: s.shape.servers - 1]))
     await s.demand()
     await s.linger()
     await s.do(s.pod.revive, set(s.pod.paused))
     for _ in range(2):
         await s.linger()
-        await s.do(s.pod.fault, "hold", "--pick", f"leader:{s.group().id}", "--for-ms",
-                   s.rng.randint(100, 700))
+        await s.do(
+            s.pod.fault,
+            "hold",
+            "--pick",
+            f"leader:{s.group().id}",
+            "--for-ms",
+            s.rng.randint(100, 700),
+        )
 
 
 @act
@@ -105,7 +120,7 @@ async def no_majority(s: Stage) -> None:
 async def one_copy_left(s: Stage) -> None:
     """A minority sleeps through some decisions, another forgets them, and all processes die."""
     chosen = memories(s.some(s.group().memories, 2 * s.minority))
-    behind, forgetful = chosen[:s.minority], chosen[s.minority:]
+    behind, forgetful = chosen[: s.minority], chosen[s.minority :]
     await s.do(s.pod.back_up, forgetful)
     await s.do(s.pod.kill, behind)
     await s.demand()
@@ -141,7 +156,7 @@ async def every_disk_replaced(s: Stage) -> None:
     for first in range(0, len(servers), s.minority):
         if first:
             await s.heal()
-        batch = memories(servers[first:first + s.minority])
+        batch = memories(servers[first : first + s.minority])
         await s.do(s.pod.kill, batch)
         for memory in batch:
             await s.do(s.pod.damage, memory, s.rng.choice(("empty", "corrupt")), s.rng)
@@ -151,8 +166,11 @@ async def every_disk_replaced(s: Stage) -> None:
 async def torn_writes(s: Stage) -> None:
     """All of a group's memories die in mid-write, and its leader soon after."""
     group = s.group()
-    tearing = asyncio.create_task(s.do(s.pod.fault, "tear", "--what", "memory", "--for-ms", 700,
-                                       "--pick", ids(group.memories)))
+    tearing = asyncio.create_task(
+        s.do(
+            s.pod.fault, "tear", "--what", "memory", "--for-ms", 700, "--pick", ids(group.memories)
+        )
+    )
     await s.linger()
     await s.do(s.pod.kill, processes([group.leader]))
     await tearing
@@ -173,8 +191,16 @@ async def witnesses_lost(s: Stage) -> None:
     group = s.group()
     absent, *rest = s.some(group.memories, s.shape.replicas)
     await s.do(s.pod.kill, memories([absent]))
-    await s.do(s.pod.fault, "power", "--what", "memory", "--for-ms", 100,
-               "--pick", ids(rest if s.durability == "disk" else rest[:s.minority]))
+    await s.do(
+        s.pod.fault,
+        "power",
+        "--what",
+        "memory",
+        "--for-ms",
+        100,
+        "--pick",
+        ids(rest if s.durability == "disk" else rest[: s.minority]),
+    )
     if s.durability == "disk":
         with s.outage({group.id}):
             await asyncio.sleep(1.5)
@@ -183,10 +209,23 @@ async def witnesses_lost(s: Stage) -> None:
 @act
 async def late_and_early(s: Stage) -> None:
     """A leader's clock is wrong, and other servers are slow."""
-    await s.do(s.pod.fault, "skew", "--pick", ids([s.group().leader]),
-               f"--by-ms={s.rng.choice((-2000, 2000))}")
-    await s.do(s.pod.fault, "slow", "--what", "server", "--by-ms", s.rng.choice((10, 60, 300)),
-               "--pick", ids(s.some(s.pod.servers, s.minority)))
+    await s.do(
+        s.pod.fault,
+        "skew",
+        "--pick",
+        ids([s.group().leader]),
+        f"--by-ms={s.rng.choice((-2000, 2000))}",
+    )
+    await s.do(
+        s.pod.fault,
+        "slow",
+        "--what",
+        "server",
+        "--by-ms",
+        s.rng.choice((10, 60, 300)),
+        "--pick",
+        ids(s.some(s.pod.servers, s.minority)),
+    )
     await s.linger(1)
     await s.demand()
     await s.do(s.pod.fault, "undo")
@@ -222,8 +261,9 @@ async def too_much_lost(s: Stage) -> None:
         for memory in rolled_back:
             await s.do(s.pod.damage, memory, "old", s.rng)
         await s.do(s.pod.revive, rolled_back)
-        await s.await_status("asking for recovery",
-                             lambda group: group.needs_recovery == (group.id in groups))
+        await s.await_status(
+            "asking for recovery", lambda group: group.needs_recovery == (group.id in groups)
+        )
         await asyncio.sleep(1)
     for group in sorted(groups):
         await recover(s, group)
@@ -233,11 +273,13 @@ async def recover(s: Stage, group: int) -> None:
     deadline, answer = s.clients.now() + PATIENCE_S, None
     while s.clients.now() < deadline:
         try:
-            answer = await s.clients.ask(s.some(s.pod.servers, 1)[0], "Recover", PATIENCE_S,
-                                         group=group, confirmed=True)
+            answer = await s.clients.ask(
+                s.some(s.pod.servers, 1)[0], "Recover", PATIENCE_S, group=group, confirmed=True
+            )
             if answer.done:
                 s.record.recoveries.append(
-                    Recovery(s.clients.now(), group, answer.known_through, answer.lost_through))
+                    Recovery(s.clients.now(), group, answer.known_through, answer.lost_through)
+                )
                 return
         except grpc.RpcError as error:
             answer = error.details()

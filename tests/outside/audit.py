@@ -71,16 +71,23 @@ async def observe(pod: Pod, messages, options: argparse.Namespace) -> Record:
 
 def tally(record: Record) -> Counter:
     """How often each kind of thing was seen. A run that lacks one has not tested its rule."""
-    names = {DECIDED: "decided", UNDECIDED: "undecided", UNAVAILABLE: "unavailable",
-             REFUSED: "refused"}
-    seen = Counter(dict.fromkeys(
-        [*names.values(), "won at the tick", "won at once", "lost", "watched"], 0))
+    names = {
+        DECIDED: "decided",
+        UNDECIDED: "undecided",
+        UNAVAILABLE: "unavailable",
+        REFUSED: "refused",
+    }
+    seen = Counter(
+        dict.fromkeys([*names.values(), "won at the tick", "won at once", "lost", "watched"], 0)
+    )
     for call in record.calls:
         seen.update(names.get(answer.outcome, "other") for answer in call.answers)
         won = "won at once" if call.at_once else "won at the tick"
-        seen.update(won if answer.value == value else "lost"
-                    for value, answer in zip(call.values or (), call.answers)
-                    if answer.outcome == DECIDED)
+        seen.update(
+            won if answer.value == value else "lost"
+            for value, answer in zip(call.values or (), call.answers)
+            if answer.outcome == DECIDED
+        )
     seen["watched"] = sum(len(watch.settled) for watch in record.watches)
     return seen
 
@@ -91,9 +98,15 @@ def main() -> int:
     folder = Path(tempfile.mkdtemp(prefix="tenure-audit-"))
     messages = generate_messages(folder)
     pod = Pod(options.bin.resolve(), folder)
-    pod.up([f"--servers={options.servers}", f"--shards={options.shards}",
-            f"--durability={options.durability}", f"--candidate-seed={options.seed}",
-            *(options.flags or ["--epoch-ms=100", "--candidates=4"])])
+    pod.up(
+        [
+            f"--servers={options.servers}",
+            f"--shards={options.shards}",
+            f"--durability={options.durability}",
+            f"--candidate-seed={options.seed}",
+            *(options.flags or ["--epoch-ms=100", "--candidates=4"]),
+        ]
+    )
     try:
         record = asyncio.run(observe(pod, messages, options))
     finally:

@@ -28,10 +28,14 @@ class Clients:
     def __init__(self, messages, description: dict):
         self.messages = messages
         self._metadata = [("authorization", f"Bearer {description['token']}")]
-        options = [("grpc.initial_reconnect_backoff_ms", 100), ("grpc.enable_http_proxy", 0),
-                   ("grpc.max_reconnect_backoff_ms", 200)]
-        self._channels = [grpc.aio.insecure_channel(server["grpc"], options)
-                          for server in description["servers"]]
+        options = [
+            ("grpc.initial_reconnect_backoff_ms", 100),
+            ("grpc.enable_http_proxy", 0),
+            ("grpc.max_reconnect_backoff_ms", 200),
+        ]
+        self._channels = [
+            grpc.aio.insecure_channel(server["grpc"], options) for server in description["servers"]
+        ]
         self._tags = itertools.count(1)
 
     async def open(self) -> Record:
@@ -39,9 +43,14 @@ class Clients:
         listed = await self.ask(0, "GetCandidates", timeout=60, shards=range(status.shards))
         everyone = set(range(len(status.servers)))
         self._genesis = time.monotonic() - (time.time_ns() - status.genesis_unix_ns) / 1e9
-        self.shape = Shape(len(everyone), status.shards, len(status.groups), status.replicas,
-                           status.epoch_ms / 1000,
-                           [set(shard.servers) or everyone for shard in listed.candidates])
+        self.shape = Shape(
+            len(everyone),
+            status.shards,
+            len(status.groups),
+            status.replicas,
+            status.epoch_ms / 1000,
+            [set(shard.servers) or everyone for shard in listed.candidates],
+        )
         self.record = Record(self.shape)
         return self.record
 
@@ -70,8 +79,9 @@ class Clients:
 
     async def propose(self, server: int, epoch: int, primaries: dict[int, int], at_once: bool):
         tags = [next(self._tags) for _ in primaries]
-        call = Call(server, self.now(), epoch, list(primaries), list(zip(primaries.values(), tags)),
-                    at_once)
+        call = Call(
+            server, self.now(), epoch, list(primaries), list(zip(primaries.values(), tags)), at_once
+        )
         await self._call(call, "Propose", primaries=primaries.values(), tags=tags, at_once=at_once)
 
     async def status(self, server: int):
@@ -80,8 +90,10 @@ class Clients:
             got = await self.ask(server, "Status")
         except grpc.RpcError:
             return None
-        groups = [GroupStatus(set(g.memories), set(g.voting), set(g.whole), g.settled_epoch)
-                  for g in got.groups]
+        groups = [
+            GroupStatus(set(g.memories), set(g.voting), set(g.whole), g.settled_epoch)
+            for g in got.groups
+        ]
         accessors = [len(s.remote_accessors) for s in got.servers]
         self.record.statuses.append(Status(server, self.now(), accessors, groups))
         return got
@@ -97,8 +109,9 @@ class Clients:
                 where = {"from_epoch": watch.from_epoch}
             else:
                 return  # No request means "resume some groups, and begin others at an epoch".
-            stream = self.ask(server, "Watch", seconds, groups=watch.groups, primary=watch.primary,
-                              **where)
+            stream = self.ask(
+                server, "Watch", seconds, groups=watch.groups, primary=watch.primary, **where
+            )
             try:
                 await asyncio.sleep(nap_s)
                 async for response in stream:
@@ -131,8 +144,12 @@ class Load:
         self._errors: list[BaseException] = []
 
     def start(self) -> None:
-        for period_s, action in ((0.03, self._contend), (0.008, self._read), (0.4, self._watch),
-                                 (0.1, lambda: self._clients.status(self._server()))):
+        for period_s, action in (
+            (0.03, self._contend),
+            (0.008, self._read),
+            (0.4, self._watch),
+            (0.1, lambda: self._clients.status(self._server())),
+        ):
             self._spawn(self._repeat(period_s, action))
 
     async def stop(self) -> None:
@@ -189,9 +206,15 @@ class Load:
 
     async def _watch(self) -> None:
         rng, now = self._rng, self._clients.epoch()
-        watch = Watch(self._clients.now(),
-                      rng.choice((0, 0, now + 3, rng.randint(max(1, now - 200), now + 1))),
-                      rng.sample(range(self._shape.groups), min(3, self._shape.groups)),
-                      rng.choice((None, None, self._server())))
-        await self._clients.watch(watch, [self._server() for _ in range(4)], rng.uniform(0.3, 1.5),
-                                  rng.choice((0, 0, 0.2)))
+        watch = Watch(
+            self._clients.now(),
+            rng.choice((0, 0, now + 3, rng.randint(max(1, now - 200), now + 1))),
+            rng.sample(range(self._shape.groups), min(3, self._shape.groups)),
+            rng.choice((None, None, self._server())),
+        )
+        await self._clients.watch(
+            watch,
+            [self._server() for _ in range(4)],
+            rng.uniform(0.3, 1.5),
+            rng.choice((0, 0, 0.2)),
+        )

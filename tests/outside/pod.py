@@ -27,8 +27,10 @@ def memories(servers: Iterable[int]) -> list[Program]:
 
 def _thread_states(pid: int) -> set[str]:
     try:
-        return {stat.read_text().rpartition(")")[2].split()[0]
-                for stat in Path(f"/proc/{pid}/task").glob("*/stat")}
+        return {
+            stat.read_text().rpartition(")")[2].split()[0]
+            for stat in Path(f"/proc/{pid}/task").glob("*/stat")
+        }
     except OSError:  # A thread ended meanwhile.
         return {"?"}
 
@@ -110,8 +112,12 @@ class Pod:
             shutil.copytree(self._copy(program), disk, dirs_exist_ok=True)
 
     def _run(self, command: str, *words: str) -> None:
-        done = subprocess.run([self._tenure, command, "--dir", self._dir, *words], text=True,
-                              stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+        done = subprocess.run(
+            [self._tenure, command, "--dir", self._dir, *words],
+            text=True,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+        )
         if done.returncode != 0:
             raise RuntimeError(f"tenure {command} {' '.join(words)}: {done.stdout}")
 

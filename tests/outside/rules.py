@@ -3,8 +3,18 @@
 from collections.abc import Callable, Iterator
 
 from evidence import Evidence
-from record import (DECIDED, NO_PRIMARY, REFUSED, UNAVAILABLE, UNDECIDED, Answer, Call, Demand,
-                    Record, Shape)
+from record import (
+    DECIDED,
+    NO_PRIMARY,
+    REFUSED,
+    UNAVAILABLE,
+    UNDECIDED,
+    Answer,
+    Call,
+    Demand,
+    Record,
+    Shape,
+)
 
 CLOCK_SLACK_S = 0.25  # A process follows its neighbours' clocks only to within a few beats.
 HORIZON_TICKS = 64
@@ -35,8 +45,10 @@ def entries(ev: Evidence) -> Iterator[tuple[Call, int, Answer]]:
 
 def told(call: Call, shard: int, answer: Answer) -> str:
     verb = "proposal" if call.values else "read"
-    return (f"server {call.server} answered a {verb} of shard {shard}, epoch {call.epoch} "
-            f"({call.start:.3f} to {call.end:.3f} s) with {answer}")
+    return (
+        f"server {call.server} answered a {verb} of shard {shard}, epoch {call.epoch} "
+        f"({call.start:.3f} to {call.end:.3f} s) with {answer}"
+    )
 
 
 @rule
@@ -91,11 +103,18 @@ def never_stale(ev: Evidence) -> Breaches:
 def kept(ev: Evidence) -> Breaches:
     """Promises 2 and 3: after all the faults, fresh processes can still read all of history."""
     for sweep in ev.record.sweeps:
-        read = {(shard, answer.epoch) for call, shard, answer in entries(ev)
-                if answer.outcome == DECIDED and sweep.start <= call.start <= sweep.end}
+        read = {
+            (shard, answer.epoch)
+            for call, shard, answer in entries(ev)
+            if answer.outcome == DECIDED and sweep.start <= call.start <= sweep.end
+        }
         for epoch in range(1, sweep.through + 1):
-            missing = [shard for shard in range(ev.shape.shards) if (shard, epoch) not in read
-                       and not ev.given_up(shard % ev.shape.groups, epoch, sweep.start)]
+            missing = [
+                shard
+                for shard in range(ev.shape.shards)
+                if (shard, epoch) not in read
+                and not ev.given_up(shard % ev.shape.groups, epoch, sweep.start)
+            ]
             if missing:
                 yield f"at {sweep.end:.3f} s, epoch {epoch} of shards {missing[:5]} is unreadable"
 
@@ -105,8 +124,11 @@ def meets(shape: Shape, demand: Demand, shard: int, answer: Answer) -> bool:
     allowed = shape.candidates[shard] & demand.live
     if allowed <= demand.adrift:
         allowed.add(NO_PRIMARY)
-    return (answer.outcome == DECIDED and shape.tick(answer.epoch) > demand.start
-            and answer.value[0] in allowed)
+    return (
+        answer.outcome == DECIDED
+        and shape.tick(answer.epoch) > demand.start
+        and answer.value[0] in allowed
+    )
 
 
 @rule
@@ -117,8 +139,11 @@ def progress(ev: Evidence) -> Breaches:
         for call in ev.record.calls:
             in_time = demand.start <= call.end <= demand.end
             if in_time and call.epoch == 0 and call.server in demand.via:
-                waiting -= {shard for shard, answer in zip(call.shards, call.answers)
-                            if meets(ev.shape, demand, shard, answer)}
+                waiting -= {
+                    shard
+                    for shard, answer in zip(call.shards, call.answers)
+                    if meets(ev.shape, demand, shard, answer)
+                }
         if waiting:
             groups = sorted({shard % ev.shape.groups for shard in waiting})
             yield f"{len(waiting)} shards of groups {groups} got no live primary during {demand}"
@@ -129,10 +154,12 @@ def no_guess(ev: Evidence) -> Breaches:
     """Promises 2 and 5: without a majority nothing is decided, nor called undecided or newest."""
     for outage in ev.record.outages:
         for call, shard, answer in entries(ev):
-            if (outage.start < call.start and call.end < outage.end
-                    and shard % ev.shape.groups in outage.groups
-                    and (answer.outcome == UNDECIDED
-                         or (answer.outcome == DECIDED and call.epoch == 0))):
+            if (
+                outage.start < call.start
+                and call.end < outage.end
+                and shard % ev.shape.groups in outage.groups
+                and (answer.outcome == UNDECIDED or (answer.outcome == DECIDED and call.epoch == 0))
+            ):
                 yield f"{told(call, shard, answer)} during {outage}"
         for seen in ev.first.values():
             if seen.at < outage.end and seen.shard % ev.shape.groups in outage.groups:
@@ -140,8 +167,11 @@ def no_guess(ev: Evidence) -> Breaches:
                 if proposal and proposal.call.start > outage.start:
                     yield f"{seen} was proposed and decided during {outage}"
         for (group, epoch), at in ev.seals.items():
-            if (group in outage.groups and at < outage.end
-                    and ev.shape.tick(epoch) > outage.start + CLOCK_SLACK_S):
+            if (
+                group in outage.groups
+                and at < outage.end
+                and ev.shape.tick(epoch) > outage.start + CLOCK_SLACK_S
+            ):
                 yield f"group {group} settled epoch {epoch} during {outage}"
 
 
@@ -187,8 +217,10 @@ def filters_miss_nothing(ev: Evidence) -> Breaches:
             for shard in ev.shape.shards_of(group):
                 truth, belief = ev.value(shard, epoch), held.get(shard, (NO_PRIMARY, 0))
                 if truth and truth != belief and watch.primary in (truth[0], belief[0]):
-                    yield (f"server {watch.primary} believes {belief} of shard {shard} in epoch "
-                           f"{epoch}, which decided {truth}")
+                    yield (
+                        f"server {watch.primary} believes {belief} of shard {shard} in epoch "
+                        f"{epoch}, which decided {truth}"
+                    )
 
 
 @rule
@@ -200,8 +232,9 @@ def answers_well_formed(ev: Evidence) -> Breaches:
         elif call.code == "OK" and len(call.answers) != len(call.shards):
             yield f"server {call.server} gave {len(call.answers)} entries for {len(call.shards)}"
     for call, shard, answer in entries(ev):
-        if (answer.outcome not in (DECIDED, UNAVAILABLE, REFUSED if call.values else UNDECIDED)
-                or (answer.outcome == DECIDED and call.epoch not in (0, answer.epoch))):
+        if answer.outcome not in (DECIDED, UNAVAILABLE, REFUSED if call.values else UNDECIDED) or (
+            answer.outcome == DECIDED and call.epoch not in (0, answer.epoch)
+        ):
             yield told(call, shard, answer)
     for watch in ev.record.watches:
         recovered = any(r.group in watch.groups for r in ev.record.recoveries)
@@ -216,8 +249,11 @@ def refusals_have_cause(ev: Evidence) -> Breaches:
     near_s = ev.shape.tick(HORIZON_TICKS) / 2  # The other half is for wrong clocks.
     for call, shard, (primary, _), refused in ev.proposals.values():
         tick = ev.shape.tick(call.epoch)
-        if (refused and primary in ev.shape.candidates[shard]
-                and call.end - near_s < tick < call.start + near_s):
+        if (
+            refused
+            and primary in ev.shape.candidates[shard]
+            and call.end - near_s < tick < call.start + near_s
+        ):
             yield f"server {call.server} refused {primary} for shard {shard}, epoch {call.epoch}"
 
 
@@ -229,8 +265,9 @@ def losses_are_owned(ev: Evidence) -> Breaches:
         if recovery.known_through < swept:
             yield f"{recovery} gave up epochs that every memory held"
     for call, shard, answer in entries(ev):
-        if (answer.outcome in (DECIDED, UNDECIDED)
-                and ev.given_up(shard % ev.shape.groups, call.epoch or answer.epoch, call.start)):
+        if answer.outcome in (DECIDED, UNDECIDED) and ev.given_up(
+            shard % ev.shape.groups, call.epoch or answer.epoch, call.start
+        ):
             yield f"{told(call, shard, answer)}, though that epoch was given up"
 
 

@@ -60,8 +60,11 @@ class Stage:
         while waiting and self.clients.now() < demand.end:
             await asyncio.sleep(0.05)
             call = await self.clients.read(self.some(demand.via, 1)[0], 0, waiting)
-            met = {shard for shard, answer in zip(call.shards, call.answers)
-                   if meets(self.shape, demand, shard, answer)}
+            met = {
+                shard
+                for shard, answer in zip(call.shards, call.answers)
+                if meets(self.shape, demand, shard, answer)
+            }
             waiting = [shard for shard in waiting if shard not in met]
         demand.end = self.clients.now()
         if waiting:
@@ -84,9 +87,14 @@ class Stage:
         """Undoes everything, and waits until the pod can take a full share of faults again."""
         await self.do(self.pod.revive, self.pod.killed | self.pod.paused)
         since = self.clients.now() + NEWS_S
-        await self.await_status("whole", lambda group: (
-            self.shape.tick(group.settled_epoch) > since and group.leader >= 0
-            and group.whole_memories == len(group.memories) == self.shape.replicas))
+        await self.await_status(
+            "whole",
+            lambda group: (
+                self.shape.tick(group.settled_epoch) > since
+                and group.leader >= 0
+                and group.whole_memories == len(group.memories) == self.shape.replicas
+            ),
+        )
         await self.demand()
         if self.pod.crashed():
             raise Stuck
@@ -107,14 +115,18 @@ class Stage:
             raise Stuck
 
     async def _read_all(self, epoch: int) -> bool:
-        lost = {r.group for r in self.record.recoveries
-                if r.known_through < epoch <= r.lost_through}
+        lost = {
+            r.group for r in self.record.recoveries if r.known_through < epoch <= r.lost_through
+        }
         shards, deadline = list(range(self.shape.shards)), self.clients.now() + PATIENCE_S
         while self.clients.now() < deadline:
             call = await self.clients.read(self.some(self.pod.servers, 1)[0], epoch, shards)
             if call.answers:
-                shards = [shard for shard, answer in zip(shards, call.answers)
-                          if answer.outcome != DECIDED and shard % self.shape.groups not in lost]
+                shards = [
+                    shard
+                    for shard, answer in zip(shards, call.answers)
+                    if answer.outcome != DECIDED and shard % self.shape.groups not in lost
+                ]
             if not shards:
                 return True
             await asyncio.sleep(0.05)

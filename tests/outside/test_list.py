@@ -7,8 +7,9 @@ TESTS = Path(__file__).resolve().parents[1]
 
 
 def test_every_check_in_the_list_of_promises_exists():
-    source = "\n".join(file.read_text() for suffix in ("py", "cc", "txt")
-                       for file in TESTS.rglob(f"*.{suffix}"))
+    source = "\n".join(
+        file.read_text() for suffix in ("py", "cc", "txt") for file in TESTS.rglob(f"*.{suffix}")
+    )
     known = {*re.findall(r"def (\w+)\(", source), *re.findall(r"add_test\(NAME (\S+)", source)}
     for suite, name in re.findall(r"TEST\w*\((\w+),\s*(\w+)", source):
         known |= {f"{suite}.{name}", f"{suite}.*"}

@@ -2,16 +2,41 @@
 
 import pytest
 
-from record import (DECIDED, REFUSED, UNAVAILABLE, UNDECIDED, Answer, Call, Demand, GroupStatus,
-                    Outage, Record, Recovery, Settled, Shape, Status, Sweep, Watch)
+from record import (
+    DECIDED,
+    REFUSED,
+    UNAVAILABLE,
+    UNDECIDED,
+    Answer,
+    Call,
+    Demand,
+    GroupStatus,
+    Outage,
+    Record,
+    Recovery,
+    Settled,
+    Shape,
+    Status,
+    Sweep,
+    Watch,
+)
 from rules import RULES, check
 
 FIRST, WON, LOST, NO_CANDIDATE, NONE = (0, 0), (1, 7), (2, 8), (3, 9), (0, 0)
 
 
 def call(start, epoch, *answers, shard=0, value=None, at_once=False, took=0.1, code="OK"):
-    return Call(0, start, epoch, [shard], value and [value], at_once, start + took, code,
-                [Answer(*answer) for answer in answers])
+    return Call(
+        0,
+        start,
+        epoch,
+        [shard],
+        value and [value],
+        at_once,
+        start + took,
+        code,
+        [Answer(*answer) for answer in answers],
+    )
 
 
 def honest() -> Record:
@@ -32,8 +57,17 @@ def honest() -> Record:
         call(5.0, 2, (DECIDED, 2, WON)),  # A cache may serve this without a majority.
     ]
     record.watches = [
-        Watch(0.5, 1, [0], None, [Settled(1.1, 0, 1, {0: FIRST, 1: FIRST}),
-                                  Settled(2.1, 0, 2, {0: WON}), Settled(3.1, 0, 3, {})]),
+        Watch(
+            0.5,
+            1,
+            [0],
+            None,
+            [
+                Settled(1.1, 0, 1, {0: FIRST, 1: FIRST}),
+                Settled(2.1, 0, 2, {0: WON}),
+                Settled(3.1, 0, 3, {}),
+            ],
+        ),
         Watch(0.5, 1, [0], 1, [Settled(1.1, 0, 1, {}), Settled(2.1, 0, 2, {0: WON})]),
     ]
     record.statuses = [Status(0, 3.5, [8, 2], [GroupStatus({0, 1, 2}, {0, 1}, {0}, 3)])]
@@ -77,22 +111,25 @@ DOCTORED = {
         "a failover to no candidate": calls(call(4.1, 4, (DECIDED, 4, (3, 0)))),
         "a refused proposal wins": calls(call(99.1, 99, (DECIDED, 99, (1, 10)))),
         "a value for a later epoch": calls(call(4.1, 4, (DECIDED, 4, (2, 11)))),
-        "a value before its proposal": calls(call(4.1, 4, (DECIDED, 4, (2, 12))),
-                                             call(4.3, 4, (DECIDED, 4, (2, 12)), value=(2, 12))),
+        "a value before its proposal": calls(
+            call(4.1, 4, (DECIDED, 4, (2, 12))), call(4.3, 4, (DECIDED, 4, (2, 12)), value=(2, 12))
+        ),
     },
     "never_stale": {
         "undecided after the seal": calls(call(3.6, 3, (UNDECIDED, 3, NONE))),
         "undecided after a decision at once": calls(call(3.6, 9, (UNDECIDED, 9, NONE))),
         "an old epoch as the newest": calls(call(3.6, 0, (DECIDED, 2, WON))),
-        "undecided after its group's seal": calls(call(4.1, 4, (DECIDED, 4, WON)),
-                                                  call(4.3, 4, (UNDECIDED, 4, NONE), shard=1)),
+        "undecided after its group's seal": calls(
+            call(4.1, 4, (DECIDED, 4, WON)), call(4.3, 4, (UNDECIDED, 4, NONE), shard=1)
+        ),
     },
     "kept": {"an epoch cannot be read again": adding("sweeps", Sweep(3.5, 3.9, 2))},
     "progress": {
         "no new epoch": adding("demands", Demand(3.1, 4.0, {0, 1}, {0})),
         "no primary, though a candidate is in touch": both(
             calls(call(4.1, 0, (DECIDED, 4, (-1, 0))), call(4.1, 0, (DECIDED, 4, FIRST), shard=1)),
-            adding("demands", Demand(3.5, 4.4, {0, 1}, {0}, {1}))),
+            adding("demands", Demand(3.5, 4.4, {0, 1}, {0}, {1})),
+        ),
         "only another server answers": adding("demands", Demand(2.5, 3.5, {0, 1}, {1})),
         "a dead primary keeps its shard": adding("demands", Demand(2.5, 3.5, {0}, {0})),
     },
@@ -126,13 +163,15 @@ DOCTORED = {
     "refusals_have_cause": {"no cause": calls(call(3.6, 4, (REFUSED, 4, NONE), value=(2, 12)))},
     "losses_are_owned": {
         "too much is given up": adding("recoveries", Recovery(8, 0, 0, 70)),
-        "a lost epoch returns": both(adding("recoveries", Recovery(8, 0, 2, 70)),
-                                     calls(call(9, 3, (DECIDED, 3, WON)))),
+        "a lost epoch returns": both(
+            adding("recoveries", Recovery(8, 0, 2, 70)), calls(call(9, 3, (DECIDED, 3, WON)))
+        ),
     },
     "status_is_sound": {
         "a ninth accessor": adding("statuses", Status(0, 3.5, [9], [])),
-        "whole without a vote": adding("statuses",
-                                       Status(0, 3.5, [1], [GroupStatus({0}, set(), {0}, 3)])),
+        "whole without a vote": adding(
+            "statuses", Status(0, 3.5, [1], [GroupStatus({0}, set(), {0}, 3)])
+        ),
     },
     "no_mishap": {"a crash": adding("mishaps", "a process ended by itself")},
 }

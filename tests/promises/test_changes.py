@@ -18,7 +18,9 @@ def follow_programs(pod):
     pod.json = json.loads((pod.dir / "pod.json").read_text())
     for half, programs in ("process", pod.processes), ("memory", pod.memories):
         for i, listed in enumerate(pod.json["servers"]):
-            if listed[half]["pid"] and (i == len(programs) or programs[i].pid != listed[half]["pid"]):
+            if listed[half]["pid"] and (
+                i == len(programs) or programs[i].pid != listed[half]["pid"]
+            ):
                 programs[i : i + 1] = [Program(listed[half], pod.dir / "restarted.log")]
             programs[i].expected_up = programs[i].running()
 
@@ -110,7 +112,9 @@ def test_servers_are_added_from_folders_on_other_machines(make_pod, tmp_path):
     pod = make_pod()
     like = pod.memories[0].command[-1]
     port = int(pod.json["servers"][0]["grpc"].rsplit(":", 1)[1])
-    taken = server(pod, "add", f"127.0.0.1:{port + 1}@0", "--like", like, "--out", tmp_path, check=False)
+    taken = server(
+        pod, "add", f"127.0.0.1:{port + 1}@0", "--like", like, "--out", tmp_path, check=False
+    )
     assert taken.returncode == 2 and "overlaps server 0" in taken.stderr
 
     # Beside the others, so that the paths to the files that they share still hold.
