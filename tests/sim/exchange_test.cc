@@ -85,7 +85,7 @@ class OwnWatchers {
   Duration slowest_{};
 };
 
-// Of one server, on average. Signals are left out: they need no connection, and serve no watch.
+// Of one server, on average. Signals, which need no connection, are left out.
 struct WatchCost {
   double messages_an_epoch = 0;
   double connections = 0;
@@ -106,9 +106,14 @@ WatchCost cost_of_watching(Plan plan) {
   };
   watchers.run_epochs(kEpochs);
   const double servers = watchers.owns.size();
+  std::vector<uint32_t> connections_from(watchers.owns.size());
+  for (const auto& [from, to] : connections) ++connections_from[from.value];
   const WatchCost cost{messages / servers / kEpochs, connections.size() / servers};
-  fmt::print("{} servers, each: {:.1f} messages and {:.0f} bytes an epoch, {:.1f} connections\n",
-             servers, cost.messages_an_epoch, bytes / servers / kEpochs, cost.connections);
+  fmt::print(
+      "{} servers, each: {:.1f} messages and {:.0f} bytes an epoch, {:.1f} connections, at most "
+      "{}\n",
+      servers, cost.messages_an_epoch, bytes / servers / kEpochs, cost.connections,
+      std::ranges::max(connections_from));
   watchers.expect_up_to_date();
   return cost;
 }
@@ -123,19 +128,36 @@ TEST(Exchanges, AServerOfAThousandPaysAtMostTwiceWhatOneOf48Does) {
 }
 
 // Half of the exchanges die too.
-TEST(Exchanges, SurvivorsOfAMassFaultMissNoEpoch) {
+TEST(Exchanges, SurvivorsOfAMassFaultHearAlmostAsSoonAsAWatcherOfTheLeaders) {
   for (const Duration into_epoch : {1ms, 100ms, 195ms}) {
     OwnWatchers watchers(watched_plan(200));
     Stage& stage = watchers.stage;
+    Pod& pod = watchers.simulation.pod;
+    std::vector<ServerId> dying = stage.dice.sample(pod.servers(), 102);
+    Duration slowest_direct{};
+    const auto note = [&](const std::vector<pod::Settled>& epochs) {
+      for (const pod::Settled& settled : epochs) {
+        slowest_direct =
+            std::max(slowest_direct, stage.wall() - stage.layout.tick_of(settled.epoch));
+      }
+      return true;
+    };
+    pod.process(dying.back()).call([&](pod::Node& node) {
+      ASSERT_TRUE(node.watch({}, {note, {}}));
+    });
+    dying.pop_back();
+    watchers.run_epochs(1);
+
     stage.scheduler.run_for(stage.layout.tick_of(stage.epoch() + 1) + into_epoch - stage.wall());
     watchers.take_slowest();
-    for (const ServerId id : stage.dice.sample(watchers.simulation.pod.servers(), 101)) {
-      watchers.simulation.pod.process(id).crash();
-    }
+    slowest_direct = {};
+    for (const ServerId id : dying) pod.process(id).crash();
     watchers.run_epochs(4);
     watchers.expect_up_to_date();
     const Duration slowest = watchers.take_slowest();
-    fmt::print("{} ms into an epoch: slowest {:.1f} ms\n", in_ms(into_epoch), in_ms(slowest));
+    fmt::print("{} ms into an epoch: slowest {:.1f} ms, and {:.1f} straight from the leaders\n",
+               in_ms(into_epoch), in_ms(slowest), in_ms(slowest_direct));
+    EXPECT_LT(slowest, slowest_direct + stage.plan.tuning.timeout / 2);
     EXPECT_LT(slowest, kWatchedEpoch);
   }
 }
