@@ -5,7 +5,6 @@
 namespace tenure::pod {
 namespace {
 
-constexpr uint32_t kUnansweredBeforeShunning = 2;
 // Of one slice. Then it is more likely this process that is cut off.
 constexpr uint32_t kMostShunned = 2;
 
@@ -59,7 +58,7 @@ void Orders::on_delivery(Delivery delivery) {
   keep_only(open.order.groups, delivery);
   open.order.groups = open.order.groups - delivery.groups;
   open.again_at = kLongAgo;
-  open.unanswered = 0;
+  open.overdue_since = kNever;
   if (open.order.groups.empty()) filled_.insert(waiting_.extract(found));
   open.on_delivery(delivery);
 }
@@ -93,13 +92,16 @@ Instant Orders::advance() {
 void Orders::send_if_due(Open& open) {
   const Instant now = context_.now();
   const Tuning& tuning = context_.tuning;
-  const bool overdue = open.again_at != kLongAgo && now >= open.again_at;
-  if (overdue && ++open.unanswered >= kUnansweredBeforeShunning && open.sent_to != context_.self) {
+  if (open.again_at != kLongAgo && now >= open.again_at) {
+    open.overdue_since = std::min(open.overdue_since, now);
+  }
+  // Going round an exchange that is merely busy would only make more work.
+  if (open.overdue_since <= now - tuning.patience && open.sent_to != context_.self) {
     shunned_.try_emplace(*open.sent_to, Shunned{++last_id_, now});
   }
   const ServerId exchange = open.slice ? exchange_of_slice(*open.slice) : exchange_of_cell();
   if (std::exchange(open.sent_to, exchange) != exchange) {
-    open.unanswered = 0;
+    open.overdue_since = kNever;
   } else if (now < open.again_at) {
     return;
   }

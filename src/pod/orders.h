@@ -42,7 +42,7 @@ class Orders {
     OnDelivery on_delivery;
     std::optional<ServerId> sent_to;
     Instant again_at = kLongAgo;
-    uint32_t unanswered = 0;  // Times that it has been overdue there.
+    Instant overdue_since = kNever;  // At that exchange.
   };
   struct Shunned {
     OrderId probe;  // An order for nothing, which is filled at once.
