@@ -55,6 +55,7 @@ void Orders::on_delivery(Delivery delivery) {
   if (found == waiting_.end()) return;
   Open& open = found->second;
   if (delivery.shards.size() != open.order.primaries.size()) return;
+  if (open.sent_to != context_.self) heard_at_ = context_.now();
   keep_only(open.order.groups, delivery);
   open.order.groups = open.order.groups - delivery.groups;
   open.again_at = kLongAgo;
@@ -92,13 +93,7 @@ Instant Orders::advance() {
 void Orders::send_if_due(Open& open) {
   const Instant now = context_.now();
   const Tuning& tuning = context_.tuning;
-  if (open.again_at != kLongAgo && now >= open.again_at) {
-    open.overdue_since = std::min(open.overdue_since, now);
-  }
-  // Going round an exchange that is merely busy would only make more work.
-  if (open.overdue_since <= now - tuning.patience && open.sent_to != context_.self) {
-    shunned_.try_emplace(*open.sent_to, Shunned{++last_id_, now});
-  }
+  if (open.again_at != kLongAgo && now >= open.again_at) shun_if_silent(open);
   const ServerId exchange = open.slice ? exchange_of_slice(*open.slice) : exchange_of_cell();
   if (std::exchange(open.sent_to, exchange) != exchange) {
     open.overdue_since = kNever;
@@ -110,6 +105,16 @@ void Orders::send_if_due(Open& open) {
   open.order.within = std::clamp(tick - now, 0ns, tuning.patience * 2) + tuning.timeout * 2;
   open.again_at = now + open.order.within + tuning.timeout;
   courier_.send({exchange}, encode(Item(open.order)));
+}
+
+// Going round an exchange that is merely busy would only make more work, so the first is given a
+// long time. If nobody else answers either, this process is cut off, and waiting is no use.
+void Orders::shun_if_silent(Open& open) {
+  const Instant long_ago = context_.now() - context_.tuning.patience;
+  open.overdue_since = std::min(open.overdue_since, context_.now());
+  const bool cut_off = !shunned_.empty() && heard_at_ <= long_ago;
+  if (open.sent_to == context_.self || (open.overdue_since > long_ago && !cut_off)) return;
+  shunned_.try_emplace(*open.sent_to, Shunned{++last_id_, context_.now()});
 }
 
 void Orders::probe_shunned() {

@@ -51,6 +51,7 @@ class Orders {
   using Table = std::map<OrderId, Open>;
 
   void send_if_due(Open& open);
+  void shun_if_silent(Open& open);
   void probe_shunned();
   void keep_only(const GroupSet& groups, Delivery& delivery) const;
   ServerId exchange_of_cell() const;
@@ -63,6 +64,7 @@ class Orders {
   Table waiting_;  // Those that have groups.
   Table filled_;
   std::map<ServerId, Shunned> shunned_;
+  Instant heard_at_ = kLongAgo;  // The last delivery from another process.
 };
 
 }  // namespace tenure::pod
