@@ -55,7 +55,6 @@ void Orders::on_delivery(Delivery delivery) {
   if (found == waiting_.end()) return;
   Open& open = found->second;
   if (delivery.shards.size() != open.order.primaries.size()) return;
-  if (open.sent_to != context_.self) heard_at_ = context_.now();
   keep_only(open.order.groups, delivery);
   open.order.groups = open.order.groups - delivery.groups;
   open.again_at = kLongAgo;
@@ -108,12 +107,12 @@ void Orders::send_if_due(Open& open) {
 }
 
 // Going round an exchange that is merely busy would only make more work, so the first is given a
-// long time. If nobody else answers either, this process is cut off, and waiting is no use.
+// long time. While that one stays silent there is a cut, and waiting for others is no use.
 void Orders::shun_if_silent(Open& open) {
-  const Instant long_ago = context_.now() - context_.tuning.patience;
   open.overdue_since = std::min(open.overdue_since, context_.now());
-  const bool cut_off = !shunned_.empty() && heard_at_ <= long_ago;
-  if (open.sent_to == context_.self || (open.overdue_since > long_ago && !cut_off)) return;
+  const bool may_be_busy =
+      shunned_.empty() && context_.now() - open.overdue_since < context_.tuning.patience;
+  if (may_be_busy || open.sent_to == context_.self) return;
   shunned_.try_emplace(*open.sent_to, Shunned{++last_id_, context_.now()});
 }
 

@@ -64,7 +64,6 @@ class Orders {
   Table waiting_;  // Those that have groups.
   Table filled_;
   std::map<ServerId, Shunned> shunned_;
-  Instant heard_at_ = kLongAgo;  // The last delivery from another process.
 };
 
 }  // namespace tenure::pod
