@@ -88,7 +88,7 @@ void Asker::send_if_due(Open& open) {
   open.wait =
       route == open.route ? std::min(open.wait * 2, tuning.patience / 2) : tuning.timeout * 2;
   open.again_at = std::max(context_.now(), open.not_before) + open.wait;
-  if (route != open.route) open.late_at = open.again_at - open.wait + context_.beats(3);
+  if (route != open.route) open.late_at = open.again_at - open.wait + context_.pulses(3);
   open.route = route;
   if (!route->refers) return courier_.send(route->path, open.item);
   const Duration not_within = std::max(open.not_before, context_.now()) - context_.now();

@@ -26,7 +26,7 @@ class Asker {
 
   void on_response(Response response);
   void on_referral(const Path& from, const Referral& referral);
-  void beat() { review_ = true; }
+  void pulse() { review_ = true; }
   void advance();
 
  private:

@@ -8,6 +8,7 @@ namespace tenure::pod {
 namespace {
 
 constexpr memory::Address kBoard{{}, memory::Region::kBoard, 0};
+constexpr uint64_t kTurnsBetweenClockChecks = 64;
 
 }  // namespace
 
@@ -70,38 +71,58 @@ void Board::rearrange(std::span<const GroupId> groups_before) {
 }
 
 void Board::beat() {
-  beaten_at_ = context_.clock.instant_of(context_.clock.last_beat());
-  const WallTime next_tick =
-      context_.layout.tick_of(context_.layout.epoch_at(context_.clock.last_beat()) + 1);
-  at_tick_ = next_tick - context_.clock.last_beat() < context_.beats(1);
-  listen_at_ = context_.now() + context_.beats(1.0 / 16);
+  const Clock& clock = context_.clock;
   for (const View& view : views_) context_.memories.tend(view.memory);
-  choose_views();
+  choose_views(beaten_at_ - context_.pulses(0.9));
+  beaten_at_ = clock.instant_of(clock.last_beat());
+  const WallTime next_tick =
+      context_.layout.tick_of(context_.layout.epoch_at(clock.last_beat()) + 1);
+  awaited_ = next_tick - clock.last_beat() < clock.period() || clock.rest() > 0ns;
+  listen_at_ = context_.now() + clock.stagger() + context_.pulses(1.0 / 16);
   stamp();
-  const uint64_t turn = context_.clock.last_beat().time_since_epoch() /
-                        context_.beats(4.0 / context_.tuning.boards_in_use);
+  const uint64_t turn =
+      clock.last_beat().time_since_epoch() / (clock.period() * 4 / context_.tuning.boards_in_use);
   const bool visits = std::exchange(turn_, turn) != turn;
   for (View& view : views_) {
     if (!view.in_use && !(visits && &view == &views_[turn % views_.size()])) continue;
     write(view);
     read(view);
   }
-  news_ = true;
 }
 
-void Board::choose_views() {
+void Board::look_again() {
+  if (context_.now() - looked_at_ < context_.pulses(0.5)) return;
+  for (const View& view : views_) context_.memories.tend(view.memory);
+  const bool was_fit = own_.fit;
+  stamp();
+  // A beat that is written again puts off the moment at which this process would be found dead.
+  const auto lacks_beat = [&](const View& view) {
+    return std::min(view.written_at, view.answered_at) < beaten_at_ || own_.fit != was_fit;
+  };
+  choose_views(beaten_at_);
+  const uint64_t turn = context_.clock.last_pulse().time_since_epoch() / context_.clock.pulse();
+  for (View& view : views_) {
+    if (!view.in_use && &view != &views_[turn % views_.size()]) continue;
+    if (lacks_beat(view)) write(view);
+    read(view);
+  }
+}
+
+void Board::choose_views(Instant answered_since) {
   // A rescuer must keep its places, and be seen by whichever member comes back.
   const bool all = cell_ != context_.home || !as_of();
   const size_t enough = context_.tuning.boards_in_use;
   std::vector<ServerId> main;
   for (View& view : views_) {
     view.in_use = all || main.size() < enough;
-    if (main.size() < enough && context_.now() - view.answered_at < context_.beats(1.9) &&
+    if (main.size() < enough && view.answered_at >= answered_since &&
         context_.memories.is_swift(view.memory) && shows_everyone(view)) {
       main.push_back(view.memory);
     }
   }
   mail_.set_carriers(std::move(main));
+  looked_at_ = context_.now();
+  news_ = true;
 }
 
 void Board::announce(const std::vector<uint64_t>& rounds) {
@@ -110,7 +131,7 @@ void Board::announce(const std::vector<uint64_t>& rounds) {
   if (!mailed && !changed) return;
   own_.rounds = rounds;
   stamp();
-  for (const View& view : views_) {
+  for (View& view : views_) {
     if (view.in_use) write(view);
   }
 }
@@ -134,8 +155,8 @@ Instant Board::listen() {
       break;
     }
   }
-  const Duration pause = std::clamp((context_.now() - beaten_at_) / 2, context_.beats(1.0 / 16),
-                                    context_.beats(1.0 / 4));
+  const Duration pause = std::clamp((context_.now() - beaten_at_) / 2, context_.pulses(1.0 / 16),
+                                    context_.pulses(1.0 / 4));
   return listen_at_ = context_.now() + pause;
 }
 
@@ -148,8 +169,9 @@ Instant Board::hurry() {
   return warm ? kNever : warm_at_;
 }
 
-void Board::write(const View& view) {
+void Board::write(View& view) {
   if (context_.memories.contact(view.memory) == Contact::kSilent) return;
+  view.written_at = context_.now();
   own_.mail_written = mail_.written_on(view.memory);
   context_.memories.post(view.memory, Memories::kBoardLane,
                          memory::Write{kBoard, make_slot(own_, context_.layout.shape().pod)}, {},
@@ -221,7 +243,7 @@ void Board::take(const Beat& beat, Duration ago) {
   presence = {beat, std::max(heard, presence.heard)};
   news_ = true;
 
-  if (ago <= context_.beats(2)) context_.clock.compare(beat.process, beat.own_time);
+  if (ago <= context_.pulses(2)) context_.clock.compare(beat.process, beat.own_time);
   if (context_.layout.cell_of(beat.process) == cell_) {
     context_.roster.saw(beat.process, ago, beat.fit);
   }
@@ -239,7 +261,8 @@ bool Board::is_dead(const Presence& presence) const {
 bool Board::shows_everyone(const View& view) const {
   return std::ranges::all_of(presences_, [&](const auto& entry) {
     const auto is_recent = [&](const Slot& slot) {
-      return slot.process == entry.first && slot.heard >= entry.second.heard - context_.beats(1.5);
+      return slot.process == entry.first &&
+             slot.heard >= entry.second.heard - context_.beat_and(0.5);
     };
     return is_dead(entry.second) || std::ranges::any_of(view.slots, is_recent);
   });
@@ -265,15 +288,31 @@ std::optional<Instant> Board::as_of() const {
 
 // A beat that has only just been missed can wait for the next read, unless a seal waits for it.
 bool Board::is_urgent() const {
-  return at_tick_ || std::ranges::any_of(presences_, [&](const auto& entry) {
-           return entry.second.heard < beaten_at_ - context_.beats(1.5) && !is_dead(entry.second);
+  return awaited_ || std::ranges::any_of(presences_, [&](const auto& entry) {
+           return entry.second.heard < beaten_at_ - context_.beat_and(0.5) &&
+                  !is_dead(entry.second);
          });
 }
 
 bool Board::is_complete() const {
   return std::ranges::all_of(presences_, [&](const auto& entry) {
-    return entry.second.heard >= beaten_at_ - context_.beats(1.0 / 3) || is_dead(entry.second);
+    return has_beaten(entry.second) || is_dead(entry.second);
   });
+}
+
+bool Board::has_beaten(const Presence& presence) const {
+  return presence.heard >= beaten_at_ - context_.pulses(1.0 / 3);
+}
+
+bool Board::has_beaten(ServerId process) const {
+  const auto presence = presences_.find(process);
+  return process == context_.self || (presence != presences_.end() && has_beaten(presence->second));
+}
+
+bool Board::is_calm() const {
+  // Only one who looks often can tell how old a beat is, and so whether its own clock is slow.
+  const bool checks_clock = (turn_ + context_.life) % kTurnsBetweenClockChecks == 0;
+  return as_of() && as_of_ >= beaten_at_ && own_.fit && !mail_.is_in_use() && !checks_clock;
 }
 
 }  // namespace tenure::pod

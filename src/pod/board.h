@@ -42,6 +42,9 @@ class Board {
   void rearrange(std::span<const GroupId> groups_before);
   // Once a period.
   void beat();
+  // Between beats, while something is amiss: beats where this period's has not arrived, and looks
+  // further afield for whoever is missing.
+  void look_again();
   // Beats out of turn if the claims have changed, or mail has been sent.
   void announce(const std::vector<uint64_t>& rounds);
   // For one who must know promptly: reads again while some live process's beat is not yet seen.
@@ -60,6 +63,9 @@ class Board {
   const std::map<ServerId, Presence>& presences() const { return presences_; }
   // Every beat before this moment has been seen. Empty while warming up.
   std::optional<Instant> as_of() const;
+  // Whether this period's beat has been answered, and nothing here calls for another look.
+  bool is_calm() const;
+  bool has_beaten(ServerId process) const;
   // Whether every process that is not dead has been seen to beat in this period.
   bool is_complete() const;
   // The highest version of the pod map that a beat has named since this was last asked, and whose.
@@ -73,6 +79,7 @@ class Board {
   };
   struct View {
     ServerId memory;
+    Instant written_at = kLongAgo;
     Instant asked_at = kLongAgo;
     Instant read_at = kLongAgo;
     Instant answered_at = kLongAgo;
@@ -81,14 +88,15 @@ class Board {
     std::array<Slot, memory::kPlaces> slots{};
   };
 
-  void choose_views();
+  void choose_views(Instant answered_since);
   void stamp();
   bool is_urgent() const;
-  void write(const View& view);
+  void write(View& view);
   void read(View& view);
   void take(View& view, Instant posted, ByteView slots);
   void take(const Beat& beat, Duration ago);
   bool is_dead(const Presence& presence) const;
+  bool has_beaten(const Presence& presence) const;
   bool shows_everyone(const View& view) const;
 
   Context& context_;
@@ -103,11 +111,12 @@ class Board {
   Instant answered_;
   Instant warm_at_;
   Instant beaten_at_ = kLongAgo;
+  Instant looked_at_ = kLongAgo;
   Instant listen_at_ = kNever;
 
   size_t next_view_ = 0;
   uint64_t turn_ = 0;
-  bool at_tick_ = false;
+  bool awaited_ = false;  // Whether others wait to hear who has beaten in this period.
   bool news_ = false;
   std::pair<uint64_t, ServerId> newest_map_;
   Lifetime lifetime_;

@@ -25,14 +25,15 @@ Clock::Clock(const Layout& layout, const Tuning& tuning, Now now)
     : layout_(layout),
       timeout_(tuning.timeout),
       period_(period_of(layout.shape().epoch, tuning.heartbeat)),
-      lead_(std::min(period_ / 4, kLongestLead)),
+      pulse_(period_ / pulses_per_beat(tuning)),
+      lead_(std::min(pulse_ / 4, kLongestLead)),
       monotonic_(now.instant),
       now_(now.instant),
       base_(now.wall.time_since_epoch() - now.instant.time_since_epoch()),
       wall_agreed_(now.instant) {}
 
 void Clock::begin_step(Now now) {
-  const Instant awake_until = due_ < now.instant - period_ ? due_ + period_ : now.instant;
+  const Instant awake_until = due_ < now.instant - pulse_ ? due_ + pulse_ : now.instant;
   now_ += slowed(std::max(awake_until - monotonic_, 0ns));
   monotonic_ = now.instant;
   due_ = kNever;
@@ -51,7 +52,6 @@ void Clock::beat(Duration late) {
   strain_ += (std::clamp(late, 0ns, period_ + strain_ * 4) - strain_) / 8;
   const double excess = std::max(strain_ - period_ / 4, 0ns) / (period_ * 1.0);
   pace_ = 1 / std::min<double>(1 + excess * 4, kSlowestPace);
-  correct();
 }
 
 void Clock::follow_wall(Duration base) {
@@ -81,6 +81,11 @@ WallTime Clock::last_beat() const {
   return time() - phase(since, period_);
 }
 
+WallTime Clock::last_pulse() const {
+  const WallTime beat = last_beat();
+  return beat + std::min((time() - beat) / pulse_, period_ / pulse_ - 1) * pulse_;
+}
+
 void Clock::compare(ServerId other, WallTime theirs) {
   samples_[other] = {theirs - own_time(), now()};
 }
@@ -99,8 +104,8 @@ void Clock::correct() {
   if (now() - changed_at_ > timeout_ * kTimeoutsToProve) proven_ = correction_;
 }
 
-// A sample is up to a beat old when it is read, so closer than this is agreement.
-bool Clock::agrees(Duration a, Duration b) const { return abs(a - b) <= period_ * 2; }
+// A sample is up to a pulse old when it is read, so closer than this is agreement.
+bool Clock::agrees(Duration a, Duration b) const { return abs(a - b) <= pulse_ * 2; }
 
 void Clock::follow_samples() {
   std::vector<Duration> votes{Duration::zero()};

@@ -40,10 +40,21 @@ class Clock {
   Duration lead() const { return lead_; }
   WallTime last_beat() const;
 
+  // Pulses are the pace of a process that is waiting for something. Where the timeout is under
+  // three beats there are several to a beat, and a process with nothing to do rests through them.
+  // Otherwise each beat is one pulse.
+  Duration pulse() const { return pulse_; }
+  Duration rest() const { return period_ - pulse_; }
+  // How long after the others a resting process beats, so that it finds their beats on the board.
+  Duration stagger() const { return pulse_ < period_ ? lead_ : Duration::zero(); }
+  WallTime last_pulse() const;
+
   // Another process's own_time(), as it was a moment ago.
   void compare(ServerId other, WallTime theirs);
   // Once a beat, with how late it is.
   void beat(Duration late);
+  // Once a pulse: follows the others' clocks.
+  void correct();
 
  private:
   struct Sample {
@@ -52,13 +63,13 @@ class Clock {
   };
 
   void follow_wall(Duration base);
-  void correct();
   void follow_samples();
   bool agrees(Duration a, Duration b) const;
 
   const Layout& layout_;
   Duration timeout_;
   Duration period_;
+  Duration pulse_;
   Duration lead_;
 
   Instant monotonic_;

@@ -23,9 +23,12 @@ struct Context {
         roster(this->layout, this->tuning, clock) {}
 
   Instant now() const { return clock.now(); }
-  Duration beats(double count) const {
-    return std::chrono::duration_cast<Duration>(clock.period() * count);
+  Duration pulses(double count) const {
+    return std::chrono::duration_cast<Duration>(clock.pulse() * count);
   }
+  // The age of something that comes once a beat, and is this many pulses late.
+  Duration beat_and(double count) const { return clock.period() + pulses(count); }
+  bool has_hub() const { return layout.cells() > tuning.most_cells_without_hub; }
   Epoch current_epoch() const { return layout.epoch_at(clock.time()); }
 
   Layout layout;  // Replaced when a newer map is adopted, and only between the parts' turns.

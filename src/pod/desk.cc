@@ -230,8 +230,8 @@ Epoch Desk::sealable_epoch() const {
   // A process that died just before the tick must not be sealed in for a whole epoch more, so wait
   // until each has beaten at the tick or has timed out. But not so long as to miss the epoch.
   // Where epochs are shorter than beats, one beat has to do for several ticks.
-  const Duration slack = context_.clock.lead() + context_.beats(1.0 / 3) +
-                         std::max(context_.beats(1) - layout.shape().epoch, 0ns);
+  const Duration slack = context_.clock.lead() + context_.pulses(1.0 / 3) +
+                         std::max(context_.clock.period() - layout.shape().epoch, 0ns);
   WallTime called = context_.roster.roll_called_at() + slack;
   if (context_.now() - opened_ > tuning.timeout) {
     called = std::max(called, until - longest_roll_call(layout));

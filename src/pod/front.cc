@@ -90,10 +90,10 @@ Accepted Front::begin(CallId id, const Batch& batch, std::function<void(Answers)
   const auto answers = std::make_shared<Answers>(
       Answers{std::vector(size, Outcome::kUnavailable), std::vector(size, batch.epoch.value),
               std::vector(size, ownership::kNoPrimary), std::vector(size, 0U)});
-  // Deadlines are looked at once a beat.
+  // Deadlines are looked at once a pulse.
   const Instant deadline =
       std::min(std::max(context_.now(), batch.not_before) + context_.tuning.patience,
-               context_.clock.from_monotonic(batch.deadline) - context_.beats(1));
+               context_.clock.from_monotonic(batch.deadline) - context_.pulses(1));
   Accepted accepted =
       open(id, deadline, size, [answers, done = std::move(done)] { done(std::move(*answers)); });
   if (!accepted) return accepted;
@@ -230,7 +230,7 @@ void Front::cancel(CallId id) {
   for (const QueryId query : node.mapped().queries) asker_.withdraw(query);
 }
 
-void Front::beat() {
+void Front::pulse() {
   for (auto next = calls_.begin(); next != calls_.end();) {
     const auto& [id, call] = *next++;
     if (call.deadline <= context_.now()) finish(id);

@@ -19,7 +19,7 @@ class Front {
   void cancel(CallId id);
 
   // Ends the calls whose time is up, with what they have.
-  void beat();
+  void pulse();
 
  private:
   struct Call {

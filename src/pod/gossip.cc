@@ -8,10 +8,10 @@ namespace {
 constexpr Duration kInterestLasts = 2s;
 // Each dead cell widens the search for a hub by this many.
 constexpr uint32_t kWidening = 4;
-// A process may ask everyone in the pod once, and after that this many in each beat. Without a
+// A process may ask everyone in the pod once, and after that this many in each pulse. Without a
 // limit, a pod that is short of CPU finds its cells silent, and spends what CPU it has on asking
 // them.
-constexpr size_t kSweptPerBeat = 48;
+constexpr size_t kSweptPerPulse = 48;
 
 }  // namespace
 
@@ -33,7 +33,7 @@ void Gossip::rearrange() {
 }
 
 void Gossip::want(CellId id) {
-  want(id, context_.now() + std::max(is_large() ? 0s : kInterestLasts, context_.beats(6)));
+  want(id, context_.now() + std::max(is_large() ? 0s : kInterestLasts, context_.beat_and(5)));
 }
 
 void Gossip::want(CellId id, Instant until) {
@@ -44,13 +44,14 @@ void Gossip::want(CellId id, Instant until) {
       context_.roster.doubt(id);
       cell.silent = false;
     }
-    // Its last speaker gets half a beat to answer before everyone is asked.
-    cell.heard = context_.now() - context_.beats(1.5);
+    // Its last speaker gets half a pulse to answer before everyone is asked.
+    cell.heard = context_.now() - context_.beat_and(0.5);
     cell.overdue_since.reset();
     cell.awaited = id != context_.home;
     tend_at_ = kLongAgo;
   }
   cell.wanted_until = std::max(cell.wanted_until, until);
+  any_wanted_until_ = std::max(any_wanted_until_, until);
 }
 
 void Gossip::want_all() {
@@ -62,11 +63,12 @@ void Gossip::want_all() {
     }
     tend_at_ = kLongAgo;
   }
-  all_wanted_until_ = context_.now() + context_.beats(4);
+  all_wanted_until_ = context_.now() + context_.pulses(4);
+  any_wanted_until_ = std::max(any_wanted_until_, all_wanted_until_);
 }
 
-void Gossip::beat() {
-  may_sweep_ = std::min(may_sweep_ + kSweptPerBeat, peers_.size() + kSweptPerBeat);
+void Gossip::pulse() {
+  may_sweep_ = std::min(may_sweep_ + kSweptPerPulse, peers_.size() + kSweptPerPulse);
   tend_at_ = kLongAgo;
 }
 
@@ -123,6 +125,7 @@ Instant Gossip::advance() {
   if (context_.now() < tend_at_) return tend_at_;
   find_hub();
   tend_at_ = kNever;
+  if (is_idle()) return kNever;
   // Starting after the cell last swept gives each its turn when sweeps are short.
   for (size_t i = 0, start = last_swept_.value + 1; i < cells_.size(); ++i) {
     const CellId id((start + i) % cells_.size());
@@ -153,8 +156,6 @@ void Gossip::find_hub() {
   hub_ = stands_in ? cell.informant : cell.speaker;
 }
 
-bool Gossip::is_large() const { return cells_.size() > context_.tuning.most_cells_without_hub; }
-
 bool Gossip::is_dead(CellId id) const {
   return std::ranges::all_of(context_.layout.servers_in(id), [&](ServerId member) {
     return context_.roster.life_of(member) == Life::kDead;
@@ -166,13 +167,13 @@ Instant Gossip::tend(CellId id) {
   if (!cell.silent) subscribe(id);
   if (id == context_.home) return kNever;
   const Instant now = context_.now();
-  if (const Instant overdue_at = cell.heard + context_.beats(2); now < overdue_at) {
+  if (const Instant overdue_at = cell.heard + context_.beat_and(1); now < overdue_at) {
     // A group without a known leader may have one that the speaker cannot see.
     const auto is_claimed = [&](GroupId group) {
       return context_.roster.claim_on(group).has_value();
     };
     if (!std::ranges::all_of(context_.layout.groups_in(id), is_claimed))
-      sweep(id, context_.beats(1.5));
+      sweep(id, context_.pulses(1.5));
     return overdue_at;
   }
 
@@ -181,16 +182,17 @@ Instant Gossip::tend(CellId id) {
     if (!sweep(id, 0ns)) return kNever;
     cell.overdue_since = now;
   }
-  sweep(id, context_.beats(1.5));
+  sweep(id, context_.pulses(1.5));
   // A rescue may start early, since the rescuer reads the board before it takes anything.
   const Duration timeout = context_.tuning.timeout;
-  const Instant silent_at = *cell.overdue_since + std::min(context_.beats(1), timeout / 2);
+  const Duration to_answer = (timeout - context_.clock.rest()) / 2;
+  const Instant silent_at = *cell.overdue_since + std::min(context_.pulses(1), to_answer);
   if (now < silent_at) return silent_at;
   if (!std::exchange(cell.silent, true)) {
     news_ = true;
     return now;
   }
-  const Instant dead_at = std::max(cell.heard + timeout + 1ns, *cell.overdue_since + timeout / 2);
+  const Instant dead_at = std::max(cell.heard + timeout + 1ns, *cell.overdue_since + to_answer);
   if (now < dead_at) return dead_at;
   news_ |= context_.roster.vouched_until(id) < dead_at;
   context_.roster.vouch(id, now);
@@ -206,8 +208,8 @@ void Gossip::subscribe(CellId id) {
     const Scope scope = source == hub_ ? Scope::kPod : Scope::kCell;
     const bool is_new =
         std::exchange(peer.scope, scope) != scope || peer.needed_until < context_.now();
-    peer.needed_until = context_.now() + context_.beats(1.5);
-    if (is_new || context_.now() - peer.asked >= context_.clock.slowed(context_.beats(1.9)))
+    peer.needed_until = context_.now() + context_.pulses(1.5);
+    if (is_new || context_.now() - peer.asked >= context_.clock.slowed(context_.beat_and(0.9)))
       signal(source, std::nullopt);
     answered |= answers(source);
   };
@@ -234,7 +236,7 @@ void Gossip::signal(ServerId to, std::optional<Bytes> summary) {
   const Instant now = context_.now();
   const bool subscribe = peer.needed_until >= now;
   if (subscribe) {
-    if (now - peer.asked > context_.beats(4)) peer.unanswered_since = kNever;
+    if (now - peer.asked > context_.beat_and(3)) peer.unanswered_since = kNever;
     peer.unanswered_since = std::min(peer.unanswered_since, now);
     peer.asked = now;
   }
@@ -245,12 +247,12 @@ void Gossip::signal(ServerId to, std::optional<Bytes> summary) {
 }
 
 bool Gossip::answers(ServerId process) const {
-  return context_.now() - peers_[process.value].heard < context_.beats(2);
+  return context_.now() - peers_[process.value].heard < context_.beat_and(1);
 }
 
 bool Gossip::is_cut_off(CellId id) const {
   return is_silent(id) && std::ranges::any_of(context_.layout.servers_in(id), [&](ServerId member) {
-           return context_.now() - context_.roster.heard(member) < context_.beats(2);
+           return context_.now() - context_.roster.heard(member) < context_.beat_and(1);
          });
 }
 
@@ -277,7 +279,7 @@ Path Gossip::path_to(ServerId process) const {
   const CellId id = context_.layout.cell_of(process);
   if (is_cut_off(id)) return {process, context_.self};
   // One that has died is not seen alive after it stopped answering.
-  const Instant seen = context_.roster.heard(process) - context_.beats(2);
+  const Instant seen = context_.roster.heard(process) - context_.beat_and(1);
   if (process == context_.self || seen < peers_[process.value].unanswered_since) return {process};
   const ServerId via = id == context_.home ? context_.self : cells_[id.value].informant;
   return {process, via == process ? std::nullopt : std::optional(via)};

@@ -29,14 +29,16 @@ class Gossip {
   void tell(ServerId to, Bytes summary) { signal(to, std::move(summary)); }
 
   void set_home_speaker(ServerId speaker) { cells_[context_.home.value].speaker = speaker; }
-  void beat();
+  void pulse();
   // Returns when to call again.
   Instant advance();
 
   // Whether a cell has fallen silent, or been found dead, since this was last asked.
   bool take_news() { return std::exchange(news_, false); }
+  // Whether no news is wanted.
+  bool is_idle() const { return any_wanted_until_ < context_.now(); }
   // Whether the pod has a hub.
-  bool is_large() const;
+  bool is_large() const { return context_.has_hub(); }
   ServerId speaker_of(CellId cell) const { return cells_[cell.value].speaker; }
   bool is_silent(CellId cell) const { return cells_[cell.value].silent || is_vacant(cell); }
   // Whether the cell has only just been asked for news, so that what is known of it means nothing.
@@ -88,6 +90,7 @@ class Gossip {
   size_t may_sweep_;
   CellId last_swept_;
   Instant all_wanted_until_ = kLongAgo;
+  Instant any_wanted_until_ = kLongAgo;
   std::optional<ServerId> hub_;
   Instant tend_at_ = kLongAgo;
   bool news_ = false;

@@ -10,7 +10,7 @@ void Herald::on_signal(ServerId from, const Signal& signal) {
   bool owed = !signal.summary;
   if (signal.subscribe) {
     const bool to_pod = signal.subscribe == Scope::kPod;
-    const Instant until = context_.now() + std::max(context_.tuning.timeout, context_.beats(4));
+    const Instant until = context_.now() + std::max(context_.tuning.timeout, context_.beat_and(3));
     owed = (to_pod ? pod_ : cell_).subscribers.insert_or_assign(from, until).second;
     (to_pod ? cell_ : pod_).subscribers.erase(from);
   }
@@ -23,9 +23,13 @@ void Herald::beat() {
                   [&](const auto& entry) { return entry.second < context_.now(); });
     edition->was_complete = false;
   }
-  // A summary waits a little for the period's beats, and goes again when the last one is in.
-  cell_.due = context_.now() + context_.beats(1.0 / 3);
-  pod_.due = context_.now() + context_.beats(2.0 / 3);
+}
+
+// A summary waits a little for the period's beats, and goes again when the last one is in.
+void Herald::pulse() {
+  const Instant start = context_.now() + context_.clock.stagger();
+  if (!cell_.was_complete) cell_.due = start + context_.pulses(1.0 / 3);
+  if (!pod_.was_complete) pod_.due = start + context_.pulses(2.0 / 3);
 }
 
 void Herald::set_visited(std::vector<CellId> cells) {
@@ -36,7 +40,7 @@ void Herald::set_visited(std::vector<CellId> cells) {
 Instant Herald::advance(bool complete) {
   const Instant due = publish(cell_, complete);
   if (!is_hub()) return due;
-  const WallTime beat = context_.clock.last_beat() - context_.beats(1.0 / 3);
+  const WallTime beat = context_.clock.last_beat() - context_.pulses(1.0 / 3);
   return std::min(due, publish(pod_, context_.roster.roll_called_at() >= beat));
 }
 
@@ -73,7 +77,7 @@ std::vector<Sighting> Herald::sightings(Scope scope) const {
   const Layout& layout = context_.layout;
   std::vector<Sighting> sightings;
   const auto add = [&](GroupId group) {
-    if (const auto claim = context_.roster.claim_on(group, context_.beats(3))) {
+    if (const auto claim = context_.roster.claim_on(group, context_.beat_and(2))) {
       sightings.push_back({{group, *claim}, ago(context_.roster.claim_heard(group))});
     }
   };

@@ -12,6 +12,7 @@ class Herald {
 
   void on_signal(ServerId from, const Signal& signal);
   void beat();
+  void pulse();
   // Cells that are cut off but alive, as this process sees on their boards. It speaks for them too.
   void set_visited(std::vector<CellId> cells);
   // `complete`: those boards and its own have all of this period's beats. Returns when to call

@@ -11,8 +11,9 @@ constexpr uint64_t kLap = memory::kMailSlotBytes;
 
 void Mail::set_carriers(std::vector<ServerId> memories) {
   // A reader may find the next announcement on a new carrier, with letters still to be read.
-  std::erase_if(recent_,
-                [&](const Letter& old) { return context_.now() - old.sent > context_.beats(2.5); });
+  std::erase_if(recent_, [&](const Letter& old) {
+    return context_.now() - old.sent > context_.beat_and(1.5);
+  });
   for (const ServerId memory : memories) {
     if (std::ranges::count(carriers_, memory)) continue;
     for (const Letter& letter : recent_) post(memory, letter);
@@ -50,6 +51,7 @@ void Mail::send(ByteView message) {
   for (const ServerId memory : carriers_) post(memory, recent_.back());
   written_ += size;
   unannounced_ = true;
+  used_at_ = context_.now();
 }
 
 void Mail::post(ServerId memory, const Letter& letter) {
@@ -69,6 +71,7 @@ void Mail::collect(ServerId memory, uint32_t place, ServerId sender, uint64_t li
     cursor = {life, is_visitor ? 0 : written};
   }
   if (written <= cursor.read) return;
+  used_at_ = context_.now();
   const uint64_t from = std::max(std::exchange(cursor.read, written), written - written % kLap);
   const memory::Read read{{{}, memory::Region::kMail, place * kLap + from % kLap},
                           static_cast<uint32_t>(written - from)};

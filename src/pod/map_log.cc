@@ -66,7 +66,7 @@ void MapLog::campaign() {
     mandate = survey_->mandate_to_recover(std::max(highest_, ballot_above_all(context_)));
   }
   survey_.reset();
-  survey_after_ = now() + context_.beats(1);
+  survey_after_ = now() + context_.pulses(1);
   if (!mandate) return;
   mandate->last_resort = true;
   leader_ = std::make_unique<consensus::Leader>(static_cast<Environment&>(*this),
@@ -111,7 +111,7 @@ void MapLog::serve() {
     logged_.reset();
     ticket_.reset();
     // Whoever won needs time to finish.
-    survey_after_ = now() + context_.beats(1 + 8 * context_.random.fraction());
+    survey_after_ = now() + context_.pulses(1 + 8 * context_.random.fraction());
   }
 }
 

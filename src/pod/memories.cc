@@ -36,7 +36,8 @@ void Memories::tend(ServerId memory) {
   const Duration wait = std::max(tuning_.timeout * 3, std::min(link.slowest * 3, kLongestWait));
   if (link.unanswered_since < now - wait) link.attached = false;
   expire(link, now - wait);
-  if (now - link.attach_asked >= clock_.period() * (link.attached ? kBeatsBetweenInfos : 1.5)) {
+  if (now - link.attach_asked >=
+      (link.attached ? clock_.period() * kBeatsBetweenInfos : clock_.pulse() * 3 / 2)) {
     attach(memory, link);
   }
 }
@@ -146,7 +147,7 @@ void Memories::expire(Link& link, Instant posted_before) {
 Contact Memories::contact(ServerId memory) const {
   const auto link = links_.find(memory);
   if (link == links_.end() || !link->second.attached) return Contact::kSilent;
-  return answers_within(link->second, clock_.period() * 2) ? Contact::kPrompt : Contact::kLate;
+  return answers_within(link->second, clock_.pulse() * 2) ? Contact::kPrompt : Contact::kLate;
 }
 
 bool Memories::is_swift(ServerId memory) const {

@@ -23,7 +23,7 @@ class Memories {
   // `first_id` must differ from life to life, so that no reply to an earlier one is taken for new.
   Memories(const Tuning& tuning, const Clock& clock, Network& network, uint64_t first_id);
 
-  // Once a beat for each memory in use: asks for a place there if it has none, and times out.
+  // Once a pulse for each memory in use: asks for a place there if it has none, and times out.
   void tend(ServerId memory);
   // Gives the place up. Operations in flight time out at the next beat.
   void leave(ServerId memory);

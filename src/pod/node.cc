@@ -64,26 +64,60 @@ struct Node::Parts {
     }
   }
 
+  // A clock that has been set back beats at once too.
+  void keep_time() {
+    Clock& clock = context.clock;
+    if (std::chrono::abs(clock.last_beat() - last_beat) > clock.period() / 2) {
+      beat();
+    } else if (std::chrono::abs(clock.last_pulse() - last_pulse) < clock.pulse() / 2 ||
+               may_rest()) {
+      return;
+    }
+    pulse();
+  }
+
   void beat() {
     context.clock.beat(context.clock.time() - (last_beat + context.clock.period()));
     last_beat = context.clock.last_beat();
     for_each_station([](Station& station) { station.beat(); });
-    gossip.beat();
     herald.beat();
-    asker.beat();
-    front.beat();
-    beat_for_map();
+  }
+
+  void pulse() {
+    context.clock.correct();
+    last_pulse = context.clock.last_pulse();
+    for_each_station([&](Station& station) { station.pulse(is_attentive()); });
+    gossip.pulse();
+    herald.pulse();
+    asker.pulse();
+    front.pulse();
+    pulse_for_map();
     news = true;
   }
 
-  void beat_for_map() {
-    courier.relays().beat(gossip);
+  bool is_attentive() const { return is_on_duty() || herald.has_subscribers(); }
+
+  bool may_rest() {
+    return !is_attentive() && asker.open() == 0 && gossip.is_idle() && courier.relays().is_idle() &&
+           home.is_calm();
+  }
+
+  WallTime next_pulse() {
+    const Clock& clock = context.clock;
+    const WallTime next_beat = clock.last_beat() + clock.period();
+    if (may_rest()) return next_beat + clock.stagger();
+    const WallTime next = clock.last_pulse() + clock.pulse();
+    return next_beat - next < clock.pulse() / 2 ? next_beat : next;
+  }
+
+  void pulse_for_map() {
+    courier.relays().pulse(gossip);
     if (courier.relays().is_searching()) gossip.want_all();
     const bool is_speaker = home.speaker() == context.self;
     for_each_station([&](Station& station) {
       atlas.tend_notices(station.cell(), &station == &home ? is_speaker : station.leads());
     });
-    steward.beat(is_speaker);
+    steward.pulse(is_speaker);
   }
 
   void follow_map() {
@@ -134,7 +168,7 @@ struct Node::Parts {
 
   Instant advance() {
     follow_map();
-    const Instant home_due = home.advance(is_on_duty() || herald.has_subscribers(), news);
+    const Instant home_due = home.advance(is_attentive(), news);
     const bool had_news = news || home.had_news();
     const Abroad abroad = advance_abroad(had_news);
     if (had_news) {
@@ -170,6 +204,7 @@ struct Node::Parts {
   Exchange exchange{context, courier, asker, orders};
   Watches watches{context, asker, orders, gossip};
   WallTime last_beat = context.clock.last_beat() - context.clock.period();
+  WallTime last_pulse = last_beat;
   bool news = false;  // Of who is alive.
   CallId last_call;
   Atlas atlas{context, courier};
@@ -191,15 +226,14 @@ void Node::begin_step(Now now) {
 Instant Node::end_step() {
   Parts& parts = *parts_;
   Clock& clock = parts.context.clock;
-  // A clock that has been set back beats at once too.
-  if (std::chrono::abs(clock.last_beat() - parts.last_beat) > clock.period() / 2) parts.beat();
+  parts.keep_time();
   Instant due;
   do {
     due = parts.advance();
     parts.context.memories.flush();
     parts.courier.flush();
   } while (parts.courier.receive_local() || parts.news || parts.courier.has_unannounced_mail());
-  return clock.sleep_until(std::min(due, clock.instant_of(clock.last_beat() + clock.period())));
+  return clock.sleep_until(std::min(due, clock.instant_of(parts.next_pulse())));
 }
 
 void Node::on_message(ServerId from, ByteView message) {

@@ -30,12 +30,12 @@ Relays::Relays(Context& context, Courier& courier)
 
 void Relays::want(ServerId memory, bool must) {
   const auto [way, is_new] = ways_.try_emplace(memory, Way{.neighbour_heard = context_.now()});
-  way->second.wanted_until = context_.now() + context_.beats(4);
+  way->second.wanted_until = context_.now() + context_.pulses(4);
   if (must) way->second.must_until = way->second.wanted_until;
   if (is_new && !is_at_hand(memory)) probe(memory, memory);
 }
 
-void Relays::beat(const Gossip& gossip) {
+void Relays::pulse(const Gossip& gossip) {
   const Instant now = context_.now();
   for (auto next = ways_.begin(); next != ways_.end();) {
     auto& [memory, way] = *next;
@@ -65,7 +65,7 @@ void Relays::tend(ServerId memory, Way& way, const Gossip& gossip) {
   }
   if (is_at_hand(memory)) drop_relay(memory, way);
   if (is_at_hand(memory) && !way.attaching) return;
-  if (way.relay && now - way.answered < context_.beats(1.5)) return probe(memory, *way.relay);
+  if (way.relay && now - way.answered < context_.pulses(1.5)) return probe(memory, *way.relay);
 
   for (const ServerId neighbour : layout.servers_in(cell)) probe(memory, neighbour);
   // If the cell is only cut off, that one takes no group there, but has a place all the same.
@@ -100,7 +100,7 @@ void Relays::probe(ServerId memory, ServerId neighbour) {
     auto info = answer.ok() ? decode<memory::HostInfo>(answer.data) : std::nullopt;
     if (!info) return;
     const Duration lapse = context_.now() - way.answered;
-    if (way.relay != neighbour && lapse < context_.beats(2)) return;
+    if (way.relay != neighbour && lapse < context_.pulses(2)) return;
     if (way.relay != neighbour || lapse > context_.tuning.timeout) drop_relay(memory, way);
     way.relay = neighbour;
     way.answered = context_.now();
@@ -143,7 +143,7 @@ Contact Relays::contact(ServerId memory) const {
   if (is_at_hand(memory) || way == ways_.end()) return context_.memories.contact(memory);
   const Duration silence = context_.now() - way->second.answered;
   if (silence > context_.tuning.timeout * 2) return Contact::kSilent;
-  return silence > context_.beats(2) ? Contact::kLate : Contact::kPrompt;
+  return silence > context_.pulses(2) ? Contact::kLate : Contact::kPrompt;
 }
 
 const memory::HostInfo& Relays::last_info(ServerId memory) const {

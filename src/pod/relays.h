@@ -21,7 +21,8 @@ class Relays {
   // Keeps a way to the memory open for a few beats. One who `must` reach it takes a place there
   // itself, if the memory has no live neighbour and is not due a rescuer.
   void want(ServerId memory, bool must);
-  void beat(const Gossip& gossip);
+  void pulse(const Gossip& gossip);
+  bool is_idle() const { return ways_.empty(); }
   // Whether some memory lacks a relay, so that it would help to know of rescuers.
   bool is_searching() const;
 

@@ -29,7 +29,7 @@ void Rescue::review(bool on_duty) {
     if (!on_duty || !is_ours(cell)) return true;
     // Two rescuers that cannot hear each other may each hold a few places, and neither enough.
     const bool stuck = now - mission.useful_at > context_.tuning.patience;
-    if (stuck) begin_after_[cell.value] = now + context_.beats(20 * context_.random.fraction());
+    if (stuck) begin_after_[cell.value] = now + context_.pulses(20 * context_.random.fraction());
     return stuck;
   });
 

@@ -38,7 +38,8 @@ Life Roster::life_of(ServerId process) const {
   if (layout_.is_removed(process)) return Life::kDead;
   const auto as_of = vouched_until(layout_.cell_of(process));
   if (as_of && *as_of - heard(process) > timeout_) return Life::kDead;
-  return clock_.now() - heard(process) > clock_.period() * 3 ? Life::kDoubtful : Life::kAlive;
+  return clock_.now() - heard(process) > clock_.period() + clock_.pulse() * 2 ? Life::kDoubtful
+                                                                              : Life::kAlive;
 }
 
 std::vector<Life> Roster::lives() const {

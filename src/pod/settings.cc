@@ -4,21 +4,41 @@
 
 namespace tenure::pod {
 
+uint32_t pulses_per_beat(const Tuning& tuning) {
+  constexpr int64_t kMostPulses = 16;
+  if (tuning.timeout >= tuning.heartbeat * 3) return 1;
+  const Duration slack = std::max(tuning.timeout - tuning.heartbeat, 1ns);
+  return std::min((tuning.heartbeat * 4 + slack / 2) / slack, kMostPulses);
+}
+
+Duration reaction_time(const Tuning& tuning) {
+  return tuning.timeout - tuning.heartbeat + tuning.heartbeat / pulses_per_beat(tuning);
+}
+
 Tuning choose_tuning(uint32_t servers, uint32_t cores, Duration epoch, Duration heartbeat,
                      Duration timeout) {
   constexpr int kBeatsPerTimeout = 5;
-  constexpr uint32_t kCrowd = 12;  // Servers to a core at which beats are most of the work.
+  // With more servers to a core than this, five beats to a timeout would be most of the work.
+  constexpr uint32_t kCrowd = 4;
+  constexpr Duration kCrowdedBeat = 100ms;
+  constexpr Duration kCrowdedSlack = 80ms;
+  const bool crowded = servers > cores * kCrowd;
+  if (crowded && heartbeat == Duration::zero() && timeout == Duration::zero()) {
+    heartbeat = std::min(epoch, kCrowdedBeat);
+    timeout = heartbeat + kCrowdedSlack;
+  }
   if (timeout == Duration::zero()) {
     // A process that is merely waiting for a core must not be taken for dead.
-    const Duration crowded = Duration(4ms) * servers / std::max(cores, 1U);
-    timeout = std::max(std::min<Duration>(50ms + crowded, 125ms), heartbeat * 3);
+    const Duration waiting = Duration(4ms) * servers / std::max(cores, 1U);
+    timeout = std::max(std::min<Duration>(50ms + waiting, 125ms), heartbeat * 3);
   }
   if (heartbeat == Duration::zero()) heartbeat = timeout / kBeatsPerTimeout;
 
   Tuning tuning;
   tuning.heartbeat = heartbeat;
   tuning.timeout = timeout;
-  if (servers > cores * kCrowd && timeout >= heartbeat * kBeatsPerTimeout) tuning.boards_in_use = 1;
+  // One board is enough where there is time to find it dead and move to the next.
+  if (crowded && pulses_per_beat(tuning) > 2) tuning.boards_in_use = 1;
   tuning.patience = std::max<Duration>({1s, timeout * 5, std::min<Duration>(epoch * 2, 5s)});
   return tuning;
 }

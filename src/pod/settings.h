@@ -41,6 +41,12 @@ struct Tuning {
   uint32_t checkpoint_bytes = 16 << 10;
 };
 
+// Into how many pulses a beat is divided. The slack that the timeout leaves is then about four.
+uint32_t pulses_per_beat(const Tuning& tuning);
+
+// The timeout without the part of a beat that is spent at rest: how long a fault holds up a seal.
+Duration reaction_time(const Tuning& tuning);
+
 // Timeouts that hold when one machine with this many cores runs this many servers. A heartbeat or
 // a timeout that is not zero is kept, and the other is chosen to suit it.
 Tuning choose_tuning(uint32_t servers, uint32_t cores, Duration epoch, Duration heartbeat = {},

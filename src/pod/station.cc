@@ -5,7 +5,7 @@
 namespace tenure::pod {
 namespace {
 
-constexpr Duration kTimeForTakeover = 25ms;
+constexpr Duration kTimeForTakeover = 45ms;
 // A millisecond or two. Beats leave only between steps, and a leader whose beats are late is
 // deposed.
 constexpr uint64_t kMostEffortInStep = 1 << 16;
@@ -13,18 +13,18 @@ constexpr uint64_t kMostEffortInStep = 1 << 16;
 // A needless takeover costs a millisecond and moves no shard, so a leader is given up on sooner
 // than a primary, and the takeover is over by the time the seal may go.
 Duration leader_timeout(const Context& context) {
-  const Duration timeout = context.tuning.timeout;
-  return std::max(
-      {timeout * 3 / 5, timeout - kTimeForTakeover, std::min(timeout, context.beats(2.5))});
+  const Duration timeout = context.tuning.timeout - context.clock.rest();
+  return context.clock.rest() + std::max({timeout * 3 / 5, timeout - kTimeForTakeover,
+                                          std::min(timeout, context.pulses(2.5))});
 }
 
 // How late the first in line may be before the next starts to follow the pod. One that may have to
 // ask every cell needs a head start. One that has only to ask a hub should not trouble it for
 // nothing.
 Duration speaker_timeout(const Context& context) {
-  const bool has_hub =
-      context.home != CellId(0) && context.layout.cells() > context.tuning.most_cells_without_hub;
-  return std::max(context.beats(1.5), has_hub ? leader_timeout(context) - context.beats(0.5) : 0ns);
+  const bool asks_hub = context.home != CellId(0) && context.has_hub();
+  return std::max(context.beat_and(0.5),
+                  asks_hub ? leader_timeout(context) - context.pulses(0.5) : 0ns);
 }
 
 }  // namespace
@@ -34,7 +34,7 @@ Station::Station(Context& context, Courier& courier, CellId cell)
       courier_(courier),
       cell_(cell),
       // A rescuer has waited out the cell's silence already.
-      board_(context, cell, cell == context.home ? context.tuning.timeout : context.beats(0.5),
+      board_(context, cell, cell == context.home ? context.tuning.timeout : context.pulses(0.5),
              courier.mail(cell)) {
   open_offices();
 }
@@ -69,11 +69,21 @@ void Station::open_offices() {
 
 void Station::beat() {
   board_.beat();
-  beaten_ = true;
+  if (cell_ == context_.home) context_.roster.saw(context_.self, 0ns, board_.is_fit());
+}
+
+void Station::pulse(bool attentive) {
+  if (!is_calm() || (attentive && !board_.is_complete())) board_.look_again();
+  pulsed_ = true;
   if (context_.layout.is_in_flux()) {
     for (const auto& office : offices_) office->reach_out();
   }
-  if (cell_ == context_.home) context_.roster.saw(context_.self, 0ns, board_.is_fit());
+}
+
+bool Station::is_calm() const {
+  return !unsettled_ && board_.is_calm() && std::ranges::all_of(relied_on_, [&](ServerId process) {
+    return board_.has_beaten(process);
+  });
 }
 
 Instant Station::advance(bool attentive, bool news) {
@@ -82,9 +92,9 @@ Instant Station::advance(bool attentive, bool news) {
     const auto as_of = board_.as_of();
     if (std::exchange(considered_, as_of) != as_of) consider();
   }
-  const bool beaten = std::exchange(beaten_, false);
+  const bool pulsed = std::exchange(pulsed_, false);
   for (const auto& office : offices_) {
-    if (beaten || ((news || had_news_) && office->awaits_roll_call())) office->wake();
+    if (pulsed || ((news || had_news_) && office->awaits_roll_call())) office->wake();
   }
   const Instant due = advance_offices();
   context_.memories.flush();
@@ -122,6 +132,9 @@ void Station::consider() {
   for (const Contender& contender : line) {
     if (place_in_line(line, contender) == 0) speaker_ = contender.process;
   }
+  relied_on_.clear();
+  if (speaker_) relied_on_.push_back(*speaker_);
+  unsettled_ = false;
   for (size_t slot = 0; slot < offices_.size(); ++slot) {
     consider(slot, contenders(slot, *as_of - leader_timeout(context_)));
   }
@@ -132,8 +145,10 @@ void Station::consider(size_t slot, std::span<const Contender> contenders) {
   const Contender& self = contenders.front();
   const Contender* holder = holder_of(contenders);
   const size_t place = place_in_line(contenders, self);
+  unsettled_ |= !holder || (place == 0 && holder != &self);
   if (holder) {
     held_at_[slot] = context_.now();
+    if (!std::ranges::count(relied_on_, holder->process)) relied_on_.push_back(holder->process);
     if (self.claim && holder != &self) {
       office.resign(fmt::format("process {} has a higher ballot", holder->process));
     }
@@ -175,7 +190,7 @@ std::vector<Contender> Station::contenders(std::optional<size_t> slot, Instant h
 bool Station::is_mid_epoch() const {
   const Duration epoch = context_.layout.shape().epoch;
   const Duration into = context_.clock.time() - context_.layout.tick_of(context_.current_epoch());
-  return epoch < context_.beats(4) || (into > epoch / 8 && into < epoch * 5 / 8);
+  return epoch < context_.pulses(4) || (into > epoch / 8 && into < epoch * 5 / 8);
 }
 
 Office* Station::office(GroupId group) {

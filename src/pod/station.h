@@ -16,8 +16,9 @@ class Station {
   // Follows the context's layout: opens and closes offices.
   void rearrange();
   void beat();
-  // `attentive`: others depend on this process to know promptly who is alive here. `news`:
-  // something has been learnt that a seal may be waiting for. Returns when to call again.
+  // `attentive`: others depend on this process to know promptly who is alive here.
+  void pulse(bool attentive);
+  // `news`: something has been learnt that a seal may be waiting for. Returns when to call again.
   Instant advance(bool attentive, bool news);
 
   Office* office(GroupId group);
@@ -26,6 +27,8 @@ class Station {
   Board& board() { return board_; }
   CellId cell() const { return cell_; }
   bool leads() const { return leads_; }
+  // Whether every group has the leader that it should, and they and the speaker have beaten.
+  bool is_calm() const;
   // Whether the last advance() found the board changed.
   bool had_news() const { return had_news_; }
   // The first in line of the cell's processes that are not even late. Empty while warming up.
@@ -52,7 +55,9 @@ class Station {
   std::optional<Instant> considered_;
   size_t next_slot_ = 0;
   uint64_t effort_in_step_ = 0;
-  bool beaten_ = false;
+  std::vector<ServerId> relied_on_;  // The speaker and the leaders.
+  bool unsettled_ = true;
+  bool pulsed_ = false;
   bool leads_ = false;
   bool had_news_ = false;
   std::optional<ServerId> speaker_;

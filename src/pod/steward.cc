@@ -47,7 +47,7 @@ void Steward::begin(const Request& request, PodStatus status) {
   log_.move({amend, request.done, request.call.restart_map});
 }
 
-void Steward::beat(bool is_speaker) {
+void Steward::pulse(bool is_speaker) {
   for (const Request& request : std::exchange(to_look_at_, {})) look_at(request);
   if (context_.now() >= sit_at_) sit();
   if (!is_speaker) return;

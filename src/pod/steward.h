@@ -15,7 +15,7 @@ class Steward {
       : context_(context), gossip_(gossip), front_(front), log_(log), last_call_(last_call) {}
 
   Accepted change(ChangeCall call, std::function<void(Changed)> done);
-  void beat(bool is_speaker);
+  void pulse(bool is_speaker);
 
  private:
   struct Request {
