@@ -49,7 +49,8 @@ Asker::Open Asker::open_for(Query query, Instant not_before, OnReply on_reply) c
   Open open{.cell = context_.layout.cell_of(group),
             .group = group,
             .on_reply = std::move(on_reply),
-            .not_before = not_before};
+            .not_before = not_before,
+            .late_at = late_after(not_before)};
   if (const auto* census = std::get_if<CensusQuestion>(&question)) {
     const auto groups = context_.layout.groups_in(census->cell);
     open.cell = census->cell;
@@ -74,7 +75,7 @@ void Asker::on_response(Response response) {
 }
 
 void Asker::advance() {
-  const uint64_t leader_changes = context_.roster.leader_changes();
+  const uint64_t leader_changes = gossip_.leader_changes();
   if (!std::exchange(review_, false) && leader_changes == leader_changes_) return;
   leader_changes_ = leader_changes;
   std::erase_if(open_, [&](const auto& entry) { return entry.second.ends_at < context_.now(); });
@@ -88,30 +89,39 @@ void Asker::send_if_due(Open& open) {
   open.wait =
       route == open.route ? std::min(open.wait * 2, tuning.patience / 2) : tuning.timeout * 2;
   open.again_at = std::max(context_.now(), open.not_before) + open.wait;
-  if (route != open.route) open.late_at = open.again_at - open.wait + context_.pulses(3);
+  if (route != open.route) open.late_at = late_after(open.not_before);
   open.route = route;
   if (!route->refers) return courier_.send(route->path, open.item);
   const Duration not_within = std::max(open.not_before, context_.now()) - context_.now();
   courier_.send(route->path, encode(Item(Referral{open.item, not_within})));
 }
 
-// Following every cell of a large pod would cost more than the calls do. There, the last known
-// leader is trusted for as long as the hub finds it alive and its answers are not late.
-std::optional<Asker::Route> Asker::trusted_route(const Open& open) {
-  if (!open.group || !gossip_.is_large()) return std::nullopt;
-  want_all();
-  const auto claim = context_.roster.claim_on(*open.group, kOldestNews);
-  if (!claim || context_.now() >= open.late_at) return std::nullopt;
+Instant Asker::late_after(Instant not_before) const {
+  return std::max(context_.now(), not_before) + context_.tuning.timeout;
+}
+
+std::optional<Asker::Route> Asker::trusted_route(GroupId group) const {
+  auto claim = context_.roster.claim_on(group);
+  if (!claim) claim = gossip_.lead_of(context_.layout.cell_of(group));
+  if (!claim) return std::nullopt;
   const ServerId leader = consensus::proposer_of(*claim);
-  if (context_.roster.life_of(leader) != Life::kAlive) return std::nullopt;
+  if (context_.roster.life_of(leader) == Life::kDead) return std::nullopt;
   // A way round a cut lasts only while the leader's cell is followed.
   const Path path = gossip_.path_to(leader);
   if (path.via || gossip_.is_silent(context_.layout.cell_of(leader))) return std::nullopt;
   return Route{path, *claim};
 }
 
+// Following every cell of a large pod would cost more than the calls do. There the hub's word is
+// taken, or waited for, until an answer is late.
 std::optional<Asker::Route> Asker::route_for(const Open& open) {
-  if (const auto trusted = trusted_route(open)) return trusted;
+  if (open.group && gossip_.is_large()) {
+    want_all();
+    if (context_.now() < open.late_at) {
+      const auto trusted = trusted_route(*open.group);
+      if (trusted || (open.needs_leader && !gossip_.is_followed(open.cell))) return trusted;
+    }
+  }
   const CellId cell = open.needs_leader ? context_.layout.cell_of(*open.group) : open.cell;
   gossip_.want(cell);
   const auto claim = open.group ? context_.roster.claim_on(*open.group) : std::nullopt;
@@ -143,7 +153,7 @@ void Asker::want_all() {
 bool Asker::is_abandoned(GroupId group) {
   Absence& absence = absences_[group.value];
   const Instant now = context_.now();
-  if (context_.roster.claim_on(group) || trusted_route({.group = group})) {
+  if (context_.roster.claim_on(group) || (gossip_.is_large() && trusted_route(group))) {
     absence.since = kNever;
     return false;
   }
@@ -151,7 +161,9 @@ bool Asker::is_abandoned(GroupId group) {
   const Duration patience = context_.tuning.patience;
   if (now - std::exchange(absence.checked, now) > patience / 4) absence.since = kNever;
   absence.since = std::min(absence.since, now);
-  route_for({.cell = context_.layout.cell_of(group), .group = group});
+  route_for({.cell = context_.layout.cell_of(group),
+             .group = group,
+             .late_at = absence.since + context_.tuning.timeout});
   return now - absence.since > patience;
 }
 

@@ -55,7 +55,8 @@ class Asker {
   };
 
   Open open_for(Query query, Instant not_before, OnReply on_reply) const;
-  std::optional<Route> trusted_route(const Open& open);
+  Instant late_after(Instant not_before) const;
+  std::optional<Route> trusted_route(GroupId group) const;
   std::optional<Route> route_for(const Open& open);
   std::optional<Route> referral_for(CellId cell);
   void want_all();

@@ -93,6 +93,7 @@ void Gossip::on_summary(ServerId from, ByteView bytes) {
 void Gossip::take(const CellView& view, std::optional<ServerId> first_hand_from) {
   const Layout& layout = context_.layout;
   if (view.speaker.value >= layout.servers()) return;
+  if (view.lead && consensus::proposer_of(*view.lead).value >= layout.servers()) return;
   const CellId id = layout.cell_of(view.speaker);
   const auto members = layout.servers_in(id);
   if (id == context_.home || view.processes.size() != members.size()) return;
@@ -108,6 +109,7 @@ void Gossip::take(const CellView& view, std::optional<ServerId> first_hand_from)
 
   Cell& cell = cells_[id.value];
   if (!first_hand_from) {
+    lead_changes_ += std::exchange(cell.lead, view.lead) != view.lead;
     if (is_wanted(cell)) return;
     cell.speaker = cell.informant = view.speaker;
     cell.silent = view.silent;
@@ -154,6 +156,18 @@ void Gossip::find_hub() {
   for (CellId id; id <= last; ++id) want(id, all_wanted_until_);
   const bool stands_in = !at_home && !answers(cell.speaker) && answers(cell.informant);
   hub_ = stands_in ? cell.informant : cell.speaker;
+}
+
+std::optional<Ballot> Gossip::lead_of(CellId id) const {
+  if (id != context_.home && !is_wanted(cells_[id.value])) return cells_[id.value].lead;
+  std::optional<Ballot> lead;
+  for (const GroupId group : context_.layout.groups_in(id)) {
+    const auto claim = context_.roster.claim_on(group);
+    if (!claim || (lead && consensus::proposer_of(*lead) != consensus::proposer_of(*claim)))
+      return std::nullopt;
+    lead = std::max(lead, claim);
+  }
+  return lead;
 }
 
 bool Gossip::is_dead(CellId id) const {

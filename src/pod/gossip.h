@@ -33,13 +33,19 @@ class Gossip {
   // Returns when to call again.
   Instant advance();
 
+  // Rises whenever a group or a cell is heard to have a new leader.
+  uint64_t leader_changes() const { return context_.roster.leader_changes() + lead_changes_; }
   // Whether a cell has fallen silent, or been found dead, since this was last asked.
   bool take_news() { return std::exchange(news_, false); }
+  // Whether news comes straight from this cell.
+  bool is_followed(CellId cell) const { return is_wanted(cells_[cell.value]); }
   // Whether no news is wanted.
   bool is_idle() const { return any_wanted_until_ < context_.now(); }
   // Whether the pod has a hub.
   bool is_large() const { return context_.has_hub(); }
   ServerId speaker_of(CellId cell) const { return cells_[cell.value].speaker; }
+  // If one process leads all of the cell's groups: the highest of its ballots.
+  std::optional<Ballot> lead_of(CellId cell) const;
   bool is_silent(CellId cell) const { return cells_[cell.value].silent || is_vacant(cell); }
   // Whether the cell has only just been asked for news, so that what is known of it means nothing.
   bool awaits(CellId cell) const { return cells_[cell.value].awaited && !is_silent(cell); }
@@ -61,7 +67,8 @@ class Gossip {
     bool awaited = false;
     bool silent = false;
     ServerId speaker;
-    ServerId informant;  // Any process there that answers.
+    ServerId informant;          // Any process there that answers.
+    std::optional<Ballot> lead;  // By the hub's word.
   };
   struct Peer {
     Instant heard = kLongAgo;
@@ -93,6 +100,7 @@ class Gossip {
   Instant any_wanted_until_ = kLongAgo;
   std::optional<ServerId> hub_;
   Instant tend_at_ = kLongAgo;
+  uint64_t lead_changes_ = 0;
   bool news_ = false;
 };
 

@@ -68,7 +68,9 @@ Summary Herald::summarise(Scope scope) const {
     for (const CellId cell : visited_) summary.cells.push_back(view_of(cell));
   }
   for (CellId cell; scope == Scope::kPod && cell.value < context_.layout.cells(); ++cell) {
-    if (cell != context_.home) summary.cells.push_back(view_of(cell));
+    if (cell == context_.home) continue;
+    summary.cells.push_back(view_of(cell));
+    summary.cells.back().lead = gossip_.lead_of(cell);
   }
   return summary;
 }

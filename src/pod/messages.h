@@ -22,7 +22,9 @@ struct CellView {
   bool silent = false;
   std::vector<Process> processes;
   std::optional<Duration> vouched_ago;  // Empty while it is too soon to call anyone dead.
-  TENURE_FIELDS(speaker, silent, processes, vouched_ago)
+  // From a hub, if one process leads all of the cell's groups: the highest of its ballots.
+  std::optional<Ballot> lead;
+  TENURE_FIELDS(speaker, silent, processes, vouched_ago, lead)
 };
 
 // It carries its age, or two processes could keep a withdrawn claim fresh for each other.

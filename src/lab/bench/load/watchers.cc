@@ -11,10 +11,11 @@ constexpr Duration kReadingSpell = 1s;
 constexpr Duration kShortestStall = 2s;
 constexpr Duration kExtraStall = 3s;
 
+// Neighbouring groups tend to share a leader, so a run of them needs few connections.
 std::vector<GroupId> groups_in(Share share, const Geometry& geometry) {
   std::vector<GroupId> groups;
   for (uint32_t group = 0; group < geometry.groups; ++group) {
-    if (share.has(group)) groups.emplace_back(group);
+    if (group * share.of / geometry.groups == share.index) groups.emplace_back(group);
   }
   return groups;
 }
