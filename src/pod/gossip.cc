@@ -44,7 +44,7 @@ void Gossip::want(CellId id, Instant until) {
       context_.roster.doubt(id);
       cell.silent = false;
     }
-    // Its last speaker gets half a pulse to answer before everyone is asked.
+    // Its last speaker gets half a pulse to answer before it is overdue.
     cell.heard = context_.now() - context_.beat_and(0.5);
     cell.overdue_since.reset();
     cell.awaited = id != context_.home;
@@ -70,6 +70,15 @@ void Gossip::want_all() {
 void Gossip::pulse() {
   may_sweep_ = std::min(may_sweep_ + kSweptPerPulse, peers_.size() + kSweptPerPulse);
   tend_at_ = kLongAgo;
+}
+
+void Gossip::on_follower(ServerId from) {
+  const CellId id = context_.layout.cell_of(from);
+  Cell& cell = cells_[id.value];
+  if (!is_hub_ || id == context_.home || context_.now() - cell.heard < context_.clock.period())
+    return;
+  cell.informant = from;
+  peers_[from.value].needed_until = context_.now() + context_.pulses(1.5);
 }
 
 void Gossip::on_summary(ServerId from, ByteView bytes) {
@@ -138,6 +147,7 @@ Instant Gossip::advance() {
 
 void Gossip::find_hub() {
   hub_.reset();
+  is_hub_ = false;
   if (all_wanted_until_ < context_.now()) return;
   CellId first;
   uint32_t dead = 0;
@@ -150,6 +160,7 @@ void Gossip::find_hub() {
   const bool at_home = first == context_.home;
   if (!is_large() || (at_home && (cell.speaker == context_.self || path_to(cell.speaker).via))) {
     for (CellId id; id.value < cells_.size(); ++id) want(id, all_wanted_until_);
+    is_hub_ = is_large();
     return;
   }
   const CellId last = std::min(std::max(first, CellId(dead * kWidening)), context_.home);
@@ -181,7 +192,9 @@ Instant Gossip::tend(CellId id) {
   if (!cell.silent) subscribe(id);
   if (id == context_.home) return kNever;
   const Instant now = context_.now();
-  if (const Instant overdue_at = cell.heard + context_.beat_and(1); now < overdue_at) {
+  // A new speaker comes to the hub by itself, which is far less work than the hub asking everyone.
+  const Instant overdue_at = cell.heard + context_.beat_and(is_hub_ ? 1.75 : 1);
+  if (now < overdue_at) {
     // A group without a known leader may have one that the speaker cannot see.
     const auto is_claimed = [&](GroupId group) {
       return context_.roster.claim_on(group).has_value();
@@ -199,7 +212,8 @@ Instant Gossip::tend(CellId id) {
   sweep(id, context_.pulses(1.5));
   // A rescue may start early, since the rescuer reads the board before it takes anything.
   const Duration timeout = context_.tuning.timeout;
-  const Duration to_answer = (timeout - context_.clock.rest()) / 2;
+  const Duration to_answer =
+      (timeout - context_.clock.rest()) / 2 - context_.pulses(is_hub_ ? 0.75 : 0);
   const Instant silent_at = *cell.overdue_since + std::min(context_.pulses(1), to_answer);
   if (now < silent_at) return silent_at;
   if (!std::exchange(cell.silent, true)) {
@@ -241,6 +255,7 @@ bool Gossip::sweep(CellId id, Duration every) {
   cell.swept = context_.now();
   may_sweep_ -= members.size();
   last_swept_ = id;
+
   for (const ServerId member : members) signal(member, std::nullopt);
   return true;
 }

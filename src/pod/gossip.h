@@ -24,6 +24,8 @@ class Gossip {
 
   void want_all();
 
+  // This process has begun to follow the pod through us, and may well be its cell's new speaker.
+  void on_follower(ServerId from);
   void on_summary(ServerId from, ByteView summary);
   // Sends a summary, and with it renews any subscription to that process.
   void tell(ServerId to, Bytes summary) { signal(to, std::move(summary)); }
@@ -99,6 +101,7 @@ class Gossip {
   Instant all_wanted_until_ = kLongAgo;
   Instant any_wanted_until_ = kLongAgo;
   std::optional<ServerId> hub_;
+  bool is_hub_ = false;
   Instant tend_at_ = kLongAgo;
   uint64_t lead_changes_ = 0;
   bool news_ = false;

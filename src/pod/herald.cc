@@ -13,6 +13,7 @@ void Herald::on_signal(ServerId from, const Signal& signal) {
     const Instant until = context_.now() + std::max(context_.tuning.timeout, context_.beat_and(3));
     owed = (to_pod ? pod_ : cell_).subscribers.insert_or_assign(from, until).second;
     (to_pod ? cell_ : pod_).subscribers.erase(from);
+    if (owed && to_pod) gossip_.on_follower(from);
   }
   if (owed) gossip_.tell(from, encode(summarise(signal.subscribe.value_or(Scope::kCell))));
 }
@@ -55,6 +56,7 @@ Instant Herald::publish(Edition& edition, bool complete) {
   for (const Sighting& sighting : sightings(edition.scope)) put(claims, sighting.claim);
   if (!due && claims == edition.claims) return edition.due;
   const Bytes summary = encode(summarise(edition.scope));
+
   for (const auto& [subscriber, until] : edition.subscribers) gossip_.tell(subscriber, summary);
   edition.claims = std::move(claims);
   edition.was_complete = complete;

@@ -18,14 +18,9 @@ Duration leader_timeout(const Context& context) {
                                           std::min(timeout, context.pulses(2.5))});
 }
 
-// How late the first in line may be before the next starts to follow the pod. One that may have to
-// ask every cell needs a head start. One that has only to ask a hub should not trouble it for
-// nothing.
-Duration speaker_timeout(const Context& context) {
-  const bool asks_hub = context.home != CellId(0) && context.has_hub();
-  return std::max(context.beat_and(0.5),
-                  asks_hub ? leader_timeout(context) - context.pulses(0.5) : 0ns);
-}
+// How late the first in line may be before the next starts to follow the pod. That is harmless, and
+// must be done by the time that the seal may go.
+Duration speaker_timeout(const Context& context) { return context.beat_and(0.5); }
 
 }  // namespace
 
@@ -103,6 +98,7 @@ Instant Station::advance(bool attentive, bool news) {
     rounds_[slot] = consensus::round_of(offices_[slot]->claim().value_or(Ballot()));
     leads_ |= rounds_[slot] != 0;
   }
+
   board_.announce(rounds_);
   return std::min({due, board_.hurry(), attentive ? board_.listen() : kNever});
 }

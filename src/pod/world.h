@@ -11,7 +11,8 @@ namespace tenure::pod {
 
 class Layout;
 
-inline constexpr size_t kMaxSignalBytes = 1200;
+// A jumbo frame. Only the summary of a whole large pod needs more than an ordinary one.
+inline constexpr size_t kMaxSignalBytes = 8900;
 
 // Any of these may be lost, late or repeated, and the sender is not told.
 class Network {
