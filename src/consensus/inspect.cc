@@ -10,8 +10,10 @@ namespace {
 
 using memory::Region;
 
-// Holds any head, and most records whole.
-constexpr uint32_t kFirstReadBytes = 8 << 10;
+// Holds nearly any head, and most records whole. A takeover reads this much some 20 times a group.
+constexpr uint32_t kFirstReadBytes = 1536;
+// A head grows by some 15 bytes with each recovery.
+constexpr uint32_t kLongestHeadBytes = 1 << 20;
 
 class Inspection : public std::enable_shared_from_this<Inspection> {
  public:
@@ -37,13 +39,13 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
 
   void read(Region region, uint32_t length) {
     ++awaited_;
-    read_(settings_.address(region), length, [self = shared_from_this(), region](Answer& answer) {
-      self->take(region, answer);
+    read_(settings_.address(region), length, [=, self = shared_from_this()](Answer& answer) {
+      self->take(region, length, answer);
       if (--self->awaited_ == 0) self->conclude();
     });
   }
 
-  void take(Region region, Answer& answer) {
+  void take(Region region, uint32_t asked_for, Answer& answer) {
     failed_ |= !answer.ok() || answer.incarnation != incarnation_.value_or(answer.incarnation);
     incarnation_ = answer.incarnation;
     if (region == Region::kInfo) {
@@ -56,6 +58,8 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
     const bool again = std::erase_if(buffers_, [&](auto& old) { return old.region == region; }) > 0;
     if (auto head = parse_buffer_head(settings_.pod, settings_.group, answer.data)) {
       buffers_.push_back({region, std::move(answer.data), std::move(*head), again});
+    } else if (asked_for == kFirstReadBytes && answer.data.size() == asked_for) {
+      read(region, kLongestHeadBytes);
     } else {
       finding_.torn |= !answer.data.empty();
     }

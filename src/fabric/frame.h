@@ -19,6 +19,7 @@ struct Frame {
   Instant stamp;
   bool held = false;  // A request that the `hold` fault has caught.
   Bytes payload;
+  bool unhurried = false;  // A message that does not wake its receiver, if it goes by rings.
 };
 
 // A stamp from the wire, made safe to subtract from.

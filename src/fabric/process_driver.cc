@@ -50,6 +50,7 @@ class ProcessDriver::Parts final : private pod::Observer {
     // What was heard of may not be due yet, and a step would only be in its way.
     if (tasks.empty() && clock_now() < std::min(step_due_, transport.next_due())) return step_due_;
 
+    if (clock_now() >= step_due_) transport.glance();
     const Now now = read_clocks();
     node_.begin_step(now);
     transport.deliver(

@@ -73,11 +73,12 @@ void Transport::post(ServerId memory, memory::Request request) {
   dialer_for(memory, Half::kMemory).send(std::move(frame), now);
 }
 
-void Transport::send(ServerId process, Bytes message) {
+void Transport::send_frame(ServerId process, Frame frame) {
   gauges_.messages_sent.add();
   if (!reaches(process, Links::kMessages)) return;
   const Instant now = clock_now();
-  dialer_for(process, Half::kProcess).send({.stamp = now, .payload = std::move(message)}, now);
+  frame.stamp = now;
+  dialer_for(process, Half::kProcess).send(std::move(frame), now);
 }
 
 void Transport::signal(ServerId process, Bytes message) {
@@ -114,7 +115,8 @@ void Transport::deliver(Instant now, Receiver receiver) {
        ++count) {
     const std::optional<Arrival> arrival = messages_.pop(now);
     if (!arrival) break;
-    if (arrival->same_clock) gauges_.message.record(now - arrival->frame.stamp);
+    if (arrival->same_clock && !arrival->frame.unhurried)
+      gauges_.message.record(now - arrival->frame.stamp);
     bytes += arrival->frame.payload.size();
     receiver.message(arrival->from, arrival->frame.payload);
   }

@@ -23,7 +23,14 @@ class Transport final : public pod::Network {
   void set_endpoints(ServerId server, const ServerEndpoints& endpoints);
 
   void post(ServerId memory, memory::Request request) override;
-  void send(ServerId process, Bytes message) override;
+  void send(ServerId process, Bytes message) override {
+    send_frame(process, {.payload = std::move(message)});
+  }
+  void leave(ServerId process, Bytes message) override {
+    send_frame(process, {.payload = std::move(message), .unhurried = true});
+  }
+  // Looks for messages that were left.
+  void glance() { listener_.glance(); }
   void signal(ServerId process, Bytes message) override;
 
   // Sets `stamp`, which must last until then, to the moment at which the next post begins.
@@ -34,6 +41,7 @@ class Transport final : public pod::Network {
   Instant next_due() const { return std::min(replies_.next_due(), messages_.next_due()); }
 
  private:
+  void send_frame(ServerId process, Frame frame);
   Dialer& dialer_for(ServerId server, Half half);
   bool reaches(ServerId server, Links links) const;
   void on_reply(Arrival reply, Instant now);

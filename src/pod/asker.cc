@@ -4,6 +4,8 @@ namespace tenure::pod {
 namespace {
 
 constexpr size_t kMostOpenToHelp = 1 << 15;
+// When the whole pod is late, to start following every cell at once would make it later still.
+constexpr uint32_t kFollowedPerPulse = 4;
 
 }  // namespace
 
@@ -74,6 +76,11 @@ void Asker::on_response(Response response) {
   if (!open.on_reply(response.reply)) open_.insert(std::move(node));
 }
 
+void Asker::pulse() {
+  review_ = true;
+  may_follow_ = kFollowedPerPulse;
+}
+
 void Asker::advance() {
   const uint64_t leader_changes = gossip_.leader_changes();
   if (!std::exchange(review_, false) && leader_changes == leader_changes_) return;
@@ -91,7 +98,11 @@ void Asker::send_if_due(Open& open) {
   open.again_at = std::max(context_.now(), open.not_before) + open.wait;
   if (route != open.route) open.late_at = late_after(open.not_before);
   open.route = route;
-  if (!route->refers) return courier_.send(route->path, open.item);
+  if (!route->refers) {
+    const bool can_wait = open.not_before > context_.now() + context_.pulses(1.5);
+    return can_wait ? courier_.leave(route->path, open.item)
+                    : courier_.send(route->path, open.item);
+  }
   const Duration not_within = std::max(open.not_before, context_.now()) - context_.now();
   courier_.send(route->path, encode(Item(Referral{open.item, not_within})));
 }
@@ -117,10 +128,11 @@ std::optional<Asker::Route> Asker::trusted_route(GroupId group) const {
 std::optional<Asker::Route> Asker::route_for(const Open& open) {
   if (open.group && gossip_.is_large()) {
     want_all();
-    if (context_.now() < open.late_at) {
-      const auto trusted = trusted_route(*open.group);
-      if (trusted || (open.needs_leader && !gossip_.is_followed(open.cell))) return trusted;
-    }
+    const bool followed = gossip_.is_followed(open.cell);
+    const bool patient = context_.now() < open.late_at || (!followed && may_follow_ == 0);
+    const auto trusted = patient ? trusted_route(*open.group) : std::nullopt;
+    if (trusted || (patient && open.needs_leader && !followed)) return trusted;
+    if (!followed && may_follow_ > 0) --may_follow_;
   }
   const CellId cell = open.needs_leader ? context_.layout.cell_of(*open.group) : open.cell;
   gossip_.want(cell);
@@ -147,7 +159,7 @@ std::optional<Asker::Route> Asker::referral_for(CellId cell) {
 }
 
 void Asker::want_all() {
-  if (std::exchange(wanted_all_at_, context_.now()) != context_.now()) gossip_.want_all();
+  if (std::exchange(wanted_all_at_, context_.now()) != context_.now()) gossip_.want_routes();
 }
 
 bool Asker::is_abandoned(GroupId group) {

@@ -26,7 +26,7 @@ class Asker {
 
   void on_response(Response response);
   void on_referral(const Path& from, const Referral& referral);
-  void pulse() { review_ = true; }
+  void pulse();
   void advance();
 
  private:
@@ -70,6 +70,7 @@ class Asker {
   std::vector<Absence> absences_;
   Instant wanted_all_at_ = kLongAgo;
   uint64_t leader_changes_ = 0;
+  uint32_t may_follow_ = 0;
   bool review_ = false;
 };
 

@@ -108,6 +108,17 @@ void Board::look_again() {
   }
 }
 
+void Board::pulse(bool relied_on) {
+  const bool promised = std::exchange(relied_on_, relied_on && context_.clock.rest() > 0ns);
+  if ((!promised && !relied_on_) || (promised == relied_on_ && own_.time == context_.clock.time()))
+    return;
+  own_.pulsed = relied_on_ ? std::optional(context_.clock.time()) : std::nullopt;
+  if (!relied_on_) stamp();
+  for (View& view : views_) {
+    if (view.in_use) write(view);
+  }
+}
+
 void Board::choose_views(Instant answered_since) {
   // A rescuer must keep its places, and be seen by whichever member comes back.
   const bool all = cell_ != context_.home || !as_of();
@@ -142,6 +153,7 @@ void Board::stamp() {
   own_.time = context_.clock.time();
   own_.own_time = context_.clock.own_time();
   own_.fit = is_fit();
+  if (relied_on_) own_.pulsed = own_.time;
 }
 
 Instant Board::listen() {
@@ -221,10 +233,12 @@ void Board::take(View& view, Instant posted, ByteView slots) {
     }
     if (beat->rounds.size() != own_.rounds.size()) continue;
     // Its time says how old it is. Should the clocks disagree, it is no older than our last read.
-    const Duration ago = std::clamp(context_.clock.slowed(context_.clock.time() - beat->time), 0ns,
-                                    now - view.read_at);
-    view.slots[place].heard = now - ago;
-    take(*beat, ago);
+    const auto age_of = [&](WallTime time) {
+      return std::clamp(context_.clock.slowed(context_.clock.time() - time), 0ns,
+                        now - view.read_at);
+    };
+    view.slots[place].heard = now - age_of(beat->time);
+    take(*beat, age_of(beat->time), age_of(beat->pulsed.value_or(beat->time)));
     mail_.collect(view.memory, place, beat->process, beat->life, beat->mail_written);
   }
   view.read_at = posted;
@@ -233,14 +247,24 @@ void Board::take(View& view, Instant posted, ByteView slots) {
   as_of_ = std::max(as_of_, posted);
 }
 
-void Board::take(const Beat& beat, Duration ago) {
+void Board::take(const Beat& beat, Duration ago, Duration pulsed_ago) {
   Presence& presence = presences_[beat.process];
   const Instant heard = context_.now() - ago;
+  const Instant dutiful_at =
+      context_.now() - pulsed_ago + (beat.pulsed ? 0ns : context_.clock.rest());
+  if (beat.life == presence.beat.life && beat.count == presence.beat.count) {
+    // The same beat, from another memory or a later pulse.
+    if (beat.pulsed <= presence.beat.pulsed) return;
+    presence.beat.pulsed = beat.pulsed;
+    presence.dutiful_at = dutiful_at;
+    return;
+  }
   if (beat.life == presence.beat.life ? beat.count <= presence.beat.count
                                       : heard <= presence.heard) {
     return;
   }
-  presence = {beat, std::max(heard, presence.heard)};
+  presence = {beat, std::max(heard, presence.heard),
+              beat.pulsed ? dutiful_at : std::max(dutiful_at, presence.dutiful_at)};
   news_ = true;
 
   if (ago <= context_.pulses(2)) context_.clock.compare(beat.process, beat.own_time);
@@ -304,9 +328,11 @@ bool Board::has_beaten(const Presence& presence) const {
   return presence.heard >= beaten_at_ - context_.pulses(1.0 / 3);
 }
 
-bool Board::has_beaten(ServerId process) const {
+bool Board::is_punctual(ServerId process) const {
   const auto presence = presences_.find(process);
-  return process == context_.self || (presence != presences_.end() && has_beaten(presence->second));
+  return process == context_.self ||
+         (presence != presences_.end() && has_beaten(presence->second) &&
+          presence->second.dutiful_at >= as_of_ - context_.pulses(1.25));
 }
 
 bool Board::is_calm() const {

@@ -15,7 +15,10 @@ struct Beat {
   std::vector<uint64_t> rounds;  // Of its claim on each of the cell's groups, or 0.
   uint64_t mail_written = 0;
   uint64_t map_version = 0;
-  TENURE_FIELDS(process, life, count, time, own_time, fit, rounds, mail_written, map_version)
+  // One that others rely on does not rest between beats, and writes the time of every pulse here.
+  std::optional<WallTime> pulsed;
+  TENURE_FIELDS(process, life, count, time, own_time, fit, rounds, mail_written, map_version,
+                pulsed)
 };
 
 Bytes make_slot(const Beat& beat, PodId pod);
@@ -32,6 +35,8 @@ class Board {
   struct Presence {
     Beat beat;
     Instant heard = kLongAgo;
+    // The last pulse at which it did what was expected of it, which may be to rest.
+    Instant dutiful_at = kLongAgo;
   };
 
   // A newcomer calls nobody dead until it has watched for `warm_up`.
@@ -45,6 +50,8 @@ class Board {
   // Between beats, while something is amiss: beats where this period's has not arrived, and looks
   // further afield for whoever is missing.
   void look_again();
+  // At every pulse: whether this process must show life at the next one too.
+  void pulse(bool relied_on);
   // Beats out of turn if the claims have changed, or mail has been sent.
   void announce(const std::vector<uint64_t>& rounds);
   // For one who must know promptly: reads again while some live process's beat is not yet seen.
@@ -65,7 +72,8 @@ class Board {
   std::optional<Instant> as_of() const;
   // Whether this period's beat has been answered, and nothing here calls for another look.
   bool is_calm() const;
-  bool has_beaten(ServerId process) const;
+  // Whether it has beaten in this period, and had missed no pulse that it owed when last seen.
+  bool is_punctual(ServerId process) const;
   // Whether every process that is not dead has been seen to beat in this period.
   bool is_complete() const;
   // The highest version of the pod map that a beat has named since this was last asked, and whose.
@@ -94,7 +102,7 @@ class Board {
   void write(View& view);
   void read(View& view);
   void take(View& view, Instant posted, ByteView slots);
-  void take(const Beat& beat, Duration ago);
+  void take(const Beat& beat, Duration ago, Duration pulsed_ago);
   bool is_dead(const Presence& presence) const;
   bool has_beaten(const Presence& presence) const;
   bool shows_everyone(const View& view) const;
@@ -117,6 +125,7 @@ class Board {
   size_t next_view_ = 0;
   uint64_t turn_ = 0;
   bool awaited_ = false;  // Whether others wait to hear who has beaten in this period.
+  bool relied_on_ = false;
   bool news_ = false;
   std::pair<uint64_t, ServerId> newest_map_;
   Lifetime lifetime_;

@@ -74,7 +74,7 @@ WallTime Clock::last_beat() const {
   const Duration epoch = layout_.shape().epoch;
   // Beats that fall just after those of the clock that is followed would find its time equally
   // stale at every look, and stay that far behind it. Looking a little sooner closes the distance.
-  const Duration sooner = correction_ == Duration::zero() ? Duration::zero() : period_ / 8;
+  const Duration sooner = correction_ == Duration::zero() ? Duration::zero() : pulse_ / 8;
   Duration since = time() + lead_ + sooner - layout_.shape().genesis;
   // Counting from each tick keeps rounding from adding up.
   if (period_ < epoch) since = phase(since, epoch);

@@ -16,6 +16,14 @@ void Courier::send(const Path& path, ByteView item) {
   if (message.size() >= kFullMessageBytes) dispatch(path, std::exchange(message, {}));
 }
 
+void Courier::leave(const Path& path, ByteView item) {
+  if (path.via || path.to == context_.self) return send(path, item);
+  Bytes& message = unhurried_[path.to];
+  message.append(item);
+  if (message.size() >= kFullMessageBytes)
+    context_.network.send(path.to, std::exchange(message, {}));
+}
+
 void Courier::respond(const Inquiry& inquiry, Reply reply) {
   Bytes& message = outgoing_[inquiry.from];
   put(message, Item(Response{inquiry.query.id, std::move(reply)}));
@@ -28,6 +36,10 @@ bool Courier::has_unannounced_mail() const {
 }
 
 void Courier::flush() {
+  for (auto& [process, message] : unhurried_) {
+    if (!message.empty()) context_.network.leave(process, std::move(message));
+  }
+  unhurried_.clear();
   for (auto& [path, message] : outgoing_) {
     if (!message.empty()) dispatch(path, std::move(message));
   }

@@ -23,6 +23,8 @@ class Courier {
 
   // Takes an encoded Item.
   void send(const Path& path, ByteView item);
+  // For one that can wait until its receiver's next pulse. It wakes nobody.
+  void leave(const Path& path, ByteView item);
   void respond(const Inquiry& inquiry, Reply reply);
   void flush();
 
@@ -39,6 +41,7 @@ class Courier {
   std::map<CellId, Mail> mails_;  // They outlast visits, so that readers can keep their place.
   Relays relays_;
   std::map<Path, Bytes> outgoing_;
+  std::map<ServerId, Bytes> unhurried_;
   std::vector<Bytes> to_self_;
 };
 

@@ -233,7 +233,9 @@ Epoch Desk::sealable_epoch() const {
   const Duration slack = context_.clock.lead() + context_.pulses(1.0 / 3) +
                          std::max(context_.clock.period() - layout.shape().epoch, 0ns);
   WallTime called = context_.roster.roll_called_at() + slack;
-  if (context_.now() - opened_ > tuning.timeout) {
+  // A new leader may only just have begun to follow the pod. A hub can tell it all at once.
+  if (context_.now() - opened_ >
+      (context_.has_hub() ? context_.pulses(1.5) : tuning.timeout - context_.clock.rest())) {
     called = std::max(called, until - longest_roll_call(layout));
   }
   until = std::min(until, called);

@@ -34,6 +34,7 @@ void Gossip::rearrange() {
 
 void Gossip::want(CellId id) {
   want(id, context_.now() + std::max(is_large() ? 0s : kInterestLasts, context_.beat_and(5)));
+  cells_[id.value].routes_wanted_until = cells_[id.value].wanted_until;
 }
 
 void Gossip::want(CellId id, Instant until) {
@@ -67,6 +68,11 @@ void Gossip::want_all() {
   any_wanted_until_ = std::max(any_wanted_until_, all_wanted_until_);
 }
 
+void Gossip::want_routes() {
+  want_all();
+  routes_wanted_until_ = context_.now() + kInterestLasts;
+}
+
 void Gossip::pulse() {
   may_sweep_ = std::min(may_sweep_ + kSweptPerPulse, peers_.size() + kSweptPerPulse);
   tend_at_ = kLongAgo;
@@ -78,6 +84,11 @@ void Gossip::on_follower(ServerId from) {
   if (!is_hub_ || id == context_.home || context_.now() - cell.heard < context_.clock.period())
     return;
   cell.informant = from;
+  // More are likely to be on their way.
+  if (!cell.silent && !cell.overdue_since &&
+      std::exchange(cell.called, context_.now()) < cell.heard) {
+    callers_until_ = std::max(callers_until_, context_.now() + context_.pulses(0.25));
+  }
   peers_[from.value].needed_until = context_.now() + context_.pulses(1.5);
 }
 
@@ -96,6 +107,12 @@ void Gossip::on_summary(ServerId from, ByteView bytes) {
   if (leader_changes != context_.roster.leader_changes()) tend_at_ = kLongAgo;
   for (const CellView& view : summary->cells) {
     take(view, &view == summary->cells.data() ? std::optional(from) : std::nullopt);
+  }
+  Cell& cell = cells_[context_.layout.cell_of(from).value];
+  if (summary->more_soon && cell.heard == context_.now()) {
+    // Then it is overdue as if it had come that much sooner, with the last beat.
+    cell.heard -= context_.clock.rest();
+    tend_at_ = std::min(tend_at_, cell.heard + context_.beat_and(1));
   }
 }
 
@@ -147,7 +164,7 @@ Instant Gossip::advance() {
 
 void Gossip::find_hub() {
   hub_.reset();
-  is_hub_ = false;
+  const bool was_hub = std::exchange(is_hub_, false);
   if (all_wanted_until_ < context_.now()) return;
   CellId first;
   uint32_t dead = 0;
@@ -161,11 +178,17 @@ void Gossip::find_hub() {
   if (!is_large() || (at_home && (cell.speaker == context_.self || path_to(cell.speaker).via))) {
     for (CellId id; id.value < cells_.size(); ++id) want(id, all_wanted_until_);
     is_hub_ = is_large();
+    // The others need this long to miss the last hub, and to find this one.
+    if (is_hub_ && !was_hub && context_.home == CellId(0))
+      callers_until_ = context_.now() + context_.pulses(2);
     return;
   }
   const CellId last = std::min(std::max(first, CellId(dead * kWidening)), context_.home);
   for (CellId id; id <= last; ++id) want(id, all_wanted_until_);
-  const bool stands_in = !at_home && !answers(cell.speaker) && answers(cell.informant);
+  // A hub that is only a little late is no reason to make a hub of each of its cell-mates.
+  const Instant unanswered_since = peers_[cell.speaker.value].unanswered_since;
+  const bool stands_in = !at_home && answers(cell.informant) && !answers(cell.speaker) &&
+                         unanswered_since < context_.now() - context_.pulses(2);
   hub_ = stands_in ? cell.informant : cell.speaker;
 }
 
@@ -189,23 +212,28 @@ bool Gossip::is_dead(CellId id) const {
 
 Instant Gossip::tend(CellId id) {
   Cell& cell = cells_[id.value];
+  const Instant now = context_.now();
+  if (cell.awaited && now < callers_until_) return callers_until_;
   if (!cell.silent) subscribe(id);
   if (id == context_.home) return kNever;
-  const Instant now = context_.now();
-  // A new speaker comes to the hub by itself, which is far less work than the hub asking everyone.
-  const Instant overdue_at = cell.heard + context_.beat_and(is_hub_ ? 1.75 : 1);
-  if (now < overdue_at) {
+  if (const Instant overdue_at = cell.heard + context_.beat_and(hub_ ? 1.25 : 1);
+      now < overdue_at) {
     // A group without a known leader may have one that the speaker cannot see.
     const auto is_claimed = [&](GroupId group) {
       return context_.roster.claim_on(group).has_value();
     };
-    if (!std::ranges::all_of(context_.layout.groups_in(id), is_claimed))
+    const bool matters = !is_large() || cell.routes_wanted_until >= now;
+    if (matters && !std::ranges::all_of(context_.layout.groups_in(id), is_claimed)) {
       sweep(id, context_.pulses(1.5));
+    }
     return overdue_at;
   }
 
   // Its silence counts from when everyone in it was asked.
   if (!cell.overdue_since) {
+    // A new speaker calls on the hub by itself, which is far less work than asking its whole cell.
+    const Instant called_by = std::max(cell.heard + context_.beat_and(1.75), callers_until_);
+    if (is_hub_ && now < called_by) return called_by;
     if (!sweep(id, 0ns)) return kNever;
     cell.overdue_since = now;
   }
@@ -233,7 +261,9 @@ void Gossip::subscribe(CellId id) {
   const auto need = [&](ServerId source) {
     if (source == context_.self || context_.layout.cell_of(source) != id) return;
     Peer& peer = peers_[source.value];
-    const Scope scope = source == hub_ ? Scope::kPod : Scope::kCell;
+    const Scope scope = source != hub_                           ? Scope::kCell
+                        : routes_wanted_until_ >= context_.now() ? Scope::kRoutes
+                                                                 : Scope::kPod;
     const bool is_new =
         std::exchange(peer.scope, scope) != scope || peer.needed_until < context_.now();
     peer.needed_until = context_.now() + context_.pulses(1.5);

@@ -23,6 +23,8 @@ class Gossip {
   void want(CellId cell);
 
   void want_all();
+  // Of all, and promptly of their leaders.
+  void want_routes();
 
   // This process has begun to follow the pod through us, and may well be its cell's new speaker.
   void on_follower(ServerId from);
@@ -63,8 +65,10 @@ class Gossip {
  private:
   struct Cell {
     Instant wanted_until = kLongAgo;
+    Instant routes_wanted_until = kLongAgo;
     Instant heard = kLongAgo;
     Instant swept = kLongAgo;
+    Instant called = kLongAgo;
     std::optional<Instant> overdue_since;
     bool awaited = false;
     bool silent = false;
@@ -99,9 +103,11 @@ class Gossip {
   size_t may_sweep_;
   CellId last_swept_;
   Instant all_wanted_until_ = kLongAgo;
+  Instant routes_wanted_until_ = kLongAgo;
   Instant any_wanted_until_ = kLongAgo;
   std::optional<ServerId> hub_;
   bool is_hub_ = false;
+  Instant callers_until_ = kLongAgo;  // A hub sweeps no cell while speakers are calling on it.
   Instant tend_at_ = kLongAgo;
   uint64_t lead_changes_ = 0;
   bool news_ = false;

@@ -9,11 +9,12 @@ Herald::Herald(Context& context, Gossip& gossip) : context_(context), gossip_(go
 void Herald::on_signal(ServerId from, const Signal& signal) {
   bool owed = !signal.summary;
   if (signal.subscribe) {
-    const bool to_pod = signal.subscribe == Scope::kPod;
+    Edition& edition = *signal.subscribe == Scope::kCell ? cell_ : pod_;
     const Instant until = context_.now() + std::max(context_.tuning.timeout, context_.beat_and(3));
-    owed = (to_pod ? pod_ : cell_).subscribers.insert_or_assign(from, until).second;
-    (to_pod ? cell_ : pod_).subscribers.erase(from);
-    if (owed && to_pod) gossip_.on_follower(from);
+    const Subscriber subscriber{until, signal.subscribe == Scope::kRoutes};
+    owed = edition.subscribers.insert_or_assign(from, subscriber).second;
+    (&edition == &pod_ ? cell_ : pod_).subscribers.erase(from);
+    if (owed && &edition == &pod_) gossip_.on_follower(from);
   }
   if (owed) gossip_.tell(from, encode(summarise(signal.subscribe.value_or(Scope::kCell))));
 }
@@ -21,16 +22,37 @@ void Herald::on_signal(ServerId from, const Signal& signal) {
 void Herald::beat() {
   for (Edition* edition : {&cell_, &pod_}) {
     std::erase_if(edition->subscribers,
-                  [&](const auto& entry) { return entry.second < context_.now(); });
+                  [&](const auto& entry) { return entry.second.until < context_.now(); });
     edition->was_complete = false;
+  }
+  // A summary waits a little for the period's beats, and goes again when the last one is in.
+  const bool rests = context_.clock.rest() > 0ns;
+  pod_.due = context_.now() + context_.clock.stagger() + context_.pulses(rests ? 1 : 2.0 / 3);
+  helped_.clear();
+}
+
+void Herald::pulse() {
+  if (std::exchange(promised_more_, false) || !cell_.was_complete) {
+    cell_.due = context_.now() + context_.clock.stagger() + context_.pulses(1.0 / 3);
+  }
+  // To tell everyone at every pulse would be all that a hub had time for.
+  if (pod_.was_complete || pod_.due != kNever) return;
+  std::optional<Bytes> summary;
+  for (const auto& [process, subscriber] : pod_.subscribers) {
+    if (!subscriber.routes) continue;
+    if (!summary) summary = encode(summarise(Scope::kPod));
+    gossip_.tell(process, *summary);
   }
 }
 
-// A summary waits a little for the period's beats, and goes again when the last one is in.
-void Herald::pulse() {
-  const Instant start = context_.now() + context_.clock.stagger();
-  if (!cell_.was_complete) cell_.due = start + context_.pulses(1.0 / 3);
-  if (!pod_.was_complete) pod_.due = start + context_.pulses(2.0 / 3);
+void Herald::call_for_rescue() {
+  for (CellId cell; is_hub() && cell.value < context_.layout.cells(); ++cell) {
+    if (context_.layout.groups_in(cell).empty() || !gossip_.needs_rescue(cell)) continue;
+    const ServerId rescuer = gossip_.stand_in(cell);
+    if (pod_.subscribers.contains(rescuer) && helped_.emplace(cell, rescuer).second) {
+      gossip_.tell(rescuer, encode(summarise(Scope::kPod)));
+    }
+  }
 }
 
 void Herald::set_visited(std::vector<CellId> cells) {
@@ -38,7 +60,8 @@ void Herald::set_visited(std::vector<CellId> cells) {
   visited_ = std::move(cells);
 }
 
-Instant Herald::advance(bool complete) {
+Instant Herald::advance(bool complete, bool sealing) {
+  sealing_ = sealing;
   const Instant due = publish(cell_, complete);
   if (!is_hub()) return due;
   const WallTime beat = context_.clock.last_beat() - context_.pulses(1.0 / 3);
@@ -47,7 +70,11 @@ Instant Herald::advance(bool complete) {
 
 Instant Herald::publish(Edition& edition, bool complete) {
   if (edition.subscribers.empty()) return kNever;
-  const bool due = context_.now() >= edition.due || (complete && !edition.was_complete);
+  const ServerId speaker = gossip_.speaker_of(context_.home);
+  const bool new_speaker =
+      std::exchange(edition.speaker, speaker) != speaker && edition.scope == Scope::kCell;
+  const bool due =
+      context_.now() >= edition.due || (complete && !edition.was_complete) || new_speaker;
   const uint64_t leader_changes = context_.roster.leader_changes();
   if (std::exchange(edition.leader_changes, leader_changes) == leader_changes && !due)
     return edition.due;
@@ -57,19 +84,25 @@ Instant Herald::publish(Edition& edition, bool complete) {
   if (!due && claims == edition.claims) return edition.due;
   const Bytes summary = encode(summarise(edition.scope));
 
-  for (const auto& [subscriber, until] : edition.subscribers) gossip_.tell(subscriber, summary);
+  // Only those who route need to know of a new leader.
+  for (const auto& [process, subscriber] : edition.subscribers) {
+    if (due || edition.scope == Scope::kCell || subscriber.routes) gossip_.tell(process, summary);
+  }
   edition.claims = std::move(claims);
-  edition.was_complete = complete;
-  if (due) edition.due = kNever;
+  if (due) {
+    edition.was_complete = complete;
+    edition.due = kNever;
+  }
   return edition.due;
 }
 
-Summary Herald::summarise(Scope scope) const {
+Summary Herald::summarise(Scope scope) {
   Summary summary{{view_of(context_.home)}, sightings(scope), context_.clock.own_time()};
   if (scope == Scope::kCell) {
+    promised_more_ |= summary.more_soon = sealing_ && context_.clock.rest() > 0ns;
     for (const CellId cell : visited_) summary.cells.push_back(view_of(cell));
   }
-  for (CellId cell; scope == Scope::kPod && cell.value < context_.layout.cells(); ++cell) {
+  for (CellId cell; scope != Scope::kCell && cell.value < context_.layout.cells(); ++cell) {
     if (cell == context_.home) continue;
     summary.cells.push_back(view_of(cell));
     summary.cells.back().lead = gossip_.lead_of(cell);
@@ -89,7 +122,7 @@ std::vector<Sighting> Herald::sightings(Scope scope) const {
   // A cell's own leaders are found by asking it. A rescuer could be anywhere, so a hub tells.
   for (const auto& [group, rescuer] : context_.roster.rescuers()) {
     if (layout.cell_of(group) != context_.home &&
-        (rescuer == context_.self || scope == Scope::kPod))
+        (rescuer == context_.self || scope != Scope::kCell))
       add(group);
   }
   return sightings;

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "pod/gossip.h"
 
 namespace tenure::pod {
@@ -13,27 +15,35 @@ class Herald {
   void on_signal(ServerId from, const Signal& signal);
   void beat();
   void pulse();
+  // As a hub: tells whoever should rescue a cell, without waiting for the next summary.
+  void call_for_rescue();
   // Cells that are cut off but alive, as this process sees on their boards. It speaks for them too.
   void set_visited(std::vector<CellId> cells);
-  // `complete`: those boards and its own have all of this period's beats. Returns when to call
-  // again.
-  Instant advance(bool complete);
+  // `complete`: those boards and its own have all of this period's beats. `sealing`: an epoch
+  // waits for this process, so its death should not go unnoticed for a whole beat. Returns when to
+  // call again.
+  Instant advance(bool complete, bool sealing);
 
   bool has_subscribers() const { return !cell_.subscribers.empty() || is_hub(); }
   bool is_hub() const { return !pod_.subscribers.empty(); }
 
  private:
+  struct Subscriber {
+    Instant until;
+    bool routes = false;
+  };
   struct Edition {
     Scope scope;
-    std::map<ServerId, Instant> subscribers;  // And when each subscription ends.
+    std::map<ServerId, Subscriber> subscribers;
     Instant due = kNever;
     bool was_complete = false;
     uint64_t leader_changes = 0;
+    ServerId speaker;
     Bytes claims;
   };
 
   Instant publish(Edition& edition, bool complete);
-  Summary summarise(Scope scope) const;
+  Summary summarise(Scope scope);
   std::vector<Sighting> sightings(Scope scope) const;
   CellView view_of(CellId cell) const;
   Duration ago(Instant then) const { return std::min(context_.now() - then, kOldestNews); }
@@ -41,6 +51,9 @@ class Herald {
   Context& context_;
   Gossip& gossip_;
   std::vector<CellId> visited_;
+  bool sealing_ = false;
+  bool promised_more_ = false;
+  std::set<std::pair<CellId, ServerId>> helped_;  // In this beat: cells, and who was called.
   Edition cell_{Scope::kCell};
   Edition pod_{Scope::kPod};
 };

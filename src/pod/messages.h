@@ -38,10 +38,12 @@ struct Summary {
   std::vector<CellView> cells;  // The sender's own first.
   std::vector<Sighting> claims;
   WallTime own_time;
-  TENURE_FIELDS(cells, claims, own_time)
+  bool more_soon = false;  // Another follows at the next pulse, and not only at the next beat.
+  TENURE_FIELDS(cells, claims, own_time, more_soon)
 };
 
-enum class Scope : uint8_t { kCell, kPod };
+// News of the pod comes once a beat. For routes it comes at every pulse, while anyone is missing.
+enum class Scope : uint8_t { kCell, kPod, kRoutes };
 
 // Without a summary it asks for one.
 struct Signal {

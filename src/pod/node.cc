@@ -47,6 +47,7 @@ struct Node::Parts {
   void take(ServerId from, const Signal& signal) {
     atlas.hear_of(signal.map_version, from);
     if (signal.summary) gossip.on_summary(from, *signal.summary);
+    if (!signal.summary && !signal.subscribe) home.alert();
     herald.on_signal(from, signal);
     news |= signal.summary.has_value();
   }
@@ -180,9 +181,12 @@ struct Node::Parts {
     const Instant exchange_due = exchange.advance();
     const Instant orders_due = orders.advance();
     asker.advance();
-    const Instant due = std::min({home_due, abroad.due, exchange_due, orders_due, gossip.advance(),
-                                  herald.advance(home.board().is_complete() && abroad.complete)});
-    news = gossip.take_news() || abroad.news;
+    const Instant due = std::min(
+        {home_due, abroad.due, exchange_due, orders_due, gossip.advance(),
+         herald.advance(home.board().is_complete() && abroad.complete, home.is_sealing())});
+    news = gossip.take_news();
+    if (news) herald.call_for_rescue();
+    news |= abroad.news;
     return due;
   }
 

@@ -16,6 +16,7 @@ class Office : public consensus::Environment {
   GroupId group() const { return settings_.group; }
   std::optional<Ballot> claim() const;
   GroupStatus status() const;
+  bool owes(Epoch epoch) const { return term_ && term_->ledger.table().settled() < epoch; }
   bool awaits_roll_call() const { return term_ && term_->desk.awaits_roll_call(); }
 
   // Follows the context's layout.

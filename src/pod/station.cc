@@ -14,13 +14,13 @@ constexpr uint64_t kMostEffortInStep = 1 << 16;
 // than a primary, and the takeover is over by the time the seal may go.
 Duration leader_timeout(const Context& context) {
   const Duration timeout = context.tuning.timeout - context.clock.rest();
-  return context.clock.rest() + std::max({timeout * 3 / 5, timeout - kTimeForTakeover,
-                                          std::min(timeout, context.pulses(2.5))});
+  return std::max(
+      {timeout * 3 / 5, timeout - kTimeForTakeover, std::min(timeout, context.pulses(2.5))});
 }
 
 // How late the first in line may be before the next starts to follow the pod. That is harmless, and
 // must be done by the time that the seal may go.
-Duration speaker_timeout(const Context& context) { return context.beat_and(0.5); }
+Duration speaker_timeout(const Context& context) { return context.pulses(1.5); }
 
 }  // namespace
 
@@ -69,16 +69,28 @@ void Station::beat() {
 
 void Station::pulse(bool attentive) {
   if (!is_calm() || (attentive && !board_.is_complete())) board_.look_again();
+  board_.pulse(leads_ || speaker_ == context_.self);
   pulsed_ = true;
   if (context_.layout.is_in_flux()) {
     for (const auto& office : offices_) office->reach_out();
   }
 }
 
+void Station::alert() {
+  if (speaker_ == context_.self || context_.clock.rest() == 0ns) return;
+  alert_until_ = context_.now() + context_.pulses(2);
+  board_.look_again();
+}
+
+bool Station::is_sealing() const {
+  const Epoch due = context_.layout.epoch_at(context_.clock.time() + context_.clock.lead());
+  return std::ranges::any_of(offices_, [&](const auto& office) { return office->owes(due); });
+}
+
 bool Station::is_calm() const {
-  return !unsettled_ && board_.is_calm() && std::ranges::all_of(relied_on_, [&](ServerId process) {
-    return board_.has_beaten(process);
-  });
+  return !unsettled_ && context_.now() >= alert_until_ && board_.is_calm() &&
+         std::ranges::all_of(relied_on_,
+                             [&](ServerId process) { return board_.is_punctual(process); });
 }
 
 Instant Station::advance(bool attentive, bool news) {
@@ -178,7 +190,7 @@ std::vector<Contender> Station::contenders(std::optional<size_t> slot, Instant h
   };
   add(context_.self, board_.is_fit(), rounds_);
   for (const auto& [process, presence] : board_.presences()) {
-    if (presence.heard >= heard_since) add(process, presence.beat.fit, presence.beat.rounds);
+    if (presence.dutiful_at >= heard_since) add(process, presence.beat.fit, presence.beat.rounds);
   }
   return contenders;
 }

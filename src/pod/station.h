@@ -29,6 +29,10 @@ class Station {
   bool leads() const { return leads_; }
   // Whether every group has the leader that it should, and they and the speaker have beaten.
   bool is_calm() const;
+  // Someone outside misses this cell's speaker, so the board deserves a look.
+  void alert();
+  // Whether a group that this process leads has yet to settle the tick that is at hand.
+  bool is_sealing() const;
   // Whether the last advance() found the board changed.
   bool had_news() const { return had_news_; }
   // The first in line of the cell's processes that are not even late. Empty while warming up.
@@ -56,6 +60,7 @@ class Station {
   size_t next_slot_ = 0;
   uint64_t effort_in_step_ = 0;
   std::vector<ServerId> relied_on_;  // The speaker and the leaders.
+  Instant alert_until_ = kLongAgo;
   bool unsettled_ = true;
   bool pulsed_ = false;
   bool leads_ = false;

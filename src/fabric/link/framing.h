@@ -14,7 +14,7 @@ namespace tenure::fabric {
 
 struct FrameHeader {
   uint32_t payload_bytes = 0;
-  uint32_t held = 0;
+  uint32_t kind = 0;
   int64_t stamp_ns = 0;
 };
 

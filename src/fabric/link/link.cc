@@ -165,6 +165,12 @@ void Link::start_polling() {
   station_.loop.start_polling(*this);
 }
 
+void Link::glance() {
+  if (state_ != State::kOpen || !rings_ || polled_ || !rings_->has_input()) return;
+  start_polling();
+  poll();
+}
+
 bool Link::poll() {
   const std::optional<bool> came = rings_->read([&](ByteView bytes) { take(bytes); });
   if (!came || !input_) {
@@ -218,6 +224,7 @@ void Link::send(Frame frame, Instant now) {
   }
   if (state_ != State::kOpen) return station_.gauges->frames_dropped.add();
   const bool heavy = frame.payload.size() > kHeavyFrameBytes;
+  if (frame.unhurried && rings_ && !blocked()) return leave(frame);
   if (blocked()) {
     backlog_.push(std::move(frame), now);
     if (!heavy) return;
@@ -229,6 +236,16 @@ void Link::send(Frame frame, Instant now) {
   // For light frames the peer is woken from the loop, so that the stores to several rings overlap.
   // Heavy ones come in long steps, whose end it should not wait for.
   if (rings_ && heavy) rings_->notify();
+}
+
+void Link::leave(const Frame& frame) {
+  writer_.append(frame, stream_);
+  rings_->notify();
+  flush();
+  if (!rings_) return;
+  // A reader whose ring is filling up must be woken after all.
+  if (blocked()) return start_polling();
+  rings_->keep_quiet();
 }
 
 // Says whether any bytes left.

@@ -33,6 +33,8 @@ class Link final : private Poller::Watcher, private Loop::Polled {
 
   // Never blocks. Drops the frame unless the link is open and its backlog has room.
   void send(Frame frame, Instant now);
+  // Takes the frames that were left without waking this program.
+  void glance();
   // Closes the link if the peer's machine has stopped acknowledging. TCP would go on trying at ever
   // longer intervals, and deliver what it had when that was of no use any more.
   void close_if_silent(Instant now);
@@ -53,6 +55,7 @@ class Link final : private Poller::Watcher, private Loop::Polled {
 
   void read_socket();
   void take(ByteView bytes);
+  void leave(const Frame& frame);
   bool flush();
   bool blocked() const { return !stream_.empty(); }
 

@@ -45,6 +45,10 @@ Result<> Listener::listen_at(const SocketAddress& address, Descriptor& socket) {
   return station_.watch_for_input(socket, *this);
 }
 
+void Listener::glance() {
+  for (const auto& [process, accepted] : accepted_) accepted.link->glance();
+}
+
 void Listener::on_arrival(Arrival arrival, Instant now) {
   Accepted& from = accepted_.at(arrival.from);
   from.last_stamp = std::max(from.last_stamp, arrival.frame.stamp);

@@ -18,6 +18,7 @@ class Listener final : private Poller::Watcher {
   ~Listener();
 
   Result<> listen();
+  void glance();
   // Goes only over the link on which the request came. A later link may be from a later life of
   // that process, which could take it for the reply to a request of its own.
   void reply(ServerId process, uint64_t route, Bytes payload, Instant now);

@@ -170,6 +170,8 @@ bool Rings::sleep(bool wants_room) {
          (!wants_room || out_->read.load(std::memory_order_relaxed) == read_by_peer_);
 }
 
+bool Rings::has_input() const { return in_->size_at(read_).load(std::memory_order_relaxed) != 0; }
+
 void Rings::wake() { in_->reader_awaits.store(0, std::memory_order_relaxed); }
 
 }  // namespace tenure::fabric

@@ -33,6 +33,9 @@ class Rings {
 
   // Wakes the peer if it sleeps, and waits for what was written or read since the last call.
   void notify();
+  // Instead of notify(): the peer will find what was written when it next looks.
+  void keep_quiet() { news_ = 0; }
+  bool has_input() const;
   // Asks for the bell to be rung when bytes come, or room. False if that has happened already.
   bool sleep(bool wants_room);
   void wake();
