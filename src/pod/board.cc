@@ -93,11 +93,12 @@ void Board::beat() {
 void Board::look_again() {
   if (context_.now() - looked_at_ < context_.pulses(0.5)) return;
   for (const View& view : views_) context_.memories.tend(view.memory);
-  const bool was_fit = own_.fit;
-  stamp();
-  // A beat that is written again puts off the moment at which this process would be found dead.
+  // A new stamp puts off the moment at which this process would be found dead.
+  const bool fitness_changed = own_.fit != is_fit();
+  if (fitness_changed) stamp();
+  if (own_.pulsed) own_.pulsed = context_.clock.time();
   const auto lacks_beat = [&](const View& view) {
-    return std::min(view.written_at, view.answered_at) < beaten_at_ || own_.fit != was_fit;
+    return std::min(view.written_at, view.answered_at) < beaten_at_ || fitness_changed;
   };
   choose_views(beaten_at_);
   const uint64_t turn = context_.clock.last_pulse().time_since_epoch() / context_.clock.pulse();
@@ -109,13 +110,17 @@ void Board::look_again() {
 }
 
 void Board::pulse(bool relied_on) {
-  const bool promised = std::exchange(relied_on_, relied_on && context_.clock.rest() > 0ns);
-  if ((!promised && !relied_on_) || (promised == relied_on_ && own_.time == context_.clock.time()))
-    return;
-  own_.pulsed = relied_on_ ? std::optional(context_.clock.time()) : std::nullopt;
-  if (!relied_on_) stamp();
+  relied_on_ = relied_on && context_.clock.rest() > 0ns;
+  if (!relied_on_ && !own_.pulsed) return;
+  const bool had_promised = own_.pulsed.has_value();
+  if (relied_on_ == had_promised) {
+    own_.pulsed = context_.clock.time();
+  } else {
+    stamp();
+  }
   for (View& view : views_) {
-    if (view.in_use) write(view);
+    if (view.in_use && (view.written_at < context_.now() || relied_on_ != had_promised))
+      write(view);
   }
 }
 
@@ -153,7 +158,7 @@ void Board::stamp() {
   own_.time = context_.clock.time();
   own_.own_time = context_.clock.own_time();
   own_.fit = is_fit();
-  if (relied_on_) own_.pulsed = own_.time;
+  own_.pulsed = relied_on_ ? std::optional(own_.time) : std::nullopt;
 }
 
 Instant Board::listen() {

@@ -12,6 +12,10 @@ constexpr uint32_t kWidening = 4;
 // limit, a pod that is short of CPU finds its cells silent, and spends what CPU it has on asking
 // them.
 constexpr size_t kSweptPerPulse = 48;
+// A longer step would outlast the time that it gives them to answer.
+constexpr size_t kSweptAtOnce = 64;
+// One late speaker among many says little about the rest.
+constexpr int kLateSpeakersToBelieve = 8;
 
 }  // namespace
 
@@ -74,6 +78,7 @@ void Gossip::want_routes() {
 }
 
 void Gossip::pulse() {
+  lenience_ -= lenience_ / 16;
   may_sweep_ = std::min(may_sweep_ + kSweptPerPulse, peers_.size() + kSweptPerPulse);
   tend_at_ = kLongAgo;
 }
@@ -141,12 +146,22 @@ void Gossip::take(const CellView& view, std::optional<ServerId> first_hand_from)
     cell.silent = view.silent;
   } else if (const ServerId from = *first_hand_from; layout.cell_of(from) == id) {
     if (cell.overdue_since) tend_at_ = kLongAgo;
+    if (from == cell.speaker && from == view.speaker && !cell.awaited) learn_patience(cell);
     if (!answers(cell.informant)) cell.informant = from;
     if (from == cell.informant || from == view.speaker) cell.speaker = view.speaker;
     cell.heard = now;
     cell.overdue_since.reset();
     cell.awaited = cell.silent = false;
   }
+}
+
+// A speaker that was late, but alive after all, shows that the machines or the network are slow.
+// Suspicion would then only add to their work.
+void Gossip::learn_patience(const Cell& cell) {
+  const Duration late = context_.now() - (cell.heard + context_.beat_and(0.5));
+  if (!is_large() || late <= lenience_ || late > context_.tuning.timeout) return;
+  lenience_ +=
+      (std::min(late, context_.pulses(4)) - lenience_) / (is_hub_ ? kLateSpeakersToBelieve : 1);
 }
 
 Instant Gossip::advance() {
@@ -157,7 +172,10 @@ Instant Gossip::advance() {
   // Starting after the cell last swept gives each its turn when sweeps are short.
   for (size_t i = 0, start = last_swept_.value + 1; i < cells_.size(); ++i) {
     const CellId id((start + i) % cells_.size());
-    if (is_wanted(cells_[id.value])) tend_at_ = std::min(tend_at_, tend(id));
+    if (is_wanted(cells_[id.value])) {
+      const Instant due = tend(id);
+      tend_at_ = std::min(tend_at_, due);
+    }
   }
   return tend_at_;
 }
@@ -216,7 +234,7 @@ Instant Gossip::tend(CellId id) {
   if (cell.awaited && now < callers_until_) return callers_until_;
   if (!cell.silent) subscribe(id);
   if (id == context_.home) return kNever;
-  if (const Instant overdue_at = cell.heard + context_.beat_and(hub_ ? 1.25 : 1);
+  if (const Instant overdue_at = cell.heard + context_.beat_and(hub_ ? 1.25 : 1) + lenience_;
       now < overdue_at) {
     // A group without a known leader may have one that the speaker cannot see.
     const auto is_claimed = [&](GroupId group) {
@@ -232,7 +250,8 @@ Instant Gossip::tend(CellId id) {
   // Its silence counts from when everyone in it was asked.
   if (!cell.overdue_since) {
     // A new speaker calls on the hub by itself, which is far less work than asking its whole cell.
-    const Instant called_by = std::max(cell.heard + context_.beat_and(1.75), callers_until_);
+    const Instant called_by =
+        std::max(cell.heard + context_.beat_and(1.75) + lenience_, callers_until_);
     if (is_hub_ && now < called_by) return called_by;
     if (!sweep(id, 0ns)) return kNever;
     cell.overdue_since = now;
@@ -242,13 +261,15 @@ Instant Gossip::tend(CellId id) {
   const Duration timeout = context_.tuning.timeout;
   const Duration to_answer =
       (timeout - context_.clock.rest()) / 2 - context_.pulses(is_hub_ ? 0.75 : 0);
-  const Instant silent_at = *cell.overdue_since + std::min(context_.pulses(1), to_answer);
+  const Instant silent_at =
+      *cell.overdue_since + std::min(context_.pulses(1), to_answer) + lenience_;
   if (now < silent_at) return silent_at;
   if (!std::exchange(cell.silent, true)) {
     news_ = true;
     return now;
   }
-  const Instant dead_at = std::max(cell.heard + timeout + 1ns, *cell.overdue_since + to_answer);
+  const Instant dead_at =
+      std::max(cell.heard + timeout + 1ns, *cell.overdue_since + to_answer + lenience_);
   if (now < dead_at) return dead_at;
   news_ |= context_.roster.vouched_until(id) < dead_at;
   context_.roster.vouch(id, now);
@@ -282,6 +303,13 @@ bool Gossip::sweep(CellId id, Duration every) {
   Cell& cell = cells_[id.value];
   const auto members = context_.layout.servers_in(id);
   if (context_.now() - cell.swept < every || may_sweep_ < members.size()) return false;
+  if (context_.now() >= next_batch_at_) swept_in_batch_ = 0;
+  if (is_large() && swept_in_batch_ >= kSweptAtOnce) {
+    tend_at_ = std::min(tend_at_, next_batch_at_);
+    return false;
+  }
+  if (swept_in_batch_ == 0) next_batch_at_ = context_.now() + context_.pulses(0.25);
+  swept_in_batch_ += members.size();
   cell.swept = context_.now();
   may_sweep_ -= members.size();
   last_swept_ = id;

@@ -86,6 +86,7 @@ class Gossip {
 
   void want(CellId cell, Instant until);
   void find_hub();
+  void learn_patience(const Cell& cell);
 
   bool is_dead(CellId cell) const;
   Instant tend(CellId cell);
@@ -101,6 +102,9 @@ class Gossip {
   std::vector<Cell> cells_;
   std::vector<Peer> peers_;
   size_t may_sweep_;
+  size_t swept_in_batch_ = 0;
+  Instant next_batch_at_ = kLongAgo;
+  Duration lenience_{};
   CellId last_swept_;
   Instant all_wanted_until_ = kLongAgo;
   Instant routes_wanted_until_ = kLongAgo;

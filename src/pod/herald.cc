@@ -28,11 +28,12 @@ void Herald::beat() {
   // A summary waits a little for the period's beats, and goes again when the last one is in.
   const bool rests = context_.clock.rest() > 0ns;
   pod_.due = context_.now() + context_.clock.stagger() + context_.pulses(rests ? 1 : 2.0 / 3);
+  owes_summary_ = true;
   helped_.clear();
 }
 
 void Herald::pulse() {
-  if (std::exchange(promised_more_, false) || !cell_.was_complete) {
+  if (std::exchange(owes_summary_, false)) {
     cell_.due = context_.now() + context_.clock.stagger() + context_.pulses(1.0 / 3);
   }
   // To tell everyone at every pulse would be all that a hub had time for.
@@ -99,7 +100,7 @@ Instant Herald::publish(Edition& edition, bool complete) {
 Summary Herald::summarise(Scope scope) {
   Summary summary{{view_of(context_.home)}, sightings(scope), context_.clock.own_time()};
   if (scope == Scope::kCell) {
-    promised_more_ |= summary.more_soon = sealing_ && context_.clock.rest() > 0ns;
+    owes_summary_ |= summary.more_soon = sealing_ && context_.clock.rest() > 0ns;
     for (const CellId cell : visited_) summary.cells.push_back(view_of(cell));
   }
   for (CellId cell; scope != Scope::kCell && cell.value < context_.layout.cells(); ++cell) {

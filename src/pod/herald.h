@@ -52,7 +52,7 @@ class Herald {
   Gossip& gossip_;
   std::vector<CellId> visited_;
   bool sealing_ = false;
-  bool promised_more_ = false;
+  bool owes_summary_ = false;                     // Of its cell, at the next pulse.
   std::set<std::pair<CellId, ServerId>> helped_;  // In this beat: cells, and who was called.
   Edition cell_{Scope::kCell};
   Edition pod_{Scope::kPod};

@@ -20,7 +20,11 @@ Duration leader_timeout(const Context& context) {
 
 // How late the first in line may be before the next starts to follow the pod. That is harmless, and
 // must be done by the time that the seal may go.
-Duration speaker_timeout(const Context& context) { return context.pulses(1.5); }
+Duration speaker_timeout(const Context& context) {
+  // But a new hub is work for the whole pod.
+  const bool is_hub = context.has_hub() && context.home == CellId(0);
+  return is_hub ? std::min(context.pulses(2.5), leader_timeout(context)) : context.pulses(1.5);
+}
 
 }  // namespace
 
@@ -84,6 +88,7 @@ void Station::alert() {
 
 bool Station::is_sealing() const {
   const Epoch due = context_.layout.epoch_at(context_.clock.time() + context_.clock.lead());
+  if (context_.clock.time() - context_.layout.tick_of(due) > context_.pulses(1.5)) return false;
   return std::ranges::any_of(offices_, [&](const auto& office) { return office->owes(due); });
 }
 

@@ -85,9 +85,12 @@ void draw_shape(Dice& dice, pod::Shape& shape) {
 
 void draw_tuning(Dice& dice, pod::Tuning& tuning) {
   tuning.timeout = tuning.heartbeat * dice.between(3, 4);
-  // Two throws that nothing uses. Without them, every seed on record would name another world.
-  dice.chance(0.5);
-  dice.below(4);
+  // Rare beats, with rest between them.
+  const bool rare = dice.chance(0.5);
+  if (const uint32_t pulses = dice.below(4) + 2; rare && pulses > 2) {
+    tuning.timeout += tuning.heartbeat * (pulses - 1);
+    tuning.heartbeat *= pulses;
+  }
   tuning.patience = tuning.timeout * dice.between(3, 6);
   tuning.replace_after = dice.chance(0.4) ? 1h : tuning.timeout * dice.between(1, 4);
   tuning.scrub_pause = dice.chance(0.5) ? 1h : tuning.heartbeat * dice.between(1, 3);
