@@ -6,6 +6,7 @@
 
 #include "base/clock.h"
 #include "cli/command.h"
+#include "cli/sim_graphs.h"
 #include "lab/sim/sweep.h"
 
 namespace tenure::cli::sim_command {
@@ -17,6 +18,8 @@ struct Flags {
   bool trace = false;
   bool verbose = false;
   bool coverage = false;
+  bool graphs = false;
+  uint32_t attach_us = 1000;
 };
 
 bool parse_seed(std::string_view text, uint64_t& seed) {
@@ -53,6 +56,7 @@ Exit simulate(Flags flags) {
     return complain(Exit::kBadInput,
                     "--seeds takes a seed or a rising range, such as 7 or 1..1000");
   }
+  if (flags.graphs) return compare_graphs(flags.sweep, {.attach = flags.attach_us * 1us});
   const bool tracing = flags.trace || flags.verbose;
   if (tracing && flags.sweep.first_seed != flags.sweep.last_seed) {
     return complain(Exit::kBadInput, "a trace is of one run: give --seeds a single seed");
@@ -95,6 +99,12 @@ Command::Run define(CLI::App& command) {
   command.add_flag("--trace", flags->trace, "Tell the story of one seed: faults and events");
   command.add_flag("--verbose", flags->verbose, "Trace every memory operation and call too");
   command.add_flag("--coverage", flags->coverage, "Count the faults dealt and the events reached");
+  CLI::Option* graphs = command.add_flag("--graphs", flags->graphs,
+                                         "Instead, compare cells with a ring and an expander");
+  command.add_option("--attach-us", flags->attach_us, "What a new connection costs there")
+      ->check(CLI::Range(0, 20'000))
+      ->capture_default_str()
+      ->needs(graphs);
   return [flags] { return simulate(*flags); };
 }
 

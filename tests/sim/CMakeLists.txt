@@ -1,4 +1,4 @@
-tenure_tests(sim tenure_sim)
+tenure_tests(sim tenure_sim tenure_graphs)
 
 # In place of the thousands of seeds, which would take too long.
 if(TENURE_SANITIZE)

@@ -1,0 +1,1 @@
+tenure_library(graphs tenure_sim)
