@@ -10,9 +10,10 @@ from pathlib import Path
 import grpc
 import pytest
 import tenure
-from local_pod import eventually
+import tenure_pb2 as pb
+from local_pod import eventually, outcomes_of
 from program import Program
-from tenure import Outcome, Value
+from tenure import ChangeResponse, Outcome, Value
 
 HARMS = pytest.mark.parametrize("harm", [Program.kill, Program.pause])
 
@@ -100,6 +101,31 @@ def test_the_table_of_primaries_follows_a_failover(pod, client):
         owner = table.owner(7)
         assert client.read([7], epoch=owner.epoch)[0].value == (owner.primary, owner.tag)
         assert table.owner(len(pod.shards)) is None
+
+
+def test_it_changes_the_pod_and_its_table_follows(pod, client):
+    with tenure.Primaries(client) as table:
+        table.wait_for()
+        more = {"total": 201, "candidates": [{"shard": 200, "servers": [3]}]}
+        assert client.change(tenure.ChangeRequest(shards=more)).verdict == ChangeResponse.DECIDED
+        eventually(lambda: (owner := table.owner(200)) and owner.primary == 3, "it has a primary")
+    refused = client.change(tenure.ChangeRequest(remove={"servers": [4]}))
+    assert refused.verdict == ChangeResponse.REFUSED and "majority" in refused.reason
+    assert not client.recover(0).possible
+
+
+def test_a_server_that_is_cut_off_gets_a_second_opinion_and_is_left(pod, client):
+    lonely = client.ping().server
+    pod.cli("fault", "cut", f"--pick=ids:{lonely}", "--what=server")
+    eventually(
+        lambda: outcomes_of(pod.read(via=lonely)) == {pb.OUTCOME_UNAVAILABLE}, "it is cut off"
+    )
+
+    def decided():
+        return {answer.outcome for answer in client.read(pod.shards)} == {Outcome.DECIDED}
+
+    eventually(decided, "another server has answered")
+    eventually(lambda: client.ping().server != lonely, "the client has moved")
 
 
 def test_its_types_check(tmp_path):

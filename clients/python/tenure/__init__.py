@@ -2,12 +2,15 @@
 
 from .client import Client
 from .primaries import Primaries
+from .tenure_pb2 import ChangeRequest, ChangeResponse
 from .values import NO_PRIMARY, Answer, Error, Outcome, Owner, Settled, Value
 from .watch import Watch
 
 __all__ = [
     "NO_PRIMARY",
     "Answer",
+    "ChangeRequest",
+    "ChangeResponse",
     "Client",
     "Error",
     "Outcome",

@@ -11,6 +11,7 @@ import grpc
 
 from . import tenure_pb2 as pb
 from .link import TRANSPORT_ERRORS, Link
+from .second_opinion import SecondOpinions
 from .values import Answer, Error, Outcome, Value
 from .watch import Watch
 
@@ -37,6 +38,7 @@ class Client:
             raise ValueError('servers must be a list such as ["host:7100"]')
         self._timeout = timeout
         self._link = Link(servers, token, ca_pem)
+        self._second_opinions = SecondOpinions(self._link)
 
     @classmethod
     def for_dir(cls, directory: str | os.PathLike[str], *, timeout: float = 30.0) -> "Client":
@@ -67,12 +69,12 @@ class Client:
             tags=[value.tag for value in values.values()],
             at_once=at_once,
         )
-        return _answers(request.shards, self._call("Propose", request, pb.Answers))
+        return self._ask("Propose", request)
 
     def read(self, shards: Iterable[int], *, epoch: int = 0) -> list[Answer]:
         """Reads one epoch; by default each shard's newest settled one."""
         request = pb.ReadRequest(epoch=epoch, shards=shards)
-        return _answers(request.shards, self._call("Read", request, pb.Answers))
+        return self._ask("Read", request)
 
     def candidates(self, shards: Iterable[int]) -> list[list[int]]:
         """The servers that may be each shard's primary. Empty: any server."""
@@ -87,6 +89,18 @@ class Client:
         """Which server the client is using, and the pod's shape."""
         return self._call("Ping", pb.PingRequest(), pb.PingResponse)
 
+    def change(self, request: pb.ChangeRequest) -> pb.ChangeResponse:
+        """Changes the pod's servers or shards, with an admin token. Look at the verdict.
+
+        It returns once the change is decided. status() shows how far the pod has carried it out.
+        """
+        return self._call("Change", request, pb.ChangeResponse)
+
+    def recover(self, group: int, *, confirmed: bool = False) -> pb.RecoverResponse:
+        """Says what the recovery of a group would give up. If `confirmed`, also does it."""
+        request = pb.RecoverRequest(group=group, confirmed=confirmed)
+        return self._call("Recover", request, pb.RecoverResponse)
+
     def watch(
         self, *, from_epoch: int = 0, groups: Iterable[int] = (), primary: int | None = None
     ) -> Watch:
@@ -95,6 +109,12 @@ class Client:
         With `primary`, lists only the shards which that server holds, gains or loses.
         """
         return Watch(self._link, from_epoch, list(groups), primary)
+
+    def _ask(self, name: str, request: pb.ProposeRequest | pb.ReadRequest) -> list[Answer]:
+        deadline = time.monotonic() + self._timeout
+        answers = self._call(name, request, pb.Answers)
+        self._second_opinions.improve(name, request, answers, deadline)
+        return _answers(request.shards, answers)
 
     def _call(self, name: str, request: Any, response: type[_Response]) -> _Response:
         deadline = time.monotonic() + self._timeout

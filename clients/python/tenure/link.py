@@ -90,6 +90,9 @@ class Link:
         self._trouble = "all are silent"
 
         self._changed = threading.Condition()
+        self._address: str | None = None
+        self._preferred: str | None = None
+        self._answering: set[str] = set()  # Whose last ping was answered.
         self._stay: Stay | None = None
         self._pod: pb.PingResponse | None = None
         self._failure: Error | None = None
@@ -108,6 +111,22 @@ class Link:
                 )
             return self._stay, self._pod
 
+    def spare(self) -> tuple[str, Stay] | None:
+        """The address of another server that has lately answered, and a way to call it."""
+        with self._changed:
+            others = [address for address in self._answering if address != self._address]
+            if not others or self._failure:
+                return None
+            address = random.choice(others)
+            return address, Stay(self._channels[address], self._metadata)
+
+    def prefer(self, address: str) -> None:
+        """Moves to that server, if it answers."""
+        with self._changed:
+            self._preferred = address
+            if self._stay:
+                self._stay.end()
+
     def close(self) -> None:
         self._fail(Error(grpc.StatusCode.CANCELLED, "the client was closed"))
         self._thread.join()
@@ -125,15 +144,22 @@ class Link:
         return 0.6 * (self._pod.timeout_ms if self._pod else 200) / 1000
 
     def _run(self) -> None:
-        address = None
-        while found := self._search(address):
-            if found != address or not self._has_server():
-                address = found
+        while found := self._try_preferred() or self._search(self._address):
+            if found != self._address or not self._has_server():
+                self._address = found
                 self._move(Stay(self._channel(found), self._metadata))
             self._judge(found)
         self._move(None)
         for channel in self._channels.values():
             channel.close()
+
+    def _try_preferred(self) -> str | None:
+        with self._changed:
+            address, self._preferred = self._preferred, None
+        if address is None:
+            return None
+        self._ping(address)
+        return address if address in self._answers(self._silence_s) else None
 
     def _move(self, stay: Stay | None) -> None:
         with self._changed:
@@ -206,9 +232,13 @@ class Link:
                 pod = self._pings.pop(address).result()
             except grpc.RpcError as error:
                 self._trouble = error.details()
+                with self._changed:
+                    self._answering.discard(address)
                 if self._pod is None and error.code() == grpc.StatusCode.UNAUTHENTICATED:
                     self._fail(Error(error.code(), error.details()))
                 continue
             self._pod = self._pod or pod
             if pod.pod_id == self._pod.pod_id:
+                with self._changed:
+                    self._answering.add(address)
                 yield address
