@@ -58,3 +58,4 @@
 | The audit took a true majority for a false one: its "old" copy of a host's files was under 250 ms old, so the witness still held every later change and the host rightly kept its vote | `audit.py --seed 9301 --servers 5` | The copy is now a second old, as a scenario's is |
 | A group that was moving missed five epochs when messages between its cells were cut, or stopped moving | A simulator test that cuts at each step of a move | A visitor relays, and errands are given up with their relay |
 | Once a group had lost some history it counted as leaderless, so no server of its cell could be removed or replaced, and `doctor` said to wait | Reading the refusal's message | A status tells *filled* memories from *whole* ones |
+| The alerts for a group that has stopped, or needs recovery, could never fire: only a leader reported a group, and such a group has none. Their tests fed them made-up series | Running the dashboard and the rules in Prometheus against a real pod | A process also reports the groups that it is refused |

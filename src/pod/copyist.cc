@@ -3,38 +3,36 @@
 namespace tenure::pod {
 namespace {
 
-constexpr size_t kMostOrders = 8;
+constexpr size_t kMostJobs = 8;
 // A piece may be longer, by its last entry.
 constexpr uint64_t kPieceBytes = 256 << 10;
 
 }  // namespace
 
 void Copyist::take(Inquiry inquiry) {
-  const auto is_same = [&](const Order& order) {
-    return order.inquiry.query.id == inquiry.query.id;
-  };
-  if (std::ranges::any_of(orders_, is_same)) return;
-  if (orders_.size() == kMostOrders) return courier_.respond(inquiry, Unavailable{});
-  orders_.push_back({std::move(inquiry)});
+  const auto is_same = [&](const Job& job) { return job.inquiry.query.id == inquiry.query.id; };
+  if (std::ranges::any_of(jobs_, is_same)) return;
+  if (jobs_.size() == kMostJobs) return courier_.respond(inquiry, Unavailable{});
+  jobs_.push_back({std::move(inquiry)});
 }
 
 void Copyist::advance() {
-  for (; !orders_.empty(); orders_.pop_front()) {
-    std::optional<Reply> reply = copy(orders_.front());
+  for (; !jobs_.empty(); jobs_.pop_front()) {
+    std::optional<Reply> reply = copy(jobs_.front());
     if (!reply) return;
-    courier_.respond(orders_.front().inquiry, *std::move(reply));
+    courier_.respond(jobs_.front().inquiry, *std::move(reply));
   }
 }
 
-std::optional<Reply> Copyist::copy(Order& order) {
+std::optional<Reply> Copyist::copy(Job& job) {
   // A deposed leader's log would lack decisions that have been reported.
-  if (!order.ticket) order.ticket = leader_.draw_ticket();
-  if (!leader_.is_confirmed(*order.ticket)) return std::nullopt;
+  if (!job.ticket) job.ticket = leader_.draw_ticket();
+  if (!leader_.is_confirmed(*job.ticket)) return std::nullopt;
 
   const consensus::Log& log = leader_.log();
-  const consensus::Position from = std::get<LogQuestion>(order.inquiry.query.question).from;
+  const consensus::Position from = std::get<LogQuestion>(job.inquiry.query.question).from;
   LogPiece piece{.next = from, .end = log.tail_start + log.tail.size(), .forks = log.id.forks};
-  if (from < log.tail_start) return copy_from_memories(order, std::move(piece));
+  if (from < log.tail_start) return copy_from_memories(job, std::move(piece));
   if (from >= piece.end) return piece;
 
   const ByteView rest = log.slice({from, piece.end});
@@ -44,22 +42,22 @@ std::optional<Reply> Copyist::copy(Order& order) {
   return piece;
 }
 
-std::optional<Reply> Copyist::copy_from_memories(Order& order, LogPiece piece) {
+std::optional<Reply> Copyist::copy_from_memories(Job& job, LogPiece piece) {
   const consensus::Log& log = leader_.log();
   const consensus::Position from = piece.next;
-  if (!std::exchange(order.fetching, true)) {
+  if (!std::exchange(job.fetching, true)) {
     const consensus::FetchRequest request{
         {from, log.tail_start}, log.sources(environment_.settings(), from), kPieceBytes};
     consensus::fetch(environment_, log.id, request, lifetime_.watch(),
-                     [&order](consensus::Fetched fetched) { order.fetched = std::move(fetched); });
+                     [&job](consensus::Fetched fetched) { job.fetched = std::move(fetched); });
   }
-  if (!order.fetched) return std::nullopt;
-  if (!order.fetched->entries.empty()) {
-    piece.entries = std::move(order.fetched->entries);
+  if (!job.fetched) return std::nullopt;
+  if (!job.fetched->entries.empty()) {
+    piece.entries = std::move(job.fetched->entries);
     piece.next = from + piece.entries.size();
     return piece;
   }
-  if (!log.is_lost(*order.fetched)) return Unavailable{};
+  if (!log.is_lost(*job.fetched)) return Unavailable{};
   const auto resumes_at = leader_.archive().checkpoint_after(from);
   if (!resumes_at) return std::nullopt;
   piece.next = *resumes_at;

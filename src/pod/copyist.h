@@ -19,7 +19,7 @@ class Copyist {
   void advance();
 
  private:
-  struct Order {
+  struct Job {
     Inquiry inquiry;
     std::optional<uint64_t> ticket;
     bool fetching = false;
@@ -27,13 +27,13 @@ class Copyist {
   };
 
   // Empty while it waits for the memories.
-  std::optional<Reply> copy(Order& order);
-  std::optional<Reply> copy_from_memories(Order& order, LogPiece piece);
+  std::optional<Reply> copy(Job& job);
+  std::optional<Reply> copy_from_memories(Job& job, LogPiece piece);
 
   consensus::Environment& environment_;
   Courier& courier_;
   consensus::Leader& leader_;
-  std::deque<Order> orders_;
+  std::deque<Job> jobs_;
   Lifetime lifetime_;
 };
 

@@ -21,6 +21,17 @@ struct Node::Parts {
     for (const auto& [cell, mission] : rescue.missions()) visit(*mission.station);
   }
 
+  template <typename Condition>
+  std::vector<GroupStatus> statuses_where(Condition condition) {
+    std::vector<GroupStatus> groups;
+    for_each_station([&](const Station& station) {
+      for (const auto& office : station.offices()) {
+        if (std::invoke(condition, *office)) groups.push_back(office->status());
+      }
+    });
+    return groups;
+  }
+
   Station* station_in(CellId cell) {
     if (cell == context.home) return &home;
     const auto mission = rescue.missions().find(cell);
@@ -301,14 +312,10 @@ Readiness Node::readiness() const {
   return readiness;
 }
 
-std::vector<GroupStatus> Node::led_groups() const {
-  std::vector<GroupStatus> groups;
-  parts_->for_each_station([&](const Station& station) {
-    for (const auto& office : station.offices()) {
-      if (office->claim()) groups.push_back(office->status());
-    }
-  });
-  return groups;
+std::vector<GroupStatus> Node::led_groups() const { return parts_->statuses_where(&Office::claim); }
+
+std::vector<GroupStatus> Node::refusing_groups() const {
+  return parts_->statuses_where(&Office::is_refusing);
 }
 
 }  // namespace tenure::pod

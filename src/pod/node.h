@@ -53,6 +53,8 @@ class Node {
   const Layout& layout() const;
   // The groups that it leads or is taking over.
   std::vector<GroupStatus> led_groups() const;
+  // Those that it would lead, if their memories allowed.
+  std::vector<GroupStatus> refusing_groups() const;
 
  private:
   struct Parts;

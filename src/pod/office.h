@@ -15,6 +15,7 @@ class Office : public consensus::Environment {
 
   GroupId group() const { return settings_.group; }
   std::optional<Ballot> claim() const;
+  bool is_refusing() const { return !term_ && campaign_.refusal(); }
   GroupStatus status() const;
   bool owes(Epoch epoch) const { return term_ && term_->ledger.table().settled() < epoch; }
   bool awaits_roll_call() const { return term_ && term_->desk.awaits_roll_call(); }

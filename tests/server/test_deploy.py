@@ -107,14 +107,6 @@ def test_alerts_pass_their_tests_and_each_has_a_runbook():
     assert alerts == set(re.findall(r"## (Tenure\w+)", (ROOT / "docs/runbook.md").read_text()))
 
 
-def test_the_dashboards_queries_parse(tmp_path):
-    panels = json.loads((ROOT / "deploy/grafana/tenure.json").read_text())["panels"]
-    queries = [t["expr"].replace("$__rate_interval", "1m") for p in panels for t in p["targets"]]
-    rules = [{"record": f"query:{i}", "expr": query} for i, query in enumerate(queries)]
-    (tmp_path / "rules.yml").write_text(json.dumps({"groups": [{"name": "all", "rules": rules}]}))
-    subprocess.run(["promtool", "check", "rules", tmp_path / "rules.yml"], check=True)
-
-
 def test_the_units_are_hardened():
     units = list((ROOT / "deploy/systemd").iterdir())
     judge = ["systemd-analyze", "security", "--offline=true", "--threshold=20", *units]

@@ -64,7 +64,9 @@ void add_pod(Page& page, const Backend& backend, bool ready) {
               {"cell", fmt::to_string(layout.cell_of(self))},
               {"version", TENURE_VERSION}});
   page.gauge("tenure_ready", "1 if this process reaches enough memories to lead.", ready);
-  page.gauge("tenure_pod_servers", "Servers in the pod.", layout.servers());
+  const auto removed = std::ranges::count(layout.map().servers, pod::Standing::kRemoved,
+                                          &pod::PodMap::Server::standing);
+  page.gauge("tenure_pod_servers", "Servers in the pod.", layout.servers() - removed);
   page.gauge("tenure_pod_map_version", "Of the newest pod map that this process knows.",
              layout.map().version);
   page.gauge("tenure_pod_groups", "Groups in the pod.", layout.groups());
@@ -78,6 +80,8 @@ void add_pod(Page& page, const Backend& backend, bool ready) {
 void add_group(Page& page, const pod::Layout& layout, const pod::GroupStatus& group) {
   const Labels labels = {{"group", fmt::to_string(group.id)}};
   const Duration lag = wall_now() - layout.tick_of(group.settled_epoch + 1);
+  page.gauge("tenure_group_led", "1 if this process leads the group, and 0 if it would but cannot.",
+             group.leader.has_value(), labels);
   page.gauge("tenure_group_settled_epoch", "The group's newest settled epoch.",
              group.settled_epoch.value, labels);
   page.gauge("tenure_group_settle_seconds", "From that epoch's tick until its seal was decided.",
@@ -161,7 +165,9 @@ void add_resources(Page& page) {
 std::string render_metrics(const Backend& backend, const GrpcServer& grpc, const NodeView& node) {
   Page page;
   add_pod(page, backend, node.ready);
-  for (const pod::GroupStatus& group : node.led_groups) add_group(page, *backend.layout(), group);
+  for (const auto* groups : {&node.led_groups, &node.refusing_groups}) {
+    for (const pod::GroupStatus& group : *groups) add_group(page, *backend.layout(), group);
+  }
   add_process(page, backend.gauges());
   if (const auto memory = fabric::GaugeFile::open(backend.config.server.memory_gauges())) {
     add_memory(page, **memory);

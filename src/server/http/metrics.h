@@ -8,6 +8,7 @@ namespace tenure::server {
 struct NodeView {
   bool ready = false;
   std::vector<pod::GroupStatus> led_groups;
+  std::vector<pod::GroupStatus> refusing_groups;
 };
 
 // In Prometheus's text format: this process, the groups that it leads, and its server's memory
