@@ -5,6 +5,7 @@ add_subdirectory(remote)
 file(GLOB sources CONFIGURE_DEPENDS *.cc)
 tenure_program(tenure "${sources}"
   tenure_backup
+  tenure_allocator
   tenure_base
   tenure_bench_pod
   tenure_cli_local

@@ -1,6 +1,5 @@
 #include "server/daemon/daemon.h"
 
-#include <malloc.h>
 #include <spdlog/spdlog.h>
 #include <sys/socket.h>
 #include <sys/un.h>
@@ -12,25 +11,22 @@
 #include "fabric/socket.h"
 #include "server/daemon/log.h"
 
+// jemalloc keeps what one epoch has freed for the next, and gives back by degrees what stays unused
+// for 10 s. These settings keep a thousand small programs small: see journal/flat-memory.md.
+extern "C" const char* const malloc_conf = "narenas:2,tcache_max:1024,oversize_threshold:0";
+
 namespace tenure::server {
 namespace {
 
 constexpr int kBadInput = 2;
 constexpr int kStopSignals[] = {SIGTERM, SIGINT};
 
-// Memory given back after one epoch would be faulted in again in the next, which in a virtual
-// machine costs more than the work done with it.
-void keep_freed_memory() {
-  mallopt(M_TRIM_THRESHOLD, 64 << 20);
-  mallopt(M_MMAP_THRESHOLD, 4 << 20);
-}
-
 }  // namespace
 
 int run_daemon(int argc, char** argv, const char* name, const char* summary,
                Result<> (*serve)(const Config&)) {
   std::signal(SIGPIPE, SIG_IGN);
-  keep_freed_memory();
+
   CLI::App app(summary, name);
   std::string config_file;
   bool verbose = false;
