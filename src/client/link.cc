@@ -83,7 +83,7 @@ Instant Link::judge(Instant now) {
   }
   if (search_) return kNever;
   // Counted from the ping, so that a client that was held up does not blame the server.
-  const Instant suspect_at = std::max(heard_at_, pinged_at_ - quiet) + silence();
+  const Instant suspect_at = std::max(heard_at_, pinged_at_ - quiet) + silence() + servers_.grace();
   if (now < suspect_at) return suspect_at;
   start_search({.start = now});
   return kNever;

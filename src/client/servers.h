@@ -8,8 +8,11 @@
 #include <span>
 #include <vector>
 
+#include "base/clock.h"
+#include "client/burden.h"
 #include "client/loop.h"
 #include "client/options.h"
+#include "client/pushback.h"
 #include "client/reply.h"
 #include "tenure.grpc.pb.h"
 
@@ -42,6 +45,9 @@ class Servers {
   const std::optional<Reply<v1::PingResponse>>& pod() const { return pod_; }
   // The silence after which the pod counts a process as dead, or a guess until that is known.
   Duration pod_timeout() const;
+  void add_burden(size_t entries) { burden_.add(entries, clock_now()); }
+  // To be added to whatever time a server is given.
+  Duration grace() const { return std::min(burden_.delay(clock_now()), pod_timeout() * 3 / 2); }
 
   // Reconnects to the standbys. Returns when it is next due.
   Instant poll(Instant now);
@@ -53,6 +59,12 @@ class Servers {
   template <typename Request, typename Response>
   Attempt call(size_t server, Method<Request, Response> method, const Request& request,
                Instant deadline, Done<Response> done, Unconnected unconnected = Unconnected::kFail);
+  // Null unless the pod may push back on such calls.
+  template <typename Request>
+  Pushback* pushback_on() {
+    if constexpr (std::is_same_v<Request, v1::ProposeRequest>) return &on_proposals_;
+    return std::is_same_v<Request, v1::ReadRequest> ? &on_reads_ : nullptr;
+  }
   // It fails with UNAVAILABLE if the server is of no use: dead, silent, or of another pod.
   Attempt ping(size_t server, Done<v1::PingResponse> done);
   Attempt watch(size_t server, const v1::WatchRequest& request,
@@ -84,6 +96,9 @@ class Servers {
   Loop& loop_;
   const Options& options_;
   std::shared_ptr<grpc::ChannelCredentials> credentials_;
+  Burden burden_;
+  Pushback on_proposals_;
+  Pushback on_reads_;
   std::vector<Connection> connections_;
   std::vector<size_t> shuffled_;
   size_t standbys_;
@@ -100,8 +115,9 @@ Attempt Servers::call(size_t server, Method<Request, Response> method, const Req
   const auto unary = std::make_shared<Unary>();
   Attempt attempt = begin(unary, deadline);
   unary->context.set_wait_for_ready(unconnected == Unconnected::kWait);
-  void* tag = loop_.on_completion([unary, done = std::move(done)](bool) {
+  void* tag = loop_.on_completion([this, unary, done = std::move(done)](bool) {
     if (!std::exchange(unary->wanted, false)) return;
+    if (Pushback* pushback = pushback_on<Request>()) pushback->note(unary->context, clock_now());
     if (!unary->status.ok()) return done(tl::unexpected(unary->status));
     done(std::move(unary->response));
   });

@@ -72,6 +72,12 @@ void Session::call(Method<Request, Response> method, Request request,
     done(std::move(reply));
   };
   loop_.post([=, this, finish = std::move(finish)]() mutable {
+    if constexpr (std::is_same_v<Response, v1::Answers>) servers_.add_burden(shared->shards_size());
+    if (const Pushback* pushback = servers_.pushback_on<Request>();
+        pushback && pushback->holds(clock_now())) {
+      return finish(tl::unexpected(grpc::Status(
+          grpc::RESOURCE_EXHAUSTED, "the pod is overloaded; send less, or retry after a pause")));
+    }
     calls_.start(method, shared, deadline, std::move(finish));
   });
 }
@@ -84,7 +90,7 @@ void Session::seek_second_opinion(Method<Request, v1::Answers> method, const Req
   }
   std::vector<int> places = unavailable(first);
   if (places.empty() || options_.second_opinion == 0s || servers_.size() < 2 ||
-      !allowance_.take(clock_now())) {
+      servers_.pushback_on<Request>()->is_recent(clock_now()) || !allowance_.take(clock_now())) {
     return done(std::move(first));
   }
   auto part = std::make_shared<const Request>(narrow(request, places));

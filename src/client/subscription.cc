@@ -66,7 +66,9 @@ void Subscription::begin(const Reply<v1::PingResponse>& pod, Instant now) {
 }
 
 // A seal may rightly wait out the pod's timeout, and a takeover after that.
-Duration Subscription::margin() const { return routes_.servers.pod_timeout() * 3 / 2; }
+Duration Subscription::margin() const {
+  return routes_.servers.pod_timeout() * 3 / 2 + routes_.servers.grace();
+}
 
 void Subscription::review_detour(Instant now) {
   Progress::Overdue overdue = progress_->overdue(now, margin());
@@ -117,6 +119,7 @@ void Subscription::reopen(Leg& leg) {
 void Subscription::on_response(Leg& leg, size_t server, const v1::WatchResponse& response) {
   const Instant arrived = clock_now();
   for (const v1::Settled& settled : response.settled()) {
+    routes_.servers.add_burden(settled.shards_size());
     const auto verdict =
         progress_->receive(settled.group(), settled.epoch(), &leg == &main_, arrived);
     if (verdict == Progress::Verdict::kNext) watcher_.settled(settled);

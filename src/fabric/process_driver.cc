@@ -1,5 +1,6 @@
 #include "fabric/process_driver.h"
 
+#include "base/arrears.h"
 #include "base/clock.h"
 #include "fabric/task_queue.h"
 #include "fabric/transport.h"
@@ -57,10 +58,13 @@ class ProcessDriver::Parts final : private pod::Observer {
         now.instant,
         {[&](ServerId memory, memory::Reply reply) { node_.on_reply(memory, std::move(reply)); },
          [&](ServerId process, ByteView message) { node_.on_message(process, message); }});
-    while (!tasks.empty()) {
+    bool out_of_time = false;
+    while (!tasks.empty() && !out_of_time) {
       tasks.pop()(node_);
-      if (clock_now() - now.instant > kTaskBudget) break;
+      out_of_time = !tasks.empty() && clock_now() - now.instant > kTaskBudget;
     }
+    arrears_.note(now.instant, !out_of_time && transport.next_due() > now.instant);
+    node_.note_arrears(arrears_.length());
     step_due_ = node_.end_step();
     if (std::exchange(new_ballot_, false)) publish_ballots();
     return step_due_;
@@ -93,6 +97,7 @@ class ProcessDriver::Parts final : private pod::Observer {
   std::vector<Instant> posted_at_;  // By group, of the record in flight.
   bool new_ballot_ = false;
   Instant step_due_ = kLongAgo;
+  Arrears arrears_;
   pod::Node node_;
 };
 

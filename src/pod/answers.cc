@@ -100,9 +100,15 @@ bool is_within(const Question& question, uint32_t shards) {
 
 Values settled_values(const ownership::Table& table, Epoch epoch, const Question& question) {
   Values answer{epoch};
-  answer.values.reserve(entries_of(question));
-  for_each_index(question,
-                 [&](uint32_t index) { answer.values.push_back(table.value_in(epoch, index)); });
+  answer.values.resize(entries_of(question));
+  ownership::Value* next = answer.values.data();
+  // The usual case, in a loop so bare that its cache misses overlap.
+  if (const auto values = table.values();
+      epoch == table.settled() && is_within(question, values.size())) {
+    for_each_index(question, [&](uint32_t index) { *next++ = values[index]; });
+  } else {
+    for_each_index(question, [&](uint32_t index) { *next++ = table.value_in(epoch, index); });
+  }
   return answer;
 }
 

@@ -62,6 +62,15 @@ Asker::Open Asker::open_for(Query query, Instant not_before, OnReply on_reply) c
                       std::holds_alternative<ReadQuestion>(question) ||
                       std::holds_alternative<WatchQuestion>(question) ||
                       std::holds_alternative<LogQuestion>(question);
+  // Under load, proposers are answered for much of an epoch after the tick. Asking again then would
+  // double the load, and come too late to win.
+  const auto* propose = std::get_if<ProposeQuestion>(&question);
+  const Tuning& tuning = context_.tuning;
+  open.first_wait = tuning.timeout * 2;
+  if (propose && !propose->at_once) {
+    open.first_wait =
+        std::min(open.first_wait + context_.layout.shape().epoch, tuning.patience / 2);
+  }
   open.item = encode(Item(std::move(query)));
   return open;
 }
@@ -93,8 +102,7 @@ void Asker::send_if_due(Open& open) {
   const std::optional<Route> route = route_for(open);
   if (!route || (route == open.route && context_.now() < open.again_at)) return;
   const Tuning& tuning = context_.tuning;
-  open.wait =
-      route == open.route ? std::min(open.wait * 2, tuning.patience / 2) : tuning.timeout * 2;
+  open.wait = route == open.route ? std::min(open.wait * 2, tuning.patience / 2) : open.first_wait;
   open.again_at = std::max(context_.now(), open.not_before) + open.wait;
   if (route != open.route) open.late_at = late_after(open.not_before);
   open.route = route;

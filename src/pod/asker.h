@@ -40,6 +40,7 @@ class Asker {
     CellId cell;
     std::optional<GroupId> group;
     bool needs_leader = true;
+    Duration first_wait{};
     Bytes item;
     OnReply on_reply;
     Instant not_before;

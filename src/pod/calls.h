@@ -19,11 +19,15 @@ inline constexpr uint64_t kMaxTicksAhead = 64;
 
 using CallId = Strong<struct CallTag, uint64_t>;
 
+inline constexpr char kBusyMessage[] =
+    "the pod has more work than it can do on time; send less, or retry after a pause";
+
 // Why a call was turned away whole. Nothing has changed.
 struct Rejection {
   enum class Kind { kInvalid, kOverloaded };
   Kind kind;
   std::string message;
+  Duration retry_after{};  // Not zero: calls like it will be refused for about this long.
 };
 
 struct ProposeCall {
@@ -49,6 +53,7 @@ struct Answers {
   std::vector<uint64_t> epochs;
   std::vector<int32_t> primaries;
   std::vector<uint32_t> tags;
+  bool overloaded = false;  // Some are UNAVAILABLE because their leaders are busy.
 };
 
 struct WatchCall {

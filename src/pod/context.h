@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/random.h"
+#include "pod/admission.h"
 #include "pod/memories.h"
 #include "pod/roster.h"
 
@@ -20,7 +21,8 @@ struct Context {
         life(random.next()),
         clock(this->layout, this->tuning, now),
         memories(this->tuning, clock, network, random.next()),
-        roster(this->layout, this->tuning, clock) {}
+        roster(this->layout, this->tuning, clock),
+        admission(this->layout, this->tuning, clock) {}
 
   Instant now() const { return clock.now(); }
   Duration pulses(double count) const {
@@ -42,6 +44,7 @@ struct Context {
   Clock clock;
   Memories memories;
   Roster roster;
+  Admission admission;
   uint64_t effort = 0;  // Roughly, how many values it has handled as a leader.
 };
 

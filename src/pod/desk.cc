@@ -15,9 +15,15 @@ constexpr size_t kWeightOfInquiry = 16;
 constexpr size_t kMostEarlyValues = 1 << 20;
 constexpr size_t kWeightInSlice = 1 << 13;
 constexpr size_t kMostAwaitingHistory = 1024;
+constexpr size_t kBytesPerValue = 8;  // In the log, roughly.
 
 size_t weight_of(const Inquiry& inquiry) {
   return kWeightOfInquiry + entries_of(inquiry.query.question);
+}
+
+std::pair<uint64_t, uint64_t> key_of(const Inquiry& inquiry) {
+  const auto& [to, via] = inquiry.from;
+  return {inquiry.query.id.value, uint64_t{via ? via->value + 1 : 0} << 32 | to.value};
 }
 
 Duration longest_roll_call(const Layout& layout) { return layout.shape().epoch * 7 / 10; }
@@ -40,15 +46,27 @@ Desk::Desk(Context& context, Courier& courier, GroupId group, consensus::Leader&
 
 void Desk::take(Inquiry inquiry) {
   if (!is_within(inquiry.query.question, context_.layout.shards_in(group_))) return;
+  if (!held_.insert(key_of(inquiry)).second) return;
   weight_held_ += weight_of(inquiry);
-  // Watchers keep their place when proposals flood in.
-  if (weight_held_ > kMostWeightHeld * (is_watch(inquiry) ? 2 : 1)) {
-    return respond(inquiry, Unavailable{});
-  }
+  if (const Duration wait = admit(inquiry); wait > 0ns) return respond(inquiry, Busy{wait});
   unsorted_.push_back(std::move(inquiry));
 }
 
+Duration Desk::admit(const Inquiry& inquiry) {
+  // Watchers keep their place when proposals flood in.
+  if (weight_held_ > kMostWeightHeld * (is_watch(inquiry) ? 2 : 1)) return context_.tuning.timeout;
+  if (is_watch(inquiry)) return Duration::zero();
+  const auto* propose = std::get_if<ProposeQuestion>(&inquiry.query.question);
+  if (!propose || propose->epoch <= table_.settled()) return context_.admission.admit_read();
+  // One that is decided at once is work for the time before the next tick.
+  return context_.admission.admit_proposals(
+      propose->at_once ? context_.current_epoch() + 1 : propose->epoch, weight_of(inquiry));
+}
+
 Instant Desk::advance() {
+  if (settled_ < context_.current_epoch() || !sealed_.empty()) {
+    context_.admission.note_unfinished_epoch();
+  }
   // A failover waits for watchers, so proposers wait until the other groups have had a turn.
   answer_some_proposers();
   note_progress();
@@ -131,7 +149,8 @@ void Desk::answer_confirmed(Inquiry inquiry) {
 void Desk::answer_settled(Inquiry inquiry) {
   if (answer_at_hand(inquiry)) return;
   if (is_watch(inquiry)) return awaiting_history_.push_front(std::move(inquiry));
-  if (awaiting_history_.size() >= kMostAwaitingHistory) return respond(inquiry, Unavailable{});
+  if (awaiting_history_.size() >= kMostAwaitingHistory)
+    return respond(inquiry, Busy{context_.pulses(1)});
   awaiting_history_.push_back(std::move(inquiry));
 }
 
@@ -155,6 +174,7 @@ bool Desk::recall_history() {
   const Archive::Segment segment = leader_.archive().segment_reaching(epoch.value);
   if (segment.state == Archive::State::kPending) return false;
 
+  context_.effort += segment.entries.size() / kBytesPerValue;
   ledger_.recall(segment.entries);
   std::erase_if(awaiting_history_, [&](const Inquiry& inquiry) {
     if (answer_at_hand(inquiry)) return true;
@@ -166,6 +186,7 @@ bool Desk::recall_history() {
 }
 
 void Desk::respond(const Inquiry& inquiry, Reply reply) {
+  held_.erase(key_of(inquiry));
   weight_held_ -= weight_of(inquiry);
   context_.effort += weight_of(inquiry);
   courier_.respond(inquiry, std::move(reply));

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <deque>
 
 #include "consensus/leader.h"
@@ -26,6 +28,7 @@ class Desk {
   uint64_t map_version() const { return settled_by_map_; }
 
  private:
+  Duration admit(const Inquiry& inquiry);
   void note_progress();
   void answer_some_proposers();
   void sort(Inquiry inquiry);
@@ -64,6 +67,8 @@ class Desk {
   std::deque<std::pair<uint64_t, Inquiry>> awaiting_confirmation_;
   std::deque<Inquiry> awaiting_history_;
   size_t weight_held_ = 0;
+  // By id and way back, so that asking again costs little and is answered once.
+  absl::flat_hash_set<std::pair<uint64_t, uint64_t>> held_;
 };
 
 }  // namespace tenure::pod

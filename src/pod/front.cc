@@ -59,8 +59,8 @@ Accepted Front::propose(CallId id, const ProposeCall& call, std::function<void(A
   };
   const Instant tick = context_.clock.instant_of(layout.tick_of(call.epoch));
   return begin(id,
-               {call.epoch, call.shards, call.at_once ? kLongAgo : tick, call.deadline, is_refused,
-                question},
+               {call.epoch, call.shards, call.at_once ? kLongAgo : tick, call.deadline,
+                from_proposals_, is_refused, question},
                std::move(done));
 }
 
@@ -73,7 +73,7 @@ Accepted Front::read(CallId id, const ReadCall& call, std::function<void(Answers
     }
     return read;
   };
-  return begin(id, {call.epoch, call.shards, kLongAgo, call.deadline, {}, question},
+  return begin(id, {call.epoch, call.shards, kLongAgo, call.deadline, from_reads_, {}, question},
                std::move(done));
 }
 
@@ -87,6 +87,10 @@ Accepted Front::begin(CallId id, const Batch& batch, std::function<void(Answers)
     return invalid("there is no shard {}: the last is {}", std::ranges::max(batch.shards),
                    shards - 1);
   }
+  const Duration wait =
+      std::max(context_.admission.admit_read(), batch.respites.of_most(batch.shards));
+  if (wait > 0ns) return busy_for(wait);
+
   const auto answers = std::make_shared<Answers>(
       Answers{std::vector(size, Outcome::kUnavailable), std::vector(size, batch.epoch.value),
               std::vector(size, ownership::kNoPrimary), std::vector(size, 0U)});
@@ -103,10 +107,21 @@ Accepted Front::begin(CallId id, const Batch& batch, std::function<void(Answers)
         asker_.is_abandoned(part.group)) {
       continue;
     }
+    if (batch.respites.of(part.group) > 0ns) {
+      answers->overloaded = true;
+      continue;
+    }
     Question question = batch.question(part);
-    ask(id, part.group, std::move(question), batch.not_before,
-        [answers = answers.get(), entries = std::move(part.entries)](Reply& reply) {
-          if (const auto* values = std::get_if<Values>(&reply)) fill_in(*answers, entries, *values);
+    const GroupId group = part.group;
+    ask(id, group, std::move(question), batch.not_before,
+        [answers = answers.get(), &respites = batch.respites,
+         part = std::move(part)](Reply& reply) {
+          if (const auto* values = std::get_if<Values>(&reply)) {
+            fill_in(*answers, part.entries, *values);
+          } else if (const auto* busy = std::get_if<Busy>(&reply)) {
+            respites.grant(part.group, busy->retry_after);
+            answers->overloaded = true;
+          }
         });
   }
   if (calls_.at(id).unanswered == 0) finish(id);

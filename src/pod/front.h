@@ -2,6 +2,7 @@
 
 #include "pod/asker.h"
 #include "pod/rejection.h"
+#include "pod/respites.h"
 
 namespace tenure::pod {
 
@@ -39,6 +40,7 @@ class Front {
     std::span<const uint32_t> shards;
     Instant not_before;
     Instant deadline;
+    Respites& respites;
     std::function<bool(uint32_t entry)> is_refused;
     std::function<Question(const Part&)> question;
   };
@@ -55,6 +57,8 @@ class Front {
 
   Context& context_;
   Asker& asker_;
+  Respites from_proposals_{context_};
+  Respites from_reads_{context_};
   std::map<CallId, Call> calls_;
   size_t entries_open_ = 0;
   std::vector<uint32_t> part_of_group_;  // Scratch for split().

@@ -105,6 +105,12 @@ struct Unavailable {
   TENURE_FIELDS(for_ever)
 };
 
+// The leader has no time for such questions, and has done nothing about this one.
+struct Busy {
+  Duration retry_after;
+  TENURE_FIELDS(retry_after)
+};
+
 // One value for each entry of the question.
 struct Values {
   Epoch epoch;
@@ -114,7 +120,7 @@ struct Values {
 };
 
 using Reply = std::variant<Unavailable, Values, std::vector<Settled>, GroupStatus, Recovery,
-                           std::vector<ServerStatus>, Handovers, LogPiece>;
+                           std::vector<ServerStatus>, Handovers, LogPiece, Busy>;
 
 using QueryId = Strong<struct QueryTag, uint64_t>;
 

@@ -89,7 +89,9 @@ struct Node::Parts {
   }
 
   void beat() {
-    context.clock.beat(context.clock.time() - (last_beat + context.clock.period()));
+    const Duration late = context.clock.time() - (last_beat + context.clock.period());
+    context.clock.beat(late);
+    context.admission.note_beat(late);
     last_beat = context.clock.last_beat();
     for_each_station([](Station& station) { station.beat(); });
     herald.beat();
@@ -250,6 +252,8 @@ Instant Node::end_step() {
   } while (parts.courier.receive_local() || parts.news || parts.courier.has_unannounced_mail());
   return clock.sleep_until(std::min(due, clock.instant_of(parts.next_pulse())));
 }
+
+void Node::note_arrears(Duration length) { parts_->context.admission.note_arrears(length); }
 
 void Node::on_message(ServerId from, ByteView message) {
   if (from.value < parts_->context.layout.servers()) parts_->courier.receive({from}, message);

@@ -30,6 +30,9 @@ class Node {
   // Returns when the next step is due, if no event comes first.
   Instant end_step();
 
+  // For how long every step has left calls or messages waiting. After a timeout's worth, proposals
+  // and reads are refused.
+  void note_arrears(Duration length);
   void on_message(ServerId from, ByteView message);
   void on_reply(ServerId memory, memory::Reply reply);
 

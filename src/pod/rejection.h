@@ -19,4 +19,8 @@ inline Accepted overloaded(std::string_view what) {
                 fmt::format("this server has too many {} open; try later, or another", what)});
 }
 
+inline Accepted busy_for(Duration retry_after) {
+  return tl::unexpected(Rejection{Rejection::Kind::kOverloaded, kBusyMessage, retry_after});
+}
+
 }  // namespace tenure::pod

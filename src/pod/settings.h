@@ -39,6 +39,9 @@ struct Tuning {
   Duration scrub_pause = 2s;
   // The least volume of records between two checkpoints.
   uint32_t checkpoint_bytes = 16 << 10;
+  // The weight of proposals that a leader takes for one epoch before it has shown that it can do
+  // more.
+  size_t first_allowance = 1 << 18;
 };
 
 // Into how many pulses a beat is divided. The slack that the timeout leaves is then about four.

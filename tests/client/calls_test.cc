@@ -214,6 +214,21 @@ TEST(Client, LeavesAServerThatIsCutOffFromEverything) {
   EXPECT_EQ(client->ping().value().server(), 1);
 }
 
+TEST(Client, SparesAPodThatPushesBackButStillReads) {
+  constexpr size_t kCalls = 1000;
+  FakePod pod(2);
+  pod.change([](State& state) { state.servers[0].overloaded = true; });
+  const auto client = Client::open(patient(pod.options())).value();
+  for (size_t call = 0; call < kCalls; ++call) {
+    ASSERT_EQ(start_proposal(*client, 1, 0).get().error().error_code(), grpc::RESOURCE_EXHAUSTED);
+  }
+  EXPECT_THAT(client->read(read_of({0})).value().outcomes(), ElementsAre(v1::OUTCOME_DECIDED));
+  pod.change([&](State& state) {
+    EXPECT_LT(state.servers[0].proposals, kCalls / 2);
+    EXPECT_EQ(state.servers[1].proposals, 0);
+  });
+}
+
 TEST(Client, BoundsItsCallsInFlightAndCancelsThemWhenItCloses) {
   FakePod pod(1);
   Options options = pod.options();

@@ -34,6 +34,10 @@ class FakePod::Service final : public v1::Tenure::Service {
                        v1::Answers* answers) override {
     Lock lock(pod_.mutex_);
     ++me_.proposals;
+    if (me_.overloaded) {
+      context->AddTrailingMetadata("grpc-retry-pushback-ms", "1000");
+      return {grpc::RESOURCE_EXHAUSTED, "busy"};
+    }
     const auto settled = [&] { return pod_.state_.epoch >= request->epoch(); };
     if (const auto status = await(lock, *context, settled); !status.ok()) return status;
     return answer(*request, *answers);

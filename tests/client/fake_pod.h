@@ -25,6 +25,7 @@ class FakePod {
   struct Server {
     bool silent = false;
     bool ready = true;
+    bool overloaded = false;  // It refuses proposals, and pushes back for a second.
     std::string pod_id = "ours";
     std::set<uint32_t> cut_off_from;  // Groups.
     std::set<uint32_t> near_groups;

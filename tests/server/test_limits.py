@@ -148,6 +148,23 @@ def test_overload_is_refused_and_cancelled_calls_give_their_places_back(make_pod
     pod.settles()
 
 
+def test_an_epoch_that_is_full_is_refused_with_a_pushback_and_is_still_sealed(make_pod):
+    pod = make_pod(epoch_ms=200)
+    stub, metadata = stub_for(pod), bearer(pod.json["token"])
+    count, epoch = 65_536, pod.epoch_now() + 60
+    request = pb.ProposeRequest(
+        epoch=epoch, shards=[0] * count, primaries=[0] * count, tags=[7] * count
+    )
+    # Well within the limits on queues, and beyond any leader's first allowance.
+    calls = [stub.Propose.future(request, PATIENCE_S, metadata) for _ in range(16)]
+    refused = [call for call in calls if call.code() != StatusCode.OK]
+    assert refused and {call.code() for call in refused} == {StatusCode.RESOURCE_EXHAUSTED}
+    assert all("grpc-retry-pushback-ms" in dict(call.trailing_metadata()) for call in refused)
+    taken = [call.result() for call in calls if call not in refused]
+    assert taken and all(set(answers.tags) == {7} for answers in taken)
+    pod.move([0], 2)
+
+
 def test_a_deadline_brings_answers_and_not_an_error(pod):
     request = pb.ProposeRequest(epoch=pod.epoch_now() + 60, shards=[0], primaries=[0], tags=[1])
 

@@ -2,6 +2,8 @@
 
 #include <csignal>
 
+#include "base/priority.h"
+
 namespace tenure::disk {
 namespace {
 
@@ -40,6 +42,8 @@ void ScribeThread::run() {
   sigset_t all;
   sigfillset(&all);
   pthread_sigmask(SIG_BLOCK, &all, nullptr);
+  // Its work comes at the tick, when leaders need the cores.
+  if (durability_ == memory::Durability::kMemory) make_thread_background();
   while (wait_for_work()) {
     const memory::Mark goal = witness_.written();
     do {

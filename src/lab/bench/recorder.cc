@@ -1,15 +1,11 @@
 #include "lab/bench/recorder.h"
 
-#include <sys/resource.h>
-#include <unistd.h>
-
 #include "base/clock.h"
 #include "base/overloaded.h"
+#include "base/priority.h"
 
 namespace tenure::bench {
 namespace {
-
-constexpr int kJudgesNiceness = 5;
 
 // About a gigabyte of events.
 constexpr size_t kMaxWaitingEntries = 64 << 20;
@@ -34,7 +30,7 @@ Recorder::Recorder(std::vector<Listener> listeners) {
     Lane& lane = *lanes_.emplace_back(std::make_unique<Lane>(std::move(listener)));
     lane.thread = std::jthread([this, &lane](std::stop_token stop) {
       // Events bear their time, so judging them can wait while the pod needs the cores.
-      ::setpriority(PRIO_PROCESS, ::gettid(), ::getpriority(PRIO_PROCESS, 0) + kJudgesNiceness);
+      make_thread_background();
       while (!stop.stop_requested()) {
         std::this_thread::sleep_for(kDrainEvery);
         drain(lane);

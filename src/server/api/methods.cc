@@ -16,21 +16,47 @@ Instant node_deadline(const Rpc& rpc) {
   return deadline - std::clamp<Duration>(left / 8, 1ms, 100ms);
 }
 
+template <typename T>
+void answer(Api&, Rpc& rpc, const T& reply) {
+  rpc.reply(to_message(reply));
+}
+
+void answer(Api& api, Rpc& rpc, const pod::PodStatus& status) {
+  rpc.reply(to_message(status, api.backend));
+}
+
+void answer(Api&, Rpc& rpc, const pod::Answers& answers) {
+  if (answers.overloaded) {
+    // The leaders' respite may be over by now. This only tells the client why.
+    rpc.push_back(0ms);
+    if (std::ranges::count(answers.outcomes, pod::Outcome::kUnavailable) ==
+        std::ssize(answers.outcomes)) {
+      return rpc.finish(grpc::RESOURCE_EXHAUSTED, pod::kBusyMessage);
+    }
+  }
+  rpc.reply(to_message(answers));
+}
+
 // The Node's thread only passes its reply on. It becomes a message on the loop's thread.
 template <typename T>
 Backend::Done<T> reply_to(Api& api, Rpc& rpc) {
   return [&api, weak = rpc.weak_from_this()](Backend::Reply<T> reply) {
-    api.loop.post([&api, weak, reply = std::move(reply)] {
-      const auto rpc = weak.lock();
-      if (!rpc) return;
-      if (!reply) return refuse(*rpc, reply.error());
-      if constexpr (std::is_same_v<T, pod::PodStatus>) {
-        rpc->reply(to_message(*reply, api.backend));
-      } else {
-        rpc->reply(to_message(*reply));
-      }
-    });
+    const auto haste = reply ? RpcLoop::Haste::kInTurn : RpcLoop::Haste::kAtOnce;
+    api.loop.post(
+        [&api, weak, reply = std::move(reply)] {
+          if (const auto rpc = weak.lock())
+            reply ? answer(api, *rpc, *reply) : refuse(*rpc, reply.error());
+        },
+        haste);
   };
+}
+
+// Before the request is read, since calls queue inside gRPC where nothing else limits them.
+bool refuse_if_behind(Api& api, Rpc& rpc) {
+  constexpr Duration kLongestArrears = 200ms;
+  if (api.loop.arrears() <= kLongestArrears) return false;
+  refuse(rpc, {pod::Rejection::Kind::kOverloaded, pod::kBusyMessage, kLongestArrears / 4});
+  return true;
 }
 
 // The call also keeps the ticket's share of the budget until the client has taken the reply.
@@ -49,6 +75,7 @@ void ask_for_answers(Api& api, Rpc& rpc, Call call) {
 }  // namespace
 
 void serve_propose(Api& api, Rpc& rpc) {
+  if (refuse_if_behind(api, rpc)) return;
   rpc.read<v1::ProposeRequest>([&](const v1::ProposeRequest& request) {
     if (refuse_if_too_long(
             rpc, {request.shards_size(), request.primaries_size(), request.tags_size()})) {
@@ -59,6 +86,7 @@ void serve_propose(Api& api, Rpc& rpc) {
 }
 
 void serve_read(Api& api, Rpc& rpc) {
+  if (refuse_if_behind(api, rpc)) return;
   rpc.read<v1::ReadRequest>([&](const v1::ReadRequest& request) {
     if (refuse_if_too_long(rpc, {request.shards_size()})) return;
     ask_for_answers(api, rpc, to_call(request));
@@ -118,6 +146,7 @@ void serve_read_log(Api& api, Rpc& rpc) {
 
 void refuse(Rpc& rpc, const pod::Rejection& rejection) {
   const bool invalid = rejection.kind == pod::Rejection::Kind::kInvalid;
+  if (rejection.retry_after > 0ns) rpc.push_back(rejection.retry_after);
   rpc.finish(invalid ? grpc::INVALID_ARGUMENT : grpc::RESOURCE_EXHAUSTED, rejection.message);
 }
 

@@ -79,6 +79,11 @@ void* Rpc::after_write(RpcLoop::Task then) {
   return &on_write_;
 }
 
+void Rpc::push_back(Duration length) {
+  const auto ms = std::chrono::ceil<std::chrono::milliseconds>(length).count();
+  context_.AddTrailingMetadata("grpc-retry-pushback-ms", std::to_string(ms));
+}
+
 void Rpc::reply(const Message& response) {
   TENURE_CHECK(!writing());
   if (!conclude(grpc::OK)) return;

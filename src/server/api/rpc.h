@@ -44,6 +44,8 @@ class Rpc : public std::enable_shared_from_this<Rpc> {
   void write_headers(RpcLoop::Task then);
   bool writing() const { return static_cast<bool>(on_write_); }
 
+  // Before the call is ended: asks the client to send no more like it for this long.
+  void push_back(Duration length);
   // These end the call, after any write that is under way. Only the first has any effect.
   void reply(const Message& response);
   void finish(grpc::StatusCode code, std::string why = {});

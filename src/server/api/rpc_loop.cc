@@ -3,12 +3,30 @@
 #include "base/clock.h"
 
 namespace tenure::server {
+namespace {
+
+constexpr int kTasksInTurn = 4;
+// A wait does not say whether it found work at once. Asking without waiting does, but costs a
+// system call, so it is done only when there is reason to doubt.
+constexpr Duration kDoubtAfter = 20ms;
+constexpr Duration kSurelyIdle = 1ms;
+
+}  // namespace
 
 void RpcLoop::run() {
   for (;;) {
+    run_some_in_turn();
+    const gpr_timespec due = run_timers();
+    const bool waits = in_turn_.empty() && arrears_.length() < kDoubtAfter;
+    const Instant asked_at = clock_now();
     void* tag = nullptr;
     bool ok = false;
-    if (queue_->AsyncNext(&tag, &ok, run_timers()) != grpc::CompletionQueue::GOT_EVENT) continue;
+    const bool found =
+        queue_->AsyncNext(&tag, &ok, waits ? due : gpr_inf_past(GPR_CLOCK_MONOTONIC)) ==
+        grpc::CompletionQueue::GOT_EVENT;
+    const Instant found_at = clock_now();
+    arrears_.note(found_at, waits ? found_at - asked_at > kSurelyIdle : !found && in_turn_.empty());
+    if (!found) continue;
     if (tag == &bell_) {
       run_posted();
     } else {
@@ -17,22 +35,31 @@ void RpcLoop::run() {
   }
 }
 
-void RpcLoop::post(Task task) {
+void RpcLoop::post(Task task, Haste haste) {
   {
     const std::lock_guard lock(mutex_);
-    posted_.push_back(std::move(task));
+    posted_.emplace_back(std::move(task), haste);
     if (posted_.size() > 1) return;
   }
   bell_.Set(queue_.get(), gpr_inf_past(GPR_CLOCK_MONOTONIC), &bell_);
 }
 
 void RpcLoop::run_posted() {
-  std::vector<Task> tasks;
+  std::vector<std::pair<Task, Haste>> tasks;
   {
     const std::lock_guard lock(mutex_);
     tasks.swap(posted_);
   }
-  for (Task& task : tasks) task();
+  for (auto& [task, haste] : tasks) {
+    haste == Haste::kAtOnce ? task() : in_turn_.push_back(std::move(task));
+  }
+}
+
+void RpcLoop::run_some_in_turn() {
+  for (int count = 0; count < kTasksInTurn && !in_turn_.empty(); ++count) {
+    in_turn_.front()();
+    in_turn_.pop_front();
+  }
 }
 
 gpr_timespec RpcLoop::run_timers() {

@@ -98,6 +98,8 @@ Json traffic_of(const Report& report) {
 
 Json about_the_bench(const Report& report) {
   return {
+      {"proposals_sent", report.calls.proposals},
+      {"proposals_answered", report.calls.proposals_answered},
       {"kept_up", report.bench_kept_up()},
       {"entries_checked", report.entries_checked},
       {"copies_read_back", json_of(report.copies_read_back)},

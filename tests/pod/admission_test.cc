@@ -1,0 +1,137 @@
+#include "pod/admission.h"
+
+#include <gtest/gtest.h>
+
+#include "base/arrears.h"
+#include "pod/shapes.h"
+
+namespace tenure::pod {
+namespace {
+
+constexpr size_t kQuery = 1000;
+
+// A leader that is done with an epoch a fixed time, and so much for each unit of weight, after its
+// tick. Its load is spread evenly over the epoch before.
+class AdmissionTest : public testing::Test {
+ protected:
+  static constexpr int kSlices = 100;
+
+  // Returns the weight that it takes for the next epoch.
+  size_t run_epoch(size_t offered) {
+    const Duration busy = fixed + per_weight * sealing;
+    worst_busy = std::max(worst_busy, busy);
+    size_t taken = 0;
+    for (int slice = 0; slice < kSlices; ++slice) {
+      if (epoch * slice / kSlices <= busy) admission.note_unfinished_epoch();
+      if (admission.admit_proposals(next(), offered / kSlices) == 0ns) taken += offered / kSlices;
+      pass(epoch / kSlices);
+    }
+    return sealing = taken;
+  }
+  size_t run_epochs(int count, size_t offered) {
+    while (--count > 0) run_epoch(offered);
+    return run_epoch(offered);
+  }
+  // Returns how long the first query that does not fit is told to stay away.
+  Duration fill(Epoch which) {
+    for (;;) {
+      if (const Duration wait = admission.admit_proposals(which, kQuery); wait > 0ns) return wait;
+    }
+  }
+  void pass(Duration time) {
+    now = {now.instant + time, now.wall + time};
+    clock.begin_step(now);
+  }
+  Epoch next() const { return layout.epoch_at(now.wall) + 1; }
+
+  const Layout layout = Layout::make(shape_of(8)).value();
+  const Duration epoch = layout.shape().epoch;
+  const Tuning tuning{.timeout = 60ms, .first_allowance = 200'000};
+  Now now{Instant(1h), layout.tick_of(Epoch(100))};
+  Clock clock{layout, tuning, now};
+  Admission admission{layout, tuning, clock};
+
+  Duration fixed = 4ms;
+  Duration per_weight = 300ns;  // So half an epoch is enough for 320,000.
+  size_t sealing = 0;
+  Duration worst_busy{};
+};
+
+class Flood : public AdmissionTest, public testing::WithParamInterface<size_t> {};
+
+TEST_P(Flood, MakesNoEpochLateAndGetsWhatTheLeaderCanDo) {
+  run_epochs(20, 320'000 * GetParam());
+  for (int more = 0; more < 20; ++more) EXPECT_NEAR(run_epoch(320'000 * GetParam()), 320e3, 48e3);
+  EXPECT_LT(worst_busy, epoch * 0.6);
+}
+
+INSTANTIATE_TEST_SUITE_P(TimesTheCeiling, Flood, testing::Values(2, 4, 10));
+
+TEST_F(AdmissionTest, ALoadThatTheLeaderCanCarryIsSoonTakenWhole) {
+  per_weight = 50ns;
+  EXPECT_EQ(run_epochs(8, 1'000'000), 1'000'000);
+}
+
+TEST_F(AdmissionTest, ALeaderThatGrowsSlowTakesLessAndRecovers) {
+  run_epochs(20, 1'000'000);
+  per_weight *= 4;
+  EXPECT_NEAR(run_epochs(6, 1'000'000), 80e3, 20e3);
+  per_weight /= 4;
+  EXPECT_GT(run_epochs(12, 1'000'000), 280'000);
+}
+
+TEST_F(AdmissionTest, ALightLoadIsTakenHoweverLateTheSealsAre) {
+  fixed = epoch;
+  EXPECT_EQ(run_epochs(20, 16'000), 16'000);
+  fixed = 4ms;
+  EXPECT_EQ(run_epoch(190'000), 190'000) << "lateness that was not the load's doing was remembered";
+}
+
+TEST_F(AdmissionTest, OneFailoverRefusesNothingOfALoadWithRoomToSpare) {
+  run_epochs(5, 60'000);
+  fixed = 110ms;
+  EXPECT_EQ(run_epoch(60'000), 60'000);
+  fixed = 4ms;
+  for (int more = 0; more < 5; ++more) EXPECT_EQ(run_epoch(60'000), 60'000);
+}
+
+TEST_F(AdmissionTest, LateBeatsShrinkTheAllowanceThoughSealsAreEarly) {
+  per_weight = 0ns;
+  run_epoch(200'000);
+  admission.note_beat(tuning.timeout / 2);
+  EXPECT_NEAR(run_epoch(200'000), 100e3, 4e3);
+}
+
+TEST_F(AdmissionTest, AFullEpochTurnsProposersAwayUntilTheTickAndLeavesRoomInOthers) {
+  pass(30ms);
+  EXPECT_EQ(fill(next()), epoch - 30ms);
+  EXPECT_EQ(admission.admit_proposals(next() + 1, kQuery), 0ns);
+  EXPECT_EQ(admission.admit_read(), 0ns);
+}
+
+TEST_F(AdmissionTest, AFloodIsPacedWhileAHeavyEpochIsSealed) {
+  fill(next());
+  pass(epoch + 10ms);
+  EXPECT_EQ(fill(next()), epoch / 2 - 10ms);
+  pass(epoch / 2);
+  EXPECT_EQ(admission.admit_proposals(next(), kQuery), 0ns);
+}
+
+TEST_F(AdmissionTest, ABacklogRefusesEverythingButAPauseDoesNot) {
+  Arrears arrears;
+  const auto step = [&](Duration length, bool caught_up) {
+    pass(length);
+    arrears.note(now.instant, caught_up);
+    admission.note_arrears(arrears.length());
+  };
+  step(10s, false);
+  EXPECT_EQ(admission.admit_read(), 0ns);
+  for (int count = 0; count < 60; ++count) step(1ms, false);
+  EXPECT_GT(admission.admit_read(), 0ns);
+  EXPECT_GT(admission.admit_proposals(next(), 1), 0ns);
+  step(1ms, true);
+  EXPECT_EQ(admission.admit_read(), 0ns);
+}
+
+}  // namespace
+}  // namespace tenure::pod
