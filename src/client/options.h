@@ -31,6 +31,8 @@ struct Options {
   size_t standbys = 64;
   // Calls beyond this many in flight fail at once with RESOURCE_EXHAUSTED.
   size_t max_calls = 1 << 16;
+  // So does a call that has waited this long behind many others for the client's own thread.
+  Duration longest_queueing = 5s;
   // Entries that come back UNAVAILABLE are put to one other server, for this long. 0: they are not.
   Duration second_opinion = 500ms;
 

@@ -42,6 +42,17 @@ std::shared_ptr<void> Session::watch(v1::WatchRequest request, Watcher watcher) 
   return {subscription.get(), [this, subscription](void*) { unwatch(subscription); }};
 }
 
+std::optional<grpc::Status> Session::refusal(const Pushback* pushback, Instant called_at) const {
+  constexpr size_t kLongQueue = 64;
+  const Instant now = clock_now();
+  if (pushback && pushback->holds(now)) {
+    return {{grpc::RESOURCE_EXHAUSTED, "the pod is overloaded; send less, or retry after a pause"}};
+  }
+  if (queued_ < kLongQueue || now - called_at <= options_.longest_queueing) return std::nullopt;
+  return {
+      {grpc::RESOURCE_EXHAUSTED, "calls come faster than one client can send; make them larger"}};
+}
+
 void Session::unwatch(const std::shared_ptr<Subscription>& subscription) {
   const auto stopped = std::make_shared<std::promise<void>>();
   std::future<void> future = stopped->get_future();

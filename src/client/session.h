@@ -31,6 +31,8 @@ class Session {
   template <typename Request>
   void seek_second_opinion(Method<Request, v1::Answers> method, const Request& request,
                            Instant deadline, v1::Answers first, Done<v1::Answers> done);
+  // Why a call should not even be sent.
+  std::optional<grpc::Status> refusal(const Pushback* pushback, Instant called_at) const;
   void unwatch(const std::shared_ptr<Subscription>& subscription);
   Instant poll();
   void on_main_moved();
@@ -39,6 +41,7 @@ class Session {
 
   const Options options_;
   std::atomic<size_t> in_flight_ = 0;
+  std::atomic<size_t> queued_ = 0;  // Those of them that the loop has yet to see.
   Loop loop_;
   Servers servers_;
   Link main_;
@@ -59,8 +62,9 @@ void Session::call(Method<Request, Response> method, Request request,
     const grpc::Status full(grpc::RESOURCE_EXHAUSTED, "too many calls in flight; wait for some");
     return loop_.post([done, full] { done(tl::unexpected(full)); });
   }
+  const Instant called_at = clock_now();
   const Instant deadline =
-      clock_now() + std::min<Duration>(timeout.value_or(options_.call_timeout), 24h);
+      called_at + std::min<Duration>(timeout.value_or(options_.call_timeout), 24h);
   const auto shared = std::make_shared<const Request>(std::move(request));
   Done<Response> finish = [=, this, done = std::move(done)](Reply<Response> reply) mutable {
     --in_flight_;
@@ -71,13 +75,12 @@ void Session::call(Method<Request, Response> method, Request request,
     }
     done(std::move(reply));
   };
+  ++queued_;
   loop_.post([=, this, finish = std::move(finish)]() mutable {
+    --queued_;
     if constexpr (std::is_same_v<Response, v1::Answers>) servers_.add_burden(shared->shards_size());
-    if (const Pushback* pushback = servers_.pushback_on<Request>();
-        pushback && pushback->holds(clock_now())) {
-      return finish(tl::unexpected(grpc::Status(
-          grpc::RESOURCE_EXHAUSTED, "the pod is overloaded; send less, or retry after a pause")));
-    }
+    if (auto why = refusal(servers_.pushback_on<Request>(), called_at))
+      return finish(tl::unexpected(*std::move(why)));
     calls_.start(method, shared, deadline, std::move(finish));
   });
 }

@@ -6,16 +6,13 @@
 
 namespace tenure::pod {
 
-// Decides what work a process takes on, so that its seals stay on time (journal/overload.md).
+// Decides what work a process takes on, so that its seals stay on time (journal/admission.md).
 //
-// A proposal costs little when it comes, and most at its tick. So as a leader the process has an
-// allowance of weight for each epoch, which grows while its seals and beats are early, and shrinks
-// when they are late. All other work is done as it comes, and is refused only in a backlog.
+// As a leader it has an allowance of proposals for each epoch, and one of reads. They are in
+// weight, which is roughly entries. They grow while its seals and beats are early, and shrink when
+// those are late.
 class Admission {
  public:
-  // So light a load is not what makes a seal late, and is never refused for it.
-  static constexpr size_t kLeastAllowance = 1 << 14;
-
   Admission(const Layout& layout, const Tuning& tuning, const Clock& clock);
 
   // For how long the process has left calls or messages waiting after every step.
@@ -25,22 +22,34 @@ class Admission {
   void note_beat(Duration late);
 
   // These yield zero for "go ahead", and otherwise how long the asker should stay away.
-  Duration admit_read() const;
+  Duration admit_call() const;
   Duration admit_proposals(Epoch epoch, size_t weight);
+  Duration admit_at_once(size_t weight);
+  Duration admit_reads(size_t weight);
 
  private:
+  struct Allowance {
+    size_t least;
+    size_t first;
+    size_t current = first;  // Of the last epoch to have ticked.
+    std::map<Epoch, size_t> used;
+
+    size_t used_in(Epoch epoch) const;
+  };
+
+  Duration admit(Allowance& allowance, Epoch epoch, size_t weight);
   void follow_clock();
   Duration goal() const;
-  size_t next_allowance() const;
+  size_t next(const Allowance& allowance) const;
 
   const Layout& layout_;
   const Tuning& tuning_;
   const Clock& clock_;
+  Allowance proposals_;
+  Allowance reads_;
   Duration arrears_{};
-  std::map<Epoch, size_t> admitted_;
-  // The last epoch to have ticked, what it was allowed, and the worst lateness since its tick.
+  // The last epoch to have ticked, and the worst lateness since.
   Epoch current_;
-  size_t allowance_;
   Duration seals_late_{};
   Duration beats_late_{};
 };

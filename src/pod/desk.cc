@@ -57,10 +57,11 @@ Duration Desk::admit(const Inquiry& inquiry) {
   if (weight_held_ > kMostWeightHeld * (is_watch(inquiry) ? 2 : 1)) return context_.tuning.timeout;
   if (is_watch(inquiry)) return Duration::zero();
   const auto* propose = std::get_if<ProposeQuestion>(&inquiry.query.question);
-  if (!propose || propose->epoch <= table_.settled()) return context_.admission.admit_read();
-  // One that is decided at once is work for the time before the next tick.
-  return context_.admission.admit_proposals(
-      propose->at_once ? context_.current_epoch() + 1 : propose->epoch, weight_of(inquiry));
+  Admission& admission = context_.admission;
+  const size_t weight = weight_of(inquiry);
+  if (!propose || propose->epoch <= table_.settled()) return admission.admit_reads(weight);
+  return propose->at_once ? admission.admit_at_once(weight)
+                          : admission.admit_proposals(propose->epoch, weight);
 }
 
 Instant Desk::advance() {

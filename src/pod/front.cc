@@ -88,7 +88,7 @@ Accepted Front::begin(CallId id, const Batch& batch, std::function<void(Answers)
                    shards - 1);
   }
   const Duration wait =
-      std::max(context_.admission.admit_read(), batch.respites.of_most(batch.shards));
+      std::max(context_.admission.admit_call(), batch.respites.of_most(batch.shards));
   if (wait > 0ns) return busy_for(wait);
 
   const auto answers = std::make_shared<Answers>(

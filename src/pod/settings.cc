@@ -7,17 +7,19 @@
 namespace tenure::pod {
 namespace {
 
-// A guess, which a leader corrects within an epoch or two. It errs towards a late epoch under a
-// sudden flood, and away from refusing a burst that an idle pod could have taken.
-size_t first_allowance(uint32_t servers, uint32_t cores, Duration epoch) {
-  // For an epoch of 200 ms. The least holds a call of 65,536, and the pod's a churn of 250,000.
-  constexpr size_t kLeast = 72'000;
+// The first is a guess, which a leader corrects within an epoch or two. It errs towards a late
+// epoch under a sudden flood, and away from refusing a burst that an idle pod could have taken.
+void choose_allowances(Tuning& tuning, uint32_t servers, uint32_t cores, Duration epoch) {
+  constexpr size_t kLightLoad = 16'000;
+  constexpr size_t kCallOf65536 = 80'000;
+  // For an epoch of 200 ms.
+  constexpr size_t kChurnOf250000 = 360'000;
   constexpr size_t kOfCore = 48'000;
-  constexpr size_t kOfPod = 360'000;
-  const size_t leaders = (servers + memory::kMaxRemoteAccessors - 1) / memory::kMaxRemoteAccessors;
+  const size_t leaders = 1 + (std::max(servers, 1U) - 1) / memory::kMaxRemoteAccessors;
   const size_t share =
-      std::min(std::max(cores * kOfCore, kOfPod) / std::max<size_t>(leaders, 1), kOfPod);
-  return std::max<size_t>(share * (epoch / 200.0ms), kLeast);
+      std::min(std::max(cores * kOfCore, kChurnOf250000) / leaders, kChurnOf250000);
+  tuning.least_allowance = std::max(kCallOf65536 / leaders, kLightLoad);
+  tuning.first_allowance = std::max<size_t>(share * (epoch / 200.0ms), kCallOf65536);
 }
 
 }  // namespace
@@ -58,7 +60,7 @@ Tuning choose_tuning(uint32_t servers, uint32_t cores, Duration epoch, Duration 
   // One board is enough where there is time to find it dead and move to the next.
   if (crowded && pulses_per_beat(tuning) > 2) tuning.boards_in_use = 1;
   tuning.patience = std::max<Duration>({1s, timeout * 5, std::min<Duration>(epoch * 2, 5s)});
-  tuning.first_allowance = first_allowance(servers, cores, epoch);
+  choose_allowances(tuning, servers, cores, epoch);
   return tuning;
 }
 

@@ -39,9 +39,10 @@ struct Tuning {
   Duration scrub_pause = 2s;
   // The least volume of records between two checkpoints.
   uint32_t checkpoint_bytes = 16 << 10;
-  // The weight of proposals that a leader takes for one epoch before it has shown that it can do
-  // more.
-  size_t first_allowance = 1 << 18;
+  // The weight of proposals that a leader takes for one epoch: however late its seals are, and
+  // before it has shown that it can do more. See Admission.
+  size_t least_allowance = 80'000;
+  size_t first_allowance = 360'000;
 };
 
 // Into how many pulses a beat is divided. The slack that the timeout leaves is then about four.

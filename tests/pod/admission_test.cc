@@ -46,7 +46,7 @@ class AdmissionTest : public testing::Test {
 
   const Layout layout = Layout::make(shape_of(8)).value();
   const Duration epoch = layout.shape().epoch;
-  const Tuning tuning{.timeout = 60ms, .first_allowance = 200'000};
+  const Tuning tuning{.timeout = 60ms, .least_allowance = 16'384, .first_allowance = 200'000};
   Now now{Instant(1h), layout.tick_of(Epoch(100))};
   Clock clock{layout, tuning, now};
   Admission admission{layout, tuning, clock};
@@ -106,7 +106,19 @@ TEST_F(AdmissionTest, AFullEpochTurnsProposersAwayUntilTheTickAndLeavesRoomInOth
   pass(30ms);
   EXPECT_EQ(fill(next()), epoch - 30ms);
   EXPECT_EQ(admission.admit_proposals(next() + 1, kQuery), 0ns);
-  EXPECT_EQ(admission.admit_read(), 0ns);
+  EXPECT_EQ(admission.admit_reads(kQuery), 0ns);
+}
+
+TEST_F(AdmissionTest, OnALateLeaderAFloodOfReadsIsCutButNotAFewLargeOnes) {
+  size_t taken = 0;
+  for (int late = 0; late < 10; ++late, pass(epoch)) {
+    admission.note_beat(tuning.timeout);
+    for (taken = 0; admission.admit_reads(kQuery) == 0ns;) taken += kQuery;
+  }
+  EXPECT_LT(taken, 70'000);
+  admission.note_beat(tuning.timeout);
+  for (int query = 0; query < 48; ++query) EXPECT_EQ(admission.admit_reads(8192), 0ns);
+  EXPECT_EQ(admission.admit_proposals(next(), kQuery), 0ns);
 }
 
 TEST_F(AdmissionTest, AFloodIsPacedWhileAHeavyEpochIsSealed) {
@@ -125,12 +137,12 @@ TEST_F(AdmissionTest, ABacklogRefusesEverythingButAPauseDoesNot) {
     admission.note_arrears(arrears.length());
   };
   step(10s, false);
-  EXPECT_EQ(admission.admit_read(), 0ns);
+  EXPECT_EQ(admission.admit_call(), 0ns);
   for (int count = 0; count < 60; ++count) step(1ms, false);
-  EXPECT_GT(admission.admit_read(), 0ns);
+  EXPECT_GT(admission.admit_call(), 0ns);
   EXPECT_GT(admission.admit_proposals(next(), 1), 0ns);
   step(1ms, true);
-  EXPECT_EQ(admission.admit_read(), 0ns);
+  EXPECT_EQ(admission.admit_call(), 0ns);
 }
 
 }  // namespace

@@ -79,6 +79,8 @@ class PodClient : public Client {
 
 Result<std::unique_ptr<Client>> connect_to_pod(client::Options options, ServerId first_choice) {
   options.preferred = first_choice.value % options.servers.size();
+  // The load is open, and a move that waits much longer would come after its tick.
+  options.longest_queueing = 50ms;
   auto client = client::Client::open(std::move(options));
   if (!client) return tl::unexpected(client.error());
   return std::make_unique<PodClient>(std::move(*client));
