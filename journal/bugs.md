@@ -59,3 +59,21 @@
 | A group that was moving missed five epochs when messages between its cells were cut, or stopped moving | A simulator test that cuts at each step of a move | A visitor relays, and errands are given up with their relay |
 | Once a group had lost some history it counted as leaderless, so no server of its cell could be removed or replaced, and `doctor` said to wait | Reading the refusal's message | A status tells *filled* memories from *whole* ones |
 | The alerts for a group that has stopped, or needs recovery, could never fire: only a leader reported a group, and such a group has none. Their tests fed them made-up series | Running the dashboard and the rules in Prometheus against a real pod | A process also reports the groups that it is refused |
+| A dead memory that had the only sound copy of some entry was never replaced, for its successor waited to become whole | Simulator, ten seeds of a million ([stalls.md](stalls.md)) | After the grace time that entry is given up, and fetched if the memory returns |
+| History that one leader had given up was unknown to the next, so a memory counted as whole until the scrub came round | Seed 217,226 | It stays in the gap that the memory's records name |
+| A process rested for ever at a log that it could not load, if the memory that had it was attached again in the same step | Seeds 2,125,687 and 2,402,787 | The survey reads the log, and nothing is remembered but the ballot that failed |
+| A group called its log damaged when reads of it had only timed out | A pod on a congested network | The same; a timeout is called a timeout |
+| Every process in line tried a log that it could not decode once a second, and logged each try | An older pod on 48 machines | The rest doubles, up to 5 minutes |
+| A takeover failed for want of an entry that a lagging memory had in a buffer, and that the newest record named | Narrowing one of the simulator's excuses | It is loaded from there |
+| `tenure recover` was refused for ever where the only other cell was led by a neighbour of the speaker | Seed 2,147,550 | A claim on a group of another cell shows that the cell is heard |
+| A process that followed another's clock stayed up to a beat behind it | Seed 2,908,315 | It beats a little sooner, and so finds fresher samples |
+| One lost request failed a read of history, and all reads of that segment for four beats more | Seed 2,915,237 | A memory that is in reach is asked twice, and a failure is told once |
+| A recovery left out a memory that had come back since the survey, and so could be needless | Seed 3,412,775 | It asks every memory of the cell |
+| Operations through a place that a rescue gave up neither ended nor timed out, and a moving group stopped for good | Seed 3,057,391 with `--changes` | They time out |
+| A decided map lay unseen in its log if its proposer died and its warning was lost | Seed 3,021,574 with `--changes` | Speakers look at the map's memories once a second |
+| The map's log had no quorum among the memories that an old map names, and only that log had the new map | Seed 3,049,652 with `--changes` | Decided maps are read from the log without a quorum |
+| After `--restart-map` had forgotten a change, shards stayed with forgotten candidates, and a process that knew of forgotten servers ignored all later maps | Seeds 3,017,103 and 3,058,889 with `--changes` | The first seal under each map checks candidates; such a process stops, to be started afresh |
+| A recovery by a process whose time followed a clock that was far behind wrote off too few epochs, where no record was left to show it | Seeds 1,889,754 and 4,011,255 | Hosts tell their time, and it counts from the latest |
+| A recovery did not hear a memory that had started a moment before | Seed 4,147,528 | It gives the silent four beats |
+| A group whose only record named servers that were since removed could never be recovered | Seed 4,059,921 with `--changes` | Removed servers count as lost, not as silent |
+| A damaged notice of the pod map was never written again | Seed 4,012,810 with `--changes` | Whoever keeps the notices checks them when a memory starts |

@@ -25,7 +25,7 @@ a neighbour like any other, so a proposer attaches only in a cell that has no gr
 the map's memories as well as of its own, which is more than promise 4 allows. A copy on every memory costs one
 read of 48 bytes when a process attaches.
 
-**No standing leader.** A pod at rest sends nothing for the map (`PodMap.CostsNothingWhileNothingChanges`). We
+**No standing leader.** A pod at rest sent nothing for the map, and [now](stalls.md#with-changes-of-the-pod) only looks at it (`PodMap.CostsOneLookASecondAtEachOfItsMemoriesWhileNothingChanges`). We
 had not seen what else a leader does: it refills memories, and it is the one who knows that a record was
 decided. Both had to be given to someone, as the table below shows.
 
@@ -49,7 +49,7 @@ The first 2,000 seeds of `tenure sim --changes` had 13 failures. None was a wron
 | Restarts of the map's log added 1,000 to the version, and two of them chose the same | The version is the age of the pod in milliseconds, as the ballot is |
 | The end of the map's log was damaged on every memory, and no restart was allowed | It is, as for a group |
 
-After that, seeds 1 to 11,000 had 3 failures, which stand. In 8603 and 9872 the last map of a removal was known
+After that, seeds 1 to 11,000 had 3 failures ([since traced](stalls.md#with-changes-of-the-pod), in other seeds). In 8603 and 9872 the last map of a removal was known
 to one process, which died; the simulator had already destroyed the removed machines; and faults then cost the
 map's log its majority. The rest wait for those machines before they allow a restart. (`tenure server remove`
 returns only when every leader has that map.) Seed 9168 decides no change: a confirmed recovery was held up until

@@ -99,4 +99,4 @@ slows a process whose own beats run late, so it sees a lack of CPU. Here the mac
 What to try first: let dials back off, with one allowance for the whole process; and take no more rescues while the
 process's own cell answers slowly. The simulator would need links of limited capacity to show any of this.
 
-Five times a group also said that its log was "damaged on every memory that answers", though nothing had harmed a disk. We did not find out why.
+Five times a group also said that its log was "damaged on every memory that answers", though nothing had harmed a disk. Its reads had only timed out; [stalls.md](stalls.md#remembering-a-dead-end-or-looking-again) has the mend.

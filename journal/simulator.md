@@ -58,8 +58,8 @@ hours of one core, 38 minutes on the busy machine. **17 seeds failed.**
 | 263919 | **Promise 2.** A record was decided on two of three memories while the third was wiped. Then it rotted in one's log. The other had it only in a buffer, which cannot show that it won, and wrote over it to catch up from the checkpoint. The group went on, and that entry was lost | Not skipping stops the group for good. Since 03714b9 a record names the one before, which saves such a copy when the newest record is the next one (see the end of this page). The seed now passes, but is dealt anew |
 | 62990 | A needless recovery in the middle of a change of members | Mended |
 | 298363, 343115, 398829, 961626 | History that was given up came back on a disk, and was not copied while the scrub was off | Mended |
-| 217226 | The same, and the mend does not reach it | Open; it needs the scrub to be off |
-| 331737, 452672, 741645 | Two processes were left, one with its clock behind. A tie goes to the clock that is behind, so epochs settled late by its error and up to a beat more | Open |
+| 217226 | The same, and the mend does not reach it | A real gap, [mended later](stalls.md#waiting-for-a-memory-that-may-have-the-only-copy) |
+| 331737, 452672, 741645 | Two processes were left, one with its clock behind. A tie goes to the clock that is behind, so epochs settled late by its error and up to a beat more | The beat more is [mended](stalls.md#two-clocks) |
 | 57632, 57887, 299386 | The check was wrong: it wanted progress under a cut from a rotten log, blamed a recovery for a disk that came back after it began, and did not count a damaged memory as wiped | Checks mended |
 | 152899, 194594, 176326, 411013 | Two needless recoveries, late epochs, and an old epoch unavailable soon after two memories died | Not traced. The first three pass at bddccd7, but that deals them anew |
 
@@ -147,12 +147,9 @@ The first million was worth it. No client got a wrong answer in any of its four,
   names the entry before it, which proves the winner.
 - **1,821,839** reused a ballot in a recovery whose clock stood before the pod's first tick. That is now refused.
 - **1,793,530** was the check's own mistake about a damaged memory, mended in 709824c.
-- **1,889,754 is not fixed, and cannot be by the pod.** An operator recovered a group while every clock was 60 ticks behind, and too
+- **1,889,754 could not be mended, we thought** ([we were wrong](stalls.md#the-next-million)). An operator recovered a group while every clock was 60 ticks behind, and too
   few epochs were written off. `tenure recover` states that it assumes the clocks.
 
-**The 19 that stall are open.** In 10, a dead memory is not replaced (2,060,266, for one); we did not confirm that these are all groups
-with lost history, where that demand was once relaxed. In 4, a group waits for a recovery or does not ask for one (2,147,550;
-2,125,687). In 3, a group is late or has no leader when the time is up (2,908,315; 2,402,787). In 2, one read just after the faults is
-UNAVAILABLE although the history is there (2,834,974; 2,915,237). We have not traced them further.
+**The 19 that stalled** had five causes, all in the system. [stalls.md](stalls.md) traces them.
 
 A failed seed guards little once the protocol has changed, since the dice fall differently. Bugs that matter have scripts as well.

@@ -25,7 +25,8 @@ struct Settings {
   GroupId group;
   ServerId self;
   uint32_t replicas = 0;
-  std::vector<Site> cell;  // Every memory that the group may use.
+  std::vector<Site> cell;         // Every memory that the group may use.
+  std::vector<ServerId> removed;  // From the pod, and so silent for good.
   Duration retry_after{};
   Duration takeover_limit{};
   Duration replace_after{};

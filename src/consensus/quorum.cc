@@ -16,6 +16,10 @@ const Finding* finding_of(Findings findings, ServerId memory) {
   return found == findings.end() ? nullptr : *found;
 }
 
+bool is_removed(const Settings& settings, const Member& member) {
+  return std::ranges::count(settings.removed, member.memory) > 0;
+}
+
 Standing standing_of(Findings findings, const Record& record, const Member& member) {
   const Finding* finding = finding_of(findings, member.memory);
   if (!finding) return Standing::kSilent;
@@ -28,10 +32,12 @@ Standing standing_of(Findings findings, const Record& record, const Member& memb
 }
 
 // The best that the record's members come to, if each silent one turns out as given.
-Verdict::Kind count(Findings findings, const Record& record, Standing silent) {
+Verdict::Kind count(const Settings& settings, Findings findings, const Record& record,
+                    Standing silent) {
   const auto standing = [&](const Member& member) {
     const Standing found = standing_of(findings, record, member);
-    return found == Standing::kSilent ? silent : found;
+    if (found != Standing::kSilent) return found;
+    return is_removed(settings, member) ? Standing::kLost : silent;
   };
   const auto votes = [&](const Member& member) { return standing(member) == Standing::kVotes; };
   const auto present = [&](const Member& member) { return standing(member) <= Standing::kHeir; };
@@ -116,8 +122,9 @@ Verdict judge(const Settings& settings, Findings findings) {
   const bool heard_enough = settings.cell.size() - findings.size() < majority_of(settings.replicas);
   if (verdict.newest) {
     const Record& record = verdict.newest->record;
-    verdict.kind = count(findings, record, Standing::kSilent);
-    if (count(findings, record, Standing::kVotes) != Verdict::Kind::kTooFew) return verdict;
+    verdict.kind = count(settings, findings, record, Standing::kSilent);
+    if (count(settings, findings, record, Standing::kVotes) != Verdict::Kind::kTooFew)
+      return verdict;
   }
   if (heard_enough) verdict.kind = Verdict::Kind::kHopeless;
   return verdict;
@@ -132,8 +139,10 @@ std::string explain(const Settings& settings, Findings findings) {
     std::copy_if(record.before.begin(), record.before.end(), std::back_inserter(members),
                  [&](const Member& old) { return !std::ranges::count(record.after, old); });
     for (const Member& member : members) {
-      parts.push_back(
-          fmt::format("memory {} {}", member.memory, describe(findings, record, member)));
+      const std::string_view state = is_removed(settings, member)
+                                         ? "was removed from the pod"
+                                         : describe(findings, record, member);
+      parts.push_back(fmt::format("memory {} {}", member.memory, state));
     }
   } else {
     parts.push_back(fmt::format("{} of the cell's {} memories answer, and none holds the group",

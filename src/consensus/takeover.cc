@@ -8,6 +8,7 @@ namespace tenure::consensus {
 namespace {
 
 constexpr uint64_t kSalvageBytes = 1 << 20;
+constexpr int kRetriesBeforeFork = 4;
 
 }  // namespace
 
@@ -27,7 +28,13 @@ void Leader::take() {
     }
     if (const auto higher = seats_.tend(false)) return end("outbid", *higher);
   }
-  const auto is_awaited = [](const Seat& seat) { return seat.replica && !seat.replica->finding(); };
+  // A recovery cannot be undone, so it gives a memory that has only just started the time to be
+  // heard.
+  const bool patient = mandate_.recovery &&
+                       environment_.now() - started_ < settings.retry_after * kRetriesBeforeFork;
+  const auto is_awaited = [&](const Seat& seat) {
+    return seat.replica ? !seat.replica->finding() : patient;
+  };
   if (std::any_of(seats_.begin(), seats_.end(), is_awaited)) return;
   // Whether the log is lost shows when it is loaded.
   if (mandate_.recovery && bar_to_recovery(settings, findings, true).empty()) return adopt(verdict);

@@ -24,6 +24,7 @@ Status status_without_place(const Verb& verb) {
 Host::Host(const HostSettings& settings, Identity identity, Store& store, OnReply on_reply)
     : permission_cost_(settings.permission_cost),
       attach_cost_(settings.attach_cost),
+      wall_clock_(settings.wall_clock),
       identity_(std::move(identity)),
       store_(store),
       on_reply_(std::move(on_reply)),
@@ -35,7 +36,8 @@ HostInfo Host::info() const {
           .forebears = identity_.forebears,
           .origin = identity_.origin,
           .disk_failing = store_.failing(),
-          .remote_accessors = places_.remote_accessors()};
+          .remote_accessors = places_.remote_accessors(),
+          .time = wall_clock_()};
 }
 
 void Host::receive(Sender from, Request request, Instant now) {

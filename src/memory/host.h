@@ -21,6 +21,7 @@ struct HostSettings {
   Duration attach_cost{};
   uint32_t piece_bytes = 32 << 10;  // A multiple of 8.
   uint64_t seed = 0;                // Fixes the order in which pieces land.
+  std::function<WallTime()> wall_clock = [] { return WallTime(); };
 };
 
 // A memory host as a state machine: requests and the time in, replies out. One thread owns it. To
@@ -93,6 +94,7 @@ class Host {
 
   Duration permission_cost_;
   Duration attach_cost_;
+  std::function<WallTime()> wall_clock_;
   Identity identity_;
   Store& store_;
   OnReply on_reply_;

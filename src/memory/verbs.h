@@ -158,7 +158,8 @@ struct HostInfo {
   Origin origin{};  // Of this incarnation: a later start that is kKept leaves it as it was.
   bool disk_failing = false;
   std::vector<ServerId> remote_accessors;
-  TENURE_FIELDS(incarnation, forebears, origin, disk_failing, remote_accessors)
+  WallTime time;  // On its machine. Only an operator's recovery looks at it.
+  TENURE_FIELDS(incarnation, forebears, origin, disk_failing, remote_accessors, time)
 };
 
 }  // namespace tenure::memory

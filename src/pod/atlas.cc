@@ -81,8 +81,8 @@ void Atlas::read_heads(ServerId memory, bool responsible) {
           const Head newest = (*heads)[second];
           notices_[memory].version = newest.version;
           notices_[memory].busy_until = kLongAgo;
-          if (newest.version > version()) {
-            read_map(memory, second ? Region::kBuffer1 : Region::kBuffer0, newest);
+          if (newest.version > version() || (responsible && newest.version == version())) {
+            read_map(memory, second ? Region::kBuffer1 : Region::kBuffer0, newest, responsible);
           } else if (responsible && newest.version < context_.layout.map().version) {
             write_map(memory, second ? Region::kBuffer0 : Region::kBuffer1, answer);
           }
@@ -90,17 +90,19 @@ void Atlas::read_heads(ServerId memory, bool responsible) {
   }
 }
 
-void Atlas::read_map(ServerId memory, Region buffer, Head head) {
-  if (head.size > memory::kMaxOpBytes) return;
+// A notice that is damaged is written again, or the damage would add up until none was left.
+void Atlas::read_map(ServerId memory, Region buffer, Head head, bool responsible) {
+  if (head.version == 0) return;
+  const auto length = static_cast<uint32_t>(std::min<uint64_t>(head.size, memory::kMaxOpBytes));
   context_.memories.post(
-      memory, Memories::kGroupLane,
-      memory::Read{{kNoticeSpace, buffer, kHeadBytes}, static_cast<uint32_t>(head.size)},
-      lifetime_.watch(), [this, head](Answer& answer) {
-        if (head.version <= version() ||
-            checksum(answer.data, context_.layout.shape().pod.value) != head.checksum) {
-          return;
-        }
-        if (auto map = decode<PodMap>(answer.data)) offer(*std::move(map));
+      memory, Memories::kGroupLane, memory::Read{{kNoticeSpace, buffer, kHeadBytes}, length},
+      lifetime_.watch(), [=, this](Answer& answer) {
+        if (!answer.ok() || head.version < version()) return;
+        const bool sound =
+            checksum(answer.data, context_.layout.shape().pod.value) == head.checksum;
+        auto map = sound ? decode<PodMap>(answer.data) : std::nullopt;
+        if (map && map->version == head.version) return offer(*std::move(map));
+        if (responsible && context_.layout.map().version > 0) write_map(memory, buffer, answer);
       });
   notices_[memory].busy_until = context_.now() + context_.tuning.timeout;
 }

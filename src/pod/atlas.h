@@ -36,7 +36,7 @@ class Atlas {
   };
 
   void read_heads(ServerId memory, bool responsible);
-  void read_map(ServerId memory, memory::Region buffer, Head head);
+  void read_map(ServerId memory, memory::Region buffer, Head head, bool responsible);
   void write_map(ServerId memory, memory::Region buffer, const Answer& found);
   uint64_t version() const { return (newer_ ? *newer_ : context_.layout).map().version; }
 

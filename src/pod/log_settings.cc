@@ -13,6 +13,9 @@ consensus::Settings settings_for(const Context& context, GroupId group) {
                                .replace_after = context.tuning.replace_after,
                                .scrub_pause = context.tuning.scrub_pause,
                                .checkpoint_bytes = context.tuning.checkpoint_bytes};
+  for (ServerId id; id.value < layout.servers(); ++id) {
+    if (layout.is_removed(id)) settings.removed.push_back(id);
+  }
   const auto add = [&](std::span<const ServerId> memories, bool leaving) {
     for (const ServerId id : memories) {
       settings.cell.push_back({id, layout.rack_of(id), leaving || !layout.map().stays(id)});

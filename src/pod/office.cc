@@ -12,7 +12,10 @@ constexpr Duration kComplainEvery = 1min;
 
 Office::Term::Term(Office& office, consensus::Mandate mandate)
     : ledger(office.context_.layout.first_shards_in(office.group()),
-             [&office, this] { return last_epoch_at_risk(office.context_, ledger.table()); }),
+             [&context = office.context_, &campaign = office.campaign_, this] {
+               const Epoch ticked = latest_tick(context, *campaign.last_survey());
+               return last_epoch_at_risk(context, ledger.table(), ticked);
+             }),
       leader(office, ledger, std::move(mandate)),
       desk(office.context_, office.courier_, office.group(), leader, ledger),
       copyist(office, office.courier_, leader) {}

@@ -6,11 +6,13 @@ namespace tenure::pod {
 namespace {
 
 constexpr uint64_t kClockErrorTicks = 3;
+// To go by a clock that is further ahead would stop the group for as long.
+constexpr Duration kMostAhead = 1min;
 
 // No leader decides further ahead than one tick beyond a client's limit. The rest allows for
 // clocks.
-Epoch horizon(const Context& context, Epoch sealed = {}) {
-  return std::max(context.current_epoch(), sealed) + (kMaxTicksAhead + 1 + kClockErrorTicks);
+Epoch horizon(const Context& context, Epoch ticked = {}) {
+  return std::max(context.current_epoch(), ticked) + (kMaxTicksAhead + 1 + kClockErrorTicks);
 }
 
 // The clock alone says how far the lost records may have gone, so it must not be known to be wrong.
@@ -18,6 +20,11 @@ std::string doubt_about_clock(const Context& context, consensus::Findings findin
   const Epoch now = context.current_epoch();
   if (now == Epoch(0)) return "the pod's time is before its first tick. Set the clocks right first";
   for (const consensus::Finding* finding : findings) {
+    if (const Duration ahead = finding->info.time - context.clock.time(); ahead > kMostAhead) {
+      return fmt::format(
+          "the clock of server {} is {} s ahead of the pod's time. Set the clocks right first",
+          finding->memory, ahead / 1s);
+    }
     if (!finding->newest) continue;
     const consensus::Record& record = finding->newest->record;
     // An earlier recovery may have settled epochs that are still to come.
@@ -66,11 +73,19 @@ Ballot ballot_above_all(const Context& context) {
   return consensus::make_ballot(age / 1ms, context.self);
 }
 
-Epoch last_epoch_at_risk(const Context& context, const ownership::Table& table) {
+Epoch latest_tick(const Context& context, const consensus::Survey& survey) {
+  WallTime latest = context.clock.time();
+  for (const consensus::Finding* finding : survey.findings()) {
+    latest = std::max(latest, finding->info.time);
+  }
+  return context.layout.epoch_at(latest);
+}
+
+Epoch last_epoch_at_risk(const Context& context, const ownership::Table& table, Epoch ticked) {
   // The tick of an epoch that was written off need not have come.
   const auto& loss = table.last_loss();
   const bool just_lost = loss && loss->lost_through == table.settled();
-  return horizon(context, just_lost ? loss->known_through : table.settled());
+  return horizon(context, std::max(ticked, just_lost ? loss->known_through : table.settled()));
 }
 
 Recovery weigh_recovery(const Context& context, const consensus::Survey& refusal) {
@@ -78,7 +93,7 @@ Recovery weigh_recovery(const Context& context, const consensus::Survey& refusal
   const consensus::Record* newest = refusal.newest();
   return {.possible = bar.empty(),
           .known_through = Epoch(newest ? newest->mark : 0),
-          .lost_through = horizon(context),
+          .lost_through = horizon(context, latest_tick(context, refusal)),
           .detail = bar.empty() ? refusal.trouble() : bar + " (" + refusal.trouble() + ")"};
 }
 

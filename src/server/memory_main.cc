@@ -70,7 +70,8 @@ Result<> serve(const Config& config) {
                      .timeout = options.timeout_ms * 1ms,
                      .permission_cost = options.permission_us * 1us,
                      .attach_cost = options.attach_us * 1us,
-                     .seed = random_id()},
+                     .seed = random_id(),
+                     .wall_clock = wall_now},
                     (*store)->identity(), **store, driver.on_reply());
   log_start(config, **store);
   alarm.watch(store->get());

@@ -21,9 +21,14 @@ void Process::look() {
 }
 
 bool Process::lead(Mandate mandate) {
+  const bool recovery = mandate.recovery;
   machine = {};
   leader = std::make_unique<Leader>(*this, machine, std::move(mandate));
   cell_.run();
+  if (recovery) {
+    cell_.pass(settings_.retry_after * 4);
+    cell_.run();
+  }
   return leader->leading();
 }
 

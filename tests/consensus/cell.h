@@ -43,6 +43,7 @@ class Process : public Environment {
   // Surveys, and takes over if that is allowed. Returns whether it then leads.
   bool take_over();
   bool recover();
+  bool lead(Mandate mandate);
   // Returns whether the word was decided.
   bool append(ByteView word);
   // Gives every background task the time to finish.
@@ -79,7 +80,6 @@ class Process : public Environment {
   };
 
   void look();
-  bool lead(Mandate mandate);
   bool step();
 
   Cell& cell_;

@@ -337,8 +337,7 @@ class TwoSparesTest : public LeaderTest {
     ASSERT_FALSE(b.take_over());
     Mandate mandate = b.survey->mandate_to_recover({});
     std::ranges::reverse(mandate.memories);
-    b.leader = std::make_unique<Leader>(b, b.machine, std::move(mandate));
-    cell.run();
+    b.lead(std::move(mandate));
   }
 };
 
@@ -380,8 +379,10 @@ TEST_F(TwoSparesTest, ARecoveryHearsAMemoryThatHasComeBackSinceItsSurvey) {
   cut_power();
   b.unreachable = {2};
   ASSERT_FALSE(b.take_over());
-  b.unreachable = {};
   b.leader = std::make_unique<Leader>(b, b.machine, b.survey->mandate_to_recover({}));
+  cell.run();
+  cell.pass(b.settings().retry_after * 2);
+  b.unreachable = {};
   cell.run();
   EXPECT_THAT(b.leader->health().memories, ElementsAre(ServerId(1), ServerId(2), ServerId(0)));
 }
@@ -404,8 +405,7 @@ TEST_F(SpareTest, AnInterruptedRecoveryUndoesNothingThatIsDecidedAfterIt) {
   Mandate mandate = b.survey->mandate_to_recover({});
   std::ranges::reverse(mandate.memories);
   b.delayed_from_first_write = {1};
-  b.leader = std::make_unique<Leader>(b, b.machine, std::move(mandate));
-  cell.run();
+  b.lead(std::move(mandate));
   ASSERT_FALSE(b.leader->leading());
   ASSERT_THAT(cell.store(3).view(kSpace, Region::kBuffer0), Not(IsEmpty()));
   b.leader.reset();
@@ -419,6 +419,17 @@ TEST_F(SpareTest, AnInterruptedRecoveryUndoesNothingThatIsDecidedAfterIt) {
   cell.stop(1);
   ASSERT_TRUE(c.take_over());
   EXPECT_THAT(c.machine.words, ElementsAre("before", "after"));
+}
+
+TEST_F(SpareTest, NoGroupWaitsForServersThatWereRemoved) {
+  a.leader.reset();
+  b.unreachable = {0, 1};
+  ASSERT_FALSE(b.take_over());
+  Settings settings = b.settings();
+  settings.cell.erase(settings.cell.begin(), settings.cell.begin() + 2);
+  EXPECT_EQ(judge(settings, b.survey->findings()).kind, Verdict::Kind::kTooFew);
+  settings.removed = {ServerId(0), ServerId(1)};
+  EXPECT_EQ(judge(settings, b.survey->findings()).kind, Verdict::Kind::kHopeless);
 }
 
 TEST_F(SpareTest, AMemoryThatStaysAwayIsReplacedWithAllTheHistory) {

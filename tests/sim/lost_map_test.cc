@@ -48,6 +48,23 @@ TEST_F(LostMap, IsReadFromItsLogEvenWithoutAQuorum) {
       run_until([&] { return !pod().processes[0].node().layout().is_serving(ServerId(1)); }));
 }
 
+TEST_F(LostMap, NoticesThatAreDamagedInTurnAreWrittenAgain) {
+  start(calm_plan(1, 3, 3, 3));
+  ASSERT_EQ(decide(0, pod::Drain{ids(1, 1), true}).verdict, kDecided);
+  for (Memory& memory : pod().memories) {
+    run_for(500ms);
+    memory.die(Death::kKilled);
+    spoil(pod::kNoticeSpace, {memory.id()});
+    run_for(300ms);
+    memory.start(Back::kIntact);
+  }
+  run_for(500ms);
+  spoil(memory::Space(pod::kMapGroup.value), ids(0, 2));
+  for (Process& process : pod().processes) process.crash();
+  pod().processes[0].start();
+  EXPECT_TRUE(run_until([&] { return pod().processes[0].node().layout().map() == map(); }));
+}
+
 TEST_F(LostMap, ShardsLeaveCandidatesThatARestartHasForgotten) {
   Plan plan = calm_plan(1, 3, 3, 1);
   plan.shape.candidates = 1;

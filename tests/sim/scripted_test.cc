@@ -215,6 +215,24 @@ TEST(Recovery, IsRefusedWhileTheClocksAreBehindTheLog) {
   EXPECT_GE(done.lost_through, done.known_through + (pod::kMaxTicksAhead + 4));
 }
 
+// With every disk lost, no record shows that the clock is wrong. The memories' own clocks do.
+TEST(Recovery, WritesOffEnoughThoughItsProcessIsAloneAndBehind) {
+  Plan plan = calm_plan(1, 3, 3, 1);
+  plan.shape.epoch = 10ms;
+  Simulation simulation(plan);
+  simulation.stage.scheduler.run_for(3005ms);
+  for (Process& process : simulation.pod.processes) process.crash();
+  for (Memory& memory : simulation.pod.memories) memory.die(Death::kKilled);
+  for (Memory& memory : simulation.pod.memories) memory.start(Back::kEmpty);
+  simulation.pod.processes.front().skew(-2s);
+  simulation.pod.processes.front().start();
+  simulation.stage.scheduler.run_for(500ms);
+  simulation.pod.recover(GroupId(0));
+  simulation.stage.scheduler.run_for(500ms);
+  EXPECT_FALSE(simulation.stage.failure()) << simulation.stage.failure()->detail;
+  EXPECT_GE(simulation.auditor.lost_through(GroupId(0)), Epoch(300 + pod::kMaxTicksAhead));
+}
+
 TEST(Status, ShowsWhatTheSurveyFoundDuringATakeover) {
   Simulation simulation(calm_plan(1, 3, 3, 1));
   Scheduler& scheduler = simulation.stage.scheduler;

@@ -9,7 +9,7 @@
 
 namespace tenure::fabric {
 
-inline constexpr uint16_t kWireVersion = 1;
+inline constexpr uint16_t kWireVersion = 2;
 
 enum class Carrier : uint8_t { kTcp, kRings };
 

@@ -174,11 +174,13 @@ Examiner::Complaint Examiner::complain_of_refusing(GroupId group) {
 }
 
 void Examiner::ask_status() {
-  if (std::exchange(asking_status_, true)) return;
-  pod_.any_process().call([this](pod::Node& node) {
+  if (asked_ && asked_->life() == asked_life_) return;
+  asked_ = &pod_.any_process();
+  asked_life_ = asked_->life();
+  asked_->call([this](pod::Node& node) {
     std::ignore = node.status([this](pod::PodStatus status) {
       status_ = std::move(status);
-      asking_status_ = false;
+      asked_ = nullptr;
     });
   });
 }

@@ -50,7 +50,8 @@ class Examiner {
   std::function<Complaint()> more_;
   Instant deadline_;
   pod::PodStatus status_;
-  bool asking_status_ = false;
+  Process* asked_ = nullptr;  // For the status. It may be removed before it answers.
+  uint64_t asked_life_ = 0;
   std::map<GroupId, Instant> recover_after_;
   uint64_t reads_open_ = 0;
 };

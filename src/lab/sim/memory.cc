@@ -140,13 +140,15 @@ void Memory::run_host() {
   disk_.complete = stage_.plan.sync_writes;
   const auto residents = stage_.layout.servers_in(stage_.layout.cell_of(id_));
   const Weather& weather = stage_.plan.weather;
-  const memory::HostSettings settings{.owner = id_,
-                                      .residents = {residents.begin(), residents.end()},
-                                      .timeout = stage_.plan.tuning.timeout,
-                                      .permission_cost = weather.permission_delay,
-                                      .attach_cost = weather.permission_delay,
-                                      .piece_bytes = weather.piece_bytes,
-                                      .seed = stage_.dice.next()};
+  const memory::HostSettings settings{
+      .owner = id_,
+      .residents = {residents.begin(), residents.end()},
+      .timeout = stage_.plan.tuning.timeout,
+      .permission_cost = weather.permission_delay,
+      .attach_cost = weather.permission_delay,
+      .piece_bytes = weather.piece_bytes,
+      .seed = stage_.dice.next(),
+      .wall_clock = [this] { return pod_.process(id_).clocks().wall; }};
   host_ = std::make_unique<memory::Host>(
       settings, disk_.identity, disk_.store,
       [this](memory::Sender to, memory::Reply reply) { answer(to, std::move(reply)); });

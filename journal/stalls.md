@@ -1,0 +1,103 @@
+# The stalls of the third million
+
+Seeds 2,000,001 to 3,000,000 left 19 runs that gave no wrong answer but did not come to rest
+([simulator.md](simulator.md#two-more-millions)). We replayed each at 9f3d8f0, where they all still failed. They have five
+causes, all in the system and none in the checks. They are mended in b8da0bc. Any change to the protocol deals a seed anew, so a seed that
+passes shows little: each cause has a script, which we saw fail before the mend.
+
+| Seeds | What showed | Cause | Script |
+|---|---|---|---|
+| 2060266 and nine more | A dead memory is never replaced | It had the only sound copy of some entry, so the spare waited for it and never became whole | `DeadMemory.IsReplacedThoughItAloneHasSomeOldHistory` |
+| 2125687, 2402787 | No leader, and no call for a recovery | A process remembered that a memory lacked the log, when it had only failed to answer | `Takeover.GoesOnOnceTheOnlySoundLogIsBack` |
+| 2147550, 2523301, 2864839 | `tenure recover` is refused for ever | The speaker heard no other cell, because a neighbour had rescued the only one | `Recovery.IsAllowedWhereANeighbourLeadsTheOnlyOtherCell` |
+| 2908315, 2942569 | Epochs settle late | Of two clocks that disagree, the one that follows stayed up to a beat further behind | `TwoClocks.ThatDisagreeSettleByTheOneThatIsBehind` |
+| 2834974, 2915237 | One read is UNAVAILABLE | A read of history had timed out, and its failure was served to whoever asked in the next four beats | `AFailedReadOfHistoryIsNotHeldAgainstTheNext`, `OneLostRequestDoesNotFailAReadOfHistory` |
+
+We had hoped that the first ten were the check asking too much of a group that had lost history. They were the worst of the
+lot: one flipped bit and one dead machine left a group without a spare vote for good.
+
+## Waiting for a memory that may have the only copy
+
+Giving up at once would be wrong, since most memories come back. Now the wait ends when the grace time does, which is when
+we have decided to do without that memory anyway.
+
+That made an old gap matter more. In seed 217226 (at bddccd7) a leader gave some history up, the next leader knew nothing of it,
+and a memory counted as whole while the missing entry lay on a disk that had come back. We had put it down to the
+simulator turning the scrub off. But a real scrub reads 128 KiB in 2 s, so it can take hours to get there. Now a memory's
+records go on naming what was given up as its gap, and each new leader looks for it at once. The price is that a group with lost history
+copies the stretch from its first hole to its last again after each takeover, in the background.
+
+## Remembering a dead end, or looking again
+
+A takeover that cannot load the log must not be repeated in a loop, since each takes permissions. We used to note which
+memories were in reach when it failed, and rest until that changed. It went wrong both ways:
+
+- A memory that was attached again in the same step as the failure was noted as in reach, though it had never been read.
+- When every read timed out, none was in reach, and the group said that its log was "damaged on every memory that
+  answers". That is what we saw [on a congested network](real-machines.md).
+
+Noting only those that answered would mend both, but it is one more piece of state that can outlive its reason. Instead, after
+such a failure the *survey* reads the log, which takes no permission. All that is remembered is the ballot that failed. What
+the status says is what the last survey saw, and a read that timed out is called that.
+
+The old code also tried leaving out the memories whose record could not be loaded. We built that into the survey, and then could not
+write a test that needed it: the one entry that an undecided record needs beyond the decided ones is in the buffers of
+the others, and the record names it. So a takeover now takes it from there, and the leaving out is gone.
+
+## Two clocks
+
+Our guess was that a tie goes to the clock that is behind, and it does, on purpose. The bug was in how far. A process
+sets its time by the other's last beat, which is up to a beat old, and then beats by that time. So it looks at the same point
+of the other's period for ever, and never sees a fresher sample. A process that is following now beats an eighth of a period
+sooner, which walks it up to the other's beat.
+
+## Two excuses that were too wide
+
+| The simulator asked for no progress if | Now only if |
+|---|---|
+| Any record that a takeover might adopt could not be finished, or an entry was in a buffer only (51eee3f) | The newest record on the running memories cannot be. A buffer counts where that record names its entry |
+| Under a lasting cut, any member had damage anywhere in its history (bddccd7) | An entry since the last checkpoint is sound on fewer than a majority |
+
+## With changes of the pod
+
+`tenure sim --changes` had been run for 11,000 seeds. Of 100,000 more, at f79c0c2, 51 failed, and 2 of a million without changes. These were the
+system's, and are mended in 614ba29:
+
+| Seed | Cause | Script |
+|---|---|---|
+| 3057391 | A moving group stopped for good. Its leader wrote through a place that it held for a rescue, and when the rescue ended, the writes were forgotten instead of timing out | `Memories.OperationsTimeOutWhenTheirPlaceIsGivenUp` |
+| 3021574 | A proposer died after its map was decided, and its warning to others was lost | `LostMap.AMapIsFoundThoughItsProposerToldNobody` |
+| 3049652 | The map's log had moved to a memory that only the newest map names, and only the log had that map | `LostMap.IsReadFromItsLogEvenWithoutAQuorum` |
+| 3017103 | A restart of the map forgot some candidates, and a shard stayed with one | `LostMap.ShardsLeaveCandidatesThatARestartHasForgotten` |
+| 3058889 | It forgot some servers, and a process that knew of them ignored every later map | `LostMap.AProcessWithServersThatARestartHasForgottenStartsAfresh` |
+| 3412775 (no changes) | A recovery left out a memory that had come back since its survey, and made it needless | `ARecoveryHearsAMemoryThatHasComeBackSinceItsSurvey` |
+
+The warning was a message, and any message can be lost. Speakers now look at the map's 8 memories once a second instead. So the map
+no longer costs nothing at rest, but 24 small reads a second for the whole pod.
+
+The others were the simulator's own, and its checks changed in ec07ebe:
+
+| Seed | What was wrong | Now |
+|---|---|---|
+| 3838652 (no changes) | Promise 2 counted only copies on memories that had acknowledged the record. It was on two of three, one of which had been caught up from a log | Every member that has the bytes counts |
+| 3030644, and 22 with the same complaint | Two processes restarted the map's log at once, and the loser was blamed for a needless restart | Need is judged when the ballot begins, as it is for groups |
+| 3046355 | A call named a server that a restart of the map had just forgotten, and was rightly rejected | Such a call is not made |
+| 3095, 3015547 | A machine was destroyed as soon as one process had the map that removes it. Faults then erased that map, and the pod asked for the machine, as it should | The operator brings a blank one, and the pod must then finish |
+
+## The next million
+
+At ec07ebe, 2 of a million failed, and 5 of 100,000 with changes.
+
+**Seed 4011255 broke a promise:** a recovery wrote off too few epochs, so some could have been decided again. One clock was 60
+ticks behind, the process that recovered had followed it in a tie, and every record that could have shown the error was lost. We had met
+this in seed 1,889,754 and called it an assumption that no pod could check. But a recovery hears at least as many memories as a group has
+replicas, each on a machine with a clock. Hosts now tell their time, and a recovery counts from the latest
+(`Recovery.WritesOffEnoughThoughItsProcessIsAloneAndBehind`). We do not go by a clock that is over a minute ahead, since that could write off
+years; the recovery is refused, and names the server.
+
+| Seed | Cause | Script |
+|---|---|---|
+| 4147528 | A memory that had started 8 ms before a recovery was not attached yet, and would have made it needless | `ARecoveryHearsAMemoryThatHasComeBackSinceItsSurvey` |
+| 4059921 | The only record left named servers that had since been removed, and the group waited for them for ever | `NoGroupWaitsForServersThatWereRemoved` |
+| 4012810 | Damaged notices were never written again, so five bits flipped in turn erased a map | `LostMap.NoticesThatAreDamagedInTurnAreWrittenAgain` |
+| 4039789 and two more | The simulator's own: it had asked a process for the status just as that was removed, and never asked another | |
