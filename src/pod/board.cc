@@ -109,19 +109,26 @@ void Board::look_again() {
   }
 }
 
-void Board::pulse(bool relied_on) {
-  relied_on_ = relied_on && context_.clock.rest() > 0ns;
-  if (!relied_on_ && !own_.pulsed) return;
-  const bool had_promised = own_.pulsed.has_value();
-  if (relied_on_ == had_promised) {
-    own_.pulsed = context_.clock.time();
-  } else {
+void Board::pulse(bool awake) {
+  if (context_.clock.rest() == 0ns || (!awake && !awake_since_)) return;
+  const bool changed = awake != awake_since_.has_value();
+  if (changed) {
+    awake_since_ = awake ? std::optional(context_.now()) : std::nullopt;
     stamp();
+  } else {
+    own_.pulsed = context_.clock.time();
   }
   for (View& view : views_) {
-    if (view.in_use && (view.written_at < context_.now() || relied_on_ != had_promised))
-      write(view);
+    if (view.in_use && (changed || view.written_at < context_.now())) write(view);
   }
+}
+
+bool Board::is_awake(ServerId process) const {
+  if (context_.clock.rest() == 0ns) return true;
+  if (process == context_.self)
+    return awake_since_ && *awake_since_ < as_of_ - context_.pulses(0.5);
+  const auto presence = presences_.find(process);
+  return presence != presences_.end() && presence->second.beat.pulsed;
 }
 
 void Board::choose_views(Instant answered_since) {
@@ -158,7 +165,7 @@ void Board::stamp() {
   own_.time = context_.clock.time();
   own_.own_time = context_.clock.own_time();
   own_.fit = is_fit();
-  own_.pulsed = relied_on_ ? std::optional(own_.time) : std::nullopt;
+  own_.pulsed = awake_since_ ? std::optional(own_.time) : std::nullopt;
 }
 
 Instant Board::listen() {

@@ -51,7 +51,11 @@ class Board {
   // further afield for whoever is missing.
   void look_again();
   // At every pulse: whether this process must show life at the next one too.
-  void pulse(bool relied_on);
+  void pulse(bool awake);
+  std::optional<Instant> awake_since() const { return awake_since_; }
+  // Whether it does not rest between beats. Of itself, this process says so only once the others
+  // have had time to say the same.
+  bool is_awake(ServerId process) const;
   // Beats out of turn if the claims have changed, or mail has been sent.
   void announce(const std::vector<uint64_t>& rounds);
   // For one who must know promptly: reads again while some live process's beat is not yet seen.
@@ -125,7 +129,7 @@ class Board {
   size_t next_view_ = 0;
   uint64_t turn_ = 0;
   bool awaited_ = false;  // Whether others wait to hear who has beaten in this period.
-  bool relied_on_ = false;
+  std::optional<Instant> awake_since_;
   bool news_ = false;
   std::pair<uint64_t, ServerId> newest_map_;
   Lifetime lifetime_;

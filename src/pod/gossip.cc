@@ -203,11 +203,24 @@ void Gossip::find_hub() {
   }
   const CellId last = std::min(std::max(first, CellId(dead * kWidening)), context_.home);
   for (CellId id; id <= last; ++id) want(id, all_wanted_until_);
+  if (speaker_of(context_.home) == context_.self) watch_wards();
   // A hub that is only a little late is no reason to make a hub of each of its cell-mates.
   const Instant unanswered_since = peers_[cell.speaker.value].unanswered_since;
   const bool stands_in = !at_home && answers(cell.informant) && !answers(cell.speaker) &&
                          unanswered_since < context_.now() - context_.pulses(2);
   hub_ = stands_in ? cell.informant : cell.speaker;
+}
+
+// A mass fault is more than a hub can look into in time, so each speaker also follows the cell that
+// it would have to rescue, and a few beyond while those are silent.
+void Gossip::watch_wards() {
+  CellId ward = context_.home;
+  for (uint32_t count = 0; count < kWidening; ++count) {
+    ward = CellId((ward.value + cells_.size() - 1) % cells_.size());
+    if (ward == context_.home) return;
+    want(ward, all_wanted_until_);
+    if (!is_silent(ward)) return;
+  }
 }
 
 std::optional<Ballot> Gossip::lead_of(CellId id) const {
@@ -251,7 +264,7 @@ Instant Gossip::tend(CellId id) {
   if (!cell.overdue_since) {
     // A new speaker calls on the hub by itself, which is far less work than asking its whole cell.
     const Instant called_by =
-        std::max(cell.heard + context_.beat_and(1.75) + lenience_, callers_until_);
+        std::max(cell.heard + context_.beat_and(3) + lenience_, callers_until_);
     if (is_hub_ && now < called_by) return called_by;
     if (!sweep(id, 0ns)) return kNever;
     cell.overdue_since = now;
@@ -259,8 +272,8 @@ Instant Gossip::tend(CellId id) {
   sweep(id, context_.pulses(1.5));
   // A rescue may start early, since the rescuer reads the board before it takes anything.
   const Duration timeout = context_.tuning.timeout;
-  const Duration to_answer =
-      (timeout - context_.clock.rest()) / 2 - context_.pulses(is_hub_ ? 0.75 : 0);
+  const Duration to_answer = std::max(
+      (timeout - context_.clock.rest()) / 2 - context_.pulses(is_hub_ ? 1 : 0), context_.pulses(1));
   const Instant silent_at =
       *cell.overdue_since + std::min(context_.pulses(1), to_answer) + lenience_;
   if (now < silent_at) return silent_at;

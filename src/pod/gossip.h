@@ -53,6 +53,7 @@ class Gossip {
   bool is_silent(CellId cell) const { return cells_[cell.value].silent || is_vacant(cell); }
   // Whether the cell has only just been asked for news, so that what is known of it means nothing.
   bool awaits(CellId cell) const { return cells_[cell.value].awaited && !is_silent(cell); }
+  bool is_dead(CellId cell) const;
   // Whether the cell is silent, and yet one of its processes has just been seen alive.
   bool is_cut_off(CellId cell) const;
   // Whether the cell is silent, or has no process that is fit to lead.
@@ -86,9 +87,9 @@ class Gossip {
 
   void want(CellId cell, Instant until);
   void find_hub();
+  void watch_wards();
   void learn_patience(const Cell& cell);
 
-  bool is_dead(CellId cell) const;
   Instant tend(CellId cell);
   void subscribe(CellId cell);
   bool sweep(CellId cell, Duration every);

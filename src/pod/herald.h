@@ -17,7 +17,7 @@ class Herald {
   void pulse();
   // As a hub: tells whoever should rescue a cell, without waiting for the next summary.
   void call_for_rescue();
-  // Cells that are cut off but alive, as this process sees on their boards. It speaks for them too.
+  // Cells that this process rescues and knows to be dead, or only cut off. It speaks for them too.
   void set_visited(std::vector<CellId> cells);
   // `complete`: those boards and its own have all of this period's beats. `sealing`: an epoch
   // waits for this process, so its death should not go unnoticed for a whole beat. Returns when to

@@ -171,8 +171,8 @@ struct Node::Parts {
     for (const auto& [cell, mission] : rescue.missions()) {
       const bool is_cut_off = gossip.is_cut_off(cell);
       abroad.due = std::min(abroad.due, mission.station->advance(is_cut_off, had_news));
+      if (is_cut_off || (gossip.is_large() && gossip.is_dead(cell))) visited.push_back(cell);
       if (!is_cut_off) continue;
-      visited.push_back(cell);
       abroad.complete &= mission.station->board().is_complete();
       abroad.news |= mission.station->had_news();
     }

@@ -73,7 +73,7 @@ void Station::beat() {
 
 void Station::pulse(bool attentive) {
   if (!is_calm() || (attentive && !board_.is_complete())) board_.look_again();
-  board_.pulse(leads_ || speaker_ == context_.self);
+  board_.pulse(must_stay_awake());
   pulsed_ = true;
   if (context_.layout.is_in_flux()) {
     for (const auto& office : offices_) office->reach_out();
@@ -92,10 +92,14 @@ bool Station::is_sealing() const {
   return std::ranges::any_of(offices_, [&](const auto& office) { return office->owes(due); });
 }
 
+// While a place is open, whoever shows that it is awake goes first. One that rests may be dead.
+bool Station::must_stay_awake() const { return leads_ || unsettled_ || speaker_ == context_.self; }
+
 bool Station::is_calm() const {
-  return !unsettled_ && context_.now() >= alert_until_ && board_.is_calm() &&
-         std::ranges::all_of(relied_on_,
-                             [&](ServerId process) { return board_.is_punctual(process); });
+  return !unsettled_ && !board_.awake_since() && context_.now() >= alert_until_ &&
+         board_.is_calm() && std::ranges::all_of(relied_on_, [&](ServerId process) {
+           return board_.is_punctual(process);
+         });
 }
 
 Instant Station::advance(bool attentive, bool news) {
@@ -104,6 +108,7 @@ Instant Station::advance(bool attentive, bool news) {
     const auto as_of = board_.as_of();
     if (std::exchange(considered_, as_of) != as_of) consider();
   }
+  if (must_stay_awake() && !board_.awake_since()) board_.pulse(true);
   const bool pulsed = std::exchange(pulsed_, false);
   for (const auto& office : offices_) {
     if (pulsed || ((news || had_news_) && office->awaits_roll_call())) office->wake();
@@ -147,7 +152,7 @@ void Station::consider() {
   }
   relied_on_.clear();
   if (speaker_) relied_on_.push_back(*speaker_);
-  unsettled_ = false;
+  unsettled_ = speaker_ && speaker_ != context_.self && !board_.is_awake(*speaker_);
   for (size_t slot = 0; slot < offices_.size(); ++slot) {
     consider(slot, contenders(slot, *as_of - leader_timeout(context_)));
   }
@@ -191,6 +196,7 @@ std::vector<Contender> Station::contenders(std::optional<size_t> slot, Instant h
                           .outsider = rank == members.size(),
                           .claim = round == 0 ? std::nullopt : std::optional(ballot),
                           .order = static_cast<uint32_t>(rank % members.size()),
+                          .awake = board_.is_awake(process),
                           .standing = context_.layout.map().standing_of(process)});
   };
   add(context_.self, board_.is_fit(), rounds_);

@@ -48,6 +48,7 @@ class Station {
   // This process first, then the others heard since. Without a slot, claims on any group count.
   std::vector<Contender> contenders(std::optional<size_t> slot, Instant heard_since) const;
   bool is_mid_epoch() const;
+  bool must_stay_awake() const;
 
   Context& context_;
   Courier& courier_;
