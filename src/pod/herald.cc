@@ -120,11 +120,17 @@ std::vector<Sighting> Herald::sightings(Scope scope) const {
     }
   };
   std::ranges::for_each(layout.groups_in(context_.home), add);
-  // A cell's own leaders are found by asking it. A rescuer could be anywhere, so a hub tells.
   for (const auto& [group, rescuer] : context_.roster.rescuers()) {
-    if (layout.cell_of(group) != context_.home &&
-        (rescuer == context_.self || scope != Scope::kCell))
+    if (layout.cell_of(group) != context_.home && (rescuer == context_.self || scope != Scope::kCell)) {
       add(group);
+    }
+  }
+  // Of most cells it is enough to name their one leader.
+  for (CellId cell; scope != Scope::kCell && cell.value < layout.cells(); ++cell) {
+    if (cell == context_.home || gossip_.lead_of(cell)) continue;
+    for (const GroupId group : layout.groups_in(cell)) {
+      if (!context_.roster.rescuers().contains(group)) add(group);
+    }
   }
   return sightings;
 }
