@@ -77,3 +77,4 @@
 | A recovery did not hear a memory that had started a moment before | Seed 4,147,528 | It gives the silent four beats |
 | A group whose only record named servers that were since removed could never be recovered | Seed 4,059,921 with `--changes` | Removed servers count as lost, not as silent |
 | A damaged notice of the pod map was never written again | Seed 4,012,810 with `--changes` | Whoever keeps the notices checks them when a memory starts |
+| `make test` failed for anyone but root: a test put a packet filter on a TCP socket, which newer kernels allow only to root | `tools/try-fresh FOLDER sudo` | The socket demands a time to live that no packet has |

@@ -1,6 +1,6 @@
-// A machine that dies says nothing: its packets just stop. A filter on a socket has that effect,
-// and needs no privilege.
-#include <linux/filter.h>
+// A machine that dies says nothing: its packets just stop. So they do at a socket that demands a
+// higher time to live than any has, and unlike a packet filter that needs no privilege.
+#include <netinet/in.h>
 
 #include "base/clock.h"
 #include "fabric/carrier_test.h"
@@ -22,10 +22,9 @@ std::vector<int> sockets_at(const Endpoint& endpoint) {
 }
 
 void let_through(const Endpoint& endpoint, bool packets) {
-  sock_filter verdict = BPF_STMT(BPF_RET | BPF_K, packets ? ~0U : 0U);
-  const sock_fprog program{1, &verdict};
+  const int least_ttl = packets ? 0 : 255;
   for (const int socket : sockets_at(endpoint)) {
-    ASSERT_EQ(setsockopt(socket, SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof program), 0);
+    ASSERT_EQ(setsockopt(socket, IPPROTO_IP, IP_MINTTL, &least_ttl, sizeof least_ttl), 0);
   }
 }
 
