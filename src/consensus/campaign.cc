@@ -62,7 +62,7 @@ void Campaign::note_ending(const Leader::Ending& ending) {
   caution_.shunned = ending.shun;
   if (ending.log == Leader::Ending::Log::kNotLoaded) caution_.failed_to_load = ending.ballot;
   // Whoever won needs time to be seen.
-  rest(2 + random_.fraction());
+  rest(2 + spread_ * random_.fraction());
   if (ending.log == Leader::Ending::Log::kUnreadable) {
     rest_if_unreadable_ =
         std::clamp(rest_if_unreadable_ * 2, kShortestRestIfUnreadable, kLongestRestIfUnreadable);

@@ -9,7 +9,9 @@ namespace tenure::consensus {
 // in between, and learns from how each ballot ends.
 class Campaign {
  public:
-  Campaign(Environment& environment, Random& random) : environment_(environment), random_(random) {}
+  // After a ballot has ended it rests for two retries, and at random for up to `spread` more.
+  Campaign(Environment& environment, Random& random, double spread = 1)
+      : environment_(environment), random_(random), spread_(spread) {}
 
   // While the process stands for office and has no ballot.
   std::optional<Mandate> advance();
@@ -34,6 +36,7 @@ class Campaign {
 
   Environment& environment_;
   Random& random_;
+  double spread_;
   std::unique_ptr<Survey> survey_;
   std::unique_ptr<Survey> last_survey_;
   bool refusing_ = false;

@@ -9,10 +9,17 @@ namespace {
 
 using Verdict = Changed::Verdict;
 
+// No succession keeps proposers apart, so chance must.
+constexpr double kRivalsSpread = 7;
+
 }  // namespace
 
 MapLog::MapLog(Context& context, Courier& courier, Atlas& atlas)
-    : context_(context), courier_(courier), relays_(courier.relays()), atlas_(atlas) {
+    : context_(context),
+      courier_(courier),
+      relays_(courier.relays()),
+      atlas_(atlas),
+      campaign_(*this, context.random, kRivalsSpread) {
   rearrange();
 }
 
@@ -31,7 +38,7 @@ void MapLog::advance() {
     conclude(Verdict::kUnavailable, trouble_);
   }
   if (motions_.empty() && !(leader_ && now() < mend_until_ && needs_mending())) {
-    survey_.reset();
+    campaign_.withdraw();
     leader_.reset();
     logged_.reset();
     return;
@@ -42,43 +49,46 @@ void MapLog::advance() {
 }
 
 void MapLog::campaign() {
-  if (!survey_) {
-    const size_t in_reach = std::ranges::count_if(settings_.cell, [&](const consensus::Site& site) {
-      return contact(site.memory) != Contact::kSilent;
-    });
-    if (in_reach < consensus::majority_of(settings_.replicas)) {
-      trouble_ = "too few of the pod map's memories can be reached";
-      return;
-    }
-    if (now() < survey_after_) return;
-    survey_ = std::make_unique<consensus::Survey>(static_cast<Environment&>(*this), caution_);
+  const size_t in_reach = std::ranges::count_if(settings_.cell, [&](const consensus::Site& site) {
+    return contact(site.memory) != Contact::kSilent;
+  });
+  if (in_reach < consensus::majority_of(settings_.replicas)) {
+    trouble_ = "too few of the pod map's memories can be reached";
+    return;
   }
-  std::optional<consensus::Mandate> mandate = survey_->mandate(highest_);
-  if (!mandate && !survey_->finished()) return;
-  if (!mandate) read_decided_maps();
-  if (!mandate && !survey_->bar_to_recovery().empty()) {
-    trouble_ = "too few of the pod map's memories answer. Bring them back";
-  } else if (!mandate && !motions_.front().first.may_restart) {
-    conclude(Verdict::kUnavailable,
-             "the pod map's log has lost too much to go on. Try again with --restart-map");
-  } else if (!mandate && motions_.front().second - now() < context_.tuning.patience * 3) {
-    // By now it has heard of any newer map that a process or a notice still has.
-    mandate = survey_->mandate_to_recover(std::max(highest_, ballot_above_all(context_)));
+  std::optional<consensus::Mandate> mandate = campaign_.advance();
+  if (const consensus::Survey* refusal = campaign_.refusal()) {
+    read_decided_maps(*refusal);
+    if (may_restart(*refusal)) mandate = campaign_.begin_recovery(ballot_above_all(context_));
+    campaign_.withdraw();
   }
-  survey_.reset();
-  survey_after_ = now() + context_.pulses(1);
   if (!mandate) return;
   mandate->last_resort = true;
   leader_ = std::make_unique<consensus::Leader>(static_cast<Environment&>(*this),
                                                 static_cast<Machine&>(*this), *std::move(mandate));
 }
 
+bool MapLog::may_restart(const consensus::Survey& refusal) {
+  const auto& [motion, deadline] = motions_.front();
+  if (!refusal.bar_to_recovery().empty()) {
+    trouble_ = "too few of the pod map's memories answer. Bring them back";
+    return false;
+  }
+  if (!motion.may_restart) {
+    conclude(Verdict::kUnavailable,
+             "the pod map's log has lost too much to go on. Try again with --restart-map");
+    return false;
+  }
+  // By then it has heard of any newer map that a process or a notice still has.
+  return deadline - now() < context_.tuning.patience * 3;
+}
+
 // The log may have moved to memories that only a newer map names, and be the last to have that map.
-void MapLog::read_decided_maps() {
-  const consensus::Record* record = survey_->newest();
+void MapLog::read_decided_maps(const consensus::Survey& survey) {
+  const consensus::Record* record = survey.newest();
   if (!record || record->mark <= context_.layout.map().version) return;
   fetch(*this, {settings_.pod, settings_.group, record->forks},
-        request_for_tail(settings_, *record, survey_->findings()), lifetime_.watch(),
+        request_for_tail(settings_, *record, survey.findings()), lifetime_.watch(),
         [this](const consensus::Fetched& fetched) {
           for (ByteView entries = fetched.entries; !entries.empty();) {
             const consensus::Entry entry = consensus::pop_entry(entries);
@@ -93,6 +103,7 @@ void MapLog::read_decided_maps() {
 void MapLog::serve() {
   leader_->advance();
   if (leader_->leading()) {
+    campaign_.note_success();
     // Only now is a restart of the log decided.
     if (logged_ && logged_->map().version > context_.layout.map().version) {
       atlas_.offer(logged_->map());
@@ -102,16 +113,11 @@ void MapLog::serve() {
   leader_->flush();
 
   if (const auto ending = leader_->ending()) {
-    highest_ = std::max({highest_, ending->ballot, ending->outbid_by});
-    if (ending->log == consensus::Leader::Ending::Log::kNotLoaded) {
-      caution_.failed_to_load = ending->ballot;
-    }
+    campaign_.note_ending(*ending);
     trouble_ = "the pod map could not be led: " + ending->reason;
     leader_.reset();
     logged_.reset();
     ticket_.reset();
-    // Whoever won needs time to finish.
-    survey_after_ = now() + context_.pulses(1 + 8 * context_.random.fraction());
   }
 }
 

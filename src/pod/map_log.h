@@ -2,7 +2,7 @@
 
 #include <deque>
 
-#include "consensus/leader.h"
+#include "consensus/campaign.h"
 #include "pod/atlas.h"
 
 namespace tenure::pod {
@@ -32,7 +32,8 @@ class MapLog : consensus::Environment, consensus::Machine {
 
  private:
   void campaign();
-  void read_decided_maps();
+  bool may_restart(const consensus::Survey& refusal);
+  void read_decided_maps(const consensus::Survey& survey);
   void serve();
   void consider();
   void conclude(Changed::Verdict verdict, std::string detail = {});
@@ -65,12 +66,9 @@ class MapLog : consensus::Environment, consensus::Machine {
   std::deque<std::pair<Motion, Instant>> motions_;  // With their deadlines.
   std::optional<uint64_t> ticket_;
   Instant mend_until_ = kLongAgo;
-  Instant survey_after_ = kLongAgo;
-  Ballot highest_;
-  consensus::Caution caution_;
   std::string trouble_;
   std::optional<Layout> logged_;
-  std::unique_ptr<consensus::Survey> survey_;
+  consensus::Campaign campaign_;
   std::unique_ptr<consensus::Leader> leader_;
   Lifetime lifetime_;
 };
