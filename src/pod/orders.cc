@@ -103,7 +103,10 @@ void Orders::send_if_due(Open& open) {
   const Instant tick = context_.clock.instant_of(context_.layout.tick_of(open.order.topic.epoch));
   open.order.within = std::clamp(tick - now, 0ns, tuning.patience * 2) + tuning.timeout * 2;
   open.again_at = now + open.order.within + tuning.timeout;
-  courier_.send({exchange}, encode(Item(open.order)));
+  // A speaker never rests for longer than a pulse, so there is no need to wake it.
+  const bool can_wait = !open.slice && tick > now + context_.pulses(1.5);
+  const Bytes item = encode(Item(open.order));
+  can_wait ? courier_.leave({exchange}, item) : courier_.send({exchange}, item);
 }
 
 // Going round an exchange that is merely busy would only make more work, so the first is given a
