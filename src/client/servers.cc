@@ -56,7 +56,6 @@ bool is_transport_error(const grpc::Status& status) {
 
 struct Servers::Stream : Exchange {
   std::unique_ptr<grpc::ClientAsyncReader<v1::WatchResponse>> reader;
-  v1::WatchResponse response;
   std::function<void(const v1::WatchResponse&)> received;
   std::function<void(grpc::Status)> ended;
 };
@@ -146,8 +145,8 @@ void Servers::read_next(const std::shared_ptr<Stream>& stream, bool open) {
     }));
     return;
   }
-  stream->reader->Read(&stream->response, loop_.on_completion([this, stream](bool ok) {
-    if (ok && stream->wanted) stream->received(stream->response);
+  stream->reader->Read(&watched_, loop_.on_completion([this, stream](bool ok) {
+    if (ok && stream->wanted) stream->received(watched_);
     read_next(stream, ok);
   }));
 }

@@ -104,6 +104,9 @@ class Servers {
   size_t standbys_;
   Instant reconnect_at_ = kLongAgo;
   std::optional<Reply<v1::PingResponse>> pod_;
+  // gRPC decodes a response as the loop takes its completion, so all streams can share one, which
+  // then stays in the cache.
+  v1::WatchResponse watched_;
 };
 
 template <typename Request, typename Response>

@@ -63,6 +63,7 @@ struct WatchCall {
   // For a watcher that resumes. If not empty, one for each of `groups`, in place of from_epoch: the
   // last epoch that it has. It is sent only the changes since, or, for 0, as if from_epoch were 0.
   std::vector<Epoch> resume_after;
+  bool fold = false;  // Whether the watcher understands Settled::unchanged.
 };
 
 struct Settled {
@@ -71,6 +72,8 @@ struct Settled {
   std::vector<uint32_t> shards;
   std::vector<int32_t> primaries;
   std::vector<uint32_t> tags;
+  // Further groups that have settled this epoch, with nothing to list. It never leaves the process.
+  std::vector<GroupId> unchanged;
   TENURE_FIELDS(group, epoch, shards, primaries, tags)
 };
 

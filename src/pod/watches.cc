@@ -8,16 +8,29 @@ constexpr size_t kMostWatches = 256;
 // up.
 constexpr uint64_t kMostEpochsBehindForExchange = 128;
 
-// A Settled for each group of the delivery, which is to a single primary.
-void unpack(const Layout& layout, const Delivery& delivery, Epoch epoch,
+// Of a delivery to a single primary. Most groups have no news for it, and may be folded into one.
+void unpack(const Layout& layout, const Delivery& delivery, Epoch epoch, bool fold,
             std::vector<Settled>& epochs) {
-  const std::vector<GroupId> groups = delivery.groups.list();
-  std::vector<uint32_t> place_of_group(layout.groups());
-  epochs.reserve(epochs.size() + groups.size());
-  for (const GroupId group : groups) {
-    place_of_group[group.value] = epochs.size();
-    epochs.push_back({group, epoch});
+  std::vector<uint32_t> entries_of_group(layout.groups());
+  for (const ShardValue& one : delivery.shards.front()) {
+    ++entries_of_group[layout.group_of_shard(one.shard).value];
   }
+  std::vector<uint32_t> place_of_group(layout.groups());
+  std::vector<GroupId> unchanged;
+  const size_t first = epochs.size();
+  for (const GroupId group : delivery.groups.list()) {
+    const uint32_t entries = entries_of_group[group.value];
+    if (fold && entries == 0 && epochs.size() > first) {
+      unchanged.push_back(group);
+      continue;
+    }
+    place_of_group[group.value] = epochs.size();
+    Settled& settled = epochs.emplace_back(Settled{group, epoch});
+    settled.shards.reserve(entries);
+    settled.primaries.reserve(entries);
+    settled.tags.reserve(entries);
+  }
+  epochs[first].unchanged = std::move(unchanged);
   for (const auto& [shard, value] : delivery.shards.front()) {
     Settled& settled = epochs[place_of_group[layout.group_of_shard(shard).value]];
     settled.shards.push_back(shard);
@@ -39,7 +52,7 @@ Accepted Watches::begin(CallId id, const WatchCall& call, WatchSink sink) {
   }
   if (watches_.size() >= kMostWatches) return overloaded("watches");
 
-  Watch watch{std::move(sink), call.primary};
+  Watch watch{std::move(sink), call.primary, call.fold};
   GroupSet listed;
   for (size_t i = 0; i < (call.groups.empty() ? layout.groups() : call.groups.size()); ++i) {
     const GroupId group = call.groups.empty() ? GroupId(i) : call.groups[i];
@@ -125,7 +138,7 @@ void Watches::take(CallId id, Topic topic, const Delivery& delivery) {
   } else if (topic.is_newest()) {
     for (const auto& [group, epoch] : delivery.newest) watch.idle[{epoch, true}].add(group);
   } else if (!delivery.groups.empty()) {
-    unpack(context_.layout, delivery, topic.epoch, watch.arrived);
+    unpack(context_.layout, delivery, topic.epoch, watch.fold, watch.arrived);
     watch.idle[{topic.epoch + 1}] |= delivery.groups;
   }
   note_news(id);

@@ -28,6 +28,7 @@ class Watches {
   struct Watch {
     WatchSink sink;
     std::optional<int32_t> primary;
+    bool fold = false;
     std::map<Topic, GroupSet> idle;  // By what they need next.
     std::map<GroupId, QueryId> queries;
     std::map<Topic, OrderId> orders;

@@ -39,7 +39,7 @@ void Watcher::start_afresh() {
 }
 
 pod::WatchCall Watcher::resumption() const {
-  pod::WatchCall call{.primary = primary_};
+  pod::WatchCall call{.primary = primary_, .fold = own_ != nullptr};
   for (const auto& [group, followed] : followed_) {
     call.groups.push_back(group);
     call.resume_after.push_back(followed.reached);
@@ -79,7 +79,10 @@ void Watcher::open(pod::WatchCall call) {
   pod::WatchSink sink;
   sink.settled = [this, is_current](std::vector<pod::Settled> batch) {
     if (!is_current()) return true;
-    for (const pod::Settled& settled : batch) take(settled);
+    for (const pod::Settled& settled : batch) {
+      take(settled);
+      for (const GroupId group : settled.unchanged) take({group, settled.epoch});
+    }
     stalled_ |= habits_ == Habits::kRandom && stage_.dice.chance(0.05);
     return !stalled_;
   };

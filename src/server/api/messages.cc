@@ -76,7 +76,8 @@ pod::WatchCall to_call(const v1::WatchRequest& request) {
   return {.from_epoch = Epoch(request.from_epoch()),
           .groups = to_vector<GroupId>(request.groups()),
           .primary = request.has_primary() ? std::optional(request.primary()) : std::nullopt,
-          .resume_after = to_vector<Epoch>(request.resume_after())};
+          .resume_after = to_vector<Epoch>(request.resume_after()),
+          .fold = true};
 }
 
 v1::Answers to_message(const pod::Answers& answers) {
@@ -142,13 +143,26 @@ v1::StatusResponse to_message(const pod::PodStatus& status, const Backend& backe
   return out;
 }
 
-void append(v1::WatchResponse& response, const pod::Settled& settled) {
-  v1::Settled& out = *response.add_settled();
-  out.set_group(settled.group.value);
+// A server's watch of its own shards has a Settled for every group of the pod in every epoch, and
+// most are empty. Building a message for each cost more than all else that the server does.
+void append(std::string& response, const pod::Settled& settled) {
+  v1::Settled out;
+  const auto write = [&](GroupId group) {
+    constexpr char kSettledField =
+        v1::WatchResponse::kSettledFieldNumber << 3 | 2;  // With a length.
+    out.set_group(group.value);
+    response.push_back(kSettledField);
+    put_varint(response, out.ByteSizeLong());
+    const size_t start = response.size();
+    response.resize(start + out.GetCachedSize());
+    out.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(&response[start]));
+  };
   out.set_epoch(settled.epoch.value);
+  std::ranges::for_each(settled.unchanged, write);
   fill(out.mutable_shards(), settled.shards);
   fill(out.mutable_primaries(), settled.primaries);
   fill(out.mutable_tags(), settled.tags);
+  write(settled.group);
 }
 
 v1::PingResponse ping_response(const pod::Readiness& readiness, const Backend& backend) {

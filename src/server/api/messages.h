@@ -17,7 +17,8 @@ v1::Answers to_message(const pod::Answers& answers);
 v1::RecoverResponse to_message(const pod::Recovery& recovery);
 v1::ReadLogResponse to_message(const std::optional<pod::LogPiece>& piece);
 v1::StatusResponse to_message(const pod::PodStatus& status, const Backend& backend);
-void append(v1::WatchResponse& response, const pod::Settled& settled);
+// To an encoded WatchResponse.
+void append(std::string& response, const pod::Settled& settled);
 
 v1::DescribeResponse describe_response(const Backend& backend);
 v1::PingResponse ping_response(const pod::Readiness& readiness, const Backend& backend);

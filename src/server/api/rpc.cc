@@ -65,6 +65,11 @@ void Rpc::write(const Message& response, RpcLoop::Task then) {
   if (!finished_) stream_.Write(to_bytes(response), after_write(std::move(then)));
 }
 
+void Rpc::write_encoded(std::string_view response, RpcLoop::Task then) {
+  const grpc::Slice bytes(response.data(), response.size());
+  if (!finished_) stream_.Write(grpc::ByteBuffer(&bytes, 1), after_write(std::move(then)));
+}
+
 void Rpc::write_headers(RpcLoop::Task then) {
   if (!finished_) stream_.SendInitialMetadata(after_write(std::move(then)));
 }

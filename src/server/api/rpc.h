@@ -41,6 +41,7 @@ class Rpc : public std::enable_shared_from_this<Rpc> {
 
   // One at a time. `then` runs once the client's window has let it go, unless the call has ended.
   void write(const Message& response, RpcLoop::Task then);
+  void write_encoded(std::string_view response, RpcLoop::Task then);
   void write_headers(RpcLoop::Task then);
   bool writing() const { return static_cast<bool>(on_write_); }
 

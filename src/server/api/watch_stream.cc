@@ -18,7 +18,9 @@ constexpr Duration kMaxBlocked = 10s;
 constexpr Duration kLeastKeepalive = 5ms;
 
 // In entries, with an allowance for a Settled that has none.
-size_t weight_of(const pod::Settled& settled) { return settled.shards.size() + 8; }
+size_t weight_of(const pod::Settled& settled) {
+  return settled.shards.size() + settled.unchanged.size() + 8;
+}
 
 // The Rpc owns it. It lives on the loop's thread; the Node's thread shares only `backlog_weight_`.
 class WatchStream : public std::enable_shared_from_this<WatchStream> {
@@ -87,7 +89,7 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
   void send() {
     if (rpc_.finished()) return;
     if (rpc_.writing()) return guard_against_blocking();
-    v1::WatchResponse response;
+    std::string response;
     size_t weight = 0;
     while (!backlog_.empty() &&
            (weight == 0 || weight + weight_of(backlog_.front()) <= kEntriesPerResponse)) {
@@ -106,9 +108,9 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
     if (!backlog_.empty()) guard_against_blocking();
   }
 
-  void write(const v1::WatchResponse& response) {
+  void write(std::string_view response) {
     last_write_ = clock_now();
-    rpc_.write(response, later(&WatchStream::send));
+    rpc_.write_encoded(response, later(&WatchStream::send));
   }
 
   void guard_against_blocking() {
