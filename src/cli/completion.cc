@@ -19,33 +19,45 @@ std::vector<std::string> words_after(const CLI::App& app) {
   return words;
 }
 
-std::string for_bash(const CLI::App& app) {
+// One for the command, after those for its own commands, since the first that matches wins.
+std::string bash_cases(const CLI::App& app, const std::string& path) {
   std::string cases;
   for (const CLI::App* command : commands_of(app)) {
-    cases += fmt::format("    {}) words='{}' ;;\n", command->get_name(),
-                         fmt::join(words_after(*command), " "));
+    cases += bash_cases(*command, path + command->get_name() + " ");
   }
+  return cases + fmt::format("    '{}'*) words='{}' commands={} ;;\n", path,
+                             fmt::join(words_after(app), " "), commands_of(app).size());
+}
+
+std::string for_bash(const CLI::App& app) {
   return fmt::format(R"sh(_tenure() {{
-  local words='{}' typed=${{COMP_WORDS[COMP_CWORD]}}
-  [ "$COMP_CWORD" -gt 1 ] && case ${{COMP_WORDS[1]}} in
+  local words commands typed=${{COMP_WORDS[COMP_CWORD]}} before="${{COMP_WORDS[*]:1:COMP_CWORD-1}} "
+  case $before in
+    *' --context ' | 'context use ' | 'context remove ')
+      words=$("${{COMP_WORDS[0]}}" context list 2>/dev/null | sed -En '2,$s/^.  (\S+).*/\1/p') commands=1 ;;
 {}  esac
-  # Past the command's name, an empty word is more likely a file than a flag.
-  if [ "$COMP_CWORD" -eq 1 ] || [ -n "$typed" ]; then
+  # Where no command is due, an empty word is more likely a file than a flag.
+  if [ "$commands" -gt 0 ] || [ -n "$typed" ]; then
     COMPREPLY=($(compgen -W "$words" -- "$typed"))
   fi
 }}
 complete -o default -F _tenure tenure
 )sh",
-                     fmt::join(words_after(app), " "), cases);
+                     bash_cases(app, ""));
+}
+
+std::string fish_words(const CLI::App& command) {
+  return fmt::format("complete -c tenure -n '__fish_seen_subcommand_from {}' -a '{}'\n",
+                     command.get_name(), fmt::join(words_after(command), " "));
 }
 
 std::string for_fish(const CLI::App& app) {
   std::string script;
   for (const CLI::App* command : commands_of(app)) {
+    for (const CLI::App* inner : commands_of(*command)) script += fish_words(*inner);
     script += fmt::format("complete -c tenure -f -n __fish_use_subcommand -a {} -d {:?}\n",
                           command->get_name(), command->get_description());
-    script += fmt::format("complete -c tenure -n '__fish_seen_subcommand_from {}' -a '{}'\n",
-                          command->get_name(), fmt::join(words_after(*command), " "));
+    script += fish_words(*command);
   }
   return script;
 }

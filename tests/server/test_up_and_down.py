@@ -209,12 +209,22 @@ def test_the_pace_suits_the_cores_that_may_be_used(tmp_path):
     assert tomllib.loads((tmp_path / "p/pod.toml").read_text())["pod"]["cores"] == 1
 
 
-def test_version_and_completion():
+def test_version_and_completion(tmp_path, monkeypatch):
     for name in "tenure", "tenure-server", "tenure-memory":
         shown = subprocess.check_output([TENURE.with_name(name), "--version"], text=True)
         assert re.fullmatch(rf"{name} \d+\.\d+\.\d+\n", shown)
     script = tenure("completion", "bash").stdout
-    for words, expected in ("do", {"down", "doctor"}), ("up --sh", {"--shards"}):
-        ask = f"COMP_WORDS=(tenure {words}); COMP_CWORD={len(words.split())}; _tenure"
+    monkeypatch.setenv("XDG_CONFIG_HOME", str(tmp_path))
+    for name in "pod-17", "pod-18", "other":
+        tenure("context", "set", name, "--server", "host:7100")
+    for words, expected in [
+        ("do", {"down", "doctor"}),
+        ("up --sh", {"--shards"}),
+        ("server re", {"remove", "replace"}),
+        ("server add --cou", {"--count"}),
+        ("restore file --a", {"--addresses", "--after-epoch", "--allow-plaintext"}),
+        ("backup --context pod", {"pod-17", "pod-18"}),
+    ]:
+        ask = f"COMP_WORDS=({TENURE} {words}); COMP_CWORD={len(words.split())}; _tenure"
         shown = subprocess.check_output(["bash", "-c", f"{script}\n{ask}; echo ${{COMPREPLY[*]}}"])
         assert set(shown.decode().split()) == expected
