@@ -35,3 +35,18 @@ name the pod.
 
 A new id was worth that. With the old one, a disk of the original would pass every checksum of the restored pod.
 Candidates are drawn from the id, so `pod.toml` names the first pod of the lineage.
+
+## Measured
+
+48 servers and 250,000 shards after 20 s of `full-churn`, on a busy 32-core Intel Xeon 2.6 GHz VM with Debian 12. One run each.
+
+| | |
+|---|---|
+| The memories' files, and the backup | 1,494 MiB, and 274 MB |
+| `tenure backup`, under the `steady` load | 4.9 s, or 56 MB/s |
+| Worst settle in the 8 s around it, and in 8 s without | 40 ms, and 37 ms. No epoch missed |
+| Checking the file; restoring it; `tenure up` until an epoch had settled | 0.2 s; 3.7 s; 0.8 s |
+
+One piece of 256 KiB is in flight at a time, so that seals never queue behind a backup. At that pace a day of the `steady`
+pod, 13 GB, would take four minutes, and a year of it a day. Logs only grow, so a backup could go on from the last one's ends.
+That is not built.

@@ -4,6 +4,7 @@ import json
 import re
 import signal
 import subprocess
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import grpc
@@ -111,6 +112,36 @@ def test_a_backup_outlasts_the_death_of_its_server_and_of_leaders(make_pod, rest
             program.kill()
         pod.memories[2].resume()
         backup.result()
+    again = restore(pod)
+    assert {epoch: again.decided(epoch) for epoch in history} == history
+
+
+def test_backups_during_takeovers_and_refills_have_all_that_had_settled(make_pod, restore, file):
+    pod = make_pod(shards=10000)
+    history = churn(pod, 8)
+    done = threading.Event()
+
+    def back_up_again_and_again():
+        while not done.is_set():
+            settled = min(pod.read(shards=pod.groups).epochs)
+            pod.cli("backup", file)
+            through = re.search(r"through epoch (\d+)", tenure("restore", file).stdout)[1]
+            assert int(through) >= settled
+
+    with traffic(pod), ThreadPoolExecutor() as pool:
+        backups = pool.submit(back_up_again_and_again)
+        try:
+            for victim in [1, 2, 3, 4] * 2:
+                pod.memories[victim].restart_empty()
+                for process in pod.processes[1:]:
+                    process.restart_empty()
+                pod.processes[0].pause()
+                pod.settles(via=victim)
+                pod.processes[0].resume()
+                pod.becomes_whole(via=victim)
+        finally:
+            done.set()
+        backups.result()
     again = restore(pod)
     assert {epoch: again.decided(epoch) for epoch in history} == history
 

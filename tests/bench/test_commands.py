@@ -92,6 +92,21 @@ def test_it_checks_a_pod_that_it_did_not_start_through_faults_by_hand(make_pod, 
     assert sum(report["shards_failed_over_by_epoch"]) > 0
 
 
+def test_it_checks_a_pod_while_servers_are_added_replaced_and_removed(make_pod, tmp_path):
+    pod = make_pod(servers=8, candidates=3)
+    out = tmp_path / "out.json"
+    bench = start_bench(scenario(tmp_path, 8), "--pod", pod.dir / "pod.json", "--json", out)
+    said = [
+        tenure("server", verb, "--dir", pod.dir, *words).stdout
+        for verb, *words in [("add", "--count=8"), ("replace", 3), ("remove", "8-15")]
+    ]
+    pod.processes[3].release(), pod.memories[3].release()
+    assert bench.communicate() and bench.returncode == 0
+    assert "Moved groups" in said[0] and "Moved groups" in said[2]
+    report = json.loads(out.read_text())
+    assert report["moves_per_second"] > 0 and report["unfinished"] == 0
+
+
 def test_a_value_that_the_bench_never_proposed_is_a_violation(pod, tmp_path):
     bench = start_bench(scenario(tmp_path, 6), "--pod", pod.dir / "pod.json")
     pod.move([7], primary=2, at_once=True)
