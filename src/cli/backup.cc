@@ -10,6 +10,8 @@ namespace tenure::cli::backup_command {
 namespace {
 
 constexpr Duration kRetryEvery = 100ms;
+// Ctrl-C and --wait are looked at between calls.
+constexpr Duration kCallPatience = 5s;
 
 struct Flags {
   std::string file;
@@ -68,7 +70,7 @@ class Backup {
     request.set_position(from.value);
     const auto give_up = clock_now() + flags_.wait_s * 1s;
     for (; !interrupt_.came(); std::this_thread::sleep_for(kRetryEvery)) {
-      const auto response = client_.read_log(request);
+      const auto response = client_.read_log(request, kCallPatience);
       if (response && response->available()) {
         auto piece = decode<pod::LogPiece>(response->piece());
         if (piece) return *std::move(piece);
