@@ -73,7 +73,8 @@ class Run {
         judges_(geometry_, std::clamp(available_cores() / 4, 1U, kMaxJudges)) {}
 
   Result<Report> execute() {
-    return connect_clients()
+    return start_server_watchers()
+        .and_then([&] { return connect_clients(); })
         .and_then([&] { return warm_up(); })
         .and_then([&] { return measure(); })
         .and_then([&] { return drain(); })
@@ -81,6 +82,22 @@ class Run {
   }
 
  private:
+  // They go first. Clients in one program share gRPC's poller, and while a thousand streams begin,
+  // the others would take their servers for dead.
+  Result<> start_server_watchers() {
+    if (!scenario_.server_watchers) return {};
+    if (auto started = server_watchers_.emplace(geometry_).start(system_); !started) return started;
+    const Instant give_up = clock_now() + std::max(kWarmUpPatience, geometry_.epoch * 4);
+    // For their first listings, and then for the epochs that those have held up.
+    for (int round = 0; round < 2; ++round) {
+      for (const Epoch next = geometry_.epoch_at(clock_now()) + 1; !server_watchers_->have(next);) {
+        if (clock_now() > give_up) return fail("some server's watcher never got to epoch {}", next);
+        if (const auto paused = pause(); !paused) return paused;
+      }
+    }
+    return {};
+  }
+
   Result<> connect_clients() {
     const uint32_t callers = count_callers(scenario_, geometry_.epoch, options_.callers);
     const uint32_t watchers =
@@ -94,8 +111,7 @@ class Run {
     auto watching = connect(system_, std::min(watchers, geometry_.groups), seeds_.next());
     if (!watching) return tl::unexpected(watching.error());
     watchers_.emplace(std::move(*watching), system_, judges_.recorder(), seeds_.next());
-    if (!scenario_.server_watchers) return {};
-    return server_watchers_.emplace(geometry_).start(system_);
+    return {};
   }
 
   // Until clients hold an epoch that ticked after they began, and a live primary for every shard.
