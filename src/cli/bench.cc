@@ -4,6 +4,7 @@
 #include "cli/local/interrupt.h"
 #include "cli/target.h"
 #include "lab/bench/pod/local_system.h"
+#include "lab/bench/pod/own_watches.h"
 #include "lab/bench/pod/remote_system.h"
 #include "lab/bench/run.h"
 #include "lab/etcd/system.h"
@@ -36,6 +37,7 @@ Result<bench::Report> run_on_fresh_pod(const scenario::Scenario& scenario, const
       flags.dir, options,
       flags.dir.empty() ? LocalPod::Lifetime::kTemporary : LocalPod::Lifetime::kAttached);
   if (!pod) return tl::unexpected(pod.error());
+  if (scenario.server_watchers) bench::give_each_client_a_poller();
   return pod->start_all()
       .and_then([&] { return pod->await_epoch(kFirstEpochPatience, flags.run.interrupted); })
       .and_then([&] { return bench::LocalSystem::open(*pod, scenario.seed); })

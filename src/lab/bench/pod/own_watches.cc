@@ -1,5 +1,8 @@
 #include "lab/bench/pod/own_watches.h"
 
+#include <grpc/grpc.h>
+
+#include <cstdlib>
 #include <deque>
 
 #include "base/clock.h"
@@ -8,7 +11,7 @@
 namespace tenure::bench {
 namespace {
 
-constexpr size_t kOwnWatchesPerThread = 250;
+constexpr size_t kOwnWatchesPerThread = 64;
 constexpr Duration kRewatchPause = 200ms;
 
 // The watches of a run of servers.
@@ -74,6 +77,15 @@ class OwnWatches {
 };
 
 }  // namespace
+
+void give_each_client_a_poller() {
+  constexpr const char* kStrategy = "GRPC_POLL_STRATEGY";
+  if (std::getenv(kStrategy)) return;
+  // Only for this program: those that it starts should run as they always do.
+  ::setenv(kStrategy, "poll", 0);
+  grpc_init();
+  ::unsetenv(kStrategy);
+}
 
 std::shared_ptr<void> start_own_watches(const client::Options& options, OwnWatchSink& sink) {
   auto threads = std::make_shared<std::deque<OwnWatches>>();
