@@ -11,9 +11,11 @@ namespace {
 // With half of a pod dead, the first wave finds nobody once in 65,536 times.
 constexpr size_t kFirstWave = 16;
 constexpr size_t kWidening = 4;
+// Silence may mean a machine that is swamped, and hundreds of handshakes would keep it so.
+constexpr size_t kConnectedAtOnce = 32;
 // In wave gaps: how long to wait before opening new connections, for a better answer, and for the
 // server that is asked alone.
-constexpr int kGapsBeforeConnecting = 4;
+constexpr int kGapsBeforeConnecting = 6;
 constexpr int kGapsForBetter = 4;
 constexpr int kGapsForFirstChoice = 20;
 constexpr Duration kLeastRoundPause = 40ms;
@@ -55,7 +57,8 @@ void Search::send_wave(Instant now) {
   }
 
   const size_t limit = next_ < connected_ ? connected_ : order_.size();
-  const size_t end = std::min(std::max(kFirstWave, next_ * kWidening), limit);
+  const size_t most = next_ < connected_ ? next_ * kWidening : next_ + kConnectedAtOnce;
+  const size_t end = std::min(std::max(kFirstWave, most), limit);
   for (; next_ < end; ++next_) ping(order_[next_]);
   if (next_ < order_.size()) {
     wave_at_ = now + plan_.wave_gap * (next_ < connected_ ? 1 : kGapsBeforeConnecting);

@@ -26,7 +26,12 @@ std::pair<uint64_t, uint64_t> key_of(const Inquiry& inquiry) {
   return {inquiry.query.id.value, uint64_t{via ? via->value + 1 : 0} << 32 | to.value};
 }
 
-Duration longest_roll_call(const Layout& layout) { return layout.shape().epoch * 7 / 10; }
+// A large pod needs longer for what follows the roll call, so it does not wait for stragglers.
+Duration longest_roll_call(const Context& context) {
+  const Duration longest = context.layout.shape().epoch * 7 / 10;
+  return context.has_hub() ? std::min(longest, reaction_time(context.tuning) + context.clock.lead())
+                           : longest;
+}
 
 bool is_watch(const Inquiry& inquiry) {
   return std::holds_alternative<WatchQuestion>(inquiry.query.question);
@@ -213,7 +218,7 @@ Instant Desk::write_next_record() {
   if (context_.now() < ready_at) return ready_at;
   const Layout& layout = context_.layout;
   const Epoch current = context_.current_epoch();
-  const WallTime call_ends = layout.tick_of(current) + longest_roll_call(layout);
+  const WallTime call_ends = layout.tick_of(current) + longest_roll_call(context_);
   const bool calling = table_.settled() < current && context_.clock.time() < call_ends;
   return context_.clock.instant_of(
       calling ? call_ends : layout.tick_of(std::max(table_.settled(), current) + 1));
@@ -258,7 +263,7 @@ Epoch Desk::sealable_epoch() const {
   // A new leader may only just have begun to follow the pod. A hub can tell it all at once.
   if (context_.now() - opened_ >
       (context_.has_hub() ? context_.pulses(1.5) : tuning.timeout - context_.clock.rest())) {
-    called = std::max(called, until - longest_roll_call(layout));
+    called = std::max(called, until - longest_roll_call(context_));
   }
   until = std::min(until, called);
   if (table_.settled() != Epoch(0)) return layout.epoch_at(until);

@@ -77,6 +77,11 @@ void Gossip::want_routes() {
   routes_wanted_until_ = context_.now() + kInterestLasts;
 }
 
+void Gossip::set_home_speaker(std::optional<ServerId> speaker) {
+  knows_speaker_ = speaker.has_value();
+  cells_[context_.home.value].speaker = speaker.value_or(context_.self);
+}
+
 void Gossip::pulse() {
   lenience_ -= lenience_ / 16;
   may_sweep_ = std::min(may_sweep_ + kSweptPerPulse, peers_.size() + kSweptPerPulse);
@@ -193,6 +198,8 @@ void Gossip::find_hub() {
   }
   const Cell& cell = cells_[first.value];
   const bool at_home = first == context_.home;
+  // One that has just started would be a second hub, most likely.
+  if (is_large() && at_home && !knows_speaker_) return;
   if (!is_large() || (at_home && (cell.speaker == context_.self || path_to(cell.speaker).via))) {
     for (CellId id; id.value < cells_.size(); ++id) want(id, all_wanted_until_);
     is_hub_ = is_large();

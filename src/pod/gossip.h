@@ -32,7 +32,7 @@ class Gossip {
   // Sends a summary, and with it renews any subscription to that process.
   void tell(ServerId to, Bytes summary) { signal(to, std::move(summary)); }
 
-  void set_home_speaker(ServerId speaker) { cells_[context_.home.value].speaker = speaker; }
+  void set_home_speaker(std::optional<ServerId> speaker);
   void pulse();
   // Returns when to call again.
   Instant advance();
@@ -111,6 +111,7 @@ class Gossip {
   Instant routes_wanted_until_ = kLongAgo;
   Instant any_wanted_until_ = kLongAgo;
   std::optional<ServerId> hub_;
+  bool knows_speaker_ = false;
   bool is_hub_ = false;
   Instant callers_until_ = kLongAgo;  // A hub sweeps no cell while speakers are calling on it.
   Instant tend_at_ = kLongAgo;

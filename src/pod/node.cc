@@ -186,7 +186,7 @@ struct Node::Parts {
     const bool had_news = news || home.had_news();
     const Abroad abroad = advance_abroad(had_news);
     if (had_news) {
-      gossip.set_home_speaker(home.speaker().value_or(context.self));
+      gossip.set_home_speaker(home.speaker());
       if (is_on_duty() || herald.is_hub()) gossip.want_all();
       rescue.review(is_on_duty());
     }

@@ -106,7 +106,7 @@ Instant Station::advance(bool attentive, bool news) {
   had_news_ = board_.take_news();
   if (had_news_) {
     const auto as_of = board_.as_of();
-    if (std::exchange(considered_, as_of) != as_of) consider();
+    if (std::exchange(considered_, as_of) != as_of || !as_of) consider();
   }
   if (must_stay_awake() && !board_.awake_since()) board_.pulse(true);
   const bool pulsed = std::exchange(pulsed_, false);
@@ -143,7 +143,17 @@ void Station::consider() {
   if (cell_ == context_.home) {
     as_of ? context_.roster.vouch(cell_, *as_of) : context_.roster.doubt(cell_);
   }
-  if (!as_of) return;
+  if (!as_of) {
+    // A newcomer cannot tell yet who is dead, but it can pass on who is at work.
+    for (const auto& [process, presence] : board_.presences()) {
+      const bool claims = std::ranges::any_of(presence.beat.rounds, std::identity());
+      if (claims && context_.now() - presence.dutiful_at < speaker_timeout(context_) &&
+          context_.layout.cell_of(process) == cell_) {
+        speaker_ = process;
+      }
+    }
+    return;
+  }
 
   auto line = contenders(std::nullopt, *as_of - speaker_timeout(context_));
   std::erase_if(line, [](const Contender& contender) { return contender.outsider; });

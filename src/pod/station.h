@@ -35,7 +35,8 @@ class Station {
   bool is_sealing() const;
   // Whether the last advance() found the board changed.
   bool had_news() const { return had_news_; }
-  // The first in line of the cell's processes that are not even late. Empty while warming up.
+  // The first in line of the cell's processes that are not even late. It may be empty while warming
+  // up.
   std::optional<ServerId> speaker() const { return speaker_; }
   std::vector<ServerStatus> census() const;
 
