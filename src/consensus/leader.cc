@@ -45,19 +45,41 @@ void Leader::advance() {
 void Leader::flush() {
   if (phase_ != Phase::kRewriting && phase_ != Phase::kLeading) return;
   // One round at a time serves every ticket drawn before it began.
-  if (confirmed_round_ == round_) round_ = std::max(round_, wanted_round_);
+  if (confirmed_round_ == round_ && round_ < wanted_round_) {
+    round_ = wanted_round_;
+    ask_all_at_ = environment_.now() + environment_.settings().retry_after / 4;
+  }
   for (const Seat& seat : seats_) {
     if (!seat.replica) continue;
     seat.replica->feed(log_, leading() || mandate_.last_resort);
-    if (confirmed_round_ < round_) seat.replica->confirm(round_);
+
     if (leading()) seat.scrub->advance(log_, archive_);
   }
+  if (confirmed_round_ < round_) ask_to_confirm();
   // It cannot be finished if the only log that leads up to it is damaged.
   const auto is_stuck = [](const Seat& seat) { return seat.replica && seat.replica->starved(); };
   if (!leading() && environment_.now() - started_ > environment_.settings().takeover_limit &&
       std::any_of(seats_.begin(), seats_.end(), is_stuck)) {
     end("no memory that answers has the log before the newest record");
     ending_->shun = adopted_from_;
+  }
+}
+
+// Waking a memory is most of what a read costs, so at first just enough are asked. They are the
+// first in the cell, so that the cell's groups mostly ask the same ones.
+void Leader::ask_to_confirm() {
+  std::vector<const Replica*> asked;
+  const auto is_asked = [&](const Replica& replica) {
+    return std::ranges::count(asked, &replica) > 0;
+  };
+  const bool thrifty = environment_.now() < ask_all_at_;
+  for (const Contact contact : {Contact::kPrompt, Contact::kLate, Contact::kSilent}) {
+    for (const Site& site : environment_.settings().cell) {
+      const Seat* seat = seats_.find(site.memory);
+      if (!seat || !seat->replica || environment_.contact(site.memory) != contact) continue;
+      if (seat->replica->confirm(round_)) asked.push_back(seat->replica.get());
+      if (thrifty && is_quorum(members_, is_asked)) return;
+    }
   }
 }
 

@@ -62,6 +62,7 @@ class Leader {
   template <typename Holds>
   bool is_quorum(const Members& members, Holds holds) const;
   bool needs_all() const { return in_flight_ && log_.newest.starts_branch(); }
+  void ask_to_confirm();
   void count_votes();
   void decide();
   bool replay(ByteView entries);
@@ -88,6 +89,7 @@ class Leader {
   uint64_t wanted_round_ = 0;
   uint64_t round_ = 0;
   uint64_t confirmed_round_ = 0;
+  Instant ask_all_at_;
 
   Seats seats_;
   Archive archive_;

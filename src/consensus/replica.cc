@@ -112,11 +112,13 @@ void Replica::write_log(Position position, Bytes entries, std::function<void()> 
                });
 }
 
-void Replica::confirm(uint64_t round) {
-  if (!finding_ || failure() || asked_ > confirmed_ || confirmed_ >= round) return;
+bool Replica::confirm(uint64_t round) {
+  if (!finding_ || failure()) return false;
+  if (asked_ > confirmed_ || confirmed_ >= round) return asked_ >= round;
   asked_ = round;
   grant_.read(environment_.settings().address(Region::kBuffer0), 0,
               [this](Answer&) { confirmed_ = asked_; });
+  return true;
 }
 
 void Replica::widen_gap(Range range) { gap_ = hull(gap_, range); }

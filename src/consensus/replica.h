@@ -30,7 +30,8 @@ class Replica {
   // Writes what the memory lacks, up to the newest record. With `may_skip`, entries that no
   // memory in reach has become part of its gap, instead of holding it back for ever.
   void feed(const Log& log, bool may_skip);
-  void confirm(uint64_t round);
+  // Whether it has now been asked in this round, or has answered.
+  bool confirm(uint64_t round);
 
   void widen_gap(Range range);
   void shrink_gap(Position from) { gap_.from = std::max(gap_.from, from); }

@@ -37,7 +37,9 @@ void Herald::pulse() {
     cell_.due = context_.now() + context_.clock.stagger() + context_.pulses(1.0 / 3);
   }
   // To tell everyone at every pulse would be all that a hub had time for.
-  if (pod_.was_complete || pod_.due != kNever) return;
+  if (pod_.was_complete || pod_.due != kNever ||
+      context_.now() - pod_.published_at < context_.pulses(1))
+    return;
   std::optional<Bytes> summary;
   for (const auto& [process, subscriber] : pod_.subscribers) {
     if (!subscriber.routes) continue;
@@ -77,12 +79,17 @@ Instant Herald::publish(Edition& edition, bool complete) {
   const bool due =
       context_.now() >= edition.due || (complete && !edition.was_complete) || new_speaker;
   const uint64_t leader_changes = context_.roster.leader_changes();
-  if (std::exchange(edition.leader_changes, leader_changes) == leader_changes && !due)
-    return edition.due;
+  if (!due && edition.leader_changes == leader_changes) return edition.due;
+  // After a mass fault a hub hears of a new leader in nearly every step.
+  const Instant not_before = edition.published_at + context_.pulses(0.5);
+  if (!due && edition.scope == Scope::kPod && context_.now() < not_before)
+    return std::min(edition.due, not_before);
+  edition.leader_changes = leader_changes;
+  edition.published_at = context_.now();
 
   Bytes claims;
-  for (const Sighting& sighting : sightings(edition.scope)) put(claims, sighting.claim);
-  if (!due && claims == edition.claims) return edition.due;
+  for (const Sighting& sighting : sightings(Scope::kCell)) put(claims, sighting.claim);
+  if (!due && edition.scope == Scope::kCell && claims == edition.claims) return edition.due;
   const Bytes summary = encode(summarise(edition.scope));
 
   // Only those who route need to know of a new leader.
@@ -121,7 +128,8 @@ std::vector<Sighting> Herald::sightings(Scope scope) const {
   };
   std::ranges::for_each(layout.groups_in(context_.home), add);
   for (const auto& [group, rescuer] : context_.roster.rescuers()) {
-    if (layout.cell_of(group) != context_.home && (rescuer == context_.self || scope != Scope::kCell)) {
+    if (layout.cell_of(group) != context_.home &&
+        (rescuer == context_.self || scope != Scope::kCell)) {
       add(group);
     }
   }

@@ -36,6 +36,7 @@ class Herald {
     Scope scope;
     std::map<ServerId, Subscriber> subscribers;
     Instant due = kNever;
+    Instant published_at = kLongAgo;
     bool was_complete = false;
     uint64_t leader_changes = 0;
     ServerId speaker;

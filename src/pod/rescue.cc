@@ -35,10 +35,12 @@ void Rescue::review(bool on_duty) {
 
   auto unproven = std::ranges::count_if(
       missions_, [](const auto& entry) { return !entry.second.station->board().as_of(); });
-  for (CellId cell; on_duty && unproven < kMostUnproven && cell.value < context_.layout.cells();
-       ++cell) {
-    if (cell != context_.home && !missions_.contains(cell) && now >= begin_after_[cell.value] &&
-        is_ours(cell)) {
+  // Its wards are the cells just before its own, up to the first that can look after itself.
+  const uint32_t cells = context_.layout.cells();
+  for (uint32_t back = 1; on_duty && unproven < kMostUnproven && back < cells; ++back) {
+    const CellId cell((context_.home.value + cells - back) % cells);
+    if (!gossip_.needs_rescue(cell)) break;
+    if (!missions_.contains(cell) && now >= begin_after_[cell.value] && is_ours(cell)) {
       missions_.emplace(cell, Mission{std::make_unique<Station>(context_, courier_, cell), now});
       ++unproven;
     }

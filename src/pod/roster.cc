@@ -36,25 +36,39 @@ void Roster::rearrange() {
 
 Life Roster::life_of(ServerId process) const {
   if (layout_.is_removed(process)) return Life::kDead;
-  const auto as_of = vouched_until(layout_.cell_of(process));
-  if (as_of && *as_of - heard(process) > timeout_) return Life::kDead;
-  return clock_.now() - heard(process) > clock_.period() + clock_.pulse() * 2 ? Life::kDoubtful
-                                                                              : Life::kAlive;
+  return life_of(process, dead_before(layout_.cell_of(process)));
+}
+
+Instant Roster::dead_before(CellId cell) const {
+  const auto as_of = vouched_until(cell);
+  return as_of ? *as_of - timeout_ : Instant::min();
+}
+
+Life Roster::life_of(ServerId process, Instant dead_before) const {
+  if (heard(process) < dead_before) return Life::kDead;
+  const Duration silence = clock_.now() - heard(process);
+  return silence > clock_.period() + clock_.pulse() * 2 ? Life::kDoubtful : Life::kAlive;
 }
 
 std::vector<Life> Roster::lives() const {
-  std::vector<Life> lives(layout_.servers());
-  for (ServerId id; id.value < lives.size(); ++id) lives[id.value] = life_of(id);
+  std::vector<Life> lives(layout_.servers(), Life::kDead);
+  for (CellId cell; cell.value < layout_.cells(); ++cell) {
+    const Instant limit = dead_before(cell);
+    for (const ServerId id : layout_.servers_in(cell)) lives[id.value] = life_of(id, limit);
+  }
   return lives;
 }
 
 WallTime Roster::roll_called_at() const {
   if (!roll_called_at_) {
-    roll_called_at_ = WallTime::max();
-    for (ServerId id; id.value < processes_.size(); ++id) {
-      if (life_of(id) == Life::kDead) continue;
-      roll_called_at_ = std::min(*roll_called_at_, processes_[id.value].shown);
+    WallTime earliest = WallTime::max();
+    for (CellId cell; cell.value < layout_.cells(); ++cell) {
+      const Instant limit = dead_before(cell);
+      for (const ServerId id : layout_.servers_in(cell)) {
+        if (heard(id) >= limit) earliest = std::min(earliest, processes_[id.value].shown);
+      }
     }
+    roll_called_at_ = earliest;
   }
   return std::min(*roll_called_at_, clock_.time());
 }

@@ -63,6 +63,10 @@ class Roster {
     Instant heard = kLongAgo;
   };
 
+  // Whoever was last heard before this is dead.
+  Instant dead_before(CellId cell) const;
+  Life life_of(ServerId process, Instant dead_before) const;
+
   const Layout& layout_;
   const Clock& clock_;
   Duration timeout_;
