@@ -3,18 +3,22 @@
 #include <algorithm>
 
 namespace tenure::pod {
+namespace {
 
-Herald::Herald(Context& context, Gossip& gossip) : context_(context), gossip_(gossip) {}
+// Each wakes a process. On a busy machine, all of them in one step would make the hub seem dead.
+constexpr size_t kToldInOneStep = 24;
+
+}  // namespace
 
 void Herald::on_signal(ServerId from, const Signal& signal) {
   bool owed = !signal.summary;
   if (signal.subscribe) {
-    Edition& edition = *signal.subscribe == Scope::kCell ? cell_ : pod_;
+    const bool to_pod = *signal.subscribe != Scope::kCell;
     const Instant until = context_.now() + std::max(context_.tuning.timeout, context_.beat_and(3));
     const Subscriber subscriber{until, signal.subscribe == Scope::kRoutes};
-    owed = edition.subscribers.insert_or_assign(from, subscriber).second;
-    (&edition == &pod_ ? cell_ : pod_).subscribers.erase(from);
-    if (owed && &edition == &pod_) gossip_.on_follower(from);
+    owed = (to_pod ? pod_ : cell_).subscribers.insert_or_assign(from, subscriber).second;
+    (to_pod ? cell_ : pod_).subscribers.erase(from);
+    if (owed && to_pod) gossip_.on_follower(from);
   }
   if (owed) gossip_.tell(from, encode(summarise(signal.subscribe.value_or(Scope::kCell))));
 }
@@ -25,35 +29,23 @@ void Herald::beat() {
                   [&](const auto& entry) { return entry.second.until < context_.now(); });
     edition->was_complete = false;
   }
-  // A summary waits a little for the period's beats, and goes again when the last one is in.
   const bool rests = context_.clock.rest() > 0ns;
   pod_.due = context_.now() + context_.clock.stagger() + context_.pulses(rests ? 1 : 2.0 / 3);
   owes_summary_ = true;
-  helped_.clear();
+  called_.clear();
 }
 
 void Herald::pulse() {
-  if (std::exchange(owes_summary_, false)) {
-    cell_.due = context_.now() + context_.clock.stagger() + context_.pulses(1.0 / 3);
-  }
-  // To tell everyone at every pulse would be all that a hub had time for.
-  if (pod_.was_complete || pod_.due != kNever ||
-      context_.now() - pod_.published_at < context_.pulses(1))
-    return;
-  std::optional<Bytes> summary;
-  for (const auto& [process, subscriber] : pod_.subscribers) {
-    if (!subscriber.routes) continue;
-    if (!summary) summary = encode(summarise(Scope::kPod));
-    gossip_.tell(process, *summary);
-  }
+  if (!std::exchange(owes_summary_, false)) return;
+  cell_.due = context_.now() + context_.clock.stagger() + context_.pulses(1.0 / 3);
 }
 
 void Herald::call_for_rescue() {
   for (CellId cell; is_hub() && cell.value < context_.layout.cells(); ++cell) {
     if (context_.layout.groups_in(cell).empty() || !gossip_.needs_rescue(cell)) continue;
     const ServerId rescuer = gossip_.stand_in(cell);
-    if (pod_.subscribers.contains(rescuer) && helped_.emplace(cell, rescuer).second) {
-      gossip_.tell(rescuer, encode(summarise(Scope::kPod)));
+    if (pod_.subscribers.contains(rescuer) && called_.emplace(cell, rescuer).second) {
+      untold_.push_front(rescuer);
     }
   }
 }
@@ -65,43 +57,66 @@ void Herald::set_visited(std::vector<CellId> cells) {
 
 Instant Herald::advance(bool complete, bool sealing) {
   sealing_ = sealing;
-  const Instant due = publish(cell_, complete);
-  if (!is_hub()) return due;
-  const WallTime beat = context_.clock.last_beat() - context_.pulses(1.0 / 3);
-  return std::min(due, publish(pod_, context_.roster.roll_called_at() >= beat));
+  return std::min(cell_.subscribers.empty() ? kNever : publish_cell(complete),
+                  is_hub() ? publish_pod() : kNever);
 }
 
-Instant Herald::publish(Edition& edition, bool complete) {
-  if (edition.subscribers.empty()) return kNever;
+bool Herald::Edition::take_if_due(Instant now, bool complete) {
+  if (now < due && (was_complete || !complete)) return false;
+  was_complete = complete;
+  due = kNever;
+  return true;
+}
+
+Instant Herald::publish_cell(bool complete) {
   const ServerId speaker = gossip_.speaker_of(context_.home);
-  const bool new_speaker =
-      std::exchange(edition.speaker, speaker) != speaker && edition.scope == Scope::kCell;
-  const bool due =
-      context_.now() >= edition.due || (complete && !edition.was_complete) || new_speaker;
   const uint64_t leader_changes = context_.roster.leader_changes();
-  if (!due && edition.leader_changes == leader_changes) return edition.due;
-  // After a mass fault a hub hears of a new leader in nearly every step.
-  const Instant not_before = edition.published_at + context_.pulses(0.5);
-  if (!due && edition.scope == Scope::kPod && context_.now() < not_before)
-    return std::min(edition.due, not_before);
-  edition.leader_changes = leader_changes;
-  edition.published_at = context_.now();
+  bool due = cell_.take_if_due(context_.now(), complete);
+  due |= std::exchange(speaker_told_, speaker) != speaker;
+  if (std::exchange(cell_.leader_changes, leader_changes) == leader_changes && !due)
+    return cell_.due;
 
-  Bytes claims;
-  for (const Sighting& sighting : sightings(Scope::kCell)) put(claims, sighting.claim);
-  if (!due && edition.scope == Scope::kCell && claims == edition.claims) return edition.due;
-  const Bytes summary = encode(summarise(edition.scope));
+  Bytes leaders;
+  for (const Sighting& sighting : sightings(Scope::kCell)) put(leaders, sighting.claim);
+  if (std::exchange(leaders_told_, leaders) == leaders && !due) return cell_.due;
+  const Bytes summary = encode(summarise(Scope::kCell));
+  for (const auto& [process, subscriber] : cell_.subscribers) gossip_.tell(process, summary);
+  return cell_.due;
+}
 
-  // Only those who route need to know of a new leader.
-  for (const auto& [process, subscriber] : edition.subscribers) {
-    if (due || edition.scope == Scope::kCell || subscriber.routes) gossip_.tell(process, summary);
+Instant Herald::publish_pod() {
+  const WallTime beat = context_.clock.last_beat() - context_.pulses(1.0 / 3);
+  if (pod_.take_if_due(context_.now(), context_.roster.roll_called_at() >= beat)) {
+    // Those who have not had the last edition stay in front.
+    const std::set<ServerId> waiting(untold_.begin(), untold_.end());
+    for (const auto& [process, subscriber] : pod_.subscribers) {
+      if (!waiting.contains(process)) untold_.push_back(process);
+    }
+    pod_.leader_changes = context_.roster.leader_changes();
+    routes_told_at_ = context_.now();
   }
-  edition.claims = std::move(claims);
-  if (due) {
-    edition.was_complete = complete;
-    edition.due = kNever;
+  const Instant routes_due = publish_routes();
+  if (!untold_.empty() && std::exchange(told_at_, context_.now()) != context_.now()) {
+    const Bytes summary = encode(summarise(Scope::kPod));
+    for (size_t told = 0; told < kToldInOneStep && !untold_.empty(); ++told, untold_.pop_front()) {
+      gossip_.tell(untold_.front(), summary);
+    }
   }
-  return edition.due;
+  return untold_.empty() ? std::min(pod_.due, routes_due) : context_.now() + 1us;
+}
+
+// After a mass fault a hub hears of a new leader in nearly every step. Few need to know, and not at
+// once.
+Instant Herald::publish_routes() {
+  const uint64_t leader_changes = context_.roster.leader_changes();
+  if (pod_.leader_changes == leader_changes) return kNever;
+  if (const Instant due = routes_told_at_ + context_.pulses(0.5); context_.now() < due) return due;
+  pod_.leader_changes = leader_changes;
+  routes_told_at_ = context_.now();
+  for (const auto& [process, subscriber] : pod_.subscribers) {
+    if (subscriber.routes && !std::ranges::count(untold_, process)) untold_.push_front(process);
+  }
+  return kNever;
 }
 
 Summary Herald::summarise(Scope scope) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <deque>
 #include <set>
 
 #include "pod/gossip.h"
@@ -7,10 +8,11 @@
 namespace tenure::pod {
 
 // Tells other processes what this one knows: of its own cell or, as a hub, of the whole pod. A
-// subscriber gets a summary at every beat, and at once when there is a new leader.
+// subscriber gets a summary at every beat, and one who may care gets another when there is a new
+// leader.
 class Herald {
  public:
-  Herald(Context& context, Gossip& gossip);
+  Herald(Context& context, Gossip& gossip) : context_(context), gossip_(gossip) {}
 
   void on_signal(ServerId from, const Signal& signal);
   void beat();
@@ -32,18 +34,20 @@ class Herald {
     Instant until;
     bool routes = false;
   };
+  // A summary waits a little for the period's beats, and goes again when the last one is in.
   struct Edition {
-    Scope scope;
+    // Whether to publish now. If so, that counts as done.
+    bool take_if_due(Instant now, bool complete);
+
     std::map<ServerId, Subscriber> subscribers;
     Instant due = kNever;
-    Instant published_at = kLongAgo;
     bool was_complete = false;
     uint64_t leader_changes = 0;
-    ServerId speaker;
-    Bytes claims;
   };
 
-  Instant publish(Edition& edition, bool complete);
+  Instant publish_cell(bool complete);
+  Instant publish_pod();
+  Instant publish_routes();
   Summary summarise(Scope scope);
   std::vector<Sighting> sightings(Scope scope) const;
   CellView view_of(CellId cell) const;
@@ -51,12 +55,19 @@ class Herald {
 
   Context& context_;
   Gossip& gossip_;
+
+  Edition cell_;
   std::vector<CellId> visited_;
+  Bytes leaders_told_;
+  ServerId speaker_told_;
   bool sealing_ = false;
-  bool owes_summary_ = false;                     // Of its cell, at the next pulse.
-  std::set<std::pair<CellId, ServerId>> helped_;  // In this beat: cells, and who was called.
-  Edition cell_{Scope::kCell};
-  Edition pod_{Scope::kPod};
+  bool owes_summary_ = false;  // At the next pulse.
+
+  Edition pod_;
+  std::deque<ServerId> untold_;  // Of this edition.
+  Instant told_at_ = kLongAgo;
+  Instant routes_told_at_ = kLongAgo;
+  std::set<std::pair<CellId, ServerId>> called_;  // In this beat: cells, and their rescuers.
 };
 
 }  // namespace tenure::pod

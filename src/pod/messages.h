@@ -42,7 +42,7 @@ struct Summary {
   TENURE_FIELDS(cells, claims, own_time, more_soon)
 };
 
-// News of the pod comes once a beat. For routes it comes at every pulse, while anyone is missing.
+// News of the pod comes once a beat. For routes it also comes soon after a change of leaders.
 enum class Scope : uint8_t { kCell, kPod, kRoutes };
 
 // Without a summary it asks for one.

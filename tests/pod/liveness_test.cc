@@ -17,7 +17,7 @@ class LivenessTest : public testing::Test {
       roster.saw(id, 0ns, true);
       clock.compare(id, now.wall + ahead);
     }
-    clock.beat(0ns);
+    clock.correct();
   }
 
   const Layout layout = Layout::make(shape_of(8)).value();
@@ -60,7 +60,7 @@ TEST_F(LivenessTest, AClockThatStartedWrongFollowsTheOthers) {
 TEST_F(LivenessTest, OneWrongClockMovesNoOther) {
   hear_from_all();
   clock.compare(ServerId(3), now.wall + 1h);
-  clock.beat(0ns);
+  clock.correct();
   EXPECT_EQ(clock.time(), now.wall);
 }
 

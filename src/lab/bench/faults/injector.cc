@@ -1,12 +1,17 @@
 #include "lab/bench/faults/injector.h"
 
 #include <algorithm>
+#include <thread>
+
+#include "base/cores.h"
 
 #include "base/clock.h"
 #include "lab/bench/faults/schedule.h"
 
 namespace tenure::bench {
 namespace {
+
+constexpr size_t kTargetsPerThread = 32;
 
 using scenario::Harm;
 
@@ -60,6 +65,7 @@ size_t Injector::strike(const scenario::Fault& fault, uint64_t seed, Instant due
   if (!fault.stops()) disturbances_[number] = {fault, strike.servers, number};
 
   strike.at = publish();
+  stop_side_by_side(fault, targets);
   for (const Target target : targets) program(target).strike(number, fault, strike.at);
   if (!fault.stops()) apply_disturbances();
 
@@ -69,6 +75,21 @@ size_t Injector::strike(const scenario::Fault& fault, uint64_t seed, Instant due
   }
   note_membership();
   return number;
+}
+
+// A signal wakes each of its program's threads, so one thread would need tens of milliseconds to
+// stop hundreds of programs, and they would not die at once.
+void Injector::stop_side_by_side(const scenario::Fault& fault, std::span<const Target> targets) {
+  const size_t threads =
+      std::min<size_t>(targets.size() / kTargetsPerThread, available_cores() / 2);
+  if (threads < 2 || fault.harm == Harm::kTear || fault.harm == Harm::kHold) return;
+  std::vector<std::jthread> strikers;
+  for (size_t first = 0; first < threads; ++first) {
+    strikers.emplace_back([=, this, &fault] {
+      for (size_t i = first; i < targets.size(); i += threads)
+        program(targets[i]).stop_early(fault);
+    });
+  }
 }
 
 void Injector::undo(size_t strike) {

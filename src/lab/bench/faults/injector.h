@@ -29,6 +29,7 @@ class Injector {
   const FaultLog& log() const { return log_; }
 
  private:
+  void stop_side_by_side(const scenario::Fault& fault, std::span<const Target> targets);
   Program& program(Target target) {
     return programs_[target.server.value * 2 + target.is_memory()];
   }

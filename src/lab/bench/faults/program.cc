@@ -19,10 +19,18 @@ Instant end_of_waiting(const scenario::Fault& hold, Instant at, const Geometry& 
   return leads && hold.lasts ? std::max(usual, at + *hold.lasts / 2) : usual;
 }
 
+int signal_for(const scenario::Fault& fault) {
+  return fault.harm == Harm::kKill || fault.harm == Harm::kTear ? SIGKILL : SIGSTOP;
+}
+
 }  // namespace
 
 void Program::strike(size_t strike, const scenario::Fault& fault, Instant at) {
   enqueue([=, this] { apply(strike, fault, at); });
+}
+
+void Program::stop_early(const scenario::Fault& fault) const {
+  if (!busy_) context_.machines.signal(target_, signal_for(fault));
 }
 
 void Program::undo(size_t strike) {
@@ -61,8 +69,7 @@ void Program::apply(size_t strike, const scenario::Fault& fault, Instant at) {
     traps_.push_back(
         {strike, target_.is_memory() ? kNever : end_of_waiting(fault, at, context_.geometry)});
   } else {
-    const bool dies_aloud = fault.harm == Harm::kKill || fault.harm == Harm::kTear;
-    context_.machines.signal(target_, dies_aloud ? SIGKILL : SIGSTOP);
+    context_.machines.signal(target_, signal_for(fault));
   }
 }
 

@@ -31,6 +31,9 @@ class Program {
 
   // It is down from here on, though nothing is done to it until strike().
   void claim() { ++claims_; }
+  // Sends at once the signal that strike() is about to. Safe beside the same call on other
+  // programs.
+  void stop_early(const scenario::Fault& fault) const;
   void strike(size_t strike, const scenario::Fault& fault, Instant at);
   void undo(size_t strike);
   // Follows its traps and its falling silent. Returns whether that needs further polling.
