@@ -78,3 +78,4 @@
 | A group whose only record named servers that were since removed could never be recovered | Seed 4,059,921 with `--changes` | Removed servers count as lost, not as silent |
 | A damaged notice of the pod map was never written again | Seed 4,012,810 with `--changes` | Whoever keeps the notices checks them when a memory starts |
 | `make test` failed for anyone but root: a test put a packet filter on a TCP socket, which newer kernels allow only to root | `tools/try-fresh FOLDER sudo` | The socket demands a time to live that no packet has |
+| A wiped memory had no vote for the whole grace time if a dead member might have the only copy of some entry | Seed 5,463,409 | It passes over what is out of reach, and votes |

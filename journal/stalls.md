@@ -101,3 +101,20 @@ years; the recovery is refused, and names the server.
 | 4059921 | The only record left named servers that had since been removed, and the group waited for them for ever | `NoGroupWaitsForServersThatWereRemoved` |
 | 4012810 | Damaged notices were never written again, so five bits flipped in turn erased a map | `LostMap.NoticesThatAreDamagedInTurnAreWrittenAgain` |
 | 4039789 and two more | The simulator's own: it had asked a process for the status just as that was removed, and never asked another | |
+
+## And the next
+
+At 5dedd2e, which also has rare beats and servers' own watches, 5 of a million failed, and 2 of 100,000 with changes. None gave a wrong answer.
+
+**Seeds 5463409 and 5553473** showed that our first mend was half of one. A wiped memory also waited for a dead member that might
+have the only copy of an entry, and had no vote until the grace time was over. That protects nothing: the dead one stays a member. Now a
+memory passes over what is out of reach at once, copies the rest, and votes. It is not *whole*, and replaces nobody, until that
+member is back or has been gone for the grace time (`DeadMemory.KeepsNoOtherFromItsVoteThoughItAloneHasSomeOldHistory`).
+
+The other five asked for what no system could do:
+
+| Seed | What was wrong | Now |
+|---|---|---|
+| 5877426 and two more | A server's own watcher had to be as prompt as one that asks the leader, though its news makes two more hops. With epochs of 5 ms and hops of 0.9 ms it was late by a fraction of a millisecond | It is allowed those two hops and no more |
+| 5048527 | A recovery was called needless because of a memory that its process was cut off from | Such a memory does not count |
+| 5021852 | A restart of the map forgot a server, its id was given out again, and the simulator brought no machine for it | It does |

@@ -70,7 +70,7 @@ std::optional<Move> plan_move(const Environment& environment, const Seats& seats
 }
 
 Members admit(const Seats& seats, const Members& members, std::optional<Move> move) {
-  // History must stay on a majority, so only a minority may ever vote without having all of it.
+  // History must stay on a majority, so only a minority may ever vote before it has been filled.
   const bool history_is_safe = majority(members, [&](const Member& member) {
     const Replica* replica = seats.voter(member);
     return replica && replica->whole();
@@ -82,7 +82,7 @@ Members admit(const Seats& seats, const Members& members, std::optional<Move> mo
         target && target->whole()) {
       member = {move->to, target->incarnation()};
     } else if (const Replica* replica = seats.replica_of(member.memory);
-               replica && replica->accepted() && (history_is_safe || replica->whole())) {
+               replica && replica->accepted() && (history_is_safe || replica->has_all_in_reach())) {
       member.incarnation = replica->incarnation();
     }
   }

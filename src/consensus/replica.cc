@@ -123,9 +123,15 @@ bool Replica::confirm(uint64_t round) {
 
 void Replica::widen_gap(Range range) { gap_ = hull(gap_, range); }
 
-void Replica::give_up_until(Position end) {
+void Replica::give_up_until(Position end, bool awaits_member) {
   given_up_ = hull(given_up_, {gap_.from, end});
+  awaits_member_ |= awaits_member;
   shrink_gap(end);
+}
+
+void Replica::look_again() {
+  widen_gap(std::exchange(given_up_, {}));
+  awaits_member_ = false;
 }
 
 }  // namespace tenure::consensus

@@ -23,7 +23,9 @@ class Replica {
   uint64_t confirmed() const { return confirmed_; }
   // Old entries that it lacks, and that are still looked for.
   Range gap() const { return gap_; }
-  bool whole() const { return accepted_ && gap_.empty(); }
+  // It has all that the memories in reach can give; and nor is one that is away waited for.
+  bool has_all_in_reach() const { return accepted_ && gap_.empty(); }
+  bool whole() const { return has_all_in_reach() && !awaits_member_; }
   // It lags, and the last search for the entries that it needs found none.
   bool starved() const { return fetch_after_ != kLongAgo; }
 
@@ -37,8 +39,8 @@ class Replica {
   void shrink_gap(Position from) { gap_.from = std::max(gap_.from, from); }
   // Stops looking for the start of the gap. The memory's records go on saying that it lacks that,
   // so that the next leader looks again.
-  void give_up_until(Position end);
-  void look_again() { widen_gap(std::exchange(given_up_, {})); }
+  void give_up_until(Position end, bool awaits_member);
+  void look_again();
   void write_log(Position position, Bytes entries, std::function<void()> done = {});
 
  private:
@@ -55,6 +57,7 @@ class Replica {
   std::optional<Position> posted_;
   Range gap_;
   Range given_up_;
+  bool awaits_member_ = false;  // One that is away may have some of that.
   std::optional<Position> accepted_;
   size_t writes_in_flight_ = 0;
   bool fetching_ = false;

@@ -39,19 +39,12 @@ void Scrub::advance(const Log& log, Archive& archive) {
     checked_ = *end;
     mending_ = true;
     state_ = State::kIdle;
-  } else if (state_ == State::kFoundLoss) {
-    const auto end = end_of_segment(replica_.gap().from, log, archive);
-    if (!end) return;
-    environment_.note(Event::kHistoryLost, fmt::format("no member has the log from byte {} to {}",
-                                                       replica_.gap().from, *end));
-    lost_ = std::max(lost_, std::optional(replica_.gap().from));
-    replica_.give_up_until(*end);
-    mending_ = false;
-    state_ = State::kIdle;
+  } else if (state_ == State::kFoundLoss || state_ == State::kFoundOutOfReach) {
+    if (const auto end = end_of_segment(replica_.gap().from, log, archive)) give_up_until(*end);
   }
   if (state_ != State::kIdle) return;
 
-  look_again_if_possible();
+  look_again_if_possible(log);
   const Instant now = environment_.now();
   if (!replica_.gap().empty()) {
     if (now >= fill_after_) fill(log);
@@ -60,10 +53,24 @@ void Scrub::advance(const Log& log, Archive& archive) {
   }
 }
 
-// What was given up for lost may be on a memory that has come back since.
-void Scrub::look_again_if_possible() {
-  if (!given_up_with_ || !replica_.gap().empty() || given_up_with_ == reach_of(environment_))
+void Scrub::give_up_until(Position end) {
+  const Position from = replica_.gap().from;
+  if (state_ == State::kFoundLoss) {
+    environment_.note(Event::kHistoryLost,
+                      fmt::format("no member has the log from byte {} to {}", from, end));
+    lost_ = std::max(lost_, std::optional(from));
+  }
+  replica_.give_up_until(end, state_ == State::kFoundOutOfReach);
+  mending_ = false;
+  state_ = State::kIdle;
+}
+
+// What was given up may be on a memory that has come back since, or on one that never will.
+void Scrub::look_again_if_possible(const Log& log) {
+  if (!given_up_with_ || !replica_.gap().empty() ||
+      given_up_with_ == Prospects{reach_of(environment_), log.gone}) {
     return;
+  }
   given_up_with_.reset();
   replica_.look_again();
 }
@@ -95,14 +102,18 @@ void Scrub::fill(const Log& log) {
     return write(gap.from, Bytes(entries.substr(0, claimed_entry_size(entries))));
   }
   const FetchRequest request{gap, log.sources(environment_.settings(), gap.from), kFillBytes};
-  const std::vector<Incarnation> reach = reach_of(environment_);
+  const Prospects prospects{reach_of(environment_), log.gone};
   fetch(environment_, log.id, request, lifetime_.watch(),
-        [this, gap, reach, &log](Fetched fetched) {
+        [this, gap, prospects, &log](Fetched fetched) {
           if (!fetched.entries.empty()) return write(gap.from, std::move(fetched.entries));
           const bool lost = fetched.heard_all(log.members_awaited());
-          if (lost && !given_up_with_) given_up_with_ = reach;
-          state_ = lost ? State::kFoundLoss : State::kIdle;
-          if (!lost) fill_after_ = environment_.now() + environment_.settings().retry_after;
+          if (lost || fetched.is_out_of_reach(environment_)) {
+            if (!given_up_with_) given_up_with_ = prospects;
+            state_ = lost ? State::kFoundLoss : State::kFoundOutOfReach;
+            return;
+          }
+          state_ = State::kIdle;
+          fill_after_ = environment_.now() + environment_.settings().retry_after;
         });
 }
 
@@ -112,7 +123,7 @@ void Scrub::write(Position position, Bytes entries) {
     state_ = State::kIdle;
     forget_loss_in({position, end});
     replica_.shrink_gap(end);
-    if (!replica_.gap().empty()) return;
+    if (!replica_.whole()) return;
     environment_.note(mending_ ? Event::kHistoryMended : Event::kMemoryWhole,
                       fmt::format("memory {}", memory_));
     if (std::exchange(mending_, false)) hurry_until_ = end + kHurryBytes;

@@ -17,9 +17,16 @@ class Scrub {
   std::optional<Position> lost() const { return lost_; }
 
  private:
-  enum class State { kIdle, kBusy, kFoundDamage, kFoundLoss };
+  enum class State { kIdle, kBusy, kFoundDamage, kFoundLoss, kFoundOutOfReach };
+  // While these stay the same, there is no more to find, nor to conclude.
+  struct Prospects {
+    std::vector<Incarnation> reach;
+    std::vector<ServerId> gone;
+    friend bool operator==(const Prospects&, const Prospects&) = default;
+  };
 
-  void look_again_if_possible();
+  void give_up_until(Position end);
+  void look_again_if_possible(const Log& log);
   void check(const Log& log);
   void fill(const Log& log);
   void write(Position position, Bytes entries);
@@ -35,7 +42,7 @@ class Scrub {
   Instant check_after_;
   Instant fill_after_ = kLongAgo;
   std::optional<Position> lost_;
-  std::optional<std::vector<Incarnation>> given_up_with_;  // The memories that were in reach.
+  std::optional<Prospects> given_up_with_;
   bool mending_ = false;
   Lifetime lifetime_;
 };

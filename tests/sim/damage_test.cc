@@ -61,6 +61,28 @@ TEST(DeadMemory, IsReplacedThoughItAloneHasSomeOldHistory) {
   EXPECT_TRUE(simulation.auditor.chronicle(kGroup).is_whole(simulation.pod.memories[3]));
 }
 
+TEST(DeadMemory, KeepsNoOtherFromItsVoteThoughItAloneHasSomeOldHistory) {
+  Plan plan = small_plan(1, 5);
+  plan.shape.replicas = 5;
+  plan.tuning.checkpoint_bytes = 200;
+  Simulation simulation(plan);
+  simulation.stage.scheduler.run_for(1005ms);
+  rot(simulation, {0, 1, 2, 3}, 100);
+  simulation.pod.memories[4].die(Death::kKilled);
+  for (const uint32_t id : {0, 1, 2, 3}) {
+    simulation.pod.memories[id].die(Death::kKilled);
+    simulation.pod.memories[id].start(id == 3 ? Back::kEmpty : Back::kIntact);
+    simulation.stage.scheduler.run_for(500ms);
+  }
+  const pod::GroupStatus status = status_of(simulation, 100ms).groups.at(0);
+  EXPECT_THAT(status.voting, testing::SizeIs(4));
+  EXPECT_THAT(status.whole, testing::IsEmpty());
+  EXPECT_THAT(status.trouble, Not(HasSubstr("history is lost")));
+
+  simulation.pod.memories[4].start(Back::kIntact);
+  expect_progress(simulation);
+}
+
 // The search for the log fails in the very step in which the memory that has it is attached again.
 TEST(Takeover, GoesOnOnceTheOnlySoundLogIsBack) {
   Plan plan = small_plan(1, 3);
