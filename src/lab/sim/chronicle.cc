@@ -76,7 +76,7 @@ Proposal& Chronicle::find_or_add(consensus::Accepted accepted) {
 
 void Chronicle::ballot_begun(ServerId process) {
   began_stuck_.erase(process);
-  if (!can_resume()) began_stuck_.insert(process);
+  if (!can_resume() || !can_resume(process)) began_stuck_.insert(process);
 }
 
 // The heart of Paxos: a higher ballot has heard of every decision, and proposes nothing against it.
@@ -200,9 +200,10 @@ size_t Chronicle::keepers(const Proposal& proposal, const Members& members) cons
   });
 }
 
-bool Chronicle::can_resume() const {
+bool Chronicle::can_resume(std::optional<ServerId> led_by) const {
   Holdings holdings;
   for (const ServerId id : memories_of_cell()) {
+    if (led_by && pod_.wire.is_parted(*led_by, id)) continue;
     if (pod_.memory(id).running()) holdings.emplace(id, newest_in(pod_.memory(id)));
   }
   const auto answers = [&](const Member& member, bool or_heir) {

@@ -45,8 +45,9 @@ class Chronicle {
 
   // How many of these members have the record in their bytes now, or had it until a fault.
   size_t keepers(const Proposal& proposal, const consensus::Members& members) const;
-  // Whether the memories that are running have all that a takeover needs.
-  bool can_resume() const;
+  // Whether the memories that are running have all that a takeover needs; or, given a
+  // process, those of them that it is not cut off from.
+  bool can_resume(std::optional<ServerId> led_by = {}) const;
   // Whether the log since the last checkpoint is sound on so many that any majority has all of it.
   bool can_any_majority_load() const;
   // Whether every entry before the last is still in the log of some memory that is running.

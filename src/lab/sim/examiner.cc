@@ -108,8 +108,8 @@ Examiner::Complaint Examiner::complain() {
   return first.empty() ? more : first;
 }
 
-bool Examiner::is_on_time(Epoch settled) const {
-  return settled + 1 >= stage_.layout.epoch_at(stage_.wall() - pod_.clock_error.behind);
+bool Examiner::is_on_time(Epoch settled, Duration detour) const {
+  return settled + 1 >= stage_.layout.epoch_at(stage_.wall() - pod_.clock_error.behind - detour);
 }
 
 Examiner::Complaint Examiner::complain_of_resumable(GroupId group, const pod::GroupStatus* status) {
@@ -120,8 +120,10 @@ Examiner::Complaint Examiner::complain_of_resumable(GroupId group, const pod::Gr
     return "waits for its lost epochs to pass";
   }
   if (!is_on_time(group)) return fmt::format("does not settle on time. {}", status->trouble);
+  // These get their news by way of two exchanges.
+  const Duration detour = 2 * (stage_.plan.weather.message_delay + stage_.plan.weather.step_delay);
   for (const Watcher& watcher : server_watchers_) {
-    if (!watcher.via().running() || is_on_time(watcher.reached(group))) continue;
+    if (!watcher.via().running() || is_on_time(watcher.reached(group), detour)) continue;
     return fmt::format("is late at the watcher of server {}", watcher.via().id());
   }
   return complain_of_memories(group, *status);

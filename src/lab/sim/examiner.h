@@ -32,7 +32,7 @@ class Examiner {
   Complaint complain_of_resumable(GroupId group, const pod::GroupStatus* status);
   Complaint complain_of_memories(GroupId group, const pod::GroupStatus& status) const;
   Complaint complain_of_refusing(GroupId group);
-  bool is_on_time(Epoch settled) const;
+  bool is_on_time(Epoch settled, Duration detour = {}) const;
   bool is_on_time(GroupId group) const { return is_on_time(watcher_.reached(group)); }
   void ask_status();
 

@@ -57,14 +57,16 @@ void Pod::follow(const pod::Layout& layout) {
     });
   }
   stage.most_shards = std::max(stage.most_shards, layout.shape().shards);
-  for (ServerId id(processes.size()); id.value < layout.servers(); ++id) {
-    wire.add_server();
-    memories.emplace_back(*this, id, std::span<const Incarnation>());
-    processes.emplace_back(*this, id);
-    stage.scheduler.after(stage.dice.across(1ms, stage.plan.tuning.timeout), [this, id] {
-      memory(id).start(Back::kEmpty);
-      process(id).start();
-    });
+  // An id comes a second time if a restart of the map has forgotten the first.
+  for (ServerId id(stage.earlier_layouts.back().servers()); id.value < layout.servers(); ++id) {
+    if (id.value == processes.size()) {
+      wire.add_server();
+      memories.emplace_back(*this, id, std::span<const Incarnation>());
+      processes.emplace_back(*this, id);
+    }
+    process(id).configure(layout);
+    stage.scheduler.after(stage.dice.across(1ms, stage.plan.tuning.timeout),
+                          [this, id] { replace(id); });
   }
   stage.scheduler.after(0ns, [this] {
     for (ServerId id; id.value < stage.layout.servers(); ++id) {

@@ -27,6 +27,8 @@ class Process : pod::Network, pod::Observer {
   const pod::Node& node() const { return *node_; }
   Now clocks() const;
 
+  // For its next start.
+  void configure(const pod::Layout& layout) { first_layout_ = layout; }
   void start();
   // In the middle of a step too: then the rest of the step's effects never leave.
   void crash();
@@ -76,7 +78,7 @@ class Process : pod::Network, pod::Observer {
   Pod& pod_;
   Stage& stage_;
   ServerId id_;
-  const pod::Layout first_layout_;  // All that its configuration says.
+  pod::Layout first_layout_;  // All that its configuration says.
   std::unique_ptr<pod::Node> node_;
   bool running_ = false;
   bool stepping_ = false;

@@ -43,6 +43,9 @@ class Wire {
   void set_stormy(bool stormy) { stormy_ = stormy; }
   CutId cut(Cut cut) { return cuts_.insert(cuts_.end(), std::move(cut)); }
   void heal(CutId cut) { cuts_.erase(cut); }
+  bool is_parted(ServerId process, ServerId memory) const {
+    return severed(Traffic::kRequest, process, memory) || severed(Traffic::kReply, memory, process);
+  }
   // Everything that the server sends or serves is late by this much.
   void slow(ServerId server, Duration by) { lateness_[server.value] = by; }
 
