@@ -1,60 +1,23 @@
 #include "server/http/metrics.h"
 
-#include <prometheus/metric_family.h>
-#include <prometheus/text_serializer.h>
 #include <unistd.h>
 
 #include <fstream>
 
 #include "base/clock.h"
 #include "server/api/events.h"
+#include "server/http/metrics_page.h"
 
 namespace tenure::server {
 namespace {
-
-using Labels = std::vector<prometheus::ClientMetric::Label>;
-using prometheus::MetricType;
 
 constexpr std::array<const char*, std::tuple_size_v<CallCounts>> kCodeNames = {
     "OK",        "CANCELLED",      "UNKNOWN",           "INVALID_ARGUMENT",   "DEADLINE_EXCEEDED",
     "NOT_FOUND", "ALREADY_EXISTS", "PERMISSION_DENIED", "RESOURCE_EXHAUSTED", "FAILED_PRECONDITION",
     "ABORTED",   "OUT_OF_RANGE",   "UNIMPLEMENTED",     "INTERNAL",           "UNAVAILABLE",
     "DATA_LOSS", "UNAUTHENTICATED"};
-constexpr Duration kBuckets[] = {5us, 25us, 100us, 250us, 1ms, 2500us, 10ms, 25ms, 100ms, 1s};
 
-class Page {
- public:
-  void gauge(const char* name, const char* help, double value, Labels labels = {}) {
-    add(name, help, MetricType::Gauge, std::move(labels)).gauge.value = value;
-  }
-
-  void counter(const char* name, const char* help, double value, Labels labels = {}) {
-    add(name, help, MetricType::Counter, std::move(labels)).counter.value = value;
-  }
-
-  void histogram(const char* name, const char* help, const fabric::Histogram& measured) {
-    auto& out = add(name, help, MetricType::Histogram, {}).histogram;
-    for (const Duration bound : kBuckets) {
-      out.bucket.push_back({measured.count_up_to(bound), in_seconds(bound)});
-    }
-    out.sample_count = measured.count();
-    out.sample_sum = in_seconds(measured.sum());
-  }
-
-  std::string text() const { return prometheus::TextSerializer().Serialize(families_); }
-
- private:
-  prometheus::ClientMetric& add(const char* name, const char* help, MetricType type,
-                                Labels labels) {
-    auto family = std::ranges::find(families_, name, &prometheus::MetricFamily::name);
-    if (family == families_.end()) family = families_.insert(family, {name, help, type});
-    return family->metric.emplace_back(prometheus::ClientMetric{.label = std::move(labels)});
-  }
-
-  std::vector<prometheus::MetricFamily> families_;
-};
-
-void add_pod(Page& page, const Backend& backend, bool ready) {
+void add_pod(MetricsPage& page, const Backend& backend, bool ready) {
   const pod::Layout layout = *backend.layout();
   const ServerId self = backend.config.server.id;
   page.gauge("tenure_server_info", "Which server this is.", 1,
@@ -77,8 +40,8 @@ void add_pod(Page& page, const Backend& backend, bool ready) {
              in_seconds(layout.shape().epoch));
 }
 
-void add_group(Page& page, const pod::Layout& layout, const pod::GroupStatus& group) {
-  const Labels labels = {{"group", fmt::to_string(group.id)}};
+void add_group(MetricsPage& page, const pod::Layout& layout, const pod::GroupStatus& group) {
+  const MetricsPage::Labels labels = {{"group", fmt::to_string(group.id)}};
   const Duration lag = wall_now() - layout.tick_of(group.settled_epoch + 1);
   page.gauge("tenure_group_led", "1 if this process leads the group, and 0 if it would but cannot.",
              group.leader.has_value(), labels);
@@ -96,8 +59,8 @@ void add_group(Page& page, const pod::Layout& layout, const pod::GroupStatus& gr
              group.needs_recovery, labels);
 }
 
-void add_fabric(Page& page, const fabric::Gauges& gauges, const char* program) {
-  const Labels labels = {{"program", program}};
+void add_fabric(MetricsPage& page, const fabric::Gauges& gauges, const char* program) {
+  const MetricsPage::Labels labels = {{"program", program}};
   page.counter("tenure_starts_total", "Starts since the machine booted.", gauges.starts.get(),
                labels);
   page.gauge("tenure_fabric_links", "Open links to other programs.", gauges.links.get(), labels);
@@ -109,7 +72,7 @@ void add_fabric(Page& page, const fabric::Gauges& gauges, const char* program) {
                gauges.strangers_refused.get(), labels);
 }
 
-void add_process(Page& page, const fabric::Gauges& gauges) {
+void add_process(MetricsPage& page, const fabric::Gauges& gauges) {
   add_fabric(page, gauges, "process");
   for (size_t i = 0; i < kEventNames.size(); ++i) {
     page.counter("tenure_events_total", "Steps of the protocol that this process took.",
@@ -121,7 +84,7 @@ void add_process(Page& page, const fabric::Gauges& gauges) {
                  gauges.memory_op);
 }
 
-void add_memory(Page& page, const fabric::Gauges& gauges) {
+void add_memory(MetricsPage& page, const fabric::Gauges& gauges) {
   add_fabric(page, gauges, "memory");
   page.counter("tenure_memory_requests_total", "Requests that the memory host has served.",
                gauges.requests_served.get());
@@ -136,7 +99,7 @@ void add_memory(Page& page, const fabric::Gauges& gauges) {
              gauges.disk_failing.get());
 }
 
-void add_calls(Page& page, const Backend& backend, const GrpcServer& grpc) {
+void add_calls(MetricsPage& page, const Backend& backend, const GrpcServer& grpc) {
   page.gauge("tenure_open_calls", "Calls that wait for an answer.", backend.open_calls());
   page.gauge("tenure_open_watches", "Watches being served.", backend.open_watches());
   for (const GrpcServer::Method& method : grpc.methods()) {
@@ -150,7 +113,7 @@ void add_calls(Page& page, const Backend& backend, const GrpcServer& grpc) {
   }
 }
 
-void add_resources(Page& page) {
+void add_resources(MetricsPage& page) {
   timespec cpu{};
   clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &cpu);
   page.counter("process_cpu_seconds_total", "CPU time used.", cpu.tv_sec + cpu.tv_nsec / 1e9);
@@ -163,7 +126,7 @@ void add_resources(Page& page) {
 }  // namespace
 
 std::string render_metrics(const Backend& backend, const GrpcServer& grpc, const NodeView& node) {
-  Page page;
+  MetricsPage page;
   add_pod(page, backend, node.ready);
   for (const auto* groups : {&node.led_groups, &node.refusing_groups}) {
     for (const pod::GroupStatus& group : *groups) add_group(page, *backend.layout(), group);
