@@ -36,7 +36,7 @@ std::string fingerprint(const PodFile& pod) {
 
 void read_servers(Section& root, PodFile& pod) {
   root.require("servers");
-  std::map<std::pair<std::string, uint16_t>, size_t> user_of_port;
+  std::map<std::pair<std::string, int>, size_t> server_at;  // By host and first port.
   std::set<RackId> racks;
   for (Section& section : root.tables("servers")) {
     std::string text;
@@ -50,14 +50,14 @@ void read_servers(Section& root, PodFile& pod) {
       return section.reject("address",
                             "must look like \"host\", \"10.0.0.1:7100\" or \"[::1]:7100\"");
     }
-    for (uint16_t i = 0; i < kPortsPerServer; ++i) {
-      const auto [user, is_free] =
-          user_of_port.try_emplace({address->host, address->first_port + i}, pod.servers.size());
-      if (is_free) continue;
+    const auto next = server_at.upper_bound({address->host, address->first_port - kPortsPerServer});
+    if (next != server_at.end() && next->first.first == address->host &&
+        next->first.second < address->first_port + kPortsPerServer) {
       section.reject("address",
                      fmt::format("overlaps server {}; each server needs {} ports in a row",
-                                 user->second, kPortsPerServer));
+                                 next->second, kPortsPerServer));
     }
+    server_at.try_emplace(next, {address->host, address->first_port}, pod.servers.size());
     racks.insert(rack);
     pod.servers.push_back({rack, *address});
   }
@@ -130,7 +130,7 @@ Result<PodFile> PodFile::read_plan(const Path& file) {
     section.get("allow_plaintext", pod.allow_plaintext);
     read_settings(root, section, pod);
   };
-  return read_toml(file, Readers::kAnyone, read).map([&] { return pod; });
+  return read_toml(file, Readers::kAnyone, read).map([&] { return std::move(pod); });
 }
 
 Result<PodFile> PodFile::read(const Path& file) {
@@ -148,7 +148,7 @@ Result<PodFile> PodFile::parse(std::string_view text, const Path& file) {
     if (pod.options.timeout_ms == 0)
       section.reject("timeout_ms", "must be given in a formatted pod");
   };
-  return parse_toml(text, file, read).map([&] { return pod; });
+  return parse_toml(text, file, read).map([&] { return std::move(pod); });
 }
 
 std::string PodFile::to_toml() const {

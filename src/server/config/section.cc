@@ -38,6 +38,7 @@ std::vector<Section> Section::tables(std::string_view key) {
     return {};
   }
   std::vector<Section> sections;
+  sections.reserve(array->size());
   for (const toml::node& entry : *array) sections.push_back(child(key, *entry.as_table()));
   return sections;
 }
