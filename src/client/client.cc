@@ -101,6 +101,10 @@ Reply<v1::ReadLogResponse> Client::read_log(const v1::ReadLogRequest& request, T
   return call_and_wait(*session_, &Stub::AsyncReadLog, request, timeout);
 }
 
+bool Client::takes_proposals() const { return !session_->is_pushed_back<v1::ProposeRequest>(); }
+
+bool Client::takes_reads() const { return !session_->is_pushed_back<v1::ReadRequest>(); }
+
 Watch Client::watch(v1::WatchRequest request, Watcher watcher) {
   return Watch(session_->watch(std::move(request), std::move(watcher)));
 }

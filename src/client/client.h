@@ -58,6 +58,11 @@ class Client {
   Reply<v1::DescribeResponse> describe(Timeout timeout = {});
   Reply<v1::ReadLogResponse> read_log(const v1::ReadLogRequest& request, Timeout timeout = {});
 
+  // While an overloaded pod has asked for a pause, such calls fail at once with RESOURCE_EXHAUSTED.
+  // A program that asks first need not even make its requests.
+  bool takes_proposals() const;
+  bool takes_reads() const;
+
   Watch watch(v1::WatchRequest request, Watcher watcher);
 
  private:

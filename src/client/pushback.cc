@@ -12,7 +12,7 @@ void Pushback::note(const grpc::ClientContext& context, Instant now) {
   if (found == trailers.end()) return;
   uint32_t ms = 0;
   std::from_chars(found->second.begin(), found->second.end(), ms);
-  until_ = std::max(until_, now + std::min<Duration>(ms * 1ms, kLongest));
+  until_ = std::max(until_.load(), now + std::min<Duration>(ms * 1ms, kLongest));
 }
 
 }  // namespace tenure::client

@@ -2,6 +2,8 @@
 
 #include <grpcpp/client_context.h>
 
+#include <atomic>
+
 #include "base/time.h"
 
 namespace tenure::client {
@@ -12,12 +14,13 @@ class Pushback {
  public:
   // Takes the trailers of a call that has ended.
   void note(const grpc::ClientContext& context, Instant now);
-  bool holds(Instant now) const { return now < until_; }
+  // From any thread.
+  bool holds(Instant now) const { return now < until_.load(); }
   // Then UNAVAILABLE is likely to mean overload, and another server would ask the same leader.
-  bool is_recent(Instant now) const { return now - 1s < until_; }
+  bool is_recent(Instant now) const { return now - 1s < until_.load(); }
 
  private:
-  Instant until_ = kLongAgo;
+  std::atomic<Instant> until_ = kLongAgo;
 };
 
 }  // namespace tenure::client

@@ -24,6 +24,10 @@ class Session {
   template <typename Request, typename Response>
   void call(Method<Request, Response> method, Request request, std::optional<Duration> timeout,
             Done<Response> done);
+  template <typename Request>
+  bool is_pushed_back() {
+    return servers_.pushback_on<Request>()->holds(clock_now());
+  }
   // The watch lasts as long as what this returns.
   std::shared_ptr<void> watch(v1::WatchRequest request, Watcher watcher);
 

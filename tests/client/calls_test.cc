@@ -222,6 +222,7 @@ TEST(Client, SparesAPodThatPushesBackButStillReads) {
   for (size_t call = 0; call < kCalls; ++call) {
     ASSERT_EQ(start_proposal(*client, 1, 0).get().error().error_code(), grpc::RESOURCE_EXHAUSTED);
   }
+  EXPECT_TRUE(client->takes_reads());
   EXPECT_THAT(client->read(read_of({0})).value().outcomes(), ElementsAre(v1::OUTCOME_DECIDED));
   pod.change([&](State& state) {
     EXPECT_LT(state.servers[0].proposals, kCalls / 2);

@@ -28,6 +28,9 @@ class Client {
 
   virtual void propose(const pod::ProposeCall& call, Done done) = 0;
   virtual void read(const pod::ReadCall& call, Done done) = 0;
+  // False while it would refuse such a call without sending it.
+  virtual bool takes_proposals() const { return true; }
+  virtual bool takes_reads() const { return true; }
   // Watches these groups as proto/tenure.proto says, until the client is destroyed. `settled` may
   // block, and then the client must stop reading.
   virtual void watch(Epoch from, std::span<const GroupId> groups,

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "lab/bench/measure/distribution.h"
+#include "lab/bench/measure/meter.h"
 #include "lab/bench/sleep.h"
 
 namespace tenure::bench {
@@ -72,11 +73,15 @@ void Callers::send_moves(Moves moves, const std::stop_token& stop) {
   wake_on_time();
   size_t turn = 0;
   for (Instant due; (due = moves.next_due()) != kNever && sleep_until(due, stop);) {
+    // Whoever goes first tends to win, so the clients take turns at that.
+    size_t client = turn++;
+    if (!clients_[client % clients_.size()]->takes_proposals()) {
+      note_skipped(moves.skip());
+      continue;
+    }
     std::unique_lock lock(mutex_);
     const auto live = live_;
     lock.unlock();
-    // Whoever goes first tends to win, so the clients take turns at that.
-    size_t client = turn++;
     for (pod::ProposeCall& call : moves.take(*live)) {
       propose(*clients_[client++ % clients_.size()], std::move(call), due);
     }
@@ -87,10 +92,23 @@ void Callers::send_reads(Reads reads, const std::stop_token& stop) {
   wake_on_time();
   size_t turn = 0;
   for (Instant due; (due = reads.next_due()) != kNever;) {
-    pod::ReadCall call = reads.take();
+    Client& client = *clients_[turn++ % clients_.size()];
+    std::optional<pod::ReadCall> call;
+    if (client.takes_reads()) call = reads.take();
     if (!sleep_until(due, stop)) return;
-    read(*clients_[turn++ % clients_.size()], std::move(call), due);
+    if (call) {
+      read(client, *std::move(call), due);
+    } else {
+      const std::lock_guard lock(mutex_);
+      figures_.instances_read += reads.skip();
+    }
   }
+}
+
+void Callers::note_skipped(Moves::Skipped skipped) {
+  const std::lock_guard lock(mutex_);
+  figures_.proposals += uint64_t{skipped.moves} * skipped.contenders;
+  if (skipped.before_tick >= kTimelyMove) figures_.timely_moves_skipped += skipped.moves;
 }
 
 void Callers::note_sent(Duration lag) {

@@ -14,13 +14,15 @@ struct CallFigures {
   uint64_t instances_read = 0;
   uint64_t reads_answered = 0;  // DECIDED or UNDECIDED.
   uint64_t proposals = 0;
-  uint64_t proposals_answered = 0;  // DECIDED.
+  uint64_t proposals_answered = 0;    // DECIDED.
+  uint64_t timely_moves_skipped = 0;  // The meter never heard of these, and none has won.
   uint64_t in_flight = 0;
   Duration worst_lag{};  // Of a call's sending behind the time when it was due.
 };
 
 // The clients that propose and read. Each call is sent when it is due, however many are still
-// unanswered, and is timed from then.
+// unanswered, and is timed from then. One that its client would refuse is not made, and counts as
+// unanswered: making and checking ten times what a pod takes would leave the pod no cores.
 class Callers {
  public:
   // Contenders get neighbouring clients, so there must be at least as many.
@@ -49,6 +51,7 @@ class Callers {
   void send_reads(Reads reads, const std::stop_token& stop);
   void propose(Client& client, pod::ProposeCall call, Instant due);
   void read(Client& client, pod::ReadCall call, Instant due);
+  void note_skipped(Moves::Skipped skipped);
   void note_sent(Duration lag);
 
   std::vector<std::unique_ptr<Client>> clients_;

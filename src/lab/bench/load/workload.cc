@@ -117,6 +117,15 @@ std::vector<pod::ProposeCall> Moves::take(const std::vector<bool>& live) {
   return calls;
 }
 
+Moves::Skipped Moves::skip() {
+  const Batch batch = batches_.front();
+  batches_.pop_front();
+  const Skipped skipped{batch.size, batch.phase->load.contenders,
+                        geometry_.tick_of(epoch_) - batch.due};
+  if (batches_.empty()) plan_next_epoch();
+  return skipped;
+}
+
 // Contenders name different primaries, as far as there are any.
 void Moves::offer(uint32_t shard, std::span<const uint16_t> primaries,
                   std::span<pod::ProposeCall> calls) {
@@ -162,10 +171,16 @@ pod::ReadCall Reads::take() {
   for (uint32_t& shard : call.shards) {
     shard = phase.popularity->shard_of(phase.popularity->draw_rank(random_));
   }
+  skip();
+  return call;
+}
+
+uint32_t Reads::skip() {
+  const Phases::Phase& phase = phases_.at(due_ - window_.start);
   const Duration gap = Duration(1s) * phase.load.batch / phase.load.reads_per_second;
   due_ = std::min(due_ + gap, window_.start + phase.until);
   skip_phases_without_reads();
-  return call;
+  return phase.load.batch;
 }
 
 }  // namespace tenure::bench

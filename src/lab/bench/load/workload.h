@@ -34,6 +34,13 @@ class Moves {
   Instant next_due() const { return batches_.empty() ? kNever : batches_.front().due; }
   // One call for each contender, all for the same shards. None if no shard has a live candidate.
   std::vector<pod::ProposeCall> take(const std::vector<bool>& live);
+  struct Skipped {
+    uint32_t moves;
+    uint32_t contenders;
+    Duration before_tick;
+  };
+  // In place of take().
+  Skipped skip();
 
  private:
   struct Batch {
@@ -65,6 +72,8 @@ class Reads {
   // kNever after the last.
   Instant next_due() const { return due_ < window_.end ? due_ : kNever; }
   pod::ReadCall take();
+  // In its place. Returns how many instances the call would have read.
+  uint32_t skip();
 
  private:
   void skip_phases_without_reads();

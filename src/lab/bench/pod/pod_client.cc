@@ -53,6 +53,9 @@ class PodClient : public Client {
     client_->read(std::move(request), passing_on(std::move(done)), time_left(call.deadline));
   }
 
+  bool takes_proposals() const override { return client_->takes_proposals(); }
+  bool takes_reads() const override { return client_->takes_reads(); }
+
   void watch(Epoch from, std::span<const GroupId> groups,
              std::function<void(pod::Settled)> settled) override {
     v1::WatchRequest request;

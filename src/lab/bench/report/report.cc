@@ -118,7 +118,8 @@ void add_measures(Report& report, const Geometry& geometry, const Window& window
   }
   report.instances_per_second = static_cast<double>(instances) / in_seconds(done - window.start);
   report.moves_per_second = static_cast<double>(sum.moves) / in_seconds(done - window.start);
-  report.moves_on_time = ratio(sum.timely_moves_won, sum.timely_moves);
+  report.moves_on_time =
+      ratio(sum.timely_moves_won, sum.timely_moves + report.calls.timely_moves_skipped);
 }
 
 }  // namespace tenure::bench
