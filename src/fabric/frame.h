@@ -19,7 +19,6 @@ struct Frame {
   Instant stamp;
   bool held = false;  // A request that the `hold` fault has caught.
   Bytes payload;
-  bool urgent = false;     // It may pass waiting frames that are not. This is not sent.
   bool unhurried = false;  // A message that does not wake its receiver, if it goes by rings.
 };
 

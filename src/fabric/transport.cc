@@ -18,17 +18,6 @@ bool writes_a_record(const memory::Request& request) {
   });
 }
 
-// A beat that waited behind megabytes of records would get their leader deposed.
-bool is_for_the_board(const memory::Request& request) {
-  return std::ranges::all_of(request.ops, [](const memory::Op& op) {
-    if (const auto* write = std::get_if<memory::Write>(&op.verb))
-      return write->to.region >= memory::Region::kBoard;
-    const auto* read = std::get_if<memory::Read>(&op.verb);
-    return read ? read->from.region >= memory::Region::kBoard
-                : std::holds_alternative<memory::Attach>(op.verb);
-  });
-}
-
 }  // namespace
 
 Transport::Transport(Station& station)
@@ -78,7 +67,7 @@ void Transport::post(ServerId memory, memory::Request request) {
   if (faults.hold_armed(self_) && writes_a_record(request)) faults.catch_hold(self_);
   if (!reaches(memory, Links::kMemory)) return;
 
-  Frame frame{.stamp = now, .held = faults.holding(self_), .urgent = is_for_the_board(request)};
+  Frame frame{.stamp = now, .held = faults.holding(self_)};
   frame.payload.reserve(kUsualFrameBytes);
   put(frame.payload, request);
   dialer_for(memory, Half::kMemory).send(std::move(frame), now);

@@ -1,18 +1,12 @@
 #include "fabric/link/backlog.h"
 
-#include <algorithm>
-
 namespace tenure::fabric {
 
 void Backlog::push(Frame frame, Instant now) {
   drop_old(now);
   if (entries_.size() >= kMaxFrames || bytes_ >= kMaxBytes) return dropped_.add();
   bytes_ += frame.payload.size();
-  const auto place = frame.urgent
-                         ? std::ranges::partition_point(
-                               entries_, [](const Entry& entry) { return entry.frame.urgent; })
-                         : entries_.end();
-  entries_.insert(place, {now + longest_wait_, std::move(frame)});
+  entries_.push_back({now + longest_wait_, std::move(frame)});
 }
 
 std::optional<Frame> Backlog::pop(Instant now) {
