@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <map>
 #include <span>
 #include <vector>
@@ -66,7 +68,7 @@ class Table {
   Value value_in(Epoch epoch, uint32_t index) const;
   std::vector<Move> moves_in(Epoch epoch) const;
 
-  const std::map<Epoch, std::map<uint32_t, Value>>& early() const { return early_; }
+  const std::map<Epoch, absl::btree_map<uint32_t, Value>>& early() const { return early_; }
   std::optional<Value> early_value(Epoch epoch, uint32_t index) const;
   size_t early_count() const;
 
@@ -109,7 +111,7 @@ class Table {
   std::vector<Value> values_;
   std::optional<Loss> last_loss_;
 
-  std::map<Epoch, std::map<uint32_t, Value>> early_;
+  std::map<Epoch, absl::btree_map<uint32_t, Value>> early_;
 
   Epoch restored_at_;
   std::vector<Undo> undo_{1};  // Number 0 stands for none.

@@ -9,9 +9,10 @@ namespace {
 
 // The share of an epoch by which a leader should be done with it. The rest is for the way to the
 // watchers, and for a failover.
-constexpr double kGoalShare = 0.5;
+constexpr double kGoalShare = 0.4;
 // A leader whose beat is some 0.4 timeouts late is deposed, and a takeover is more work still.
 constexpr double kBeatShare = 0.25;
+constexpr double kSlackEnds = 0.75;
 constexpr double kMostGrowth = 1.5;
 constexpr double kMostShrinkage = 0.5;
 // Lateness rises faster than the load once the cores are full, so only some of the slack is used.
@@ -34,7 +35,7 @@ Admission::Admission(const Layout& layout, const Tuning& tuning, const Clock& cl
 
 void Admission::note_unfinished_epoch() {
   follow_clock();
-  seals_late_ = std::max(seals_late_, clock_.time() - layout_.tick_of(current_));
+  seals_late_ = std::max(seals_late_, since_tick());
 }
 
 void Admission::note_beat(Duration late) {
@@ -63,10 +64,15 @@ Duration Admission::admit_reads(size_t weight) {
   return admit(reads_, current_ + 1, std::min(weight, kMostCounted));
 }
 
+bool Admission::has_slack() const {
+  const Duration busy = std::min(std::max(seals_late_, seals_were_late_), goal());
+  return since_tick() > busy && since_tick() < layout_.shape().epoch * kSlackEnds;
+}
+
 Duration Admission::admit(Allowance& allowance, Epoch epoch, size_t weight) {
   if (const Duration wait = admit_call(); wait > 0ns) return wait;
   size_t& used = allowance.used[epoch];
-  const Duration into = std::max(clock_.time() - layout_.tick_of(current_), 0ns);
+  const Duration into = since_tick();
   // A flood must not be let in all at once while a heavy epoch is being sealed, and before it is
   // known how long that takes.
   const bool paced =
@@ -87,7 +93,12 @@ void Admission::follow_clock() {
     allowance->used.erase(allowance->used.begin(), allowance->used.lower_bound(current));
   }
   current_ = current;
-  seals_late_ = beats_late_ = {};
+  seals_were_late_ = std::exchange(seals_late_, {});
+  beats_late_ = {};
+}
+
+Duration Admission::since_tick() const {
+  return std::max(clock_.time() - layout_.tick_of(current_), 0ns);
 }
 
 Duration Admission::goal() const {

@@ -26,6 +26,8 @@ class Admission {
   Duration admit_proposals(Epoch epoch, size_t weight);
   Duration admit_at_once(size_t weight);
   Duration admit_reads(size_t weight);
+  // Whether this is the part of the epoch in which heavy work is unlikely to be in a seal's way.
+  bool has_slack() const;
 
  private:
   struct Allowance {
@@ -39,6 +41,7 @@ class Admission {
 
   Duration admit(Allowance& allowance, Epoch epoch, size_t weight);
   void follow_clock();
+  Duration since_tick() const;
   Duration goal() const;
   size_t next(const Allowance& allowance) const;
 
@@ -52,6 +55,7 @@ class Admission {
   Epoch current_;
   Duration seals_late_{};
   Duration beats_late_{};
+  Duration seals_were_late_{};  // In the epoch before.
 };
 
 }  // namespace tenure::pod

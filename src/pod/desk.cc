@@ -15,6 +15,7 @@ constexpr size_t kWeightOfInquiry = 16;
 constexpr size_t kMostEarlyValues = 1 << 20;
 constexpr size_t kWeightInSlice = 1 << 13;
 constexpr size_t kMostAwaitingHistory = 1024;
+constexpr size_t kLargeGroup = 1 << 14;
 constexpr size_t kBytesPerValue = 8;  // In the log, roughly.
 
 size_t weight_of(const Inquiry& inquiry) {
@@ -176,6 +177,10 @@ bool Desk::answer_at_hand(const Inquiry& inquiry) {
 
 bool Desk::recall_history() {
   if (awaiting_history_.empty()) return false;
+  // A large group's segment is as much work as several seals. A watcher that is behind cannot wait.
+  const bool can_wait =
+      table_.values().size() > kLargeGroup && !is_watch(awaiting_history_.front());
+  if (can_wait && !context_.admission.has_slack()) return false;
   const Epoch epoch = epoch_of(awaiting_history_.front().query.question);
   const Archive::Segment segment = leader_.archive().segment_reaching(epoch.value);
   if (segment.state == Archive::State::kPending) return false;

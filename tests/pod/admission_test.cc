@@ -52,7 +52,7 @@ class AdmissionTest : public testing::Test {
   Admission admission{layout, tuning, clock};
 
   Duration fixed = 4ms;
-  Duration per_weight = 300ns;  // So half an epoch is enough for 320,000.
+  Duration per_weight = 238ns;  // So 320,000 are done by the goal, at 80 ms.
   size_t sealing = 0;
   Duration worst_busy{};
 };
@@ -62,7 +62,7 @@ class Flood : public AdmissionTest, public testing::WithParamInterface<size_t> {
 TEST_P(Flood, MakesNoEpochLateAndGetsWhatTheLeaderCanDo) {
   run_epochs(20, 320'000 * GetParam());
   for (int more = 0; more < 20; ++more) EXPECT_NEAR(run_epoch(320'000 * GetParam()), 320e3, 48e3);
-  EXPECT_LT(worst_busy, epoch * 0.6);
+  EXPECT_LT(worst_busy, epoch / 2);
 }
 
 INSTANTIATE_TEST_SUITE_P(TimesTheCeiling, Flood, testing::Values(2, 4, 10));
@@ -89,7 +89,7 @@ TEST_F(AdmissionTest, ALightLoadIsTakenHoweverLateTheSealsAre) {
 
 TEST_F(AdmissionTest, OneFailoverRefusesNothingOfALoadWithRoomToSpare) {
   run_epochs(5, 60'000);
-  fixed = 110ms;
+  fixed = 100ms;
   EXPECT_EQ(run_epoch(60'000), 60'000);
   fixed = 4ms;
   for (int more = 0; more < 5; ++more) EXPECT_EQ(run_epoch(60'000), 60'000);
@@ -124,9 +124,20 @@ TEST_F(AdmissionTest, OnALateLeaderAFloodOfReadsIsCutButNotAFewLargeOnes) {
 TEST_F(AdmissionTest, AFloodIsPacedWhileAHeavyEpochIsSealed) {
   fill(next());
   pass(epoch + 10ms);
-  EXPECT_EQ(fill(next()), epoch / 2 - 10ms);
+  EXPECT_EQ(fill(next()), 70ms);
   pass(epoch / 2);
   EXPECT_EQ(admission.admit_proposals(next(), kQuery), 0ns);
+}
+
+TEST_F(AdmissionTest, SlackLiesBetweenOneSealAndTheNextHoweverLateTheyAre) {
+  fixed = epoch;
+  run_epochs(2, 1000);
+  admission.note_beat(0ns);
+  EXPECT_FALSE(admission.has_slack());
+  pass(epoch * 6 / 10);
+  EXPECT_TRUE(admission.has_slack());
+  pass(epoch * 3 / 10);
+  EXPECT_FALSE(admission.has_slack());
 }
 
 TEST_F(AdmissionTest, ABacklogRefusesEverythingButAPauseDoesNot) {
