@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/clock.h"
 #include "lab/bench/measure/distribution.h"
 #include "lab/bench/measure/meter.h"
 #include "lab/bench/sleep.h"
@@ -16,6 +17,20 @@ using pod::Outcome;
 uint64_t count(const std::optional<pod::Answers>& answers, Outcome outcome) {
   return answers ? std::ranges::count(answers->outcomes, outcome) : 0;
 }
+
+// Decides which calls are not made: those that their client would refuse, and, while that keeps
+// happening, those that the bench is too late for. It would otherwise never catch up.
+class Shedder {
+ public:
+  bool sheds(bool is_taken, Instant due) {
+    const Instant now = clock_now();
+    if (!is_taken) refused_at_ = now;
+    return !is_taken || (now - 1s < refused_at_ && now - due > 10ms);
+  }
+
+ private:
+  Instant refused_at_ = kLongAgo;
+};
 
 // A sleep that overshoots is counted against the pod, so ask the kernel to be punctual.
 void wake_on_time() { ::prctl(PR_SET_TIMERSLACK, 1); }
@@ -71,11 +86,12 @@ CallFigures Callers::figures() {
 
 void Callers::send_moves(Moves moves, const std::stop_token& stop) {
   wake_on_time();
+  Shedder shedder;
   size_t turn = 0;
   for (Instant due; (due = moves.next_due()) != kNever && sleep_until(due, stop);) {
     // Whoever goes first tends to win, so the clients take turns at that.
     size_t client = turn++;
-    if (!clients_[client % clients_.size()]->takes_proposals()) {
+    if (shedder.sheds(clients_[client % clients_.size()]->takes_proposals(), due)) {
       note_skipped(moves.skip());
       continue;
     }
@@ -90,11 +106,12 @@ void Callers::send_moves(Moves moves, const std::stop_token& stop) {
 
 void Callers::send_reads(Reads reads, const std::stop_token& stop) {
   wake_on_time();
+  Shedder shedder;
   size_t turn = 0;
   for (Instant due; (due = reads.next_due()) != kNever;) {
     Client& client = *clients_[turn++ % clients_.size()];
     std::optional<pod::ReadCall> call;
-    if (client.takes_reads()) call = reads.take();
+    if (!shedder.sheds(client.takes_reads(), due)) call = reads.take();
     if (!sleep_until(due, stop)) return;
     if (call) {
       read(client, *std::move(call), due);
