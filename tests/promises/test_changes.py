@@ -125,7 +125,11 @@ def test_servers_are_added_from_folders_on_other_machines(make_pod, tmp_path):
         for name in ("tenure-memory", "tenure-server")
     ]
     try:
-        eventually(lambda: pod.status().servers[5].standing == pb.STANDING_SERVING, "it has joined")
+        # A status may lag, and then does not list it yet.
+        eventually(
+            lambda: [new.standing for new in pod.status().servers[5:]] == [pb.STANDING_SERVING],
+            "it has joined",
+        )
         pod.move([0], primary=5)
     finally:
         for daemon in daemons:

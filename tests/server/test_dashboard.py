@@ -43,7 +43,7 @@ class Prometheus:
 
 
 @pytest.fixture
-def prometheus(pod, spawn, tmp_path):
+def prometheus(pod, tmp_path):
     targets = [server["http"] for server in pod.json["servers"]]
     config = {
         "global": {"scrape_interval": "500ms", "evaluation_interval": "500ms"},
@@ -55,11 +55,13 @@ def prometheus(pod, spawn, tmp_path):
         server = Prometheus(f"127.0.0.1:{free.getsockname()[1]}")
     flags = ["--config.file=prometheus.yml", "--storage.tsdb.path=data"]
     flags.append(f"--web.listen-address={server.address}")
-    spawn(["prometheus", *flags], cwd=tmp_path, stderr=subprocess.DEVNULL)
-    eventually(
-        lambda: server.ask("label/job/values", **{"match[]": "tenure_server_info"}), "it scrapes"
-    )
-    return server
+    with subprocess.Popen(["prometheus", *flags], cwd=tmp_path, stderr=subprocess.DEVNULL) as child:
+        try:
+            series = {"match[]": "tenure_server_info"}
+            eventually(lambda: server.ask("label/job/values", **series), "it scrapes")
+            yield server
+        finally:
+            child.kill()
 
 
 def test_every_panel_has_figures_and_they_follow_faults_as_the_alerts_do(pod, prometheus):
