@@ -16,7 +16,6 @@ constexpr double kRivalsSpread = 7;
 
 MapLog::MapLog(Context& context, Courier& courier, Atlas& atlas)
     : context_(context),
-      courier_(courier),
       relays_(courier.relays()),
       atlas_(atlas),
       campaign_(*this, context.random, kRivalsSpread) {

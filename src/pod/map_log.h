@@ -58,7 +58,6 @@ class MapLog : consensus::Environment, consensus::Machine {
   void write_off() override;
 
   Context& context_;
-  Courier& courier_;
   Relays& relays_;
   Atlas& atlas_;
   consensus::Settings settings_;
