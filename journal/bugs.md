@@ -79,3 +79,4 @@
 | A damaged notice of the pod map was never written again | Seed 4,012,810 with `--changes` | Whoever keeps the notices checks them when a memory starts |
 | `make test` failed for anyone but root: a test put a packet filter on a TCP socket, which newer kernels allow only to root | `tools/try-fresh FOLDER sudo` | The socket demands a time to live that no packet has |
 | A wiped memory had no vote for the whole grace time if a dead member might have the only copy of some entry | Seed 5,463,409 | It passes over what is out of reach, and votes |
+| A process that was cut off tried three exchanges one after another, a second each, and its watcher was over 4 s late | `Exchanges.WatchersFindAWayRound…` | Only the first exchange is given that long |
