@@ -21,7 +21,7 @@ returns this process, so all three ran from one commit (e258a78). A connection i
 | 200 | Leaders | 57.2 | 46.8 | 199 |
 | | One level | 18.2 | 10.8 | 199 |
 | | **Two levels** | **4.4** | **3.1** | 36 |
-| 1,000 | Leaders | not finished after 280 s | | |
+| 1,000 | Leaders | not finished after 280 s, on a busy machine | | |
 | | One level | 30.2 | 22.9 | 999 |
 | | **Two levels** | **5.8** | **4.6** | 142 |
 
@@ -52,7 +52,7 @@ the leaders does. The simulator charges nothing for CPU.
 
 ## On real processes
 
-`tenure bench scenarios/flat.toml` at 1,000 servers and 5,208,000 shards, on a 32-core Intel Xeon 2.6 GHz VM with nothing else
+`tenure bench scenarios/flat.toml` at 1,000 servers and 5,208,000 shards, on a 32-core Intel Xeon 2.6 GHz VM with little else
 running, one run each. The first three runs missed nearly every epoch.
 
 **Wrong guess: the empty epochs.** The API owes each watcher a `Settled` for every group, so five million a second in all, and the
