@@ -7,8 +7,8 @@ from harness import daemons_under
 
 
 @pytest.fixture
-def spawn(tmp_path):
-    """Popen. Afterwards it kills what it started, and every daemon of this test's directory."""
+def spawn():
+    """Popen. Afterwards it kills what it started."""
     children = []
 
     def start(command, **options):
@@ -19,6 +19,12 @@ def spawn(tmp_path):
     for child in children:
         child.kill()
         child.communicate()
+
+
+@pytest.fixture(autouse=True)
+def leave_no_daemons(tmp_path):
+    """Ends after the other fixtures, so that a pod's does not take these deaths for crashes."""
+    yield
     for pid in daemons_under(tmp_path):
         try:
             os.kill(pid, signal.SIGKILL)
