@@ -11,6 +11,8 @@
 
 #include <thread>
 
+#include "server/api/lazy_engine.h"
+
 // gRPC starts a thread for each core that it sees, and has no setting for it. These take the place
 // of its own two functions; see journal/grpc-threads.md.
 unsigned gpr_cpu_num_cores() { return 1; }
@@ -90,6 +92,7 @@ GrpcServer::GrpcServer(Backend& backend, Doorway doorway,
 
 Result<std::unique_ptr<GrpcServer>> GrpcServer::listen(Backend& backend) {
   quieten_libraries();
+  defer_event_engine();
   // Debian builds Abseil with this on. It sends every lock of gRPC's through one more, which the
   // Node's thread would then share.
   absl::SetMutexDeadlockDetectionMode(absl::OnDeadlockCycle::kIgnore);
