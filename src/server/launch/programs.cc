@@ -11,7 +11,9 @@
 #include <sys/wait.h>
 
 #include <algorithm>
+#include <climits>
 #include <cstring>
+#include <thread>
 
 #include "base/check.h"
 #include "base/clock.h"
@@ -101,6 +103,18 @@ Spawner::Spawner(bool tied) {
 
 Result<Running> Spawner::spawn(std::span<const std::string> command, const Path& log,
                                const ReadySocket* ready) const {
+  // A child copies its thread's descriptors only to close them, and a large pod makes thousands.
+  // So a thread that has given up its share in them starts the program.
+  Result<pid_t> pid;
+  std::thread([&] {
+    ::close_range(STDERR_FILENO + 1, UINT_MAX, CLOSE_RANGE_UNSHARE);
+    pid = spawn_here(command, log, ready);
+  }).join();
+  return pid.map([](pid_t started) { return Running(started); });
+}
+
+Result<pid_t> Spawner::spawn_here(std::span<const std::string> command, const Path& log,
+                                  const ReadySocket* ready) const {
   // A tied program reads from the lifeline, through an opening of its own.
   const std::string source =
       lifeline_ ? fmt::format("/proc/self/fd/{}", lifeline_.get()) : "/dev/null";
@@ -144,7 +158,7 @@ Result<Running> Spawner::spawn(std::span<const std::string> command, const Path&
     ::fcntl(input.get(), F_SETSIG, SIGKILL);
     ::fcntl(input.get(), F_SETFL, O_ASYNC);
   }
-  return Running(pid);
+  return pid;
 }
 
 }  // namespace tenure::server

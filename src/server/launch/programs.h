@@ -49,6 +49,9 @@ class Spawner {
                         const ReadySocket* ready) const;
 
  private:
+  Result<pid_t> spawn_here(std::span<const std::string> command, const Path& log,
+                           const ReadySocket* ready) const;
+
   fabric::Descriptor lifeline_;  // The only writing end of a pipe that nothing is written to.
 };
 
