@@ -14,6 +14,7 @@ namespace {
 
 using server::LocalPod;
 
+constexpr uint32_t kMostServersForOnePoller = 128;
 constexpr Duration kFirstEpochPatience = 60s;
 
 struct Flags {
@@ -37,7 +38,7 @@ Result<bench::Report> run_on_fresh_pod(const scenario::Scenario& scenario, const
       flags.dir, options,
       flags.dir.empty() ? LocalPod::Lifetime::kTemporary : LocalPod::Lifetime::kAttached);
   if (!pod) return tl::unexpected(pod.error());
-  if (scenario.server_watchers) bench::give_each_client_a_poller();
+  if (scenario.server_watchers || options.servers > kMostServersForOnePoller) bench::give_each_client_a_poller();
   return pod->start_all()
       .and_then([&] { return pod->await_epoch(kFirstEpochPatience, flags.run.interrupted); })
       .and_then([&] { return bench::LocalSystem::open(*pod, scenario.seed); })

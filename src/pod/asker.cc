@@ -120,11 +120,15 @@ Instant Asker::late_after(Instant not_before) const {
 }
 
 std::optional<Asker::Route> Asker::trusted_route(GroupId group) const {
-  auto claim = context_.roster.claim_on(group);
-  if (!claim) claim = gossip_.lead_of(context_.layout.cell_of(group));
+  const auto if_not_dead = [&](std::optional<Ballot> ballot) {
+    const bool dead =
+        ballot && context_.roster.life_of(consensus::proposer_of(*ballot)) == Life::kDead;
+    return dead ? std::nullopt : ballot;
+  };
+  const auto claim = std::max(if_not_dead(context_.roster.claim_on(group)),
+                              if_not_dead(gossip_.lead_of(context_.layout.cell_of(group))));
   if (!claim) return std::nullopt;
   const ServerId leader = consensus::proposer_of(*claim);
-  if (context_.roster.life_of(leader) == Life::kDead) return std::nullopt;
   // A way round a cut lasts only while the leader's cell is followed.
   const Path path = gossip_.path_to(leader);
   if (path.via || gossip_.is_silent(context_.layout.cell_of(leader))) return std::nullopt;

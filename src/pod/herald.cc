@@ -87,12 +87,17 @@ Instant Herald::publish_cell(bool complete) {
 Instant Herald::publish_pod() {
   const WallTime beat = context_.clock.last_beat() - context_.pulses(1.0 / 3);
   if (pod_.take_if_due(context_.now(), context_.roster.roll_called_at() >= beat)) {
+    // Seals will not wait for a straggler, but they should know of those who are dead by then.
+    const Instant last_call = context_.clock.instant_of(context_.clock.last_beat()) +
+                              reaction_time(context_.tuning) - context_.pulses(0.3);
+    if (!pod_.was_complete && context_.now() < last_call && context_.clock.rest() > 0ns)
+      pod_.due = last_call;
     // Those who have not had the last edition stay in front.
     const std::set<ServerId> waiting(untold_.begin(), untold_.end());
     for (const auto& [process, subscriber] : pod_.subscribers) {
       if (!waiting.contains(process)) untold_.push_back(process);
     }
-    pod_.leader_changes = context_.roster.leader_changes();
+    pod_.leader_changes = gossip_.leader_changes();
     routes_told_at_ = context_.now();
   }
   const Instant routes_due = publish_routes();
@@ -108,7 +113,7 @@ Instant Herald::publish_pod() {
 // After a mass fault a hub hears of a new leader in nearly every step. Few need to know, and not at
 // once.
 Instant Herald::publish_routes() {
-  const uint64_t leader_changes = context_.roster.leader_changes();
+  const uint64_t leader_changes = gossip_.leader_changes();
   if (pod_.leader_changes == leader_changes) return kNever;
   if (const Instant due = routes_told_at_ + context_.pulses(0.5); context_.now() < due) return due;
   pod_.leader_changes = leader_changes;

@@ -6,6 +6,15 @@ namespace tenure::fabric {
 namespace {
 
 constexpr Duration kRedialPause = 10ms;
+// A peer that has been silent for long is tried less often, or silence on a congested network would
+// add to the congestion. Its return is then noticed up to this much later.
+constexpr Duration kLongestBackOff = 100ms;
+constexpr int kSilenceToBackOff = 8;
+// Well above a delayed acknowledgement, which takes 40 ms.
+constexpr Duration kLeastSilence = 120ms;
+constexpr Duration kLongestSilence = 2s;
+// A link that falls silent this soon after the last one did is more likely congested than dead.
+constexpr Duration kRelapseWithin = 5s;
 constexpr Duration kPauseAfterStranger = 500ms;
 constexpr Duration kEagerPatience = 25ms;
 constexpr Duration kPatience = 2s;
@@ -28,9 +37,10 @@ Dialer::Dialer(Station& station, ServerId peer, Half half,
       waiting_(kLongestWaitForLink, station.gauges->frames_dropped) {}
 
 void Dialer::send(Frame frame, Instant now) {
-  used_at_ = now;
+  if (now - std::exchange(used_at_, now) > kPatience) dialing_since_ = now;
   if (link_) {
-    link_->close_if_silent(now);
+    dialing_since_ = now;
+    close_if_silent(now);
     if (!link_->ended()) return link_->send(std::move(frame), now);
     link_.reset();
   }
@@ -40,9 +50,20 @@ void Dialer::send(Frame frame, Instant now) {
   pursue(now);
 }
 
+void Dialer::close_if_silent(Instant now) {
+  if (now - closed_at_ > kRelapseWithin) longest_silence_ = kLeastSilence;
+  if (!link_->close_if_silent(now, longest_silence_)) return;
+  closed_at_ = now;
+  longest_silence_ = std::min(longest_silence_ * 2, kLongestSilence);
+}
+
+Duration Dialer::back_off(Instant now) const {
+  return std::min((now - dialing_since_) / kSilenceToBackOff, kLongestBackOff);
+}
+
 void Dialer::pursue(Instant now) {
   review(patient_, kPatience, now);
-  review(eager_, greeting(eager_.link) ? kPatience : kEagerPatience, now);
+  review(eager_, greeting(eager_.link) ? kPatience : std::max(kEagerPatience, back_off(now)), now);
   waiting_.drop_old(now);
   if (waiting_.empty()) return;
 

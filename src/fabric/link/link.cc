@@ -14,8 +14,7 @@ constexpr int kBatchesPerTurn = 16;
 constexpr size_t kKeptBufferBytes = 4 << 10;
 
 constexpr Duration kCheckPeriod = 40ms;
-// Well above a delayed acknowledgement, which takes 40 ms.
-constexpr Duration kLongestSilence = 120ms;
+
 
 }  // namespace
 
@@ -141,15 +140,16 @@ void Link::close() {
   reader_ = FrameReader();
 }
 
-void Link::close_if_silent(Instant now) {
-  if (state_ != State::kOpen || rings_ || now - checked_at_ < kCheckPeriod) return;
+bool Link::close_if_silent(Instant now, Duration longest) {
+  if (state_ != State::kOpen || rings_ || now - checked_at_ < kCheckPeriod) return false;
   checked_at_ = now;
   const TcpHealth health = tcp_health(socket_);
   if (!health.awaits_acknowledgement || all_acknowledged_at_ == kNever) all_acknowledged_at_ = now;
   const Duration silence = std::min(now - all_acknowledged_at_, health.since_acknowledgement);
-  if (silence < kLongestSilence + 4 * health.round_trip) return;
+  if (silence < longest + 4 * health.round_trip) return false;
   discard_on_close(socket_);
   close();
+ return true;
 }
 
 void Link::watch_socket(Poller::Interest interest) {

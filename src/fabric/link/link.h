@@ -37,7 +37,7 @@ class Link final : private Poller::Watcher, private Loop::Polled {
   void glance();
   // Closes the link if the peer's machine has stopped acknowledging. TCP would go on trying at ever
   // longer intervals, and deliver what it had when that was of no use any more.
-  void close_if_silent(Instant now);
+  bool close_if_silent(Instant now, Duration longest);
   void close();
 
  private:
