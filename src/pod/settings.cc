@@ -42,7 +42,9 @@ Tuning choose_tuning(uint32_t servers, uint32_t cores, Duration epoch, Duration 
   constexpr uint32_t kCrowd = 4;
   constexpr Duration kCrowdedBeat = 100ms;
   constexpr Duration kCrowdedSlack = 80ms;
-  const bool crowded = servers > cores * kCrowd;
+  // Nor could a hub pass on so many, however many cores there are.
+  const bool has_hub = servers > Tuning().most_cells_without_hub * memory::kMaxRemoteAccessors;
+  const bool crowded = servers > cores * kCrowd || has_hub;
   if (crowded && heartbeat == Duration::zero() && timeout == Duration::zero()) {
     heartbeat = std::min(epoch, kCrowdedBeat);
     timeout = heartbeat + kCrowdedSlack;

@@ -18,7 +18,7 @@ Result<> check_ranges(const PodOptions& options) {
       },
       options);
   if (result && options.timeout_ms != 0 && options.heartbeat_ms >= options.timeout_ms) {
-    return fail("timeout_ms must be longer than heartbeat_ms; five times as long works well");
+    return fail("timeout_ms must be longer than heartbeat_ms; by 50 ms or more works well");
   }
   return result;
 }
