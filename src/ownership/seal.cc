@@ -81,17 +81,18 @@ class Placer {
 
 Seal make_seal(const Table& table, const SealInput& input) {
   // What the epoch would hold if the seal changed nothing.
-  std::vector<Value> unchanged(table.values().begin(), table.values().end());
-  std::vector<uint8_t> decided(unchanged.size());
+  std::vector<Value> next(table.values().begin(), table.values().end());
+  std::vector<uint8_t> decided(next.size());
   for (const auto& [epoch, values] : table.early()) {
     if (epoch > input.epoch) break;
     for (const auto& [index, value] : values) {
-      unchanged[index] = value;
+      next[index] = value;
       decided[index] = epoch == input.epoch;
     }
   }
 
-  std::vector<Value> next = unchanged;
+  const std::vector<Value> with_early = table.early().empty() ? std::vector<Value>() : next;
+  const std::span<const Value> unchanged = with_early.empty() ? table.values() : with_early;
   for (const auto proposals : input.proposals) {
     for (const auto& [index, value] : proposals) {
       if (decided[index] || life_as_primary(input, index, value.primary) >= Life::kDrained)
@@ -104,7 +105,13 @@ Seal make_seal(const Table& table, const SealInput& input) {
   Seal seal{input.epoch};
   seal.changes.reserve(next.size());
   std::optional<Placer> placer;
+  const std::span<const Life> lives = input.lives;
+  const bool may_skip = !input.check_candidates;
   for (uint32_t index = 0; index < next.size(); ++index) {
+    // Most shards of most epochs end here.
+    const auto primary = static_cast<uint32_t>(next[index].primary);
+    if (may_skip && !decided[index] && primary < lives.size() && lives[primary] < Life::kDrained)
+      continue;
     const Life life =
         decided[index] ? Life::kAlive : life_as_primary(input, index, next[index].primary);
     if (life >= Life::kDrained) {
