@@ -80,3 +80,7 @@
 | `make test` failed for anyone but root: a test put a packet filter on a TCP socket, which newer kernels allow only to root | `tools/try-fresh FOLDER sudo` | The socket demands a time to live that no packet has |
 | A wiped memory had no vote for the whole grace time if a dead member might have the only copy of some entry | Seed 5,463,409 | It passes over what is out of reach, and votes |
 | A process that was cut off tried three exchanges one after another, a second each, and its watcher was over 4 s late | `Exchanges.WatchersFindAWayRound…` | Only the first exchange is given that long |
+| Past its ceiling a pod fell to a few percent of it, missed every epoch and took shards from live primaries | `full-churn` with more shards | [Admission](admission.md) |
+| A busy client took its busy server for dead, and gave all its calls to the next, again and again | Printing the clients' moves beside a stall in which no leader was late | Grace in proportion to what it carries |
+| Replaying a segment did not count towards a step's work, so one read of an old epoch could make a leader late | Misses at the same moments on three machines, with the same seed | It counts, and in a large group waits for the slack |
+| A process that had once led kept a leader's RAM for ever | `tools/soak` | [jemalloc](flat-memory.md) |

@@ -48,5 +48,4 @@ finds it alive.
 
 ## What is left
 
-Overload by clients. From about 7.5 million values a second on one machine, retried queries still take the pod down until the load
-ends ([hot-paths.md](hot-paths.md)). It needs admission control by how late seals are, and not only by how long queues are.
+Overload by clients was a fifth such loop, and has [an entry of its own](admission.md).
