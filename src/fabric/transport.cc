@@ -11,6 +11,17 @@ namespace {
 constexpr size_t kMaxMessagesAtOnce = 4096;
 constexpr size_t kMaxBytesAtOnce = 512 << 10;
 
+// Growing a frame would copy the records in it once more.
+size_t room_for(const memory::Request& request) {
+  constexpr size_t kAboutAnOpBytes = 80;
+  size_t bytes = 0;
+  for (const memory::Op& op : request.ops) {
+    const auto* write = std::get_if<memory::Write>(&op.verb);
+    bytes += kAboutAnOpBytes + (write ? write->data.size() : 0);
+  }
+  return std::max(bytes, kUsualFrameBytes);
+}
+
 bool writes_a_record(const memory::Request& request) {
   return std::ranges::any_of(request.ops, [](const memory::Op& op) {
     const auto* write = std::get_if<memory::Write>(&op.verb);
@@ -68,7 +79,7 @@ void Transport::post(ServerId memory, memory::Request request) {
   if (!reaches(memory, Links::kMemory)) return;
 
   Frame frame{.stamp = now, .held = faults.holding(self_)};
-  frame.payload.reserve(kUsualFrameBytes);
+  frame.payload.reserve(room_for(request));
   put(frame.payload, request);
   dialer_for(memory, Half::kMemory).send(std::move(frame), now);
 }
