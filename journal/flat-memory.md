@@ -49,6 +49,6 @@ tools/soak --seconds 1500 -- --set pod.epoch_ms=20 --set pod.servers=16 --set po
   --set load.moves_per_epoch=830 --set load.reads_per_second=30000 --set pod.timeout_ms=100
 ```
 
-@QUICK@
+In the equivalent of three hours the processes went from 52.5 MiB to 56.2, and the memory hosts swung between 46 and 52.
 
 Rings still keep every page that they have touched. That is at most 520 KiB for each link, and a stall added 11 to 22 MiB for good.
