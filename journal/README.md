@@ -11,5 +11,5 @@ they were measured at the time; the current ones are in [docs/performance.md](..
 | Cost | [Groups, leaders, durability and transport](groups-and-leaders.md) · [The hot paths](hot-paths.md) · [Every server watches its shards](exchanges.md) · [Four collapses](overload.md) · [Admission](admission.md) · [Flat memory](flat-memory.md) · [etcd beside it](etcd.md) |
 | Memory hosts | [Their rules](memory-rules.md) · [Their storage](memory-storage.md) |
 | The fabric | [Rings against TCP](rings-against-tcp.md) · [The event loop](loop.md) · [Reconnecting](reconnecting.md) · [Authentication](authentication.md) |
-| Running it | [gRPC](grpc-threads.md) · [Local pods](local-pods.md) · [The live page](live-page.md) · [Separate machines](real-machines.md) · [Backups](backup.md) |
+| Running it | [gRPC](grpc-threads.md) · [Small programs](small-programs.md) · [Local pods](local-pods.md) · [The live page](live-page.md) · [Separate machines](real-machines.md) · [Backups](backup.md) |
 | Evidence | [Bugs, and what found them](bugs.md) · [The simulator](simulator.md) · [Its stalls](stalls.md) · [The model](model.md) · [The bench](bench.md) · [Fuzzers and lint](checks.md) · [The build, and a new user](build.md) |

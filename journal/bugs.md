@@ -84,3 +84,4 @@
 | A busy client took its busy server for dead, and gave all its calls to the next, again and again | Printing the clients' moves beside a stall in which no leader was late | Grace in proportion to what it carries |
 | Replaying a segment did not count towards a step's work, so one read of an old epoch could make a leader late | Misses at the same moments on three machines, with the same seed | It counts, and in a large group waits for the slack |
 | A process that had once led kept a leader's RAM for ever | `tools/soak` | [jemalloc](flat-memory.md) |
+| A test's clean-up killed the pod's daemons before the pod was asked whether any had crashed. It passed only while they were slow to die | The dashboard's test, once a process had fewer threads | The clean-up comes last |
