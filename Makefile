@@ -42,8 +42,8 @@ test-packages:
 dist: build
 	@tools/make-dist build/bin build/dist
 
-format:
-	@git ls-files '*.h' '*.cc' | xargs clang-format -i
+format: test-packages
+	@tools/lint --reformat
 
 clean:
 	rm -rf build

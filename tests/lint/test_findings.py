@@ -44,6 +44,9 @@ def test_passes_sound_code(tmp_path):
     "check, file, text, finding",
     [
         ("format", "src/pod/x.cc", "int  x;\n", "not formatted"),
+        ("scripts", "tests/x.py", "x  =  1\n", "would reformat"),
+        ("scripts", "tools/x", "#!/usr/bin/python3\nimport os\n", "imported but unused"),
+        ("scripts", "tools/x", "#!/bin/sh\ncd somewhere\n", "in case cd fails"),
         ("layers", "src/consensus/x.cc", '#include "pod/node.h"\n', "includes pod/node.h"),
         ("layers", "src/pod/x.cc", '#include "../fabric/loop.h"\n', "includes ../fabric"),
         ("layers", "src/client/x.cc", '#include "server/api/rpc.h"\n', "may use only base"),
