@@ -38,7 +38,8 @@ Result<bench::Report> run_on_fresh_pod(const scenario::Scenario& scenario, const
       flags.dir, options,
       flags.dir.empty() ? LocalPod::Lifetime::kTemporary : LocalPod::Lifetime::kAttached);
   if (!pod) return tl::unexpected(pod.error());
-  if (scenario.server_watchers || options.servers > kMostServersForOnePoller) bench::give_each_client_a_poller();
+  if (scenario.server_watchers || options.servers > kMostServersForOnePoller)
+    bench::give_each_client_a_poller();
   return pod->start_all()
       .and_then([&] { return pod->await_epoch(kFirstEpochPatience, flags.run.interrupted); })
       .and_then([&] { return bench::LocalSystem::open(*pod, scenario.seed); })

@@ -1,6 +1,5 @@
 """`tenure init`, `make dist` and the files of deploy/."""
 
-import json
 import re
 import signal
 import subprocess

@@ -21,8 +21,8 @@ class Dialer {
   };
 
   void close_if_silent(Instant now);
- Duration back_off(Instant now) const;
- void pursue(Instant now);
+  Duration back_off(Instant now) const;
+  void pursue(Instant now);
   void review(Attempt& attempt, Duration patience, Instant now);
   void dial(Attempt& attempt, Instant now);
   void give_up(Instant until);
@@ -37,9 +37,9 @@ class Dialer {
 
   std::unique_ptr<Link> link_;
   Instant used_at_ = kLongAgo;
- Instant dialing_since_;
- Instant closed_at_ = kLongAgo;  // For silence.
- Duration longest_silence_{};
+  Instant dialing_since_;
+  Instant closed_at_ = kLongAgo;  // For silence.
+  Duration longest_silence_{};
   bool idleness_watched_ = false;
 
   // When packets are being lost, the kernel repeats a SYN only after a second. So one attempt gives

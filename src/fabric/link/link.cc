@@ -15,7 +15,6 @@ constexpr size_t kKeptBufferBytes = 4 << 10;
 
 constexpr Duration kCheckPeriod = 40ms;
 
-
 }  // namespace
 
 Link::Link(Station& station, const Handlers& handlers, Descriptor socket,
@@ -149,7 +148,7 @@ bool Link::close_if_silent(Instant now, Duration longest) {
   if (silence < longest + 4 * health.round_trip) return false;
   discard_on_close(socket_);
   close();
- return true;
+  return true;
 }
 
 void Link::watch_socket(Poller::Interest interest) {
