@@ -85,3 +85,5 @@
 | Replaying a segment did not count towards a step's work, so one read of an old epoch could make a leader late | Misses at the same moments on three machines, with the same seed | It counts, and in a large group waits for the slack |
 | A process that had once led kept a leader's RAM for ever | `tools/soak` | [jemalloc](flat-memory.md) |
 | A test's clean-up killed the pod's daemons before the pod was asked whether any had crashed. It passed only while they were slow to die | The dashboard's test, once a process had fewer threads | The clean-up comes last |
+| Two reads of history that waited for dead memories held up all others | Seed 6,017,501 | Up to eight may be overdue |
+| A recovery went on without a memory that had restarted and so refused its one request | Seed 6,039,207 with `--changes` | It ends, and the next attempt hears that memory |

@@ -118,3 +118,12 @@ The other five asked for what no system could do:
 | 5877426 and two more | A server's own watcher had to be as prompt as one that asks the leader, though its news makes two more hops. With epochs of 5 ms and hops of 0.9 ms it was late by a fraction of a millisecond | It is allowed those two hops and no more |
 | 5048527 | A recovery was called needless because of a memory that its process was cut off from | Such a memory does not count |
 | 5021852 | A restart of the map forgot a server, its id was given out again, and the simulator brought no machine for it | It does |
+
+At 9853ba3, 1 of a million failed, and 5 of 100,000 with changes:
+
+| Seed | Cause | Script |
+|---|---|---|
+| 6017501 | Two reads of history waited for memories that had just died, and a third was not allowed. Eight are now | `Archive.ReadsOnWhileSeveralReadsWaitForAMemoryThatHasDied` |
+| 6039207 | A recovery went on without a memory that had restarted, and had refused its one request | `ARecoveryDoesNotGoOnWithoutAMemoryThatOnlyMissedARequest` |
+| 6039501, 6074518 | The newest map was in a checkpoint that no log had yet | `LostMap.IsReadFromACheckpointEvenWithoutAQuorum` |
+| 6029000, 6064869 | The simulator crashed when it started the memory of a forgotten server | |

@@ -8,6 +8,7 @@ namespace {
 // One for each kind of asker, and one to spare: a piece is kept only until it is collected.
 constexpr size_t kCachedPieces = 3;
 constexpr size_t kCachedIndexes = 64;
+constexpr int kMostReads = 8;
 
 template <typename T, typename Matches>
 const T* touch(std::list<T>& cache, Matches matches) {
@@ -76,8 +77,8 @@ const Archive::Piece* Archive::collect(Position from, uint64_t enough_bytes) {
 }
 
 const Archive::Piece* Archive::read(Range range, uint64_t enough_bytes) {
-  // One read at a time, unless that one may be waiting for a memory that has just died.
-  const bool busy = reads_ > 1 || environment_.now() < overdue_at_;
+  // One read at a time, unless those before may be waiting for a memory that has just died.
+  const bool busy = reads_ == kMostReads || environment_.now() < overdue_at_;
   if (const Piece* piece = collect(range.from, enough_bytes); piece || busy) return piece;
 
   ++reads_;

@@ -36,8 +36,16 @@ void Leader::take() {
     return seat.replica ? !seat.replica->finding() : patient;
   };
   if (std::any_of(seats_.begin(), seats_.end(), is_awaited)) return;
+  // Nor does it go without one that has only missed a request: the next attempt will hear it.
+  const auto was_missed = [&](const Seat& seat) {
+    return !seat.replica && environment_.contact(seat.memory) != Contact::kSilent &&
+           !environment_.last_info(seat.memory).disk_failing;
+  };
   // Whether the log is lost shows when it is loaded.
-  if (mandate_.recovery && bar_to_recovery(settings, findings, true).empty()) return adopt(verdict);
+  if (mandate_.recovery && std::none_of(seats_.begin(), seats_.end(), was_missed) &&
+      bar_to_recovery(settings, findings, true).empty()) {
+    return adopt(verdict);
+  }
   end("too few memories gave their permission");
 }
 

@@ -86,17 +86,25 @@ bool MapLog::may_restart(const consensus::Survey& refusal) {
 void MapLog::read_decided_maps(const consensus::Survey& survey) {
   const consensus::Record* record = survey.newest();
   if (!record || record->mark <= context_.layout.map().version) return;
+  // A checkpoint holds only what was decided before it, unless it restarts the log.
+  if (record->checkpoint == record->position) {
+    if (!record->starts_branch()) offer_maps_in(record->entry);
+    return;
+  }
   fetch(*this, {settings_.pod, settings_.group, record->forks},
         request_for_tail(settings_, *record, survey.findings()), lifetime_.watch(),
-        [this](const consensus::Fetched& fetched) {
-          for (ByteView entries = fetched.entries; !entries.empty();) {
-            const consensus::Entry entry = consensus::pop_entry(entries);
-            if (entry.kind == consensus::EntryKind::kMembers) continue;
-            const auto checkpoint = consensus::parse_checkpoint(entry);
-            auto map = decode<PodMap>(checkpoint ? checkpoint->state : entry.payload);
-            if (map) atlas_.offer(*std::move(map));
-          }
-        });
+        [this](const consensus::Fetched& fetched) { offer_maps_in(fetched.entries); });
+}
+
+void MapLog::offer_maps_in(ByteView entries) {
+  while (!entries.empty()) {
+    const consensus::Entry entry = consensus::pop_entry(entries);
+    if (entry.kind == consensus::EntryKind::kMembers) continue;
+    const auto checkpoint = consensus::parse_checkpoint(entry);
+    if (auto map = decode<PodMap>(checkpoint ? checkpoint->state : entry.payload)) {
+      atlas_.offer(*std::move(map));
+    }
+  }
 }
 
 void MapLog::serve() {

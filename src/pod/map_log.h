@@ -34,6 +34,7 @@ class MapLog : consensus::Environment, consensus::Machine {
   void campaign();
   bool may_restart(const consensus::Survey& refusal);
   void read_decided_maps(const consensus::Survey& survey);
+  void offer_maps_in(ByteView entries);
   void serve();
   void consider();
   void conclude(Changed::Verdict verdict, std::string detail = {});

@@ -231,6 +231,28 @@ TEST_F(LeaderTest, AFailedReadOfHistoryIsNotHeldAgainstTheNext) {
   EXPECT_EQ(read_first_segment(), Archive::State::kFound);
 }
 
+TEST(Archive, ReadsOnWhileSeveralReadsWaitForAMemoryThatHasDied) {
+  for (const uint32_t dead : {0, 1, 2}) {
+    Cell cell;
+    Process& a = cell.process(0);
+    ASSERT_TRUE(a.take_over());
+    ASSERT_TRUE(a.append(Bytes(200, 'x')));
+    ASSERT_TRUE(a.leader->keep_house());
+    cell.run();
+    const auto ask = [&] { return a.leader->archive().segment_reaching(1).state; };
+    // At first nothing tells it from the others.
+    a.delayed = {0, 1, 2};
+    for (int read = 0; read < 3; ++read) {
+      ask();
+      cell.pass(a.settings().retry_after * 4);
+    }
+    a.delayed = {dead};
+    ask();
+    cell.run();
+    EXPECT_EQ(ask(), Archive::State::kFound) << "memory " << dead;
+  }
+}
+
 TEST_F(LeaderTest, OneLostRequestDoesNotFailAReadOfHistory) {
   append_many(40);
   for (const uint32_t id : {0, 1}) cell.store(id).flip({kSpace, Region::kLog, 20});
@@ -385,6 +407,14 @@ TEST_F(TwoSparesTest, ARecoveryHearsAMemoryThatHasComeBackSinceItsSurvey) {
   b.unreachable = {};
   cell.run();
   EXPECT_THAT(b.leader->health().memories, ElementsAre(ServerId(1), ServerId(2), ServerId(0)));
+}
+
+TEST_F(TwoSparesTest, ARecoveryDoesNotGoOnWithoutAMemoryThatOnlyMissedARequest) {
+  cut_power();
+  ASSERT_FALSE(b.take_over());
+  b.losing = {2};
+  EXPECT_FALSE(b.lead(b.survey->mandate_to_recover({})));
+  EXPECT_TRUE(b.recover());
 }
 
 class SpareTest : public LeaderTest {

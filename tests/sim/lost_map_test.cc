@@ -48,6 +48,24 @@ TEST_F(LostMap, IsReadFromItsLogEvenWithoutAQuorum) {
       run_until([&] { return !pod().processes[0].node().layout().is_serving(ServerId(1)); }));
 }
 
+TEST_F(LostMap, IsReadFromACheckpointEvenWithoutAQuorum) {
+  Plan plan = calm_plan(1, 3, 3, 3);
+  plan.tuning.checkpoint_bytes = 1;
+  start(plan);
+  const Chronicle& chronicle = simulation_->map_auditor.chronicle();
+  const auto ends_in_checkpoint = [&] {
+    return chronicle.last_decided().record.checkpoint == chronicle.last_decided().record.position;
+  };
+  for (bool drained = true; map().version == 0 || !ends_in_checkpoint(); drained = !drained) {
+    ASSERT_EQ(decide(0, pod::Drain{ids(1, 1), drained}).verdict, kDecided);
+    ASSERT_LT(map().version, 10);
+    run_for(500ms);
+  }
+  forget_map(ids(0, 2));
+  spoil(memory::Space(pod::kMapGroup.value), ids(1, 2));
+  EXPECT_TRUE(run_until([&] { return pod().processes[0].node().layout().map() == map(); }));
+}
+
 TEST_F(LostMap, NoticesThatAreDamagedInTurnAreWrittenAgain) {
   start(calm_plan(1, 3, 3, 3));
   ASSERT_EQ(decide(0, pod::Drain{ids(1, 1), true}).verdict, kDecided);

@@ -76,7 +76,7 @@ void Memory::hand_in_counters() {
 }
 
 void Memory::start(Back back) {
-  if (running()) return;
+  if (running() || stage_.is_forgotten(id_)) return;
   const Incarnation before = incarnation();
   const memory::Mark written = disk_.store.written();
   tamper(back);

@@ -75,6 +75,7 @@ void Nemesis::cue(Cue cue, ServerId process, std::optional<ServerId> memory) {
 }
 
 void Nemesis::strike(Fault fault, Aim aim) {
+  if (stage_.is_forgotten(aim.process) || stage_.is_forgotten(aim.memory)) return;
   stage_.count(fmt::format("fault: {}", name(fault)));
   stage_.note("FAULT {} (p{}, m{})", name(fault), aim.process, aim.memory);
   Memory& memory = pod_.memory(aim.memory);

@@ -26,7 +26,7 @@ Process::Process(Pod& pod, ServerId id)
 Now Process::clocks() const { return {stage_.now() + uptime_at_genesis_, stage_.wall() + skew_}; }
 
 void Process::start() {
-  if (running_ || stage_.layout.is_removed(id_)) return;
+  if (running_ || stage_.is_forgotten(id_) || stage_.layout.is_removed(id_)) return;
   TENURE_CHECK(!stepping_);
   stage_.note("p{} starts", id_);
   running_ = true;
@@ -146,7 +146,6 @@ void Process::on_map_forgotten() {
   if (!running_) return;
   stage_.count("processes stopped by a forgotten map");
   crash();
-  if (id_.value >= stage_.layout.servers()) return;
   stage_.scheduler.after(stage_.plan.tuning.timeout, [this] { start(); });
 }
 

@@ -29,12 +29,14 @@ Simulation::Simulation(Plan plan, Trace trace)
 }
 
 void Simulation::on_posting(ServerId process, ServerId memory, const memory::Verb& verb) {
+  const bool is_known = !stage.is_forgotten(process) && !stage.is_forgotten(memory);
   const auto cue = [&](Cue moment) { nemesis_.cue(moment, process, memory); };
   if (const auto* grant = std::get_if<memory::Grant>(&verb)) {
     if (grant->space.value == pod::kMapGroup.value) map_auditor.asked(*grant);
     cue(Cue::kGrant);
   } else if (std::holds_alternative<memory::Attach>(verb)) {
-    if (stage.layout.cell_of(process) != stage.layout.cell_of(memory)) cue(Cue::kRescue);
+    if (is_known && stage.layout.cell_of(process) != stage.layout.cell_of(memory))
+      cue(Cue::kRescue);
   } else if (const auto* read = std::get_if<memory::Read>(&verb)) {
     if (read->from.space == pod::kNoticeSpace) return;
     if (read->from.region == memory::Region::kBuffer1) cue(Cue::kTakeoverRead);

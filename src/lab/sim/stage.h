@@ -48,6 +48,9 @@ class Stage {
   WallTime wall() const { return plan.shape.genesis + now().time_since_epoch(); }
   Epoch epoch() const { return layout.epoch_at(wall()); }
 
+  // A restart of the map may forget servers that were added.
+  bool is_forgotten(ServerId id) const { return id.value >= layout.servers(); }
+
   template <typename... Args>
   void note(fmt::format_string<Args...> format, Args&&... args) {
     if (trace_.sink) write_line(fmt::format(format, std::forward<Args>(args)...));
