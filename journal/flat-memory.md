@@ -49,6 +49,13 @@ tools/soak --seconds 1500 -- --set pod.epoch_ms=20 --set pod.servers=16 --set po
   --set load.moves_per_epoch=830 --set load.reads_per_second=30000 --set pod.timeout_ms=100
 ```
 
-In the equivalent of three hours the processes went from 52.5 MiB to 56.2, and the memory hosts swung between 46 and 52.
+That is 75,000 epochs, or over four hours' worth. It stops rising:
+
+| Mean MiB in each sixth of the run | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|
+| Processes | 52.6 | 54.1 | 54.8 | 55.5 | 55.6 | 55.6 |
+| Memory hosts | 47.2 | 48.7 | 49.3 | 48.5 | 49.2 | 49.2 |
+
+There was no violation and no needless failover, and 116 of those short epochs were missed.
 
 Rings still keep every page that they have touched. That is at most 520 KiB for each link, and a stall added 11 to 22 MiB for good.
