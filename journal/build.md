@@ -23,3 +23,30 @@ file in `src/pod` takes 35 s and not 9; `-DCMAKE_UNITY_BUILD=OFF` gives that bac
 `#include`, so `tools/lint` reads each by itself, and found two that did on the first day. Linking a whole folder would have put the
 protocol into the memory host, so the linker drops what is not used. The simulator is no faster or slower: 600 seeds took 13.0 s
 of CPU against 12.6.
+
+| CPU for a cold build | 9f3d8f0, a unit for each file | A unit for each folder |
+|---|---|---|
+| `make build` | 20.6 min | 8.8 min |
+| The rest, for `make test` | 9.1 min | 7.0 min |
+
+The second column is of code that had grown meanwhile, and it still built the benchmarks, which `make test` no longer does.
+
+## As a new user would
+
+`tools/try-fresh` makes a minimal Debian 12 with only git and make, clones, and runs `make run` and `make test`.
+
+| Who | Cores | Packages | `make build` | The tests' build | The tests | Found |
+|---|---|---|---|---|---|---|
+| root, a unit for each file | 2 | 2.2 min | 15.5 min | 4.6 min | 11.6 min | Nothing |
+| A user with sudo | 2 | 1.4 min | 5.6 min | 3.6 min | 13.4 min | One test needed root |
+
+Other work had the same two cores at times, and the builds were held still while it was timed. `make run` showed all 250,000 shards
+settling on 2 cores both times.
+
+The test that failed put a packet filter on a socket. Its comment said that this needs no privilege, and nobody had ever run it
+without. We also saw that Chromium was run without its sandbox for everyone, and that the test of the systemd units passed over a
+machine without systemd. Neither is so now. The `Volume` tests, which mount a file system, are skipped for anyone but root.
+
+**Two cores still need about twenty minutes from cold.** Most tests on real pods wait for epochs, and run one at a time there. With two at a
+time (`ctest -j 4`) they took 8.9 minutes, and one test failed for the crowding: it took a status for current, which may lag. That is
+mended, but one run is too little to trust, and we would rather have a slow pass than a quick false alarm.
