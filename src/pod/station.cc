@@ -67,6 +67,7 @@ void Station::open_offices() {
 }
 
 void Station::beat() {
+  lenience_ -= lenience_ / 16;
   board_.beat();
   if (cell_ == context_.home) context_.roster.saw(context_.self, 0ns, board_.is_fit());
 }
@@ -141,7 +142,7 @@ void Station::consider() {
   if (context_.layout.is_removed(context_.self)) return speaker_.reset();
   const auto as_of = board_.as_of();
   if (cell_ == context_.home) {
-    as_of ? context_.roster.vouch(cell_, *as_of) : context_.roster.doubt(cell_);
+    as_of ? context_.roster.vouch(cell_, *as_of - lenience_) : context_.roster.doubt(cell_);
   }
   if (!as_of) {
     // A newcomer cannot tell yet who is dead, but it can pass on who is at work.
@@ -155,8 +156,9 @@ void Station::consider() {
     return;
   }
 
-  auto line = contenders(std::nullopt, *as_of - speaker_timeout(context_));
+  auto line = contenders(std::nullopt, *as_of - speaker_timeout(context_) - lenience_);
   std::erase_if(line, [](const Contender& contender) { return contender.outsider; });
+  if (context_.clock.rest() > 0ns) learn_patience(line);
   for (const Contender& contender : line) {
     if (place_in_line(line, contender) == 0) speaker_ = contender.process;
   }
@@ -164,7 +166,24 @@ void Station::consider() {
   if (speaker_) relied_on_.push_back(*speaker_);
   unsettled_ = speaker_ && speaker_ != context_.self && !board_.is_awake(*speaker_);
   for (size_t slot = 0; slot < offices_.size(); ++slot) {
-    consider(slot, contenders(slot, *as_of - leader_timeout(context_)));
+    consider(slot, contenders(slot, *as_of - leader_timeout(context_) - lenience_));
+  }
+}
+
+// A speaker that drops out of the line and is soon back was only short of CPU. When that keeps
+// happening, each takeover is more work for a machine that has too much already.
+void Station::learn_patience(std::span<const Contender> line) {
+  const auto is_in_line = [&](ServerId process) {
+    return std::ranges::count(line, process, &Contender::process) > 0;
+  };
+  if (missed_ && context_.now() - missed_at_ > context_.tuning.patience) missed_.reset();
+  if (missed_ && is_in_line(*missed_)) {
+    lenience_ = std::min(lenience_ * 2 + context_.pulses(0.25), context_.tuning.timeout * 2);
+    missed_.reset();
+  }
+  if (!missed_ && speaker_ && !is_in_line(*speaker_)) {
+    missed_ = speaker_;
+    missed_at_ = context_.now();
   }
 }
 

@@ -48,6 +48,7 @@ class Station {
   void consider(size_t slot, std::span<const Contender> contenders);
   // This process first, then the others heard since. Without a slot, claims on any group count.
   std::vector<Contender> contenders(std::optional<size_t> slot, Instant heard_since) const;
+  void learn_patience(std::span<const Contender> line);
   bool is_mid_epoch() const;
   bool must_stay_awake() const;
 
@@ -62,6 +63,9 @@ class Station {
   size_t next_slot_ = 0;
   uint64_t effort_in_step_ = 0;
   std::vector<ServerId> relied_on_;  // The speaker and the leaders.
+  std::optional<ServerId> missed_;   // The last speaker to have dropped out of the line.
+  Instant missed_at_;
+  Duration lenience_{};  // Added to every timeout here.
   Instant alert_until_ = kLongAgo;
   bool unsettled_ = true;
   bool pulsed_ = false;
