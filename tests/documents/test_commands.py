@@ -38,6 +38,12 @@ def test_the_python_example_runs(pod, tmp_path):
     command = [sys.executable, "-u", "-c", script]
     with subprocess.Popen(command, cwd=tmp_path, stdout=subprocess.PIPE, text=True) as example:
         # It ends in a watch, which goes on for ever. Its lines are a group, an epoch and values.
-        watched = any(re.match(r"\d+ \d+ ", line) for line in example.stdout)
+        printed = []
+        for line in example.stdout:
+            printed.append(line)
+            if re.match(r"\d+ \d+ ", line):
+                break
         example.kill()
-    assert watched
+    proposed, changed, owner, watched = printed
+    assert "DECIDED" in proposed and changed == "1\n" and "primary=" in owner  # 1: decided.
+    assert watched.split()[0].isdigit()

@@ -14,6 +14,8 @@ from stage import PATIENCE_S, Stage, Stuck
 DAMAGE = ("empty", "old", "corrupt")
 # Sooner than this, a host's files may not have changed since they were copied.
 COPY_IS_OLD_S = 1
+FULL_REQUEST = 65_536  # Entries.
+FLOODERS = 10
 ACTS = {}
 
 
@@ -102,6 +104,80 @@ async def messages_split(s: Stage) -> None:
 @act
 async def cell_unheard(s: Stage) -> None:
     await cut(s, s.rng.choice(s.cells()), "messages")
+
+
+@act
+async def deposed_with_a_minority(s: Stage) -> None:
+    """A leader is cut off with all but one of the memories that it needs, and is asked and asked."""
+    group = s.rng.choice([group for group in s.status.groups if group.leader in group.memories])
+    side = {group.leader, *s.some(set(group.memories) - {group.leader}, s.minority - 1)}
+
+    async def pester() -> None:
+        while True:
+            epoch = s.rng.choice((0, s.clients.epoch()))
+            await s.clients.read(group.leader, epoch, [group.id])
+            await asyncio.sleep(0.01)
+
+    async with s.meanwhile(*(pester() for _ in range(4))):
+        await cut(s, side, s.rng.choice(("both", "memory")), adrift=side)
+
+
+@act
+async def hub_lost(s: Stage) -> None:
+    """The first cell, which speaks for a large pod, stops with half the rest, and returns unheard."""
+    first = s.cells()[0]
+    rest = set(s.pod.servers) - first
+    if rest:
+        await stop(s, processes(first.union(s.some(rest, len(rest) // 2))))
+        await s.demand()
+        await s.do(s.pod.revive, s.pod.killed | s.pod.paused)
+        await cut(s, first, "messages")
+
+
+@act
+async def flood(s: Stage) -> None:
+    """Clients that heed no pushback send one leader more than it takes, and then it stops."""
+    group = s.group()
+    shards = list(s.shape.shards_of(group.id))
+    copies, pushed_back = FULL_REQUEST // len(shards), asyncio.Event()
+
+    async def flooder() -> None:
+        while True:
+            # Many share an epoch, so that it overflows however slowly they are sent.
+            server, epoch = s.some(s.pod.servers, 1)[0], s.clients.epoch() // 8 * 8 + 8
+            if s.rng.random() < 0.2:
+                call = await s.clients.read(server, 0, shards, copies)
+            else:
+                primaries = {shard: s.some(s.shape.candidates[shard], 1)[0] for shard in shards}
+                at_once = s.rng.random() < 0.2
+                call = await s.clients.propose(server, epoch, primaries, at_once, copies)
+            if call.code == "RESOURCE_EXHAUSTED":
+                pushed_back.set()
+            await asyncio.sleep(0.05)
+
+    async with s.meanwhile(*(flooder() for _ in range(FLOODERS))):
+        try:
+            await asyncio.wait_for(pushed_back.wait(), PATIENCE_S)
+        except asyncio.TimeoutError:
+            s.record.mishaps.append(f"a flood of group {group.id} was never pushed back")
+            raise Stuck from None
+        await stop(s, processes([group.leader]))
+        await s.demand()
+
+
+@act
+async def backup_under_fire(s: Stage) -> None:
+    """As a backup begins, most processes stop, and a minority of each cell's memories."""
+    start = s.clients.now()
+    saving = asyncio.create_task(asyncio.to_thread(s.pod.save))
+    await s.linger(0.05)
+    await stop(s, memories(m for cell in s.cells() for m in s.some(cell, s.minority)))
+    await stop(s, processes(s.some(s.pod.servers, s.shape.servers // 2 + 1)))
+    try:
+        s.backup = await saving, start, s.clients.epoch() + 3
+    except RuntimeError as error:
+        s.record.mishaps.append(str(error))
+        raise Stuck from None
 
 
 @act

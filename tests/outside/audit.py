@@ -19,6 +19,7 @@ from acts import ACTS, too_much_lost
 from clients import Clients, Load, generate_messages
 from pod import Pod
 from record import DECIDED, REFUSED, UNAVAILABLE, UNDECIDED, Record
+from restore import restore_and_read
 from rules import check
 from stage import Stage, Stuck
 
@@ -32,6 +33,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--servers", type=int, default=11)
     add("--shards", type=int, default=331)
     add("--durability", choices=("memory", "disk"), default="memory")
+    add("--own-watchers", type=int, default=3, help="servers that watch their own shards")
     add("--acts", nargs="+", choices=ACTS, default=list(ACTS), metavar="ACT", help=" ".join(ACTS))
     add("--keep", action="store_true", help="keep the logs and the record even if all is well")
     add("flags", nargs="*", help="after --: more flags for `tenure up`")
@@ -56,16 +58,19 @@ async def perform(stage: Stage, options: argparse.Namespace) -> None:
 async def observe(pod: Pod, messages, options: argparse.Namespace) -> Record:
     clients = Clients(messages, pod.description)
     record = await clients.open()
-    load = Load(clients, random.Random(f"load {options.seed}"))
+    load = Load(clients, random.Random(f"load {options.seed}"), options.own_watchers)
+    stage = Stage(pod, clients, random.Random(options.seed), options.durability)
     load.start()
     try:
-        await perform(Stage(pod, clients, random.Random(options.seed), options.durability), options)
+        await perform(stage, options)
     except Stuck:
         print(f"{clients.now():8.3f} s  gave up", flush=True)
     finally:
         await load.stop()
         await clients.close()
     record.mishaps += [f"{program} ended by itself" for program in pod.crashed()]
+    if stage.backup and record.sweeps:
+        await restore_and_read(pod, messages, record, *stage.backup)
     return record
 
 
@@ -89,6 +94,8 @@ def tally(record: Record) -> Counter:
             if answer.outcome == DECIDED
         )
     seen["watched"] = sum(len(watch.settled) for watch in record.watches)
+    seen.update("pushed back" for call in record.calls if call.code == "RESOURCE_EXHAUSTED")
+    seen.update("restored" for r in record.restores for call in r.calls for _ in call.answers)
     return seen
 
 

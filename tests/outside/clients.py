@@ -37,6 +37,7 @@ class Clients:
             grpc.aio.insecure_channel(server["grpc"], options) for server in description["servers"]
         ]
         self._tags = itertools.count(1)
+        self.reached: dict[int, dict[int, int]] = {}  # By each server's own watch, in each group.
 
     async def open(self) -> Record:
         status = await self.ask(0, "Status", timeout=60)
@@ -74,15 +75,18 @@ class Clients:
         call = bind(f"/tenure.v1.Tenure/{name}", request.SerializeToString, response.FromString)
         return call(request(**fields), timeout=timeout, metadata=self._metadata)
 
-    async def read(self, server: int, epoch: int, shards: list[int]) -> Call:
-        return await self._call(Call(server, self.now(), epoch, shards), "Read")
+    async def read(self, server: int, epoch: int, shards: list[int], copies: int = 1) -> Call:
+        return await self._call(Call(server, self.now(), epoch, shards), copies)
 
-    async def propose(self, server: int, epoch: int, primaries: dict[int, int], at_once: bool):
+    async def propose(
+        self, server: int, epoch: int, primaries: dict[int, int], at_once: bool, copies: int = 1
+    ) -> Call:
         tags = [next(self._tags) for _ in primaries]
         call = Call(
             server, self.now(), epoch, list(primaries), list(zip(primaries.values(), tags)), at_once
         )
-        await self._call(call, "Propose", primaries=primaries.values(), tags=tags, at_once=at_once)
+        columns = {"primaries": list(primaries.values()) * copies, "tags": tags * copies}
+        return await self._call(call, copies, at_once=at_once, **columns)
 
     async def status(self, server: int):
         """The StatusResponse, or None."""
@@ -109,26 +113,48 @@ class Clients:
                 where = {"from_epoch": watch.from_epoch}
             else:
                 return  # No request means "resume some groups, and begin others at an epoch".
-            stream = self.ask(
-                server, "Watch", seconds, groups=watch.groups, primary=watch.primary, **where
-            )
-            try:
-                await asyncio.sleep(nap_s)
-                async for response in stream:
-                    for got in response.settled:
-                        values = dict(zip(got.shards, zip(got.primaries, got.tags)))
-                        watch.settled.append(Settled(self.now(), got.group, got.epoch, values))
-                        last[got.group] = got.epoch
-                watch.endings.append((self.now(), "OK"))
-            except grpc.RpcError as error:
-                watch.endings.append((self.now(), error.code().name))
+            await self._stream(watch, last, server, seconds, nap_s, groups=watch.groups, **where)
 
-    async def _call(self, call: Call, name: str, **fields) -> Call:
-        self.record.calls.append(call)
+    async def watch_own(self, server: int) -> None:
+        """As a server does: its own shards in every group, at itself, until it is cancelled."""
+        groups = list(range(self.shape.groups))
+        while True:
+            watch, last = Watch(self.now(), 0, groups, server), {}
+            self.record.watches.append(watch)
+            self.reached[server] = last
+            await self._stream(watch, last, server)
+            while watch.endings[-1][1] != "DATA_LOSS":
+                await asyncio.sleep(0.1)
+                after = [last.get(group, 0) for group in groups]
+                await self._stream(watch, last, server, groups=groups, resume_after=after)
+
+    async def _stream(self, watch: Watch, last, server: int, seconds=None, nap_s=0, **where):
+        stream = self.ask(server, "Watch", seconds, primary=watch.primary, **where)
         try:
-            got = await self.ask(call.server, name, epoch=call.epoch, shards=call.shards, **fields)
-            call.code = "OK"
-            call.answers = list(map(Answer, got.outcomes, got.epochs, zip(got.primaries, got.tags)))
+            await asyncio.sleep(nap_s)
+            async for response in stream:
+                for got in response.settled:
+                    values = dict(zip(got.shards, zip(got.primaries, got.tags)))
+                    watch.settled.append(Settled(self.now(), got.group, got.epoch, values))
+                    last[got.group] = got.epoch
+            watch.endings.append((self.now(), "OK"))
+        except grpc.RpcError as error:
+            watch.endings.append((self.now(), error.code().name))
+        finally:
+            stream.cancel()
+
+    async def _call(self, call: Call, copies: int, **fields) -> Call:
+        """Sends each entry so many times, and records each different answer to it once."""
+        self.record.calls.append(call)
+        name, shards = "Propose" if call.values else "Read", call.shards * copies
+        try:
+            got = await self.ask(call.server, name, epoch=call.epoch, shards=shards, **fields)
+            rows = zip(got.outcomes, got.epochs, zip(got.primaries, got.tags))
+            if copies > 1 and len(got.outcomes) == len(shards):
+                entries, rows = zip(*set(zip(itertools.cycle(range(len(call.shards))), rows)))
+                call.shards = [call.shards[entry] for entry in entries]
+                call.values = call.values and [call.values[entry] for entry in entries]
+            call.code, call.answers = "OK", [Answer(*row) for row in rows]
         except grpc.RpcError as error:
             call.code = error.code().name
         call.end = self.now()
@@ -138,8 +164,9 @@ class Clients:
 class Load:
     """Clients that know of no fault, and call any server, be it dead, paused or cut off."""
 
-    def __init__(self, clients: Clients, rng: random.Random):
+    def __init__(self, clients: Clients, rng: random.Random, own_watchers: int):
         self._clients, self._shape, self._rng = clients, clients.shape, rng
+        self._own_watchers = min(own_watchers, self._shape.servers)
         self._tasks: set[asyncio.Task] = set()
         self._errors: list[BaseException] = []
 
@@ -151,6 +178,8 @@ class Load:
             (0.1, lambda: self._clients.status(self._server())),
         ):
             self._spawn(self._repeat(period_s, action))
+        for server in self._rng.sample(range(self._shape.servers), self._own_watchers):
+            self._spawn(self._clients.watch_own(server))
 
     async def stop(self) -> None:
         while self._tasks:

@@ -63,6 +63,19 @@ class Pod:
         self._run("fault", *map(str, words))
         self._adopt()
 
+    def save(self) -> Path:
+        """`tenure backup`."""
+        file = self._folder / "pod.backup"
+        self._run("backup", file)
+        return file
+
+    def restore(self, file: Path) -> "Pod":
+        """Another pod, which is not up yet."""
+        (self._folder / "restored").mkdir()
+        other = Pod(self._tenure.parent, self._folder / "restored")
+        other._run("restore", file)
+        return other
+
     def live(self) -> set[int]:
         return {s for s in self.servers if Program("process", s) not in self.killed | self.paused}
 
@@ -111,7 +124,7 @@ class Pod:
         if how == "old":
             shutil.copytree(self._copy(program), disk, dirs_exist_ok=True)
 
-    def _run(self, command: str, *words: str) -> None:
+    def _run(self, command: str, *words: object) -> None:
         done = subprocess.run(
             [self._tenure, command, "--dir", self._dir, *words],
             text=True,
@@ -119,7 +132,7 @@ class Pod:
             stderr=subprocess.STDOUT,
         )
         if done.returncode != 0:
-            raise RuntimeError(f"tenure {command} {' '.join(words)}: {done.stdout}")
+            raise RuntimeError(f"tenure {command} {' '.join(map(str, words))}: {done.stdout}")
 
     def _adopt(self) -> None:
         """Learns the pids of the programs that `tenure` has started."""

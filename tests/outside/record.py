@@ -102,6 +102,7 @@ class Demand:
     live: set[int]
     via: set[int]  # Only answers from these servers count.
     adrift: set[int] = field(default_factory=set)  # Cut off from memories, so perhaps not live.
+    watchers: set[int] = field(default_factory=set)  # These watched their own shards, at home.
 
 
 @dataclass
@@ -122,6 +123,16 @@ class Recovery:
 
 
 @dataclass
+class Restore:
+    """What a pod answered that was made from a backup, for every instance up to an epoch."""
+
+    backup_start: float
+    through: int
+    calls: list[Call]
+    first_epoch: int  # The lowest that it gave as a shard's newest.
+
+
+@dataclass
 class Record:
     shape: Shape
     calls: list[Call] = field(default_factory=list)
@@ -131,4 +142,5 @@ class Record:
     demands: list[Demand] = field(default_factory=list)
     sweeps: list[Sweep] = field(default_factory=list)
     recoveries: list[Recovery] = field(default_factory=list)
+    restores: list[Restore] = field(default_factory=list)
     mishaps: list[str] = field(default_factory=list)  # Crashes, and repairs that never ended.

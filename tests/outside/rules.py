@@ -19,6 +19,7 @@ from record import (
 CLOCK_SLACK_S = 0.25  # A process follows its neighbours' clocks only to within a few beats.
 HORIZON_TICKS = 64
 MAX_ACCESSORS = 8
+YEAR_S = 365 * 24 * 3600
 HARMLESS_CODES = {"OK", "UNAVAILABLE", "DEADLINE_EXCEEDED", "RESOURCE_EXHAUSTED", "CANCELLED"}
 
 Breaches = Iterator[str]
@@ -221,6 +222,52 @@ def filters_miss_nothing(ev: Evidence) -> Breaches:
                         f"server {watch.primary} believes {belief} of shard {shard} in epoch "
                         f"{epoch}, which decided {truth}"
                     )
+
+
+@rule
+def filters_add_nothing(ev: Evidence) -> Breaches:
+    """It is told only of shards that it holds, gains or loses."""
+    for watch in ev.record.watches:
+        for _, _, epoch, values in watch.settled if watch.primary is not None else ():
+            for shard, value in values.items():
+                before = ev.value(shard, epoch - 1)
+                if before and watch.primary not in (before[0], value[0]):
+                    yield f"server {watch.primary} was told of shard {shard} in epoch {epoch}"
+
+
+@rule
+def watches_keep_up(ev: Evidence) -> Breaches:
+    """Promise 4, as a server sees it: its own watch brings every group's new epochs."""
+    for demand in ev.record.demands:
+        for server in demand.watchers:
+            behind = set(range(ev.shape.groups)) - {
+                group
+                for watch in ev.record.watches
+                if watch.primary == server and len(watch.groups) == ev.shape.groups
+                for at, group, epoch, _ in watch.settled
+                if at <= demand.end and ev.shape.tick(epoch) > demand.start
+            }
+            if behind:
+                yield f"server {server} heard nothing of groups {sorted(behind)} during {demand}"
+
+
+@rule
+def restored_faithfully(ev: Evidence) -> Breaches:
+    """A restored pod has all that had settled, decides nothing again, and is a year ahead."""
+    for restore in ev.record.restores:
+        if ev.shape.tick(restore.first_epoch - restore.through) < YEAR_S:
+            yield f"the restored pod has settled epoch {restore.first_epoch}"
+        read = set()
+        for call in restore.calls:
+            for shard, answer in zip(call.shards, call.answers):
+                if answer.outcome == DECIDED and answer.value == ev.value(shard, call.epoch):
+                    read.add((shard, call.epoch))
+                elif answer.outcome not in (UNAVAILABLE, REFUSED):
+                    yield f"restored {told(call, shard, answer)}"
+        for group in range(ev.shape.groups):
+            for epoch in range(1, ev.sealed_before(group, restore.backup_start) + 1):
+                if any((shard, epoch) not in read for shard in ev.shape.shards_of(group)):
+                    yield f"the restored pod lacks epoch {epoch} of group {group}"
 
 
 @rule

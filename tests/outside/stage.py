@@ -2,7 +2,8 @@
 
 import asyncio
 import random
-from contextlib import contextmanager
+from contextlib import asynccontextmanager, contextmanager
+from pathlib import Path
 
 from clients import Clients
 from pod import Pod, processes
@@ -23,6 +24,7 @@ class Stage:
         self.pod, self.clients, self.rng, self.durability = pod, clients, rng, durability
         self.record, self.shape = clients.record, clients.shape
         self.minority = self.shape.replicas // 2
+        self.backup: tuple[Path, float, int] | None = None  # File, start, and an epoch beyond it.
 
     async def do(self, method, *arguments) -> None:
         """Calls a method of the pod, while the load goes on."""
@@ -51,8 +53,20 @@ class Stage:
         yield
         self.record.outages.append(Outage(start, self.clients.now(), groups))
 
+    @asynccontextmanager
+    async def meanwhile(self, *coroutines):
+        tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
+        try:
+            yield
+        finally:
+            for task in tasks:
+                task.cancel()
+            for outcome in await asyncio.gather(*tasks, return_exceptions=True):
+                if isinstance(outcome, Exception):
+                    raise outcome
+
     async def demand(self, via: set[int] | None = None, adrift=()) -> None:
-        """Reads until every shard has a live primary in a new epoch."""
+        """Until every shard has a live primary in a new epoch, and servers' watches show one."""
         start, live = self.clients.now(), self.pod.live()
         demand = Demand(start, start + PATIENCE_S, live, via or live, set(adrift))
         self.record.demands.append(demand)
@@ -66,9 +80,28 @@ class Stage:
                 if meets(self.shape, demand, shard, answer)
             }
             waiting = [shard for shard in waiting if shard not in met]
+        watched = not waiting and await self._await_watchers(demand)
         demand.end = self.clients.now()
-        if waiting:
+        if not watched:
             raise Stuck
+
+    async def _await_watchers(self, demand: Demand) -> bool:
+        """Those that have watched all along, and one that begins now."""
+        reached, able = self.clients.reached, demand.via - demand.adrift
+        newcomers = set(self.some(able, min(1, len(able)))) - set(reached)
+        demand.watchers = able.intersection(reached) | newcomers
+
+        def is_behind(server: int) -> bool:
+            epochs = (reached.get(server, {}).get(group, 0) for group in range(self.shape.groups))
+            return self.shape.tick(min(epochs)) <= demand.start
+
+        async with self.meanwhile(*map(self.clients.watch_own, newcomers)):
+            while any(map(is_behind, demand.watchers)) and self.clients.now() < demand.end:
+                await asyncio.sleep(0.01)
+        behind = any(map(is_behind, demand.watchers))
+        for server in newcomers:
+            reached.pop(server, None)
+        return not behind
 
     async def await_status(self, what: str, holds) -> None:
         deadline, status = self.clients.now() + PATIENCE_S, None

@@ -14,6 +14,7 @@ from record import (
     Outage,
     Record,
     Recovery,
+    Restore,
     Settled,
     Shape,
     Status,
@@ -71,7 +72,8 @@ def honest() -> Record:
         Watch(0.5, 1, [0], 1, [Settled(1.1, 0, 1, {}), Settled(2.1, 0, 2, {0: WON})]),
     ]
     record.statuses = [Status(0, 3.5, [8, 2], [GroupStatus({0, 1, 2}, {0, 1}, {0}, 3)])]
-    record.demands = [Demand(2.5, 3.5, {0, 1}, {0})]
+    record.demands = [Demand(2.5, 3.5, {0, 1}, {0}), Demand(1.5, 3.5, {0, 1}, {0}, set(), {1})]
+    restore(call(0, 2, (UNAVAILABLE, 2, NONE)))(record)
     record.sweeps = [Sweep(3.5, 3.9, 1)]
     record.outages = [Outage(4.5, 7.5, {0})]
     return record
@@ -87,6 +89,11 @@ def calls(*items):
 
 def watch(from_epoch, *settled, start=0.5, primary=None, endings=()):
     return adding("watches", Watch(start, from_epoch, [0], primary, list(settled), list(endings)))
+
+
+def restore(*more, backup_start=1.5, first_epoch=10**8):
+    first = [call(0, 1, (DECIDED, 1, FIRST), shard=shard) for shard in (0, 1)]
+    return adding("restores", Restore(backup_start, 2, [*first, *more], first_epoch))
 
 
 def both(*changes):
@@ -151,6 +158,17 @@ DOCTORED = {
     "filters_miss_nothing": {
         "a gain": watch(3, Settled(3.5, 0, 3, {}), primary=1),
         "a loss": watch(1, EPOCH_1, Settled(3.5, 0, 2, {}), primary=0),
+    },
+    "filters_add_nothing": {"another's shard": watch(3, EPOCH_3, primary=1)},
+    "watches_keep_up": {
+        "no new epoch": adding("demands", Demand(2.5, 3.5, {0, 1}, {0}, set(), {1})),
+        "no watch": adding("demands", Demand(1.5, 3.5, {0, 1}, {0}, set(), {0})),
+    },
+    "restored_faithfully": {
+        "a settled epoch is missing": restore(backup_start=2.5),
+        "another value": restore(call(0, 2, (DECIDED, 2, LOST))),
+        "an old epoch is open": restore(call(0, 2, (UNDECIDED, 2, NONE))),
+        "no leap": restore(first_epoch=1000),
     },
     "answers_well_formed": {
         "no entry": calls(call(3.6, 1)),
