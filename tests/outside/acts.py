@@ -108,7 +108,7 @@ async def cell_unheard(s: Stage) -> None:
 
 @act
 async def deposed_with_a_minority(s: Stage) -> None:
-    """A leader is cut off with all but one of the memories that it needs, and is asked and asked."""
+    """A leader is cut off with one memory fewer than it needs, and is read from all the while."""
     group = s.rng.choice([group for group in s.status.groups if group.leader in group.memories])
     side = {group.leader, *s.some(set(group.memories) - {group.leader}, s.minority - 1)}
 
@@ -124,7 +124,7 @@ async def deposed_with_a_minority(s: Stage) -> None:
 
 @act
 async def hub_lost(s: Stage) -> None:
-    """The first cell, which speaks for a large pod, stops with half the rest, and returns unheard."""
+    """The first cell, where a large pod has its hub, stops with half the rest. Then it is cut."""
     first = s.cells()[0]
     rest = set(s.pod.servers) - first
     if rest:

@@ -92,7 +92,7 @@ void Callers::send_moves(Moves moves, const std::stop_token& stop) {
     // Whoever goes first tends to win, so the clients take turns at that.
     size_t client = turn++;
     if (shedder.sheds(clients_[client % clients_.size()]->takes_proposals(), due)) {
-      note_skipped(moves.skip());
+      note_skipped(moves.skip(), due);
       continue;
     }
     std::unique_lock lock(mutex_);
@@ -116,13 +116,21 @@ void Callers::send_reads(Reads reads, const std::stop_token& stop) {
     if (call) {
       read(client, *std::move(call), due);
     } else {
+      note_not_made(1, due);
       const std::lock_guard lock(mutex_);
       figures_.instances_read += reads.skip();
     }
   }
 }
 
-void Callers::note_skipped(Moves::Skipped skipped) {
+void Callers::note_not_made(uint32_t calls, Instant due) {
+  const std::lock_guard lock(mutex_);
+  figures_.not_made += calls;
+  figures_.worst_lag = std::max(figures_.worst_lag, clock_now() - due);
+}
+
+void Callers::note_skipped(Moves::Skipped skipped, Instant due) {
+  note_not_made(skipped.contenders, due);
   const std::lock_guard lock(mutex_);
   figures_.proposals += uint64_t{skipped.moves} * skipped.contenders;
   if (skipped.before_tick >= kTimelyMove) figures_.timely_moves_skipped += skipped.moves;

@@ -16,8 +16,9 @@ struct CallFigures {
   uint64_t proposals = 0;
   uint64_t proposals_answered = 0;    // DECIDED.
   uint64_t timely_moves_skipped = 0;  // The meter never heard of these, and none has won.
+  uint64_t not_made = 0;              // Calls. They are in neither distribution.
   uint64_t in_flight = 0;
-  Duration worst_lag{};  // Of a call's sending behind the time when it was due.
+  Duration worst_lag{};  // Of a call's sending, or dropping, behind the time when it was due.
 };
 
 // The clients that propose and read. Each call is sent when it is due, however many are still
@@ -51,7 +52,8 @@ class Callers {
   void send_reads(Reads reads, const std::stop_token& stop);
   void propose(Client& client, pod::ProposeCall call, Instant due);
   void read(Client& client, pod::ReadCall call, Instant due);
-  void note_skipped(Moves::Skipped skipped);
+  void note_not_made(uint32_t calls, Instant due);
+  void note_skipped(Moves::Skipped skipped, Instant due);
   void note_sent(Duration lag);
 
   std::vector<std::unique_ptr<Client>> clients_;

@@ -103,6 +103,7 @@ Json about_the_bench(const Report& report) {
       {"kept_up", report.bench_kept_up()},
       {"entries_checked", report.entries_checked},
       {"copies_read_back", json_of(report.copies_read_back)},
+      {"calls_not_made", report.calls.not_made},
       {"load_lag_ms", json_of(report.calls.worst_lag)},
       {"fault_lag_ms", json_of(report.fault_lag)},
       {"checker_lag_ms", json_of(report.checker_lag)},
