@@ -337,7 +337,7 @@ bool Board::is_complete() const {
 }
 
 bool Board::has_beaten(const Presence& presence) const {
-  return presence.heard >= beaten_at_ - context_.pulses(1.0 / 3);
+  return presence.heard >= beaten_at_ - context_.clock.leeway();
 }
 
 bool Board::is_punctual(ServerId process) const {

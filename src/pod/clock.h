@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 
 #include "pod/layout.h"
@@ -47,6 +48,9 @@ class Clock {
   Duration rest() const { return period_ - pulse_; }
   // How long after the others a resting process beats, so that it finds their beats on the board.
   Duration stagger() const { return pulse_ < period_ ? lead_ : Duration::zero(); }
+  // How early a beat may seem and still count as this one. Clocks that are within two pulses of
+  // each other are not corrected, and a rest leaves room to allow for that.
+  Duration leeway() const { return pulse_ / 3 + std::min(pulse_ * 2, rest() / 2); }
   WallTime last_pulse() const;
 
   // Another process's own_time(), as it was a moment ago.

@@ -262,7 +262,7 @@ Epoch Desk::sealable_epoch() const {
   // A process that died just before the tick must not be sealed in for a whole epoch more, so wait
   // until each has beaten at the tick or has timed out. But not so long as to miss the epoch.
   // Where epochs are shorter than beats, one beat has to do for several ticks.
-  const Duration slack = context_.clock.lead() + context_.pulses(1.0 / 3) +
+  const Duration slack = context_.clock.lead() + context_.clock.leeway() +
                          std::max(context_.clock.period() - layout.shape().epoch, 0ns);
   WallTime called = context_.roster.roll_called_at() + slack;
   // A new leader may only just have begun to follow the pod. A hub can tell it all at once.

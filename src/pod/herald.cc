@@ -85,7 +85,7 @@ Instant Herald::publish_cell(bool complete) {
 }
 
 Instant Herald::publish_pod() {
-  const WallTime beat = context_.clock.last_beat() - context_.pulses(1.0 / 3);
+  const WallTime beat = context_.clock.last_beat() - context_.clock.leeway();
   if (pod_.take_if_due(context_.now(), context_.roster.roll_called_at() >= beat)) {
     // Seals will not wait for a straggler, but they should know of those who are dead by then.
     const Instant last_call = context_.clock.instant_of(context_.clock.last_beat()) +

@@ -58,6 +58,31 @@ TEST(TwoClocks, ThatDisagreeSettleByTheOneThatIsBehind) {
   }
 }
 
+// Its beats come early, and must still answer the roll call: the next is most of an epoch away.
+TEST(AClockThatIsALittleFast, HoldsUpNoSealWhereBeatsAreRare) {
+  for (const uint32_t servers : {24, 120}) {
+    for (const Duration ahead : {10ms, 20ms, 35ms}) {
+      Plan plan = calm_plan(1, servers, 5, servers);
+      plan.tuning = {.heartbeat = 100ms, .timeout = 180ms};
+      Simulation simulation(plan);
+      Stage& stage = simulation.stage;
+      for (const uint32_t id : {8, 19}) {
+        Process& process = simulation.pod.process(ServerId(id));
+        process.crash();
+        process.skew(ahead);
+        process.start();
+      }
+
+      for (Epoch epoch(10); epoch < Epoch(15); ++epoch) {
+        stage.scheduler.run_for(stage.layout.tick_of(epoch) + 25ms - stage.wall());
+        for (GroupId group; group.value < stage.layout.groups(); ++group) {
+          ASSERT_EQ(simulation.auditor.settled(group), epoch) << servers << ", " << in_ms(ahead);
+        }
+      }
+    }
+  }
+}
+
 TEST(Survivor, IsNotSetBackForEverByStaleSignals) {
   Plan plan = calm_plan(1, 16, 5, 16);
   plan.shape.epoch = 40ms;
