@@ -30,7 +30,7 @@ std::pair<uint64_t, uint64_t> key_of(const Inquiry& inquiry) {
 // A large pod needs longer for what follows the roll call, so it does not wait for stragglers.
 Duration longest_roll_call(const Context& context) {
   const Duration longest = context.layout.shape().epoch * 7 / 10;
-  return context.has_hub() ? std::min(longest, reaction_time(context.tuning) + context.clock.lead())
+  return context.has_hub() ? std::min(longest, reaction_time(context.tuning) + context.pulses(1))
                            : longest;
 }
 

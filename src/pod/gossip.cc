@@ -137,7 +137,11 @@ void Gossip::take(const CellView& view, std::optional<ServerId> first_hand_from)
   const Instant now = context_.now();
   for (size_t i = 0; i < members.size(); ++i) {
     const CellView::Process& process = view.processes[i];
-    context_.roster.saw(members[i], std::clamp(process.ago, 0ns, kOldestNews), process.fit);
+    const Duration ago = std::clamp(process.ago, 0ns, kOldestNews);
+    context_.roster.saw(members[i], ago, process.fit);
+    if (view.vouched_ago && ago - context_.tuning.timeout > *view.vouched_ago) {
+      context_.roster.backdate(members[i], ago);
+    }
   }
   if (view.vouched_ago) {
     context_.roster.vouch(id, now - std::clamp(*view.vouched_ago, 0ns, kOldestNews));

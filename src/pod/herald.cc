@@ -89,7 +89,7 @@ Instant Herald::publish_pod() {
   if (pod_.take_if_due(context_.now(), context_.roster.roll_called_at() >= beat)) {
     // Seals will not wait for a straggler, but they should know of those who are dead by then.
     const Instant last_call = context_.clock.instant_of(context_.clock.last_beat()) +
-                              reaction_time(context_.tuning) - context_.pulses(0.3);
+                              reaction_time(context_.tuning) + context_.pulses(0.2);
     if (!pod_.was_complete && context_.now() < last_call && context_.clock.rest() > 0ns)
       pod_.due = last_call;
     // Those who have not had the last edition stay in front.

@@ -18,6 +18,15 @@ void Roster::saw(ServerId process, Duration ago, bool fit) {
   roll_called_at_.reset();
 }
 
+void Roster::backdate(ServerId process, Duration ago) {
+  Instant& heard = processes_[process.value].heard;
+  const Instant theirs = clock_.now() - ago;
+  if (heard <= theirs || heard - theirs >= std::min(clock_.period() / 2, clock_.pulse() * 2))
+    return;
+  heard = theirs;
+  roll_called_at_.reset();
+}
+
 void Roster::vouch(CellId cell, Instant as_of) {
   as_of_[cell.value] = std::max(as_of_[cell.value].value_or(as_of), as_of);
   roll_called_at_.reset();

@@ -27,6 +27,9 @@ class Roster {
 
   // It showed life this long ago. One that is fit reaches enough of its cell's memories to lead.
   void saw(ServerId process, Duration ago, bool fit);
+  // Someone has found it dead, and last heard it this long ago. News seems younger by the time that
+  // it took to arrive, so the same sign of life may be on record here as a little later.
+  void backdate(ServerId process, Duration ago);
   // All signs of life from this cell, up to that moment, have been seen.
   void vouch(CellId cell, Instant as_of);
   // Nobody has been watching this cell.

@@ -41,7 +41,7 @@ Tuning choose_tuning(uint32_t servers, uint32_t cores, Duration epoch, Duration 
   // With more servers to a core than this, five beats to a timeout would be most of the work.
   constexpr uint32_t kCrowd = 4;
   constexpr Duration kCrowdedBeat = 100ms;
-  constexpr Duration kCrowdedSlack = 80ms;
+  constexpr Duration kCrowdedSlack = 65ms;
   // Nor could a hub pass on so many, however many cores there are.
   const bool has_hub = servers > Tuning().most_cells_without_hub * memory::kMaxRemoteAccessors;
   const bool crowded = servers > cores * kCrowd || has_hub;
