@@ -35,6 +35,18 @@ TEST_F(LivenessTest, TimeoutsDoNotRunWhileTheProcessIsPaused) {
   EXPECT_EQ(clock.time(), now.wall);
 }
 
+TEST_F(LivenessTest, ADeathIsBelievedThoughTheLastBeatCameLate) {
+  const ServerId dead(1);
+  roster.saw(dead, 0ns, true);
+  pass(48ms);
+  roster.vouch(CellId(0), clock.now());
+  EXPECT_NE(roster.life_of(dead), Life::kDead);
+  roster.backdate(dead, 60ms);
+  EXPECT_NE(roster.life_of(dead), Life::kDead) << "that was about the beat before";
+  roster.backdate(dead, 51ms);
+  EXPECT_EQ(roster.life_of(dead), Life::kDead);
+}
+
 TEST_F(LivenessTest, TimeoutsStretchOnlyWhileBeatAfterBeatIsLate) {
   clock.beat(10s);
   EXPECT_EQ(clock.slowed(1s), 1s);
