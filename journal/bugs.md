@@ -87,3 +87,4 @@
 | A test's clean-up killed the pod's daemons before the pod was asked whether any had crashed. It passed only while they were slow to die | The dashboard's test, once a process had fewer threads | The clean-up comes last |
 | Two reads of history that waited for dead memories held up all others | Seed 6,017,501 | Up to eight may be overdue |
 | A recovery went on without a memory that had restarted and so refused its one request | Seed 6,039,207 with `--changes` | It ends, and the next attempt hears that memory |
+| Where beats are rare, a process whose clock was 7 to 40 ms fast never answered a roll call, so every seal waited its longest | 1,000 servers on 50 machines, whose clocks drifted apart | A beat may be two pulses early ([real-machines.md](real-machines.md#a-clock-a-little-fast-never-answered-the-roll-call)) |

@@ -79,7 +79,10 @@ this version, and none guessed. But the would-be leaders tried again without a p
 
 ## 1,000 servers kept their own network congested
 
-Not fixed. The pod was calm without load. With it, the round trip rose from 1.3 ms to 17, with a tail of seconds, and
+The first try failed. There were 20 servers on each of 50 VMs, with beats of 12 ms and a timeout of 60. Of 310 epochs 308
+were missed, 5% of reads were answered, and the programs took 86 cores, though none of 9.8 million answers broke a promise.
+
+The pod was calm without load. With it, the round trip rose from 1.3 ms to 17, with a tail of seconds, and
 takeovers went from 40 a second to over 200 within 8 s. From then on the load no longer mattered. We guessed that the
 timeout was merely too short for that network, and restarted with 200 ms. That was wrong, or not all of it: the pod
 collapsed with no client at all. Its start was spread over 3 s, on a network that had not yet gone quiet.
@@ -91,12 +94,69 @@ collapsed with no client at all. Its start was spread over 3 s, on a network tha
 | TCP segments sent, each second by each machine | 100,000 to 170,000, and 10,000 to 24,000 retransmitted |
 | Datagrams sent, each second by each machine | 4,000 to 41,000 |
 
-Our reading, which no experiment has yet confirmed, is that three things which each make one failover fast all answer silence with more
+Our reading, which no experiment confirmed, was that three things which each make one failover fast all answer silence with more
 traffic. A silent cell is asked whole, and then rescued. A link without an acknowledgement for 120 ms is reset, which
 throws away what TCP had learnt about the congestion. And a silent peer is dialled again every 30 ms, for ever. The brake that we had
 slows a process whose own beats run late, so it sees a lack of CPU. Here the machines had cores to spare.
 
-What to try first: let dials back off, with one allowance for the whole process; and take no more rescues while the
+What we meant to try first: let dials back off, with one allowance for the whole process; and take no more rescues while the
 process's own cell answers slowly. The simulator would need links of limited capacity to show any of this.
 
 Five times a group also said that its log was "damaged on every memory that answers", though nothing had harmed a disk. Its reads had only timed out; [stalls.md](stalls.md#remembering-a-dead-end-or-looking-again) has the mend.
+
+## 1,000 servers again
+
+By then beats came every 100 ms, the hub's summary was one datagram, leaders limited what they admit, and dials backed
+off. We cannot say which of those mattered most. On as many VMs of the same kind, the pod held at the first try, and under load a machine sent
+16,000 TCP segments a second and retransmitted about one. These are all the runs, in order. None had a violation, in 179 million answers.
+
+| Programs | Run | Missed | Settle: median, worst | Failover | Round trip: p99, worst |
+|---|---|---|---|---|---|
+| a2a6f90 | calm | 1 of 100 | 44, 222 ms | | 7, 63 ms |
+| | faults | 2 of 250 | 40, 319 | 312, 367 ms | 7, 169 |
+| | other faults | 15 of 250 | **126**, 527 | 550, 601 | 17, 445 |
+| | calm | 0 of 50 | **136**, 182 | | 11, 54 |
+| 72deab9 | calm, clocks up to 10 ms off each way | 0 of 50 | **124**, 132 | | 10, 66 |
+| With the leeway | the same | 1 of 50 | 59, 228 | | 9, 954 |
+| | calm | 0 of 100 | 47, 144 | | 9, 49 |
+| | faults | 2 of 250 | 40, 272 | 294, 355 | 8, 25 |
+| | other faults | 1 of 250 | 50, 232 | 311, 357 | 8, 68 |
+| And a longer roll call | faults | 32 of 250 | 70, 453 | 489, 353 | 20, 283 |
+| | other faults | 1 of 250 | 55, 200 | 276, 363 | 10, 73 |
+| f9369e4 | calm | 0 of 100 | 39, 110 | | 7, 26 |
+| | faults | 0 of 250 | 39, 190 | 290, 346 | 7, 33 |
+| | other faults | 3 of 250 | 50, 348 | 287, 356 | 10, 91 |
+
+After the fourth we replaced one VM, from which its host had been stealing up to 3 cores of 8.
+
+### A clock a little fast never answered the roll call
+
+Within four minutes the median settle time tripled, and stayed there with no fault. Two things had changed: hosts were
+stealing time from two VMs, and the clocks had drifted 9 ms apart. The number pointed to the clocks, since a roll call gives up after 103 ms.
+
+A beat answered the roll call if it came at most a third of a pulse early, which is 7 ms. With frequent beats that is harmless, for
+the next is about to come. With rare ones the next is 100 ms away. And clocks within two pulses are left uncorrected. On
+one machine all clocks are the same, and the simulator asks only that epochs be on time, which they were.
+
+To tell the two causes apart we set the clocks wrong on purpose. Every epoch of a fresh pod then took 121 to 132 ms.
+
+| Option | |
+|---|---|
+| Ask for clocks within 7 ms | NTP gives that, but the pod would triple its settle time without a word when it fails |
+| Correct small differences too | Needs round trips to be measured |
+| **Let a beat be two pulses earlier, where there is a rest** | Chosen, in `f9369e4`: the median fell to 59 ms. The beat before is still too old to count |
+
+Only the last was built. `AClockThatIsALittleFast.*` fails without it.
+
+### Waiting longer for the dead bought nothing
+
+Every failover took a second epoch: the first seals left 56 to 98% of the dead processes' shards where they were. The dead time out
+some 80 ms after the tick, and the news must cross a board, a speaker and the hub before 103 ms. So we let the
+roll call last 140 ms, as in a small pod, by ignoring `has_hub()` in `longest_roll_call`. That left only 3 to 16%, but failover is over when the
+*last* shard has moved, and was no sooner. We kept 103. The 32 misses of that run say little about the choice: most came
+with no fault, and two VMs had round trips of 75 and 115 ms at the 99th percentile.
+
+### Not fixed
+
+- The worst runs were those in which a VM or two were slow. A cell does change its leader then, but we did not trace what a late epoch was waiting for.
+- Starting 501 processes at once, ten to a VM, is as hard on an epoch as their death. That epoch took 106 to 428 ms, and was missed in 5 restarts of 16.
