@@ -8,25 +8,17 @@ namespace {
 constexpr Duration kInterestLasts = 2s;
 // Each dead cell widens the search for a hub by this many.
 constexpr uint32_t kWidening = 4;
-// A process may ask everyone in the pod once, and after that this many in each pulse. Without a
-// limit, a pod that is short of CPU finds its cells silent, and spends what CPU it has on asking
-// them.
-constexpr size_t kSweptPerPulse = 48;
-// A longer step would outlast the time that it gives them to answer.
-constexpr size_t kSweptAtOnce = 64;
 // One late speaker among many says little about the rest.
 constexpr int kLateSpeakersToBelieve = 8;
 
 }  // namespace
 
-Gossip::Gossip(Context& context) : context_(context), may_sweep_(context.layout.servers()) {
-  rearrange();
-}
+Gossip::Gossip(Context& context) : context_(context) { rearrange(); }
 
 void Gossip::rearrange() {
   const Layout& layout = context_.layout;
   const auto& servers = layout.map().servers;
-  peers_.resize(layout.servers());
+  peers_.rearrange();
   for (CellId id(cells_.size()); id.value < layout.cells(); ++id) {
     const ServerId any(std::ranges::find(servers, id, &PodMap::Server::cell) - servers.begin());
     const ServerId first = is_vacant(id) ? any : layout.servers_in(id).front();
@@ -84,7 +76,7 @@ void Gossip::set_home_speaker(std::optional<ServerId> speaker) {
 
 void Gossip::pulse() {
   lenience_ -= lenience_ / 16;
-  may_sweep_ = std::min(may_sweep_ + kSweptPerPulse, peers_.size() + kSweptPerPulse);
+  sweeps_.pulse();
   tend_at_ = kLongAgo;
 }
 
@@ -99,15 +91,13 @@ void Gossip::on_follower(ServerId from) {
       std::exchange(cell.called, context_.now()) < cell.heard) {
     callers_until_ = std::max(callers_until_, context_.now() + context_.pulses(0.25));
   }
-  peers_[from.value].needed_until = context_.now() + context_.pulses(1.5);
+  peers_.subscribe_in_passing(from);
 }
 
 void Gossip::on_summary(ServerId from, ByteView bytes) {
   const auto summary = decode<Summary>(bytes);
   if (!summary) return;
-  // Summaries go only to those who have lately asked, so this shows that both directions work.
-  peers_[from.value].heard = context_.now();
-  peers_[from.value].unanswered_since = kNever;
+  peers_.on_summary(from);
   context_.clock.compare(from, summary->own_time);
 
   const uint64_t leader_changes = context_.roster.leader_changes();
@@ -156,7 +146,7 @@ void Gossip::take(const CellView& view, std::optional<ServerId> first_hand_from)
   } else if (const ServerId from = *first_hand_from; layout.cell_of(from) == id) {
     if (cell.overdue_since) tend_at_ = kLongAgo;
     if (from == cell.speaker && from == view.speaker && !cell.awaited) learn_patience(cell);
-    if (!answers(cell.informant)) cell.informant = from;
+    if (!peers_.answers(cell.informant)) cell.informant = from;
     if (from == cell.informant || from == view.speaker) cell.speaker = view.speaker;
     cell.heard = now;
     cell.overdue_since.reset();
@@ -216,9 +206,10 @@ void Gossip::find_hub() {
   for (CellId id; id <= last; ++id) want(id, all_wanted_until_);
   if (speaker_of(context_.home) == context_.self) watch_wards();
   // A hub that is only a little late is no reason to make a hub of each of its cell-mates.
-  const Instant unanswered_since = peers_[cell.speaker.value].unanswered_since;
-  const bool stands_in = !at_home && answers(cell.informant) && !answers(cell.speaker) &&
-                         unanswered_since < context_.now() - context_.pulses(2);
+
+  const bool stands_in =
+      !at_home && peers_.answers(cell.informant) && !peers_.answers(cell.speaker) &&
+      peers_.has_ignored_us_since(cell.speaker, context_.now() - context_.pulses(2));
   hub_ = stands_in ? cell.informant : cell.speaker;
 }
 
@@ -258,8 +249,8 @@ Instant Gossip::tend(CellId id) {
   if (cell.awaited && now < callers_until_) return callers_until_;
   if (!cell.silent) subscribe(id);
   if (id == context_.home) return kNever;
-  if (const Instant overdue_at = cell.heard + context_.beat_and(hub_ ? 1.25 : 1) + lenience_;
-      now < overdue_at) {
+  const Instant overdue_at = cell.heard + context_.beat_and(hub_ ? 1.25 : 1) + lenience_;
+  if (now < overdue_at) {
     // A group without a known leader may have one that the speaker cannot see.
     const auto is_claimed = [&](GroupId group) {
       return context_.roster.claim_on(group).has_value();
@@ -270,7 +261,13 @@ Instant Gossip::tend(CellId id) {
     }
     return overdue_at;
   }
+  return tend_overdue(id);
+}
 
+// First everyone in the cell is asked, then it is silent, and then dead.
+Instant Gossip::tend_overdue(CellId id) {
+  Cell& cell = cells_[id.value];
+  const Instant now = context_.now();
   // Its silence counts from when everyone in it was asked.
   if (!cell.overdue_since) {
     // A new speaker calls on the hub by itself, which is far less work than asking its whole cell.
@@ -305,16 +302,10 @@ void Gossip::subscribe(CellId id) {
   bool answered = id == context_.home;
   const auto need = [&](ServerId source) {
     if (source == context_.self || context_.layout.cell_of(source) != id) return;
-    Peer& peer = peers_[source.value];
-    const Scope scope = source != hub_                           ? Scope::kCell
-                        : routes_wanted_until_ >= context_.now() ? Scope::kRoutes
-                                                                 : Scope::kPod;
-    const bool is_new =
-        std::exchange(peer.scope, scope) != scope || peer.needed_until < context_.now();
-    peer.needed_until = context_.now() + context_.pulses(1.5);
-    if (is_new || context_.now() - peer.asked >= context_.clock.slowed(context_.beat_and(0.9)))
-      signal(source, std::nullopt);
-    answered |= answers(source);
+    const bool routes = routes_wanted_until_ >= context_.now();
+    const Scope from_hub = routes ? Scope::kRoutes : Scope::kPod;
+    peers_.subscribe(source, source == hub_ ? from_hub : Scope::kCell);
+    answered |= peers_.answers(source);
   };
   need(cell.speaker);
   for (const GroupId group : context_.layout.groups_in(id)) {
@@ -326,39 +317,15 @@ void Gossip::subscribe(CellId id) {
 bool Gossip::sweep(CellId id, Duration every) {
   Cell& cell = cells_[id.value];
   const auto members = context_.layout.servers_in(id);
-  if (context_.now() - cell.swept < every || may_sweep_ < members.size()) return false;
-  if (context_.now() >= next_batch_at_) swept_in_batch_ = 0;
-  if (is_large() && swept_in_batch_ >= kSweptAtOnce) {
-    tend_at_ = std::min(tend_at_, next_batch_at_);
+  if (context_.now() - cell.swept < every) return false;
+  if (const Instant allowed_at = sweeps_.take(members.size()); allowed_at > context_.now()) {
+    tend_at_ = std::min(tend_at_, allowed_at);
     return false;
   }
-  if (swept_in_batch_ == 0) next_batch_at_ = context_.now() + context_.pulses(0.25);
-  swept_in_batch_ += members.size();
   cell.swept = context_.now();
-  may_sweep_ -= members.size();
   last_swept_ = id;
-
-  for (const ServerId member : members) signal(member, std::nullopt);
+  for (const ServerId member : members) peers_.ask(member);
   return true;
-}
-
-void Gossip::signal(ServerId to, std::optional<Bytes> summary) {
-  Peer& peer = peers_[to.value];
-  const Instant now = context_.now();
-  const bool subscribe = peer.needed_until >= now;
-  if (subscribe) {
-    if (now - peer.asked > context_.beat_and(3)) peer.unanswered_since = kNever;
-    peer.unanswered_since = std::min(peer.unanswered_since, now);
-    peer.asked = now;
-  }
-  Bytes message = encode(Item(Signal{subscribe ? std::optional(peer.scope) : std::nullopt,
-                                     std::move(summary), context_.layout.map().version}));
-  if (message.size() <= kMaxSignalBytes) return context_.network.signal(to, std::move(message));
-  context_.network.send(to, std::move(message));
-}
-
-bool Gossip::answers(ServerId process) const {
-  return context_.now() - peers_[process.value].heard < context_.beat_and(1);
 }
 
 bool Gossip::is_cut_off(CellId id) const {
@@ -391,7 +358,7 @@ Path Gossip::path_to(ServerId process) const {
   if (is_cut_off(id)) return {process, context_.self};
   // One that has died is not seen alive after it stopped answering.
   const Instant seen = context_.roster.heard(process) - context_.beat_and(1);
-  if (process == context_.self || seen < peers_[process.value].unanswered_since) return {process};
+  if (process == context_.self || !peers_.has_ignored_us_since(process, seen)) return {process};
   const ServerId via = id == context_.home ? context_.self : cells_[id.value].informant;
   return {process, via == process ? std::nullopt : std::optional(via)};
 }

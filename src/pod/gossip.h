@@ -1,7 +1,6 @@
 #pragma once
 
-#include "pod/context.h"
-#include "pod/messages.h"
+#include "pod/peers.h"
 
 namespace tenure::pod {
 
@@ -21,7 +20,6 @@ class Gossip {
 
   // These keep news coming for a while: straight from one cell, or of all in any way.
   void want(CellId cell);
-
   void want_all();
   // Of all, and promptly of their leaders.
   void want_routes();
@@ -30,7 +28,7 @@ class Gossip {
   void on_follower(ServerId from);
   void on_summary(ServerId from, ByteView summary);
   // Sends a summary, and with it renews any subscription to that process.
-  void tell(ServerId to, Bytes summary) { signal(to, std::move(summary)); }
+  void tell(ServerId to, Bytes summary) { peers_.tell(to, std::move(summary)); }
 
   void set_home_speaker(std::optional<ServerId> speaker);
   void pulse();
@@ -77,13 +75,6 @@ class Gossip {
     ServerId informant;          // Any process there that answers.
     std::optional<Ballot> lead;  // By the hub's word.
   };
-  struct Peer {
-    Instant heard = kLongAgo;
-    Instant asked = kLongAgo;
-    Instant unanswered_since = kNever;
-    Instant needed_until = kLongAgo;
-    Scope scope = Scope::kCell;  // Of the last subscription.
-  };
 
   void want(CellId cell, Instant until);
   void find_hub();
@@ -91,30 +82,32 @@ class Gossip {
   void learn_patience(const Cell& cell);
 
   Instant tend(CellId cell);
+  Instant tend_overdue(CellId cell);
   void subscribe(CellId cell);
   bool sweep(CellId cell, Duration every);
   void take(const CellView& view, std::optional<ServerId> first_hand_from);
-  void signal(ServerId to, std::optional<Bytes> summary);
+
   bool is_vacant(CellId cell) const { return context_.layout.servers_in(cell).empty(); }
-  bool answers(ServerId process) const;
+
   bool is_wanted(const Cell& cell) const { return cell.wanted_until >= context_.now(); }
 
   Context& context_;
   std::vector<Cell> cells_;
-  std::vector<Peer> peers_;
-  size_t may_sweep_;
-  size_t swept_in_batch_ = 0;
-  Instant next_batch_at_ = kLongAgo;
-  Duration lenience_{};
+  Peers peers_{context_};
+  SweepBudget sweeps_{context_};
   CellId last_swept_;
+  Duration lenience_{};  // Added to every wait for a summary.
+  Instant tend_at_ = kLongAgo;
+
   Instant all_wanted_until_ = kLongAgo;
   Instant routes_wanted_until_ = kLongAgo;
   Instant any_wanted_until_ = kLongAgo;
-  std::optional<ServerId> hub_;
-  bool knows_speaker_ = false;
+
+  std::optional<ServerId> hub_;  // Unless it is this process.
   bool is_hub_ = false;
+  bool knows_speaker_ = false;
   Instant callers_until_ = kLongAgo;  // A hub sweeps no cell while speakers are calling on it.
-  Instant tend_at_ = kLongAgo;
+
   uint64_t lead_changes_ = 0;
   bool news_ = false;
 };
