@@ -88,3 +88,9 @@
 | Two reads of history that waited for dead memories held up all others | Seed 6,017,501 | Up to eight may be overdue |
 | A recovery went on without a memory that had restarted and so refused its one request | Seed 6,039,207 with `--changes` | It ends, and the next attempt hears that memory |
 | Where beats are rare, a process whose clock was 7 to 40 ms fast never answered a roll call, so every seal waited its longest | 1,000 servers on 50 machines, whose clocks drifted apart | A beat may be two pulses early ([real-machines.md](real-machines.md#a-clock-a-little-fast-never-answered-the-roll-call)) |
+| In a cell with two leaders, queries from the rest of a large pod waited 180 ms for a route | Every fifth epoch of `thousand`, and a trace | The hub names each group's leader there |
+| A query kept to a dead leader's claim though the hub had named the next | Epochs that settled in just 200 ms | The newest leader that is not dead |
+| A hub that asked 87 cells in one step found them silent at its end, and 326 rescues began | A trace of `thousand` | Fewer at once |
+| A death that one process had vouched for fell a millisecond short at the next | The epoch of a mass fault moved few shards, whatever the timeout | `Roster::backdate` |
+| A buffer's head longer than the first read would have passed for torn, after some 600 recoveries | Reading, while shortening that read | It is read again, whole |
+| A speaker's pulse was not written if it had just looked at the board again, so leadership never came to rest | Seed 484, once the simulator drew rare beats | It is written unless it has just been |

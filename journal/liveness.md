@@ -7,7 +7,7 @@ processes that would have told it are among them, and without taking a busy mach
 sides of a fault can pick different ones and each find the other dead. Writing to all also tells a process which
 memories are up, and keeps its places from being evicted. (That cost too many wake-ups. Processes now use
 two memories, and more only while those do not show everyone; and large pods do have a hub. See
-[overload.md](overload.md).)
+[overload.md](overload.md) and [rare-beats.md](rare-beats.md).)
 
 **Between cells** we weighed three shapes on paper:
 

@@ -58,3 +58,9 @@ stamp, and calls a frame old if it took 1 s longer. That needs no common clock.
 Replies are exempt. A host on a slow disk may rightly take more than a second, and would otherwise
 never be heard. But a reply goes only over the link on which its request came, so that it cannot
 reach a later life of the process.
+
+## Backing off
+
+On a congested network these rules made things worse ([real-machines.md](real-machines.md)). A peer that has been silent for long is now
+dialled afresh less often, down to every 100 ms, and a link that falls silent again within 5 s of the last gets twice as long. This went
+in with [rare beats](rare-beats.md), after which that network was not congested, so we do not know what it is worth by itself.
