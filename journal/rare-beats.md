@@ -2,7 +2,7 @@
 
 **Problem.** `thousand` missed 173 of 200 epochs. It was on time only while half of its processes were dead, which said
 that it was short of CPU and not wrong. A profile showed no hot spot. What costs is *waking*: 70 to 110 µs of CPU for each wake-up of a
-program whose caches have gone cold, of which a quarter is the waker's interrupt to another core. The machine has room for about
+program whose caches have gone cold, and a datagram costs its sender 40 µs when it wakes another core. The machine has room for about
 300,000 a second. Beats every 25 ms took most of that, and whatever else went wrong then took the rest.
 
 Figures are from a 32-core Xeon VM that was often shared, unless they say "quiet": that is an idle 32-core EPYC VM. The command is
@@ -35,7 +35,7 @@ Resting processes beat 3 ms after their speaker, so that one write and one read 
 | A new hub was silent for 90 ms | It opened 134 links for a summary too long for a datagram, and swept 125 cells in one step. Each first signal takes six datagrams, with its tickets | Summaries of up to 8,900 bytes are datagrams. New speakers call on the hub, which waits for them |
 | 326 rescues of live cells at once | That hub counted each cell's silence from the *start* of the step in which it asked | At most 64 are asked at once. Speakers that turn out to be only late earn all of them more time |
 | The hub did nothing but publish | It told 137 subscribers at every pulse, at 40 µs each and more | Only those who route calls get more than two summaries a beat, and it tells 24 in a step |
-| 50 of 63 takeovers came 140 ms after the tick | Stopping 501 programs takes 20 ms, so most had *beaten* at that tick, and died before they sealed | A speaker shows life at every pulse, and promises another summary while it is sealing |
+| 50 of 64 takeovers came 140 ms after the tick | Stopping 501 programs takes 20 ms or more, so most had *beaten* at that tick, and died before they sealed | A speaker shows life at every pulse, and promises another summary while it is sealing |
 | Some still came at 150 ms | The next in line had died just after its beat too, and a resting process looks no different | While a place is open, whoever shows that it is awake goes first |
 | A dead cell was rescued after 187 ms | The hub had 60 cells to look into | Each speaker watches the cell that it would rescue |
 | 21,000 wake-ups of leaders a second | Proposals and watches for a tick that was far off | Such messages are left in the ring without ringing its bell |
@@ -60,7 +60,7 @@ Whoever is missed then is moved by the next epoch. Four seeds each, quiet, two f
 
 - **Scheduler hints.** A slice of 300 µs (`sched_setattr`), alone or with `SCHED_BATCH`, seemed to help on the shared machine in three
   pairs of three. On the quiet one, 3 of 6 runs with it missed an epoch, and 1 of 4 without. It was never committed.
-- **We blamed the machine for half an hour.** Every fifth epoch took 200 ms. A kernel thread ran for 170 ms about once a second, and it
+- **We blamed the machine for forty minutes.** Every fifth epoch took 200 ms. A kernel thread ran for 170 ms about once a second, and it
   ran during the stall that we looked at. Runs that avoided its core were clean, twice. It was our bug: a cell
   with *two* leaders had none in the hub's summary, so its queries waited until they were late. Whether a run had such a cell was luck.
   One line of trace at the place where a query finds no route showed it at once.

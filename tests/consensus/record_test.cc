@@ -1,8 +1,11 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <deque>
+#include <map>
 
 #include "consensus/checkpoint.h"
+#include "consensus/inspect.h"
 
 namespace tenure::consensus {
 namespace {
@@ -45,6 +48,39 @@ TEST(Buffer, IsAbsentWithANewHeadOverARivalsEntry) {
   const Bytes ours = buffer_of("ours.");
   const size_t head = parse_buffer_head(kLog.pod, kLog.group, ours)->entry_offset;
   EXPECT_FALSE(parse(ours.substr(0, head) + buffer_of("rival").substr(head)));
+}
+
+TEST(Buffer, IsFoundThoughManyRecoveriesHaveMadeItsHeadLong) {
+  LogId log = kLog;
+  for (uint64_t fork = 0; fork < 5000; ++fork) log.forks.push_back({Position(fork), Ballot(fork)});
+  const Position at(5000);
+  const Members members{{ServerId(0), Incarnation(5)}};
+  const Record record{.position = at,
+                      .before = members,
+                      .after = members,
+                      .forks = log.forks,
+                      .entry = make_entry(log, at, EntryKind::kChange, "value")};
+  const std::map<memory::Region, Bytes> regions{
+      {memory::Region::kInfo, encode(memory::HostInfo{.incarnation = Incarnation(5)})},
+      {memory::Region::kBuffer0, make_buffer(log, Ballot(9000), record, Incarnation(5), {})},
+      {memory::Region::kBuffer1, {}}};
+
+  std::deque<std::function<void()>> reads;
+  const auto read = [&](memory::Address from, uint32_t length, OnAnswer done) {
+    reads.emplace_back([&, from, length, done = std::move(done)] {
+      Answer answer{
+          memory::Status::kOk, Incarnation(5), {}, regions.at(from.region).substr(0, length)};
+      done(answer);
+    });
+  };
+  const Settings settings{.pod = log.pod, .group = log.group};
+  std::optional<Finding> found;
+  inspect(settings, ServerId(0), read, [&](auto finding) { found = std::move(finding); });
+  for (; !reads.empty(); reads.pop_front()) reads.front()();
+
+  ASSERT_TRUE(found && found->newest);
+  EXPECT_FALSE(found->torn);
+  EXPECT_EQ(found->newest->record.forks, log.forks);
 }
 
 TEST(Buffer, BelongsToOnePodAndGroup) {

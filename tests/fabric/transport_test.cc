@@ -57,6 +57,26 @@ TEST_P(TransportTest, KeepsMessagesOfAllSizesWholeAndInOrder) {
   EXPECT_EQ(b.last_sender, kA);
 }
 
+TEST_P(TransportTest, MessagesThatWereLeftAreFoundInOrderEvenIfTheyFillTheRing) {
+  Process& a = rig.start_process(kA);
+  Process& b = rig.start_process(kB);
+  rig.connect_to_process(a, b);
+
+  a.transport.leave(kB, "left");
+  ASSERT_TRUE(rig.run_until([&] {
+    b.transport.glance();
+    return !b.messages.empty();
+  }));
+  EXPECT_THAT(std::exchange(b.messages, {}), ElementsAre("left"));
+
+  // Nobody glances now, so the sender has to ring after all.
+  std::deque<Bytes> sent;
+  for (char letter = 'a'; letter <= 'z'; ++letter)
+    a.transport.leave(kB, sent.emplace_back(30'000, letter));
+  ASSERT_TRUE(rig.run_until([&] { return b.messages.size() == sent.size(); }));
+  EXPECT_TRUE(b.messages == sent);
+}
+
 TEST_P(TransportTest, AProcessReachesItself) {
   Process& a = rig.start_process(kA);
   rig.connect_to_process(a, a);
