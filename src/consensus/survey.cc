@@ -70,7 +70,14 @@ Survey::Tail Survey::diagnose(const Record& record, const Fetched& fetched) cons
 std::optional<Mandate> Survey::mandate(Ballot floor) const {
   const Verdict verdict = judge(settings_, heeded());
   if (!verdict.may_lead() || record_in_doubt()) return std::nullopt;
-  return Mandate{next_ballot(floor), memories_of(verdict.newest->record), caution_.shunned};
+  Mandate mandate{next_ballot(floor), memories_of(verdict.newest->record), caution_.shunned};
+  // It may have reached only a spare that was being filled, and the takeover must find it too.
+  const auto finding = std::ranges::find_if(
+      findings_, [&](const Finding& any) { return any.newest && &*any.newest == verdict.newest; });
+  if (!std::ranges::count(mandate.memories, finding->memory)) {
+    mandate.memories.push_back(finding->memory);
+  }
+  return mandate;
 }
 
 Mandate Survey::mandate_to_recover(Ballot floor) const {

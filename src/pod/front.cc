@@ -101,6 +101,7 @@ Accepted Front::begin(CallId id, const Batch& batch, std::function<void(Answers)
   Accepted accepted =
       open(id, deadline, size, [answers, done = std::move(done)] { done(std::move(*answers)); });
   if (!accepted) return accepted;
+  if (batch.not_before > context_.now()) calls_.at(id).awaits = batch.epoch;
 
   for (Part& part : split(batch, *answers)) {
     if (batch.not_before <= context_.now() + context_.layout.shape().epoch &&
@@ -247,7 +248,12 @@ void Front::cancel(CallId id) {
 
 void Front::pulse() {
   for (auto next = calls_.begin(); next != calls_.end();) {
-    const auto& [id, call] = *next++;
+    auto& [id, call] = *next++;
+    // Timeouts stand still while the process is paused, but ticks do not.
+    if (call.awaits && *call.awaits <= context_.current_epoch()) {
+      call.deadline = std::min(call.deadline, context_.now() + context_.tuning.patience);
+      call.awaits.reset();
+    }
     if (call.deadline <= context_.now()) finish(id);
   }
 }

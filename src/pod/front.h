@@ -29,6 +29,7 @@ class Front {
     std::function<void()> finish;
     std::vector<QueryId> queries;
     size_t unanswered = 0;
+    std::optional<Epoch> awaits;  // A tick that has not come.
   };
   // The entries of a call that belong to one group.
   struct Part {

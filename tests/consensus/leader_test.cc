@@ -451,6 +451,20 @@ TEST_F(SpareTest, AnInterruptedRecoveryUndoesNothingThatIsDecidedAfterIt) {
   EXPECT_THAT(c.machine.words, ElementsAre("before", "after"));
 }
 
+TEST_F(SpareTest, ATakeoverFindsARecordThatReachedOnlyASpare) {
+  cell.stop(1);
+  ASSERT_TRUE(a.append("x"));
+  cell.pass(a.settings().replace_after * 2);
+  cell.run();
+  ASSERT_FALSE(a.leader->keep_house());  // It begins to fill the spare.
+  cell.run();
+  a.delayed = {0, 2};
+  a.append("only on the spare");
+  b.survey = std::make_unique<Survey>(b);
+  cell.run();
+  EXPECT_THAT(b.survey->mandate({}).value().memories, testing::Contains(ServerId(3)));
+}
+
 TEST_F(SpareTest, NoGroupWaitsForServersThatWereRemoved) {
   a.leader.reset();
   b.unreachable = {0, 1};

@@ -128,6 +128,25 @@ TEST(Status, NamesEveryLeaderAtAProcessThatHasNotAskedAboutOtherCellsBefore) {
   for (const pod::GroupStatus& group : status.groups) EXPECT_EQ(group.trouble, "");
 }
 
+TEST(Proposal, ForALaterEpochIsGivenUpSoonAfterItsTickThoughItsProcessWasPaused) {
+  const Plan plan = calm_plan(1, 3, 3, 1);
+  Simulation simulation(plan);
+  Process& via = simulation.pod.processes.front();
+  simulation.stage.scheduler.run_for(1005ms);
+  bool answered = false;
+  via.call([&](pod::Node& node) {
+    const pod::ProposeCall call{.epoch = Epoch(30), .shards = {0}, .primaries = {0}, .tags = {1}};
+    ASSERT_TRUE(node.propose(call, [&](const pod::Answers&) { answered = true; }));
+  });
+  simulation.stage.scheduler.run_for(1ms);
+  for (Memory& memory : simulation.pod.memories) memory.die(Death::kKilled);
+  via.pause();
+  simulation.stage.scheduler.run_for(5s);
+  via.resume();
+  simulation.stage.scheduler.run_for(plan.tuning.patience * 2);
+  EXPECT_TRUE(answered);
+}
+
 TEST(History, IsNotHeldUpByAMemoryThatHasJustDied) {
   for (const uint32_t dead : {0, 1, 2}) {
     Plan plan = calm_plan(1, 3, 3, 1);

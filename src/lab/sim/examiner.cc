@@ -47,7 +47,15 @@ void Examiner::examine_under_cut() {
   for (GroupId group; group.value < stage_.layout.groups(); ++group) {
     if (auditor_.chronicle(group).can_any_majority_load()) sound.push_back(group);
   }
+  // A change of members that is posted before the cut can be noticed may need both of its sides.
+  const Instant noticed = stage_.now() + 2 * stage_.plan.tuning.heartbeat;
+  const auto is_split = [&](GroupId group) {
+    return std::ranges::none_of(pod_.servers(), [&](ServerId process) {
+      return auditor_.chronicle(group).can_resume(process);
+    });
+  };
   await_rest([&] {
+    if (stage_.now() <= noticed) std::erase_if(sound, is_split);
     for (const GroupId group : sound) {
       if (is_on_time(auditor_.settled(group))) continue;
       return fmt::format("group {} stops under a cut", group);
