@@ -43,6 +43,10 @@ Resting processes beat 3 ms after their speaker, so that one write and one read 
 | 800 ms of CPU in page faults at a failover | A takeover read 8 KiB of each buffer, 20 times for each group | 1.5 KiB first. That also showed that a head longer than the first read passed for torn |
 | The first epoch after a fault moved few shards | News seems younger by the time that it took to arrive, so a receiver found a process 1 ms short of dead, and no later summary came | A receiver takes the sender's word (8472b8c) |
 
+Then we asked the simulator, whose processes take no time, how long the protocol itself needs: 480 faults of half of 128 servers, spread over
+20 ms near a tick. In 80 of them the epoch took 151 or 181 ms, nearly always because a rescuer deferred to members that had died just after
+their beat and seemed to be resting. It no longer does, and the worst is 141 ms. We should have asked it first.
+
 The programs themselves had to shrink too ([small-programs.md](small-programs.md)).
 
 ## How long to wait

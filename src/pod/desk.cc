@@ -267,7 +267,7 @@ Epoch Desk::sealable_epoch() const {
   WallTime called = context_.roster.roll_called_at() + slack;
   // A new leader may only just have begun to follow the pod. A hub can tell it all at once.
   if (context_.now() - opened_ >
-      (context_.has_hub() ? context_.pulses(1.5) : tuning.timeout - context_.clock.rest())) {
+      (context_.has_hub() ? context_.pulses(0.75) : tuning.timeout - context_.clock.rest())) {
     called = std::max(called, until - longest_roll_call(context_));
   }
   until = std::min(until, called);

@@ -230,6 +230,8 @@ std::vector<Contender> Station::contenders(std::optional<size_t> slot, Instant h
   };
   add(context_.self, board_.is_fit(), rounds_);
   for (const auto& [process, presence] : board_.presences()) {
+    // A rescuer has asked them all, so one that still seems to rest is dead.
+    if (cell_ != context_.home && !board_.is_awake(process)) continue;
     if (presence.dutiful_at >= heard_since) add(process, presence.beat.fit, presence.beat.rounds);
   }
   return contenders;

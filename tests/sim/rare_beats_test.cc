@@ -32,7 +32,7 @@ TEST_P(RareBeats, MissNoEpochWhenHalfDieWithTheHubAndAWholeCell) {
 
   for (Epoch epoch = struck; epoch < struck + 3; ++epoch) {
     // A real pod needs the rest of the epoch to move the shards.
-    stage.scheduler.run_for(layout.tick_of(epoch) + 160ms - stage.wall());
+    stage.scheduler.run_for(layout.tick_of(epoch) + 145ms - stage.wall());
     for (GroupId group; group.value < layout.groups(); ++group) {
       ASSERT_EQ(simulation.auditor.settled(group), epoch) << "group " << group.value;
     }
