@@ -76,7 +76,13 @@ Proposal& Chronicle::find_or_add(consensus::Accepted accepted) {
 
 void Chronicle::ballot_begun(ServerId process) {
   began_stuck_.erase(process);
-  if (!can_resume() || !can_resume(process)) began_stuck_.insert(process);
+  // A memory that it cannot reach is as good as dead, but a majority of them may be deciding.
+  const Members& members = last_decided().record.after;
+  const auto parted = std::ranges::count_if(
+      members, [&](const Member& member) { return pod_.wire.is_parted(process, member.memory); });
+  if (!can_resume() || (2 * parted < std::ssize(members) && !can_resume(process))) {
+    began_stuck_.insert(process);
+  }
 }
 
 // The heart of Paxos: a higher ballot has heard of every decision, and proposes nothing against it.
@@ -193,9 +199,10 @@ bool Chronicle::has_vote(ServerId memory) const {
 size_t Chronicle::keepers(const Proposal& proposal, const Members& members) const {
   return std::ranges::count_if(members, [&](const Member& member) {
     const Memory& memory = pod_.memory(member.memory);
-    return has(memory, proposal.record) ||
+    return has_in_log(memory, proposal.record) ||
            std::ranges::any_of(proposal.acknowledgements, [&](const auto& given) {
-             return given.by.memory == member.memory && given.losses != memory.losses();
+             return given.by.memory == member.memory &&
+                    (given.losses != memory.losses() || has(memory, proposal.record));
            });
   });
 }

@@ -43,7 +43,8 @@ class Chronicle {
   const std::map<consensus::Position, Proposal*>& decided() const { return decided_; }
   bool has_vote(ServerId memory) const;
 
-  // How many of these members have the record in their bytes now, or had it until a fault.
+  // How many of these members have logged the record, or acknowledged it and have it still or had
+  // it until a fault.
   size_t keepers(const Proposal& proposal, const consensus::Members& members) const;
   // Whether the memories that are running have all that a takeover needs; or, given a
   // process, those of them that it is not cut off from.
