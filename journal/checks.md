@@ -68,3 +68,25 @@ been rebuilt since they passed.
 ## What a small machine skips
 
 Each sanitizer is another whole [build](build.md), so below 16 cores `make test` does none of them.
+
+## Checks that were changed after they failed
+
+Each one since 9f3d8f0 was read again by someone who had not changed it. Was it wrong, and is the new one as strict?
+
+| Check | Verdict |
+|---|---|
+| `Chronicle::can_resume`, `Examiner::examine_under_cut` | Both excuse fewer groups from progress than before |
+| `Chronicle::keepers` | It was wrong, but the mend counted any copy. With `OverwriteOnlyCopy` planted, promise 2 failed in 10 of 3,000 seeds before and 4 after. Now only a copy in a log needs no acknowledgement: 8 |
+| `Chronicle::ballot_begun` | It was wrong, but the mend excused a recovery by a process cut off from a whole majority. With the bar on too few answers removed, it fired in 5 of 10,000 seeds before and 2 after. Now only a minority may be cut off: 3 |
+| `MapAuditor::asked` | The rule that groups always had |
+| `Clients::is_forgotten` | Spares only calls that name what the newest map lacks, after a restart of the map |
+| `Operator::bring_back_machines`, `Pod::follow`, `Examiner::ask_status` | They supply machines or ask again. Nothing less is demanded |
+| Two more hops for a server's own watcher | Two delays of the weather, and nothing for other watchers |
+| `liveness_test.cc` | The same assertions, on a function that was split off. `WrongClock.*` shows that it is called |
+| The dashboard's fixture, `leave_no_daemons`, a status that may lag | They were wrong, and are as strict |
+| The Python example | It was wrong, but the mend dropped two assertions. They are back, with a third |
+| `OneFailoverRefusesNothingOfALoadWithRoomToSpare` | **Eased, and it was not wrong.** A leader now aims at 80 ms and not 100, so one seal later than 120 ms, not 150, trims the next epoch of a leader with over 80,000 proposals. The test's failover went from 110 ms to 100 |
+| The bench drops calls | They count as unanswered, but the report did not show them, and `kept_up` ignored how late they were. Both are mended |
+| It stops programs from several threads | Closer to a fault at one moment, and still timed from before the first signal |
+| It kills stopped programs at nice +10 | Only as `power` is undone, so no failover time is touched. **It does make the return gentler** on a shared machine, by how much we did not measure. [docs/bench.md](../docs/bench.md#where-it-spares-the-machine) says so |
+| A poller for each client; runs of groups for the watchers | Clients are still told of no fault, and every group is still watched and timed. Runs need fewer connections, so they are the cheaper way to watch |

@@ -79,7 +79,7 @@ The others were the simulator's own, and its checks changed in ec07ebe:
 
 | Seed | What was wrong | Now |
 |---|---|---|
-| 3838652 (no changes) | Promise 2 counted only copies on memories that had acknowledged the record. It was on two of three, one of which had been caught up from a log | Every member that has the bytes counts |
+| 3838652 (no changes) | Promise 2 counted only copies on memories that had acknowledged the record. It was on two of three, one of which had been caught up from a log | A copy in a member's log counts too |
 | 3030644, and 22 with the same complaint | Two processes restarted the map's log at once, and the loser was blamed for a needless restart | Need is judged when the ballot begins, as it is for groups |
 | 3046355 | A call named a server that a restart of the map had just forgotten, and was rightly rejected | Such a call is not made |
 | 3095, 3015547 | A machine was destroyed as soon as one process had the map that removes it. Faults then erased that map, and the pod asked for the machine, as it should | The operator brings a blank one, and the pod must then finish |
@@ -116,7 +116,7 @@ The other five asked for what no system could do:
 | Seed | What was wrong | Now |
 |---|---|---|
 | 5877426 and two more | A server's own watcher had to be as prompt as one that asks the leader, though its news makes two more hops. With epochs of 5 ms and hops of 0.9 ms it was late by a fraction of a millisecond | It is allowed those two hops and no more |
-| 5048527 | A recovery was called needless because of a memory that its process was cut off from | Such a memory does not count |
+| 5048527 | A recovery was called needless because of a memory that its process was cut off from | Such a memory does not count, if they are a minority |
 | 5021852 | A restart of the map forgot a server, its id was given out again, and the simulator brought no machine for it | It does |
 
 At 9853ba3, 1 of a million failed, and 5 of 100,000 with changes:
