@@ -94,3 +94,5 @@
 | A death that one process had vouched for fell a millisecond short at the next | The epoch of a mass fault moved few shards, whatever the timeout | `Roster::backdate` |
 | A buffer's head longer than the first read would have passed for torn, after some 600 recoveries | Reading, while shortening that read | It is read again, whole |
 | A speaker's pulse was not written if it had just looked at the board again, so leadership never came to rest | Seed 484, once the simulator drew rare beats | It is written unless it has just been |
+| Takeovers failed for ever if the newest record had reached only a spare: the survey saw it, and the takeover did not ask there | Seed 8,207,758 | It asks there too |
+| A proposal for a later epoch was given up late by as long as its process had been paused | Seed 8,616,107 | Its patience counts from the tick |

@@ -133,7 +133,6 @@ The simulated test also caught a later change, a cache of old tables that double
 
 Near the end we ran two fresh millions on 20 AMD EPYC VMs of 8 cores, two minutes each
 (`tenure sim --seeds A..B --most-failures 1000 --coverage`). Each simulated about 247 hours.
-[docs/reports/simulator.txt](../docs/reports/simulator.txt) counts the faults of the second.
 
 | Seeds | Commit | Failed a safety check | Failed a check of progress |
 |---|---|---|---|
@@ -153,3 +152,27 @@ The first million was worth it. No client got a wrong answer in any of its four,
 **The 19 that stalled** had five causes, all in the system. [stalls.md](stalls.md) traces them.
 
 A failed seed guards little once the protocol has changed, since the dice fall differently. Bugs that matter have scripts as well.
+
+## Six more
+
+Each row is a million new seeds, and the first 100,000 of them again with `--changes`, on 10 AMD EPYC VMs of 8 cores in about six
+minutes. After each we mended what it showed; [stalls.md](stalls.md) has every cause, and every change to a check.
+
+| Seeds from | Commit | Failed | With changes | A wrong answer was possible |
+|---|---|---|---|---|
+| 3,000,001 | f79c0c2 | 2 | 51 | |
+| 4,000,001 | ec07ebe | 2 | 5 | A recovery under a wrong clock wrote off too few epochs |
+| 5,000,001 | 0e2e907, before its last rebase | 5 | 2 | |
+| 6,000,001 | 9853ba3 | 1 | 5 | |
+| 8,000,001 | f9369e4 | 4 | 0 | |
+| 9,000,001 | **6f83c56** | **1** | **0** | |
+
+The last simulated **13.1 days**, and 2.0 more with changes. It dealt 9,801,436 faults, each of the 18 kinds at least 474,000 times and
+3,026,138 of them aimed. It saw 7.5 million takeovers, 230 million records decided, 860 million reports checked at the memories, 1.4 million
+changes of members and 866,324 recoveries. [docs/reports/simulator.txt](../docs/reports/simulator.txt) has every count.
+
+**Seed 9108069 still fails, and we have left it so.** A watcher needed an old epoch whose entry had rotted on one memory, had never reached
+another, and was sound only on a third that stayed dead. A watch skips nothing, so it waited, as it must, while the group settled on time. The
+check wants every watcher on time and does not allow for that.
+
+The failures get rarer, but each million has found something that the one before did not. We expect the next to as well.

@@ -104,7 +104,7 @@ years; the recovery is refused, and names the server.
 
 ## And the next
 
-At 5dedd2e, which also has rare beats and servers' own watches, 5 of a million failed, and 2 of 100,000 with changes. None gave a wrong answer.
+At 0e2e907 (before its last rebase), which also has rare beats and servers' own watches, 5 of a million failed, and 2 of 100,000 with changes. None gave a wrong answer.
 
 **Seeds 5463409 and 5553473** showed that our first mend was half of one. A wiped memory also waited for a dead member that might
 have the only copy of an entry, and had no vote until the grace time was over. That protects nothing: the dead one stays a member. Now a
@@ -127,3 +127,11 @@ At 9853ba3, 1 of a million failed, and 5 of 100,000 with changes:
 | 6039207 | A recovery went on without a memory that had restarted, and had refused its one request | `ARecoveryDoesNotGoOnWithoutAMemoryThatOnlyMissedARequest` |
 | 6039501, 6074518 | The newest map was in a checkpoint that no log had yet | `LostMap.IsReadFromACheckpointEvenWithoutAQuorum` |
 | 6029000, 6064869 | The simulator crashed when it started the memory of a forgotten server | |
+
+At f9369e4, 4 of a million failed, and none with changes:
+
+| Seed | Cause | Script |
+|---|---|---|
+| 8207758 | The newest record was only on a spare. Each survey saw it and allowed a takeover, which asked only the members and failed, for ever | `ATakeoverFindsARecordThatReachedOnlyASpare` |
+| 8616107, 8955061 | A proposal for a later epoch was given up late by as long as its process had been paused | `Proposal.ForALaterEpochIsGivenUpSoonAfterItsTickThoughItsProcessWasPaused` |
+| 8117791 | A lasting cut began 3 ms before a change of members was posted, and left no side with majorities of both sets. No protocol that needs both can go on, so the check excuses a group that is split so within two beats of the cut | |
