@@ -171,8 +171,8 @@ The last simulated **13.1 days**, and 2.0 more with changes. It dealt 9,801,436 
 3,026,138 of them aimed. It saw 7.5 million takeovers, 230 million records decided, 860 million reports checked at the memories, 1.4 million
 changes of members and 866,324 recoveries. [docs/reports/simulator.txt](../docs/reports/simulator.txt) has every count.
 
-**Seed 9108069 still fails, and we have left it so.** A watcher needed an old epoch whose entry had rotted on one memory, had never reached
+**Seed 9108069, the one failure of that million, was the check's.** A watcher needed an old epoch whose entry had rotted on one memory, had never reached
 another, and was sound only on a third that stayed dead. A watch skips nothing, so it waited, as it must, while the group settled on time. The
-check wants every watcher on time and does not allow for that.
+check now excuses a watcher only while the very segment that it waits for lacks an entry on every running memory.
 
 The failures get rarer, but each million has found something that the one before did not. We expect the next to as well.

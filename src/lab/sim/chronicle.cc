@@ -268,6 +268,17 @@ bool Chronicle::is_intact() const {
                      [&](const auto& decided) { return is_logged(decided.second->record); });
 }
 
+bool Chronicle::can_replay(Epoch epoch) const {
+  consensus::Position checkpoint;
+  for (const auto& [position, proposal] : decided_) {
+    if (proposal->record.mark < epoch.value) checkpoint = proposal->record.checkpoint;
+  }
+  return std::all_of(decided_.begin(), std::prev(decided_.end()), [&](const auto& decided) {
+    const Record& record = decided.second->record;
+    return record.checkpoint != checkpoint || is_logged(record);
+  });
+}
+
 bool Chronicle::is_logged(const Record& record) const {
   return std::ranges::any_of(memories_of_cell(), [&](ServerId id) {
     return pod_.memory(id).running() && has_in_log(pod_.memory(id), record);

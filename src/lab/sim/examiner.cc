@@ -132,6 +132,8 @@ Examiner::Complaint Examiner::complain_of_resumable(GroupId group, const pod::Gr
   const Duration detour = 2 * (stage_.plan.weather.message_delay + stage_.plan.weather.step_delay);
   for (const Watcher& watcher : server_watchers_) {
     if (!watcher.via().running() || is_on_time(watcher.reached(group), detour)) continue;
+    // A watch skips nothing, so it must wait for an epoch that only a dead memory has.
+    if (!auditor_.chronicle(group).can_replay(watcher.reached(group) + 1)) continue;
     return fmt::format("is late at the watcher of server {}", watcher.via().id());
   }
   return complain_of_memories(group, *status);
