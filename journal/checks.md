@@ -76,6 +76,8 @@ Each one since 9f3d8f0 was read again by someone who had not changed it. Was it 
 | Check | Verdict |
 |---|---|
 | `Chronicle::can_resume`, `Examiner::examine_under_cut` | Both excuse fewer groups from progress than before |
+| `examine_under_cut` excuses a group that a change of members has left needing both sides | Right, but one look excused it for the whole cut. Now only while no process could resume it |
+| A server's watcher may wait for history that only a dead memory has | Right: two of three memories were faulty. The first version also excused history lost for good, fresh watches and later holes; it no longer does |
 | `Chronicle::keepers` | It was wrong, but the mend counted any copy. With `OverwriteOnlyCopy` planted, promise 2 failed in 10 of 3,000 seeds before and 4 after. Now only a copy in a log needs no acknowledgement: 8 |
 | `Chronicle::ballot_begun` | It was wrong, but the mend excused a recovery by a process cut off from a whole majority. With the bar on too few answers removed, it fired in 5 of 10,000 seeds before and 2 after. Now only a minority may be cut off: 3 |
 | `MapAuditor::asked` | The rule that groups always had |

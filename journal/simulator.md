@@ -173,6 +173,6 @@ changes of members and 866,324 recoveries. [docs/reports/simulator.txt](../docs/
 
 **Seed 9108069, the one failure of that million, was the check's.** A watcher needed an old epoch whose entry had rotted on one memory, had never reached
 another, and was sound only on a third that stayed dead. A watch skips nothing, so it waited, as it must, while the group settled on time. The
-check now excuses a watcher only while the very segment that it waits for lacks an entry on every running memory.
+check now excuses a watcher only while a member is dead, and no running memory has an entry that its next epoch needs.
 
 The failures get rarer, but each million has found something that the one before did not. We expect the next to as well.

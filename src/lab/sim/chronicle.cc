@@ -268,14 +268,18 @@ bool Chronicle::is_intact() const {
                      [&](const auto& decided) { return is_logged(decided.second->record); });
 }
 
-bool Chronicle::can_replay(Epoch epoch) const {
+bool Chronicle::awaits_the_dead(Epoch epoch) const {
+  const auto is_running = [&](const consensus::Member& member) {
+    return pod_.memory(member.memory).running();
+  };
+  if (std::ranges::all_of(last_decided().record.after, is_running)) return false;
   consensus::Position checkpoint;
   for (const auto& [position, proposal] : decided_) {
     if (proposal->record.mark < epoch.value) checkpoint = proposal->record.checkpoint;
   }
-  return std::all_of(decided_.begin(), std::prev(decided_.end()), [&](const auto& decided) {
+  return std::any_of(decided_.begin(), std::prev(decided_.end()), [&](const auto& decided) {
     const Record& record = decided.second->record;
-    return record.checkpoint != checkpoint || is_logged(record);
+    return record.checkpoint == checkpoint && record.mark < epoch.value && !is_logged(record);
   });
 }
 

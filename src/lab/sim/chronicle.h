@@ -53,8 +53,9 @@ class Chronicle {
   bool can_any_majority_load() const;
   // Whether every entry before the last is still in the log of some memory that is running.
   bool is_intact() const;
-  // Likewise, but only of the entries between the two checkpoints around this epoch.
-  bool can_replay(Epoch epoch) const;
+  // Whether a member is dead, and no running memory has some entry between this epoch and the
+  // checkpoint before it.
+  bool awaits_the_dead(Epoch epoch) const;
   // Whether the memory's log has every decided entry but the last.
   bool is_whole(const Memory& memory) const;
 

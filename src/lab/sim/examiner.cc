@@ -54,9 +54,13 @@ void Examiner::examine_under_cut() {
       return auditor_.chronicle(group).can_resume(process);
     });
   };
+  std::set<GroupId> split_early;
   await_rest([&] {
-    if (stage_.now() <= noticed) std::erase_if(sound, is_split);
     for (const GroupId group : sound) {
+      if (stage_.now() <= noticed && is_split(group)) split_early.insert(group);
+    }
+    for (const GroupId group : sound) {
+      if (split_early.contains(group) && is_split(group)) continue;
       if (is_on_time(auditor_.settled(group))) continue;
       return fmt::format("group {} stops under a cut", group);
     }
@@ -133,7 +137,8 @@ Examiner::Complaint Examiner::complain_of_resumable(GroupId group, const pod::Gr
   for (const Watcher& watcher : server_watchers_) {
     if (!watcher.via().running() || is_on_time(watcher.reached(group), detour)) continue;
     // A watch skips nothing, so it must wait for an epoch that only a dead memory has.
-    if (!auditor_.chronicle(group).can_replay(watcher.reached(group) + 1)) continue;
+    const Epoch reached = watcher.reached(group);
+    if (reached != Epoch(0) && auditor_.chronicle(group).awaits_the_dead(reached + 1)) continue;
     return fmt::format("is late at the watcher of server {}", watcher.via().id());
   }
   return complain_of_memories(group, *status);
