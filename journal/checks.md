@@ -84,6 +84,7 @@ Each one since 9f3d8f0 was read again by someone who had not changed it. Was it 
 | `Clients::is_forgotten` | Spares only calls that name what the newest map lacks, after a restart of the map |
 | `Operator::bring_back_machines`, `Pod::follow`, `Examiner::ask_status` | They supply machines or ask again. Nothing less is demanded |
 | Two more hops for a server's own watcher | Two delays of the weather, and nothing for other watchers |
+| `Chronicle::awaits_the_dead`; a change of members that a cut splits | Each excuses only what no running memory, or no one process, could supply. Read, but not tried with planted faults |
 | `liveness_test.cc` | The same assertions, on a function that was split off. `WrongClock.*` shows that it is called |
 | The dashboard's fixture, `leave_no_daemons`, a status that may lag | They were wrong, and are as strict |
 | The Python example | It was wrong, but the mend dropped two assertions. They are back, with a third |
@@ -92,3 +93,21 @@ Each one since 9f3d8f0 was read again by someone who had not changed it. Was it 
 | It stops programs from several threads | Closer to a fault at one moment, and still timed from before the first signal |
 | It kills stopped programs at nice +10 | Only as `power` is undone, so no failover time is touched. **It does make the return gentler** on a shared machine, by how much we did not measure. [docs/bench.md](../docs/bench.md#where-it-spares-the-machine) says so |
 | A poller for each client; runs of groups for the watchers | Clients are still told of no fault, and every group is still watched and timed. Runs need fewer connections, so they are the cheaper way to watch |
+
+## The audit from outside, on the last code
+
+It gained four acts (`deposed_with_a_minority`, `hub_lost`, `flood`, `backup_under_fire`), servers that watch their own shards
+throughout, and three rules. These runs of `tests/outside/audit.py` were at 94555be. Each had all 20 acts, and every rule held.
+
+| Seed | Pod | Acts | Calls | Decided answers | Epochs watched | Calls pushed back | Answers of the restored pod |
+|---|---|---|---|---|---|---|---|
+| 201 | 104 servers, so a hub and rare beats | 20 | 16,347 | 468,460 | 119,458 | 13 | 6,000 |
+| 206 | 128 servers, disk durability | 35 | 28,251 | 744,635 | 275,784 | 35 | 150,400 |
+| 202 | 19 servers, `--heartbeat-ms=100 --timeout-ms=180` | 44 | 28,499 | 652,461 | 58,636 | 16 | 26,480 |
+| 203 | 11 servers | 20 | 14,052 | 434,753 | 34,401 | 11 | 114,526 |
+| 204 | 7 servers, disk durability | 20 | 13,006 | 367,725 | 22,617 | 14 | 20,191 |
+| 205 | 11 servers on 2 cores | 20 | 13,533 | 418,819 | 33,152 | 12 | 106,251 |
+| 1 | The same, as `make test` runs it: 67 s | 20 | 13,378 | 409,760 | 34,865 | 13 | 103,934 |
+
+Seeds 101 to 110, on the code of the half hour before, held too. They had up to 128 servers, and 3, 5 and 7 replicas.
+The audit judges no times, so it says nothing of missed epochs, and it never had more than 128 servers.
