@@ -88,7 +88,7 @@ Each one since 9f3d8f0 was read again by someone who had not changed it. Was it 
 | `liveness_test.cc` | The same assertions, on a function that was split off. `WrongClock.*` shows that it is called |
 | The dashboard's fixture, `leave_no_daemons`, a status that may lag | They were wrong, and are as strict |
 | The Python example | It was wrong, but the mend dropped two assertions. They are back, with a third |
-| `OneFailoverRefusesNothingOfALoadWithRoomToSpare` | **Eased, and it was not wrong.** A leader now aims at 80 ms and not 100, so one seal later than 120 ms, not 150, trims the next epoch of a leader with over 80,000 proposals. The test's failover went from 110 ms to 100 |
+| `OneFailoverRefusesNothingOfALoadWithRoomToSpare` | It had been eased from a failover of 110 ms to 100 when the leaders' goal was lowered, and it was not wrong. It is back at 110, and the leader again allows one seal 150 ms |
 | The bench drops calls | They count as unanswered, but the report did not show them, and `kept_up` ignored how late they were. Both are mended |
 | It stops programs from several threads | Closer to a fault at one moment, and still timed from before the first signal |
 | It kills stopped programs at nice +10 | Only as `power` is undone, so no failover time is touched. **It does make the return gentler** on a shared machine, by how much we did not measure. [docs/bench.md](../docs/bench.md#where-it-spares-the-machine) says so |

@@ -15,6 +15,8 @@ constexpr double kBeatShare = 0.25;
 constexpr double kSlackEnds = 0.75;
 constexpr double kMostGrowth = 1.5;
 constexpr double kMostShrinkage = 0.5;
+// One seal may take three quarters of an epoch before a load that had room to spare is trimmed.
+constexpr double kRoomForOneFailover = 0.75 / kGoalShare;
 // Lateness rises faster than the load once the cores are full, so only some of the slack is used.
 constexpr double kCaution = 0.25;
 
@@ -111,7 +113,7 @@ size_t Admission::next(const Allowance& allowance) const {
                                 reaction_time(tuning_) * kBeatShare / (beats_late_ + 1.0ns));
   if (speed < 1 && load >= allowance.least) {
     // One late epoch may be a failover's doing, and need not touch a load that had room to spare.
-    const double base = std::min<double>(allowance.current, load * kMostGrowth);
+    const double base = std::min<double>(allowance.current, load * kRoomForOneFailover);
     return std::max<size_t>(base * std::max(speed, kMostShrinkage), allowance.least);
   }
   const double growth = std::clamp(1 + (speed - 1) * kCaution, 1.0, kMostGrowth);

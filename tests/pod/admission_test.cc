@@ -89,7 +89,7 @@ TEST_F(AdmissionTest, ALightLoadIsTakenHoweverLateTheSealsAre) {
 
 TEST_F(AdmissionTest, OneFailoverRefusesNothingOfALoadWithRoomToSpare) {
   run_epochs(5, 60'000);
-  fixed = 100ms;
+  fixed = 110ms;
   EXPECT_EQ(run_epoch(60'000), 60'000);
   fixed = 4ms;
   for (int more = 0; more < 5; ++more) EXPECT_EQ(run_epoch(60'000), 60'000);
