@@ -28,5 +28,6 @@ that, nor the faults behind [bugs.md](bugs.md).
 
 **Since then,** the worst settle time has fallen to 74 ms, the p99 read under faults to 20 ms, and a calm pod to 2.4 cores. Worst
 failover has not fallen: it is 216 ms, in runs that try 13 moments of the epoch where these try 5. Short runs were a
-mistake, since they leave open whether those 14 ms are a loss.
+mistake, since they leave open whether those 14 ms are a loss. They were not: run at full length later, the baseline took 215 and 218 ms, and
+e0a35c7 took 210 to 214.
 [docs/performance.md](../docs/performance.md#against-the-baseline) has the two side by side.
