@@ -73,6 +73,10 @@ Whoever is missed then is moved by the next epoch. Four seeds each, quiet, two f
 
 ## What is left
 
+On a quiet machine two runs of three still miss one epoch, by 10 and 17 ms: the deaths reach the leaders just before the roll call ends, and moving
+half of the shards then takes the rest of the epoch and a little more. Before deaths got through that soon, no epoch was missed in four runs
+of four that did not collapse, but the next epoch did all the moving, and failover took up to 510 ms. Not tried: moving only a share in a late seal.
+
 The margin is thin. The epoch of the fault and the return of 501 processes each fill the machine for a moment, and on a host that
 took cores away from the VM (800 s of waiting in a 117 s run) the pod collapsed and stayed down: 178,000 ballots. A cell now grows
 patient with a speaker that keeps turning out to be only late, but we have not shown that this ends such a collapse. The hub is still one
