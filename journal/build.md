@@ -50,3 +50,13 @@ machine without systemd. Neither is so now. The `Volume` tests, which mount a fi
 **Two cores still need about twenty minutes from cold.** Most tests on real pods wait for epochs, and run one at a time there. With two at a
 time (`ctest -j 4`) they took 8.9 minutes, and one test failed for the crowding: it took a status for current, which may lag. That is
 mended, but one run is too little to trust, and we would rather have a slow pass than a quick false alarm.
+
+## The final code
+
+| Run, on 24 busy cores | Commit | Result |
+|---|---|---|
+| `.ci/run` in a fresh clone | f9369e4 | Passed, in 25 minutes. Eleven were the simulator's scripts under ASan, one after another; shared out, that preset takes under three |
+| `make run` in a new minimal Debian 12, with sudo | f9369e4 | Settled epochs after 185 s, packages and build included |
+| `make test` there, from a new clone, with the sanitizers | 94555be | Passed, in 13 minutes, with the packages there and ccache partly warm |
+
+The whole of `make test` on two cores was last run on earlier code. Its failures then were mended one by one, and it was not repeated.
