@@ -96,3 +96,4 @@
 | A speaker's pulse was not written if it had just looked at the board again, so leadership never came to rest | Seed 484, once the simulator drew rare beats | It is written unless it has just been |
 | Takeovers failed for ever if the newest record had reached only a spare: the survey saw it, and the takeover did not ask there | Seed 8,207,758 | It asks there too |
 | A proposal for a later epoch was given up late by as long as its process had been paused | Seed 8,616,107 | Its patience counts from the tick |
+| A real process never heard that a restart of the map had forgotten servers, and so ignored every later map instead of stopping. Only the simulator's did | Reading the way from the Node to the daemon | The driver passes it on, and an observer has no default for it |

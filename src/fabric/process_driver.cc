@@ -85,6 +85,7 @@ class ProcessDriver::Parts final : private pod::Observer {
   }
 
   void on_map(const pod::Layout& layout) override { observer_.on_map(layout); }
+  void on_map_forgotten() override { observer_.on_map_forgotten(); }
 
   void publish_ballots() {
     auto& ballots = station->gauges->ballots;

@@ -36,10 +36,10 @@ class Observer {
   virtual ~Observer() = default;
   virtual void on_event(Event event, GroupId group, std::string_view detail) = 0;
   // The process goes by a newer map from now on, and may send to the servers that it adds.
-  virtual void on_map(const Layout&) {}
+  virtual void on_map(const Layout& layout) = 0;
   // The map was restarted from one that lacks servers which this process knows of. It cannot forget
   // them, so it stays behind until it is started afresh.
-  virtual void on_map_forgotten() {}
+  virtual void on_map_forgotten() = 0;
 };
 
 }  // namespace tenure::pod

@@ -6,6 +6,7 @@
 
 #include "base/clock.h"
 #include "fabric/carrier_test.h"
+#include "pod/messages.h"
 
 namespace tenure::fabric {
 namespace {
@@ -13,7 +14,16 @@ namespace {
 class ProcessDriverTest : public testing::Test, private pod::Observer {
  protected:
   void on_event(pod::Event, GroupId, std::string_view) override {}
+  void on_map(const pod::Layout& newer) override { versions.push_back(newer.map().version); }
+  void on_map_forgotten() override { ++forgotten; }
 
+  void tell_of(const pod::PodMap& map) {
+    const Bytes news = encode(pod::Item(pod::MapNews{map.version, encode(map)}));
+    driver->submit([news](pod::Node& node) { node.on_message(kB, news); });
+  }
+
+  std::vector<uint64_t> versions;
+  int forgotten = 0;
   Rig rig{3, Carrier::kRings};
   const pod::Layout layout = pod::Layout::make({.pod = rig.config.pod,
                                                 .racks = {RackId(0), RackId(1), RackId(2)},
@@ -38,6 +48,20 @@ TEST_F(ProcessDriverTest, RunsEveryTaskThatItAcceptedInOrder) {
   std::iota(expected.begin(), expected.end(), 0);
   EXPECT_EQ(ran, expected);
   EXPECT_FALSE(driver->submit([](pod::Node&) {}));
+}
+
+TEST_F(ProcessDriverTest, ItsObserverHearsOfANewMapAndOfOneThatForgotAServer) {
+  pod::PodMap map = layout.map();
+  map.version = 1;
+  tell_of(map);
+  map.version = 2;
+  map.servers.pop_back();
+  tell_of(map);
+
+  driver->stop();
+  driver->run();
+  EXPECT_EQ(versions, std::vector<uint64_t>{1});
+  EXPECT_EQ(forgotten, 1);
 }
 
 TEST_F(ProcessDriverTest, ItsNodeReachesTheHostsAndIsMeasured) {

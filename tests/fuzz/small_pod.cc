@@ -51,6 +51,8 @@ class SmallPod::Process final : pod::Network, pod::Observer {
     TENURE_CHECK(message.size() <= pod::kMaxSignalBytes);
     send(process, std::move(message));
   }
+  void on_map(const pod::Layout&) override {}
+  void on_map_forgotten() override {}
   void on_event(Event, GroupId group, std::string_view) override {
     TENURE_CHECK(group.value < layout().groups());
   }
