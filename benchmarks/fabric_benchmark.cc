@@ -60,7 +60,7 @@ void rounds(const Options& options) {
     process.replies.clear();
     turn_until(process, start + options.period(100us));
   }
-  print("memory operation", process.station->gauges->memory_op);
+  print("memory operation", process.context->gauges->memory_op);
   print("majority", majority);
 }
 
@@ -126,10 +126,10 @@ double us_each(Action action) {
 
 // What authentication adds, at both ends together.
 void keys(const Options&) {
-  const Key key = Key::of_pod(PodId(1), Bytes(32, 's'));
+  const SecretKey key = SecretKey::of_pod(PodId(1), Bytes(32, 's'));
   for (const size_t size : {64, 1200, 40 << 10, 1 << 20}) {
     const Frame frame{.payload = Bytes(size, 'x')};
-    const auto framing = [&](std::optional<Key> with) {
+    const auto framing = [&](std::optional<SecretKey> with) {
       FrameWriter writer(with);
       FrameReader reader(with);
       Bytes stream;

@@ -1,5 +1,5 @@
 find_package(spdlog REQUIRED GLOBAL)
 tenure_library(fabric tenure_pod tenure_memory spdlog::spdlog absl::any_invocable sodium)
-file(GLOB link_sources CONFIGURE_DEPENDS link/*.cc)
-target_sources(tenure_fabric PRIVATE ${link_sources})
+file(GLOB parts CONFIGURE_DEPENDS gauges/*.cc link/*.cc loop/*.cc signal/*.cc)
+target_sources(tenure_fabric PRIVATE ${parts})
 add_subdirectory(disk)

@@ -105,7 +105,7 @@ void Faults::add_skew(ServerId server, Duration by) { at(server).skew_ns += by.c
 Duration Faults::skew(ServerId server) const { return bounded(at(server).skew_ns, -kMostSkew); }
 
 void Faults::arm_hold(ServerId process) {
-  if (frozen(process)) return;
+  if (hold_caught(process)) return;
   at(process).held_requests = 0;
   at(process).hold = Trap::kArmed;
 }
@@ -117,11 +117,9 @@ bool Faults::catch_hold(ServerId process) {
   return at(process).hold.compare_exchange_strong(expected, Trap::kCaught);
 }
 
-bool Faults::hold_caught(ServerId process) const { return frozen(process); }
-
 bool Faults::holding(ServerId process) const { return at(process).hold == Trap::kCaught; }
 
-bool Faults::frozen(ServerId process) const {
+bool Faults::hold_caught(ServerId process) const {
   const Trap hold = at(process).hold;
   return hold == Trap::kCaught || hold == Trap::kLanding;
 }

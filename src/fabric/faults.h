@@ -56,8 +56,8 @@ class Faults {
   bool hold_armed(ServerId process) const;
   // False if the hold was released first.
   bool catch_hold(ServerId process);
+  // From the catch until the release begins. hold_caught() lasts until it has ended.
   bool holding(ServerId process) const;
-  bool frozen(ServerId process) const;
   // A host counts each request when it holds it, and again, with -1, once it has landed.
   void count_held(ServerId process, int32_t change);
 

@@ -6,6 +6,8 @@
 
 namespace tenure::fabric {
 
+inline constexpr uint16_t kWireVersion = 2;
+
 // Both buffers of a group fit in one.
 inline constexpr size_t kMaxFrameBytes = 2 * memory::kMaxOpBytes + (1 << 20);
 // Room for this much saves most frames from growing piece by piece.
@@ -15,11 +17,17 @@ inline constexpr Duration kStaleAfter = 1s;
 
 // One request, reply or message.
 struct Frame {
+  // Numbered as on the wire.
+  enum class Kind : uint32_t {
+    kPlain,
+    kHeld,       // A request that the `hold` fault has caught.
+    kUnhurried,  // A message that does not wake its receiver, if it goes by rings.
+  };
+
   // When it was sent, on the sender's clock. A reply carries the stamp of its request.
   Instant stamp;
-  bool held = false;  // A request that the `hold` fault has caught.
+  Kind kind = Kind::kPlain;
   Bytes payload;
-  bool unhurried = false;  // A message that does not wake its receiver, if it goes by rings.
 };
 
 // A stamp from the wire, made safe to subtract from.

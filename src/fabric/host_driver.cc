@@ -19,15 +19,15 @@ constexpr Duration kCensusPeriod = 100ms;
 
 class HostDriver::Parts {
  public:
-  explicit Parts(std::unique_ptr<Station> station)
-      : station(std::move(station)),
-        listener(*this->station, std::bind_front(&Parts::on_request, this)),
-        gauges_(*this->station->gauges),
-        faults_(this->station->faults),
-        self_(this->station->config.self) {}
+  explicit Parts(std::unique_ptr<Context> context)
+      : context(std::move(context)),
+        listener(*this->context, std::bind_front(&Parts::on_request, this)),
+        gauges_(*this->context->gauges),
+        faults_(this->context->faults),
+        self_(this->context->config.self) {}
 
   void run(memory::Host& host) {
-    while (!stopping) station->loop.wait(step(host));
+    while (!stopping) context->loop.wait(step(host));
   }
 
   void send(memory::Sender to, const memory::Reply& reply) {
@@ -39,7 +39,7 @@ class HostDriver::Parts {
     listener.reply(to.server, to.route, std::move(payload), now_);
   }
 
-  const std::unique_ptr<Station> station;
+  const std::unique_ptr<Context> context;
   Listener listener;
   std::atomic<bool> stopping = false;
 
@@ -54,7 +54,7 @@ class HostDriver::Parts {
     if (faults_.tear_armed(self_)) host.tear_next_write();
     if (!held_.empty()) land_released(host);
     while (std::optional<Arrival> request = requests_.pop(now_)) {
-      if (request->frame.held && held_.size() < kMaxHeldRequests) {
+      if (request->frame.kind == Frame::Kind::kHeld && held_.size() < kMaxHeldRequests) {
         faults_.count_held(request->from, +1);
         held_.push_back(std::move(*request));
       } else {
@@ -75,7 +75,7 @@ class HostDriver::Parts {
     if (auto request = decode<memory::Request>(arrival.frame.payload)) {
       host.receive({arrival.from, arrival.route}, std::move(*request), now_);
     } else {
-      station->complain(fmt::format("process {} sent a malformed request", arrival.from));
+      context->complain(fmt::format("process {} sent a malformed request", arrival.from));
     }
   }
 
@@ -121,9 +121,9 @@ class HostDriver::Parts {
 };
 
 Result<std::unique_ptr<HostDriver>> HostDriver::open(const Config& config) {
-  auto station = Station::open(config, Half::kMemory);
-  if (!station) return tl::unexpected(station.error());
-  auto parts = std::make_unique<Parts>(std::move(*station));
+  auto context = Context::open(config, Half::kMemory);
+  if (!context) return tl::unexpected(context.error());
+  auto parts = std::make_unique<Parts>(std::move(*context));
   if (auto listening = parts->listener.listen(); !listening) {
     return tl::unexpected(listening.error());
   }
@@ -137,13 +137,13 @@ memory::Host::OnReply HostDriver::on_reply() { return std::bind_front(&Parts::se
 
 void HostDriver::run(memory::Host& host) { parts_->run(host); }
 
-void HostDriver::wake() { parts_->station->loop.wake(); }
+void HostDriver::wake() { parts_->context->loop.wake(); }
 
 void HostDriver::stop() {
   parts_->stopping = true;
   wake();
 }
 
-const Gauges& HostDriver::gauges() const { return *parts_->station->gauges; }
+const Gauges& HostDriver::gauges() const { return *parts_->context->gauges; }
 
 }  // namespace tenure::fabric

@@ -3,7 +3,7 @@
 #include <memory>
 
 #include "fabric/config.h"
-#include "fabric/gauges.h"
+#include "fabric/gauges/gauges.h"
 #include "memory/host.h"
 
 namespace tenure::fabric {

@@ -2,7 +2,7 @@
 
 #include "base/arrears.h"
 #include "base/clock.h"
-#include "fabric/task_queue.h"
+#include "fabric/loop/task_queue.h"
 #include "fabric/transport.h"
 
 namespace tenure::fabric {
@@ -16,10 +16,10 @@ constexpr Duration kThawCheck = 1ms;
 
 class ProcessDriver::Parts final : private pod::Observer {
  public:
-  Parts(std::unique_ptr<Station> station, const pod::Layout& layout, const pod::Tuning& tuning,
+  Parts(std::unique_ptr<Context> context, const pod::Layout& layout, const pod::Tuning& tuning,
         pod::Observer& observer)
-      : station(std::move(station)),
-        transport(*this->station),
+      : context(std::move(context)),
+        transport(*this->context),
         observer_(observer),
         posted_at_(layout.groups(), kNever),
         node_(layout, tuning, self(), random_number(), read_clocks(), transport, *this) {}
@@ -28,24 +28,24 @@ class ProcessDriver::Parts final : private pod::Observer {
     while (!stopping) {
       const Instant due = step();
       // The `hold` fault has caught this step's writes, and the lab is about to pause the program.
-      while (station->faults.frozen(self()) && !stopping) {
-        station->loop.wait(clock_now() + kThawCheck);
+      while (context->faults.hold_caught(self()) && !stopping) {
+        context->loop.wait(clock_now() + kThawCheck);
       }
-      station->loop.wait(tasks.empty() ? std::min(due, transport.next_due()) : kLongAgo);
+      context->loop.wait(tasks.empty() ? std::min(due, transport.next_due()) : kLongAgo);
     }
     tasks.close();
     while (!tasks.empty()) step();
   }
 
-  const std::unique_ptr<Station> station;
+  const std::unique_ptr<Context> context;
   Transport transport;
   TaskQueue<Task> tasks{kMaxWaitingTasks};
   std::atomic<bool> stopping = false;
 
  private:
-  ServerId self() const { return station->config.self; }
+  ServerId self() const { return context->config.self; }
 
-  Now read_clocks() const { return {clock_now(), wall_now() + station->faults.skew(self())}; }
+  Now read_clocks() const { return {clock_now(), wall_now() + context->faults.skew(self())}; }
 
   Instant step() {
     // What was heard of may not be due yet, and a step would only be in its way.
@@ -71,7 +71,7 @@ class ProcessDriver::Parts final : private pod::Observer {
   }
 
   void on_event(pod::Event event, GroupId group, std::string_view detail) override {
-    Gauges& gauges = *station->gauges;
+    Gauges& gauges = *context->gauges;
     gauges.count_of(event).add();
     if (event == pod::Event::kRecordPosted) {
       transport.stamp_next_post(posted_at_.at(group.value));
@@ -88,7 +88,7 @@ class ProcessDriver::Parts final : private pod::Observer {
   void on_map_forgotten() override { observer_.on_map_forgotten(); }
 
   void publish_ballots() {
-    auto& ballots = station->gauges->ballots;
+    auto& ballots = context->gauges->ballots;
     for (const pod::GroupStatus& group : node_.led_groups()) {
       if (group.id.value < ballots.size()) ballots[group.id.value].raise_to(group.ballot);
     }
@@ -110,9 +110,9 @@ Result<std::unique_ptr<ProcessDriver>> ProcessDriver::open(const Config& config,
     return fail("the pod has {} servers but {} addresses; give each server one", layout.servers(),
                 config.servers.size());
   }
-  auto station = Station::open(config, Half::kProcess);
-  if (!station) return tl::unexpected(station.error());
-  auto parts = std::make_unique<Parts>(std::move(*station), layout, tuning, observer);
+  auto context = Context::open(config, Half::kProcess);
+  if (!context) return tl::unexpected(context.error());
+  auto parts = std::make_unique<Parts>(std::move(*context), layout, tuning, observer);
   if (auto listening = parts->transport.listen(); !listening) {
     return tl::unexpected(listening.error());
   }
@@ -130,15 +130,15 @@ void ProcessDriver::set_endpoints(ServerId server, const ServerEndpoints& endpoi
 
 bool ProcessDriver::submit(Task task) {
   if (!parts_->tasks.push(std::move(task))) return false;
-  parts_->station->loop.wake();
+  parts_->context->loop.wake();
   return true;
 }
 
 void ProcessDriver::stop() {
   parts_->stopping = true;
-  parts_->station->loop.wake();
+  parts_->context->loop.wake();
 }
 
-const Gauges& ProcessDriver::gauges() const { return *parts_->station->gauges; }
+const Gauges& ProcessDriver::gauges() const { return *parts_->context->gauges; }
 
 }  // namespace tenure::fabric

@@ -5,7 +5,7 @@
 #include <memory>
 
 #include "fabric/config.h"
-#include "fabric/gauges.h"
+#include "fabric/gauges/gauges.h"
 #include "pod/node.h"
 
 namespace tenure::fabric {

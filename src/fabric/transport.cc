@@ -31,13 +31,13 @@ bool writes_a_record(const memory::Request& request) {
 
 }  // namespace
 
-Transport::Transport(Station& station)
-    : station_(station),
-      gauges_(*station.gauges),
-      self_(station.config.self),
-      listener_(station, std::bind_front(&Transport::on_message, this)),
-      signals_(station, std::bind_front(&Transport::on_message, this)) {
-  for (auto& dialers : dialers_) dialers.resize(station.servers());
+Transport::Transport(Context& context)
+    : context_(context),
+      gauges_(*context.gauges),
+      self_(context.config.self),
+      listener_(context, std::bind_front(&Transport::on_message, this)),
+      signals_(context, std::bind_front(&Transport::on_message, this)) {
+  for (auto& dialers : dialers_) dialers.resize(context.servers());
 }
 
 Result<> Transport::listen() {
@@ -45,7 +45,7 @@ Result<> Transport::listen() {
 }
 
 void Transport::set_endpoints(ServerId server, const ServerEndpoints& endpoints) {
-  std::vector<ServerEndpoints>& servers = station_.config.servers;
+  std::vector<ServerEndpoints>& servers = context_.config.servers;
   if (server.value == servers.size()) servers.emplace_back();
   if (std::exchange(servers.at(server.value), endpoints) == endpoints) return;
   for (auto& dialers : dialers_) {
@@ -59,14 +59,14 @@ Dialer& Transport::dialer_for(ServerId server, Half half) {
   std::unique_ptr<Dialer>& dialer = dialers_[static_cast<size_t>(half)][server.value];
   if (!dialer) {
     const auto arrived = half == Half::kMemory ? &Transport::on_reply : &Transport::on_message;
-    dialer = std::make_unique<Dialer>(station_, server, half, std::bind_front(arrived, this));
+    dialer = std::make_unique<Dialer>(context_, server, half, std::bind_front(arrived, this));
   }
   return *dialer;
 }
 
 // A Node may have a server's id from a peer's bytes, so one that the pod lacks is merely silent.
 bool Transport::reaches(ServerId server, Links links) const {
-  return server.value < station_.servers() && !station_.faults.lost(self_, server, links);
+  return server.value < context_.servers() && !context_.faults.lost(self_, server, links);
 }
 
 void Transport::post(ServerId memory, memory::Request request) {
@@ -74,11 +74,12 @@ void Transport::post(ServerId memory, memory::Request request) {
   for (Instant* stamp : to_stamp_) *stamp = now;
   to_stamp_.clear();
   gauges_.requests_posted.add();
-  Faults& faults = station_.faults;
+  Faults& faults = context_.faults;
   if (faults.hold_armed(self_) && writes_a_record(request)) faults.catch_hold(self_);
   if (!reaches(memory, Links::kMemory)) return;
 
-  Frame frame{.stamp = now, .held = faults.holding(self_)};
+  Frame frame{.stamp = now,
+              .kind = faults.holding(self_) ? Frame::Kind::kHeld : Frame::Kind::kPlain};
   frame.payload.reserve(room_for(request));
   put(frame.payload, request);
   dialer_for(memory, Half::kMemory).send(std::move(frame), now);
@@ -99,16 +100,16 @@ void Transport::signal(ServerId process, Bytes message) {
 }
 
 void Transport::on_reply(Arrival reply, Instant now) {
-  const Instant floor = std::min(reply.frame.stamp, now) + station_.config.memory_cost;
-  const Instant due = std::max(floor, now) + station_.faults.lateness(reply.from, Half::kMemory);
+  const Instant floor = std::min(reply.frame.stamp, now) + context_.config.memory_cost;
+  const Instant due = std::max(floor, now) + context_.faults.lateness(reply.from, Half::kMemory);
   if (!replies_.push(due, std::move(reply))) gauges_.frames_dropped.add();
 }
 
 void Transport::on_message(Arrival message, Instant now) {
   // From another machine, all that is known is that it was not sent after it arrived.
   const Instant sent = message.same_clock ? std::min(message.frame.stamp, now) : now;
-  const Instant due = std::max(sent + station_.config.message_cost, now) +
-                      station_.faults.lateness(message.from, Half::kProcess);
+  const Instant due = std::max(sent + context_.config.message_cost, now) +
+                      context_.faults.lateness(message.from, Half::kProcess);
   if (!messages_.push(due, std::move(message))) gauges_.frames_dropped.add();
 }
 
@@ -116,7 +117,7 @@ void Transport::deliver(Instant now, Receiver receiver) {
   while (const std::optional<Arrival> arrival = replies_.pop(now)) {
     std::optional<memory::Reply> reply = decode<memory::Reply>(arrival->frame.payload);
     if (!reply) {
-      station_.complain(fmt::format("memory {} sent a malformed reply", arrival->from));
+      context_.complain(fmt::format("memory {} sent a malformed reply", arrival->from));
       continue;
     }
     gauges_.memory_op.record(now - arrival->frame.stamp);
@@ -126,8 +127,9 @@ void Transport::deliver(Instant now, Receiver receiver) {
        ++count) {
     const std::optional<Arrival> arrival = messages_.pop(now);
     if (!arrival) break;
-    if (arrival->same_clock && !arrival->frame.unhurried)
+    if (arrival->same_clock && arrival->frame.kind != Frame::Kind::kUnhurried) {
       gauges_.message.record(now - arrival->frame.stamp);
+    }
     bytes += arrival->frame.payload.size();
     receiver.message(arrival->from, arrival->frame.payload);
   }

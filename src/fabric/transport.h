@@ -2,7 +2,7 @@
 
 #include "fabric/link/dialer.h"
 #include "fabric/link/listener.h"
-#include "fabric/signal_port.h"
+#include "fabric/signal/signal_port.h"
 #include "pod/world.h"
 
 namespace tenure::fabric {
@@ -16,8 +16,8 @@ class Transport final : public pod::Network {
     absl::FunctionRef<void(ServerId process, ByteView)> message;
   };
 
-  // It must last for as long as the station's loop runs.
-  explicit Transport(Station& station);
+  // It must last for as long as the context's loop runs.
+  explicit Transport(Context& context);
   Result<> listen();
   // For a server that is known, or the next after them.
   void set_endpoints(ServerId server, const ServerEndpoints& endpoints);
@@ -27,7 +27,7 @@ class Transport final : public pod::Network {
     send_frame(process, {.payload = std::move(message)});
   }
   void leave(ServerId process, Bytes message) override {
-    send_frame(process, {.payload = std::move(message), .unhurried = true});
+    send_frame(process, {.kind = Frame::Kind::kUnhurried, .payload = std::move(message)});
   }
   // Looks for messages that were left.
   void glance() { listener_.glance(); }
@@ -47,7 +47,7 @@ class Transport final : public pod::Network {
   void on_reply(Arrival reply, Instant now);
   void on_message(Arrival message, Instant now);
 
-  Station& station_;
+  Context& context_;
   Gauges& gauges_;
   const ServerId self_;
   std::vector<Instant*> to_stamp_;

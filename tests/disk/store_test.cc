@@ -167,8 +167,9 @@ TEST_F(Files, AWitnessThatIsNotSavedFillsUpAndThenGivesItsRamBack) {
   while (append() == Access::kDone) ++appended;
   EXPECT_EQ(append(), Access::kBusy);
   EXPECT_GT(appended * data.size(), Witness::kHalfBytes * 0.99);
-  EXPECT_EQ(std::ranges::count_if(witness->unsaved(UINT64_MAX)->changes, &Change::is_write),
-            appended);
+  EXPECT_EQ(
+      std::ranges::count(witness->unsaved(UINT64_MAX)->changes, Change::Kind::kLog, &Change::kind),
+      appended);
 
   for (int i = 0; i < 1000; ++i) {
     witness->set_saved(witness->written());

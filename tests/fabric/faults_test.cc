@@ -109,7 +109,7 @@ TEST_P(FaultsTest, AHeldWriteLandsLaterAndIsRefusedWhereTheGrantHasGone) {
   EXPECT_EQ(rig.call(b, kB, grant(2)).status, Status::kOk);
 
   EXPECT_TRUE(rig.faults().release_hold(kA));
-  EXPECT_FALSE(rig.faults().frozen(kA));
+  EXPECT_FALSE(rig.faults().hold_caught(kA));
   ASSERT_TRUE(rig.run_until([&] { return a.replies.size() == 2; }));
   EXPECT_EQ(read_buffer(kA), "stale");
   EXPECT_EQ(read_buffer(kB), "");

@@ -12,7 +12,7 @@ class FramingTest : public testing::Test {
  protected:
   Bytes write(Bytes payload) {
     Bytes stream;
-    writer_.append({Instant(5s), false, std::move(payload)}, stream);
+    writer_.append({Instant(5s), {}, std::move(payload)}, stream);
     return stream;
   }
 
@@ -31,7 +31,7 @@ class FramingTest : public testing::Test {
   }
 
  private:
-  const Key key_ = Key::of_pod(PodId(1), Bytes(32, 's'));
+  const SecretKey key_ = SecretKey::of_pod(PodId(1), Bytes(32, 's'));
   FrameWriter writer_{key_};
 };
 

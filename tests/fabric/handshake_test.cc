@@ -10,7 +10,7 @@ using testing::HasSubstr;
 constexpr Handshake::Terms kTerms{PodId(0xabc), ServerId(2), Half::kMemory, Carrier::kTcp};
 constexpr uint32_t kServers = 5;
 
-Key pod_key(char secret = 's') { return Key::of_pod(kTerms.pod, Bytes(32, secret)); }
+SecretKey pod_key(char secret = 's') { return SecretKey::of_pod(kTerms.pod, Bytes(32, secret)); }
 
 struct End {
   // A byte at a time, until it fails.
@@ -59,7 +59,7 @@ TEST(Handshake, GivesEachDirectionOfEachLinkAKeyOfItsOwn) {
 }
 
 TEST(Handshake, BothEndsSayWhatIsWrong) {
-  const auto expect = [](const Key& key, Handshake::Terms terms, const char* error) {
+  const auto expect = [](const SecretKey& key, Handshake::Terms terms, const char* error) {
     Meeting meeting{.dialer = {Handshake::as_dialer(key, terms, ServerId(1))}};
     meeting.hold();
     EXPECT_THAT(meeting.dialer.error, HasSubstr(error));

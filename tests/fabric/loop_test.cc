@@ -10,7 +10,7 @@ TEST(Loop, NeverMissesAWakeFromAnotherThread) {
   for (const Spin spin : {Spin::kNever, Spin::kAlways}) {
     Rig rig(1, Carrier::kRings);
     rig.config.spin = spin;
-    Loop& loop = rig.start_process(kA).station->loop;
+    Loop& loop = rig.start_process(kA).context->loop;
     constexpr int kRounds = 2000;
     std::atomic<int> asked = 0;
     std::atomic<int> seen = 0;

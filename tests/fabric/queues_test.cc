@@ -4,7 +4,7 @@
 
 #include "fabric/inbox.h"
 #include "fabric/link/backlog.h"
-#include "fabric/task_queue.h"
+#include "fabric/loop/task_queue.h"
 
 namespace tenure::fabric {
 namespace {

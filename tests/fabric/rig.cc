@@ -46,12 +46,12 @@ void leave_parent(int kept_descriptor) {
 }
 
 Process::Process(const Config& config)
-    : station(Station::open(config, Half::kProcess).value()), transport(*station) {
+    : context(Context::open(config, Half::kProcess).value()), transport(*context) {
   TENURE_CHECK(transport.listen());
 }
 
 void Process::turn(Instant until) {
-  station->loop.wait(std::min(until, transport.next_due()));
+  context->loop.wait(std::min(until, transport.next_due()));
   transport.deliver(clock_now(),
                     {[&](ServerId, memory::Reply reply) { replies.push_back(std::move(reply)); },
                      [&](ServerId from, ByteView message) {
@@ -158,7 +158,7 @@ void Rig::connect_to_host(Process& process, ServerId host) {
 }
 
 void Rig::connect_to_process(Process& from, Process& to) {
-  const ServerId id = to.station->config.self;
+  const ServerId id = to.context->config.self;
   to.messages.clear();
   TENURE_CHECK(
       retry_until([&] { from.transport.send(id, "hello"); }, [&] { return !to.messages.empty(); }));

@@ -21,7 +21,7 @@ struct Process {
   // Waits until something happens, or `until`, and collects what is due.
   void turn(Instant until);
 
-  std::unique_ptr<Station> station;
+  std::unique_ptr<Context> context;
   Transport transport;
   std::deque<memory::Reply> replies;
   std::deque<Bytes> messages;

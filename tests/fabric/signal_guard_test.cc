@@ -1,4 +1,4 @@
-#include "fabric/signal_guard.h"
+#include "fabric/signal/signal_guard.h"
 
 #include <gmock/gmock.h>
 
@@ -15,10 +15,11 @@ constexpr ServerId kSender{0}, kReceiver{1};
 class SignalGuardTest : public testing::Test {
  protected:
   std::unique_ptr<SignalGuard> start(ServerId self, PodId pod = PodId(1)) {
-    return std::make_unique<SignalGuard>(Key::of_pod(pod, Bytes(32, 's')), self, 3, now += 1ms);
+    return std::make_unique<SignalGuard>(SecretKey::of_pod(pod, Bytes(32, 's')), self, 3,
+                                         now += 1ms);
   }
 
-  Bytes wrap(Bytes payload) { return sender->wrap(kReceiver, {now += 1ms, false, payload}); }
+  Bytes wrap(Bytes payload) { return sender->wrap(kReceiver, {now += 1ms, {}, payload}); }
 
   // Carries a datagram and all that follows from it, and returns the signals that arrive.
   std::vector<Bytes> carry(const Bytes& datagram, ServerId to = kReceiver) {

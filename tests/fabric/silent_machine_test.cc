@@ -34,7 +34,7 @@ TEST(SilentMachine, ItsLinkIsGivenUpAndItsBacklogNeverArrives) {
   Process& b = rig.start_process(kB);
   rig.connect_to_process(a, b);
   const Endpoint& endpoint = rig.config.servers[kB.value].process;
-  const Gauges& gauges = *a.station->gauges;
+  const Gauges& gauges = *a.context->gauges;
 
   let_through(endpoint, false);
   ASSERT_TRUE(rig.retry_until([&] { a.transport.send(kB, "lost"); },

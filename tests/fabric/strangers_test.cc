@@ -71,7 +71,7 @@ TEST_P(StrangersTest, FromAnotherPodEvenWithTheSameSecret) {
 TEST_P(StrangersTest, CannotSendMessagesOrSignals) {
   rig.config.secret.back() ^= 1;
   Process& stranger = rig.start_process(kC);
-  const Counter& refused = member->station->gauges->strangers_refused;
+  const Counter& refused = member->context->gauges->strangers_refused;
   stranger.transport.signal(kA, "forged");
   ASSERT_TRUE(rig.run_until([&] { return refused.get() == 1; }));
   ASSERT_TRUE(rig.retry_until([&] { stranger.transport.send(kA, "forged"); },
@@ -84,7 +84,7 @@ TEST_P(StrangersTest, CannotPoseAsAHost) {
   rig.start_host(kC);
   ASSERT_TRUE(
       rig.retry_until([&] { member->transport.post(kC, read_info(1)); },
-                      [&] { return member->station->gauges->strangers_refused.get() > 0; }));
+                      [&] { return member->context->gauges->strangers_refused.get() > 0; }));
   EXPECT_TRUE(member->replies.empty());
   EXPECT_EQ(rig.host_gauges(kC)->requests_served.get(), 0);
 }
@@ -118,7 +118,7 @@ TEST_P(StrangersTest, SilentConnectionsArePushedOutAndKeepNobodyOut) {
 
 TEST(Secret, MustBeLongEnough) {
   const Config config{.servers = {{}}, .secret = "short"};
-  EXPECT_THAT(Station::open(config, Half::kMemory).error(), testing::HasSubstr("needs 32"));
+  EXPECT_THAT(Context::open(config, Half::kMemory).error(), testing::HasSubstr("needs 32"));
 }
 
 }  // namespace

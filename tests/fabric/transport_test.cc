@@ -15,8 +15,8 @@ TEST_P(TransportTest, UsesTheCarrierAskedFor) {
   rig.start_host(kB);
   Process& a = rig.start_process(kA);
   rig.connect_to_host(a, kB);
-  EXPECT_EQ(a.station->gauges->links.get(), 1);
-  EXPECT_EQ(a.station->gauges->ring_links.get(), GetParam() == Carrier::kRings);
+  EXPECT_EQ(a.context->gauges->links.get(), 1);
+  EXPECT_EQ(a.context->gauges->ring_links.get(), GetParam() == Carrier::kRings);
 }
 
 TEST_P(TransportTest, FallsBackToTcpIfOnlyOneEndHasRings) {
@@ -24,7 +24,7 @@ TEST_P(TransportTest, FallsBackToTcpIfOnlyOneEndHasRings) {
   rig.config.rings = !rig.config.rings;
   Process& a = rig.start_process(kA);
   rig.connect_to_host(a, kB);
-  EXPECT_EQ(a.station->gauges->ring_links.get(), 0);
+  EXPECT_EQ(a.context->gauges->ring_links.get(), 0);
 }
 
 TEST_P(TransportTest, WritesAndReadsTheLargestOperation) {
@@ -94,7 +94,7 @@ TEST_P(TransportTest, TheFirstSignalToEachLifeOfAProcessArrives) {
     a.transport.signal(kB, signal);
     ASSERT_TRUE(rig.run_until([&] { return !b.messages.empty(); }));
     EXPECT_THAT(b.messages, ElementsAre(signal));
-    EXPECT_EQ(b.station->gauges->links.get(), 0);
+    EXPECT_EQ(b.context->gauges->links.get(), 0);
   }
 }
 
@@ -116,8 +116,8 @@ TEST_P(TransportTest, NothingCompletesSoonerThanItsCost) {
     ASSERT_TRUE(rig.run_until([&] { return !std::exchange(b.messages, {}).empty(); }));
     EXPECT_GE(clock_now() - start, 8ms);
   }
-  EXPECT_GE(a.station->gauges->memory_op.quantile(0), 4900us);
-  EXPECT_GE(b.station->gauges->message.quantile(0), 7800us);
+  EXPECT_GE(a.context->gauges->memory_op.quantile(0), 4900us);
+  EXPECT_GE(b.context->gauges->message.quantile(0), 7800us);
 }
 
 TEST_P(TransportTest, FindsAHostThatStartsLateAndAgainAfterEachDeath) {
@@ -127,7 +127,7 @@ TEST_P(TransportTest, FindsAHostThatStartsLateAndAgainAfterEachDeath) {
     rig.start_host(kB);
     rig.connect_to_host(a, kB);
     rig.kill_host(kB);
-    ASSERT_TRUE(rig.run_until([&] { return a.station->gauges->links.get() == 0; }));
+    ASSERT_TRUE(rig.run_until([&] { return a.context->gauges->links.get() == 0; }));
     EXPECT_EQ(rig.host_gauges(kB)->starts.get(), life);
   }
 }
@@ -145,7 +145,7 @@ TEST_P(TransportTest, APausedHostServesNothingAndItsBacklogIsBounded) {
   }
   EXPECT_TRUE(a.replies.empty());
   // The kernel holds a few more.
-  EXPECT_GT(a.station->gauges->frames_dropped.get(), kMegabytes - 2 * (Backlog::kMaxBytes >> 20));
+  EXPECT_GT(a.context->gauges->frames_dropped.get(), kMegabytes - 2 * (Backlog::kMaxBytes >> 20));
 
   rig.resume_host(kB);
   rig.connect_to_host(a, kB);
@@ -190,7 +190,7 @@ TEST_P(TransportTest, LooksUpNames) {
 
   Process& a = rig.start_process(kA);
   rig.connect_to_host(a, kB);
-  EXPECT_EQ(a.station->gauges->ring_links.get(), GetParam() == Carrier::kRings);
+  EXPECT_EQ(a.context->gauges->ring_links.get(), GetParam() == Carrier::kRings);
 }
 
 TEST_P(TransportTest, AServerThatThePodLacksIsSilent) {
@@ -198,13 +198,13 @@ TEST_P(TransportTest, AServerThatThePodLacksIsSilent) {
   a.transport.post(ServerId(3), read_info(1));
   a.transport.send(ServerId(4), "lost");
   a.transport.signal(ServerId(~0U), "lost");
-  EXPECT_EQ(a.station->gauges->bytes_sent.get(), 0);
+  EXPECT_EQ(a.context->gauges->bytes_sent.get(), 0);
 }
 
 TEST_P(TransportTest, APortInUseIsAClearError) {
   rig.start_process(kA);
-  const auto station = Station::open(rig.config, Half::kProcess).value();
-  EXPECT_THAT(Transport(*station).listen().error(),
+  const auto context = Context::open(rig.config, Half::kProcess).value();
+  EXPECT_THAT(Transport(*context).listen().error(),
               HasSubstr(rig.config.servers[0].process.text() + ": Address already in use"));
 }
 

@@ -10,7 +10,8 @@ using fabric::Frame;
 
 const std::vector<Bytes> kSent{"first", "", Bytes(300, 'x')};
 
-std::vector<Bytes> payloads_in(ByteView stream, std::optional<fabric::Key> key, size_t piece) {
+std::vector<Bytes> payloads_in(ByteView stream, std::optional<fabric::SecretKey> key,
+                               size_t piece) {
   fabric::FrameReader reader(key);
   fabric::Freshness freshness;
   std::vector<Bytes> payloads;
@@ -26,10 +27,10 @@ std::vector<Bytes> payloads_in(ByteView stream, std::optional<fabric::Key> key, 
   return payloads;
 }
 
-Bytes stream_of(const std::vector<Bytes>& payloads, std::optional<fabric::Key> key) {
+Bytes stream_of(const std::vector<Bytes>& payloads, std::optional<fabric::SecretKey> key) {
   fabric::FrameWriter writer(key);
   Bytes stream;
-  for (const Bytes& payload : payloads) writer.append({Instant(1s), false, payload}, stream);
+  for (const Bytes& payload : payloads) writer.append({Instant(1s), {}, payload}, stream);
   return stream;
 }
 

@@ -1,13 +1,13 @@
 #pragma once
 
-#include "fabric/key.h"
+#include "fabric/secret_key.h"
 
 namespace tenure::fuzz {
 
 inline constexpr PodId kPod(7);
 
-inline fabric::Key pod_key(char secret = 's') {
-  return fabric::Key::of_pod(kPod, Bytes(fabric::Key::kLeastSecretBytes, secret));
+inline fabric::SecretKey pod_key(char secret = 's') {
+  return fabric::SecretKey::of_pod(kPod, Bytes(fabric::SecretKey::kLeastSecretBytes, secret));
 }
 
 }  // namespace tenure::fuzz

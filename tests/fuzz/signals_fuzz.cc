@@ -1,7 +1,7 @@
 // Datagrams: from a stranger, and from a peer that has the key and signs any header.
 #include "base/overloaded.h"
 #include "fabric/link/handshake.h"
-#include "fabric/signal_guard.h"
+#include "fabric/signal/signal_guard.h"
 #include "fuzz/secret.h"
 #include "fuzz/target.h"
 
@@ -25,7 +25,7 @@ struct Step {
 };
 
 Bytes signal_from(ServerId from, ServerId to) {
-  return SignalGuard(pod_key(), from, kServers, kStart).wrap(to, {kStart, false, "signal"});
+  return SignalGuard(pod_key(), from, kServers, kStart).wrap(to, {kStart, {}, "signal"});
 }
 
 Bytes ticket_from(SignalGuard& guard, ByteView signal) {
@@ -47,7 +47,7 @@ void run(ByteView input) {
 
   Instant now = kStart;
   for (auto& [after_ms, is_signed, has_ticket, datagram] : steps_of<Step>(input)) {
-    guard.wrap(kPeer, {now += after_ms * 1ms, false, "own"});
+    guard.wrap(kPeer, {now += after_ms * 1ms, {}, "own"});
     if (has_ticket && datagram.size() >= kTicketOffset) {
       datagram.replace(kTicketOffset, ticket.size(), ticket);
     }

@@ -27,7 +27,6 @@ struct Change {
   static Change of_key(memory::Space space, const memory::Key& key);
   static Change of_log_synced(memory::Space space, uint64_t size, const uint64_t& stamp);
 
-  bool is_write() const { return kind <= Kind::kLog; }
   memory::Address address() const;
   memory::Key key() const;
   uint64_t stamp() const;

@@ -4,7 +4,7 @@
 #include <optional>
 
 #include "fabric/frame.h"
-#include "fabric/histogram.h"
+#include "fabric/gauges/counter.h"
 
 namespace tenure::fabric {
 

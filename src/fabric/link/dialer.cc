@@ -27,14 +27,14 @@ bool greeting(const std::unique_ptr<Link>& link) {
 
 }  // namespace
 
-Dialer::Dialer(Station& station, ServerId peer, Half half,
+Dialer::Dialer(Context& context, ServerId peer, Half half,
                std::function<void(Arrival, Instant now)> arrived)
-    : station_(station),
+    : context_(context),
       peer_(peer),
       half_(half),
       handlers_{.opened = [this](Link& link) { adopt(link); }, .arrived = std::move(arrived)},
-      address_(station.config.servers.at(peer.value).of(half)),
-      waiting_(kLongestWaitForLink, station.gauges->frames_dropped) {}
+      address_(context.config.servers.at(peer.value).of(half)),
+      waiting_(kLongestWaitForLink, context.gauges->frames_dropped) {}
 
 void Dialer::send(Frame frame, Instant now) {
   if (now - std::exchange(used_at_, now) > kPatience) dialing_since_ = now;
@@ -78,7 +78,7 @@ void Dialer::pursue(Instant now) {
   }
 
   if (waiting_.empty() || answered || std::exchange(pursuit_planned_, true)) return;
-  station_.loop.at(now + kRedialPause, [this] {
+  context_.loop.at(now + kRedialPause, [this] {
     pursuit_planned_ = false;
     pursue(clock_now());
   });
@@ -97,14 +97,14 @@ void Dialer::review(Attempt& attempt, Duration patience, Instant now) {
 void Dialer::dial(Attempt& attempt, Instant now) {
   const SocketAddress* found = address_.get(now);
   if (!found) {
-    if (!address_.trouble().empty()) station_.complain(address_.trouble());
+    if (!address_.trouble().empty()) context_.complain(address_.trouble());
     return;
   }
 
-  const Config& config = station_.config;
+  const Config& config = context_.config;
   SocketAddress address = *found;
   Descriptor socket;
-  if (config.rings && station_.on_this_machine(address)) {
+  if (config.rings && context_.on_this_machine(address)) {
     const auto rings = SocketAddress::of_rings(config.pod, config.servers[peer_.value].of(half_));
     socket = start_connecting(rings);
     if (socket) address = rings;
@@ -114,8 +114,8 @@ void Dialer::dial(Attempt& attempt, Instant now) {
 
   const Handshake::Terms terms{config.pod, peer_, half_,
                                address.is_unix() ? Carrier::kRings : Carrier::kTcp};
-  attempt = {std::make_unique<Link>(station_, handlers_, std::move(socket), address,
-                                    Handshake::as_dialer(station_.key, terms, config.self)),
+  attempt = {std::make_unique<Link>(context_, handlers_, std::move(socket), address,
+                                    Handshake::as_dialer(context_.key, terms, config.self)),
              now};
 }
 
@@ -137,7 +137,7 @@ void Dialer::adopt(Link& opened) {
 }
 
 void Dialer::close_when_idle() {
-  station_.loop.at(used_at_ + kLongestIdle, [this] {
+  context_.loop.at(used_at_ + kLongestIdle, [this] {
     if (clock_now() < used_at_ + kLongestIdle) return close_when_idle();
     link_.reset();
     idleness_watched_ = false;

@@ -8,8 +8,8 @@ namespace tenure::fabric {
 // Gets frames to one peer. It has a link, or tries for one, only while there is something to send.
 class Dialer {
  public:
-  // It must last for as long as the station's loop runs.
-  Dialer(Station& station, ServerId peer, Half half,
+  // It must last for as long as the context's loop runs.
+  Dialer(Context& context, ServerId peer, Half half,
          std::function<void(Arrival, Instant now)> arrived);
 
   void send(Frame frame, Instant now);
@@ -29,7 +29,7 @@ class Dialer {
   void adopt(Link& opened);
   void close_when_idle();
 
-  Station& station_;
+  Context& context_;
   const ServerId peer_;
   const Half half_;
   const Link::Handlers handlers_;

@@ -5,21 +5,13 @@
 #include "base/check.h"
 
 namespace tenure::fabric {
-namespace {
-
-enum FrameKind : uint32_t { kPlain, kHeld, kUnhurried };
-
-}  // namespace
 
 void FrameWriter::append(const Frame& frame, Bytes& stream) {
   const size_t size = frame.payload.size();
   TENURE_CHECK(size <= kMaxFrameBytes);
   const size_t start = stream.size();
   stream.reserve(start + sizeof(FrameHeader) + size + kTagBytes);
-  put_fixed(stream, FrameHeader{static_cast<uint32_t>(size),
-                                frame.held        ? kHeld
-                                : frame.unhurried ? kUnhurried
-                                                  : kPlain,
+  put_fixed(stream, FrameHeader{static_cast<uint32_t>(size), frame.kind,
                                 frame.stamp.time_since_epoch().count()});
   stream.append(frame.payload);
   if (!key_) return;
@@ -40,7 +32,9 @@ Result<> FrameReader::feed(ByteView bytes, absl::FunctionRef<void(Frame)> delive
 
     const auto header = std::bit_cast<FrameHeader>(header_);
     const size_t size = header.payload_bytes;
-    if (size > kMaxFrameBytes || header.kind > kUnhurried) return fail("it sent a malformed frame");
+    if (size > kMaxFrameBytes || header.kind > Frame::Kind::kUnhurried) {
+      return fail("it sent a malformed frame");
+    }
     const size_t body_bytes = size + (key_ ? kTagBytes : 0);
     body_.reserve(body_bytes);
     const ByteView piece = bytes.substr(0, body_bytes - body_.size());
@@ -54,8 +48,7 @@ Result<> FrameReader::feed(ByteView bytes, absl::FunctionRef<void(Frame)> delive
     }
     body_.resize(size);
     header_bytes_ = 0;
-    deliver(Frame{stamp_from(header.stamp_ns), header.kind == kHeld, std::exchange(body_, {}),
-                  header.kind == kUnhurried});
+    deliver(Frame{stamp_from(header.stamp_ns), header.kind, std::exchange(body_, {})});
   }
   return {};
 }

@@ -8,37 +8,37 @@
 
 #include "base/result.h"
 #include "fabric/frame.h"
-#include "fabric/key.h"
+#include "fabric/secret_key.h"
 
 namespace tenure::fabric {
 
 struct FrameHeader {
   uint32_t payload_bytes = 0;
-  uint32_t kind = 0;
+  Frame::Kind kind{};
   int64_t stamp_ns = 0;
 };
 
 class FrameWriter {
  public:
-  explicit FrameWriter(std::optional<Key> key = {}) : key_(key) {}
+  explicit FrameWriter(std::optional<SecretKey> key = {}) : key_(key) {}
 
   void append(const Frame& frame, Bytes& stream);
 
  private:
-  std::optional<Key> key_;
+  std::optional<SecretKey> key_;
   uint64_t frames_ = 0;
 };
 
 class FrameReader {
  public:
-  explicit FrameReader(std::optional<Key> key = {}) : key_(key) {}
+  explicit FrameReader(std::optional<SecretKey> key = {}) : key_(key) {}
 
   // Takes the stream in pieces of any size. It copies each byte before it looks at it, so a peer
   // may be changing them meanwhile. After a failure the stream is of no more use.
   Result<> feed(ByteView bytes, absl::FunctionRef<void(Frame)> deliver);
 
  private:
-  std::optional<Key> key_;
+  std::optional<SecretKey> key_;
   uint64_t frames_ = 0;
   std::array<char, sizeof(FrameHeader)> header_{};
   size_t header_bytes_ = 0;

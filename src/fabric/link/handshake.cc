@@ -24,7 +24,7 @@ const char* name_of(Half half) { return half == Half::kProcess ? "process" : "me
 
 }  // namespace
 
-Handshake Handshake::as_dialer(const Key& pod_key, Terms terms, ServerId self) {
+Handshake Handshake::as_dialer(const SecretKey& pod_key, Terms terms, ServerId self) {
   Handshake handshake(pod_key, terms);
   handshake.dialing_ = true;
   handshake.dialer_ = self;
@@ -32,7 +32,7 @@ Handshake Handshake::as_dialer(const Key& pod_key, Terms terms, ServerId self) {
   return handshake;
 }
 
-Handshake Handshake::as_listener(const Key& pod_key, Terms terms, uint32_t servers) {
+Handshake Handshake::as_listener(const SecretKey& pod_key, Terms terms, uint32_t servers) {
   Handshake handshake(pod_key, terms);
   handshake.servers_ = servers;
   return handshake;
@@ -97,7 +97,7 @@ Result<> Handshake::hear_hello() {
   return {};
 }
 
-Key Handshake::key_for(ByteView purpose, bool of_dialer) const {
+SecretKey Handshake::key_for(ByteView purpose, bool of_dialer) const {
   const Bytes heard = input_.substr(0, kHelloBytes);
   return pod_key_.derive(fmt::format("{} of the {}:{}{}", purpose,
                                      of_dialer ? "dialer" : "listener", dialing_ ? hello_ : heard,

@@ -5,11 +5,10 @@
 #include <utility>
 
 #include "fabric/config.h"
-#include "fabric/key.h"
+#include "fabric/frame.h"
+#include "fabric/secret_key.h"
 
 namespace tenure::fabric {
-
-inline constexpr uint16_t kWireVersion = 2;
 
 enum class Carrier : uint8_t { kTcp, kRings };
 
@@ -25,8 +24,8 @@ class Handshake {
 
   static constexpr size_t kHelloBytes = 40;
 
-  static Handshake as_dialer(const Key& pod_key, Terms terms, ServerId self);
-  static Handshake as_listener(const Key& pod_key, Terms terms, uint32_t servers);
+  static Handshake as_dialer(const SecretKey& pod_key, Terms terms, ServerId self);
+  static Handshake as_listener(const SecretKey& pod_key, Terms terms, uint32_t servers);
 
   // How many bytes to feed next, at most. 0 once the peer has proved itself.
   size_t wanted() const;
@@ -40,16 +39,16 @@ class Handshake {
 
   // Once nothing more is wanted.
   ServerId peer() const { return dialing_ ? terms_.listener : dialer_; }
-  Key sending_key() const { return key_for("frames", dialing_); }
-  Key receiving_key() const { return key_for("frames", !dialing_); }
+  SecretKey sending_key() const { return key_for("frames", dialing_); }
+  SecretKey receiving_key() const { return key_for("frames", !dialing_); }
 
  private:
-  Handshake(const Key& pod_key, Terms terms) : pod_key_(pod_key), terms_(terms) {}
+  Handshake(const SecretKey& pod_key, Terms terms) : pod_key_(pod_key), terms_(terms) {}
   void say_hello();
   Result<> hear_hello();
-  Key key_for(ByteView purpose, bool of_dialer) const;
+  SecretKey key_for(ByteView purpose, bool of_dialer) const;
 
-  Key pod_key_;
+  SecretKey pod_key_;
   Terms terms_;
   bool dialing_ = false;
   ServerId dialer_;

@@ -17,16 +17,16 @@ constexpr Duration kCheckPeriod = 40ms;
 
 }  // namespace
 
-Link::Link(Station& station, const Handlers& handlers, Descriptor socket,
+Link::Link(Context& context, const Handlers& handlers, Descriptor socket,
            const SocketAddress& address, Handshake handshake)
-    : station_(station),
+    : context_(context),
       handlers_(handlers),
       socket_(std::move(socket)),
       address_(address),
       dialed_(handshake.dialing()),
-      same_machine_(station.on_this_machine(address)),
+      same_machine_(context.on_this_machine(address)),
       handshake_(std::make_unique<Handshake>(std::move(handshake))),
-      backlog_(kStaleAfter, station.gauges->frames_dropped) {
+      backlog_(kStaleAfter, context.gauges->frames_dropped) {
   if (!dialed_) state_ = State::kGreeting;
   watch_socket(dialed_ ? Poller::Interest::kInputOrRoom : Poller::Interest::kInput);
 }
@@ -77,7 +77,7 @@ bool Link::say(ByteView bytes) {
   if (offering) {
     Result<Rings> rings = Rings::create();
     if (!rings) {
-      station_.complain(rings.error());
+      context_.complain(rings.error());
       close();
       return false;
     }
@@ -100,7 +100,7 @@ void Link::open() {
     rings_.emplace(std::move(*rings));
   }
   if (rings_) {
-    if (!station_.loop.poller().watch(rings_->bell(), Poller::Interest::kBell, *this)) {
+    if (!context_.loop.poller().watch(rings_->bell(), Poller::Interest::kBell, *this)) {
       return close();
     }
     start_polling();
@@ -109,17 +109,17 @@ void Link::open() {
   handshake_.reset();
   state_ = State::kOpen;
   count(+1);
-  station_.gauges->links_opened.add();
+  context_.gauges->links_opened.add();
   handlers_.opened(*this);
 }
 
 void Link::count(int change) {
-  station_.gauges->links.set(station_.links += change);
-  if (rings_) station_.gauges->ring_links.set(station_.ring_links += change);
+  context_.gauges->links.set(context_.links += change);
+  if (rings_) context_.gauges->ring_links.set(context_.ring_links += change);
 }
 
 void Link::refuse(std::string_view why) {
-  station_.refuse(address_, why);
+  context_.refuse(address_, why);
   close();
   state_ = State::kRefused;
 }
@@ -128,9 +128,9 @@ void Link::close() {
   if (ended()) return;
   if (state_ == State::kOpen) count(-1);
   state_ = State::kClosed;
-  if (polled_) station_.loop.forget(*this);
-  if (rings_) station_.loop.poller().forget(rings_->bell());
-  station_.loop.poller().forget(socket_.get());
+  if (polled_) context_.loop.forget(*this);
+  if (rings_) context_.loop.poller().forget(rings_->bell());
+  context_.loop.poller().forget(socket_.get());
   socket_ = {};
   rings_.reset();
   offer_.clear();
@@ -153,7 +153,7 @@ bool Link::close_if_silent(Instant now, Duration longest) {
 
 void Link::watch_socket(Poller::Interest interest) {
   if (std::exchange(interest_, interest) == interest) return;
-  if (!station_.loop.poller().watch(socket_.get(), interest, *this)) close();
+  if (!context_.loop.poller().watch(socket_.get(), interest, *this)) close();
 }
 
 // ---- Rings ----
@@ -161,7 +161,7 @@ void Link::watch_socket(Poller::Interest interest) {
 void Link::start_polling() {
   if (std::exchange(polled_, true)) return;
   rings_->wake();
-  station_.loop.start_polling(*this);
+  context_.loop.start_polling(*this);
 }
 
 void Link::glance() {
@@ -207,7 +207,7 @@ void Link::take(ByteView bytes) {
     const Instant now = clock_now();
     // A dialer hears only replies. They bear its own stamp, and may be late for a good reason.
     if (!dialed_ && freshness_.stale(frame.stamp, frame.payload.size(), now)) {
-      return station_.gauges->frames_dropped.add();
+      return context_.gauges->frames_dropped.add();
     }
     handlers_.arrived({peer_, std::move(frame), dialed_ || same_machine_}, now);
   });
@@ -217,13 +217,13 @@ void Link::take(ByteView bytes) {
 
 void Link::send(Frame frame, Instant now) {
   if (frame.payload.size() > kMaxFrameBytes) {
-    station_.complain(fmt::format("dropped a frame of {} bytes; the most is {}",
+    context_.complain(fmt::format("dropped a frame of {} bytes; the most is {}",
                                   frame.payload.size(), kMaxFrameBytes));
-    return station_.gauges->frames_dropped.add();
+    return context_.gauges->frames_dropped.add();
   }
-  if (state_ != State::kOpen) return station_.gauges->frames_dropped.add();
+  if (state_ != State::kOpen) return context_.gauges->frames_dropped.add();
   const bool heavy = frame.payload.size() > kHeavyFrameBytes;
-  if (frame.unhurried && rings_ && !blocked()) return leave(frame);
+  if (frame.kind == Frame::Kind::kUnhurried && rings_ && !blocked()) return leave(frame);
   if (blocked()) {
     backlog_.push(std::move(frame), now);
     if (!heavy) return;
@@ -273,7 +273,7 @@ bool Link::flush() {
       if (const auto frame = backlog_.pop(clock_now())) writer_.append(*frame, stream_);
     }
   }
-  station_.gauges->bytes_sent.add(total);
+  context_.gauges->bytes_sent.add(total);
   if (!blocked() && stream_.capacity() > kKeptBufferBytes) stream_.shrink_to_fit();
   if (!rings_) watch_socket(blocked() ? Poller::Interest::kInputOrRoom : Poller::Interest::kInput);
   return total > 0;

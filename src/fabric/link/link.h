@@ -1,11 +1,11 @@
 #pragma once
 
+#include "fabric/context.h"
 #include "fabric/inbox.h"
 #include "fabric/link/backlog.h"
 #include "fabric/link/framing.h"
 #include "fabric/link/handshake.h"
 #include "fabric/link/rings.h"
-#include "fabric/station.h"
 
 namespace tenure::fabric {
 
@@ -22,7 +22,7 @@ class Link final : private Poller::Watcher, private Loop::Polled {
   };
 
   // The handlers must outlive the link.
-  Link(Station& station, const Handlers& handlers, Descriptor socket, const SocketAddress& address,
+  Link(Context& context, const Handlers& handlers, Descriptor socket, const SocketAddress& address,
        Handshake handshake);
   ~Link() { close(); }
 
@@ -59,7 +59,7 @@ class Link final : private Poller::Watcher, private Loop::Polled {
   bool flush();
   bool blocked() const { return !stream_.empty(); }
 
-  Station& station_;
+  Context& context_;
   const Handlers& handlers_;
   Descriptor socket_;
   SocketAddress address_;

@@ -16,25 +16,25 @@ uint64_t ns_of(Instant stamp) { return stamp.time_since_epoch().count(); }
 
 }  // namespace
 
-Listener::Listener(Station& station, std::function<void(Arrival, Instant now)> arrived)
-    : station_(station),
+Listener::Listener(Context& context, std::function<void(Arrival, Instant now)> arrived)
+    : context_(context),
       arrived_(std::move(arrived)),
       handlers_{.opened = std::bind_front(&Listener::adopt, this),
                 .arrived = std::bind_front(&Listener::on_arrival, this)} {}
 
 Listener::~Listener() {
-  station_.loop.poller().forget(tcp_.get());
-  station_.loop.poller().forget(unix_.get());
+  context_.loop.poller().forget(tcp_.get());
+  context_.loop.poller().forget(unix_.get());
 }
 
 Result<> Listener::listen() {
   // Rings first, or a neighbour that dials just now would settle for TCP. But if both are taken,
   // the port is the one that an operator can do something about.
-  const Config& config = station_.config;
+  const Config& config = context_.config;
   const Result<> rings =
-      config.rings ? listen_at(SocketAddress::of_rings(config.pod, station_.endpoint()), unix_)
+      config.rings ? listen_at(SocketAddress::of_rings(config.pod, context_.endpoint()), unix_)
                    : Result<>();
-  const Result<> tcp = listen_at(station_.listen_address, tcp_);
+  const Result<> tcp = listen_at(context_.listen_address, tcp_);
   return tcp ? rings : tcp;
 }
 
@@ -42,7 +42,7 @@ Result<> Listener::listen_at(const SocketAddress& address, Descriptor& socket) {
   Result<Descriptor> listening = listen_on(address);
   if (!listening) return tl::unexpected(listening.error());
   socket = std::move(*listening);
-  return station_.watch_for_input(socket, *this);
+  return context_.watch_for_input(socket, *this);
 }
 
 void Listener::glance() {
@@ -58,7 +58,7 @@ void Listener::on_arrival(Arrival arrival, Instant now) {
 
 void Listener::reply(ServerId process, uint64_t route, Bytes payload, Instant now) {
   const Accepted& to = accepted_.at(process);
-  if (route >> kStampBits != to.number) return station_.gauges->frames_dropped.add();
+  if (route >> kStampBits != to.number) return context_.gauges->frames_dropped.add();
   const Instant stamp = to.last_stamp - Duration((ns_of(to.last_stamp) - route) & kStampMask);
   to.link->send({.stamp = stamp, .payload = std::move(payload)}, now);
 }
@@ -66,7 +66,7 @@ void Listener::reply(ServerId process, uint64_t route, Bytes payload, Instant no
 void Listener::on_ready(int descriptor) {
   const bool rings = descriptor == unix_.get();
   const Descriptor& listening = rings ? unix_ : tcp_;
-  const Handshake::Terms terms{station_.config.pod, station_.config.self, station_.half,
+  const Handshake::Terms terms{context_.config.pod, context_.config.self, context_.half,
                                rings ? Carrier::kRings : Carrier::kTcp};
   std::erase_if(greeting_, [](const auto& link) { return link->ended(); });
 
@@ -77,21 +77,21 @@ void Listener::on_ready(int descriptor) {
       if (!would_block() && errno != ECONNABORTED) pause(listening);
       return;
     }
-    if (greeting_.size() >= kMaxGreeting + station_.servers()) greeting_.erase(greeting_.begin());
+    if (greeting_.size() >= kMaxGreeting + context_.servers()) greeting_.erase(greeting_.begin());
     greeting_.push_back(std::make_unique<Link>(
-        station_, handlers_, std::move(socket), address,
-        Handshake::as_listener(station_.key, terms, station_.ids_admitted())));
+        context_, handlers_, std::move(socket), address,
+        Handshake::as_listener(context_.key, terms, context_.ids_admitted())));
   }
 }
 
 // The socket stays ready for as long as accepting fails, and would keep the loop from sleeping.
 void Listener::pause(const Descriptor& socket) {
-  station_.complain(
+  context_.complain(
       fmt::format("cannot accept a link: {}; raise the limit on open files", last_error()));
   greeting_.clear();
-  station_.loop.poller().forget(socket.get());
-  station_.loop.at(clock_now() + kPauseWhenExhausted, [this, &socket] {
-    if (!station_.watch_for_input(socket, *this)) pause(socket);
+  context_.loop.poller().forget(socket.get());
+  context_.loop.at(clock_now() + kPauseWhenExhausted, [this, &socket] {
+    if (!context_.watch_for_input(socket, *this)) pause(socket);
   });
 }
 

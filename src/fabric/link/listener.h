@@ -13,8 +13,8 @@ class Listener final : private Poller::Watcher {
   // Beyond one for each server.
   static constexpr size_t kMaxGreeting = 128;
 
-  // It must last for as long as the station's loop runs.
-  Listener(Station& station, std::function<void(Arrival, Instant now)> arrived);
+  // It must last for as long as the context's loop runs.
+  Listener(Context& context, std::function<void(Arrival, Instant now)> arrived);
   ~Listener();
 
   Result<> listen();
@@ -36,7 +36,7 @@ class Listener final : private Poller::Watcher {
   void pause(const Descriptor& socket);
   void adopt(Link& opened);
 
-  Station& station_;
+  Context& context_;
   const std::function<void(Arrival, Instant now)> arrived_;
   const Link::Handlers handlers_;
   Descriptor tcp_;

@@ -5,7 +5,7 @@
 
 #include <optional>
 
-#include "fabric/histogram.h"
+#include "fabric/gauges/histogram.h"
 #include "server/api/budget.h"
 #include "server/api/rpc_loop.h"
 

@@ -4,7 +4,7 @@
 #include <utility>
 #include <vector>
 
-#include "fabric/histogram.h"
+#include "fabric/gauges/histogram.h"
 
 namespace tenure::server {
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "fabric/histogram.h"
+#include "fabric/gauges/histogram.h"
 #include "lab/bench/load/workload.h"
 #include "lab/bench/recorder.h"
 #include "lab/bench/system.h"

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "fabric/gauges.h"
+#include "fabric/gauges/gauges.h"
 #include "lab/bench/system.h"
 #include "server/launch/local_pod.h"
 

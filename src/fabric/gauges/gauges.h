@@ -2,7 +2,7 @@
 // restarts, and can be read without the program's help.
 #pragma once
 
-#include "fabric/histogram.h"
+#include "fabric/gauges/histogram.h"
 #include "fabric/shared_memory.h"
 #include "pod/world.h"
 

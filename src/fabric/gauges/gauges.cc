@@ -1,4 +1,4 @@
-#include "fabric/gauges.h"
+#include "fabric/gauges/gauges.h"
 
 namespace tenure::fabric {
 namespace {

@@ -4,16 +4,16 @@
 
 #include "fabric/config.h"
 #include "fabric/faults.h"
-#include "fabric/gauges.h"
-#include "fabric/key.h"
-#include "fabric/loop.h"
+#include "fabric/gauges/gauges.h"
+#include "fabric/loop/loop.h"
+#include "fabric/secret_key.h"
 #include "fabric/socket.h"
 
 namespace tenure::fabric {
 
 // What all the parts of one program's fabric share.
-struct Station {
-  static Result<std::unique_ptr<Station>> open(const Config& config, Half half);
+struct Context {
+  static Result<std::unique_ptr<Context>> open(const Config& config, Half half);
 
   uint32_t servers() const { return static_cast<uint32_t>(config.servers.size()); }
   // A memory host is not told of servers that are added, and goes by the pod's key alone.
@@ -29,7 +29,7 @@ struct Station {
 
   Config config;  // Only its list of servers changes.
   const Half half;
-  const Key key;
+  const SecretKey key;
   const SocketAddress own_address;
   const SocketAddress listen_address;
   const GaugeFile gauges;

@@ -1,4 +1,4 @@
-#include "fabric/loop.h"
+#include "fabric/loop/loop.h"
 
 #include <sys/eventfd.h>
 

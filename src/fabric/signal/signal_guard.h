@@ -10,7 +10,7 @@
 #include <variant>
 
 #include "fabric/inbox.h"
-#include "fabric/key.h"
+#include "fabric/secret_key.h"
 #include "pod/world.h"
 
 namespace tenure::fabric {
@@ -28,7 +28,7 @@ class SignalGuard {
   };
   using Verdict = std::variant<Forged, Useless, Answer, Arrival>;
 
-  SignalGuard(const Key& pod_key, ServerId self, uint32_t servers, Instant now);
+  SignalGuard(const SecretKey& pod_key, ServerId self, uint32_t servers, Instant now);
   void admit(uint32_t servers) { servers_ = servers; }
 
   Bytes wrap(ServerId to, Frame signal);
@@ -52,7 +52,7 @@ class SignalGuard {
   Verdict on_signal(const Header& header, ByteView payload, Instant now);
   Verdict on_ticket(const Header& header, Instant now);
 
-  const Key key_;
+  const SecretKey key_;
   const ServerId self_;
   uint32_t servers_;
   const Instant started_;

@@ -1,4 +1,4 @@
-#include "fabric/station.h"
+#include "fabric/context.h"
 
 #include <sched.h>
 #include <spdlog/spdlog.h>
@@ -25,14 +25,14 @@ bool may_spin(const Config& config) {
 
 }  // namespace
 
-Result<std::unique_ptr<Station>> Station::open(const Config& config, Half half) {
+Result<std::unique_ptr<Context>> Context::open(const Config& config, Half half) {
   const auto servers = static_cast<uint32_t>(config.servers.size());
   if (config.self.value >= servers) {
     return fail("server {} is not one of the pod's {}; check its id", config.self, servers);
   }
-  if (config.secret.size() < Key::kLeastSecretBytes) {
+  if (config.secret.size() < SecretKey::kLeastSecretBytes) {
     return fail("the pod's secret has {} bytes and needs {}; use the one that `tenure init` made",
-                config.secret.size(), Key::kLeastSecretBytes);
+                config.secret.size(), SecretKey::kLeastSecretBytes);
   }
 
   Endpoint endpoint = config.servers[config.self.value].of(half);
@@ -55,28 +55,28 @@ Result<std::unique_ptr<Station>> Station::open(const Config& config, Half half) 
   if (!bell) return fail("cannot make an eventfd: {}; raise the limit on open files", last_error());
 
   Counter& sleeps = (*gauges)->sleeps;
-  return std::unique_ptr<Station>(new Station{
-      config, half, Key::of_pod(config.pod, config.secret), *own, *listen, std::move(*gauges),
+  return std::unique_ptr<Context>(new Context{
+      config, half, SecretKey::of_pod(config.pod, config.secret), *own, *listen, std::move(*gauges),
       std::move(*faults), Loop(std::move(*poller), std::move(bell), may_spin(config), sleeps)});
 }
 
-bool Station::on_this_machine(const SocketAddress& peer) const {
+bool Context::on_this_machine(const SocketAddress& peer) const {
   return peer.is_unix() || peer.is_loopback() || peer.same_host(own_address);
 }
 
-Result<> Station::watch_for_input(const Descriptor& socket, Poller::Watcher& watcher) {
+Result<> Context::watch_for_input(const Descriptor& socket, Poller::Watcher& watcher) {
   if (loop.poller().watch(socket.get(), Poller::Interest::kInput, watcher)) return {};
   return fail("cannot watch a socket: {}; raise fs.epoll.max_user_watches", last_error());
 }
 
-void Station::complain(std::string_view complaint) {
+void Context::complain(std::string_view complaint) {
   const Instant now = clock_now();
   if (now < next_complaint) return;
   next_complaint = now + kComplaintPause;
   spdlog::warn("{}", complaint);
 }
 
-void Station::refuse(const SocketAddress& peer, std::string_view why) {
+void Context::refuse(const SocketAddress& peer, std::string_view why) {
   gauges->strangers_refused.add();
   if (clock_now() < next_complaint) return;
   complain(fmt::format("refused the peer at {}: {}", peer.text(), why));

@@ -14,13 +14,13 @@ using Tag = std::array<char, kTagBytes>;
 // Unpredictable.
 uint64_t random_number();
 
-class Key {
+class SecretKey {
  public:
   static constexpr size_t kLeastSecretBytes = 32;
 
-  static Key of_pod(PodId pod, ByteView secret);
+  static SecretKey of_pod(PodId pod, ByteView secret);
   // A key for one purpose, which tells nothing of this one.
-  Key derive(ByteView purpose) const;
+  SecretKey derive(ByteView purpose) const;
 
   // Keyed BLAKE2b.
   Tag sign(ByteView bytes) const;

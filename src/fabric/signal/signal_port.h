@@ -1,20 +1,20 @@
 #pragma once
 
+#include "fabric/context.h"
 #include "fabric/peer_address.h"
-#include "fabric/signal_guard.h"
-#include "fabric/station.h"
+#include "fabric/signal/signal_guard.h"
 
 namespace tenure::fabric {
 
 // A process's UDP socket, through which it exchanges signals with any other.
 class SignalPort final : private Poller::Watcher {
  public:
-  SignalPort(Station& station, std::function<void(Arrival, Instant now)> arrived);
-  ~SignalPort() { station_.loop.poller().forget(socket_.get()); }
+  SignalPort(Context& context, std::function<void(Arrival, Instant now)> arrived);
+  ~SignalPort() { context_.loop.poller().forget(socket_.get()); }
 
   Result<> listen();
   void send(ServerId to, Frame signal);
-  // The station has a new address for this server, or its first.
+  // The context has a new address for this server, or its first.
   void readdress(ServerId server);
 
  private:
@@ -22,7 +22,7 @@ class SignalPort final : private Poller::Watcher {
   void receive(ByteView datagram, const SocketAddress& source);
   void transmit(ServerId to, ByteView datagram, Instant now);
 
-  Station& station_;
+  Context& context_;
   const std::function<void(Arrival, Instant now)> arrived_;
   Descriptor socket_;
   SignalGuard guard_;

@@ -1,4 +1,4 @@
-#include "fabric/poller.h"
+#include "fabric/loop/poller.h"
 
 #include <sys/epoll.h>
 

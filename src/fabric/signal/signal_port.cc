@@ -1,4 +1,4 @@
-#include "fabric/signal_port.h"
+#include "fabric/signal/signal_port.h"
 
 #include "base/clock.h"
 #include "base/overloaded.h"
@@ -11,16 +11,16 @@ constexpr int kReceivesPerTurn = 16;
 
 }  // namespace
 
-SignalPort::SignalPort(Station& station, std::function<void(Arrival, Instant now)> arrived)
-    : station_(station),
+SignalPort::SignalPort(Context& context, std::function<void(Arrival, Instant now)> arrived)
+    : context_(context),
       arrived_(std::move(arrived)),
-      guard_(station.key, station.config.self, station.servers(), clock_now()) {}
+      guard_(context.key, context.config.self, context.servers(), clock_now()) {}
 
 Result<> SignalPort::listen() {
-  Result<Descriptor> socket = bind_datagrams(station_.listen_address);
+  Result<Descriptor> socket = bind_datagrams(context_.listen_address);
   if (!socket) return tl::unexpected(socket.error());
   socket_ = std::move(*socket);
-  return station_.watch_for_input(socket_, *this);
+  return context_.watch_for_input(socket_, *this);
 }
 
 void SignalPort::send(ServerId to, Frame signal) {
@@ -30,18 +30,18 @@ void SignalPort::send(ServerId to, Frame signal) {
 
 void SignalPort::readdress(ServerId server) {
   addresses_.erase(server);
-  guard_.admit(station_.servers());
+  guard_.admit(context_.servers());
 }
 
 void SignalPort::transmit(ServerId to, ByteView datagram, Instant now) {
   std::unique_ptr<PeerAddress>& peer = addresses_[to];
-  if (!peer) peer = std::make_unique<PeerAddress>(station_.config.servers.at(to.value).process);
+  if (!peer) peer = std::make_unique<PeerAddress>(context_.config.servers.at(to.value).process);
   const SocketAddress* address = peer->get(now);
   if (!address || sendto(socket_.get(), datagram.data(), datagram.size(), 0, address->get(),
                          address->size) < 0) {
-    return station_.gauges->frames_dropped.add();
+    return context_.gauges->frames_dropped.add();
   }
-  station_.gauges->bytes_sent.add(datagram.size());
+  context_.gauges->bytes_sent.add(datagram.size());
 }
 
 void SignalPort::on_ready(int) {
@@ -66,17 +66,17 @@ void SignalPort::receive(ByteView datagram, const SocketAddress& source) {
   const Instant now = clock_now();
   std::visit(Overloaded{
                  [&](SignalGuard::Forged) {
-                   station_.refuse(source,
+                   context_.refuse(source,
                                    "its signal is not signed for this server; check its "
                                    "addresses, its secret and its release");
                  },
-                 [&](SignalGuard::Useless) { station_.gauges->frames_dropped.add(); },
+                 [&](SignalGuard::Useless) { context_.gauges->frames_dropped.add(); },
                  // To where the server is, and never to the source, which anyone can fake.
                  [&](SignalGuard::Answer answer) {
                    for (const Bytes& again : answer.datagrams) transmit(answer.to, again, now);
                  },
                  [&](Arrival arrival) {
-                   arrival.same_clock = station_.on_this_machine(source);
+                   arrival.same_clock = context_.on_this_machine(source);
                    arrived_(std::move(arrival), now);
                  },
              },

@@ -1,26 +1,11 @@
 #pragma once
 
 #include <array>
-#include <atomic>
-#include <cstdint>
 
 #include "base/time.h"
+#include "fabric/gauges/counter.h"
 
 namespace tenure::fabric {
-
-// A number that one thread changes, and that any thread or program may read meanwhile.
-class Counter {
- public:
-  uint64_t get() const { return value_.load(std::memory_order_relaxed); }
-  void set(uint64_t value) { value_.store(value, std::memory_order_relaxed); }
-  void add(uint64_t amount = 1) { set(get() + amount); }
-  void raise_to(uint64_t value) {
-    if (value > get()) set(value);
-  }
-
- private:
-  std::atomic<uint64_t> value_{0};
-};
 
 // Durations of up to a minute, to within 2%. One thread records, as with a Counter.
 class Histogram {

@@ -1,4 +1,4 @@
-#include "fabric/key.h"
+#include "fabric/secret_key.h"
 
 #include <sodium.h>
 
@@ -21,32 +21,32 @@ uint64_t random_number() {
   return number;
 }
 
-Key Key::of_pod(PodId pod, ByteView secret) {
+SecretKey SecretKey::of_pod(PodId pod, ByteView secret) {
   TENURE_CHECK(sodium_init() >= 0);
   Bytes material;
   put_fixed(material, pod.value);
-  return Key().derive(material.append(secret));
+  return SecretKey().derive(material.append(secret));
 }
 
-Key Key::derive(ByteView purpose) const {
-  Key key;
+SecretKey SecretKey::derive(ByteView purpose) const {
+  SecretKey key;
   crypto_generichash(key.bytes_.data(), key.bytes_.size(), raw(purpose.data()), purpose.size(),
                      bytes_.data(), bytes_.size());
   return key;
 }
 
-Tag Key::sign(ByteView bytes) const {
+Tag SecretKey::sign(ByteView bytes) const {
   Tag tag;
   crypto_generichash(raw(tag.data()), tag.size(), raw(bytes.data()), bytes.size(), bytes_.data(),
                      bytes_.size());
   return tag;
 }
 
-bool Key::verify(ByteView bytes, ByteView tag) const {
+bool SecretKey::verify(ByteView bytes, ByteView tag) const {
   return tag.size() == kTagBytes && crypto_verify_16(raw(sign(bytes).data()), raw(tag.data())) == 0;
 }
 
-Tag Key::encrypt(uint64_t number, ByteView header, char* body, size_t size) const {
+Tag SecretKey::encrypt(uint64_t number, ByteView header, char* body, size_t size) const {
   Tag tag;
   crypto_aead_chacha20poly1305_encrypt_detached(raw(body), raw(tag.data()), nullptr, raw(body),
                                                 size, raw(header.data()), header.size(), nullptr,
@@ -54,7 +54,8 @@ Tag Key::encrypt(uint64_t number, ByteView header, char* body, size_t size) cons
   return tag;
 }
 
-bool Key::decrypt(uint64_t number, ByteView header, char* body, size_t size, ByteView tag) const {
+bool SecretKey::decrypt(uint64_t number, ByteView header, char* body, size_t size,
+                        ByteView tag) const {
   return tag.size() == kTagBytes &&
          crypto_aead_chacha20poly1305_decrypt_detached(
              raw(body), nullptr, raw(body), size, raw(tag.data()), raw(header.data()),

@@ -1,9 +1,10 @@
-#include "fabric/signal_guard.h"
+#include "fabric/signal/signal_guard.h"
+
+#include <fmt/core.h>
 
 #include <utility>
 
 #include "base/check.h"
-#include "fabric/link/handshake.h"
 
 namespace tenure::fabric {
 namespace {
@@ -23,7 +24,7 @@ struct SignalGuard::Header {
   int64_t stamp_ns;  // A ticket bears the stamp of the signal that it answers.
 };
 
-SignalGuard::SignalGuard(const Key& pod_key, ServerId self, uint32_t servers, Instant now)
+SignalGuard::SignalGuard(const SecretKey& pod_key, ServerId self, uint32_t servers, Instant now)
     : key_(pod_key.derive(fmt::format("signals of version {}", kWireVersion))),
       self_(self),
       servers_(servers),

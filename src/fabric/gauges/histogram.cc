@@ -1,4 +1,4 @@
-#include "fabric/histogram.h"
+#include "fabric/gauges/histogram.h"
 
 #include <algorithm>
 #include <bit>

@@ -6,9 +6,9 @@
 #include <vector>
 
 #include "fabric/descriptor.h"
-#include "fabric/histogram.h"
-#include "fabric/poller.h"
-#include "fabric/spin_policy.h"
+#include "fabric/gauges/counter.h"
+#include "fabric/loop/poller.h"
+#include "fabric/loop/spin_policy.h"
 
 namespace tenure::fabric {
 
