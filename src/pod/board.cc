@@ -9,6 +9,8 @@ namespace {
 
 constexpr memory::Address kBoard{{}, memory::Region::kBoard, 0};
 constexpr uint64_t kTurnsBetweenClockChecks = 64;
+// One for the others to move to the next memory, one to wake those who have not, and one for them.
+constexpr double kPulsesToMendLoss = 2.75;
 
 }  // namespace
 
@@ -100,6 +102,7 @@ void Board::look_again() {
   const auto lacks_beat = [&](const View& view) {
     return std::min(view.written_at, view.answered_at) < beaten_at_ || fitness_changed;
   };
+  note_loss();
   choose_views(beaten_at_);
   const uint64_t turn = context_.clock.last_pulse().time_since_epoch() / context_.clock.pulse();
   for (View& view : views_) {
@@ -129,6 +132,25 @@ bool Board::is_awake(ServerId process) const {
     return awake_since_ && *awake_since_ < as_of_ - context_.pulses(0.5);
   const auto presence = presences_.find(process);
   return presence != presences_.end() && presence->second.beat.pulsed;
+}
+
+// Where beats are frequent, the timeout leaves room for one that is lost.
+void Board::note_loss() {
+  if (context_.clock.rest() == 0ns || as_of_ >= beaten_at_ || loss_.as_of == as_of_) return;
+  loss_ = {as_of_, context_.now(), context_.now() + context_.pulses(kPulsesToMendLoss)};
+}
+
+Instant Board::unless_lost(Instant as_of) const {
+  return as_of < loss_.mended_by ? std::min(as_of, loss_.as_of) : as_of;
+}
+
+std::vector<ServerId> Board::unaware_of_loss() const {
+  std::vector<ServerId> unaware;
+  if (as_of_ < loss_.noted_at || as_of_ >= loss_.mended_by) return unaware;
+  for (const auto& [process, presence] : presences_) {
+    if (!has_beaten(presence) && !is_dead(presence)) unaware.push_back(process);
+  }
+  return unaware;
 }
 
 void Board::choose_views(Instant answered_since) {
@@ -255,6 +277,8 @@ void Board::take(View& view, Instant posted, ByteView slots) {
   }
   view.read_at = posted;
   if (!view.in_use) return;
+  // It was only late.
+  if (posted < loss_.noted_at) loss_.mended_by = kLongAgo;
   news_ |= posted > as_of_;
   as_of_ = std::max(as_of_, posted);
 }
@@ -291,7 +315,7 @@ void Board::take(const Beat& beat, Duration ago, Duration pulsed_ago) {
 }
 
 bool Board::is_dead(const Presence& presence) const {
-  return as_of_ - presence.heard > context_.tuning.timeout;
+  return unless_lost(as_of_) - presence.heard > context_.tuning.timeout;
 }
 
 bool Board::shows_everyone(const View& view) const {
@@ -320,6 +344,11 @@ std::optional<Instant> Board::as_of() const {
   if (context_.now() < warm_at_) return std::nullopt;
   // With no memory to read, the others count as dead in the end, or nobody would ever act for them.
   return std::max(as_of_, context_.now() - context_.tuning.timeout);
+}
+
+std::optional<Instant> Board::sure_as_of() const {
+  const auto moment = as_of();
+  return moment ? std::optional(unless_lost(*moment)) : std::nullopt;
 }
 
 // A beat that has only just been missed can wait for the next read, unless a seal waits for it.

@@ -74,6 +74,11 @@ class Board {
   const std::map<ServerId, Presence>& presences() const { return presences_; }
   // Every beat before this moment has been seen. Empty while warming up.
   std::optional<Instant> as_of() const;
+  // Likewise, but it stands still for a moment when the memories that carried the beats fall
+  // silent. Beats may have been lost with them, and take that long to be written elsewhere.
+  std::optional<Instant> sure_as_of() const;
+  // In that moment: those who may be resting in the belief that their beat has been seen.
+  std::vector<ServerId> unaware_of_loss() const;
   // Whether this period's beat has been answered, and nothing here calls for another look.
   bool is_calm() const;
   // Whether it has beaten in this period, and had missed no pulse that it owed when last seen.
@@ -100,6 +105,15 @@ class Board {
     std::array<Slot, memory::kPlaces> slots{};
   };
 
+  // Of the memories that carried the beats.
+  struct Loss {
+    Instant as_of = kLongAgo;  // Their last read.
+    Instant noted_at = kLongAgo;
+    Instant mended_by = kLongAgo;
+  };
+
+  void note_loss();
+  Instant unless_lost(Instant as_of) const;
   void choose_views(Instant answered_since);
   void stamp();
   bool is_urgent() const;
@@ -120,6 +134,7 @@ class Board {
   std::map<ServerId, Presence> presences_;
 
   Instant as_of_ = kLongAgo;
+  Loss loss_;
   Instant answered_;
   Instant warm_at_;
   Instant beaten_at_ = kLongAgo;

@@ -29,6 +29,8 @@ class Gossip {
   void on_summary(ServerId from, ByteView summary);
   // Sends a summary, and with it renews any subscription to that process.
   void tell(ServerId to, Bytes summary) { peers_.tell(to, std::move(summary)); }
+  // Asks for a summary, which makes a resting process look at its board.
+  void ask(ServerId process) { peers_.ask(process); }
 
   void set_home_speaker(std::optional<ServerId> speaker);
   void pulse();

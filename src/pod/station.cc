@@ -142,7 +142,8 @@ void Station::consider() {
   if (context_.layout.is_removed(context_.self)) return speaker_.reset();
   const auto as_of = board_.as_of();
   if (cell_ == context_.home) {
-    as_of ? context_.roster.vouch(cell_, *as_of - lenience_) : context_.roster.doubt(cell_);
+    const auto sure = board_.sure_as_of();
+    sure ? context_.roster.vouch(cell_, *sure - lenience_) : context_.roster.doubt(cell_);
   }
   if (!as_of) {
     // A newcomer cannot tell yet who is dead, but it can pass on who is at work.
