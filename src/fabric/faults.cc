@@ -50,13 +50,12 @@ Faults::Server& Faults::at(ServerId server) const {
 Result<Faults> Faults::create(const std::filesystem::path& path) {
   std::error_code ignored;  // The mapping reports what matters.
   std::filesystem::remove(path, ignored);
-  return SharedMemory::map(path, file_bytes(), SharedMemory::IfMissing::kCreate)
-      .map([&](SharedMemory memory) { return Faults(std::move(memory)); });
+  return map_whole(path, file_bytes(), IfMissing::kCreate).map(from);
 }
 
 Result<Faults> Faults::open(const std::filesystem::path& path) {
-  if (path.empty()) return Faults(SharedMemory::anonymous(file_bytes()));
-  auto memory = SharedMemory::map(path, file_bytes(), SharedMemory::IfMissing::kFail);
+  if (path.empty()) return Mapping::anonymous(file_bytes()).map(from);
+  auto memory = map_whole(path, file_bytes(), IfMissing::kFail);
   if (!memory) return fail("{}; `tenure up` makes the faults file of a local pod", memory.error());
   return Faults(std::move(*memory));
 }

@@ -6,7 +6,7 @@
 #include <span>
 
 #include "fabric/config.h"
-#include "fabric/shared_memory.h"
+#include "fabric/shared_file.h"
 
 namespace tenure::fabric {
 
@@ -68,12 +68,13 @@ class Faults {
   struct File;
   struct Server;
 
-  explicit Faults(SharedMemory memory) : memory_(std::move(memory)) {}
+  explicit Faults(Mapping memory) : memory_(std::move(memory)) {}
+  static Faults from(Mapping memory) { return Faults(std::move(memory)); }
   static size_t file_bytes();
   File& file() const;
   Server& at(ServerId server) const;
 
-  SharedMemory memory_;
+  Mapping memory_;
 };
 
 }  // namespace tenure::fabric

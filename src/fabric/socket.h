@@ -6,8 +6,8 @@
 #include <span>
 #include <vector>
 
+#include "base/descriptor.h"
 #include "fabric/config.h"
-#include "fabric/descriptor.h"
 
 namespace tenure::fabric {
 

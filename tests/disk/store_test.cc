@@ -136,7 +136,7 @@ TEST_F(Files, HistoryThatIsNotCachedIsRead) {
   open();
   work(3000);
   restart();
-  posix_fadvise(File::open(log(), O_RDONLY)->descriptor(), 0, 0, POSIX_FADV_DONTNEED);
+  posix_fadvise(File::open(log(), O_RDONLY)->descriptor().get(), 0, 0, POSIX_FADV_DONTNEED);
   EXPECT_TRUE(matches_model());
 }
 

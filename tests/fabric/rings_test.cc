@@ -106,7 +106,7 @@ TEST_F(RingsTest, ScribblingNeverLeadsOutOfBounds) {
   for (int round = 0; round < 300; ++round) {
     writer = Rings::create().value();
     reader = Rings::join(copy_of(writer.offer())).value();
-    const SharedMemory memory = SharedMemory::map(copy_of(writer.offer())[0], size).value();
+    const Mapping memory = map_whole(copy_of(writer.offer())[0], size).value();
     const std::span words(&memory.as<uint64_t>(), size / sizeof(uint64_t));
 
     bool sound = true;

@@ -32,7 +32,7 @@ using Step = std::variant<Write, Read, Scribble>;
 
 void run(ByteView input) {
   Rings dialer = Rings::create().value();
-  std::vector<fabric::Descriptor> offer;
+  std::vector<Descriptor> offer;
   for (const int descriptor : dialer.offer()) offer.emplace_back(dup(descriptor));
   Rings listener = Rings::join(std::move(offer)).value();
   const int file = dialer.offer()[0];

@@ -1,7 +1,6 @@
 #include "fabric/disk/file.h"
 
 #include <sys/file.h>
-#include <sys/mman.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -16,11 +15,9 @@ namespace {
 constexpr Duration kLockPause = 2ms;
 constexpr int kLockAttempts = 500;
 
-std::string last_error() { return std::generic_category().message(errno); }
-
-struct stat status_of(int descriptor) {
+struct stat status_of(const Descriptor& file) {
   struct stat status {};
-  ::fstat(descriptor, &status);
+  ::fstat(file.get(), &status);
   return status;
 }
 
@@ -40,23 +37,13 @@ Result<File> File::open(std::filesystem::path path, int flags) {
   File file;
   file.path_ = std::move(path);
   // Without O_NONBLOCK, a pipe in a file's place would hang the host.
-  file.descriptor_ = ::open(file.path_.c_str(), flags | O_CLOEXEC | O_NONBLOCK, 0600);
-  if (file.descriptor_ < 0) return file.error("open");
+  file.descriptor_ = Descriptor(::open(file.path_.c_str(), flags | O_CLOEXEC | O_NONBLOCK, 0600));
+  if (!file.descriptor_) return file.error("open");
   const mode_t mode = status_of(file.descriptor_).st_mode;
   if (!S_ISREG(mode) && !(flags & O_DIRECTORY)) {
     return fail("{} is not a plain file; remove it", file.path_.string());
   }
   return file;
-}
-
-File& File::operator=(File&& other) noexcept {
-  std::swap(descriptor_, other.descriptor_);
-  std::swap(path_, other.path_);
-  return *this;
-}
-
-File::~File() {
-  if (descriptor_ >= 0) ::close(descriptor_);
 }
 
 uint64_t File::size() const { return status_of(descriptor_).st_size; }
@@ -67,7 +54,8 @@ Result<Bytes> File::read(uint64_t offset, uint64_t length) const {
   Bytes bytes(length, '\0');
   uint64_t done = 0;
   while (done < length) {
-    const ssize_t count = ::pread(descriptor_, bytes.data() + done, length - done, offset + done);
+    const ssize_t count =
+        ::pread(descriptor_.get(), bytes.data() + done, length - done, offset + done);
     if (count == 0) break;
     if (count < 0 && errno != EINTR) return error("read");
     if (count > 0) done += count;
@@ -79,7 +67,7 @@ Result<Bytes> File::read(uint64_t offset, uint64_t length) const {
 Result<> File::write(uint64_t offset, ByteView bytes) const {
   for (uint64_t done = 0; done < bytes.size();) {
     const ssize_t count =
-        ::pwrite(descriptor_, bytes.data() + done, bytes.size() - done, offset + done);
+        ::pwrite(descriptor_.get(), bytes.data() + done, bytes.size() - done, offset + done);
     if (count < 0 && errno != EINTR) return error("write");
     if (count > 0) done += count;
   }
@@ -87,12 +75,12 @@ Result<> File::write(uint64_t offset, ByteView bytes) const {
 }
 
 Result<> File::resize(uint64_t size) const {
-  if (::ftruncate(descriptor_, size) != 0) return error("resize");
+  if (::ftruncate(descriptor_.get(), size) != 0) return error("resize");
   return {};
 }
 
 Result<> File::sync_data() const {
-  if (::fdatasync(descriptor_) != 0) return error("sync");
+  if (::fdatasync(descriptor_.get()) != 0) return error("sync");
   return {};
 }
 
@@ -104,7 +92,7 @@ Result<> File::rename(std::filesystem::path to) {
 
 Result<> File::lock() const {
   for (int attempt = 0; attempt < kLockAttempts; ++attempt) {
-    if (::flock(descriptor_, LOCK_EX | LOCK_NB) == 0) return {};
+    if (::flock(descriptor_.get(), LOCK_EX | LOCK_NB) == 0) return {};
     if (errno != EWOULDBLOCK) return error("lock");
     std::this_thread::sleep_for(kLockPause);
   }
@@ -119,7 +107,7 @@ tl::unexpected<std::string> File::error(std::string_view doing) const {
 Result<> sync_directory(const std::filesystem::path& dir) {
   const Result<File> file = File::open(dir, O_RDONLY | O_DIRECTORY);
   if (!file) return tl::unexpected(file.error());
-  if (::fsync(file->descriptor()) != 0) return file->error("sync");
+  if (::fsync(file->descriptor().get()) != 0) return file->error("sync");
   return {};
 }
 
@@ -128,18 +116,6 @@ Result<File> lock_directory(const std::filesystem::path& dir) {
   Result<File> file = File::open(dir, O_RDONLY | O_DIRECTORY);
   if (file) TENURE_DISK_TRY(file->lock());
   return file;
-}
-
-Result<Mapping> Mapping::map(uint64_t size, const File* shared_with) {
-  const int flags = shared_with ? MAP_SHARED : MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE;
-  void* start = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, flags,
-                       shared_with ? shared_with->descriptor() : -1, 0);
-  if (start == MAP_FAILED) return fail("cannot map {} bytes: {}", size, last_error());
-  return Mapping({static_cast<char*>(start), size});
-}
-
-Mapping::~Mapping() {
-  if (!bytes_.empty()) ::munmap(bytes_.data(), bytes_.size());
 }
 
 }  // namespace tenure::disk

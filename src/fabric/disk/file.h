@@ -3,10 +3,10 @@
 #include <fcntl.h>
 
 #include <filesystem>
-#include <span>
 #include <utility>
 
 #include "base/bytes.h"
+#include "base/descriptor.h"
 #include "base/result.h"
 
 // Leaves the function with the error, if the result is one.
@@ -24,12 +24,7 @@ class File {
   // directory is an error.
   static Result<File> open(std::filesystem::path path, int flags);
 
-  File() = default;
-  File(File&& other) noexcept { *this = std::move(other); }
-  File& operator=(File&& other) noexcept;
-  ~File();
-
-  int descriptor() const { return descriptor_; }
+  const Descriptor& descriptor() const { return descriptor_; }
   const std::filesystem::path& path() const { return path_; }
   uint64_t size() const;
   // What it takes on disk, which leaves out its holes.
@@ -48,7 +43,7 @@ class File {
   tl::unexpected<std::string> error(std::string_view doing) const;
 
  private:
-  int descriptor_ = -1;
+  Descriptor descriptor_;
   std::filesystem::path path_;
 };
 
@@ -56,22 +51,5 @@ class File {
 Result<> sync_directory(const std::filesystem::path& dir);
 // Creates it if it is missing, durably. The lock lasts until the file is closed.
 Result<File> lock_directory(const std::filesystem::path& dir);
-
-// Memory from mmap(2).
-class Mapping {
- public:
-  // Writable. Without a file, zeros that take RAM only where they are written.
-  static Result<Mapping> map(uint64_t size, const File* shared_with = nullptr);
-
-  Mapping(Mapping&& other) noexcept : bytes_(std::exchange(other.bytes_, {})) {}
-  ~Mapping();
-
-  std::span<char> bytes() const { return bytes_; }
-
- private:
-  explicit Mapping(std::span<char> bytes) : bytes_(bytes) {}
-
-  std::span<char> bytes_;
-};
 
 }  // namespace tenure::disk

@@ -106,7 +106,7 @@ Result<> LogWriter::stamp() {
     if (log.synced) continue;
     TENURE_DISK_TRY(
         log.file.write(0, make_label(site_, kLogMagic, encode(LogLabel{space, ++log.stamp}))));
-    ::sync_file_range(log.file.descriptor(), 0, 0, SYNC_FILE_RANGE_WRITE);
+    ::sync_file_range(log.file.descriptor().get(), 0, 0, SYNC_FILE_RANGE_WRITE);
   }
   return {};
 }
@@ -134,7 +134,7 @@ Access LogReader::read(memory::Address from, std::span<char> into) {
     files_[from.space] = std::move(*file);
   }
 
-  const int descriptor = files_[from.space].descriptor();
+  const int descriptor = files_[from.space].descriptor().get();
   int flags = misses_in_a_row_ < kMaxMisses ? RWF_NOWAIT : 0;
   for (uint64_t done = 0; done < into.size();) {
     const iovec rest{into.data() + done, into.size() - done};

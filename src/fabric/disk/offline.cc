@@ -4,6 +4,7 @@
 
 #include <deque>
 
+#include "base/mapping.h"
 #include "base/random.h"
 #include "fabric/disk/inspection.h"
 #include "fabric/disk/log_files.h"
@@ -22,12 +23,12 @@ struct Storage {
 
 // A private view of the log's file, which may be shorter than the log.
 Result<Mapping> map_log(const Site& site, Space space, uint64_t size) {
-  Result<Mapping> mapping = Mapping::map(size);
+  Result<Mapping> mapping = Mapping::anonymous(size);
   const Result<File> file = File::open(log_path(site.dir, space), O_RDONLY);
   if (!mapping || !file || file->size() <= kLogStart) return mapping;
   if (::mmap(mapping->bytes().data(), std::min(size, file->size() - kLogStart),
-             PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_FIXED | MAP_NORESERVE, file->descriptor(),
-             kLogStart) == MAP_FAILED) {
+             PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_FIXED | MAP_NORESERVE,
+             file->descriptor().get(), kLogStart) == MAP_FAILED) {
     return file->error("map");
   }
   return mapping;

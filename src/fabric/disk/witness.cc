@@ -89,8 +89,9 @@ Result<std::unique_ptr<Witness>> Witness::open(const Site& site) {
     if (file->size() >= kLabelBytes) TENURE_DISK_TRY(file->write(kWrittenOffset, Bytes(8, '\xff')));
     TENURE_DISK_TRY(file->resize(kFileBytes));
   }
-  if (::fallocate(file->descriptor(), 0, 0, kHalvesOffset) != 0) return file->error("make room in");
-  Result<Mapping> mapping = Mapping::map(kFileBytes, &*file);
+  if (::fallocate(file->descriptor().get(), 0, 0, kHalvesOffset) != 0)
+    return file->error("make room in");
+  Result<Mapping> mapping = Mapping::of(file->descriptor(), kFileBytes);
   if (!mapping) return tl::unexpected(mapping.error());
   return std::unique_ptr<Witness>(new Witness(site, std::move(*file), std::move(*mapping)));
 }
@@ -167,7 +168,7 @@ bool Witness::reserve(Mark from, uint64_t bytes) {
   if (bytes > room_after(from)) return false;
   const uint64_t begin = offset_of(lap_start(from)) + half.reserved_bytes;
   const uint64_t length = whole_steps(within_half(from) + bytes) - half.reserved_bytes;
-  if (::fallocate(file_.descriptor(), 0, begin, length) != 0) return false;
+  if (::fallocate(file_.descriptor().get(), 0, begin, length) != 0) return false;
   ::madvise(at(begin), length, MADV_POPULATE_WRITE);
   half.reserved_bytes += length;
   return true;
@@ -175,7 +176,7 @@ bool Witness::reserve(Mark from, uint64_t bytes) {
 
 bool Witness::release(uint64_t half, uint64_t kept_bytes) {
   halves_[half].reserved_bytes = kept_bytes;
-  return ::fallocate(file_.descriptor(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+  return ::fallocate(file_.descriptor().get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
                      kHalvesOffset + half * kHalfBytes + kept_bytes, kHalfBytes - kept_bytes) == 0;
 }
 

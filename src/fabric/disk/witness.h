@@ -4,6 +4,7 @@
 #include <atomic>
 #include <memory>
 
+#include "base/mapping.h"
 #include "fabric/disk/journal.h"
 
 namespace tenure::disk {

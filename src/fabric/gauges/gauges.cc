@@ -8,7 +8,11 @@ constexpr uint64_t kVersion = 1;
 }  // namespace
 
 Result<GaugeFile> GaugeFile::keep(const std::filesystem::path& path) {
-  if (path.empty()) return GaugeFile(SharedMemory::anonymous(sizeof(Gauges)));
+  if (path.empty()) {
+    return Mapping::anonymous(sizeof(Gauges)).map([](Mapping memory) {
+      return GaugeFile(std::move(memory));
+    });
+  }
 
   Result<GaugeFile> file = open(path);
   if (!file) {
@@ -16,7 +20,7 @@ Result<GaugeFile> GaugeFile::keep(const std::filesystem::path& path) {
     std::error_code ignored;
     std::filesystem::remove(path, ignored);
     std::filesystem::create_directories(path.parent_path(), ignored);
-    auto memory = SharedMemory::map(path, sizeof(Gauges), SharedMemory::IfMissing::kCreate);
+    auto memory = map_whole(path, sizeof(Gauges), IfMissing::kCreate);
     if (!memory) return fail("{}; name another gauges file, or none", memory.error());
     file = GaugeFile(std::move(*memory));
   }
@@ -30,7 +34,7 @@ Result<GaugeFile> GaugeFile::keep(const std::filesystem::path& path) {
 }
 
 Result<GaugeFile> GaugeFile::open(const std::filesystem::path& path) {
-  auto memory = SharedMemory::map(path, sizeof(Gauges), SharedMemory::IfMissing::kFail);
+  auto memory = map_whole(path, sizeof(Gauges), IfMissing::kFail);
   if (!memory) return tl::unexpected(memory.error());
   GaugeFile file(std::move(*memory));
   if (file->version.get() != kVersion) {

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "fabric/gauges/histogram.h"
-#include "fabric/shared_memory.h"
+#include "fabric/shared_file.h"
 #include "pod/world.h"
 
 namespace tenure::fabric {
@@ -57,9 +57,9 @@ class GaugeFile {
   Gauges* operator->() const { return &**this; }
 
  private:
-  explicit GaugeFile(SharedMemory memory) : memory_(std::move(memory)) {}
+  explicit GaugeFile(Mapping memory) : memory_(std::move(memory)) {}
 
-  SharedMemory memory_;
+  Mapping memory_;
 };
 
 }  // namespace tenure::fabric

@@ -46,7 +46,7 @@ struct alignas(kPage) Rings::Ring {
   }
 };
 
-Rings::Rings(SharedMemory memory, size_t side, Descriptor bell, Descriptor their_bell)
+Rings::Rings(Mapping memory, size_t side, Descriptor bell, Descriptor their_bell)
     : memory_(std::move(memory)),
       out_(&memory_.as<std::array<Ring, 2>>()[side]),
       in_(&memory_.as<std::array<Ring, 2>>()[1 - side]),
@@ -63,8 +63,8 @@ Result<Rings> Rings::create() {
       fcntl(file.get(), F_ADD_SEALS, kSeals) != 0) {
     return fail("cannot make rings: {}; raise the limit on open files", last_error());
   }
-  auto memory = SharedMemory::map(file, 2 * sizeof(Ring));
-  if (!memory) return fail("cannot map rings: {}", memory.error());
+  auto memory = map_whole(file, 2 * sizeof(Ring));
+  if (!memory) return fail("cannot make rings: {}", memory.error());
   Rings rings(std::move(*memory), 0, std::move(bell), std::move(their_bell));
   rings.file_ = std::move(file);
   return rings;
@@ -74,8 +74,8 @@ Result<Rings> Rings::join(std::vector<Descriptor> offer) {
   if (offer.size() != 3) return fail("its rings did not arrive; raise the limit on open files");
   const int seals = fcntl(offer[0].get(), F_GET_SEALS);
   if (seals < 0 || (seals & kSeals) != kSeals) return fail("it offered rings that are not sealed");
-  auto memory = SharedMemory::map(offer[0], 2 * sizeof(Ring));
-  if (!memory) return fail("cannot map its rings: {}", memory.error());
+  auto memory = map_whole(offer[0], 2 * sizeof(Ring));
+  if (!memory) return fail("cannot use its rings: {}", memory.error());
   return Rings(std::move(*memory), 1, std::move(offer[1]), std::move(offer[2]));
 }
 

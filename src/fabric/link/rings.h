@@ -11,7 +11,7 @@
 #include <vector>
 
 #include "base/bytes.h"
-#include "fabric/shared_memory.h"
+#include "fabric/shared_file.h"
 
 namespace tenure::fabric {
 
@@ -45,11 +45,11 @@ class Rings {
  private:
   struct Ring;
 
-  Rings(SharedMemory memory, size_t side, Descriptor bell, Descriptor their_bell);
+  Rings(Mapping memory, size_t side, Descriptor bell, Descriptor their_bell);
   bool learn_progress();
   void rewind_if_due(size_t chunk_bytes);
 
-  SharedMemory memory_;
+  Mapping memory_;
   Ring* out_;
   Ring* in_;
   Descriptor file_;

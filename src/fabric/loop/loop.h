@@ -5,7 +5,7 @@
 #include <map>
 #include <vector>
 
-#include "fabric/descriptor.h"
+#include "base/descriptor.h"
 #include "fabric/gauges/counter.h"
 #include "fabric/loop/poller.h"
 #include "fabric/loop/spin_policy.h"

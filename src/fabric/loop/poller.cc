@@ -5,7 +5,7 @@
 #include <array>
 #include <vector>
 
-#include "fabric/descriptor.h"
+#include "base/descriptor.h"
 
 namespace tenure::fabric {
 

@@ -10,8 +10,8 @@ constexpr size_t kDatagramBytes = 1 << 16;
 // The inbox is emptied only once a heartbeat, which saves a wake-up for each letter.
 constexpr int kInboxBytes = 4 << 20;
 
-fabric::Descriptor open_socket() {
-  return fabric::Descriptor(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+Descriptor open_socket() {
+  return Descriptor(socket(AF_INET, SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
 }
 
 const sockaddr* generic(const sockaddr_in& address) {
@@ -34,17 +34,16 @@ void Outbox::send(const Letter& letter) const {
 }
 
 Result<Inbox> Inbox::open(const Plan& plan, ServerId self) {
-  fabric::Descriptor socket = open_socket();
+  Descriptor socket = open_socket();
   setsockopt(socket.get(), SOL_SOCKET, SO_RCVBUF, &kInboxBytes, sizeof kInboxBytes);
   const sockaddr_in address = plan.settler_address(self);
   if (bind(socket.get(), generic(address), sizeof address) != 0) {
-    return fail("cannot listen on {}:{}: {}", plan.host, ntohs(address.sin_port),
-                fabric::last_error());
+    return fail("cannot listen on {}:{}: {}", plan.host, ntohs(address.sin_port), last_error());
   }
   return Inbox(std::move(socket));
 }
 
-Inbox::Inbox(fabric::Descriptor socket) : socket_(std::move(socket)), buffer_(kDatagramBytes, 0) {}
+Inbox::Inbox(Descriptor socket) : socket_(std::move(socket)), buffer_(kDatagramBytes, 0) {}
 
 std::optional<Letter> Inbox::take() {
   while (true) {

@@ -2,8 +2,8 @@
 // to seal, as datagrams, and cost etcd nothing.
 #pragma once
 
+#include "base/descriptor.h"
 #include "base/result.h"
-#include "fabric/descriptor.h"
 #include "lab/etcd/plan.h"
 #include "ownership/value.h"
 
@@ -39,7 +39,7 @@ class Outbox {
   void send(const Letter& letter) const;
 
  private:
-  fabric::Descriptor socket_;
+  Descriptor socket_;
   std::vector<sockaddr_in> recipients_;
 };
 
@@ -53,9 +53,9 @@ class Inbox {
   void wait(std::chrono::milliseconds patience);
 
  private:
-  explicit Inbox(fabric::Descriptor socket);
+  explicit Inbox(Descriptor socket);
 
-  fabric::Descriptor socket_;
+  Descriptor socket_;
   Bytes buffer_;
 };
 

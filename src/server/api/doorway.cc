@@ -28,7 +28,7 @@ Result<Doorway> Doorway::listen(const Address& address) {
   return fabric::SocketAddress::resolve({address.host, address.port(Port::kGrpc)},
                                         fabric::SocketAddress::Lookup::kMayBlock)
       .and_then(fabric::listen_on)
-      .map([](fabric::Descriptor listening) { return Doorway(std::move(listening)); });
+      .map([](Descriptor listening) { return Doorway(std::move(listening)); });
 }
 
 void Doorway::run(grpc::experimental::ExternalConnectionAcceptor& grpc) {

@@ -2,8 +2,8 @@
 
 #include <grpcpp/server_builder.h>
 
+#include "base/descriptor.h"
 #include "base/result.h"
-#include "fabric/descriptor.h"
 #include "server/config/address.h"
 
 namespace tenure::server {
@@ -18,9 +18,9 @@ class Doorway {
   [[noreturn]] void run(grpc::experimental::ExternalConnectionAcceptor& grpc);
 
  private:
-  explicit Doorway(fabric::Descriptor listening) : listening_(std::move(listening)) {}
+  explicit Doorway(Descriptor listening) : listening_(std::move(listening)) {}
 
-  fabric::Descriptor listening_;
+  Descriptor listening_;
 };
 
 }  // namespace tenure::server

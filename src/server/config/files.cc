@@ -1,11 +1,10 @@
 #include "server/config/files.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
-#include <cstring>
+#include "base/descriptor.h"
 
 namespace tenure::server {
 namespace {
@@ -15,20 +14,20 @@ constexpr size_t kMaxFileBytes = 16 << 20;
 }  // namespace
 
 Result<std::string> read_file(const Path& file, Readers readers) {
-  const int fd = ::open(file.c_str(), O_RDONLY | O_CLOEXEC);
-  if (fd < 0) return fail("cannot read {}: {}", file.string(), std::strerror(errno));
-  const absl::Cleanup close = [fd] { ::close(fd); };
+  const Descriptor source(::open(file.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!source) return fail("cannot read {}: {}", file.string(), last_error());
 
   struct stat status {};
-  if (readers == Readers::kOwner && ::fstat(fd, &status) == 0 && (status.st_mode & 077) != 0) {
+  if (readers == Readers::kOwner && ::fstat(source.get(), &status) == 0 &&
+      (status.st_mode & 077) != 0) {
     return fail("{0} holds secrets but is open to other users; run: chmod 600 {0}", file.string());
   }
   std::string text;
   char block[16 << 10];
   while (text.size() <= kMaxFileBytes) {
-    const ssize_t count = ::read(fd, block, sizeof block);
+    const ssize_t count = ::read(source.get(), block, sizeof block);
     if (count == 0) return text;
-    if (count < 0) return fail("cannot read {}: {}", file.string(), std::strerror(errno));
+    if (count < 0) return fail("cannot read {}: {}", file.string(), last_error());
     text.append(block, count);
   }
   return fail("{} is over {} MiB, so it cannot be the right file", file.string(),
@@ -38,18 +37,17 @@ Result<std::string> read_file(const Path& file, Readers readers) {
 Result<> write_file(const Path& file, std::string_view text, Readers readers) {
   if (auto made = make_folder(file.parent_path()); !made) return made;
   std::string draft = file.string() + ".XXXXXX";
-  const int fd = ::mkostemp(draft.data(), O_CLOEXEC);
-  const absl::Cleanup close = [fd] { ::close(fd); };
-  bool ok = fd >= 0 && (readers == Readers::kOwner || ::fchmod(fd, 0644) == 0);
+  const Descriptor out(::mkostemp(draft.data(), O_CLOEXEC));
+  bool ok = out && (readers == Readers::kOwner || ::fchmod(out.get(), 0644) == 0);
   while (ok && !text.empty()) {
-    const ssize_t count = ::write(fd, text.data(), text.size());
+    const ssize_t count = ::write(out.get(), text.data(), text.size());
     ok = count > 0;
     if (ok) text.remove_prefix(count);
   }
   if (ok && ::rename(draft.c_str(), file.c_str()) == 0) return {};
-  const int error = errno;
+  const std::string why = last_error();
   ::unlink(draft.c_str());
-  return fail("cannot write {}: {}", file.string(), std::strerror(error));
+  return fail("cannot write {}: {}", file.string(), why);
 }
 
 Result<> make_folder(const Path& folder) {

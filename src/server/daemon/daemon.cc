@@ -7,7 +7,7 @@
 #include <CLI/CLI.hpp>
 #include <csignal>
 
-#include "fabric/descriptor.h"
+#include "base/descriptor.h"
 #include "fabric/socket.h"
 #include "server/daemon/log.h"
 
@@ -107,7 +107,7 @@ void announce_ready() {
   if (name == nullptr || std::strlen(name) >= sizeof address.sun_path) return;
   std::strcpy(address.sun_path, name);
   if (name[0] == '@') address.sun_path[0] = '\0';
-  const fabric::Descriptor socket(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  const Descriptor socket(::socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   const std::string news = fmt::format("READY=1\nMAINPID={}", ::getpid());
   ::sendto(socket.get(), news.data(), news.size(), 0, reinterpret_cast<sockaddr*>(&address),
            offsetof(sockaddr_un, sun_path) + std::strlen(name));

@@ -8,7 +8,7 @@
 #include <fstream>
 #include <sstream>
 
-#include "fabric/descriptor.h"
+#include "base/descriptor.h"
 #include "server/config/pod_file.h"
 
 namespace tenure::server {
@@ -24,11 +24,11 @@ constexpr char kMorePorts[] = "more-ports";
 
 Path root() { return fmt::format("/dev/shm/tenure-{}", ::geteuid()); }
 
-Result<fabric::Descriptor> lock_root() {
+Result<Descriptor> lock_root() {
   if (auto made = make_private_folder(root()); !made) return tl::unexpected(made.error());
-  fabric::Descriptor lock(::open(root().c_str(), O_RDONLY | O_CLOEXEC));
+  Descriptor lock(::open(root().c_str(), O_RDONLY | O_CLOEXEC));
   if (!lock || ::flock(lock.get(), LOCK_EX) != 0) {
-    return fail("cannot lock {}: {}", root().string(), fabric::last_error());
+    return fail("cannot lock {}: {}", root().string(), last_error());
   }
   return lock;
 }
@@ -127,7 +127,7 @@ void give_up_claim(PodId pod) {
 bool port_is_free(uint16_t port) {
   const sockaddr_in address{AF_INET, htons(port), {htonl(INADDR_LOOPBACK)}};
   for (const int kind : {SOCK_STREAM, SOCK_DGRAM}) {
-    const fabric::Descriptor socket(::socket(AF_INET, kind | SOCK_CLOEXEC, 0));
+    const Descriptor socket(::socket(AF_INET, kind | SOCK_CLOEXEC, 0));
     const int reuse = kind == SOCK_STREAM;
     ::setsockopt(socket.get(), SOL_SOCKET, SO_REUSEADDR, &reuse, sizeof reuse);
     if (::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) != 0) {

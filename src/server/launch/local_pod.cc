@@ -101,8 +101,7 @@ Result<Path> make_directory(const Path& wanted) {
   std::string name = wanted;
   if (wanted.empty()) {
     name = fs::temp_directory_path(error) / "tenure-XXXXXX";
-    if (::mkdtemp(name.data()) == nullptr)
-      return fail("cannot make {}: {}", name, fabric::last_error());
+    if (::mkdtemp(name.data()) == nullptr) return fail("cannot make {}: {}", name, last_error());
   }
   return make_folder(name).map([&] { return fs::weakly_canonical(fs::absolute(name), error); });
 }
@@ -152,7 +151,7 @@ Result<LocalPod> LocalPod::format(const Path& wanted, PodFile pod, const Past* p
   const auto dir = make_directory(wanted);
   if (!dir) return tl::unexpected(dir.error());
   // Of two that would make a pod in one place, the second finds it taken.
-  const fabric::Descriptor lock(::open(dir->c_str(), O_RDONLY | O_CLOEXEC));
+  const Descriptor lock(::open(dir->c_str(), O_RDONLY | O_CLOEXEC));
   ::flock(lock.get(), LOCK_EX);
   if (auto vacant = check_vacant(*dir); !vacant) return tl::unexpected(vacant.error());
 

@@ -21,7 +21,7 @@
 namespace tenure::server {
 namespace {
 
-bool await_readable(const fabric::Descriptor& descriptor, Duration patience) {
+bool await_readable(const Descriptor& descriptor, Duration patience) {
   const Instant give_up = clock_now() + patience;
   pollfd wanted{descriptor.get(), POLLIN};
   int ready = 0;
@@ -97,7 +97,7 @@ Spawner::Spawner(bool tied) {
   }
   if (int ends[2]; tied && ::pipe2(ends, O_CLOEXEC) == 0) {
     ::close(ends[0]);
-    lifeline_ = fabric::Descriptor(ends[1]);
+    lifeline_ = Descriptor(ends[1]);
   }
 }
 
@@ -118,10 +118,9 @@ Result<pid_t> Spawner::spawn_here(std::span<const std::string> command, const Pa
   // A tied program reads from the lifeline, through an opening of its own.
   const std::string source =
       lifeline_ ? fmt::format("/proc/self/fd/{}", lifeline_.get()) : "/dev/null";
-  const fabric::Descriptor input(::open(source.c_str(), O_RDONLY | O_CLOEXEC));
-  const fabric::Descriptor output(
-      ::open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
-  if (!input || !output) return fail("cannot write {}: {}", log.string(), fabric::last_error());
+  const Descriptor input(::open(source.c_str(), O_RDONLY | O_CLOEXEC));
+  const Descriptor output(::open(log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
+  if (!input || !output) return fail("cannot write {}: {}", log.string(), last_error());
 
   posix_spawn_file_actions_t files;
   posix_spawnattr_t attributes;

@@ -4,8 +4,8 @@
 #include <span>
 #include <vector>
 
+#include "base/descriptor.h"
 #include "base/time.h"
-#include "fabric/descriptor.h"
 #include "server/config/files.h"
 
 namespace tenure::server {
@@ -23,7 +23,7 @@ class Running {
 
  private:
   pid_t pid_ = 0;
-  fabric::Descriptor handle_;
+  Descriptor handle_;
 };
 
 // Hears daemons say that they are listening, as systemd would.
@@ -35,7 +35,7 @@ class ReadySocket {
   std::vector<pid_t> take(Duration patience);
 
  private:
-  fabric::Descriptor socket_;
+  Descriptor socket_;
   std::string name_;
 };
 
@@ -52,7 +52,7 @@ class Spawner {
   Result<pid_t> spawn_here(std::span<const std::string> command, const Path& log,
                            const ReadySocket* ready) const;
 
-  fabric::Descriptor lifeline_;  // The only writing end of a pipe that nothing is written to.
+  Descriptor lifeline_;  // The only writing end of a pipe that nothing is written to.
 };
 
 }  // namespace tenure::server

@@ -4,6 +4,8 @@
 #include <span>
 #include <vector>
 
+#include "base/mapping.h"
+
 namespace tenure::bench {
 
 // Keeps arrays for the length of a run in a nameless file under $TMPDIR, so that a long history
@@ -11,8 +13,6 @@ namespace tenure::bench {
 class Spill {
  public:
   Spill();
-  Spill(const Spill&) = delete;
-  ~Spill();
 
   // The copy lives as long as this object.
   template <typename T>
@@ -26,15 +26,14 @@ class Spill {
  private:
   static constexpr size_t kAlignment = 8;
   struct Chunk {
-    std::byte* start;
-    size_t bytes;
+    Mapping memory;
     bool in_file;
   };
 
   void* allocate(size_t bytes);
   void add_chunk(size_t bytes);
 
-  int file_;
+  Descriptor file_;
   size_t file_bytes_ = 0;
   std::vector<Chunk> chunks_;
   size_t used_bytes_ = 0;  // Of the last chunk.

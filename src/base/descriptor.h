@@ -7,7 +7,7 @@
 #include <system_error>
 #include <utility>
 
-namespace tenure::fabric {
+namespace tenure {
 
 // Owns a file descriptor, or none.
 class Descriptor {
@@ -20,7 +20,7 @@ class Descriptor {
     return *this;
   }
   ~Descriptor() {
-    if (number_ >= 0) close(number_);
+    if (number_ >= 0) ::close(number_);
   }
 
   explicit operator bool() const { return number_ >= 0; }
@@ -33,4 +33,4 @@ class Descriptor {
 // Why the last system call failed.
 inline std::string last_error() { return std::generic_category().message(errno); }
 
-}  // namespace tenure::fabric
+}  // namespace tenure

@@ -1,0 +1,16 @@
+// Files of a fixed size that several programs map. They start as zeros.
+#pragma once
+
+#include <filesystem>
+
+#include "base/mapping.h"
+
+namespace tenure::fabric {
+
+enum class IfMissing { kFail, kCreate };
+
+// These fail if the file has another size.
+Result<Mapping> map_whole(const Descriptor& file, size_t bytes);
+Result<Mapping> map_whole(const std::filesystem::path& path, size_t bytes, IfMissing if_missing);
+
+}  // namespace tenure::fabric
