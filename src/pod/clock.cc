@@ -19,6 +19,14 @@ Duration period_of(Duration epoch, Duration heartbeat) {
   return heartbeat >= epoch ? heartbeat : epoch / ((epoch + heartbeat / 2) / heartbeat);
 }
 
+// With a hub, the roll call and the moves that follow a mass fault take most of an epoch each. So
+// the call begins early enough to end a quarter of the way into the epoch.
+Duration head_start_of(const Shape& shape, const Tuning& tuning, Duration pulse) {
+  if (!has_hub(shape.racks.size(), tuning)) return Duration::zero();
+  const Duration excess = reaction_time(tuning) + pulse - shape.epoch / 4;
+  return pulse * std::clamp<int64_t>((excess + pulse / 2) / pulse, 0, pulses_per_beat(tuning) / 2);
+}
+
 }  // namespace
 
 Clock::Clock(const Layout& layout, const Tuning& tuning, Now now)
@@ -27,6 +35,7 @@ Clock::Clock(const Layout& layout, const Tuning& tuning, Now now)
       period_(period_of(layout.shape().epoch, tuning.heartbeat)),
       pulse_(period_ / pulses_per_beat(tuning)),
       lead_(std::min(pulse_ / 4, kLongestLead)),
+      head_start_(head_start_of(layout.shape(), tuning, pulse_)),
       monotonic_(now.instant),
       now_(now.instant),
       base_(now.wall.time_since_epoch() - now.instant.time_since_epoch()),
@@ -75,10 +84,15 @@ WallTime Clock::last_beat() const {
   // Beats that fall just after those of the clock that is followed would find its time equally
   // stale at every look, and stay that far behind it. Looking a little sooner closes the distance.
   const Duration sooner = correction_ == Duration::zero() ? Duration::zero() : pulse_ / 8;
-  Duration since = time() + lead_ + sooner - layout_.shape().genesis;
+  Duration since = time() + head_start_ + lead_ + sooner - layout_.shape().genesis;
   // Counting from each tick keeps rounding from adding up.
   if (period_ < epoch) since = phase(since, epoch);
   return time() - phase(since, period_);
+}
+
+Duration Clock::head_start_left() const {
+  const Duration left = layout_.tick_of(layout_.epoch_at(time()) + 1) - lead_ - time();
+  return left <= head_start_ ? std::max(left, 0ns) : 0ns;
 }
 
 WallTime Clock::last_pulse() const {

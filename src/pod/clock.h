@@ -40,6 +40,10 @@ class Clock {
   Duration period() const { return period_; }
   Duration lead() const { return lead_; }
   WallTime last_beat() const;
+  // In a pod with a hub and rare beats, that one comes this many whole pulses sooner still.
+  Duration head_start() const { return head_start_; }
+  // Zero, unless the time is between that beat and its tick.
+  Duration head_start_left() const;
 
   // Pulses are the pace of a process that is waiting for something. Where the timeout is under
   // three beats there are several to a beat, and a process with nothing to do rests through them.
@@ -75,6 +79,7 @@ class Clock {
   Duration period_;
   Duration pulse_;
   Duration lead_;
+  Duration head_start_;
 
   Instant monotonic_;
   Instant due_ = kNever;

@@ -30,8 +30,9 @@ std::pair<uint64_t, uint64_t> key_of(const Inquiry& inquiry) {
 // A large pod needs longer for what follows the roll call, so it does not wait for stragglers.
 Duration longest_roll_call(const Context& context) {
   const Duration longest = context.layout.shape().epoch * 7 / 10;
-  return context.has_hub() ? std::min(longest, reaction_time(context.tuning) + context.pulses(1))
-                           : longest;
+  if (!context.has_hub()) return longest;
+  const Duration pulse = context.clock.head_start() > 0ns ? 0ns : context.pulses(1);
+  return std::min(longest, reaction_time(context.tuning) + pulse);
 }
 
 bool is_watch(const Inquiry& inquiry) {
@@ -262,7 +263,8 @@ Epoch Desk::sealable_epoch() const {
   // A process that died just before the tick must not be sealed in for a whole epoch more, so wait
   // until each has beaten at the tick or has timed out. But not so long as to miss the epoch.
   // Where epochs are shorter than beats, one beat has to do for several ticks.
-  const Duration slack = context_.clock.lead() + context_.clock.leeway() +
+  const Duration slack = context_.clock.head_start() + context_.clock.lead() +
+                         context_.clock.leeway() +
                          std::max(context_.clock.period() - layout.shape().epoch, 0ns);
   WallTime called = context_.roster.roll_called_at() + slack;
   // A new leader may only just have begun to follow the pod. A hub can tell it all at once.

@@ -111,7 +111,8 @@ void Gossip::on_summary(ServerId from, ByteView bytes) {
   Cell& cell = cells_[context_.layout.cell_of(from).value];
   if (summary->more_soon && cell.heard == context_.now()) {
     // Then it is overdue as if it had come that much sooner, with the last beat.
-    cell.heard -= context_.clock.rest();
+    cell.heard -= context_.clock.rest() -
+                  std::max(context_.clock.head_start_left() - context_.pulses(1), 0ns);
     tend_at_ = std::min(tend_at_, cell.heard + context_.beat_and(1));
   }
 }

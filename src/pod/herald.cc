@@ -36,6 +36,7 @@ void Herald::beat() {
 }
 
 void Herald::pulse() {
+  if (context_.clock.head_start_left() > context_.pulses(0.5)) return;
   if (!std::exchange(owes_summary_, false)) return;
   cell_.due = context_.now() + context_.clock.stagger() + context_.pulses(1.0 / 3);
 }

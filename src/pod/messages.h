@@ -38,7 +38,8 @@ struct Summary {
   std::vector<CellView> cells;  // The sender's own first.
   std::vector<Sighting> claims;
   WallTime own_time;
-  bool more_soon = false;  // Another follows at the next pulse, and not only at the next beat.
+  bool more_soon =
+      false;  // Another follows at the next pulse, or at the tick if this is ahead of one.
   TENURE_FIELDS(cells, claims, own_time, more_soon)
 };
 

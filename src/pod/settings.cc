@@ -24,6 +24,10 @@ void choose_allowances(Tuning& tuning, uint32_t servers, uint32_t cores, Duratio
 
 }  // namespace
 
+bool has_hub(size_t servers, const Tuning& tuning) {
+  return servers > size_t{tuning.most_cells_without_hub} * memory::kMaxRemoteAccessors;
+}
+
 uint32_t pulses_per_beat(const Tuning& tuning) {
   constexpr int64_t kMostPulses = 16;
   if (tuning.timeout >= tuning.heartbeat * 3) return 1;
@@ -43,8 +47,7 @@ Tuning choose_tuning(uint32_t servers, uint32_t cores, Duration epoch, Duration 
   constexpr Duration kCrowdedBeat = 100ms;
   constexpr Duration kCrowdedSlack = 65ms;
   // Nor could a hub pass on so many, however many cores there are.
-  const bool has_hub = servers > Tuning().most_cells_without_hub * memory::kMaxRemoteAccessors;
-  const bool crowded = servers > cores * kCrowd || has_hub;
+  const bool crowded = servers > cores * kCrowd || has_hub(servers, Tuning());
   if (crowded && heartbeat == Duration::zero() && timeout == Duration::zero()) {
     heartbeat = std::min(epoch, kCrowdedBeat);
     timeout = heartbeat + kCrowdedSlack;

@@ -45,6 +45,9 @@ struct Tuning {
   size_t first_allowance = 360'000;
 };
 
+// Whether a pod of this many servers is formatted with so many cells that it has a hub.
+bool has_hub(size_t servers, const Tuning& tuning);
+
 // Into how many pulses a beat is divided. The slack that the timeout leaves is then about four.
 uint32_t pulses_per_beat(const Tuning& tuning);
 

@@ -88,8 +88,9 @@ void Station::alert() {
 }
 
 bool Station::is_sealing() const {
-  const Epoch due = context_.layout.epoch_at(context_.clock.time() + context_.clock.lead());
-  if (context_.clock.time() - context_.layout.tick_of(due) > context_.pulses(1.5)) return false;
+  const Clock& clock = context_.clock;
+  const Epoch due = context_.layout.epoch_at(clock.time() + clock.head_start() + clock.lead());
+  if (clock.time() - context_.layout.tick_of(due) > context_.pulses(1.5)) return false;
   return std::ranges::any_of(offices_, [&](const auto& office) { return office->owes(due); });
 }
 
