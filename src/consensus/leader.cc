@@ -173,6 +173,7 @@ void Leader::decide() {
     return end_at_unreadable_log();
   }
 
+  needs_old_members_ = record.before != record.after;
   if (members_ != record.after) {
     members_ = record.after;
     move_.reset();

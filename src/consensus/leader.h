@@ -46,6 +46,8 @@ class Leader {
   Archive& archive() { return archive_; }
   const Log& log() const { return log_; }
   Health health() const { return assess(environment_, seats_, members_, log_.id); }
+  // Whether the last decided record changed the members. A takeover would then need the old too.
+  bool needs_old_members() const { return needs_old_members_; }
 
  private:
   enum class Phase { kTaking, kLoading, kRewriting, kLeading, kEnded };
@@ -81,6 +83,7 @@ class Leader {
   Log log_;
   bool in_flight_ = false;
   Members members_;  // After the last decided record.
+  bool needs_old_members_ = false;
   std::optional<Move> move_;
   Instant plan_after_ = kLongAgo;
   std::vector<ServerId> adopted_from_;

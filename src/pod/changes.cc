@@ -248,7 +248,8 @@ PodMap carry_on(const Layout& layout, const PodStatus& status,
     const auto has_arrived = [&](ServerId id) {
       return id.value < needed.size() && map.stays(id) && layout.cell_of(id) == group.goal;
     };
-    if (is_current && std::ranges::all_of(report.memories, has_arrived)) {
+    if (is_current && !report.needs_old_members &&
+        std::ranges::all_of(report.memories, has_arrived)) {
       // Its old cell is needed until the new one has had this map, and has taken it over.
       if (std::exchange(group.home, group.goal) == group.goal) continue;
     }

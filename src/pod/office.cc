@@ -122,6 +122,7 @@ GroupStatus Office::status_as_leader() const {
   status.settled_epoch = term_->ledger.table().settled();
   status.settle_time = term_->desk.settle_time();
   status.map_version = term_->desk.map_version();
+  status.needs_old_members = term_->leader.needs_old_members();
   return status;
 }
 

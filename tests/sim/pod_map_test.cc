@@ -103,6 +103,30 @@ TEST_F(PodMap, GrowingFrom48To56AndBackMovesSixGroupsEachWay) {
   simulation_->examine();
 }
 
+// Until then a takeover may need the old members, which the new cell cannot reach.
+TEST_F(PodMap, AGroupLeavesItsCellOnlyOnceARecordFollowsItsLastChangeOfMembers) {
+  Plan plan = calm_plan(1, 16, 3, 16);
+  plan.shape.epoch = 10ms;
+  start(plan);
+  std::vector<ServerId> stopped;
+  pod().hooks.event = [&, checks = pod().hooks.event](ServerId process, Event event,
+                                                      GroupId group) {
+    checks(process, event, group);
+    if (event != Event::kMembersChanged || group != GroupId(15) || !stopped.empty()) return;
+    const auto members = simulation_->auditor.chronicle(group).last_decided().record.after;
+    if (std::ranges::any_of(members, [](auto member) { return member.memory.value >= 8; })) return;
+    for (const consensus::Member& member : members) stopped.push_back(member.memory);
+    for (const ServerId id : stopped) pod().memory(id).die(Death::kShutDown);
+  };
+  ASSERT_EQ(decide(0, pod::Remove{ids(8, 15)}).verdict, kDecided);
+  ASSERT_TRUE(run_until([&] { return !stopped.empty(); }));
+  run_for(1s);
+  EXPECT_EQ(map().groups[15].home, CellId(1));
+  for (const ServerId id : stopped) pod().memory(id).start(Back::kIntact);
+  simulation_->examine();
+  EXPECT_EQ(pod().servers().size(), 8);
+}
+
 TEST_F(PodMap, ARollingRestartOfAll48LeavesNoShardWithoutALivePrimary) {
   Plan plan = calm_plan(1, 48, 5, 480);
   plan.shape.candidates = 3;

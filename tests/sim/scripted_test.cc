@@ -17,27 +17,31 @@ uint64_t worst_lag(Simulation& simulation) {
   return lag;
 }
 
-class WrongClock : public testing::TestWithParam<Duration> {};
+// How wrong it is, and whose: the first process leads its cell, and the second only shares its
+// board.
+class WrongClock : public testing::TestWithParam<std::tuple<Duration, uint32_t>> {};
 
 TEST_P(WrongClock, NeitherSealsTheFutureNorDelaysAnyGroup) {
   Plan plan = calm_plan(1, 12, 5, 24);
   Simulation simulation(plan);
-  Process& first_in_line = simulation.pod.processes.front();
-  first_in_line.crash();
-  first_in_line.skew(GetParam());
-  first_in_line.start();
+  const auto [skew, id] = GetParam();
+  Process& wrong = simulation.pod.processes[id];
+  wrong.crash();
+  wrong.skew(skew);
+  wrong.start();
 
   simulation.stage.scheduler.run_for(500ms);
   for (int epoch = 0; epoch < 10; ++epoch) {
     simulation.stage.scheduler.run_for(plan.shape.epoch);
     EXPECT_EQ(worst_lag(simulation), 0);
   }
-  EXPECT_FALSE(first_in_line.node().led_groups().empty());
+  EXPECT_FALSE(simulation.pod.processes.front().node().led_groups().empty());
   EXPECT_LE(simulation.auditor.earliest_seal(), 1ms);
   expect_progress(simulation);
 }
 
-INSTANTIATE_TEST_SUITE_P(AheadOrBehind, WrongClock, testing::Values(1500ms, -1500ms));
+INSTANTIATE_TEST_SUITE_P(AheadOrBehind, WrongClock,
+                         testing::Combine(testing::Values(1500ms, -1500ms), testing::Values(0, 1)));
 
 // Neither can know which is right, so the later time holds. But no later than that.
 TEST(TwoClocks, ThatDisagreeSettleByTheOneThatIsBehind) {
