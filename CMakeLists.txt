@@ -15,6 +15,7 @@ endforeach()
 
 add_subdirectory(benchmarks)
 
+include(cmake/Tests.cmake)
 file(GLOB test_lists CONFIGURE_DEPENDS tests/*/CMakeLists.txt)
 if(TENURE_SANITIZE)
   list(FILTER test_lists EXCLUDE REGEX "/tests/(${TENURE_NOT_SANITIZED})/CMakeLists.txt$")

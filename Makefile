@@ -15,11 +15,8 @@ CORES := $(shell nproc)
 SANITIZERS = $(shell [ $(CORES) -ge 16 ] && echo some || echo none)
 FUZZ_SECONDS = 300
 
-test: test-packages
-	@tools/sanitize $(SANITIZERS)
-	@cmake --preset release >/dev/null
-	@cmake --build --preset release
-	@ctest --preset release -j $(CORES)
+test: test-packages build
+	@tools/test $(SANITIZERS)
 
 test-all: lint
 	@$(MAKE) --no-print-directory test SANITIZERS=all

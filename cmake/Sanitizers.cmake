@@ -5,6 +5,7 @@ endif()
 
 # NDEBUG stays: Debian builds gRPC and Abseil with it, and their headers must agree with them.
 set(CMAKE_CXX_FLAGS_RELEASE "-O1 -g1 -DNDEBUG")
+set(TENURE_TEST_FLAGS "")
 add_compile_options(-fsanitize=${TENURE_SANITIZE} -fno-sanitize-recover=all)
 add_link_options(-fsanitize=${TENURE_SANITIZE})
 # An index that is beyond a vector's size but within its capacity is invisible to ASan.

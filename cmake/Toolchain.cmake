@@ -3,6 +3,7 @@ set(CMAKE_CXX_STANDARD_REQUIRED ON)
 set(CMAKE_CXX_EXTENSIONS OFF)
 set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1 -DNDEBUG")
+set(TENURE_TEST_FLAGS -Og -g0)
 
 # Each folder is compiled as one unit, which is far quicker from cold (journal/build.md).
 # So two files of a folder cannot both define a name, even in unnamed namespaces.
@@ -19,15 +20,20 @@ if(CMAKE_CXX_COMPILER_ID STREQUAL "GNU")
   add_compile_options(-Werror)
   # GCC 12 raises these inside std::string, std::optional and std::variant for correct code.
   add_compile_options(-Wno-restrict -Wno-maybe-uninitialized)
+  # In KiB. The compiler then seldom stops to collect its garbage.
+  add_compile_options(--param=ggc-min-heapsize=800000)
 else()
   # Clang raises this inside GCC 12's std::stable_sort.
   add_compile_options(-Wno-deprecated-declarations)
+  # So these builds notice a test that lacks an #include.
+  set(CMAKE_DISABLE_PRECOMPILE_HEADERS ON)
 endif()
 
 find_program(CCACHE ccache)
 if(CCACHE)
   set(CMAKE_CXX_COMPILER_LAUNCHER
-    env CCACHE_BASEDIR=${PROJECT_SOURCE_DIR} CCACHE_NOHASHDIR=1 ${CCACHE})
+    env CCACHE_BASEDIR=${PROJECT_SOURCE_DIR} CCACHE_NOHASHDIR=1
+    CCACHE_SLOPPINESS=pch_defines,time_macros ${CCACHE})
 endif()
 find_program(MOLD mold)
 if(MOLD)

@@ -17,4 +17,4 @@ tenure_program(tenure "${sources}"
   tenure_remote
 )
 # As one unit, these would keep every other core waiting.
-set_target_properties(tenure PROPERTIES UNITY_BUILD_BATCH_SIZE 8)
+set_target_properties(tenure PROPERTIES UNITY_BUILD_BATCH_SIZE 16)

@@ -1,3 +1,5 @@
+set_property(DIRECTORY PROPERTY LABELS computes)
+
 # Under the `fuzz` preset libFuzzer drives each target. In any other build it runs on its seeds and
 # on blind changes to them.
 if(TENURE_SANITIZE MATCHES "fuzzer")
@@ -14,6 +16,7 @@ add_custom_target(fuzzers)
 # seed: a few seconds' worth under libFuzzer.
 function(fuzz_target name runs)
   add_executable(${name}_fuzz ${name}_fuzz.cc)
+  tenure_test_code(${name}_fuzz)
   target_link_libraries(${name}_fuzz PRIVATE fuzz_driver ${ARGN})
   add_dependencies(fuzzers ${name}_fuzz)
   if(TENURE_SANITIZE MATCHES "fuzzer")

@@ -1,16 +1,18 @@
-# The protocol and the simulator once more, with the switch that removes guards. Nothing else has it.
-add_library(tenure_planted STATIC)
+set_property(DIRECTORY PROPERTY LABELS computes)
+
+# The protocol once more, with the switch that removes guards. Nothing else has it. The linker is
+# given these objects first, and so takes from the usual libraries only what they lack.
+tenure_planted_files(pod_sources ${PROJECT_SOURCE_DIR}/src/pod)
+add_library(tenure_planted OBJECT ${pod_sources})
 set_target_properties(tenure_planted PROPERTIES UNITY_BUILD_MODE GROUP)
-foreach(folder base memory consensus ownership pod lab/sim)
-  file(GLOB sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/${folder}/*.cc)
-  cmake_path(GET folder FILENAME group)
-  set_source_files_properties(${sources} PROPERTIES UNITY_GROUP ${group})
+foreach(folder memory consensus ownership)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/src/${folder}/*.cc)
+  set_source_files_properties(${sources} PROPERTIES UNITY_GROUP ${folder})
   target_sources(tenure_planted PRIVATE ${sources})
 endforeach()
 target_compile_definitions(tenure_planted PUBLIC TENURE_PLANTED_BUGS)
-target_include_directories(tenure_planted PUBLIC ${PROJECT_SOURCE_DIR}/src)
-target_link_libraries(tenure_planted PUBLIC $<TARGET_PROPERTY:tenure_base,INTERFACE_LINK_LIBRARIES>)
+target_link_libraries(tenure_planted PUBLIC tenure_sim)
 
-tenure_tests(planted tenure_planted)
+tenure_tests(planted tenure_allocator tenure_planted)
 add_test(NAME planted_switch_is_not_released
   COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/no-switch-in $<TARGET_FILE:planted_test> ${PROJECT_BINARY_DIR}/bin)

@@ -1,4 +1,6 @@
-tenure_tests(sim tenure_sim tenure_graphs)
+set_property(DIRECTORY PROPERTY LABELS computes)
+
+tenure_tests(sim tenure_allocator tenure_sim tenure_graphs)
 
 # In place of the thousands of seeds, which would take too long.
 if(TENURE_SANITIZE)

@@ -1,3 +1,5 @@
+set_property(DIRECTORY PROPERTY LABELS computes)
+
 # A test for each configuration of the model, but for the long ones.
 set(checks ${PROJECT_SOURCE_DIR}/spec/checks.toml)
 set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${checks})

@@ -1,0 +1,47 @@
+# tools/test goes by two labels. A test marked `pods` needs only the programs, and mostly waits for
+# them. One marked `computes` never looks at a clock. A test that is neither needs no label.
+find_package(GTest REQUIRED)
+
+# The headers that most tests read are compiled once. journal/build.md says why only for the tests.
+file(CONFIGURE OUTPUT ${PROJECT_BINARY_DIR}/nothing.cc CONTENT "")
+add_library(test_headers OBJECT EXCLUDE_FROM_ALL ${PROJECT_BINARY_DIR}/nothing.cc)
+target_link_libraries(test_headers PRIVATE fmt::fmt GTest::gmock)
+target_compile_options(test_headers PRIVATE ${TENURE_TEST_FLAGS})
+target_precompile_headers(test_headers PRIVATE
+  <algorithm> <chrono> <deque> <filesystem> <fstream> <functional> <map> <memory> <mutex>
+  <optional> <ranges> <set> <span> <string> <thread> <variant> <vector>
+  <absl/container/btree_map.h> <absl/container/flat_hash_map.h> <absl/container/inlined_vector.h>
+  <fmt/format.h> <gmock/gmock.h> <tl/expected.hpp>)
+
+# tenure_test_code(TARGET): compiles it quickly. The libraries that it tests are still those that ship.
+function(tenure_test_code target)
+  target_include_directories(${target} PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+  target_compile_options(${target} PRIVATE ${TENURE_TEST_FLAGS})
+  target_precompile_headers(${target} REUSE_FROM test_headers)
+  target_link_libraries(${target} PRIVATE GTest::gmock)
+endfunction()
+
+# tenure_tests(NAME DEPENDENCY...): every .cc file of this folder, as the test program NAME_test.
+function(tenure_tests name)
+  file(GLOB sources CONFIGURE_DEPENDS *.cc)
+  add_executable(${name}_test ${sources})
+  tenure_test_code(${name}_test)
+  target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock_main)
+  add_test(NAME ${name} COMMAND ${name}_test --gtest_brief=1)
+endfunction()
+
+# tenure_pytests(NAME [FIXTURE]): each test_X.py of this folder, as the test NAME-X. They can use the
+# local pods of tests/promises, and the Python client once FIXTURE has installed it.
+function(tenure_pytests name)
+  set(path ${PROJECT_SOURCE_DIR}/tests/promises ${PROJECT_BINARY_DIR}/tests/promises
+           ${PROJECT_BINARY_DIR}/python)
+  list(JOIN path ":" path)
+  file(GLOB files CONFIGURE_DEPENDS test_*.py)
+  foreach(file ${files})
+    string(REGEX REPLACE "^.*/test_(.*)\\.py$" "${name}-\\1" test ${file})
+    add_test(NAME ${test} COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider -p pod_fixtures
+                                  ${file})
+    set_tests_properties(${test} PROPERTIES LABELS pods FIXTURES_REQUIRED "${ARGN}"
+      ENVIRONMENT "PYTHONPATH=${path};TENURE_BUILD=${PROJECT_BINARY_DIR}")
+  endforeach()
+endfunction()
