@@ -54,7 +54,7 @@ bool is_transport_error(const grpc::Status& status) {
          code == grpc::UNKNOWN;
 }
 
-struct Servers::Stream : Exchange {
+struct Servers::Stream : Rpc {
   std::unique_ptr<grpc::ClientAsyncReader<v1::WatchResponse>> reader;
   std::function<void(const v1::WatchResponse&)> received;
   std::function<void(grpc::Status)> ended;
@@ -161,15 +161,15 @@ Servers::Connection& Servers::connection(size_t server) {
   return connection;
 }
 
-Attempt Servers::begin(const std::shared_ptr<Exchange>& exchange, Instant deadline) const {
+Attempt Servers::begin(const std::shared_ptr<Rpc>& rpc, Instant deadline) const {
   if (!options_.token.empty()) {
-    exchange->context.AddMetadata("authorization", "Bearer " + options_.token);
+    rpc->context.AddMetadata("authorization", "Bearer " + options_.token);
   }
   if (deadline != kNever) {
-    exchange->context.set_deadline(wall_now() + (deadline - clock_now()));
+    rpc->context.set_deadline(wall_now() + (deadline - clock_now()));
   }
-  return {exchange.get(), [exchange](void*) {
-            if (std::exchange(exchange->wanted, false)) exchange->context.TryCancel();
+  return {rpc.get(), [rpc](void*) {
+            if (std::exchange(rpc->wanted, false)) rpc->context.TryCancel();
           }};
 }
 

@@ -78,7 +78,7 @@ class Servers {
     Attempt greeting;
   };
   // What gRPC needs until a call's last completion, which may come long after its Attempt is gone.
-  struct Exchange {
+  struct Rpc {
     grpc::ClientContext context;
     grpc::Status status;
     bool wanted = true;
@@ -90,7 +90,7 @@ class Servers {
   std::optional<std::string> objection(const Reply<v1::PingResponse>& reply) const;
   Connection& connection(size_t server);
   void keep_connected(size_t server);
-  Attempt begin(const std::shared_ptr<Exchange>& exchange, Instant deadline) const;
+  Attempt begin(const std::shared_ptr<Rpc>& rpc, Instant deadline) const;
   void read_next(const std::shared_ptr<Stream>& stream, bool open);
 
   Loop& loop_;
@@ -112,7 +112,7 @@ class Servers {
 template <typename Request, typename Response>
 Attempt Servers::call(size_t server, Method<Request, Response> method, const Request& request,
                       Instant deadline, Done<Response> done, Unconnected unconnected) {
-  struct Unary : Exchange {
+  struct Unary : Rpc {
     Response response;
   };
   const auto unary = std::make_shared<Unary>();

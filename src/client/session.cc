@@ -18,9 +18,9 @@ Session::Session(Options options, uint64_t seed)
       servers_(loop_, options_, seed),
       main_(servers_, options_, nullptr, seed + 1, [this] { on_main_moved(); }),
       spare_(servers_, options_, &main_, seed + 2, [this] { on_spare_moved(); }),
-      routes_{servers_, main_, spare_, [this] { promote_spare(); }},
+      links_{servers_, main_, spare_, [this] { promote_spare(); }},
       calls_(servers_, main_),
-      second_opinions_(servers_, spare_) {
+      second_opinions_(links_, options_.second_opinion) {
   loop_.start([this] { return poll(); });
 }
 
@@ -28,7 +28,7 @@ Session::~Session() {
   loop_.stop([this] {
     for (const auto& subscription : subscriptions_) subscription->stop();
     calls_.close();
-    second_opinions_.close();
+    second_opinions_.calls().close();
     main_.rest();
     spare_.rest();
     servers_.rest();
@@ -37,7 +37,7 @@ Session::~Session() {
 
 std::shared_ptr<void> Session::watch(v1::WatchRequest request, Watcher watcher) {
   const auto subscription =
-      std::make_shared<Subscription>(routes_, std::move(request), std::move(watcher));
+      std::make_shared<Subscription>(links_, std::move(request), std::move(watcher));
   loop_.post([this, subscription] { subscriptions_.push_back(subscription); });
   return {subscription.get(), [this, subscription](void*) { unwatch(subscription); }};
 }
@@ -70,15 +70,15 @@ Instant Session::poll() {
   Instant due = main_.poll(instant);
   for (const auto& subscription : subscriptions_) due = std::min(due, subscription->poll(instant));
 
-  const bool spare_needed =
-      !second_opinions_.empty() || std::ranges::any_of(subscriptions_, &Subscription::needs_spare);
+  const bool spare_needed = !second_opinions_.calls().empty() ||
+                            std::ranges::any_of(subscriptions_, &Subscription::needs_spare);
   if (spare_needed) {
     due = std::min(due, spare_.poll(instant));
   } else {
     spare_.rest();
   }
 
-  due = std::min({due, calls_.poll(instant), second_opinions_.poll(instant)});
+  due = std::min({due, calls_.poll(instant), second_opinions_.calls().poll(instant)});
   // Handshakes with the standbys would only slow the first search down.
   return servers_.pod() ? std::min(due, servers_.poll(instant)) : due;
 }
@@ -92,7 +92,7 @@ void Session::on_main_moved() {
 
 void Session::on_spare_moved() {
   for (const auto& subscription : subscriptions_) subscription->on_spare_moved();
-  second_opinions_.send_again();
+  second_opinions_.calls().send_again();
 }
 
 void Session::promote_spare() {

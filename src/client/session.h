@@ -5,10 +5,9 @@
 #include <vector>
 
 #include "base/clock.h"
-#include "client/allowance.h"
 #include "client/calls.h"
 #include "client/loop.h"
-#include "client/second_opinion.h"
+#include "client/second_opinions.h"
 #include "client/subscription.h"
 
 namespace tenure::client {
@@ -32,9 +31,6 @@ class Session {
   std::shared_ptr<void> watch(v1::WatchRequest request, Watcher watcher);
 
  private:
-  template <typename Request>
-  void seek_second_opinion(Method<Request, v1::Answers> method, const Request& request,
-                           Instant deadline, v1::Answers first, Done<v1::Answers> done);
   // Why a call should not even be sent.
   std::optional<grpc::Status> refusal(const Pushback* pushback, Instant called_at) const;
   void unwatch(const std::shared_ptr<Subscription>& subscription);
@@ -50,10 +46,9 @@ class Session {
   Servers servers_;
   Link main_;
   Link spare_;
-  Routes routes_;
+  Links links_;
   Calls calls_;
-  Calls second_opinions_;
-  Allowance allowance_;
+  SecondOpinions second_opinions_;
   std::vector<std::shared_ptr<Subscription>> subscriptions_;
   Instant promoted_at_ = kLongAgo;
 };
@@ -70,15 +65,16 @@ void Session::call(Method<Request, Response> method, Request request,
   const Instant deadline =
       called_at + std::min<Duration>(timeout.value_or(options_.call_timeout), 24h);
   const auto shared = std::make_shared<const Request>(std::move(request));
-  Done<Response> finish = [=, this, done = std::move(done)](Reply<Response> reply) mutable {
+  Done<Response> finish = [this, done = std::move(done)](Reply<Response> reply) {
     --in_flight_;
-    if constexpr (std::is_same_v<Response, v1::Answers>) {
-      if (reply) {
-        return seek_second_opinion(method, *shared, deadline, std::move(*reply), std::move(done));
-      }
-    }
     done(std::move(reply));
   };
+  if constexpr (std::is_same_v<Response, v1::Answers>) {
+    finish = [=, this, last = std::move(finish)](Reply<Response> reply) mutable {
+      if (!reply) return last(std::move(reply));
+      second_opinions_.seek(method, *shared, deadline, std::move(*reply), std::move(last));
+    };
+  }
   ++queued_;
   loop_.post([=, this, finish = std::move(finish)]() mutable {
     --queued_;
@@ -87,32 +83,6 @@ void Session::call(Method<Request, Response> method, Request request,
       return finish(tl::unexpected(*std::move(why)));
     calls_.start(method, shared, deadline, std::move(finish));
   });
-}
-
-template <typename Request>
-void Session::seek_second_opinion(Method<Request, v1::Answers> method, const Request& request,
-                                  Instant deadline, v1::Answers first, Done<v1::Answers> done) {
-  if (!has_entries(first, request.shards_size())) {
-    return done(tl::unexpected(grpc::Status(grpc::INTERNAL, "the answers do not fit the request")));
-  }
-  std::vector<int> places = unavailable(first);
-  if (places.empty() || options_.second_opinion == 0s || servers_.size() < 2 ||
-      servers_.pushback_on<Request>()->is_recent(clock_now()) || !allowance_.take(clock_now())) {
-    return done(std::move(first));
-  }
-  auto part = std::make_shared<const Request>(narrow(request, places));
-  ++in_flight_;
-  Done<v1::Answers> finish = [this, first = std::move(first), places = std::move(places),
-                              done = std::move(done)](Reply<v1::Answers> second) mutable {
-    --in_flight_;
-    const size_t merged = second ? merge(first, *second, places) : 0;
-    if (merged > 0) allowance_.reward();
-    if (merged * 2 > static_cast<size_t>(first.outcomes_size())) promote_spare();
-    done(std::move(first));
-  };
-  second_opinions_.start(method, std::move(part),
-                         std::min(deadline, clock_now() + options_.second_opinion),
-                         std::move(finish));
 }
 
 }  // namespace tenure::client

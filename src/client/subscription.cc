@@ -30,12 +30,12 @@ grpc::Status check(const v1::WatchRequest& request, uint32_t groups) {
 
 }  // namespace
 
-Subscription::Subscription(const Routes& routes, v1::WatchRequest request, Watcher watcher)
-    : routes_(routes),
+Subscription::Subscription(const Links& links, v1::WatchRequest request, Watcher watcher)
+    : links_(links),
       request_(std::move(request)),
       watcher_(std::move(watcher)),
-      main_{routes.main},
-      detour_{routes.spare} {}
+      main_{links.main},
+      detour_{links.spare} {}
 
 void Subscription::stop() {
   stopped_ = true;
@@ -45,11 +45,11 @@ void Subscription::stop() {
 }
 
 Instant Subscription::poll(Instant now) {
-  if (!stopped_ && !progress_ && routes_.main.server()) begin(*routes_.servers.pod(), now);
+  if (!stopped_ && !progress_ && links_.main.server()) begin(*links_.servers.pod(), now);
   if (stopped_ || !progress_) return kNever;
   const Instant main_due = reopen_if_due(main_, now);
   if (now >= review_at_) {
-    if (routes_.main.server() && routes_.servers.size() > 1) review_detour(now);
+    if (links_.main.server() && links_.servers.size() > 1) review_detour(now);
     review_at_ = now + margin() / kReviewsPerMargin;
   }
   return std::min({review_at_, main_due, reopen_if_due(detour_, now)});
@@ -67,7 +67,7 @@ void Subscription::begin(const Reply<v1::PingResponse>& pod, Instant now) {
 
 // A seal may rightly wait out the pod's timeout, and a takeover after that.
 Duration Subscription::margin() const {
-  return routes_.servers.pod_timeout() * 3 / 2 + routes_.servers.grace();
+  return links_.servers.pod_timeout() * 3 / 2 + links_.servers.grace();
 }
 
 void Subscription::review_detour(Instant now) {
@@ -81,12 +81,12 @@ void Subscription::review_detour(Instant now) {
     spare_patience_ = margin() / 2 + kStartUpPerGroup * overdue.groups.size();
     next_spare_at_ = now + spare_patience_;
   }
-  routes_.spare.seek(overdue.groups.front());
-  if (overdue.helped * 2 > progress_->size()) routes_.spare_did_better();
+  links_.spare.seek(overdue.groups.front());
+  if (overdue.helped * 2 > progress_->size()) links_.spare_did_better();
   // A server's time to show that it helps begins when it has been found.
-  if (!routes_.spare.server()) next_spare_at_ = now + spare_patience_;
+  if (!links_.spare.server()) next_spare_at_ = now + spare_patience_;
   if (now >= next_spare_at_) {
-    routes_.spare.leave(*routes_.spare.server());
+    links_.spare.leave(*links_.spare.server());
     spare_patience_ = std::min(spare_patience_ * 3 / 2, kMostSparePatience);
     next_spare_at_ = now + spare_patience_;
   }
@@ -107,7 +107,7 @@ void Subscription::reopen(Leg& leg) {
   const size_t server = *leg.link.server();
   leg.streams.clear();
   for (const v1::WatchRequest& request : progress_->requests(leg.groups)) {
-    leg.streams.push_back(routes_.servers.watch(
+    leg.streams.push_back(links_.servers.watch(
         server, request,
         [this, &leg, server](const auto& response) { on_response(leg, server, response); },
         [this, &leg, server](const auto& status) { on_ended(leg, server, status); }));
@@ -119,7 +119,7 @@ void Subscription::reopen(Leg& leg) {
 void Subscription::on_response(Leg& leg, size_t server, const v1::WatchResponse& response) {
   const Instant arrived = clock_now();
   for (const v1::Settled& settled : response.settled()) {
-    routes_.servers.add_burden(settled.shards_size());
+    links_.servers.add_burden(settled.shards_size());
     const auto verdict =
         progress_->receive(settled.group(), settled.epoch(), &leg == &main_, arrived);
     if (verdict == Progress::Verdict::kNext) watcher_.settled(settled);

@@ -3,8 +3,8 @@
 #include <optional>
 #include <vector>
 
+#include "client/links.h"
 #include "client/progress.h"
-#include "client/routes.h"
 #include "client/watcher.h"
 
 namespace tenure::client {
@@ -13,7 +13,7 @@ namespace tenure::client {
 // main link. Those that are overdue there take a detour over the spare link as well.
 class Subscription {
  public:
-  Subscription(const Routes& routes, v1::WatchRequest request, Watcher watcher);
+  Subscription(const Links& links, v1::WatchRequest request, Watcher watcher);
 
   void on_main_moved() { reopen(main_); }
   void on_spare_moved() { reopen(detour_); }
@@ -41,7 +41,7 @@ class Subscription {
   void on_ended(Leg& leg, size_t server, const grpc::Status& status);
   void end(const grpc::Status& status);
 
-  const Routes& routes_;
+  const Links& links_;
   v1::WatchRequest request_;
   Watcher watcher_;
   bool stopped_ = false;

@@ -6,7 +6,7 @@ namespace tenure::client {
 
 // A client's two links. Everything goes over `main`. A server can answer pings and yet be cut off
 // from some groups, so what it fails to deliver is also asked over `spare`, which otherwise rests.
-struct Routes {
+struct Links {
   Servers& servers;
   Link& main;
   Link& spare;

@@ -1,7 +1,9 @@
-#include "client/second_opinion.h"
+#include "client/second_opinions.h"
 
 namespace tenure::client {
+namespace {
 
+// The places of the entries that are UNAVAILABLE.
 std::vector<int> unavailable(const v1::Answers& answers) {
   std::vector<int> places;
   for (int place = 0; place < answers.outcomes_size(); ++place) {
@@ -16,6 +18,7 @@ bool has_entries(const v1::Answers& answers, size_t entries) {
          answers.primaries_size() == size && answers.tags_size() == size;
 }
 
+// The same request for only the entries at `places`.
 v1::ProposeRequest narrow(const v1::ProposeRequest& request, const std::vector<int>& places) {
   v1::ProposeRequest part;
   part.set_epoch(request.epoch());
@@ -35,6 +38,7 @@ v1::ReadRequest narrow(const v1::ReadRequest& request, const std::vector<int>& p
   return part;
 }
 
+// Copies into `first` what `second` knows of the entries at `places`. Returns how many that is.
 size_t merge(v1::Answers& first, const v1::Answers& second, const std::vector<int>& places) {
   if (!has_entries(second, places.size())) return 0;
   size_t merged = 0;
@@ -50,5 +54,36 @@ size_t merge(v1::Answers& first, const v1::Answers& second, const std::vector<in
   }
   return merged;
 }
+
+}  // namespace
+
+template <typename Request>
+void SecondOpinions::seek(Method<Request, v1::Answers> method, const Request& request,
+                          Instant deadline, v1::Answers first, Done<v1::Answers> done) {
+  if (!has_entries(first, request.shards_size())) {
+    return done(tl::unexpected(grpc::Status(grpc::INTERNAL, "the answers do not fit the request")));
+  }
+  const Instant now = clock_now();
+  std::vector<int> places = unavailable(first);
+  if (places.empty() || patience_ == 0s || links_.servers.size() < 2 ||
+      links_.servers.pushback_on<Request>()->is_recent(now) || !allowance_.take(now)) {
+    return done(std::move(first));
+  }
+  auto part = std::make_shared<const Request>(narrow(request, places));
+  Done<v1::Answers> finish = [this, first = std::move(first), places = std::move(places),
+                              done = std::move(done)](Reply<v1::Answers> second) mutable {
+    const size_t merged = second ? merge(first, *second, places) : 0;
+    if (merged > 0) allowance_.reward();
+    if (merged * 2 > static_cast<size_t>(first.outcomes_size())) links_.spare_did_better();
+    done(std::move(first));
+  };
+  calls_.start(method, std::move(part), std::min(deadline, now + patience_), std::move(finish));
+}
+
+template void SecondOpinions::seek(Method<v1::ProposeRequest, v1::Answers>,
+                                   const v1::ProposeRequest&, Instant, v1::Answers,
+                                   Done<v1::Answers>);
+template void SecondOpinions::seek(Method<v1::ReadRequest, v1::Answers>, const v1::ReadRequest&,
+                                   Instant, v1::Answers, Done<v1::Answers>);
 
 }  // namespace tenure::client
