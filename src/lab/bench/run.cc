@@ -13,7 +13,6 @@
 #include "lab/bench/load/server_watchers.h"
 #include "lab/bench/load/watchers.h"
 #include "lab/bench/measure/repairs.h"
-#include "lab/bench/shuffle.h"
 #include "memory/verbs.h"
 
 namespace tenure::bench {
@@ -27,39 +26,7 @@ constexpr Duration kWarmUpPatience = 60s;
 constexpr Duration kHeadStart = 100ms;
 // After the measured time, for what is still owed. What is owed even then counts against the pod.
 constexpr Duration kDrainPatience = 10s;
-// A client uses one server, and no real pod would have all of a large load pass through a few.
-constexpr double kEntriesPerSecondPerCaller = 400'000;
-constexpr uint32_t kShardsPerWatcher = 1 << 16;
-constexpr uint32_t kLeastCallers = 3;
-constexpr uint32_t kMaxCallers = 24;
-constexpr uint32_t kMaxWatchers = 8;
 constexpr uint32_t kMaxJudges = 8;
-
-using Clients = std::vector<std::unique_ptr<Client>>;
-
-uint32_t count_callers(const scenario::Scenario& scenario, Duration epoch, uint32_t chosen) {
-  uint32_t count = chosen > 0 ? chosen : kLeastCallers;
-  for (const auto& [from, load] : scenario.phases) {
-    const double entries_per_second =
-        load.moves_per_epoch / in_seconds(epoch) * load.contenders + load.reads_per_second;
-    const double needed =
-        std::min<double>(entries_per_second / kEntriesPerSecondPerCaller, kMaxCallers);
-    count = std::max({count, load.contenders, chosen > 0 ? 0 : static_cast<uint32_t>(needed)});
-  }
-  return count;
-}
-
-// Each begins at another server, as long as there are others.
-Result<Clients> connect(System& system, uint32_t count, uint64_t seed) {
-  const std::vector<uint32_t> servers = shuffled(system.geometry().servers(), seed);
-  Clients clients;
-  for (uint32_t i = 0; i < count; ++i) {
-    auto client = system.connect(ServerId(servers[i % servers.size()]));
-    if (!client) return tl::unexpected(client.error());
-    clients.push_back(std::move(*client));
-  }
-  return clients;
-}
 
 class Run {
  public:
@@ -90,25 +57,19 @@ class Run {
     const Instant give_up = clock_now() + std::max(kWarmUpPatience, geometry_.epoch * 4);
     // For their first listings, and then for the epochs that those have held up.
     for (int round = 0; round < 2; ++round) {
-      for (const Epoch next = geometry_.epoch_at(clock_now()) + 1; !server_watchers_->have(next);) {
-        if (clock_now() > give_up) return fail("some server's watcher never got to epoch {}", next);
-        if (const auto paused = pause(); !paused) return paused;
-      }
+      const Epoch next = geometry_.epoch_at(clock_now()) + 1;
+      const Result<bool> had = await(give_up, [&] { return server_watchers_->have(next); });
+      if (!had) return tl::unexpected(had.error());
+      if (!*had) return fail("some server's watcher never got to epoch {}", next);
     }
     return {};
   }
 
   Result<> connect_clients() {
-    const uint32_t callers = count_callers(scenario_, geometry_.epoch, options_.callers);
-    const uint32_t watchers =
-        options_.watchers > 0
-            ? options_.watchers
-            : std::min((geometry_.shards - 1) / kShardsPerWatcher + 1, kMaxWatchers);
-
-    auto calling = connect(system_, callers, seeds_.next());
+    auto calling = connect_callers(system_, scenario_, options_.callers, seeds_.next());
     if (!calling) return tl::unexpected(calling.error());
     callers_.emplace(std::move(*calling), judges_.recorder(), geometry_.servers());
-    auto watching = connect(system_, std::min(watchers, geometry_.groups), seeds_.next());
+    auto watching = connect_watchers(system_, options_.watchers, seeds_.next());
     if (!watching) return tl::unexpected(watching.error());
     watchers_.emplace(std::move(*watching), system_, judges_.recorder(), seeds_.next());
     return {};
@@ -118,14 +79,11 @@ class Run {
   Result<> warm_up() {
     const Epoch fresh = geometry_.epoch_at(clock_now()) + 1;
     const Instant give_up = geometry_.tick_of(fresh) + kWarmUpPatience;
-    while (!complete_through(fresh)) {
-      if (clock_now() > give_up) {
-        return fail("after {:.0f} s, clients still lack an epoch or a primary of some shard",
-                    in_seconds(kWarmUpPatience));
-      }
-      if (const auto paused = pause(); !paused) return paused;
-    }
-    return {};
+    const Result<bool> warm = await(give_up, [&] { return complete_through(fresh); });
+    if (!warm) return tl::unexpected(warm.error());
+    if (*warm) return {};
+    return fail("after {:.0f} s, clients still lack an epoch or a primary of some shard",
+                in_seconds(kWarmUpPatience));
   }
 
   Result<> measure() {
@@ -194,16 +152,14 @@ class Run {
              !std::ranges::all_of(repair_times(fault_log(), repairs_->mended(), clock_now()),
                                   &Elapsed::finished);
     };
-    while (clock_now() < give_up && (callers_->figures().in_flight > 0 ||
-                                     !complete_through(window_.last()) || repairing())) {
-      if (const auto paused = pause(); !paused) return paused;
-    }
+    const Result<bool> paid = await(give_up, [&] {
+      return callers_->figures().in_flight == 0 && complete_through(window_.last()) && !repairing();
+    });
+    if (!paid) return tl::unexpected(paid.error());
+    if (!server_watchers_) return {};
     // What servers' watchers were told is checked against what the others were.
-    const Epoch newest = server_watchers_ ? server_watchers_->stop() : Epoch(0);
-    while (server_watchers_ && clock_now() < give_up && !received_through(newest)) {
-      if (const auto paused = pause(); !paused) return paused;
-    }
-    return {};
+    const Epoch newest = server_watchers_->stop();
+    return await(give_up, [&] { return received_through(newest); }).map([](bool) {});
   }
 
   void conclude_reshard() {
@@ -289,6 +245,15 @@ class Run {
           timing.received_through(epoch) && (!system_.machines() || timing.all_primaries_live());
     });
     return complete;
+  }
+
+  // Yields whether it came true in time.
+  Result<bool> await(Instant give_up, const std::function<bool()>& condition) {
+    while (!condition()) {
+      if (clock_now() > give_up) return false;
+      if (const auto paused = pause(); !paused) return tl::unexpected(paused.error());
+    }
+    return true;
   }
 
   Result<> pause(Instant at_most_until = kNever) {

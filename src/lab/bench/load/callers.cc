@@ -49,7 +49,7 @@ std::optional<Distribution> Callers::Latency::distribution() const {
   return Distribution{std::min(rough->p50, exact), std::min(rough->p99, exact), exact};
 }
 
-Callers::Callers(std::vector<std::unique_ptr<Client>> clients, Recorder& recorder, uint32_t servers)
+Callers::Callers(Clients clients, Recorder& recorder, uint32_t servers)
     : clients_(std::move(clients)), recorder_(recorder) {
   set_live(std::vector(servers, true));
 }

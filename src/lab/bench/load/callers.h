@@ -1,9 +1,9 @@
 #pragma once
 
 #include "fabric/gauges/histogram.h"
+#include "lab/bench/load/clients.h"
 #include "lab/bench/load/workload.h"
 #include "lab/bench/recorder.h"
-#include "lab/bench/system.h"
 
 namespace tenure::bench {
 
@@ -27,7 +27,7 @@ struct CallFigures {
 class Callers {
  public:
   // Contenders get neighbouring clients, so there must be at least as many.
-  Callers(std::vector<std::unique_ptr<Client>> clients, Recorder& recorder, uint32_t servers);
+  Callers(Clients clients, Recorder& recorder, uint32_t servers);
   ~Callers() { stop(); }
 
   void start(Moves moves, Reads reads);
@@ -56,7 +56,7 @@ class Callers {
   void note_skipped(Moves::Skipped skipped, Instant due);
   void note_sent(Duration lag);
 
-  std::vector<std::unique_ptr<Client>> clients_;
+  Clients clients_;
   Recorder& recorder_;
   std::mutex mutex_;  // Guards the next four.
   std::shared_ptr<const std::vector<bool>> live_;

@@ -22,8 +22,7 @@ std::vector<GroupId> groups_in(Share share, const Geometry& geometry) {
 
 }  // namespace
 
-Watchers::Watchers(std::vector<std::unique_ptr<Client>> measured, System& system,
-                   Recorder& recorder, uint64_t seed)
+Watchers::Watchers(Clients measured, System& system, Recorder& recorder, uint64_t seed)
     : system_(system), recorder_(recorder), random_(seed), measured_(std::move(measured)) {
   const Geometry& geometry = system.geometry();
   for (Share share{0, static_cast<uint32_t>(measured_.size())}; share.index < share.of;

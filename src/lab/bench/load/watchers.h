@@ -3,8 +3,8 @@
 #include <list>
 
 #include "base/random.h"
+#include "lab/bench/load/clients.h"
 #include "lab/bench/recorder.h"
-#include "lab/bench/system.h"
 
 namespace tenure::bench {
 
@@ -12,8 +12,7 @@ namespace tenure::bench {
 class Watchers {
  public:
   // The clients share the groups out among them, and begin to watch.
-  Watchers(std::vector<std::unique_ptr<Client>> measured, System& system, Recorder& recorder,
-           uint64_t seed);
+  Watchers(Clients measured, System& system, Recorder& recorder, uint64_t seed);
 
   // Starts or ends slow watchers until there are so many.
   Result<> set_slow(uint32_t count);
@@ -29,7 +28,7 @@ class Watchers {
   System& system_;
   Recorder& recorder_;
   Random random_;
-  std::vector<std::unique_ptr<Client>> measured_;
+  Clients measured_;
   std::list<Slow> slow_;
   uint32_t last_watcher_ = kMeasuredWatcher;
 };
