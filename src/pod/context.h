@@ -2,6 +2,7 @@
 
 #include "base/random.h"
 #include "pod/admission.h"
+#include "pod/calls.h"
 #include "pod/memories.h"
 #include "pod/roster.h"
 
@@ -32,6 +33,7 @@ struct Context {
   Duration beat_and(double count) const { return clock.period() + pulses(count); }
   bool has_hub() const { return layout.cells() > tuning.most_cells_without_hub; }
   Epoch current_epoch() const { return layout.epoch_at(clock.time()); }
+  CallId next_call() { return ++last_call; }
 
   Layout layout;  // Replaced when a newer map is adopted, and only between the parts' turns.
   const Tuning tuning;
@@ -46,6 +48,7 @@ struct Context {
   Roster roster;
   Admission admission;
   uint64_t effort = 0;  // Roughly, how many values it has handled as a leader.
+  CallId last_call;
 };
 
 }  // namespace tenure::pod

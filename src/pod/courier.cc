@@ -11,23 +11,22 @@ constexpr size_t kFullMessageBytes = 64 << 10;
 }  // namespace
 
 void Courier::send(const Path& path, ByteView item) {
-  Bytes& message = outgoing_[path];
-  message.append(item);
-  if (message.size() >= kFullMessageBytes) dispatch(path, std::exchange(message, {}));
+  dispatch_if_full(path, outgoing_[path].append(item));
 }
 
 void Courier::leave(const Path& path, ByteView item) {
   if (path.via || path.to == context_.self) return send(path, item);
-  Bytes& message = unhurried_[path.to];
-  message.append(item);
-  if (message.size() >= kFullMessageBytes)
-    context_.network.send(path.to, std::exchange(message, {}));
+  dispatch_if_full(path, unhurried_[path.to].append(item));
 }
 
 void Courier::respond(const Inquiry& inquiry, Reply reply) {
   Bytes& message = outgoing_[inquiry.from];
   put(message, Item(Response{inquiry.query.id, std::move(reply)}));
-  if (message.size() >= kFullMessageBytes) dispatch(inquiry.from, std::exchange(message, {}));
+  dispatch_if_full(inquiry.from, message);
+}
+
+void Courier::dispatch_if_full(const Path& path, Bytes& message) {
+  if (message.size() >= kFullMessageBytes) dispatch(path, std::exchange(message, {}));
 }
 
 bool Courier::has_unannounced_mail() const {
@@ -50,13 +49,13 @@ void Courier::dispatch(const Path& path, Bytes message) {
   if (path.to == context_.self) return to_self_.push_back(std::move(message));
   if (!path.via) return context_.network.send(path.to, std::move(message));
 
-  const Bytes relayed =
-      encode(Item(Relayed{context_.self, *path.via, path.to, std::move(message)}));
-  if (path.via == context_.self) return mail(context_.layout.cell_of(path.to)).send(relayed);
+  const Bytes forwarded =
+      encode(Item(Forwarded{context_.self, *path.via, path.to, std::move(message)}));
+  if (path.via == context_.self) return mail(context_.layout.cell_of(path.to)).send(forwarded);
   if (path.via == path.to || context_.layout.cell_of(*path.via) == context_.home) {
-    return mail(context_.home).send(relayed);
+    return mail(context_.home).send(forwarded);
   }
-  context_.network.send(*path.via, relayed);
+  context_.network.send(*path.via, forwarded);
 }
 
 void Courier::receive(const Path& from, ByteView message) {
@@ -64,8 +63,8 @@ void Courier::receive(const Path& from, ByteView message) {
     Item item;
     get(in, item);
     if (!in.ok()) return;
-    if (auto* relayed = std::get_if<Relayed>(&item)) {
-      if (!from.via) relay(std::move(*relayed), false);
+    if (auto* forwarded = std::get_if<Forwarded>(&item)) {
+      if (!from.via) forward(std::move(*forwarded), false);
     } else {
       deliver_(from, std::move(item));
     }
@@ -80,23 +79,24 @@ bool Courier::receive_local() {
     std::ranges::move(mail.take_arrived(), std::back_inserter(letters));
   for (const Bytes& letter : letters) {
     auto item = decode<Item>(letter);
-    if (auto* relayed = item ? std::get_if<Relayed>(&*item) : nullptr) {
-      relay(std::move(*relayed), true);
+    if (auto* forwarded = item ? std::get_if<Forwarded>(&*item) : nullptr) {
+      forward(std::move(*forwarded), true);
     }
   }
   return !own.empty() || !letters.empty();
 }
 
-void Courier::relay(Relayed relayed, bool from_mail) {
+void Courier::forward(Forwarded forwarded, bool from_mail) {
   const Layout& layout = context_.layout;
-  if (std::max({relayed.from, relayed.via, relayed.to}).value >= layout.servers()) return;
-  if (relayed.to == context_.self) return receive({relayed.from, relayed.via}, relayed.message);
-  if (relayed.via != context_.self) return;
+  if (std::max({forwarded.from, forwarded.via, forwarded.to}).value >= layout.servers()) return;
+  if (forwarded.to == context_.self)
+    return receive({forwarded.from, forwarded.via}, forwarded.message);
+  if (forwarded.via != context_.self) return;
 
-  const ServerId to = relayed.to;
+  const ServerId to = forwarded.to;
   if (const bool to_cell_mate = layout.cell_of(to) == context_.home; from_mail == to_cell_mate)
     return;
-  Bytes message = encode(Item(std::move(relayed)));
+  Bytes message = encode(Item(std::move(forwarded)));
   if (from_mail) return context_.network.send(to, std::move(message));
   mail(context_.home).send(message);
 }

@@ -8,7 +8,7 @@
 namespace tenure::pod {
 
 // Carries queries and responses: gathers a step's worth for each process into one message, and
-// sends it directly, through a relay, or to this very process.
+// sends it directly, by mail round a cut, or to this very process.
 class Courier {
  public:
   using Deliver = std::function<void(const Path& from, Item item)>;
@@ -33,8 +33,9 @@ class Courier {
   bool receive_local();
 
  private:
+  void dispatch_if_full(const Path& path, Bytes& message);
   void dispatch(const Path& path, Bytes message);
-  void relay(Relayed relayed, bool from_mail);
+  void forward(Forwarded forwarded, bool from_mail);
 
   Context& context_;
   Deliver deliver_;

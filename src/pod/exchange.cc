@@ -3,8 +3,8 @@
 namespace tenure::pod {
 namespace {
 
-constexpr size_t kMostCounters = 512;
-constexpr size_t kMostHeldAtCounter = 2 * kMaxServers;
+constexpr size_t kMostQueues = 512;
+constexpr size_t kMostHeldInQueue = 2 * kMaxServers;
 // In pages that no order is waiting for.
 constexpr size_t kMostEntriesKept = 1 << 21;
 // So that beats stay on time.
@@ -14,20 +14,20 @@ constexpr size_t kEntriesInStep = 1 << 16;
 
 // An order that is dropped comes again, and in the end goes elsewhere.
 void Exchange::take(const Path& from, Order order) {
-  Counter* counter = is_sound(order) ? counter_for(order) : nullptr;
-  if (!counter || std::max(counter->held.size(), counter->early.size()) >= kMostHeldAtCounter) {
+  Queue* queue = is_sound(order) ? queue_for(order) : nullptr;
+  if (!queue || std::max(queue->held.size(), queue->early.size()) >= kMostHeldInQueue) {
     return;
   }
   const OrderId id = order.id;
   const Instant due = context_.now() + std::clamp(order.within, 0ns, context_.tuning.patience * 4);
-  if (counter->page) {
-    counter->page->want(order.groups);
+  if (queue->page) {
+    queue->page->want(order.groups);
   } else {
-    counter->early.insert(id);
+    queue->early.insert(id);
   }
-  counter->held.insert_or_assign(id, Held{from, std::move(order), due});
-  counter->used_at = context_.now();
-  counter->due = kLongAgo;
+  queue->held.insert_or_assign(id, Held{from, std::move(order), due});
+  queue->used_at = context_.now();
+  queue->due = kLongAgo;
 }
 
 bool Exchange::is_sound(const Order& order) const {
@@ -49,43 +49,42 @@ std::vector<int32_t> Exchange::widen(const Order& order) const {
   return primaries;
 }
 
-Exchange::Counter* Exchange::counter_for(const Order& order) {
+Exchange::Queue* Exchange::queue_for(const Order& order) {
   std::vector<int32_t> primaries = widen(order);
   Instant opens_at = context_.now();
-  auto found = counters_.end();
-  for (auto counter = counters_.begin(); counter != counters_.end(); ++counter) {
-    if (counter->topic != order.topic || counter->primaries != primaries) continue;
-    // "Newest" is true only of what leaders are asked after the watch began. Counters for it open
+  auto found = queues_.end();
+  for (auto queue = queues_.begin(); queue != queues_.end(); ++queue) {
+    if (queue->topic != order.topic || queue->primaries != primaries) continue;
+    // "Newest" is true only of what leaders are asked after the watch began. Queues for it open
     // one after another, so that a thousand watches that begin together need only a few.
-    opens_at = std::max(opens_at, counter->opens_at + linger());
-    if (!order.topic.is_newest() || !counter->page || counter->early.contains(order.id)) {
-      found = counter;
-      if (counter->page) break;
+    opens_at = std::max(opens_at, queue->opens_at + linger());
+    if (!order.topic.is_newest() || !queue->page || queue->early.contains(order.id)) {
+      found = queue;
+      if (queue->page) break;
     }
   }
-  if (found != counters_.end()) {
-    counters_.splice(counters_.end(), counters_, found);
-  } else if (counters_.size() < kMostCounters) {
-    counters_.push_back({order.topic, std::move(primaries), opens_at});
+  if (found != queues_.end()) {
+    queues_.splice(queues_.end(), queues_, found);
+  } else if (queues_.size() < kMostQueues) {
+    queues_.push_back({order.topic, std::move(primaries), opens_at});
   } else {
     return nullptr;
   }
-  return &counters_.back();
+  return &queues_.back();
 }
 
 Instant Exchange::advance() {
   Instant due = kNever;
   size_t entries_sent = 0;
-  for (Counter& counter : counters_) {
-    if (!counter.page && context_.now() >= counter.opens_at) {
-      counter.page =
-          std::make_unique<Page>(context_, asker_, orders_, counter.topic, counter.primaries);
-      for (const auto& [id, held] : counter.held) counter.page->want(held.order.groups);
+  for (Queue& queue : queues_) {
+    if (!queue.page && context_.now() >= queue.opens_at) {
+      queue.page = std::make_unique<Page>(context_, asker_, orders_, queue.topic, queue.primaries);
+      for (const auto& [id, held] : queue.held) queue.page->want(held.order.groups);
     }
-    if (counter.page && (counter.page->take_news() || context_.now() >= counter.due)) {
-      serve(counter, entries_sent);
+    if (queue.page && (queue.page->take_news() || context_.now() >= queue.due)) {
+      serve(queue, entries_sent);
     }
-    due = std::min(due, counter.page ? counter.due : counter.opens_at);
+    due = std::min(due, queue.page ? queue.due : queue.opens_at);
   }
   close_idle();
   return due;
@@ -93,37 +92,37 @@ Instant Exchange::advance() {
 
 // An order waits for all of its groups, so that it takes one message. But a group that is late, or
 // stuck, must not hold up the others for long.
-void Exchange::serve(Counter& counter, size_t& entries_sent) {
+void Exchange::serve(Queue& queue, size_t& entries_sent) {
   const Instant now = context_.now();
-  const GroupSet& known = counter.page->known();
-  counter.due = kNever;
-  for (auto next = counter.held.begin(); next != counter.held.end();) {
+  const GroupSet& known = queue.page->known();
+  queue.due = kNever;
+  for (auto next = queue.held.begin(); next != queue.held.end();) {
     auto& [from, order, due] = next->second;
     if (!(order.groups & known).empty()) due = std::min(due, now + linger());
     if ((order.groups - known).empty()) due = now;
     if (now < due || entries_sent >= kEntriesInStep) {
-      counter.due = std::min(counter.due, due);
+      queue.due = std::min(queue.due, due);
       ++next;
       continue;
     }
-    Delivery delivery = counter.page->fill(order);
+    Delivery delivery = queue.page->fill(order);
     for (const auto& shards : delivery.shards) entries_sent += shards.size();
     courier_.send(from, encode(Item(std::move(delivery))));
-    counter.used_at = now;
-    next = counter.held.erase(next);
+    queue.used_at = now;
+    next = queue.held.erase(next);
   }
 }
 
 void Exchange::close_idle() {
   size_t entries = 0;
   size_t idle = 0;
-  for (auto counter = counters_.end(); counter != counters_.begin();) {
-    if (!(--counter)->held.empty()) continue;
-    entries += counter->page->entries();
+  for (auto queue = queues_.end(); queue != queues_.begin();) {
+    if (!(--queue)->held.empty()) continue;
+    entries += queue->page->entries();
     // The newest stays whatever its size, since the next order is likely to be for it.
-    const bool has_room = ++idle == 1 || (entries <= kMostEntriesKept && idle <= kMostCounters / 2);
-    if (has_room && context_.now() - counter->used_at < context_.tuning.patience) continue;
-    counter = counters_.erase(counter);
+    const bool has_room = ++idle == 1 || (entries <= kMostEntriesKept && idle <= kMostQueues / 2);
+    if (has_room && context_.now() - queue->used_at < context_.tuning.patience) continue;
+    queue = queues_.erase(queue);
   }
 }
 

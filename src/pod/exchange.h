@@ -29,7 +29,8 @@ class Exchange {
     Order order;
     Instant due;  // By then it gets whatever there is.
   };
-  struct Counter {
+  // The orders that one page will fill.
+  struct Queue {
     Topic topic;
     std::vector<int32_t> primaries;  // As for a Page.
     Instant opens_at;
@@ -42,8 +43,8 @@ class Exchange {
 
   bool is_sound(const Order& order) const;
   std::vector<int32_t> widen(const Order& order) const;
-  Counter* counter_for(const Order& order);
-  void serve(Counter& counter, size_t& entries_sent);
+  Queue* queue_for(const Order& order);
+  void serve(Queue& queue, size_t& entries_sent);
   void close_idle();
   Duration linger() const;
 
@@ -51,7 +52,7 @@ class Exchange {
   Courier& courier_;
   Asker& asker_;
   Orders& orders_;
-  std::list<Counter> counters_;  // The most recently used last.
+  std::list<Queue> queues_;  // The most recently used last.
 };
 
 }  // namespace tenure::pod

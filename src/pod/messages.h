@@ -148,7 +148,7 @@ struct Referral {
 
 // A message that goes round a cut: between `via` and its cell-mate it travels through memory. So it
 // does between a visitor, which is then `via` too, and a process of the cell that it visits.
-struct Relayed {
+struct Forwarded {
   ServerId from;
   ServerId via;
   ServerId to;
@@ -182,7 +182,7 @@ struct MapNews {
   TENURE_FIELDS(version, map)
 };
 
-using Item = std::variant<Signal, Query, Response, Relayed, Referral, Errand, ErrandDone, MapNews,
+using Item = std::variant<Signal, Query, Response, Forwarded, Referral, Errand, ErrandDone, MapNews,
                           Order, Delivery>;
 
 // How to reach a process.

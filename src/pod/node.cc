@@ -51,7 +51,7 @@ struct Node::Parts {
                           [&](Delivery& delivery) { orders.on_delivery(std::move(delivery)); },
                           [&](Errand& errand) { courier.relays().take(from, std::move(errand)); },
                           [&](ErrandDone& done) { courier.relays().take(std::move(done)); },
-                          [&](MapNews& news) { atlas.take(from, news); }, [](Relayed&) {}},
+                          [&](MapNews& news) { atlas.take(from, news); }, [](Forwarded&) {}},
                item);
   }
 
@@ -208,7 +208,7 @@ struct Node::Parts {
 
   template <typename Begin>
   Node::Accepted accept(Begin begin) {
-    const CallId id = ++last_call;
+    const CallId id = context.next_call();
     return begin(id).map([id] { return id; });
   }
 
@@ -226,10 +226,9 @@ struct Node::Parts {
   WallTime last_beat = context.clock.last_beat() - context.clock.period();
   WallTime last_pulse = last_beat;
   bool news = false;  // Of who is alive.
-  CallId last_call;
   Atlas atlas{context, courier};
   MapLog map_log{context, courier, atlas};
-  Steward steward{context, gossip, front, map_log, last_call};
+  Steward steward{context, gossip, front, map_log};
 };
 
 Node::Node(const Layout& layout, const Tuning& tuning, ServerId self, uint64_t seed, Now now,

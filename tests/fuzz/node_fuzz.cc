@@ -260,7 +260,7 @@ std::vector<Bytes> message_seeds() {
                           {{{GroupId(1), consensus::make_ballot(3, stranger)}, 1ms}},
                           SmallPod::layout().shape().genesis});
   const pod::Item relayed =
-      pod::Relayed{stranger, mate, SmallPod::server_of(0), encode(query(pod::StatusQuestion{}))};
+      pod::Forwarded{stranger, mate, SmallPod::server_of(0), encode(query(pod::StatusQuestion{}))};
   const pod::Beat beat{mate,
                        9,
                        1,
