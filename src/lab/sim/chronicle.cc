@@ -16,14 +16,10 @@ consensus::Ballot branch_of(const Record& record) {
   return record.forks.empty() ? consensus::Ballot() : record.forks.back().ballot;
 }
 
-bool is_same(const Record& a, const Record& b) {
-  return a.position == b.position && a.entry == b.entry && a.before == b.before &&
-         a.after == b.after;
-}
-
 }  // namespace
 
-Chronicle::Chronicle(Pod& pod, GroupId group) : pod_(pod), stage_(pod.stage), group_(group) {
+Chronicle::Chronicle(Pod& pod, GroupId group)
+    : pod_(pod), stage_(pod.stage), group_(group), holdings_(pod, group) {
   for (const ServerId id : stage_.layout.first_memories(group)) {
     const memory::Space space(group.value);
     const Bytes first(pod.memory(id).store().view(space, Region::kBuffer0));
@@ -199,41 +195,41 @@ bool Chronicle::has_vote(ServerId memory) const {
 size_t Chronicle::keepers(const Proposal& proposal, const Members& members) const {
   return std::ranges::count_if(members, [&](const Member& member) {
     const Memory& memory = pod_.memory(member.memory);
-    return has_in_log(memory, proposal.record) ||
+    return holdings_.has_in_log(memory, proposal.record) ||
            std::ranges::any_of(proposal.acknowledgements, [&](const auto& given) {
              return given.by.memory == member.memory &&
-                    (given.losses != memory.losses() || has(memory, proposal.record));
+                    (given.losses != memory.losses() || holdings_.has(memory, proposal.record));
            });
   });
 }
 
 bool Chronicle::can_resume(std::optional<ServerId> led_by) const {
-  Holdings holdings;
-  for (const ServerId id : memories_of_cell()) {
+  Newest newest_of;
+  for (const ServerId id : holdings_.memories()) {
     if (led_by && pod_.wire.is_parted(*led_by, id)) continue;
-    if (pod_.memory(id).running()) holdings.emplace(id, newest_in(pod_.memory(id)));
+    if (pod_.memory(id).running()) newest_of.emplace(id, holdings_.newest_in(pod_.memory(id)));
   }
   const auto answers = [&](const Member& member, bool or_heir) {
     const Memory& memory = pod_.memory(member.memory);
-    if (!holdings.contains(member.memory)) return false;
+    if (!newest_of.contains(member.memory)) return false;
     if (memory.incarnation() == member.incarnation) return true;
     // One that was rolled back to before it joined the group is known to be old.
     return or_heir && memory.inherited(member.incarnation, memory.incarnation()) &&
-           holdings.at(member.memory);
+           newest_of.at(member.memory);
   };
   const consensus::Accepted* newest = nullptr;
-  for (const auto& [id, held] : holdings) {
+  for (const auto& [id, held] : newest_of) {
     if (held && (!newest || outranks(*held, *newest))) newest = &*held;
   }
-  return newest && has_quorum(newest->record, answers) && can_load(newest->record, holdings);
+  return newest && has_quorum(newest->record, answers) && can_load(newest->record, newest_of);
 }
 
 // A buffer will do only for the entry that the record names: nothing else shows that one won.
-bool Chronicle::can_load(const Record& record, const Holdings& holdings) const {
+bool Chronicle::can_load(const Record& record, const Newest& newest_of) const {
   const auto is_in_buffer = [&](const Record& entry) {
     return record.names(entry) && std::ranges::any_of(record.before, [&](const Member& member) {
-             const auto held = holdings.find(member.memory);
-             return held != holdings.end() && held->second && is_same(held->second->record, entry);
+             const auto held = newest_of.find(member.memory);
+             return held != newest_of.end() && held->second && is_same(held->second->record, entry);
            });
   };
   // The record may be of a branch that the chronicle has left, or never followed.
@@ -241,7 +237,7 @@ bool Chronicle::can_load(const Record& record, const Holdings& holdings) const {
     const auto [first, end] = by_position_.equal_range(position);
     const auto found = std::find_if(first, end, [&](const auto& known) {
       const Record& entry = known.second->record;
-      return entry.forks == record.forks && (is_logged(entry) || is_in_buffer(entry));
+      return entry.forks == record.forks && (holdings_.is_logged(entry) || is_in_buffer(entry));
     });
     if (found == end) return false;
     position = found->second->record.end();
@@ -254,8 +250,8 @@ bool Chronicle::can_any_majority_load() const {
   const auto is_on_majority = [&](const auto& decided) {
     return 2 * std::ranges::count_if(last.after,
                                      [&](const Member& member) {
-                                       return has_in_log(pod_.memory(member.memory),
-                                                         decided.second->record);
+                                       return holdings_.has_in_log(pod_.memory(member.memory),
+                                                                   decided.second->record);
                                      }) >
            std::ssize(last.after);
   };
@@ -264,8 +260,9 @@ bool Chronicle::can_any_majority_load() const {
 }
 
 bool Chronicle::is_intact() const {
-  return std::all_of(decided_.begin(), std::prev(decided_.end()),
-                     [&](const auto& decided) { return is_logged(decided.second->record); });
+  return std::all_of(decided_.begin(), std::prev(decided_.end()), [&](const auto& decided) {
+    return holdings_.is_logged(decided.second->record);
+  });
 }
 
 bool Chronicle::awaits_the_dead(Epoch epoch) const {
@@ -279,24 +276,9 @@ bool Chronicle::awaits_the_dead(Epoch epoch) const {
   }
   return std::any_of(decided_.begin(), std::prev(decided_.end()), [&](const auto& decided) {
     const Record& record = decided.second->record;
-    return record.checkpoint == checkpoint && record.mark < epoch.value && !is_logged(record);
+    return record.checkpoint == checkpoint && record.mark < epoch.value &&
+           !holdings_.is_logged(record);
   });
-}
-
-bool Chronicle::is_logged(const Record& record) const {
-  return std::ranges::any_of(memories_of_cell(), [&](ServerId id) {
-    return pod_.memory(id).running() && has_in_log(pod_.memory(id), record);
-  });
-}
-
-// Of both cells, while the group moves.
-Chronicle::Ids Chronicle::memories_of_cell() const {
-  const pod::Layout& layout = stage_.layout;
-  if (group_ == pod::kMapGroup) return {layout.map().keepers.begin(), layout.map().keepers.end()};
-  const auto [home, goal] = layout.map().groups[group_.value];
-  Ids ids(layout.servers_in(home).begin(), layout.servers_in(home).end());
-  if (goal != home) std::ranges::copy(layout.servers_in(goal), std::back_inserter(ids));
-  return ids;
 }
 
 bool Chronicle::is_whole(const Memory& memory) const {
@@ -304,33 +286,8 @@ bool Chronicle::is_whole(const Memory& memory) const {
   auto end = decided_.end();
   for (int i = 0; i < 2 && end != decided_.begin(); ++i) --end;
   return std::all_of(decided_.begin(), end, [&](const auto& decided) {
-    return has_in_log(memory, decided.second->record);
+    return holdings_.has_in_log(memory, decided.second->record);
   });
-}
-
-bool Chronicle::has_in_log(const Memory& memory, const Record& record) const {
-  const ByteView log = memory.store().view(memory::Space(group_.value), Region::kLog);
-  return log.size() >= record.end().value &&
-         log.substr(record.position.value).starts_with(record.entry);
-}
-
-std::optional<consensus::Accepted> Chronicle::in_buffer(const Memory& memory, Region buffer) const {
-  return consensus::parse_buffer(stage_.plan.shape.pod, group_,
-                                 memory.store().view(memory::Space(group_.value), buffer));
-}
-
-std::optional<consensus::Accepted> Chronicle::newest_in(const Memory& memory) const {
-  auto first = in_buffer(memory, Region::kBuffer0);
-  auto second = in_buffer(memory, Region::kBuffer1);
-  return !first || (second && outranks(*second, *first)) ? std::move(second) : std::move(first);
-}
-
-bool Chronicle::has(const Memory& memory, const Record& record) const {
-  const auto has_in = [&](Region buffer) {
-    const auto accepted = in_buffer(memory, buffer);
-    return accepted && is_same(accepted->record, record);
-  };
-  return has_in_log(memory, record) || has_in(Region::kBuffer0) || has_in(Region::kBuffer1);
 }
 
 }  // namespace tenure::sim

@@ -1,13 +1,10 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include <deque>
 #include <map>
 #include <set>
 
-#include "consensus/record.h"
-#include "lab/sim/pod.h"
+#include "lab/sim/holdings.h"
 
 namespace tenure::sim {
 
@@ -60,8 +57,7 @@ class Chronicle {
   bool is_whole(const Memory& memory) const;
 
  private:
-  using Ids = absl::InlinedVector<ServerId, 16>;
-  using Holdings = std::map<ServerId, std::optional<consensus::Accepted>>;  // Each one's newest.
+  using Newest = std::map<ServerId, std::optional<consensus::Accepted>>;  // By memory.
 
   Proposal& find_or_add(consensus::Accepted accepted);
   void decide(Proposal& proposal);
@@ -71,17 +67,12 @@ class Chronicle {
   // `counts(member, or_heir)` says whether the member takes part, as itself or else by an heir.
   template <typename Counts>
   bool has_quorum(const consensus::Record& record, Counts counts) const;
-  bool can_load(const consensus::Record& record, const Holdings& holdings) const;
-  bool is_logged(const consensus::Record& record) const;
-  Ids memories_of_cell() const;
-  bool has_in_log(const Memory& memory, const consensus::Record& record) const;
-  std::optional<consensus::Accepted> in_buffer(const Memory& memory, memory::Region buffer) const;
-  std::optional<consensus::Accepted> newest_in(const Memory& memory) const;
-  bool has(const Memory& memory, const consensus::Record& record) const;
+  bool can_load(const consensus::Record& record, const Newest& newest_of) const;
 
   Pod& pod_;
   Stage& stage_;
   GroupId group_;
+  Holdings holdings_;
   std::deque<Proposal> proposals_;
   std::multimap<consensus::Position, Proposal*> by_position_;
   std::map<consensus::Position, Proposal*> decided_;  // On the present branch.
