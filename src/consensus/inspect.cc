@@ -58,8 +58,10 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
     const bool again = std::erase_if(buffers_, [&](auto& old) { return old.region == region; }) > 0;
     if (auto head = parse_buffer_head(settings_.pod, settings_.group, answer.data)) {
       buffers_.push_back({region, std::move(answer.data), std::move(*head), again});
-    } else if (asked_for == kFirstReadBytes && answer.data.size() == asked_for) {
-      read(region, kLongestHeadBytes);
+    } else if (const uint64_t claimed = claimed_entry_size(answer.data);
+               asked_for == kFirstReadBytes && answer.data.size() == asked_for &&
+               claimed > asked_for && claimed <= kLongestHeadBytes) {
+      read(region, claimed);
     } else {
       finding_.torn |= !answer.data.empty();
     }
