@@ -86,7 +86,7 @@ const memory::HostInfo& Process::last_info(ServerId memory) const {
   return cell_.memories_[memory.value].info;
 }
 
-Cell::Cell(uint32_t memories, uint32_t replicas) : memories_(memories) {
+Cell::Cell(uint32_t memories, uint32_t replicas, uint32_t racks) : memories_(memories) {
   Settings settings{.pod = kPod,
                     .replicas = replicas,
                     .retry_after = 1ms,
@@ -97,7 +97,7 @@ Cell::Cell(uint32_t memories, uint32_t replicas) : memories_(memories) {
   Members members;
   for (uint32_t id = 0; id < memories; ++id) {
     wipe(id);
-    settings.cell.push_back({ServerId(id), RackId(id)});
+    settings.cell.push_back({ServerId(id), RackId(id % racks)});
     if (id < replicas) members.push_back({ServerId(id), last_incarnation_});
   }
   const LogId log{kPod};

@@ -89,8 +89,8 @@ class Process : public Environment {
 
 class Cell {
  public:
-  // The group starts on the first `replicas` memories. Memory i stands in rack i.
-  explicit Cell(uint32_t memories = 3, uint32_t replicas = 3);
+  // The group starts on the first `replicas` memories. Memory i stands in rack i % racks.
+  explicit Cell(uint32_t memories = 3, uint32_t replicas = 3, uint32_t racks = 8);
 
   Process& process(uint32_t id) { return processes_[id]; }
   memory::RamStore& store(uint32_t id) { return memories_[id].store; }

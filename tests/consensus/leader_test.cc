@@ -488,5 +488,20 @@ TEST_F(SpareTest, AMemoryThatStaysAwayIsReplacedWithAllTheHistory) {
   EXPECT_EQ(log_of(3), log_of(0));
 }
 
+TEST(Racks, AGroupMovesBackWhenThatSpreadsItBetter) {
+  Cell cell(4, 3, 3);  // The spare shares a rack with memory 0.
+  Process& process = cell.process(0);
+  ASSERT_TRUE(process.take_over());
+  cell.stop(1);
+  ASSERT_TRUE(process.append("x"));
+  cell.pass(process.settings().replace_after);
+  process.keep_house();
+  ASSERT_THAT(process.leader->health().whole, ElementsAre(ServerId(0), ServerId(3), ServerId(2)));
+
+  cell.restart(1);
+  process.keep_house();
+  EXPECT_THAT(process.leader->health().whole, ElementsAre(ServerId(0), ServerId(1), ServerId(2)));
+}
+
 }  // namespace
 }  // namespace tenure::consensus

@@ -2,6 +2,7 @@
 
 import contextlib
 import random
+import re
 import resource
 import socket
 import struct
@@ -183,6 +184,28 @@ def test_an_idle_watch_is_kept_alive_if_it_asks(pod):
     assert metric(pod, "tenure_open_watches") == 1
     stream.cancel()
     eventually(lambda: metric(pod, "tenure_open_watches") == 0, "the watch is let go")
+
+
+def test_a_process_takes_as_many_watches_and_entries_as_documented_and_no_more(pod):
+    table = (Path(__file__).parents[2] / "docs/deploy.md").read_text().replace(",", "")
+    watches, entries = (
+        int(re.search(rf"^\| {what} \| (\d+) \|", table, re.M)[1])
+        for what in ("Watches", "Entries in a request")
+    )
+    idle = pb.WatchRequest(from_epoch=1 << 40, groups=[0], keepalive_ms=1000)
+    streams = [pod.call("Watch", idle) for _ in range(watches)]
+    for stream in streams:
+        next(stream)
+    with pytest.raises(grpc.RpcError) as refusal:
+        next(pod.call("Watch", idle))
+    assert refusal.value.code() == StatusCode.RESOURCE_EXHAUSTED
+    for stream in streams:
+        stream.cancel()
+
+    assert len(pod.call("Read", pb.ReadRequest(shards=[0] * entries)).outcomes) == entries
+    with pytest.raises(grpc.RpcError) as refusal:
+        pod.call("Read", pb.ReadRequest(shards=[0] * (entries + 1)))
+    assert refusal.value.code() == StatusCode.INVALID_ARGUMENT
 
 
 def test_a_watch_fits_a_default_client_and_a_blocked_one_is_ended_without_a_gap(make_pod):
