@@ -27,14 +27,6 @@ std::pair<uint64_t, uint64_t> key_of(const Inquiry& inquiry) {
   return {inquiry.query.id.value, uint64_t{via ? via->value + 1 : 0} << 32 | to.value};
 }
 
-// A large pod needs longer for what follows the roll call, so it does not wait for stragglers.
-Duration longest_roll_call(const Context& context) {
-  const Duration longest = context.layout.shape().epoch * 7 / 10;
-  if (!context.has_hub()) return longest;
-  const Duration pulse = context.clock.head_start() > 0ns ? 0ns : context.pulses(1);
-  return std::min(longest, reaction_time(context.tuning) + pulse);
-}
-
 bool is_watch(const Inquiry& inquiry) {
   return std::holds_alternative<WatchQuestion>(inquiry.query.question);
 }
@@ -224,10 +216,9 @@ Instant Desk::write_next_record() {
   if (context_.now() < ready_at) return ready_at;
   const Layout& layout = context_.layout;
   const Epoch current = context_.current_epoch();
-  const WallTime call_ends = layout.tick_of(current) + longest_roll_call(context_);
-  const bool calling = table_.settled() < current && context_.clock.time() < call_ends;
-  return context_.clock.instant_of(
-      calling ? call_ends : layout.tick_of(std::max(table_.settled(), current) + 1));
+  const Instant call_ends = end_of_roll_call(current);
+  if (table_.settled() < current && context_.now() < call_ends) return call_ends;
+  return context_.clock.instant_of(layout.tick_of(std::max(table_.settled(), current) + 1));
 }
 
 // Then other groups are likely to be sealing, and clients to be waiting for answers.
@@ -254,6 +245,26 @@ void Desk::decide_at_once() {
   leader_.append(encode(ownership::Change(std::move(earlies))));
 }
 
+Instant Desk::end_of_roll_call(Epoch epoch) const {
+  const Clock& clock = context_.clock;
+  const auto after_tick = [&](Duration wait) {
+    return clock.instant_of(context_.layout.tick_of(epoch) + wait);
+  };
+  const Duration length = context_.layout.shape().epoch;
+  // A new leader may only just have begun to follow the pod.
+  if (!context_.has_hub()) {
+    return std::max(after_tick(length * 7 / 10), opened_ + context_.tuning.timeout - clock.rest());
+  }
+  // A hub can tell it all at once, though not promptly while half of the shards are moving.
+  const Instant told =
+      std::max(opened_ + context_.pulses(0.75),
+               std::min(opened_ + context_.pulses(3), after_tick(length * 6 / 10)));
+  // A large pod needs longer for what follows the roll call, so it does not wait for stragglers.
+  const Duration usual =
+      reaction_time(context_.tuning) + context_.pulses(clock.head_start() > 0ns ? 0 : 1);
+  return std::max(told, after_tick(std::min(usual, length * 7 / 10)));
+}
+
 Epoch Desk::sealable_epoch() const {
   const Layout& layout = context_.layout;
   const Tuning& tuning = context_.tuning;
@@ -263,14 +274,15 @@ Epoch Desk::sealable_epoch() const {
   // A process that died just before the tick must not be sealed in for a whole epoch more, so wait
   // until each has beaten at the tick or has timed out. But not so long as to miss the epoch.
   // Where epochs are shorter than beats, one beat has to do for several ticks.
-  const Duration slack = context_.clock.head_start() + context_.clock.lead() +
-                         context_.clock.leeway() +
-                         std::max(context_.clock.period() - layout.shape().epoch, 0ns);
+  const Clock& clock = context_.clock;
+  const Duration slack = clock.head_start() + clock.lead() + clock.leeway() +
+                         std::max(clock.period() - layout.shape().epoch, 0ns);
+  const Epoch current = layout.epoch_at(until);
   WallTime called = context_.roster.roll_called_at() + slack;
-  // A new leader may only just have begun to follow the pod. A hub can tell it all at once.
-  if (context_.now() - opened_ >
-      (context_.has_hub() ? context_.pulses(0.75) : tuning.timeout - context_.clock.rest())) {
-    called = std::max(called, until - longest_roll_call(context_));
+  if (context_.now() >= end_of_roll_call(current)) {
+    called = until;
+  } else if (context_.now() >= end_of_roll_call(current - 1)) {
+    called = std::max(called, layout.tick_of(current - 1));
   }
   until = std::min(until, called);
   if (table_.settled() != Epoch(0)) return layout.epoch_at(until);

@@ -41,6 +41,7 @@ class Desk {
   Instant write_next_record();
   bool has_just_sealed() const;
   void decide_at_once();
+  Instant end_of_roll_call(Epoch epoch) const;
   Epoch sealable_epoch() const;
   void seal(Epoch epoch);
 
