@@ -15,6 +15,7 @@ constexpr size_t kWeightOfInquiry = 16;
 constexpr size_t kMostEarlyValues = 1 << 20;
 constexpr size_t kWeightInSlice = 1 << 13;
 constexpr size_t kMostAwaitingHistory = 1024;
+constexpr uint64_t kEpochsToTakeTurns = 16;
 constexpr size_t kLargeGroup = 1 << 14;
 constexpr size_t kBytesPerValue = 8;  // In the log, roughly.
 
@@ -209,7 +210,7 @@ Instant Desk::write_next_record() {
     // Those at once that came before the tick go first, but a stream of them cannot starve a seal.
     seal_has_waited_ = !at_once_.empty() && !seal_has_waited_;
     seal_has_waited_ ? decide_at_once() : seal(epoch);
-  } else if (!leader_.keep_house(has_just_sealed()) && !at_once_.empty()) {
+  } else if (!leader_.keep_house(is_bad_moment()) && !at_once_.empty()) {
     decide_at_once();
   }
   if (!leader_.idle()) return kNever;
@@ -217,14 +218,22 @@ Instant Desk::write_next_record() {
   const Layout& layout = context_.layout;
   const Epoch current = context_.current_epoch();
   const Instant call_ends = end_of_roll_call(current);
-  if (table_.settled() < current && context_.now() < call_ends) return call_ends;
+  if (table_.settled() < current && context_.now() < call_ends) {
+    const Instant embargo_ends = context_.roster.embargo_ends();
+    return context_.now() < embargo_ends ? std::min(embargo_ends, call_ends) : call_ends;
+  }
   return context_.clock.instant_of(layout.tick_of(std::max(table_.settled(), current) + 1));
 }
 
-// Then other groups are likely to be sealing, and clients to be waiting for answers.
-bool Desk::has_just_sealed() const {
+bool Desk::is_bad_moment() const {
   const Layout& layout = context_.layout;
-  return context_.clock.time() - layout.tick_of(settled_) < settle_time_ + layout.shape().epoch / 4;
+  const Duration quarter = layout.shape().epoch / 4;
+  // After a mass fault all groups are due a checkpoint at once, and a large pod has no time for
+  // that.
+  const bool is_turn = (settled_.value + group_.value) % kEpochsToTakeTurns == 0;
+  if (context_.has_hub() && (!is_turn || settle_time_ > quarter)) return true;
+  // Just after a seal other groups are likely to be sealing, and clients to be waiting for answers.
+  return context_.clock.time() - layout.tick_of(settled_) < settle_time_ + quarter;
 }
 
 void Desk::decide_at_once() {
@@ -279,6 +288,8 @@ Epoch Desk::sealable_epoch() const {
                          std::max(clock.period() - layout.shape().epoch, 0ns);
   const Epoch current = layout.epoch_at(until);
   WallTime called = context_.roster.roll_called_at() + slack;
+  if (context_.now() < context_.roster.embargo_ends())
+    called = std::min(called, layout.tick_of(current - 1));
   if (context_.now() >= end_of_roll_call(current)) {
     called = until;
   } else if (context_.now() >= end_of_roll_call(current - 1)) {

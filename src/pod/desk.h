@@ -39,7 +39,7 @@ class Desk {
   void respond(const Inquiry& inquiry, Reply reply);
 
   Instant write_next_record();
-  bool has_just_sealed() const;
+  bool is_bad_moment() const;
   void decide_at_once();
   Instant end_of_roll_call(Epoch epoch) const;
   Epoch sealable_epoch() const;

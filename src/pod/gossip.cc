@@ -99,6 +99,7 @@ void Gossip::on_summary(ServerId from, ByteView bytes) {
   if (!summary) return;
   peers_.on_summary(from);
   context_.clock.compare(from, summary->own_time);
+  context_.roster.embargo(std::min(summary->all_told_in, context_.pulses(1)));
 
   const uint64_t leader_changes = context_.roster.leader_changes();
   for (const auto& [claim, ago] : summary->claims) {
@@ -249,6 +250,7 @@ Instant Gossip::tend(CellId id) {
   const Instant now = context_.now();
   if (cell.awaited && now < callers_until_) return callers_until_;
   if (!cell.silent) subscribe(id);
+  subscribe_to_rescuers(id);
   if (id == context_.home) return kNever;
   const Instant overdue_at = cell.heard + context_.beat_and(hub_ ? 1.25 : 1) + lenience_;
   if (now < overdue_at) {
@@ -313,6 +315,20 @@ void Gossip::subscribe(CellId id) {
     if (const auto claim = context_.roster.claim_on(group)) need(consensus::proposer_of(*claim));
   }
   if (!answered || cell.informant == hub_) need(cell.informant);
+}
+
+// A rescuer is the speaker of its own cell when it sets out, but it may not stay so.
+void Gossip::subscribe_to_rescuers(CellId id) {
+  if (context_.roster.rescuers().empty()) return;
+  for (const GroupId group : context_.layout.groups_in(id)) {
+    const auto claim = context_.roster.claim_on(group);
+    if (!claim) continue;
+    const ServerId leader = consensus::proposer_of(*claim);
+    const CellId from = context_.layout.cell_of(leader);
+    if (from != id && leader != context_.self && leader != hub_ && leader != speaker_of(from)) {
+      peers_.subscribe(leader, Scope::kCell);
+    }
+  }
 }
 
 bool Gossip::sweep(CellId id, Duration every) {

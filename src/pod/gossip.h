@@ -86,6 +86,7 @@ class Gossip {
   Instant tend(CellId cell);
   Instant tend_overdue(CellId cell);
   void subscribe(CellId cell);
+  void subscribe_to_rescuers(CellId cell);
   bool sweep(CellId cell, Duration every);
   void take(const CellView& view, std::optional<ServerId> first_hand_from);
 

@@ -7,6 +7,7 @@ namespace {
 
 // Each wakes a process. On a busy machine, all of them in one step would make the hub seem dead.
 constexpr size_t kToldInOneStep = 24;
+constexpr Duration kTimeToTellOne = 100us;
 
 }  // namespace
 
@@ -103,7 +104,9 @@ Instant Herald::publish_pod() {
   }
   const Instant routes_due = publish_routes();
   if (!untold_.empty() && std::exchange(told_at_, context_.now()) != context_.now()) {
-    const Bytes summary = encode(summarise(Scope::kPod));
+    Summary news = summarise(Scope::kPod);
+    if (context_.clock.head_start() > 0ns) news.all_told_in = kTimeToTellOne * untold_.size();
+    const Bytes summary = encode(news);
     for (size_t told = 0; told < kToldInOneStep && !untold_.empty(); ++told, untold_.pop_front()) {
       gossip_.tell(untold_.front(), summary);
     }
@@ -150,7 +153,7 @@ std::vector<Sighting> Herald::sightings(Scope scope) const {
   std::ranges::for_each(layout.groups_in(context_.home), add);
   for (const auto& [group, rescuer] : context_.roster.rescuers()) {
     if (layout.cell_of(group) != context_.home &&
-        (rescuer == context_.self || scope != Scope::kCell)) {
+        (layout.cell_of(rescuer) == context_.home || scope != Scope::kCell)) {
       add(group);
     }
   }

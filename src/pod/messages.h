@@ -38,9 +38,11 @@ struct Summary {
   std::vector<CellView> cells;  // The sender's own first.
   std::vector<Sighting> claims;
   WallTime own_time;
-  bool more_soon =
-      false;  // Another follows at the next pulse, or at the tick if this is ahead of one.
-  TENURE_FIELDS(cells, claims, own_time, more_soon)
+  // Another follows before the next beat: at the next pulse, or at the tick if that is later.
+  bool more_soon = false;
+  // From a hub: how long it needs to tell the others too.
+  Duration all_told_in{};
+  TENURE_FIELDS(cells, claims, own_time, more_soon, all_told_in)
 };
 
 // News of the pod comes once a beat. For routes it also comes soon after a change of leaders.

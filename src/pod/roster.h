@@ -35,6 +35,12 @@ class Roster {
   // Nobody has been watching this cell.
   void doubt(CellId cell);
   void saw(Claim claim, Duration ago);
+  // The hub needs this long to give the others the news that has just come. Seals that it lets go
+  // would take the cores from the hub, and those told last would be too late.
+  void embargo(Duration length) {
+    if (clock_.now() >= embargo_ends_) embargo_ends_ = clock_.now() + length;
+  }
+  Instant embargo_ends() const { return embargo_ends_; }
   // Follows the layout. A server that has been added is dead until it shows life.
   void rearrange();
 
@@ -78,6 +84,7 @@ class Roster {
   std::vector<Group> groups_;
   std::map<GroupId, ServerId> rescuers_;
   uint64_t leader_changes_ = 0;
+  Instant embargo_ends_ = kLongAgo;
   mutable std::optional<WallTime> roll_called_at_;
 };
 

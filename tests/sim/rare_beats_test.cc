@@ -39,5 +39,34 @@ TEST_P(RareBeats, MissNoEpochWhenHalfDieWithTheHubAndAWholeCell) {
   }
 }
 
+TEST(Rescuer, IsStillFoundOnceItNoLongerSpeaksForItsOwnCell) {
+  Plan plan = calm_plan(7, kCrowd, 5, kCrowd);
+  plan.tuning = pod::choose_tuning(kCrowd, 32, plan.shape.epoch);
+  Simulation simulation(plan);
+  Stage& stage = simulation.stage;
+  const pod::Layout& layout = stage.layout;
+  const CellId dead(5);
+  stage.scheduler.run_for(layout.tick_of(Epoch(8)) - stage.wall());
+  for (const ServerId id : layout.servers_in(dead)) simulation.pod.process(id).crash();
+
+  // Long enough for its cell-mates to take over at home, and too short for a second rescue.
+  Process& rescuer = simulation.pod.process(layout.servers_in(dead + 1).front());
+  stage.scheduler.run_for(layout.tick_of(Epoch(12)) - 5ms - stage.wall());
+  rescuer.pause();
+  stage.scheduler.run_for(65ms);
+  rescuer.resume();
+  stage.scheduler.run_for(1s);
+
+  const uint32_t shard = layout.shard_at(layout.groups_in(dead).front(), 0);
+  for (const ServerId asker : layout.servers_in(CellId(10))) {
+    const auto answers = std::make_shared<pod::Answers>();
+    simulation.pod.process(asker).call([=](pod::Node& node) {
+      ASSERT_TRUE(node.read({.shards = {shard}}, [=](pod::Answers got) { *answers = got; }));
+    });
+    stage.scheduler.run_for(60ms);
+    EXPECT_EQ(answers->outcomes, std::vector{pod::Outcome::kDecided}) << "asker " << asker.value;
+  }
+}
+
 }  // namespace
 }  // namespace tenure::sim
