@@ -98,3 +98,4 @@
 | A proposal for a later epoch was given up late by as long as its process had been paused | Seed 8,616,107 | Its patience counts from the tick |
 | A real process never heard that a restart of the map had forgotten servers, and so ignored every later map instead of stopping. Only the simulator's did | Reading the way from the Node to the daemon | The driver passes it on, and an observer has no default for it |
 | The documents promised 2,048 watches for each process, which takes 256 | Reading the documents against the code | They say 256, and a test holds the process to the figure that it finds there |
+| A process that lost its core between reading the two clocks at its start ran ahead by that long for a minute, and sealed 3 ms before the tick. A large pod's roll call had hidden it | The bench's check of ticks, after 501 restarts on a full machine | The clocks are read again until nothing came between them |

@@ -45,7 +45,11 @@ class ProcessDriver::Parts final : private pod::Observer {
  private:
   ServerId self() const { return context->config.self; }
 
-  Now read_clocks() const { return {clock_now(), wall_now() + context->faults.skew(self())}; }
+  Now read_clocks() const {
+    Now now = tenure::read_clocks();
+    now.wall += context->faults.skew(self());
+    return now;
+  }
 
   Instant step() {
     // What was heard of may not be due yet, and a step would only be in its way.
