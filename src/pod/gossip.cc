@@ -252,7 +252,11 @@ Instant Gossip::tend(CellId id) {
   if (!cell.silent) subscribe(id);
   subscribe_to_rescuers(id);
   if (id == context_.home) return kNever;
-  const Instant overdue_at = cell.heard + context_.beat_and(hub_ ? 1.25 : 1) + lenience_;
+  // A hub's summary comes a pulse later when a beat is missing, and everyone would suspect it at
+  // once.
+  const bool has_hub = hub_ && context_.layout.cell_of(*hub_) == id;
+  const Duration grace = has_hub ? context_.clock.head_start() / 3 : 0ns;
+  const Instant overdue_at = cell.heard + context_.beat_and(hub_ ? 1.25 : 1) + grace + lenience_;
   if (now < overdue_at) {
     // A group without a known leader may have one that the speaker cannot see.
     const auto is_claimed = [&](GroupId group) {
