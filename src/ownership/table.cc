@@ -47,15 +47,19 @@ size_t Table::early_count() const {
   return count;
 }
 
-std::optional<Change> Table::parse(ByteView bytes) const {
-  auto change = decode<Change>(bytes);
+bool Table::can_follow(const Change& change) const {
   const Overloaded follows{[&](const Seal& seal) { return fits(seal.epoch, seal.changes); },
                            [&](const std::vector<Early>& earlies) { return fits(earlies); },
                            [&](Growth growth) {
                              return growth.shards >= values_.size() &&
                                     growth.shards <= kMaxShardsPerGroup;
                            }};
-  if (change && !std::visit(follows, *change)) change.reset();
+  return std::visit(follows, change);
+}
+
+std::optional<Change> Table::parse(ByteView bytes) const {
+  auto change = decode<Change>(bytes);
+  if (change && !can_follow(*change)) change.reset();
   return change;
 }
 
@@ -117,39 +121,34 @@ void Table::write_off(Epoch through) {
 }
 
 Bytes Table::snapshot() const {
-  std::vector<Early> earlies;
+  Snapshot snapshot{settled_, is_decision_, values_, {}, last_loss_};
   for (const auto& [epoch, values] : early_) {
-    Early& early = earlies.emplace_back(Early{epoch});
+    Early& early = snapshot.earlies.emplace_back(Early{epoch});
     for (const auto& [index, value] : values) early.values.push_back({index, value});
   }
-  Bytes bytes;
-  put(bytes, settled_);
-  put(bytes, is_decision_);
-  put(bytes, values_);
-  put(bytes, earlies);
-  put(bytes, last_loss_);
-  return bytes;
+  return encode(snapshot);
 }
 
-bool Table::restore(ByteView snapshot) {
-  const size_t shards = first_shards_;
-  *this = Table(shards);
-  if (snapshot.empty()) return true;
+bool Table::restore(ByteView bytes) {
+  if (auto snapshot = decode<Snapshot>(bytes)) return restore(*std::move(snapshot));
+  *this = Table(first_shards_);
+  return bytes.empty();
+}
 
-  Reader in(snapshot);
-  std::vector<Early> earlies;
-  get(in, settled_);
-  get(in, is_decision_);
-  get(in, values_);
-  get(in, earlies);
-  get(in, last_loss_);
-  if (!in.ok() || values_.size() < shards || !fits(earlies)) {
+bool Table::restore(Snapshot snapshot) {
+  const uint32_t shards = first_shards_;
+  *this = Table(0);
+  first_shards_ = shards;
+  restored_at_ = settled_ = snapshot.settled;
+  is_decision_ = snapshot.is_decision;
+  values_ = std::move(snapshot.values);
+  last_loss_ = snapshot.last_loss;
+  if (values_.size() < shards || !fits(snapshot.earlies)) {
     *this = Table(shards);
     return false;
   }
   grow(values_.size());
-  decide_early(earlies);
-  restored_at_ = settled_;
+  decide_early(snapshot.earlies);
   return true;
 }
 

@@ -50,6 +50,16 @@ struct Loss {
   TENURE_FIELDS(known_through, lost_through)
 };
 
+// What a checkpoint holds.
+struct Snapshot {
+  Epoch settled;
+  bool is_decision = false;
+  std::vector<Value> values;
+  std::vector<Early> earlies;
+  std::optional<Loss> last_loss;
+  TENURE_FIELDS(settled, is_decision, values, earlies, last_loss)
+};
+
 // The values of one group's shards: in its last settled epoch, in every epoch since the table was
 // restored, and ahead of their seals.
 class Table {
@@ -72,6 +82,7 @@ class Table {
   std::optional<Value> early_value(Epoch epoch, uint32_t index) const;
   size_t early_count() const;
 
+  bool can_follow(const Change& change) const;
   // Empty unless the bytes are a change that can follow this state.
   std::optional<Change> parse(ByteView bytes) const;
   void apply(const Change& change);
@@ -82,7 +93,8 @@ class Table {
 
   Bytes snapshot() const;
   // No bytes stand for the state before the first seal.
-  bool restore(ByteView snapshot);
+  bool restore(ByteView bytes);
+  bool restore(Snapshot snapshot);
 
  private:
   // One shard's move, and the number of its move before.

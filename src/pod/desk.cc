@@ -1,6 +1,7 @@
 #include "pod/desk.h"
 
 #include "base/planted.h"
+#include "ownership/excerpt.h"
 #include "pod/answers.h"
 
 namespace tenure::pod {
@@ -17,6 +18,9 @@ constexpr size_t kWeightInSlice = 1 << 13;
 constexpr size_t kMostAwaitingHistory = 1024;
 constexpr uint64_t kEpochsToTakeTurns = 16;
 constexpr size_t kLargeGroup = 1 << 14;
+// A segment's table costs about as much as this many excerpts.
+constexpr size_t kExcerptsPerTable = 4;
+constexpr size_t kMostShardsInExcerpt = 256;
 constexpr size_t kBytesPerValue = 8;  // In the log, roughly.
 
 size_t weight_of(const Inquiry& inquiry) {
@@ -180,6 +184,7 @@ bool Desk::recall_history() {
   if (segment.state == Archive::State::kPending) return false;
 
   context_.effort += segment.entries.size() / kBytesPerValue;
+  if (answer_by_excerpt(segment.entries)) return true;
   ledger_.recall(segment.entries);
   std::erase_if(awaiting_history_, [&](const Inquiry& inquiry) {
     if (answer_at_hand(inquiry)) return true;
@@ -187,6 +192,24 @@ bool Desk::recall_history() {
     respond(inquiry, Unavailable{.for_ever = segment.state != Archive::State::kUnavailable});
     return true;
   });
+  return true;
+}
+
+// A lone read of a few shards is not worth a table, until its segment is asked for again and again.
+bool Desk::answer_by_excerpt(ByteView entries) {
+  const Inquiry& inquiry = awaiting_history_.front();
+  const auto* read = std::get_if<ReadQuestion>(&inquiry.query.question);
+  const uint64_t segment = consensus::checksum_in(entries);
+  if (std::exchange(excerpted_segment_, segment) != segment) excerpts_in_a_row_ = 0;
+  if (!read || read->indexes.size() > kMostShardsInExcerpt ||
+      excerpts_in_a_row_ + awaiting_history_.size() > kExcerptsPerTable) {
+    return false;
+  }
+  auto values = ownership::excerpt(entries, read->epoch, read->indexes);
+  if (!values) return false;
+  ++excerpts_in_a_row_;
+  respond(inquiry, Values{read->epoch, *std::move(values)});
+  awaiting_history_.pop_front();
   return true;
 }
 

@@ -36,6 +36,7 @@ class Desk {
   void answer_settled(Inquiry inquiry);
   bool answer_at_hand(const Inquiry& inquiry);
   bool recall_history();
+  bool answer_by_excerpt(ByteView entries);
   void respond(const Inquiry& inquiry, Reply reply);
 
   Instant write_next_record();
@@ -58,6 +59,8 @@ class Desk {
   uint64_t settled_by_map_ = 0;
   bool seal_has_waited_ = false;
   bool awaits_roll_call_ = false;
+  uint64_t excerpted_segment_ = 0;  // Known by its first checksum.
+  size_t excerpts_in_a_row_ = 0;
 
   // An inquiry is in exactly one of these until it is answered.
   std::vector<Inquiry> unsorted_;

@@ -4,6 +4,7 @@
 #include "base/overloaded.h"
 #include "consensus/checkpoint.h"
 #include "fuzz/target.h"
+#include "ownership/excerpt.h"
 #include "ownership/ledger.h"
 
 namespace tenure::fuzz {
@@ -13,12 +14,12 @@ using namespace ownership;
 
 constexpr uint32_t kShards = 4;
 
-struct Snapshot {
+struct Restore {
   Bytes bytes;
   TENURE_FIELDS(bytes)
 };
 // A Change is encoded in place, so that the fuzzer can alter its length.
-using Step = std::variant<Snapshot, Change, Bytes>;
+using Step = std::variant<Restore, Change, Bytes>;
 
 void append(Bytes& log, consensus::EntryKind kind, ByteView payload) {
   log += consensus::make_entry({}, consensus::Position(log.size()), kind, payload);
@@ -32,13 +33,26 @@ void read_past(Ledger& ledger, Epoch epoch) {
   }
 }
 
+void compare_excerpt(ByteView log, Epoch epoch) {
+  const std::vector<uint32_t> indexes{3, 0, kShards, 3};
+  const auto values = excerpt(log, epoch, indexes);
+  Ledger ledger(kShards, {});
+  ledger.recall(log);
+  const Table* table = ledger.find(epoch);
+  if (table == nullptr) return;
+  TENURE_CHECK(values.has_value());
+  for (size_t i = 0; i < indexes.size(); ++i) {
+    TENURE_CHECK((*values)[i] == table->value_in(epoch, indexes[i]));
+  }
+}
+
 }  // namespace
 
 void run(ByteView input) {
   Ledger ledger(kShards, [] { return Epoch(); });
   const Table& table = ledger.table();
   Bytes log;
-  const auto restore = [&](const Snapshot& snapshot) {
+  const auto restore = [&](const Restore& snapshot) {
     ledger.restore(snapshot.bytes);
     append(log, consensus::EntryKind::kCheckpoint,
            consensus::make_checkpoint({{consensus::Landmark{}}, snapshot.bytes}));
@@ -62,6 +76,7 @@ void run(ByteView input) {
   ledger.recall(log);
   for (const Epoch epoch : {Epoch(1), Epoch(4), table.settled(), Epoch(UINT64_MAX)}) {
     read_past(ledger, epoch);
+    compare_excerpt(log, epoch);
   }
 }
 
@@ -72,8 +87,8 @@ std::vector<Bytes> seeds() {
   Table table(kShards);
   table.apply(first);
   table.apply(early);
-  return {script<Step>({Snapshot{}, first, early, late}),
-          script<Step>({Snapshot{table.snapshot()}, encode(late)})};
+  return {script<Step>({Restore{}, first, early, late}),
+          script<Step>({Restore{table.snapshot()}, encode(late)})};
 }
 
 }  // namespace tenure::fuzz

@@ -2,7 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "base/random.h"
 #include "consensus/checkpoint.h"
+#include "ownership/excerpt.h"
 
 namespace tenure::ownership {
 namespace {
@@ -61,6 +63,52 @@ TEST(Ledger, KeepsTheEpochsBeforeACheckpointAtHand) {
   ASSERT_TRUE(ledger.restore(ledger.snapshot()));
   ASSERT_TRUE(ledger.find(Epoch(1)));
   EXPECT_EQ(ledger.find(Epoch(1))->value_in(Epoch(1), 0), (Value{1, 7}));
+}
+
+std::vector<Assignment> some_assignments(Random& random, uint32_t shards) {
+  std::vector<Assignment> assignments(random.below(shards / 2));
+  for (auto& [index, value] : assignments) {
+    index = random.below(shards);
+    value = {static_cast<int32_t>(random.below(300)) - 1,
+             static_cast<uint32_t>(random.next() >> random.below(64))};
+  }
+  return assignments;
+}
+
+// Applies them to the table too.
+std::vector<Change> some_changes(Random& random, Table& table) {
+  std::vector<Change> changes;
+  while (changes.size() < 12) {
+    const auto shards = static_cast<uint32_t>(table.values().size());
+    const Epoch ahead = table.settled() + 1 + random.below(3);
+    const std::vector<Change> choices{Seal{ahead, some_assignments(random, shards)},
+                                      std::vector<Early>{{ahead, some_assignments(random, shards)}},
+                                      Growth{shards + 2}};
+    table.apply(changes.emplace_back(choices[random.below(choices.size())]));
+  }
+  return changes;
+}
+
+TEST(Excerpt, GivesWhatTheWholeTableGivesAndNothingElse) {
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    Random random(seed);
+    Table table(40);
+    some_changes(random, table);
+    if (seed % 4 == 0) table.write_off(table.settled() + 2);
+    const Table start = table;
+    const Bytes log = log_of(start, some_changes(random, table));
+
+    std::vector<uint32_t> indexes(random.below(8));
+    for (uint32_t& index : indexes) index = random.below(table.values().size() + 2);
+    for (Epoch epoch; epoch <= table.settled() + 1; ++epoch) {
+      const auto values = excerpt(log, epoch, indexes);
+      ASSERT_EQ(values.has_value(), epoch > start.settled() && epoch <= table.settled());
+      for (size_t i = 0; values && i < indexes.size(); ++i) {
+        ASSERT_EQ(values->at(i), table.value_in(epoch, indexes[i])) << "seed " << seed;
+      }
+    }
+  }
+  EXPECT_FALSE(excerpt({}, Epoch(1), {}));
 }
 
 TEST(Table, ACheckpointKeepsValuesDecidedAhead) {
