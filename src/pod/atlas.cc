@@ -18,7 +18,11 @@ bool extends(const PodMap& newer, const PodMap& older) {
 
 void Atlas::offer(PodMap map) {
   if (map.version <= version()) return;
-  if (!extends(map, context_.layout.map())) return context_.observer.on_map_forgotten();
+  if (bequest_ || !extends(map, context_.layout.map())) {
+    bequest_ = std::move(map);
+    stop_at_ = std::min(stop_at_, context_.now() + context_.tuning.timeout * 2);
+    return;
+  }
   auto layout = context_.layout.with(std::move(map));
   if (!layout) return;
   newer_ = *std::move(layout);
@@ -50,7 +54,8 @@ void Atlas::take(const Path& from, const MapNews& news) {
 }
 
 void Atlas::tend_notices(CellId cell, bool responsible) {
-  responsible |= context_.now() - adopted_at_ > context_.tuning.timeout * 2;
+  if (context_.now() >= stop_at_) return context_.observer.on_map_forgotten();
+  responsible |= bequest_ || context_.now() - adopted_at_ > context_.tuning.timeout * 2;
   for (const ServerId memory : context_.layout.servers_in(cell)) {
     Notice& notice = notices_[memory];
     if (context_.memories.contact(memory) == Contact::kSilent) {
@@ -83,7 +88,7 @@ void Atlas::read_heads(ServerId memory, bool responsible) {
           notices_[memory].busy_until = kLongAgo;
           if (newest.version > version() || (responsible && newest.version == version())) {
             read_map(memory, second ? Region::kBuffer1 : Region::kBuffer0, newest, responsible);
-          } else if (responsible && newest.version < context_.layout.map().version) {
+          } else if (responsible && newest.version < map_for_notices().version) {
             write_map(memory, second ? Region::kBuffer0 : Region::kBuffer1, answer);
           }
         });
@@ -102,7 +107,7 @@ void Atlas::read_map(ServerId memory, Region buffer, Head head, bool responsible
             checksum(answer.data, context_.layout.shape().pod.value) == head.checksum;
         auto map = sound ? decode<PodMap>(answer.data) : std::nullopt;
         if (map && map->version == head.version) return offer(*std::move(map));
-        if (responsible && context_.layout.map().version > 0) write_map(memory, buffer, answer);
+        if (responsible && map_for_notices().version > 0) write_map(memory, buffer, answer);
       });
   notices_[memory].busy_until = context_.now() + context_.tuning.timeout;
 }
@@ -110,7 +115,7 @@ void Atlas::read_map(ServerId memory, Region buffer, Head head, bool responsible
 // The version is the key, so no older map can follow. The head goes last, and so never announces a
 // map that is not all there.
 void Atlas::write_map(ServerId memory, Region buffer, const Answer& found) {
-  const PodMap& map = context_.layout.map();
+  const PodMap& map = map_for_notices();
   Bytes body = encode(map);
   Bytes head;
   put_fixed(head, map.version);

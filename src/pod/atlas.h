@@ -38,11 +38,18 @@ class Atlas {
   void read_heads(ServerId memory, bool responsible);
   void read_map(ServerId memory, memory::Region buffer, Head head, bool responsible);
   void write_map(ServerId memory, memory::Region buffer, const Answer& found);
-  uint64_t version() const { return (newer_ ? *newer_ : context_.layout).map().version; }
+  const PodMap& map_for_notices() const { return bequest_ ? *bequest_ : context_.layout.map(); }
+  uint64_t version() const {
+    return bequest_ ? bequest_->version : (newer_ ? *newer_ : context_.layout).map().version;
+  }
 
   Context& context_;
   Courier& courier_;
   std::optional<Layout> newer_;
+  // A map that has forgotten servers of ours. This process must stop for it, but first puts it in
+  // the notices, or it would find the old one there when it starts again.
+  std::optional<PodMap> bequest_;
+  Instant stop_at_ = kNever;
   std::map<ServerId, Notice> notices_;
   Instant adopted_at_ = context_.now();
   Instant ask_after_ = kLongAgo;

@@ -115,5 +115,30 @@ TEST_F(LostMap, AProcessWithServersThatARestartHasForgottenStartsAfresh) {
   }));
 }
 
+// Each that reads the restart must stop, and finds the older map in the notices when it starts.
+TEST_F(LostMap, ARestartGetsRoundThoughEveryProcessHasServersThatItHasForgotten) {
+  start(calm_plan(1, 5, 3, 5));
+  ASSERT_EQ(decide(0, newcomers(1)).verdict, kDecided);
+  finish_on_time();
+  for (const ServerId id : ids(4, 5)) pod().process(id).crash();
+  pod().memories[4].die(Death::kKilled);
+  forget_map(ids(0, 3));
+  spoil(pod::kNoticeSpace, ids(5, 5));
+  spoil(memory::Space(pod::kMapGroup.value), ids(0, 5));
+  pod().hooks.acknowledging = [&, checks = pod().hooks.acknowledging](ServerId memory,
+                                                                      const memory::Write& write) {
+    checks(memory, write);
+    if (!stage().tally().contains("pod map restarted") || pod().memories[4].running()) return;
+    for (const ServerId id : ids(0, 3)) pod().process(id).crash();
+    pod().memories[4].start(Back::kIntact);
+  };
+  ask(0, pod::Drain{});
+  ASSERT_TRUE(run_until([&] { return pod().memories[4].running(); }));
+  for (const ServerId id : ids(0, 4)) pod().process(id).start();
+  EXPECT_TRUE(run_until([&] { return map().servers.size() == 5; }));
+  EXPECT_TRUE(stage().tally().contains("processes stopped by a forgotten map"));
+  simulation_->examine();
+}
+
 }  // namespace
 }  // namespace tenure::sim
