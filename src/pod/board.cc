@@ -102,7 +102,6 @@ void Board::look_again() {
   const auto lacks_beat = [&](const View& view) {
     return std::min(view.written_at, view.answered_at) < beaten_at_ || fitness_changed;
   };
-  note_loss();
   choose_views(beaten_at_);
   const uint64_t turn = context_.clock.last_pulse().time_since_epoch() / context_.clock.pulse();
   for (View& view : views_) {
@@ -134,10 +133,12 @@ bool Board::is_awake(ServerId process) const {
   return presence != presences_.end() && presence->second.beat.pulsed;
 }
 
-// Where beats are frequent, the timeout leaves room for one that is lost.
-void Board::note_loss() {
-  if (context_.clock.rest() == 0ns || as_of_ >= beaten_at_ || loss_.as_of == as_of_) return;
-  loss_ = {as_of_, context_.now(), context_.now() + context_.pulses(kPulsesToMendLoss)};
+// More memories have come into use, so the last of those before is suspect until it answers. Where
+// beats are frequent, the timeout leaves room for one that is lost.
+void Board::suspect_loss(size_t used_before) {
+  if (context_.clock.rest() == 0ns || used_before == 0) return;
+  loss_ = {views_[used_before - 1].memory, as_of_,
+           context_.now() + context_.pulses(kPulsesToMendLoss)};
 }
 
 Instant Board::unless_lost(Instant as_of) const {
@@ -146,7 +147,7 @@ Instant Board::unless_lost(Instant as_of) const {
 
 std::vector<ServerId> Board::unaware_of_loss() const {
   std::vector<ServerId> unaware;
-  if (as_of_ < loss_.noted_at || as_of_ >= loss_.mended_by) return unaware;
+  if (as_of_ == loss_.as_of || as_of_ >= loss_.mended_by) return unaware;
   for (const auto& [process, presence] : presences_) {
     if (!has_beaten(presence) && !is_dead(presence)) unaware.push_back(process);
   }
@@ -155,8 +156,9 @@ std::vector<ServerId> Board::unaware_of_loss() const {
 
 void Board::choose_views(Instant answered_since) {
   // A rescuer must keep its places, and be seen by whichever member comes back.
-  const bool all = cell_ != context_.home || !as_of();
+  const bool all = cell_ != context_.home || !as_of() || as_of_ < loss_.mended_by;
   const size_t enough = context_.tuning.boards_in_use;
+  const size_t used = std::ranges::count(views_, true, &View::in_use);
   std::vector<ServerId> main;
   for (View& view : views_) {
     view.in_use = all || main.size() < enough;
@@ -165,6 +167,7 @@ void Board::choose_views(Instant answered_since) {
       main.push_back(view.memory);
     }
   }
+  if (used < views_.size() && views_[used].in_use) suspect_loss(used);
   mail_.set_carriers(std::move(main));
   looked_at_ = context_.now();
   news_ = true;
@@ -277,8 +280,7 @@ void Board::take(View& view, Instant posted, ByteView slots) {
   }
   view.read_at = posted;
   if (!view.in_use) return;
-  // It was only late.
-  if (posted < loss_.noted_at) loss_.mended_by = kLongAgo;
+  if (view.memory == loss_.memory) loss_ = {};
   news_ |= posted > as_of_;
   as_of_ = std::max(as_of_, posted);
 }
@@ -379,7 +381,8 @@ bool Board::is_punctual(ServerId process) const {
 bool Board::is_calm() const {
   // Only one who looks often can tell how old a beat is, and so whether its own clock is slow.
   const bool checks_clock = (turn_ + context_.life) % kTurnsBetweenClockChecks == 0;
-  return as_of() && as_of_ >= beaten_at_ && own_.fit && !mail_.is_in_use() && !checks_clock;
+  return as_of() && as_of_ >= std::max(beaten_at_, loss_.mended_by) && own_.fit &&
+         !mail_.is_in_use() && !checks_clock;
 }
 
 }  // namespace tenure::pod

@@ -74,8 +74,8 @@ class Board {
   const std::map<ServerId, Presence>& presences() const { return presences_; }
   // Every beat before this moment has been seen. Empty while warming up.
   std::optional<Instant> as_of() const;
-  // Likewise, but it stands still for a moment when the memories that carried the beats fall
-  // silent. Beats may have been lost with them, and take that long to be written elsewhere.
+  // Likewise, but it stands still for a moment when the memory that carried the beats falls
+  // silent. Beats may have been lost with it, and take that long to be written elsewhere.
   std::optional<Instant> sure_as_of() const;
   // In that moment: those who may be resting in the belief that their beat has been seen.
   std::vector<ServerId> unaware_of_loss() const;
@@ -105,14 +105,14 @@ class Board {
     std::array<Slot, memory::kPlaces> slots{};
   };
 
-  // Of the memories that carried the beats.
+  // Of the memory that carried the beats.
   struct Loss {
-    Instant as_of = kLongAgo;  // Their last read.
-    Instant noted_at = kLongAgo;
+    ServerId memory;
+    Instant as_of = kLongAgo;  // Its last read.
     Instant mended_by = kLongAgo;
   };
 
-  void note_loss();
+  void suspect_loss(size_t used_before);
   Instant unless_lost(Instant as_of) const;
   void choose_views(Instant answered_since);
   void stamp();

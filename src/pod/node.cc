@@ -101,9 +101,7 @@ struct Node::Parts {
     context.clock.correct();
     last_pulse = context.clock.last_pulse();
     for_each_station([&](Station& station) { station.pulse(is_attentive()); });
-    if (is_attentive()) {
-      for (const ServerId process : home.board().unaware_of_loss()) gossip.ask(process);
-    }
+    for (const ServerId process : home.board().unaware_of_loss()) gossip.ask(process);
     gossip.pulse();
     herald.pulse();
     asker.pulse();

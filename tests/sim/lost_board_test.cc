@@ -8,14 +8,17 @@
 namespace tenure::sim {
 namespace {
 
-constexpr Epoch kStruckEpoch(6);
-
 // The first memory dies this long after a tick, and these processes with it. Returns the servers
 // that have lost their shards by the end of the next epoch, which must have settled in time.
 std::set<int32_t> failed_over(uint32_t servers, Duration at, const std::set<int32_t>& victims) {
   Plan plan = calm_plan(at / 1us, servers, 5, servers);
   plan.tuning = pod::choose_tuning(servers, 1, plan.shape.epoch);
-  plan.weather.step_delay = 500us;
+  Dice dice(plan.seed);
+  plan.weather.step_delay = dice.across(100us, 3ms);
+  plan.weather.memory_delay = dice.across(10us, 1ms);
+  // Every fourth beat also visits another memory, each in turn.
+  plan.shape.genesis += plan.tuning.heartbeat * dice.below(32);
+  const Epoch struck(4);
   EXPECT_EQ(plan.tuning.boards_in_use, 1);
   Simulation simulation(plan);
   Stage& stage = simulation.stage;
@@ -23,18 +26,18 @@ std::set<int32_t> failed_over(uint32_t servers, Duration at, const std::set<int3
     stage.scheduler.run_for(stage.layout.tick_of(epoch) + after - stage.wall());
   };
 
-  run_until(kStruckEpoch, at);
+  run_until(struck, at);
   simulation.pod.memories.front().die(Death::kKilled);
   for (const int32_t id : victims) simulation.pod.process(ServerId(id)).crash();
-  run_until(kStruckEpoch + 1, 145ms);
+  run_until(struck + 1, 145ms);
 
   std::set<int32_t> losers;
   for (GroupId group; group.value < stage.layout.groups(); ++group) {
     const auto primary_in = [&](Epoch epoch) {
       return simulation.auditor.values_in(group, epoch).front().primary;
     };
-    const int32_t before = primary_in(kStruckEpoch - 1);
-    if (primary_in(kStruckEpoch + 1) != before) losers.insert(before);
+    const int32_t before = primary_in(struck - 1);
+    if (primary_in(struck + 1) != before) losers.insert(before);
   }
   return losers;
 }
