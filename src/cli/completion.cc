@@ -1,5 +1,6 @@
 // The scripts are made from the commands' own flags, so they cannot fall behind.
 
+#include <absl/strings/str_split.h>
 #include <fmt/format.h>
 
 #include "cli/command.h"
@@ -9,10 +10,27 @@ namespace {
 
 std::vector<const CLI::App*> commands_of(const CLI::App& app) { return app.get_subcommands({}); }
 
-// What may follow the command: its own commands, and its long flags.
+// The values that --help lists for it, as {a,b,c}.
+std::vector<std::string> choices_of(const CLI::Option& option) {
+  const std::string type = option.get_type_name();
+  const size_t open = type.find('{');
+  if (open == std::string::npos) return {};
+  return absl::StrSplit(type.substr(open + 1, type.find('}') - open - 1), ',');
+}
+
+// The command's own commands, or the choices for its argument.
+std::vector<std::string> verbs_of(const CLI::App& app) {
+  std::vector<std::string> verbs;
+  for (const CLI::App* command : commands_of(app)) verbs.push_back(command->get_name());
+  for (const CLI::Option* option : app.get_options()) {
+    if (option->get_positional()) std::ranges::copy(choices_of(*option), std::back_inserter(verbs));
+  }
+  return verbs;
+}
+
+// What may follow the command: those, and its long flags.
 std::vector<std::string> words_after(const CLI::App& app) {
-  std::vector<std::string> words;
-  for (const CLI::App* command : commands_of(app)) words.push_back(command->get_name());
+  std::vector<std::string> words = verbs_of(app);
   for (const CLI::Option* option : app.get_options()) {
     for (const std::string& name : option->get_lnames()) words.push_back("--" + name);
   }
@@ -25,8 +43,15 @@ std::string bash_cases(const CLI::App& app, const std::string& path) {
   for (const CLI::App* command : commands_of(app)) {
     cases += bash_cases(*command, path + command->get_name() + " ");
   }
+  for (const CLI::Option* option : app.get_options()) {
+    if (option->get_positional() || option->get_items_expected_max() == 0) continue;
+    const std::vector<std::string> choices = choices_of(*option);
+    if (choices.empty() && verbs_of(app).empty()) continue;
+    cases += fmt::format("    '{}'*'{} ') words='{}' commands={} ;;\n", path, option->get_name(),
+                         fmt::join(choices, " "), choices.size());
+  }
   return cases + fmt::format("    '{}'*) words='{}' commands={} ;;\n", path,
-                             fmt::join(words_after(app), " "), commands_of(app).size());
+                             fmt::join(words_after(app), " "), verbs_of(app).size());
 }
 
 std::string for_bash(const CLI::App& app) {

@@ -17,15 +17,20 @@ namespace {
 constexpr Duration kPollPause = 20ms;
 
 // The keys of a [[fault]] that take a value. Each is a flag.
-constexpr std::pair<const char*, const char*> kKeys[] = {
-    {"pick", "Whom it hits, such as random:25, racks:0,1, ids:3, all-but:1 or leader:7"},
-    {"what", "process (the default), memory or server"},
-    {"for_ms", "Undo it after this long. Without: it stays until `tenure fault undo`"},
-    {"every_ms", "Repeat it at this period, for 30 s or --until-ms"},
-    {"until_ms", "No repeat starts after this"},
-    {"back", "What a restarted program finds: intact, empty, old or corrupt"},
-    {"links", "Of a cut: both, messages or memory"},
-    {"by_ms", "Of slow and skew: by how much"},
+struct Key {
+  const char* name;
+  const char* takes;
+  const char* help;
+};
+constexpr Key kKeys[] = {
+    {"pick", "PICK", "Whom it hits, such as random:25, racks:0,1, ids:3, all-but:1 or leader:7"},
+    {"what", "{process,memory,server}", "Default: process"},
+    {"for_ms", "N", "Undo it after this long. Without: it stays until `tenure fault undo`"},
+    {"every_ms", "N", "Repeat it at this period, for 30 s or --until-ms"},
+    {"until_ms", "N", "No repeat starts after this"},
+    {"back", "{intact,empty,old,corrupt}", "What a restarted program finds"},
+    {"links", "{both,messages,memory}", "Of a cut: what is lost"},
+    {"by_ms", "N", "Of slow and skew: by how much"},
 };
 
 struct Flags {
@@ -142,18 +147,19 @@ Command::Run define(CLI::App& command) {
       ->type_name("DIR")
       ->envname("TENURE_DIR")
       ->required();
-  command.add_option("fault", flags->harm,
-                     "kill, power, pause, tear, hold, cut, slow or skew; or undo, for all of them");
+  command.add_option("fault", flags->harm, "What to do. The last undoes every fault")
+      ->type_name("{kill,power,pause,tear,hold,cut,slow,skew,undo}");
   CLI::Option* scenario =
       command.add_option("--scenario", flags->scenario, "Apply the faults of this file instead")
           ->type_name("FILE");
   command.add_option("--seed", flags->seed, "Fixes the random choices")->type_name("N");
-  for (const auto& [key, help] : kKeys) {
+  for (const auto& [key, takes, help] : kKeys) {
     const auto set = [flags = flags.get(), key](const std::string& value) {
       flags->keys.push_back(fmt::format("fault.0.{}={}", key, value));
     };
     command
         .add_option_function<std::string>("--" + absl::StrReplaceAll(key, {{"_", "-"}}), set, help)
+        ->type_name(takes)
         ->excludes(scenario);
   }
   command

@@ -101,6 +101,9 @@ Exit run(const Flags& flags, Target target) {
   const auto history = read_history(target.client, flags.shard, first, last);
   if (!history) return complain(history.error());
   print(*history, *pod, target.json);
+  if (!target.json && flags.from == 0 && first > 1) {
+    fmt::print("\nFor earlier epochs, add --to {}.\n", first - 1);
+  }
   return Exit::kOk;
 }
 

@@ -1,5 +1,7 @@
 #include "cli/target.h"
 
+#include <absl/strings/match.h>
+
 #include <nlohmann/json.hpp>
 
 #include "server/config/files.h"
@@ -66,6 +68,20 @@ Result<Context> choose(Flags flags) {
   });
 }
 
+// gRPC tells a failure of TLS from any other failure to connect only by its words.
+std::string_view advice_on_tls(const std::string& trouble) {
+  if (absl::StrContains(trouble, "Socket closed") || absl::StrContains(trouble, "reset by peer")) {
+    return ". If the pod has TLS, give its ca.pem as --ca-file";
+  }
+  if (absl::StrContains(trouble, "handshake failed") ||
+      absl::StrContains(trouble, "peer certificate")) {
+    return ". --ca-file must be this pod's ca.pem, with the addresses in its pod.json; a pod "
+           "without "
+           "TLS takes none";
+  }
+  return "";
+}
+
 }  // namespace
 
 void add_context_flags(CLI::App& command, Context& context) {
@@ -89,10 +105,13 @@ Result<client::Options> options_for(const Context& given) {
   if (!context) return tl::unexpected(context.error());
   client::Options options{.servers = context->servers, .token = context->token};
   if (context->ca_file.empty()) return options;
-  return server::read_file(context->ca_file).map([&](const std::string& pem) {
-    options.tls = client::Tls{.authority_pem = pem};
-    return options;
-  });
+  const Result<std::string> pem = server::read_file(context->ca_file);
+  if (!pem) return tl::unexpected(pem.error());
+  if (!absl::StrContains(*pem, "-----BEGIN CERTIFICATE-----")) {
+    return fail("{} holds no certificate; give the pod's ca.pem", context->ca_file);
+  }
+  options.tls = client::Tls{.authority_pem = *pem};
+  return options;
 }
 
 Command::Run on_pod(CLI::App& command, std::function<Exit(Target)> run) {
@@ -127,11 +146,15 @@ Exit complain(const grpc::Status& status) {
     case grpc::INVALID_ARGUMENT:
       return complain(Exit::kBadInput, status.error_message());
     case grpc::UNAUTHENTICATED:
+      return complain(Exit::kFailed,
+                      "the token is missing, or not this pod's; give one from its pod.json with "
+                      "--token or TENURE_TOKEN");
     case grpc::PERMISSION_DENIED:
       return complain(Exit::kFailed,
                       status.error_message() + " (give a token with --token or TENURE_TOKEN)");
     default:
-      return complain(Exit::kFailed, status.error_message());
+      return complain(Exit::kFailed, fmt::format("{}{}", status.error_message(),
+                                                 advice_on_tls(status.error_message())));
   }
 }
 

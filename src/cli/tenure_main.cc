@@ -1,3 +1,6 @@
+#include <fmt/core.h>
+#include <grpc/support/log.h>
+
 #include <algorithm>
 #include <cstdlib>
 #include <map>
@@ -24,6 +27,8 @@ const char* title_of(Section section) {
 Exit run(int argc, char** argv) {
   // gRPC's own resolver asks DNS even for a name in /etc/hosts, and waits seconds if DNS is down.
   ::setenv("GRPC_DNS_RESOLVER", "native", 0);
+  // gRPC would print a line for every attempt to connect. The command says once what went wrong.
+  if (!std::getenv("GRPC_VERBOSITY")) gpr_set_log_function([](gpr_log_func_args*) {});
 
   CLI::App app("Tenure agrees on one primary for every shard in every epoch.", "tenure");
   app.set_version_flag("--version", "tenure " TENURE_VERSION);
@@ -38,6 +43,12 @@ Exit run(int argc, char** argv) {
     runs[flags] = command->define(*flags);
   }
 
+  if (argc > 1 && argv[1][0] != '-' && std::ranges::none_of(runs, [&](const auto& each) {
+        return each.first->get_name() == argv[1];
+      })) {
+    return complain(Exit::kBadInput,
+                    fmt::format("there is no command '{}': `tenure --help` lists them", argv[1]));
+  }
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

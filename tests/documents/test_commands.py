@@ -3,6 +3,7 @@
 import os
 import pathlib
 import re
+import shutil
 import subprocess
 import sys
 
@@ -30,6 +31,21 @@ def test_every_command_succeeds(document, tmp_path):
     finally:
         if (tmp_path / "pod").exists():
             subprocess.run([BUILD / "bin/tenure", "down", "--dir", tmp_path / "pod"], check=False)
+
+
+def test_the_python_client_installs_and_the_volume_example_runs_on_it(tmp_path):
+    (tmp_path / "build").symlink_to(BUILD)
+    for folder in "clients", "examples":
+        shutil.copytree(ROOT / folder, tmp_path / folder)
+    commands = commands_in("clients/python/README.md") + commands_in("examples/volume/README.md")
+    script = "\n".join(["set -ex", "trap 'kill $(jobs -p) || true' EXIT", *commands])
+    env = {name: value for name, value in os.environ.items() if name != "PYTHONPATH"}
+    try:
+        bash = ["bash", "-c", script]
+        printed = subprocess.check_output(bash, cwd=tmp_path, env=env, text=True, timeout=600)
+    finally:
+        subprocess.run([BUILD / "bin/tenure", "down", "--dir", tmp_path / "pod"], check=False)
+    assert "hello" in printed
 
 
 def test_the_python_example_runs(pod, tmp_path):

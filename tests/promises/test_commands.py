@@ -2,6 +2,7 @@
 
 import json
 import os
+from pathlib import Path
 import re
 import stat
 
@@ -55,6 +56,7 @@ def test_exit_codes_tell_a_refusal_from_bad_input(pod, tmp_path):
     assert code("read", 200) == code("read", "5-1") == code("propose", 0, 99) == 2
     assert code("watch", "--groups", 5) == code("history", 200) == code("read") == 2
     assert tenure("status", "--dir", tmp_path, check=False).returncode == 2
+    assert "no command 'staus'" in tenure("staus", check=False).stderr
     pod.down()
     assert code("status", "--timeout", 0.2) == 1
 
@@ -107,6 +109,17 @@ def test_commands_speak_tls_to_a_pod_that_asks_for_it(tmp_path):
         pod = json.loads((tmp_path / "pod.json").read_text())
         in_clear = ["--server", pod["servers"][0]["grpc"], "--token", pod["token"], "--timeout=0.5"]
         assert tenure("read", 0, *in_clear, check=False).returncode == 1
+
+        def complaint(*flags):
+            done = tenure("read", 0, *in_clear[:-1], "--timeout=2", *flags, check=False)
+            (line,) = done.stderr.splitlines()
+            return line
+
+        assert "give its ca.pem" in complaint()
+        assert "holds no certificate" in complaint("--ca-file", tmp_path / "pod.json")
+        other = tmp_path / "other"
+        tenure("init", Path(__file__).parents[2] / "deploy/plan.toml", "--out", other)
+        assert "this pod's ca.pem" in complaint("--ca-file", other / "ca.pem")
     finally:
         tenure("down", "--dir", tmp_path)
 

@@ -223,6 +223,10 @@ def test_version_and_completion(tmp_path, monkeypatch):
         ("server re", {"remove", "replace"}),
         ("server add --cou", {"--count"}),
         ("restore file --a", {"--addresses", "--after-epoch", "--allow-plaintext"}),
+        ("fault --dir pod p", {"power", "pause"}),
+        ("fault --dir p", set()),
+        ("fault kill --what m", {"memory"}),
+        ("up --durability d", {"disk"}),
         ("backup --context pod", {"pod-17", "pod-18"}),
     ]:
         ask = f"COMP_WORDS=({TENURE} {words}); COMP_CWORD={len(words.split())}; _tenure"

@@ -31,6 +31,12 @@ spdlog::level::level_enum level_of(pod::Event event) {
   return spdlog::level::err;
 }
 
+std::string field_of(pod::Event event, std::string_view detail) {
+  if (detail.empty()) return "";
+  const bool is_ballot = event == pod::Event::kBallot || event == pod::Event::kLeading;
+  return is_ballot ? fmt::format(" ballot={}", detail) : fmt::format(" detail={:?}", detail);
+}
+
 }  // namespace
 
 void EventLog::on_event(pod::Event event, GroupId group, std::string_view detail) {
@@ -43,7 +49,7 @@ void EventLog::on_event(pod::Event event, GroupId group, std::string_view detail
     quiet_until = now + 10s;
   }
   spdlog::log(level, "event={} group={}{}", kEventNames.at(static_cast<size_t>(event)), group,
-              detail.empty() ? "" : fmt::format(" detail={:?}", detail));
+              field_of(event, detail));
 }
 
 }  // namespace tenure::server
