@@ -73,6 +73,7 @@ void Transport::post(ServerId memory, memory::Request request) {
   const Instant now = clock_now();
   for (Instant* stamp : to_stamp_) *stamp = now;
   to_stamp_.clear();
+  volley_.note_post(now);
   gauges_.requests_posted.add();
   Faults& faults = context_.faults;
   if (faults.hold_armed(self_) && writes_a_record(request)) faults.catch_hold(self_);
@@ -113,7 +114,7 @@ void Transport::on_message(Arrival message, Instant now) {
   if (!messages_.push(due, std::move(message))) gauges_.frames_dropped.add();
 }
 
-void Transport::deliver(Instant now, Receiver receiver) {
+void Transport::deliver_replies(Instant now, Receiver receiver) {
   while (const std::optional<Arrival> arrival = replies_.pop(now)) {
     std::optional<memory::Reply> reply = decode<memory::Reply>(arrival->frame.payload);
     if (!reply) {
@@ -121,7 +122,18 @@ void Transport::deliver(Instant now, Receiver receiver) {
       continue;
     }
     gauges_.memory_op.record(now - arrival->frame.stamp);
+    volley_.note_reply(arrival->frame.stamp);
     receiver.reply(arrival->from, std::move(*reply));
+  }
+}
+
+void Transport::deliver(Instant now, Receiver receiver) {
+  deliver_replies(now, receiver);
+  // A step that went on now would find no majority, and keep the other replies waiting.
+  const Instant give_up_at = now + Volley::kGap;
+  while (now < give_up_at && volley_.is_landing(now) && context_.loop.peek(now)) {
+    now = clock_now();
+    deliver_replies(now, receiver);
   }
   for (size_t count = 0, bytes = 0; count < kMaxMessagesAtOnce && bytes < kMaxBytesAtOnce;
        ++count) {

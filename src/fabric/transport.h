@@ -3,6 +3,7 @@
 #include "fabric/link/dialer.h"
 #include "fabric/link/listener.h"
 #include "fabric/signal/signal_port.h"
+#include "fabric/volley.h"
 #include "pod/world.h"
 
 namespace tenure::fabric {
@@ -36,11 +37,13 @@ class Transport final : public pod::Network {
   // Sets `stamp`, which must last until then, to the moment at which the next post begins.
   void stamp_next_post(Instant& stamp) { to_stamp_.push_back(&stamp); }
 
-  // Hands over every reply that is due by `now`, and then a millisecond's worth of messages.
+  // Hands over every reply that is due by `now` or follows hard on one, and then a millisecond's
+  // worth of messages.
   void deliver(Instant now, Receiver receiver);
   Instant next_due() const { return std::min(replies_.next_due(), messages_.next_due()); }
 
  private:
+  void deliver_replies(Instant now, Receiver receiver);
   void send_frame(ServerId process, Frame frame);
   Dialer& dialer_for(ServerId server, Half half);
   bool reaches(ServerId server, Links links) const;
@@ -51,6 +54,7 @@ class Transport final : public pod::Network {
   Gauges& gauges_;
   const ServerId self_;
   std::vector<Instant*> to_stamp_;
+  Volley volley_;
   Inbox replies_;
   Inbox messages_;
   Listener listener_;

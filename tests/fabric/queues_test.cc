@@ -5,6 +5,7 @@
 #include "fabric/inbox.h"
 #include "fabric/link/backlog.h"
 #include "fabric/loop/task_queue.h"
+#include "fabric/volley.h"
 
 namespace tenure::fabric {
 namespace {
@@ -81,6 +82,23 @@ TEST(TaskQueue, RefusesWhenFullOrClosed) {
   queue.close();
   EXPECT_EQ(queue.pop(), 1);
   EXPECT_FALSE(queue.push(3));
+}
+
+TEST(Volley, IsLandingOnlyFromItsFirstPromptReplyUntilAMajority) {
+  const Instant start = Instant() + 1s;
+  Volley volley;
+  volley.note_post(start - 1ms);
+  for (int post = 0; post < 5; ++post) volley.note_post(start + post * 300ns);
+  const Instant soon = start + 3us;
+  volley.note_reply(start - 1ms);
+  EXPECT_FALSE(volley.is_landing(soon));
+  volley.note_reply(start);
+  EXPECT_TRUE(volley.is_landing(soon));
+  EXPECT_FALSE(volley.is_landing(soon + Volley::kPrompt));
+  volley.note_reply(start + 300ns);
+  EXPECT_TRUE(volley.is_landing(soon));
+  volley.note_reply(start + 600ns);
+  EXPECT_FALSE(volley.is_landing(soon));
 }
 
 }  // namespace

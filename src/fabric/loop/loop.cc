@@ -48,9 +48,21 @@ void Loop::wake() {
   if (asleep_.exchange(false)) eventfd_write(bell_.get(), 1);
 }
 
+bool Loop::peek(Instant now) {
+  if (policy_.window(now) == Duration::zero()) return false;
+  poll_rings();
+  return true;
+}
+
+bool Loop::poll_rings() {
+  bool worked = false;
+  for (size_t i = 0; i < polled_.size(); ++i) worked |= polled_[i] && polled_[i]->poll();
+  return worked;
+}
+
 bool Loop::look(Instant now) {
   bool worked = woken_.load(std::memory_order_relaxed) && woken_.exchange(false);
-  for (size_t i = 0; i < polled_.size(); ++i) worked |= polled_[i] && polled_[i]->poll();
+  worked |= poll_rings();
 
   // A loop that is about to sleep will ask then. One that always has work must not put it off.
   const Duration unasked = now - kernel_asked_at_;

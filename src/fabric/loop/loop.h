@@ -41,11 +41,14 @@ class Loop : private Poller::Watcher {
 
   // Returns once something has happened, and by `until` in any case.
   void wait(Instant until);
+  // For work that is a moment away: polls the rings once. False if this is no time to spin.
+  bool peek(Instant now);
   // Ends this wait or the next. From any thread, and safe in a signal handler.
   void wake();
 
  private:
   void on_ready(int) override {}
+  bool poll_rings();
   bool look(Instant now);
   bool spin(Instant start, Instant until);
   void sleep(Instant until);
