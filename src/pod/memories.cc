@@ -88,6 +88,7 @@ memory::OpId Memories::queue(ServerId memory, Lane lane, memory::Verb verb) {
 void Memories::flush() {
   for (Outgoing& outgoing : outgoing_) network_.post(outgoing.memory, std::move(outgoing.request));
   outgoing_.clear();
+  completed_.clear();
 }
 
 void Memories::flush_if_heavy() {
@@ -123,11 +124,12 @@ void Memories::on_reply(ServerId memory, memory::Reply reply) {
 }
 
 void Memories::complete(Link& link, Incarnation incarnation, memory::Completion& completion) {
-  const auto node = link.pending.extract(completion.id);
+  auto node = link.pending.extract(completion.id);
   if (!node) return;
   if (node.mapped().lane == kBoardLane) link.board_latency = clock_.now() - posted_at(node.key());
   Answer answer{completion.status, incarnation, completion.highest_key, std::move(completion.data)};
   if (!node.mapped().asker.expired()) node.mapped().done(answer);
+  completed_.push_back(std::move(node));
 }
 
 void Memories::Pending::time_out() const {

@@ -83,6 +83,8 @@ class Memories {
   std::map<ServerId, Link> links_;
   std::vector<Outgoing> outgoing_;
   std::vector<Pending> orphans_;  // Of places that were given up.
+  // Freed at the next flush, since counting the votes should not wait for that.
+  std::vector<std::map<memory::OpId, Pending>::node_type> completed_;
   Lifetime lifetime_;
 };
 
