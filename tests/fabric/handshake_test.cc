@@ -76,7 +76,7 @@ TEST(Handshake, BothEndsSayWhatIsWrong) {
 TEST(Handshake, RefusesAnotherVersion) {
   Meeting meeting;
   meeting.hold([](Bytes& hello) { hello[4] = 9; });
-  EXPECT_THAT(meeting.listener.error, HasSubstr("wire version 9, not 2"));
+  EXPECT_THAT(meeting.listener.error, HasSubstr("wire version 9, not 3"));
 }
 
 TEST(Handshake, RefusesAServerThatThePodLacks) {
