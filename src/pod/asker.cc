@@ -138,7 +138,7 @@ std::optional<Asker::Route> Asker::trusted_route(GroupId group) const {
 // Following every cell of a large pod would cost more than the calls do. There the hub's word is
 // taken, or waited for, until an answer is late.
 std::optional<Asker::Route> Asker::route_for(const Open& open) {
-  if (open.group && gossip_.is_large()) {
+  if (open.group && context_.has_hub()) {
     want_all();
     const bool followed = gossip_.is_followed(open.cell);
     const bool patient = context_.now() < open.late_at || (!followed && may_follow_ == 0);
@@ -177,7 +177,7 @@ void Asker::want_all() {
 bool Asker::is_abandoned(GroupId group) {
   Absence& absence = absences_[group.value];
   const Instant now = context_.now();
-  if (context_.roster.claim_on(group) || (gossip_.is_large() && trusted_route(group))) {
+  if (context_.roster.claim_on(group) || (context_.has_hub() && trusted_route(group))) {
     absence.since = kNever;
     return false;
   }

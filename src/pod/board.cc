@@ -79,7 +79,7 @@ void Board::beat() {
   beaten_at_ = clock.instant_of(clock.last_beat());
   const WallTime next_tick =
       context_.layout.tick_of(context_.layout.epoch_at(clock.last_beat()) + 1);
-  awaited_ = next_tick - clock.last_beat() < clock.period() || clock.rest() > 0ns;
+  awaited_ = next_tick - clock.last_beat() < clock.period() || clock.beats_are_rare();
   listen_at_ = context_.now() + clock.stagger() + context_.pulses(1.0 / 16);
   stamp();
   const uint64_t turn =
@@ -112,7 +112,7 @@ void Board::look_again() {
 }
 
 void Board::pulse(bool awake) {
-  if (context_.clock.rest() == 0ns || (!awake && !awake_since_)) return;
+  if (!context_.clock.beats_are_rare() || (!awake && !awake_since_)) return;
   const bool changed = awake != awake_since_.has_value();
   if (changed) {
     awake_since_ = awake ? std::optional(context_.now()) : std::nullopt;
@@ -126,7 +126,7 @@ void Board::pulse(bool awake) {
 }
 
 bool Board::is_awake(ServerId process) const {
-  if (context_.clock.rest() == 0ns) return true;
+  if (!context_.clock.beats_are_rare()) return true;
   if (process == context_.self)
     return awake_since_ && *awake_since_ < as_of_ - context_.pulses(0.5);
   const auto presence = presences_.find(process);
@@ -136,7 +136,7 @@ bool Board::is_awake(ServerId process) const {
 // More memories have come into use, so the last of those before is suspect until it answers. Where
 // beats are frequent, the timeout leaves room for one that is lost.
 void Board::suspect_loss(size_t used_before) {
-  if (context_.clock.rest() == 0ns || used_before == 0) return;
+  if (!context_.clock.beats_are_rare() || used_before == 0) return;
   loss_ = {views_[used_before - 1].memory, as_of_,
            context_.now() + context_.pulses(kPulsesToMendLoss)};
 }

@@ -50,8 +50,9 @@ class Clock {
   // Otherwise each beat is one pulse.
   Duration pulse() const { return pulse_; }
   Duration rest() const { return period_ - pulse_; }
+  bool beats_are_rare() const { return pulse_ < period_; }
   // How long after the others a resting process beats, so that it finds their beats on the board.
-  Duration stagger() const { return pulse_ < period_ ? lead_ : Duration::zero(); }
+  Duration stagger() const { return beats_are_rare() ? lead_ : Duration::zero(); }
   // How early a beat may seem and still count as this one. Clocks that are within two pulses of
   // each other are not corrected, and a rest leaves room to allow for that.
   Duration leeway() const { return pulse_ / 3 + std::min(pulse_ * 2, rest() / 2); }

@@ -29,7 +29,8 @@ void Gossip::rearrange() {
 }
 
 void Gossip::want(CellId id) {
-  want(id, context_.now() + std::max(is_large() ? 0s : kInterestLasts, context_.beat_and(5)));
+  want(id,
+       context_.now() + std::max(context_.has_hub() ? 0s : kInterestLasts, context_.beat_and(5)));
   cells_[id.value].routes_wanted_until = cells_[id.value].wanted_until;
 }
 
@@ -75,7 +76,7 @@ void Gossip::set_home_speaker(std::optional<ServerId> speaker) {
 }
 
 void Gossip::pulse() {
-  lenience_ -= lenience_ / 16;
+  lenience_.fade();
   sweeps_.pulse();
   tend_at_ = kLongAgo;
 }
@@ -147,7 +148,7 @@ void Gossip::take(const CellView& view, std::optional<ServerId> first_hand_from)
     cell.silent = view.silent;
   } else if (const ServerId from = *first_hand_from; layout.cell_of(from) == id) {
     if (cell.overdue_since) tend_at_ = kLongAgo;
-    if (from == cell.speaker && from == view.speaker && !cell.awaited) learn_patience(cell);
+    if (from == cell.speaker && from == view.speaker && !cell.awaited) learn_lenience(cell);
     if (!peers_.answers(cell.informant)) cell.informant = from;
     if (from == cell.informant || from == view.speaker) cell.speaker = view.speaker;
     cell.heard = now;
@@ -158,11 +159,10 @@ void Gossip::take(const CellView& view, std::optional<ServerId> first_hand_from)
 
 // A speaker that was late, but alive after all, shows that the machines or the network are slow.
 // Suspicion would then only add to their work.
-void Gossip::learn_patience(const Cell& cell) {
+void Gossip::learn_lenience(const Cell& cell) {
   const Duration late = context_.now() - (cell.heard + context_.beat_and(0.5));
-  if (!is_large() || late <= lenience_ || late > context_.tuning.timeout) return;
-  lenience_ +=
-      (std::min(late, context_.pulses(4)) - lenience_) / (is_hub_ ? kLateSpeakersToBelieve : 1);
+  if (!context_.has_hub() || late <= lenience_.extra() || late > context_.tuning.timeout) return;
+  lenience_.approach(std::min(late, context_.pulses(4)), is_hub_ ? kLateSpeakersToBelieve : 1);
 }
 
 Instant Gossip::advance() {
@@ -195,10 +195,11 @@ void Gossip::find_hub() {
   const Cell& cell = cells_[first.value];
   const bool at_home = first == context_.home;
   // One that has just started would be a second hub, most likely.
-  if (is_large() && at_home && !knows_speaker_) return;
-  if (!is_large() || (at_home && (cell.speaker == context_.self || path_to(cell.speaker).via))) {
+  if (context_.has_hub() && at_home && !knows_speaker_) return;
+  if (!context_.has_hub() ||
+      (at_home && (cell.speaker == context_.self || path_to(cell.speaker).via))) {
     for (CellId id; id.value < cells_.size(); ++id) want(id, all_wanted_until_);
-    is_hub_ = is_large();
+    is_hub_ = context_.has_hub();
     // The others need this long to miss the last hub, and to find this one.
     if (is_hub_ && !was_hub && context_.home == CellId(0))
       callers_until_ = context_.now() + context_.pulses(2);
@@ -256,13 +257,14 @@ Instant Gossip::tend(CellId id) {
   // once.
   const bool has_hub = hub_ && context_.layout.cell_of(*hub_) == id;
   const Duration grace = has_hub ? context_.clock.head_start() / 3 : 0ns;
-  const Instant overdue_at = cell.heard + context_.beat_and(hub_ ? 1.25 : 1) + grace + lenience_;
+  const Instant overdue_at =
+      cell.heard + context_.beat_and(hub_ ? 1.25 : 1) + grace + lenience_.extra();
   if (now < overdue_at) {
     // A group without a known leader may have one that the speaker cannot see.
     const auto is_claimed = [&](GroupId group) {
       return context_.roster.claim_on(group).has_value();
     };
-    const bool matters = !is_large() || cell.routes_wanted_until >= now;
+    const bool matters = !context_.has_hub() || cell.routes_wanted_until >= now;
     if (matters && !std::ranges::all_of(context_.layout.groups_in(id), is_claimed)) {
       sweep(id, context_.pulses(1.5));
     }
@@ -279,7 +281,7 @@ Instant Gossip::tend_overdue(CellId id) {
   if (!cell.overdue_since) {
     // A new speaker calls on the hub by itself, which is far less work than asking its whole cell.
     const Instant called_by =
-        std::max(cell.heard + context_.beat_and(3) + lenience_, callers_until_);
+        std::max(cell.heard + context_.beat_and(3) + lenience_.extra(), callers_until_);
     if (is_hub_ && now < called_by) return called_by;
     if (!sweep(id, 0ns)) return kNever;
     cell.overdue_since = now;
@@ -290,14 +292,14 @@ Instant Gossip::tend_overdue(CellId id) {
   const Duration to_answer = std::max(
       (timeout - context_.clock.rest()) / 2 - context_.pulses(is_hub_ ? 1 : 0), context_.pulses(1));
   const Instant silent_at =
-      *cell.overdue_since + std::min(context_.pulses(1), to_answer) + lenience_;
+      *cell.overdue_since + std::min(context_.pulses(1), to_answer) + lenience_.extra();
   if (now < silent_at) return silent_at;
   if (!std::exchange(cell.silent, true)) {
     news_ = true;
     return now;
   }
   const Instant dead_at =
-      std::max(cell.heard + timeout + 1ns, *cell.overdue_since + to_answer + lenience_);
+      std::max(cell.heard + timeout + 1ns, *cell.overdue_since + to_answer + lenience_.extra());
   if (now < dead_at) return dead_at;
   news_ |= context_.roster.vouched_until(id) < dead_at;
   context_.roster.vouch(id, now);

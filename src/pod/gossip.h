@@ -1,5 +1,6 @@
 #pragma once
 
+#include "pod/lenience.h"
 #include "pod/peers.h"
 
 namespace tenure::pod {
@@ -45,8 +46,6 @@ class Gossip {
   bool is_followed(CellId cell) const { return is_wanted(cells_[cell.value]); }
   // Whether no news is wanted.
   bool is_idle() const { return any_wanted_until_ < context_.now(); }
-  // Whether the pod has a hub.
-  bool is_large() const { return context_.has_hub(); }
   ServerId speaker_of(CellId cell) const { return cells_[cell.value].speaker; }
   // If one process leads all of the cell's groups: the highest of its ballots.
   std::optional<Ballot> lead_of(CellId cell) const;
@@ -81,7 +80,7 @@ class Gossip {
   void want(CellId cell, Instant until);
   void find_hub();
   void watch_wards();
-  void learn_patience(const Cell& cell);
+  void learn_lenience(const Cell& cell);
 
   Instant tend(CellId cell);
   Instant tend_overdue(CellId cell);
@@ -99,7 +98,7 @@ class Gossip {
   Peers peers_{context_};
   SweepBudget sweeps_{context_};
   CellId last_swept_;
-  Duration lenience_{};  // Added to every wait for a summary.
+  Lenience lenience_;  // Added to every wait for a summary.
   Instant tend_at_ = kLongAgo;
 
   Instant all_wanted_until_ = kLongAgo;

@@ -30,7 +30,7 @@ void Herald::beat() {
                   [&](const auto& entry) { return entry.second.until < context_.now(); });
     edition->was_complete = false;
   }
-  const bool rests = context_.clock.rest() > 0ns;
+  const bool rests = context_.clock.beats_are_rare();
   pod_.due = context_.now() + context_.clock.stagger() + context_.pulses(rests ? 1 : 2.0 / 3);
   owes_summary_ = true;
   called_.clear();
@@ -92,7 +92,7 @@ Instant Herald::publish_pod() {
     // Seals will not wait for a straggler, but they should know of those who are dead by then.
     const Instant last_call = context_.clock.instant_of(context_.clock.last_beat()) +
                               reaction_time(context_.tuning) + context_.pulses(0.2);
-    if (!pod_.was_complete && context_.now() < last_call && context_.clock.rest() > 0ns)
+    if (!pod_.was_complete && context_.now() < last_call && context_.clock.beats_are_rare())
       pod_.due = last_call;
     // Those who have not had the last edition stay in front.
     const std::set<ServerId> waiting(untold_.begin(), untold_.end());
@@ -131,7 +131,7 @@ Instant Herald::publish_routes() {
 Summary Herald::summarise(Scope scope) {
   Summary summary{{view_of(context_.home)}, sightings(scope), context_.clock.own_time()};
   if (scope == Scope::kCell) {
-    owes_summary_ |= summary.more_soon = sealing_ && context_.clock.rest() > 0ns;
+    owes_summary_ |= summary.more_soon = sealing_ && context_.clock.beats_are_rare();
     for (const CellId cell : visited_) summary.cells.push_back(view_of(cell));
   }
   for (CellId cell; scope != Scope::kCell && cell.value < context_.layout.cells(); ++cell) {

@@ -172,7 +172,7 @@ struct Node::Parts {
     for (const auto& [cell, mission] : rescue.missions()) {
       const bool is_cut_off = gossip.is_cut_off(cell);
       abroad.due = std::min(abroad.due, mission.station->advance(is_cut_off, had_news));
-      if (is_cut_off || (gossip.is_large() && gossip.is_dead(cell))) visited.push_back(cell);
+      if (is_cut_off || (context.has_hub() && gossip.is_dead(cell))) visited.push_back(cell);
       if (!is_cut_off) continue;
       abroad.complete &= mission.station->board().is_complete();
       abroad.news |= mission.station->had_news();
@@ -220,7 +220,7 @@ struct Node::Parts {
   Front front{context, asker};
   Orders orders{context, courier, gossip};
   Exchange exchange{context, courier, asker, orders};
-  Watches watches{context, asker, orders, gossip};
+  Watches watches{context, asker, orders};
   WallTime last_beat = context.clock.last_beat() - context.clock.period();
   WallTime last_pulse = last_beat;
   bool news = false;  // Of who is alive.

@@ -67,7 +67,7 @@ void Station::open_offices() {
 }
 
 void Station::beat() {
-  lenience_ -= lenience_ / 16;
+  lenience_.fade();
   board_.beat();
   if (cell_ == context_.home) context_.roster.saw(context_.self, 0ns, board_.is_fit());
 }
@@ -82,7 +82,7 @@ void Station::pulse(bool attentive) {
 }
 
 void Station::alert() {
-  if (speaker_ == context_.self || context_.clock.rest() == 0ns) return;
+  if (speaker_ == context_.self || !context_.clock.beats_are_rare()) return;
   alert_until_ = context_.now() + context_.pulses(2);
   board_.look_again();
 }
@@ -144,7 +144,7 @@ void Station::consider() {
   const auto as_of = board_.as_of();
   if (cell_ == context_.home) {
     const auto sure = board_.sure_as_of();
-    sure ? context_.roster.vouch(cell_, *sure - lenience_) : context_.roster.doubt(cell_);
+    sure ? context_.roster.vouch(cell_, *sure - lenience_.extra()) : context_.roster.doubt(cell_);
   }
   if (!as_of) {
     // A newcomer cannot tell yet who is dead, but it can pass on who is at work.
@@ -158,9 +158,9 @@ void Station::consider() {
     return;
   }
 
-  auto line = contenders(std::nullopt, *as_of - speaker_timeout(context_) - lenience_);
+  auto line = contenders(std::nullopt, *as_of - speaker_timeout(context_) - lenience_.extra());
   std::erase_if(line, [](const Contender& contender) { return contender.outsider; });
-  if (context_.clock.rest() > 0ns) learn_patience(line);
+  if (context_.clock.beats_are_rare()) learn_lenience(line);
   for (const Contender& contender : line) {
     if (place_in_line(line, contender) == 0) speaker_ = contender.process;
   }
@@ -168,19 +168,19 @@ void Station::consider() {
   if (speaker_) relied_on_.push_back(*speaker_);
   unsettled_ = speaker_ && speaker_ != context_.self && !board_.is_awake(*speaker_);
   for (size_t slot = 0; slot < offices_.size(); ++slot) {
-    consider(slot, contenders(slot, *as_of - leader_timeout(context_) - lenience_));
+    consider(slot, contenders(slot, *as_of - leader_timeout(context_) - lenience_.extra()));
   }
 }
 
 // A speaker that drops out of the line and is soon back was only short of CPU. When that keeps
 // happening, each takeover is more work for a machine that has too much already.
-void Station::learn_patience(std::span<const Contender> line) {
+void Station::learn_lenience(std::span<const Contender> line) {
   const auto is_in_line = [&](ServerId process) {
     return std::ranges::count(line, process, &Contender::process) > 0;
   };
   if (missed_ && context_.now() - missed_at_ > context_.tuning.patience) missed_.reset();
   if (missed_ && is_in_line(*missed_)) {
-    lenience_ = std::min(lenience_ * 2 + context_.pulses(0.25), context_.tuning.timeout * 2);
+    lenience_.widen(context_.pulses(0.25), context_.tuning.timeout * 2);
     missed_.reset();
   }
   if (!missed_ && speaker_ && !is_in_line(*speaker_)) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "pod/board.h"
+#include "pod/lenience.h"
 #include "pod/office.h"
 #include "pod/succession.h"
 
@@ -48,7 +49,7 @@ class Station {
   void consider(size_t slot, std::span<const Contender> contenders);
   // This process first, then the others heard since. Without a slot, claims on any group count.
   std::vector<Contender> contenders(std::optional<size_t> slot, Instant heard_since) const;
-  void learn_patience(std::span<const Contender> line);
+  void learn_lenience(std::span<const Contender> line);
   bool is_mid_epoch() const;
   bool must_stay_awake() const;
 
@@ -65,7 +66,7 @@ class Station {
   std::vector<ServerId> relied_on_;  // The speaker and the leaders.
   std::optional<ServerId> missed_;   // The last speaker to have dropped out of the line.
   Instant missed_at_;
-  Duration lenience_{};  // Added to every timeout here.
+  Lenience lenience_;  // Added to every timeout here.
   Instant alert_until_ = kLongAgo;
   bool unsettled_ = true;
   bool pulsed_ = false;

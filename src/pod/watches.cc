@@ -98,7 +98,7 @@ void Watches::ask(CallId id, Watch& watch) {
 
 bool Watches::is_for_exchange(const Watch& watch, Topic topic) const {
   const Epoch current = context_.current_epoch();
-  return watch.primary && gossip_.is_large() &&
+  return watch.primary && context_.has_hub() &&
          (topic.is_newest() || topic.epoch >= current ||
           current - topic.epoch <= kMostEpochsBehindForExchange);
 }

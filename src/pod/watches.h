@@ -14,8 +14,8 @@ namespace tenure::pod {
 // from an exchange, since every server may have such a watch.
 class Watches {
  public:
-  Watches(Context& context, Asker& asker, Orders& orders, const Gossip& gossip)
-      : context_(context), asker_(asker), orders_(orders), gossip_(gossip) {}
+  Watches(Context& context, Asker& asker, Orders& orders)
+      : context_(context), asker_(asker), orders_(orders) {}
 
   Accepted begin(CallId id, const WatchCall& call, WatchSink sink);
   void resume(CallId id);
@@ -47,7 +47,6 @@ class Watches {
   Context& context_;
   Asker& asker_;
   Orders& orders_;
-  const Gossip& gossip_;
   std::map<CallId, Watch> watches_;
   std::vector<CallId> with_news_;
 };
