@@ -9,25 +9,8 @@ namespace {
 
 constexpr memory::Address kBoard{{}, memory::Region::kBoard, 0};
 constexpr uint64_t kTurnsBetweenClockChecks = 64;
-// One for the others to move to the next memory, one to wake those who have not, and one for them.
-constexpr double kPulsesToMendLoss = 2.75;
 
 }  // namespace
-
-Bytes make_slot(const Beat& beat, PodId pod) {
-  const Bytes body = encode(beat);
-  Bytes slot;
-  put_fixed(slot, checksum(body, pod.value));
-  put(slot, body);
-  return slot;
-}
-
-std::optional<Beat> parse_slot(ByteView slot, PodId pod) {
-  Reader in(slot);
-  const auto sum = in.fixed<uint64_t>();
-  const ByteView body = in.take(in.varint());
-  return sum == checksum(body, pod.value) ? decode<Beat>(body) : std::nullopt;
-}
 
 Board::Board(Context& context, CellId cell, Duration warm_up, Mail& mail)
     : context_(context),
@@ -35,6 +18,7 @@ Board::Board(Context& context, CellId cell, Duration warm_up, Mail& mail)
       warm_up_(warm_up),
       mail_(mail),
       own_{.process = context.self, .life = context.life},
+      attendance_(context, cell),
       answered_(context.now() - context.tuning.timeout - 1ns),
       warm_at_(context.now() + warm_up + context.tuning.timeout) {
   rearrange({});
@@ -58,16 +42,8 @@ void Board::rearrange(std::span<const GroupId> groups_before) {
     if (!std::ranges::count(views_, memory, &View::memory)) views_.push_back({memory});
   }
 
-  const auto reorder = [&](std::vector<uint64_t>& rounds) {
-    const std::vector<uint64_t> before = std::exchange(rounds, {});
-    for (const GroupId group : layout.groups_in(cell_)) {
-      const size_t slot = std::ranges::find(groups_before, group) - groups_before.begin();
-      rounds.push_back(slot < before.size() ? before[slot] : 0);
-    }
-  };
-  reorder(own_.rounds);
-  std::erase_if(presences_, [&](const auto& entry) { return layout.is_removed(entry.first); });
-  for (auto& [process, presence] : presences_) reorder(presence.beat.rounds);
+  own_.rounds = attendance_.reordered(own_.rounds, groups_before);
+  attendance_.rearrange(groups_before);
   own_.map_version = layout.map().version;
   news_ = true;
 }
@@ -75,8 +51,8 @@ void Board::rearrange(std::span<const GroupId> groups_before) {
 void Board::beat() {
   const Clock& clock = context_.clock;
   for (const View& view : views_) context_.memories.tend(view.memory);
-  choose_views(beaten_at_ - context_.pulses(0.9));
-  beaten_at_ = clock.instant_of(clock.last_beat());
+  choose_views(attendance_.beaten_at() - context_.pulses(0.9));
+  attendance_.begin_period(clock.instant_of(clock.last_beat()));
   const WallTime next_tick =
       context_.layout.tick_of(context_.layout.epoch_at(clock.last_beat()) + 1);
   awaited_ = next_tick - clock.last_beat() < clock.period() || clock.beats_are_rare();
@@ -100,9 +76,9 @@ void Board::look_again() {
   if (fitness_changed) stamp();
   if (own_.pulsed) own_.pulsed = context_.clock.time();
   const auto lacks_beat = [&](const View& view) {
-    return std::min(view.written_at, view.answered_at) < beaten_at_ || fitness_changed;
+    return std::min(view.written_at, view.answered_at) < attendance_.beaten_at() || fitness_changed;
   };
-  choose_views(beaten_at_);
+  choose_views(attendance_.beaten_at());
   const uint64_t turn = context_.clock.last_pulse().time_since_epoch() / context_.clock.pulse();
   for (View& view : views_) {
     if (!view.in_use && &view != &views_[turn % views_.size()]) continue;
@@ -128,35 +104,15 @@ void Board::pulse(bool awake) {
 bool Board::is_awake(ServerId process) const {
   if (!context_.clock.beats_are_rare()) return true;
   if (process == context_.self)
-    return awake_since_ && *awake_since_ < as_of_ - context_.pulses(0.5);
-  const auto presence = presences_.find(process);
-  return presence != presences_.end() && presence->second.beat.pulsed;
-}
-
-// More memories have come into use, so the last of those before is suspect until it answers. Where
-// beats are frequent, the timeout leaves room for one that is lost.
-void Board::suspect_loss(size_t used_before) {
-  if (!context_.clock.beats_are_rare() || used_before == 0) return;
-  loss_ = {views_[used_before - 1].memory, as_of_,
-           context_.now() + context_.pulses(kPulsesToMendLoss)};
-}
-
-Instant Board::unless_lost(Instant as_of) const {
-  return as_of < loss_.mended_by ? std::min(as_of, loss_.as_of) : as_of;
-}
-
-std::vector<ServerId> Board::unaware_of_loss() const {
-  std::vector<ServerId> unaware;
-  if (as_of_ == loss_.as_of || as_of_ >= loss_.mended_by) return unaware;
-  for (const auto& [process, presence] : presences_) {
-    if (!has_beaten(presence) && !is_dead(presence)) unaware.push_back(process);
-  }
-  return unaware;
+    return awake_since_ && *awake_since_ < attendance_.as_of() - context_.pulses(0.5);
+  const auto& presences = attendance_.presences();
+  const auto presence = presences.find(process);
+  return presence != presences.end() && presence->second.beat.pulsed;
 }
 
 void Board::choose_views(Instant answered_since) {
   // A rescuer must keep its places, and be seen by whichever member comes back.
-  const bool all = cell_ != context_.home || !as_of() || as_of_ < loss_.mended_by;
+  const bool all = cell_ != context_.home || !as_of() || attendance_.is_mending_loss();
   const size_t enough = context_.tuning.boards_in_use;
   const size_t used = std::ranges::count(views_, true, &View::in_use);
   std::vector<ServerId> main;
@@ -167,7 +123,10 @@ void Board::choose_views(Instant answered_since) {
       main.push_back(view.memory);
     }
   }
-  if (used < views_.size() && views_[used].in_use) suspect_loss(used);
+  // If more have come into use, the last of those before may be dead.
+  if (used > 0 && used < views_.size() && views_[used].in_use) {
+    attendance_.suspect_loss(views_[used - 1].memory);
+  }
   mail_.set_carriers(std::move(main));
   looked_at_ = context_.now();
   news_ = true;
@@ -194,7 +153,8 @@ void Board::stamp() {
 }
 
 Instant Board::listen() {
-  if (is_complete() || !is_urgent()) return kNever;
+  // A beat that has only just been missed can wait for the next read, unless a seal waits for it.
+  if (attendance_.is_complete() || !(awaited_ || attendance_.has_straggler())) return kNever;
   if (context_.now() < listen_at_) return listen_at_;
   for (size_t tried = 0; tried < views_.size(); ++tried) {
     View& view = views_[next_view_++ % views_.size()];
@@ -204,13 +164,13 @@ Instant Board::listen() {
       break;
     }
   }
-  const Duration pause = std::clamp((context_.now() - beaten_at_) / 2, context_.pulses(1.0 / 16),
-                                    context_.pulses(1.0 / 4));
+  const Duration pause = std::clamp((context_.now() - attendance_.beaten_at()) / 2,
+                                    context_.pulses(1.0 / 16), context_.pulses(1.0 / 4));
   return listen_at_ = context_.now() + pause;
 }
 
 Instant Board::hurry() {
-  if (as_of_ >= warm_at_) return kNever;
+  if (attendance_.as_of() >= warm_at_) return kNever;
   const bool warm = context_.now() >= warm_at_;
   for (View& view : views_) {
     if (view.asked_at < (warm ? warm_at_ : kLongAgo + 1ns)) read(view);
@@ -262,12 +222,7 @@ void Board::take(View& view, Instant posted, ByteView slots) {
         context_.layout.is_removed(beat->process)) {
       continue;
     }
-    if (beat->map_version != own_.map_version) {
-      // Its claims may be on other groups. Until one of us has caught up, the last ones stand.
-      beat->rounds = presences_[beat->process].beat.rounds;
-      beat->rounds.resize(own_.rounds.size());
-      presences_[beat->process].beat.rounds = beat->rounds;
-    }
+    if (beat->map_version != own_.map_version) attendance_.keep_claims(*beat, own_.rounds.size());
     if (beat->rounds.size() != own_.rounds.size()) continue;
     // Its time says how old it is. Should the clocks disagree, it is no older than our last read.
     const auto age_of = [&](WallTime time) {
@@ -275,58 +230,20 @@ void Board::take(View& view, Instant posted, ByteView slots) {
                         now - view.read_at);
     };
     view.slots[place].heard = now - age_of(beat->time);
-    take(*beat, age_of(beat->time), age_of(beat->pulsed.value_or(beat->time)));
+    news_ |= attendance_.take(*beat, age_of(beat->time), age_of(beat->pulsed.value_or(beat->time)));
     mail_.collect(view.memory, place, beat->process, beat->life, beat->mail_written);
   }
   view.read_at = posted;
-  if (!view.in_use) return;
-  if (view.memory == loss_.memory) loss_ = {};
-  news_ |= posted > as_of_;
-  as_of_ = std::max(as_of_, posted);
-}
-
-void Board::take(const Beat& beat, Duration ago, Duration pulsed_ago) {
-  Presence& presence = presences_[beat.process];
-  const Instant heard = context_.now() - ago;
-  const Instant dutiful_at =
-      context_.now() - pulsed_ago + (beat.pulsed ? 0ns : context_.clock.rest());
-  if (beat.life == presence.beat.life && beat.count == presence.beat.count) {
-    // The same beat, from another memory or a later pulse.
-    if (beat.pulsed <= presence.beat.pulsed) return;
-    presence.beat.pulsed = beat.pulsed;
-    presence.dutiful_at = dutiful_at;
-    return;
-  }
-  if (beat.life == presence.beat.life ? beat.count <= presence.beat.count
-                                      : heard <= presence.heard) {
-    return;
-  }
-  presence = {beat, std::max(heard, presence.heard),
-              beat.pulsed ? dutiful_at : std::max(dutiful_at, presence.dutiful_at)};
-  news_ = true;
-
-  if (ago <= context_.pulses(2)) context_.clock.compare(beat.process, beat.own_time);
-  if (context_.layout.cell_of(beat.process) == cell_) {
-    context_.roster.saw(beat.process, ago, beat.fit);
-  }
-  const auto groups = context_.layout.groups_in(cell_);
-  for (size_t i = 0; i < groups.size(); ++i) {
-    if (beat.rounds[i] == 0) continue;
-    context_.roster.saw({groups[i], consensus::make_ballot(beat.rounds[i], beat.process)}, ago);
-  }
-}
-
-bool Board::is_dead(const Presence& presence) const {
-  return unless_lost(as_of_) - presence.heard > context_.tuning.timeout;
+  if (view.in_use) news_ |= attendance_.note_read(view.memory, posted);
 }
 
 bool Board::shows_everyone(const View& view) const {
-  return std::ranges::all_of(presences_, [&](const auto& entry) {
+  return std::ranges::all_of(attendance_.presences(), [&](const auto& entry) {
     const auto is_recent = [&](const Slot& slot) {
       return slot.process == entry.first &&
              slot.heard >= entry.second.heard - context_.beat_and(0.5);
     };
-    return is_dead(entry.second) || std::ranges::any_of(view.slots, is_recent);
+    return attendance_.is_dead(entry.second) || std::ranges::any_of(view.slots, is_recent);
   });
 }
 
@@ -345,44 +262,19 @@ bool Board::is_fit() const {
 std::optional<Instant> Board::as_of() const {
   if (context_.now() < warm_at_) return std::nullopt;
   // With no memory to read, the others count as dead in the end, or nobody would ever act for them.
-  return std::max(as_of_, context_.now() - context_.tuning.timeout);
+  return std::max(attendance_.as_of(), context_.now() - context_.tuning.timeout);
 }
 
 std::optional<Instant> Board::sure_as_of() const {
   const auto moment = as_of();
-  return moment ? std::optional(unless_lost(*moment)) : std::nullopt;
-}
-
-// A beat that has only just been missed can wait for the next read, unless a seal waits for it.
-bool Board::is_urgent() const {
-  return awaited_ || std::ranges::any_of(presences_, [&](const auto& entry) {
-           return entry.second.heard < beaten_at_ - context_.beat_and(0.5) &&
-                  !is_dead(entry.second);
-         });
-}
-
-bool Board::is_complete() const {
-  return std::ranges::all_of(presences_, [&](const auto& entry) {
-    return has_beaten(entry.second) || is_dead(entry.second);
-  });
-}
-
-bool Board::has_beaten(const Presence& presence) const {
-  return presence.heard >= beaten_at_ - context_.clock.leeway();
-}
-
-bool Board::is_punctual(ServerId process) const {
-  const auto presence = presences_.find(process);
-  return process == context_.self ||
-         (presence != presences_.end() && has_beaten(presence->second) &&
-          presence->second.dutiful_at >= as_of_ - context_.pulses(1.25));
+  return moment ? std::optional(attendance_.unless_lost(*moment)) : std::nullopt;
 }
 
 bool Board::is_calm() const {
   // Only one who looks often can tell how old a beat is, and so whether its own clock is slow.
   const bool checks_clock = (turn_ + context_.life) % kTurnsBetweenClockChecks == 0;
-  return as_of() && as_of_ >= std::max(beaten_at_, loss_.mended_by) && own_.fit &&
-         !mail_.is_in_use() && !checks_clock;
+  return as_of() && attendance_.as_of() >= attendance_.beaten_at() &&
+         !attendance_.is_mending_loss() && own_.fit && !mail_.is_in_use() && !checks_clock;
 }
 
 }  // namespace tenure::pod

@@ -1,28 +1,9 @@
 #pragma once
 
+#include "pod/attendance.h"
 #include "pod/mail.h"
 
 namespace tenure::pod {
-
-// What a process writes into its slot on each memory of a cell, again and again.
-struct Beat {
-  ServerId process;
-  uint64_t life = 0;
-  uint64_t count = 0;
-  WallTime time;
-  WallTime own_time;
-  bool fit = false;
-  std::vector<uint64_t> rounds;  // Of its claim on each of the cell's groups, or 0.
-  uint64_t mail_written = 0;
-  uint64_t map_version = 0;
-  // One that others rely on does not rest between beats, and writes the time of every pulse here.
-  std::optional<WallTime> pulsed;
-  TENURE_FIELDS(process, life, count, time, own_time, fit, rounds, mail_written, map_version,
-                pulsed)
-};
-
-Bytes make_slot(const Beat& beat, PodId pod);
-std::optional<Beat> parse_slot(ByteView slot, PodId pod);
 
 // Liveness through memory. The processes attached to a cell beat into its memories and read each
 // other's beats there, whatever has happened to messages.
@@ -32,13 +13,6 @@ std::optional<Beat> parse_slot(ByteView slot, PodId pod);
 // so any two processes that could both lead a group come to see each other.
 class Board {
  public:
-  struct Presence {
-    Beat beat;
-    Instant heard = kLongAgo;
-    // The last pulse at which it did what was expected of it, which may be to rest.
-    Instant dutiful_at = kLongAgo;
-  };
-
   // A newcomer calls nobody dead until it has watched for `warm_up`.
   Board(Context& context, CellId cell, Duration warm_up, Mail& mail);
   ~Board();
@@ -70,21 +44,14 @@ class Board {
   bool is_fit() const;
   // No memory answers, and so it sees no one; but that may be its own fault, and pass.
   bool has_just_gone_blind() const;
-  // The others that have been seen here.
-  const std::map<ServerId, Presence>& presences() const { return presences_; }
+  const Attendance& attendance() const { return attendance_; }
   // Every beat before this moment has been seen. Empty while warming up.
   std::optional<Instant> as_of() const;
   // Likewise, but it stands still for a moment when the memory that carried the beats falls
   // silent. Beats may have been lost with it, and take that long to be written elsewhere.
   std::optional<Instant> sure_as_of() const;
-  // In that moment: those who may be resting in the belief that their beat has been seen.
-  std::vector<ServerId> unaware_of_loss() const;
   // Whether this period's beat has been answered, and nothing here calls for another look.
   bool is_calm() const;
-  // Whether it has beaten in this period, and had missed no pulse that it owed when last seen.
-  bool is_punctual(ServerId process) const;
-  // Whether every process that is not dead has been seen to beat in this period.
-  bool is_complete() const;
   // The highest version of the pod map that a beat has named since this was last asked, and whose.
   std::pair<uint64_t, ServerId> take_newest_map() { return std::exchange(newest_map_, {}); }
 
@@ -105,24 +72,11 @@ class Board {
     std::array<Slot, memory::kPlaces> slots{};
   };
 
-  // Of the memory that carried the beats.
-  struct Loss {
-    ServerId memory;
-    Instant as_of = kLongAgo;  // Its last read.
-    Instant mended_by = kLongAgo;
-  };
-
-  void suspect_loss(size_t used_before);
-  Instant unless_lost(Instant as_of) const;
   void choose_views(Instant answered_since);
   void stamp();
-  bool is_urgent() const;
   void write(View& view);
   void read(View& view);
   void take(View& view, Instant posted, ByteView slots);
-  void take(const Beat& beat, Duration ago, Duration pulsed_ago);
-  bool is_dead(const Presence& presence) const;
-  bool has_beaten(const Presence& presence) const;
   bool shows_everyone(const View& view) const;
 
   Context& context_;
@@ -131,13 +85,10 @@ class Board {
   Mail& mail_;
   std::vector<View> views_;
   Beat own_;
-  std::map<ServerId, Presence> presences_;
+  Attendance attendance_;
 
-  Instant as_of_ = kLongAgo;
-  Loss loss_;
   Instant answered_;
   Instant warm_at_;
-  Instant beaten_at_ = kLongAgo;
   Instant looked_at_ = kLongAgo;
   Instant listen_at_ = kNever;
 

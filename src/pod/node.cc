@@ -101,7 +101,7 @@ struct Node::Parts {
     context.clock.correct();
     last_pulse = context.clock.last_pulse();
     for_each_station([&](Station& station) { station.pulse(is_attentive()); });
-    for (const ServerId process : home.board().unaware_of_loss()) gossip.ask(process);
+    for (const ServerId process : home.board().attendance().unaware_of_loss()) gossip.ask(process);
     gossip.pulse();
     herald.pulse();
     asker.pulse();
@@ -174,7 +174,7 @@ struct Node::Parts {
       abroad.due = std::min(abroad.due, mission.station->advance(is_cut_off, had_news));
       if (is_cut_off || (context.has_hub() && gossip.is_dead(cell))) visited.push_back(cell);
       if (!is_cut_off) continue;
-      abroad.complete &= mission.station->board().is_complete();
+      abroad.complete &= mission.station->board().attendance().is_complete();
       abroad.news |= mission.station->had_news();
     }
     herald.set_visited(std::move(visited));
@@ -195,9 +195,10 @@ struct Node::Parts {
     const Instant exchange_due = exchange.advance();
     const Instant orders_due = orders.advance();
     asker.advance();
-    const Instant due = std::min(
-        {home_due, abroad.due, exchange_due, orders_due, gossip.advance(),
-         herald.advance(home.board().is_complete() && abroad.complete, home.is_sealing())});
+    const Instant due =
+        std::min({home_due, abroad.due, exchange_due, orders_due, gossip.advance(),
+                  herald.advance(home.board().attendance().is_complete() && abroad.complete,
+                                 home.is_sealing())});
     news = gossip.take_news();
     if (news) herald.call_for_rescue();
     news |= abroad.news;

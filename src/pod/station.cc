@@ -73,7 +73,7 @@ void Station::beat() {
 }
 
 void Station::pulse(bool attentive) {
-  if (!is_calm() || (attentive && !board_.is_complete())) board_.look_again();
+  if (!is_calm() || (attentive && !board_.attendance().is_complete())) board_.look_again();
   board_.pulse(must_stay_awake());
   pulsed_ = true;
   if (context_.layout.is_in_flux()) {
@@ -100,7 +100,7 @@ bool Station::must_stay_awake() const { return leads_ || unsettled_ || speaker_ 
 bool Station::is_calm() const {
   return !unsettled_ && !board_.awake_since() && context_.now() >= alert_until_ &&
          board_.is_calm() && std::ranges::all_of(relied_on_, [&](ServerId process) {
-           return board_.is_punctual(process);
+           return board_.attendance().is_punctual(process);
          });
 }
 
@@ -148,7 +148,7 @@ void Station::consider() {
   }
   if (!as_of) {
     // A newcomer cannot tell yet who is dead, but it can pass on who is at work.
-    for (const auto& [process, presence] : board_.presences()) {
+    for (const auto& [process, presence] : board_.attendance().presences()) {
       const bool claims = std::ranges::any_of(presence.beat.rounds, std::identity());
       if (claims && context_.now() - presence.dutiful_at < speaker_timeout(context_) &&
           context_.layout.cell_of(process) == cell_) {
@@ -231,7 +231,7 @@ std::vector<Contender> Station::contenders(std::optional<size_t> slot, Instant h
                           .standing = context_.layout.map().standing_of(process)});
   };
   add(context_.self, board_.is_fit(), rounds_);
-  for (const auto& [process, presence] : board_.presences()) {
+  for (const auto& [process, presence] : board_.attendance().presences()) {
     // A rescuer has asked them all, so one that still seems to rest is dead.
     if (cell_ != context_.home && !board_.is_awake(process)) continue;
     if (presence.dutiful_at >= heard_since) add(process, presence.beat.fit, presence.beat.rounds);
@@ -254,9 +254,9 @@ std::vector<ServerStatus> Station::census() const {
   std::vector<ServerStatus> servers;
   for (const ServerId id : context_.layout.servers_in(cell_)) {
     ServerStatus& server = servers.emplace_back(ServerStatus{id});
-    const auto presence = board_.presences().find(id);
+    const auto presence = board_.attendance().presences().find(id);
     server.process_up =
-        id == context_.self || (presence != board_.presences().end() &&
+        id == context_.self || (presence != board_.attendance().presences().end() &&
                                 context_.now() - presence->second.heard <= context_.tuning.timeout);
     server.memory_up = context_.memories.contact(id) != Contact::kSilent;
     if (!server.memory_up) continue;

@@ -5,7 +5,7 @@
 #include "fuzz/small_pod.h"
 #include "fuzz/target.h"
 #include "ownership/table.h"
-#include "pod/board.h"
+#include "pod/beat.h"
 #include "pod/messages.h"
 
 namespace tenure::fuzz {
