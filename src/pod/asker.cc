@@ -126,12 +126,12 @@ std::optional<Asker::Route> Asker::trusted_route(GroupId group) const {
     return dead ? std::nullopt : ballot;
   };
   const auto claim = std::max(if_not_dead(context_.roster.claim_on(group)),
-                              if_not_dead(gossip_.lead_of(context_.layout.cell_of(group))));
+                              if_not_dead(gossip_.cells().lead_of(context_.layout.cell_of(group))));
   if (!claim) return std::nullopt;
   const ServerId leader = consensus::proposer_of(*claim);
   // A way round a cut lasts only while the leader's cell is followed.
   const Path path = gossip_.path_to(leader);
-  if (path.via || gossip_.is_silent(context_.layout.cell_of(leader))) return std::nullopt;
+  if (path.via || gossip_.cells().is_silent(context_.layout.cell_of(leader))) return std::nullopt;
   return Route{path, *claim};
 }
 
@@ -140,7 +140,7 @@ std::optional<Asker::Route> Asker::trusted_route(GroupId group) const {
 std::optional<Asker::Route> Asker::route_for(const Open& open) {
   if (open.group && context_.has_hub()) {
     want_all();
-    const bool followed = gossip_.is_followed(open.cell);
+    const bool followed = gossip_.cells().is_followed(open.cell);
     const bool patient = context_.now() < open.late_at || (!followed && may_follow_ == 0);
     const auto trusted = patient ? trusted_route(*open.group) : std::nullopt;
     if (trusted || (patient && open.needs_leader && !followed)) return trusted;
@@ -152,19 +152,19 @@ std::optional<Asker::Route> Asker::route_for(const Open& open) {
   const CellId led_from = claim ? context_.layout.cell_of(consensus::proposer_of(*claim)) : cell;
   gossip_.want(led_from);
   // Nothing is referred twice, so nothing goes round in a circle.
-  if (open.ends_at == kNever && gossip_.is_silent(led_from)) {
+  if (open.ends_at == kNever && gossip_.cells().is_silent(led_from)) {
     if (const auto referral = referral_for(led_from)) return referral;
   }
   if (claim) return Route{gossip_.path_to(consensus::proposer_of(*claim)), *claim};
   // Its rescuer could be anywhere.
-  if (gossip_.needs_rescue(cell)) want_all();
-  if (open.needs_leader || gossip_.awaits(cell)) return std::nullopt;
-  return Route{gossip_.path_to(gossip_.stand_in(cell))};
+  if (gossip_.cells().needs_rescue(cell)) want_all();
+  if (open.needs_leader || gossip_.cells().awaits(cell)) return std::nullopt;
+  return Route{gossip_.path_to(gossip_.cells().stand_in(cell))};
 }
 
 std::optional<Asker::Route> Asker::referral_for(CellId cell) {
   want_all();
-  const ServerId stand_in = gossip_.stand_in(cell);
+  const ServerId stand_in = gossip_.cells().stand_in(cell);
   if (stand_in == context_.self) return std::nullopt;
   gossip_.want(context_.layout.cell_of(stand_in));
   return Route{.path = gossip_.path_to(stand_in), .refers = true};

@@ -3,7 +3,7 @@
 #include <functional>
 
 #include "pod/mail.h"
-#include "pod/relays.h"
+#include "pod/messages.h"
 
 namespace tenure::pod {
 
@@ -13,13 +13,11 @@ class Courier {
  public:
   using Deliver = std::function<void(const Path& from, Item item)>;
 
-  Courier(Context& context, Deliver deliver)
-      : context_(context), deliver_(std::move(deliver)), relays_(context, *this) {}
+  Courier(Context& context, Deliver deliver) : context_(context), deliver_(std::move(deliver)) {}
 
   // On the board of that cell.
   Mail& mail(CellId cell) { return mails_.try_emplace(cell, context_).first->second; }
   bool has_unannounced_mail() const;
-  Relays& relays() { return relays_; }
 
   // Takes an encoded Item.
   void send(const Path& path, ByteView item);
@@ -40,7 +38,6 @@ class Courier {
   Context& context_;
   Deliver deliver_;
   std::map<CellId, Mail> mails_;  // They outlast visits, so that readers can keep their place.
-  Relays relays_;
   std::map<Path, Bytes> outgoing_;
   std::map<ServerId, Bytes> unhurried_;
   std::vector<Bytes> to_self_;

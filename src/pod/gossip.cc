@@ -6,8 +6,6 @@ namespace tenure::pod {
 namespace {
 
 constexpr Duration kInterestLasts = 2s;
-// Each dead cell widens the search for a hub by this many.
-constexpr uint32_t kWidening = 4;
 // One late speaker among many says little about the rest.
 constexpr int kLateSpeakersToBelieve = 8;
 
@@ -16,28 +14,21 @@ constexpr int kLateSpeakersToBelieve = 8;
 Gossip::Gossip(Context& context) : context_(context) { rearrange(); }
 
 void Gossip::rearrange() {
-  const Layout& layout = context_.layout;
-  const auto& servers = layout.map().servers;
   peers_.rearrange();
-  for (CellId id(cells_.size()); id.value < layout.cells(); ++id) {
-    const ServerId any(std::ranges::find(servers, id, &PodMap::Server::cell) - servers.begin());
-    const ServerId first = is_vacant(id) ? any : layout.servers_in(id).front();
-    cells_.push_back({.speaker = first, .informant = first});
-    // Seals must not wait for a new cell, which the roster takes for dead until it is heard.
-    if (all_wanted_until_ >= context_.now()) cells_.back().silent = true;
-  }
+  // Seals must not wait for a new cell, which the roster takes for dead until it is heard.
+  cells_.rearrange(/*silent=*/all_wanted_until_ >= context_.now());
 }
 
 void Gossip::want(CellId id) {
   want(id,
        context_.now() + std::max(context_.has_hub() ? 0s : kInterestLasts, context_.beat_and(5)));
-  cells_[id.value].routes_wanted_until = cells_[id.value].wanted_until;
+  cells_[id].routes_wanted_until = cells_[id].wanted_until;
 }
 
 void Gossip::want(CellId id, Instant until) {
-  if (is_vacant(id)) return;
-  Cell& cell = cells_[id.value];
-  if (!is_wanted(cell)) {
+  if (cells_.is_vacant(id)) return;
+  Cell& cell = cells_[id];
+  if (!cells_.is_followed(id)) {
     if (all_wanted_until_ < context_.now() && id != context_.home) {
       context_.roster.doubt(id);
       cell.silent = false;
@@ -55,9 +46,9 @@ void Gossip::want(CellId id, Instant until) {
 void Gossip::want_all() {
   if (all_wanted_until_ < context_.now()) {
     for (CellId id; id.value < cells_.size(); ++id) {
-      if (is_wanted(cells_[id.value]) || id == context_.home) continue;
+      if (cells_.is_followed(id) || id == context_.home) continue;
       context_.roster.doubt(id);
-      cells_[id.value].silent = false;
+      cells_[id].silent = false;
     }
     tend_at_ = kLongAgo;
   }
@@ -72,27 +63,13 @@ void Gossip::want_routes() {
 
 void Gossip::set_home_speaker(std::optional<ServerId> speaker) {
   knows_speaker_ = speaker.has_value();
-  cells_[context_.home.value].speaker = speaker.value_or(context_.self);
+  cells_[context_.home].speaker = speaker.value_or(context_.self);
 }
 
 void Gossip::pulse() {
   lenience_.fade();
   sweeps_.pulse();
   tend_at_ = kLongAgo;
-}
-
-void Gossip::on_follower(ServerId from) {
-  const CellId id = context_.layout.cell_of(from);
-  Cell& cell = cells_[id.value];
-  if (!is_hub_ || id == context_.home || context_.now() - cell.heard < context_.clock.period())
-    return;
-  cell.informant = from;
-  // More are likely to be on their way.
-  if (!cell.silent && !cell.overdue_since &&
-      std::exchange(cell.called, context_.now()) < cell.heard) {
-    callers_until_ = std::max(callers_until_, context_.now() + context_.pulses(0.25));
-  }
-  peers_.subscribe_in_passing(from);
 }
 
 void Gossip::on_summary(ServerId from, ByteView bytes) {
@@ -110,7 +87,7 @@ void Gossip::on_summary(ServerId from, ByteView bytes) {
   for (const CellView& view : summary->cells) {
     take(view, &view == summary->cells.data() ? std::optional(from) : std::nullopt);
   }
-  Cell& cell = cells_[context_.layout.cell_of(from).value];
+  Cell& cell = cells_[context_.layout.cell_of(from)];
   if (summary->more_soon && cell.heard == context_.now()) {
     // Then it is overdue as if it had come that much sooner, with the last beat.
     cell.heard -= context_.clock.rest() -
@@ -140,10 +117,10 @@ void Gossip::take(const CellView& view, std::optional<ServerId> first_hand_from)
     context_.roster.vouch(id, now - std::clamp(*view.vouched_ago, 0ns, kOldestNews));
   }
 
-  Cell& cell = cells_[id.value];
+  Cell& cell = cells_[id];
   if (!first_hand_from) {
     lead_changes_ += std::exchange(cell.lead, view.lead) != view.lead;
-    if (is_wanted(cell)) return;
+    if (cells_.is_followed(id)) return;
     cell.speaker = cell.informant = view.speaker;
     cell.silent = view.silent;
   } else if (const ServerId from = *first_hand_from; layout.cell_of(from) == id) {
@@ -173,7 +150,7 @@ Instant Gossip::advance() {
   // Starting after the cell last swept gives each its turn when sweeps are short.
   for (size_t i = 0, start = last_swept_.value + 1; i < cells_.size(); ++i) {
     const CellId id((start + i) % cells_.size());
-    if (is_wanted(cells_[id.value])) {
+    if (cells_.is_followed(id)) {
       const Instant due = tend(id);
       tend_at_ = std::min(tend_at_, due);
     }
@@ -181,73 +158,8 @@ Instant Gossip::advance() {
   return tend_at_;
 }
 
-void Gossip::find_hub() {
-  hub_.reset();
-  const bool was_hub = std::exchange(is_hub_, false);
-  if (all_wanted_until_ < context_.now()) return;
-  CellId first;
-  uint32_t dead = 0;
-  for (; first != context_.home && is_silent(first); ++first) {
-    if (dead == first.value && is_dead(first)) ++dead;
-    // Silence may be no more than a busy hub, and a new hub would add to everyone's work.
-    if (first.value > dead * kWidening) break;
-  }
-  const Cell& cell = cells_[first.value];
-  const bool at_home = first == context_.home;
-  // One that has just started would be a second hub, most likely.
-  if (context_.has_hub() && at_home && !knows_speaker_) return;
-  if (!context_.has_hub() ||
-      (at_home && (cell.speaker == context_.self || path_to(cell.speaker).via))) {
-    for (CellId id; id.value < cells_.size(); ++id) want(id, all_wanted_until_);
-    is_hub_ = context_.has_hub();
-    // The others need this long to miss the last hub, and to find this one.
-    if (is_hub_ && !was_hub && context_.home == CellId(0))
-      callers_until_ = context_.now() + context_.pulses(2);
-    return;
-  }
-  const CellId last = std::min(std::max(first, CellId(dead * kWidening)), context_.home);
-  for (CellId id; id <= last; ++id) want(id, all_wanted_until_);
-  if (speaker_of(context_.home) == context_.self) watch_wards();
-  // A hub that is only a little late is no reason to make a hub of each of its cell-mates.
-
-  const bool stands_in =
-      !at_home && peers_.answers(cell.informant) && !peers_.answers(cell.speaker) &&
-      peers_.has_ignored_us_since(cell.speaker, context_.now() - context_.pulses(2));
-  hub_ = stands_in ? cell.informant : cell.speaker;
-}
-
-// A mass fault is more than a hub can look into in time, so each speaker also follows the cell that
-// it would have to rescue, and a few beyond while those are silent.
-void Gossip::watch_wards() {
-  CellId ward = context_.home;
-  for (uint32_t count = 0; count < kWidening; ++count) {
-    ward = CellId((ward.value + cells_.size() - 1) % cells_.size());
-    if (ward == context_.home) return;
-    want(ward, all_wanted_until_);
-    if (!is_silent(ward)) return;
-  }
-}
-
-std::optional<Ballot> Gossip::lead_of(CellId id) const {
-  if (id != context_.home && !is_wanted(cells_[id.value])) return cells_[id.value].lead;
-  std::optional<Ballot> lead;
-  for (const GroupId group : context_.layout.groups_in(id)) {
-    const auto claim = context_.roster.claim_on(group);
-    if (!claim || (lead && consensus::proposer_of(*lead) != consensus::proposer_of(*claim)))
-      return std::nullopt;
-    lead = std::max(lead, claim);
-  }
-  return lead;
-}
-
-bool Gossip::is_dead(CellId id) const {
-  return std::ranges::all_of(context_.layout.servers_in(id), [&](ServerId member) {
-    return context_.roster.life_of(member) == Life::kDead;
-  });
-}
-
 Instant Gossip::tend(CellId id) {
-  Cell& cell = cells_[id.value];
+  Cell& cell = cells_[id];
   const Instant now = context_.now();
   if (cell.awaited && now < callers_until_) return callers_until_;
   if (!cell.silent) subscribe(id);
@@ -275,7 +187,7 @@ Instant Gossip::tend(CellId id) {
 
 // First everyone in the cell is asked, then it is silent, and then dead.
 Instant Gossip::tend_overdue(CellId id) {
-  Cell& cell = cells_[id.value];
+  Cell& cell = cells_[id];
   const Instant now = context_.now();
   // Its silence counts from when everyone in it was asked.
   if (!cell.overdue_since) {
@@ -307,7 +219,7 @@ Instant Gossip::tend_overdue(CellId id) {
 }
 
 void Gossip::subscribe(CellId id) {
-  const Cell& cell = cells_[id.value];
+  const Cell& cell = cells_[id];
   bool answered = id == context_.home;
   const auto need = [&](ServerId source) {
     if (source == context_.self || context_.layout.cell_of(source) != id) return;
@@ -331,14 +243,15 @@ void Gossip::subscribe_to_rescuers(CellId id) {
     if (!claim) continue;
     const ServerId leader = consensus::proposer_of(*claim);
     const CellId from = context_.layout.cell_of(leader);
-    if (from != id && leader != context_.self && leader != hub_ && leader != speaker_of(from)) {
+    if (from != id && leader != context_.self && leader != hub_ &&
+        leader != cells_.speaker_of(from)) {
       peers_.subscribe(leader, Scope::kCell);
     }
   }
 }
 
 bool Gossip::sweep(CellId id, Duration every) {
-  Cell& cell = cells_[id.value];
+  Cell& cell = cells_[id];
   const auto members = context_.layout.servers_in(id);
   if (context_.now() - cell.swept < every) return false;
   if (const Instant allowed_at = sweeps_.take(members.size()); allowed_at > context_.now()) {
@@ -351,38 +264,13 @@ bool Gossip::sweep(CellId id, Duration every) {
   return true;
 }
 
-bool Gossip::is_cut_off(CellId id) const {
-  return is_silent(id) && std::ranges::any_of(context_.layout.servers_in(id), [&](ServerId member) {
-           return context_.now() - context_.roster.heard(member) < context_.beat_and(1);
-         });
-}
-
-bool Gossip::needs_rescue(CellId id) const {
-  const auto can_lead = [&](ServerId member) {
-    return context_.roster.life_of(member) != Life::kDead && context_.roster.is_fit(member);
-  };
-  return is_silent(id) || (context_.roster.vouched_until(id) &&
-                           std::ranges::none_of(context_.layout.servers_in(id), can_lead));
-}
-
-ServerId Gossip::stand_in(CellId id) const {
-  std::optional<ServerId> unfit;
-  for (size_t distance = 0; distance < cells_.size(); ++distance) {
-    const CellId next((id.value + distance) % cells_.size());
-    const Cell& cell = cells_[next.value];
-    if (!needs_rescue(next)) return cell.speaker;
-    if (!unfit && !is_silent(next)) unfit = cell.speaker;
-  }
-  return unfit.value_or(context_.self);
-}
-
 Path Gossip::path_to(ServerId process) const {
   const CellId id = context_.layout.cell_of(process);
-  if (is_cut_off(id)) return {process, context_.self};
+  if (cells_.is_cut_off(id)) return {process, context_.self};
   // One that has died is not seen alive after it stopped answering.
   const Instant seen = context_.roster.heard(process) - context_.beat_and(1);
   if (process == context_.self || !peers_.has_ignored_us_since(process, seen)) return {process};
-  const ServerId via = id == context_.home ? context_.self : cells_[id.value].informant;
+  const ServerId via = id == context_.home ? context_.self : cells_[id].informant;
   return {process, via == process ? std::nullopt : std::optional(via)};
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "pod/cells.h"
 #include "pod/lenience.h"
 #include "pod/peers.h"
 
@@ -42,44 +43,20 @@ class Gossip {
   uint64_t leader_changes() const { return context_.roster.leader_changes() + lead_changes_; }
   // Whether a cell has fallen silent, or been found dead, since this was last asked.
   bool take_news() { return std::exchange(news_, false); }
-  // Whether news comes straight from this cell.
-  bool is_followed(CellId cell) const { return is_wanted(cells_[cell.value]); }
   // Whether no news is wanted.
   bool is_idle() const { return any_wanted_until_ < context_.now(); }
-  ServerId speaker_of(CellId cell) const { return cells_[cell.value].speaker; }
-  // If one process leads all of the cell's groups: the highest of its ballots.
-  std::optional<Ballot> lead_of(CellId cell) const;
-  bool is_silent(CellId cell) const { return cells_[cell.value].silent || is_vacant(cell); }
-  // Whether the cell has only just been asked for news, so that what is known of it means nothing.
-  bool awaits(CellId cell) const { return cells_[cell.value].awaited && !is_silent(cell); }
-  bool is_dead(CellId cell) const;
-  // Whether the cell is silent, and yet one of its processes has just been seen alive.
-  bool is_cut_off(CellId cell) const;
-  // Whether the cell is silent, or has no process that is fit to lead.
-  bool needs_rescue(CellId cell) const;
-  // Who acts for a cell: its speaker, or else that of the next cell which needs no rescue.
-  ServerId stand_in(CellId cell) const;
+  const Cells& cells() const { return cells_; }
   // Direct, unless the process is seen alive and yet does not answer.
   Path path_to(ServerId process) const;
 
  private:
-  struct Cell {
-    Instant wanted_until = kLongAgo;
-    Instant routes_wanted_until = kLongAgo;
-    Instant heard = kLongAgo;
-    Instant swept = kLongAgo;
-    Instant called = kLongAgo;
-    std::optional<Instant> overdue_since;
-    bool awaited = false;
-    bool silent = false;
-    ServerId speaker;
-    ServerId informant;          // Any process there that answers.
-    std::optional<Ballot> lead;  // By the hub's word.
-  };
+  using Cell = Cells::Cell;
 
   void want(CellId cell, Instant until);
+  // In hub.cc, with on_follower().
   void find_hub();
   void watch_wards();
+
   void learn_lenience(const Cell& cell);
 
   Instant tend(CellId cell);
@@ -89,12 +66,8 @@ class Gossip {
   bool sweep(CellId cell, Duration every);
   void take(const CellView& view, std::optional<ServerId> first_hand_from);
 
-  bool is_vacant(CellId cell) const { return context_.layout.servers_in(cell).empty(); }
-
-  bool is_wanted(const Cell& cell) const { return cell.wanted_until >= context_.now(); }
-
   Context& context_;
-  std::vector<Cell> cells_;
+  Cells cells_{context_};
   Peers peers_{context_};
   SweepBudget sweeps_{context_};
   CellId last_swept_;

@@ -44,8 +44,8 @@ void Herald::pulse() {
 
 void Herald::call_for_rescue() {
   for (CellId cell; is_hub() && cell.value < context_.layout.cells(); ++cell) {
-    if (context_.layout.groups_in(cell).empty() || !gossip_.needs_rescue(cell)) continue;
-    const ServerId rescuer = gossip_.stand_in(cell);
+    if (context_.layout.groups_in(cell).empty() || !gossip_.cells().needs_rescue(cell)) continue;
+    const ServerId rescuer = gossip_.cells().stand_in(cell);
     if (pod_.subscribers.contains(rescuer) && called_.emplace(cell, rescuer).second) {
       untold_.push_front(rescuer);
     }
@@ -71,7 +71,7 @@ bool Herald::Edition::take_if_due(Instant now, bool complete) {
 }
 
 Instant Herald::publish_cell(bool complete) {
-  const ServerId speaker = gossip_.speaker_of(context_.home);
+  const ServerId speaker = gossip_.cells().speaker_of(context_.home);
   const uint64_t leader_changes = context_.roster.leader_changes();
   bool due = cell_.take_if_due(context_.now(), complete);
   due |= std::exchange(speaker_told_, speaker) != speaker;
@@ -137,7 +137,7 @@ Summary Herald::summarise(Scope scope) {
   for (CellId cell; scope != Scope::kCell && cell.value < context_.layout.cells(); ++cell) {
     if (cell == context_.home) continue;
     summary.cells.push_back(view_of(cell));
-    summary.cells.back().lead = gossip_.lead_of(cell);
+    summary.cells.back().lead = gossip_.cells().lead_of(cell);
   }
   return summary;
 }
@@ -159,7 +159,7 @@ std::vector<Sighting> Herald::sightings(Scope scope) const {
   }
   // Of most cells it is enough to name their one leader.
   for (CellId cell; scope != Scope::kCell && cell.value < layout.cells(); ++cell) {
-    if (cell == context_.home || gossip_.lead_of(cell)) continue;
+    if (cell == context_.home || gossip_.cells().lead_of(cell)) continue;
     for (const GroupId group : layout.groups_in(cell)) {
       if (!context_.roster.rescuers().contains(group)) add(group);
     }
@@ -169,7 +169,8 @@ std::vector<Sighting> Herald::sightings(Scope scope) const {
 
 CellView Herald::view_of(CellId cell) const {
   const Roster& roster = context_.roster;
-  CellView view{.speaker = gossip_.speaker_of(cell), .silent = gossip_.is_silent(cell)};
+  CellView view{.speaker = gossip_.cells().speaker_of(cell),
+                .silent = gossip_.cells().is_silent(cell)};
   view.processes.reserve(context_.layout.servers_in(cell).size());
   for (const ServerId member : context_.layout.servers_in(cell)) {
     view.processes.push_back({ago(roster.heard(member)), roster.is_fit(member)});

@@ -14,9 +14,9 @@ constexpr double kRivalsSpread = 7;
 
 }  // namespace
 
-MapLog::MapLog(Context& context, Courier& courier, Atlas& atlas)
+MapLog::MapLog(Context& context, Relays& relays, Atlas& atlas)
     : context_(context),
-      relays_(courier.relays()),
+      relays_(relays),
       atlas_(atlas),
       campaign_(*this, context.random, kRivalsSpread) {
   rearrange();

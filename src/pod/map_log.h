@@ -4,6 +4,7 @@
 
 #include "consensus/campaign.h"
 #include "pod/atlas.h"
+#include "pod/relays.h"
 
 namespace tenure::pod {
 
@@ -21,7 +22,7 @@ class MapLog : consensus::Environment, consensus::Machine {
     bool may_restart = false;
   };
 
-  MapLog(Context& context, Courier& courier, Atlas& atlas);
+  MapLog(Context& context, Relays& relays, Atlas& atlas);
 
   size_t waiting() const { return motions_.size(); }
   void move(Motion motion);

@@ -49,8 +49,8 @@ struct Node::Parts {
                           [&](Referral& referral) { asker.on_referral(from, referral); },
                           [&](Order& order) { exchange.take(from, std::move(order)); },
                           [&](Delivery& delivery) { orders.on_delivery(std::move(delivery)); },
-                          [&](Errand& errand) { courier.relays().take(from, std::move(errand)); },
-                          [&](ErrandDone& done) { courier.relays().take(std::move(done)); },
+                          [&](Errand& errand) { relays.take(from, std::move(errand)); },
+                          [&](ErrandDone& done) { relays.take(std::move(done)); },
                           [&](MapNews& news) { atlas.take(from, news); }, [](Forwarded&) {}},
                item);
   }
@@ -113,7 +113,7 @@ struct Node::Parts {
   bool is_attentive() const { return is_on_duty() || herald.has_subscribers(); }
 
   bool may_rest() {
-    return !is_attentive() && asker.open() == 0 && gossip.is_idle() && courier.relays().is_idle() &&
+    return !is_attentive() && asker.open() == 0 && gossip.is_idle() && relays.is_idle() &&
            home.is_calm();
   }
 
@@ -126,8 +126,8 @@ struct Node::Parts {
   }
 
   void pulse_for_map() {
-    courier.relays().pulse(gossip);
-    if (courier.relays().is_searching()) gossip.want_all();
+    relays.pulse();
+    if (relays.is_searching()) gossip.want_all();
     const bool is_speaker = home.speaker() == context.self;
     for_each_station([&](Station& station) {
       atlas.tend_notices(station.cell(), &station == &home ? is_speaker : station.leads());
@@ -170,9 +170,10 @@ struct Node::Parts {
     Abroad abroad;
     std::vector<CellId> visited;
     for (const auto& [cell, mission] : rescue.missions()) {
-      const bool is_cut_off = gossip.is_cut_off(cell);
+      const bool is_cut_off = gossip.cells().is_cut_off(cell);
       abroad.due = std::min(abroad.due, mission.station->advance(is_cut_off, had_news));
-      if (is_cut_off || (context.has_hub() && gossip.is_dead(cell))) visited.push_back(cell);
+      if (is_cut_off || (context.has_hub() && gossip.cells().is_dead(cell)))
+        visited.push_back(cell);
       if (!is_cut_off) continue;
       abroad.complete &= mission.station->board().attendance().is_complete();
       abroad.news |= mission.station->had_news();
@@ -215,8 +216,9 @@ struct Node::Parts {
   Courier courier{context, [this](const Path& from, Item item) { deliver(from, std::move(item)); }};
   Gossip gossip{context};
   Herald herald{context, gossip};
-  Station home{context, courier, context.home};
-  Rescue rescue{context, courier, gossip};
+  Relays relays{context, courier, gossip.cells()};
+  Station home{context, courier, relays, context.home};
+  Rescue rescue{context, courier, relays, gossip.cells()};
   Asker asker{context, courier, gossip};
   Front front{context, asker};
   Orders orders{context, courier, gossip};
@@ -226,8 +228,8 @@ struct Node::Parts {
   WallTime last_pulse = last_beat;
   bool news = false;  // Of who is alive.
   Atlas atlas{context, courier};
-  MapLog map_log{context, courier, atlas};
-  Steward steward{context, gossip, front, map_log};
+  MapLog map_log{context, relays, atlas};
+  Steward steward{context, gossip.cells(), front, map_log};
 };
 
 Node::Node(const Layout& layout, const Tuning& tuning, ServerId self, uint64_t seed, Now now,

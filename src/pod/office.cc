@@ -20,9 +20,10 @@ Office::Term::Term(Office& office, consensus::Mandate mandate)
       desk(office.context_, office.courier_, office.group(), leader, ledger),
       copyist(office, office.courier_, leader) {}
 
-Office::Office(Context& context, Courier& courier, GroupId group)
+Office::Office(Context& context, Courier& courier, Relays& relays, GroupId group)
     : context_(context),
       courier_(courier),
+      relays_(relays),
       settings_(settings_for(context, group)),
       campaign_(*this, context.random) {}
 
@@ -36,7 +37,7 @@ void Office::rearrange() {
 void Office::reach_out() {
   if (!goal_) return;
   for (const ServerId memory : context_.layout.servers_in(*goal_)) {
-    courier_.relays().want(memory, standing_ || term_);
+    relays_.want(memory, standing_ || term_);
   }
 }
 
@@ -162,7 +163,7 @@ void Office::post(ServerId memory, memory::Verb verb, Lifetime::Watch asker, OnA
     done(answer);
   };
   if (is_far(memory)) {
-    return courier_.relays().post(memory, std::move(verb), std::move(asker), std::move(woken));
+    return relays_.post(memory, std::move(verb), std::move(asker), std::move(woken));
   }
   context_.memories.post(memory, Memories::kGroupLane, std::move(verb), std::move(asker),
                          std::move(woken));

@@ -4,6 +4,7 @@
 #include "ownership/ledger.h"
 #include "pod/copyist.h"
 #include "pod/desk.h"
+#include "pod/relays.h"
 
 namespace tenure::pod {
 
@@ -11,7 +12,7 @@ namespace tenure::pod {
 // surveys the memories, takes over if they allow, and leads until it is deposed.
 class Office : public consensus::Environment {
  public:
-  Office(Context& context, Courier& courier, GroupId group);
+  Office(Context& context, Courier& courier, Relays& relays, GroupId group);
 
   GroupId group() const { return settings_.group; }
   std::optional<Ballot> claim() const;
@@ -59,11 +60,10 @@ class Office : public consensus::Environment {
   Instant now() const override { return context_.now(); }
   void post(ServerId memory, memory::Verb verb, Lifetime::Watch asker, OnAnswer done) override;
   Contact contact(ServerId memory) const override {
-    return is_far(memory) ? courier_.relays().contact(memory) : context_.memories.contact(memory);
+    return is_far(memory) ? relays_.contact(memory) : context_.memories.contact(memory);
   }
   const memory::HostInfo& last_info(ServerId memory) const override {
-    return is_far(memory) ? courier_.relays().last_info(memory)
-                          : context_.memories.last_info(memory);
+    return is_far(memory) ? relays_.last_info(memory) : context_.memories.last_info(memory);
   }
   void note(Event event, std::string_view detail) override {
     context_.observer.on_event(event, group(), detail);
@@ -71,6 +71,7 @@ class Office : public consensus::Environment {
 
   Context& context_;
   Courier& courier_;
+  Relays& relays_;
   consensus::Settings settings_;
   std::optional<CellId> goal_;  // While the group is moving.
   Instant due_ = kNever;

@@ -133,7 +133,7 @@ void Orders::probe_shunned() {
 
 // The speaker follows the whole pod in any case, so it knows which exchanges are alive.
 ServerId Orders::exchange_of_cell() const {
-  const ServerId speaker = gossip_.speaker_of(context_.home);
+  const ServerId speaker = gossip_.cells().speaker_of(context_.home);
   return shunned_.contains(speaker) ? context_.self : speaker;
 }
 
@@ -146,7 +146,8 @@ ServerId Orders::exchange_of_slice(uint32_t slice) const {
     const CellId cell((end + layout.cells() - back) % layout.cells());
     const auto members = layout.servers_in(cell);
     for (auto member = members.rbegin(); member != members.rend(); ++member) {
-      if (*member == gossip_.speaker_of(cell) || context_.roster.life_of(*member) == Life::kDead) {
+      if (*member == gossip_.cells().speaker_of(cell) ||
+          context_.roster.life_of(*member) == Life::kDead) {
         continue;
       }
       if (!shunned_.contains(*member)) return *member;

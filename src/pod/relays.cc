@@ -1,8 +1,6 @@
 #include "pod/relays.h"
 
 #include "base/overloaded.h"
-#include "pod/courier.h"
-#include "pod/gossip.h"
 
 namespace tenure::pod {
 namespace {
@@ -25,8 +23,8 @@ bool may_relay(const memory::Verb& verb) {
 }  // namespace
 
 // Ids differ from life to life, so that an answer to an earlier one matches nothing.
-Relays::Relays(Context& context, Courier& courier)
-    : context_(context), courier_(courier), last_id_(mix(context.life) >> 1) {}
+Relays::Relays(Context& context, Courier& courier, const Cells& cells)
+    : context_(context), courier_(courier), cells_(cells), last_id_(mix(context.life) >> 1) {}
 
 void Relays::want(ServerId memory, bool must) {
   const auto [way, is_new] = ways_.try_emplace(memory, Way{.neighbour_heard = context_.now()});
@@ -35,12 +33,12 @@ void Relays::want(ServerId memory, bool must) {
   if (is_new && !is_at_hand(memory)) probe(memory, memory);
 }
 
-void Relays::pulse(const Gossip& gossip) {
+void Relays::pulse() {
   const Instant now = context_.now();
   for (auto next = ways_.begin(); next != ways_.end();) {
     auto& [memory, way] = *next;
     if (way.wanted_until >= now) {
-      tend(memory, way, gossip);
+      tend(memory, way);
       ++next;
     } else {
       detach(memory, way);
@@ -50,7 +48,7 @@ void Relays::pulse(const Gossip& gossip) {
   give_up([&](const Pending& pending) { return now - pending.sent > context_.tuning.patience; });
 }
 
-void Relays::tend(ServerId memory, Way& way, const Gossip& gossip) {
+void Relays::tend(ServerId memory, Way& way) {
   const Layout& layout = context_.layout;
   const Instant now = context_.now();
   const CellId cell = layout.cell_of(memory);
@@ -69,7 +67,7 @@ void Relays::tend(ServerId memory, Way& way, const Gossip& gossip) {
 
   for (const ServerId neighbour : layout.servers_in(cell)) probe(memory, neighbour);
   // If the cell is only cut off, that one takes no group there, but has a place all the same.
-  if (gossip.is_silent(cell)) probe(memory, gossip.stand_in(cell));
+  if (cells_.is_silent(cell)) probe(memory, cells_.stand_in(cell));
   for (const GroupId group : layout.groups_in(cell)) {
     const auto claim = context_.roster.claim_on(group);
     if (claim && layout.cell_of(consensus::proposer_of(*claim)) != cell) {

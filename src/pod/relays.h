@@ -1,12 +1,9 @@
 #pragma once
 
-#include "pod/context.h"
-#include "pod/messages.h"
+#include "pod/cells.h"
+#include "pod/courier.h"
 
 namespace tenure::pod {
-
-class Courier;
-class Gossip;
 
 // Neighbour simulation: the way to memories where this process has no place. Each operation goes
 // as a message to a process that has one, which performs it there: the memory's owner, or else any
@@ -16,12 +13,12 @@ class Gossip;
 // carries, since the host applies only the next operation under the current key.
 class Relays {
  public:
-  Relays(Context& context, Courier& courier);
+  Relays(Context& context, Courier& courier, const Cells& cells);
 
   // Keeps a way to the memory open for a few beats. One who `must` reach it takes a place there
   // itself, if the memory has no live neighbour and is not due a rescuer.
   void want(ServerId memory, bool must);
-  void pulse(const Gossip& gossip);
+  void pulse();
   bool is_idle() const { return ways_.empty(); }
   // Whether some memory lacks a relay, so that it would help to know of rescuers.
   bool is_searching() const;
@@ -51,7 +48,7 @@ class Relays {
     OnAnswer done;
   };
 
-  void tend(ServerId memory, Way& way, const Gossip& gossip);
+  void tend(ServerId memory, Way& way);
   void probe(ServerId memory, ServerId neighbour);
   void send(ServerId relay, ServerId memory, memory::Verb verb, Lifetime::Watch asker,
             OnAnswer done);
@@ -64,6 +61,7 @@ class Relays {
 
   Context& context_;
   Courier& courier_;
+  const Cells& cells_;
   std::map<ServerId, Way> ways_;
   ErrandId last_id_;
   std::map<ErrandId, Pending> pending_;

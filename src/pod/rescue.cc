@@ -11,10 +11,11 @@ constexpr ptrdiff_t kMostUnproven = 8;
 
 }  // namespace
 
-Rescue::Rescue(Context& context, Courier& courier, const Gossip& gossip)
+Rescue::Rescue(Context& context, Courier& courier, Relays& relays, const Cells& cells)
     : context_(context),
       courier_(courier),
-      gossip_(gossip),
+      relays_(relays),
+      cells_(cells),
       begin_after_(context.layout.cells(), kLongAgo) {}
 
 void Rescue::review(bool on_duty) {
@@ -36,12 +37,13 @@ void Rescue::review(bool on_duty) {
   auto unproven = std::ranges::count_if(
       missions_, [](const auto& entry) { return !entry.second.station->board().as_of(); });
   // Its wards are the cells just before its own, up to the first that can look after itself.
-  const uint32_t cells = context_.layout.cells();
-  for (uint32_t back = 1; on_duty && unproven < kMostUnproven && back < cells; ++back) {
-    const CellId cell((context_.home.value + cells - back) % cells);
-    if (!gossip_.needs_rescue(cell)) break;
+  const uint32_t count = context_.layout.cells();
+  for (uint32_t back = 1; on_duty && unproven < kMostUnproven && back < count; ++back) {
+    const CellId cell((context_.home.value + count - back) % count);
+    if (!cells_.needs_rescue(cell)) break;
     if (!missions_.contains(cell) && now >= begin_after_[cell.value] && is_ours(cell)) {
-      missions_.emplace(cell, Mission{std::make_unique<Station>(context_, courier_, cell), now});
+      missions_.emplace(cell,
+                        Mission{std::make_unique<Station>(context_, courier_, relays_, cell), now});
       ++unproven;
     }
   }
@@ -54,8 +56,8 @@ bool Rescue::is_ours(CellId cell) const {
     return leader != context_.self && context_.layout.cell_of(leader) != cell;
   };
   // A pod that is starting has cells that are not there yet.
-  return context_.current_epoch() > Epoch(0) && gossip_.needs_rescue(cell) &&
-         gossip_.stand_in(cell) == context_.self &&
+  return context_.current_epoch() > Epoch(0) && cells_.needs_rescue(cell) &&
+         cells_.stand_in(cell) == context_.self &&
          !std::ranges::all_of(context_.layout.groups_in(cell), has_other_rescuer);
 }
 

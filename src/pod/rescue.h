@@ -1,6 +1,6 @@
 #pragma once
 
-#include "pod/gossip.h"
+#include "pod/cells.h"
 #include "pod/station.h"
 
 namespace tenure::pod {
@@ -14,7 +14,7 @@ class Rescue {
     Instant useful_at;
   };
 
-  Rescue(Context& context, Courier& courier, const Gossip& gossip);
+  Rescue(Context& context, Courier& courier, Relays& relays, const Cells& cells);
 
   // Begins and ends missions. Only a process that follows every cell is `on_duty`.
   void review(bool on_duty);
@@ -25,7 +25,8 @@ class Rescue {
 
   Context& context_;
   Courier& courier_;
-  const Gossip& gossip_;
+  Relays& relays_;
+  const Cells& cells_;
   std::map<CellId, Mission> missions_;
   std::vector<Instant> begin_after_;
 };

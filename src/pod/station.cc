@@ -28,9 +28,10 @@ Duration speaker_timeout(const Context& context) {
 
 }  // namespace
 
-Station::Station(Context& context, Courier& courier, CellId cell)
+Station::Station(Context& context, Courier& courier, Relays& relays, CellId cell)
     : context_(context),
       courier_(courier),
+      relays_(relays),
       cell_(cell),
       // A rescuer has waited out the cell's silence already.
       board_(context, cell, cell == context.home ? context.tuning.timeout : context.pulses(0.5),
@@ -55,7 +56,7 @@ void Station::open_offices() {
     const auto old = std::ranges::find_if(
         before, [&](const auto& office) { return office && office->group() == group; });
     const bool is_new = old == before.end();
-    offices_.push_back(is_new ? std::make_unique<Office>(context_, courier_, group)
+    offices_.push_back(is_new ? std::make_unique<Office>(context_, courier_, relays_, group)
                               : std::move(*old));
     offices_.back()->rearrange();
     held_at_.push_back(is_new ? context_.now() : held_before[old - before.begin()]);

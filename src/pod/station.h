@@ -11,7 +11,7 @@ namespace tenure::pod {
 // office for each group.
 class Station {
  public:
-  Station(Context& context, Courier& courier, CellId cell);
+  Station(Context& context, Courier& courier, Relays& relays, CellId cell);
 
   void begin_step() { effort_in_step_ = 0; }
   // Follows the context's layout: opens and closes offices.
@@ -55,6 +55,7 @@ class Station {
 
   Context& context_;
   Courier& courier_;
+  Relays& relays_;
   CellId cell_;
   Board board_;
   std::vector<std::unique_ptr<Office>> offices_;

@@ -59,7 +59,7 @@ void Steward::pulse(bool is_speaker) {
 bool Steward::is_in_charge() const {
   const PodMap& map = context_.layout.map();
   for (CellId cell; cell < context_.home; ++cell) {
-    if (!gossip_.needs_rescue(cell) && map.stays(gossip_.speaker_of(cell))) return false;
+    if (!cells_.needs_rescue(cell) && map.stays(cells_.speaker_of(cell))) return false;
   }
   return map.stays(context_.self);
 }

@@ -10,8 +10,8 @@ namespace tenure::pod {
 // is alive. So a change finishes whatever becomes of whoever began it.
 class Steward {
  public:
-  Steward(Context& context, const Gossip& gossip, Front& front, MapLog& log)
-      : context_(context), gossip_(gossip), front_(front), log_(log) {}
+  Steward(Context& context, const Cells& cells, Front& front, MapLog& log)
+      : context_(context), cells_(cells), front_(front), log_(log) {}
 
   Accepted change(ChangeCall call, std::function<void(Changed)> done);
   void pulse(bool is_speaker);
@@ -29,7 +29,7 @@ class Steward {
   void carry_on_with(PodStatus status);
 
   Context& context_;
-  const Gossip& gossip_;
+  const Cells& cells_;
   Front& front_;
   MapLog& log_;
   std::vector<Request> to_look_at_;
