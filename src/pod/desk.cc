@@ -46,7 +46,7 @@ Desk::Desk(Context& context, Courier& courier, GroupId group, consensus::Leader&
       leader_(leader),
       ledger_(ledger),
       table_(ledger.table()),
-      opened_(context.now()) {}
+      roll_call_(context) {}
 
 void Desk::take(Inquiry inquiry) {
   if (!is_within(inquiry.query.question, context_.layout.shards_in(group_))) return;
@@ -225,9 +225,7 @@ Instant Desk::write_next_record() {
     leader_.append(encode(ownership::Change(ownership::Growth{shards})));
     return kNever;
   }
-  // Proposals that the last leader held are on their way here.
-  const Instant ready_at = opened_ + context_.clock.lead();
-  const Epoch epoch = context_.now() < ready_at ? Epoch(0) : sealable_epoch();
+  const Epoch epoch = roll_call_.sealable_epoch(table_.settled());
   awaits_roll_call_ = std::max(epoch, table_.settled()) < context_.current_epoch();
   if (epoch > table_.settled()) {
     // Those at once that came before the tick go first, but a stream of them cannot starve a seal.
@@ -236,16 +234,7 @@ Instant Desk::write_next_record() {
   } else if (!leader_.keep_house(is_bad_moment()) && !at_once_.empty()) {
     decide_at_once();
   }
-  if (!leader_.idle()) return kNever;
-  if (context_.now() < ready_at) return ready_at;
-  const Layout& layout = context_.layout;
-  const Epoch current = context_.current_epoch();
-  const Instant call_ends = end_of_roll_call(current);
-  if (table_.settled() < current && context_.now() < call_ends) {
-    const Instant embargo_ends = context_.roster.embargo_ends();
-    return context_.now() < embargo_ends ? std::min(embargo_ends, call_ends) : call_ends;
-  }
-  return context_.clock.instant_of(layout.tick_of(std::max(table_.settled(), current) + 1));
+  return leader_.idle() ? roll_call_.next_chance(table_.settled()) : kNever;
 }
 
 bool Desk::is_bad_moment() const {
@@ -275,57 +264,6 @@ void Desk::decide_at_once() {
     }
   }
   leader_.append(encode(ownership::Change(std::move(earlies))));
-}
-
-Instant Desk::end_of_roll_call(Epoch epoch) const {
-  const Clock& clock = context_.clock;
-  const auto after_tick = [&](Duration wait) {
-    return clock.instant_of(context_.layout.tick_of(epoch) + wait);
-  };
-  const Duration length = context_.layout.shape().epoch;
-  // A new leader may only just have begun to follow the pod.
-  if (!context_.has_hub()) {
-    return std::max(after_tick(length * 7 / 10), opened_ + context_.tuning.timeout - clock.rest());
-  }
-  // A hub can tell it all at once, though not promptly while half of the shards are moving.
-  const Instant told =
-      std::max(opened_ + context_.pulses(0.75),
-               std::min(opened_ + context_.pulses(3), after_tick(length * 6 / 10)));
-  // A large pod needs longer for what follows the roll call, so it does not wait for stragglers.
-  const Duration usual =
-      reaction_time(context_.tuning) + context_.pulses(clock.head_start() > 0ns ? 0 : 1);
-  return std::max(told, after_tick(std::min(usual, length * 7 / 10)));
-}
-
-Epoch Desk::sealable_epoch() const {
-  const Layout& layout = context_.layout;
-  const Tuning& tuning = context_.tuning;
-  WallTime until = context_.clock.time();
-  if (layout.epoch_at(until) <= table_.settled()) return table_.settled();
-
-  // A process that died just before the tick must not be sealed in for a whole epoch more, so wait
-  // until each has beaten at the tick or has timed out. But not so long as to miss the epoch.
-  // Where epochs are shorter than beats, one beat has to do for several ticks.
-  const Clock& clock = context_.clock;
-  const Duration slack = clock.head_start() + clock.lead() + clock.leeway() +
-                         std::max(clock.period() - layout.shape().epoch, 0ns);
-  const Epoch current = layout.epoch_at(until);
-  WallTime called = context_.roster.roll_called_at() + slack;
-  if (context_.now() < context_.roster.embargo_ends())
-    called = std::min(called, layout.tick_of(current - 1));
-  if (context_.now() >= end_of_roll_call(current)) {
-    called = until;
-  } else if (context_.now() >= end_of_roll_call(current - 1)) {
-    called = std::max(called, layout.tick_of(current - 1));
-  }
-  until = std::min(until, called);
-  if (table_.settled() != Epoch(0)) return layout.epoch_at(until);
-
-  // Shards stay where they are first put, so give every server of a new pod time to start.
-  const bool starting =
-      until < layout.tick_of(Epoch(1)) + tuning.patience * 2 &&
-      std::ranges::count(context_.roster.lives(), Life::kAlive) < layout.servers();
-  return starting ? Epoch(0) : std::min(layout.epoch_at(until), Epoch(1));
 }
 
 void Desk::seal(Epoch epoch) {

@@ -7,6 +7,7 @@
 #include "consensus/leader.h"
 #include "ownership/ledger.h"
 #include "pod/courier.h"
+#include "pod/roll_call.h"
 
 namespace tenure::pod {
 
@@ -42,8 +43,6 @@ class Desk {
   Instant write_next_record();
   bool is_bad_moment() const;
   void decide_at_once();
-  Instant end_of_roll_call(Epoch epoch) const;
-  Epoch sealable_epoch() const;
   void seal(Epoch epoch);
 
   Context& context_;
@@ -52,7 +51,7 @@ class Desk {
   consensus::Leader& leader_;
   ownership::Ledger& ledger_;
   const ownership::Table& table_;
-  Instant opened_;
+  RollCall roll_call_;
   Epoch settled_;
   Duration settle_time_{};
   uint64_t sealing_by_map_ = 0;
