@@ -1,12 +1,12 @@
 #pragma once
 
-#include "pod/exchange.h"
-#include "pod/front.h"
-#include "pod/herald.h"
+#include "pod/asking/exchange.h"
+#include "pod/asking/front.h"
+#include "pod/asking/watches.h"
+#include "pod/leading/rescue.h"
+#include "pod/liveness/herald.h"
+#include "pod/map/steward.h"
 #include "pod/node.h"
-#include "pod/rescue.h"
-#include "pod/steward.h"
-#include "pod/watches.h"
 
 namespace tenure::pod {
 

@@ -6,7 +6,7 @@
 
 #include "base/clock.h"
 #include "fabric/carrier_test.h"
-#include "pod/messages.h"
+#include "pod/core/messages.h"
 
 namespace tenure::fabric {
 namespace {

@@ -1,6 +1,6 @@
 // A slot of the board, as it is and with its checksum put right.
 #include "fuzz/target.h"
-#include "pod/beat.h"
+#include "pod/liveness/beat.h"
 
 namespace tenure::fuzz {
 namespace {

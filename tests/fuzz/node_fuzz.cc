@@ -5,8 +5,8 @@
 #include "fuzz/small_pod.h"
 #include "fuzz/target.h"
 #include "ownership/table.h"
-#include "pod/beat.h"
-#include "pod/messages.h"
+#include "pod/core/messages.h"
+#include "pod/liveness/beat.h"
 
 namespace tenure::fuzz {
 namespace {

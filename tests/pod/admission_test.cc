@@ -1,4 +1,4 @@
-#include "pod/admission.h"
+#include "pod/core/admission.h"
 
 #include <gtest/gtest.h>
 

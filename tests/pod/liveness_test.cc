@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
+#include "pod/leading/succession.h"
 #include "pod/shapes.h"
-#include "pod/succession.h"
 
 namespace tenure::pod {
 namespace {

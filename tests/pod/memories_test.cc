@@ -1,4 +1,4 @@
-#include "pod/memories.h"
+#include "pod/core/memories.h"
 
 #include <gtest/gtest.h>
 

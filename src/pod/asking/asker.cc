@@ -1,0 +1,194 @@
+#include "pod/asking/asker.h"
+
+namespace tenure::pod {
+namespace {
+
+constexpr size_t kMostOpenToHelp = 1 << 15;
+// When the whole pod is late, to start following every cell at once would make it later still.
+constexpr uint32_t kFollowedPerPulse = 4;
+
+}  // namespace
+
+// Ids start at random, so that an answer to an earlier life of this process matches nothing.
+Asker::Asker(Context& context, Courier& courier, Gossip& gossip)
+    : context_(context),
+      courier_(courier),
+      gossip_(gossip),
+      last_id_(context.random.next() >> 1),
+      absences_(context.layout.groups()) {}
+
+QueryId Asker::ask(GroupId group, Question question, Instant not_before, OnReply on_reply) {
+  Open open = open_for({++last_id_, group, std::move(question)}, not_before, std::move(on_reply));
+  send_if_due(open_.emplace_hint(open_.end(), last_id_, std::move(open))->second);
+  return last_id_;
+}
+
+void Asker::on_referral(const Path& from, const Referral& referral) {
+  auto item = decode<Item>(referral.query);
+  Query* query = item ? std::get_if<Query>(&*item) : nullptr;
+  if (!query || query->group.value >= context_.layout.groups() || open_.size() >= kMostOpenToHelp)
+    return;
+  const auto* census = std::get_if<CensusQuestion>(&query->question);
+  if (census && census->cell.value >= context_.layout.cells()) return;
+
+  // The query keeps its id, so one that is repeated is known again.
+  const QueryId id = query->id;
+  const Instant not_before = context_.now() + std::clamp(referral.not_within, 0ns, kOldestNews);
+  const auto [entry, is_new] = open_.try_emplace(id);
+  Open& open = entry->second;
+  if (is_new) open = open_for(std::move(*query), not_before, {});
+  open.ends_at = not_before + context_.tuning.patience;
+  open.on_reply = [this, from, id](Reply& reply) {
+    courier_.respond({from, {id}}, std::move(reply));
+    return true;
+  };
+  send_if_due(open);
+}
+
+Asker::Open Asker::open_for(Query query, Instant not_before, OnReply on_reply) const {
+  const GroupId group = query.group;
+  const Question& question = query.question;
+  Open open{.cell = context_.layout.cell_of(group),
+            .group = group,
+            .on_reply = std::move(on_reply),
+            .not_before = not_before,
+            .late_at = late_after(not_before)};
+  if (const auto* census = std::get_if<CensusQuestion>(&question)) {
+    const auto groups = context_.layout.groups_in(census->cell);
+    open.cell = census->cell;
+    open.group = groups.empty() ? std::nullopt : std::optional(groups.front());
+  }
+  open.needs_leader = std::holds_alternative<ProposeQuestion>(question) ||
+                      std::holds_alternative<ReadQuestion>(question) ||
+                      std::holds_alternative<WatchQuestion>(question) ||
+                      std::holds_alternative<LogQuestion>(question);
+  // Under load, proposers are answered for much of an epoch after the tick. Asking again then would
+  // double the load, and come too late to win.
+  const auto* propose = std::get_if<ProposeQuestion>(&question);
+  const Tuning& tuning = context_.tuning;
+  open.first_wait = tuning.timeout * 2;
+  if (propose && !propose->at_once) {
+    open.first_wait =
+        std::min(open.first_wait + context_.layout.shape().epoch, tuning.patience / 2);
+  }
+  open.item = encode(Item(std::move(query)));
+  return open;
+}
+
+void Asker::on_response(Response response) {
+  // The callback may withdraw questions, this one too.
+  auto node = open_.extract(response.id);
+  if (!node) return;
+  const Open& open = node.mapped();
+  // It has a leader, though perhaps none that can be heard from here.
+  if (open.needs_leader) absences_[open.group->value].since = kNever;
+  if (!open.on_reply(response.reply)) open_.insert(std::move(node));
+}
+
+void Asker::pulse() {
+  review_ = true;
+  may_follow_ = kFollowedPerPulse;
+}
+
+void Asker::advance() {
+  const uint64_t leader_changes = gossip_.leader_changes();
+  if (!std::exchange(review_, false) && leader_changes == leader_changes_) return;
+  leader_changes_ = leader_changes;
+  std::erase_if(open_, [&](const auto& entry) { return entry.second.ends_at < context_.now(); });
+  for (auto& [id, open] : open_) send_if_due(open);
+}
+
+void Asker::send_if_due(Open& open) {
+  const std::optional<Route> route = route_for(open);
+  if (!route || (route == open.route && context_.now() < open.again_at)) return;
+  const Tuning& tuning = context_.tuning;
+  open.wait = route == open.route ? std::min(open.wait * 2, tuning.patience / 2) : open.first_wait;
+  open.again_at = std::max(context_.now(), open.not_before) + open.wait;
+  if (route != open.route) open.late_at = late_after(open.not_before);
+  open.route = route;
+  if (!route->refers) {
+    const bool can_wait = open.not_before > context_.now() + context_.pulses(1.5);
+    return can_wait ? courier_.leave(route->path, open.item)
+                    : courier_.send(route->path, open.item);
+  }
+  const Duration not_within = std::max(open.not_before, context_.now()) - context_.now();
+  courier_.send(route->path, encode(Item(Referral{open.item, not_within})));
+}
+
+Instant Asker::late_after(Instant not_before) const {
+  return std::max(context_.now(), not_before) + context_.tuning.timeout;
+}
+
+std::optional<Asker::Route> Asker::trusted_route(GroupId group) const {
+  const auto if_not_dead = [&](std::optional<Ballot> ballot) {
+    const bool dead =
+        ballot && context_.roster.life_of(consensus::proposer_of(*ballot)) == Life::kDead;
+    return dead ? std::nullopt : ballot;
+  };
+  const auto claim = std::max(if_not_dead(context_.roster.claim_on(group)),
+                              if_not_dead(gossip_.cells().lead_of(context_.layout.cell_of(group))));
+  if (!claim) return std::nullopt;
+  const ServerId leader = consensus::proposer_of(*claim);
+  // A way round a cut lasts only while the leader's cell is followed.
+  const Path path = gossip_.path_to(leader);
+  if (path.via || gossip_.cells().is_silent(context_.layout.cell_of(leader))) return std::nullopt;
+  return Route{path, *claim};
+}
+
+// Following every cell of a large pod would cost more than the calls do. There the hub's word is
+// taken, or waited for, until an answer is late.
+std::optional<Asker::Route> Asker::route_for(const Open& open) {
+  if (open.group && context_.has_hub()) {
+    want_all();
+    const bool followed = gossip_.cells().is_followed(open.cell);
+    const bool patient = context_.now() < open.late_at || (!followed && may_follow_ == 0);
+    const auto trusted = patient ? trusted_route(*open.group) : std::nullopt;
+    if (trusted || (patient && open.needs_leader && !followed)) return trusted;
+    if (!followed && may_follow_ > 0) --may_follow_;
+  }
+  const CellId cell = open.needs_leader ? context_.layout.cell_of(*open.group) : open.cell;
+  gossip_.want(cell);
+  const auto claim = open.group ? context_.roster.claim_on(*open.group) : std::nullopt;
+  const CellId led_from = claim ? context_.layout.cell_of(consensus::proposer_of(*claim)) : cell;
+  gossip_.want(led_from);
+  // Nothing is referred twice, so nothing goes round in a circle.
+  if (open.ends_at == kNever && gossip_.cells().is_silent(led_from)) {
+    if (const auto referral = referral_for(led_from)) return referral;
+  }
+  if (claim) return Route{gossip_.path_to(consensus::proposer_of(*claim)), *claim};
+  // Its rescuer could be anywhere.
+  if (gossip_.cells().needs_rescue(cell)) want_all();
+  if (open.needs_leader || gossip_.cells().awaits(cell)) return std::nullopt;
+  return Route{gossip_.path_to(gossip_.cells().stand_in(cell))};
+}
+
+std::optional<Asker::Route> Asker::referral_for(CellId cell) {
+  want_all();
+  const ServerId stand_in = gossip_.cells().stand_in(cell);
+  if (stand_in == context_.self) return std::nullopt;
+  gossip_.want(context_.layout.cell_of(stand_in));
+  return Route{.path = gossip_.path_to(stand_in), .refers = true};
+}
+
+void Asker::want_all() {
+  if (std::exchange(wanted_all_at_, context_.now()) != context_.now()) gossip_.want_routes();
+}
+
+bool Asker::is_abandoned(GroupId group) {
+  Absence& absence = absences_[group.value];
+  const Instant now = context_.now();
+  if (context_.roster.claim_on(group) || (context_.has_hub() && trusted_route(group))) {
+    absence.since = kNever;
+    return false;
+  }
+  // Absence counts only while someone has kept asking, for only then would a leader be heard of.
+  const Duration patience = context_.tuning.patience;
+  if (now - std::exchange(absence.checked, now) > patience / 4) absence.since = kNever;
+  absence.since = std::min(absence.since, now);
+  route_for({.cell = context_.layout.cell_of(group),
+             .group = group,
+             .late_at = absence.since + context_.tuning.timeout});
+  return now - absence.since > patience;
+}
+
+}  // namespace tenure::pod

@@ -1,0 +1,78 @@
+#pragma once
+
+#include "pod/delivery/courier.h"
+#include "pod/liveness/gossip.h"
+
+namespace tenure::pod {
+
+// Gets questions answered. Each goes to whoever leads its group, and goes again whenever that or
+// the way there changes, or the answer is overdue, until it is answered or withdrawn.
+//
+// A question for a silent cell is referred to the cell's stand-in. That visits the cell's board,
+// and if the cell is only cut off, reaches its leaders by mail.
+class Asker {
+ public:
+  // Returns false to have the question asked again later.
+  using OnReply = std::function<bool(Reply&)>;
+
+  Asker(Context& context, Courier& courier, Gossip& gossip);
+
+  // No answer is expected before `not_before`.
+  QueryId ask(GroupId group, Question question, Instant not_before, OnReply on_reply);
+  void withdraw(QueryId id) { open_.erase(id); }
+  size_t open() const { return open_.size(); }
+  // Whether the group has been without a leader for so long that waiting is pointless.
+  bool is_abandoned(GroupId group);
+
+  void on_response(Response response);
+  void on_referral(const Path& from, const Referral& referral);
+  void pulse();
+  void advance();
+
+ private:
+  struct Route {
+    Path path;
+    Ballot ballot;
+    bool refers = false;
+    friend bool operator==(const Route&, const Route&) = default;
+  };
+  struct Open {
+    CellId cell;
+    std::optional<GroupId> group;
+    bool needs_leader = true;
+    Duration first_wait{};
+    Bytes item;
+    OnReply on_reply;
+    Instant not_before;
+    std::optional<Route> route;
+    Duration wait{};
+    Instant late_at = kNever;
+    Instant again_at = kNever;
+    Instant ends_at = kNever;  // Only another process's question ends by itself.
+  };
+  struct Absence {
+    Instant since = kNever;
+    Instant checked = kLongAgo;
+  };
+
+  Open open_for(Query query, Instant not_before, OnReply on_reply) const;
+  Instant late_after(Instant not_before) const;
+  std::optional<Route> trusted_route(GroupId group) const;
+  std::optional<Route> route_for(const Open& open);
+  std::optional<Route> referral_for(CellId cell);
+  void want_all();
+  void send_if_due(Open& open);
+
+  Context& context_;
+  Courier& courier_;
+  Gossip& gossip_;
+  QueryId last_id_;
+  std::map<QueryId, Open> open_;
+  std::vector<Absence> absences_;
+  Instant wanted_all_at_ = kLongAgo;
+  uint64_t leader_changes_ = 0;
+  uint32_t may_follow_ = 0;
+  bool review_ = false;
+};
+
+}  // namespace tenure::pod

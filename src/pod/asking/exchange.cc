@@ -1,0 +1,133 @@
+#include "pod/asking/exchange.h"
+
+namespace tenure::pod {
+namespace {
+
+constexpr size_t kMostQueues = 512;
+constexpr size_t kMostHeldInQueue = 2 * kMaxServers;
+// In pages that no order is waiting for.
+constexpr size_t kMostEntriesKept = 1 << 21;
+// So that beats stay on time.
+constexpr size_t kEntriesInStep = 1 << 16;
+
+}  // namespace
+
+// An order that is dropped comes again, and in the end goes elsewhere.
+void Exchange::take(const Path& from, Order order) {
+  Queue* queue = is_sound(order) ? queue_for(order) : nullptr;
+  if (!queue || std::max(queue->held.size(), queue->early.size()) >= kMostHeldInQueue) {
+    return;
+  }
+  const OrderId id = order.id;
+  const Instant due = context_.now() + std::clamp(order.within, 0ns, context_.tuning.patience * 4);
+  if (queue->page) {
+    queue->page->want(order.groups);
+  } else {
+    queue->early.insert(id);
+  }
+  queue->held.insert_or_assign(id, Held{from, std::move(order), due});
+  queue->used_at = context_.now();
+  queue->due = kLongAgo;
+}
+
+bool Exchange::is_sound(const Order& order) const {
+  const size_t most_primaries = order.from_leaders ? kCellSize : 1;
+  return order.groups.fits(context_.layout.groups()) && !order.primaries.empty() &&
+         order.primaries.size() <= most_primaries;
+}
+
+// The cell-mates of an order's primary are about to ask for the same.
+std::vector<int32_t> Exchange::widen(const Order& order) const {
+  if (order.from_leaders) return {};
+  const Layout& layout = context_.layout;
+  const ServerId primary(order.primaries.front());
+  if (primary.value >= layout.servers() || layout.is_removed(primary)) return order.primaries;
+  std::vector<int32_t> primaries;
+  for (const ServerId mate : layout.servers_in(layout.cell_of(primary))) {
+    primaries.push_back(mate.value);
+  }
+  return primaries;
+}
+
+Exchange::Queue* Exchange::queue_for(const Order& order) {
+  std::vector<int32_t> primaries = widen(order);
+  Instant opens_at = context_.now();
+  auto found = queues_.end();
+  for (auto queue = queues_.begin(); queue != queues_.end(); ++queue) {
+    if (queue->topic != order.topic || queue->primaries != primaries) continue;
+    // "Newest" is true only of what leaders are asked after the watch began. Queues for it open
+    // one after another, so that a thousand watches that begin together need only a few.
+    opens_at = std::max(opens_at, queue->opens_at + linger());
+    if (!order.topic.is_newest() || !queue->page || queue->early.contains(order.id)) {
+      found = queue;
+      if (queue->page) break;
+    }
+  }
+  if (found != queues_.end()) {
+    queues_.splice(queues_.end(), queues_, found);
+  } else if (queues_.size() < kMostQueues) {
+    queues_.push_back({order.topic, std::move(primaries), opens_at});
+  } else {
+    return nullptr;
+  }
+  return &queues_.back();
+}
+
+Instant Exchange::advance() {
+  Instant due = kNever;
+  size_t entries_sent = 0;
+  for (Queue& queue : queues_) {
+    if (!queue.page && context_.now() >= queue.opens_at) {
+      queue.page = std::make_unique<Page>(context_, asker_, orders_, queue.topic, queue.primaries);
+      for (const auto& [id, held] : queue.held) queue.page->want(held.order.groups);
+    }
+    if (queue.page && (queue.page->take_news() || context_.now() >= queue.due)) {
+      serve(queue, entries_sent);
+    }
+    due = std::min(due, queue.page ? queue.due : queue.opens_at);
+  }
+  close_idle();
+  return due;
+}
+
+// An order waits for all of its groups, so that it takes one message. But a group that is late, or
+// stuck, must not hold up the others for long.
+void Exchange::serve(Queue& queue, size_t& entries_sent) {
+  const Instant now = context_.now();
+  const GroupSet& known = queue.page->known();
+  queue.due = kNever;
+  for (auto next = queue.held.begin(); next != queue.held.end();) {
+    auto& [from, order, due] = next->second;
+    if (!(order.groups & known).empty()) due = std::min(due, now + linger());
+    if ((order.groups - known).empty()) due = now;
+    if (now < due || entries_sent >= kEntriesInStep) {
+      queue.due = std::min(queue.due, due);
+      ++next;
+      continue;
+    }
+    Delivery delivery = queue.page->fill(order);
+    for (const auto& shards : delivery.shards) entries_sent += shards.size();
+    courier_.send(from, encode(Item(std::move(delivery))));
+    queue.used_at = now;
+    next = queue.held.erase(next);
+  }
+}
+
+void Exchange::close_idle() {
+  size_t entries = 0;
+  size_t idle = 0;
+  for (auto queue = queues_.end(); queue != queues_.begin();) {
+    if (!(--queue)->held.empty()) continue;
+    entries += queue->page->entries();
+    // The newest stays whatever its size, since the next order is likely to be for it.
+    const bool has_room = ++idle == 1 || (entries <= kMostEntriesKept && idle <= kMostQueues / 2);
+    if (has_room && context_.now() - queue->used_at < context_.tuning.patience) continue;
+    queue = queues_.erase(queue);
+  }
+}
+
+Duration Exchange::linger() const {
+  return std::min(context_.layout.shape().epoch / 4, context_.tuning.timeout / 2);
+}
+
+}  // namespace tenure::pod

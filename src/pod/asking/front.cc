@@ -1,0 +1,261 @@
+#include "pod/asking/front.h"
+
+#include <algorithm>
+
+namespace tenure::pod {
+namespace {
+
+constexpr size_t kMostEntriesOpen = 8 * kMaxCallEntries;
+constexpr size_t kMostQueriesOpen = 1 << 18;
+constexpr size_t kMostCallsOpen = 1 << 16;
+constexpr uint32_t kNoPart = UINT32_MAX;
+
+void fill_in(Answers& answers, std::span<const uint32_t> entries, const Values& values) {
+  if (values.values.size() != entries.size()) return;
+  for (size_t i = 0; i < entries.size(); ++i) {
+    answers.outcomes[entries[i]] = Outcome::kDecided;
+    answers.epochs[entries[i]] = values.epoch.value;
+    answers.primaries[entries[i]] = values.values[i].primary;
+    answers.tags[entries[i]] = values.values[i].tag;
+  }
+  for (const uint32_t i : values.undecided) {
+    if (i < entries.size()) answers.outcomes[entries[i]] = Outcome::kUndecided;
+  }
+}
+
+}  // namespace
+
+Front::Front(Context& context, Asker& asker)
+    : context_(context), asker_(asker), part_of_group_(context.layout.groups(), kNoPart) {}
+
+Accepted Front::propose(CallId id, const ProposeCall& call, std::function<void(Answers)> done) {
+  const Layout& layout = context_.layout;
+  if (call.primaries.size() != call.shards.size() || call.tags.size() != call.shards.size()) {
+    return invalid("shards, primaries and tags must be equally long, not {}, {} and {}",
+                   call.shards.size(), call.primaries.size(), call.tags.size());
+  }
+  if (call.epoch == Epoch(0)) return invalid("there is no epoch 0: the first is 1");
+  for (const int32_t primary : call.primaries) {
+    if (static_cast<uint32_t>(primary) >= layout.servers()) {
+      return invalid("there is no server {}: the last is {}", primary, layout.servers() - 1);
+    }
+  }
+
+  const bool too_far = call.epoch > context_.current_epoch() + kMaxTicksAhead;
+  const auto is_refused = [&](uint32_t entry) {
+    const ServerId primary(call.primaries[entry]);
+    // A seal passes over a drained server by itself, but nothing looks at a value decided at once.
+    return too_far || !layout.candidates().allows(call.shards[entry], primary) ||
+           (call.at_once && !layout.is_serving(primary));
+  };
+  const auto question = [&](const Part& part) {
+    ProposeQuestion propose{call.epoch, call.at_once};
+    propose.proposals.reserve(part.entries.size());
+    for (const uint32_t entry : part.entries) {
+      propose.proposals.push_back(
+          {layout.index_of_shard(call.shards[entry]), {call.primaries[entry], call.tags[entry]}});
+    }
+    return propose;
+  };
+  const Instant tick = context_.clock.instant_of(layout.tick_of(call.epoch));
+  return begin(id,
+               {call.epoch, call.shards, call.at_once ? kLongAgo : tick, call.deadline,
+                from_proposals_, is_refused, question},
+               std::move(done));
+}
+
+Accepted Front::read(CallId id, const ReadCall& call, std::function<void(Answers)> done) {
+  const auto question = [&](const Part& part) {
+    ReadQuestion read{call.epoch};
+    read.indexes.reserve(part.entries.size());
+    for (const uint32_t entry : part.entries) {
+      read.indexes.push_back(context_.layout.index_of_shard(call.shards[entry]));
+    }
+    return read;
+  };
+  return begin(id, {call.epoch, call.shards, kLongAgo, call.deadline, from_reads_, {}, question},
+               std::move(done));
+}
+
+Accepted Front::begin(CallId id, const Batch& batch, std::function<void(Answers)> done) {
+  const size_t size = batch.shards.size();
+  const uint32_t shards = context_.layout.shape().shards;
+  if (size > kMaxCallEntries) {
+    return invalid("a call has at most {} entries, not {}", kMaxCallEntries, size);
+  }
+  if (size > 0 && std::ranges::max(batch.shards) >= shards) {
+    return invalid("there is no shard {}: the last is {}", std::ranges::max(batch.shards),
+                   shards - 1);
+  }
+  const Duration wait =
+      std::max(context_.admission.admit_call(), batch.respites.of_most(batch.shards));
+  if (wait > 0ns) return busy_for(wait);
+
+  const auto answers = std::make_shared<Answers>(
+      Answers{std::vector(size, Outcome::kUnavailable), std::vector(size, batch.epoch.value),
+              std::vector(size, ownership::kNoPrimary), std::vector(size, 0U)});
+  // Deadlines are looked at once a pulse.
+  const Instant deadline =
+      std::min(std::max(context_.now(), batch.not_before) + context_.tuning.patience,
+               context_.clock.from_monotonic(batch.deadline) - context_.pulses(1));
+  Accepted accepted =
+      open(id, deadline, size, [answers, done = std::move(done)] { done(std::move(*answers)); });
+  if (!accepted) return accepted;
+  if (batch.not_before > context_.now()) calls_.at(id).awaits = batch.epoch;
+
+  for (Part& part : split(batch, *answers)) {
+    if (batch.not_before <= context_.now() + context_.layout.shape().epoch &&
+        asker_.is_abandoned(part.group)) {
+      continue;
+    }
+    if (batch.respites.of(part.group) > 0ns) {
+      answers->overloaded = true;
+      continue;
+    }
+    Question question = batch.question(part);
+    const GroupId group = part.group;
+    ask(id, group, std::move(question), batch.not_before,
+        [answers = answers.get(), &respites = batch.respites,
+         part = std::move(part)](Reply& reply) {
+          if (const auto* values = std::get_if<Values>(&reply)) {
+            fill_in(*answers, part.entries, *values);
+          } else if (const auto* busy = std::get_if<Busy>(&reply)) {
+            respites.grant(part.group, busy->retry_after);
+            answers->overloaded = true;
+          }
+        });
+  }
+  if (calls_.at(id).unanswered == 0) finish(id);
+  return {};
+}
+
+std::vector<Front::Part> Front::split(const Batch& batch, Answers& answers) {
+  std::vector<Part> parts;
+  for (uint32_t entry = 0; entry < batch.shards.size(); ++entry) {
+    if (batch.is_refused && batch.is_refused(entry)) {
+      answers.outcomes[entry] = Outcome::kRefused;
+      continue;
+    }
+    const GroupId group = context_.layout.group_of_shard(batch.shards[entry]);
+    uint32_t& part = part_of_group_[group.value];
+    if (part == kNoPart) {
+      part = parts.size();
+      parts.push_back({group});
+      parts.back().entries.reserve(batch.shards.size() / part_of_group_.size() + 4);
+    }
+    parts[part].entries.push_back(entry);
+  }
+  for (const Part& part : parts) part_of_group_[part.group.value] = kNoPart;
+  return parts;
+}
+
+Accepted Front::status(CallId id, std::function<void(PodStatus)> done) {
+  const Layout& layout = context_.layout;
+  const auto pod = std::make_shared<PodStatus>();
+  Accepted accepted = open(id, context_.now() + context_.tuning.timeout * 4, 0,
+                           [pod, done = std::move(done)] { done(std::move(*pod)); });
+  if (!accepted) return accepted;
+
+  for (ServerId server; server.value < layout.servers(); ++server) pod->servers.push_back({server});
+  for (CellId cell; cell.value < layout.cells(); ++cell) {
+    if (layout.servers_in(cell).empty()) continue;
+    ask(id, {}, CensusQuestion{cell}, kLongAgo, [pod = pod.get()](Reply& reply) {
+      auto* servers = std::get_if<std::vector<ServerStatus>>(&reply);
+      if (!servers) return;
+      for (ServerStatus& server : *servers) {
+        if (server.id.value < pod->servers.size())
+          pod->servers[server.id.value] = std::move(server);
+      }
+    });
+  }
+  for (GroupId group; group.value < layout.groups(); ++group) {
+    pod->groups.push_back({.id = group,
+                           .memories = layout.first_memories(group),
+                           .trouble = "no process that reaches its memories answers"});
+    ask(id, group, StatusQuestion{}, kLongAgo, [pod = pod.get(), group](Reply& reply) {
+      auto* status = std::get_if<GroupStatus>(&reply);
+      if (status && status->id == group) pod->groups[group.value] = std::move(*status);
+    });
+  }
+  return {};
+}
+
+Accepted Front::recover(CallId id, RecoverCall call, std::function<void(Recovery)> done) {
+  return ask_one<Recovery>(
+      id, call.group, RecoverQuestion{call.confirmed},
+      [done = std::move(done)](std::optional<Recovery> recovery) {
+        done(recovery.value_or(Recovery{
+            .detail = "no process that reaches its memories answered in time; try again"}));
+      });
+}
+
+Accepted Front::read_log(CallId id, LogCall call,
+                         std::function<void(std::optional<LogPiece>)> done) {
+  return ask_one<LogPiece>(id, call.group, LogQuestion{call.from}, std::move(done));
+}
+
+template <typename T>
+Accepted Front::ask_one(CallId id, GroupId group, Question question,
+                        std::function<void(std::optional<T>)> done) {
+  if (group.value >= context_.layout.groups()) {
+    return invalid("there is no group {}: the last is {}", group, context_.layout.groups() - 1);
+  }
+  const auto answer = std::make_shared<std::optional<T>>();
+  Accepted accepted = open(id, context_.now() + context_.tuning.patience * 4, 0,
+                           [answer, done = std::move(done)] { done(std::move(*answer)); });
+  if (!accepted) return accepted;
+  ask(id, group, std::move(question), kLongAgo, [answer](Reply& reply) {
+    if (auto* given = std::get_if<T>(&reply)) *answer = std::move(*given);
+  });
+  return {};
+}
+
+Accepted Front::open(CallId id, Instant deadline, size_t entries, std::function<void()> finish) {
+  if (calls_.size() >= kMostCallsOpen || asker_.open() >= kMostQueriesOpen ||
+      entries_open_ + entries > kMostEntriesOpen) {
+    return overloaded("calls");
+  }
+  entries_open_ += entries;
+  calls_.emplace(id, Call{deadline, entries, std::move(finish)});
+  return {};
+}
+
+void Front::ask(CallId id, GroupId group, Question question, Instant not_before,
+                std::function<void(Reply&)> take) {
+  Call& call = calls_.at(id);
+  ++call.unanswered;
+  call.queries.push_back(asker_.ask(group, std::move(question), not_before,
+                                    [this, id, &call, take = std::move(take)](Reply& reply) {
+                                      take(reply);
+                                      if (--call.unanswered == 0) finish(id);
+                                      return true;
+                                    }));
+}
+
+void Front::finish(CallId id) {
+  const std::function<void()> done = std::move(calls_.at(id).finish);
+  cancel(id);
+  done();
+}
+
+void Front::cancel(CallId id) {
+  const auto node = calls_.extract(id);
+  if (!node) return;
+  entries_open_ -= node.mapped().entries;
+  if (node.mapped().unanswered == 0) return;
+  for (const QueryId query : node.mapped().queries) asker_.withdraw(query);
+}
+
+void Front::pulse() {
+  for (auto next = calls_.begin(); next != calls_.end();) {
+    auto& [id, call] = *next++;
+    // Timeouts stand still while the process is paused, but ticks do not.
+    if (call.awaits && *call.awaits <= context_.current_epoch()) {
+      call.deadline = std::min(call.deadline, context_.now() + context_.tuning.patience);
+      call.awaits.reset();
+    }
+    if (call.deadline <= context_.now()) finish(id);
+  }
+}
+
+}  // namespace tenure::pod

@@ -1,0 +1,68 @@
+#pragma once
+
+#include "pod/asking/asker.h"
+#include "pod/asking/rejection.h"
+#include "pod/asking/respites.h"
+
+namespace tenure::pod {
+
+// Clients' calls that have one answer: splits each into a question for each group, and puts the
+// answers together again.
+class Front {
+ public:
+  Front(Context& context, Asker& asker);
+
+  Accepted propose(CallId id, const ProposeCall& call, std::function<void(Answers)> done);
+  Accepted read(CallId id, const ReadCall& call, std::function<void(Answers)> done);
+  Accepted status(CallId id, std::function<void(PodStatus)> done);
+  Accepted recover(CallId id, RecoverCall call, std::function<void(Recovery)> done);
+  Accepted read_log(CallId id, LogCall call, std::function<void(std::optional<LogPiece>)> done);
+  void cancel(CallId id);
+
+  // Ends the calls whose time is up, with what they have.
+  void pulse();
+
+ private:
+  struct Call {
+    Instant deadline;
+    size_t entries = 0;
+    std::function<void()> finish;
+    std::vector<QueryId> queries;
+    size_t unanswered = 0;
+    std::optional<Epoch> awaits;  // A tick that has not come.
+  };
+  // The entries of a call that belong to one group.
+  struct Part {
+    GroupId group;
+    std::vector<uint32_t> entries;
+  };
+  struct Batch {
+    Epoch epoch;
+    std::span<const uint32_t> shards;
+    Instant not_before;
+    Instant deadline;
+    Respites& respites;
+    std::function<bool(uint32_t entry)> is_refused;
+    std::function<Question(const Part&)> question;
+  };
+
+  Accepted begin(CallId id, const Batch& batch, std::function<void(Answers)> done);
+  std::vector<Part> split(const Batch& batch, Answers& answers);
+  template <typename T>
+  Accepted ask_one(CallId id, GroupId group, Question question,
+                   std::function<void(std::optional<T>)> done);
+  Accepted open(CallId id, Instant deadline, size_t entries, std::function<void()> finish);
+  void ask(CallId id, GroupId group, Question question, Instant not_before,
+           std::function<void(Reply&)> take);
+  void finish(CallId id);
+
+  Context& context_;
+  Asker& asker_;
+  Respites from_proposals_{context_};
+  Respites from_reads_{context_};
+  std::map<CallId, Call> calls_;
+  size_t entries_open_ = 0;
+  std::vector<uint32_t> part_of_group_;  // Scratch for split().
+};
+
+}  // namespace tenure::pod

@@ -1,0 +1,160 @@
+#include "pod/asking/orders.h"
+
+#include <cmath>
+
+namespace tenure::pod {
+namespace {
+
+// Of one slice. Then it is more likely this process that is cut off.
+constexpr uint32_t kMostShunned = 2;
+
+uint32_t cells_in_slice(const Layout& layout) {
+  return static_cast<uint32_t>(std::ceil(std::sqrt(layout.cells())));
+}
+
+}  // namespace
+
+uint32_t slices_in(const Layout& layout) {
+  return slice_of(layout, CellId(layout.cells() - 1)) + 1;
+}
+
+uint32_t slice_of(const Layout& layout, CellId cell) { return cell.value / cells_in_slice(layout); }
+
+// Ids start at random, so that a delivery to an earlier life of this process matches nothing.
+Orders::Orders(Context& context, Courier& courier, Gossip& gossip)
+    : context_(context), courier_(courier), gossip_(gossip), last_id_(mix(context.life) >> 1) {}
+
+OrderId Orders::place(std::optional<uint32_t> slice, Topic topic, std::vector<int32_t> primaries,
+                      OnDelivery on_delivery) {
+  Order order{++last_id_, topic, std::move(primaries), {}, slice.has_value()};
+  filled_.emplace(last_id_, Open{std::move(order), slice, std::move(on_delivery)});
+  return last_id_;
+}
+
+void Orders::extend(OrderId id, const GroupSet& groups) {
+  if (groups.empty()) return;
+  waiting_.insert(filled_.extract(id));
+  Open& open = waiting_.at(id);
+  open.order.groups |= groups;
+  open.again_at = kLongAgo;
+}
+
+void Orders::withdraw(OrderId id) {
+  waiting_.erase(id);
+  filled_.erase(id);
+}
+
+GroupSet Orders::awaited(OrderId id) const {
+  const auto found = waiting_.find(id);
+  return found == waiting_.end() ? GroupSet() : found->second.order.groups;
+}
+
+void Orders::on_delivery(Delivery delivery) {
+  std::erase_if(shunned_, [&](const auto& entry) { return entry.second.probe == delivery.id; });
+  const auto found = waiting_.find(delivery.id);
+  if (found == waiting_.end()) return;
+  Open& open = found->second;
+  if (delivery.shards.size() != open.order.primaries.size()) return;
+  keep_only(open.order.groups, delivery);
+  open.order.groups = open.order.groups - delivery.groups;
+  open.again_at = kLongAgo;
+  open.overdue_since = kNever;
+  if (open.order.groups.empty()) filled_.insert(waiting_.extract(found));
+  open.on_delivery(delivery);
+}
+
+// A delivery may come twice, or cross with a newer order.
+void Orders::keep_only(const GroupSet& groups, Delivery& delivery) const {
+  delivery.groups = delivery.groups & groups;
+  delivery.lost = delivery.lost & delivery.groups;
+  for (std::vector<ShardValue>& shards : delivery.shards) {
+    std::erase_if(shards, [&](const ShardValue& one) {
+      return !delivery.groups.has(context_.layout.group_of_shard(one.shard));
+    });
+  }
+  std::erase_if(delivery.newest, [&](Newest one) { return !delivery.groups.has(one.group); });
+}
+
+Instant Orders::advance() {
+  if (waiting_.empty()) return kNever;
+  probe_shunned();
+  Instant due = kNever;
+  bool needs_roster = false;
+  for (auto& [id, open] : waiting_) {
+    send_if_due(open);
+    due = std::min(due, open.again_at);
+    needs_roster |= open.slice.has_value();
+  }
+  if (needs_roster) gossip_.want_all();
+  return due;
+}
+
+void Orders::send_if_due(Open& open) {
+  const Instant now = context_.now();
+  const Tuning& tuning = context_.tuning;
+  if (open.again_at != kLongAgo && now >= open.again_at) shun_if_silent(open);
+  const ServerId exchange = open.slice ? exchange_of_slice(*open.slice) : exchange_of_cell();
+  if (std::exchange(open.sent_to, exchange) != exchange) {
+    open.overdue_since = kNever;
+  } else if (now < open.again_at) {
+    return;
+  }
+  // A seal may rightly wait out the timeout, and a takeover after that.
+  const Instant tick = context_.clock.instant_of(context_.layout.tick_of(open.order.topic.epoch));
+  open.order.within = std::clamp(tick - now, 0ns, tuning.patience * 2) + tuning.timeout * 2;
+  open.again_at = now + open.order.within + tuning.timeout;
+  // A speaker never rests for longer than a pulse, so there is no need to wake it.
+  const bool can_wait = !open.slice && tick > now + context_.pulses(1.5);
+  const Bytes item = encode(Item(open.order));
+  can_wait ? courier_.leave({exchange}, item) : courier_.send({exchange}, item);
+}
+
+// Going round an exchange that is merely busy would only make more work, so the first is given a
+// long time. While that one stays silent there is a cut, and waiting for others is no use.
+void Orders::shun_if_silent(Open& open) {
+  open.overdue_since = std::min(open.overdue_since, context_.now());
+  const bool may_be_busy =
+      shunned_.empty() && context_.now() - open.overdue_since < context_.tuning.patience;
+  if (may_be_busy || open.sent_to == context_.self) return;
+  shunned_.try_emplace(*open.sent_to, Shunned{++last_id_, context_.now()});
+}
+
+void Orders::probe_shunned() {
+  std::erase_if(shunned_, [&](const auto& entry) {
+    return context_.roster.life_of(entry.first) == Life::kDead;
+  });
+  for (auto& [exchange, shunned] : shunned_) {
+    if (context_.now() < shunned.probe_at) continue;
+    shunned.probe_at = context_.now() + context_.tuning.timeout * 4;
+    const Order probe{shunned.probe, {Epoch(1)}, {ownership::kNoPrimary}};
+    courier_.send({exchange}, encode(Item(probe)));
+  }
+}
+
+// The speaker follows the whole pod in any case, so it knows which exchanges are alive.
+ServerId Orders::exchange_of_cell() const {
+  const ServerId speaker = gossip_.cells().speaker_of(context_.home);
+  return shunned_.contains(speaker) ? context_.self : speaker;
+}
+
+// It ends at the slice's last cell, and so keeps away from the hub.
+ServerId Orders::exchange_of_slice(uint32_t slice) const {
+  const Layout& layout = context_.layout;
+  const uint32_t end = std::min((slice + 1) * cells_in_slice(layout), layout.cells());
+  uint32_t shunned = 0;
+  for (uint32_t back = 1; back <= layout.cells(); ++back) {
+    const CellId cell((end + layout.cells() - back) % layout.cells());
+    const auto members = layout.servers_in(cell);
+    for (auto member = members.rbegin(); member != members.rend(); ++member) {
+      if (*member == gossip_.cells().speaker_of(cell) ||
+          context_.roster.life_of(*member) == Life::kDead) {
+        continue;
+      }
+      if (!shunned_.contains(*member)) return *member;
+      if (++shunned == kMostShunned) return context_.self;
+    }
+  }
+  return context_.self;
+}
+
+}  // namespace tenure::pod

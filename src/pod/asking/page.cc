@@ -1,0 +1,134 @@
+#include "pod/asking/page.h"
+
+namespace tenure::pod {
+namespace {
+
+constexpr size_t kEnoughEntriesInDelivery = 1 << 18;
+
+}  // namespace
+
+Page::Page(Context& context, Asker& asker, Orders& orders, Topic topic,
+           std::vector<int32_t> primaries)
+    : context_(context),
+      asker_(asker),
+      orders_(orders),
+      topic_(topic),
+      primaries_(std::move(primaries)) {}
+
+Page::~Page() {
+  for (const QueryId query : queries_) asker_.withdraw(query);
+  for (const auto& [slice, order] : order_of_slice_) orders_.withdraw(order);
+}
+
+void Page::want(const GroupSet& groups) {
+  const GroupSet more = groups - wanted_;
+  if (more.empty()) return;
+  wanted_ |= more;
+  if (!primaries_.empty()) return order_by_slice(more);
+  for (const GroupId group : more.list()) ask_leader(group);
+}
+
+void Page::ask_leader(GroupId group) {
+  using Form = WatchQuestion::Form;
+  const WatchQuestion question{.epoch = topic_.epoch,
+                               .whole = topic_.whole,
+                               .form = topic_.is_newest() ? Form::kEpochOnly : Form::kHandovers};
+  const Instant tick = context_.clock.instant_of(context_.layout.tick_of(topic_.epoch));
+  queries_.push_back(asker_.ask(group, question, tick,
+                                [this, group](Reply& reply) { return take(group, reply); }));
+}
+
+bool Page::take(GroupId group, const Reply& reply) {
+  const auto* unavailable = std::get_if<Unavailable>(&reply);
+  const auto* answer = std::get_if<Handovers>(&reply);
+  if (unavailable && unavailable->for_ever) {
+    lost_.add(group);
+  } else if (answer && topic_.is_newest()) {
+    newest_.push_back({group, answer->epoch});
+  } else if (answer && answer->epoch == topic_.epoch) {
+    for (const auto& [to, from] : answer->handovers) {
+      shards_[to.value.primary].push_back(to);
+      if (from != to.value.primary) shards_[from].push_back(to);
+    }
+    entries_ += answer->handovers.size();
+  } else {
+    return false;
+  }
+  known_.add(group);
+  news_ = true;
+  return true;
+}
+
+void Page::order_by_slice(const GroupSet& groups) {
+  const Layout& layout = context_.layout;
+  std::vector<GroupSet> shares(slices_in(layout));
+  for (const GroupId group : groups.list()) {
+    shares[slice_of(layout, layout.cell_of(group))].add(group);
+  }
+  for (uint32_t slice = 0; slice < shares.size(); ++slice) {
+    if (shares[slice].empty()) continue;
+    const auto [order, is_new] = order_of_slice_.try_emplace(slice);
+    if (is_new) {
+      order->second =
+          orders_.place(slice, topic_, primaries_, [this](Delivery& delivery) { take(delivery); });
+    }
+    orders_.extend(order->second, shares[slice]);
+  }
+}
+
+void Page::take(const Delivery& delivery) {
+  for (size_t i = 0; i < primaries_.size(); ++i) {
+    std::vector<ShardValue>& shards = shards_[primaries_[i]];
+    shards.insert(shards.end(), delivery.shards[i].begin(), delivery.shards[i].end());
+    entries_ += delivery.shards[i].size();
+  }
+  newest_.insert(newest_.end(), delivery.newest.begin(), delivery.newest.end());
+  lost_ |= delivery.lost;
+  known_ |= delivery.groups;
+  news_ = true;
+}
+
+std::span<const ShardValue> Page::shards_of(int32_t primary) const {
+  const auto found = shards_.find(primary);
+  return found == shards_.end() ? std::span<const ShardValue>() : found->second;
+}
+
+Delivery Page::fill(const Order& order) const {
+  Delivery delivery{order.id, first_few(order.groups & known_, order.primaries)};
+  delivery.lost = lost_ & delivery.groups;
+  const auto is_delivered = [&](const ShardValue& one) {
+    return delivery.groups.has(context_.layout.group_of_shard(one.shard));
+  };
+  for (const int32_t primary : order.primaries) {
+    std::vector<ShardValue>& shards = delivery.shards.emplace_back();
+    shards.reserve(std::min(shards_of(primary).size(), kEnoughEntriesInDelivery));
+    std::ranges::copy_if(shards_of(primary), std::back_inserter(shards), is_delivered);
+  }
+  std::ranges::copy_if(newest_, std::back_inserter(delivery.newest),
+                       [&](Newest one) { return delivery.groups.has(one.group); });
+  return delivery;
+}
+
+// The last survivor of a pod gains all of its shards at once.
+GroupSet Page::first_few(const GroupSet& groups, std::span<const int32_t> primaries) const {
+  size_t entries = 0;
+  for (const int32_t primary : primaries) entries += shards_of(primary).size();
+  if (entries <= kEnoughEntriesInDelivery) return groups;
+
+  std::vector<size_t> entries_of_group(context_.layout.groups());
+  for (const int32_t primary : primaries) {
+    for (const ShardValue& one : shards_of(primary)) {
+      ++entries_of_group[context_.layout.group_of_shard(one.shard).value];
+    }
+  }
+  GroupSet few;
+  entries = 0;
+  for (const GroupId group : groups.list()) {
+    few.add(group);
+    entries += entries_of_group[group.value];
+    if (entries >= kEnoughEntriesInDelivery) break;
+  }
+  return few;
+}
+
+}  // namespace tenure::pod

@@ -1,0 +1,129 @@
+#include "pod/core/admission.h"
+
+#include <algorithm>
+
+#include "pod/calls.h"
+
+namespace tenure::pod {
+namespace {
+
+// The share of an epoch by which a leader should be done with it. The rest is for the way to the
+// watchers, and for a failover.
+constexpr double kGoalShare = 0.4;
+// A leader whose beat is some 0.4 timeouts late is deposed, and a takeover is more work still.
+constexpr double kBeatShare = 0.25;
+constexpr double kSlackEnds = 0.75;
+constexpr double kMostGrowth = 1.5;
+constexpr double kMostShrinkage = 0.5;
+// One seal may take three quarters of an epoch before a load that had room to spare is trimmed.
+constexpr double kRoomForOneFailover = 0.75 / kGoalShare;
+// Lateness rises faster than the load once the cores are full, so only some of the slack is used.
+constexpr double kCaution = 0.25;
+
+constexpr size_t kReadsPerProposal = 4;
+constexpr size_t kExtraCostAtOnce = 2;
+// Of one question, no more than this is held against a client that sends one large call at a time.
+constexpr size_t kMostCounted = 1024;
+
+}  // namespace
+
+Admission::Admission(const Layout& layout, const Tuning& tuning, const Clock& clock)
+    : layout_(layout),
+      tuning_(tuning),
+      clock_(clock),
+      proposals_{tuning.least_allowance, tuning.first_allowance},
+      reads_{tuning.least_allowance * kReadsPerProposal,
+             tuning.first_allowance * kReadsPerProposal} {}
+
+void Admission::note_unfinished_epoch() {
+  follow_clock();
+  seals_late_ = std::max(seals_late_, since_tick());
+}
+
+void Admission::note_beat(Duration late) {
+  follow_clock();
+  beats_late_ = std::max(beats_late_, late);
+}
+
+Duration Admission::admit_call() const {
+  return arrears_ > tuning_.timeout ? tuning_.timeout / 4 : Duration::zero();
+}
+
+Duration Admission::admit_proposals(Epoch epoch, size_t weight) {
+  follow_clock();
+  return admit(proposals_, std::clamp(epoch, current_, current_ + kMaxTicksAhead), weight);
+}
+
+// This and the next are work for the time before the next tick, whichever epoch they name.
+Duration Admission::admit_at_once(size_t weight) {
+  follow_clock();
+  return admit(proposals_, current_ + 1,
+               weight + std::min(weight, kMostCounted) * kExtraCostAtOnce);
+}
+
+Duration Admission::admit_reads(size_t weight) {
+  follow_clock();
+  return admit(reads_, current_ + 1, std::min(weight, kMostCounted));
+}
+
+bool Admission::has_slack() const {
+  const Duration busy = std::min(std::max(seals_late_, seals_were_late_), goal());
+  return since_tick() > busy && since_tick() < layout_.shape().epoch * kSlackEnds;
+}
+
+Duration Admission::admit(Allowance& allowance, Epoch epoch, size_t weight) {
+  if (const Duration wait = admit_call(); wait > 0ns) return wait;
+  size_t& used = allowance.used[epoch];
+  const Duration into = since_tick();
+  // A flood must not be let in all at once while a heavy epoch is being sealed, and before it is
+  // known how long that takes.
+  const bool paced =
+      epoch > current_ && into < goal() && allowance.used_in(current_) > allowance.current / 2;
+  if (paced && used >= std::max<size_t>(allowance.current * kGoalShare, allowance.least)) {
+    return goal() - into;
+  }
+  if (used >= next(allowance)) return std::max<Duration>(layout_.shape().epoch - into, 1ms);
+  used += weight;
+  return Duration::zero();
+}
+
+void Admission::follow_clock() {
+  const Epoch current = layout_.epoch_at(clock_.time());
+  if (current == current_) return;
+  for (Allowance* allowance : {&proposals_, &reads_}) {
+    allowance->current = next(*allowance);
+    allowance->used.erase(allowance->used.begin(), allowance->used.lower_bound(current));
+  }
+  current_ = current;
+  seals_were_late_ = std::exchange(seals_late_, {});
+  beats_late_ = {};
+}
+
+Duration Admission::since_tick() const {
+  return std::max(clock_.time() - layout_.tick_of(current_), 0ns);
+}
+
+Duration Admission::goal() const {
+  return std::chrono::duration_cast<Duration>(layout_.shape().epoch * kGoalShare);
+}
+
+size_t Admission::next(const Allowance& allowance) const {
+  const size_t load = allowance.used_in(current_);
+  const double speed = std::min(goal() / (seals_late_ + 1.0ns),
+                                reaction_time(tuning_) * kBeatShare / (beats_late_ + 1.0ns));
+  if (speed < 1 && load >= allowance.least) {
+    // One late epoch may be a failover's doing, and need not touch a load that had room to spare.
+    const double base = std::min<double>(allowance.current, load * kRoomForOneFailover);
+    return std::max<size_t>(base * std::max(speed, kMostShrinkage), allowance.least);
+  }
+  const double growth = std::clamp(1 + (speed - 1) * kCaution, 1.0, kMostGrowth);
+  // What is not used is not proven.
+  return std::min<size_t>(allowance.current * growth, std::max(allowance.first, load * 2));
+}
+
+size_t Admission::Allowance::used_in(Epoch epoch) const {
+  const auto found = used.find(epoch);
+  return found == used.end() ? 0 : found->second;
+}
+
+}  // namespace tenure::pod

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <map>
+
+#include "pod/core/clock.h"
+
+namespace tenure::pod {
+
+// Decides what work a process takes on, so that its seals stay on time (journal/admission.md).
+//
+// As a leader it has an allowance of proposals for each epoch, and one of reads. They are in
+// weight, which is roughly entries. They grow while its seals and beats are early, and shrink when
+// those are late.
+class Admission {
+ public:
+  Admission(const Layout& layout, const Tuning& tuning, const Clock& clock);
+
+  // For how long the process has left calls or messages waiting after every step.
+  void note_arrears(Duration length) { arrears_ = length; }
+  // A seal that is due, or an answer to one of its proposers, is not out yet or only just.
+  void note_unfinished_epoch();
+  void note_beat(Duration late);
+
+  // These yield zero for "go ahead", and otherwise how long the asker should stay away.
+  Duration admit_call() const;
+  Duration admit_proposals(Epoch epoch, size_t weight);
+  Duration admit_at_once(size_t weight);
+  Duration admit_reads(size_t weight);
+  // Whether this is the part of the epoch in which heavy work is unlikely to be in a seal's way.
+  bool has_slack() const;
+
+ private:
+  struct Allowance {
+    size_t least;
+    size_t first;
+    size_t current = first;  // Of the last epoch to have ticked.
+    std::map<Epoch, size_t> used;
+
+    size_t used_in(Epoch epoch) const;
+  };
+
+  Duration admit(Allowance& allowance, Epoch epoch, size_t weight);
+  void follow_clock();
+  Duration since_tick() const;
+  Duration goal() const;
+  size_t next(const Allowance& allowance) const;
+
+  const Layout& layout_;
+  const Tuning& tuning_;
+  const Clock& clock_;
+  Allowance proposals_;
+  Allowance reads_;
+  Duration arrears_{};
+  // The last epoch to have ticked, and the worst lateness since.
+  Epoch current_;
+  Duration seals_late_{};
+  Duration beats_late_{};
+  Duration seals_were_late_{};  // In the epoch before.
+};
+
+}  // namespace tenure::pod

@@ -1,0 +1,54 @@
+#pragma once
+
+#include "base/random.h"
+#include "pod/calls.h"
+#include "pod/core/admission.h"
+#include "pod/core/memories.h"
+#include "pod/core/roster.h"
+
+namespace tenure::pod {
+
+// What all the parts of one process share.
+struct Context {
+  Context(const Layout& layout, const Tuning& tuning, ServerId self, uint64_t seed, Now now,
+          Network& network, Observer& observer)
+      : layout(layout),
+        tuning(tuning),
+        self(self),
+        home(layout.cell_of(self)),
+        network(network),
+        observer(observer),
+        random(seed),
+        life(random.next()),
+        clock(this->layout, this->tuning, now),
+        memories(this->tuning, clock, network, random.next()),
+        roster(this->layout, this->tuning, clock),
+        admission(this->layout, this->tuning, clock) {}
+
+  Instant now() const { return clock.now(); }
+  Duration pulses(double count) const {
+    return std::chrono::duration_cast<Duration>(clock.pulse() * count);
+  }
+  // The age of something that comes once a beat, and is this many pulses late.
+  Duration beat_and(double count) const { return clock.period() + pulses(count); }
+  bool has_hub() const { return layout.cells() > tuning.most_cells_without_hub; }
+  Epoch current_epoch() const { return layout.epoch_at(clock.time()); }
+  CallId next_call() { return ++last_call; }
+
+  Layout layout;  // Replaced when a newer map is adopted, and only between the parts' turns.
+  const Tuning tuning;
+  const ServerId self;
+  const CellId home;
+  Network& network;
+  Observer& observer;
+  Random random;
+  const uint64_t life;  // Tells this run of the process from the others.
+  Clock clock;
+  Memories memories;
+  Roster roster;
+  Admission admission;
+  uint64_t effort = 0;  // Roughly, how many values it has handled as a leader.
+  CallId last_call;
+};
+
+}  // namespace tenure::pod

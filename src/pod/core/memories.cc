@@ -1,0 +1,171 @@
+#include "pod/core/memories.h"
+
+#include <algorithm>
+
+#include "base/overloaded.h"
+
+namespace tenure::pod {
+namespace {
+
+constexpr Duration kLongestWait = 10s;
+constexpr size_t kHeavyBytes = 64 << 10;
+constexpr int kBeatsBetweenInfos = 64;
+
+size_t bytes_moved(const memory::Verb& verb) {
+  return std::visit(Overloaded{[](const memory::Read& read) -> size_t { return read.length; },
+                               [](const memory::Write& write) { return write.data.size(); },
+                               [](const auto&) -> size_t { return 0; }},
+                    verb);
+}
+
+}  // namespace
+
+Memories::Memories(const Tuning& tuning, const Clock& clock, Network& network, uint64_t first_id)
+    : tuning_(tuning),
+      clock_(clock),
+      network_(network),
+      born_(clock.now()),
+      first_id_(first_id >> 1),
+      last_id_(first_id_) {}
+
+void Memories::tend(ServerId memory) {
+  for (Pending& orphan : std::exchange(orphans_, {})) orphan.time_out();
+  Link& link = links_[memory];
+  const Instant now = clock_.now();
+  link.slowest -= link.slowest / 32;
+  const Duration wait = std::max(tuning_.timeout * 3, std::min(link.slowest * 3, kLongestWait));
+  if (link.unanswered_since < now - wait) link.attached = false;
+  expire(link, now - wait);
+  if (now - link.attach_asked >=
+      (link.attached ? clock_.period() * kBeatsBetweenInfos : clock_.pulse() * 3 / 2)) {
+    attach(memory, link);
+  }
+}
+
+void Memories::attach(ServerId memory, Link& link) {
+  link.attach_asked = clock_.now();
+  post(memory, kBoardLane, memory::Attach{}, lifetime_.watch(), [&link](Answer& answer) {
+    auto info = answer.ok() ? decode<memory::HostInfo>(answer.data) : std::nullopt;
+    if (!info) return;
+    link.attached = true;
+    link.info = std::move(*info);
+  });
+}
+
+void Memories::leave(ServerId memory) {
+  if (const auto link = links_.extract(memory)) {
+    for (auto& [id, pending] : link.mapped().pending) orphans_.push_back(std::move(pending));
+  }
+  std::erase_if(outgoing_, [&](const Outgoing& outgoing) { return outgoing.memory == memory; });
+  queue(memory, kBoardLane, memory::Attach{.wanted = false});
+}
+
+void Memories::post(ServerId memory, Lane lane, memory::Verb verb, Lifetime::Watch asker,
+                    OnAnswer done) {
+  Link& link = links_[memory];
+  link.unanswered_since = std::min(link.unanswered_since, clock_.now());
+  link.pending.emplace_hint(link.pending.end(), queue(memory, lane, std::move(verb)),
+                            Pending{lane, std::move(asker), std::move(done)});
+}
+
+memory::OpId Memories::queue(ServerId memory, Lane lane, memory::Verb verb) {
+  last_id_ = std::max(last_id_ + 1, first_id_ + (clock_.now() - born_).count());
+  const size_t bytes = bytes_moved(verb);
+  auto open = std::find_if(outgoing_.rbegin(), outgoing_.rend(), [&](const Outgoing& outgoing) {
+    return outgoing.memory == memory && outgoing.lane == lane;
+  });
+  if (open == outgoing_.rend() || open->request.ops.size() == memory::kMaxOps ||
+      open->bytes + bytes > memory::kMaxOpBytes) {
+    outgoing_.push_back({memory, lane});
+    open = outgoing_.rbegin();
+    open->request.ops.reserve(4);
+  }
+  open->request.ops.push_back({last_id_, std::move(verb)});
+  open->bytes += bytes;
+  return last_id_;
+}
+
+void Memories::flush() {
+  for (Outgoing& outgoing : outgoing_) network_.post(outgoing.memory, std::move(outgoing.request));
+  outgoing_.clear();
+  completed_.clear();
+}
+
+void Memories::flush_if_heavy() {
+  // Reads do not count, or a takeover's grants would be parted, and each cost a permission change.
+  size_t bytes = 0;
+  for (const Outgoing& outgoing : outgoing_) {
+    for (const memory::Op& op : outgoing.request.ops) {
+      if (const auto* write = std::get_if<memory::Write>(&op.verb)) bytes += write->data.size();
+    }
+  }
+  if (bytes >= kHeavyBytes) flush();
+}
+
+void Memories::on_reply(ServerId memory, memory::Reply reply) {
+  const auto found = links_.find(memory);
+  if (found == links_.end()) return;
+  Link& link = found->second;
+  for (memory::Completion& completion : reply.completions) {
+    if (completion.id <= first_id_ || completion.id > last_id_) continue;
+    link.unanswered_since = kNever;
+    link.slowest = std::max(link.slowest, clock_.now() - posted_at(completion.id));
+    if (link.attached && link.pending.contains(completion.id) &&
+        (completion.status == memory::Status::kNotAttached ||
+         reply.incarnation != link.info.incarnation)) {
+      // The host has restarted or evicted us, so no answer to anything older is worth waiting for.
+      link.attached = false;
+      expire(link, kNever);
+      attach(memory, link);
+    }
+    if (completion.status == memory::Status::kDiskFailed) link.info.disk_failing = true;
+    complete(link, reply.incarnation, completion);
+  }
+}
+
+void Memories::complete(Link& link, Incarnation incarnation, memory::Completion& completion) {
+  auto node = link.pending.extract(completion.id);
+  if (!node) return;
+  if (node.mapped().lane == kBoardLane) link.board_latency = clock_.now() - posted_at(node.key());
+  Answer answer{completion.status, incarnation, completion.highest_key, std::move(completion.data)};
+  if (!node.mapped().asker.expired()) node.mapped().done(answer);
+  completed_.push_back(std::move(node));
+}
+
+void Memories::Pending::time_out() const {
+  Answer none;
+  if (!asker.expired()) done(none);
+}
+
+void Memories::expire(Link& link, Instant posted_before) {
+  // Callbacks may post again.
+  const memory::OpId last = last_id_;
+  while (!link.pending.empty() && link.pending.begin()->first <= last &&
+         posted_at(link.pending.begin()->first) < posted_before) {
+    link.pending.extract(link.pending.begin()).mapped().time_out();
+  }
+}
+
+Contact Memories::contact(ServerId memory) const {
+  const auto link = links_.find(memory);
+  if (link == links_.end() || !link->second.attached) return Contact::kSilent;
+  return answers_within(link->second, clock_.pulse() * 2) ? Contact::kPrompt : Contact::kLate;
+}
+
+bool Memories::is_swift(ServerId memory) const {
+  const auto link = links_.find(memory);
+  return link != links_.end() && link->second.attached &&
+         answers_within(link->second, tuning_.timeout);
+}
+
+bool Memories::answers_within(const Link& link, Duration limit) const {
+  return link.unanswered_since > clock_.now() - limit && link.board_latency < limit;
+}
+
+const memory::HostInfo& Memories::last_info(ServerId memory) const {
+  static const memory::HostInfo kUnknown;
+  const auto link = links_.find(memory);
+  return link == links_.end() ? kUnknown : link->second.info;
+}
+
+}  // namespace tenure::pod

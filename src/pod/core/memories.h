@@ -1,0 +1,91 @@
+#pragma once
+
+#include <array>
+#include <map>
+
+#include "consensus/environment.h"
+#include "pod/core/clock.h"
+#include "pod/world.h"
+
+namespace tenure::pod {
+
+using consensus::Answer;
+using consensus::Contact;
+using consensus::OnAnswer;
+
+// A process's connections to memories. It gathers a step's operations into one request for each
+// memory, matches completions to callbacks, and gives up on those that take too long.
+class Memories {
+ public:
+  // Beats travel in requests of their own, so that they never wait for a disk.
+  enum Lane { kBoardLane, kGroupLane };
+
+  // `first_id` must differ from life to life, so that no reply to an earlier one is taken for new.
+  Memories(const Tuning& tuning, const Clock& clock, Network& network, uint64_t first_id);
+
+  // Once a pulse for each memory in use: asks for a place there if it has none, and times out.
+  void tend(ServerId memory);
+  // Gives the place up. Operations in flight time out at the next beat.
+  void leave(ServerId memory);
+
+  void post(ServerId memory, Lane lane, memory::Verb verb, Lifetime::Watch asker, OnAnswer done);
+  void on_reply(ServerId memory, memory::Reply reply);
+  void flush();
+  // Large writes should leave at once: the memories can start on them, and the next ones reuse
+  // their RAM instead of touching more.
+  void flush_if_heavy();
+
+  Contact contact(ServerId memory) const;
+  // Whether it answers well within the failure timeout.
+  bool is_swift(ServerId memory) const;
+  const memory::HostInfo& last_info(ServerId memory) const;
+
+ private:
+  struct Pending {
+    Lane lane;
+    Lifetime::Watch asker;
+    OnAnswer done;
+
+    void time_out() const;
+  };
+
+  struct Link {
+    bool attached = false;
+    memory::HostInfo info;
+    Instant attach_asked = kLongAgo;
+    Instant unanswered_since = kNever;
+    Duration board_latency{};
+    Duration slowest{};  // Lately, even of replies that came too late to be used.
+    std::map<memory::OpId, Pending> pending;
+  };
+
+  struct Outgoing {
+    ServerId memory;
+    Lane lane;
+    memory::Request request;
+    size_t bytes = 0;
+  };
+
+  bool answers_within(const Link& link, Duration limit) const;
+  void attach(ServerId memory, Link& link);
+  void expire(Link& link, Instant posted_before);
+  void complete(Link& link, Incarnation incarnation, memory::Completion& completion);
+  memory::OpId queue(ServerId memory, Lane lane, memory::Verb verb);
+  // An operation's id tells when it was posted.
+  Instant posted_at(memory::OpId id) const { return born_ + Duration(id - first_id_); }
+
+  const Tuning& tuning_;
+  const Clock& clock_;
+  Network& network_;
+  Instant born_;
+  memory::OpId first_id_;
+  memory::OpId last_id_;
+  std::map<ServerId, Link> links_;
+  std::vector<Outgoing> outgoing_;
+  std::vector<Pending> orphans_;  // Of places that were given up.
+  // Freed at the next flush, since counting the votes should not wait for that.
+  std::vector<std::map<memory::OpId, Pending>::node_type> completed_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tenure::pod

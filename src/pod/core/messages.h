@@ -1,0 +1,203 @@
+// What processes say to each other. A message is any number of Items, one after another.
+#pragma once
+
+#include "memory/verbs.h"
+#include "ownership/value.h"
+#include "pod/calls.h"
+#include "pod/core/roster.h"
+#include "pod/core/watch_messages.h"
+
+namespace tenure::pod {
+
+// Anything older is as good as never.
+inline constexpr Duration kOldestNews = 1h;
+
+struct CellView {
+  struct Process {
+    Duration ago;  // Since it last showed life.
+    bool fit = false;
+    TENURE_FIELDS(ago, fit)
+  };
+  ServerId speaker;  // This also says which cell it is.
+  bool silent = false;
+  std::vector<Process> processes;
+  std::optional<Duration> vouched_ago;  // Empty while it is too soon to call anyone dead.
+  // From a hub, if one process leads all of the cell's groups: the highest of its ballots.
+  std::optional<Ballot> lead;
+  TENURE_FIELDS(speaker, silent, processes, vouched_ago, lead)
+};
+
+// It carries its age, or two processes could keep a withdrawn claim fresh for each other.
+struct Sighting {
+  Claim claim;
+  Duration ago;
+  TENURE_FIELDS(claim, ago)
+};
+
+struct Summary {
+  std::vector<CellView> cells;  // The sender's own first.
+  std::vector<Sighting> claims;
+  WallTime own_time;
+  // Another follows before the next beat: at the next pulse, or at the tick if that is later.
+  bool more_soon = false;
+  // From a hub: how long it needs to tell the others too.
+  Duration all_told_in{};
+  TENURE_FIELDS(cells, claims, own_time, more_soon, all_told_in)
+};
+
+// News of the pod comes once a beat. For routes it also comes soon after a change of leaders.
+enum class Scope : uint8_t { kCell, kPod, kRoutes };
+
+// Without a summary it asks for one.
+struct Signal {
+  std::optional<Scope> subscribe;  // Asks for one at every beat, for a while.
+  std::optional<Bytes> summary;    // Encoded, since many subscribers get the same.
+  uint64_t map_version = 0;
+  TENURE_FIELDS(subscribe, summary, map_version)
+};
+
+struct ProposeQuestion {
+  Epoch epoch;
+  bool at_once = false;
+  std::vector<ownership::Assignment> proposals;
+  TENURE_FIELDS(epoch, at_once, proposals)
+};
+
+struct ReadQuestion {
+  Epoch epoch;  // 0: the newest.
+  std::vector<uint32_t> indexes;
+  TENURE_FIELDS(epoch, indexes)
+};
+
+// Answered once the epoch has settled: with it, and perhaps some that follow.
+struct WatchQuestion {
+  // An exchange asks for one of the last two, and is answered with the Handovers of one epoch.
+  enum class Form : uint8_t { kSettled, kHandovers, kEpochOnly };
+  Epoch epoch;  // 0: the newest.
+  bool whole = false;
+  std::optional<int32_t> primary;
+  Form form = Form::kSettled;
+  TENURE_FIELDS(epoch, whole, primary, form)
+};
+
+struct StatusQuestion {
+  TENURE_FIELDS()
+};
+
+struct RecoverQuestion {
+  bool confirmed = false;
+  TENURE_FIELDS(confirmed)
+};
+
+struct LogQuestion {
+  consensus::Position from;
+  TENURE_FIELDS(from)
+};
+
+// About a cell's servers; every other question is about a group.
+struct CensusQuestion {
+  CellId cell;
+  TENURE_FIELDS(cell)
+};
+
+using Question = std::variant<ProposeQuestion, ReadQuestion, WatchQuestion, StatusQuestion,
+                              RecoverQuestion, CensusQuestion, LogQuestion>;
+
+struct Unavailable {
+  bool for_ever = false;
+  TENURE_FIELDS(for_ever)
+};
+
+// The leader has no time for such questions, and has done nothing about this one.
+struct Busy {
+  Duration retry_after;
+  TENURE_FIELDS(retry_after)
+};
+
+// One value for each entry of the question.
+struct Values {
+  Epoch epoch;
+  std::vector<ownership::Value> values;
+  std::vector<uint32_t> undecided;  // The entries whose value means nothing.
+  TENURE_FIELDS(epoch, values, undecided)
+};
+
+using Reply = std::variant<Unavailable, Values, std::vector<Settled>, GroupStatus, Recovery,
+                           std::vector<ServerStatus>, Handovers, LogPiece, Busy>;
+
+using QueryId = Strong<struct QueryTag, uint64_t>;
+
+// Any query may be asked twice, and of a process that does not lead and so does not answer.
+struct Query {
+  QueryId id;
+  GroupId group;
+  Question question;
+  TENURE_FIELDS(id, group, question)
+};
+
+struct Response {
+  QueryId id;
+  Reply reply;
+  TENURE_FIELDS(id, reply)
+};
+
+// Asks another process to get a query answered, since the cell that it is for seems silent.
+struct Referral {
+  Bytes query;
+  Duration not_within;  // No answer is expected sooner.
+  TENURE_FIELDS(query, not_within)
+};
+
+// A message that goes round a cut: between `via` and its cell-mate it travels through memory. So it
+// does between a visitor, which is then `via` too, and a process of the cell that it visits.
+struct Forwarded {
+  ServerId from;
+  ServerId via;
+  ServerId to;
+  Bytes message;
+  TENURE_FIELDS(from, via, to, message)
+};
+
+using ErrandId = Strong<struct ErrandTag, uint64_t>;
+
+// An operation that a neighbour of the memory is asked to perform there.
+struct Errand {
+  ErrandId id;
+  ServerId memory;
+  memory::Verb verb;
+  TENURE_FIELDS(id, memory, verb)
+};
+
+struct ErrandDone {
+  ErrandId id;
+  std::optional<memory::Status> status;  // Empty: it timed out.
+  Incarnation incarnation;
+  memory::Key highest_key;
+  Bytes data;
+  TENURE_FIELDS(id, status, incarnation, highest_key, data)
+};
+
+// Without a map it asks for a newer one.
+struct MapNews {
+  uint64_t version = 0;
+  std::optional<Bytes> map;
+  TENURE_FIELDS(version, map)
+};
+
+using Item = std::variant<Signal, Query, Response, Forwarded, Referral, Errand, ErrandDone, MapNews,
+                          Order, Delivery>;
+
+// How to reach a process.
+struct Path {
+  ServerId to;
+  std::optional<ServerId> via;
+  friend auto operator<=>(const Path&, const Path&) = default;
+};
+
+// A query, and the way back to whoever asked it.
+struct Inquiry {
+  Path from;
+  Query query;
+};
+
+}  // namespace tenure::pod

@@ -1,0 +1,91 @@
+#pragma once
+
+#include <optional>
+#include <span>
+
+#include "consensus/record.h"
+#include "ownership/seal.h"
+#include "pod/core/clock.h"
+
+namespace tenure::pod {
+
+using consensus::Ballot;
+using ownership::Life;
+
+// A process leads a group, or is taking it over, under this ballot. The ballot names the process.
+struct Claim {
+  GroupId group;
+  Ballot ballot;
+  TENURE_FIELDS(group, ballot)
+};
+
+// What one process believes about all the others: who is alive, and who leads. Silence alone kills
+// nobody. A process is dead only once someone who would have heard it vouches for its silence.
+class Roster {
+ public:
+  Roster(const Layout& layout, const Tuning& tuning, const Clock& clock);
+
+  // It showed life this long ago. One that is fit reaches enough of its cell's memories to lead.
+  void saw(ServerId process, Duration ago, bool fit);
+  // Someone has found it dead, and last heard it this long ago. News seems younger by the time that
+  // it took to arrive, so the same sign of life may be on record here as a little later.
+  void backdate(ServerId process, Duration ago);
+  // All signs of life from this cell, up to that moment, have been seen.
+  void vouch(CellId cell, Instant as_of);
+  // Nobody has been watching this cell.
+  void doubt(CellId cell);
+  void saw(Claim claim, Duration ago);
+  // The hub needs this long to give the others the news that has just come. Seals that it lets go
+  // would take the cores from the hub, and those told last would be too late.
+  void embargo(Duration length) {
+    if (clock_.now() >= embargo_ends_) embargo_ends_ = clock_.now() + length;
+  }
+  Instant embargo_ends() const { return embargo_ends_; }
+  // Follows the layout. A server that has been added is dead until it shows life.
+  void rearrange();
+
+  Life life_of(ServerId process) const;
+  std::vector<Life> lives() const;
+  Instant heard(ServerId process) const { return processes_[process.value].heard; }
+  bool is_fit(ServerId process) const { return processes_[process.value].fit; }
+  std::optional<Instant> vouched_until(CellId cell) const { return as_of_[cell.value]; }
+  // Whether every process is dead or has shown life since this time, and the latest such time.
+  WallTime roll_called_at() const;
+
+  // The ballot of whoever was last known to lead the group, if that was within the time given.
+  std::optional<Ballot> claim_on(GroupId group, Duration within) const;
+  std::optional<Ballot> claim_on(GroupId group) const { return claim_on(group, timeout_); }
+  Instant claim_heard(GroupId group) const { return groups_[group.value].heard; }
+  // The groups whose last known leader is from another cell.
+  const std::map<GroupId, ServerId>& rescuers() const { return rescuers_; }
+  // Rises whenever a group is seen to have a new leader.
+  uint64_t leader_changes() const { return leader_changes_; }
+
+ private:
+  struct Process {
+    Instant heard = kLongAgo;
+    WallTime shown;  // Unlike `heard`, this does not move up when we oversleep.
+    bool fit = false;
+  };
+  struct Group {
+    Ballot ballot;
+    Instant heard = kLongAgo;
+  };
+
+  // Whoever was last heard before this is dead.
+  Instant dead_before(CellId cell) const;
+  Life life_of(ServerId process, Instant dead_before) const;
+
+  const Layout& layout_;
+  const Clock& clock_;
+  Duration timeout_;
+  std::vector<Process> processes_;
+  std::vector<std::optional<Instant>> as_of_;
+  std::vector<Group> groups_;
+  std::map<GroupId, ServerId> rescuers_;
+  uint64_t leader_changes_ = 0;
+  Instant embargo_ends_ = kLongAgo;
+  mutable std::optional<WallTime> roll_called_at_;
+};
+
+}  // namespace tenure::pod

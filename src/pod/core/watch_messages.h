@@ -1,0 +1,70 @@
+// What watches, exchanges and leaders say to each other in a large pod. See exchange.h.
+#pragma once
+
+#include "ownership/value.h"
+#include "pod/core/group_set.h"
+
+namespace tenure::pod {
+
+// What a watch needs next of a group: an epoch's changes, all of its values, or, with epoch 0, the
+// number of the newest.
+struct Topic {
+  Epoch epoch;
+  bool whole = false;
+  bool is_newest() const { return epoch == Epoch(0); }
+  friend auto operator<=>(const Topic&, const Topic&) = default;
+  TENURE_FIELDS(epoch, whole)
+};
+
+struct ShardValue {
+  uint32_t shard = 0;
+  ownership::Value value;
+  TENURE_FIELDS(shard, value)
+};
+
+// A shard's value, and who was its primary before. In a whole listing that is the same server.
+struct Handover {
+  ShardValue to;
+  int32_t from = ownership::kNoPrimary;
+  TENURE_FIELDS(to, from)
+};
+
+// A leader's answer to an exchange.
+struct Handovers {
+  Epoch epoch;
+  std::vector<Handover> handovers;
+  TENURE_FIELDS(epoch, handovers)
+};
+
+using OrderId = Strong<struct OrderTag, uint64_t>;
+
+// Asks an exchange for one topic of many groups, as far as it concerns these primaries. It replaces
+// any earlier order of the same id.
+struct Order {
+  OrderId id;
+  Topic topic;
+  std::vector<int32_t> primaries;
+  GroupSet groups;
+  bool from_leaders = false;  // Otherwise the exchange gets it from those of the slices.
+  Duration within{};          // By then it is answered, if need be with nothing.
+  TENURE_FIELDS(id, topic, primaries, groups, from_leaders, within)
+};
+
+struct Newest {
+  GroupId group;
+  Epoch epoch;
+  TENURE_FIELDS(group, epoch)
+};
+
+// Answers an order for some of its groups, or for none.
+struct Delivery {
+  OrderId id;
+  GroupSet groups;
+  GroupSet lost;  // Those of `groups` that have lost the epoch for good.
+  // For each primary of the order, the shards that it holds, gains or loses.
+  std::vector<std::vector<ShardValue>> shards;
+  std::vector<Newest> newest;  // If that is the topic.
+  TENURE_FIELDS(id, groups, lost, shards, newest)
+};
+
+}  // namespace tenure::pod

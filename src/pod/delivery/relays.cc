@@ -1,0 +1,174 @@
+#include "pod/delivery/relays.h"
+
+#include "base/overloaded.h"
+
+namespace tenure::pod {
+namespace {
+
+constexpr long kMostErrandsInHand = 4096;
+
+// A relay's own place, beats and mail are not for others to use.
+bool may_relay(const memory::Verb& verb) {
+  using memory::Region;
+  return std::visit(
+      Overloaded{[](const memory::Read& read) {
+                   return read.from.region <= Region::kLog || read.from.region == Region::kInfo;
+                 },
+                 [](const memory::Write& write) { return write.to.region <= Region::kLog; },
+                 [](const memory::Grant&) { return true; },
+                 [](const memory::Attach&) { return false; }},
+      verb);
+}
+
+}  // namespace
+
+// Ids differ from life to life, so that an answer to an earlier one matches nothing.
+Relays::Relays(Context& context, Courier& courier, const Cells& cells)
+    : context_(context), courier_(courier), cells_(cells), last_id_(mix(context.life) >> 1) {}
+
+void Relays::want(ServerId memory, bool must) {
+  const auto [way, is_new] = ways_.try_emplace(memory, Way{.neighbour_heard = context_.now()});
+  way->second.wanted_until = context_.now() + context_.pulses(4);
+  if (must) way->second.must_until = way->second.wanted_until;
+  if (is_new && !is_at_hand(memory)) probe(memory, memory);
+}
+
+void Relays::pulse() {
+  const Instant now = context_.now();
+  for (auto next = ways_.begin(); next != ways_.end();) {
+    auto& [memory, way] = *next;
+    if (way.wanted_until >= now) {
+      tend(memory, way);
+      ++next;
+    } else {
+      detach(memory, way);
+      next = ways_.erase(next);
+    }
+  }
+  give_up([&](const Pending& pending) { return now - pending.sent > context_.tuning.patience; });
+}
+
+void Relays::tend(ServerId memory, Way& way) {
+  const Layout& layout = context_.layout;
+  const Instant now = context_.now();
+  const CellId cell = layout.cell_of(memory);
+  // A cell with groups is due a rescuer, whose place must be left free. It will be the relay.
+  const bool is_deserted = cell != context_.home && layout.groups_in(cell).empty() &&
+                           now - way.neighbour_heard > context_.tuning.timeout;
+  if (is_deserted && way.must_until >= now) {
+    way.attaching = true;
+    context_.memories.tend(memory);
+  } else {
+    detach(memory, way);
+  }
+  if (is_at_hand(memory)) drop_relay(memory, way);
+  if (is_at_hand(memory) && !way.attaching) return;
+  if (way.relay && now - way.answered < context_.pulses(1.5)) return probe(memory, *way.relay);
+
+  for (const ServerId neighbour : layout.servers_in(cell)) probe(memory, neighbour);
+  // If the cell is only cut off, that one takes no group there, but has a place all the same.
+  if (cells_.is_silent(cell)) probe(memory, cells_.stand_in(cell));
+  for (const GroupId group : layout.groups_in(cell)) {
+    const auto claim = context_.roster.claim_on(group);
+    if (claim && layout.cell_of(consensus::proposer_of(*claim)) != cell) {
+      return probe(memory, consensus::proposer_of(*claim));
+    }
+  }
+}
+
+// What it was carrying may be lost, and a seal could be waiting for that.
+void Relays::drop_relay(ServerId memory, Way& way) {
+  if (!std::exchange(way.relay, std::nullopt)) return;
+  give_up([&](const Pending& pending) { return pending.memory == memory; });
+}
+
+void Relays::detach(ServerId memory, Way& way) {
+  if (!std::exchange(way.attaching, false)) return;
+  context_.memories.leave(memory);
+}
+
+void Relays::probe(ServerId memory, ServerId neighbour) {
+  if (neighbour == context_.self) return;
+  const memory::Read read{{{}, memory::Region::kInfo}, 1 << 16};
+  send(neighbour, memory, read, lifetime_.watch(), [=, this](Answer& answer) {
+    const auto found = ways_.find(memory);
+    if (found == ways_.end() || !answer.status) return;
+    Way& way = found->second;
+    way.neighbour_heard = context_.now();
+    auto info = answer.ok() ? decode<memory::HostInfo>(answer.data) : std::nullopt;
+    if (!info) return;
+    const Duration lapse = context_.now() - way.answered;
+    if (way.relay != neighbour && lapse < context_.pulses(2)) return;
+    if (way.relay != neighbour || lapse > context_.tuning.timeout) drop_relay(memory, way);
+    way.relay = neighbour;
+    way.answered = context_.now();
+    way.info = std::move(*info);
+  });
+}
+
+bool Relays::is_searching() const {
+  return std::ranges::any_of(
+      ways_, [&](const auto& entry) { return contact(entry.first) != Contact::kPrompt; });
+}
+
+void Relays::post(ServerId memory, memory::Verb verb, Lifetime::Watch asker, OnAnswer done) {
+  if (is_at_hand(memory)) {
+    return context_.memories.post(memory, Memories::kGroupLane, std::move(verb), std::move(asker),
+                                  std::move(done));
+  }
+  const auto way = ways_.find(memory);
+  send(way == ways_.end() ? memory : way->second.relay.value_or(memory), memory, std::move(verb),
+       std::move(asker), std::move(done));
+}
+
+void Relays::send(ServerId relay, ServerId memory, memory::Verb verb, Lifetime::Watch asker,
+                  OnAnswer done) {
+  pending_.emplace(++last_id_, Pending{memory, context_.now(), std::move(asker), std::move(done)});
+  courier_.send({relay}, encode(Item(Errand{last_id_, memory, std::move(verb)})));
+}
+
+void Relays::give_up(const std::function<bool(const Pending&)>& is_hopeless) {
+  // Callbacks may post again.
+  std::vector<ErrandId> ids;
+  for (const auto& [id, pending] : pending_) {
+    if (is_hopeless(pending)) ids.push_back(id);
+  }
+  for (const ErrandId id : ids) take(ErrandDone{id});
+}
+
+Contact Relays::contact(ServerId memory) const {
+  const auto way = ways_.find(memory);
+  if (is_at_hand(memory) || way == ways_.end()) return context_.memories.contact(memory);
+  const Duration silence = context_.now() - way->second.answered;
+  if (silence > context_.tuning.timeout * 2) return Contact::kSilent;
+  return silence > context_.pulses(2) ? Contact::kLate : Contact::kPrompt;
+}
+
+const memory::HostInfo& Relays::last_info(ServerId memory) const {
+  const auto way = ways_.find(memory);
+  return is_at_hand(memory) || way == ways_.end() ? context_.memories.last_info(memory)
+                                                  : way->second.info;
+}
+
+void Relays::take(const Path& from, Errand errand) {
+  if (!may_relay(errand.verb) || errands_in_hand_.use_count() > kMostErrandsInHand) return;
+  auto report = [this, from, id = errand.id, counted = errands_in_hand_](Answer& answer) {
+    courier_.send(from, encode(Item(ErrandDone{id, answer.status, answer.incarnation,
+                                               answer.highest_key, std::move(answer.data)})));
+  };
+  if (!is_at_hand(errand.memory)) {
+    Answer no_place{memory::Status::kNotAttached};
+    return report(no_place);
+  }
+  context_.memories.post(errand.memory, Memories::kGroupLane, std::move(errand.verb),
+                         lifetime_.watch(), std::move(report));
+}
+
+void Relays::take(ErrandDone done) {
+  const auto node = pending_.extract(done.id);
+  if (!node || node.mapped().asker.expired()) return;
+  Answer answer{done.status, done.incarnation, done.highest_key, std::move(done.data)};
+  node.mapped().done(answer);
+}
+
+}  // namespace tenure::pod

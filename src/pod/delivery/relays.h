@@ -1,0 +1,72 @@
+#pragma once
+
+#include "pod/delivery/courier.h"
+#include "pod/liveness/cells.h"
+
+namespace tenure::pod {
+
+// Neighbour simulation: the way to memories where this process has no place. Each operation goes
+// as a message to a process that has one, which performs it there: the memory's owner, or else any
+// live neighbour, or the rescuer of its cell, or whoever visits it because its messages are cut.
+//
+// A relay keeps nothing and is trusted with nothing. It may die, or repeat or reorder what it
+// carries, since the host applies only the next operation under the current key.
+class Relays {
+ public:
+  Relays(Context& context, Courier& courier, const Cells& cells);
+
+  // Keeps a way to the memory open for a few beats. One who `must` reach it takes a place there
+  // itself, if the memory has no live neighbour and is not due a rescuer.
+  void want(ServerId memory, bool must);
+  void pulse();
+  bool is_idle() const { return ways_.empty(); }
+  // Whether some memory lacks a relay, so that it would help to know of rescuers.
+  bool is_searching() const;
+
+  // As in consensus::Environment.
+  void post(ServerId memory, memory::Verb verb, Lifetime::Watch asker, OnAnswer done);
+  Contact contact(ServerId memory) const;
+  const memory::HostInfo& last_info(ServerId memory) const;
+
+  void take(const Path& from, Errand errand);
+  void take(ErrandDone done);
+
+ private:
+  struct Way {
+    Instant wanted_until;
+    Instant must_until = kLongAgo;
+    std::optional<ServerId> relay;
+    Instant answered = kLongAgo;  // By the memory, through that relay.
+    Instant neighbour_heard;
+    bool attaching = false;
+    memory::HostInfo info;
+  };
+  struct Pending {
+    ServerId memory;
+    Instant sent;
+    Lifetime::Watch asker;
+    OnAnswer done;
+  };
+
+  void tend(ServerId memory, Way& way);
+  void probe(ServerId memory, ServerId neighbour);
+  void send(ServerId relay, ServerId memory, memory::Verb verb, Lifetime::Watch asker,
+            OnAnswer done);
+  void give_up(const std::function<bool(const Pending&)>& is_hopeless);
+  void drop_relay(ServerId memory, Way& way);
+  void detach(ServerId memory, Way& way);
+  bool is_at_hand(ServerId memory) const {
+    return context_.memories.contact(memory) != Contact::kSilent;
+  }
+
+  Context& context_;
+  Courier& courier_;
+  const Cells& cells_;
+  std::map<ServerId, Way> ways_;
+  ErrandId last_id_;
+  std::map<ErrandId, Pending> pending_;
+  Lifetime lifetime_;
+  std::shared_ptr<char> errands_in_hand_ = std::make_shared<char>();  // Counted by its copies.
+};
+
+}  // namespace tenure::pod

@@ -1,0 +1,134 @@
+#include "pod/leading/answers.h"
+
+#include <algorithm>
+
+#include "base/overloaded.h"
+
+namespace tenure::pod {
+namespace {
+
+constexpr size_t kMostEpochsInAnswer = 64;
+constexpr size_t kEnoughEntriesInAnswer = 1 << 16;
+
+template <typename Visit>
+void for_each_index(const Question& question, Visit visit) {
+  if (const auto* propose = std::get_if<ProposeQuestion>(&question)) {
+    for (const ownership::Assignment& proposal : propose->proposals) visit(proposal.index);
+  } else if (const auto* read = std::get_if<ReadQuestion>(&question)) {
+    for (const uint32_t index : read->indexes) visit(index);
+  }
+}
+
+std::vector<Settled> settled_epochs(const Layout& layout, GroupId group,
+                                    const ownership::Table& table, const WatchQuestion& watch) {
+  std::vector<Settled> epochs;
+  size_t entries = 0;
+  const auto add = [&](const ownership::Move& move) {
+    if (watch.primary && watch.primary != move.from.primary && watch.primary != move.to.primary)
+      return;
+    epochs.back().shards.push_back(layout.shard_at(group, move.index));
+    epochs.back().primaries.push_back(move.to.primary);
+    epochs.back().tags.push_back(move.to.tag);
+    ++entries;
+  };
+  const auto make_room = [&](size_t moves) {
+    if (watch.primary) return;
+    epochs.back().shards.reserve(moves);
+    epochs.back().primaries.reserve(moves);
+    epochs.back().tags.reserve(moves);
+  };
+  Epoch epoch = watch.epoch;
+  do {
+    epochs.push_back({group, epoch});
+    if (watch.whole && epoch == watch.epoch) {
+      make_room(table.values().size());
+      for (uint32_t index = 0; index < table.values().size(); ++index) {
+        const ownership::Value value = table.value_in(epoch, index);
+        add({index, value, value});
+      }
+    } else {
+      const std::vector<ownership::Move> moves = table.moves_in(epoch);
+      make_room(moves.size());
+      std::ranges::for_each(moves, add);
+    }
+  } while (table.knows(++epoch) && epochs.size() < kMostEpochsInAnswer &&
+           entries < kEnoughEntriesInAnswer);
+  return epochs;
+}
+
+Handovers handovers_in(const Layout& layout, GroupId group, const ownership::Table& table,
+                       const WatchQuestion& watch) {
+  Handovers answer{watch.epoch};
+  if (watch.whole) {
+    answer.handovers.reserve(table.values().size());
+    for (uint32_t index = 0; index < table.values().size(); ++index) {
+      const ownership::Value value = table.value_in(watch.epoch, index);
+      answer.handovers.push_back({{layout.shard_at(group, index), value}, value.primary});
+    }
+  } else {
+    for (const auto& [index, from, to] : table.moves_in(watch.epoch)) {
+      answer.handovers.push_back({{layout.shard_at(group, index), to}, from.primary});
+    }
+  }
+  return answer;
+}
+
+}  // namespace
+
+Epoch epoch_of(const Question& question) {
+  return std::visit(
+      [](const auto& any) {
+        if constexpr (requires { any.epoch; }) return any.epoch;
+        return Epoch();
+      },
+      question);
+}
+
+size_t entries_of(const Question& question) {
+  return std::visit(
+      Overloaded{[](const ProposeQuestion& propose) { return propose.proposals.size(); },
+                 [](const ReadQuestion& read) { return read.indexes.size(); },
+                 [](const auto&) { return size_t{0}; }},
+      question);
+}
+
+bool is_within(const Question& question, uint32_t shards) {
+  bool within = true;
+  for_each_index(question, [&](uint32_t index) { within &= index < shards; });
+  return within;
+}
+
+Values settled_values(const ownership::Table& table, Epoch epoch, const Question& question) {
+  Values answer{epoch};
+  answer.values.resize(entries_of(question));
+  ownership::Value* next = answer.values.data();
+  // The usual case, in a loop so bare that its cache misses overlap.
+  if (const auto values = table.values();
+      epoch == table.settled() && is_within(question, values.size())) {
+    for_each_index(question, [&](uint32_t index) { *next++ = values[index]; });
+  } else {
+    for_each_index(question, [&](uint32_t index) { *next++ = table.value_in(epoch, index); });
+  }
+  return answer;
+}
+
+Values early_values(const ownership::Table& table, const Question& question) {
+  Values answer{epoch_of(question)};
+  for_each_index(question, [&](uint32_t index) {
+    const auto value = table.early_value(answer.epoch, index);
+    if (!value) answer.undecided.push_back(answer.values.size());
+    answer.values.push_back(value.value_or(ownership::Value{}));
+  });
+  return answer;
+}
+
+Reply watched_epochs(const Layout& layout, GroupId group, const ownership::Table& table,
+                     const WatchQuestion& watch) {
+  if (watch.form == WatchQuestion::Form::kSettled)
+    return settled_epochs(layout, group, table, watch);
+  if (watch.form == WatchQuestion::Form::kHandovers)
+    return handovers_in(layout, group, table, watch);
+  return Handovers{watch.epoch};
+}
+
+}  // namespace tenure::pod

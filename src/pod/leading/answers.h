@@ -1,0 +1,23 @@
+// Answers to questions, given the table of the epoch that they ask about.
+#pragma once
+
+#include "ownership/table.h"
+#include "pod/core/messages.h"
+
+namespace tenure::pod {
+
+// The epoch that a proposal, read or watch is about.
+Epoch epoch_of(const Question& question);
+// How many instances a proposal or read names, and whether all of them exist.
+size_t entries_of(const Question& question);
+bool is_within(const Question& question, uint32_t shards);
+
+// For a proposal or read about an epoch that has not settled.
+Values early_values(const ownership::Table& table, const Question& question);
+// For a proposal or read about this epoch, which is the table's last or one that it knows.
+Values settled_values(const ownership::Table& table, Epoch epoch, const Question& question);
+// For a watch of such an epoch. Unless it asks for the whole, the table must know the epoch.
+Reply watched_epochs(const Layout& layout, GroupId group, const ownership::Table& table,
+                     const WatchQuestion& watch);
+
+}  // namespace tenure::pod

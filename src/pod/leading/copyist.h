@@ -1,0 +1,40 @@
+#pragma once
+
+#include <deque>
+
+#include "consensus/leader.h"
+#include "pod/delivery/courier.h"
+
+namespace tenure::pod {
+
+// A leader's part in a backup: hands out its decided log, a piece at a time. It reads one piece at
+// once, so that no number of backups can hold up a seal.
+class Copyist {
+ public:
+  Copyist(consensus::Environment& environment, Courier& courier, consensus::Leader& leader)
+      : environment_(environment), courier_(courier), leader_(leader) {}
+
+  void take(Inquiry inquiry);
+  // Call only while leading.
+  void advance();
+
+ private:
+  struct Job {
+    Inquiry inquiry;
+    std::optional<uint64_t> ticket;
+    bool fetching = false;
+    std::optional<consensus::Fetched> fetched;
+  };
+
+  // Empty while it waits for the memories.
+  std::optional<Reply> copy(Job& job);
+  std::optional<Reply> copy_from_memories(Job& job, LogPiece piece);
+
+  consensus::Environment& environment_;
+  Courier& courier_;
+  consensus::Leader& leader_;
+  std::deque<Job> jobs_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tenure::pod

@@ -1,0 +1,293 @@
+#include "pod/leading/desk.h"
+
+#include "base/planted.h"
+#include "ownership/excerpt.h"
+#include "pod/leading/answers.h"
+
+namespace tenure::pod {
+namespace {
+
+using consensus::Archive;
+
+// In entries. An inquiry weighs a few more than it names.
+constexpr size_t kMostWeightHeld = 4 * kMaxCallEntries;
+constexpr size_t kWeightOfInquiry = 16;
+// So that a checkpoint always fits in one write.
+constexpr size_t kMostEarlyValues = 1 << 20;
+constexpr size_t kWeightInSlice = 1 << 13;
+constexpr size_t kMostAwaitingHistory = 1024;
+constexpr uint64_t kEpochsToTakeTurns = 16;
+constexpr size_t kLargeGroup = 1 << 14;
+// A segment's table costs about as much as this many excerpts.
+constexpr size_t kExcerptsPerTable = 4;
+constexpr size_t kMostShardsInExcerpt = 256;
+constexpr size_t kBytesPerValue = 8;  // In the log, roughly.
+
+size_t weight_of(const Inquiry& inquiry) {
+  return kWeightOfInquiry + entries_of(inquiry.query.question);
+}
+
+std::pair<uint64_t, uint64_t> key_of(const Inquiry& inquiry) {
+  const auto& [to, via] = inquiry.from;
+  return {inquiry.query.id.value, uint64_t{via ? via->value + 1 : 0} << 32 | to.value};
+}
+
+bool is_watch(const Inquiry& inquiry) {
+  return std::holds_alternative<WatchQuestion>(inquiry.query.question);
+}
+
+}  // namespace
+
+Desk::Desk(Context& context, Courier& courier, GroupId group, consensus::Leader& leader,
+           ownership::Ledger& ledger)
+    : context_(context),
+      courier_(courier),
+      group_(group),
+      leader_(leader),
+      ledger_(ledger),
+      table_(ledger.table()),
+      roll_call_(context) {}
+
+void Desk::take(Inquiry inquiry) {
+  if (!is_within(inquiry.query.question, context_.layout.shards_in(group_))) return;
+  if (!held_.insert(key_of(inquiry)).second) return;
+  weight_held_ += weight_of(inquiry);
+  if (const Duration wait = admit(inquiry); wait > 0ns) return respond(inquiry, Busy{wait});
+  unsorted_.push_back(std::move(inquiry));
+}
+
+Duration Desk::admit(const Inquiry& inquiry) {
+  // Watchers keep their place when proposals flood in.
+  if (weight_held_ > kMostWeightHeld * (is_watch(inquiry) ? 2 : 1)) return context_.tuning.timeout;
+  if (is_watch(inquiry)) return Duration::zero();
+  const auto* propose = std::get_if<ProposeQuestion>(&inquiry.query.question);
+  Admission& admission = context_.admission;
+  const size_t weight = weight_of(inquiry);
+  if (!propose || propose->epoch <= table_.settled()) return admission.admit_reads(weight);
+  return propose->at_once ? admission.admit_at_once(weight)
+                          : admission.admit_proposals(propose->epoch, weight);
+}
+
+Instant Desk::advance() {
+  if (settled_ < context_.current_epoch() || !sealed_.empty()) {
+    context_.admission.note_unfinished_epoch();
+  }
+  // A failover waits for watchers, so proposers wait until the other groups have had a turn.
+  answer_some_proposers();
+  note_progress();
+  if (leader_.idle()) {
+    for (Inquiry& inquiry : std::exchange(in_record_, {})) sort(std::move(inquiry));
+  }
+  for (Inquiry& inquiry : std::exchange(unsorted_, {})) sort(std::move(inquiry));
+  for (auto& queue = awaiting_confirmation_;
+       !queue.empty() && leader_.is_confirmed(queue.front().first); queue.pop_front()) {
+    answer_confirmed(std::move(queue.front().second));
+  }
+  const Instant due = leader_.idle() ? write_next_record() : kNever;
+
+  // Old segments take work, so one is read at a time, and a seal never waits behind many.
+  const bool recalling = recall_history() && !awaiting_history_.empty();
+  return recalling || !sealed_.empty() ? context_.now() : due;
+}
+
+void Desk::note_progress() {
+  if (settled_ == table_.settled()) return;
+  settled_ = table_.settled();
+  context_.effort += table_.values().size();
+  settled_by_map_ = sealing_by_map_;
+  settle_time_ = std::max(context_.clock.time() - context_.layout.tick_of(settled_), 0ns);
+  context_.observer.on_event(Event::kSealed, group_, {});
+  while (!awaiting_seal_.empty() && awaiting_seal_.begin()->first <= settled_) {
+    auto inquiries = std::move(awaiting_seal_.extract(awaiting_seal_.begin()).mapped());
+    for (Inquiry& inquiry : inquiries) {
+      is_watch(inquiry) ? answer_settled(std::move(inquiry))
+                        : sealed_.push_back(std::move(inquiry));
+    }
+  }
+}
+
+void Desk::answer_some_proposers() {
+  for (size_t weight = 0; !sealed_.empty() && weight < kWeightInSlice; sealed_.pop_front()) {
+    weight += weight_of(sealed_.front());
+    answer_settled(std::move(sealed_.front()));
+  }
+}
+
+void Desk::sort(Inquiry inquiry) {
+  const Question& question = inquiry.query.question;
+  const Epoch epoch = epoch_of(question);
+  if (epoch != Epoch(0) && epoch <= table_.settled()) return answer_settled(std::move(inquiry));
+
+  const auto* propose = std::get_if<ProposeQuestion>(&question);
+  if (epoch == Epoch(0) || std::holds_alternative<ReadQuestion>(question)) {
+    // "Newest" and "undecided" are true only if no other leader has gone further.
+    if (planted(Bug::kSkipConfirm)) return answer_confirmed(std::move(inquiry));
+    awaiting_confirmation_.emplace_back(leader_.draw_ticket(), std::move(inquiry));
+  } else if (epoch > context_.current_epoch() + (kMaxTicksAhead + 1)) {
+    respond(inquiry, Unavailable{});
+  } else if (!propose || !propose->at_once) {
+    awaiting_seal_[epoch].push_back(std::move(inquiry));
+  } else if (Values values = early_values(table_, question); values.undecided.empty()) {
+    respond(inquiry, std::move(values));
+  } else {
+    at_once_.push_back(std::move(inquiry));
+  }
+}
+
+void Desk::answer_confirmed(Inquiry inquiry) {
+  Question& question = inquiry.query.question;
+  const Epoch epoch = epoch_of(question);
+  if (auto* watch = std::get_if<WatchQuestion>(&question)) {
+    watch->epoch = table_.settled() + (table_.is_decision() ? 0 : 1);
+    sort(std::move(inquiry));
+  } else if (epoch > table_.settled() || table_.settled() == Epoch(0)) {
+    respond(inquiry, early_values(table_, question));
+  } else if (epoch != Epoch(0)) {
+    answer_settled(std::move(inquiry));
+  } else if (table_.is_decision()) {
+    respond(inquiry, settled_values(table_, table_.settled(), question));
+  } else {
+    respond(inquiry, Unavailable{});
+  }
+}
+
+void Desk::answer_settled(Inquiry inquiry) {
+  if (answer_at_hand(inquiry)) return;
+  if (is_watch(inquiry)) return awaiting_history_.push_front(std::move(inquiry));
+  if (awaiting_history_.size() >= kMostAwaitingHistory)
+    return respond(inquiry, Busy{context_.pulses(1)});
+  awaiting_history_.push_back(std::move(inquiry));
+}
+
+bool Desk::answer_at_hand(const Inquiry& inquiry) {
+  const Question& question = inquiry.query.question;
+  const Epoch epoch = epoch_of(question);
+  const auto* watch = std::get_if<WatchQuestion>(&question);
+  // Just after a checkpoint the table has the last epoch's values, though not its moves.
+  const bool is_last =
+      epoch == table_.settled() && table_.is_decision() && (!watch || watch->whole);
+  const ownership::Table* table = is_last ? &table_ : ledger_.find(epoch);
+  if (!table) return false;
+  respond(inquiry, watch ? watched_epochs(context_.layout, group_, *table, *watch)
+                         : Reply(settled_values(*table, epoch, question)));
+  return true;
+}
+
+bool Desk::recall_history() {
+  if (awaiting_history_.empty()) return false;
+  // A large group's segment is as much work as several seals. A watcher that is behind cannot wait.
+  const bool can_wait =
+      table_.values().size() > kLargeGroup && !is_watch(awaiting_history_.front());
+  if (can_wait && !context_.admission.has_slack()) return false;
+  const Epoch epoch = epoch_of(awaiting_history_.front().query.question);
+  const Archive::Segment segment = leader_.archive().segment_reaching(epoch.value);
+  if (segment.state == Archive::State::kPending) return false;
+
+  context_.effort += segment.entries.size() / kBytesPerValue;
+  if (answer_by_excerpt(segment.entries)) return true;
+  ledger_.recall(segment.entries);
+  std::erase_if(awaiting_history_, [&](const Inquiry& inquiry) {
+    if (answer_at_hand(inquiry)) return true;
+    if (epoch_of(inquiry.query.question) != epoch) return false;
+    respond(inquiry, Unavailable{.for_ever = segment.state != Archive::State::kUnavailable});
+    return true;
+  });
+  return true;
+}
+
+// A lone read of a few shards is not worth a table, until its segment is asked for again and again.
+bool Desk::answer_by_excerpt(ByteView entries) {
+  const Inquiry& inquiry = awaiting_history_.front();
+  const auto* read = std::get_if<ReadQuestion>(&inquiry.query.question);
+  const uint64_t segment = consensus::checksum_in(entries);
+  if (std::exchange(excerpted_segment_, segment) != segment) excerpts_in_a_row_ = 0;
+  if (!read || read->indexes.size() > kMostShardsInExcerpt ||
+      excerpts_in_a_row_ + awaiting_history_.size() > kExcerptsPerTable) {
+    return false;
+  }
+  auto values = ownership::excerpt(entries, read->epoch, read->indexes);
+  if (!values) return false;
+  ++excerpts_in_a_row_;
+  respond(inquiry, Values{read->epoch, *std::move(values)});
+  awaiting_history_.pop_front();
+  return true;
+}
+
+void Desk::respond(const Inquiry& inquiry, Reply reply) {
+  held_.erase(key_of(inquiry));
+  weight_held_ -= weight_of(inquiry);
+  context_.effort += weight_of(inquiry);
+  courier_.respond(inquiry, std::move(reply));
+}
+
+Instant Desk::write_next_record() {
+  if (const uint32_t shards = context_.layout.shards_in(group_); table_.values().size() < shards) {
+    leader_.append(encode(ownership::Change(ownership::Growth{shards})));
+    return kNever;
+  }
+  const Epoch epoch = roll_call_.sealable_epoch(table_.settled());
+  awaits_roll_call_ = std::max(epoch, table_.settled()) < context_.current_epoch();
+  if (epoch > table_.settled()) {
+    // Those at once that came before the tick go first, but a stream of them cannot starve a seal.
+    seal_has_waited_ = !at_once_.empty() && !seal_has_waited_;
+    seal_has_waited_ ? decide_at_once() : seal(epoch);
+  } else if (!leader_.keep_house(is_bad_moment()) && !at_once_.empty()) {
+    decide_at_once();
+  }
+  return leader_.idle() ? roll_call_.next_chance(table_.settled()) : kNever;
+}
+
+bool Desk::is_bad_moment() const {
+  const Layout& layout = context_.layout;
+  const Duration quarter = layout.shape().epoch / 4;
+  // After a mass fault all groups are due a checkpoint at once, and a large pod has no time for
+  // that.
+  const bool is_turn = (settled_.value + group_.value) % kEpochsToTakeTurns == 0;
+  if (context_.has_hub() && (!is_turn || settle_time_ > quarter)) return true;
+  // Just after a seal other groups are likely to be sealing, and clients to be waiting for answers.
+  return context_.clock.time() - layout.tick_of(settled_) < settle_time_ + quarter;
+}
+
+void Desk::decide_at_once() {
+  std::vector<ownership::Early> earlies;
+  size_t count = table_.early_count();
+  for (Inquiry& inquiry : std::exchange(at_once_, {})) {
+    const auto& propose = std::get<ProposeQuestion>(inquiry.query.question);
+    if (propose.epoch <= table_.settled()) {
+      answer_settled(std::move(inquiry));
+    } else if (count + propose.proposals.size() > kMostEarlyValues) {
+      respond(inquiry, Unavailable{});
+    } else {
+      count += propose.proposals.size();
+      earlies.push_back({propose.epoch, propose.proposals});
+      in_record_.push_back(std::move(inquiry));
+    }
+  }
+  leader_.append(encode(ownership::Change(std::move(earlies))));
+}
+
+void Desk::seal(Epoch epoch) {
+  const Layout& layout = context_.layout;
+  std::vector<Life> lives = context_.roster.lives();
+  for (ServerId id; id.value < lives.size(); ++id) {
+    if (!layout.is_serving(id)) lives[id.value] = std::max(lives[id.value], Life::kDrained);
+  }
+  // A restart of the map may have forgotten the candidates that a primary was chosen from.
+  const bool is_new_map = sealing_by_map_ != layout.map().version;
+  sealing_by_map_ = layout.map().version;
+  ownership::SealInput input{
+      .epoch = epoch,
+      .lives = lives,
+      .candidates = [&](uint32_t i) { return layout.candidates().of(layout.shard_at(group_, i)); },
+      .turn = group_.value,
+      .check_candidates = is_new_map || layout.candidates().any_chosen()};
+  for (const Inquiry& inquiry : awaiting_seal_[epoch]) {
+    if (const auto* propose = std::get_if<ProposeQuestion>(&inquiry.query.question)) {
+      input.proposals.emplace_back(propose->proposals);
+    }
+  }
+  context_.effort += table_.values().size();
+  leader_.append(encode(ownership::Change(make_seal(table_, input))));
+}
+
+}  // namespace tenure::pod

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <deque>
+
+#include "consensus/leader.h"
+#include "ownership/ledger.h"
+#include "pod/delivery/courier.h"
+#include "pod/leading/roll_call.h"
+
+namespace tenure::pod {
+
+// A leader's dealings with clients: holds proposals until their tick, seals epochs, and answers
+// proposals, reads and watches. Whatever it still holds when the leader falls is asked again of the
+// next.
+class Desk {
+ public:
+  Desk(Context& context, Courier& courier, GroupId group, consensus::Leader& leader,
+       ownership::Ledger& ledger);
+
+  void take(Inquiry inquiry);
+  // Call only while leading. Returns when to call again, if nothing else happens.
+  Instant advance();
+
+  bool awaits_roll_call() const { return awaits_roll_call_; }
+  Duration settle_time() const { return settle_time_; }
+  // Of the pod map by which it sealed the last settled epoch. 0 if it was not this leader that did.
+  uint64_t map_version() const { return settled_by_map_; }
+
+ private:
+  Duration admit(const Inquiry& inquiry);
+  void note_progress();
+  void answer_some_proposers();
+  void sort(Inquiry inquiry);
+  void answer_confirmed(Inquiry inquiry);
+  void answer_settled(Inquiry inquiry);
+  bool answer_at_hand(const Inquiry& inquiry);
+  bool recall_history();
+  bool answer_by_excerpt(ByteView entries);
+  void respond(const Inquiry& inquiry, Reply reply);
+
+  Instant write_next_record();
+  bool is_bad_moment() const;
+  void decide_at_once();
+  void seal(Epoch epoch);
+
+  Context& context_;
+  Courier& courier_;
+  GroupId group_;
+  consensus::Leader& leader_;
+  ownership::Ledger& ledger_;
+  const ownership::Table& table_;
+  RollCall roll_call_;
+  Epoch settled_;
+  Duration settle_time_{};
+  uint64_t sealing_by_map_ = 0;
+  uint64_t settled_by_map_ = 0;
+  bool seal_has_waited_ = false;
+  bool awaits_roll_call_ = false;
+  uint64_t excerpted_segment_ = 0;  // Known by its first checksum.
+  size_t excerpts_in_a_row_ = 0;
+
+  // An inquiry is in exactly one of these until it is answered.
+  std::vector<Inquiry> unsorted_;
+  std::map<Epoch, std::vector<Inquiry>> awaiting_seal_;
+  std::deque<Inquiry> sealed_;  // Proposals whose epoch has settled.
+  std::vector<Inquiry> at_once_;
+  std::vector<Inquiry> in_record_;
+  std::deque<std::pair<uint64_t, Inquiry>> awaiting_confirmation_;
+  std::deque<Inquiry> awaiting_history_;
+  size_t weight_held_ = 0;
+  // By id and way back, so that asking again costs little and is answered once.
+  absl::flat_hash_set<std::pair<uint64_t, uint64_t>> held_;
+};
+
+}  // namespace tenure::pod

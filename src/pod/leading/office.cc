@@ -1,0 +1,172 @@
+#include "pod/leading/office.h"
+
+#include "pod/leading/log_settings.h"
+#include "pod/leading/recovery.h"
+
+namespace tenure::pod {
+namespace {
+
+constexpr Duration kComplainEvery = 1min;
+
+}  // namespace
+
+Office::Term::Term(Office& office, consensus::Mandate mandate)
+    : ledger(office.context_.layout.first_shards_in(office.group()),
+             [&context = office.context_, &campaign = office.campaign_, this] {
+               const Epoch ticked = latest_tick(context, *campaign.last_survey());
+               return last_epoch_at_risk(context, ledger.table(), ticked);
+             }),
+      leader(office, ledger, std::move(mandate)),
+      desk(office.context_, office.courier_, office.group(), leader, ledger),
+      copyist(office, office.courier_, leader) {}
+
+Office::Office(Context& context, Courier& courier, Relays& relays, GroupId group)
+    : context_(context),
+      courier_(courier),
+      relays_(relays),
+      settings_(settings_for(context, group)),
+      campaign_(*this, context.random) {}
+
+void Office::rearrange() {
+  settings_ = settings_for(context_, group());
+  const auto [home, goal] = context_.layout.map().groups[group().value];
+  goal_ = home == goal ? std::nullopt : std::optional(goal);
+  wake();
+}
+
+void Office::reach_out() {
+  if (!goal_) return;
+  for (const ServerId memory : context_.layout.servers_in(*goal_)) {
+    relays_.want(memory, standing_ || term_);
+  }
+}
+
+std::optional<Ballot> Office::claim() const {
+  return term_ ? std::optional(term_->leader.ballot()) : std::nullopt;
+}
+
+void Office::stand(bool standing) {
+  if (standing == std::exchange(standing_, standing)) return;
+  campaign_.withdraw();
+  // A refusal that passes in a moment is not worth a word.
+  complain_at_ = now() + context_.tuning.timeout;
+  wake();
+}
+
+void Office::resign(std::string reason) { end_term({std::move(reason), term_->leader.ballot()}); }
+
+void Office::end_term(const consensus::Leader::Ending& ending) {
+  note(Event::kDeposed, ending.reason);
+  campaign_.note_ending(ending);
+  term_.reset();
+}
+
+void Office::take(Inquiry inquiry) {
+  const Question& question = inquiry.query.question;
+  if (std::holds_alternative<StatusQuestion>(question)) return courier_.respond(inquiry, status());
+  if (std::holds_alternative<RecoverQuestion>(question)) return recover(std::move(inquiry));
+  if (!term_) return;
+  std::holds_alternative<LogQuestion>(question) ? term_->copyist.take(std::move(inquiry))
+                                                : term_->desk.take(std::move(inquiry));
+  wake();
+}
+
+Instant Office::advance() {
+  if (now() < due_) return due_;
+  due_ = kNever;
+  if (!term_ && standing_) campaign();
+  if (term_) serve();
+  return due_;
+}
+
+void Office::campaign() {
+  if (auto mandate = campaign_.advance()) {
+    term_ = std::make_unique<Term>(*this, std::move(*mandate));
+  } else if (campaign_.refusal() && now() >= complain_at_) {
+    note(Event::kRefusing, campaign_.trouble());
+    complain_at_ = now() + kComplainEvery;
+  }
+}
+
+void Office::serve() {
+  consensus::Leader& leader = term_->leader;
+  context_.roster.saw({group(), leader.ballot()}, 0ns);
+  leader.advance();
+  if (leader.leading()) {
+    campaign_.note_success();
+    due_ = term_->desk.advance();
+    term_->copyist.advance();
+    if (auto recoverer = std::exchange(term_->recoverer, std::nullopt))
+      recover(*std::move(recoverer));
+  }
+  leader.flush();
+  context_.memories.flush_if_heavy();
+  if (leader.ending()) end_term(*leader.ending());
+}
+
+GroupStatus Office::status() const {
+  GroupStatus status = term_ && term_->leader.leading() ? status_as_leader() : status_by_survey();
+  if (term_) {
+    status.leader = context_.self;
+    status.ballot = term_->leader.ballot().value;
+  }
+  return status;
+}
+
+GroupStatus Office::status_as_leader() const {
+  consensus::Health health = term_->leader.health();
+  GroupStatus status{.id = group(), .trouble = std::move(health.trouble)};
+  status.memories = std::move(health.memories);
+  status.voting = std::move(health.voting);
+  status.whole = std::move(health.whole);
+  status.filled = std::move(health.filled);
+  status.settled_epoch = term_->ledger.table().settled();
+  status.settle_time = term_->desk.settle_time();
+  status.map_version = term_->desk.map_version();
+  status.needs_old_members = term_->leader.needs_old_members();
+  return status;
+}
+
+GroupStatus Office::status_by_survey() const {
+  GroupStatus status{.id = group(), .trouble = campaign_.trouble()};
+  if (status.trouble.empty()) status.trouble = "a process is about to take it over";
+  status.needs_recovery = campaign_.refusal() && campaign_.refusal()->needs_recovery();
+  const consensus::Survey* survey = term_ ? campaign_.last_survey() : campaign_.refusal();
+  if (const consensus::Record* newest = survey ? survey->newest() : nullptr) {
+    status.memories = memories_of(*newest);
+    status.voting = voters_of(*newest, survey->findings());
+    status.settled_epoch = Epoch(newest->mark);
+  } else {
+    status.memories = context_.layout.first_memories(group());
+  }
+  return status;
+}
+
+void Office::recover(Inquiry inquiry) {
+  const bool confirmed = std::get<RecoverQuestion>(inquiry.query.question).confirmed;
+  if (term_ && term_->leader.leading()) {
+    return courier_.respond(inquiry, recall_recovery(context_, term_->ledger.table(), confirmed));
+  }
+  if (!term_) {
+    if (!campaign_.refusal()) return;
+    const Recovery recovery = weigh_recovery(context_, *campaign_.refusal());
+    if (!confirmed || !recovery.possible) return courier_.respond(inquiry, recovery);
+    term_ = std::make_unique<Term>(*this, campaign_.begin_recovery(ballot_above_all(context_)));
+    wake();
+  }
+  term_->recoverer = std::move(inquiry);
+}
+
+void Office::post(ServerId memory, memory::Verb verb, Lifetime::Watch asker, OnAnswer done) {
+  auto woken = [this, done = std::move(done)](Answer& answer) {
+    wake();
+    done(answer);
+  };
+  if (is_far(memory)) {
+    return relays_.post(memory, std::move(verb), std::move(asker), std::move(woken));
+  }
+  context_.memories.post(memory, Memories::kGroupLane, std::move(verb), std::move(asker),
+                         std::move(woken));
+}
+
+}  // namespace tenure::pod

@@ -1,0 +1,85 @@
+#pragma once
+
+#include "consensus/campaign.h"
+#include "ownership/ledger.h"
+#include "pod/delivery/relays.h"
+#include "pod/leading/copyist.h"
+#include "pod/leading/desk.h"
+
+namespace tenure::pod {
+
+// One process's part in one group. It is vacant until the succession tells it to stand. Then it
+// surveys the memories, takes over if they allow, and leads until it is deposed.
+class Office : public consensus::Environment {
+ public:
+  Office(Context& context, Courier& courier, Relays& relays, GroupId group);
+
+  GroupId group() const { return settings_.group; }
+  std::optional<Ballot> claim() const;
+  bool is_refusing() const { return !term_ && campaign_.refusal(); }
+  GroupStatus status() const;
+  bool owes(Epoch epoch) const { return term_ && term_->ledger.table().settled() < epoch; }
+  bool awaits_roll_call() const { return term_ && term_->desk.awaits_roll_call(); }
+
+  // Follows the context's layout.
+  void rearrange();
+  // Once a beat: keeps ways open to the cell that the group is moving to, if it is moving.
+  void reach_out();
+  void stand(bool standing);
+  void resign(std::string reason);
+  void take(Inquiry inquiry);
+
+  // Makes the next advance() look at everything, as an answer from a memory does.
+  void wake() { due_ = kLongAgo; }
+  // Returns when to call again.
+  Instant advance();
+
+ private:
+  // All that lives and dies with one ballot.
+  struct Term {
+    Term(Office& office, consensus::Mandate mandate);
+
+    ownership::Ledger ledger;
+    consensus::Leader leader;
+    Desk desk;
+    Copyist copyist;
+    std::optional<Inquiry> recoverer;  // Waits for the takeover to end.
+  };
+
+  void campaign();
+  void serve();
+  void end_term(const consensus::Leader::Ending& ending);
+  GroupStatus status_as_leader() const;
+  GroupStatus status_by_survey() const;
+  void recover(Inquiry inquiry);
+  bool is_far(ServerId memory) const {
+    return goal_ && std::ranges::count(context_.layout.servers_in(*goal_), memory);
+  }
+
+  const consensus::Settings& settings() const override { return settings_; }
+  Instant now() const override { return context_.now(); }
+  void post(ServerId memory, memory::Verb verb, Lifetime::Watch asker, OnAnswer done) override;
+  Contact contact(ServerId memory) const override {
+    return is_far(memory) ? relays_.contact(memory) : context_.memories.contact(memory);
+  }
+  const memory::HostInfo& last_info(ServerId memory) const override {
+    return is_far(memory) ? relays_.last_info(memory) : context_.memories.last_info(memory);
+  }
+  void note(Event event, std::string_view detail) override {
+    context_.observer.on_event(event, group(), detail);
+  }
+
+  Context& context_;
+  Courier& courier_;
+  Relays& relays_;
+  consensus::Settings settings_;
+  std::optional<CellId> goal_;  // While the group is moving.
+  Instant due_ = kNever;
+
+  bool standing_ = false;
+  consensus::Campaign campaign_;
+  Instant complain_at_ = kLongAgo;
+  std::unique_ptr<Term> term_;
+};
+
+}  // namespace tenure::pod

@@ -1,0 +1,112 @@
+#include "pod/leading/recovery.h"
+
+#include <fmt/format.h>
+
+namespace tenure::pod {
+namespace {
+
+constexpr uint64_t kClockErrorTicks = 3;
+// To go by a clock that is further ahead would stop the group for as long.
+constexpr Duration kMostAhead = 1min;
+
+// No leader decides further ahead than one tick beyond a client's limit. The rest allows for
+// clocks.
+Epoch horizon(const Context& context, Epoch ticked = {}) {
+  return std::max(context.current_epoch(), ticked) + (kMaxTicksAhead + 1 + kClockErrorTicks);
+}
+
+// The clock alone says how far the lost records may have gone, so it must not be known to be wrong.
+std::string doubt_about_clock(const Context& context, consensus::Findings findings) {
+  const Epoch now = context.current_epoch();
+  if (now == Epoch(0)) return "the pod's time is before its first tick. Set the clocks right first";
+  for (const consensus::Finding* finding : findings) {
+    if (const Duration ahead = finding->info.time - context.clock.time(); ahead > kMostAhead) {
+      return fmt::format(
+          "the clock of server {} is {} s ahead of the pod's time. Set the clocks right first",
+          finding->memory, ahead / 1s);
+    }
+    if (!finding->newest) continue;
+    const consensus::Record& record = finding->newest->record;
+    // An earlier recovery may have settled epochs that are still to come.
+    if (Epoch(record.mark) > (record.forks.empty() ? now + kClockErrorTicks : horizon(context))) {
+      return fmt::format(
+          "the pod's time is in epoch {}, but memory {} has seen epoch {} settled. Set the clocks "
+          "right first",
+          now, finding->memory, record.mark);
+    }
+  }
+  return {};
+}
+
+// Their signals would have told of a newer map, or the notices in their memories, whether this
+// process reads them or a neighbour that leads there.
+bool hears_other_cells(const Context& context) {
+  const Layout& layout = context.layout;
+  for (ServerId id; id.value < layout.servers(); ++id) {
+    if (layout.cell_of(id) == context.home) continue;
+    if (context.roster.life_of(id) == Life::kAlive ||
+        context.memories.contact(id) != Contact::kSilent) {
+      return true;
+    }
+  }
+  bool any_abroad = false;
+  for (GroupId group; group.value < layout.groups(); ++group) {
+    if (layout.cell_of(group) == context.home) continue;
+    if (context.roster.claim_on(group)) return true;
+    any_abroad = true;
+  }
+  return !any_abroad;
+}
+
+std::string bar_to_recovery(const Context& context, const consensus::Survey& refusal) {
+  std::string bar = doubt_about_clock(context, refusal.findings());
+  if (bar.empty()) bar = refusal.bar_to_recovery();
+  if (!bar.empty() || hears_other_cells(context)) return bar;
+  return "nothing outside this cell answers, so the group may have moved without its knowing. "
+         "Start or reconnect another cell";
+}
+
+}  // namespace
+
+Ballot ballot_above_all(const Context& context) {
+  const Duration age = std::max(context.clock.time() - context.layout.shape().genesis, 0ns);
+  return consensus::make_ballot(age / 1ms, context.self);
+}
+
+Epoch latest_tick(const Context& context, const consensus::Survey& survey) {
+  WallTime latest = context.clock.time();
+  for (const consensus::Finding* finding : survey.findings()) {
+    latest = std::max(latest, finding->info.time);
+  }
+  return context.layout.epoch_at(latest);
+}
+
+Epoch last_epoch_at_risk(const Context& context, const ownership::Table& table, Epoch ticked) {
+  // The tick of an epoch that was written off need not have come.
+  const auto& loss = table.last_loss();
+  const bool just_lost = loss && loss->lost_through == table.settled();
+  return horizon(context, std::max(ticked, just_lost ? loss->known_through : table.settled()));
+}
+
+Recovery weigh_recovery(const Context& context, const consensus::Survey& refusal) {
+  const std::string bar = bar_to_recovery(context, refusal);
+  const consensus::Record* newest = refusal.newest();
+  return {.possible = bar.empty(),
+          .known_through = Epoch(newest ? newest->mark : 0),
+          .lost_through = horizon(context, latest_tick(context, refusal)),
+          .detail = bar.empty() ? refusal.trouble() : bar + " (" + refusal.trouble() + ")"};
+}
+
+Recovery recall_recovery(const Context& context, const ownership::Table& table, bool confirmed) {
+  const auto& loss = table.last_loss();
+  const WallTime asked_since = context.clock.time() - context.tuning.patience * 4;
+  if (!confirmed || !loss || context.layout.tick_of(loss->lost_through) < asked_since) {
+    return {.detail = "it has a leader, and needs no recovery"};
+  }
+  return {.possible = true,
+          .done = true,
+          .known_through = loss->known_through,
+          .lost_through = loss->lost_through};
+}
+
+}  // namespace tenure::pod

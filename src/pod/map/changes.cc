@@ -1,0 +1,268 @@
+#include "pod/map/changes.h"
+
+#include <algorithm>
+
+#include "consensus/quorum.h"
+
+namespace tenure::pod {
+namespace {
+
+constexpr size_t kLongestAddress = 300;
+
+// The servers that stay in each cell, and the groups that are meant for it.
+struct Load {
+  uint32_t servers = 0;
+  uint32_t groups = 0;
+
+  double with(int more) const { return static_cast<double>(groups + more) / servers; }
+};
+
+std::vector<Load> loads_of(const PodMap& map) {
+  std::vector<Load> loads(map.cells());
+  for (ServerId id; id.value < map.servers.size(); ++id) {
+    loads[map.servers[id.value].cell.value].servers += map.stays(id);
+  }
+  for (const PodMap::Group& group : map.groups) ++loads[group.goal.value].groups;
+  return loads;
+}
+
+template <typename IsOpen>
+std::optional<CellId> idlest_cell(const Layout& layout, std::span<const Load> loads,
+                                  IsOpen is_open) {
+  std::optional<CellId> best;
+  for (CellId id; id.value < loads.size(); ++id) {
+    const Load& load = loads[id.value];
+    if (load.servers < layout.shape().replicas || load.groups >= kMaxGroupsPerCell) continue;
+    if (is_open(id) && (!best || load.with(1) < loads[best->value].with(1))) best = id;
+  }
+  return best;
+}
+
+void redirect(PodMap::Group& group, CellId goal, std::span<Load> loads) {
+  --loads[group.goal.value].groups;
+  ++loads[goal.value].groups;
+  group.goal = goal;
+}
+
+Result<> check_members(const PodMap& map, std::span<const ServerId> servers, Standing at_most) {
+  for (const ServerId id : servers) {
+    if (id.value >= map.servers.size()) {
+      return fail("there is no server {}: the last is {}", id, map.servers.size() - 1);
+    }
+    if (map.standing_of(id) > at_most) {
+      return fail("server {} is {}", id, map.stays(id) ? "still joining" : "leaving or removed");
+    }
+  }
+  return {};
+}
+
+Result<> make(PodMap& map, const Layout&, const Drain& drain, const PodStatus&) {
+  return check_members(map, drain.servers, Standing::kDrained).map([&] {
+    for (const ServerId id : drain.servers) {
+      map.servers[id.value].standing = drain.drained ? Standing::kDrained : Standing::kServing;
+    }
+  });
+}
+
+// Cells that have room are filled before another is begun, and each is spread over racks.
+CellId cell_for(const PodMap& map, RackId rack) {
+  std::vector<std::pair<uint32_t, uint32_t>> crowds(map.cells() + 1);  // In the rack, and in all.
+  for (const PodMap::Server& server : map.servers) {
+    if (server.standing == Standing::kRemoved) continue;
+    crowds[server.cell.value].first += server.rack == rack;
+    ++crowds[server.cell.value].second;
+  }
+  const auto best = std::ranges::min_element(crowds, {}, [](const auto& crowd) {
+    return std::tuple(crowd.second >= kCellSize, crowd.second == 0, crowd);
+  });
+  return CellId(best - crowds.begin());
+}
+
+Result<> make(PodMap& map, const Layout&, const Add& add, const PodStatus&) {
+  if (map.servers.size() + add.newcomers.size() > kMaxServers) {
+    return fail("a pod has at most {} servers, and removed ones count", kMaxServers);
+  }
+  for (const auto& [rack, address] : add.newcomers) {
+    if (address.empty() || address.size() > kLongestAddress) return fail("give each an address");
+    const auto is_there = [&address = address](const PodMap::Server& server) {
+      return server.address == address && server.standing != Standing::kRemoved;
+    };
+    if (std::ranges::any_of(map.servers, is_there)) continue;
+    map.servers.push_back({rack, cell_for(map, rack), Standing::kJoining, address});
+  }
+  return {};
+}
+
+Result<> check_way_out(const PodMap& map, const Layout& layout, const GroupStatus& group,
+                       const PodStatus& status) {
+  const auto [home, goal] = map.groups[group.id.value];
+  const auto leaves = [&](ServerId id) { return !map.stays(id); };
+  if (home == goal && std::ranges::none_of(layout.servers_in(home), leaves)) return {};
+  if (!is_led(group)) {
+    return fail("group {} has no working majority to move its history with: {}", group.id,
+                group.trouble);
+  }
+  if (home == goal && std::ranges::none_of(group.memories, leaves)) return {};
+  const auto sound = std::ranges::count_if(layout.servers_in(goal), [&](ServerId id) {
+    return map.stays(id) && id.value < status.servers.size() &&
+           status.servers[id.value].memory_up && !status.servers[id.value].disk_failing;
+  });
+  if (sound >= layout.shape().replicas) return {};
+  return fail(
+      "group {} would be left with {} working memories in cell {}, and needs {} to keep a "
+      "majority through faults; bring back or replace the others first",
+      group.id, sound, goal, layout.shape().replicas);
+}
+
+Result<> make(PodMap& map, const Layout& layout, const Remove& remove, const PodStatus& status) {
+  if (auto known = check_members(map, remove.servers, Standing::kRemoved); !known) return known;
+  if (std::ranges::none_of(remove.servers, [&](ServerId id) { return map.stays(id); })) return {};
+  if (map.is_moving()) return fail("groups are still moving; `tenure server list` shows which");
+  for (const ServerId id : remove.servers) {
+    map.servers[id.value].standing = std::max(map.standing_of(id), Standing::kLeaving);
+  }
+
+  std::vector<Load> loads = loads_of(map);
+  for (GroupId id; id.value < map.groups.size(); ++id) {
+    PodMap::Group& group = map.groups[id.value];
+    if (loads[group.goal.value].servers >= layout.shape().replicas) continue;
+    const auto goal = idlest_cell(layout, loads, [](CellId) { return true; });
+    if (!goal) {
+      return fail(
+          "group {} would lose its majority: it needs {} memories in one cell, and no cell that "
+          "has as many has room for it; add servers first",
+          id, layout.shape().replicas);
+    }
+    redirect(group, *goal, loads);
+  }
+  for (const GroupStatus& group : status.groups) {
+    if (auto open = check_way_out(map, layout, group, status); !open) return open;
+  }
+  for (uint32_t shard = 0; shard < map.shards; ++shard) {
+    const auto candidates = layout.candidates().of(shard);
+    if (candidates.empty() ||
+        std::ranges::any_of(candidates, [&](ServerId id) { return map.stays(id); })) {
+      continue;
+    }
+    return fail("shard {} would have no candidate left; give it others with `tenure shards`",
+                shard);
+  }
+  map.choose_keepers();
+  return {};
+}
+
+Result<> make(PodMap& map, const Layout& layout, const Replace& replace, const PodStatus& status) {
+  if (auto known = check_members(map, {&replace.server, 1}, Standing::kJoining); !known) {
+    return known;
+  }
+  if (replace.address.size() > kLongestAddress) return fail("that address is too long");
+  const size_t needed = consensus::majority_of(layout.shape().replicas);
+  for (const GroupStatus& group : status.groups) {
+    const auto [home, goal] = map.groups[group.id.value];
+    const CellId cell = layout.cell_of(replace.server);
+    // One that is gone already cannot make matters worse.
+    const bool is_gone = replace.server.value >= status.servers.size() ||
+                         !status.servers[replace.server.value].memory_up;
+    if ((cell != home && cell != goal) || is_gone) continue;
+    const size_t others = group.filled.size() - std::ranges::count(group.filled, replace.server);
+    if (others >= needed) continue;
+    return fail(
+        "without memory {}, group {} would have {} whole memories, and a majority is {}: {}",
+        replace.server, group.id, others, needed, group.trouble);
+  }
+  if (!replace.address.empty()) map.servers[replace.server.value].address = replace.address;
+  return {};
+}
+
+Result<> make(PodMap& map, const Layout&, const Reshard& reshard, const PodStatus&) {
+  if (reshard.shards != 0 && reshard.shards < map.shards) {
+    return fail("the pod has {} shards, and none can be taken away", map.shards);
+  }
+  map.shards = std::max(map.shards, reshard.shards);
+  for (const auto& [shard, servers] : reshard.candidates) {
+    if (shard >= map.shards) {
+      return fail("there is no shard {}: the last is {}", shard, map.shards - 1);
+    }
+    if (servers.size() > ownership::kMaxCandidates) {
+      return fail("a shard has at most {} candidates", ownership::kMaxCandidates);
+    }
+    if (auto known = check_members(map, servers, Standing::kJoining); !known) return known;
+  }
+  map.candidates = map.candidates.with(reshard.candidates);
+  return {};
+}
+
+// A group moves only if that leaves its new cell no busier than its old.
+void share_groups(PodMap& map, const Layout& layout, const std::vector<bool>& grown) {
+  std::vector<Load> loads = loads_of(map);
+  while (const auto goal = idlest_cell(layout, loads, [&](CellId id) { return grown[id.value]; })) {
+    const auto burden = [&](const PodMap::Group& group) {
+      return group.home == group.goal ? loads[group.home.value].with(-1) : 0;
+    };
+    // Of equals the last, which is likeliest to have come from elsewhere.
+    PodMap::Group& group =
+        *std::ranges::max_element(map.groups.rbegin(), map.groups.rend(), {}, burden);
+    if (burden(group) < loads[goal->value].with(1)) return;
+    redirect(group, *goal, loads);
+  }
+}
+
+void welcome(PodMap& map, const Layout& layout, const PodStatus& status) {
+  // All at once, or groups would be shared out again for each.
+  std::vector<bool> grown(map.cells());
+  for (ServerId id; id.value < map.servers.size(); ++id) {
+    if (map.standing_of(id) != Standing::kJoining) continue;
+    if (!status.servers[id.value].process_up || !status.servers[id.value].memory_up) return;
+    grown[layout.cell_of(id).value] = true;
+  }
+  for (PodMap::Server& server : map.servers) {
+    if (server.standing == Standing::kJoining) server.standing = Standing::kServing;
+  }
+  share_groups(map, layout, grown);
+  map.choose_keepers();
+}
+
+}  // namespace
+
+bool needs_status(const Change& change) {
+  return std::holds_alternative<Remove>(change) || std::holds_alternative<Replace>(change);
+}
+
+Result<PodMap> begin_change(const Layout& layout, const Change& change, const PodStatus& status) {
+  PodMap map = layout.map();
+  return std::visit([&](const auto& any) { return make(map, layout, any, status); }, change)
+      .map([&] { return std::move(map); });
+}
+
+PodMap carry_on(const Layout& layout, const PodStatus& status,
+                std::span<const ServerId> map_memories) {
+  PodMap map = layout.map();
+  if (status.servers.size() != map.servers.size()) return map;
+
+  std::vector<bool> needed(map.servers.size());
+  for (const ServerId id : map_memories) needed[id.value] = true;
+  for (const GroupStatus& report : status.groups) {
+    PodMap::Group& group = map.groups[report.id.value];
+    // A leader with an older map could yet choose a memory that is leaving.
+    const bool is_current = is_led(report) && report.map_version >= map.version;
+    const auto has_arrived = [&](ServerId id) {
+      return id.value < needed.size() && map.stays(id) && layout.cell_of(id) == group.goal;
+    };
+    if (is_current && !report.needs_old_members &&
+        std::ranges::all_of(report.memories, has_arrived)) {
+      // Its old cell is needed until the new one has had this map, and has taken it over.
+      if (std::exchange(group.home, group.goal) == group.goal) continue;
+    }
+    for (const ServerId id : layout.servers_in(layout.cell_of(report.id))) needed[id.value] = true;
+    for (const ServerId id : layout.servers_in(group.goal)) needed[id.value] = true;
+  }
+  for (ServerId id; id.value < map.servers.size(); ++id) {
+    if (map.standing_of(id) != Standing::kLeaving || needed[id.value]) continue;
+    map.servers[id.value].standing = Standing::kRemoved;
+    std::erase(map.keepers, id);
+  }
+  if (map.has(Standing::kJoining) && !map.is_moving()) welcome(map, layout, status);
+  return map;
+}
+
+}  // namespace tenure::pod

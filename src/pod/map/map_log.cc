@@ -1,0 +1,190 @@
+#include "pod/map/map_log.h"
+
+#include "consensus/tail.h"
+#include "pod/leading/log_settings.h"
+#include "pod/leading/recovery.h"
+
+namespace tenure::pod {
+namespace {
+
+using Verdict = Changed::Verdict;
+
+// No succession keeps proposers apart, so chance must.
+constexpr double kRivalsSpread = 7;
+
+}  // namespace
+
+MapLog::MapLog(Context& context, Relays& relays, Atlas& atlas)
+    : context_(context),
+      relays_(relays),
+      atlas_(atlas),
+      campaign_(*this, context.random, kRivalsSpread) {
+  rearrange();
+}
+
+void MapLog::rearrange() {
+  settings_ = settings_for(context_, kMapGroup);
+  // Nobody leads for long enough to wait as a group would.
+  settings_.replace_after = std::min(settings_.replace_after, context_.tuning.patience);
+}
+
+void MapLog::move(Motion motion) {
+  motions_.emplace_back(std::move(motion), now() + context_.tuning.patience * 4);
+}
+
+void MapLog::advance() {
+  while (!motions_.empty() && motions_.front().second <= now()) {
+    conclude(Verdict::kUnavailable, trouble_);
+  }
+  if (motions_.empty() && !(leader_ && now() < mend_until_ && needs_mending())) {
+    campaign_.withdraw();
+    leader_.reset();
+    logged_.reset();
+    return;
+  }
+  for (const consensus::Site& site : settings_.cell) relays_.want(site.memory, true);
+  if (!leader_) campaign();
+  if (leader_) serve();
+}
+
+void MapLog::campaign() {
+  const size_t in_reach = std::ranges::count_if(settings_.cell, [&](const consensus::Site& site) {
+    return contact(site.memory) != Contact::kSilent;
+  });
+  if (in_reach < consensus::majority_of(settings_.replicas)) {
+    trouble_ = "too few of the pod map's memories can be reached";
+    return;
+  }
+  std::optional<consensus::Mandate> mandate = campaign_.advance();
+  if (const consensus::Survey* refusal = campaign_.refusal()) {
+    read_decided_maps(*refusal);
+    if (may_restart(*refusal)) mandate = campaign_.begin_recovery(ballot_above_all(context_));
+    campaign_.withdraw();
+  }
+  if (!mandate) return;
+  mandate->last_resort = true;
+  leader_ = std::make_unique<consensus::Leader>(static_cast<Environment&>(*this),
+                                                static_cast<Machine&>(*this), *std::move(mandate));
+}
+
+bool MapLog::may_restart(const consensus::Survey& refusal) {
+  const auto& [motion, deadline] = motions_.front();
+  if (!refusal.bar_to_recovery().empty()) {
+    trouble_ = "too few of the pod map's memories answer. Bring them back";
+    return false;
+  }
+  if (!motion.may_restart) {
+    conclude(Verdict::kUnavailable,
+             "the pod map's log has lost too much to go on. Try again with --restart-map");
+    return false;
+  }
+  // By then it has heard of any newer map that a process or a notice still has.
+  return deadline - now() < context_.tuning.patience * 3;
+}
+
+// The log may have moved to memories that only a newer map names, and be the last to have that map.
+void MapLog::read_decided_maps(const consensus::Survey& survey) {
+  const consensus::Record* record = survey.newest();
+  if (!record || record->mark <= context_.layout.map().version) return;
+  // A checkpoint holds only what was decided before it, unless it restarts the log.
+  if (record->checkpoint == record->position) {
+    if (!record->starts_branch()) offer_maps_in(record->entry);
+    return;
+  }
+  fetch(*this, {settings_.pod, settings_.group, record->forks},
+        request_for_tail(settings_, *record, survey.findings()), lifetime_.watch(),
+        [this](const consensus::Fetched& fetched) { offer_maps_in(fetched.entries); });
+}
+
+void MapLog::offer_maps_in(ByteView entries) {
+  while (!entries.empty()) {
+    const consensus::Entry entry = consensus::pop_entry(entries);
+    if (entry.kind == consensus::EntryKind::kMembers) continue;
+    const auto checkpoint = consensus::parse_checkpoint(entry);
+    if (auto map = decode<PodMap>(checkpoint ? checkpoint->state : entry.payload)) {
+      atlas_.offer(*std::move(map));
+    }
+  }
+}
+
+void MapLog::serve() {
+  leader_->advance();
+  if (leader_->leading()) {
+    campaign_.note_success();
+    // Only now is a restart of the log decided.
+    if (logged_ && logged_->map().version > context_.layout.map().version) {
+      atlas_.offer(logged_->map());
+    }
+    if (leader_->idle() && !leader_->keep_house() && !motions_.empty()) consider();
+  }
+  leader_->flush();
+
+  if (const auto ending = leader_->ending()) {
+    campaign_.note_ending(*ending);
+    trouble_ = "the pod map could not be led: " + ending->reason;
+    leader_.reset();
+    logged_.reset();
+    ticket_.reset();
+  }
+}
+
+void MapLog::consider() {
+  mend_until_ = now() + context_.tuning.patience * 2;
+  // "Refused" and "there is nothing to do" are true only of the newest map.
+  if (!ticket_) ticket_ = leader_->draw_ticket();
+  if (!leader_->is_confirmed(*ticket_)) return;
+
+  const consensus::Health health = leader_->health();
+  Result<PodMap> map = motions_.front().first.amend(newest(), health.memories);
+  if (map && *map == newest().map()) return conclude(Verdict::kDecided);
+  const auto next = map.and_then([&](PodMap& amended) {
+    ++amended.version;
+    return newest().with(std::move(amended));
+  });
+  if (!next) return conclude(Verdict::kRefused, next.error());
+
+  leader_->append(encode(next->map()));
+}
+
+void MapLog::conclude(Verdict verdict, std::string detail) {
+  const Motion motion = std::move(motions_.front().first);
+  motions_.pop_front();
+  ticket_.reset();
+  const PodMap& map = newest().map();
+  motion.done(verdict == Verdict::kDecided ? Changed{verdict, {}, map.version, encode(map)}
+                                           : Changed{verdict, std::move(detail)});
+  // The next is looked at when its confirmation arrives.
+  if (!motions_.empty() && leader_ && leader_->leading()) ticket_ = leader_->draw_ticket();
+}
+
+bool MapLog::needs_mending() const {
+  if (!leader_->idle()) return true;
+  const consensus::Health health = leader_->health();
+  return health.filled != health.memories ||
+         !std::ranges::all_of(health.memories, [&](ServerId id) {
+           return id.value < newest().servers() && newest().map().stays(id);
+         });
+}
+
+const Layout& MapLog::newest() const {
+  const bool is_ahead = logged_ && logged_->map().version > context_.layout.map().version;
+  return is_ahead ? *logged_ : context_.layout;
+}
+
+bool MapLog::apply(ByteView change) {
+  auto map = decode<PodMap>(change);
+  if (!map) return false;
+  auto layout = context_.layout.with(*std::move(map));
+  if (!layout) return false;
+  logged_ = *std::move(layout);
+  return true;
+}
+
+void MapLog::write_off() {
+  PodMap map = newest().map();
+  // Above any that was lost, for the same reason as the ballot is.
+  map.version = std::max(map.version + 1, consensus::round_of(leader_->ballot()));
+  logged_ = *context_.layout.with(std::move(map));
+}
+
+}  // namespace tenure::pod

@@ -1,0 +1,77 @@
+#pragma once
+
+#include <deque>
+
+#include "consensus/campaign.h"
+#include "pod/delivery/relays.h"
+#include "pod/map/atlas.h"
+
+namespace tenure::pod {
+
+// The pod map's log: the consensus of any group, over memories from across the pod, which are
+// reached through relays. It has no standing leader. Whoever has something to decide takes it over,
+// decides that, mends its memories if they need it, and lets go.
+class MapLog : consensus::Environment, consensus::Machine {
+ public:
+  struct Motion {
+    // What to make of the newest map, given the memories that this log now has. It may be asked
+    // again after its first answer has been decided.
+    std::function<Result<PodMap>(const Layout&, std::span<const ServerId> memories)> amend;
+    std::function<void(Changed)> done;
+    // If the log has lost a majority of its votes, it starts again from the newest map known.
+    bool may_restart = false;
+  };
+
+  MapLog(Context& context, Relays& relays, Atlas& atlas);
+
+  size_t waiting() const { return motions_.size(); }
+  void move(Motion motion);
+  const consensus::Settings& settings() const override { return settings_; }
+  // Follows the context's layout.
+  void rearrange();
+  void advance();
+
+ private:
+  void campaign();
+  bool may_restart(const consensus::Survey& refusal);
+  void read_decided_maps(const consensus::Survey& survey);
+  void offer_maps_in(ByteView entries);
+  void serve();
+  void consider();
+  void conclude(Changed::Verdict verdict, std::string detail = {});
+  bool needs_mending() const;
+  const Layout& newest() const;
+
+  Instant now() const override { return context_.now(); }
+  void post(ServerId memory, memory::Verb verb, Lifetime::Watch asker, OnAnswer done) override {
+    relays_.post(memory, std::move(verb), std::move(asker), std::move(done));
+  }
+  Contact contact(ServerId memory) const override { return relays_.contact(memory); }
+  const memory::HostInfo& last_info(ServerId memory) const override {
+    return relays_.last_info(memory);
+  }
+  void note(Event, std::string_view) override {}
+
+  // Each record holds a whole map.
+  bool restore(ByteView state) override { return state.empty() || apply(state); }
+  bool apply(ByteView change) override;
+  uint64_t mark() const override { return newest().map().version; }
+  Bytes snapshot() const override { return encode(newest().map()); }
+  void write_off() override;
+
+  Context& context_;
+  Relays& relays_;
+  Atlas& atlas_;
+  consensus::Settings settings_;
+
+  std::deque<std::pair<Motion, Instant>> motions_;  // With their deadlines.
+  std::optional<uint64_t> ticket_;
+  Instant mend_until_ = kLongAgo;
+  std::string trouble_;
+  std::optional<Layout> logged_;
+  consensus::Campaign campaign_;
+  std::unique_ptr<consensus::Leader> leader_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tenure::pod

@@ -1,0 +1,80 @@
+#include "pod/map/steward.h"
+
+#include "pod/map/changes.h"
+
+namespace tenure::pod {
+namespace {
+
+constexpr size_t kMostChangesWaiting = 64;
+
+}  // namespace
+
+Accepted Steward::change(ChangeCall call, std::function<void(Changed)> done) {
+  if (log_.waiting() + looking_ >= kMostChangesWaiting) return overloaded("changes");
+  Request request{std::move(call), std::move(done), context_.now() + context_.tuning.patience};
+  if (needs_status(request.call.change)) {
+    ++looking_;
+    to_look_at_.push_back(std::move(request));
+  } else {
+    begin(request, {});
+  }
+  return {};
+}
+
+// A group that is just changing its leader is no reason to refuse, so it is given a while.
+void Steward::look_at(const Request& request) {
+  const auto seen = [this, request](PodStatus status) {
+    if (context_.now() < request.judge_by && !std::ranges::all_of(status.groups, is_led)) {
+      return to_look_at_.push_back(request);
+    }
+    --looking_;
+    begin(request, std::move(status));
+  };
+  if (!front_.status(context_.next_call(), seen)) to_look_at_.push_back(request);
+}
+
+void Steward::begin(const Request& request, PodStatus status) {
+  const auto amend = [change = request.call.change, status = std::move(status)](
+                         const Layout& layout, auto) {
+    return begin_change(layout, change, status);
+  };
+  log_.move({amend, request.done, request.call.restart_map});
+}
+
+void Steward::pulse(bool is_speaker) {
+  for (const Request& request : std::exchange(to_look_at_, {})) look_at(request);
+  keeper_watch_.pulse(is_speaker);
+  if (!is_speaker) return;
+  if (!context_.layout.is_in_flux() || busy_ || context_.now() < look_after_ || !is_in_charge()) {
+    return;
+  }
+  busy_ = true;
+  if (!front_.status(context_.next_call(),
+                     [this](PodStatus status) { carry_on_with(std::move(status)); })) {
+    busy_ = false;
+  }
+}
+
+// Two who both think so cost time and nothing else.
+bool Steward::is_in_charge() const {
+  const PodMap& map = context_.layout.map();
+  for (CellId cell; cell < context_.home; ++cell) {
+    if (!cells_.needs_rescue(cell) && map.stays(cells_.speaker_of(cell))) return false;
+  }
+  return map.stays(context_.self);
+}
+
+void Steward::carry_on_with(PodStatus status) {
+  const auto rest = [this](const Changed& = {}) {
+    busy_ = false;
+    look_after_ = context_.now() + context_.tuning.timeout;
+  };
+  const Layout& layout = context_.layout;
+  if (carry_on(layout, status, {}) == layout.map()) return rest();
+  const auto amend = [status, seen = layout.map().version](const Layout& newest, auto memories) {
+    return newest.map().version == seen ? carry_on(newest, status, memories) : newest.map();
+  };
+  log_.move({amend, rest});
+}
+
+}  // namespace tenure::pod

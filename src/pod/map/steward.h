@@ -1,0 +1,42 @@
+#pragma once
+
+#include "pod/asking/front.h"
+#include "pod/map/keeper_watch.h"
+
+namespace tenure::pod {
+
+// Runs changes of the pod. Any process begins one by deciding a map that says what is wanted. The
+// rest follows from that map and from the pod's status, and is seen to by the first speaker that
+// is alive. So a change finishes whatever becomes of whoever began it.
+class Steward {
+ public:
+  Steward(Context& context, const Cells& cells, Front& front, MapLog& log)
+      : context_(context), cells_(cells), front_(front), log_(log) {}
+
+  Accepted change(ChangeCall call, std::function<void(Changed)> done);
+  void pulse(bool is_speaker);
+
+ private:
+  struct Request {
+    ChangeCall call;
+    std::function<void(Changed)> done;
+    Instant judge_by;
+  };
+
+  void look_at(const Request& request);
+  void begin(const Request& request, PodStatus status);
+  bool is_in_charge() const;
+  void carry_on_with(PodStatus status);
+
+  Context& context_;
+  const Cells& cells_;
+  Front& front_;
+  MapLog& log_;
+  std::vector<Request> to_look_at_;
+  size_t looking_ = 0;  // Those, and the ones whose status has been asked for.
+  bool busy_ = false;
+  Instant look_after_ = kLongAgo;
+  KeeperWatch keeper_watch_{context_, log_};
+};
+
+}  // namespace tenure::pod
