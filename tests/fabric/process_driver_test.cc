@@ -15,7 +15,10 @@ class ProcessDriverTest : public testing::Test, private pod::Observer {
  protected:
   void on_event(pod::Event, GroupId, std::string_view) override {}
   void on_map(const pod::Layout& newer) override { versions.push_back(newer.map().version); }
-  void on_map_forgotten() override { ++forgotten; }
+  void on_map_forgotten() override {
+    ++forgotten;
+    driver->stop();
+  }
 
   void tell_of(const pod::PodMap& map) {
     const Bytes news = encode(pod::Item(pod::MapNews{map.version, encode(map)}));
@@ -58,7 +61,7 @@ TEST_F(ProcessDriverTest, ItsObserverHearsOfANewMapAndOfOneThatForgotAServer) {
   map.servers.pop_back();
   tell_of(map);
 
-  driver->stop();
+  // Until it has had time to put that map in the notices, and says that it must stop.
   driver->run();
   EXPECT_EQ(versions, std::vector<uint64_t>{1});
   EXPECT_EQ(forgotten, 1);
