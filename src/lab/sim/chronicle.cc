@@ -63,8 +63,11 @@ Proposal& Chronicle::find_or_add(consensus::Accepted accepted) {
   }
   if (added.record.starts_branch() && branch_of(added.record) == added.ballot &&
       added.ballot > last_decided().ballot) {
-    if (!began_stuck_.contains(consensus::proposer_of(added.ballot)) && can_resume())
-      stage_.fail("recovery", "group {} was restarted without need", group_);
+    if (can_resume()) {
+      began_stuck_.contains(consensus::proposer_of(added.ballot))
+          ? stage_.count("excused: a recovery that was needed when it began")
+          : stage_.fail("recovery", "group {} was restarted without need", group_);
+    }
     for (Proposal& old : proposals_) old.superseded = &old != &added;
   }
   return added;

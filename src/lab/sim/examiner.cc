@@ -66,6 +66,7 @@ void Examiner::examine_under_cut() {
     }
     return Complaint();
   });
+  if (std::ranges::any_of(split_early, is_split)) stage_.count("excused: split by a cut");
 }
 
 void Examiner::extend_deadline() {
@@ -138,7 +139,10 @@ Examiner::Complaint Examiner::complain_of_resumable(GroupId group, const pod::Gr
     if (!watcher.via().running() || is_on_time(watcher.reached(group), detour)) continue;
     // A watch skips nothing, so it must wait for an epoch that only a dead memory has.
     const Epoch reached = watcher.reached(group);
-    if (reached != Epoch(0) && auditor_.chronicle(group).awaits_the_dead(reached + 1)) continue;
+    if (reached != Epoch(0) && auditor_.chronicle(group).awaits_the_dead(reached + 1)) {
+      stage_.count("excused: looks at a watcher that awaits the dead");
+      continue;
+    }
     return fmt::format("is late at the watcher of server {}", watcher.via().id());
   }
   return complain_of_memories(group, *status);
