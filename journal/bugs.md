@@ -99,3 +99,6 @@
 | A real process never heard that a restart of the map had forgotten servers, and so ignored every later map instead of stopping. Only the simulator's did | Reading the way from the Node to the daemon | The driver passes it on, and an observer has no default for it |
 | The documents promised 2,048 watches for each process, which takes 256 | Reading the documents against the code | They say 256, and a test holds the process to the figure that it finds there |
 | A process that lost its core between reading the two clocks at its start ran ahead by that long for a minute, and sealed 3 ms before the tick. A large pod's roll call had hidden it | The bench's check of ticks, after 501 restarts on a full machine | The clocks are read again until nothing came between them |
+| With the wrong `--ca-file`, a command printed a line of gRPC's every 40 ms, and with none it blamed the addresses | Trying the commands as a new user | One line, which names the flag |
+| The Python client's instructions failed on Debian 12, whose pip installs only into a virtual environment | The same | They make one, and a test runs them and the volume example's |
+| The dashboard's panels lacked `overrides`, which Grafana's schema requires | Checking it against the types of `@grafana/schema` 13.2.3 | They have it |

@@ -14,7 +14,6 @@ them at several seconds each. Each read the same headers again, and instantiated
 | The same for the 23 commands | One long compile that every other core waited for. In three units they take 20 to 29 s each. Kept |
 | `-O1` for the tests | 15% less, on four samples. `-O0` without debug information: 17 to 30%. Not worth testing other code than we ship |
 | A larger heap before GCC collects garbage | 31 s against 45 at first sight, and nothing beyond the noise in eight more runs |
-| Precompiled headers | Not tried. They save only parsing, which is a fifth of a unit's time, and clang-tidy cannot read GCC's |
 
 We had guessed that the optimiser was the cost. It is the number of templates.
 
@@ -47,9 +46,34 @@ The test that failed put a packet filter on a socket. Its comment said that this
 without. We also saw that Chromium was run without its sandbox for everyone, and that the test of the systemd units passed over a
 machine without systemd. Neither is so now. The `Volume` tests, which mount a file system, are skipped for anyone but root.
 
-**Two cores still need about twenty minutes from cold.** Most tests on real pods wait for epochs, and run one at a time there. With two at a
-time (`ctest -j 4`) they took 8.9 minutes, and one test failed for the crowding: it took a status for current, which may lag. That is
-mended, but one run is too little to trust, and we would rather have a slow pass than a quick false alarm.
+## Twenty minutes on two cores
+
+**Problem.** From cold, `make test` still took 20 to 24 minutes on two cores. We blamed the compiler. Then we timed each compile and
+each test, with all its children: compiling was 813 s of CPU, or 7 minutes. The tests on real pods took 14, one at a time, and used
+less than half of one core, because they wait for epochs.
+
+**So `tools/test` fills the waits.** It runs one such test for each core, and beside them, at the lowest priority, builds the other tests
+and runs those that only compute. The audit still has two cores. With two busy loops at that priority on the same two cores, all
+34 passed, in 471 s for five batches. No test's limits or workload changed.
+
+| Tried | CPU | |
+|---|---|---|
+| Planted bugs link to the usual `pod` and simulator, and replace the one file there that has a switch | 65 s became 9 | Kept |
+| The tests' own code at `-Og -g0`, on one precompiled header | The bench's tests: 24 s became 12 | Kept. We had refused this, but the libraries under test are still those that ship |
+| 800 MB before GCC collects garbage | With 2 GB, 2 to 22% less on four units, in a noisy measurement | Kept. The largest unit peaks at 1.7 GB, not 1.3 |
+| The commands in two units, not four | Each reads CLI11 again | Kept |
+| jemalloc for the simulator's tests, as `tenure sim` has | With the planted bugs and the aged pod, 180 s became 157 | Kept |
+| A precompiled header for `src/` too | About 2 s a unit | Dropped. GCC 12 then raised false alarms about bounds inside `std::string`, and we would rather keep those warnings |
+| Clang, on four units | From 37% less to 9% more | Dropped: every figure of speed is GCC's |
+| jemalloc under the compiler | Within the noise | Dropped |
+| The model's searches at `-O2` | The longest: 18 s became 13. Each of ten compiles: 1 s became 3 | Dropped |
+
+| CPU for a cold build, with `ninja -j8` | 1f8fc58 | After |
+|---|---|---|
+| `make build` | 496 s | 418 s |
+| The rest, for `make test` | 318 s | 170 s |
+
+Part of the first row is the machine, which was quieter. What remains is mostly templates: `src/pod` takes 45 s, and 32 even at `-O0`.
 
 ## The final code
 

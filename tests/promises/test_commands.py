@@ -2,9 +2,9 @@
 
 import json
 import os
-from pathlib import Path
 import re
 import stat
+from pathlib import Path
 
 from local_pod import eventually, tenure
 

@@ -1,0 +1,68 @@
+// Every kind of change, under load, with the process that runs it dying on the way.
+
+#include "sim/pod_map_scripts.h"
+
+namespace tenure::sim {
+namespace {
+
+struct LoadedChange {
+  const char* name;
+  pod::Change change;
+  bool (*is_done)(const pod::Layout& layout);
+};
+
+class ChangeUnderLoad : public PodMap, public testing::WithParamInterface<LoadedChange> {
+ protected:
+  void run_on_time(Duration time) {
+    const Instant end = stage().now() + time;
+    ASSERT_TRUE(run_until([&] {
+      for (GroupId group; group.value < stage().layout.groups(); ++group) {
+        EXPECT_GE(simulation_->auditor.settled(group) + 1, stage().epoch()) << group.value;
+      }
+      return HasFailure() || stage().now() >= end;
+    }));
+  }
+};
+
+TEST_P(ChangeUnderLoad, MissesNoEpochThoughItsProcessDies) {
+  for (const Duration death : {0us, 100us, 200us, 400us, 800us, 3000us, 30'000us, 200'000us}) {
+    SCOPED_TRACE(fmt::format("after {} us", death / 1us));
+    start(calm_plan(death / 1us, 16, 5, 160));
+    simulation_->clients.start_load();
+    // Process 0 is the steward and a leader too.
+    const auto answer = ask(0, GetParam().change);
+    run_for(death);
+    pod().processes[0].crash();
+    // An operator who had no answer asks another.
+    if (!*answer) ask(1, GetParam().change);
+    run_on_time(1s);
+    finish_on_time();
+    EXPECT_TRUE(GetParam().is_done(stage().layout));
+    simulation_->examine();
+    TearDown();
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(
+    Each, ChangeUnderLoad,
+    testing::Values(
+        LoadedChange{"Add", newcomers(8),
+                     [](const pod::Layout& layout) {
+                       return layout.servers() == 24 && !layout.groups_in(CellId(2)).empty();
+                     }},
+        LoadedChange{"Remove", pod::Remove{ids(8, 15)},
+                     [](const pod::Layout& layout) { return layout.is_removed(ServerId(15)); }},
+        LoadedChange{"Replace", pod::Replace{ServerId(9), "elsewhere"},
+                     [](const pod::Layout& layout) {
+                       return layout.map().servers[9].address == "elsewhere";
+                     }},
+        LoadedChange{"Drain", pod::Drain{ids(8, 9)},
+                     [](const pod::Layout& layout) {
+                       return layout.map().standing_of(ServerId(8)) == pod::Standing::kDrained;
+                     }},
+        LoadedChange{"Reshard", pod::Reshard{200, {{170, ids(3, 5)}}},
+                     [](const pod::Layout& layout) { return layout.shape().shards == 200; }}),
+    [](const auto& info) { return info.param.name; });
+
+}  // namespace
+}  // namespace tenure::sim
