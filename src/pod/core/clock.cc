@@ -44,6 +44,9 @@ Clock::Clock(const Layout& layout, const Tuning& tuning, Now now)
 void Clock::begin_step(Now now) {
   const Instant awake_until = due_ < now.instant - pulse_ ? due_ + pulse_ : now.instant;
   now_ += slowed(std::max(awake_until - monotonic_, 0ns));
+  // Not twice in a row, or one that is always late would never suspect anyone.
+  if (beats_are_rare() && due_ < now.instant - pulse_ * 3 / 2 && now_ > woke_at_ + period_ * 2)
+    woke_at_ = now_;
   monotonic_ = now.instant;
   due_ = kNever;
   follow_wall(now.wall.time_since_epoch() - now.instant.time_since_epoch());
@@ -130,6 +133,9 @@ void Clock::follow_samples() {
   const Duration high = votes[votes.size() / 2];
   // In a tie, keep a time that once had a majority. Failing that, late is safer than early.
   if (!agrees(low, high) && had_majority_ && agrees(correction_, high)) return;
+  // After a stall the samples that waited are late too. Those who really are behind stay so.
+  if (low > correction_ || agrees(low, correction_)) agreed_at_ = now();
+  if (had_majority_ && now() - agreed_at_ < timeout_ * 2 && agreed_at_ != now()) return;
   had_majority_ |= agrees(low, high);
   if (agrees(low, Duration::zero())) {
     correction_ = Duration::zero();

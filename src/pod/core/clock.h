@@ -31,6 +31,10 @@ class Clock {
     return pace_ == 1 ? real : Duration(static_cast<int64_t>(real.count() * pace_));
   }
 
+  // Whether it has just overslept. The whole machine may have, and where beats are rare the others
+  // then seem silent until they too have had a core.
+  bool has_just_woken() const { return now_ < woke_at_ + pulse_ * 3; }
+
   Instant now() const { return now_; }
   WallTime time() const { return own_time() + correction_; }
   WallTime own_time() const { return WallTime(monotonic_.time_since_epoch() + base_); }
@@ -85,6 +89,7 @@ class Clock {
   Instant monotonic_;
   Instant due_ = kNever;
   Instant now_;
+  Instant woke_at_ = kLongAgo;
   Duration strain_{};  // How late its beats have been.
   double pace_ = 1;
 
@@ -94,6 +99,7 @@ class Clock {
   Instant changed_at_ = kLongAgo;
   Duration proven_{};  // The last correction that stood for long.
   bool had_majority_ = false;
+  Instant agreed_at_ = kLongAgo;  // When most were last found no further behind than time().
   std::map<ServerId, Sample> samples_;
 };
 

@@ -37,6 +37,20 @@ void Roster::doubt(CellId cell) {
   roll_called_at_.reset();
 }
 
+void Roster::take_stock() {
+  constexpr Duration kReturnLasts = 3s;
+  size_t known = 0;
+  size_t dead = 0;
+  for (CellId cell; cell.value < layout_.cells(); ++cell) {
+    const Instant limit = dead_before(cell);
+    if (limit < clock_.now() - timeout_ * 2) continue;
+    known += layout_.servers_in(cell).size();
+    for (const ServerId id : layout_.servers_in(cell)) dead += heard(id) < limit;
+  }
+  const bool many = dead > 0 && dead * 4 >= known;
+  if (std::exchange(many_were_dead_, many) && many) shaken_until_ = clock_.now() + kReturnLasts;
+}
+
 void Roster::rearrange() {
   processes_.resize(layout_.servers());
   as_of_.resize(layout_.cells(), clock_.now());

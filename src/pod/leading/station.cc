@@ -142,6 +142,7 @@ Instant Station::advance_offices() {
 
 void Station::consider() {
   if (context_.layout.is_removed(context_.self)) return speaker_.reset();
+  if (context_.clock.has_just_woken()) return;
   const auto as_of = board_.as_of();
   if (cell_ == context_.home) {
     const auto sure = board_.sure_as_of();
@@ -159,7 +160,8 @@ void Station::consider() {
     return;
   }
 
-  auto line = contenders(std::nullopt, *as_of - speaker_timeout(context_) - lenience_.extra());
+  const Instant due_by = *as_of - std::max(lenience_.extra(), context_.forbearance());
+  auto line = contenders(std::nullopt, due_by - speaker_timeout(context_));
   std::erase_if(line, [](const Contender& contender) { return contender.outsider; });
   if (context_.clock.beats_are_rare()) learn_lenience(line);
   for (const Contender& contender : line) {
@@ -169,7 +171,7 @@ void Station::consider() {
   if (speaker_) relied_on_.push_back(*speaker_);
   unsettled_ = speaker_ && speaker_ != context_.self && !board_.is_awake(*speaker_);
   for (size_t slot = 0; slot < offices_.size(); ++slot) {
-    consider(slot, contenders(slot, *as_of - leader_timeout(context_) - lenience_.extra()));
+    consider(slot, contenders(slot, due_by - leader_timeout(context_)));
   }
 }
 

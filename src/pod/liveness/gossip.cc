@@ -169,8 +169,8 @@ Instant Gossip::tend(CellId id) {
   // once.
   const bool has_hub = hub_ && context_.layout.cell_of(*hub_) == id;
   const Duration grace = has_hub ? context_.clock.head_start() / 3 : 0ns;
-  const Instant overdue_at =
-      cell.heard + context_.beat_and(hub_ ? 1.25 : 1) + grace + lenience_.extra();
+  const Instant overdue_at = cell.heard + context_.beat_and(hub_ ? 1.25 : 1) + grace +
+                             std::max(lenience_.extra(), context_.forbearance());
   if (now < overdue_at) {
     // A group without a known leader may have one that the speaker cannot see.
     const auto is_claimed = [&](GroupId group) {
@@ -182,7 +182,7 @@ Instant Gossip::tend(CellId id) {
     }
     return overdue_at;
   }
-  return tend_overdue(id);
+  return context_.clock.has_just_woken() ? kNever : tend_overdue(id);
 }
 
 // First everyone in the cell is asked, then it is silent, and then dead.
