@@ -7,13 +7,18 @@ namespace {
 
 constexpr uint32_t kCrowd = 128;
 
-// When half of the processes begin to die, from a tick. They take 20 ms over it.
+Plan crowd(uint64_t seed) {
+  Plan plan = calm_plan(seed, kCrowd, 5, kCrowd);
+  plan.tuning = pod::choose_tuning(kCrowd, 32, plan.shape.epoch);
+  return plan;
+}
+
+// When the fault begins, from a tick.
 class RareBeats : public testing::TestWithParam<int> {};
 INSTANTIATE_TEST_SUITE_P(AtMs, RareBeats, testing::Values(-110, -75, -25, -12, -5, -2, 1, 6));
 
 TEST_P(RareBeats, MissNoEpochWhenHalfDieWithTheHubAndAWholeCell) {
-  Plan plan = calm_plan(1000 + GetParam(), kCrowd, 5, kCrowd);
-  plan.tuning = pod::choose_tuning(kCrowd, 32, plan.shape.epoch);
+  const Plan plan = crowd(1000 + GetParam());
   ASSERT_GT(pod::pulses_per_beat(plan.tuning), 1);
   Simulation simulation(plan);
   Stage& stage = simulation.stage;
@@ -39,10 +44,54 @@ TEST_P(RareBeats, MissNoEpochWhenHalfDieWithTheHubAndAWholeCell) {
   }
 }
 
+// With a pod that is more patient for a while after the first.
+TEST_P(RareBeats, MissNoEpochInASecondFaultEither) {
+  Simulation simulation(crowd(2000 + GetParam()));
+  Stage& stage = simulation.stage;
+  const pod::Layout& layout = stage.layout;
+  const auto crash = [&](std::span<const ServerId> victims) {
+    for (const ServerId id : victims) {
+      if (Process& process = simulation.pod.process(id); process.running()) process.crash();
+    }
+  };
+  stage.scheduler.run_for(layout.tick_of(Epoch(5)) - stage.wall());
+  crash(stage.dice.sample(simulation.pod.servers(), kCrowd / 2));
+  const Epoch struck(10);
+  stage.scheduler.run_for(layout.tick_of(struck) + GetParam() * 1ms - stage.wall());
+  crash(stage.dice.sample(simulation.pod.servers(), kCrowd / 4));
+  crash(layout.servers_in(CellId(5)));
+
+  for (Epoch epoch = struck; epoch < struck + 3; ++epoch) {
+    stage.scheduler.run_for(layout.tick_of(epoch) + 180ms - stage.wall());
+    for (GroupId group; group.value < layout.groups(); ++group) {
+      ASSERT_EQ(simulation.auditor.settled(group), epoch) << "group " << group.value;
+    }
+  }
+}
+
+TEST_P(RareBeats, DeposeNobodyWhenTheWholeMachineStandsStill) {
+  Simulation simulation(crowd(3000 + GetParam()));
+  Stage& stage = simulation.stage;
+  const pod::Layout& layout = stage.layout;
+  stage.scheduler.run_for(layout.tick_of(Epoch(8)) + GetParam() * 1ms - stage.wall());
+  const auto ballots = simulation.pod.ballots;
+  for (const ServerId id : simulation.pod.servers()) {
+    Process& process = simulation.pod.process(id);
+    process.pause();
+    // They do not all get a core at once.
+    stage.scheduler.after(140ms + 1us * stage.dice.below(25'000), [&process] { process.resume(); });
+  }
+  stage.scheduler.run_for(1s);
+
+  EXPECT_EQ(simulation.pod.ballots, ballots);
+  for (GroupId group; group.value < layout.groups(); ++group) {
+    EXPECT_EQ(simulation.auditor.values_in(group, Epoch(11)).front(),
+              simulation.auditor.values_in(group, Epoch(6)).front());
+  }
+}
+
 TEST(Rescuer, IsStillFoundOnceItNoLongerSpeaksForItsOwnCell) {
-  Plan plan = calm_plan(7, kCrowd, 5, kCrowd);
-  plan.tuning = pod::choose_tuning(kCrowd, 32, plan.shape.epoch);
-  Simulation simulation(plan);
+  Simulation simulation(crowd(7));
   Stage& stage = simulation.stage;
   const pod::Layout& layout = stage.layout;
   const CellId dead(5);
