@@ -102,3 +102,5 @@
 | With the wrong `--ca-file`, a command printed a line of gRPC's every 40 ms, and with none it blamed the addresses | Trying the commands as a new user | One line, which names the flag |
 | The Python client's instructions failed on Debian 12, whose pip installs only into a virtual environment | The same | They make one, and a test runs them and the volume example's |
 | The dashboard's panels lacked `overrides`, which Grafana's schema requires | Checking it against the types of `@grafana/schema` 13.2.3 | They have it |
+| A rescuer that stopped being its own cell's speaker was heard by nobody, so calls for the rescued cell waited until they were late | Epochs of 184 ms in `thousand`, a second after the fault | Followers subscribe to rescuers |
+| After the whole machine stood still, the first to wake deposed leaders, and late samples set clocks back | 21,525 needless failovers in a calm `thousand` | Nobody suspects just after oversleeping; a clock goes back only on lasting evidence |

@@ -71,9 +71,11 @@ Whoever is missed then is moved by the next epoch. Four seeds each, quiet, two f
 - **Tuning the slack** moved nothing but the moment at which the roll call gave up. That all three timeouts left the work to the
   second epoch should have told us sooner that the deaths were not arriving at all.
 
-## What is left
+## What was left
 
-On a quiet machine two runs of three still miss one epoch, by 10 and 17 ms: the deaths reach the leaders just before the roll call ends, and moving
+[A head start](head-start.md) has since mended the first of these.
+
+On a quiet machine two runs of three still missed one epoch, by 10 and 17 ms: the deaths reach the leaders just before the roll call ends, and moving
 half of the shards then takes the rest of the epoch and a little more. Before deaths got through that soon, no epoch was missed in four runs
 of four that did not collapse, but the next epoch did all the moving, and failover took up to 510 ms. Not tried: moving only a share in a late seal.
 

@@ -69,6 +69,18 @@ TEST_F(LivenessTest, AClockThatStartedWrongFollowsTheOthers) {
   EXPECT_EQ(clock.time(), now.wall - 5s);
 }
 
+TEST_F(LivenessTest, SamplesThatHaveWaitedSetNoClockBack) {
+  hear_from_all();
+  pass(10ms);
+  hear_from_all(-100ms);
+  EXPECT_EQ(clock.time(), now.wall);
+  for (int beat = 0; beat < 10; ++beat) {
+    pass(10ms);
+    hear_from_all(-100ms);
+  }
+  EXPECT_EQ(clock.time(), now.wall - 100ms) << "unless they stay behind";
+}
+
 TEST_F(LivenessTest, OneWrongClockMovesNoOther) {
   hear_from_all();
   clock.compare(ServerId(3), now.wall + 1h);
