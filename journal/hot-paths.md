@@ -58,7 +58,8 @@ steps 1 and 2 are within the noise.
 The bare fabric needs 4.0 µs for a majority of 300 bytes, so there is little room. What is left is the
 way from the replies to the count, on which each operation frees three nested callbacks and a map
 node. We did not try to flatten those, or to encode a record's head once for all five memories; the
-second would shorten only the part that is no longer timed.
+second would shorten only the part that is no longer timed. ([tails.md](tails.md#one-decision) later took off
+another 0.5 to 1 µs.)
 
 ## The ceiling
 
