@@ -1,6 +1,5 @@
 #include "lab/bench/pod/local_machines.h"
 
-#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -17,7 +16,6 @@ using scenario::Back;
 using scenario::Harm;
 
 constexpr Duration kDeathPatience = 60s;
-constexpr int kNicenessOfTheDead = 10;
 
 fabric::Links links_of(scenario::Links links) {
   if (links == scenario::Links::kBoth) return fabric::Links::kBoth;
@@ -70,14 +68,7 @@ const std::filesystem::path& LocalMachines::dir_of(Target target) const {
   return pod_.servers()[target.server.value].half(target.half).dir;
 }
 
-void LocalMachines::signal(Target target, int number) {
-  Slot& program = slot(target);
-  // A machine without power takes no cores from the others, but tearing down its program does.
-  if (std::exchange(program.stopped, number == SIGSTOP) && number == SIGKILL && program.pid != 0) {
-    ::setpriority(PRIO_PGRP, program.pid, ::getpriority(PRIO_PROCESS, 0) + kNicenessOfTheDead);
-  }
-  program.running.signal(number);
-}
+void LocalMachines::signal(Target target, int number) { slot(target).running.signal(number); }
 
 Result<> LocalMachines::prepare_restart(Target target, bool lost_power, Back back, Instant struck) {
   Slot& dying = slot(target);

@@ -39,7 +39,6 @@ class LocalMachines : public Machines {
  private:
   struct Slot {
     server::Running running;
-    bool stopped = false;  // Faults use a target from one thread at a time.
     std::atomic<pid_t> pid = 0;
     uint64_t restarts = 0;
   };
