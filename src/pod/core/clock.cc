@@ -36,6 +36,7 @@ Clock::Clock(const Layout& layout, const Tuning& tuning, Now now)
       pulse_(period_ / pulses_per_beat(tuning)),
       lead_(std::min(pulse_ / 4, kLongestLead)),
       head_start_(head_start_of(layout.shape(), tuning, pulse_)),
+      has_hub_(layout.cells() > tuning.most_cells_without_hub),
       monotonic_(now.instant),
       now_(now.instant),
       base_(now.wall.time_since_epoch() - now.instant.time_since_epoch()),
@@ -62,7 +63,10 @@ Instant Clock::sleep_until(Instant due) {
 void Clock::beat(Duration late) {
   // One long pause counts for little, but lateness that lasts adds up fast.
   strain_ += (std::clamp(late, 0ns, period_ + strain_ * 4) - strain_) / 8;
-  const double excess = std::max(strain_ - period_ / 4, 0ns) / (period_ * 1.0);
+  // A hub is starved, and speakers are given up on, long before rare beats are a quarter late.
+  const Duration harmless = strains_early() ? stagger() + pulse_ / 3 : period_ / 4;
+  const Duration unit = strains_early() ? pulse_ * 2 : period_;
+  const double excess = std::max(strain_ - harmless, 0ns) / (unit * 1.0);
   pace_ = 1 / std::min<double>(1 + excess * 4, kSlowestPace);
 }
 

@@ -34,6 +34,8 @@ class Clock {
   // Whether it has just overslept. The whole machine may have, and where beats are rare the others
   // then seem silent until they too have had a core.
   bool has_just_woken() const { return now_ < woke_at_ + pulse_ * 3; }
+  // Whether this process is one of a large pod with rare beats, and has been late for them.
+  bool is_strained() const { return pace_ < 1 && strains_early(); }
 
   Instant now() const { return now_; }
   WallTime time() const { return own_time() + correction_; }
@@ -75,6 +77,7 @@ class Clock {
     Instant taken;
   };
 
+  bool strains_early() const { return has_hub_ && beats_are_rare(); }
   void follow_wall(Duration base);
   void follow_samples();
   bool agrees(Duration a, Duration b) const;
@@ -85,6 +88,7 @@ class Clock {
   Duration pulse_;
   Duration lead_;
   Duration head_start_;
+  bool has_hub_;
 
   Instant monotonic_;
   Instant due_ = kNever;

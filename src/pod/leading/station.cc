@@ -99,8 +99,10 @@ bool Station::is_sealing() const {
 bool Station::must_stay_awake() const { return leads_ || unsettled_ || speaker_ == context_.self; }
 
 bool Station::is_calm() const {
-  return !unsettled_ && !board_.awake_since() && context_.now() >= alert_until_ &&
-         board_.is_calm() && std::ranges::all_of(relied_on_, [&](ServerId process) {
+  if (unsettled_ || board_.awake_since() || context_.now() < alert_until_) return false;
+  // Where this process is late itself, so are the others, and looking for them makes all later.
+  if (context_.clock.is_strained()) return board_.can_be_left();
+  return board_.is_calm() && std::ranges::all_of(relied_on_, [&](ServerId process) {
            return board_.attendance().is_punctual(process);
          });
 }
@@ -205,7 +207,8 @@ void Station::consider(size_t slot, std::span<const Contender> contenders) {
       office.resign(fmt::format("process {} has a higher ballot", holder->process));
     }
     // A working leader hands over where it disturbs no seal.
-    return office.stand(place == 0 && (holder == &self || !holder->fit || is_mid_epoch()));
+    const bool wants = place == 0 || gathers_from(self, *holder);
+    return office.stand(wants && (holder == &self || !holder->fit || is_mid_epoch()));
   }
   // In a pod that is just starting, there is time to wait for whoever comes first in the line.
   const Duration timeout = context_.tuning.timeout;
@@ -240,6 +243,12 @@ std::vector<Contender> Station::contenders(std::optional<size_t> slot, Instant h
     if (presence.dutiful_at >= heard_since) add(process, presence.beat.fit, presence.beat.rounds);
   }
   return contenders;
+}
+
+// False alarms leave a cell's groups with several leaders, and each of them is more work for a hub.
+bool Station::gathers_from(const Contender& self, const Contender& holder) const {
+  return context_.has_hub() && speaker_ == context_.self && leads_ && self.fit &&
+         self.standing <= holder.standing && !context_.clock.is_strained();
 }
 
 bool Station::is_mid_epoch() const {

@@ -50,6 +50,7 @@ class Station {
   // This process first, then the others heard since. Without a slot, claims on any group count.
   std::vector<Contender> contenders(std::optional<size_t> slot, Instant heard_since) const;
   void learn_lenience(std::span<const Contender> line);
+  bool gathers_from(const Contender& self, const Contender& holder) const;
   bool is_mid_epoch() const;
   bool must_stay_awake() const;
 

@@ -273,8 +273,8 @@ std::optional<Instant> Board::sure_as_of() const {
 bool Board::is_calm() const {
   // Only one who looks often can tell how old a beat is, and so whether its own clock is slow.
   const bool checks_clock = (turn_ + context_.life) % kTurnsBetweenClockChecks == 0;
-  return as_of() && attendance_.as_of() >= attendance_.beaten_at() &&
-         !attendance_.is_mending_loss() && own_.fit && !mail_.is_in_use() && !checks_clock;
+  return can_be_left() && attendance_.as_of() >= attendance_.beaten_at() &&
+         !attendance_.is_mending_loss() && own_.fit && !checks_clock;
 }
 
 }  // namespace tenure::pod

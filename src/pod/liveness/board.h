@@ -52,6 +52,8 @@ class Board {
   std::optional<Instant> sure_as_of() const;
   // Whether this period's beat has been answered, and nothing here calls for another look.
   bool is_calm() const;
+  // Less than that: it has warmed up, and no mail waits for a look.
+  bool can_be_left() const { return as_of() && !mail_.is_in_use(); }
   // The highest version of the pod map that a beat has named since this was last asked, and whose.
   std::pair<uint64_t, ServerId> take_newest_map() { return std::exchange(newest_map_, {}); }
 
