@@ -104,3 +104,7 @@
 | The dashboard's panels lacked `overrides`, which Grafana's schema requires | Checking it against the types of `@grafana/schema` 13.2.3 | They have it |
 | A rescuer that stopped being its own cell's speaker was heard by nobody, so calls for the rescued cell waited until they were late | Epochs of 184 ms in `thousand`, a second after the fault | Followers subscribe to rescuers |
 | After the whole machine stood still, the first to wake deposed leaders, and late samples set clocks back | 21,525 needless failovers in a calm `thousand` | Nobody suspects just after oversleeping; a clock goes back only on lasting evidence |
+| With rare beats, a beat that the one board had acknowledged died with it, and its process lost its shards | `amnesia` on 8 cores | [Nobody is called dead until they have been woken](lost-board.md) |
+| A moving group was given to its new cell while its last change of members was the newest record. A takeover could then need an old member that it could not reach | Seeds 10,017,628 and 11,141,845 | The map waits for a later record |
+| A restart of the map that had forgotten servers stopped each process that read it, which then found the old map in the notices, for ever | Seeds 11,071,335 and 11,321,180 | It writes the notices before it stops |
+| A large pod that had been starved stayed down, because timeouts stretched only from a quarter of a rare beat | A CPU hog beside 600 servers | [Narrowed](starved.md): they stretch sooner, and the late rest |

@@ -91,8 +91,29 @@ Each one since 9f3d8f0 was read again by someone who had not changed it. Was it 
 | `OneFailoverRefusesNothingOfALoadWithRoomToSpare` | It had been eased from a failover of 110 ms to 100 when the leaders' goal was lowered, and it was not wrong. It is back at 110, and the leader again allows one seal 150 ms |
 | The bench drops calls | They count as unanswered, but the report did not show them, and `kept_up` ignored how late they were. Both are mended |
 | It stops programs from several threads | Closer to a fault at one moment, and still timed from before the first signal |
-| It kills stopped programs at nice +10 | Only as `power` is undone, so no failover time is touched. **It does make the return gentler** on a shared machine, by how much we did not measure. [docs/bench.md](../docs/bench.md#where-it-spares-the-machine) says so |
+| It kills stopped programs at nice +10 | Only as `power` is undone, so no failover time is touched. **It did make the return gentler** on a shared machine. It has been taken out: see below |
 | A poller for each client; runs of groups for the watchers | Clients are still told of no fault, and every group is still watched and timed. Runs need fewer connections, so they are the cheaper way to watch |
+
+### The second look
+
+Six of those were tightened by their review, and two scripts had lost an option. These were read once more, again by someone who had not touched them.
+
+| Change | As strict as before it was first changed? |
+|---|---|
+| `Chronicle::keepers` | Yes, but for the one case that was wrong. It adds only a copy in a member's log, and another check fails any log write that was not decided |
+| `Chronicle::ballot_begun` | Likewise. It adds only a minority that the recovering process cannot tell from dead. The checks that nothing is decided twice still apply |
+| A group that a cut splits | Likewise. It must be split within two beats of the cut and at every later look. The code does not ask *why* it is split, but with no memory dead only a change of members can do that |
+| `Chronicle::awaits_the_dead` | Likewise. It ends when the member returns or is replaced. It does not ask whether the dead member has the entry, and the pod cannot know that either |
+| The Python example | Stricter: the three first assertions, and a fourth |
+| `OneFailoverRefusesNothingOfALoadWithRoomToSpare` | The same: 110 ms |
+| `Survivor.IsNotSetBackForEverByStaleSignals`, with one leader a cell | Yes. With the guard that it was written for removed, it fails |
+| `WrongClock`, with one leader a cell | It fails with no correction, and when the earliest or the latest clock is followed. But it had lost a case: a leader whose own clock is right, with a wrong one on its board. **That is back** |
+| The bench killed stopped programs at nice +10 | **No, and it is removed** (fc440b5). A scenario says only that they are killed, and the change eased a test that was failing. It also reached a `kill` of a paused program |
+
+With 250 servers on 8 cores that twice lose 126 processes, eight runs each way, 10 epochs were missed with the lower priority and 16 without. Of the 16 returns, 2 and 4 made an epoch late. That is
+within the noise of those VMs.
+
+An excuse that is used often could hide a bug, so `tenure sim --coverage` now counts them.
 
 ## The audit from outside, on the last code
 

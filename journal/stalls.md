@@ -135,3 +135,15 @@ At f9369e4, 4 of a million failed, and none with changes:
 | 8207758 | The newest record was only on a spare. Each survey saw it and allowed a takeover, which asked only the members and failed, for ever | `ATakeoverFindsARecordThatReachedOnlyASpare` |
 | 8616107, 8955061 | A proposal for a later epoch was given up late by as long as its process had been paused | `Proposal.ForALaterEpochIsGivenUpSoonAfterItsTickThoughItsProcessWasPaused` |
 | 8117791 | A lasting cut began 3 ms before a change of members was posted, and left no side with majorities of both sets. No protocol that needs both can go on, so the check excuses a group that is split so within two beats of the cut | |
+
+## The first million that passed
+
+At 1f8fc58 none of a million failed. But we had always run a tenth as many with changes, and that is where the last two were: 1 of 100,000
+there, and 3 of 350,000 more at 5963168.
+
+| Seed | Cause | Script |
+|---|---|---|
+| 10017628, 11141845 | The map gave a group to its new cell as soon as its members were all there. But that change was still the newest record, so a takeover needed the old set too, and one of those was now out of reach. One more memory down, and the group stopped | `AGroupLeavesItsCellOnlyOnceARecordFollowsItsLastChangeOfMembers` |
+| 11071335, 11321180 | The map was restarted without some servers, and whoever did it died. Each speaker in turn read that map from the log, stopped as it must, started again, and found the old map in the notices | `LostMap.ARestartGetsRoundThoughEveryProcessHasServersThatItHasForgotten` |
+
+Both scripts failed before their mends. 11141845 has the same complaint as the first, and passed after its mend; we did not trace it.
