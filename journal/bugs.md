@@ -108,3 +108,4 @@
 | A moving group was given to its new cell while its last change of members was the newest record. A takeover could then need an old member that it could not reach | Seeds 10,017,628 and 11,141,845 | The map waits for a later record |
 | A restart of the map that had forgotten servers stopped each process that read it, which then found the old map in the notices, for ever | Seeds 11,071,335 and 11,321,180 | It writes the notices before it stops |
 | A large pod that had been starved stayed down, because timeouts stretched only from a quarter of a rare beat | A CPU hog beside 600 servers | [Narrowed](starved.md): they stretch sooner, and the late rest |
+| The tests' search for daemons failed if any program on the machine ended at the wrong moment | Running more tests at once | It passes over that program |

@@ -22,13 +22,13 @@ def pod_json(directory):
 def daemons_under(directory):
     """The pids of running programs whose command line names something in the directory."""
     pids = []
-    for entry in Path("/proc").glob("[0-9]*/cmdline"):
+    for entry in Path("/proc").glob("[0-9]*"):
         try:
-            words = entry.read_text(errors="replace").split("\0")
+            words = (entry / "cmdline").read_text(errors="replace").split("\0")
         except OSError:
             continue
         if "--config" in words and any(word.startswith(f"{directory}/") for word in words):
-            pids.append(int(entry.parent.name))
+            pids.append(int(entry.name))
     return pids
 
 
