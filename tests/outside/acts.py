@@ -8,7 +8,7 @@ import asyncio
 import grpc
 
 from pod import memories, processes
-from record import Recovery
+from record import Recovery, Skew
 from stage import PATIENCE_S, Stage, Stuck
 
 DAMAGE = ("empty", "old", "corrupt")
@@ -16,6 +16,7 @@ DAMAGE = ("empty", "old", "corrupt")
 COPY_IS_OLD_S = 1
 FULL_REQUEST = 65_536  # Entries.
 FLOODERS = 10
+CELL = 8  # Servers.
 ACTS = {}
 
 
@@ -135,6 +136,89 @@ async def hub_lost(s: Stage) -> None:
 
 
 @act
+async def rescuer_paused(s: Stage) -> None:
+    """A dead cell's rescuer sleeps: briefly, through a second rescue, and as the cell returns."""
+    if len(s.cells()) == 1:
+        return
+    group = s.group()
+    cell = s.cells()[group.cell]
+
+    async def pause_rescuer() -> list:
+        await s.await_status(
+            "rescued", lambda g: g.id != group.id or g.leader in s.pod.live() - cell
+        )
+        rescuer = processes([s.status.groups[group.id].leader])
+        await s.do(s.pod.pause, rescuer)
+        return rescuer
+
+    await stop(s, processes(cell))
+    for most_s in (0.05, 0.1, 0.2, None):
+        await s.demand()
+        rescuer = await pause_rescuer()
+        await (s.linger(most_s) if most_s else s.demand())
+        await s.do(s.pod.revive, rescuer)
+    await pause_rescuer()
+    await s.do(s.pod.revive, processes(cell))
+    await s.demand()
+
+
+@act
+async def machine_stands_still(s: Stage) -> None:
+    """Every program is paused, and they wake a few at a time. Then again, and half never do."""
+    everything = processes(s.pod.servers) + memories(s.pod.servers)
+    for most_s, dying in ((0.15, 0), (1, 0), (0.3, s.shape.servers // 2 + 1)):
+        await s.do(s.pod.pause, everything)
+        with s.outage(set(range(s.shape.groups))):
+            await s.linger(most_s)
+        await s.do(s.pod.kill, processes(s.some(s.pod.servers, dying)))
+        waking = s.rng.sample(sorted(s.pod.paused), len(s.pod.paused))
+        for part in range(4):
+            await s.do(s.pod.revive, waking[part::4])
+            await s.linger(0.02)
+        await s.demand()
+
+
+@act
+async def stuttering_start(s: Stage) -> None:
+    """Processes keep losing their cores as they start: first all of them, and then half."""
+    for count in (s.shape.servers, s.shape.servers // 2 + 1):
+        fresh = processes(s.some(s.pod.servers, count))
+        await s.do(s.pod.kill, fresh)
+        for _ in range(20):
+            await s.do(s.pod.revive, [program for program in fresh if s.rng.random() < 0.4])
+            await s.do(s.pod.pause, [program for program in fresh if s.rng.random() < 0.6])
+            await s.linger(0.03)
+        await s.do(s.pod.revive, fresh)
+        await s.demand()
+
+
+@act
+async def guests_removed(s: Stage) -> None:
+    """Groups move to a new cell, and back while processes die. At once its memories are gone."""
+    if len(s.shape.candidates[0]) == s.shape.servers:
+        return  # A guest could become a primary, which the rules would take for a breach.
+    room = CELL * len(s.cells()) - s.shape.servers
+    guests = await s.command(s.pod.add, room + CELL, PATIENCE_S)
+    await s.linger(1)
+    removal = asyncio.create_task(s.command(s.pod.remove, guests, PATIENCE_S, repeat=True))
+    await s.linger(0.4)
+    await s.do(s.pod.destroy, processes(s.some(guests, s.rng.randint(1, len(guests)))))
+    for _ in range(5):
+        await stop(s, processes(s.some(s.pod.servers, s.shape.servers // 2)))
+        await stop(s, memories(m for cell in s.cells() for m in s.some(cell, s.minority)))
+        await s.linger(0.2)
+        await s.do(s.pod.revive, s.pod.killed | s.pod.paused)
+        await asyncio.wait([removal], timeout=s.rng.uniform(0, 0.2))
+        if removal.done():
+            break
+    await removal
+    await s.do(s.pod.destroy, memories(guests) + processes(guests))
+    await s.do(s.pod.kill, processes(s.pod.servers))
+    await s.do(s.pod.revive, processes(s.some(s.pod.servers, 1)))
+    await s.demand()
+
+
+@act
 async def flood(s: Stage) -> None:
     """Clients that heed no pushback send one leader more than it takes, and then it stops."""
     group = s.group()
@@ -169,15 +253,11 @@ async def flood(s: Stage) -> None:
 async def backup_under_fire(s: Stage) -> None:
     """As a backup begins, most processes stop, and a minority of each cell's memories."""
     start = s.clients.now()
-    saving = asyncio.create_task(asyncio.to_thread(s.pod.save))
+    saving = asyncio.create_task(s.command(s.pod.save))
     await s.linger(0.05)
     await stop(s, memories(m for cell in s.cells() for m in s.some(cell, s.minority)))
     await stop(s, processes(s.some(s.pod.servers, s.shape.servers // 2 + 1)))
-    try:
-        s.backup = await saving, start, s.clients.epoch() + 3
-    except RuntimeError as error:
-        s.record.mishaps.append(str(error))
-        raise Stuck from None
+    s.backup = await saving, start, s.clients.epoch() + 3
 
 
 @act
@@ -285,6 +365,7 @@ async def witnesses_lost(s: Stage) -> None:
 @act
 async def late_and_early(s: Stage) -> None:
     """A leader's clock is wrong, and other servers are slow."""
+    s.record.skews.append(Skew(s.clients.now()))
     await s.do(
         s.pod.fault,
         "skew",
@@ -304,6 +385,25 @@ async def late_and_early(s: Stage) -> None:
     )
     await s.linger(1)
     await s.demand()
+    await s.do(s.pod.fault, "undo")
+
+
+@act
+async def wrong_from_the_start(s: Stage) -> None:
+    """A running process ignores a step of its clock, so this one starts anew, and comes to lead."""
+    group = s.group()
+    cell = s.cells()[group.cell]
+    wrong = processes([min(cell)])
+    s.record.skews.append(Skew(s.clients.now()))
+    by_ms = s.rng.choice((-2000, 2000))
+    await s.do(s.pod.fault, "skew", "--pick", ids([min(cell)]), f"--by-ms={by_ms}")
+    await s.do(s.pod.kill, wrong)
+    await s.do(s.pod.revive, wrong)
+    await s.heal()
+    await stop(s, processes({s.status.groups[group.id].leader} - {min(cell)}))
+    await s.demand()
+    await s.linger(1)
+    await s.do(s.pod.revive, set(s.pod.killed))  # Or the undoing would start them, unknown to us.
     await s.do(s.pod.fault, "undo")
 
 

@@ -174,6 +174,7 @@ class Load:
         for period_s, action in (
             (0.03, self._contend),
             (0.008, self._read),
+            (0.02, self._recall),
             (0.4, self._watch),
             (0.1, lambda: self._clients.status(self._server())),
         ):
@@ -232,6 +233,15 @@ class Load:
         near = max(1, now + self._rng.randint(-4, 3))
         epoch = self._rng.choice((0, 0, near, near, self._rng.randint(1, now + 70)))
         await self._clients.read(self._server(), epoch, self._shards())
+
+    async def _recall(self) -> None:
+        """An old instance alone, and then perhaps again, with its neighbours in the group."""
+        rng, shard = self._rng, self._shards()[0]
+        epoch = max(1, self._clients.epoch() - rng.randrange(rng.choice((30, 300, 3000))))
+        await self._clients.read(self._server(), epoch, [shard])
+        if rng.random() < 0.3:
+            shards = rng.choices(self._shape.shards_of(shard % self._shape.groups), k=8)
+            await self._clients.read(self._server(), epoch, [*shards, shard])
 
     async def _watch(self) -> None:
         rng, now = self._rng, self._clients.epoch()

@@ -8,6 +8,7 @@ import signal
 import subprocess
 import time
 from collections.abc import Iterable
+from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
@@ -49,9 +50,8 @@ class Pod:
 
     def up(self, flags: Iterable[str] = ()) -> None:
         self._run("up", "--detach", *flags)
-        self.description = json.loads((self._dir / "pod.json").read_text())
-        self.servers = range(len(self.description["servers"]))
         self._adopt()
+        self.servers = [s["id"] for s in self.description["servers"] if s["process"]["pid"]]
 
     def down(self) -> None:
         self._run("down")
@@ -62,6 +62,22 @@ class Pod:
         """`tenure fault`, for what signals cannot do."""
         self._run("fault", *map(str, words))
         self._adopt()
+
+    def add(self, count: int, wait_s: int) -> range:
+        """`tenure server add`. These guests never count among `servers`."""
+        first = len(self.description["servers"])
+        self._run("server add", f"--count={count}", f"--wait={wait_s}")
+        self._adopt()
+        return range(first, first + count)
+
+    def remove(self, guests: range, wait_s: int) -> None:
+        self._run("server remove", f"{guests[0]}-{guests[-1]}", f"--wait={wait_s}")
+
+    def destroy(self, programs: Iterable[Program]) -> None:
+        """Kills programs of guests, for good."""
+        for program in programs:
+            with suppress(ProcessLookupError):  # A process that is removed stops by itself.
+                self._signal({program}, signal.SIGKILL, until={"Z"})
 
     def save(self) -> Path:
         """`tenure backup`."""
@@ -80,7 +96,8 @@ class Pod:
         return {s for s in self.servers if Program("process", s) not in self.killed | self.paused}
 
     def crashed(self) -> list[Program]:
-        return [p for p, pid in self._pids.items() if p not in self.killed and not self._is(p, pid)]
+        running = set(processes(self.servers) + memories(self.servers)) - self.killed
+        return sorted(program for program in running if not self._is(program, self._pids[program]))
 
     def kill(self, programs: Iterable[Program]) -> None:
         programs = set(programs) - self.killed
@@ -126,7 +143,7 @@ class Pod:
 
     def _run(self, command: str, *words: object) -> None:
         done = subprocess.run(
-            [self._tenure, command, "--dir", self._dir, *words],
+            [self._tenure, *command.split(), "--dir", self._dir, *words],
             text=True,
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
@@ -136,7 +153,8 @@ class Pod:
 
     def _adopt(self) -> None:
         """Learns the pids of the programs that `tenure` has started."""
-        for server in json.loads((self._dir / "pod.json").read_text())["servers"]:
+        self.description = json.loads((self._dir / "pod.json").read_text())
+        for server in self.description["servers"]:
             for kind in ("process", "memory"):
                 program, pid = Program(kind, server["id"]), server[kind]["pid"]
                 if self._is(program, pid) or program not in self._pids:

@@ -112,6 +112,15 @@ class Sweep:
     start: float
     end: float
     through: int
+    alone: list[tuple[int, int]] = field(default_factory=list)  # Shard and epoch; one to a call.
+
+
+@dataclass
+class Skew:
+    """A clock may have been wrong: from the fault, until a moment when no process ran."""
+
+    start: float
+    end: float = float("inf")
 
 
 @dataclass
@@ -140,6 +149,7 @@ class Record:
     statuses: list[Status] = field(default_factory=list)
     outages: list[Outage] = field(default_factory=list)
     demands: list[Demand] = field(default_factory=list)
+    skews: list[Skew] = field(default_factory=list)
     sweeps: list[Sweep] = field(default_factory=list)
     recoveries: list[Recovery] = field(default_factory=list)
     restores: list[Restore] = field(default_factory=list)

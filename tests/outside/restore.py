@@ -25,7 +25,7 @@ async def restore_and_read(
         async def read(epoch: int) -> Call:
             """Until all that it must know is decided, since any one answer may be UNAVAILABLE."""
             while True:
-                call = await clients.read(epoch % shape.servers, epoch, shards)
+                call = await clients.read(epoch % record.shape.servers, epoch, shards)
                 known = {s for s, answer in zip(shards, call.answers) if answer.outcome == DECIDED}
                 due = {s for s in shards if epoch <= settled[s % shape.groups]}
                 if due <= known or clients.now() > deadline:

@@ -17,6 +17,7 @@ from record import (
 )
 
 CLOCK_SLACK_S = 0.25  # A process follows its neighbours' clocks only to within a few beats.
+TRUE_CLOCK_SLACK_S = 0.0002  # For reading the wall clock beside the monotonic one.
 HORIZON_TICKS = 64
 MAX_ACCESSORS = 8
 YEAR_S = 365 * 24 * 3600
@@ -120,6 +121,23 @@ def kept(ev: Evidence) -> Breaches:
                 yield f"at {sweep.end:.3f} s, epoch {epoch} of shards {missing[:5]} is unreadable"
 
 
+@rule
+def kept_for_lone_reads(ev: Evidence) -> Breaches:
+    """They can also read it one instance at a time."""
+    for sweep in ev.record.sweeps:
+        read = {
+            (shard, answer.epoch)
+            for call, shard, answer in entries(ev)
+            if answer.outcome == DECIDED
+            and len(call.shards) == 1
+            and sweep.start <= call.start <= sweep.end
+        }
+        for shard, epoch in sweep.alone:
+            lost = ev.given_up(shard % ev.shape.groups, epoch, sweep.start)
+            if (shard, epoch) not in read and not lost:
+                yield f"at {sweep.end:.3f} s, epoch {epoch} of shard {shard} was not read alone"
+
+
 def meets(shape: Shape, demand: Demand, shard: int, answer: Answer) -> bool:
     """Whether this is a decision since the demand began, for a live primary if there can be one."""
     allowed = shape.candidates[shard] & demand.live
@@ -180,8 +198,11 @@ def no_guess(ev: Evidence) -> Breaches:
 def not_before_the_tick(ev: Evidence) -> Breaches:
     """Only a proposal at once is decided ahead of its tick, whatever a leader's clock says."""
     for (group, epoch), at in ev.seals.items():
-        if at < ev.shape.tick(epoch) - CLOCK_SLACK_S and not ev.given_up(group, epoch):
-            yield f"group {group} settled epoch {epoch} {ev.shape.tick(epoch) - at:.3f} s early"
+        skewed = any(skew.start < at < skew.end + CLOCK_SLACK_S for skew in ev.record.skews)
+        early_s = ev.shape.tick(epoch) - at
+        if early_s > (CLOCK_SLACK_S if skewed else TRUE_CLOCK_SLACK_S):
+            if not ev.given_up(group, epoch):
+                yield f"group {group} settled epoch {epoch} {early_s:.4f} s early"
 
 
 @rule

@@ -29,6 +29,21 @@ class Stage:
     async def do(self, method, *arguments) -> None:
         """Calls a method of the pod, while the load goes on."""
         await asyncio.to_thread(method, *arguments)
+        if self.record.skews and self.pod.killed.issuperset(processes(self.pod.servers)):
+            for skew in self.record.skews:
+                skew.end = min(skew.end, self.clients.now())
+
+    async def command(self, method, *arguments, repeat: bool = False):
+        """Calls a method of the pod that must succeed: at once, or else when it is repeated."""
+        deadline = self.clients.now() + PATIENCE_S
+        while True:
+            try:
+                return await asyncio.to_thread(method, *arguments)
+            except RuntimeError as error:
+                if not repeat or self.clients.now() > deadline:
+                    self.record.mishaps.append(str(error))
+                    raise Stuck from None
+            await asyncio.sleep(0.1)
 
     async def linger(self, most_s: float = 0.5) -> None:
         await asyncio.sleep(self.rng.uniform(0.2 * most_s, most_s))
@@ -41,8 +56,9 @@ class Stage:
         return self.rng.choice(self.status.groups)
 
     def cells(self) -> list[set[int]]:
-        numbers = sorted({server.cell for server in self.status.servers})
-        return [{s.id for s in self.status.servers if s.cell == cell} for cell in numbers]
+        servers = self.status.servers[: self.shape.servers]
+        numbers = sorted({server.cell for server in servers})
+        return [{server.id for server in servers if server.cell == cell} for cell in numbers]
 
     def groups_in(self, cell: set[int]) -> set[int]:
         return {group.id for group in self.status.groups if cell.issuperset(group.memories)}
@@ -133,25 +149,31 @@ class Stage:
             raise Stuck
 
     async def sweep(self) -> None:
-        """Restarts all processes, so that no cache answers, and reads every instance so far."""
+        """Restarts all processes, so that no cache answers, and reads every instance so far.
+
+        First it reads one shard of each epoch alone, in any order, which leaders do in another way.
+        """
         through = self.clients.epoch()
         await self.do(self.pod.kill, processes(self.pod.servers))
         await self.heal()
         start = self.clients.now()
-        for first in range(1, through + 1, SWEEPERS):
-            epochs = range(first, min(first + SWEEPERS, through + 1))
-            complete = all(await asyncio.gather(*map(self._read_all, epochs)))
+        epochs, shards = range(1, through + 1), list(range(self.shape.shards))
+        alone = [(self.rng.choice(shards), epoch) for epoch in self.rng.sample(epochs, through)]
+        reads = [(epoch, [shard]) for shard, epoch in alone] + [(epoch, shards) for epoch in epochs]
+        for first in range(0, len(reads), SWEEPERS):
+            batch = reads[first : first + SWEEPERS]
+            complete = all(await asyncio.gather(*(self._read_decided(*read) for read in batch)))
             if not complete:
                 break
-        self.record.sweeps.append(Sweep(start, self.clients.now(), epochs[-1]))
+        self.record.sweeps.append(Sweep(start, self.clients.now(), through, alone))
         if not complete:
             raise Stuck
 
-    async def _read_all(self, epoch: int) -> bool:
+    async def _read_decided(self, epoch: int, shards: list[int]) -> bool:
         lost = {
             r.group for r in self.record.recoveries if r.known_through < epoch <= r.lost_through
         }
-        shards, deadline = list(range(self.shape.shards)), self.clients.now() + PATIENCE_S
+        deadline = self.clients.now() + PATIENCE_S
         while self.clients.now() < deadline:
             call = await self.clients.read(self.some(self.pod.servers, 1)[0], epoch, shards)
             if call.answers:

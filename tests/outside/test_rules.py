@@ -17,6 +17,7 @@ from record import (
     Restore,
     Settled,
     Shape,
+    Skew,
     Status,
     Sweep,
     Watch,
@@ -66,7 +67,7 @@ def honest() -> Record:
             [
                 Settled(1.1, 0, 1, {0: FIRST, 1: FIRST}),
                 Settled(2.1, 0, 2, {0: WON}),
-                Settled(3.1, 0, 3, {}),
+                Settled(2.9, 0, 3, {}),  # A little early, by a wrong clock.
             ],
         ),
         Watch(0.5, 1, [0], 1, [Settled(1.1, 0, 1, {}), Settled(2.1, 0, 2, {0: WON})]),
@@ -74,7 +75,8 @@ def honest() -> Record:
     record.statuses = [Status(0, 3.5, [8, 2], [GroupStatus({0, 1, 2}, {0, 1}, {0}, 3)])]
     record.demands = [Demand(2.5, 3.5, {0, 1}, {0}), Demand(1.5, 3.5, {0, 1}, {0}, set(), {1})]
     restore(call(0, 2, (UNAVAILABLE, 2, NONE)))(record)
-    record.sweeps = [Sweep(3.5, 3.9, 1)]
+    record.sweeps = [Sweep(3.5, 3.9, 1, [(1, 1)])]
+    record.skews = [Skew(2.5, 3.0)]
     record.outages = [Outage(4.5, 7.5, {0})]
     return record
 
@@ -131,6 +133,9 @@ DOCTORED = {
         ),
     },
     "kept": {"an epoch cannot be read again": adding("sweeps", Sweep(3.5, 3.9, 2))},
+    "kept_for_lone_reads": {
+        "an epoch cannot be read alone": adding("sweeps", Sweep(3.5, 3.9, 1, [(0, 2)]))
+    },
     "progress": {
         "no new epoch": adding("demands", Demand(3.1, 4.0, {0, 1}, {0})),
         "no primary, though a candidate is in touch": both(
@@ -146,7 +151,13 @@ DOCTORED = {
         "a decision": calls(call(5, 8, (DECIDED, 8, (2, 12)), value=(2, 12), at_once=True)),
         "a seal": watch(6, Settled(6.1, 0, 6, {0: WON, 1: FIRST})),
     },
-    "not_before_the_tick": {"the future is sealed": calls(call(9, 20, (DECIDED, 20, FIRST)))},
+    "not_before_the_tick": {
+        "the future is sealed": calls(call(9, 20, (DECIDED, 20, FIRST))),
+        "the future, by a wrong clock": both(
+            adding("skews", Skew(8)), calls(call(9, 20, (DECIDED, 20, FIRST)))
+        ),
+        "a millisecond early": calls(call(19.899, 20, (DECIDED, 20, FIRST))),
+    },
     "watches_in_order": {
         "a gap": watch(1, EPOCH_1, EPOCH_3),
         "a repeat": watch(1, EPOCH_1, EPOCH_1),
