@@ -80,7 +80,7 @@ void Node::Parts::beat() {
   const Duration late = context.clock.time() - (last_beat + context.clock.period());
   context.clock.beat(late);
   context.admission.note_beat(late);
-  context.roster.take_stock();
+
   last_beat = context.clock.last_beat();
   for_each_station([](Station& station) { station.beat(); });
   herald.beat();

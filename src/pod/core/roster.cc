@@ -47,8 +47,7 @@ void Roster::take_stock() {
     known += layout_.servers_in(cell).size();
     for (const ServerId id : layout_.servers_in(cell)) dead += heard(id) < limit;
   }
-  const bool many = dead > 0 && dead * 4 >= known;
-  if (std::exchange(many_were_dead_, many) && many) shaken_until_ = clock_.now() + kReturnLasts;
+  if (dead > 0 && dead * 4 >= known) shaken_until_ = clock_.now() + kReturnLasts;
 }
 
 void Roster::rearrange() {

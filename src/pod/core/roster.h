@@ -41,10 +41,10 @@ class Roster {
     if (clock_.now() >= embargo_ends_) embargo_ends_ = clock_.now() + length;
   }
   Instant embargo_ends() const { return embargo_ends_; }
-  // Once a beat.
+  // Counts the dead among those whom someone is watching.
   void take_stock();
-  // Whether many processes have been dead for a beat or more, or were a short while ago. Their
-  // shards and their return are work that makes the living late.
+  // Whether many were dead, or had been a short while before. Their shards and their return are
+  // work that makes the living late.
   bool is_shaken() const { return clock_.now() < shaken_until_; }
   // Follows the layout. A server that has been added is dead until it shows life.
   void rearrange();
@@ -89,7 +89,7 @@ class Roster {
   std::vector<Group> groups_;
   std::map<GroupId, ServerId> rescuers_;
   uint64_t leader_changes_ = 0;
-  bool many_were_dead_ = false;
+
   Instant shaken_until_ = kLongAgo;
   Instant embargo_ends_ = kLongAgo;
   mutable std::optional<WallTime> roll_called_at_;

@@ -149,6 +149,7 @@ void Station::consider() {
   if (cell_ == context_.home) {
     const auto sure = board_.sure_as_of();
     sure ? context_.roster.vouch(cell_, *sure - lenience_.extra()) : context_.roster.doubt(cell_);
+    context_.roster.take_stock();
   }
   if (!as_of) {
     // A newcomer cannot tell yet who is dead, but it can pass on who is at work.
