@@ -1,5 +1,6 @@
 // A pod with a hub must do no more work for being late, or it stays late once the CPU is back.
 
+#include "pod/core/clock.h"
 #include "sim/scripts.h"
 
 namespace tenure::sim {
@@ -29,6 +30,17 @@ size_t memory_requests_in_5_s(Duration lateness) {
 
 TEST(Starved, ProcessesThatAreLateAskLessOfTheirMemories) {
   EXPECT_LT(memory_requests_in_5_s(30ms), memory_requests_in_5_s(50us) * 9 / 10);
+}
+
+TEST(Starved, TwoPausesDoNotPassForIt) {
+  const Plan plan = small_crowd(50us);
+  const pod::Layout layout = pod::Layout::make(plan.shape).value();
+  pod::Clock clock(layout, plan.tuning, {Instant(), plan.shape.genesis});
+  clock.beat(5s);
+  clock.beat(5s);
+  EXPECT_FALSE(clock.is_strained());
+  for (int beat = 0; beat < 20; ++beat) clock.beat(12ms);
+  EXPECT_TRUE(clock.is_strained());
 }
 
 TEST(Starved, ACellThatIsLeftWithTwoLeadersGoesBackToOne) {

@@ -61,12 +61,14 @@ Instant Clock::sleep_until(Instant due) {
 }
 
 void Clock::beat(Duration late) {
-  // One long pause counts for little, but lateness that lasts adds up fast.
-  strain_ += (std::clamp(late, 0ns, period_ + strain_ * 4) - strain_) / 8;
   // A hub is starved, and speakers are given up on, long before rare beats are a quarter late.
   const Duration harmless = strains_early() ? stagger() + pulse_ / 3 : period_ / 4;
   const Duration unit = strains_early() ? pulse_ * 2 : period_;
-  const double excess = std::max(strain_ - harmless, 0ns) / (unit * 1.0);
+  const auto beyond_harmless = [&] { return std::max(strain_ - harmless, 0ns); };
+  // One long pause counts for little, but lateness that lasts adds up fast.
+  const Duration most = unit + (strains_early() ? beyond_harmless() : strain_) * 4;
+  strain_ += (std::clamp(late, 0ns, most) - strain_) / 8;
+  const double excess = beyond_harmless() / (unit * 1.0);
   pace_ = 1 / std::min<double>(1 + excess * 4, kSlowestPace);
 }
 
