@@ -4,9 +4,12 @@ namespace tenure::pod {
 namespace {
 
 constexpr size_t kMostWatches = 256;
+
 // An exchange fetches one epoch at a time, and for every primary. Leaders are better at catching
-// up.
-constexpr uint64_t kMostEpochsBehindForExchange = 128;
+// up. The shorter the epochs, the less a watch gains on them with each round.
+uint64_t most_epochs_behind_for_exchange(const Layout& layout) {
+  return std::clamp<int64_t>(layout.shape().epoch / 1ms, 16, 128);
+}
 
 // Of a delivery to a single primary. Most groups have no news for it, and may be folded into one.
 void unpack(const Layout& layout, const Delivery& delivery, Epoch epoch, bool fold,
@@ -100,7 +103,7 @@ bool Watches::is_for_exchange(const Watch& watch, Topic topic) const {
   const Epoch current = context_.current_epoch();
   return watch.primary && context_.has_hub() &&
          (topic.is_newest() || topic.epoch >= current ||
-          current - topic.epoch <= kMostEpochsBehindForExchange);
+          current - topic.epoch <= most_epochs_behind_for_exchange(context_.layout));
 }
 
 void Watches::ask_leader(CallId id, Watch& watch, GroupId group, Topic topic) {
