@@ -57,6 +57,8 @@ Commit 01cd9af on the idle AMD VM, with no timers and every answer checked. No r
 | Worst settle time, ms | | 5.4, 6.0, 5.0, 7.5, 5.1 |
 | Cores | ≤ 4 | 2.0, 2.1, 2.0, 1.8, 2.0 |
 
+One run of 420 s (`tools/measure steady 106 -- --seconds 420`) had a p99 read of **3.6 ms**, a p99 settle time of 4.4 and a worst of 7.0, on 2.1 cores.
+
 The p99 settle time of 10.4 ms that we once reported was the worst epoch of a run of 75. We did not see its like again on an idle machine, and do not know its cause.
 
 Elsewhere, in one run each with seed 101, `majority-dies` failed over in 212.0 ms with a worst settle time of 72.6, and `full-churn` had a p99 settle time of 27.7 ms in 10 s.
