@@ -221,5 +221,24 @@ TEST(Exchanges, TheLastSurvivorIsToldOfMoreShardsThanFitInADelivery) {
   EXPECT_EQ(watchers.owns[0].held.size(), plan.shape.shards);
 }
 
+// A round through the exchanges takes most of such an epoch, and brings only one.
+TEST(ShortEpochs, AServersWatchThatHasFallenBehindSoonCatchesUp) {
+  Plan plan = calm_plan(1, 24, 3, 24);
+  plan.shape.epoch = 5ms;
+  plan.tuning.most_cells_without_hub = 0;
+  plan.weather.message_delay = plan.weather.step_delay = 800us;
+  Simulation simulation(plan);
+  Stage& stage = simulation.stage;
+  const Watcher& watcher = simulation.start_server_watchers()[4];
+  stage.scheduler.run_for(1s);
+  simulation.pod.processes[4].pause();
+  stage.scheduler.run_for(550ms);
+  simulation.pod.processes[4].resume();
+  stage.scheduler.run_for(400ms);
+  for (GroupId group; group.value < stage.layout.groups(); ++group) {
+    ASSERT_GE((watcher.reached(group) + 2).value, stage.epoch().value) << group.value;
+  }
+}
+
 }  // namespace
 }  // namespace tenure::sim
