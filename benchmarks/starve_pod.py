@@ -47,11 +47,14 @@ def run(servers, scratch):
     settings = [f"pod.servers={servers}", "pod.shards=1000000", "fault=[]"]
     settings += ["load.moves_per_epoch=1000", "load.reads_per_second=1000"]
     command = [BUILD / "bin/tenure", "bench", ROOT / "scenarios/thousand.toml", "--quiet"]
-    command += ["--seconds=25", "--dir", pod, "--json", report, "--set", *settings]
+    command += ["--seconds=25", "--dir", pod, "--json", report]
+    command += [f"--set={setting}" for setting in settings]
     with subprocess.Popen(command, stdout=subprocess.DEVNULL) as bench:
         while bench.poll() is None and not (pod / "pod.json").exists():
             time.sleep(0.1)
         time.sleep(CALM_S)
+        if bench.poll() is not None:
+            raise SystemExit("the bench has ended early")
         starve()
     return json.loads(report.read_text())
 

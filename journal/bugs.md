@@ -109,3 +109,5 @@
 | A restart of the map that had forgotten servers stopped each process that read it, which then found the old map in the notices, for ever | Seeds 11,071,335 and 11,321,180 | It writes the notices before it stops |
 | A large pod that had been starved stayed down, because timeouts stretched only from a quarter of a rare beat | A CPU hog beside 600 servers | [Narrowed](starved.md): they stretch sooner, and the late rest |
 | The tests' search for daemons failed if any program on the machine ended at the wrong moment | Running more tests at once | It passes over that program |
+| In a pod with a hub, two pauses of a process passed for starvation, and it was slow to find the dead | Seed 13,031,295, minutes after the change that caused it | One late beat counts for less |
+| With epochs of 5 ms, a server's own watch gained so little with each round that it took 2 s to catch up | Seed 13,144,041 | It asks the leaders sooner where epochs are short |

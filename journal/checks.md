@@ -113,7 +113,8 @@ Six of those were tightened by their review, and two scripts had lost an option.
 With 250 servers on 8 cores that twice lose 126 processes, eight runs each way, 10 epochs were missed with the lower priority and 16 without. Of the 16 returns, 2 and 4 made an epoch late. That is
 within the noise of those VMs.
 
-An excuse that is used often could hide a bug, so `tenure sim --coverage` now counts them.
+An excuse that is used often could hide a bug, so `tenure sim --coverage` now counts them. In 556,000 runs at d27e915 the two of progress were never used.
+47 recoveries were excused, for whatever reason, that had become needless since they began.
 
 ## The audit from outside, on the last code
 

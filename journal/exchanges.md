@@ -78,7 +78,7 @@ That run read the 1,000 streams on 4 threads. With 16, as now, the medians of th
   epoch, but failover took 494 ms and 4 epochs were missed, and 7 more when the 501 processes came back, with 15,196 needless
   failovers. The run is too short to say how much of that the watchers caused. Half of the exchanges' connections have to be made
   anew, and every move is sent twice more.
-- **A watch that is over 128 epochs behind asks the leaders**, since an exchange fetches one epoch at a time. After a longer
+- **A watch that is over 128 epochs behind asks the leaders** (fewer where epochs are short), since an exchange fetches one epoch at a time. After a longer
   outage of the whole pod, all watches that resume do so at once. Beginning again at the newest epoch avoids that.
 - **The busiest server is not flat.** An exchange of a slice talks to every cell's speaker, as the hub does.
 - A watch without `primary` is of the whole table, and still asks every leader.

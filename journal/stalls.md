@@ -147,3 +147,10 @@ there, and 3 of 350,000 more at 5963168.
 | 11071335, 11321180 | The map was restarted without some servers, and whoever did it died. Each speaker in turn read that map from the log, stopped as it must, started again, and found the old map in the notices | `LostMap.ARestartGetsRoundThoughEveryProcessHasServersThatItHasForgotten` |
 
 Both scripts failed before their mends. 11141845 has the same complaint as the first, and passed after its mend; we did not trace it.
+
+At d27e915, 3 of 400,000 failed, and 1 of 150,000 with changes:
+
+| Seed | Cause | Script |
+|---|---|---|
+| 13031295, 13271191, and 13351716 by its complaint | [Two pauses passed for starvation](starved.md#what-we-tried) | `Starved.TwoPausesDoNotPassForIt` |
+| 13144041 | A server's watch was behind, but not by enough to ask the leaders, and a round through the exchanges took most of a 5 ms epoch | `ShortEpochs.AServersWatchThatHasFallenBehindSoonCatchesUp` |

@@ -61,6 +61,9 @@ Then each of ten VMs ran 550 servers with and without them:
 The price could be a slower failover, since a stretched timeout finds the dead later. With 250 servers that twice lose 126 processes, 20 runs each way, we saw
 none: the worst was 334 ms with and 328 without. 28 epochs were missed with, and 20 without.
 
+The simulator then found a fault in A: two pauses of one process were enough to slow its timeouts sixfold, and a death went unnoticed for four of them
+(seed 13,031,295 at d27e915). One late beat now counts for two pulses at most, until lateness has lasted.
+
 ## What is left
 
 The two slowest VMs still stayed down, so the second steady state is narrower and not gone. A hub needs more than an equal share of a full machine, and nothing gives it
