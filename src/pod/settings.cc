@@ -44,6 +44,7 @@ Tuning choose_tuning(uint32_t servers, uint32_t cores, Duration epoch, Duration 
   constexpr int kBeatsPerTimeout = 5;
   // With more servers to a core than this, five beats to a timeout would be most of the work.
   constexpr uint32_t kCrowd = 4;
+  constexpr uint32_t kPacked = 16;
   constexpr Duration kCrowdedBeat = 100ms;
   constexpr Duration kCrowdedSlack = 65ms;
   // Nor could a hub pass on so many, however many cores there are.
@@ -62,6 +63,7 @@ Tuning choose_tuning(uint32_t servers, uint32_t cores, Duration epoch, Duration 
   Tuning tuning;
   tuning.heartbeat = heartbeat;
   tuning.timeout = timeout;
+  tuning.is_packed = servers > cores * kPacked;
   // One board is enough where there is time to find it dead and move to the next.
   if (crowded && pulses_per_beat(tuning) > 2) tuning.boards_in_use = 1;
   tuning.patience = std::max<Duration>({1s, timeout * 5, std::min<Duration>(epoch * 2, 5s)});

@@ -31,6 +31,8 @@ struct Tuning {
   uint32_t boards_in_use = 2;
   // In a pod with more cells than this, a hub gathers their news and passes it on.
   uint32_t most_cells_without_hub = 12;
+  // Whether so many servers share a machine that a mass restart takes all of its cores.
+  bool is_packed = false;
   // How long a call waits for a memory majority before it is answered UNAVAILABLE.
   Duration patience = 1s;
   // How long a memory may stay away before another of its cell replaces it.

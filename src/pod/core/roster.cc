@@ -47,7 +47,9 @@ void Roster::take_stock() {
     known += layout_.servers_in(cell).size();
     for (const ServerId id : layout_.servers_in(cell)) dead += heard(id) < limit;
   }
-  if (dead > 0 && dead * 4 >= known) shaken_until_ = clock_.now() + kReturnLasts;
+  if (dead == 0 || dead * 4 < known) return depleted_since_.reset();
+  if (!depleted_since_) depleted_since_ = clock_.now();
+  shaken_until_ = clock_.now() + kReturnLasts;
 }
 
 void Roster::rearrange() {

@@ -46,6 +46,8 @@ class Roster {
   // Whether many were dead, or had been a short while before. Their shards and their return are
   // work that makes the living late.
   bool is_shaken() const { return clock_.now() < shaken_until_; }
+  // For how long many have been dead, up to now.
+  Duration depleted_for() const { return clock_.now() - depleted_since_.value_or(clock_.now()); }
   // Follows the layout. A server that has been added is dead until it shows life.
   void rearrange();
 
@@ -90,6 +92,7 @@ class Roster {
   std::map<GroupId, ServerId> rescuers_;
   uint64_t leader_changes_ = 0;
 
+  std::optional<Instant> depleted_since_;
   Instant shaken_until_ = kLongAgo;
   Instant embargo_ends_ = kLongAgo;
   mutable std::optional<WallTime> roll_called_at_;

@@ -18,6 +18,9 @@ Instant RollCall::end_of(Epoch epoch) const {
   const Instant told =
       std::max(opened_ + context_.pulses(0.75),
                std::min(opened_ + context_.pulses(3), after_tick(length * 6 / 10)));
+  // Where the dead share the machine, their return makes the living late and leaves no time to wait
+  // for them. A further fault may then cost an epoch more, which is better than missing one.
+  if (context_.tuning.is_packed && context_.roster.depleted_for() > length * 3) return told;
   // A large pod needs longer for what follows the roll call, so it does not wait for stragglers.
   const Duration usual =
       reaction_time(context_.tuning) + context_.pulses(clock.head_start() > 0ns ? 0 : 1);
