@@ -59,6 +59,22 @@ The last change also makes a pod wait three pulses longer for a speaker while a 
 every core taken for 70 ms once a second, one run of 12 s each way, missed epochs went from 7 to 2, ballots from 3,105 to 1,315, and needless failovers from
 8,733 to 217. A second mass fault in that time settles up to 50 ms later, and still in time in the simulator.
 
+## The return of the dead
+
+Then the slowest epochs were no longer the fault's. To undo it the bench kills the 501 stopped programs, and their 4,000 threads all need a core at once. For
+200 ms half of the machine is in the kernel, much of it spinning on the list of tasks with interrupts off. The living are late, so the roll call waits its
+whole 82 ms, and then the seals are slow too. Killing them a few at a time would hide this, and we did not: it is the test.
+
+| The slowest epoch of each return, in ms | |
+|---|---|
+| As it was | 173, 94, 244, 82, 144, 94 |
+| The six threads of a process that hardly run are given low priority. Never committed | 188, 94, 969, 117, 256, 180 |
+| As it was, four returns a run | 133, 55, 168, 505, 135, 129, 159, 274 |
+| **No waiting for the roll call while a quarter are dead** (8304ad6) | 88, 132, 66, 96, 88, 74, 62, 113 |
+
+The price is a further mass fault in that time: when we tried it for three seconds after the return as well, three of eight such faults took 467 to 480 ms to fail over. So the
+rule holds only while the many are dead, not in their first three epochs, and only on a machine with over 16 servers to a core. On separate machines the dead take nobody's cores.
+
 ## Wrong guesses
 
 - We took the 184 ms epochs for the kernel's doing, as we had once before. That they came at the same *epoch* of two runs should have told us.
@@ -68,5 +84,6 @@ every core taken for 70 ms once a second, one run of 12 s each way, missed epoch
 
 ## What is left
 
+Twice during a return some watchers were over 0.9 s behind, once although their servers had the epochs, and we did not find out why.
 A stall of 70 ms *inside* the fault's epoch, or while 501 processes restart, still costs an epoch. The hub's own cell is then always the last, because one
 process has both jobs and gets no more than a fair share of a core.

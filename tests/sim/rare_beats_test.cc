@@ -69,6 +69,26 @@ TEST_P(RareBeats, MissNoEpochInASecondFaultEither) {
   }
 }
 
+TEST(Packed, SealsAtTheTickThoughSomeAreLateOnceManyHaveLongBeenDead) {
+  const auto has_sealed_by = [](bool is_packed, Duration after_tick) {
+    Plan plan = crowd(11);
+    plan.tuning.is_packed = is_packed;
+    Simulation simulation(plan);
+    Stage& stage = simulation.stage;
+    const pod::Layout& layout = stage.layout;
+    stage.scheduler.run_for(layout.tick_of(Epoch(5)) - stage.wall());
+    for (const ServerId id : simulation.pod.servers()) {
+      if (id.value % 8 >= 4) simulation.pod.process(id).crash();
+    }
+    stage.scheduler.run_for(layout.tick_of(Epoch(12)) - 60ms - stage.wall());
+    simulation.pod.process(layout.servers_in(CellId(3))[2]).pause();
+    stage.scheduler.run_for(60ms + after_tick);
+    return simulation.auditor.settled(GroupId(0)) == Epoch(12);
+  };
+  EXPECT_TRUE(has_sealed_by(true, 10ms));
+  EXPECT_FALSE(has_sealed_by(false, 10ms));
+}
+
 TEST_P(RareBeats, DeposeNobodyWhenTheWholeMachineStandsStill) {
   Simulation simulation(crowd(3000 + GetParam()));
   Stage& stage = simulation.stage;
