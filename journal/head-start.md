@@ -84,6 +84,6 @@ rule holds only while the many are dead, not in their first three epochs, and on
 
 ## What is left
 
-Twice during a return some watchers were over 0.9 s behind, once although their servers had the epochs, and we did not find out why.
+Twice during a return some watchers were over 0.9 s behind, once although their servers had the epochs. That was in the run with low priorities, which may be why; we did not find out.
 A stall of 70 ms *inside* the fault's epoch, or while 501 processes restart, still costs an epoch. The hub's own cell is then always the last, because one
 process has both jobs and gets no more than a fair share of a core.
