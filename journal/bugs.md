@@ -111,3 +111,4 @@
 | The tests' search for daemons failed if any program on the machine ended at the wrong moment | Running more tests at once | It passes over that program |
 | In a pod with a hub, two pauses of a process passed for starvation, and it was slow to find the dead | Seed 13,031,295, minutes after the change that caused it | One late beat counts for less |
 | With epochs of 5 ms, a server's own watch gained so little with each round that it took 2 s to catch up | Seed 13,144,041 | It asks the leaders sooner where epochs are short |
+| A moving group was given to its new cell while one member still lagged behind the move. When the other two were wiped, it waited for old members that it could not reach, and allowed no recovery | Seed 14,030,538 | The map waits for every member that works |

@@ -154,3 +154,9 @@ At d27e915, 3 of 400,000 failed, and 1 of 150,000 with changes:
 |---|---|---|
 | 13031295, 13271191, and 13351716 by its complaint | [Two pauses passed for starvation](starved.md#what-we-tried) | `Starved.TwoPausesDoNotPassForIt` |
 | 13144041 | A server's watch was behind, but not by enough to ask the leaders, and a round through the exchanges took most of a 5 ms epoch | `ShortEpochs.AServersWatchThatHasFallenBehindSoonCatchesUp` |
+
+**Seed 14030538** (ef58284, with changes) showed that the mend for moving groups was half of one. A member had lagged since before the last changes, the other two were wiped
+just after the move, and its record named members in the old cell. The map now also waits for every member that answers (`AGroupDoesNotLeaveItsCellWhileAMemberLagsBehindTheMove`).
+
+That leaves a member that was *dead* during the move, and is then the only one with any data. Its group asks for memories that it cannot reach, and can be recovered only once that
+disk too is emptied. We could count members outside the cell as lost. But to a process with an old map the members of the *next* cell look the same, and it would offer to recover a healthy group.

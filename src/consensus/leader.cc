@@ -173,7 +173,10 @@ void Leader::decide() {
     return end_at_unreadable_log();
   }
 
-  needs_old_members_ = record.before != record.after;
+  has_just_changed_members_ = record.before != record.after;
+  if (has_just_changed_members_ || phase_ == Phase::kRewriting) {
+    members_alone_from_ = has_just_changed_members_ ? record.end() : record.position;
+  }
   if (members_ != record.after) {
     members_ = record.after;
     move_.reset();
@@ -214,6 +217,16 @@ bool Leader::has_majority_in_reach() const {
   };
   return seats_.quorum(members_, in_reach) &&
          seats_.quorum(log_.newest.after, in_reach, needs_all());
+}
+
+bool Leader::needs_old_members() const {
+  const auto lags = [&](const Member& member) {
+    const Replica* replica = seats_.replica_of(member.memory);
+    return environment_.contact(member.memory) != Contact::kSilent &&
+           !environment_.last_info(member.memory).disk_failing &&
+           (!replica || replica->accepted() < members_alone_from_);
+  };
+  return has_just_changed_members_ || std::ranges::any_of(members_, lags);
 }
 
 void Leader::end(std::string reason, Ballot outbid_by) {

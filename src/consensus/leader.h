@@ -46,8 +46,9 @@ class Leader {
   Archive& archive() { return archive_; }
   const Log& log() const { return log_; }
   Health health() const { return assess(environment_, seats_, members_, log_.id); }
-  // Whether the last decided record changed the members. A takeover would then need the old too.
-  bool needs_old_members() const { return needs_old_members_; }
+  // Whether a takeover might yet find a newest record that names earlier members: the last decided
+  // one changed them, or a member that is in working order has none since.
+  bool needs_old_members() const;
 
  private:
   enum class Phase { kTaking, kLoading, kRewriting, kLeading, kEnded };
@@ -83,7 +84,8 @@ class Leader {
   Log log_;
   bool in_flight_ = false;
   Members members_;  // After the last decided record.
-  bool needs_old_members_ = false;
+  bool has_just_changed_members_ = false;
+  Position members_alone_from_;  // Records from here on name no others.
   std::optional<Move> move_;
   Instant plan_after_ = kLongAgo;
   std::vector<ServerId> adopted_from_;

@@ -99,7 +99,7 @@ struct GroupStatus {
   // It has lost a majority of its votes and will not resume until an operator recovers it.
   bool needs_recovery = false;
   uint64_t map_version = 0;  // Of the pod map by which its leader sealed that epoch.
-  // Its last record changed its members, so those who were left out cannot be let go yet.
+  // Its members have lately changed, so those who were left out cannot be let go yet.
   bool needs_old_members = false;
   TENURE_FIELDS(id, leader, ballot, memories, voting, whole, filled, settled_epoch, settle_time,
                 trouble, needs_recovery, map_version, needs_old_members)

@@ -127,6 +127,31 @@ TEST_F(PodMap, AGroupLeavesItsCellOnlyOnceARecordFollowsItsLastChangeOfMembers) 
   EXPECT_EQ(pod().servers().size(), 8);
 }
 
+// Were the others then lost, its last record would name members that nobody can ask any more.
+TEST_F(PodMap, AGroupDoesNotLeaveItsCellWhileAMemberLagsBehindTheMove) {
+  Plan plan = calm_plan(1, 16, 3, 16);
+  plan.shape.epoch = 10ms;
+  start(plan);
+  const GroupId group(15);
+  const auto arrived = [&] {
+    std::vector<ServerId> members;
+    for (const auto& member : simulation_->auditor.chronicle(group).last_decided().record.after) {
+      if (member.memory.value < 8) members.push_back(member.memory);
+    }
+    return members;
+  };
+  ASSERT_EQ(decide(0, pod::Remove{ids(8, 15)}).verdict, kDecided);
+  ASSERT_TRUE(run_until([&] { return arrived().size() == 2; }));
+  Memory& laggard = pod().memory(arrived().front());
+  laggard.set_disk(memory::Access::kBusy);
+  ASSERT_TRUE(run_until([&] { return arrived().size() == 3; }));
+  run_for(120ms);
+  EXPECT_EQ(map().groups[group.value].home, CellId(1));
+  laggard.set_disk(memory::Access::kDone);
+  simulation_->examine();
+  EXPECT_EQ(pod().servers().size(), 8);
+}
+
 TEST_F(PodMap, ARollingRestartOfAll48LeavesNoShardWithoutALivePrimary) {
   Plan plan = calm_plan(1, 48, 5, 480);
   plan.shape.candidates = 3;
