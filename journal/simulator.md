@@ -176,3 +176,22 @@ another, and was sound only on a third that stayed dead. A watch skips nothing, 
 check now excuses a watcher only while a member is dead, and no running memory has an entry that its next epoch needs.
 
 The failures get rarer, but each million has found something that the one before did not. We expect the next to as well.
+
+## The last seeds
+
+It did, though only with `--changes`. These ran on AMD EPYC VMs of 8 cores, and [stalls.md](stalls.md#the-first-million-that-passed) has the causes. No safety check failed in any.
+
+| Seeds from | Commit | Failed, of | With `--changes` | `--servers 48` | `--servers 104` |
+|---|---|---|---|---|---|
+| 10,000,001 | 1f8fc58 | 0 of 1,000,000 | 1 of 100,000 | 0 of 10,000 | 0 of 1,000 |
+| 11,000,001 | 5963168 | | 3 of 350,000 | 0 of 7,000, with changes, from 11,500,001 | |
+| 13,000,001 | d27e915 | 3 of 400,000 | 1 of 150,000 | 0 of 5,000 | 0 of 1,000 |
+| 14,000,001 | ef58284, before its last rebase | 0 of 400,000 | 1 of 100,000 | | |
+| 15,000,001 | The same | | 0 of 160,000 | | |
+| 17,000,001 | **90f2414** | **0 of 300,000** | **1 of 150,000** | 0 of 4,000 | 0 of 800 |
+
+Half of the seeds have a hub, and about a third rare beats. The last 300,000 simulated 3.9 days and dealt 2,940,838 faults. The next unused seed is 18,000,001.
+
+**Seed 17096391 (`--changes`) still fails.** A proposer died while its map was on a minority. That map lay there until every process but one had been killed, and the survivor then found it and
+decided it, rightly. The change was not carried out, though the groups went on settling. It seems to remove the survivor itself, and a process that is leaving does not run changes. Then the
+check asks too much, since a change needs running servers. We did not confirm that, and have changed neither the check nor the system.

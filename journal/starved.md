@@ -62,7 +62,8 @@ The price could be a slower failover, since a stretched timeout finds the dead l
 none: the worst was 334 ms with and 328 without. 28 epochs were missed with, and 20 without.
 
 The simulator then found a fault in A: two pauses of one process were enough to slow its timeouts sixfold, and a death went unnoticed for four of them
-(seed 13,031,295 at d27e915). One late beat now counts for two pulses at most, until lateness has lasted.
+(seed 13,031,295 at d27e915). One late beat now counts for two pulses at most, until lateness has lasted. After that (ef58284), twelve runs on six VMs missed
+27 to 52 epochs, but for two on one VM that missed 97 and 99.
 
 ## What is left
 
