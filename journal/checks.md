@@ -116,7 +116,27 @@ within the noise of those VMs.
 An excuse that is used often could hide a bug, so `tenure sim --coverage` now counts them. In 556,000 runs at d27e915 the two of progress were never used.
 47 recoveries were excused, for whatever reason, that had become needless since they began.
 
-## The audit from outside, on the last code
+### The third look
+
+Every change to an existing test or simulator check from 1f8fc58 to 90f2414, read by someone who made none of them. **None is less strict.**
+They were read, and not tried with planted faults.
+
+| Change | Verdict |
+|---|---|
+| `Holdings`, split from `Chronicle`; counts of excuses | The same conditions fail |
+| The bench's `await` and its choice of clients | The same limits and numbers |
+| The bench no longer lowers the priority of what it kills | Harsher |
+| `ProcessDriverTest`, on a forgotten map | Changed after it failed, since a process now first writes the notices. The same assertions, but it no longer demands the news at once, and sets no limit: if it never comes, the test hangs until CTest ends it |
+| `Handshake.RefusesAnotherVersion` | Changed after it failed. The wire's version had risen |
+| `LostBoard` | Struck in epoch 4, not 6, with delays and phases that vary. The same assertions on more cases |
+| `WrongClock`, `SeedsThatOnceFailedPass`, `table_fuzz`, lint's findings, the commands | Cases were added, and none was dropped |
+| The witness's count of writes | It now counts only writes to the log, against the same number |
+| `daemons_under` | It passes over only a program that has ended |
+| The planted build compiles fewer files again | A guard that it missed would leave its bug uncaught, which fails the test |
+| `tools/test` and its labels | Its three choices cover every test, and any failure fails it |
+| `RareBeats`' plan, `Cell`'s racks, the fabric's new names | No assertion, seed or limit changed |
+
+## The audit from outside
 
 It gained four acts (`deposed_with_a_minority`, `hub_lost`, `flood`, `backup_under_fire`), servers that watch their own shards
 throughout, and three rules. These runs of `tests/outside/audit.py` were at 94555be. Each had all 20 acts, and every rule held.
@@ -133,3 +153,51 @@ throughout, and three rules. These runs of `tests/outside/audit.py` were at 9455
 
 Seeds 101 to 110, on the code of the half hour before, held too. They had up to 128 servers, and 3, 5 and 7 replicas.
 The audit judges no times, so it says nothing of missed epochs, and it never had more than 128 servers.
+
+### On the last code
+
+Two of its checks were weaker than they looked. It allowed a seal 250 ms before its tick, so it could not have seen the one that
+was 3 ms early. It now allows 0.2 ms unless a clock has been made wrong, and fails when all clocks are secretly 3 ms ahead. And it
+skewed only a running process, which ignores that for a minute; `wrong_from_the_start` restarts it.
+
+It also gained `stuttering_start`, `machine_stands_still`, `rescuer_paused`, `guests_removed`, and lone reads of old epochs with a rule
+of their own. A probe counted 3,170 excerpts in one short run, so those reads do take that path. The three planted bugs that were
+tried again (`DropAccepted`, `GapIsUnchanged`, `SkipConfirm`) are still caught. One trial failed by a new act's own mistake: it started
+a process that `tenure fault undo` had already started.
+
+These runs were at 90f2414, three at a time on 8 cores of a busy machine. Each had all 25 acts, and every rule held.
+With 7 servers there is one cell, so `rescuer_paused` and `hub_lost` do nothing.
+
+| Seed | Pod | Calls | Decided answers | Epochs watched | Calls pushed back | Answers of the restored pod |
+|---|---|---|---|---|---|---|
+| 401 | 104 servers, so a hub | 30,260 | 769,275 | 215,438 | 21 | 87,000 |
+| 402 | 128 servers, disk durability | 35,008 | 907,679 | 314,984 | 20 | 7,500 |
+| 403 | 11 servers on 2 cores | 21,893 | 621,067 | 49,072 | 14 | 147,626 |
+| 404 | 19 servers, `--heartbeat-ms=100 --timeout-ms=180` | 25,578 | 472,167 | 40,244 | 19 | 85,067 |
+| 405 | 13 servers, 3 replicas, disk durability | 21,858 | 560,948 | 49,978 | 13 | 46,009 |
+| 406 | 16 servers, 7 replicas, 1,500 shards | 27,277 | 1,578,325 | 44,472 | 13 | 46,500 |
+| 407 | 7 servers, disk durability | 20,289 | 539,261 | 32,327 | 16 | 165,500 |
+| 408 | 48 servers | 27,404 | 693,843 | 93,878 | 13 | 95,500 |
+
+Then six scenarios ran once each, on the same commit and cores (`tools/measure NAME 409`). None had a violation or a needless failover.
+
+| Scenario | Epoch, ms | Missed epochs | Worst settle, ms | Worst failover, ms |
+|---|---|---|---|---|
+| `half-heard` | 250 | 0 | 109 | None: it only cuts |
+| `hot-corner` | 1,000 | 0 | 253 | 1,475 |
+| `late-and-early` | 300 | 0 | 141 | 316 |
+| `pile-up` | 150 | **3** | 208 | 260 |
+| `quick-epochs` | 100 | 0 | 42 | 100 |
+| `seven-copies` | 500 | 0 | 99 | 374 |
+
+**`pile-up` misses epochs on 8 cores**, each at the tick after the rescuer is held. Its 37 servers are then more than 4 to a core, and so
+beat rarely. To tell whether that was the cause, and whether it was new, seeds 409 to 411 ran in four ways:
+
+| Code | Cores | Beats | Missed epochs | Worst settle, ms |
+|---|---|---|---|---|
+| 90f2414 | 8 | Rare, as the pod chooses | 3, 3, 2 | 209 |
+| 1f8fc58 | 8 | The same | 2, 2, 3 | 199 |
+| 90f2414 | 8 | `heartbeat_ms = 11`, `timeout_ms = 56` | 0, 0, 0 | 86 |
+| 90f2414 | 16 | As the pod chooses | 0, 0, 0 | 91 |
+
+So it is not new, and it is not mended: with rare beats a second rescue takes about 200 ms, which is more than this scenario's epoch.
