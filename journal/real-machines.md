@@ -160,3 +160,48 @@ with no fault, and two VMs had round trips of 75 and 115 ms at the 99th percenti
 
 - The worst runs were those in which a VM or two were slow. A cell does change its leader then, but we did not trace what a late epoch was waiting for.
 - Starting 501 processes at once, ten to a VM, is as hard on an epoch as their death. That epoch took 106 to 428 ms, and was missed in 5 restarts of 16.
+
+## Both pods again, after the head start
+
+**Problem.** Clocks, the [roll call of large pods](head-start.md) and more had changed since those runs, and all of it had been tuned on one machine. So we
+repeated both pods with commit 8304ad6. Safety held, and we changed nothing. Before that, one trial of our scripts put 48 servers on three VMs of 4 cores, with
+slightly older programs: no violation in two short runs, and one epoch missed when 25 processes died.
+
+### Was it the code, or the VMs?
+
+The large pod missed the epoch of a fault in every run, which f9369e4 had not done in its two. That looked like harm done by the head start. But these were other VMs, and their
+hosts stole 10 to 14 cores. So we started a fresh pod of f9369e4 on the same ones, and killed the same processes.
+
+| Programs | Run | Missed, of 250 | Median settle time | Failover | The faults' epochs | The restarts' epochs |
+|---|---|---|---|---|---|---|
+| 8304ad6 | 1 | 1 | 23 ms | 367, 320 ms | **274**, 148 ms | 87, 64 ms |
+| | 2 | 2 | 28 | 461, 355 | **271**, **209** | 115, 115 |
+| | 3 | 1 | 20 | 343, 359 | **338**, 161 | 89, 108 |
+| | 1 again, with a second watcher | 2 | 21 | 523, 351 | **494**, 145 | 141, 87 |
+| f9369e4 | 1 | 1 | 60 | 295, 389 | 186, 159 | 142, **222** |
+| | 2 | 2 | 59 | 368, 452 | **239**, 172 | **245**, 194 |
+| | 3 | 3 | 52 | 351, 395 | **285**, **311** | **240**, 148 |
+
+In each pair the first fault came 5 ms before a tick, and the second 75 ms before.
+
+- Much of it was the VMs: f9369e4, whose worst failover had been 356 ms, now took 452. **Figures from two sets of VMs do not compare two commits.**
+- The gains are where we had aimed: calm epochs, restarts, and a fault 75 ms before a tick, which failed over sooner three times of three.
+- A fault 5 ms before a tick settled later, also three times of three, by 32 to 88 ms. So few runs cannot rule out chance. The head start has nothing to give there: the dead
+  have answered the roll call, and half of the leaders die before they seal.
+
+### What the late epoch was not waiting for
+
+In that fault, over 90% of the takeovers were done within 140 ms, under both commits, which leaves 130 ms or more unexplained. Our guess was the clients, who must first find that
+their own server is dead. So in the last run a second watcher stayed on a server that survived. It had the epoch later still, 640 ms after the tick against 494. That speaks against the guess, but
+proves little: this watcher also lagged the bench by 145 ms at the other fault, and its own load may be why the run was the worst.
+
+In the two slowest of those epochs the hub's cell was in trouble. Server 0 died in one. In the other it lived and was deposed, 240 ms after the fault. The logs do not say when a group sealed, or when
+the server of a watch learnt of its new leader, and those are the two times to record next.
+
+Also not traced: with no fault, groups changed leader 376 times in 24 s, and no epoch took over 64 ms. VMs that their hosts hold still are the likely cause. We could not count how many shards moved for nothing.
+
+### The lone survivor got slower
+
+With 47 of 48 dead, failover took 290 to 387 ms against 189 to 241 before, and five faults of six cost an epoch, against three of six. The survivor led its last group 220 to 340 ms after the fault.
+The round trip was 2.1 ms and not 1.3, which is about the same ratio, and a takeover over new connections is a chain of round trips. But we did not run the older programs on these VMs, so by the lesson above we do not know.
+With 12 survivors or more, no epoch was missed.
