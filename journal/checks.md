@@ -200,4 +200,6 @@ beat rarely. To tell whether that was the cause, and whether it was new, seeds 4
 | 90f2414 | 8 | `heartbeat_ms = 11`, `timeout_ms = 56` | 0, 0, 0 | 86 |
 | 90f2414 | 16 | As the pod chooses | 0, 0, 0 | 91 |
 
-So it is not new, and it is not mended: with rare beats a second rescue takes about 200 ms, which is more than this scenario's epoch.
+So it was not new: with rare beats a second rescue took about 200 ms, which is more than this scenario's epoch. The rescuer's successor at home
+waited for its claims to lapse, though it had just seen it fall silent. It no longer does. The same seeds then missed 1, 2 and 1 epochs, by at most 22 ms. So it is
+only half mended: cell-mates who rest do not look until their next beat.

@@ -49,7 +49,7 @@ struct Node::Parts {
   Herald herald{context, gossip};
   Relays relays{context, courier, gossip.cells()};
   Station home{context, courier, relays, context.home};
-  Rescue rescue{context, courier, relays, gossip.cells()};
+  Rescue rescue{context, courier, relays, gossip.cells(), home.board().attendance()};
   Asker asker{context, courier, gossip};
   Front front{context, asker};
   Orders orders{context, courier, gossip};

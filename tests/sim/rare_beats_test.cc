@@ -110,6 +110,20 @@ TEST_P(RareBeats, DeposeNobodyWhenTheWholeMachineStandsStill) {
   }
 }
 
+TEST_P(RareBeats, ReplaceADeadRescuerBeforeItsClaimsLapse) {
+  Simulation simulation(crowd(4000 + GetParam()));
+  Stage& stage = simulation.stage;
+  const pod::Layout& layout = stage.layout;
+  const CellId dead(5);
+  stage.scheduler.run_for(layout.tick_of(Epoch(6)) - stage.wall());
+  for (const ServerId id : layout.servers_in(dead)) simulation.pod.process(id).crash();
+  stage.scheduler.run_for(layout.tick_of(Epoch(10)) + GetParam() * 1ms - stage.wall());
+  simulation.pod.process(layout.servers_in(dead + 1).front()).crash();
+
+  stage.scheduler.run_for(layout.tick_of(Epoch(10)) + 100ms - stage.wall());
+  EXPECT_EQ(simulation.auditor.settled(layout.groups_in(dead).front()), Epoch(10));
+}
+
 TEST(Rescuer, IsStillFoundOnceItNoLongerSpeaksForItsOwnCell) {
   Simulation simulation(crowd(7));
   Stage& stage = simulation.stage;

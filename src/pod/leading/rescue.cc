@@ -11,11 +11,13 @@ constexpr ptrdiff_t kMostUnproven = 8;
 
 }  // namespace
 
-Rescue::Rescue(Context& context, Courier& courier, Relays& relays, const Cells& cells)
+Rescue::Rescue(Context& context, Courier& courier, Relays& relays, const Cells& cells,
+               const Attendance& at_home)
     : context_(context),
       courier_(courier),
       relays_(relays),
       cells_(cells),
+      at_home_(at_home),
       begin_after_(context.layout.cells(), kLongAgo) {}
 
 void Rescue::review(bool on_duty) {
@@ -53,7 +55,11 @@ bool Rescue::is_ours(CellId cell) const {
   const auto has_other_rescuer = [&](GroupId group) {
     const auto claim = context_.roster.claim_on(group);
     const ServerId leader = claim ? consensus::proposer_of(*claim) : context_.self;
-    return leader != context_.self && context_.layout.cell_of(leader) != cell;
+    const CellId from = context_.layout.cell_of(leader);
+    // With rare beats a claim takes most of an epoch to lapse. Of a cell-mate more is known.
+    if (from == context_.home && context_.clock.beats_are_rare() && !at_home_.is_punctual(leader))
+      return false;
+    return leader != context_.self && from != cell;
   };
   // A pod that is starting has cells that are not there yet.
   return context_.current_epoch() > Epoch(0) && cells_.needs_rescue(cell) &&

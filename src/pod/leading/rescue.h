@@ -14,7 +14,8 @@ class Rescue {
     Instant useful_at;
   };
 
-  Rescue(Context& context, Courier& courier, Relays& relays, const Cells& cells);
+  Rescue(Context& context, Courier& courier, Relays& relays, const Cells& cells,
+         const Attendance& at_home);
 
   // Begins and ends missions. Only a process that follows every cell is `on_duty`.
   void review(bool on_duty);
@@ -27,6 +28,7 @@ class Rescue {
   Courier& courier_;
   Relays& relays_;
   const Cells& cells_;
+  const Attendance& at_home_;
   std::map<CellId, Mission> missions_;
   std::vector<Instant> begin_after_;
 };
