@@ -203,3 +203,6 @@ beat rarely. To tell whether that was the cause, and whether it was new, seeds 4
 So it was not new: with rare beats a second rescue took about 200 ms, which is more than this scenario's epoch. The rescuer's successor at home
 waited for its claims to lapse, though it had just seen it fall silent. It no longer does. The same seeds then missed 1, 2 and 1 epochs, by at most 22 ms. So it is
 only half mended: cell-mates who rest do not look until their next beat.
+
+After that last change (ee5feb9) the audit ran again on seeds 411 to 413, with 104 servers, with 19 and rare beats, and with 48 and disk durability. Every rule held.
+So did 30,000 new seeds of the simulator.
