@@ -6,6 +6,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <random>
 #include <sstream>
 
 #include "base/descriptor.h"
@@ -18,6 +19,7 @@ namespace fs = std::filesystem;
 
 // Above the ports of most well-known services.
 constexpr uint32_t kLowestPort = 10'100;
+constexpr uint32_t kFirstPortSpread = 15'000;
 constexpr uint32_t kPorts = 1 << 16;
 // Beside a claim: a line for each further run, with its first port and its length.
 constexpr char kMorePorts[] = "more-ports";
@@ -60,8 +62,8 @@ void sweep(std::vector<bool>& taken) {
   }
 }
 
-std::optional<uint16_t> find_ports(const std::vector<bool>& taken, uint32_t count) {
-  for (uint32_t port = kLowestPort, run = 0; port < kPorts; ++port) {
+std::optional<uint16_t> find_ports(const std::vector<bool>& taken, uint32_t from, uint32_t count) {
+  for (uint32_t port = from, run = 0; port < kPorts; ++port) {
     run = !taken[port] && port_is_free(port) ? run + 1 : 0;
     if (run == count) return port + 1 - count;
   }
@@ -74,8 +76,12 @@ Result<uint16_t> choose_ports(const std::vector<bool>& taken, uint32_t count) {
   std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> low >> high;
   std::vector<bool> unsafe = taken;
   std::fill(unsafe.begin() + low, unsafe.begin() + high + 1, true);
-  if (const auto first = find_ports(unsafe, count)) return *first;
-  if (const auto first = find_ports(taken, count)) return *first;
+  // Not always the lowest: those are the ones that another pod has most likely just left.
+  const uint32_t somewhere = kLowestPort + std::random_device()() % kFirstPortSpread;
+  for (const uint32_t from : {somewhere, kLowestPort}) {
+    if (const auto first = find_ports(unsafe, from, count)) return *first;
+  }
+  if (const auto first = find_ports(taken, kLowestPort, count)) return *first;
   return fail(
       "no {} ports in a row are free; remove the directories of pods that you no longer need",
       count);
