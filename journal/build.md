@@ -46,6 +46,9 @@ The test that failed put a packet filter on a socket. Its comment said that this
 without. We also saw that Chromium was run without its sandbox for everyone, and that the test of the systemd units passed over a
 machine without systemd. Neither is so now. The `Volume` tests, which mount a file system, are skipped for anyone but root.
 
+On 24 busy cores, `.ci/run` took 25 minutes at f9369e4. Eleven were the simulator's scripts under ASan, one after another; they are
+now shared out.
+
 ## Twenty minutes on two cores
 
 **Problem.** From cold, `make test` still took 20 to 24 minutes on two cores. We blamed the compiler. Then we timed each compile and
@@ -77,10 +80,19 @@ Part of the first row is the machine, which was quieter. What remains is mostly 
 
 ## The final code
 
-| Run, on 24 busy cores | Commit | Result |
-|---|---|---|
-| `.ci/run` in a fresh clone | f9369e4 | Passed, in 25 minutes. Eleven were the simulator's scripts under ASan, one after another; shared out, that preset takes under three |
-| `make run` in a new minimal Debian 12, with sudo | f9369e4 | Settled epochs after 185 s, packages and build included |
-| `make test` there, from a new clone, with the sanitizers | 94555be | Passed, in 13 minutes, with the packages there and ccache partly warm |
+`tools/try-fresh` on 90f2414, each in a new minimal Debian 12, with the rest of the machine busy. `make test` had a network namespace
+of its own, so that the trials could run side by side.
 
-The whole of `make test` on two cores was last run on earlier code. Its failures then were mended one by one, and it was not repeated.
+| Who | Cores | `make run`, with its packages | The tests' packages | The rest of `make test` | Result |
+|---|---|---|---|---|---|
+| root | 2 | 293 s | 63 s | 529 s | Passed |
+| A user with sudo | 2 | 283 s | 64 s | 528 s | Passed |
+| root | 12 | 174 s | 54 s | 182 s | Passed |
+| A user with sudo | 12, and 16 for the tests | 150 s | 54 s | 9 minutes, with the sanitizers and 1,000 real servers | One test failed |
+
+So two cores need under 15 minutes from nothing, and 10 after `make run`.
+
+**The failure.** `tenure up` chose free ports, and a moment later found one of them in use. We have not found by whom: 188 more
+starts beside 16 of the tests did not bring it back. Every pod took the lowest free ports, which are the ones that another has just left,
+so we suspect a late program of a pod that was gone. The search now begins at a random port. That makes such a meeting rare, and
+does not explain it.
