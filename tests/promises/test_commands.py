@@ -101,6 +101,9 @@ def test_contexts_name_pods(make_pod, tmp_path):
     tenure("context", "remove", "west", env=env)
     assert tenure("status", check=False, env=env).returncode == 2
 
+    (tmp_path / "tenure/contexts.json").write_text('{"version": 2}')
+    assert "is of version 2" in tenure("context", "list", check=False, env=env).stderr
+
 
 def test_commands_speak_tls_to_a_pod_that_asks_for_it(tmp_path):
     tenure("up", "--dir", tmp_path, "--detach", "--tls", "--servers=5", "--shards=10")

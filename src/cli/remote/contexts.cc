@@ -6,6 +6,8 @@
 
 namespace tenure::cli {
 
+constexpr int kContextsVersion = 1;
+
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Context, dir, servers, token, ca_file)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Contexts, named, current)
 
@@ -23,15 +25,22 @@ Result<Contexts> Contexts::load() {
   const Result<std::string> text = server::read_file(file(), server::Readers::kOwner);
   if (!text) return tl::unexpected(text.error());
   try {
-    return nlohmann::json::parse(*text).get<Contexts>();
+    const auto json = nlohmann::json::parse(*text);
+    if (const int version = json.value("version", kContextsVersion); version != kContextsVersion) {
+      return fail(
+          "{} is of version {}, and this tenure reads version {}: use the tenure that wrote it",
+          file().string(), version, kContextsVersion);
+    }
+    return json.get<Contexts>();
   } catch (const nlohmann::json::exception& error) {
     return fail("{} is damaged ({}): mend or remove it", file().string(), error.what());
   }
 }
 
 Result<> Contexts::save() const {
-  const std::string text =
-      nlohmann::json(*this).dump(2, ' ', false, nlohmann::json::error_handler_t::replace);
+  nlohmann::json json(*this);
+  json["version"] = kContextsVersion;
+  const std::string text = json.dump(2, ' ', false, nlohmann::json::error_handler_t::replace);
   return server::write_file(file(), text + "\n", server::Readers::kOwner);
 }
 
