@@ -16,7 +16,7 @@ short because we expected it to collapse. Build it in another folder, and then:
 | `lone-survivor` | 41 | 15 s | 0 | 261 ms | 4.7, 186 ms | 141 ms | 2.8 |
 | `steady` | 41 | 10 s | 0 | | 4.6, 7.2 ms | **5.4** ms | **4.1** |
 
-Figures in bold miss their target. [docs/reports/targets.txt](../docs/reports/targets.txt) has the rest of each run.
+Figures in bold miss their target. [docs/reports/baseline.txt](../docs/reports/baseline.txt) has the rest of each run.
 
 **Good.** It had no violation and no needless failover, and answered every read. We were wrong to expect a collapse: on an idle
 machine, it failed over in one epoch from the start.
@@ -29,5 +29,6 @@ that, nor the faults behind [bugs.md](bugs.md).
 **Since then,** the worst settle time has fallen to 74 ms, the p99 read under faults to 20 ms, and a calm pod to 2.4 cores. Worst
 failover has not fallen: it is 216 ms, in runs that try 13 moments of the epoch where these try 5. Short runs were a
 mistake, since they leave open whether those 14 ms are a loss. They were not: run at full length later, the baseline took 215 and 218 ms, and
-e0a35c7 took 210 to 214.
+e0a35c7 took 210 to 214. A third run of the baseline then did collapse, and missed 186 epochs of 225, but its VM waited 372 s for the host and we cannot tell which caused which.
+With three more seeds the baseline took 215 to 223 ms and missed two epochs, and 8304ad6 took 211 to 215 and missed none.
 [docs/performance.md](../docs/performance.md#against-the-baseline) has the two side by side.

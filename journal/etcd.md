@@ -50,7 +50,8 @@ or 4 threads gained nothing that rose above the noise.
 ## Results
 
 Commit de6be52, `tools/sweep --picks 6`, run once on an otherwise idle 32-core AMD EPYC VM with Debian 12.
-The dead return after 700 ms. No run had a violation.
+The dead return after 700 ms. No run had a violation. [A later sweep](../docs/performance.md#against-etcd) gave the same picture,
+but that etcd no longer won on memory or on the slowest calm epochs.
 
 | | Tenure | etcd, packed | etcd, a key per instance |
 |---|---|---|---|
