@@ -87,6 +87,10 @@ rule holds only while the many are dead, not in their first three epochs, and on
 On [50 VMs](real-machines.md) the head start made calm epochs, returns and a fault 75 ms before a tick better. But the epoch of a fault 5 ms before a tick settled 32 to 88 ms later than without it,
 in three runs of three, and was missed. We think that is because those who rest now look at their leader 50 ms after the tick and not just after it. We have not traced it.
 
-Twice during a return some watchers were over 0.9 s behind, once although their servers had the epochs. That was in the run with low priorities, which may be why; we did not find out.
+**The return still costs epochs**: in one full run of five on the EPYC VM, and three of four on the Xeon. In the one that we traced, almost no process of the pod ran for 90 ms as the kills began, a few
+stood still for 150, and one watcher got nothing for half a second. Waiting nine pulses for a speaker in a shaken pod, and not three, was worse: 4 missed epochs in two runs of five faults against none,
+and failovers of 500 ms. What we would try next is fewer threads in a process. Each of its eight takes the kernel's lock on the list of tasks as it ends.
+
+Twice before, during a return, some watchers were over 0.9 s behind, once although their servers had the epochs. That was in the run with low priorities, which may be why; we did not find out.
 A stall of 70 ms *inside* the fault's epoch, or while 501 processes restart, still costs an epoch. The hub's own cell is then always the last, because one
 process has both jobs and gets no more than a fair share of a core.
