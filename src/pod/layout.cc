@@ -155,7 +155,7 @@ void Layout::form_cells() {
   const std::vector<uint32_t> order = dealing_order(shape_.racks, servers());
 
   // Cells are of even size, unless that would leave all of them too small to hold a group.
-  cells_.resize((servers() + kCellSize - 1) / kCellSize);
+  cells_.resize(cells_for(servers()));
   const bool even = servers() / cells() >= shape_.replicas;
   cell_of_server_.resize(servers());
   for (uint32_t i = 0; i < servers(); ++i) {

@@ -15,7 +15,7 @@ void choose_allowances(Tuning& tuning, uint32_t servers, uint32_t cores, Duratio
   // For an epoch of 200 ms.
   constexpr size_t kChurnOf250000 = 360'000;
   constexpr size_t kOfCore = 48'000;
-  const size_t leaders = 1 + (std::max(servers, 1U) - 1) / memory::kMaxRemoteAccessors;
+  const size_t leaders = cells_for(servers);
   const size_t share =
       std::min(std::max(cores * kOfCore, kChurnOf250000) / leaders, kChurnOf250000);
   tuning.least_allowance = std::max(kCallOf65536 / leaders, kLightLoad);
@@ -24,8 +24,8 @@ void choose_allowances(Tuning& tuning, uint32_t servers, uint32_t cores, Duratio
 
 }  // namespace
 
-bool has_hub(size_t servers, const Tuning& tuning) {
-  return servers > size_t{tuning.most_cells_without_hub} * memory::kMaxRemoteAccessors;
+size_t cells_for(size_t servers) {
+  return 1 + (std::max<size_t>(servers, 1) - 1) / memory::kMaxRemoteAccessors;
 }
 
 uint32_t pulses_per_beat(const Tuning& tuning) {
@@ -48,7 +48,7 @@ Tuning choose_tuning(uint32_t servers, uint32_t cores, Duration epoch, Duration 
   constexpr Duration kCrowdedBeat = 100ms;
   constexpr Duration kCrowdedSlack = 65ms;
   // Nor could a hub pass on so many, however many cores there are.
-  const bool crowded = servers > cores * kCrowd || has_hub(servers, Tuning());
+  const bool crowded = servers > cores * kCrowd || needs_hub(cells_for(servers), Tuning());
   if (crowded && heartbeat == Duration::zero() && timeout == Duration::zero()) {
     heartbeat = std::min(epoch, kCrowdedBeat);
     timeout = heartbeat + kCrowdedSlack;

@@ -47,8 +47,11 @@ struct Tuning {
   size_t first_allowance = 360'000;
 };
 
-// Whether a pod of this many servers is formatted with so many cells that it has a hub.
-bool has_hub(size_t servers, const Tuning& tuning);
+// How many cells a pod of this many servers is formatted with.
+size_t cells_for(size_t servers);
+inline bool needs_hub(size_t cells, const Tuning& tuning) {
+  return cells > tuning.most_cells_without_hub;
+}
 
 // Into how many pulses a beat is divided. The slack that the timeout leaves is then about four.
 uint32_t pulses_per_beat(const Tuning& tuning);

@@ -22,7 +22,7 @@ Duration period_of(Duration epoch, Duration heartbeat) {
 // With a hub, the roll call and the moves that follow a mass fault take most of an epoch each. So
 // the call begins early enough to end a quarter of the way into the epoch.
 Duration head_start_of(const Shape& shape, const Tuning& tuning, Duration pulse) {
-  if (!has_hub(shape.racks.size(), tuning)) return Duration::zero();
+  if (!needs_hub(cells_for(shape.racks.size()), tuning)) return Duration::zero();
   const Duration excess = reaction_time(tuning) + pulse - shape.epoch / 4;
   return pulse * std::clamp<int64_t>((excess + pulse / 2) / pulse, 0, pulses_per_beat(tuning) / 2);
 }
@@ -36,7 +36,7 @@ Clock::Clock(const Layout& layout, const Tuning& tuning, Now now)
       pulse_(period_ / pulses_per_beat(tuning)),
       lead_(std::min(pulse_ / 4, kLongestLead)),
       head_start_(head_start_of(layout.shape(), tuning, pulse_)),
-      has_hub_(layout.cells() > tuning.most_cells_without_hub),
+      has_hub_(needs_hub(layout.cells(), tuning)),
       monotonic_(now.instant),
       now_(now.instant),
       base_(now.wall.time_since_epoch() - now.instant.time_since_epoch()),

@@ -31,7 +31,7 @@ struct Context {
   }
   // The age of something that comes once a beat, and is this many pulses late.
   Duration beat_and(double count) const { return clock.period() + pulses(count); }
-  bool has_hub() const { return layout.cells() > tuning.most_cells_without_hub; }
+  bool has_hub() const { return needs_hub(layout.cells(), tuning); }
   // Added to the waits for a speaker. A pod with a head start has that long to spare.
   Duration forbearance() const { return roster.is_shaken() ? clock.head_start() : 0ns; }
   Epoch current_epoch() const { return layout.epoch_at(clock.time()); }

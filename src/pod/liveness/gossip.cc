@@ -167,8 +167,8 @@ Instant Gossip::tend(CellId id) {
   if (id == context_.home) return kNever;
   // A hub's summary comes a pulse later when a beat is missing, and everyone would suspect it at
   // once.
-  const bool has_hub = hub_ && context_.layout.cell_of(*hub_) == id;
-  const Duration grace = has_hub ? context_.clock.head_start() / 3 : 0ns;
+  const bool is_hubs_cell = hub_ && context_.layout.cell_of(*hub_) == id;
+  const Duration grace = is_hubs_cell ? context_.clock.head_start() / 3 : 0ns;
   const Instant overdue_at = cell.heard + context_.beat_and(hub_ ? 1.25 : 1) + grace +
                              std::max(lenience_.extra(), context_.forbearance());
   if (now < overdue_at) {
