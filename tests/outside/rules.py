@@ -101,15 +101,18 @@ def never_stale(ev: Evidence) -> Breaches:
                 yield f"{told(call, shard, answer)}; known: epoch {sealed} settled, {first}"
 
 
+def read_in(ev: Evidence, sweep):
+    """Each instance that a call of this sweep found decided, with the call."""
+    for call, shard, answer in entries(ev):
+        if answer.outcome == DECIDED and sweep.start <= call.start <= sweep.end:
+            yield call, (shard, answer.epoch)
+
+
 @rule
 def kept(ev: Evidence) -> Breaches:
     """Promises 2 and 3: after all the faults, fresh processes can still read all of history."""
     for sweep in ev.record.sweeps:
-        read = {
-            (shard, answer.epoch)
-            for call, shard, answer in entries(ev)
-            if answer.outcome == DECIDED and sweep.start <= call.start <= sweep.end
-        }
+        read = {instance for _, instance in read_in(ev, sweep)}
         for epoch in range(1, sweep.through + 1):
             missing = [
                 shard
@@ -125,13 +128,7 @@ def kept(ev: Evidence) -> Breaches:
 def kept_for_lone_reads(ev: Evidence) -> Breaches:
     """They can also read it one instance at a time."""
     for sweep in ev.record.sweeps:
-        read = {
-            (shard, answer.epoch)
-            for call, shard, answer in entries(ev)
-            if answer.outcome == DECIDED
-            and len(call.shards) == 1
-            and sweep.start <= call.start <= sweep.end
-        }
+        read = {instance for call, instance in read_in(ev, sweep) if len(call.shards) == 1}
         for shard, epoch in sweep.alone:
             lost = ev.given_up(shard % ev.shape.groups, epoch, sweep.start)
             if (shard, epoch) not in read and not lost:

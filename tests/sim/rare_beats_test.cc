@@ -13,6 +13,17 @@ Plan crowd(uint64_t seed) {
   return plan;
 }
 
+// That epoch and the two after it.
+void expect_settled_within(Simulation& simulation, Epoch first, Duration limit) {
+  Stage& stage = simulation.stage;
+  for (Epoch epoch = first; epoch < first + 3; ++epoch) {
+    stage.scheduler.run_for(stage.layout.tick_of(epoch) + limit - stage.wall());
+    for (GroupId group; group.value < stage.layout.groups(); ++group) {
+      ASSERT_EQ(simulation.auditor.settled(group), epoch) << "group " << group.value;
+    }
+  }
+}
+
 // When the fault begins, from a tick.
 class RareBeats : public testing::TestWithParam<int> {};
 INSTANTIATE_TEST_SUITE_P(AtMs, RareBeats, testing::Values(-110, -75, -25, -12, -5, -2, 1, 6));
@@ -35,13 +46,8 @@ TEST_P(RareBeats, MissNoEpochWhenHalfDieWithTheHubAndAWholeCell) {
     });
   }
 
-  for (Epoch epoch = struck; epoch < struck + 3; ++epoch) {
-    // A real pod needs the rest of the epoch to move the shards.
-    stage.scheduler.run_for(layout.tick_of(epoch) + 145ms - stage.wall());
-    for (GroupId group; group.value < layout.groups(); ++group) {
-      ASSERT_EQ(simulation.auditor.settled(group), epoch) << "group " << group.value;
-    }
-  }
+  // A real pod needs the rest of the epoch to move the shards.
+  expect_settled_within(simulation, struck, 145ms);
 }
 
 // With a pod that is more patient for a while after the first.
@@ -61,16 +67,11 @@ TEST_P(RareBeats, MissNoEpochInASecondFaultEither) {
   crash(stage.dice.sample(simulation.pod.servers(), kCrowd / 4));
   crash(layout.servers_in(CellId(5)));
 
-  for (Epoch epoch = struck; epoch < struck + 3; ++epoch) {
-    stage.scheduler.run_for(layout.tick_of(epoch) + 180ms - stage.wall());
-    for (GroupId group; group.value < layout.groups(); ++group) {
-      ASSERT_EQ(simulation.auditor.settled(group), epoch) << "group " << group.value;
-    }
-  }
+  expect_settled_within(simulation, struck, 180ms);
 }
 
 TEST(Packed, SealsAtTheTickThoughSomeAreLateOnceManyHaveLongBeenDead) {
-  const auto has_sealed_by = [](bool is_packed, Duration after_tick) {
+  const auto has_sealed_at_once = [](bool is_packed) {
     Plan plan = crowd(11);
     plan.tuning.is_packed = is_packed;
     Simulation simulation(plan);
@@ -82,11 +83,11 @@ TEST(Packed, SealsAtTheTickThoughSomeAreLateOnceManyHaveLongBeenDead) {
     }
     stage.scheduler.run_for(layout.tick_of(Epoch(12)) - 60ms - stage.wall());
     simulation.pod.process(layout.servers_in(CellId(3))[2]).pause();
-    stage.scheduler.run_for(60ms + after_tick);
+    stage.scheduler.run_for(60ms + 10ms);
     return simulation.auditor.settled(GroupId(0)) == Epoch(12);
   };
-  EXPECT_TRUE(has_sealed_by(true, 10ms));
-  EXPECT_FALSE(has_sealed_by(false, 10ms));
+  EXPECT_TRUE(has_sealed_at_once(true));
+  EXPECT_FALSE(has_sealed_at_once(false));
 }
 
 TEST_P(RareBeats, DeposeNobodyWhenTheWholeMachineStandsStill) {
