@@ -113,3 +113,4 @@
 | With epochs of 5 ms, a server's own watch gained so little with each round that it took 2 s to catch up | Seed 13,144,041 | It asks the leaders sooner where epochs are short |
 | A moving group was given to its new cell while one member still lagged behind the move. When the other two were wiped, it waited for old members that it could not reach, and allowed no recovery | Seed 14,030,538 | The map waits for every member that works |
 | `tenure up` once found a port in use that it had just chosen | `make test` in a new Debian 12 | Cause not found. Pods no longer all take the lowest free ports ([build.md](build.md#the-final-code)) |
+| An accented letter outside quotes in a TOML file was undefined behaviour, inside toml++ 3.3 | `fuzz-scenario` | Its test for white space is compiled to answer no there |

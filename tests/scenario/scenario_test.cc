@@ -43,6 +43,12 @@ TEST(Scenario, AnEmptyFileGivesTheDefaults) {
   EXPECT_EQ(scenario.load_at(0s).moves_per_epoch, 2500);
 }
 
+TEST(Scenario, AnAccentedLetterIsAnErrorOnlyOutsideQuotes) {
+  EXPECT_FALSE(parse("nam\u00e9 = 1", "accent.toml", {}));
+  EXPECT_FALSE(parse("seed = \u00e9", "accent.toml", {}));
+  EXPECT_EQ(parsed("name = \"caf\u00e9\"").name, "caf\u00e9");
+}
+
 TEST(Scenario, TheDefaultMovesFitASmallPod) {
   EXPECT_EQ(parsed("[pod]\nshards = 100").load_at(0s).moves_per_epoch, 100);
 }
