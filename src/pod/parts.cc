@@ -5,7 +5,7 @@
 namespace tenure::pod {
 
 void Node::Parts::begin_step(Now now) {
-  context.clock.begin_step(now);
+  context.grace.note_step(context.clock.begin_step(now));
   for_each_station([](Station& station) { station.begin_step(); });
 }
 
@@ -67,28 +67,29 @@ void Node::Parts::take(Inquiry inquiry) {
 
 // A clock that has been set back beats at once too.
 void Node::Parts::keep_time() {
-  Clock& clock = context.clock;
-  if (std::chrono::abs(clock.last_beat() - last_beat) > clock.period() / 2) {
+  const Cadence& cadence = context.cadence;
+  if (std::chrono::abs(cadence.last_beat() - last_beat) > cadence.period() / 2) {
     beat();
-  } else if (std::chrono::abs(clock.last_pulse() - last_pulse) < clock.pulse() / 2 || may_rest()) {
+  } else if (std::chrono::abs(cadence.last_pulse() - last_pulse) < cadence.pulse() / 2 ||
+             may_rest()) {
     return;
   }
   pulse();
 }
 
 void Node::Parts::beat() {
-  const Duration late = context.clock.time() - (last_beat + context.clock.period());
-  context.clock.beat(late);
+  const Duration late = context.clock.time() - (last_beat + context.cadence.period());
+  context.grace.note_beat(late);
   context.admission.note_beat(late);
 
-  last_beat = context.clock.last_beat();
+  last_beat = context.cadence.last_beat();
   for_each_station([](Station& station) { station.beat(); });
   herald.beat();
 }
 
 void Node::Parts::pulse() {
   context.clock.correct();
-  last_pulse = context.clock.last_pulse();
+  last_pulse = context.cadence.last_pulse();
   for_each_station([&](Station& station) { station.pulse(is_attentive()); });
   for (const ServerId process : home.board().attendance().unaware_of_loss()) gossip.ask(process);
   gossip.pulse();
@@ -107,11 +108,11 @@ bool Node::Parts::may_rest() {
 }
 
 WallTime Node::Parts::next_pulse() {
-  const Clock& clock = context.clock;
-  const WallTime next_beat = clock.last_beat() + clock.period();
-  if (may_rest()) return next_beat + clock.stagger();
-  const WallTime next = clock.last_pulse() + clock.pulse();
-  return next_beat - next < clock.pulse() / 2 ? next_beat : next;
+  const Cadence& cadence = context.cadence;
+  const WallTime next_beat = cadence.last_beat() + cadence.period();
+  if (may_rest()) return next_beat + cadence.stagger();
+  const WallTime next = cadence.last_pulse() + cadence.pulse();
+  return next_beat - next < cadence.pulse() / 2 ? next_beat : next;
 }
 
 void Node::Parts::pulse_for_map() {

@@ -55,7 +55,7 @@ struct Node::Parts {
   Orders orders{context, courier, gossip};
   Exchange exchange{context, courier, asker, orders};
   Watches watches{context, asker, orders};
-  WallTime last_beat = context.clock.last_beat() - context.clock.period();
+  WallTime last_beat = context.cadence.last_beat() - context.cadence.period();
   WallTime last_pulse = last_beat;
   bool news = false;  // Of who is alive.
   Atlas atlas{context, courier};

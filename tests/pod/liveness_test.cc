@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "pod/core/grace.h"
 #include "pod/leading/succession.h"
 #include "pod/shapes.h"
 
@@ -23,15 +24,18 @@ class LivenessTest : public testing::Test {
   const Layout layout = Layout::make(shape_of(8)).value();
   const Tuning tuning{.heartbeat = 10ms, .timeout = 50ms};
   Now now{Instant(1h), WallTime(2h)};
-  Clock clock{layout, tuning, now};
-  Roster roster{layout, tuning, clock};
+  Clock clock{Cadence::pulse_of(layout.shape(), tuning), tuning.timeout, now};
+  const Cadence cadence{layout, tuning, clock};
+  Roster roster{layout, tuning, clock, cadence};
+  DeathToll death_toll{layout, tuning, clock, cadence, roster};
+  Grace grace{layout, tuning, clock, cadence, death_toll};
 };
 
 TEST_F(LivenessTest, TimeoutsDoNotRunWhileTheProcessIsPaused) {
   const Instant before = clock.now();
   clock.sleep_until(before + 5ms);
   pass(10s);
-  EXPECT_EQ(clock.now() - before, 5ms + clock.period());
+  EXPECT_EQ(clock.now() - before, 5ms + cadence.period());
   EXPECT_EQ(clock.time(), now.wall);
 }
 
@@ -48,11 +52,11 @@ TEST_F(LivenessTest, ADeathIsBelievedThoughTheLastBeatCameLate) {
 }
 
 TEST_F(LivenessTest, TimeoutsStretchOnlyWhileBeatAfterBeatIsLate) {
-  clock.beat(10s);
+  grace.note_beat(10s);
   EXPECT_EQ(clock.slowed(1s), 1s);
-  for (int beat = 0; beat < 10; ++beat) clock.beat(clock.period() * 2);
+  for (int beat = 0; beat < 10; ++beat) grace.note_beat(cadence.period() * 2);
   EXPECT_LT(clock.slowed(1s), 250ms);
-  for (int beat = 0; beat < 20; ++beat) clock.beat(0ns);
+  for (int beat = 0; beat < 20; ++beat) grace.note_beat(0ns);
   EXPECT_EQ(clock.slowed(1s), 1s);
 }
 
@@ -90,7 +94,7 @@ TEST_F(LivenessTest, OneWrongClockMovesNoOther) {
 
 TEST_F(LivenessTest, ABeatFallsJustAheadOfEachTick) {
   pass(layout.shape().epoch);
-  EXPECT_EQ(clock.last_beat(), layout.tick_of(layout.epoch_at(now.wall)) - clock.lead());
+  EXPECT_EQ(cadence.last_beat(), layout.tick_of(layout.epoch_at(now.wall)) - cadence.lead());
 }
 
 TEST_F(LivenessTest, SilenceKillsOnlyOnceSomeoneVouchesForIt) {

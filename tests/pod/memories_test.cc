@@ -17,9 +17,10 @@ struct DeafNetwork : Network {
 TEST(Memories, OperationsTimeOutWhenTheirPlaceIsGivenUp) {
   const Layout layout = Layout::make(shape_of(16)).value();
   const Tuning tuning;
-  const Clock clock(layout, tuning, {Instant(1h), WallTime(2h)});
+  const Clock clock(tuning.heartbeat, tuning.timeout, {Instant(1h), WallTime(2h)});
+  const Cadence cadence(layout, tuning, clock);
   DeafNetwork network;
-  Memories memories(tuning, clock, network, 1);
+  Memories memories(tuning, clock, cadence, network, 1);
   Lifetime asker;
   int timed_out = 0;
   memories.post(ServerId(8), Memories::kGroupLane, memory::Read{}, asker.watch(),

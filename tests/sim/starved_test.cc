@@ -1,6 +1,6 @@
 // A pod with a hub must do no more work for being late, or it stays late once the CPU is back.
 
-#include "pod/core/clock.h"
+#include "pod/core/grace.h"
 #include "sim/scripts.h"
 
 namespace tenure::sim {
@@ -35,12 +35,18 @@ TEST(Starved, ProcessesThatAreLateAskLessOfTheirMemories) {
 TEST(Starved, TwoPausesDoNotPassForIt) {
   const Plan plan = small_crowd(50us);
   const pod::Layout layout = pod::Layout::make(plan.shape).value();
-  pod::Clock clock(layout, plan.tuning, {Instant(), plan.shape.genesis});
-  clock.beat(5s);
-  clock.beat(5s);
-  EXPECT_FALSE(clock.is_strained());
-  for (int beat = 0; beat < 20; ++beat) clock.beat(12ms);
-  EXPECT_TRUE(clock.is_strained());
+  const pod::Tuning& tuning = plan.tuning;
+  pod::Clock clock(pod::Cadence::pulse_of(plan.shape, tuning), tuning.timeout,
+                   {Instant(), plan.shape.genesis});
+  const pod::Cadence cadence(layout, tuning, clock);
+  const pod::Roster roster(layout, tuning, clock, cadence);
+  const pod::DeathToll death_toll(layout, tuning, clock, cadence, roster);
+  pod::Grace grace(layout, tuning, clock, cadence, death_toll);
+  grace.note_beat(5s);
+  grace.note_beat(5s);
+  EXPECT_FALSE(grace.is_starved());
+  for (int beat = 0; beat < 20; ++beat) grace.note_beat(12ms);
+  EXPECT_TRUE(grace.is_starved());
 }
 
 TEST(Starved, ACellThatIsLeftWithTwoLeadersGoesBackToOne) {

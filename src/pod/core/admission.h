@@ -3,6 +3,7 @@
 #include <map>
 
 #include "pod/core/clock.h"
+#include "pod/layout.h"
 
 namespace tenure::pod {
 

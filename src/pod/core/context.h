@@ -3,6 +3,8 @@
 #include "base/random.h"
 #include "pod/calls.h"
 #include "pod/core/admission.h"
+#include "pod/core/embargo.h"
+#include "pod/core/grace.h"
 #include "pod/core/memories.h"
 #include "pod/core/roster.h"
 
@@ -20,20 +22,16 @@ struct Context {
         observer(observer),
         random(seed),
         life(random.next()),
-        clock(this->layout, this->tuning, now),
-        memories(this->tuning, clock, network, random.next()),
-        roster(this->layout, this->tuning, clock),
-        admission(this->layout, this->tuning, clock) {}
+        clock(Cadence::pulse_of(layout.shape(), tuning), tuning.timeout, now),
+        memories(this->tuning, clock, cadence, network, random.next()) {}
 
   Instant now() const { return clock.now(); }
   Duration pulses(double count) const {
-    return std::chrono::duration_cast<Duration>(clock.pulse() * count);
+    return std::chrono::duration_cast<Duration>(cadence.pulse() * count);
   }
   // The age of something that comes once a beat, and is this many pulses late.
-  Duration beat_and(double count) const { return clock.period() + pulses(count); }
+  Duration beat_and(double count) const { return cadence.period() + pulses(count); }
   bool has_hub() const { return needs_hub(layout.cells(), tuning); }
-  // Added to the waits for a speaker. A pod with a head start has that long to spare.
-  Duration forbearance() const { return roster.is_shaken() ? clock.head_start() : 0ns; }
   Epoch current_epoch() const { return layout.epoch_at(clock.time()); }
   CallId next_call() { return ++last_call; }
 
@@ -46,9 +44,13 @@ struct Context {
   Random random;
   const uint64_t life;  // Tells this run of the process from the others.
   Clock clock;
+  const Cadence cadence{layout, tuning, clock};
   Memories memories;
-  Roster roster;
-  Admission admission;
+  Roster roster{layout, tuning, clock, cadence};
+  DeathToll death_toll{layout, tuning, clock, cadence, roster};
+  Grace grace{layout, tuning, clock, cadence, death_toll};
+  Embargo embargo{clock};
+  Admission admission{layout, tuning, clock};
   uint64_t effort = 0;  // Roughly, how many values it has handled as a leader.
   CallId last_call;
 };

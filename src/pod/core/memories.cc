@@ -20,9 +20,11 @@ size_t bytes_moved(const memory::Verb& verb) {
 
 }  // namespace
 
-Memories::Memories(const Tuning& tuning, const Clock& clock, Network& network, uint64_t first_id)
+Memories::Memories(const Tuning& tuning, const Clock& clock, const Cadence& cadence,
+                   Network& network, uint64_t first_id)
     : tuning_(tuning),
       clock_(clock),
+      cadence_(cadence),
       network_(network),
       born_(clock.now()),
       first_id_(first_id >> 1),
@@ -37,7 +39,7 @@ void Memories::tend(ServerId memory) {
   if (link.unanswered_since < now - wait) link.attached = false;
   expire(link, now - wait);
   if (now - link.attach_asked >=
-      (link.attached ? clock_.period() * kBeatsBetweenInfos : clock_.pulse() * 3 / 2)) {
+      (link.attached ? cadence_.period() * kBeatsBetweenInfos : cadence_.pulse() * 3 / 2)) {
     attach(memory, link);
   }
 }
@@ -149,7 +151,7 @@ void Memories::expire(Link& link, Instant posted_before) {
 Contact Memories::contact(ServerId memory) const {
   const auto link = links_.find(memory);
   if (link == links_.end() || !link->second.attached) return Contact::kSilent;
-  return answers_within(link->second, clock_.pulse() * 2) ? Contact::kPrompt : Contact::kLate;
+  return answers_within(link->second, cadence_.pulse() * 2) ? Contact::kPrompt : Contact::kLate;
 }
 
 bool Memories::is_swift(ServerId memory) const {

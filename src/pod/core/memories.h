@@ -4,7 +4,7 @@
 #include <map>
 
 #include "consensus/environment.h"
-#include "pod/core/clock.h"
+#include "pod/core/cadence.h"
 #include "pod/world.h"
 
 namespace tenure::pod {
@@ -21,7 +21,8 @@ class Memories {
   enum Lane { kBoardLane, kGroupLane };
 
   // `first_id` must differ from life to life, so that no reply to an earlier one is taken for new.
-  Memories(const Tuning& tuning, const Clock& clock, Network& network, uint64_t first_id);
+  Memories(const Tuning& tuning, const Clock& clock, const Cadence& cadence, Network& network,
+           uint64_t first_id);
 
   // Once a pulse for each memory in use: asks for a place there if it has none, and times out.
   void tend(ServerId memory);
@@ -76,6 +77,7 @@ class Memories {
 
   const Tuning& tuning_;
   const Clock& clock_;
+  const Cadence& cadence_;
   Network& network_;
   Instant born_;
   memory::OpId first_id_;

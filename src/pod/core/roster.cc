@@ -4,9 +4,11 @@
 
 namespace tenure::pod {
 
-Roster::Roster(const Layout& layout, const Tuning& tuning, const Clock& clock)
+Roster::Roster(const Layout& layout, const Tuning& tuning, const Clock& clock,
+               const Cadence& cadence)
     : layout_(layout),
       clock_(clock),
+      cadence_(cadence),
       timeout_(tuning.timeout),
       processes_(layout.servers()),
       as_of_(layout.cells()),
@@ -21,7 +23,7 @@ void Roster::saw(ServerId process, Duration ago, bool fit) {
 void Roster::backdate(ServerId process, Duration ago) {
   Instant& heard = processes_[process.value].heard;
   const Instant theirs = clock_.now() - ago;
-  if (heard <= theirs || heard - theirs >= std::min(clock_.period() / 2, clock_.pulse() * 2))
+  if (heard <= theirs || heard - theirs >= std::min(cadence_.period() / 2, cadence_.pulse() * 2))
     return;
   heard = theirs;
   roll_called_at_.reset();
@@ -35,21 +37,6 @@ void Roster::vouch(CellId cell, Instant as_of) {
 void Roster::doubt(CellId cell) {
   as_of_[cell.value].reset();
   roll_called_at_.reset();
-}
-
-void Roster::take_stock() {
-  constexpr Duration kReturnLasts = 3s;
-  size_t known = 0;
-  size_t dead = 0;
-  for (CellId cell; cell.value < layout_.cells(); ++cell) {
-    const Instant limit = dead_before(cell);
-    if (limit < clock_.now() - timeout_ * 2) continue;
-    known += layout_.servers_in(cell).size();
-    for (const ServerId id : layout_.servers_in(cell)) dead += heard(id) < limit;
-  }
-  if (dead == 0 || dead * 4 < known) return depleted_since_.reset();
-  if (!depleted_since_) depleted_since_ = clock_.now();
-  shaken_until_ = clock_.now() + kReturnLasts;
 }
 
 void Roster::rearrange() {
@@ -71,7 +58,7 @@ Instant Roster::dead_before(CellId cell) const {
 Life Roster::life_of(ServerId process, Instant dead_before) const {
   if (heard(process) < dead_before) return Life::kDead;
   const Duration silence = clock_.now() - heard(process);
-  return silence > clock_.period() + clock_.pulse() * 2 ? Life::kDoubtful : Life::kAlive;
+  return silence > cadence_.period() + cadence_.pulse() * 2 ? Life::kDoubtful : Life::kAlive;
 }
 
 std::vector<Life> Roster::lives() const {

@@ -5,7 +5,7 @@
 
 #include "consensus/record.h"
 #include "ownership/seal.h"
-#include "pod/core/clock.h"
+#include "pod/core/cadence.h"
 
 namespace tenure::pod {
 
@@ -23,7 +23,7 @@ struct Claim {
 // nobody. A process is dead only once someone who would have heard it vouches for its silence.
 class Roster {
  public:
-  Roster(const Layout& layout, const Tuning& tuning, const Clock& clock);
+  Roster(const Layout& layout, const Tuning& tuning, const Clock& clock, const Cadence& cadence);
 
   // It showed life this long ago. One that is fit reaches enough of its cell's memories to lead.
   void saw(ServerId process, Duration ago, bool fit);
@@ -35,19 +35,6 @@ class Roster {
   // Nobody has been watching this cell.
   void doubt(CellId cell);
   void saw(Claim claim, Duration ago);
-  // The hub needs this long to give the others the news that has just come. Seals that it lets go
-  // would take the cores from the hub, and those told last would be too late.
-  void embargo(Duration length) {
-    if (clock_.now() >= embargo_ends_) embargo_ends_ = clock_.now() + length;
-  }
-  Instant embargo_ends() const { return embargo_ends_; }
-  // Counts the dead among those whom someone is watching.
-  void take_stock();
-  // Whether many were dead, or had been a short while before. Their shards and their return are
-  // work that makes the living late.
-  bool is_shaken() const { return clock_.now() < shaken_until_; }
-  // For how long many have been dead, up to now.
-  Duration depleted_for() const { return clock_.now() - depleted_since_.value_or(clock_.now()); }
   // Follows the layout. A server that has been added is dead until it shows life.
   void rearrange();
 
@@ -56,6 +43,8 @@ class Roster {
   Instant heard(ServerId process) const { return processes_[process.value].heard; }
   bool is_fit(ServerId process) const { return processes_[process.value].fit; }
   std::optional<Instant> vouched_until(CellId cell) const { return as_of_[cell.value]; }
+  // Whoever of the cell was last heard before this is dead.
+  Instant dead_before(CellId cell) const;
   // Whether every process is dead or has shown life since this time, and the latest such time.
   WallTime roll_called_at() const;
 
@@ -79,22 +68,17 @@ class Roster {
     Instant heard = kLongAgo;
   };
 
-  // Whoever was last heard before this is dead.
-  Instant dead_before(CellId cell) const;
   Life life_of(ServerId process, Instant dead_before) const;
 
   const Layout& layout_;
   const Clock& clock_;
+  const Cadence& cadence_;
   Duration timeout_;
   std::vector<Process> processes_;
   std::vector<std::optional<Instant>> as_of_;
   std::vector<Group> groups_;
   std::map<GroupId, ServerId> rescuers_;
   uint64_t leader_changes_ = 0;
-
-  std::optional<Instant> depleted_since_;
-  Instant shaken_until_ = kLongAgo;
-  Instant embargo_ends_ = kLongAgo;
   mutable std::optional<WallTime> roll_called_at_;
 };
 

@@ -57,7 +57,7 @@ bool Rescue::is_ours(CellId cell) const {
     const ServerId leader = claim ? consensus::proposer_of(*claim) : context_.self;
     const CellId from = context_.layout.cell_of(leader);
     // With rare beats a claim takes most of an epoch to lapse. Of a cell-mate more is known.
-    if (from == context_.home && context_.clock.beats_are_rare() && !at_home_.is_punctual(leader))
+    if (from == context_.home && context_.cadence.beats_are_rare() && !at_home_.is_punctual(leader))
       return false;
     return leader != context_.self && from != cell;
   };

@@ -5,14 +5,15 @@
 namespace tenure::pod {
 
 Instant RollCall::end_of(Epoch epoch) const {
-  const Clock& clock = context_.clock;
+  const Cadence& cadence = context_.cadence;
   const auto after_tick = [&](Duration wait) {
-    return clock.instant_of(context_.layout.tick_of(epoch) + wait);
+    return context_.clock.instant_of(context_.layout.tick_of(epoch) + wait);
   };
   const Duration length = context_.layout.shape().epoch;
   // A new leader may only just have begun to follow the pod.
   if (!context_.has_hub()) {
-    return std::max(after_tick(length * 7 / 10), opened_ + context_.tuning.timeout - clock.rest());
+    return std::max(after_tick(length * 7 / 10),
+                    opened_ + context_.tuning.timeout - cadence.rest());
   }
   // A hub can tell it all at once, though not promptly while half of the shards are moving.
   const Instant told =
@@ -20,10 +21,10 @@ Instant RollCall::end_of(Epoch epoch) const {
                std::min(opened_ + context_.pulses(3), after_tick(length * 6 / 10)));
   // Where the dead share the machine, their return makes the living late and leaves no time to wait
   // for them. A further fault may then cost an epoch more, which is better than missing one.
-  if (context_.tuning.is_packed && context_.roster.depleted_for() > length * 3) return told;
+  if (context_.tuning.is_packed && context_.death_toll.high_for() > length * 3) return told;
   // A large pod needs longer for what follows the roll call, so it does not wait for stragglers.
   const Duration usual =
-      reaction_time(context_.tuning) + context_.pulses(clock.head_start() > 0ns ? 0 : 1);
+      reaction_time(context_.tuning) + context_.pulses(cadence.head_start() > 0ns ? 0 : 1);
   return std::max(told, after_tick(std::min(usual, length * 7 / 10)));
 }
 
@@ -37,13 +38,12 @@ Epoch RollCall::sealable_epoch(Epoch settled) const {
   // A process that died just before the tick must not be sealed in for a whole epoch more, so wait
   // until each has beaten at the tick or has timed out. But not so long as to miss the epoch.
   // Where epochs are shorter than beats, one beat has to do for several ticks.
-  const Clock& clock = context_.clock;
-  const Duration slack = clock.head_start() + clock.lead() + clock.leeway() +
-                         std::max(clock.period() - layout.shape().epoch, 0ns);
+  const Cadence& cadence = context_.cadence;
+  const Duration slack = cadence.head_start() + cadence.lead() + cadence.leeway() +
+                         std::max(cadence.period() - layout.shape().epoch, 0ns);
   const Epoch current = layout.epoch_at(until);
   WallTime called = context_.roster.roll_called_at() + slack;
-  if (context_.now() < context_.roster.embargo_ends())
-    called = std::min(called, layout.tick_of(current - 1));
+  if (context_.embargo.holds()) called = std::min(called, layout.tick_of(current - 1));
   if (context_.now() >= end_of(current)) {
     called = until;
   } else if (context_.now() >= end_of(current - 1)) {
@@ -65,8 +65,7 @@ Instant RollCall::next_chance(Epoch settled) const {
   const Epoch current = context_.current_epoch();
   const Instant call_ends = end_of(current);
   if (settled < current && context_.now() < call_ends) {
-    const Instant embargo_ends = context_.roster.embargo_ends();
-    return context_.now() < embargo_ends ? std::min(embargo_ends, call_ends) : call_ends;
+    return context_.embargo.holds() ? std::min(context_.embargo.ends(), call_ends) : call_ends;
   }
   return context_.clock.instant_of(layout.tick_of(std::max(settled, current) + 1));
 }

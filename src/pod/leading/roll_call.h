@@ -17,7 +17,7 @@ class RollCall {
 
  private:
   // Until then, proposals that the last leader held are on their way here.
-  Instant ready_at() const { return opened_ + context_.clock.lead(); }
+  Instant ready_at() const { return opened_ + context_.cadence.lead(); }
   Instant end_of(Epoch epoch) const;
 
   const Context& context_;

@@ -13,7 +13,7 @@ constexpr uint64_t kMostEffortInStep = 1 << 16;
 // A needless takeover costs a millisecond and moves no shard, so a leader is given up on sooner
 // than a primary, and the takeover is over by the time the seal may go.
 Duration leader_timeout(const Context& context) {
-  const Duration timeout = context.tuning.timeout - context.clock.rest();
+  const Duration timeout = context.tuning.timeout - context.cadence.rest();
   return std::max(
       {timeout * 3 / 5, timeout - kTimeForTakeover, std::min(timeout, context.pulses(2.5))});
 }
@@ -68,7 +68,7 @@ void Station::open_offices() {
 }
 
 void Station::beat() {
-  lenience_.fade();
+  hindsight_.fade();
   board_.beat();
   if (cell_ == context_.home) context_.roster.saw(context_.self, 0ns, board_.is_fit());
 }
@@ -83,14 +83,15 @@ void Station::pulse(bool attentive) {
 }
 
 void Station::alert() {
-  if (speaker_ == context_.self || !context_.clock.beats_are_rare()) return;
+  if (speaker_ == context_.self || !context_.cadence.beats_are_rare()) return;
   alert_until_ = context_.now() + context_.pulses(2);
   board_.look_again();
 }
 
 bool Station::is_sealing() const {
   const Clock& clock = context_.clock;
-  const Epoch due = context_.layout.epoch_at(clock.time() + clock.head_start() + clock.lead());
+  const Cadence& cadence = context_.cadence;
+  const Epoch due = context_.layout.epoch_at(clock.time() + cadence.head_start() + cadence.lead());
   if (clock.time() - context_.layout.tick_of(due) > context_.pulses(1.5)) return false;
   return std::ranges::any_of(offices_, [&](const auto& office) { return office->owes(due); });
 }
@@ -101,7 +102,7 @@ bool Station::must_stay_awake() const { return leads_ || unsettled_ || speaker_ 
 bool Station::is_calm() const {
   if (unsettled_ || board_.awake_since() || context_.now() < alert_until_) return false;
   // Where this process is late itself, so are the others, and looking for them makes all later.
-  if (context_.clock.is_strained()) return board_.can_be_left();
+  if (context_.grace.is_starved()) return board_.can_be_left();
   return board_.is_calm() && std::ranges::all_of(relied_on_, [&](ServerId process) {
            return board_.attendance().is_punctual(process);
          });
@@ -144,12 +145,13 @@ Instant Station::advance_offices() {
 
 void Station::consider() {
   if (context_.layout.is_removed(context_.self)) return speaker_.reset();
-  if (context_.clock.has_just_woken()) return;
+  if (context_.grace.has_just_overslept()) return;
   const auto as_of = board_.as_of();
   if (cell_ == context_.home) {
     const auto sure = board_.sure_as_of();
-    sure ? context_.roster.vouch(cell_, *sure - lenience_.extra()) : context_.roster.doubt(cell_);
-    context_.roster.take_stock();
+    sure ? context_.roster.vouch(cell_, *sure - context_.grace.for_anyone(hindsight_))
+         : context_.roster.doubt(cell_);
+    context_.death_toll.count();
   }
   if (!as_of) {
     // A newcomer cannot tell yet who is dead, but it can pass on who is at work.
@@ -163,10 +165,10 @@ void Station::consider() {
     return;
   }
 
-  const Instant due_by = *as_of - std::max(lenience_.extra(), context_.forbearance());
+  const Instant due_by = *as_of - context_.grace.for_speaker(hindsight_);
   auto line = contenders(std::nullopt, due_by - speaker_timeout(context_));
   std::erase_if(line, [](const Contender& contender) { return contender.outsider; });
-  if (context_.clock.beats_are_rare()) learn_lenience(line);
+  if (context_.cadence.beats_are_rare()) note_false_alarms(line);
   for (const Contender& contender : line) {
     if (place_in_line(line, contender) == 0) speaker_ = contender.process;
   }
@@ -180,13 +182,13 @@ void Station::consider() {
 
 // A speaker that drops out of the line and is soon back was only short of CPU. When that keeps
 // happening, each takeover is more work for a machine that has too much already.
-void Station::learn_lenience(std::span<const Contender> line) {
+void Station::note_false_alarms(std::span<const Contender> line) {
   const auto is_in_line = [&](ServerId process) {
     return std::ranges::count(line, process, &Contender::process) > 0;
   };
   if (missed_ && context_.now() - missed_at_ > context_.tuning.patience) missed_.reset();
   if (missed_ && is_in_line(*missed_)) {
-    lenience_.widen(context_.pulses(0.25), context_.tuning.timeout * 2);
+    hindsight_.note_false_alarm();
     missed_.reset();
   }
   if (!missed_ && speaker_ && !is_in_line(*speaker_)) {
@@ -249,7 +251,7 @@ std::vector<Contender> Station::contenders(std::optional<size_t> slot, Instant h
 // False alarms leave a cell's groups with several leaders, and each of them is more work for a hub.
 bool Station::gathers_from(const Contender& self, const Contender& holder) const {
   return context_.has_hub() && speaker_ == context_.self && leads_ && self.fit &&
-         self.standing <= holder.standing && !context_.clock.is_strained();
+         self.standing <= holder.standing && !context_.grace.is_starved();
 }
 
 bool Station::is_mid_epoch() const {

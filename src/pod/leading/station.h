@@ -3,7 +3,6 @@
 #include "pod/leading/office.h"
 #include "pod/leading/succession.h"
 #include "pod/liveness/board.h"
-#include "pod/liveness/lenience.h"
 
 namespace tenure::pod {
 
@@ -49,7 +48,7 @@ class Station {
   void consider(size_t slot, std::span<const Contender> contenders);
   // This process first, then the others heard since. Without a slot, claims on any group count.
   std::vector<Contender> contenders(std::optional<size_t> slot, Instant heard_since) const;
-  void learn_lenience(std::span<const Contender> line);
+  void note_false_alarms(std::span<const Contender> line);
   bool gathers_from(const Contender& self, const Contender& holder) const;
   bool is_mid_epoch() const;
   bool must_stay_awake() const;
@@ -68,7 +67,7 @@ class Station {
   std::vector<ServerId> relied_on_;  // The speaker and the leaders.
   std::optional<ServerId> missed_;   // The last speaker to have dropped out of the line.
   Instant missed_at_;
-  Lenience lenience_;  // Added to every timeout here.
+  Grace::Hindsight hindsight_{context_.tuning, context_.cadence};
   Instant alert_until_ = kLongAgo;
   bool unsettled_ = true;
   bool pulsed_ = false;

@@ -41,7 +41,7 @@ bool Attendance::note_read(ServerId memory, Instant posted) {
 
 // Where beats are frequent, the timeout leaves room for one that is lost.
 void Attendance::suspect_loss(ServerId memory) {
-  if (!context_.clock.beats_are_rare()) return;
+  if (!context_.cadence.beats_are_rare()) return;
   loss_ = {memory, as_of_, context_.now() + context_.pulses(kPulsesToMendLoss)};
 }
 
@@ -49,7 +49,7 @@ bool Attendance::take(const Beat& beat, Duration ago, Duration pulsed_ago) {
   Presence& presence = presences_[beat.process];
   const Instant heard = context_.now() - ago;
   const Instant dutiful_at =
-      context_.now() - pulsed_ago + (beat.pulsed ? 0ns : context_.clock.rest());
+      context_.now() - pulsed_ago + (beat.pulsed ? 0ns : context_.cadence.rest());
   if (beat.life == presence.beat.life && beat.count == presence.beat.count) {
     // The same beat, from another memory or a later pulse.
     if (beat.pulsed <= presence.beat.pulsed) return false;
@@ -100,7 +100,7 @@ bool Attendance::is_complete() const {
 }
 
 bool Attendance::has_beaten(const Presence& presence) const {
-  return presence.heard >= beaten_at_ - context_.clock.leeway();
+  return presence.heard >= beaten_at_ - context_.cadence.leeway();
 }
 
 bool Attendance::is_punctual(ServerId process) const {

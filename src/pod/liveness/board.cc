@@ -49,17 +49,17 @@ void Board::rearrange(std::span<const GroupId> groups_before) {
 }
 
 void Board::beat() {
-  const Clock& clock = context_.clock;
+  const Cadence& cadence = context_.cadence;
   for (const View& view : views_) context_.memories.tend(view.memory);
   choose_views(attendance_.beaten_at() - context_.pulses(0.9));
-  attendance_.begin_period(clock.instant_of(clock.last_beat()));
+  attendance_.begin_period(context_.clock.instant_of(cadence.last_beat()));
   const WallTime next_tick =
-      context_.layout.tick_of(context_.layout.epoch_at(clock.last_beat()) + 1);
-  awaited_ = next_tick - clock.last_beat() < clock.period() || clock.beats_are_rare();
-  listen_at_ = context_.now() + clock.stagger() + context_.pulses(1.0 / 16);
+      context_.layout.tick_of(context_.layout.epoch_at(cadence.last_beat()) + 1);
+  awaited_ = next_tick - cadence.last_beat() < cadence.period() || cadence.beats_are_rare();
+  listen_at_ = context_.now() + cadence.stagger() + context_.pulses(1.0 / 16);
   stamp();
-  const uint64_t turn =
-      clock.last_beat().time_since_epoch() / (clock.period() * 4 / context_.tuning.boards_in_use);
+  const uint64_t turn = cadence.last_beat().time_since_epoch() /
+                        (cadence.period() * 4 / context_.tuning.boards_in_use);
   const bool visits = std::exchange(turn_, turn) != turn;
   for (View& view : views_) {
     if (!view.in_use && !(visits && &view == &views_[turn % views_.size()])) continue;
@@ -79,7 +79,7 @@ void Board::look_again() {
     return std::min(view.written_at, view.answered_at) < attendance_.beaten_at() || fitness_changed;
   };
   choose_views(attendance_.beaten_at());
-  const uint64_t turn = context_.clock.last_pulse().time_since_epoch() / context_.clock.pulse();
+  const uint64_t turn = context_.cadence.last_pulse().time_since_epoch() / context_.cadence.pulse();
   for (View& view : views_) {
     if (!view.in_use && &view != &views_[turn % views_.size()]) continue;
     if (lacks_beat(view)) write(view);
@@ -88,7 +88,7 @@ void Board::look_again() {
 }
 
 void Board::pulse(bool awake) {
-  if (!context_.clock.beats_are_rare() || (!awake && !awake_since_)) return;
+  if (!context_.cadence.beats_are_rare() || (!awake && !awake_since_)) return;
   const bool changed = awake != awake_since_.has_value();
   if (changed) {
     awake_since_ = awake ? std::optional(context_.now()) : std::nullopt;
@@ -102,7 +102,7 @@ void Board::pulse(bool awake) {
 }
 
 bool Board::is_awake(ServerId process) const {
-  if (!context_.clock.beats_are_rare()) return true;
+  if (!context_.cadence.beats_are_rare()) return true;
   if (process == context_.self)
     return awake_since_ && *awake_since_ < attendance_.as_of() - context_.pulses(0.5);
   const auto& presences = attendance_.presences();

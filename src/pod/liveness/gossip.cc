@@ -6,8 +6,6 @@ namespace tenure::pod {
 namespace {
 
 constexpr Duration kInterestLasts = 2s;
-// One late speaker among many says little about the rest.
-constexpr int kLateSpeakersToBelieve = 8;
 
 }  // namespace
 
@@ -67,7 +65,7 @@ void Gossip::set_home_speaker(std::optional<ServerId> speaker) {
 }
 
 void Gossip::pulse() {
-  lenience_.fade();
+  hindsight_.fade();
   sweeps_.pulse();
   tend_at_ = kLongAgo;
 }
@@ -77,7 +75,7 @@ void Gossip::on_summary(ServerId from, ByteView bytes) {
   if (!summary) return;
   peers_.on_summary(from);
   context_.clock.compare(from, summary->own_time);
-  context_.roster.embargo(std::min(summary->all_told_in, context_.pulses(1)));
+  context_.embargo.impose(std::min(summary->all_told_in, context_.pulses(1)));
 
   const uint64_t leader_changes = context_.roster.leader_changes();
   for (const auto& [claim, ago] : summary->claims) {
@@ -90,8 +88,8 @@ void Gossip::on_summary(ServerId from, ByteView bytes) {
   Cell& cell = cells_[context_.layout.cell_of(from)];
   if (summary->more_soon && cell.heard == context_.now()) {
     // Then it is overdue as if it had come that much sooner, with the last beat.
-    cell.heard -= context_.clock.rest() -
-                  std::max(context_.clock.head_start_left() - context_.pulses(1), 0ns);
+    cell.heard -= context_.cadence.rest() -
+                  std::max(context_.cadence.head_start_left() - context_.pulses(1), 0ns);
     tend_at_ = std::min(tend_at_, cell.heard + context_.beat_and(1));
   }
 }
@@ -125,21 +123,14 @@ void Gossip::take(const CellView& view, std::optional<ServerId> first_hand_from)
     cell.silent = view.silent;
   } else if (const ServerId from = *first_hand_from; layout.cell_of(from) == id) {
     if (cell.overdue_since) tend_at_ = kLongAgo;
-    if (from == cell.speaker && from == view.speaker && !cell.awaited) learn_lenience(cell);
+    if (context_.has_hub() && from == cell.speaker && from == view.speaker && !cell.awaited)
+      hindsight_.note_late_summary(now - (cell.heard + context_.beat_and(0.5)), is_hub_);
     if (!peers_.answers(cell.informant)) cell.informant = from;
     if (from == cell.informant || from == view.speaker) cell.speaker = view.speaker;
     cell.heard = now;
     cell.overdue_since.reset();
     cell.awaited = cell.silent = false;
   }
-}
-
-// A speaker that was late, but alive after all, shows that the machines or the network are slow.
-// Suspicion would then only add to their work.
-void Gossip::learn_lenience(const Cell& cell) {
-  const Duration late = context_.now() - (cell.heard + context_.beat_and(0.5));
-  if (!context_.has_hub() || late <= lenience_.extra() || late > context_.tuning.timeout) return;
-  lenience_.approach(std::min(late, context_.pulses(4)), is_hub_ ? kLateSpeakersToBelieve : 1);
 }
 
 Instant Gossip::advance() {
@@ -165,12 +156,10 @@ Instant Gossip::tend(CellId id) {
   if (!cell.silent) subscribe(id);
   subscribe_to_rescuers(id);
   if (id == context_.home) return kNever;
-  // A hub's summary comes a pulse later when a beat is missing, and everyone would suspect it at
-  // once.
   const bool is_hubs_cell = hub_ && context_.layout.cell_of(*hub_) == id;
-  const Duration grace = is_hubs_cell ? context_.clock.head_start() / 3 : 0ns;
-  const Instant overdue_at = cell.heard + context_.beat_and(hub_ ? 1.25 : 1) + grace +
-                             std::max(lenience_.extra(), context_.forbearance());
+  const Duration grace =
+      is_hubs_cell ? context_.grace.for_hub(hindsight_) : context_.grace.for_speaker(hindsight_);
+  const Instant overdue_at = cell.heard + context_.beat_and(hub_ ? 1.25 : 1) + grace;
   if (now < overdue_at) {
     // A group without a known leader may have one that the speaker cannot see.
     const auto is_claimed = [&](GroupId group) {
@@ -182,18 +171,18 @@ Instant Gossip::tend(CellId id) {
     }
     return overdue_at;
   }
-  return context_.clock.has_just_woken() ? kNever : tend_overdue(id);
+  return context_.grace.has_just_overslept() ? kNever : tend_overdue(id);
 }
 
 // First everyone in the cell is asked, then it is silent, and then dead.
 Instant Gossip::tend_overdue(CellId id) {
   Cell& cell = cells_[id];
   const Instant now = context_.now();
+  const Duration grace = context_.grace.for_anyone(hindsight_);
   // Its silence counts from when everyone in it was asked.
   if (!cell.overdue_since) {
     // A new speaker calls on the hub by itself, which is far less work than asking its whole cell.
-    const Instant called_by =
-        std::max(cell.heard + context_.beat_and(3) + lenience_.extra(), callers_until_);
+    const Instant called_by = std::max(cell.heard + context_.beat_and(3) + grace, callers_until_);
     if (is_hub_ && now < called_by) return called_by;
     if (!sweep(id, 0ns)) return kNever;
     cell.overdue_since = now;
@@ -201,17 +190,17 @@ Instant Gossip::tend_overdue(CellId id) {
   sweep(id, context_.pulses(1.5));
   // A rescue may start early, since the rescuer reads the board before it takes anything.
   const Duration timeout = context_.tuning.timeout;
-  const Duration to_answer = std::max(
-      (timeout - context_.clock.rest()) / 2 - context_.pulses(is_hub_ ? 1 : 0), context_.pulses(1));
-  const Instant silent_at =
-      *cell.overdue_since + std::min(context_.pulses(1), to_answer) + lenience_.extra();
+  const Duration to_answer =
+      std::max((timeout - context_.cadence.rest()) / 2 - context_.pulses(is_hub_ ? 1 : 0),
+               context_.pulses(1));
+  const Instant silent_at = *cell.overdue_since + std::min(context_.pulses(1), to_answer) + grace;
   if (now < silent_at) return silent_at;
   if (!std::exchange(cell.silent, true)) {
     news_ = true;
     return now;
   }
   const Instant dead_at =
-      std::max(cell.heard + timeout + 1ns, *cell.overdue_since + to_answer + lenience_.extra());
+      std::max(cell.heard + timeout + 1ns, *cell.overdue_since + to_answer + grace);
   if (now < dead_at) return dead_at;
   news_ |= context_.roster.vouched_until(id) < dead_at;
   context_.roster.vouch(id, now);

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "pod/liveness/cells.h"
-#include "pod/liveness/lenience.h"
 #include "pod/liveness/peers.h"
 
 namespace tenure::pod {
@@ -57,8 +56,6 @@ class Gossip {
   void find_hub();
   void watch_wards();
 
-  void learn_lenience(const Cell& cell);
-
   Instant tend(CellId cell);
   Instant tend_overdue(CellId cell);
   void subscribe(CellId cell);
@@ -71,7 +68,7 @@ class Gossip {
   Peers peers_{context_};
   SweepBudget sweeps_{context_};
   CellId last_swept_;
-  Lenience lenience_;  // Added to every wait for a summary.
+  Grace::Hindsight hindsight_{context_.tuning, context_.cadence};
   Instant tend_at_ = kLongAgo;
 
   Instant all_wanted_until_ = kLongAgo;

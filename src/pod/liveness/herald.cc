@@ -30,16 +30,16 @@ void Herald::beat() {
                   [&](const auto& entry) { return entry.second.until < context_.now(); });
     edition->was_complete = false;
   }
-  const bool rests = context_.clock.beats_are_rare();
-  pod_.due = context_.now() + context_.clock.stagger() + context_.pulses(rests ? 1 : 2.0 / 3);
+  const bool rests = context_.cadence.beats_are_rare();
+  pod_.due = context_.now() + context_.cadence.stagger() + context_.pulses(rests ? 1 : 2.0 / 3);
   owes_summary_ = true;
   called_.clear();
 }
 
 void Herald::pulse() {
-  if (context_.clock.head_start_left() > context_.pulses(0.5)) return;
+  if (context_.cadence.head_start_left() > context_.pulses(0.5)) return;
   if (!std::exchange(owes_summary_, false)) return;
-  cell_.due = context_.now() + context_.clock.stagger() + context_.pulses(1.0 / 3);
+  cell_.due = context_.now() + context_.cadence.stagger() + context_.pulses(1.0 / 3);
 }
 
 void Herald::call_for_rescue() {
@@ -87,12 +87,12 @@ Instant Herald::publish_cell(bool complete) {
 }
 
 Instant Herald::publish_pod() {
-  const WallTime beat = context_.clock.last_beat() - context_.clock.leeway();
+  const WallTime beat = context_.cadence.last_beat() - context_.cadence.leeway();
   if (pod_.take_if_due(context_.now(), context_.roster.roll_called_at() >= beat)) {
     // Seals will not wait for a straggler, but they should know of those who are dead by then.
-    const Instant last_call = context_.clock.instant_of(context_.clock.last_beat()) +
+    const Instant last_call = context_.clock.instant_of(context_.cadence.last_beat()) +
                               reaction_time(context_.tuning) + context_.pulses(0.2);
-    if (!pod_.was_complete && context_.now() < last_call && context_.clock.beats_are_rare())
+    if (!pod_.was_complete && context_.now() < last_call && context_.cadence.beats_are_rare())
       pod_.due = last_call;
     // Those who have not had the last edition stay in front.
     const std::set<ServerId> waiting(untold_.begin(), untold_.end());
@@ -105,7 +105,7 @@ Instant Herald::publish_pod() {
   const Instant routes_due = publish_routes();
   if (!untold_.empty() && std::exchange(told_at_, context_.now()) != context_.now()) {
     Summary news = summarise(Scope::kPod);
-    if (context_.clock.head_start() > 0ns) news.all_told_in = kTimeToTellOne * untold_.size();
+    if (context_.cadence.head_start() > 0ns) news.all_told_in = kTimeToTellOne * untold_.size();
     const Bytes summary = encode(news);
     for (size_t told = 0; told < kToldInOneStep && !untold_.empty(); ++told, untold_.pop_front()) {
       gossip_.tell(untold_.front(), summary);
@@ -131,7 +131,7 @@ Instant Herald::publish_routes() {
 Summary Herald::summarise(Scope scope) {
   Summary summary{{view_of(context_.home)}, sightings(scope), context_.clock.own_time()};
   if (scope == Scope::kCell) {
-    owes_summary_ |= summary.more_soon = sealing_ && context_.clock.beats_are_rare();
+    owes_summary_ |= summary.more_soon = sealing_ && context_.cadence.beats_are_rare();
     for (const CellId cell : visited_) summary.cells.push_back(view_of(cell));
   }
   for (CellId cell; scope != Scope::kCell && cell.value < context_.layout.cells(); ++cell) {

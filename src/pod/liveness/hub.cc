@@ -61,7 +61,7 @@ void Gossip::watch_wards() {
 void Gossip::on_follower(ServerId from) {
   const CellId id = context_.layout.cell_of(from);
   Cell& cell = cells_[id];
-  if (!is_hub_ || id == context_.home || context_.now() - cell.heard < context_.clock.period())
+  if (!is_hub_ || id == context_.home || context_.now() - cell.heard < context_.cadence.period())
     return;
   cell.informant = from;
   // More are likely to be on their way.
