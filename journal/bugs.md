@@ -114,3 +114,4 @@
 | A moving group was given to its new cell while one member still lagged behind the move. When the other two were wiped, it waited for old members that it could not reach, and allowed no recovery | Seed 14,030,538 | The map waits for every member that works |
 | `tenure up` once found a port in use that it had just chosen | `make test` in a new Debian 12 | Cause not found. Pods no longer all take the lowest free ports ([build.md](build.md#the-final-code)) |
 | An accented letter outside quotes in a TOML file was undefined behaviour, inside toml++ 3.3 | `fuzz-scenario` | Its test for white space is compiled to answer no there |
+| A leader that was over an epoch late sealed the newest epoch, and dropped the proposals that it held for those before, though their primaries were alive | `test_an_epoch_that_is_full_is_refused_with_a_pushback_and_is_still_sealed`, on a machine that was compiling | [One record decides them](late-seals.md) before the seal |

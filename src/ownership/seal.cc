@@ -21,6 +21,17 @@ Life life_as_primary(const SealInput& input, uint32_t index, int32_t primary) {
   return input.lives[primary];
 }
 
+void for_each_winner(const SealInput& input, std::span<uint8_t> decided, auto take) {
+  for (const auto proposals : input.proposals) {
+    for (const auto& [index, value] : proposals) {
+      if (decided[index] || life_as_primary(input, index, value.primary) >= Life::kDrained)
+        continue;
+      take(Assignment{index, value});
+      decided[index] = true;
+    }
+  }
+}
+
 // Finds new primaries, spreading the load.
 class Placer {
  public:
@@ -93,14 +104,7 @@ Seal make_seal(const Table& table, const SealInput& input) {
 
   const std::vector<Value> with_early = table.early().empty() ? std::vector<Value>() : next;
   const std::span<const Value> unchanged = with_early.empty() ? table.values() : with_early;
-  for (const auto proposals : input.proposals) {
-    for (const auto& [index, value] : proposals) {
-      if (decided[index] || life_as_primary(input, index, value.primary) >= Life::kDrained)
-        continue;
-      next[index] = value;
-      decided[index] = true;
-    }
-  }
+  for_each_winner(input, decided, [&](Assignment winner) { next[winner.index] = winner.value; });
 
   Seal seal{input.epoch};
   seal.changes.reserve(next.size());
@@ -122,6 +126,13 @@ Seal make_seal(const Table& table, const SealInput& input) {
     if (next[index] != unchanged[index]) seal.changes.push_back({index, next[index]});
   }
   return seal;
+}
+
+Early choose_proposals(const Table& table, const SealInput& input) {
+  Early early{input.epoch};
+  std::vector<uint8_t> decided(table.values().size());
+  for_each_winner(input, decided, [&](Assignment winner) { early.values.push_back(winner); });
+  return early;
 }
 
 }  // namespace tenure::ownership

@@ -28,4 +28,7 @@ struct SealInput {
 // fewest of the group's shards; otherwise no primary. The first epoch goes by preference instead.
 Seal make_seal(const Table& table, const SealInput& input);
 
+// For an epoch that gets no seal of its own: each shard's first proposal that names a live primary.
+Early choose_proposals(const Table& table, const SealInput& input);
+
 }  // namespace tenure::ownership

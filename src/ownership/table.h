@@ -17,7 +17,7 @@ struct Seal {
   TENURE_FIELDS(epoch, changes)
 };
 
-// Values decided at once, ahead of their epoch's seal.
+// Values decided ahead of their epoch's seal: at once, or by a leader that is too late for one.
 struct Early {
   Epoch epoch;
   std::vector<Assignment> values;

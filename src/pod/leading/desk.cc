@@ -36,6 +36,14 @@ bool is_watch(const Inquiry& inquiry) {
   return std::holds_alternative<WatchQuestion>(inquiry.query.question);
 }
 
+std::vector<Life> lives_as_primaries(const Context& context) {
+  std::vector<Life> lives = context.roster.lives();
+  for (ServerId id; id.value < lives.size(); ++id) {
+    if (!context.layout.is_serving(id)) lives[id.value] = std::max(lives[id.value], Life::kDrained);
+  }
+  return lives;
+}
+
 }  // namespace
 
 Desk::Desk(Context& context, Courier& courier, GroupId group, consensus::Leader& leader,
@@ -228,13 +236,32 @@ Instant Desk::write_next_record() {
   const Epoch epoch = roll_call_.sealable_epoch(table_.settled());
   awaits_roll_call_ = std::max(epoch, table_.settled()) < context_.current_epoch();
   if (epoch > table_.settled()) {
-    // Those at once that came before the tick go first, but a stream of them cannot starve a seal.
-    seal_has_waited_ = !at_once_.empty() && !seal_has_waited_;
-    seal_has_waited_ ? decide_at_once() : seal(epoch);
+    move_towards(epoch);
   } else if (!leader_.keep_house(is_bad_moment()) && !at_once_.empty()) {
-    decide_at_once();
+    decide_early(table_.settled());
   }
   return leader_.idle() ? roll_call_.next_chance(table_.settled()) : kNever;
+}
+
+// Proposals at once go before a seal, and so do those for epochs that it would pass over. They get
+// one record between them, so that no stream of either can starve the seal (journal/late-seals.md).
+void Desk::move_towards(Epoch epoch) {
+  if (const auto waited = std::exchange(seal_waiting_, std::nullopt)) {
+    seal(first_proposed(*waited, epoch));
+  } else if (at_once_.empty() && first_proposed(table_.settled() + 1, epoch) == epoch) {
+    seal(epoch);
+  } else {
+    seal_waiting_ = epoch;
+    decide_early(epoch);
+  }
+}
+
+Epoch Desk::first_proposed(Epoch from, Epoch at_most) const {
+  for (auto held = awaiting_seal_.lower_bound(from);
+       held != awaiting_seal_.end() && held->first < at_most; ++held) {
+    if (!std::ranges::all_of(held->second, is_watch)) return held->first;
+  }
+  return at_most;
 }
 
 bool Desk::is_bad_moment() const {
@@ -248,7 +275,7 @@ bool Desk::is_bad_moment() const {
   return context_.clock.time() - layout.tick_of(settled_) < settle_time_ + quarter;
 }
 
-void Desk::decide_at_once() {
+void Desk::decide_early(Epoch next_seal) {
   std::vector<ownership::Early> earlies;
   size_t count = table_.early_count();
   for (Inquiry& inquiry : std::exchange(at_once_, {})) {
@@ -263,22 +290,34 @@ void Desk::decide_at_once() {
       in_record_.push_back(std::move(inquiry));
     }
   }
+  for (Epoch epoch = first_proposed(table_.settled() + 1, next_seal); epoch < next_seal;
+       epoch = first_proposed(epoch + 1, next_seal)) {
+    ownership::Early early =
+        choose_proposals(table_, input_for(epoch, lives_as_primaries(context_)));
+    count += early.values.size();
+    if (count > kMostEarlyValues) break;
+    context_.effort += early.values.size();
+    earlies.push_back(std::move(early));
+  }
   leader_.append(encode(ownership::Change(std::move(earlies))));
 }
 
 void Desk::seal(Epoch epoch) {
+  ownership::Seal seal = make_seal(table_, input_for(epoch, lives_as_primaries(context_)));
+  sealing_by_map_ = context_.layout.map().version;
+  context_.effort += table_.values().size();
+  leader_.append(encode(ownership::Change(std::move(seal))));
+}
+
+ownership::SealInput Desk::input_for(Epoch epoch, std::span<const Life> lives) {
   const Layout& layout = context_.layout;
-  std::vector<Life> lives = context_.roster.lives();
-  for (ServerId id; id.value < lives.size(); ++id) {
-    if (!layout.is_serving(id)) lives[id.value] = std::max(lives[id.value], Life::kDrained);
-  }
   // A restart of the map may have forgotten the candidates that a primary was chosen from.
   const bool is_new_map = sealing_by_map_ != layout.map().version;
-  sealing_by_map_ = layout.map().version;
   ownership::SealInput input{
       .epoch = epoch,
       .lives = lives,
-      .candidates = [&](uint32_t i) { return layout.candidates().of(layout.shard_at(group_, i)); },
+      .candidates = [this, &layout](
+                        uint32_t i) { return layout.candidates().of(layout.shard_at(group_, i)); },
       .turn = group_.value,
       .check_candidates = is_new_map || layout.candidates().any_chosen()};
   for (const Inquiry& inquiry : awaiting_seal_[epoch]) {
@@ -286,8 +325,7 @@ void Desk::seal(Epoch epoch) {
       input.proposals.emplace_back(propose->proposals);
     }
   }
-  context_.effort += table_.values().size();
-  leader_.append(encode(ownership::Change(make_seal(table_, input))));
+  return input;
 }
 
 }  // namespace tenure::pod

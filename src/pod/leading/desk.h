@@ -42,8 +42,12 @@ class Desk {
 
   Instant write_next_record();
   bool is_bad_moment() const;
-  void decide_at_once();
+  void move_towards(Epoch epoch);
+  // The first epoch from this one on for which it holds a proposal.
+  Epoch first_proposed(Epoch from, Epoch at_most) const;
+  void decide_early(Epoch next_seal);
   void seal(Epoch epoch);
+  ownership::SealInput input_for(Epoch epoch, std::span<const Life> lives);
 
   Context& context_;
   Courier& courier_;
@@ -56,7 +60,7 @@ class Desk {
   Duration settle_time_{};
   uint64_t sealing_by_map_ = 0;
   uint64_t settled_by_map_ = 0;
-  bool seal_has_waited_ = false;
+  std::optional<Epoch> seal_waiting_;  // For the record of early values that went before it.
   bool awaits_roll_call_ = false;
   uint64_t excerpted_segment_ = 0;  // Known by its first checksum.
   size_t excerpts_in_a_row_ = 0;

@@ -1,0 +1,26 @@
+# Proposals for an epoch that gets no seal
+
+**Problem.** Once, on a machine that was also compiling, a test proposed a live primary 12 s ahead and got the old value
+back. No leader had changed. We had two guesses: the leader had counted itself dead after a stall, or it had passed over the epoch.
+
+We stopped every program of a real pod from 50 ms before a tick. After 150 or 300 ms the proposal won, 4 times of 4. After 600 ms it lost, twice of twice, under
+the same ballot. So it was the second guess. A late leader seals the newest epoch that it may, and those before it
+are "unchanged". We had meant that for outages, when nobody holds a proposal, but a leader that has only stalled holds them all. The API
+says that a proposal is passed over if its primary is dead, and this one was not.
+
+**Options,** in the simulator, with epochs of 2 ms, a round trip to the memories of 2 to 4 ms, and a proposal for each of 500 epochs
+(`LateSeal.KeepsUpAndLosesNoProposalWhereARecordTakesLongerThanAnEpoch`):
+
+| | Proposals lost | Most epochs behind |
+|---|---|---|
+| Seal only the newest epoch, as before | 172 | 3 |
+| A seal for each epoch that has proposals | 0 | **176, and growing** |
+| One record of early values for all such epochs, then the seal | 0 | 7 |
+
+The second is one line, in place of the body of `Desk::move_towards`: `seal(first_proposed(table_.settled() + 1, epoch))`. It was our first
+thought, and it passes the test of a stall. But where a record takes longer than an epoch it never catches up, and no shard fails over on time again.
+
+**Chosen: the third.** However long the stall, it costs one record more, and only if proposals wait. It needs no new format, since values decided at once
+already lie ahead of a seal. Beyond a million early values in a group, the rest are passed over as before.
+
+**What it does not mend.** A proposal is stored nowhere until it is decided. If its leader falls at the tick, it can reach the next one after the seal.

@@ -1,0 +1,88 @@
+// A leader that is more than an epoch late settles several at a time. The proposals that it holds
+// for them must still have their turn.
+
+#include "sim/scripts.h"
+
+namespace tenure::sim {
+namespace {
+
+using ownership::Value;
+
+// Of shard 0, by epoch.
+using Decisions = std::map<Epoch, Value>;
+
+Value propose(Simulation& simulation, Epoch epoch, int32_t primary, Decisions& decisions) {
+  const Value value{primary, static_cast<uint32_t>(simulation.clients.ledger().moment())};
+  simulation.clients.ledger().proposed({epoch, 0}, value, false);
+  const pod::ProposeCall call{
+      .epoch = epoch, .shards = {0}, .primaries = {primary}, .tags = {value.tag}};
+  simulation.pod.processes.front().call([call, &decisions](pod::Node& node) {
+    ASSERT_TRUE(node.propose(call, [&](const pod::Answers& answers) {
+      if (answers.outcomes[0] != pod::Outcome::kDecided) return;
+      decisions[Epoch(answers.epochs[0])] = {answers.primaries[0], answers.tags[0]};
+    }));
+  });
+  return value;
+}
+
+void stand_still(Simulation& simulation, Duration length) {
+  for (Process& process : simulation.pod.processes) process.pause();
+  for (Memory& memory : simulation.pod.memories) memory.pause();
+  simulation.stage.scheduler.run_for(length);
+  for (Memory& memory : simulation.pod.memories) memory.resume();
+  for (Process& process : simulation.pod.processes) process.resume();
+}
+
+TEST(LateSeal, GivesTheEpochsThatItPassesOverToTheirFirstLiveProposals) {
+  const Plan plan = calm_plan(1, 5, 5, 5);
+  Simulation simulation(plan);
+  Scheduler& scheduler = simulation.stage.scheduler;
+  constexpr int32_t kDead = 4;
+  simulation.pod.processes[kDead].crash();
+  scheduler.run_for(3005ms);
+
+  Decisions expected;
+  Decisions decisions;
+  const Epoch now = simulation.stage.epoch();
+  propose(simulation, now + 1, kDead, decisions);
+  expected[now + 1] = propose(simulation, now + 1, 1, decisions);
+  propose(simulation, now + 1, 2, decisions);
+  propose(simulation, now + 2, kDead, decisions);
+  expected[now + 2] = expected[now + 1];
+  expected[now + 4] = propose(simulation, now + 4, 3, decisions);
+  scheduler.run_for(1ms);
+
+  stand_still(simulation, plan.shape.epoch * 8);
+  scheduler.run_for(plan.shape.epoch / 2);
+  EXPECT_EQ(decisions, expected);
+  EXPECT_EQ(simulation.auditor.settled(GroupId(0)), simulation.stage.epoch());
+  expect_progress(simulation);
+}
+
+// A seal for each epoch would fall further behind for ever.
+TEST(LateSeal, KeepsUpAndLosesNoProposalWhereARecordTakesLongerThanAnEpoch) {
+  Plan plan = calm_plan(1, 3, 3, 1);
+  plan.shape.epoch = 2ms;
+  plan.weather.memory_delay = 2ms;
+  Simulation simulation(plan);
+  Stage& stage = simulation.stage;
+  stage.scheduler.run_for(1s);
+
+  Decisions expected;
+  Decisions decisions;
+  uint64_t worst_lag = 0;
+  for (int32_t turn = 0; turn < 500; ++turn) {
+    const Epoch epoch = stage.epoch() + 2;
+    expected[epoch] = propose(simulation, epoch, turn % 3, decisions);
+    stage.scheduler.run_for(plan.shape.epoch);
+    worst_lag = std::max(worst_lag, stage.epoch() - simulation.auditor.settled(GroupId(0)));
+  }
+  stage.scheduler.run_for(1s);
+  EXPECT_EQ(decisions, expected);
+  // A round trip takes up to two epochs. One may be under way, and the roll call, the early values
+  // and the seal need one each.
+  EXPECT_LE(worst_lag, 4 * 2 + 1);
+}
+
+}  // namespace
+}  // namespace tenure::sim
