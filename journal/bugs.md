@@ -112,6 +112,6 @@
 | In a pod with a hub, two pauses of a process passed for starvation, and it was slow to find the dead | Seed 13,031,295, minutes after the change that caused it | One late beat counts for less |
 | With epochs of 5 ms, a server's own watch gained so little with each round that it took 2 s to catch up | Seed 13,144,041 | It asks the leaders sooner where epochs are short |
 | A moving group was given to its new cell while one member still lagged behind the move. When the other two were wiped, it waited for old members that it could not reach, and allowed no recovery | Seed 14,030,538 | The map waits for every member that works |
-| `tenure up` once found a port in use that it had just chosen | `make test` in a new Debian 12 | Cause not found. Pods no longer all take the lowest free ports ([build.md](build.md#the-final-code)) |
+| `tenure up` once found a port in use that it had just chosen | `make test` in a new Debian 12 | A restored pod gave up its claim on the ports of servers that had been added, just before it started them. It now claims every server's ([build.md](build.md#the-final-code)) |
 | An accented letter outside quotes in a TOML file was undefined behaviour, inside toml++ 3.3 | `fuzz-scenario` | Its test for white space is compiled to answer no there |
 | A leader that was over an epoch late sealed the newest epoch, and dropped the proposals that it held for those before, though their primaries were alive | `test_an_epoch_that_is_full_is_refused_with_a_pushback_and_is_still_sealed`, on a machine that was compiling | [One record decides them](late-seals.md) before the seal |

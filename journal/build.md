@@ -92,7 +92,10 @@ of its own, so that the trials could run side by side.
 
 So two cores need under 15 minutes from nothing, and 10 after `make run`.
 
-**The failure.** `tenure up` chose free ports, and a moment later found one of them in use. We have not found by whom: 188 more
-starts beside 16 of the tests did not bring it back. Every pod took the lowest free ports, which are the ones that another has just left,
-so we suspect a late program of a pod that was gone. The search now begins at a random port. That makes such a meeting rare, and
-does not explain it.
+**The failure.** `tenure up` chose free ports, and a moment later found one of them in use. 188 more starts beside 16 of the tests did not bring it back.
+We suspected a late program of a pod that was gone, and began the search at a random port. That made it rare and explained nothing.
+
+The clue was the port: the first server's fourth, its memory's, with the three before it free. `up` starts memories first, so another `up` was starting
+a server on the same ports. The tests of backups were running, and one restores a pod that has grown from 10 servers to 13. `restore` claimed ports for 13.
+`up` then renewed the claim by the pod's first size, 10, and the other three lay open until their programs had started. We confirmed the short claim, and did not
+provoke the race itself. A claim now lists every server, which also brings back those of added servers after a reboot.

@@ -157,6 +157,7 @@ def test_a_changed_pod_map_is_restored(make_pod, restore, file):
     pod.cli("backup", file)
 
     again = restore(pod)
+    assert not again.ports_open_to_other_pods()
     places = lambda pod: [(s.rack, s.cell, s.standing) for s in pod.status().servers]  # noqa: E731
     assert places(again) == places(pod) and candidates(again, via=12) == candidates(pod)
     assert again.decided(1, range(200), via=12) == before

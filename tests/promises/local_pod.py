@@ -212,11 +212,19 @@ class LocalPod:
             process.wipe()
             process.start()
 
+    def ram_dir(self):
+        return Path(tomllib.loads(Path(self.memories[0].command[-1]).read_text())["ram_dir"])
+
+    def ports_open_to_other_pods(self):
+        """The first ports of those of its servers that its claim leaves out."""
+        runs = [line.split()[:2] for line in (self.ram_dir() / "claim").read_text().splitlines()]
+        claimed = {int(first) + i for first, count in runs for i in range(int(count))}
+        return {int(server["grpc"].rsplit(":", 1)[1]) for server in self.json["servers"]} - claimed
+
     def cut_power(self):
         """Kills everything, and takes what the memories kept in RAM, as a power cut would."""
         self.kill_everything()
-        config = tomllib.loads(Path(self.memories[0].command[-1]).read_text())
-        witnesses = list(Path(config["ram_dir"]).glob("*.witness"))
+        witnesses = list(self.ram_dir().glob("*.witness"))
         assert len(witnesses) == len(self.memories)
         for witness in witnesses:
             witness.unlink()

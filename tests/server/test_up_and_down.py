@@ -202,6 +202,14 @@ def test_a_pod_resumes_in_another_place_after_a_reboot(pod, tmp_path):
     assert pod.decided(1) == first
 
 
+def test_servers_that_were_added_have_their_ports_claimed_again_after_a_reboot(pod):
+    tenure("server", "add", "--dir", pod.dir, "--count", 2)
+    pod.down()
+    (pod.ram_dir() / "more-ports").unlink()
+    pod.up()
+    assert len(pod.servers) == 7 and not pod.ports_open_to_other_pods()
+
+
 def test_the_pace_suits_the_cores_that_may_be_used(tmp_path):
     one_core = {min(os.sched_getaffinity(0))}
     flags = ["--dir", tmp_path / "p", "--detach", *TINY]

@@ -21,7 +21,8 @@ namespace fs = std::filesystem;
 constexpr uint32_t kLowestPort = 10'100;
 constexpr uint32_t kFirstPortSpread = 15'000;
 constexpr uint32_t kPorts = 1 << 16;
-// Beside a claim: a line for each further run, with its first port and its length.
+// A claim's first line is followed by one for each further run, with its first port and its length.
+// This file beside it has the same for servers that may not have joined yet.
 constexpr char kMorePorts[] = "more-ports";
 
 Path root() { return fmt::format("/dev/shm/tenure-{}", ::geteuid()); }
@@ -35,6 +36,16 @@ Result<Descriptor> lock_root() {
   return lock;
 }
 
+std::string line_for(PortRun run) { return fmt::format("{} {}\n", run.first, run.count); }
+
+void mark(PortRun run, std::vector<bool>& taken) {
+  std::fill_n(taken.begin() + run.first, std::min(run.count, kPorts - run.first), true);
+}
+
+void mark_lines(std::istream&& lines, std::vector<bool>& taken) {
+  for (PortRun run; lines >> run.first >> run.count;) mark(run, taken);
+}
+
 // Removes the claims of pods that are gone, and marks the ports of the rest.
 void sweep(std::vector<bool>& taken) {
   std::error_code ignored;
@@ -42,8 +53,9 @@ void sweep(std::vector<bool>& taken) {
     const Path& folder = entry.path();
     Claim claim;
     pid_t maker = 0;
-    const bool legible = static_cast<bool>(std::ifstream(folder / "claim") >> claim.first_port >>
-                                           claim.ports >> claim.temporary >> maker >> claim.dir);
+    std::ifstream text(folder / "claim");
+    const bool legible = static_cast<bool>(text >> claim.ports.first >> claim.ports.count >>
+                                           claim.temporary >> maker >> claim.dir);
     if (!legible || ::kill(maker, 0) != 0) {
       const auto pod_toml = read_file(claim.dir / "pod.toml");
       const bool stands =
@@ -54,11 +66,9 @@ void sweep(std::vector<bool>& taken) {
         continue;
       }
     }
-    std::ifstream more(folder / kMorePorts);
-    do {
-      std::fill_n(taken.begin() + claim.first_port,
-                  std::min(claim.ports, kPorts - claim.first_port), true);
-    } while (more >> claim.first_port >> claim.ports);
+    mark(claim.ports, taken);
+    mark_lines(std::move(text), taken);
+    mark_lines(std::ifstream(folder / kMorePorts), taken);
   }
 }
 
@@ -97,16 +107,17 @@ Result<uint16_t> stake(Claim claim) {
   const Path file = ram_dir_of(claim.pod) / "claim";
   const auto record = [&] {
     std::ostringstream text;
-    text << claim.first_port << ' ' << claim.ports << ' ' << claim.temporary << ' ' << ::getpid()
-         << ' ' << claim.dir << '\n';
-    return write_file(file, text.str()).map([&] { return claim.first_port; });
+    text << claim.ports.first << ' ' << claim.ports.count << ' ' << claim.temporary << ' '
+         << ::getpid() << ' ' << claim.dir << '\n';
+    for (const PortRun run : claim.later_ports) text << line_for(run);
+    return write_file(file, text.str()).map([&] { return claim.ports.first; });
   };
-  if (claim.first_port != 0) return record();
+  if (claim.ports.first != 0) return record();
 
   std::vector<bool> taken(kPorts);
   sweep(taken);
-  return choose_ports(taken, claim.ports).and_then([&](uint16_t first_port) {
-    claim.first_port = first_port;
+  return choose_ports(taken, claim.ports.count).and_then([&](uint16_t first_port) {
+    claim.ports.first = first_port;
     return record();
   });
 }
@@ -118,8 +129,7 @@ Result<uint16_t> stake_more(PodId pod, uint32_t ports) {
   sweep(taken);
   const Path file = ram_dir_of(pod) / kMorePorts;
   return choose_ports(taken, ports).and_then([&](uint16_t first_port) {
-    const std::string runs =
-        read_file(file).value_or("") + fmt::format("{} {}\n", first_port, ports);
+    const std::string runs = read_file(file).value_or("") + line_for({first_port, ports});
     return write_file(file, runs).map([&] { return first_port; });
   });
 }

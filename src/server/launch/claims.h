@@ -8,13 +8,18 @@
 
 namespace tenure::server {
 
+struct PortRun {
+  uint16_t first = 0;
+  uint32_t count = 0;
+};
+
 struct Claim {
   PodId pod;
   Path dir;
-  uint16_t first_port = 0;  // 0: choose.
-  uint32_t ports = 0;
+  PortRun ports;  // From 0: choose.
   // The pod's directory goes too, if this program ends without giving the claim up.
   bool temporary = false;
+  std::vector<PortRun> later_ports;  // Of servers that have joined the pod.
 };
 
 Path ram_dir_of(PodId pod);

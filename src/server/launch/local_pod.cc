@@ -53,7 +53,7 @@ Result<> check_chosen_ports(const PodFile& pod, uint16_t first_port) {
 
 Result<> assign_ports(PodFile& pod, const Path& dir, uint16_t first_port, bool temporary) {
   const uint32_t count = pod.servers.size() * kPortsPerServer;
-  return stake({pod.id, dir, first_port, count, temporary}).map([&](uint16_t port) {
+  return stake({pod.id, dir, {first_port, count}, temporary}).map([&](uint16_t port) {
     for (PodFile::Server& server : pod.servers) {
       server.address.first_port = std::exchange(port, port + kPortsPerServer);
     }

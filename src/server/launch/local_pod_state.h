@@ -34,8 +34,12 @@ struct LocalPod::State {
     return programs.at(2 * server.value + (half == Half::kMemory));
   }
   Claim claim() const {
-    return {pod.id, dir, pod.servers.front().address.first_port, layout.servers() * kPortsPerServer,
-            lifetime == Lifetime::kTemporary};
+    const PortRun first{pod.servers.front().address.first_port, layout.servers() * kPortsPerServer};
+    Claim claim{pod.id, dir, first, lifetime == Lifetime::kTemporary};
+    for (size_t id = layout.servers(); id < pod.servers.size(); ++id) {
+      claim.later_ports.push_back({pod.servers[id].address.first_port, kPortsPerServer});
+    }
+    return claim;
   }
 };
 
