@@ -2,16 +2,15 @@
 
 #include "fabric/context.h"
 #include "fabric/inbox.h"
-#include "fabric/link/backlog.h"
-#include "fabric/link/framing.h"
 #include "fabric/link/handshake.h"
-#include "fabric/link/rings.h"
+#include "fabric/link/ring_carrier.h"
+#include "fabric/link/tcp_carrier.h"
 
 namespace tenure::fabric {
 
 // One connection between two programs, which carries frames in order, both ways, until it closes.
-// They go over its TCP socket, or through rings, whose Unix socket only tells when the peer dies.
-class Link final : private Poller::Watcher, private Loop::Polled {
+// Its handshake chooses the carrier: TCP, or rings.
+class Link final : private Poller::Watcher, private CarrierOwner {
  public:
   enum class State { kConnecting, kGreeting, kOpen, kClosed, kRefused };
 
@@ -35,29 +34,21 @@ class Link final : private Poller::Watcher, private Loop::Polled {
   void send(Frame frame, Instant now);
   // Takes the frames that were left without waking this program.
   void glance();
-  // Closes the link if the peer's machine has stopped acknowledging. TCP would go on trying at ever
-  // longer intervals, and deliver what it had when that was of no use any more.
+  // Closes a TCP link whose peer's machine has stopped acknowledging, and says whether it did.
   bool close_if_silent(Instant now, Duration longest);
-  void close();
+  void close() override;
 
  private:
   void on_ready(int descriptor) override;
-  bool poll() override;
-  bool rest() override;
+  Result<> take(ByteView bytes) override;
+  void watch_socket(Poller::Interest interest) override;
+  void refuse(std::string_view why) override;
 
+  CarrierOwner& owner() { return *this; }
   void greet();
   bool say(ByteView bytes);
   void open();
   void count(int change);
-  void refuse(std::string_view why);
-  void watch_socket(Poller::Interest interest);
-  void start_polling();
-
-  void read_socket();
-  void take(ByteView bytes);
-  void leave(const Frame& frame);
-  bool flush();
-  bool blocked() const { return !stream_.empty(); }
 
   Context& context_;
   const Handlers& handlers_;
@@ -71,19 +62,13 @@ class Link final : private Poller::Watcher, private Loop::Polled {
 
   std::unique_ptr<Handshake> handshake_;
   std::vector<Descriptor> offer_;
-  std::optional<Rings> rings_;
-  bool polled_ = false;
 
-  Backlog backlog_;
-  FrameWriter writer_;
-  Bytes stream_;  // Frames that are on their way out, of which the first sent_ bytes have left.
-  size_t sent_ = 0;
-  Instant checked_at_ = kLongAgo;
-  Instant all_acknowledged_at_ = kNever;
-
+  Outflow outflow_;
   FrameReader reader_;
   Freshness freshness_;
-  Result<> input_;
+  // An open link has one of these.
+  std::optional<TcpCarrier> tcp_;
+  std::optional<RingCarrier> rings_;
 };
 
 }  // namespace tenure::fabric
