@@ -3,7 +3,7 @@
 #include <map>
 #include <span>
 
-#include "lab/etcd/member.h"
+#include "lab/etcd/letters.h"
 
 namespace tenure::etcd {
 

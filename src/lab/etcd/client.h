@@ -1,12 +1,14 @@
 #pragma once
 
-#include "lab/etcd/desk.h"
+#include "lab/etcd/front.h"
+#include "lab/etcd/letters.h"
 
 namespace tenure::etcd {
 
+// Sends proposals to the settlers, and has the front answer. Callbacks run one at a time.
 class Client final : public bench::Client {
  public:
-  Client(const Plan& plan, Desk& desk) : plan_(plan), desk_(desk), outbox_(plan) {}
+  Client(const Plan& plan, Front& front) : plan_(plan), front_(front), outbox_(plan) {}
   ~Client() override;
 
   // Never at once: every value is decided at its tick.
@@ -16,18 +18,10 @@ class Client final : public bench::Client {
              std::function<void(pod::Settled)> settled) override;
 
  private:
-  struct Watch {
-    Epoch from;
-    std::vector<GroupId> groups;
-    std::function<void(pod::Settled)> settled;
-  };
-
   Done one_at_a_time(Done done);
-  void follow(std::stop_token stop, const Watch& watch);
-  void announce(const Watch& watch, Epoch epoch, std::span<const Choice> choices);
 
   const Plan& plan_;
-  Desk& desk_;
+  Front& front_;
   Outbox outbox_;
   std::mutex calling_back_;
   std::vector<std::jthread> watchers_;

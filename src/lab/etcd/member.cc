@@ -82,12 +82,6 @@ pb::TxnRequest transaction_of(const Plan& plan, const Seal& seal, int64_t after)
 
 }  // namespace
 
-void Table::apply(const Seal& seal) {
-  epoch = seal.epoch;
-  revision = seal.revision;
-  for (const Choice& choice : seal.choices) values[choice.shard] = choice.value;
-}
-
 struct Member::Stubs {
   explicit Stubs(const std::shared_ptr<grpc::Channel>& channel)
       : keys(channel), watch(channel), maintenance(channel) {}

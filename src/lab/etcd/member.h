@@ -10,27 +10,10 @@
 #include <memory>
 #include <stop_token>
 
-#include "lab/etcd/mail.h"
+#include "lab/etcd/plan.h"
+#include "lab/etcd/seal.h"
 
 namespace tenure::etcd {
-
-// Settles every epoch up to its own. Those since the seal before are unchanged.
-struct Seal {
-  Epoch epoch;
-  ServerId settler;
-  int64_t revision = 0;  // Given by etcd.
-  std::vector<Choice> choices;
-};
-
-// Every shard's value after one seal.
-struct Table {
-  Epoch epoch;
-  int64_t revision = 0;
-  std::vector<ownership::Value> values;
-  TENURE_FIELDS(epoch, revision, values)
-
-  void apply(const Seal& seal);
-};
 
 // Calls block, at most until their patience is over. Any thread may make them.
 class Member {

@@ -37,12 +37,12 @@ Settler::Settler(const Plan& plan, ServerId self, Inbox inbox)
       self_(self),
       inbox_(std::move(inbox)),
       member_(plan, self),
-      roll_(plan, self, wall_now()),
+      roll_call_(plan, self, wall_now()),
       chooser_(plan) {}
 
 void Settler::run() {
   std::optional<Table> checkpoint;
-  while (!(checkpoint = member_.load_checkpoint(1s))) read_mail();
+  while (!(checkpoint = member_.load_checkpoint(1s))) read_letters();
   table_ = std::move(*checkpoint);
   checkpointed_ = table_.epoch;
 
@@ -58,7 +58,7 @@ void Settler::run() {
   });
 
   while (true) {
-    read_mail();
+    read_letters();
     if (const Epoch due = plan_.epoch_at(wall_now()); due > std::max(settled(), sealed_here_)) {
       try_to_seal(due);
     } else {
@@ -67,9 +67,9 @@ void Settler::run() {
   }
 }
 
-void Settler::read_mail() {
+void Settler::read_letters() {
   while (auto letter = inbox_.take()) {
-    std::visit(Overloaded{[&](const Beat& beat) { roll_.hear(beat); },
+    std::visit(Overloaded{[&](const Beat& beat) { roll_call_.hear(beat); },
                           [&](Proposal& proposal) {
                             chooser_.hear(std::move(proposal), plan_.epoch_at(wall_now()));
                           }},
@@ -83,7 +83,8 @@ void Settler::try_to_seal(Epoch epoch) {
     return std::this_thread::sleep_for(kLeaderPoll);
   }
   std::optional<std::vector<bool>> live;
-  for (read_mail(); !(live = roll_.call(plan_.tick_of(epoch), wall_now())); read_mail()) {
+  for (read_letters(); !(live = roll_call_.result(plan_.tick_of(epoch), wall_now()));
+       read_letters()) {
     inbox_.wait(1ms);
   }
 

@@ -3,7 +3,8 @@
 #include <mutex>
 
 #include "lab/etcd/chooser.h"
-#include "lab/etcd/roll.h"
+#include "lab/etcd/member.h"
+#include "lab/etcd/roll_call.h"
 
 namespace tenure::etcd {
 
@@ -19,7 +20,7 @@ class Settler {
   [[noreturn]] void run();
 
  private:
-  void read_mail();
+  void read_letters();
   // Returns once the epoch may have been sealed, or there is reason to look again.
   void try_to_seal(Epoch epoch);
   Epoch settled();
@@ -28,7 +29,7 @@ class Settler {
   ServerId self_;
   Inbox inbox_;
   Member member_;
-  Roll roll_;
+  RollCall roll_call_;
   Chooser chooser_;
   Epoch sealed_here_;
   Epoch checkpointed_;

@@ -81,23 +81,23 @@ class System final : public bench::System, public bench::Placement {
     plan_.genesis = wall_now() + kSettlersStart;
     if (const auto started = servers_.start_settlers(); !started) return started;
     geometry_ = geometry_of(plan_);
-    desk_.emplace(plan_);
-    if (!await([&] { return desk_->mirror().seal(0) != nullptr; })) {
+    front_.emplace(plan_);
+    if (!await([&] { return front_->mirror().seal(0) != nullptr; })) {
       return fail("etcd settled no epoch; try fewer shards, or a longer --etcd-election-ms");
     }
-    geometry_.first_epoch = desk_->mirror().seal(0)->epoch;
+    geometry_.first_epoch = front_->mirror().seal(0)->epoch;
     return {};
   }
 
   const bench::Geometry& geometry() const override { return geometry_; }
   Result<std::unique_ptr<bench::Client>> connect(ServerId) override {
-    return std::make_unique<Client>(plan_, *desk_);
+    return std::make_unique<Client>(plan_, *front_);
   }
   bench::Machines* machines() override { return &servers_; }
   bench::Placement* placement() override { return this; }
   bench::Insides* insides() override { return &servers_; }
 
-  std::optional<ServerId> leader(GroupId) override { return desk_->mirror().settler(); }
+  std::optional<ServerId> leader(GroupId) override { return front_->mirror().settler(); }
   std::vector<ServerId> memories(GroupId) override {
     std::vector<ServerId> members;
     for (ServerId server; plan_.has_member(server); ++server) members.push_back(server);
@@ -109,7 +109,7 @@ class System final : public bench::System, public bench::Placement {
   Plan plan_;
   Servers servers_;
   bench::Geometry geometry_;
-  std::optional<Desk> desk_;
+  std::optional<Front> front_;
 };
 
 }  // namespace

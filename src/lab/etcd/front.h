@@ -3,13 +3,14 @@
 #include <list>
 
 #include "lab/bench/system.h"
+#include "lab/etcd/history.h"
 #include "lab/etcd/mirror.h"
 
 namespace tenure::etcd {
 
 // Answers the calls of all clients from one mirror. A decided value never changes, so etcd is asked
 // only for the newest epoch, and one such question serves all reads that were waiting for it.
-class Desk {
+class Front {
  public:
   struct Call {
     const void* owner = nullptr;
@@ -20,7 +21,7 @@ class Desk {
     bench::Client::Done done;
   };
 
-  explicit Desk(const Plan& plan);
+  explicit Front(const Plan& plan);
 
   const Mirror& mirror() const { return mirror_; }
 
@@ -34,17 +35,12 @@ class Desk {
     uint64_t number = 0;
     std::optional<Epoch> needs;  // How far the mirror must have come. Empty: etcd has yet to say.
   };
-  struct Change {
-    Epoch epoch;
-    ownership::Value value;
-  };
 
   void wake();
   void keep_asking(std::stop_token stop);
   void keep_answering(std::stop_token stop);
   void catch_up();
   std::list<Waiting> take_if(const std::function<bool(const Waiting&)>& wanted);
-  pod::Answers answer(const Call& call) const;
 
   std::mutex mutex_;
   std::condition_variable_any to_ask_;
@@ -57,7 +53,7 @@ class Desk {
 
   std::mutex answering_;  // Held while callbacks run. It guards the next two.
   size_t seals_taken_ = 0;
-  std::vector<std::vector<Change>> history_;  // By shard.
+  History history_;
 
   Mirror mirror_;
   std::jthread asker_;

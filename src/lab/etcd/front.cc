@@ -1,4 +1,4 @@
-#include "lab/etcd/desk.h"
+#include "lab/etcd/front.h"
 
 #include <algorithm>
 
@@ -14,13 +14,13 @@ constexpr auto kPauseAfterFailure = 1ms;
 
 }  // namespace
 
-Desk::Desk(const Plan& plan)
+Front::Front(const Plan& plan)
     : history_(plan.shards),
       mirror_(plan, [this] { wake(); }),
       asker_([this](std::stop_token stop) { keep_asking(stop); }),
       answerer_([this](std::stop_token stop) { keep_answering(stop); }) {}
 
-void Desk::submit(Call call) {
+void Front::submit(Call call) {
   const std::scoped_lock lock(mutex_);
   const bool is_here = call.epoch != Epoch() && call.epoch <= newest_;
   std::optional<Epoch> needs;
@@ -36,20 +36,20 @@ void Desk::submit(Call call) {
   }
 }
 
-void Desk::abandon(const void* owner) {
+void Front::abandon(const void* owner) {
   const std::scoped_lock lock(answering_);
   for (Waiting& each : take_if([&](const Waiting& one) { return one.call.owner == owner; })) {
     each.call.done(std::nullopt);
   }
 }
 
-void Desk::wake() {
+void Front::wake() {
   const std::scoped_lock lock(mutex_);
   news_ = true;
   to_answer_.notify_one();
 }
 
-void Desk::keep_asking(std::stop_token stop) {
+void Front::keep_asking(std::stop_token stop) {
   uint64_t served = 0;
   std::unique_lock lock(mutex_);
   while (to_ask_.wait(lock, stop, [&] { return unasked_through_ > served; }) &&
@@ -70,7 +70,7 @@ void Desk::keep_asking(std::stop_token stop) {
   }
 }
 
-void Desk::keep_answering(std::stop_token stop) {
+void Front::keep_answering(std::stop_token stop) {
   while (!stop.stop_requested()) {
     {
       std::unique_lock lock(mutex_);
@@ -82,45 +82,28 @@ void Desk::keep_answering(std::stop_token stop) {
     const auto is_ready = [&](const Waiting& one) { return one.needs && *one.needs <= newest_; };
     for (Waiting& each :
          take_if([&](const Waiting& one) { return is_ready(one) || one.call.deadline < now; })) {
-      each.call.done(is_ready(each) ? std::optional(answer(each.call)) : std::nullopt);
+      const Call& call = each.call;
+      call.done(is_ready(each) ? std::optional(history_.answer(call.epoch, call.shards))
+                               : std::nullopt);
     }
   }
 }
 
-void Desk::catch_up() {
+void Front::catch_up() {
   for (; const auto seal = mirror_.seal(seals_taken_); ++seals_taken_) {
-    for (const auto& [shard, value] : seal->choices) {
-      std::vector<Change>& changes = history_[shard];
-      if (changes.empty() || changes.back().value != value) changes.push_back({seal->epoch, value});
-    }
+    history_.add(*seal);
     const std::scoped_lock lock(mutex_);
     newest_ = seal->epoch;
   }
 }
 
-std::list<Desk::Waiting> Desk::take_if(const std::function<bool(const Waiting&)>& wanted) {
+std::list<Front::Waiting> Front::take_if(const std::function<bool(const Waiting&)>& wanted) {
   const std::scoped_lock lock(mutex_);
   std::list<Waiting> taken;
   for (auto next = waiting_.begin(); next != waiting_.end();) {
     if (const auto one = next++; wanted(*one)) taken.splice(taken.end(), waiting_, one);
   }
   return taken;
-}
-
-pod::Answers Desk::answer(const Call& call) const {
-  const Epoch epoch = call.epoch == Epoch() ? newest_ : call.epoch;
-  const bool decided = epoch != Epoch() && epoch <= newest_;
-  pod::Answers answers;
-  for (const uint32_t shard : call.shards) {
-    const std::vector<Change>& changes = history_[shard];
-    const auto later = std::ranges::upper_bound(changes, epoch, {}, &Change::epoch);
-    const auto value = decided && later != changes.begin() ? later[-1].value : ownership::Value{};
-    answers.outcomes.push_back(decided ? pod::Outcome::kDecided : pod::Outcome::kUndecided);
-    answers.epochs.push_back(epoch.value);
-    answers.primaries.push_back(value.primary);
-    answers.tags.push_back(value.tag);
-  }
-  return answers;
 }
 
 }  // namespace tenure::etcd

@@ -1,18 +1,18 @@
-#include "lab/etcd/roll.h"
+#include "lab/etcd/roll_call.h"
 
 namespace tenure::etcd {
 
-Roll::Roll(const Plan& plan, ServerId self, WallTime now)
+RollCall::RollCall(const Plan& plan, ServerId self, WallTime now)
     : timeout_(plan.timeout), self_(self), heard_(plan.servers()), listening_since_(now) {}
 
-void Roll::hear(const Beat& beat) {
+void RollCall::hear(const Beat& beat) {
   if (beat.from.value >= heard_.size()) return;
   WallTime& heard = heard_[beat.from.value];
   if (beat.from == self_ && beat.sent - heard > timeout_ / 2) listening_since_ = beat.sent;
   heard = std::max(heard, beat.sent);
 }
 
-std::optional<std::vector<bool>> Roll::call(WallTime tick, WallTime now) const {
+std::optional<std::vector<bool>> RollCall::result(WallTime tick, WallTime now) const {
   if (now - heard_[self_.value] > timeout_ / 2) return std::nullopt;
   std::vector<bool> live;
   for (const WallTime heard : heard_) {

@@ -1,4 +1,4 @@
-#include "lab/etcd/mail.h"
+#include "lab/etcd/letters.h"
 
 #include <poll.h>
 #include <sys/socket.h>

@@ -5,15 +5,9 @@
 #include "base/descriptor.h"
 #include "base/result.h"
 #include "lab/etcd/plan.h"
-#include "ownership/value.h"
+#include "lab/etcd/seal.h"
 
 namespace tenure::etcd {
-
-struct Choice {
-  uint32_t shard = 0;
-  ownership::Value value;
-  TENURE_FIELDS(shard, value)
-};
 
 struct Beat {
   ServerId from;

@@ -1,18 +1,18 @@
 #pragma once
 
-#include "lab/etcd/mail.h"
+#include "lab/etcd/letters.h"
 
 namespace tenure::etcd {
 
 // Who is alive, as one settler hears it. etcd's own leases last a second at the least, which is
 // five epochs, so this is the rule of a Tenure pod instead, with the same timeout.
-class Roll {
+class RollCall {
  public:
-  Roll(const Plan& plan, ServerId self, WallTime now);
+  RollCall(const Plan& plan, ServerId self, WallTime now);
 
   void hear(const Beat& beat);
   // Whether each server is live, once all have shown life since the tick or have timed out.
-  std::optional<std::vector<bool>> call(WallTime tick, WallTime now) const;
+  std::optional<std::vector<bool>> result(WallTime tick, WallTime now) const;
 
  private:
   Duration timeout_;
