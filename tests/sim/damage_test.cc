@@ -58,7 +58,7 @@ TEST(DeadMemory, IsReplacedThoughItAloneHasSomeOldHistory) {
   simulation.stage.scheduler.run_for(1s);
   simulation.pod.memories[2].start(Back::kIntact);
   expect_progress(simulation);
-  EXPECT_TRUE(simulation.auditor.chronicle(kGroup).is_whole(simulation.pod.memories[3]));
+  EXPECT_TRUE(simulation.auditor.prognosis(kGroup).is_whole(simulation.pod.memories[3]));
 }
 
 TEST(DeadMemory, KeepsNoOtherFromItsVoteThoughItAloneHasSomeOldHistory) {

@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "base/planted.h"
+#include "lab/sim/narration.h"
 #include "lab/sim/sweep.h"
 
 namespace tenure::sim {

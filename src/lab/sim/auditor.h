@@ -22,6 +22,7 @@ class Auditor {
   void ballot_begun(GroupId group, ServerId process);
 
   const Chronicle& chronicle(GroupId group) const { return books_[group.value].chronicle; }
+  Prognosis prognosis(GroupId group) const { return chronicle(group).prognosis(); }
   Epoch settled(GroupId group) const { return books_[group.value].settled; }
   // Whether the epoch's seal is in the log as it now stands, and so not written off by an operator.
   bool is_in_history(GroupId group, Epoch epoch) const;

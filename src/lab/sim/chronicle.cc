@@ -42,7 +42,7 @@ const Proposal* Chronicle::posted(const memory::Write& write) {
 
 Proposal& Chronicle::find_or_add(consensus::Accepted accepted) {
   const Position position = accepted.record.position;
-  for (auto [at, end] = by_position_.equal_range(position); at != end; ++at) {
+  for (auto [at, end] = proposals_.by_position.equal_range(position); at != end; ++at) {
     Proposal& known = *at->second;
     if (known.ballot != accepted.ballot) continue;
     if (!is_same(known.record, accepted.record)) {
@@ -52,23 +52,24 @@ Proposal& Chronicle::find_or_add(consensus::Accepted accepted) {
     return known;
   }
 
-  Proposal& added = proposals_.emplace_back(Proposal{accepted.ballot, std::move(accepted.record)});
-  by_position_.emplace(position, &added);
+  Proposal& added = store_.emplace_back(Proposal{accepted.ballot, std::move(accepted.record)});
+  proposals_.by_position.emplace(position, &added);
   if (stage_.verbose()) {
     stage_.note("  g{}: ballot {} proposes {}..{}", group_, added.ballot, position,
                 added.record.end());
   }
-  for (auto later = decided_.lower_bound(position); later != decided_.end(); ++later) {
+  for (auto later = proposals_.decided.lower_bound(position); later != proposals_.decided.end();
+       ++later) {
     check_against(*later->second, added);
   }
   if (added.record.starts_branch() && branch_of(added.record) == added.ballot &&
       added.ballot > last_decided().ballot) {
-    if (can_resume()) {
+    if (prognosis().can_resume()) {
       began_stuck_.contains(consensus::proposer_of(added.ballot))
           ? stage_.count("excused: a recovery that was needed when it began")
           : stage_.fail("recovery", "group {} was restarted without need", group_);
     }
-    for (Proposal& old : proposals_) old.superseded = &old != &added;
+    for (Proposal& old : store_) old.superseded = &old != &added;
   }
   return added;
 }
@@ -79,7 +80,8 @@ void Chronicle::ballot_begun(ServerId process) {
   const Members& members = last_decided().record.after;
   const auto parted = std::ranges::count_if(
       members, [&](const Member& member) { return pod_.wire.is_parted(process, member.memory); });
-  if (!can_resume() || (2 * parted < std::ssize(members) && !can_resume(process))) {
+  if (!prognosis().can_resume() ||
+      (2 * parted < std::ssize(members) && !prognosis().can_resume(process))) {
     began_stuck_.insert(process);
   }
 }
@@ -100,9 +102,10 @@ void Chronicle::check_log_write(const memory::Write& write) {
   Position position(write.to.offset);
   for (ByteView rest = write.data; !rest.empty();) {
     const ByteView entry = rest.substr(0, consensus::claimed_entry_size(rest));
-    const auto [first, end] = by_position_.equal_range(position);
-    const auto decided = decided_.find(position);
-    const bool is_decided = decided != decided_.end() && decided->second->record.entry == entry;
+    const auto [first, end] = proposals_.by_position.equal_range(position);
+    const auto decided = proposals_.decided.find(position);
+    const bool is_decided =
+        decided != proposals_.decided.end() && decided->second->record.entry == entry;
     const bool was_decided = std::any_of(first, end, [&](const auto& known) {
       return known.second->superseded && known.second->record.entry == entry;
     });
@@ -124,9 +127,10 @@ const Proposal* Chronicle::acknowledged(ServerId id, const memory::Write& write)
   proposal.acknowledgements.push_back({{id, memory.incarnation()}, memory.losses()});
 
   const Record& record = proposal.record;
-  const auto known = decided_.find(record.position);
-  if (known != decided_.end() && is_same(known->second->record, record)) return nullptr;
-  if (!decided_.empty() && branch_of(record) < branch_of(last_decided().record)) return nullptr;
+  const auto known = proposals_.decided.find(record.position);
+  if (known != proposals_.decided.end() && is_same(known->second->record, record)) return nullptr;
+  if (!proposals_.decided.empty() && branch_of(record) < branch_of(last_decided().record))
+    return nullptr;
   const bool decisive = has_quorum(record, [&](const Member& member, bool or_heir) {
     return std::ranges::any_of(proposal.acknowledgements, [&](const auto& given) {
       return given.by == member ||
@@ -142,7 +146,7 @@ const Proposal* Chronicle::acknowledged(ServerId id, const memory::Write& write)
 void Chronicle::decide(Proposal& proposal) {
   const Position position = proposal.record.position;
   if (stage_.verbose()) stage_.note("  g{}: {} is on a quorum", group_, position);
-  if (!decided_.empty()) {
+  if (!proposals_.decided.empty()) {
     const Record& last = last_decided().record;
     if (branch_of(proposal.record) > branch_of(last)) {
       follow_branch(proposal.record);
@@ -151,43 +155,31 @@ void Chronicle::decide(Proposal& proposal) {
                          group_, position, last.end());
     }
   }
-  const Position previous = decided_.empty() ? position : last_decided().record.position;
-  decided_.emplace(position, &proposal);
+  const Position previous = proposals_.decided.empty() ? position : last_decided().record.position;
+  proposals_.decided.emplace(position, &proposal);
   ever_decided_.push_back(&proposal);
-  for (auto rival = by_position_.lower_bound(previous); rival != by_position_.end(); ++rival) {
+  for (auto rival = proposals_.by_position.lower_bound(previous);
+       rival != proposals_.by_position.end(); ++rival) {
     if (rival->first <= position) check_against(proposal, *rival->second);
   }
 }
 
 // A restart may build on any branch that the memories still hold, not only on the last.
 void Chronicle::follow_branch(const Record& restart) {
-  decided_.clear();
+  proposals_.decided.clear();
   for (Proposal* old : ever_decided_) {
     const Position position = old->record.position;
     const auto forks = std::ranges::count_if(
         restart.forks, [&](const consensus::Fork& fork) { return fork.position <= position; });
     if (std::ranges::equal(old->record.forks, std::span(restart.forks).first(forks))) {
-      decided_.emplace(position, old);
+      proposals_.decided.emplace(position, old);
     }
   }
-  if (restart.position != (decided_.empty() ? Position(0) : last_decided().record.end())) {
+  if (restart.position !=
+      (proposals_.decided.empty() ? Position(0) : last_decided().record.end())) {
     stage_.fail("recovery", "group {} was restarted at {}, where its log does not end", group_,
                 restart.position);
   }
-}
-
-// Of each set, a majority as themselves; or else all, as themselves or by their heirs. A restart
-// needs all.
-template <typename Counts>
-bool Chronicle::has_quorum(const Record& record, Counts counts) const {
-  const auto suffices = [&](const Members& members) {
-    const auto itself = [&](const Member& member) { return counts(member, false); };
-    const auto or_heir = [&](const Member& member) { return counts(member, true); };
-    return (!record.starts_branch() &&
-            2 * std::ranges::count_if(members, itself) > std::ssize(members)) ||
-           std::ranges::all_of(members, or_heir);
-  };
-  return suffices(record.before) && suffices(record.after);
 }
 
 bool Chronicle::has_vote(ServerId memory) const {
@@ -203,93 +195,6 @@ size_t Chronicle::keepers(const Proposal& proposal, const Members& members) cons
              return given.by.memory == member.memory &&
                     (given.losses != memory.losses() || holdings_.has(memory, proposal.record));
            });
-  });
-}
-
-bool Chronicle::can_resume(std::optional<ServerId> led_by) const {
-  Newest newest_of;
-  for (const ServerId id : holdings_.memories()) {
-    if (led_by && pod_.wire.is_parted(*led_by, id)) continue;
-    if (pod_.memory(id).running()) newest_of.emplace(id, holdings_.newest_in(pod_.memory(id)));
-  }
-  const auto answers = [&](const Member& member, bool or_heir) {
-    const Memory& memory = pod_.memory(member.memory);
-    if (!newest_of.contains(member.memory)) return false;
-    if (memory.incarnation() == member.incarnation) return true;
-    // One that was rolled back to before it joined the group is known to be old.
-    return or_heir && memory.inherited(member.incarnation, memory.incarnation()) &&
-           newest_of.at(member.memory);
-  };
-  const consensus::Accepted* newest = nullptr;
-  for (const auto& [id, held] : newest_of) {
-    if (held && (!newest || outranks(*held, *newest))) newest = &*held;
-  }
-  return newest && has_quorum(newest->record, answers) && can_load(newest->record, newest_of);
-}
-
-// A buffer will do only for the entry that the record names: nothing else shows that one won.
-bool Chronicle::can_load(const Record& record, const Newest& newest_of) const {
-  const auto is_in_buffer = [&](const Record& entry) {
-    return record.names(entry) && std::ranges::any_of(record.before, [&](const Member& member) {
-             const auto held = newest_of.find(member.memory);
-             return held != newest_of.end() && held->second && is_same(held->second->record, entry);
-           });
-  };
-  // The record may be of a branch that the chronicle has left, or never followed.
-  for (Position position = record.checkpoint; position < record.position;) {
-    const auto [first, end] = by_position_.equal_range(position);
-    const auto found = std::find_if(first, end, [&](const auto& known) {
-      const Record& entry = known.second->record;
-      return entry.forks == record.forks && (holdings_.is_logged(entry) || is_in_buffer(entry));
-    });
-    if (found == end) return false;
-    position = found->second->record.end();
-  }
-  return true;
-}
-
-bool Chronicle::can_any_majority_load() const {
-  const Record& last = last_decided().record;
-  const auto is_on_majority = [&](const auto& decided) {
-    return 2 * std::ranges::count_if(last.after,
-                                     [&](const Member& member) {
-                                       return holdings_.has_in_log(pod_.memory(member.memory),
-                                                                   decided.second->record);
-                                     }) >
-           std::ssize(last.after);
-  };
-  return std::all_of(decided_.lower_bound(last.checkpoint), decided_.lower_bound(last.position),
-                     is_on_majority);
-}
-
-bool Chronicle::is_intact() const {
-  return std::all_of(decided_.begin(), std::prev(decided_.end()), [&](const auto& decided) {
-    return holdings_.is_logged(decided.second->record);
-  });
-}
-
-bool Chronicle::awaits_the_dead(Epoch epoch) const {
-  const auto is_running = [&](const consensus::Member& member) {
-    return pod_.memory(member.memory).running();
-  };
-  if (std::ranges::all_of(last_decided().record.after, is_running)) return false;
-  consensus::Position checkpoint;
-  for (const auto& [position, proposal] : decided_) {
-    if (proposal->record.mark < epoch.value) checkpoint = proposal->record.checkpoint;
-  }
-  return std::any_of(decided_.begin(), std::prev(decided_.end()), [&](const auto& decided) {
-    const Record& record = decided.second->record;
-    return record.checkpoint == checkpoint && record.mark < epoch.value &&
-           !holdings_.is_logged(record);
-  });
-}
-
-bool Chronicle::is_whole(const Memory& memory) const {
-  // The newest record may be on its way still, and with it the entry of the one before.
-  auto end = decided_.end();
-  for (int i = 0; i < 2 && end != decided_.begin(); ++i) --end;
-  return std::all_of(decided_.begin(), end, [&](const auto& decided) {
-    return holdings_.has_in_log(memory, decided.second->record);
   });
 }
 

@@ -197,7 +197,7 @@ bool Clients::is_behind(const pod::Node& node) const {
 bool Clients::is_forgotten(const pod::Node& node, std::span<const uint32_t> shards,
                            std::span<const int32_t> primaries) const {
   const pod::Layout& layout = node.layout();
-  return stage_.tally().contains("pod map restarted") &&
+  return stage_.map_was_restarted &&
          (std::ranges::any_of(shards, [&](uint32_t id) { return id >= layout.shape().shards; }) ||
           std::ranges::any_of(primaries, [&](uint32_t id) { return id >= layout.servers(); }));
 }

@@ -2,15 +2,10 @@
 
 #include <algorithm>
 
-#include "lab/sim/narration.h"
-
 namespace tenure::sim {
 namespace {
 
-using pod::Outcome;
-
 constexpr int kTimeoutsToRest = 60;
-constexpr uint32_t kOldEpochsRead = 4;
 
 }  // namespace
 
@@ -20,6 +15,7 @@ Examiner::Examiner(Pod& pod, Auditor& auditor, Clients& clients,
       stage_(pod.stage),
       auditor_(auditor),
       clients_(clients),
+      read_back_(pod, auditor, clients),
       watcher_(pod, clients, Watcher::Habits::kDiligent),
       server_watchers_(server_watchers) {}
 
@@ -28,30 +24,28 @@ void Examiner::examine() {
   if (!await_rest([this] { return complain(); })) return;
   stage_.note("the pod is at rest");
 
-  for (GroupId group; group.value < stage_.layout.groups(); ++group) read_back(group);
-  const pod::Tuning& tuning = stage_.plan.tuning;
-  const Instant give_up = stage_.now() + 3 * tuning.patience;
-  while (reads_open_ > 0 && stage_.now() < give_up && !stage_.failure()) {
-    stage_.scheduler.run_for(tuning.heartbeat / 4);
+  for (GroupId group; group.value < stage_.layout.groups(); ++group) {
+    read_back_.check(group,
+                     is_on_time(group) ? std::optional(watcher_.reached(group)) : std::nullopt);
   }
-  if (reads_open_ > 0) stage_.fail("stall", "{} reads got no answer", reads_open_);
+  read_back_.await_answers();
   // A proposal for a distant epoch rightly waits for it.
-  clients_.check_answered(std::min(
-      began,
-      stage_.now() - 3 * tuning.patience - stage_.plan.shape.epoch * int{pod::kMaxTicksAhead + 8}));
+  clients_.check_answered(
+      std::min(began, stage_.now() - 3 * stage_.plan.tuning.patience -
+                          stage_.plan.shape.epoch * int{pod::kMaxTicksAhead + 8}));
 }
 
 void Examiner::examine_under_cut() {
   // Where rot has not been scrubbed yet, the only sound copy may lie beyond the cut.
   std::vector<GroupId> sound;
   for (GroupId group; group.value < stage_.layout.groups(); ++group) {
-    if (auditor_.chronicle(group).can_any_majority_load()) sound.push_back(group);
+    if (auditor_.prognosis(group).can_any_majority_load()) sound.push_back(group);
   }
   // A change of members that is posted before the cut can be noticed may need both of its sides.
   const Instant noticed = stage_.now() + 2 * stage_.plan.tuning.heartbeat;
   const auto is_split = [&](GroupId group) {
     return std::ranges::none_of(pod_.servers(), [&](ServerId process) {
-      return auditor_.chronicle(group).can_resume(process);
+      return auditor_.prognosis(group).can_resume(process);
     });
   };
   std::set<GroupId> split_early;
@@ -111,8 +105,8 @@ Examiner::Complaint Examiner::complain() {
   for (GroupId group; group.value < stage_.layout.groups(); ++group) {
     const auto found = led.find(group);
     const pod::GroupStatus* status = found == led.end() ? nullptr : &found->second;
-    // A group may find a way that the chronicle does not demand. Then it must go all the way.
-    const Complaint complaint = status || auditor_.chronicle(group).can_resume()
+    // A group may find a way that the prognosis does not demand. Then it must go all the way.
+    const Complaint complaint = status || auditor_.prognosis(group).can_resume()
                                     ? complain_of_resumable(group, status)
                                     : complain_of_refusing(group);
     if (first.empty() && !complaint.empty()) first = fmt::format("group {} {}", group, complaint);
@@ -139,7 +133,7 @@ Examiner::Complaint Examiner::complain_of_resumable(GroupId group, const pod::Gr
     if (!watcher.via().running() || is_on_time(watcher.reached(group), detour)) continue;
     // A watch skips nothing, so it must wait for an epoch that only a dead memory has.
     const Epoch reached = watcher.reached(group);
-    if (reached != Epoch(0) && auditor_.chronicle(group).awaits_the_dead(reached + 1)) {
+    if (reached != Epoch(0) && auditor_.prognosis(group).awaits_the_dead(reached + 1)) {
       stage_.count("excused: looks at a watcher that awaits the dead");
       continue;
     }
@@ -150,11 +144,11 @@ Examiner::Complaint Examiner::complain_of_resumable(GroupId group, const pod::Gr
 
 Examiner::Complaint Examiner::complain_of_memories(GroupId group,
                                                    const pod::GroupStatus& status) const {
-  const Chronicle& chronicle = auditor_.chronicle(group);
+  const Prognosis prognosis = auditor_.prognosis(group);
   const pod::Tuning& tuning = stage_.plan.tuning;
   const auto is_running = [&](ServerId id) { return pod_.memory(id).running(); };
   const auto cell = stage_.layout.servers_in(stage_.layout.cell_of(group));
-  const bool intact = chronicle.is_intact();
+  const bool intact = prognosis.is_intact();
   const bool has_spare =
       std::ranges::count_if(cell, is_running) > std::ranges::count_if(status.memories, is_running);
 
@@ -164,12 +158,12 @@ Examiner::Complaint Examiner::complain_of_memories(GroupId group,
       if (has_spare && tuning.replace_after < 1min) {
         return fmt::format("keeps dead memory {}", id);
       }
-    } else if (!chronicle.has_vote(id)) {
+    } else if (!auditor_.chronicle(group).has_vote(id)) {
       return fmt::format("gives memory {} no vote", id);
     } else if (intact && !std::ranges::count(status.whole, id)) {
       return fmt::format("says that memory {} is not whole", id);
     } else if (intact && (!memory.rotten() || tuning.scrub_pause < 1min) &&
-               !chronicle.is_whole(memory)) {
+               !prognosis.is_whole(memory)) {
       return fmt::format("takes memory {} for whole, and it is not", id);
     }
   }
@@ -204,72 +198,6 @@ void Examiner::ask_status() {
       asked_ = nullptr;
     });
   });
-}
-
-void Examiner::read_back(GroupId group) {
-  if (!is_on_time(group)) {
-    stage_.count("groups that end refusing");
-    return read(group, Epoch(0), Outcome::kUnavailable);
-  }
-  stage_.count("groups that end settling");
-  read(group, Epoch(0), Outcome::kDecided);
-  if (!auditor_.chronicle(group).is_intact()) return stage_.count("groups that lost history");
-  for (uint32_t i = 0; i < kOldEpochsRead; ++i) {
-    const Epoch epoch(i == 0 ? 1 : stage_.dice.between(1, watcher_.reached(group).value));
-    read(group, epoch,
-         auditor_.is_in_history(group, epoch) ? Outcome::kDecided : Outcome::kUnavailable);
-  }
-}
-
-void Examiner::read(GroupId group, Epoch epoch, Outcome expected) {
-  std::vector<uint32_t> shards(stage_.layout.shards_in(group));
-  for (uint32_t i = 0; i < shards.size(); ++i) shards[i] = stage_.layout.shard_at(group, i);
-  ++reads_open_;
-  Process& via = pod_.any_process();
-  clients_.read(via, epoch, shards, [=, this, id = via.id()](const pod::Answers& answers) {
-    --reads_open_;
-    for (const Outcome outcome : answers.outcomes) {
-      if (outcome == expected) continue;
-      return stage_.fail("stall", "through p{}, epoch {} of group {} reads as {}, not {}", id,
-                         epoch, group, name(outcome), name(expected));
-    }
-    if (epoch == Epoch(0) && expected == Outcome::kDecided) check_primaries(shards, answers);
-  });
-}
-
-void Examiner::check_standing(Instance instance, ServerId primary) {
-  const pod::Layout& layout = stage_.layout;
-  const auto could_take = [&](const Process& other) {
-    return other.running() && other.node().ready() && layout.is_serving(other.id()) &&
-           layout.candidates().allows(instance.shard, other.id());
-  };
-  if (!layout.candidates().allows(instance.shard, primary)) {
-    stage_.fail("stall", "{} stays with {}, which is a candidate no longer", instance, primary);
-  } else if (!layout.is_serving(primary) && std::ranges::any_of(pod_.processes, could_take)) {
-    stage_.fail("stall", "{} stays with {}, which is drained", instance, primary);
-  }
-}
-
-void Examiner::check_primaries(const std::vector<uint32_t>& shards, const pod::Answers& answers) {
-  // One that cannot reach its memories may or may not count as live.
-  const auto is_surely_live = [&](ServerId id) {
-    return pod_.process(id).running() && pod_.process(id).node().ready();
-  };
-  for (size_t i = 0; i < shards.size(); ++i) {
-    const Instance instance{Epoch(answers.epochs[i]), shards[i]};
-    if (clients_.ledger().was_proposed_at_once(instance)) continue;
-    const int32_t primary = answers.primaries[i];
-    const auto may_serve = [&](const Process& process) {
-      return is_surely_live(process.id()) &&
-             stage_.layout.candidates().allows(shards[i], process.id());
-    };
-    if (primary == ownership::kNoPrimary ? std::ranges::any_of(pod_.processes, may_serve)
-                                         : !pod_.process(ServerId(primary)).running()) {
-      stage_.fail("stall", "{} has no live primary, but {}", instance, primary);
-    } else if (primary != ownership::kNoPrimary) {
-      check_standing(instance, ServerId(primary));
-    }
-  }
 }
 
 }  // namespace tenure::sim

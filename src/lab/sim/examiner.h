@@ -1,5 +1,6 @@
 #pragma once
 
+#include "lab/sim/read_back.h"
 #include "lab/sim/watcher.h"
 
 namespace tenure::sim {
@@ -36,15 +37,11 @@ class Examiner {
   bool is_on_time(GroupId group) const { return is_on_time(watcher_.reached(group)); }
   void ask_status();
 
-  void read_back(GroupId group);
-  void check_standing(Instance instance, ServerId primary);
-  void check_primaries(const std::vector<uint32_t>& shards, const pod::Answers& answers);
-  void read(GroupId group, Epoch epoch, pod::Outcome expected);
-
   Pod& pod_;
   Stage& stage_;
   Auditor& auditor_;
   Clients& clients_;
+  ReadBack read_back_;
   Watcher watcher_;
   const std::deque<Watcher>& server_watchers_;
   std::function<Complaint()> more_;
@@ -53,7 +50,6 @@ class Examiner {
   Process* asked_ = nullptr;  // For the status. It may be removed before it answers.
   uint64_t asked_life_ = 0;
   std::map<GroupId, Instant> recover_after_;
-  uint64_t reads_open_ = 0;
 };
 
 }  // namespace tenure::sim

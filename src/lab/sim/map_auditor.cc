@@ -19,7 +19,10 @@ void MapAuditor::acknowledged(ServerId memory, const memory::Write& write) {
   const auto map = decode<pod::PodMap>(checkpoint ? checkpoint->state : entry.payload);
   if (!map) return stage_.fail("format", "a pod map was decided that makes no sense");
 
-  if (decided->record.starts_branch()) stage_.count("pod map restarted");
+  if (decided->record.starts_branch()) {
+    stage_.map_was_restarted = true;
+    stage_.count("pod map restarted");
+  }
   const auto [known, is_new] = decided_.try_emplace(map->version, *map);
   if (is_new) stage_.count("pod maps decided");
   if (known->second != *map) {

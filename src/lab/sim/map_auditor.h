@@ -19,6 +19,7 @@ class MapAuditor {
 
   uint64_t newest_version() const { return decided_.empty() ? 0 : decided_.rbegin()->first; }
   const Chronicle& chronicle() const { return chronicle_; }
+  Prognosis prognosis() const { return chronicle_.prognosis(); }
 
  private:
   Stage& stage_;

@@ -247,7 +247,7 @@ void Memory::answer(memory::Sender to, memory::Reply reply) {
       }
     }
   }
-  pod_.carry(id_, to.server, to.route >> kTicketBits, std::move(reply));
+  pod_.carry_reply(id_, to.server, to.route >> kTicketBits, std::move(reply));
 }
 
 }  // namespace tenure::sim

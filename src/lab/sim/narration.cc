@@ -29,7 +29,41 @@ std::string access(std::string_view verb, const memory::Address& address, size_t
             : "");
 }
 
+template <typename Enum>
+std::string names(const std::vector<Enum>& values) {
+  std::vector<std::string_view> words;
+  for (const Enum value : values) words.push_back(name(value));
+  return fmt::format("{}", fmt::join(words, ", "));
+}
+
 }  // namespace
+
+std::string_view name(Fault fault) {
+  return look_up<Fault, kKindsOfFault>(
+      {"kill process", "pause process", "hold writes", "kill memory", "stop memory", "pause memory",
+       "tear write", "power cut", "blackout", "kill cell", "all but one dead", "full disk",
+       "stall disk", "rot", "cut", "slow", "skew", "recovery"},
+      fault);
+}
+
+std::string_view name(Cue cue) {
+  return look_up<Cue, kKindsOfCue>({"ballot", "grant", "takeover read", "rewrite", "record",
+                                    "change", "refill", "decided", "rescue"},
+                                   cue);
+}
+
+std::string_view name(Back back) {
+  return look_up<Back, kKindsOfBack>({"intact", "empty", "old", "corrupt", "unmounted"}, back);
+}
+
+std::string_view name(const pod::Change& change) {
+  return look_up<size_t, std::variant_size_v<pod::Change>>(
+      {"drain", "add", "remove", "replace", "reshard"}, change.index());
+}
+
+std::string_view name(pod::Changed::Verdict verdict) {
+  return look_up<pod::Changed::Verdict, 4>({"", "decided", "refused", "unavailable"}, verdict);
+}
 
 std::string_view name(Event event) {
   return look_up<Event, 12>(
@@ -49,6 +83,24 @@ std::string_view name(memory::Origin origin) {
 
 std::string brief(Incarnation incarnation) {
   return fmt::format("{:04x}", incarnation.value >> 48);
+}
+
+std::string describe(const Plan& plan) {
+  const auto& [seed, shape, tuning, sync_writes, weather, storm, load] = plan;
+  return fmt::format(
+      "seed {}: {} servers, {} replicas, {} shards, {} candidates, epoch {:g} ms, durability {}\n"
+      "tuning: heartbeat {:g} ms, timeout {:g} ms, replace after {:g} ms, scrub pause {:g} ms, "
+      "checkpoint {} bytes\n"
+      "weather: memory {:.3f} ms, message {:.3f} ms, step {:.3f} ms, loss {}, repeats {}, "
+      "stragglers {}, overtaking {}\n"
+      "storm: {:g} ms of {}; back {}; aimed at {}; leaves {} processes and {} memories dead",
+      seed, shape.racks.size(), shape.replicas, shape.shards, shape.candidates, in_ms(shape.epoch),
+      sync_writes ? "disk" : "memory", in_ms(tuning.heartbeat), in_ms(tuning.timeout),
+      in_ms(tuning.replace_after), in_ms(tuning.scrub_pause), tuning.checkpoint_bytes,
+      in_ms(weather.memory_delay), in_ms(weather.message_delay), in_ms(weather.step_delay),
+      weather.loss, weather.repeats, weather.stragglers, weather.overtaking, in_ms(storm.length),
+      names(storm.faults), names(storm.backs), names(storm.cues), storm.processes_left_dead,
+      storm.memories_left_dead);
 }
 
 std::string describe(const memory::Verb& verb, const memory::Completion& completion) {

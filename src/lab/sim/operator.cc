@@ -1,20 +1,13 @@
 #include "lab/sim/operator.h"
 
-#include <array>
+#include "lab/sim/narration.h"
 
 namespace tenure::sim {
-namespace {
-
-constexpr std::array kChangeNames = {"drain", "add", "remove", "replace", "reshard"};
-constexpr std::array kVerdictNames = {"", "decided", "refused", "unavailable"};
-
-}  // namespace
 
 void Operator::change(Process& via, pod::Change change, Done done) {
-  stage_.note("the operator asks p{} to {}", via.id(), kChangeNames[change.index()]);
+  stage_.note("the operator asks p{} to {}", via.id(), name(change));
   const auto answered = [this, change, done, counted = open_calls_](const pod::Changed& changed) {
-    const std::string outcome = fmt::format("{}: {}", kChangeNames[change.index()],
-                                            kVerdictNames[static_cast<size_t>(changed.verdict)]);
+    const std::string outcome = fmt::format("{}: {}", name(change), name(changed.verdict));
     stage_.note("{} {}", outcome, changed.reason);
     stage_.count(outcome);
     const auto* replace = std::get_if<pod::Replace>(&change);
@@ -107,7 +100,7 @@ std::string Operator::complaint() {
   if (complaint.empty() && auditor_.newest_version() > map.version)
     complaint = "a decided map is unknown";
   // The map's log may have lost its votes, and only an operator restarts it.
-  if (!complaint.empty() && stage_.now() >= nudge_after_ && !auditor_.chronicle().can_resume()) {
+  if (!complaint.empty() && stage_.now() >= nudge_after_ && !auditor_.prognosis().can_resume()) {
     nudge_after_ = stage_.now() + stage_.plan.tuning.patience * 2;
     bring_back_machines();
     change(pod_.any_process(), pod::Drain{});

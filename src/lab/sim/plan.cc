@@ -1,37 +1,12 @@
 #include "lab/sim/plan.h"
 
-#include <fmt/format.h>
-
 #include <algorithm>
-#include <array>
 
 #include "lab/sim/dice.h"
 #include "pod/pod_map.h"
 
 namespace tenure::sim {
 namespace {
-
-constexpr std::array kFaultNames = {"kill process",
-                                    "pause process",
-                                    "hold writes",
-                                    "kill memory",
-                                    "stop memory",
-                                    "pause memory",
-                                    "tear write",
-                                    "power cut",
-                                    "blackout",
-                                    "kill cell",
-                                    "all but one dead",
-                                    "full disk",
-                                    "stall disk",
-                                    "rot",
-                                    "cut",
-                                    "slow",
-                                    "skew",
-                                    "recovery"};
-constexpr std::array kCueNames = {"ballot", "grant",  "takeover read", "rewrite", "record",
-                                  "change", "refill", "decided",       "rescue"};
-constexpr std::array kBackNames = {"intact", "empty", "old", "corrupt", "unmounted"};
 
 // Any time will do, but not one whose arithmetic is the same as that of zero.
 constexpr WallTime kGenesis{1'800'000'000s + 123'456'789ns};
@@ -117,9 +92,9 @@ Storm draw_storm(Dice& dice, const Plan& plan) {
   Storm storm;
   storm.length = plan.tuning.timeout * dice.between(4, 16);
   storm.mean_gap = storm.length / dice.between(1, 12);
-  storm.faults = some_of<Fault>(dice, kFaultNames.size(), dice.among({0.1, 0.2, 0.5}));
-  storm.backs = some_of<Back>(dice, kBackNames.size(), 0.4);
-  storm.cues = some_of<Cue>(dice, kCueNames.size(), 0.3);
+  storm.faults = some_of<Fault>(dice, kKindsOfFault, dice.among({0.1, 0.2, 0.5}));
+  storm.backs = some_of<Back>(dice, kKindsOfBack, 0.4);
+  storm.cues = some_of<Cue>(dice, kKindsOfCue, 0.3);
   storm.cue_chance = dice.among({0.03, 0.15, 0.5});
   storm.most_aimed = dice.between(0, 12);
   storm.most_wipes = dice.among({1U, 2U, 3U, 20U});
@@ -131,18 +106,7 @@ Storm draw_storm(Dice& dice, const Plan& plan) {
   return storm;
 }
 
-template <typename Enum>
-std::string names(const std::vector<Enum>& values) {
-  std::vector<std::string_view> words;
-  for (const Enum value : values) words.push_back(name(value));
-  return fmt::format("{}", fmt::join(words, ", "));
-}
-
 }  // namespace
-
-std::string_view name(Fault fault) { return kFaultNames[static_cast<size_t>(fault)]; }
-std::string_view name(Cue cue) { return kCueNames[static_cast<size_t>(cue)]; }
-std::string_view name(Back back) { return kBackNames[static_cast<size_t>(back)]; }
 
 Plan calm_plan(uint64_t seed, uint32_t servers, uint32_t replicas, uint32_t shards) {
   Plan plan{.seed = seed};
@@ -188,24 +152,6 @@ Plan with_changes(Plan plan) {
   // Disks that are written behind may all forget a change, and with it the servers that it added.
   plan.sync_writes |= std::ranges::any_of(plan.storm.faults, cuts_power);
   return plan;
-}
-
-std::string describe(const Plan& plan) {
-  const auto& [seed, shape, tuning, sync_writes, weather, storm, load] = plan;
-  return fmt::format(
-      "seed {}: {} servers, {} replicas, {} shards, {} candidates, epoch {:g} ms, durability {}\n"
-      "tuning: heartbeat {:g} ms, timeout {:g} ms, replace after {:g} ms, scrub pause {:g} ms, "
-      "checkpoint {} bytes\n"
-      "weather: memory {:.3f} ms, message {:.3f} ms, step {:.3f} ms, loss {}, repeats {}, "
-      "stragglers {}, overtaking {}\n"
-      "storm: {:g} ms of {}; back {}; aimed at {}; leaves {} processes and {} memories dead",
-      seed, shape.racks.size(), shape.replicas, shape.shards, shape.candidates, in_ms(shape.epoch),
-      sync_writes ? "disk" : "memory", in_ms(tuning.heartbeat), in_ms(tuning.timeout),
-      in_ms(tuning.replace_after), in_ms(tuning.scrub_pause), tuning.checkpoint_bytes,
-      in_ms(weather.memory_delay), in_ms(weather.message_delay), in_ms(weather.step_delay),
-      weather.loss, weather.repeats, weather.stragglers, weather.overtaking, in_ms(storm.length),
-      names(storm.faults), names(storm.backs), names(storm.cues), storm.processes_left_dead,
-      storm.memories_left_dead);
 }
 
 }  // namespace tenure::sim

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <optional>
-#include <string>
 #include <vector>
 
 #include "pod/settings.h"
@@ -53,9 +52,9 @@ enum class Back : uint8_t {
   kUnmounted,  // Empty for now. The disk is set aside, and is the old copy from then on.
 };
 
-std::string_view name(Fault fault);
-std::string_view name(Cue cue);
-std::string_view name(Back back);
+inline constexpr size_t kKindsOfFault = static_cast<size_t>(Fault::kRecovery) + 1;
+inline constexpr size_t kKindsOfCue = static_cast<size_t>(Cue::kRescue) + 1;
+inline constexpr size_t kKindsOfBack = static_cast<size_t>(Back::kUnmounted) + 1;
 
 // How the fabric and the machines behave. Only the usual delays outlast the storm.
 struct Weather {
@@ -111,7 +110,5 @@ Plan draw_plan(uint64_t seed, std::optional<uint32_t> servers = {});
 
 // The same, with an operator who changes the pod during the storm.
 Plan with_changes(Plan plan);
-
-std::string describe(const Plan& plan);
 
 }  // namespace tenure::sim

@@ -78,7 +78,7 @@ void Pod::follow(const pod::Layout& layout) {
 }
 
 // A message may reach a later life of the process than the one that it was meant for.
-void Pod::carry(Traffic traffic, ServerId from, ServerId to, Bytes message) {
+void Pod::carry_message(Traffic traffic, ServerId from, ServerId to, Bytes message) {
   ++volume_.messages;
   hooks.sending(traffic, from, to, message);
   stage.absorb(checksum(message, 0));
@@ -87,7 +87,7 @@ void Pod::carry(Traffic traffic, ServerId from, ServerId to, Bytes message) {
   });
 }
 
-void Pod::carry(ServerId from, uint64_t life, ServerId to, memory::Request request) {
+void Pod::carry_request(ServerId from, uint64_t life, ServerId to, memory::Request request) {
   ++volume_.requests;
   stage.absorb(request.ops.size());
   wire.carry(Traffic::kRequest, from, to,
@@ -96,7 +96,7 @@ void Pod::carry(ServerId from, uint64_t life, ServerId to, memory::Request reque
              });
 }
 
-void Pod::carry(ServerId from, ServerId to, uint64_t life, memory::Reply reply) {
+void Pod::carry_reply(ServerId from, ServerId to, uint64_t life, memory::Reply reply) {
   for (const auto& completion : reply.completions) volume_.reply_bytes += completion.data.size();
   stage.absorb(volume_.reply_bytes);
   wire.carry(Traffic::kReply, from, to, [this, from, to, life, reply = std::move(reply)]() mutable {

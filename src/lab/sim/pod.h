@@ -53,9 +53,9 @@ class Pod {
   // A process goes by this layout now. If it is the first, machines are brought and taken away.
   void follow(const pod::Layout& layout);
 
-  void carry(Traffic traffic, ServerId from, ServerId to, Bytes message);
-  void carry(ServerId from, uint64_t life, ServerId memory, memory::Request request);
-  void carry(ServerId memory, ServerId to, uint64_t life, memory::Reply reply);
+  void carry_message(Traffic traffic, ServerId from, ServerId to, Bytes message);
+  void carry_request(ServerId from, uint64_t life, ServerId memory, memory::Request request);
+  void carry_reply(ServerId memory, ServerId to, uint64_t life, memory::Reply reply);
 
   struct Volume {
     uint64_t requests = 0;

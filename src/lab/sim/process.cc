@@ -103,7 +103,7 @@ void Process::post(ServerId memory, memory::Request request) {
   if (holding_ && should_hold(memory, request)) {
     held_.push_back({memory, life_, std::move(request)});
   } else {
-    pod_.carry(id_, life_, memory, std::move(request));
+    pod_.carry_request(id_, life_, memory, std::move(request));
   }
 }
 
@@ -118,20 +118,20 @@ bool Process::release_writes() {
   holding_ = false;
   const bool any = !held_.empty();
   for (Held& held : std::exchange(held_, {})) {
-    pod_.carry(id_, held.life, held.memory, std::move(held.request));
+    pod_.carry_request(id_, held.life, held.memory, std::move(held.request));
   }
   return any;
 }
 
 void Process::send(ServerId process, Bytes message) {
-  if (running_) pod_.carry(Traffic::kMessage, id_, process, std::move(message));
+  if (running_) pod_.carry_message(Traffic::kMessage, id_, process, std::move(message));
 }
 
 void Process::signal(ServerId process, Bytes message) {
   if (message.size() > pod::kMaxSignalBytes) {
     stage_.fail("signal", "p{} sent a signal of {} bytes", id_, message.size());
   }
-  if (running_) pod_.carry(Traffic::kSignal, id_, process, std::move(message));
+  if (running_) pod_.carry_message(Traffic::kSignal, id_, process, std::move(message));
 }
 
 void Process::on_map(const pod::Layout& layout) {

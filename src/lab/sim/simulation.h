@@ -33,8 +33,8 @@ class Simulation {
   Nemesis nemesis_;
   std::deque<Watcher> watchers_;
   std::deque<Watcher> server_watchers_;
-  std::vector<consensus::Ballot>
-      last_ballots_;  // By group: the last under which a record was posted.
+  // By group: the last under which a record was posted.
+  std::vector<consensus::Ballot> last_ballots_;
 };
 
 struct Verdict {

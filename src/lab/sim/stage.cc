@@ -1,5 +1,7 @@
 #include "lab/sim/stage.h"
 
+#include "lab/sim/narration.h"
+
 namespace tenure::sim {
 
 Stage::Stage(Plan drawn, Trace trace)

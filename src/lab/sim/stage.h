@@ -38,8 +38,9 @@ class Stage {
   const Plan plan;
   pod::Layout layout;  // By the newest map that any process has gone by.
   std::vector<pod::Layout> earlier_layouts;
-  uint32_t most_shards =
-      plan.shape.shards;  // In any of them: a restart of the map may forget some.
+  // In any of them: a restart of the map may forget some.
+  uint32_t most_shards = plan.shape.shards;
+  bool map_was_restarted = false;
   Scheduler scheduler;
   Dice dice;
 

@@ -1,0 +1,37 @@
+#pragma once
+
+#include "lab/sim/holdings.h"
+#include "lab/sim/proposals.h"
+
+namespace tenure::sim {
+
+// What a correct pod can still make of one log, with what the memories hold at this moment.
+class Prognosis {
+ public:
+  Prognosis(Pod& pod, const Holdings& holdings, const Proposals& proposals)
+      : pod_(pod), holdings_(holdings), proposals_(proposals) {}
+
+  // Whether the memories that are running have all that a takeover needs; or, given a
+  // process, those of them that it is not cut off from.
+  bool can_resume(std::optional<ServerId> led_by = {}) const;
+  // Whether the log since the last checkpoint is sound on so many that any majority has all of it.
+  bool can_any_majority_load() const;
+  // Whether every entry before the last is still in the log of some memory that is running.
+  bool is_intact() const;
+  // Whether a member is dead, and no running memory has some entry between this epoch and the
+  // checkpoint before it.
+  bool awaits_the_dead(Epoch epoch) const;
+  // Whether the memory's log has every decided entry but the last.
+  bool is_whole(const Memory& memory) const;
+
+ private:
+  using Newest = std::map<ServerId, std::optional<consensus::Accepted>>;  // By memory.
+
+  bool can_load(const consensus::Record& record, const Newest& newest_of) const;
+
+  Pod& pod_;
+  const Holdings& holdings_;
+  const Proposals& proposals_;
+};
+
+}  // namespace tenure::sim

@@ -1,0 +1,91 @@
+#include "lab/sim/read_back.h"
+
+#include <algorithm>
+
+#include "lab/sim/narration.h"
+
+namespace tenure::sim {
+namespace {
+
+using pod::Outcome;
+
+constexpr uint32_t kOldEpochsRead = 4;
+
+}  // namespace
+
+void ReadBack::check(GroupId group, std::optional<Epoch> settled) {
+  if (!settled) {
+    stage_.count("groups that end refusing");
+    return read(group, Epoch(0), Outcome::kUnavailable);
+  }
+  stage_.count("groups that end settling");
+  read(group, Epoch(0), Outcome::kDecided);
+  if (!auditor_.prognosis(group).is_intact()) return stage_.count("groups that lost history");
+  for (uint32_t i = 0; i < kOldEpochsRead; ++i) {
+    const Epoch epoch(i == 0 ? 1 : stage_.dice.between(1, settled->value));
+    read(group, epoch,
+         auditor_.is_in_history(group, epoch) ? Outcome::kDecided : Outcome::kUnavailable);
+  }
+}
+
+void ReadBack::read(GroupId group, Epoch epoch, Outcome expected) {
+  std::vector<uint32_t> shards(stage_.layout.shards_in(group));
+  for (uint32_t i = 0; i < shards.size(); ++i) shards[i] = stage_.layout.shard_at(group, i);
+  ++reads_open_;
+  Process& via = pod_.any_process();
+  clients_.read(via, epoch, shards, [=, this, id = via.id()](const pod::Answers& answers) {
+    --reads_open_;
+    for (const Outcome outcome : answers.outcomes) {
+      if (outcome == expected) continue;
+      return stage_.fail("stall", "through p{}, epoch {} of group {} reads as {}, not {}", id,
+                         epoch, group, name(outcome), name(expected));
+    }
+    if (epoch == Epoch(0) && expected == Outcome::kDecided) check_primaries(shards, answers);
+  });
+}
+
+void ReadBack::check_standing(Instance instance, ServerId primary) {
+  const pod::Layout& layout = stage_.layout;
+  const auto could_take = [&](const Process& other) {
+    return other.running() && other.node().ready() && layout.is_serving(other.id()) &&
+           layout.candidates().allows(instance.shard, other.id());
+  };
+  if (!layout.candidates().allows(instance.shard, primary)) {
+    stage_.fail("stall", "{} stays with {}, which is a candidate no longer", instance, primary);
+  } else if (!layout.is_serving(primary) && std::ranges::any_of(pod_.processes, could_take)) {
+    stage_.fail("stall", "{} stays with {}, which is drained", instance, primary);
+  }
+}
+
+void ReadBack::check_primaries(const std::vector<uint32_t>& shards, const pod::Answers& answers) {
+  // One that cannot reach its memories may or may not count as live.
+  const auto is_surely_live = [&](ServerId id) {
+    return pod_.process(id).running() && pod_.process(id).node().ready();
+  };
+  for (size_t i = 0; i < shards.size(); ++i) {
+    const Instance instance{Epoch(answers.epochs[i]), shards[i]};
+    if (clients_.ledger().was_proposed_at_once(instance)) continue;
+    const int32_t primary = answers.primaries[i];
+    const auto may_serve = [&](const Process& process) {
+      return is_surely_live(process.id()) &&
+             stage_.layout.candidates().allows(shards[i], process.id());
+    };
+    if (primary == ownership::kNoPrimary ? std::ranges::any_of(pod_.processes, may_serve)
+                                         : !pod_.process(ServerId(primary)).running()) {
+      stage_.fail("stall", "{} has no live primary, but {}", instance, primary);
+    } else if (primary != ownership::kNoPrimary) {
+      check_standing(instance, ServerId(primary));
+    }
+  }
+}
+
+void ReadBack::await_answers() {
+  const pod::Tuning& tuning = stage_.plan.tuning;
+  const Instant give_up = stage_.now() + 3 * tuning.patience;
+  while (reads_open_ > 0 && stage_.now() < give_up && !stage_.failure()) {
+    stage_.scheduler.run_for(tuning.heartbeat / 4);
+  }
+  if (reads_open_ > 0) stage_.fail("stall", "{} reads got no answer", reads_open_);
+}
+
+}  // namespace tenure::sim
