@@ -115,3 +115,4 @@
 | `tenure up` once found a port in use that it had just chosen | `make test` in a new Debian 12 | A restored pod gave up its claim on the ports of servers that had been added, just before it started them. It now claims every server's ([build.md](build.md#the-final-code)) |
 | An accented letter outside quotes in a TOML file was undefined behaviour, inside toml++ 3.3 | `fuzz-scenario` | Its test for white space is compiled to answer no there |
 | A leader that was over an epoch late sealed the newest epoch, and dropped the proposals that it held for those before, though their primaries were alive | `test_an_epoch_that_is_full_is_refused_with_a_pushback_and_is_still_sealed`, on a machine that was compiling | [One record decides them](late-seals.md) before the seal |
+| The simulator's check wanted the last process to finish its own removal, and to go on settling | Seed 17,096,391 | It must settle alone, and the removal must finish once a second process starts |

@@ -192,6 +192,7 @@ It did, though only with `--changes`. These ran on AMD EPYC VMs of 8 cores, and 
 
 Half of the seeds have a hub, and about a third rare beats. The last 300,000 simulated 3.9 days and dealt 2,940,838 faults. The next unused seed is 18,030,001.
 
-**Seed 17096391 (`--changes`) still fails.** A proposer died while its map was on a minority. That map lay there until every process but one had been killed, and the survivor then found it and
+**Seed 17096391 (`--changes`) was the check's.** A proposer died while its map was on a minority. That map lay there until every process but one had been killed, and the survivor then found it and
 decided it, rightly. The change was not carried out, though the groups went on settling. It removes the survivor itself, and a process that is leaving does not run changes: it would stop the pod's last process.
-So the check asks too much there. We have changed neither the check nor the system.
+No system could have passed: the check wanted the removal finished and epochs settled, and a removed process stops. Of the two promises, settling with one process alive comes first.
+Now a survivor that is leaving must pass every other check alone. Then one process that stays is started, and the whole check, with the removal, must pass again. Every other run is as it was.

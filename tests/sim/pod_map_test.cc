@@ -200,6 +200,22 @@ TEST_F(PodMap, AChangeFinishesWhoeverDiesHalfWay) {
   }
 }
 
+TEST_F(PodMap, TheLastProcessSettlesOnAndIsRemovedOnlyOnceAnotherRuns) {
+  start(calm_plan(1, 8, 5, 16));
+  const ServerId leaver(7);
+  ASSERT_EQ(decide(leaver.value, pod::Remove{{leaver}}).verdict, kDecided);
+  for (const ServerId id : ids(0, 6)) pod().process(id).crash();
+  run_for(5s);
+  EXPECT_EQ(map().standing_of(leaver), pod::Standing::kLeaving);
+  for (GroupId group; group.value < stage().layout.groups(); ++group) {
+    EXPECT_GE(simulation_->auditor.settled(group) + 1, stage().epoch());
+  }
+
+  pod().processes[3].start();
+  EXPECT_TRUE(run_until([&] { return stage().layout.is_removed(leaver); }));
+  simulation_->examine();
+}
+
 // The groups of cell 1 are bound for all the others. The cut comes at each step of their way.
 TEST_F(PodMap, GroupsSettleAndMoveOnWhileMessagesBetweenTheirCellsAreCut) {
   for (const auto& cut_cells : std::vector<std::vector<uint32_t>>{{0}, {1}, {2}, {1, 3}}) {

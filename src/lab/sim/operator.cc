@@ -87,7 +87,7 @@ void Operator::bring_back_machines() {
   }
 }
 
-std::string Operator::complaint() {
+std::string Operator::complaint(bool changes_must_finish) {
   const pod::PodMap& map = stage_.layout.map();
   std::string complaint;
   for (const ServerId id : pod_.servers()) {
@@ -96,7 +96,8 @@ std::string Operator::complaint() {
       complaint = fmt::format("p{} lacks pod map {}", id, map.version);
     }
   }
-  if (complaint.empty() && map.is_in_flux()) complaint = "a change is not finished";
+  if (complaint.empty() && changes_must_finish && map.is_in_flux())
+    complaint = "a change is not finished";
   if (complaint.empty() && auditor_.newest_version() > map.version)
     complaint = "a decided map is unknown";
   // The map's log may have lost its votes, and only an operator restarts it.

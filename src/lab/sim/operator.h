@@ -18,7 +18,7 @@ class Operator {
   void begin_changes();
 
   // Why the pod has not come to rest under one map. Empty if it has.
-  std::string complaint();
+  std::string complaint(bool changes_must_finish = true);
 
  private:
   void bring_back_machines();

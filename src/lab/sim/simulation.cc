@@ -1,7 +1,6 @@
 #include "lab/sim/simulation.h"
 
 #include "base/check.h"
-#include "lab/sim/examiner.h"
 
 namespace tenure::sim {
 
@@ -92,18 +91,36 @@ void Simulation::examine() {
   Examiner examiner(pod, auditor, clients, server_watchers_);
   if (stage.plan.storm.changes > 0) examiner.expect([this] { return human.complaint(); });
   examiner.examine();
-  if (stage.plan.storm.changes > 0 && !stage.failure()) {
-    // It starts from its configuration, which is as old as the server.
-    const ServerId survivor = stage.dice.among(pod.servers());
-    for (Process& process : pod.processes) process.crash();
-    pod.process(survivor).start();
-    examiner.examine();
-  }
+  if (stage.plan.storm.changes > 0 && !stage.failure()) examine_lone_survivor(examiner);
   if (stage.plan.storm.lasting_cut && !stage.failure()) {
     nemesis_.cut_for_good();
     examiner.examine_under_cut();
   }
   stage.scheduler.halt();
+}
+
+// It starts from its configuration, which is as old as the server.
+void Simulation::examine_lone_survivor(Examiner& examiner) {
+  const ServerId survivor = stage.dice.among(pod.servers());
+  for (Process& process : pod.processes) process.crash();
+  pod.process(survivor).start();
+  // It may find a removal of itself that a dead proposer left half decided. To finish that would
+  // stop the last process, so it must go on settling, and the removal must wait for one that stays.
+  const auto is_leaving = [this, survivor] {
+    return !stage.is_forgotten(survivor) &&
+           stage.layout.map().standing_of(survivor) == pod::Standing::kLeaving;
+  };
+  examiner.expect(
+      [this, is_leaving] { return human.complaint(/*changes_must_finish=*/!is_leaving()); });
+  examiner.examine();
+  if (stage.failure() || !is_leaving()) return;
+
+  stage.count("removals that waited for a process that stays");
+  std::vector<ServerId> staying = pod.servers();
+  std::erase_if(staying, [&](ServerId id) { return !stage.layout.map().stays(id); });
+  pod.process(stage.dice.among(staying)).start();
+  examiner.expect([this] { return human.complaint(); });
+  examiner.examine();
 }
 
 Verdict run(Plan plan, Trace trace) {

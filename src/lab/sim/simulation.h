@@ -1,5 +1,6 @@
 #pragma once
 
+#include "lab/sim/examiner.h"
 #include "lab/sim/nemesis.h"
 #include "lab/sim/operator.h"
 #include "lab/sim/watcher.h"
@@ -27,6 +28,7 @@ class Simulation {
   void examine();
 
  private:
+  void examine_lone_survivor(Examiner& examiner);
   void on_posting(ServerId process, ServerId memory, const memory::Verb& verb);
   void on_event(ServerId process, Event event, GroupId group);
 
