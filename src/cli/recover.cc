@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <iostream>
 #include <map>
+#include <thread>
 
 #include "cli/remote/output.h"
 #include "cli/remote/text.h"
@@ -13,6 +14,8 @@ namespace tenure::cli::recover_command {
 namespace {
 
 constexpr std::string_view kConsent = "lose these epochs";
+constexpr Duration kLookEvery = 100ms;
+constexpr int kMostLooks = 30;
 
 struct Flags {
   std::string groups;
@@ -21,14 +24,26 @@ struct Flags {
 
 using Recoveries = std::map<uint32_t, v1::RecoverResponse>;
 
-client::Reply<std::vector<uint32_t>> refusing_groups(client::Client& client) {
-  return client.status().map([](const v1::StatusResponse& status) {
-    std::vector<uint32_t> ids;
-    for (const auto& group : status.groups()) {
-      if (group.needs_recovery()) ids.push_back(group.id());
+struct Needs {
+  std::vector<uint32_t> refusing;
+  std::vector<uint32_t> unknown;  // They have no leader, but do not ask for a recovery.
+};
+
+// A group is often without a leader for a moment, so it asks again.
+client::Reply<Needs> find_needs(client::Client& client) {
+  for (int looks = 1;; ++looks, std::this_thread::sleep_for(kLookEvery)) {
+    const auto status = client.status();
+    if (!status) return tl::unexpected(status.error());
+    Needs needs;
+    for (const auto& group : status->groups()) {
+      if (group.needs_recovery()) {
+        needs.refusing.push_back(group.id());
+      } else if (group.leader() < 0) {
+        needs.unknown.push_back(group.id());
+      }
     }
-    return ids;
-  });
+    if (needs.unknown.empty() || looks == kMostLooks) return needs;
+  }
 }
 
 // Stops at the first call that fails. What came before it stays in `recoveries`.
@@ -104,11 +119,21 @@ Exit run(const Flags& flags, Target target) {
     if (!groups) return complain(Exit::kBadInput, groups.error());
     return recover(*groups, flags.confirmed, target);
   }
-  const auto groups = refusing_groups(target.client);
-  if (!groups) return complain(groups.error());
-  if (!groups->empty()) return recover(*groups, flags.confirmed, target);
-  target.json ? print_json(Json::array()) : fmt::print("No group needs recovery.\n");
-  return Exit::kOk;
+  const auto needs = find_needs(target.client);
+  if (!needs) return complain(needs.error());
+  Exit exit = Exit::kOk;
+  if (!needs->refusing.empty()) {
+    exit = recover(needs->refusing, flags.confirmed, target);
+  } else if (target.json) {
+    print_json(Json::array());
+  } else if (needs->unknown.empty()) {
+    fmt::print("No group needs recovery.\n");
+  }
+  if (needs->unknown.empty()) return exit;
+  return complain(Exit::kFailed,
+                  fmt::format("groups {} have no leader, and it is not known whether they need "
+                              "recovery; `tenure doctor` says what they wait for",
+                              ranges(needs->unknown)));
 }
 
 Command::Run define(CLI::App& command) {

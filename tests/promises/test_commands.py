@@ -127,6 +127,14 @@ def test_commands_speak_tls_to_a_pod_that_asks_for_it(tmp_path):
         tenure("down", "--dir", tmp_path)
 
 
+def test_recover_does_not_say_that_all_is_well_with_groups_that_it_cannot_judge(pod):
+    for memory in pod.memories[:3]:
+        memory.kill()
+    eventually(lambda: all(g.leader == -1 for g in pod.status().groups), "no group has a leader")
+    done = pod.cli("recover", "--confirm", check=False)
+    assert (done.returncode, done.stdout) == (1, "") and "groups 0-4 have no leader" in done.stderr
+
+
 def test_recover_acts_only_on_the_words_that_it_asks_for(make_pod):
     pod = make_pod(servers=3, replicas=3)
     for memory in pod.memories[:2]:
