@@ -24,3 +24,14 @@ thought, and it passes the test of a stall. But where a record takes longer than
 already lie ahead of a seal. Beyond a million early values in a group, the rest are passed over as before.
 
 **What it does not mend.** A proposal is stored nowhere until it is decided. If its leader falls at the tick, it can reach the next one after the seal.
+
+## The other tests under stalls
+
+We then ran 168 of the tests on real pods four times each, on 8 cores, and stopped some or all of each test's programs for 100 to 600 ms, every 0.25 to 1.5 s on average.
+None gave a wrong answer. Besides this test, these failed:
+
+| What failed | Whose fault |
+|---|---|
+| `tenure recover` said that no group needed it, when none had answered | The command's. Mended |
+| A blocked watcher was never ended, and keepalives did not come | gRPC starts its wait afresh after a stop signal, so an idle process's timers came late |
+| Five tests expected a stalled server to keep its shards or its place | The tests'. Four now give their pods a timeout of 1.5 s, and assert what they did before. One tries again if a replacement is refused because other memories are silent or behind |

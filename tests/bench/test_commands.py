@@ -7,7 +7,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from local_pod import TENURE, eventually, tenure
+from local_pod import SLOW_TO_SUSPECT, TENURE, eventually, tenure
 
 SMALL = """
 seconds = {seconds}
@@ -127,7 +127,9 @@ def test_a_tear_that_is_undone_before_any_write_leaves_no_host_doomed(make_pod):
     assert all(state_of(pid) not in ("", "T", "Z") for pid in hosts)
 
 
-def test_faults_by_hand_stay_until_they_are_undone(pod):
+def test_faults_by_hand_stay_until_they_are_undone(make_pod):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+
     def primaries():
         return {primary for primary, _ in pod.settles(via=4)}
 

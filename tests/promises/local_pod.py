@@ -18,6 +18,8 @@ from program import Program
 TENURE = Path(os.environ["TENURE_BUILD"]) / "bin" / "tenure"
 # Of every wait. It is far beyond what is needed: these tests are not about speed.
 PATIENCE_S = 60
+# For a test that needs the living never to be taken for dead, which a busy machine may cause.
+SLOW_TO_SUSPECT = {"timeout_ms": 1500, "heartbeat_ms": 20}
 LOG_START = 4096  # In a log's file.
 CHANNEL_OPTIONS = [
     ("grpc.initial_reconnect_backoff_ms", 100),

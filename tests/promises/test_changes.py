@@ -4,7 +4,7 @@ import json
 import subprocess
 
 import tenure_pb2 as pb
-from local_pod import TENURE, eventually, outcomes_of, tenure
+from local_pod import SLOW_TO_SUSPECT, TENURE, eventually, outcomes_of, tenure
 from program import Program
 from traffic import traffic
 
@@ -34,7 +34,7 @@ def cells(pod):
 
 
 def test_a_rolling_restart_never_stops_a_primary(make_pod):
-    pod = make_pod(servers=10, candidates=3)
+    pod = make_pod(servers=10, candidates=3, **SLOW_TO_SUSPECT)
     pod.decided(1)
     for victim in pod.servers:
         via = (victim + 1) % len(pod.servers)
@@ -138,15 +138,21 @@ def test_servers_are_added_from_folders_on_other_machines(make_pod, tmp_path):
 
 
 def test_replacing_every_server_keeps_all_history(pod):
+    def replace(victim):
+        done = server(pod, "replace", victim, check=False)
+        # It is right to refuse while two others are stalled or behind, and for no other reason.
+        assert done.returncode == 0 or "whole memories, and a majority is 3" in done.stderr
+        return done.returncode == 0
+
     pod.move(pod.shards, primary=4)
     for victim in pod.servers:
-        server(pod, "replace", victim)
+        eventually(lambda: replace(victim), f"server {victim} is replaced")
     follow_programs(pod)
     pod.read_back()
 
 
 def test_a_pod_that_has_lost_some_history_can_still_be_changed(make_pod):
-    pod = make_pod(servers=6, shards=12000)
+    pod = make_pod(servers=6, shards=12000, **SLOW_TO_SUSPECT)
     epochs = [pod.move(pod.shards, primary=i % 2)[0] for i in range(12)]
     pod.rot_everywhere(group=0, position=40_000)
     eventually(lambda: "history is lost" in pod.status().groups[0].trouble, "the scrub finds it")
@@ -173,7 +179,8 @@ def test_changes_that_would_cost_a_majority_are_refused(pod):
     assert pod.status().map_version == 0
 
 
-def test_shards_are_added_and_their_candidates_set(pod, tmp_path):
+def test_shards_are_added_and_their_candidates_set(make_pod, tmp_path):
+    pod = make_pod(**SLOW_TO_SUSPECT)
     old, _ = pod.move([0], primary=4)
     file = tmp_path / "candidates"
     file.write_text("# New volumes\n200-249 = 3,1\n\n0 = 2  # Moved\n")

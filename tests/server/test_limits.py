@@ -14,7 +14,7 @@ import tenure_pb2 as pb
 import tenure_pb2_grpc
 from grpc import StatusCode
 from harness import bearer, channel_to, code_of, connect, get, metric, split_address
-from local_pod import PATIENCE_S, eventually
+from local_pod import PATIENCE_S, SLOW_TO_SUSPECT, eventually
 
 PREFACE = b"PRI * HTTP/2.0\r\n\r\nSM\r\n\r\n"
 DATA, HEADERS, SETTINGS = 0, 1, 4
@@ -150,7 +150,7 @@ def test_overload_is_refused_and_cancelled_calls_give_their_places_back(make_pod
 
 
 def test_an_epoch_that_is_full_is_refused_with_a_pushback_and_is_still_sealed(make_pod):
-    pod = make_pod(epoch_ms=200)
+    pod = make_pod(epoch_ms=200, **SLOW_TO_SUSPECT)
     stub, metadata = stub_for(pod), bearer(pod.json["token"])
     count, epoch = 65_536, pod.epoch_now() + 60
     request = pb.ProposeRequest(

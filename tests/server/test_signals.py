@@ -9,7 +9,7 @@ import tenure_pb2 as pb
 from google.protobuf import descriptor_pb2, descriptor_pool, message_factory
 from grpc import StatusCode
 from harness import ROOT, channel_to, code_of, get, metric
-from local_pod import PATIENCE_S, eventually
+from local_pod import PATIENCE_S, SLOW_TO_SUSPECT, eventually
 
 SERVING, NOT_SERVING = b"\x08\x01", b"\x08\x02"
 
@@ -18,7 +18,8 @@ def leader_of(pod):
     return pod.status().groups[0].leader
 
 
-def test_metrics_are_clean_and_have_all_that_alerts_and_the_dashboard_use(pod):
+def test_metrics_are_clean_and_have_all_that_alerts_and_the_dashboard_use(make_pod):
+    pod = make_pod(**SLOW_TO_SUSPECT)
     leader = leader_of(pod)
     _, page = get(pod.json["servers"][leader]["http"], "/metrics")
     subprocess.run(["promtool", "check", "metrics"], input=page, text=True, check=True)
