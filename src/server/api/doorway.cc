@@ -2,10 +2,7 @@
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
-#include <poll.h>
 #include <sys/resource.h>
-
-#include <thread>
 
 #include "fabric/socket.h"
 
@@ -31,25 +28,28 @@ Result<Doorway> Doorway::listen(const Address& address) {
       .map([](Descriptor listening) { return Doorway(std::move(listening)); });
 }
 
-void Doorway::run(grpc::experimental::ExternalConnectionAcceptor& grpc) {
-  for (;;) {
-    pollfd wanted{listening_.get(), POLLIN};
-    ::poll(&wanted, 1, -1);
-    const int connection =
-        ::accept4(listening_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
-    if (connection < 0) {
-      if (!fabric::would_block()) std::this_thread::sleep_for(10ms);
-    } else if (!has_room_for(connection)) {
-      ::close(connection);
-    } else {
-      const int yes = 1;
-      ::setsockopt(connection, IPPROTO_TCP, TCP_NODELAY, &yes, sizeof yes);
-      grpc::experimental::ExternalConnectionAcceptor::NewConnectionParameters parameters;
-      parameters.listener_fd = listening_.get();
-      parameters.fd = connection;
-      grpc.HandleNewConnection(&parameters);
-    }
+void Doorway::lead_to(grpc::ServerBuilder& builder,
+                      std::shared_ptr<grpc::ServerCredentials> credentials) {
+  grpc_ = builder.experimental().AddExternalConnectionAcceptor(
+      grpc::ServerBuilder::experimental_type::ExternalConnectionType::FROM_FD,
+      std::move(credentials));
+}
+
+bool Doorway::let_one_in() {
+  const int connection =
+      ::accept4(listening_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC);
+  if (connection < 0) return fabric::would_block();
+  if (!has_room_for(connection)) {
+    ::close(connection);
+    return true;
   }
+  const int yes = 1;
+  ::setsockopt(connection, IPPROTO_TCP, TCP_NODELAY, &yes, sizeof yes);
+  grpc::experimental::ExternalConnectionAcceptor::NewConnectionParameters parameters;
+  parameters.listener_fd = listening_.get();
+  parameters.fd = connection;
+  grpc_->HandleNewConnection(&parameters);
+  return true;
 }
 
 }  // namespace tenure::server

@@ -14,13 +14,19 @@ class Doorway {
  public:
   static Result<Doorway> listen(const Address& address);
 
-  // On a thread of its own, which sleeps until someone connects.
-  [[noreturn]] void run(grpc::experimental::ExternalConnectionAcceptor& grpc);
+  // Before the builder starts its server.
+  void lead_to(grpc::ServerBuilder& builder, std::shared_ptr<grpc::ServerCredentials> credentials);
+
+  // It has input while someone waits to be let in.
+  const Descriptor& socket() const { return listening_; }
+  // From any one thread. Never blocks. False if nobody can be let in for a while.
+  bool let_one_in();
 
  private:
   explicit Doorway(Descriptor listening) : listening_(std::move(listening)) {}
 
   Descriptor listening_;
+  std::unique_ptr<grpc::experimental::ExternalConnectionAcceptor> grpc_;
 };
 
 }  // namespace tenure::server

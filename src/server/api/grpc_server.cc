@@ -9,9 +9,8 @@
 #include <grpcpp/server_builder.h>
 #include <spdlog/spdlog.h>
 
-#include <thread>
-
 #include "server/api/lazy_engine.h"
+#include "server/api/spare_threads.h"
 
 // gRPC starts a thread for each core that it sees, and has no setting for it. These take the place
 // of its own two functions; see journal/grpc-threads.md.
@@ -106,16 +105,15 @@ Result<std::unique_ptr<GrpcServer>> GrpcServer::listen(Backend& backend) {
   configure(builder);
   std::unique_ptr<GrpcServer> server(
       new GrpcServer(backend, *std::move(doorway), builder.AddCompletionQueue()));
-  server->acceptor_ = builder.experimental().AddExternalConnectionAcceptor(
-      grpc::ServerBuilder::experimental_type::ExternalConnectionType::FROM_FD, *credentials);
+  server->doorway_.lead_to(builder, *credentials);
   builder.RegisterAsyncGenericService(&server->service_);
   server->server_ = builder.BuildAndStart();
   if (!server->server_) return fail("gRPC did not start; --verbose says why");
+  dismiss_spare_threads(server->loop_);
   return server;
 }
 
 void GrpcServer::run() {
-  std::thread([this] { doorway_.run(*acceptor_); }).detach();
   Rpc::accept_all(service_, loop_, [this](Rpc& rpc) { admit(rpc); });
   loop_.run();
 }

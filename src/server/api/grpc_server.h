@@ -22,6 +22,8 @@ class GrpcServer {
 
   [[noreturn]] void run();
 
+  // No client gets in unless someone tends it.
+  Doorway& doorway() { return doorway_; }
   // For any thread.
   std::span<const Method> methods() const { return methods_; }
 
@@ -30,7 +32,7 @@ class GrpcServer {
   void admit(Rpc& rpc);
 
   Doorway doorway_;
-  std::unique_ptr<grpc::experimental::ExternalConnectionAcceptor> acceptor_;
+
   grpc::AsyncGenericService service_;
   RpcLoop loop_;
   Api api_;

@@ -15,7 +15,7 @@ namespace tenure::server {
 // that a full pipe or a slow disk never delays a seal.
 void start_log(std::string_view program, ServerId server, bool verbose);
 
-// Writes the lines that wait. Other threads may go on logging, but their lines are lost.
+// Writes the lines that wait, unless standard error stays blocked for seconds.
 void stop_log();
 
 }  // namespace tenure::server

@@ -1,6 +1,7 @@
 #include "server/http/http_server.h"
 
 #include <boost/asio/ip/tcp.hpp>
+#include <boost/asio/posix/stream_descriptor.hpp>
 #include <boost/asio/ssl.hpp>
 #include <boost/asio/steady_timer.hpp>
 #include <boost/beast/core/flat_buffer.hpp>
@@ -20,6 +21,8 @@ constexpr uint32_t kMaxRequestBytes = 8 << 10;
 // For a client to send a request, or to take a response.
 constexpr Duration kClientPatience = 30s;
 constexpr Duration kHandlerPatience = 8s;
+// When accepting fails, descriptors have run out, most likely. Trying again at once would spin.
+constexpr Duration kPauseWhenExhausted = 100ms;
 
 // The page may ask any server of the pod, since the one that it came from may die.
 constexpr char kContentPolicy[] =
@@ -132,6 +135,29 @@ class Connection : public std::enable_shared_from_this<Connection> {
   bool answering_ = false;
 };
 
+// Another's socket, on this thread.
+class Guest {
+ public:
+  Guest(asio::io_context& io, const Descriptor& socket, std::function<bool()> take)
+      : socket_(io, socket.get()), pause_(io), take_(std::move(take)) {
+    await_input();
+  }
+  ~Guest() { socket_.release(); }
+
+ private:
+  void await_input() {
+    socket_.async_wait(asio::posix::stream_descriptor::wait_read, [this](Error) {
+      if (take_()) return await_input();
+      pause_.expires_after(kPauseWhenExhausted);
+      pause_.async_wait([this](Error) { await_input(); });
+    });
+  }
+
+  asio::posix::stream_descriptor socket_;
+  asio::steady_timer pause_;
+  std::function<bool()> take_;
+};
+
 class BeastServer : public HttpServer {
  public:
   Result<> secure(const ServerFile& server) {
@@ -156,6 +182,10 @@ class BeastServer : public HttpServer {
     }
   }
 
+  void also_tend(const Descriptor& socket, std::function<bool()> take) override {
+    guests_.emplace_back(io_, socket, std::move(take));
+  }
+
   void run(Handler handler) override {
     handler_ = std::move(handler);
     accept();
@@ -168,8 +198,7 @@ class BeastServer : public HttpServer {
   void accept() {
     acceptor_.async_accept([this](Error error, tcp::socket socket) {
       if (error) {
-        // Out of descriptors, most likely. Trying again at once would spin.
-        pause_.expires_after(100ms);
+        pause_.expires_after(kPauseWhenExhausted);
         return pause_.async_wait([this](Error) { accept(); });
       }
       socket.set_option(tcp::no_delay(true), error);
@@ -196,6 +225,7 @@ class BeastServer : public HttpServer {
   asio::steady_timer pause_{io_};
   Handler handler_;
   std::list<std::weak_ptr<Connection>> connections_;
+  std::list<Guest> guests_;
 };
 
 }  // namespace
