@@ -11,15 +11,20 @@
 #include <sys/wait.h>
 
 #include <algorithm>
+#include <asio/packaged_task.hpp>
+#include <asio/post.hpp>
+#include <asio/thread_pool.hpp>
 #include <climits>
 #include <cstring>
-#include <thread>
 
 #include "base/check.h"
 #include "base/clock.h"
 
 namespace tenure::server {
 namespace {
+
+constexpr size_t kChildrenInTurn = 32;
+constexpr size_t kMostParents = 64;
 
 bool await_readable(const Descriptor& descriptor, Duration patience) {
   const Instant give_up = clock_now() + patience;
@@ -89,6 +94,25 @@ std::vector<pid_t> ReadySocket::take(Duration patience) {
   return pids;
 }
 
+// A thread that starts programs, and stays. As each thread of a program ends, Linux searches the
+// other children of its parent thread, and holds up all who start or end anything meanwhile. So
+// each has only a few: see journal/mass-restart.md.
+class Spawner::Parent {
+ public:
+  // A child copies its thread's descriptors only to close them, and a large pod makes thousands.
+  Parent() {
+    run([] { return ::close_range(STDERR_FILENO + 1, UINT_MAX, CLOSE_RANGE_UNSHARE); });
+  }
+
+  template <typename Task>
+  std::invoke_result_t<Task> run(Task task) {
+    return asio::post(thread_, std::packaged_task(std::move(task))).get();
+  }
+
+ private:
+  asio::thread_pool thread_{1};
+};
+
 Spawner::Spawner(bool tied) {
   // A descriptor is held for each program.
   if (rlimit limit{}; ::getrlimit(RLIMIT_NOFILE, &limit) == 0) {
@@ -101,15 +125,14 @@ Spawner::Spawner(bool tied) {
   }
 }
 
+Spawner::~Spawner() = default;
+
 Result<Running> Spawner::spawn(std::span<const std::string> command, const Path& log,
-                               const ReadySocket* ready) const {
-  // A child copies its thread's descriptors only to close them, and a large pod makes thousands.
-  // So a thread that has given up its share in them starts the program.
-  Result<pid_t> pid;
-  std::thread([&] {
-    ::close_range(STDERR_FILENO + 1, UINT_MAX, CLOSE_RANGE_UNSHARE);
-    pid = spawn_here(command, log, ready);
-  }).join();
+                               const ReadySocket* ready) {
+  const std::lock_guard lock(mutex_);
+  const size_t turn = spawned_++ / kChildrenInTurn % kMostParents;
+  if (turn == parents_.size()) parents_.push_back(std::make_unique<Parent>());
+  const Result<pid_t> pid = parents_[turn]->run([&] { return spawn_here(command, log, ready); });
   return pid.map([](pid_t started) { return Running(started); });
 }
 

@@ -1,6 +1,8 @@
 // Starting programs, and signalling them.
 #pragma once
 
+#include <memory>
+#include <mutex>
 #include <span>
 #include <vector>
 
@@ -44,15 +46,21 @@ class Spawner {
   // If `tied`, the kernel kills the programs when this object is gone, however that comes about.
   explicit Spawner(bool tied);
 
+  ~Spawner();
+
   // The program gets none of this one's descriptors, and none of its terminal's signals.
   Result<Running> spawn(std::span<const std::string> command, const Path& log,
-                        const ReadySocket* ready) const;
+                        const ReadySocket* ready);
 
  private:
+  class Parent;
   Result<pid_t> spawn_here(std::span<const std::string> command, const Path& log,
                            const ReadySocket* ready) const;
 
   Descriptor lifeline_;  // The only writing end of a pipe that nothing is written to.
+  std::mutex mutex_;
+  std::vector<std::unique_ptr<Parent>> parents_;
+  size_t spawned_ = 0;
 };
 
 }  // namespace tenure::server
