@@ -2,6 +2,7 @@
 
 #include "base/arrears.h"
 #include "base/clock.h"
+#include "base/priority.h"
 #include "fabric/loop/task_queue.h"
 #include "fabric/transport.h"
 
@@ -25,8 +26,11 @@ class ProcessDriver::Parts final : private pod::Observer {
         node_(layout, tuning, self(), random_number(), read_clocks(), transport, *this) {}
 
   void run() {
+    Precedence precedence;
     while (!stopping) {
       const Instant due = step();
+      // A hub alone needs more than a fair share of a crowded machine: journal/mass-restart.md.
+      precedence.set(node_.is_hub());
       // The `hold` fault has caught this step's writes, and the lab is about to pause the program.
       while (context->faults.hold_caught(self()) && !stopping) {
         context->loop.wait(clock_now() + kThawCheck);

@@ -77,6 +77,8 @@ Readiness Node::readiness() const {
   return readiness;
 }
 
+bool Node::is_hub() const { return parts_->herald.is_hub(); }
+
 std::vector<GroupStatus> Node::led_groups() const { return parts_->statuses_where(&Office::claim); }
 
 std::vector<GroupStatus> Node::refusing_groups() const {

@@ -54,6 +54,8 @@ class Node {
   Readiness readiness() const;
   // By the newest map that it knows of.
   const Layout& layout() const;
+  // Whether it gathers and passes on the news of a large pod.
+  bool is_hub() const;
   // The groups that it leads or is taking over.
   std::vector<GroupStatus> led_groups() const;
   // Those that it would lead, if their memories allowed.

@@ -126,6 +126,15 @@ def test_a_flood_of_connections_passes_and_leaves_room_for_the_fabric(pod):
     eventually(serves_newcomers, "it accepts connections again")
 
 
+def test_a_process_needs_few_threads_and_still_hangs_up_on_a_silent_stranger(pod):
+    threads = Path(f"/proc/{pod.processes[0].pid}/task")
+    eventually(lambda: len(list(threads.iterdir())) <= 4, "only four threads are left")
+    with connect(pod.json["servers"][0]["grpc"]) as link, contextlib.suppress(ConnectionError):
+        link.settimeout(PATIENCE_S)  # It is one of gRPC's own timers that ends this, after 10 s.
+        while link.recv(4096):
+            pass
+
+
 def stub_for(pod, options=()):
     return tenure_pb2_grpc.TenureStub(channel_to(pod.json["servers"][0]["grpc"], options=options))
 
