@@ -23,6 +23,22 @@ thought, and it passes the test of a stall. But where a record takes longer than
 **Chosen: the third.** However long the stall, it costs one record more, and only if proposals wait. It needs no new format, since values decided at once
 already lie ahead of a seal. Beyond a million early values in a group, the rest are passed over as before.
 
+**Under a flood,** dropping proposals had shed load, and an early value is dearer than a sealed one: 45,000 proposals for a group of 150,000 shards took 7.0 ms
+that way and 3.1 ms by a seal, with the next seal in both. So we also tried a seal for each epoch while no more than four behind. These are missed epochs, with needless failovers in brackets. The runs took turns
+on 8 cores of a 32-core Xeon 2.6 GHz VM that was busy, at a load average of 16 to 60:
+
+```sh
+tools/measure full-churn SEED -- --seconds 6 --set pod.servers=16 --set pod.shards=N --set load.moves_per_epoch=N
+```
+
+| N | Epochs | Dropping them | Early values | Seals first |
+|---|---|---|---|---|
+| 1,400,000, seeds 21 to 28 | 240 | 17 (0) | 9 (5,072) | 25 (21,059) |
+| 2,400,000, seeds 11 to 17 | 210 | 95 (108,253) | 107 (198,204) | 91 (90,673) |
+
+Single runs of each kind missed anything from 4 or fewer to 24 of 30 in the second row, so the misses do not tell them apart, and we kept the simpler. Early values may cost needless failovers under
+such a flood: three earlier pairs of runs had 51,543 against none. We have not measured it on a quiet machine.
+
 **What it does not mend.** A proposal is stored nowhere until it is decided. If its leader falls at the tick, it can reach the next one after the seal.
 
 ## The other tests under stalls
