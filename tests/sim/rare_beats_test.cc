@@ -90,6 +90,32 @@ TEST(Packed, SealsAtTheTickThoughSomeAreLateOnceManyHaveLongBeenDead) {
   EXPECT_FALSE(has_sealed_at_once(false));
 }
 
+TEST(Packed, MovesTheShardsOfManyWithoutWaitingToHearOfTheLastFew) {
+  const auto has_moved_early = [](bool is_packed) {
+    Plan plan = crowd(12);
+    plan.tuning.is_packed = is_packed;
+    Simulation simulation(plan);
+    Stage& stage = simulation.stage;
+    const pod::Layout& layout = stage.layout;
+    const auto is_victim = [](int32_t id) { return id % 8 >= 4; };
+    stage.scheduler.run_for(layout.tick_of(Epoch(8)) - 130ms - stage.wall());
+    for (const ServerId id : simulation.pod.servers()) {
+      if (is_victim(id.value)) simulation.pod.process(id).crash();
+    }
+    // One that starts again shows life between two beats, and so is neither here nor dead.
+    Process& straggler = simulation.pod.process(layout.servers_in(CellId(3))[4]);
+    straggler.start();
+    stage.scheduler.run_for(60ms);
+    straggler.crash();
+    stage.scheduler.run_for(70ms + 45ms);
+    return simulation.auditor.settled(GroupId(0)) == Epoch(8) &&
+           std::ranges::none_of(simulation.auditor.values_in(GroupId(0), Epoch(8)), is_victim,
+                                &ownership::Value::primary);
+  };
+  EXPECT_TRUE(has_moved_early(true));
+  EXPECT_FALSE(has_moved_early(false));
+}
+
 TEST_P(RareBeats, DeposeNobodyWhenTheWholeMachineStandsStill) {
   Simulation simulation(crowd(3000 + GetParam()));
   Stage& stage = simulation.stage;

@@ -19,13 +19,25 @@ Instant RollCall::end_of(Epoch epoch) const {
   const Instant told =
       std::max(opened_ + context_.pulses(0.75),
                std::min(opened_ + context_.pulses(3), after_tick(length * 6 / 10)));
-  // Where the dead share the machine, their return makes the living late and leaves no time to wait
-  // for them. A further fault may then cost an epoch more, which is better than missing one.
-  if (context_.tuning.is_packed && context_.death_toll.high_for() > length * 3) return told;
   // A large pod needs longer for what follows the roll call, so it does not wait for stragglers.
   const Duration usual =
       reaction_time(context_.tuning) + context_.pulses(cadence.head_start() > 0ns ? 0 : 1);
-  return std::max(told, after_tick(std::min(usual, length * 7 / 10)));
+  const Instant end = after_tick(std::min(usual, length * 7 / 10));
+  return std::max(told, context_.tuning.is_packed ? std::min(end, packed_end_of(epoch)) : end);
+}
+
+// While many are dead, a packed machine has no time to wait. Some shards may then move an epoch
+// later, which is better than missing one.
+Instant RollCall::packed_end_of(Epoch epoch) const {
+  const Duration dead_for = context_.death_toll.high_for();
+  // Their return will make the living late.
+  if (dead_for > context_.layout.shape().epoch * 3) return kLongAgo;
+  const Instant tick = context_.clock.instant_of(context_.layout.tick_of(epoch));
+  if (dead_for == 0ns || context_.now() - dead_for < tick) return kNever;
+  // This roll call has found them, and moving their shards takes most of an epoch. That starts as
+  // soon as the hub has passed on its last call.
+  return std::max(tick + reaction_time(context_.tuning) - context_.cadence.head_start(),
+                  context_.embargo.ends());
 }
 
 Epoch RollCall::sealable_epoch(Epoch settled) const {

@@ -19,6 +19,7 @@ class RollCall {
   // Until then, proposals that the last leader held are on their way here.
   Instant ready_at() const { return opened_ + context_.cadence.lead(); }
   Instant end_of(Epoch epoch) const;
+  Instant packed_end_of(Epoch epoch) const;
 
   const Context& context_;
   Instant opened_;

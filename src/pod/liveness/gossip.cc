@@ -85,6 +85,7 @@ void Gossip::on_summary(ServerId from, ByteView bytes) {
   for (const CellView& view : summary->cells) {
     take(view, &view == summary->cells.data() ? std::optional(from) : std::nullopt);
   }
+  if (from == hub_) context_.death_toll.count();
   Cell& cell = cells_[context_.layout.cell_of(from)];
   if (summary->more_soon && cell.heard == context_.now()) {
     // Then it is overdue as if it had come that much sooner, with the last beat.
