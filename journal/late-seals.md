@@ -43,11 +43,11 @@ such a flood: three earlier pairs of runs had 51,543 against none. We have not m
 
 ## The other tests under stalls
 
-We then ran 168 of the tests on real pods four times each, on 8 cores, and stopped some or all of each test's programs for 100 to 600 ms, every 0.25 to 1.5 s on average.
-None gave a wrong answer. Besides this test, these failed:
+We then ran about 168 of the tests on real pods five times each, on 8 cores, and stopped some or all of each test's programs for 100 to 600 ms, every 0.25 to 1.5 s on average.
+None gave a wrong answer, nor did any of the audit's 24 acts, run once each in the same way. Besides this test, these failed:
 
 | What failed | Whose fault |
 |---|---|
 | `tenure recover` said that no group needed it, when none had answered | The command's. Mended |
 | A blocked watcher was never ended, and keepalives did not come | gRPC starts its wait afresh after a stop signal, so an idle process's timers came late |
-| Five tests expected a stalled server to keep its shards or its place | The tests'. Four now give their pods a timeout of 1.5 s, and assert what they did before. One tries again if a replacement is refused because other memories are silent or behind |
+| Six tests expected a stalled server to keep its shards or its place | The tests'. Four now give their pods a timeout of 1.5 s, and assert what they did before. Two try again if a replacement or a recovery is refused because memories are silent or behind |

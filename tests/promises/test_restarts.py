@@ -54,7 +54,14 @@ def test_after_a_power_cut_disks_that_were_written_behind_wait_for_an_operator(p
     pod.restart_dead()
     eventually(lambda: all(g.needs_recovery for g in pod.status().groups), "every group refuses")
     assert outcomes_of(pod.read()) == {pb.OUTCOME_UNAVAILABLE}
-    pod.cli("recover", "--confirm")
+
+    def recovers():
+        done = pod.cli("recover", "--confirm", check=False)
+        # It is right to refuse while a memory is stalled.
+        assert done.returncode == 0 or "does not answer" in done.stdout, done.stdout + done.stderr
+        return done.returncode == 0
+
+    eventually(recovers, "every group is recovered")
     pod.move(pod.shards, primary=1)
     for epoch, shards in pod.ledger.decided().items():
         assert pb.OUTCOME_UNDECIDED not in pod.read(epoch, shards).outcomes
