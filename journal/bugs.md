@@ -117,3 +117,4 @@
 | A leader that was over an epoch late sealed the newest epoch, and dropped the proposals that it held for those before, though their primaries were alive | `test_an_epoch_that_is_full_is_refused_with_a_pushback_and_is_still_sealed`, on a machine that was compiling | [One record decides them](late-seals.md) before the seal |
 | The simulator's check wanted the last process to finish its own removal, and to go on settling | Seed 17,096,391 | It must settle alone, and the removal must finish once a second process starts |
 | `tenure recover` said that no group needed recovery, and exited 0, when no process had answered for the groups that did | Its test, with the pod's programs stopped at random for 100 to 600 ms | It looks again for 3 s, then names the groups that it cannot judge and exits 1 |
+| After a fault just before a tick, the hub stayed subscribed to dead speakers and named them as leaders, so watchers got epochs up to 150 ms after their seals | Timing a watcher, and not only the seals, in the simulator | [It gives up on an overdue speaker](lost-speakers.md), and a new one greets it |

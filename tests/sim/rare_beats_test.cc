@@ -50,6 +50,56 @@ TEST_P(RareBeats, MissNoEpochWhenHalfDieWithTheHubAndAWholeCell) {
   expect_settled_within(simulation, struck, 145ms);
 }
 
+// Counts the groups that have sent that epoch to a watcher of them all.
+std::shared_ptr<uint32_t> watch(Process& process, Epoch from, Epoch counted) {
+  const auto groups = std::make_shared<uint32_t>();
+  const auto count = [=](const std::vector<pod::Settled>& epochs) {
+    *groups += std::ranges::count(epochs, counted, &pod::Settled::epoch);
+    return true;
+  };
+  process.call([=](pod::Node& node) {
+    ASSERT_TRUE(node.watch({.from_epoch = from}, {count, [](GroupId, Epoch) { FAIL(); }}));
+  });
+  return groups;
+}
+
+// A seal that is on time is of no use while the hub still names the last leader.
+TEST_P(RareBeats, WatchersFindTheNewLeadersInTime) {
+  Simulation simulation(crowd(5000 + GetParam()));
+  Stage& stage = simulation.stage;
+  const pod::Layout& layout = stage.layout;
+  const Epoch struck(8);
+  stage.scheduler.run_for(layout.tick_of(struck - 3) - stage.wall());
+  const auto stayed = watch(simulation.pod.process(ServerId(kCrowd - 1)), struck - 3, struck);
+
+  stage.scheduler.run_for(layout.tick_of(struck) + GetParam() * 1ms - stage.wall());
+  std::vector<ServerId> victims = simulation.pod.servers();
+  std::erase_if(victims, [](ServerId id) { return id.value == 0 || id.value >= kCrowd - 2; });
+  for (const ServerId id : stage.dice.sample(victims, kCrowd / 2)) {
+    simulation.pod.process(id).crash();
+  }
+  stage.scheduler.run_for(50ms);
+  const auto moved = watch(simulation.pod.process(ServerId(kCrowd - 2)), struck, struck);
+
+  stage.scheduler.run_for(layout.tick_of(struck) + 145ms - stage.wall());
+  EXPECT_EQ(*stayed, layout.groups());
+  EXPECT_EQ(*moved, layout.groups());
+}
+
+TEST(Hub, HearsOfANewSpeakerBeforeItHasMissedTheLast) {
+  Simulation simulation(crowd(12));
+  Stage& stage = simulation.stage;
+  const pod::Layout& layout = stage.layout;
+  const Epoch struck(8);
+  // Its summary after the seal promised no other before the next beat.
+  stage.scheduler.run_for(layout.tick_of(struck) + 10ms - stage.wall());
+  simulation.pod.process(layout.servers_in(CellId(5)).front()).crash();
+  const auto groups = watch(simulation.pod.process(ServerId(kCrowd - 1)), struck, struck);
+
+  stage.scheduler.run_for(90ms);
+  EXPECT_EQ(*groups, layout.groups());
+}
+
 // With a pod that is more patient for a while after the first.
 TEST_P(RareBeats, MissNoEpochInASecondFaultEither) {
   Simulation simulation(crowd(2000 + GetParam()));

@@ -60,8 +60,13 @@ void Gossip::want_routes() {
 }
 
 void Gossip::set_home_speaker(std::optional<ServerId> speaker) {
+  ServerId& known = cells_[context_.home].speaker;
+  if (speaker == (knows_speaker_ ? std::optional(known) : std::nullopt)) return;
   knows_speaker_ = speaker.has_value();
-  cells_[context_.home].speaker = speaker.value_or(context_.self);
+  known = speaker.value_or(context_.self);
+  is_new_speaker_ = speaker == context_.self;
+  // It may be the hub now, and whoever calls on it before it knows so would be forgotten.
+  tend_at_ = kLongAgo;
 }
 
 void Gossip::pulse() {
@@ -123,7 +128,7 @@ void Gossip::take(const CellView& view, std::optional<ServerId> first_hand_from)
     cell.speaker = cell.informant = view.speaker;
     cell.silent = view.silent;
   } else if (const ServerId from = *first_hand_from; layout.cell_of(from) == id) {
-    if (cell.overdue_since) tend_at_ = kLongAgo;
+    if (cell.overdue_since || (from == view.speaker && from != cell.speaker)) tend_at_ = kLongAgo;
     if (context_.has_hub() && from == cell.speaker && from == view.speaker && !cell.awaited)
       hindsight_.note_late_summary(now - (cell.heard + context_.beat_and(0.5)), is_hub_);
     if (!peers_.answers(cell.informant)) cell.informant = from;
@@ -187,6 +192,10 @@ Instant Gossip::tend_overdue(CellId id) {
     if (is_hub_ && now < called_by) return called_by;
     if (!sweep(id, 0ns)) return kNever;
     cell.overdue_since = now;
+    // One that promised more is overdue within a beat. If it still seemed to answer, nobody else
+    // would be subscribed to, and its successor would go unheard of until the next sweep.
+    peers_.give_up_on(cell.speaker);
+    peers_.give_up_on(cell.informant);
   }
   sweep(id, context_.pulses(1.5));
   // A rescue may start early, since the rescuer reads the board before it takes anything.

@@ -34,6 +34,8 @@ class Gossip {
   void ask(ServerId process) { peers_.ask(process); }
 
   void set_home_speaker(std::optional<ServerId> speaker);
+  // Once each time that this process becomes the speaker: the hub, which should be sent a summary.
+  std::optional<ServerId> take_hub_to_greet();
   void pulse();
   // Returns when to call again.
   Instant advance();
@@ -52,7 +54,7 @@ class Gossip {
   using Cell = Cells::Cell;
 
   void want(CellId cell, Instant until);
-  // In hub.cc, with on_follower().
+  // In hub.cc, with take_hub_to_greet() and on_follower().
   void find_hub();
   void watch_wards();
 
@@ -78,6 +80,7 @@ class Gossip {
   std::optional<ServerId> hub_;  // Unless it is this process.
   bool is_hub_ = false;
   bool knows_speaker_ = false;
+  bool is_new_speaker_ = false;
   Instant callers_until_ = kLongAgo;  // A hub sweeps no cell while speakers are calling on it.
 
   uint64_t lead_changes_ = 0;

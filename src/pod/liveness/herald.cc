@@ -59,6 +59,9 @@ void Herald::set_visited(std::vector<CellId> cells) {
 
 Instant Herald::advance(bool complete, bool sealing) {
   sealing_ = sealing;
+  // The hub may not miss the last speaker for another beat, and would send calls there till then.
+  if (const auto hub = gossip_.take_hub_to_greet())
+    gossip_.tell(*hub, encode(summarise(Scope::kCell)));
   return std::min(cell_.subscribers.empty() ? kNever : publish_cell(complete),
                   is_hub() ? publish_pod() : kNever);
 }

@@ -58,6 +58,10 @@ void Gossip::watch_wards() {
   }
 }
 
+std::optional<ServerId> Gossip::take_hub_to_greet() {
+  return hub_ && std::exchange(is_new_speaker_, false) ? hub_ : std::nullopt;
+}
+
 void Gossip::on_follower(ServerId from) {
   const CellId id = context_.layout.cell_of(from);
   Cell& cell = cells_[id];

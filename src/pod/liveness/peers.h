@@ -20,9 +20,12 @@ class Peers {
   void ask(ServerId to) { signal(to, std::nullopt); }
   void tell(ServerId to, Bytes summary) { signal(to, std::move(summary)); }
 
-  // Summaries go only to those who have lately asked, so one shows that both directions work.
+  // But for a new speaker's first, summaries go only to those who have lately asked. So one shows
+  // that both directions work.
   void on_summary(ServerId from);
   bool answers(ServerId process) const;
+  // It no longer answers, until its next summary.
+  void give_up_on(ServerId process) { peers_[process.value].heard = kLongAgo; }
   // Whether it has been asked before this moment, and has not answered since.
   bool has_ignored_us_since(ServerId process, Instant then) const {
     return peers_[process.value].unanswered_since <= then;
