@@ -2,6 +2,7 @@
 
 #include <memory>
 
+#include "fabric/address_book.h"
 #include "fabric/config.h"
 #include "fabric/faults.h"
 #include "fabric/gauges/gauges.h"
@@ -35,6 +36,7 @@ struct Context {
   const GaugeFile gauges;
   Faults faults;
   Loop loop;
+  AddressBook addresses;
   uint32_t links = 0;  // Open now.
   uint32_t ring_links = 0;
   Instant next_complaint = kLongAgo;

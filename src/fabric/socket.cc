@@ -79,6 +79,16 @@ Result<SocketAddress> SocketAddress::resolve(const Endpoint& endpoint, Lookup lo
   return address;
 }
 
+SocketAddress SocketAddress::at_port(uint16_t port) const {
+  SocketAddress address = *this;
+  if (storage.ss_family == AF_INET) {
+    reinterpret_cast<sockaddr_in&>(address.storage).sin_port = htons(port);
+  } else {
+    reinterpret_cast<sockaddr_in6&>(address.storage).sin6_port = htons(port);
+  }
+  return address;
+}
+
 SocketAddress SocketAddress::of_rings(PodId pod, const Endpoint& endpoint) {
   const std::string name =
       fmt::format("tenure/{:016x}/{}", checksum(endpoint.host, pod.value), endpoint.port);

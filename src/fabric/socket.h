@@ -23,6 +23,7 @@ struct SocketAddress {
 
   const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage); }
   sockaddr* get() { return reinterpret_cast<sockaddr*>(&storage); }
+  SocketAddress at_port(uint16_t port) const;
   bool is_unix() const { return storage.ss_family == AF_UNIX; }
   bool is_loopback() const;
   bool same_host(const SocketAddress& other) const;

@@ -38,6 +38,7 @@ Transport::Transport(Context& context)
       listener_(context, std::bind_front(&Transport::on_message, this)),
       signals_(context, std::bind_front(&Transport::on_message, this)) {
   for (auto& dialers : dialers_) dialers.resize(context.servers());
+  for (const ServerEndpoints& server : context.config.servers) expect(server);
 }
 
 Result<> Transport::listen() {
@@ -52,7 +53,13 @@ void Transport::set_endpoints(ServerId server, const ServerEndpoints& endpoints)
     dialers.resize(servers.size());
     dialers[server.value].reset();
   }
-  signals_.readdress(server);
+  expect(endpoints);
+  signals_.admit_servers();
+}
+
+void Transport::expect(const ServerEndpoints& server) {
+  context_.addresses.expect(server.process.host);
+  context_.addresses.expect(server.memory.host);
 }
 
 Dialer& Transport::dialer_for(ServerId server, Half half) {

@@ -45,6 +45,7 @@ class Transport final : public pod::Network {
  private:
   void deliver_replies(Instant now, Receiver receiver);
   void send_frame(ServerId process, Frame frame);
+  void expect(const ServerEndpoints& server);
   Dialer& dialer_for(ServerId server, Half half);
   bool reaches(ServerId server, Links links) const;
   void on_reply(Arrival reply, Instant now);

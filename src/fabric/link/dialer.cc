@@ -33,7 +33,6 @@ Dialer::Dialer(Context& context, ServerId peer, Half half,
       peer_(peer),
       half_(half),
       handlers_{.opened = [this](Link& link) { adopt(link); }, .arrived = std::move(arrived)},
-      address_(context.config.servers.at(peer.value).of(half)),
       waiting_(kLongestWaitForLink, context.gauges->frames_dropped) {}
 
 void Dialer::send(Frame frame, Instant now) {
@@ -95,17 +94,18 @@ void Dialer::review(Attempt& attempt, Duration patience, Instant now) {
 }
 
 void Dialer::dial(Attempt& attempt, Instant now) {
-  const SocketAddress* found = address_.get(now);
+  const Config& config = context_.config;
+  const Endpoint& endpoint = config.servers[peer_.value].of(half_);
+  const Result<SocketAddress> found = context_.addresses.find(endpoint, now);
   if (!found) {
-    if (!address_.trouble().empty()) context_.complain(address_.trouble());
+    if (!found.error().empty()) context_.complain(found.error());
     return;
   }
 
-  const Config& config = context_.config;
   SocketAddress address = *found;
   Descriptor socket;
   if (config.rings && context_.on_this_machine(address)) {
-    const auto rings = SocketAddress::of_rings(config.pod, config.servers[peer_.value].of(half_));
+    const auto rings = SocketAddress::of_rings(config.pod, endpoint);
     socket = start_connecting(rings);
     if (socket) address = rings;
   }

@@ -1,7 +1,6 @@
 #pragma once
 
 #include "fabric/link/link.h"
-#include "fabric/peer_address.h"
 
 namespace tenure::fabric {
 
@@ -33,7 +32,6 @@ class Dialer {
   const ServerId peer_;
   const Half half_;
   const Link::Handlers handlers_;
-  PeerAddress address_;
 
   std::unique_ptr<Link> link_;
   Instant used_at_ = kLongAgo;

@@ -28,15 +28,8 @@ void SignalPort::send(ServerId to, Frame signal) {
   transmit(to, guard_.wrap(to, std::move(signal)), now);
 }
 
-void SignalPort::readdress(ServerId server) {
-  addresses_.erase(server);
-  guard_.admit(context_.servers());
-}
-
 void SignalPort::transmit(ServerId to, ByteView datagram, Instant now) {
-  std::unique_ptr<PeerAddress>& peer = addresses_[to];
-  if (!peer) peer = std::make_unique<PeerAddress>(context_.config.servers.at(to.value).process);
-  const SocketAddress* address = peer->get(now);
+  const auto address = context_.addresses.find(context_.config.servers.at(to.value).process, now);
   if (!address || sendto(socket_.get(), datagram.data(), datagram.size(), 0, address->get(),
                          address->size) < 0) {
     return context_.gauges->frames_dropped.add();

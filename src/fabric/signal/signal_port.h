@@ -1,7 +1,6 @@
 #pragma once
 
 #include "fabric/context.h"
-#include "fabric/peer_address.h"
 #include "fabric/signal/signal_guard.h"
 
 namespace tenure::fabric {
@@ -14,8 +13,8 @@ class SignalPort final : private Poller::Watcher {
 
   Result<> listen();
   void send(ServerId to, Frame signal);
-  // The context has a new address for this server, or its first.
-  void readdress(ServerId server);
+  // The context may have more servers than before.
+  void admit_servers() { guard_.admit(context_.servers()); }
 
  private:
   void on_ready(int descriptor) override;
@@ -26,7 +25,6 @@ class SignalPort final : private Poller::Watcher {
   const std::function<void(Arrival, Instant now)> arrived_;
   Descriptor socket_;
   SignalGuard guard_;
-  absl::flat_hash_map<ServerId, std::unique_ptr<PeerAddress>> addresses_;
 };
 
 }  // namespace tenure::fabric
