@@ -119,3 +119,4 @@
 | `tenure recover` said that no group needed recovery, and exited 0, when no process had answered for the groups that did | Its test, with the pod's programs stopped at random for 100 to 600 ms | It looks again for 3 s, then names the groups that it cannot judge and exits 1 |
 | After a fault just before a tick, the hub stayed subscribed to dead speakers and named them as leaders, so watchers got epochs up to 150 ms after their seals | Timing a watcher, and not only the seals, in the simulator | [It gives up on an overdue speaker](lost-speakers.md), and a new one greets it |
 | Where servers had names, the first signal to each peer and the first answer were dropped while the name was looked up, so live cells were found silent in every mass fault | A trace of 1,000 servers on 50 machines | [Names are looked up ahead](lost-speakers.md#names-were-looked-up-too-late) |
+| A process that led very many cells got to one call in each step, and so refused most calls as overload | `last-of-thousand`, and a trace of why calls failed | [Calls have their own budget](real-machines.md#the-last-of-a-thousand-refused-its-clients) in a step |

@@ -66,16 +66,24 @@ class ProcessDriver::Parts final : private pod::Observer {
         now.instant,
         {[&](ServerId memory, memory::Reply reply) { node_.on_reply(memory, std::move(reply)); },
          [&](ServerId process, ByteView message) { node_.on_message(process, message); }});
-    bool out_of_time = false;
-    while (!tasks.empty() && !out_of_time) {
-      tasks.pop()(node_);
-      out_of_time = !tasks.empty() && clock_now() - now.instant > kTaskBudget;
-    }
-    arrears_.note(now.instant, !out_of_time && transport.next_due() > now.instant);
+    const bool ran_all = run_tasks();
+    arrears_.note(now.instant, ran_all && transport.next_due() > now.instant);
     node_.note_arrears(arrears_.length());
     step_due_ = node_.end_step();
     if (std::exchange(new_ballot_, false)) publish_ballots();
     return step_due_;
+  }
+
+  // Returns whether none is left. The budget is theirs alone: a process that leads many cells
+  // spends more than that on replies in every step, and would get to one call in each.
+  bool run_tasks() {
+    if (tasks.empty()) return true;
+    const Instant until = clock_now() + kTaskBudget;
+    do {
+      tasks.pop()(node_);
+      if (tasks.empty()) return true;
+    } while (clock_now() <= until);
+    return false;
   }
 
   void on_event(pod::Event event, GroupId group, std::string_view detail) override {
