@@ -43,11 +43,13 @@ class Evidence:
             if known is None or seen.at < known.at:
                 self.first[seen.shard, seen.epoch] = seen
 
-        self.seals: dict[tuple[int, int], float] = {}  # When a group's epoch was first seen sealed.
-        for at, group, epoch in self._signs_of_seals():
-            self.seals[group, epoch] = min(at, self.seals.get((group, epoch), at))
+        # When a group's epoch was first seen to decide what must wait for its tick.
+        self.seals: dict[tuple[int, int], float] = {}
+        signs = sorted(self._signs_of_seals())
+        for at, group, epoch in sorted([*signs, *self._wins_at_the_tick()]):
+            self.seals.setdefault((group, epoch), at)
         by_group = defaultdict(list)
-        for (group, epoch), at in sorted(self.seals.items(), key=lambda seal: seal[1]):
+        for at, group, epoch in signs:
             by_group[group].append((at, epoch))
         self._times = {g: [at for at, _ in seals] for g, seals in by_group.items()}
         self._newest = {g: list(accumulate((e for _, e in s), max)) for g, s in by_group.items()}
@@ -84,13 +86,23 @@ class Evidence:
             for i, (shard, value) in enumerate(zip(call.shards, call.values or ())):
                 yield Proposal(call, shard, value, i in refused)
 
+    def _wins_at_the_tick(self) -> Iterator[tuple[float, int, int]]:
+        """A late leader decides these in a record before the seal, so they do not prove one."""
+        for at, shard, epoch, (_, tag) in self.first.values():
+            proposal = self.proposals.get(tag)
+            if proposal and not proposal.call.at_once and proposal.call.epoch == epoch:
+                yield at, shard % self.shape.groups, epoch
+
     def _signs_of_seals(self) -> Iterator[tuple[float, int, int]]:
         groups = self.shape.groups
         for at, shard, epoch, (_, tag) in self.first.values():
             proposal = self.proposals.get(tag)
-            if not (proposal and proposal.call.at_once and proposal.call.epoch == epoch):
+            if not (proposal and proposal.call.epoch == epoch):
                 yield at, shard % groups, epoch  # Only a seal decides any other value.
         for call in self.record.calls:
+            for shard, value, answer in zip(call.shards, call.values or (), call.answers):
+                if not call.at_once and (answer.outcome, answer.value) == (DECIDED, value):
+                    yield call.end, shard % groups, call.epoch  # Its proposer hears after the seal.
             if call.epoch == 0:
                 for shard, answer in zip(call.shards, call.answers):
                     if answer.outcome == DECIDED:

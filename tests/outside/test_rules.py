@@ -131,6 +131,10 @@ DOCTORED = {
         "undecided after its group's seal": calls(
             call(4.1, 4, (DECIDED, 4, WON)), call(4.3, 4, (UNDECIDED, 4, NONE), shard=1)
         ),
+        "undecided after a proposer has heard of the seal": calls(
+            call(3.9, 4, (DECIDED, 4, (2, 12)), value=(2, 12), took=0.2),
+            call(4.3, 4, (UNDECIDED, 4, NONE), shard=1),
+        ),
     },
     "kept": {"an epoch cannot be read again": adding("sweeps", Sweep(3.5, 3.9, 2))},
     "kept_for_lone_reads": {
@@ -155,6 +159,9 @@ DOCTORED = {
         "the future is sealed": calls(call(9, 20, (DECIDED, 20, FIRST))),
         "the future, by a wrong clock": both(
             adding("skews", Skew(8)), calls(call(9, 20, (DECIDED, 20, FIRST)))
+        ),
+        "a proposal wins early": calls(
+            call(9, 20, value=(2, 12), code="CANCELLED"), call(9, 20, (DECIDED, 20, (2, 12)))
         ),
         "a millisecond early": calls(call(19.899, 20, (DECIDED, 20, FIRST))),
     },
@@ -208,6 +215,16 @@ DOCTORED = {
 
 def test_an_honest_record_passes():
     assert check(honest()) == {}
+
+
+def test_a_late_leader_may_decide_a_proposal_before_it_seals():
+    record = honest()
+    record.calls += [
+        call(3.9, 4, (DECIDED, 4, (2, 12)), value=(2, 12), took=0.55),
+        call(4.1, 4, (DECIDED, 4, (2, 12))),
+        call(4.3, 4, (UNDECIDED, 4, NONE), shard=1),
+    ]
+    assert check(record) == {}
 
 
 def test_every_rule_is_tried():
