@@ -7,7 +7,7 @@ import subprocess
 from pathlib import Path
 
 import pytest
-from local_pod import SLOW_TO_SUSPECT, TENURE, eventually, tenure
+from local_pod import TENURE, eventually, tenure
 
 SMALL = """
 seconds = {seconds}
@@ -127,15 +127,16 @@ def test_a_tear_that_is_undone_before_any_write_leaves_no_host_doomed(make_pod):
     assert all(state_of(pid) not in ("", "T", "Z") for pid in hosts)
 
 
-def test_faults_by_hand_stay_until_they_are_undone(make_pod):
-    pod = make_pod(**SLOW_TO_SUSPECT)
-
+def test_faults_by_hand_stay_until_they_are_undone(pod):
     def primaries():
         return {primary for primary, _ in pod.settles(via=4)}
 
     pod.cli("fault", "kill", "--pick=ids:0,1")
     pod.cli("fault", "pause", "--pick=ids:2")
-    eventually(lambda: primaries() == {3, 4}, "the shards have failed over")
+    eventually(lambda: primaries() <= {3, 4}, "the shards have failed over")
+    # A stall may have cost one of the two its shards, but no fault has touched either.
+    for untouched in 3, 4:
+        pod.move([0], primary=untouched, via=4)
     assert pod.cli("fault", "kill", "--pick=ids:5", check=False).returncode == 2
 
     pod.cli("fault", "undo")

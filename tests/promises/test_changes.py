@@ -1,6 +1,7 @@
 """A pod is drained, grown, shrunk and resharded while clients use it."""
 
 import json
+import resource
 import subprocess
 
 import tenure_pb2 as pb
@@ -41,8 +42,13 @@ def test_a_rolling_restart_never_stops_a_primary(make_pod):
         server(pod, "drain", victim)
         assert victim not in {group.leader for group in pod.status(via).groups}
         first = min(pod.read(via=via).epochs)
-        pod.processes[victim].restart_empty()
-        for epoch in range(first, pod.epoch_now() + 1):
+        pod.processes[victim].kill()
+        if victim % 4 == 0:  # The others are back too soon to be missed.
+            eventually(lambda: not pod.status(via).servers[victim].process_up, "it is missed")
+        pod.processes[victim].wipe()
+        pod.processes[victim].start()
+        eventually(lambda: pod.status(via).servers[victim].process_up, "it is back")
+        for epoch in range(first, pod.epoch_now() + 2):
             assert not {victim, -1} & {primary for primary, _ in pod.decided(epoch, via=via)}
         server(pod, "undrain", victim)
 
@@ -148,6 +154,33 @@ def test_replacing_every_server_keeps_all_history(pod):
     for victim in pod.servers:
         eventually(lambda: replace(victim), f"server {victim} is replaced")
     follow_programs(pod)
+    pod.read_back()
+
+
+def test_a_replacement_is_not_finished_until_its_memory_is_refilled(make_pod):
+    pod = make_pod(durability="disk", **SLOW_TO_SUSPECT)
+    pod.move(pod.shards, primary=4)
+    server(pod, "drain", 2)
+    # The cut keeps the new memory empty until its disk is full. Then it answers, and stays empty.
+    pod.cli("fault", "cut", "--pick=ids:2", "--links=memory")
+    log, old_pid = pod.dir / "servers/2/memory.log", pod.memories[2].pid
+
+    def has_started():
+        follow_programs(pod)
+        return pod.memories[2].pid != old_pid and log.read_text().count("event=started") == 2
+
+    def limit_files(size):
+        resource.prlimit(pod.memories[2].pid, resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
+
+    with subprocess.Popen([TENURE, "server", "replace", "--dir", pod.dir, "2"]) as command:
+        eventually(has_started, "the new memory has started")
+        limit_files(0)
+        pod.cli("fault", "undo")
+        eventually(lambda: pod.status().servers[2].disk_failing, "it answers")
+        pod.decided(pod.epoch_now() + 60)  # The command waits three timeouts in any case.
+        returned_early = command.poll() is not None
+        limit_files(resource.RLIM_INFINITY)
+    assert not returned_early and command.returncode == 0
     pod.read_back()
 
 

@@ -1,5 +1,7 @@
 """A whole pod stops, one way or another, and resumes by itself."""
 
+import re
+
 import pytest
 import tenure_pb2 as pb
 from local_pod import eventually, outcomes_of
@@ -57,9 +59,11 @@ def test_after_a_power_cut_disks_that_were_written_behind_wait_for_an_operator(p
 
     def recovers():
         done = pod.cli("recover", "--confirm", check=False)
-        # It is right to refuse while a memory is stalled.
-        assert done.returncode == 0 or "does not answer" in done.stdout, done.stdout + done.stderr
-        return done.returncode == 0
+        # It is right to refuse a group while one of its memories is stalled, and only then.
+        reasons = re.findall(r"cannot be recovered now\n(.*)", done.stdout)
+        assert bool(reasons) == (done.returncode != 0), done.stdout + done.stderr
+        assert all(re.match(" +too few of its cell's .*does not answer", why) for why in reasons)
+        return not reasons
 
     eventually(recovers, "every group is recovered")
     pod.move(pod.shards, primary=1)
