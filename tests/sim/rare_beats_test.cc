@@ -121,7 +121,7 @@ TEST_P(RareBeats, MissNoEpochInASecondFaultEither) {
 }
 
 TEST(Packed, SealsAtTheTickThoughSomeAreLateOnceManyHaveLongBeenDead) {
-  const auto has_sealed_at_once = [](bool is_packed) {
+  const auto has_sealed_at_once = [](bool is_packed, uint32_t dead_in_eight) {
     Plan plan = crowd(11);
     plan.tuning.is_packed = is_packed;
     Simulation simulation(plan);
@@ -129,15 +129,16 @@ TEST(Packed, SealsAtTheTickThoughSomeAreLateOnceManyHaveLongBeenDead) {
     const pod::Layout& layout = stage.layout;
     stage.scheduler.run_for(layout.tick_of(Epoch(5)) - stage.wall());
     for (const ServerId id : simulation.pod.servers()) {
-      if (id.value % 8 >= 4) simulation.pod.process(id).crash();
+      if (id.value % 8 >= 8 - dead_in_eight) simulation.pod.process(id).crash();
     }
     stage.scheduler.run_for(layout.tick_of(Epoch(12)) - 60ms - stage.wall());
     simulation.pod.process(layout.servers_in(CellId(3))[2]).pause();
     stage.scheduler.run_for(60ms + 10ms);
     return simulation.auditor.settled(GroupId(0)) == Epoch(12);
   };
-  EXPECT_TRUE(has_sealed_at_once(true));
-  EXPECT_FALSE(has_sealed_at_once(false));
+  EXPECT_TRUE(has_sealed_at_once(true, 4));
+  EXPECT_FALSE(has_sealed_at_once(false, 4));
+  EXPECT_FALSE(has_sealed_at_once(true, 1));
 }
 
 TEST(Packed, MovesTheShardsOfManyWithoutWaitingToHearOfTheLastFew) {
