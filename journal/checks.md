@@ -136,6 +136,34 @@ They were read, and not tried with planted faults.
 | `tools/test` and its labels | Its three choices cover every test, and any failure fails it |
 | `RareBeats`' plan, `Cell`'s racks, the fabric's new names | No assertion, seed or limit changed |
 
+### The fourth look
+
+Every change to an existing test or simulator check from 57c721f to 4062ea2, read by someone who made none of them. Nine tests had been made to bear
+[stalls](late-seals.md#the-other-tests-under-stalls), of which six had failed. All nine were wrong, since the pod may rightly take a stalled server for dead. **Four had become weaker.**
+
+| Change | Verdict |
+|---|---|
+| `test_faults_by_hand_stay_until_they_are_undone`, with a timeout of 1.5 s | **Weaker:** its power cut of 300 ms no longer passed for a death. The usual timeout is back. It lets a stall move shards between the two untouched servers, and requires that each can win one |
+| `test_a_rolling_restart_never_stops_a_primary`, likewise | **Weaker:** every process was back before it was missed. Three of the ten now stay away until they are, and the epoch after each return is checked too |
+| `test_replacing_every_server_keeps_all_history` tries again | **Weaker:** a refusal could hide that the last `replace` had returned too soon. A new test holds the new memory empty. It fails if the command does not wait for the refill, which this one does not |
+| The recovery after a power cut tries again | **Weaker:** one silent memory excused any failure of any group. Each refused group must now name one, as the reason |
+| `test_an_epoch_that_is_full_is_refused_with_a_pushback_and_is_still_sealed`, with 1.5 s | The same load and assertions, and the bug that it found was [mended first](late-seals.md). It no longer fails if the flood delays a beat, which was a test of speed. `Flood.*` bounds the leader's work in simulated time |
+| The tests of metrics, of added shards, of lost history and of a restored map, with 1.5 s | As strict. None needs a death to be noticed, and none tries again |
+| The simulator's last process may put off its own removal | It was wrong, and is as strict. The excuse needs the newest decided map to have that process leaving. Everything else is still required of it alone, and the removal once a second starts. The promise had to be narrowed: a removed process stops |
+| `Grace`, `Cadence` and `Prognosis` in tests | New names, with the same numbers |
+
+Three things that the last look had not read were tried with planted faults:
+
+| Check | Can it fail? |
+|---|---|
+| `Packed.*` | Each fails without its own rule. But both passed when a packed pod **never** waited for the roll call; a third case now fails then. Both still pass if the dead are not counted on the hub's summary |
+| `ReplaceADeadRescuerBeforeItsClaimsLapse` | Without its rule, at 4 of its 8 moments: those from 25 to 2 ms before the tick |
+| `tests/outside/rules.py` | The doctored records reach all 38 places where its 18 rules complain. No rule says that a proposal in time must win, beyond one in each run, so the audit could not have found the late leader's bug |
+
+**The mend of that bug had made one of the audit's inferences wrong.** It took a proposal that was seen to have won as proof of its group's seal. A late leader now decides
+those one record earlier, so `never_stale` would have blamed a true "undecided" for another shard. No run had met that. Such a win now proves the seal only
+once its proposer has heard. The rules on ticks and outages count it as before.
+
 ## The audit from outside
 
 It gained four acts (`deposed_with_a_minority`, `hub_lost`, `flood`, `backup_under_fire`), servers that watch their own shards

@@ -50,4 +50,4 @@ None gave a wrong answer, nor did any of the audit's 24 acts, run once each in t
 |---|---|
 | `tenure recover` said that no group needed it, when none had answered | The command's. Mended |
 | A blocked watcher was never ended, and keepalives did not come | gRPC starts its wait afresh after a stop signal, so an idle process's timers came late |
-| Six tests expected a stalled server to keep its shards or its place | The tests'. Four now give their pods a timeout of 1.5 s, and assert what they did before. Two try again if a replacement or a recovery is refused because memories are silent or behind |
+| Six tests expected a stalled server to keep its shards or its place | The tests'. Four were given a timeout of 1.5 s, and two try again if a replacement or a recovery is refused because memories are silent or behind. Their [review](checks.md#the-fourth-look) changed some again |
