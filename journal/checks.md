@@ -162,7 +162,7 @@ Three things that the last look had not read were tried with planted faults:
 
 **The mend of that bug had made one of the audit's inferences wrong.** It took a proposal that was seen to have won as proof of its group's seal. A late leader now decides
 those one record earlier, so `never_stale` would have blamed a true "undecided" for another shard. No run had met that. Such a win now proves the seal only
-once its proposer has heard. The rules on ticks and outages count it as before.
+once its proposer has heard. The rules on ticks and outages count it as before. On three records with `SkipConfirm` planted, the old and the new rules find the same 263 stale answers.
 
 ## The audit from outside
 
