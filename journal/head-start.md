@@ -85,7 +85,7 @@ rule holds only while the many are dead, not in their first three epochs, and on
 ## What is left
 
 On [50 VMs](real-machines.md) the head start made calm epochs, returns and a fault 75 ms before a tick better. But the epoch of a fault 5 ms before a tick settled 32 to 88 ms later than without it,
-in three runs of three, and was missed. We think that is because those who rest now look at their leader 50 ms after the tick and not just after it. We have not traced it.
+in three runs of three, and was missed. We thought that those who rest look at their leader too late. That was wrong: [the hub lost track of new speakers](lost-speakers.md).
 
 **The return still costs epochs**: in one full run of five on the EPYC VM, and three of four on the Xeon. In the one that we traced, almost no process of the pod ran for 90 ms as the kills began, a few
 stood still for 150, and one watcher got nothing for half a second. Waiting nine pulses for a speaker in a shaken pod, and not three, was worse: 4 missed epochs in two runs of five faults against none,

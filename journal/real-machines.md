@@ -196,7 +196,7 @@ their own server is dead. So in the last run a second watcher stayed on a server
 proves little: this watcher also lagged the bench by 145 ms at the other fault, and its own load may be why the run was the worst.
 
 In the two slowest of those epochs the hub's cell was in trouble. Server 0 died in one. In the other it lived and was deposed, 240 ms after the fault. The logs do not say when a group sealed, or when
-the server of a watch learnt of its new leader, and those are the two times to record next.
+the server of a watch learnt of its new leader, and those were the two times to record next: see [what they showed](lost-speakers.md).
 
 Also not traced: with no fault, groups changed leader 376 times in 24 s, and no epoch took over 64 ms. VMs that their hosts hold still are the likely cause. We could not count how many shards moved for nothing.
 
@@ -205,3 +205,45 @@ Also not traced: with no fault, groups changed leader 376 times in 24 s, and no 
 With 47 of 48 dead, failover took 290 to 387 ms against 189 to 241 before, and five faults of six cost an epoch, against three of six. The survivor led its last group 220 to 340 ms after the fault.
 The round trip was 2.1 ms and not 1.3, which is about the same ratio, and a takeover over new connections is a chain of round trips. But we did not run the older programs on these VMs, so by the lesson above we do not know.
 With 12 survivors or more, no epoch was missed.
+
+## What the lone survivor waits for
+
+We expected a chain of round trips. A trace says that it is CPU. When the fault is far from a tick, the survivor has connections 40 ms after it, and leads all 48 groups after 100 ms. Near
+a tick its steps last up to 65 ms, since loading logs and sealing fall together. Of the 360 ms after one such fault, on a VM of 2 cores:
+
+| | CPU |
+|---|---|
+| The process's main thread | 156 ms: 38 to replay logs, 31 to make seals and 28 to apply them. Page faults are 56 of it |
+| The VM's network tunnel | 102 ms |
+| Its other threads but gRPC's, which were [looking up names](lost-speakers.md#names-were-looked-up-too-late) | 80 ms |
+| gRPC | 48 ms |
+
+So we expected much from the change to names, and the traced faults did improve, from 365, 319, 335, 332, 251 and 119 ms to 340, 302, 224, 204, 107 and 108. **On new seeds the gain was gone.** In 16 faults each, in turn, on the same slow VMs,
+failover took 268 to 496 ms before and 287 to 481 after, with medians of 338 and 331, and 15 and 16 epochs of 480 were missed.
+
+What does matter is the survivor's machine. On another set we chose survivors of three sizes, four of each, with the fault 1 ms before a tick:
+
+| Its cores | That epoch settled in | Failover |
+|---|---|---|
+| 2 | 169, **205**, **207**, **218** ms | 251 to 303 ms |
+| 4 | 105, 124, 166, 169 | 228 to 256 |
+| 8 | 103, 114, 115, 134 | 228 to 234 |
+
+With 8 cores on every VM, neither the old programs nor the new missed an epoch in eight faults. We changed nothing more. Touching memory ahead would save page faults, but every process would
+pay for it in RAM, since any may be the last.
+
+## The last of a thousand refused its clients
+
+In `last-of-thousand` only 16% of calls were answered. We guessed that clients could not find the one live server. They did find it, and it told them that it was overloaded.
+
+A step gives calls 1 ms, so that a flood cannot hold up a seal. That was counted from the start of the step, and a process that leads 125 cells spends longer on its memories' replies. So it got to one
+call in each step, pings included, never caught up, and refused what came. The millisecond now begins with the first call (4062ea2).
+
+An 8-core VM could not start 1,000 servers, so we ran `tenure bench scenarios/last-of-thousand.toml --set pod.servers=500 --set pod.groups_per_server=2 --seed 31` there, once each way.
+
+| | Reads answered | Moves on time | Missed epochs | Failover |
+|---|---|---|---|---|
+| Before | 14% | 2.5% | 48 | 5.09 s |
+| After | **100%** | 95% | 26 | 4.85 s |
+
+No test holds this, since it needs a step that is slow.
