@@ -46,7 +46,7 @@ It costs one lookup for each machine whenever a process starts, 5 ms apart. In a
 ## Old and new, in turn
 
 One set of 50 VMs, a fresh pod for each run, and four seeds that had not been used in tracing. Each seed killed the same 501 processes under both programs, six times in 60 s, for 3 s.
-Old is 57c721f. New is 4062ea2 without one change to the roll call that came in beside it, and in the first seed also without the changes to the threads. No run had a violation.
+Old is 57c721f. New is 4062ea2 without b6647b1, which is for packed machines, and in the first seed also without the changes to the threads. No run had a violation.
 
 | The fault, before a tick | Faults | Its epoch: old | New | Failover: old | New |
 |---|---|---|---|---|---|
@@ -65,5 +65,5 @@ up to 462 ms. **We have not run the final programs on a bad set.**
 ## What is left
 
 - When the hub dies too, new leaders wait for the next one until 120 ms after the tick. That is now the slow case.
-- If all of the first cell dies, the hub's successor is found late: deaths that are known by then add [grace](head-start.md) to the wait for a speaker that was never heard. One simulated fault in about 70, 145 ms before a tick, failed over an epoch later for that.
+- If all of the first cell dies, the hub's successor can be found late. By our reading of one trace, deaths that are known by then add [grace](head-start.md) to the wait for a speaker that was never heard. One simulated fault in about 70, 145 ms before a tick, failed over an epoch later so.
 - The 453 ms that one machine showed for faults 50 and 145 ms before a tick was not reproduced. The hub's lost speakers delayed the next roll call, so they may have been part of it.
