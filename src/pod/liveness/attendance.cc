@@ -93,6 +93,15 @@ bool Attendance::is_dead(const Presence& presence) const {
   return unless_lost(as_of_) - presence.heard > context_.tuning.timeout;
 }
 
+Instant Attendance::next_timeout() const {
+  Instant first = kNever;
+  for (const auto& [process, presence] : presences_) {
+    if (has_beaten(presence) || is_dead(presence)) continue;
+    first = std::min(first, presence.heard + context_.tuning.timeout + 1ns);
+  }
+  return first;
+}
+
 bool Attendance::is_complete() const {
   return std::ranges::all_of(presences_, [&](const auto& entry) {
     return has_beaten(entry.second) || is_dead(entry.second);

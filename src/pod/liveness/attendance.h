@@ -49,6 +49,8 @@ class Attendance {
   // Whether every process that is not dead has been seen to beat in this period.
   bool is_complete() const;
   bool is_dead(const Presence& presence) const;
+  // When a read could first find one dead of those who have not beaten in this period.
+  Instant next_timeout() const;
   // Whether some process has missed the last period's beat too, and is not dead yet.
   bool has_straggler() const;
 

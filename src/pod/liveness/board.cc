@@ -164,9 +164,15 @@ Instant Board::listen() {
       break;
     }
   }
-  const Duration pause = std::clamp((context_.now() - attendance_.beaten_at()) / 2,
-                                    context_.pulses(1.0 / 16), context_.pulses(1.0 / 4));
-  return listen_at_ = context_.now() + pause;
+  const Duration waited = context_.now() - attendance_.beaten_at();
+  listen_at_ =
+      context_.now() + std::clamp(waited / 2, context_.pulses(1.0 / 16), context_.pulses(1.0 / 4));
+  // With a head start, a beat that is this late can wait for a pulse. After a mass fault the cores
+  // are needed for takeovers, and not for every speaker to look for the dead.
+  if (context_.cadence.head_start() > 0ns && waited > context_.pulses(0.5)) {
+    listen_at_ = std::max(listen_at_, attendance_.next_timeout());
+  }
+  return listen_at_;
 }
 
 Instant Board::hurry() {
