@@ -128,7 +128,8 @@ Instant Station::advance(bool attentive, bool news) {
   }
 
   board_.announce(rounds_);
-  return std::min({due, board_.hurry(), attentive ? board_.listen() : kNever});
+  return std::min(
+      {due, board_.hurry(), attentive ? board_.listen(/*for_leader=*/!leads_) : kNever});
 }
 
 Instant Station::advance_offices() {

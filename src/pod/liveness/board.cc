@@ -152,7 +152,7 @@ void Board::stamp() {
   own_.pulsed = awake_since_ ? std::optional(own_.time) : std::nullopt;
 }
 
-Instant Board::listen() {
+Instant Board::listen(bool for_leader) {
   // A beat that has only just been missed can wait for the next read, unless a seal waits for it.
   if (attendance_.is_complete() || !(awaited_ || attendance_.has_straggler())) return kNever;
   if (context_.now() < listen_at_) return listen_at_;
@@ -169,7 +169,7 @@ Instant Board::listen() {
       context_.now() + std::clamp(waited / 2, context_.pulses(1.0 / 16), context_.pulses(1.0 / 4));
   // With a head start, a beat that is this late can wait for a pulse. After a mass fault the cores
   // are needed for takeovers, and not for every speaker to look for the dead.
-  if (context_.cadence.head_start() > 0ns && waited > context_.pulses(0.5)) {
+  if (!for_leader && context_.cadence.head_start() > 0ns && waited > context_.pulses(0.5)) {
     listen_at_ = std::max(listen_at_, attendance_.next_timeout());
   }
   return listen_at_;

@@ -34,7 +34,8 @@ class Board {
   void announce(const std::vector<uint64_t>& rounds);
   // For one who must know promptly: reads again while some live process's beat is not yet seen.
   // Returns when to call again.
-  Instant listen();
+  // One who may be waiting for its leader never slackens.
+  Instant listen(bool for_leader);
   // For a newcomer: reads each memory as soon as it has a place there, and again once it has warmed
   // up, without waiting for a beat. Returns when to call again.
   Instant hurry();
