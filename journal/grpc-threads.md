@@ -40,6 +40,8 @@ gRPC sizes its pools by the machine's cores and has no setting for it, so the da
 change measurably (228 to 237 µs without, 225 to 276 µs with). In a pod of 200 servers a process then
 has a proportional set size of 2.5 MB just after starting, and a memory host 1.8 MB.
 
+Four are left now, and [a mass restart](mass-restart.md) is why.
+
 ## Starting
 
 | | From exec until serving | CPU per call |

@@ -84,6 +84,8 @@ rule holds only while the many are dead, not in their first three epochs, and on
 
 ## What is left
 
+This is as it stood then. [Lost speakers](lost-speakers.md) and [a mass restart](mass-restart.md) take up both matters.
+
 On [50 VMs](real-machines.md) the head start made calm epochs, returns and a fault 75 ms before a tick better. But the epoch of a fault 5 ms before a tick settled 32 to 88 ms later than without it,
 in three runs of three, and was missed. We thought that those who rest look at their leader too late. That was wrong: [the hub lost track of new speakers](lost-speakers.md).
 
