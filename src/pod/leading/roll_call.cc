@@ -16,9 +16,8 @@ Instant RollCall::end_of(Epoch epoch) const {
                     opened_ + context_.tuning.timeout - cadence.rest());
   }
   // A hub can tell it all at once, though not promptly while half of the shards are moving.
-  const Instant told =
-      std::max(opened_ + context_.pulses(0.75),
-               std::min(opened_ + context_.pulses(3), after_tick(length / 2)));
+  const Instant told = std::max(opened_ + context_.pulses(0.75),
+                                std::min(opened_ + context_.pulses(3), after_tick(length / 2)));
   // A large pod needs longer for what follows the roll call, so it does not wait for stragglers.
   const Duration usual =
       reaction_time(context_.tuning) + context_.pulses(cadence.head_start() > 0ns ? 0 : 1);
