@@ -1,7 +1,9 @@
 // All that a process can ask of a memory host: read, write and change-permission.
 #pragma once
 
+#include <array>
 #include <optional>
+#include <string_view>
 #include <variant>
 #include <vector>
 
@@ -148,6 +150,12 @@ enum class Origin : uint8_t {
   kOld,
   kDamaged,
 };
+
+// For logs and traces.
+constexpr std::string_view name(Origin origin) {
+  constexpr std::array kNames = {"kept", "unwitnessed", "unsynced", "empty", "old", "damaged"};
+  return kNames.at(static_cast<size_t>(origin));
+}
 
 struct HostInfo {
   Incarnation incarnation;

@@ -9,15 +9,11 @@
 namespace tenure::server {
 namespace {
 
-// In the order of memory::Origin.
-constexpr std::array kOriginNames = {"kept", "unwitnessed", "unsynced", "empty", "old", "damaged"};
-
 void log_start(const Config& config, const disk::FileStore& store) {
   const bool has_everything = store.found() <= memory::Origin::kUnwitnessed;
   spdlog::log(has_everything ? spdlog::level::info : spdlog::level::warn,
               "event=started version={} pod={} found={} incarnation={:016x}", TENURE_VERSION,
-              to_text(config.pod.id), kOriginNames.at(static_cast<size_t>(store.found())),
-              store.identity().incarnation);
+              to_text(config.pod.id), name(store.found()), store.identity().incarnation);
 }
 
 // Logs when the disk begins or ceases to fail. The store's own thread calls check().

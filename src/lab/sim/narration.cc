@@ -76,11 +76,6 @@ std::string_view name(pod::Outcome outcome) {
   return look_up<pod::Outcome, 5>({"", "decided", "undecided", "unavailable", "refused"}, outcome);
 }
 
-std::string_view name(memory::Origin origin) {
-  return look_up<memory::Origin, 6>({"kept", "unwitnessed", "unsynced", "empty", "old", "damaged"},
-                                    origin);
-}
-
 std::string brief(Incarnation incarnation) {
   return fmt::format("{:04x}", incarnation.value >> 48);
 }

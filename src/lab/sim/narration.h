@@ -17,7 +17,6 @@ std::string_view name(const pod::Change& change);
 std::string_view name(pod::Changed::Verdict verdict);
 std::string_view name(Event event);
 std::string_view name(pod::Outcome outcome);
-std::string_view name(memory::Origin origin);
 
 // The first four hexadecimal digits.
 std::string brief(Incarnation incarnation);
