@@ -13,9 +13,8 @@ inline void make_thread_background() {
   ::setpriority(PRIO_PROCESS, ::gettid(), ::getpriority(PRIO_PROCESS, 0) + kNicer);
 }
 
-// For a thread that everyone waits for at times. While it has precedence, it gets nine times
-// another's share. That takes CAP_SYS_NICE or room under RLIMIT_NICE, and otherwise nothing
-// changes.
+// For a thread that everyone waits for at times. With precedence it gets nine times another's
+// share, if the program has CAP_SYS_NICE or room under RLIMIT_NICE. Otherwise nothing changes.
 class Precedence {
  public:
   // Of the calling thread, which must be the one that made this.
