@@ -37,6 +37,15 @@ def test_processes_die_pause_and_are_held(run):
     assert report["shards_left_out"] == 0
     assert report["failover_ms"]["max"] > 0
     assert sum(report["shards_failed_over_by_epoch"]) > 0
+    # The hold waits for a write through these four epochs. A pod that is late may make none.
+    waited = report["settle_ms_by_epoch"][31:35]
+    was_late = all(settle_ms is None or settle_ms > report["epoch_ms"] for settle_ms in waited)
+    assert only(report, "hold")["caught_write"] or was_late
+    assert report["stale_writes_refused"] > 0
+
+
+def test_a_write_that_was_held_while_its_leader_was_replaced_is_refused(run):
+    report = run("held")
     assert only(report, "hold")["caught_write"]
     assert report["stale_writes_refused"] > 0
 
