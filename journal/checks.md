@@ -164,6 +164,34 @@ Three things that the last look had not read were tried with planted faults:
 those one record earlier, so `never_stale` would have blamed a true "undecided" for another shard. No run had met that. Such a win now proves the seal only
 once its proposer has heard. The rules on ticks and outages count it as before. On three records with `SkipConfirm` planted, the old and the new rules find the same 263 stale answers.
 
+### The hold that caught no write
+
+At a load of 84 on 32 cores, `test_processes_die_pause_and_are_held[tcp]` failed: its hold caught no write in the 450 ms for which it waits.
+4358fb7 replaced it with two tests, which someone else then checked. **The test was wrong.** That pod's median epoch took 705 ms, and nothing
+promises that one process writes within 450 ms. The trap is set above the transport, and works over TCP. `leader:0` picks the highest ballot,
+as documented, and its holder may be deposed a moment later.
+
+**The first replacement still assumed speed.** It excused the hold only if all four epochs were late. But a leader that stalls is deposed, and its
+successor keeps time. Of 16 runs that stopped the leader for 30 to 90 ms around the hold, one caught no write with every epoch settled in 21 ms.
+So the mixed test now also excuses the hold if a shard failed over while it waited, and counts the epochs from when it really began.
+The calm test excuses nothing. No scenario was changed.
+
+| Trial, over both transports | The mixed test | The calm test |
+|---|---|---|
+| The code as it is, also on 2 busy cores | Passes | Passes |
+| Planted: the trap never springs | Fails | Fails |
+| Planted: the bench pauses a leader without waiting | Passes, as that looks like a stall | Fails |
+
+The calm scenario also caught its write in all 16 runs that shared 2 cores with up to six other pods. A leader that is deposed before it writes,
+with no shard moved and an epoch on time, would still fail the mixed test. No run met that.
+
+**`test_memories_forget_tear_and_stop` assumes speed too, and is unchanged.** Its tear needs a record within 900 ms, and caught one in all 24 runs on 2 busy cores.
+But with up to 7 pods and 8 busy loops on those cores, two of eight runs never finished their epochs, though with no violation. The scenario takes the data of three
+of five memories in 3.6 s, and in both a repair from the first loss never ended, so a majority seems to have been lost. With the third loss left out, all 12 runs
+under that load finished, and their slowest repairs took 3.9 to 8.6 s.
+
+No other test changed from 5c7299a to 4358fb7.
+
 ## The audit from outside
 
 It gained four acts (`deposed_with_a_minority`, `hub_lost`, `flood`, `backup_under_fire`), servers that watch their own shards

@@ -32,15 +32,25 @@ def only(report, kind):
     return fault
 
 
+def may_have_written_nothing(report, hold, waited_ms):
+    """Whether the pod was late, or took a server for dead, while the hold waited for a write.
+
+    A leader that stalls is deposed, and then its successor's writes keep the epochs on time.
+    """
+    epoch_ms = report["epoch_ms"]
+    until_ms = min(hold["at_ms"] + waited_ms, hold["undone_ms"])
+    waited = slice(int(hold["at_ms"] // epoch_ms) + 1, int(until_ms // epoch_ms))
+    was_late = all(settle_ms > epoch_ms for settle_ms in report["settle_ms_by_epoch"][waited])
+    return was_late or any(report["shards_failed_over_by_epoch"][waited])
+
+
 def test_processes_die_pause_and_are_held(run):
     report = run("processes")
     assert report["shards_left_out"] == 0
     assert report["failover_ms"]["max"] > 0
     assert sum(report["shards_failed_over_by_epoch"]) > 0
-    # The hold waits for a write through these four epochs. A pod that is late may make none.
-    waited = report["settle_ms_by_epoch"][31:35]
-    was_late = all(settle_ms is None or settle_ms > report["epoch_ms"] for settle_ms in waited)
-    assert only(report, "hold")["caught_write"] or was_late
+    hold = only(report, "hold")
+    assert hold["caught_write"] or may_have_written_nothing(report, hold, waited_ms=450)
     assert report["stale_writes_refused"] > 0
 
 
