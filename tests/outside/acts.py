@@ -1,6 +1,7 @@
 """The faults. An act begins with a whole pod, and whatever it leaves is healed after it.
 
 All but the last stay within what the promises cover: at most a minority of any group forgets.
+The pod map is no group, and a storm may take a majority of its memories.
 """
 
 import asyncio
@@ -179,6 +180,49 @@ async def machine_stands_still(s: Stage) -> None:
 
 
 @act
+async def leader_oversleeps(s: Stage) -> None:
+    """All processes sleep through the epochs for which a leader was proposed. It wakes first."""
+    leaders = [s.status.groups[shard % s.shape.groups].leader for shard in range(s.shape.shards)]
+    shards = [shard for shard, leader in enumerate(leaders) if leader in s.shape.candidates[shard]]
+    if not shards:
+        return
+    shard = s.rng.choice(shards)
+    leader = leaders[shard]
+
+    async def reign() -> tuple[int, int]:
+        """Its ballot and the last epoch that it has sealed, or zeros."""
+        status = await s.clients.status(leader)
+        group = status and status.groups[shard % s.shape.groups]
+        return (group.ballot, group.settled_epoch) if group and group.leader == leader else (0, 0)
+
+    async def seals(epoch: int) -> int:
+        """Waits for that epoch under the same ballot. Returns the newest, or 0 if it has fallen."""
+        deadline = s.clients.now() + PATIENCE_S
+        while (now := await reign())[0] == ballot and s.clients.now() < deadline:
+            if now[1] >= epoch:
+                return now[1]
+            await asyncio.sleep(0.01)
+        return 0
+
+    ballot, _ = await reign()
+    if not ballot:
+        return
+    first = s.clients.epoch() + 6
+    epochs = range(first, first + 4)
+    calls = asyncio.gather(*(s.clients.propose(leader, e, {shard: leader}, False) for e in epochs))
+    # No time would prove that they have arrived. But they are ahead of these calls on the same
+    # connection, and it has since sealed two more epochs.
+    sealed = await seals(1)
+    in_time = sealed and 0 < await seals(sealed + 2) < first
+    await s.do(s.pod.pause, processes(s.pod.servers))
+    await asyncio.sleep(s.shape.tick(epochs[-1] + 2) - s.clients.now())
+    await s.do(s.pod.revive, processes([leader]))
+    await calls
+    if in_time and await seals(epochs[-1]):
+        s.record.held += calls.result()
+
+
+@act
 async def stuttering_start(s: Stage) -> None:
     """Processes keep losing their cores as they start: first all of them, and then half."""
     for count in (s.shape.servers, s.shape.servers // 2 + 1):
@@ -198,7 +242,8 @@ async def guests_removed(s: Stage) -> None:
     if len(s.shape.candidates[0]) == s.shape.servers:
         return  # A guest could become a primary, which the rules would take for a breach.
     room = CELL * len(s.cells()) - s.shape.servers
-    guests = await s.command(s.pod.add, room + CELL, PATIENCE_S)
+    guests = await s.command(s.pod.add, room + CELL, PATIENCE_S, s.map_may_be_lost)
+    s.map_may_be_lost = False
     await s.linger(1)
     removal = asyncio.create_task(s.command(s.pod.remove, guests, PATIENCE_S, repeat=True))
     await s.linger(0.4)
@@ -413,11 +458,14 @@ async def storm(s: Stage) -> None:
     everything = processes(s.pod.servers) + memories(s.pod.servers)
     forgetful = memories(m for cell in s.cells() for m in s.some(cell, s.minority))
     await s.do(s.pod.back_up, forgetful)
+    forgot = set()
     for _ in range(40):
         chosen = s.rng.sample(everything, s.rng.randint(1, len(everything) // 4))
         await stop(s, chosen)
         for memory in sorted(s.pod.killed.intersection(chosen, forgetful)):
             await s.do(s.pod.damage, memory, s.rng.choice(DAMAGE), s.rng)
+            forgot.add(memory)
+            s.map_may_be_lost |= len(forgot) > s.minority
         await s.linger(0.05)
         away = sorted(s.pod.killed | s.pod.paused)
         await s.do(s.pod.revive, [program for program in away if s.rng.random() < 0.6])

@@ -95,6 +95,7 @@ def tally(record: Record) -> Counter:
         )
     seen["watched"] = sum(len(watch.settled) for watch in record.watches)
     seen.update("pushed back" for call in record.calls if call.code == "RESOURCE_EXHAUSTED")
+    seen.update("held" for call in record.held for a in call.answers if a.outcome == DECIDED)
     seen.update("restored" for r in record.restores for call in r.calls for _ in call.answers)
     return seen
 

@@ -100,9 +100,10 @@ class Evidence:
             if not (proposal and proposal.call.epoch == epoch):
                 yield at, shard % groups, epoch  # Only a seal decides any other value.
         for call in self.record.calls:
-            for shard, value, answer in zip(call.shards, call.values or (), call.answers):
-                if not call.at_once and (answer.outcome, answer.value) == (DECIDED, value):
-                    yield call.end, shard % groups, call.epoch  # Its proposer hears after the seal.
+            if call.values and not call.at_once:  # Winners and losers both hear after the seal.
+                for shard, answer in zip(call.shards, call.answers):
+                    if answer.outcome == DECIDED:
+                        yield call.end, shard % groups, call.epoch
             if call.epoch == 0:
                 for shard, answer in zip(call.shards, call.answers):
                     if answer.outcome == DECIDED:

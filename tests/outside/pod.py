@@ -63,10 +63,17 @@ class Pod:
         self._run("fault", *map(str, words))
         self._adopt()
 
-    def add(self, count: int, wait_s: int) -> range:
+    def add(self, count: int, wait_s: int, map_may_be_lost: bool) -> range:
         """`tenure server add`. These guests never count among `servers`."""
         first = len(self.description["servers"])
-        self._run("server add", f"--count={count}", f"--wait={wait_s}")
+        command = "server add", f"--count={count}", f"--wait={wait_s}"
+        try:
+            self._run(*command)
+        except RuntimeError as error:
+            if not (map_may_be_lost and "the pod map's log has lost too much" in str(error)):
+                raise
+            print("            with --restart-map", flush=True)
+            self._run(*command, "--restart-map")
         self._adopt()
         return range(first, first + count)
 

@@ -147,6 +147,8 @@ class Record:
     calls: list[Call] = field(default_factory=list)
     watches: list[Watch] = field(default_factory=list)
     statuses: list[Status] = field(default_factory=list)
+    # A leader got these proposals of itself well ahead, and kept its ballot until past their epoch.
+    held: list[Call] = field(default_factory=list)
     outages: list[Outage] = field(default_factory=list)
     demands: list[Demand] = field(default_factory=list)
     skews: list[Skew] = field(default_factory=list)

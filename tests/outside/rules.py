@@ -87,6 +87,16 @@ def proposed(ev: Evidence) -> Breaches:
 
 
 @rule
+def has_its_turn(ev: Evidence) -> Breaches:
+    """A proposal of a live primary that its leader holds loses only to a rival, however late."""
+    for call in ev.record.held:
+        for shard, answer in zip(call.shards, call.answers):
+            winner = ev.proposals.get(answer.value[1])
+            if answer.outcome == DECIDED and not (winner and winner.call.epoch == call.epoch):
+                yield f"{told(call, shard, answer)}, which nobody proposed for that epoch"
+
+
+@rule
 def never_stale(ev: Evidence) -> Breaches:
     """Promise 3: a call that begins after anyone was told of a decision does not deny it."""
     for call, shard, answer in entries(ev):

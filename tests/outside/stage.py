@@ -24,6 +24,8 @@ class Stage:
         self.pod, self.clients, self.rng, self.durability = pod, clients, rng, durability
         self.record, self.shape = clients.record, clients.shape
         self.minority = self.shape.replicas // 2
+        # Its memories lie in several cells, so a minority of each can be a majority of them.
+        self.map_may_be_lost = False
         self.backup: tuple[Path, float, int] | None = None  # File, start, and an epoch beyond it.
 
     async def do(self, method, *arguments) -> None:

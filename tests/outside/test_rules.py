@@ -74,6 +74,7 @@ def honest() -> Record:
     ]
     record.statuses = [Status(0, 3.5, [8, 2], [GroupStatus({0, 1, 2}, {0, 1}, {0}, 3)])]
     record.demands = [Demand(2.5, 3.5, {0, 1}, {0}), Demand(1.5, 3.5, {0, 1}, {0}, set(), {1})]
+    record.held = record.calls[:2]
     restore(call(0, 2, (UNAVAILABLE, 2, NONE)))(record)
     record.sweeps = [Sweep(3.5, 3.9, 1, [(1, 1)])]
     record.skews = [Skew(2.5, 3.0)]
@@ -87,6 +88,10 @@ def adding(field, *items):
 
 def calls(*items):
     return adding("calls", *items)
+
+
+def held(item):
+    return both(calls(item), adding("held", item))
 
 
 def watch(from_epoch, *settled, start=0.5, primary=None, endings=()):
@@ -124,6 +129,10 @@ DOCTORED = {
             call(4.1, 4, (DECIDED, 4, (2, 12))), call(4.3, 4, (DECIDED, 4, (2, 12)), value=(2, 12))
         ),
     },
+    "has_its_turn": {
+        "the last winner stays": held(call(1.5, 4, (DECIDED, 4, WON), value=(0, 12), took=2.6)),
+        "no change": held(call(1.5, 4, (DECIDED, 4, FIRST), shard=1, value=(0, 12), took=2.6)),
+    },
     "never_stale": {
         "undecided after the seal": calls(call(3.6, 3, (UNDECIDED, 3, NONE))),
         "undecided after a decision at once": calls(call(3.6, 9, (UNDECIDED, 9, NONE))),
@@ -133,6 +142,11 @@ DOCTORED = {
         ),
         "undecided after a proposer has heard of the seal": calls(
             call(3.9, 4, (DECIDED, 4, (2, 12)), value=(2, 12), took=0.2),
+            call(4.3, 4, (UNDECIDED, 4, NONE), shard=1),
+        ),
+        "undecided after a loser has heard of the seal": calls(
+            call(3.9, 4, value=(2, 12), code="CANCELLED"),
+            call(3.9, 4, (DECIDED, 4, (2, 12)), value=(1, 13), took=0.2),
             call(4.3, 4, (UNDECIDED, 4, NONE), shard=1),
         ),
     },
