@@ -25,6 +25,10 @@ class ProcessDriverTest : public testing::Test, private pod::Observer {
     driver->submit([news](pod::Node& node) { node.on_message(kB, news); });
   }
 
+  std::unique_ptr<ProcessDriver> open(ServerId self) {
+    return ProcessDriver::open(rig.config_of(self, Half::kProcess), layout, tuning, *this).value();
+  }
+
   std::vector<uint64_t> versions;
   int forgotten = 0;
   Rig rig{3, Carrier::kRings};
@@ -35,8 +39,7 @@ class ProcessDriverTest : public testing::Test, private pod::Observer {
                                                 .genesis = wall_now()})
                                  .value();
   const pod::Tuning tuning{};
-  const std::unique_ptr<ProcessDriver> driver =
-      ProcessDriver::open(rig.config_of(kA, Half::kProcess), layout, tuning, *this).value();
+  const std::unique_ptr<ProcessDriver> driver = open(kA);
 };
 
 TEST_F(ProcessDriverTest, RunsEveryTaskThatItAcceptedInOrder) {
@@ -80,6 +83,44 @@ TEST_F(ProcessDriverTest, ItsNodeReachesTheHostsAndIsMeasured) {
   driver->stop();
   EXPECT_GE(driver->gauges().memory_op.count(), 2);
   EXPECT_GE(driver->gauges().memory_op.quantile(0), rig.config.memory_cost * 98 / 100);
+}
+
+// Whether two tasks ran in one step, after another process's answer had outlasted their budget.
+bool shares_a_slow_step(ProcessDriver& driver) {
+  const auto shared = std::make_shared<std::promise<bool>>();
+  std::future<bool> result = shared->get_future();
+  const auto& sent = driver.gauges().messages_sent;
+  uint64_t sent_before = 0;
+  const auto dawdle = [&, shared](const pod::PodStatus& status) {
+    const bool other_answered = sent.get() > sent_before && status.servers.front().memory_up;
+    if (!other_answered) return shared->set_value(false);
+    for (const Instant until = clock_now() + 5ms; clock_now() < until;) continue;
+    // Its queries leave when the step ends.
+    driver.submit([&](pod::Node& node) {
+      sent_before = node.status([](const pod::PodStatus&) {}) ? sent.get() : 0;
+    });
+    driver.submit([&, shared](pod::Node&) { shared->set_value(sent.get() == sent_before); });
+  };
+  driver.submit([&, dawdle, shared](pod::Node& node) {
+    sent_before = sent.get();
+    if (!node.status(dawdle)) shared->set_value(false);
+  });
+  return result.get();
+}
+
+TEST_F(ProcessDriverTest, GivesTasksTheirBudgetHoweverLongItsMessagesTook) {
+  for (const ServerId host : {kA, kB, kC}) rig.start_host(host);
+  const auto other = open(kB);
+  const std::jthread thread([&] { driver->run(); });
+  const std::jthread other_thread([&] { other->run(); });
+  // Twice, since the one that speaks may at first be sending answers to the other's last try.
+  const auto does = [](ProcessDriver& one) {
+    return shares_a_slow_step(one) && shares_a_slow_step(one);
+  };
+  // A stall can spoil a try, but with one budget for the whole step none could succeed.
+  EXPECT_TRUE(rig.run_until([&] { return does(*driver) || does(*other); }));
+  driver->stop();
+  other->stop();
 }
 
 }  // namespace
