@@ -15,10 +15,11 @@ from pathlib import Path
 
 os.environ["GRPC_ENABLE_FORK_SUPPORT"] = "0"  # Children only ever exec.
 
-from acts import ACTS, too_much_lost
+from acts import ACTS
 from clients import Clients, Load, generate_messages
 from pod import Pod
 from record import DECIDED, REFUSED, UNAVAILABLE, UNDECIDED, Record
+from recovery import too_much_lost
 from restore import restore_and_read
 from rules import check
 from stage import Stage, Stuck
