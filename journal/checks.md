@@ -192,6 +192,23 @@ under that load finished, and their slowest repairs took 3.9 to 8.6 s.
 
 No other test changed from 5c7299a to 4358fb7.
 
+### The fifth look
+
+The fourth look's own changes (94fecca, 1a413ea, 9300ed9), read by someone else and held against 57c721f. The four tests on real pods also ran six times each, while
+some or all of their programs were stopped for 100 to 600 ms every 0.7 s on average.
+
+| Change | Verdict |
+|---|---|
+| A win proves a seal only once its proposer has heard | The old inference was wrong. But the new one was **a little weaker than it need be:** a proposer that *loses* also hears only after the seal. That counts again, with a doctored record that 57c721f catches and 94fecca does not |
+| `test_faults_by_hand_stay_until_they_are_undone` | As strict, but for the one case that was wrong. 6 of 6 passed |
+| The recovery after a power cut; the new test of a refill | As strict, and stricter. 6 of 6 each |
+| `test_a_rolling_restart_never_stops_a_primary` | As strict. 5 of 6, and then 24 of 24. In the failure five processes ended as the shell that had started the run did. A trial with `sleep` showed that this hangs up whatever is stopped just then. That run's logs were not kept, so the cause is inferred |
+| `Packed.*` | A case was added, and none changed. Time is simulated |
+
+**Two lines had no test.** `GivesTasksTheirBudgetHoweverLongItsMessagesTook` now holds the calls' own budget. It tries until two tasks share a slow step, so a stall only delays it. With one budget for the
+whole step it failed 4 times of 4. Its first version passed then too, and was mended. **The count of the dead on the hub's summary still has none.** In 30 simulated mass faults on 128 packed servers, at five moments, with
+and without a straggler, the first, median and last seals came in the same millisecond without it. So we cannot show that it is needed.
+
 ## The audit from outside
 
 It gained four acts (`deposed_with_a_minority`, `hub_lost`, `flood`, `backup_under_fire`), servers that watch their own shards
@@ -262,3 +279,39 @@ only half mended: cell-mates who rest do not look until their next beat.
 
 After that last change (ee5feb9) the audit ran again on seeds 411 to 413, with 104 servers, with 19 and rare beats, and with 48 and disk durability. Every rule held.
 So did 30,000 new seeds of the simulator.
+
+### After late seals
+
+**A rule that a proposal wins.** "Sent in time" cannot be judged on a machine that stalls, and nor can "live". So `leader_oversleeps` proposes a leader to itself, for four epochs, and `has_its_turn`
+judges those only if that leader then sealed two more epochs before the first of them, and had the same ballot after the last. In between, every process is stopped. On 57c721f, 12 of 12 such proposals lost. Now they win:
+12 of 12 in the same run, and 276 of 276 in three runs whose programs and clients were also stopped at random. "Win" allows a rival's proposal for that epoch. A stall at the wrong moment leaves the rule with nothing to judge, and the run says how many it `held`.
+
+Each of these runs had all 26 acts, and every rule held, with four proposals judged. They ran three at a time, at a load average of up to 190. Seeds from 711 were at 97e5ce0, and the others on the programs of 5c7299a.
+
+| Seed | Pod | Calls | Decided answers | Epochs watched | Calls pushed back | Answers of the restored pod |
+|---|---|---|---|---|---|---|
+| 701 | 104 servers, so a hub | 30,139 | 724,094 | 192,001 | 13 | 58,500 |
+| 702 | 5 servers | 20,055 | 479,791 | 26,946 | 17 | 40,382 |
+| 703 | 11 servers | 22,126 | 544,247 | 42,189 | 2 | 91,687 |
+| 704 | 128 servers, disk durability | 30,321 | 767,333 | 238,646 | 19 | 160,000 |
+| 705 | 19 servers, `--heartbeat-ms=100 --timeout-ms=180` | 25,127 | 466,638 | 42,507 | 12 | 36,079 |
+| 706 | 7 servers, disk durability | 20,794 | 489,349 | 28,079 | 16 | 52,298 |
+| 707 | 48 servers | 22,210 | 577,516 | 121,895 | 16 | 167,155 |
+| 708 | 13 servers, 3 replicas, disk durability | 21,739 | 546,691 | 44,425 | 20 | 142,661 |
+| 709 | 16 servers, 7 replicas, 1,500 shards | 22,233 | 1,956,020 | 54,082 | 19 | 664,500 |
+| 710 | 112 servers | 34,356 | 986,290 | 335,236 | 10 | 15,500 |
+| 1 | 11 servers | 20,954 | 599,851 | 63,383 | 9 | 142,330 |
+| 711 | 104 servers, so a hub | 29,938 | 723,123 | 181,461 | 12 | 158,000 |
+| 712 | 128 servers, disk durability | 32,946 | 793,839 | 248,035 | 21 | 78,500 |
+| 713 | 5 servers | 20,306 | 488,017 | 27,077 | 20 | 112,540 |
+| 714 | 11 servers | 21,861 | 552,258 | 38,533 | 15 | 34,093 |
+| 715 | 19 servers, `--heartbeat-ms=100 --timeout-ms=180` | 25,287 | 445,378 | 34,654 | 15 | 53,622 |
+| 716 | 7 servers, disk durability | 21,235 | 503,896 | 30,353 | 13 | 167,486 |
+| 717 | 48 servers | 22,620 | 581,485 | 124,453 | 15 | 21,846 |
+| 718 | 13 servers, 3 replicas, disk durability | 21,995 | 543,828 | 45,340 | 10 | 121,808 |
+
+**One other run failed,** in a [new user's trial](build.md#once-more) on 2 cores, at a274e96 with seed 1. After `storm`, `tenure server add` said that the pod map's log had lost too much. **The audit was wrong.** A storm spoils a minority of each
+cell, but the map's five memories lie in both cells. Memories 2, 7 and 9 were three of them, and forgot within 0.8 s. The refusal is [documented](../docs/pod-map.md). Wiping just those three brings it back, and wiping 1, 2 and 7 does not.
+
+The storm is as it was. If one has spoiled more than a minority in all, and `add` then fails with just those words, it must now succeed with `--restart-map`. With those three wiped it did, twice of twice, and every rule held; none of the runs above needed it.
+The API does not name the map's memories, so the audit would excuse a map that such a storm had lost without cause. Only the simulator checks that. The new act has also changed the order that seed 1 gives, so that seed's passing shows nothing about this mend.
