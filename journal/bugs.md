@@ -120,3 +120,4 @@
 | After a fault just before a tick, the hub stayed subscribed to dead speakers and named them as leaders, so watchers got epochs up to 150 ms after their seals | Timing a watcher, and not only the seals, in the simulator | [It gives up on an overdue speaker](lost-speakers.md), and a new one greets it |
 | Where servers had names, the first signal to each peer and the first answer were dropped while the name was looked up, so live cells were found silent in every mass fault | A trace of 1,000 servers on 50 machines | [Names are looked up ahead](lost-speakers.md#names-were-looked-up-too-late) |
 | A process that led very many cells got to one call in each step, and so refused most calls as overload | `last-of-thousand`, and a trace of why calls failed | [Calls have their own budget](real-machines.md#the-last-of-a-thousand-refused-its-clients) in a step |
+| The bench paused a held process as soon as its trap sprang, so some or all of the writes that it reported caught never reached a memory | A new user's trial: no stale write was refused. Then 2 of 16 runs side by side had none, and 10 of 48 more had too few | It waits until the process has ended that step. All of 48 runs then had every write refused |

@@ -35,6 +35,7 @@ struct Faults::Server {
   std::atomic<Trap> hold;
   std::atomic<int32_t> held_requests;
   std::atomic<Trap> tear;
+  std::atomic<bool> frozen;
 };
 
 // With room for any server that may be added. Pages that are never touched cost nothing.
@@ -106,6 +107,7 @@ Duration Faults::skew(ServerId server) const { return bounded(at(server).skew_ns
 void Faults::arm_hold(ServerId process) {
   if (hold_caught(process)) return;
   at(process).held_requests = 0;
+  at(process).frozen = false;
   at(process).hold = Trap::kArmed;
 }
 
@@ -121,6 +123,12 @@ bool Faults::holding(ServerId process) const { return at(process).hold == Trap::
 bool Faults::hold_caught(ServerId process) const {
   const Trap hold = at(process).hold;
   return hold == Trap::kCaught || hold == Trap::kLanding;
+}
+
+void Faults::note_frozen(ServerId process) { at(process).frozen = true; }
+
+bool Faults::is_frozen(ServerId process) const {
+  return hold_caught(process) && at(process).frozen;
 }
 
 void Faults::count_held(ServerId process, int32_t change) { at(process).held_requests += change; }

@@ -33,9 +33,10 @@ class Faults {
   void add_skew(ServerId server, Duration by);
 
   // The process's next record is held at the hosts, with whatever it posts after it, and at the end
-  // of that step its Node freezes. Send SIGSTOP once hold_caught(), or when tired of waiting.
+  // of that step its Node freezes. Send SIGSTOP once is_frozen(), or when tired of waiting.
   void arm_hold(ServerId process);
-  bool hold_caught(ServerId process) const;
+  // Until then, the writes that were caught may not have left the process.
+  bool is_frozen(ServerId process) const;
   // Lets the held writes land and waits until they have, for 50 ms at most. Then the Node may go
   // on: send SIGCONT. Returns whether a write had been caught.
   bool release_hold(ServerId process);
@@ -56,6 +57,8 @@ class Faults {
   bool hold_armed(ServerId process) const;
   // False if the hold was released first.
   bool catch_hold(ServerId process);
+  bool hold_caught(ServerId process) const;
+  void note_frozen(ServerId process);
   // From the catch until the release begins. hold_caught() lasts until it has ended.
   bool holding(ServerId process) const;
   // A host counts each request when it holds it, and again, with -1, once it has landed.

@@ -34,6 +34,7 @@ class ProcessDriver::Parts final : private pod::Observer {
       // The `hold` fault has caught this step's writes, and the lab is about to pause the program.
       while (context->faults.hold_caught(self()) && !stopping) {
         context->loop.wait(clock_now() + kThawCheck);
+        context->faults.note_frozen(self());
       }
       context->loop.wait(tasks.empty() ? std::min(due, transport.next_due()) : kLongAgo);
     }

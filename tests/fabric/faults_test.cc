@@ -105,6 +105,9 @@ TEST_P(FaultsTest, AHeldWriteLandsLaterAndIsRefusedWhereTheGrantHasGone) {
   a.transport.post(kB, request_of(1, record(1, "stale")));
   a.turn(kLongAgo);
   EXPECT_TRUE(rig.faults().hold_caught(kA));
+  EXPECT_FALSE(rig.faults().is_frozen(kA));
+  rig.faults().note_frozen(kA);
+  EXPECT_TRUE(rig.faults().is_frozen(kA));
   EXPECT_EQ(read_buffer(kA), "");
   EXPECT_EQ(rig.call(b, kB, grant(2)).status, Status::kOk);
 

@@ -119,8 +119,7 @@ Result<> LocalMachines::set_trap(Target target) {
 }
 
 bool LocalMachines::trap_sprung(Target target) {
-  return target.is_memory() ? faults_.tear_caught(target.server)
-                            : faults_.hold_caught(target.server);
+  return target.is_memory() ? faults_.tear_caught(target.server) : faults_.is_frozen(target.server);
 }
 
 bool LocalMachines::clear_trap(Target target) {
