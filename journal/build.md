@@ -99,3 +99,17 @@ The clue was the port: the first server's fourth, its memory's, with the three b
 a server on the same ports. The tests of backups were running, and one restores a pod that has grown from 10 servers to 13. `restore` claimed ports for 13.
 `up` then renewed the claim by the pod's first size, 10, and the other three lay open until their programs had started. We confirmed the short claim, and did not
 provoke the race itself. A claim now lists every server, which also brings back those of added servers after a reboot.
+
+## Once more
+
+`tools/try-fresh` again, side by side on separate cores of a machine that also ran the audit and the whole of CI. `make test` had a network namespace of its own. Every `make run` settled all shards.
+
+| Commit | Who | Cores | `make run`, with its packages | The tests' packages | The rest of `make test` | Result |
+|---|---|---|---|---|---|---|
+| a274e96 | root | 10 | 168 s | 62 s | 232 s | Passed |
+| a274e96 | A user with sudo | 10 | 173 s | 67 s | 233 s | Passed |
+| a274e96 | root | 2 | 311 s | 96 s | About 9 minutes | **Failed:** the audit, by [its own mistake](checks.md#after-late-seals) |
+| 97e5ce0 | root | 10 | 163 s | 64 s | About 4 minutes | **Failed:** a held write was never refused. A [bug of the bench](bugs.md), mended in 481c861 |
+| 97e5ce0 | A user with sudo | 10 | 166 s | 63 s | 197 s | Passed |
+| 97e5ce0 | root, in the earlier clone | 2 | | | 696 s | Passed |
+| 481c861 | root, in the earlier clone | 10 | | | About 3.5 minutes | **Failed:** only a link to this section, which was not yet written |

@@ -315,3 +315,5 @@ cell, but the map's five memories lie in both cells. Memories 2, 7 and 9 were th
 
 The storm is as it was. If one has spoiled more than a minority in all, and `add` then fails with just those words, it must now succeed with `--restart-map`. With those three wiped it did, twice of twice, and every rule held; none of the runs above needed it.
 The API does not name the map's memories, so the audit would excuse a map that such a storm had lost without cause. Only the simulator checks that. The new act has also changed the order that seed 1 gives, so that seed's passing shows nothing about this mend.
+
+After the mend of the bench's `hold` (481c861), every rule held again on seeds 741 to 743, with 104 servers, with 7 and disk durability, and with 48.
