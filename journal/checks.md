@@ -317,3 +317,7 @@ The storm is as it was. If one has spoiled more than a minority in all, and `add
 The API does not name the map's memories, so the audit would excuse a map that such a storm had lost without cause. Only the simulator checks that. The new act has also changed the order that seed 1 gives, so that seed's passing shows nothing about this mend.
 
 After the mend of the bench's `hold` (481c861), every rule held again on seeds 741 to 743, with 104 servers, with 7 and disk durability, and with 48.
+
+**Both later changes to fault tests were read by someone who did not make them.** The excuse for a hold that catches nothing (fda104f) needs the report itself to show lateness or a failover in the
+wait, and `held` has no excuse. The audit's `--restart-map` (90ab18f) needs a storm that took more than a minority, and those exact words; the command must then succeed, and all rules still apply.
+It is weaker in the one way that is said above.
