@@ -121,3 +121,4 @@
 | Where servers had names, the first signal to each peer and the first answer were dropped while the name was looked up, so live cells were found silent in every mass fault | A trace of 1,000 servers on 50 machines | [Names are looked up ahead](lost-speakers.md#names-were-looked-up-too-late) |
 | A process that led very many cells got to one call in each step, and so refused most calls as overload | `last-of-thousand`, and a trace of why calls failed | [Calls have their own budget](real-machines.md#the-last-of-a-thousand-refused-its-clients) in a step |
 | The bench paused a held process as soon as its trap sprang, so some or all of the writes that it reported caught never reached a memory | A new user's trial: no stale write was refused. Then 2 of 16 runs side by side had none, and 10 of 48 more had too few | It waits until the process has ended that step. All of 48 runs then had every write refused |
+| A process that was paused in mid-step judged calls that came afterwards by the time before the pause, and refused proposals for the next epoch as "over 64 ticks away" | The outside audit, with seed 1: a process that had just started stood still for 10 s | A step that is an epoch old takes no new call. The record could also be explained by stale news setting a new process's clock back, so a refusal needs its own clock to agree too; that part has no test |

@@ -58,7 +58,8 @@ class ProcessDriver::Parts final : private pod::Observer {
 
   Instant step() {
     // What was heard of may not be due yet, and a step would only be in its way.
-    if (tasks.empty() && clock_now() < std::min(step_due_, transport.next_due())) return step_due_;
+    const bool had_tasks = !tasks.empty();
+    if (!had_tasks && clock_now() < std::min(step_due_, transport.next_due())) return step_due_;
 
     if (clock_now() >= step_due_) transport.glance();
     const Now now = read_clocks();
@@ -67,7 +68,7 @@ class ProcessDriver::Parts final : private pod::Observer {
         now.instant,
         {[&](ServerId memory, memory::Reply reply) { node_.on_reply(memory, std::move(reply)); },
          [&](ServerId process, ByteView message) { node_.on_message(process, message); }});
-    const bool ran_all = run_tasks();
+    const bool ran_all = run_tasks(had_tasks, now.instant);
     arrears_.note(now.instant, ran_all && transport.next_due() > now.instant);
     node_.note_arrears(arrears_.length());
     step_due_ = node_.end_step();
@@ -77,9 +78,13 @@ class ProcessDriver::Parts final : private pod::Observer {
 
   // Returns whether none is left. The budget is theirs alone: a process that leads many cells
   // spends more than that on replies in every step, and would get to one call in each.
-  bool run_tasks() {
+  bool run_tasks(bool had_tasks, Instant step_began) {
     if (tasks.empty()) return true;
-    const Instant until = clock_now() + kTaskBudget;
+    // After a pause in mid-step, the Node would judge a call that came since by the time before it.
+    const Instant stale_at = step_began + node_.layout().shape().epoch;
+    const Instant now = clock_now();
+    if (!had_tasks && now > stale_at) return false;
+    const Instant until = std::min(now + kTaskBudget, stale_at);
     do {
       tasks.pop()(node_);
       if (tasks.empty()) return true;

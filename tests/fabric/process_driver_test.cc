@@ -85,8 +85,10 @@ TEST_F(ProcessDriverTest, ItsNodeReachesTheHostsAndIsMeasured) {
   EXPECT_GE(driver->gauges().memory_op.quantile(0), rig.config.memory_cost * 98 / 100);
 }
 
-// Whether two tasks ran in one step, after another process's answer had outlasted their budget.
-bool shares_a_slow_step(ProcessDriver& driver) {
+// Asks for the status. If another process gave the last of it, which is at the start of a step,
+// that step is held up for this long and `then` is called in it. Otherwise the result is false.
+bool after_a_slow_answer(ProcessDriver& driver, Duration length,
+                         const std::function<void(std::function<void(bool)> finish)>& then) {
   const auto shared = std::make_shared<std::promise<bool>>();
   std::future<bool> result = shared->get_future();
   const auto& sent = driver.gauges().messages_sent;
@@ -94,18 +96,57 @@ bool shares_a_slow_step(ProcessDriver& driver) {
   const auto dawdle = [&, shared](const pod::PodStatus& status) {
     const bool other_answered = sent.get() > sent_before && status.servers.front().memory_up;
     if (!other_answered) return shared->set_value(false);
-    for (const Instant until = clock_now() + 5ms; clock_now() < until;) continue;
-    // Its queries leave when the step ends.
-    driver.submit([&](pod::Node& node) {
-      sent_before = node.status([](const pod::PodStatus&) {}) ? sent.get() : 0;
-    });
-    driver.submit([&, shared](pod::Node&) { shared->set_value(sent.get() == sent_before); });
+    for (const Instant until = clock_now() + length; clock_now() < until;) continue;
+    then([shared](bool outcome) { shared->set_value(outcome); });
   };
   driver.submit([&, dawdle, shared](pod::Node& node) {
     sent_before = sent.get();
     if (!node.status(dawdle)) shared->set_value(false);
   });
   return result.get();
+}
+
+// Whether two tasks ran in one step, after another process's answer had outlasted their budget.
+bool shares_a_slow_step(ProcessDriver& driver) {
+  const auto& sent = driver.gauges().messages_sent;
+  uint64_t sent_before = 0;
+  return after_a_slow_answer(driver, 5ms, [&](auto finish) {
+    // Its queries leave when the step ends.
+    driver.submit([&](pod::Node& node) {
+      sent_before = node.status([](const pod::PodStatus&) {}) ? sent.get() : 0;
+    });
+    driver.submit([&, finish](pod::Node&) { finish(sent.get() == sent_before); });
+  });
+}
+
+TEST_F(ProcessDriverTest, DoesNotJudgeACallByTheTimeBeforeAPause) {
+  for (const ServerId host : {kA, kB, kC}) rig.start_host(host);
+  const auto other = open(kB);
+  std::atomic<int> refused = 0;
+  const std::jthread thread([&] { driver->run(); });
+  const std::jthread other_thread([&] { other->run(); });
+  const auto proposes_after_a_pause = [&](ProcessDriver& one) {
+    return after_a_slow_answer(one, layout.shape().epoch * 3, [&](auto finish) {
+      const Epoch farthest = layout.epoch_at(wall_now()) + pod::kMaxTicksAhead;
+      one.submit([&, farthest, finish](pod::Node& node) {
+        const pod::ProposeCall call{
+            .epoch = farthest, .shards = {0}, .primaries = {0}, .tags = {1}};
+        finish(node.propose(call,
+                            [&](const pod::Answers& answers) {
+                              refused += answers.outcomes.front() == pod::Outcome::kRefused;
+                            })
+                   .has_value());
+      });
+    });
+  };
+  int tried = 0;
+  EXPECT_TRUE(rig.run_until([&] {
+    tried += proposes_after_a_pause(*driver) + proposes_after_a_pause(*other);
+    return tried >= 3;
+  }));
+  EXPECT_EQ(refused, 0);
+  driver->stop();
+  other->stop();
 }
 
 TEST_F(ProcessDriverTest, GivesTasksTheirBudgetHoweverLongItsMessagesTook) {

@@ -41,7 +41,9 @@ Accepted Front::propose(CallId id, const ProposeCall& call, std::function<void(A
     }
   }
 
-  const bool too_far = call.epoch > context_.current_epoch() + kMaxTicksAhead;
+  // News that waited out a pause can set the agreed time back for a moment, and a refusal is final.
+  const Epoch latest = layout.epoch_at(std::max(context_.clock.time(), context_.clock.own_time()));
+  const bool too_far = call.epoch > latest + kMaxTicksAhead;
   const auto is_refused = [&](uint32_t entry) {
     const ServerId primary(call.primaries[entry]);
     // A seal passes over a drained server by itself, but nothing looks at a value decided at once.
