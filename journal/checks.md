@@ -321,3 +321,6 @@ After the mend of the bench's `hold` (481c861), every rule held again on seeds 7
 **Both later changes to fault tests were read by someone who did not make them.** The excuse for a hold that catches nothing (fda104f) needs the report itself to show lateness or a failover in the
 wait, and `held` has no excuse. The audit's `--restart-map` (90ab18f) needs a storm that took more than a minority, and those exact words; the command must then succeed, and all rules still apply.
 It is weaker in the one way that is said above.
+
+**Then the audit failed in CI, and the system was wrong.** With seed 1, a process that had stood still for 10 s refused two timely calls ([bugs.md](bugs.md)). It takes a pause at one moment, so
+seed 1's passing since proves little; `DoesNotJudgeACallByTheTimeBeforeAPause` failed 3 tries of 3 without the mend. After it (09981f8) every rule held on seeds 1, 751 and 752, with 11 servers, 104, and 7 with disk durability.
