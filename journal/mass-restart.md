@@ -69,4 +69,5 @@ leaders slacken (5c7299a), and it passes. But that test is nearer its limit than
 
 A fault just before a tick leaves the least room: followers look 47 ms after it, choose a successor by 70, and the watchers have the epoch at 110 to 170. One core that
 stands still for 50 ms then costs the epoch, as it did in 1 of 24 such faults on the Xeon. Within three seconds of a mass restart the pod is slower to suspect
-a leader, and the same fault was late in 3 of 12. A return may still fail a few live servers over, when they stand still for more than 65 ms.
+a leader, and the same fault was late in 3 of 12. A return may still fail a few live servers over, when they stand still for more than 65 ms. On the EPYC, in a run whose cores waited 27 s
+for their host, a return cost an epoch and 67,244 needless failovers. That run was not traced.
