@@ -113,3 +113,4 @@ provoke the race itself. A claim now lists every server, which also brings back 
 | 97e5ce0 | A user with sudo | 10 | 166 s | 63 s | 197 s | Passed |
 | 97e5ce0 | root, in the earlier clone | 2 | | | 696 s | Passed |
 | 481c861 | root, in the earlier clone | 10 | | | About 3.5 minutes | **Failed:** only a link to this section, which was not yet written |
+| 53a3c81 | root, and a user with sudo | 15 each | | | 162 and 165 s | Both passed |
