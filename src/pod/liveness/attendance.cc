@@ -84,7 +84,7 @@ std::vector<ServerId> Attendance::unaware_of_loss() const {
   std::vector<ServerId> unaware;
   if (as_of_ == loss_.as_of || as_of_ >= loss_.mended_by) return unaware;
   for (const auto& [process, presence] : presences_) {
-    if (!has_beaten(presence) && !is_dead(presence)) unaware.push_back(process);
+    if (is_awaited(presence)) unaware.push_back(process);
   }
   return unaware;
 }
@@ -96,16 +96,15 @@ bool Attendance::is_dead(const Presence& presence) const {
 Instant Attendance::next_timeout() const {
   Instant first = kNever;
   for (const auto& [process, presence] : presences_) {
-    if (has_beaten(presence) || is_dead(presence)) continue;
+    if (!is_awaited(presence)) continue;
     first = std::min(first, presence.heard + context_.tuning.timeout + 1ns);
   }
   return first;
 }
 
 bool Attendance::is_complete() const {
-  return std::ranges::all_of(presences_, [&](const auto& entry) {
-    return has_beaten(entry.second) || is_dead(entry.second);
-  });
+  return std::ranges::none_of(presences_,
+                              [&](const auto& entry) { return is_awaited(entry.second); });
 }
 
 bool Attendance::has_beaten(const Presence& presence) const {

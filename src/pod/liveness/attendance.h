@@ -63,6 +63,9 @@ class Attendance {
   };
 
   bool has_beaten(const Presence& presence) const;
+  bool is_awaited(const Presence& presence) const {
+    return !has_beaten(presence) && !is_dead(presence);
+  }
 
   Context& context_;
   CellId cell_;

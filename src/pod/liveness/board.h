@@ -33,8 +33,7 @@ class Board {
   // Beats out of turn if the claims have changed, or mail has been sent.
   void announce(const std::vector<uint64_t>& rounds);
   // For one who must know promptly: reads again while some live process's beat is not yet seen.
-  // Returns when to call again.
-  // One who may be waiting for its leader never slackens.
+  // One who may be waiting for its leader never slackens. Returns when to call again.
   Instant listen(bool for_leader);
   // For a newcomer: reads each memory as soon as it has a place there, and again once it has warmed
   // up, without waiting for a beat. Returns when to call again.
