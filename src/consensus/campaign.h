@@ -14,7 +14,7 @@ class Campaign {
   Campaign(Environment& environment, Random& random, double spread = 1)
       : environment_(environment), random_(random), spread_(spread) {}
 
-  // While the process stands for office and has no ballot.
+  // While the process campaigns and has no ballot.
   std::optional<Mandate> advance();
   // Needs a refusal().
   Mandate begin_recovery(Ballot floor, Vouch vouch);

@@ -265,7 +265,7 @@ struct MapStatus {
 struct PodStatus {
   std::vector<ServerStatus> servers;
   std::vector<GroupStatus> groups;
-  std::optional<MapStatus> map;  // Empty if the steward is new, or did not answer.
+  std::optional<MapStatus> map;  // Empty if the reconciler is new, or did not answer.
   WallTime time;                 // By the memories' clocks.
   std::vector<Death> verdicts;   // The newest that this process knows of, the oldest first.
 };

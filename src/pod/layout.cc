@@ -65,7 +65,7 @@ bool is_sound(const PodMap& map) {
     return id.value < servers && map.standing_of(id) != Standing::kRemoved;
   };
   return servers > 0 && servers <= kMaxServers && map.candidates.is_sound(servers) &&
-         std::ranges::all_of(map.keepers, is_member) &&
+         std::ranges::all_of(map.map_replicas, is_member) &&
          std::ranges::all_of(map.servers,
                              [&](const PodMap::Server& server) {
                                return server.cell.value < servers &&
@@ -147,7 +147,7 @@ Layout::Layout(Shape shape)
   PodMap map{.shards = shape_.shards};
   for (ServerId id; id.value < servers(); ++id) map.servers.push_back({rack_of(id), cell_of(id)});
   for (const CellId cell : cell_of_group_) map.groups.push_back({cell, cell});
-  map.choose_keepers();
+  map.choose_map_replicas();
   map_ = std::make_shared<const PodMap>(std::move(map));
 }
 
@@ -176,7 +176,8 @@ void Layout::place_groups() {
 }
 
 std::vector<ServerId> Layout::first_memories(GroupId group) const {
-  if (group == kMapGroup) return {map_->keepers.begin(), map_->keepers.begin() + shape_.replicas};
+  if (group == kMapGroup)
+    return {map_->map_replicas.begin(), map_->map_replicas.begin() + shape_.replicas};
   const CellId cell = cell_of(group);
   const auto siblings = groups_in(cell);
   const auto turn = std::find(siblings.begin(), siblings.end(), group) - siblings.begin();

@@ -17,13 +17,13 @@ Instant Node::end_step() { return parts_->end_step(); }
 void Node::note_arrears(Duration length) { parts_->context.admission.note_arrears(length); }
 
 void Node::on_message(ServerId from, ByteView message) {
-  if (from.value < parts_->context.layout.servers()) parts_->courier.receive({from}, message);
+  if (from.value < parts_->context.layout.servers()) parts_->batcher.receive({from}, message);
 }
 
 void Node::on_closed(ServerId process) {
   if (process.value >= layout().servers()) return;
-  if (Station* station = parts_->station_in(layout().cell_of(process))) {
-    station->monitor().look_for_exits();
+  if (CellState* cell_state = parts_->cell_state_in(layout().cell_of(process))) {
+    cell_state->monitor().look_for_exits();
   }
 }
 
@@ -33,42 +33,43 @@ void Node::on_reply(ServerId memory, memory::Reply reply) {
 
 Node::Accepted Node::propose(ProposeCall call, Done<Answers> done) {
   return parts_->accept(
-      [&](CallId id) { return parts_->front.propose(id, call, std::move(done)); });
+      [&](CallId id) { return parts_->splitter.propose(id, call, std::move(done)); });
 }
 
 Node::Accepted Node::read(ReadCall call, Done<Answers> done) {
-  return parts_->accept([&](CallId id) { return parts_->front.read(id, call, std::move(done)); });
+  return parts_->accept(
+      [&](CallId id) { return parts_->splitter.read(id, call, std::move(done)); });
 }
 
 Node::Accepted Node::get_candidates(GetCandidatesCall call, Done<CandidateSets> done) {
   return parts_->accept(
-      [&](CallId id) { return parts_->front.get_candidates(id, call, std::move(done)); });
+      [&](CallId id) { return parts_->splitter.get_candidates(id, call, std::move(done)); });
 }
 
 Node::Accepted Node::set_candidates(SetCandidatesCall call, Done<SetAnswers> done) {
   return parts_->accept(
-      [&](CallId id) { return parts_->front.set_candidates(id, call, std::move(done)); });
+      [&](CallId id) { return parts_->splitter.set_candidates(id, call, std::move(done)); });
 }
 
 Node::Accepted Node::rebalance(RebalanceCall call, Done<Imbalance> done) {
   return parts_->accept(
-      [&](CallId id) { return parts_->front.rebalance(id, call, std::move(done)); });
+      [&](CallId id) { return parts_->splitter.rebalance(id, call, std::move(done)); });
 }
 
 Node::Accepted Node::status(Done<PodStatus> done) {
   return parts_->accept([&](CallId id) {
-    return parts_->front.status(id, std::move(done), {.counts_primaries = true});
+    return parts_->splitter.status(id, std::move(done), {.counts_primaries = true});
   });
 }
 
 Node::Accepted Node::recover(RecoverCall call, Done<Recovery> done) {
   return parts_->accept(
-      [&](CallId id) { return parts_->front.recover(id, call, std::move(done)); });
+      [&](CallId id) { return parts_->splitter.recover(id, call, std::move(done)); });
 }
 
 Node::Accepted Node::vouch(VouchCall call, Done<std::vector<GroupId>> done) {
   return parts_->accept([&](CallId id) {
-    auto accepted = parts_->front.vouch(id, call, std::move(done));
+    auto accepted = parts_->splitter.vouch(id, call, std::move(done));
     if (accepted) parts_->map_log.vouch_for(call.memories);
     return accepted;
   });
@@ -76,12 +77,12 @@ Node::Accepted Node::vouch(VouchCall call, Done<std::vector<GroupId>> done) {
 
 Node::Accepted Node::read_log(LogCall call, Done<std::optional<LogPiece>> done) {
   return parts_->accept(
-      [&](CallId id) { return parts_->front.read_log(id, call, std::move(done)); });
+      [&](CallId id) { return parts_->splitter.read_log(id, call, std::move(done)); });
 }
 
 Node::Accepted Node::change(ChangeCall call, Done<Changed> done) {
   return parts_->accept(
-      [&](CallId) { return parts_->steward.change(std::move(call), std::move(done)); });
+      [&](CallId) { return parts_->reconciler.change(std::move(call), std::move(done)); });
 }
 
 Node::Accepted Node::watch(WatchCall call, WatchSink sink) {
@@ -98,7 +99,7 @@ void Node::note_daemon_silence() { parts_->context.daemons.note_silence(); }
 void Node::resume(CallId watch) { parts_->watches.resume(watch); }
 
 void Node::cancel(CallId call) {
-  parts_->front.cancel(call);
+  parts_->splitter.cancel(call);
   parts_->watches.cancel(call);
 }
 
@@ -125,14 +126,14 @@ const VerdictLog& Node::verdicts() const { return parts_->context.membership.ver
 
 uint32_t Node::incarnation() const { return parts_->context.incarnation; }
 
-std::optional<MapStatus> Node::map_status() const { return parts_->steward.map_status(); }
+std::optional<MapStatus> Node::map_status() const { return parts_->reconciler.map_status(); }
 
 std::vector<GroupStatus> Node::led_groups(bool counts_primaries) const {
-  return parts_->statuses_where(&Office::claim, counts_primaries);
+  return parts_->statuses_where(&GroupState::claim, counts_primaries);
 }
 
 std::vector<GroupStatus> Node::refusing_groups() const {
-  return parts_->statuses_where(&Office::is_refusing);
+  return parts_->statuses_where(&GroupState::is_refusing);
 }
 
 }  // namespace tenure::pod

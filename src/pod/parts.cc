@@ -7,7 +7,7 @@ namespace tenure::pod {
 void Node::Parts::begin_step(Now now) {
   context.clock.begin_step(now);
   context.membership.advance();
-  for_each_station([](Station& station) { station.begin_step(); });
+  for_each_cell_state([](CellState& cell_state) { cell_state.begin_step(); });
   watches.begin_step();
 }
 
@@ -20,48 +20,51 @@ Instant Node::Parts::end_step() {
   do {
     due = advance();
     context.memories.flush();
-    courier.flush();
-  } while (courier.receive_local() || news() != news_seen_ || courier.has_unannounced_mail());
+    batcher.flush();
+  } while (batcher.receive_local() || news() != news_seen_ || batcher.has_unannounced_mail());
   return clock.sleep_until(std::min(due, clock.instant_of(last_beat_ + pace.beat)));
 }
 
-Station* Node::Parts::station_in(CellId cell) {
+CellState* Node::Parts::cell_state_in(CellId cell) {
   if (cell == context.home) return &home;
-  const auto mission = rescue.missions().find(cell);
-  return mission == rescue.missions().end() ? nullptr : mission->second.station.get();
+  const auto rescued_cell = rescue.rescued_cells().find(cell);
+  return rescued_cell == rescue.rescued_cells().end() ? nullptr
+                                                      : rescued_cell->second.cell_state.get();
 }
 
 void Node::Parts::deliver(const Path& from, Item item) {
   std::visit(Overloaded{[&](Signal& signal) {
                           if (from.via) return;
-                          atlas.hear_of(signal.map_version, from.to);
+                          map_cache.hear_of(signal.map_version, from.to);
                           gossip.take(from.to, signal);
                         },
                         [&](Query& query) {
                           take({from, std::move(query)});
                         },
-                        [&](Response& response) { asker.on_response(std::move(response)); },
-                        [&](Referral& referral) { asker.on_referral(from, referral); },
-                        [&](Order& order) { exchange.take(from, std::move(order)); },
-                        [&](Delivery& delivery) { orders.on_delivery(std::move(delivery)); },
-                        [&](Errand& errand) { relays.take(from, std::move(errand)); },
-                        [&](ErrandDone& done) { relays.take(std::move(done)); },
-                        [&](MapNews& news) { atlas.take(from, news); }, [](Forwarded&) {}},
+                        [&](Response& response) { router.on_response(std::move(response)); },
+                        [&](Referral& referral) { router.on_referral(from, referral); },
+                        [&](Subscription& subscription) {
+                          fanout_cache.take(from, std::move(subscription));
+                        },
+                        [&](Delivery& delivery) { subscriptions.on_delivery(std::move(delivery)); },
+                        [&](RelayedOp& relayed_op) { relays.take(from, std::move(relayed_op)); },
+                        [&](RelayedOpDone& done) { relays.take(std::move(done)); },
+                        [&](MapNews& news) { map_cache.take(from, news); }, [](Forwarded&) {}},
              item);
 }
 
-void Node::Parts::take(Inquiry inquiry) {
-  const GroupId group = inquiry.query.group;
-  if (const auto* census = std::get_if<CensusQuestion>(&inquiry.query.question)) {
-    if (const Station* station = station_in(census->cell)) {
-      courier.respond(inquiry, station->census());
+void Node::Parts::take(Incoming incoming) {
+  const GroupId group = incoming.query.group;
+  if (const auto* census = std::get_if<CensusRequest>(&incoming.query.request)) {
+    if (const CellState* cell_state = cell_state_in(census->cell)) {
+      batcher.respond(incoming, cell_state->census());
     }
-  } else if (std::holds_alternative<MapQuestion>(inquiry.query.question)) {
-    courier.respond(inquiry, steward.map_status());
+  } else if (std::holds_alternative<MapRequest>(incoming.query.request)) {
+    batcher.respond(incoming, reconciler.map_status());
   } else if (group.value < context.layout.groups()) {
-    Station* station = station_in(context.layout.cell_of(group));
-    if (Office* office = station ? station->office(group) : nullptr)
-      office->take(std::move(inquiry));
+    CellState* cell_state = cell_state_in(context.layout.cell_of(group));
+    if (GroupState* group_state = cell_state ? cell_state->group_state(group) : nullptr)
+      group_state->take(std::move(incoming));
   }
 }
 
@@ -80,45 +83,45 @@ void Node::Parts::beat() {
   }
   prober.beat();
   gossip.beat();
-  for_each_station([](Station& station) { station.beat(); });
+  for_each_cell_state([](CellState& cell_state) { cell_state.beat(); });
   clear_stale_routes();
-  asker.beat();
-  front.beat();
+  router.beat();
+  splitter.beat();
   relays.beat();
-  for_each_station([&](Station& station) {
+  for_each_cell_state([&](CellState& cell_state) {
     // A cell without groups may hold the only notice that it has some by now.
-    const bool is_in_charge = &station == &home
-                                  ? home.leads_cell()
-                                  : station.leads_any_group() || station.offices().empty();
-    atlas.tend_notices(station.cell(), is_in_charge);
+    const bool is_in_charge =
+        &cell_state == &home ? home.leads_cell()
+                             : cell_state.leads_any_group() || cell_state.group_states().empty();
+    map_cache.tend_notices(cell_state.cell(), is_in_charge);
   });
-  steward.beat(is_on_duty());
+  reconciler.beat(is_on_duty());
 }
 
 void Node::Parts::clear_stale_routes() {
   for (GroupId group; group.value < context.layout.groups(); ++group) {
     const Ballot ballot = context.routes.of(group).ballot;
     if (ballot == Ballot() || consensus::proposer_of(ballot) != context.self) continue;
-    Station* station = station_in(context.layout.cell_of(group));
-    const Office* office = station ? station->office(group) : nullptr;
-    if (!office || office->claim() != ballot) context.routes.clear(group);
+    CellState* cell_state = cell_state_in(context.layout.cell_of(group));
+    const GroupState* group_state = cell_state ? cell_state->group_state(group) : nullptr;
+    if (!group_state || group_state->claim() != ballot) context.routes.clear(group);
   }
 }
 
 void Node::Parts::follow_map() {
-  for_each_station([&](Station& station) {
-    const auto [version, process] = station.board().take_newest_map();
-    atlas.hear_of(version, process);
+  for_each_cell_state([&](CellState& cell_state) {
+    const auto [version, process] = cell_state.board().take_newest_map();
+    map_cache.hear_of(version, process);
   });
   map_log.advance();
-  std::optional<Layout> newer = atlas.take_newer();
+  std::optional<Layout> newer = map_cache.take_newer();
   if (!newer) return;
   context.layout = *std::move(newer);
   context.observer.on_map(context.layout);
   context.membership.rearrange();
   prober.rearrange();
   map_log.rearrange();
-  for_each_station([](Station& station) { station.rearrange(); });
+  for_each_cell_state([](CellState& cell_state) { cell_state.rearrange(); });
 }
 
 Instant Node::Parts::advance() {
@@ -126,13 +129,13 @@ Instant Node::Parts::advance() {
   prober.advance();
   review();
   // Verdicts leave first, since this process's own failovers will take a while.
-  const bool spreads_news = is_on_duty() || !rescue.missions().empty();
+  const bool spreads_news = is_on_duty() || !rescue.rescued_cells().empty();
   gossip.advance(spreads_news);
 
   Instant due = context.membership.gathering_ends();
-  for_each_station([&](Station& station) { due = std::min(due, station.advance()); });
-  due = std::min({due, watches.deliver(), exchange.advance(), orders.advance()});
-  asker.advance();
+  for_each_cell_state([&](CellState& cell_state) { due = std::min(due, cell_state.advance()); });
+  due = std::min({due, watches.deliver(), fanout_cache.advance(), subscriptions.advance()});
+  router.advance();
   return std::min({due, gossip.advance(spreads_news), prober.advance(), context.daemons.due()});
 }
 
@@ -143,9 +146,10 @@ void Node::Parts::review() {
     rescue.review(is_on_duty() ? ring.watch_wards(gossip.is_astir()) : std::vector<CellId>());
   }
   bool is_well = false;
-  for_each_station([&](Station& station) { is_well |= station.fitness() == Fitness::kPrompt; });
-  for_each_station([&](Station& station) {
-    if (station.review(has_news, is_well)) gossip.hurry();
+  for_each_cell_state(
+      [&](CellState& cell_state) { is_well |= cell_state.fitness() == Fitness::kPrompt; });
+  for_each_cell_state([&](CellState& cell_state) {
+    if (cell_state.review(has_news, is_well)) gossip.hurry();
   });
   const Sign& own = context.membership.own();
   if (own.fitness != home.fitness() || own.leads != home.leads_cell()) {

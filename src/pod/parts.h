@@ -1,11 +1,11 @@
 #pragma once
 
-#include "pod/asking/exchange.h"
-#include "pod/asking/front.h"
+#include "pod/asking/fanout_cache.h"
+#include "pod/asking/splitter.h"
 #include "pod/asking/watches.h"
 #include "pod/leading/rescue.h"
 #include "pod/liveness/gossip.h"
-#include "pod/map/steward.h"
+#include "pod/map/reconciler.h"
 #include "pod/node.h"
 
 namespace tenure::pod {
@@ -19,20 +19,21 @@ struct Node::Parts {
 
   void begin_step(Now now);
   Instant end_step();
-  Station* station_in(CellId cell);
+  CellState* cell_state_in(CellId cell);
 
   template <typename Visit>
-  void for_each_station(Visit visit) {
+  void for_each_cell_state(Visit visit) {
     visit(home);
-    for (const auto& [cell, mission] : rescue.missions()) visit(*mission.station);
+    for (const auto& [cell, rescued_cell] : rescue.rescued_cells()) visit(*rescued_cell.cell_state);
   }
 
   template <typename Condition>
   std::vector<GroupStatus> statuses_where(Condition condition, bool counts_primaries = false) {
     std::vector<GroupStatus> groups;
-    for_each_station([&](const Station& station) {
-      for (const auto& office : station.offices()) {
-        if (std::invoke(condition, *office)) groups.push_back(office->status(counts_primaries));
+    for_each_cell_state([&](const CellState& cell_state) {
+      for (const auto& group_state : cell_state.group_states()) {
+        if (std::invoke(condition, *group_state))
+          groups.push_back(group_state->status(counts_primaries));
       }
     });
     return groups;
@@ -45,27 +46,27 @@ struct Node::Parts {
   }
 
   Context context;
-  Courier courier{context, [this](const Path& from, Item item) { deliver(from, std::move(item)); }};
+  Batcher batcher{context, [this](const Path& from, Item item) { deliver(from, std::move(item)); }};
   Prober prober{context.layout, context.pace, context.clock, context.self};
   Ring ring{context.layout, context.membership, prober, context.home};
   Gossip gossip{context, prober, ring};
-  Relays relays{context, courier, ring};
-  Station home{context, courier, relays, prober, context.home};
+  Relays relays{context, batcher, ring};
+  CellState home{context, batcher, relays, prober, context.home};
   Rescue rescue{context, prober, [this](CellId cell) {
-                  return std::make_unique<Station>(context, courier, relays, prober, cell);
+                  return std::make_unique<CellState>(context, batcher, relays, prober, cell);
                 }};
-  Asker asker{context, courier, prober, ring};
-  Front front{context, asker};
-  Orders orders{context, courier, ring};
-  Exchange exchange{context, courier, asker, orders};
-  Watches watches{context, asker, orders};
-  Atlas atlas{context, courier};
-  MapLog map_log{context, relays, atlas};
-  Steward steward{context, ring, front, map_log};
+  Router router{context, batcher, prober, ring};
+  Splitter splitter{context, router};
+  Subscriptions subscriptions{context, batcher, ring};
+  FanoutCache fanout_cache{context, batcher, router, subscriptions};
+  Watches watches{context, router, subscriptions};
+  MapCache map_cache{context, batcher};
+  MapLog map_log{context, relays, map_cache};
+  Reconciler reconciler{context, ring, splitter, map_log};
 
  private:
   void deliver(const Path& from, Item item);
-  void take(Inquiry inquiry);
+  void take(Incoming incoming);
   void beat();
   void clear_stale_routes();
   void follow_map();

@@ -16,25 +16,25 @@ uint32_t PodMap::cells() const {
   return std::ranges::max(servers, {}, &Server::cell).cell.value + 1;
 }
 
-void PodMap::choose_keepers(std::span<const ServerId> passed_over) {
+void PodMap::choose_map_replicas(std::span<const ServerId> passed_over) {
   const auto crowding = [&](ServerId id) {
     std::tuple<bool, int, int> crowd{standing_of(id) == Standing::kJoining, 0, 0};
-    for (const ServerId keeper : keepers) {
-      if (!stays(keeper)) continue;
-      std::get<1>(crowd) += servers[keeper.value].cell == servers[id.value].cell;
-      std::get<2>(crowd) += servers[keeper.value].rack == servers[id.value].rack;
+    for (const ServerId map_replica : map_replicas) {
+      if (!stays(map_replica)) continue;
+      std::get<1>(crowd) += servers[map_replica.value].cell == servers[id.value].cell;
+      std::get<2>(crowd) += servers[map_replica.value].rack == servers[id.value].rack;
     }
     return crowd;
   };
-  while (std::ranges::count_if(keepers, [&](ServerId id) { return stays(id); }) < kCellSize) {
+  while (std::ranges::count_if(map_replicas, [&](ServerId id) { return stays(id); }) < kCellSize) {
     std::optional<ServerId> best;
     for (ServerId id; id.value < servers.size(); ++id) {
-      if (!stays(id) || std::ranges::count(keepers, id) || std::ranges::count(passed_over, id))
+      if (!stays(id) || std::ranges::count(map_replicas, id) || std::ranges::count(passed_over, id))
         continue;
       if (!best || crowding(id) < crowding(*best)) best = id;
     }
     if (!best) return;
-    keepers.push_back(*best);
+    map_replicas.push_back(*best);
   }
 }
 

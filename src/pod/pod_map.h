@@ -51,11 +51,11 @@ struct PodMap {
   uint32_t shards = 0;
   std::vector<Server> servers;
   std::vector<Group> groups;
-  std::vector<ServerId> keepers;  // The memories that the map's own log may use.
+  std::vector<ServerId> map_replicas;  // The memories that the map's own log may use.
   ownership::Choices candidates;
   uint32_t format = 1;  // Of records: the newest that may be written. It never falls.
   friend bool operator==(const PodMap&, const PodMap&) = default;
-  TENURE_FIELDS(version, shards, servers, groups, keepers, candidates, format)
+  TENURE_FIELDS(version, shards, servers, groups, map_replicas, candidates, format)
 
   Standing standing_of(ServerId server) const { return servers[server.value].standing; }
   bool stays(ServerId server) const { return standing_of(server) < Standing::kLeaving; }
@@ -67,8 +67,8 @@ struct PodMap {
   }
   uint32_t cells() const;
 
-  // Adds keepers until there are enough that stay, in as many cells and racks as can be.
-  void choose_keepers(std::span<const ServerId> passed_over = {});
+  // Adds map replicas until there are enough that stay, in as many cells and racks as can be.
+  void choose_map_replicas(std::span<const ServerId> passed_over = {});
 };
 
 }  // namespace tenure::pod

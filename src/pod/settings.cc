@@ -15,12 +15,11 @@ constexpr Duration kTimeoutOnMachines = 150ms;
 
 // The first is a guess, which a leader corrects within an epoch or two. It errs towards a late
 // epoch under a sudden flood, and away from refusing a burst that an idle pod could have taken.
-void choose_allowances(Tuning& tuning, uint32_t servers, Duration epoch) {
+void choose_quotas(Tuning& tuning, uint32_t servers, Duration epoch) {
   constexpr size_t kLightLoad = 16'000;
   constexpr size_t kCallOf65536 = 80'000;
-  tuning.least_allowance = std::max(kCallOf65536 / cells_for(servers), kLightLoad);
-  tuning.first_allowance =
-      std::max<size_t>(Tuning().first_allowance * (epoch / 200.0ms), kCallOf65536);
+  tuning.least_quota = std::max(kCallOf65536 / cells_for(servers), kLightLoad);
+  tuning.first_quota = std::max<size_t>(Tuning().first_quota * (epoch / 200.0ms), kCallOf65536);
 }
 
 }  // namespace
@@ -36,7 +35,7 @@ Tuning tuning_for(uint32_t servers, Duration epoch, Duration heartbeat, Duration
   tuning.heartbeat = heartbeat;
   tuning.timeout = timeout;
   tuning.patience = std::max<Duration>({1s, timeout * 5, std::min<Duration>(epoch * 2, 5s)});
-  choose_allowances(tuning, servers, epoch);
+  choose_quotas(tuning, servers, epoch);
   return tuning;
 }
 

@@ -28,8 +28,8 @@ struct Tuning {
   Duration heartbeat = 10ms;
   // Silence after which a process counts as dead.
   Duration timeout = 60ms;
-  // In a pod with more cells than this, filtered watches are served through exchanges.
-  uint32_t most_cells_without_exchange = 12;
+  // In a pod with more cells than this, filtered watches are served through fan-out caches.
+  uint32_t most_cells_without_fanout_cache = 12;
   // How long a call waits for a memory majority before it is answered UNAVAILABLE.
   Duration patience = 1s;
   // How long a memory may stay away before another of its cell replaces it.
@@ -53,8 +53,8 @@ struct Tuning {
   uint32_t checkpoint_bytes = 16 << 10;
   // The weight of proposals that a leader takes for one epoch: however late its seals are, and
   // before it has shown that it can do more. See Admission.
-  size_t least_allowance = 80'000;
-  size_t first_allowance = 360'000;
+  size_t least_quota = 80'000;
+  size_t first_quota = 360'000;
   // Of this process, for Status. It rides in every beat, so it must be short.
   std::string_view program_version;
 };

@@ -245,29 +245,29 @@ FalseRecord false_record(Region region, uint64_t position, EntryKind kind,
 std::vector<Bytes> message_seeds() {
   const ServerId stranger = SmallPod::layout().servers_in(CellId(1))[0];
   const ServerId mate = SmallPod::layout().servers_in(CellId(0))[2];
-  const auto query = [](pod::Question question) {
-    return pod::Item(pod::Query{pod::QueryId(1), GroupId(0), std::move(question)});
+  const auto query = [](pod::Request request) {
+    return pod::Item(pod::Query{pod::QueryId(1), GroupId(0), std::move(request)});
   };
-  const auto ask = [&](pod::Question question) {
-    return Message{0, stranger, query(std::move(question))};
+  const auto ask = [&](pod::Request request) {
+    return Message{0, stranger, query(std::move(request))};
   };
   const pod::Sign sign{WallTime(kAge), 9};
   const pod::Signal signal{pod::Signal::Kind::kProbe,
                            {{stranger, sign}, {mate, sign, pod::Health::kSilent, stranger}},
                            {{GroupId(1), 5, consensus::make_ballot(3, stranger)}}};
   const pod::Item relayed =
-      pod::Forwarded{stranger, mate, SmallPod::server_of(0), encode(query(pod::StatusQuestion{}))};
+      pod::Forwarded{stranger, mate, SmallPod::server_of(0), encode(query(pod::StatusRequest{}))};
   const size_t groups = SmallPod::layout().groups_in(CellId(0)).size();
   const pod::Beat beat{.process = mate, .sign = sign, .rounds = std::vector<uint64_t>(groups, 2)};
   return {
-      script<Step>({ask(pod::ProposeQuestion{Epoch(22), true, {{0, {1, 5}}}}),
-                    ask(pod::ProposeQuestion{Epoch(21), false, {{1, {2, 5}}}})}),
-      script<Step>({ask(pod::ReadQuestion{Epoch(2), {0, 1}}), ask(pod::ReadQuestion{{}, {1}}),
-                    ask(pod::WatchQuestion{Epoch(1), true, 1})}),
-      script<Step>({ask(pod::ChangeSetsQuestion{{}, {{0, {}, 0, {ServerId(1), ServerId(99)}}}}),
-                    ask(pod::GetSetsQuestion{{0, 1}}), ask(pod::RebalanceQuestion{true})}),
-      script<Step>({ask(pod::RecoverQuestion{{.confirmed = true}}),
-                    ask(pod::CensusQuestion{CellId(1)}), Message{0, mate, relayed}}),
+      script<Step>({ask(pod::ProposeRequest{Epoch(22), true, {{0, {1, 5}}}}),
+                    ask(pod::ProposeRequest{Epoch(21), false, {{1, {2, 5}}}})}),
+      script<Step>({ask(pod::ReadRequest{Epoch(2), {0, 1}}), ask(pod::ReadRequest{{}, {1}}),
+                    ask(pod::WatchRequest{Epoch(1), true, 1})}),
+      script<Step>({ask(pod::ChangeSetsRequest{{}, {{0, {}, 0, {ServerId(1), ServerId(99)}}}}),
+                    ask(pod::GetSetsRequest{{0, 1}}), ask(pod::RebalanceRequest{true})}),
+      script<Step>({ask(pod::RecoverRequest{{.confirmed = true}}),
+                    ask(pod::CensusRequest{CellId(1)}), Message{0, mate, relayed}}),
       script<Step>({Message{0, stranger, pod::Item(signal)}}),
       script<Step>({FalseBeat{uint8_t(mate.value), 0, beat, relayed}}),
   };

@@ -12,7 +12,7 @@ const pod::Tuning kTuning{.heartbeat = 50ms,
                           .replace_after = 300ms,
                           .scrub_pause = 100ms,
                           .checkpoint_bytes = 64};
-// Far more than any honest exchange takes.
+// Far more than any honest fan-out cache takes.
 constexpr int kMostStepsAtOnce = 10'000;
 
 }  // namespace

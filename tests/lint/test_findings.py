@@ -48,7 +48,7 @@ def test_passes_sound_code(tmp_path):
         ("scripts", "tools/x", "#!/usr/bin/python3\nimport os\n", "imported but unused"),
         ("scripts", "tools/x", "#!/bin/sh\ncd somewhere\n", "in case cd fails"),
         ("layers", "src/consensus/x.cc", '#include "pod/node.h"\n', "includes pod/node.h"),
-        ("layers", "src/pod/core/x.cc", '#include "pod/map/atlas.h"\n', "stands above it"),
+        ("layers", "src/pod/core/x.cc", '#include "pod/map/map_cache.h"\n', "stands above it"),
         ("layers", "src/pod/x.cc", '#include "../fabric/loop/loop.h"\n', "includes ../fabric"),
         ("layers", "src/client/x.cc", '#include "server/api/rpc.h"\n', "may use only base"),
         ("layers", "src/lab/sim/x.cc", '#include "fabric/loop/loop.h"\n', "includes fabric"),

@@ -46,7 +46,7 @@ class AdmissionTest : public testing::Test {
 
   const Layout layout = Layout::make(shape_of(8)).value();
   const Duration epoch = layout.shape().epoch;
-  const Tuning tuning{.timeout = 60ms, .least_allowance = 16'384, .first_allowance = 200'000};
+  const Tuning tuning{.timeout = 60ms, .least_quota = 16'384, .first_quota = 200'000};
   Now now{Instant(1h), layout.tick_of(Epoch(100))};
   Clock clock{Pace(tuning), tuning.patience, 3, now};
   Admission admission{layout, tuning, clock};
@@ -95,7 +95,7 @@ TEST_F(AdmissionTest, OneFailoverRefusesNothingOfALoadWithRoomToSpare) {
   for (int more = 0; more < 5; ++more) EXPECT_EQ(run_epoch(60'000), 60'000);
 }
 
-TEST_F(AdmissionTest, LateBeatsShrinkTheAllowanceThoughSealsAreEarly) {
+TEST_F(AdmissionTest, LateBeatsShrinkTheQuotaThoughSealsAreEarly) {
   per_weight = 0ns;
   run_epoch(200'000);
   admission.note_beat(tuning.timeout / 2);

@@ -99,13 +99,15 @@ def test_a_bare_majority_resumes_on_a_vouch_and_recover_offers_it(make_pod, lost
 
 def test_the_pod_map_takes_a_vouch_though_no_group_needs_one(make_pod):
     pod = make_pod(servers=16, durability="disk", replace_after_ms=100)
-    keepers = eventually(lambda: list(pod.status().map_log.memories), "the map's log is found")
+    map_replicas = eventually(lambda: list(pod.status().map_log.memories), "the map's log is found")
     groups = [set(group.memories) for group in pod.status().groups]
-    dead = next(two for two in combinations(keepers, 2) if not any(set(two) < g for g in groups))
+    dead = next(
+        two for two in combinations(map_replicas, 2) if not any(set(two) < g for g in groups)
+    )
     pod.cut_power()
     via = start_all_but(pod, dead)
     pod.settles(via=via)
-    heirs = sorted(set(keepers) - set(dead))
+    heirs = sorted(set(map_replicas) - set(dead))
     eventually(lambda: pod.status(via).map_log.awaiting_vouch == heirs, "the map asks for a vouch")
 
     done = pod.cli("vouch", ",".join(map(str, heirs)), "--confirm")

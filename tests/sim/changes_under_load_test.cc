@@ -29,7 +29,7 @@ TEST_P(ChangeUnderLoad, MissesNoEpochThoughItsProcessDies) {
     SCOPED_TRACE(fmt::format("after {} us", death / 1us));
     start(calm_plan(death / 1us, 16, 5, 160));
     simulation_->clients.start_load();
-    // Process 0 is the steward and a leader too.
+    // Process 0 is the reconciler and a leader too.
     const auto answer = ask(0, GetParam().change);
     run_for(death);
     pod().processes[0].crash();

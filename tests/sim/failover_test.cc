@@ -148,11 +148,11 @@ TEST_F(FailoversAtTheTick, ComeOnlyInSeals) {
 }
 
 // Who applies a watch's filter depends on the pod's size, and on what else its process watches.
-enum class Filterer { kLeader, kProcess, kExchange };
+enum class Filterer { kLeader, kProcess, kFanoutCache };
 
 class FilteredFailovers : public Failovers, public testing::WithParamInterface<Filterer> {
  protected:
-  FilteredFailovers() : Failovers(long_epochs(GetParam() == Filterer::kExchange ? 104 : 8)) {}
+  FilteredFailovers() : Failovers(long_epochs(GetParam() == Filterer::kFanoutCache ? 104 : 8)) {}
 
   // Through a process that no other filter uses, unless that is to do the filtering.
   const std::vector<Told>& watch_of(ServerId primary) {
@@ -191,7 +191,7 @@ TEST_P(FilteredFailovers, Rule4ReachNobodyElse) {
 
 INSTANTIATE_TEST_SUITE_P(ByEach, FilteredFailovers,
                          testing::Values(Filterer::kLeader, Filterer::kProcess,
-                                         Filterer::kExchange));
+                                         Filterer::kFanoutCache));
 
 }  // namespace
 }  // namespace tenure::sim

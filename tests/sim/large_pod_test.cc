@@ -224,13 +224,13 @@ TEST(Rescuer, IsStillFoundOnceItNoLongerLeadsItsOwnCell) {
   stage.scheduler.run_for(1s);
 
   const uint32_t shard = layout.shard_at(layout.groups_in(dead).front(), 0);
-  for (const ServerId asker : layout.servers_in(CellId(10))) {
+  for (const ServerId caller : layout.servers_in(CellId(10))) {
     const auto answers = std::make_shared<pod::Answers>();
-    simulation.pod.process(asker).call([=](pod::Node& node) {
+    simulation.pod.process(caller).call([=](pod::Node& node) {
       ASSERT_TRUE(node.read({.shards = {shard}}, [=](pod::Answers got) { *answers = got; }));
     });
     stage.scheduler.run_for(60ms);
-    EXPECT_EQ(answers->outcomes, std::vector{pod::Outcome::kDecided}) << "asker " << asker.value;
+    EXPECT_EQ(answers->outcomes, std::vector{pod::Outcome::kDecided}) << "caller " << caller.value;
   }
 }
 

@@ -38,7 +38,7 @@ INSTANTIATE_TEST_SUITE_P(Each, Lasting,
                                          Incident{Trouble::kHostClocksWrong, Victims::kAll, 65s},
                                          Incident{Trouble::kAllClocksAhead, Victims::kAll, 5s},
                                          Incident{Trouble::kSlowDisks, Victims::kAll, 65s},
-                                         Incident{Trouble::kBlackout, Victims::kMapKeeper, 1s}),
+                                         Incident{Trouble::kBlackout, Victims::kMapReplica, 1s}),
                          [](const auto& info) {
                            std::string words(name(info.param.trouble));
                            std::ranges::replace(words, ' ', '_');

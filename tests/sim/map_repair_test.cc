@@ -41,7 +41,7 @@ class MapRepair : public PodMap {
   }
 };
 
-// More of them than the map ever has keepers, and the steward among them.
+// More of them than the map ever has map replicas, and the reconciler among them.
 TEST_F(MapRepair, OutlivesNineOfItsMemoriesDyingOneAtATime) {
   start(replacing_after(1s, 32));
   std::map<CellId, int> deaths;
@@ -67,11 +67,12 @@ TEST_F(MapRepair, ReplacesAMemberWhoseWholeCellIsGone) {
 
 TEST_F(MapRepair, ReplacesDeadSparesBeforeTheyAreNeeded) {
   start(replacing_after(1s, 16));
-  const std::vector<ServerId> spares(map().keepers.begin() + 5, map().keepers.end());
+  const std::vector<ServerId> spares(map().map_replicas.begin() + 5, map().map_replicas.end());
   for (const ServerId id : spares) kill_server(id);
-  EXPECT_TRUE(run_until(
-      [&] { return std::ranges::find_first_of(map().keepers, spares) == map().keepers.end(); }));
-  EXPECT_EQ(map().keepers.size(), 8);
+  EXPECT_TRUE(run_until([&] {
+    return std::ranges::find_first_of(map().map_replicas, spares) == map().map_replicas.end();
+  }));
+  EXPECT_EQ(map().map_replicas.size(), 8);
 }
 
 TEST_F(MapRepair, LeavesAMemoryAloneThatIsAwayForLessThanTheWait) {
@@ -101,7 +102,8 @@ TEST_F(MapRepair, ItsHealthShowsInTheStatusOfAnyProcess) {
   };
   const std::vector<ServerId> first = members();
   EXPECT_EQ(health(),
-            (pod::MapStatus{first, first, {map().keepers.begin() + 5, map().keepers.end()}, true}));
+            (pod::MapStatus{
+                first, first, {map().map_replicas.begin() + 5, map().map_replicas.end()}, true}));
 
   kill_server(first[0]);
   EXPECT_EQ(health().trouble, fmt::format("memory {} does not answer", first[0]));

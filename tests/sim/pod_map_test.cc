@@ -17,7 +17,7 @@ TEST_F(PodMap, CostsOneLookASecondAtEachOfItsMemoriesWhileNothingChanges) {
   observe();
   run_for(3s);
   EXPECT_EQ(grants_.size(), 0);
-  EXPECT_LE(reads_, 3 * map().keepers.size() * 3);  // Of its two buffers and its host's state.
+  EXPECT_LE(reads_, 3 * map().map_replicas.size() * 3);  // Of its two buffers and its host's state.
 }
 
 TEST_F(PodMap, IsReachedThroughOwnersWhileTheyLive) {
@@ -191,7 +191,7 @@ TEST_F(PodMap, AChangeFinishesWhoeverDiesHalfWay) {
     ask(0, pod::Remove{{cell.begin(), cell.end()}});
     ASSERT_TRUE(run_until([&] { return map().version > 0; }));
     run_for(death_ms * 1ms);
-    // It ran the change, and is the steward and a leader too.
+    // It ran the change, and is the reconciler and a leader too.
     pod().processes[0].crash();
     finish_on_time();
     EXPECT_EQ(pod().servers().size(), 8);
@@ -252,8 +252,8 @@ TEST_F(PodMap, AProcessThatStartsAloneFindsGroupsThatHaveMoved) {
   finish_on_time();
   run_for(100ms);
   for (Process& process : pod().processes) process.crash();
-  for (const ServerId keeper : map().keepers) {
-    if (keeper.value < 3) pod().memory(keeper).die(Death::kKilled);
+  for (const ServerId map_replica : map().map_replicas) {
+    if (map_replica.value < 3) pod().memory(map_replica).die(Death::kKilled);
   }
   pod().processes[7].start();
   ASSERT_TRUE(run_until([&] {
@@ -281,8 +281,8 @@ TEST_F(PodMap, RefusesWhatWouldCostAGroupItsMajority) {
 
 TEST_F(PodMap, KeepsItsMajorityWhileItsMemoriesAreWipedOneAfterAnother) {
   start(calm_plan(1, 16, 5, 16));
-  for (const ServerId keeper : std::vector(map().keepers)) {
-    pod().replace(keeper);
+  for (const ServerId map_replica : std::vector(map().map_replicas)) {
+    pod().replace(map_replica);
     run_for(1s);
   }
   EXPECT_EQ(decide(0, pod::Drain{ids(3, 3)}).verdict, kDecided);

@@ -24,15 +24,15 @@ add_field("src/pod/liveness/beat.h", "Beat")
 add_field("src/pod/core/messages.h", "Signal")
 add_field("src/pod/core/messages.h", "Query")
 change(
-    "src/pod/delivery/courier.cc",
-    "void Courier::send(const Path& path, ByteView item) {",
-    "void Courier::send(const Path& path, ByteView item) {\n"
+    "src/pod/delivery/batcher.cc",
+    "void Batcher::send(const Path& path, ByteView item) {",
+    "void Batcher::send(const Path& path, ByteView item) {\n"
     '  outgoing_[path].append("\\x7f\\x03new");',
 )
 
 change("src/pod/record_format.h", "kNewestFormat = 1", "kNewestFormat = 2")
 change(
-    "src/pod/leading/desk.cc",
+    "src/pod/leading/request_queue.cc",
     "  leader_.append(encode(ownership::Change(std::move(seal))));",
     "  seal.novelty.is_there = context_.layout.map().format >= 2;\n"
     "  leader_.append(encode(ownership::Change(std::move(seal))));",

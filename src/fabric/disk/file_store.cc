@@ -6,8 +6,8 @@
 #include <random>
 
 #include "base/clock.h"
+#include "fabric/disk/flusher_thread.h"
 #include "fabric/disk/mover.h"
-#include "fabric/disk/scribe_thread.h"
 
 namespace tenure::disk {
 namespace {
@@ -37,8 +37,8 @@ class WitnessedStore final : public FileStore {
         witness_(std::move(witness)),
         image_(findings.image),
         logs_(site.dir),
-        scribe_(site, durability, identity_, std::move(findings), *witness_),
-        thread_(scribe_, *witness_, durability, wake) {
+        flusher_(site, durability, identity_, std::move(findings), *witness_),
+        thread_(flusher_, *witness_, durability, wake) {
     // The first move may be known only to the witness.
     const bool in_use =
         image_.archived_bytes() > 0 ||
@@ -46,7 +46,7 @@ class WitnessedStore final : public FileStore {
     if (in_use || !site_.archive.empty()) archive_.emplace(site_, in_use, std::move(wake));
     if (!site_.archive.empty()) mover_.emplace(site_, image_, *archive_);
     for (const Change& change : unsaved.changes) apply(change);
-    if (!scribe_.logs_current()) keep_unreplayed();
+    if (!flusher_.logs_current()) keep_unreplayed();
   }
 
   const memory::Identity& identity() const override { return identity_; }
@@ -93,7 +93,7 @@ class WitnessedStore final : public FileStore {
 
   memory::Durability durability() const override { return durability_; }
   memory::Mark written() const override { return witness_->written(); }
-  memory::Mark synced() const override { return scribe_.synced(); }
+  memory::Mark synced() const override { return flusher_.synced(); }
   void sync() override { thread_.hurry(); }
   bool failing() const override { return thread_.failing(); }
   memory::DiskState disk() const override {
@@ -118,7 +118,7 @@ class WitnessedStore final : public FileStore {
   // is saved leaves the log's own bytes in force.
   void move_on() {
     if (const std::optional<LogOffset> chunk =
-            mover_->advance(scribe_.logs_synced(), clock_now())) {
+            mover_->advance(flusher_.logs_synced(), clock_now())) {
       make(Change::of_archived(chunk->space, chunk->offset, kArchiveChunkBytes));
     }
   }
@@ -161,7 +161,7 @@ class WitnessedStore final : public FileStore {
   }
 
   Access read_local(Address from, std::span<char> into) {
-    if (scribe_.logs_current()) {
+    if (flusher_.logs_current()) {
       unreplayed_.reset();
     } else if (!unreplayed_) {
       return Access::kFailed;
@@ -202,8 +202,8 @@ class WitnessedStore final : public FileStore {
   LogReader logs_;
   std::deque<Change> unsaved_log_writes_;  // Their data lies in the witness.
   std::optional<std::vector<memory::Write>> unreplayed_;
-  Scribe scribe_;
-  ScribeThread thread_;
+  Flusher flusher_;
+  FlusherThread thread_;
   std::optional<Archive> archive_;
   std::optional<Mover> mover_;
 };

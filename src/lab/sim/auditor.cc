@@ -308,11 +308,11 @@ void Auditor::check_stored(GroupId group, const Proposal& decided) {
   if (decided.superseded || std::exchange(last_found_, found) == found) return;
   stage_.count("reports checked at the memories");
   for (const consensus::Members* members : {&decided.record.before, &decided.record.after}) {
-    const size_t keepers = chronicle(group).keepers(decided, *members);
-    if (2 * keepers <= members->size()) {
+    const size_t holders = chronicle(group).holders(decided, *members);
+    if (2 * holders <= members->size()) {
       stage_.fail("promise 2",
                   "group {} decided a record at {}, which is on only {} of {} memories", group,
-                  decided.record.position, keepers, members->size());
+                  decided.record.position, holders, members->size());
     }
   }
 }

@@ -227,7 +227,7 @@ bool Chronicle::has_vote(ServerId memory) const {
                             Member{memory, pod_.memory(memory).incarnation()}) > 0;
 }
 
-size_t Chronicle::keepers(const Proposal& proposal, const Members& members) const {
+size_t Chronicle::holders(const Proposal& proposal, const Members& members) const {
   return std::ranges::count_if(members, [&](const Member& member) {
     const Memory& memory = pod_.memory(member.memory);
     return holdings_.has_in_log(memory, proposal.record) ||

@@ -30,7 +30,7 @@ class Chronicle {
 
   // How many of these members have logged the record, or acknowledged it and have it still or had
   // it until a fault.
-  size_t keepers(const Proposal& proposal, const consensus::Members& members) const;
+  size_t holders(const Proposal& proposal, const consensus::Members& members) const;
   Prognosis prognosis() const { return {pod_, holdings_, proposals_}; }
 
  private:

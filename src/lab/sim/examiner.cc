@@ -134,7 +134,7 @@ Examiner::Complaint Examiner::complain_of_resumable(GroupId group, const pod::Gr
   if (!is_on_time(group)) return fmt::format("does not settle on time. {}", status->trouble);
   if (Complaint complaint = complain_of_primaries(group); !complaint.empty()) return complaint;
   if (Complaint complaint = complain_of_strays(group); !complaint.empty()) return complaint;
-  // These get their news by way of two exchanges.
+  // These get their news by way of two fan-out caches.
   const Duration detour = 2 * (stage_.plan.weather.message_delay + stage_.plan.weather.step_delay);
   for (const Watcher& watcher : server_watchers_) {
     if (!watcher.via().running() || is_on_time(watcher.reached(group), detour)) continue;

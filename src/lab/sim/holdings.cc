@@ -20,7 +20,8 @@ bool Holdings::is_logged(const Record& record) const {
 
 Holdings::Ids Holdings::memories() const {
   const pod::Layout& layout = pod_.stage.layout;
-  if (group_ == pod::kMapGroup) return {layout.map().keepers.begin(), layout.map().keepers.end()};
+  if (group_ == pod::kMapGroup)
+    return {layout.map().map_replicas.begin(), layout.map().map_replicas.end()};
   const auto [home, goal] = layout.map().groups[group_.value];
   Ids ids(layout.servers_in(home).begin(), layout.servers_in(home).end());
   if (goal != home) std::ranges::copy(layout.servers_in(goal), std::back_inserter(ids));

@@ -93,7 +93,7 @@ Incidents::Servers Incidents::pick(Victims victims) {
       return {one};
     case Victims::kLeader:
       return {some_leader()};
-    case Victims::kMapKeeper:
+    case Victims::kMapReplica:
       for (const auto& member : map_auditor_.chronicle().last_decided().record.after) {
         if (pod_.memory(member.memory).running()) return {member.memory};
       }

@@ -149,7 +149,7 @@ Plan draw_plan(uint64_t seed, std::optional<uint32_t> servers) {
   plan.load = {.calls_per_epoch = dice.between(1, 6),
                .at_once_share = dice.among({0.0, 0.3, 0.9}),
                .watchers = dice.between(0, 2)};
-  if (dice.chance(0.5)) plan.tuning.most_cells_without_exchange = 0;
+  if (dice.chance(0.5)) plan.tuning.most_cells_without_fanout_cache = 0;
   plan.tuning.rollbacks = Dice(mix(~seed)).among({0U, 1U, 1U, 1U, 2U, 3U});
   plan.load.server_watchers = dice.chance(plan.shape.racks.size() > pod::kCellSize ? 0.5 : 0.1);
   plan.weather.keys_per_window = dice.among({1U, 2U, 3U, 256U});

@@ -83,7 +83,7 @@ enum class Trouble : uint8_t {
 enum class Victims : uint8_t {
   kOne,
   kLeader,
-  kMapKeeper,
+  kMapReplica,
   kRack,
   kCell,
   kMajority,

@@ -21,7 +21,7 @@ class Feed {
   struct Key {
     Topic topic;
     std::optional<int32_t> primary;  // Empty: every shard, which serves any filter too.
-    bool from_exchange = false;      // Otherwise from the leaders.
+    bool from_fanout_cache = false;  // Otherwise from the leaders.
     friend auto operator<=>(const Key&, const Key&) = default;
   };
   // One watch's turn.

@@ -13,20 +13,20 @@ constexpr size_t kLeastQueueToSweep = 64;
 
 }  // namespace
 
-class Feeds::Subscription : public std::enable_shared_from_this<Subscription> {
+class Feeds::Source : public std::enable_shared_from_this<Source> {
  public:
   struct Query {
     QueryId id;
     bool rationed = false;
   };
 
-  Subscription(Feeds& feeds, const Feed::Key& key)
+  Source(Feeds& feeds, const Feed::Key& key)
       : feed(key, feeds.context_.layout.groups()), feeds_(feeds) {}
-  Subscription(const Subscription&) = delete;
-  Subscription& operator=(const Subscription&) = delete;
-  ~Subscription() {
+  Source(const Source&) = delete;
+  Source& operator=(const Source&) = delete;
+  ~Source() {
     while (!queries.empty()) feeds_.end_query(*this, queries.begin()->first);
-    if (order) feeds_.orders_.withdraw(*order);
+    if (subscription) feeds_.subscriptions_.withdraw(*subscription);
     const auto shared = feeds_.shared_.find(feed.key);
     if (shared != feeds_.shared_.end() && shared->second.expired()) feeds_.shared_.erase(shared);
   }
@@ -34,45 +34,48 @@ class Feeds::Subscription : public std::enable_shared_from_this<Subscription> {
   Feed feed;
   GroupSet wanted;  // Each is queued, asked for or known.
   std::map<GroupId, Query> queries;
-  std::optional<OrderId> order;
+  std::optional<SubscriptionId> subscription;
 
  private:
   Feeds& feeds_;
 };
 
-Feeds::Feeds(Context& context, Asker& asker, Orders& orders)
-    : context_(context), asker_(asker), orders_(orders), rations_(context.layout.groups()) {}
+Feeds::Feeds(Context& context, Router& router, Subscriptions& subscriptions)
+    : context_(context),
+      router_(router),
+      subscriptions_(subscriptions),
+      rations_(context.layout.groups()) {}
 
 Feeds::Held Feeds::open(const Feed::Key& key) {
   Weak& shared = shared_[key];
   Held held = planted(Bug::kUnsharedWatches) ? nullptr : shared.lock();
-  if (!held) shared = held = std::make_shared<Subscription>(*this, key);
+  if (!held) shared = held = std::make_shared<Source>(*this, key);
   return held;
 }
 
 Feed& Feeds::feed_of(const Held& held) { return held->feed; }
 
 size_t Feeds::want(const Held& held, const GroupSet& groups) {
-  Subscription& subscription = *held;
-  const Feed::Key& key = subscription.feed.key;
-  const GroupSet more = groups - subscription.wanted;
+  Source& source = *held;
+  const Feed::Key& key = source.feed.key;
+  const GroupSet more = groups - source.wanted;
   if (more.empty()) return 0;
-  subscription.wanted |= more;
-  if (!key.from_exchange) {
+  source.wanted |= more;
+  if (!key.from_fanout_cache) {
     const bool coming = is_coming(key.topic);
     const std::vector<GroupId> list = more.list();
     for (const GroupId group : list) {
-      coming ? ask_leader(subscription, group, false) : enqueue(held, group);
+      coming ? ask_leader(source, group, false) : enqueue(held, group);
     }
     return list.size();
   }
-  if (!subscription.order) {
-    subscription.order =
-        orders_.place({}, key.topic, {*key.primary}, [this, &subscription](Delivery& delivery) {
-          keep(subscription, delivery.groups, subscription.feed.add(context_.layout, delivery));
+  if (!source.subscription) {
+    source.subscription =
+        subscriptions_.place({}, key.topic, {*key.primary}, [this, &source](Delivery& delivery) {
+          keep(source, delivery.groups, source.feed.add(context_.layout, delivery));
         });
   }
-  orders_.extend(*subscription.order, more);
+  subscriptions_.extend(*source.subscription, more);
   return 1;
 }
 
@@ -97,28 +100,26 @@ void Feeds::enqueue(Weak weak, GroupId group) {
   may_ask_.add(group);
 }
 
-void Feeds::ask_leader(Subscription& subscription, GroupId group, bool rationed) {
-  using Form = WatchQuestion::Form;
-  const auto& [topic, primary, from_exchange] = subscription.feed.key;
-  const WatchQuestion question{topic.epoch, topic.whole, primary,
-                               topic.is_newest() ? Form::kEpochOnly : Form::kSettled,
-                               subscription.feed.failovers.next_of(group)};
-  const auto on_reply = [this, &subscription, group](Reply& reply) {
-    return take(subscription, group, reply);
-  };
-  subscription.queries[group] = {asker_.ask(group, question, tick_of(topic), on_reply), rationed};
+void Feeds::ask_leader(Source& source, GroupId group, bool rationed) {
+  using Form = WatchRequest::Form;
+  const auto& [topic, primary, from_fanout_cache] = source.feed.key;
+  const WatchRequest request{topic.epoch, topic.whole, primary,
+                             topic.is_newest() ? Form::kEpochOnly : Form::kSettled,
+                             source.feed.failovers.next_of(group)};
+  const auto on_reply = [this, &source, group](Reply& reply) { return take(source, group, reply); };
+  source.queries[group] = {router_.ask(group, request, tick_of(topic), on_reply), rationed};
   rations_[group.value].open += rationed ? 1 : 0;
 }
 
-bool Feeds::take(Subscription& subscription, GroupId group, Reply& reply) {
-  Feed& feed = subscription.feed;
+bool Feeds::take(Source& source, GroupId group, Reply& reply) {
+  Feed& feed = source.feed;
   if (auto* failovers = std::get_if<std::vector<Failover>>(&reply)) {
     if (!feed.failovers.add(std::move(*failovers))) return false;
-    keep(subscription, {}, 0);
+    keep(source, {}, 0);
     // The epoch itself is still to come.
-    const bool rationed = subscription.queries.at(group).rationed;
-    end_query(subscription, group);
-    ask_leader(subscription, group, rationed);
+    const bool rationed = source.queries.at(group).rationed;
+    end_query(source, group);
+    ask_leader(source, group, rationed);
     return true;
   }
   const auto* unavailable = std::get_if<Unavailable>(&reply);
@@ -135,37 +136,37 @@ bool Feeds::take(Subscription& subscription, GroupId group, Reply& reply) {
   if (feed.known().has(group)) {
     GroupSet one;
     one.add(group);
-    keep(subscription, one, entries);
-  } else if (subscription.queries.at(group).rationed) {
+    keep(source, one, entries);
+  } else if (source.queries.at(group).rationed) {
     // What cannot be had yet must not keep others out of the ration.
     const Tuning& tuning = context_.tuning;
     const Duration wait =
         tick_of(feed.key.topic) > context_.now() ? tuning.patience : tuning.timeout;
-    refused_.emplace(context_.now() + wait, std::pair(subscription.weak_from_this(), group));
+    refused_.emplace(context_.now() + wait, std::pair(source.weak_from_this(), group));
   } else {
     return false;
   }
-  end_query(subscription, group);
+  end_query(source, group);
   return true;
 }
 
-void Feeds::end_query(Subscription& subscription, GroupId group) {
-  const Subscription::Query query = subscription.queries.extract(group).mapped();
-  asker_.withdraw(query.id);
+void Feeds::end_query(Source& source, GroupId group) {
+  const Source::Query query = source.queries.extract(group).mapped();
+  router_.withdraw(query.id);
   if (!query.rationed) return;
   --rations_[group.value].open;
   may_ask_.add(group);
 }
 
-void Feeds::keep(Subscription& subscription, const GroupSet& groups, size_t entries) {
-  const auto waiting = std::exchange(subscription.feed.waiting, {});
+void Feeds::keep(Source& source, const GroupSet& groups, size_t entries) {
+  const auto waiting = std::exchange(source.feed.waiting, {});
   woken_.insert(woken_.end(), waiting.begin(), waiting.end());
   if (groups.empty()) return;
-  entries += kEntriesOfKept + subscription.feed.failovers.entries_of(groups);
+  entries += kEntriesOfKept + source.feed.failovers.entries_of(groups);
   entries_kept_ += entries;
   // Long enough for every watch that begins while this epoch is the newest.
   const Instant until = context_.now() + context_.layout.shape().epoch + context_.tuning.timeout;
-  kept_.push_back({subscription.shared_from_this(), groups, entries, until});
+  kept_.push_back({source.shared_from_this(), groups, entries, until});
 }
 
 std::vector<CallId> Feeds::take_woken() { return std::exchange(woken_, {}); }

@@ -2,9 +2,9 @@
 
 #include <deque>
 
-#include "pod/asking/asker.h"
 #include "pod/asking/feed.h"
-#include "pod/asking/orders.h"
+#include "pod/asking/router.h"
+#include "pod/asking/subscriptions.h"
 
 namespace tenure::pod {
 
@@ -12,18 +12,18 @@ namespace tenure::pod {
 // it is fetched once and kept for a moment (journal/shared-watches.md).
 //
 // Coming epochs cost a leader one answer each. All else could be asked for without end, so it is
-// rationed: a process has only a few such questions open for each group, and the rest queue here.
+// rationed: a process has only a few such requests open for each group, and the rest queue here.
 class Feeds {
  public:
   // A feed, and what is being fetched for it. That stops when the last holder lets go.
-  class Subscription;
-  using Held = std::shared_ptr<Subscription>;
+  class Source;
+  using Held = std::shared_ptr<Source>;
 
-  Feeds(Context& context, Asker& asker, Orders& orders);
+  Feeds(Context& context, Router& router, Subscriptions& subscriptions);
 
   Held open(const Feed::Key& key);
   static Feed& feed_of(const Held& held);
-  // Returns for how many of them it has had to queue or ask a question.
+  // Returns for how many of them it has had to queue or ask a request.
   size_t want(const Held& held, const GroupSet& groups);
   // The watches whose feeds have had news.
   std::vector<CallId> take_woken();
@@ -31,7 +31,7 @@ class Feeds {
   Instant advance();
 
  private:
-  using Weak = std::weak_ptr<Subscription>;
+  using Weak = std::weak_ptr<Source>;
   struct Ration {
     size_t open = 0;
     std::deque<Weak> queue;
@@ -46,15 +46,15 @@ class Feeds {
   bool is_coming(Topic topic) const;
   Instant tick_of(Topic topic) const;
   void enqueue(Weak weak, GroupId group);
-  void ask_leader(Subscription& subscription, GroupId group, bool rationed);
-  bool take(Subscription& subscription, GroupId group, Reply& reply);
-  void end_query(Subscription& subscription, GroupId group);
-  void keep(Subscription& subscription, const GroupSet& groups, size_t entries);
+  void ask_leader(Source& source, GroupId group, bool rationed);
+  bool take(Source& source, GroupId group, Reply& reply);
+  void end_query(Source& source, GroupId group);
+  void keep(Source& source, const GroupSet& groups, size_t entries);
   void forget_old();
 
   Context& context_;
-  Asker& asker_;
-  Orders& orders_;
+  Router& router_;
+  Subscriptions& subscriptions_;
   std::map<Feed::Key, Weak> shared_;
   std::vector<Ration> rations_;  // By group.
   GroupSet may_ask_;             // Those whose ration may have both room and a queue.

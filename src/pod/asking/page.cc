@@ -7,36 +7,37 @@ constexpr size_t kEnoughEntriesInDelivery = 1 << 18;
 
 }  // namespace
 
-Page::Page(Context& context, Asker& asker, Orders& orders, Topic topic,
+Page::Page(Context& context, Router& router, Subscriptions& subscriptions, Topic topic,
            std::vector<int32_t> primaries)
     : context_(context),
-      asker_(asker),
-      orders_(orders),
+      router_(router),
+      subscriptions_(subscriptions),
       topic_(topic),
       primaries_(std::move(primaries)) {}
 
 Page::~Page() {
-  for (const auto& [group, query] : queries_) asker_.withdraw(query);
-  for (const auto& [slice, order] : order_of_slice_) orders_.withdraw(order);
+  for (const auto& [group, query] : queries_) router_.withdraw(query);
+  for (const auto& [slice, subscription] : subscription_of_slice_)
+    subscriptions_.withdraw(subscription);
 }
 
 void Page::want(const GroupSet& groups) {
   const GroupSet more = groups - wanted_;
   if (more.empty()) return;
   wanted_ |= more;
-  if (!primaries_.empty()) return order_by_slice(more);
+  if (!primaries_.empty()) return subscription_by_slice(more);
   for (const GroupId group : more.list()) ask_leader(group);
 }
 
 void Page::ask_leader(GroupId group) {
-  using Form = WatchQuestion::Form;
-  const WatchQuestion question{.epoch = topic_.epoch,
-                               .whole = topic_.whole,
-                               .form = topic_.is_newest() ? Form::kEpochOnly : Form::kHandovers,
-                               .next_failover = failovers_.next_of(group)};
+  using Form = WatchRequest::Form;
+  const WatchRequest request{.epoch = topic_.epoch,
+                             .whole = topic_.whole,
+                             .form = topic_.is_newest() ? Form::kEpochOnly : Form::kHandovers,
+                             .next_failover = failovers_.next_of(group)};
   const Instant tick = context_.clock.instant_of(context_.layout.tick_of(topic_.epoch));
   queries_[group] =
-      asker_.ask(group, question, tick, [this, group](Reply& reply) { return take(group, reply); });
+      router_.ask(group, request, tick, [this, group](Reply& reply) { return take(group, reply); });
 }
 
 bool Page::take(GroupId group, Reply& reply) {
@@ -66,7 +67,7 @@ bool Page::take(GroupId group, Reply& reply) {
   return true;
 }
 
-void Page::order_by_slice(const GroupSet& groups) {
+void Page::subscription_by_slice(const GroupSet& groups) {
   const Layout& layout = context_.layout;
   std::vector<GroupSet> shares(slices_in(layout));
   for (const GroupId group : groups.list()) {
@@ -74,12 +75,12 @@ void Page::order_by_slice(const GroupSet& groups) {
   }
   for (uint32_t slice = 0; slice < shares.size(); ++slice) {
     if (shares[slice].empty()) continue;
-    const auto [order, is_new] = order_of_slice_.try_emplace(slice);
+    const auto [subscription, is_new] = subscription_of_slice_.try_emplace(slice);
     if (is_new) {
-      order->second =
-          orders_.place(slice, topic_, primaries_, [this](Delivery& delivery) { take(delivery); });
+      subscription->second = subscriptions_.place(slice, topic_, primaries_,
+                                                  [this](Delivery& delivery) { take(delivery); });
     }
-    orders_.extend(order->second, shares[slice]);
+    subscriptions_.extend(subscription->second, shares[slice]);
   }
 }
 
@@ -101,13 +102,14 @@ std::span<const ShardValue> Page::shards_of(int32_t primary) const {
   return found == shards_.end() ? std::span<const ShardValue>() : found->second;
 }
 
-Delivery Page::fill(const Order& order) const {
-  Delivery delivery{order.id, first_few(order.groups & known_, order.primaries)};
+Delivery Page::fill(const Subscription& subscription) const {
+  Delivery delivery{subscription.id,
+                    first_few(subscription.groups & known_, subscription.primaries)};
   delivery.lost = lost_ & delivery.groups;
   const auto is_delivered = [&](const ShardValue& one) {
     return delivery.groups.has(context_.layout.group_of_shard(one.shard));
   };
-  for (const int32_t primary : order.primaries) {
+  for (const int32_t primary : subscription.primaries) {
     std::vector<ShardValue>& shards = delivery.shards.emplace_back();
     shards.reserve(std::min(shards_of(primary).size(), kEnoughEntriesInDelivery));
     std::ranges::copy_if(shards_of(primary), std::back_inserter(shards), is_delivered);
@@ -117,12 +119,13 @@ Delivery Page::fill(const Order& order) const {
   return delivery;
 }
 
-std::vector<Failover> Page::take_failovers(Order& order) {
+std::vector<Failover> Page::take_failovers(Subscription& subscription) {
   std::vector<Failover> failovers;
   size_t entries = 0;
   // Those of a group whose epoch has settled are no longer worth their way.
-  for (const SharedFailover& failover : failovers_.read(order.groups - known_, order.primaries,
-                                                        order.failovers, entries, SIZE_MAX)) {
+  for (const SharedFailover& failover :
+       failovers_.read(subscription.groups - known_, subscription.primaries, subscription.failovers,
+                       entries, SIZE_MAX)) {
     failovers.push_back(*failover);
   }
   return failovers;

@@ -9,15 +9,15 @@ constexpr size_t kMostTopics = 1 << 16;
 constexpr size_t kMostWatchEffortInStep = 1 << 15;
 constexpr size_t kEffortOfTurn = 64;
 constexpr size_t kEffortOfCursor = 32;
-// Beyond this many, every shard from the leaders is cheaper than an order for each filter.
-constexpr size_t kMostFiltersForExchange = 4 * kCellSize;
+// Beyond this many, every shard from the leaders is cheaper than a subscription for each filter.
+constexpr size_t kMostFiltersForFanoutCache = 4 * kCellSize;
 
-// Likewise than a question for each. After a mass fault, the watches of the dead move in.
+// Likewise than a request for each. After a mass fault, the watches of the dead move in.
 constexpr size_t kMostFiltersForLeaders = 8;
 
-// An exchange fetches one epoch at a time, and for every primary. Leaders are better at catching
-// up. The shorter the epochs, the less a watch gains on them with each round.
-uint64_t most_epochs_behind_for_exchange(const Layout& layout) {
+// A fan-out cache fetches one epoch at a time, and for every primary. Leaders are better at
+// catching up. The shorter the epochs, the less a watch gains on them with each round.
+uint64_t most_epochs_behind_for_fanout_cache(const Layout& layout) {
   return std::clamp<int64_t>(layout.shape().epoch / 1ms, 16, 128);
 }
 
@@ -104,7 +104,7 @@ void Watches::follow(CallId id, Watch& watch) {
   std::erase_if(watch.cursors, [&](const auto& entry) {
     const auto& [key, cursor] = entry;
     if (!cursor.groups.empty()) {
-      if (!key.from_exchange || key_for(watch, key.topic).from_exchange) return false;
+      if (!key.from_fanout_cache || key_for(watch, key.topic).from_fanout_cache) return false;
       watch.idle[key.topic] |= cursor.groups;
     }
     Feeds::feed_of(cursor.feed).waiting.erase(id);
@@ -132,10 +132,11 @@ void Watches::follow(CallId id, Watch& watch) {
 // It goes through an epoch once for each, so otherwise it sends the process everything.
 Feed::Key Watches::key_for(const Watch& watch, Topic topic) const {
   const Epoch current = context_.current_epoch();
-  const bool is_recent = topic.is_newest() || topic.epoch >= current ||
-                         current - topic.epoch <= most_epochs_behind_for_exchange(context_.layout);
-  const bool is_large = context_.layout.cells() > context_.tuning.most_cells_without_exchange;
-  if (watch.primary && is_large && is_recent && filters_.size() <= kMostFiltersForExchange) {
+  const bool is_recent =
+      topic.is_newest() || topic.epoch >= current ||
+      current - topic.epoch <= most_epochs_behind_for_fanout_cache(context_.layout);
+  const bool is_large = context_.layout.cells() > context_.tuning.most_cells_without_fanout_cache;
+  if (watch.primary && is_large && is_recent && filters_.size() <= kMostFiltersForFanoutCache) {
     return {topic, watch.primary, true};
   }
   const bool are_few =

@@ -11,11 +11,11 @@ namespace tenure::pod {
 // leave the beats on time. Failovers come while an epoch is awaited, in the same way.
 //
 // Their feeds come from the leaders. But in a large pod those of a single primary come from an
-// exchange, since every server may have such a watch.
+// fan-out cache, since every server may have such a watch.
 class Watches {
  public:
-  Watches(Context& context, Asker& asker, Orders& orders)
-      : context_(context), feeds_(context, asker, orders) {}
+  Watches(Context& context, Router& router, Subscriptions& subscriptions)
+      : context_(context), feeds_(context, router, subscriptions) {}
 
   Accepted begin(CallId id, const WatchCall& call, WatchSink sink);
   void resume(CallId id);

@@ -22,7 +22,7 @@ constexpr double kCaution = 0.25;
 
 constexpr size_t kReadsPerProposal = 4;
 constexpr size_t kExtraCostAtOnce = 2;
-// Of one question, no more than this is held against a client that sends one large call at a time.
+// Of one request, no more than this is held against a client that sends one large call at a time.
 constexpr size_t kMostCounted = 1024;
 
 }  // namespace
@@ -31,9 +31,8 @@ Admission::Admission(const Layout& layout, const Tuning& tuning, const Clock& cl
     : layout_(layout),
       tuning_(tuning),
       clock_(clock),
-      proposals_{tuning.least_allowance, tuning.first_allowance},
-      reads_{tuning.least_allowance * kReadsPerProposal,
-             tuning.first_allowance * kReadsPerProposal} {}
+      proposals_{tuning.least_quota, tuning.first_quota},
+      reads_{tuning.least_quota * kReadsPerProposal, tuning.first_quota * kReadsPerProposal} {}
 
 void Admission::note_unfinished_epoch() {
   follow_clock();
@@ -71,18 +70,18 @@ bool Admission::has_slack() const {
   return since_tick() > busy && since_tick() < layout_.shape().epoch * kSlackEnds;
 }
 
-Duration Admission::admit(Allowance& allowance, Epoch epoch, size_t weight) {
+Duration Admission::admit(Quota& quota, Epoch epoch, size_t weight) {
   if (const Duration wait = admit_call(); wait > 0ns) return wait;
-  size_t& used = allowance.used[epoch];
+  size_t& used = quota.used[epoch];
   const Duration into = since_tick();
   // A flood must not be let in all at once while a heavy epoch is being sealed, and before it is
   // known how long that takes.
   const bool paced =
-      epoch > current_ && into < goal() && allowance.used_in(current_) > allowance.current / 2;
-  if (paced && used >= std::max<size_t>(allowance.current * kGoalShare, allowance.least)) {
+      epoch > current_ && into < goal() && quota.used_in(current_) > quota.current / 2;
+  if (paced && used >= std::max<size_t>(quota.current * kGoalShare, quota.least)) {
     return goal() - into;
   }
-  if (used >= next(allowance)) return std::max<Duration>(layout_.shape().epoch - into, 1ms);
+  if (used >= next(quota)) return std::max<Duration>(layout_.shape().epoch - into, 1ms);
   used += weight;
   return Duration::zero();
 }
@@ -90,9 +89,9 @@ Duration Admission::admit(Allowance& allowance, Epoch epoch, size_t weight) {
 void Admission::follow_clock() {
   const Epoch current = layout_.epoch_at(clock_.time());
   if (current == current_) return;
-  for (Allowance* allowance : {&proposals_, &reads_}) {
-    allowance->current = next(*allowance);
-    allowance->used.erase(allowance->used.begin(), allowance->used.lower_bound(current));
+  for (Quota* quota : {&proposals_, &reads_}) {
+    quota->current = next(*quota);
+    quota->used.erase(quota->used.begin(), quota->used.lower_bound(current));
   }
   current_ = current;
   seals_were_late_ = std::exchange(seals_late_, {});
@@ -107,21 +106,21 @@ Duration Admission::goal() const {
   return std::chrono::duration_cast<Duration>(layout_.shape().epoch * kGoalShare);
 }
 
-size_t Admission::next(const Allowance& allowance) const {
-  const size_t load = allowance.used_in(current_);
+size_t Admission::next(const Quota& quota) const {
+  const size_t load = quota.used_in(current_);
   const double speed = std::min(goal() / (seals_late_ + 1.0ns),
                                 tuning_.timeout * kBeatShare / (beats_late_ + 1.0ns));
-  if (speed < 1 && load >= allowance.least) {
+  if (speed < 1 && load >= quota.least) {
     // One late epoch may be a failover's doing, and need not touch a load that had room to spare.
-    const double base = std::min<double>(allowance.current, load * kRoomForOneFailover);
-    return std::max<size_t>(base * std::max(speed, kMostShrinkage), allowance.least);
+    const double base = std::min<double>(quota.current, load * kRoomForOneFailover);
+    return std::max<size_t>(base * std::max(speed, kMostShrinkage), quota.least);
   }
   const double growth = std::clamp(1 + (speed - 1) * kCaution, 1.0, kMostGrowth);
   // What is not used is not proven.
-  return std::min<size_t>(allowance.current * growth, std::max(allowance.first, load * 2));
+  return std::min<size_t>(quota.current * growth, std::max(quota.first, load * 2));
 }
 
-size_t Admission::Allowance::used_in(Epoch epoch) const {
+size_t Admission::Quota::used_in(Epoch epoch) const {
   const auto found = used.find(epoch);
   return found == used.end() ? 0 : found->second;
 }

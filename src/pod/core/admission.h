@@ -9,7 +9,7 @@ namespace tenure::pod {
 
 // Decides what work a process takes on, so that its seals stay on time (journal/admission.md).
 //
-// As a leader it has an allowance of proposals for each epoch, and one of reads. They are in
+// As a leader it has a quota of proposals for each epoch, and one of reads. They are in
 // weight, which is roughly entries. They grow while its seals and beats are early, and shrink when
 // those are late.
 class Admission {
@@ -22,7 +22,7 @@ class Admission {
   void note_unfinished_epoch();
   void note_beat(Duration late);
 
-  // These yield zero for "go ahead", and otherwise how long the asker should stay away.
+  // These yield zero for "go ahead", and otherwise how long the caller should stay away.
   Duration admit_call() const;
   Duration admit_proposals(Epoch epoch, size_t weight);
   Duration admit_at_once(size_t weight);
@@ -31,7 +31,7 @@ class Admission {
   bool has_slack() const;
 
  private:
-  struct Allowance {
+  struct Quota {
     size_t least;
     size_t first;
     size_t current = first;  // Of the last epoch to have ticked.
@@ -40,17 +40,17 @@ class Admission {
     size_t used_in(Epoch epoch) const;
   };
 
-  Duration admit(Allowance& allowance, Epoch epoch, size_t weight);
+  Duration admit(Quota& quota, Epoch epoch, size_t weight);
   void follow_clock();
   Duration since_tick() const;
   Duration goal() const;
-  size_t next(const Allowance& allowance) const;
+  size_t next(const Quota& quota) const;
 
   const Layout& layout_;
   const Tuning& tuning_;
   const Clock& clock_;
-  Allowance proposals_;
-  Allowance reads_;
+  Quota proposals_;
+  Quota reads_;
   Duration arrears_{};
   // The last epoch to have ticked, and the worst lateness since.
   Epoch current_;

@@ -51,7 +51,7 @@ void Memories::tend(ServerId memory) {
   Link& link = links_[memory];
   for (Pending& deferred : std::exchange(link.deferred, {})) {
     const memory::Read read = *deferred.read;
-    if (!deferred.asker.expired()) post(memory, read, std::move(deferred));
+    if (!deferred.caller.expired()) post(memory, read, std::move(deferred));
   }
   const Instant now = clock_.now();
   link.slowest -= link.slowest / 32;
@@ -127,9 +127,9 @@ void Memories::leave(ServerId memory) {
   queue(memory, kBoardLane, memory::Attach{.wanted = false});
 }
 
-void Memories::post(ServerId memory, Lane lane, memory::Verb verb, Lifetime::Watch asker,
+void Memories::post(ServerId memory, Lane lane, memory::Verb verb, Lifetime::Watch caller,
                     OnAnswer done) {
-  Pending pending{lane, std::move(asker), std::move(done)};
+  Pending pending{lane, std::move(caller), std::move(done)};
   // What has a guard must keep its order, so its grant starts afresh instead.
   if (const auto* read = std::get_if<memory::Read>(&verb); read && !read->guard) {
     pending.read = *read;
@@ -244,13 +244,13 @@ void Memories::complete(ServerId memory, Link& link, const memory::Reply& reply,
   clock_.note_host(memory, reply.time, node.mapped().asked);
   Answer answer{completion.status, reply.incarnation, completion.highest_key,
                 std::move(completion.data)};
-  if (!node.mapped().asker.expired()) node.mapped().done(answer);
+  if (!node.mapped().caller.expired()) node.mapped().done(answer);
   completed_.push_back(std::move(node));
 }
 
 void Memories::Pending::time_out() const {
   Answer none;
-  if (!asker.expired()) done(none);
+  if (!caller.expired()) done(none);
 }
 
 void Memories::expire(Link& link, Instant heard_before) {

@@ -35,7 +35,7 @@ class Memories {
   // Gives the place up. Operations in flight time out at the next beat.
   void leave(ServerId memory);
 
-  void post(ServerId memory, Lane lane, memory::Verb verb, Lifetime::Watch asker, OnAnswer done);
+  void post(ServerId memory, Lane lane, memory::Verb verb, Lifetime::Watch caller, OnAnswer done);
   void on_reply(ServerId memory, memory::Reply reply);
   void flush();
   // Large writes should leave at once: the memories can start on them, and the next ones reuse
@@ -59,7 +59,7 @@ class Memories {
  private:
   struct Pending {
     Lane lane;
-    Lifetime::Watch asker;
+    Lifetime::Watch caller;
     OnAnswer done;
     Instant asked;  // On the monotonic clock.
     bool is_grant = false;

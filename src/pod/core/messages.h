@@ -23,7 +23,7 @@ struct Signal {
   TENURE_FIELDS(kind, reports, routes, map_version)
 };
 
-struct ProposeQuestion {
+struct ProposeRequest {
   TENURE_MESSAGE
   Epoch epoch;
   bool at_once = false;
@@ -31,7 +31,7 @@ struct ProposeQuestion {
   TENURE_FIELDS(epoch, at_once, proposals)
 };
 
-struct ReadQuestion {
+struct ReadRequest {
   TENURE_MESSAGE
   Epoch epoch;  // 0: the newest.
   std::vector<uint32_t> indexes;
@@ -40,24 +40,24 @@ struct ReadQuestion {
   TENURE_FIELDS(epoch, indexes, early, about_sets)
 };
 
-struct GetSetsQuestion {
+struct GetSetsRequest {
   TENURE_MESSAGE
   std::vector<uint32_t> indexes;
   TENURE_FIELDS(indexes)
 };
 
-struct ChangeSetsQuestion {
+struct ChangeSetsRequest {
   TENURE_MESSAGE
   std::optional<ServerId> primary;
   std::vector<ownership::SetRequest> requests;
   TENURE_FIELDS(primary, requests)
 };
 
-// Answered once the epoch has settled: with it, and perhaps some that follow. A question for the
+// Answered once the epoch has settled: with it, and perhaps some that follow. A request for the
 // changes of the very next epoch is answered sooner if there are failovers that are news to it.
-struct WatchQuestion {
+struct WatchRequest {
   TENURE_MESSAGE
-  // An exchange asks for one of the last two, and is answered with the Handovers of one epoch.
+  // A fan-out cache asks for one of the last two, and is answered with the Handovers of one epoch.
   enum class Form : uint8_t { kSettled, kHandovers, kEpochOnly };
   Epoch epoch;  // 0: the newest.
   bool whole = false;
@@ -67,56 +67,56 @@ struct WatchQuestion {
   TENURE_FIELDS(epoch, whole, primary, form, next_failover)
 };
 
-struct RebalanceQuestion {
+struct RebalanceRequest {
   TENURE_MESSAGE
   bool confirmed = false;
   TENURE_FIELDS(confirmed)
 };
 
-struct StatusQuestion {
+struct StatusRequest {
   TENURE_MESSAGE
   std::vector<ServerId> leaving;  // Servers that an operator wants to remove.
   bool counts_primaries = false;
   TENURE_FIELDS(leaving, counts_primaries)
 };
 
-struct RecoverQuestion {
+struct RecoverRequest {
   TENURE_MESSAGE
   RecoverCall call;
   TENURE_FIELDS(call)
 };
 
-// Answered as a StatusQuestion is.
-struct VouchQuestion {
+// Answered as a StatusRequest is.
+struct VouchRequest {
   TENURE_MESSAGE
   consensus::Members memories;
   TENURE_FIELDS(memories)
 };
 
-struct LogQuestion {
+struct LogRequest {
   TENURE_MESSAGE
   consensus::Position from;
   TENURE_FIELDS(from)
 };
 
-// For the steward.
-struct MapQuestion {
+// For the reconciler.
+struct MapRequest {
   TENURE_MESSAGE
   TENURE_FIELDS()
 };
 
-// About a cell's servers; every other question but the one above is about a group.
-struct CensusQuestion {
+// About a cell's servers; every other request but the one above is about a group.
+struct CensusRequest {
   TENURE_MESSAGE
   CellId cell;
   TENURE_FIELDS(cell)
 };
 
-using Question = std::variant<ProposeQuestion, ReadQuestion, WatchQuestion, StatusQuestion,
-                              RecoverQuestion, CensusQuestion, LogQuestion, VouchQuestion,
-                              MapQuestion, GetSetsQuestion, ChangeSetsQuestion, RebalanceQuestion>;
+using Request = std::variant<ProposeRequest, ReadRequest, WatchRequest, StatusRequest,
+                             RecoverRequest, CensusRequest, LogRequest, VouchRequest, MapRequest,
+                             GetSetsRequest, ChangeSetsRequest, RebalanceRequest>;
 
-// The leader has no time for such questions, and has done nothing about this one.
+// The leader has no time for such requests, and has done nothing about this one.
 struct Busy {
   TENURE_MESSAGE
   Duration retry_after;
@@ -129,7 +129,7 @@ struct Delayed {
   TENURE_FIELDS()
 };
 
-// One value for each entry of the question. A proposal is left undecided only if it is too far off.
+// One value for each entry of the request. A proposal is left undecided only if it is too far off.
 struct Values {
   TENURE_MESSAGE
   // An entry of an early read whose value is a failover's.
@@ -170,8 +170,8 @@ struct Query {
   TENURE_MESSAGE
   QueryId id;
   GroupId group;
-  Question question;
-  TENURE_FIELDS(id, group, question)
+  Request request;
+  TENURE_FIELDS(id, group, request)
 };
 
 struct Response {
@@ -200,20 +200,20 @@ struct Forwarded {
   TENURE_FIELDS(from, via, to, message)
 };
 
-using ErrandId = Strong<struct ErrandTag, uint64_t>;
+using RelayedOpId = Strong<struct RelayedOpTag, uint64_t>;
 
 // An operation that a neighbour of the memory is asked to perform there.
-struct Errand {
+struct RelayedOp {
   TENURE_MESSAGE
-  ErrandId id;
+  RelayedOpId id;
   ServerId memory;
   memory::Verb verb;
   TENURE_FIELDS(id, memory, verb)
 };
 
-struct ErrandDone {
+struct RelayedOpDone {
   TENURE_MESSAGE
-  ErrandId id;
+  RelayedOpId id;
   std::optional<memory::Status> status;  // Empty: it timed out.
   Incarnation incarnation;
   memory::Key highest_key;
@@ -229,8 +229,8 @@ struct MapNews {
   TENURE_FIELDS(version, map)
 };
 
-using Item = std::variant<Signal, Query, Response, Forwarded, Referral, Errand, ErrandDone, MapNews,
-                          Order, Delivery>;
+using Item = std::variant<Signal, Query, Response, Forwarded, Referral, RelayedOp, RelayedOpDone,
+                          MapNews, Subscription, Delivery>;
 
 static_assert([]<typename... Cases>(std::type_identity<std::variant<Cases...>>) {
   return (Message<Cases> && ...);
@@ -244,7 +244,7 @@ struct Path {
 };
 
 // A query, and the way back to whoever asked it.
-struct Inquiry {
+struct Incoming {
   Path from;
   Query query;
 };

@@ -1,4 +1,4 @@
-// What watches, exchanges and leaders say to each other in a large pod. See exchange.h.
+// What watches, fan-out caches and leaders say to each other in a large pod. See fanout_cache.h.
 #pragma once
 
 #include "ownership/value.h"
@@ -50,7 +50,7 @@ struct Handover {
   TENURE_FIELDS(to, from)
 };
 
-// A leader's answer to an exchange.
+// A leader's answer to a fan-out cache.
 struct Handovers {
   TENURE_MESSAGE
   Epoch epoch;
@@ -58,17 +58,17 @@ struct Handovers {
   TENURE_FIELDS(epoch, handovers)
 };
 
-using OrderId = Strong<struct OrderTag, uint64_t>;
+using SubscriptionId = Strong<struct SubscriptionTag, uint64_t>;
 
-// Asks an exchange for one topic of many groups, as far as it concerns these primaries. It replaces
-// any earlier order of the same id.
-struct Order {
+// Asks a fan-out cache for one topic of many groups, as far as it concerns these primaries. It
+// replaces any earlier subscription of the same id.
+struct Subscription {
   TENURE_MESSAGE
-  OrderId id;
+  SubscriptionId id;
   Topic topic;
   std::vector<int32_t> primaries;
   GroupSet groups;
-  bool from_leaders = false;  // Otherwise the exchange gets it from those of the slices.
+  bool from_leaders = false;  // Otherwise the fan-out cache gets it from those of the slices.
   Duration within{};          // By then it is answered, if need be with nothing.
   FailoverCursor failovers;   // It is answered at once if a further one concerns it.
   TENURE_FIELDS(id, topic, primaries, groups, from_leaders, within, failovers)
@@ -80,16 +80,17 @@ struct Newest {
   TENURE_FIELDS(group, epoch)
 };
 
-// Answers an order for some of its groups, or for none.
+// Answers a subscription for some of its groups, or for none.
 struct Delivery {
   TENURE_MESSAGE
-  OrderId id;
+  SubscriptionId id;
   GroupSet groups;
   GroupSet lost;  // Those of `groups` that have lost the epoch for good.
-  // For each primary of the order, the shards that it holds, gains or loses.
+  // For each primary of the subscription, the shards that it holds, gains or loses.
   std::vector<std::vector<ShardValue>> shards;
-  std::vector<Newest> newest;       // If that is the topic.
-  std::vector<Failover> failovers;  // Of any of the order's groups, and for all its primaries.
+  std::vector<Newest> newest;  // If that is the topic.
+  std::vector<Failover>
+      failovers;  // Of any of the subscription's groups, and for all its primaries.
   TENURE_FIELDS(id, groups, lost, shards, newest, failovers)
 };
 

@@ -6,9 +6,9 @@ namespace tenure::pod {
 namespace {
 
 constexpr int kBeatsWanted = 4;
-constexpr long kMostErrandsInHand = 4096;
+constexpr long kMostRelayedOpsInHand = 4096;
 // Two for the writes that were being saved when it came, and two for its own.
-constexpr int kMostSyncsInErrand = 4;
+constexpr int kMostSyncsInRelayedOp = 4;
 constexpr Duration kLongestWaitForDisk = 1min;
 
 // A relay's own place, connections, beats and mail are not for others to use.
@@ -26,8 +26,8 @@ bool may_relay(const memory::Verb& verb) {
 }  // namespace
 
 // Ids differ from life to life, so that an answer to an earlier one matches nothing.
-Relays::Relays(Context& context, Courier& courier, Ring& ring)
-    : context_(context), courier_(courier), ring_(ring), last_id_(mix(context.incarnation) >> 1) {}
+Relays::Relays(Context& context, Batcher& batcher, Ring& ring)
+    : context_(context), batcher_(batcher), ring_(ring), last_id_(mix(context.incarnation) >> 1) {}
 
 void Relays::want(ServerId memory) {
   const auto [way, is_new] = ways_.try_emplace(memory);
@@ -40,7 +40,7 @@ void Relays::beat() {
   std::erase_if(ways_, [&](const auto& entry) { return entry.second.wanted_until < now; });
   for (auto& [memory, way] : ways_) tend(memory, way);
   give_up([&](const Pending& pending) {
-    const Duration for_disk = last_info(pending.memory).disk.sync_time * kMostSyncsInErrand;
+    const Duration for_disk = last_info(pending.memory).disk.sync_time * kMostSyncsInRelayedOp;
     return now - pending.sent > context_.tuning.patience + std::min(for_disk, kLongestWaitForDisk);
   });
 }
@@ -90,29 +90,29 @@ void Relays::probe(ServerId memory, ServerId neighbour) {
        });
 }
 
-void Relays::post(ServerId memory, memory::Verb verb, Lifetime::Watch asker, OnAnswer done) {
+void Relays::post(ServerId memory, memory::Verb verb, Lifetime::Watch caller, OnAnswer done) {
   if (is_at_hand(memory)) {
-    return context_.memories.post(memory, Memories::kGroupLane, std::move(verb), std::move(asker),
+    return context_.memories.post(memory, Memories::kGroupLane, std::move(verb), std::move(caller),
                                   std::move(done));
   }
   const auto way = ways_.find(memory);
   send(way == ways_.end() ? memory : way->second.relay.value_or(memory), memory, std::move(verb),
-       std::move(asker), std::move(done));
+       std::move(caller), std::move(done));
 }
 
-void Relays::send(ServerId relay, ServerId memory, memory::Verb verb, Lifetime::Watch asker,
+void Relays::send(ServerId relay, ServerId memory, memory::Verb verb, Lifetime::Watch caller,
                   OnAnswer done) {
-  pending_.emplace(++last_id_, Pending{memory, context_.now(), std::move(asker), std::move(done)});
-  courier_.send({relay}, encode(Item(Errand{last_id_, memory, std::move(verb)})));
+  pending_.emplace(++last_id_, Pending{memory, context_.now(), std::move(caller), std::move(done)});
+  batcher_.send({relay}, encode(Item(RelayedOp{last_id_, memory, std::move(verb)})));
 }
 
 void Relays::give_up(const std::function<bool(const Pending&)>& is_hopeless) {
   // Callbacks may post again.
-  std::vector<ErrandId> ids;
+  std::vector<RelayedOpId> ids;
   for (const auto& [id, pending] : pending_) {
     if (is_hopeless(pending)) ids.push_back(id);
   }
-  for (const ErrandId id : ids) take(ErrandDone{id});
+  for (const RelayedOpId id : ids) take(RelayedOpDone{id});
 }
 
 Contact Relays::contact(ServerId memory) const {
@@ -129,23 +129,24 @@ const memory::HostInfo& Relays::last_info(ServerId memory) const {
                                                   : way->second.info;
 }
 
-void Relays::take(const Path& from, Errand errand) {
-  if (!may_relay(errand.verb) || errands_in_hand_.use_count() > kMostErrandsInHand) return;
-  auto report = [this, from, id = errand.id, counted = errands_in_hand_](Answer& answer) {
-    courier_.send(from, encode(Item(ErrandDone{id, answer.status, answer.incarnation,
-                                               answer.highest_key, std::move(answer.data)})));
+void Relays::take(const Path& from, RelayedOp relayed_op) {
+  if (!may_relay(relayed_op.verb) || relayed_ops_in_hand_.use_count() > kMostRelayedOpsInHand)
+    return;
+  auto report = [this, from, id = relayed_op.id, counted = relayed_ops_in_hand_](Answer& answer) {
+    batcher_.send(from, encode(Item(RelayedOpDone{id, answer.status, answer.incarnation,
+                                                  answer.highest_key, std::move(answer.data)})));
   };
-  if (!is_at_hand(errand.memory)) {
+  if (!is_at_hand(relayed_op.memory)) {
     Answer no_place{memory::Status::kNotAttached};
     return report(no_place);
   }
-  context_.memories.post(errand.memory, Memories::kGroupLane, std::move(errand.verb),
+  context_.memories.post(relayed_op.memory, Memories::kGroupLane, std::move(relayed_op.verb),
                          lifetime_.watch(), std::move(report));
 }
 
-void Relays::take(ErrandDone done) {
+void Relays::take(RelayedOpDone done) {
   const auto node = pending_.extract(done.id);
-  if (!node || node.mapped().asker.expired()) return;
+  if (!node || node.mapped().caller.expired()) return;
   Answer answer{done.status, done.incarnation, done.highest_key, std::move(done.data)};
   node.mapped().done(answer);
 }

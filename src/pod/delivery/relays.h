@@ -1,6 +1,6 @@
 #pragma once
 
-#include "pod/delivery/courier.h"
+#include "pod/delivery/batcher.h"
 #include "pod/liveness/ring.h"
 
 namespace tenure::pod {
@@ -13,7 +13,7 @@ namespace tenure::pod {
 // carries, since the host applies only the next operation under the current key.
 class Relays {
  public:
-  Relays(Context& context, Courier& courier, Ring& ring);
+  Relays(Context& context, Batcher& batcher, Ring& ring);
 
   // Keeps a way to the memory open for a few beats.
   void want(ServerId memory);
@@ -22,12 +22,12 @@ class Relays {
   void beat();
 
   // As in consensus::Environment.
-  void post(ServerId memory, memory::Verb verb, Lifetime::Watch asker, OnAnswer done);
+  void post(ServerId memory, memory::Verb verb, Lifetime::Watch caller, OnAnswer done);
   Contact contact(ServerId memory) const;
   const memory::HostInfo& last_info(ServerId memory) const;
 
-  void take(const Path& from, Errand errand);
-  void take(ErrandDone done);
+  void take(const Path& from, RelayedOp relayed_op);
+  void take(RelayedOpDone done);
 
  private:
   static constexpr int kTimeoutsToReach = 3;
@@ -41,13 +41,13 @@ class Relays {
   struct Pending {
     ServerId memory;
     Instant sent;
-    Lifetime::Watch asker;
+    Lifetime::Watch caller;
     OnAnswer done;
   };
 
   void tend(ServerId memory, Way& way);
   void probe(ServerId memory, ServerId neighbour);
-  void send(ServerId relay, ServerId memory, memory::Verb verb, Lifetime::Watch asker,
+  void send(ServerId relay, ServerId memory, memory::Verb verb, Lifetime::Watch caller,
             OnAnswer done);
   void give_up(const std::function<bool(const Pending&)>& is_hopeless);
   void drop_relay(ServerId memory, Way& way);
@@ -56,13 +56,13 @@ class Relays {
   }
 
   Context& context_;
-  Courier& courier_;
+  Batcher& batcher_;
   Ring& ring_;
   std::map<ServerId, Way> ways_;
-  ErrandId last_id_;
-  std::map<ErrandId, Pending> pending_;
+  RelayedOpId last_id_;
+  std::map<RelayedOpId, Pending> pending_;
   Lifetime lifetime_;
-  std::shared_ptr<char> errands_in_hand_ = std::make_shared<char>();  // Counted by its copies.
+  std::shared_ptr<char> relayed_ops_in_hand_ = std::make_shared<char>();  // Counted by its copies.
 };
 
 }  // namespace tenure::pod

@@ -12,20 +12,20 @@ constexpr size_t kMostEpochsInAnswer = 64;
 constexpr size_t kEnoughEntriesInAnswer = 1 << 15;
 
 template <typename Visit>
-void for_each_index(const Question& question, Visit visit) {
-  if (const auto* propose = std::get_if<ProposeQuestion>(&question)) {
+void for_each_index(const Request& request, Visit visit) {
+  if (const auto* propose = std::get_if<ProposeRequest>(&request)) {
     for (const ownership::Assignment& proposal : propose->proposals) visit(proposal.index);
-  } else if (const auto* read = std::get_if<ReadQuestion>(&question)) {
+  } else if (const auto* read = std::get_if<ReadRequest>(&request)) {
     for (const uint32_t index : read->indexes) visit(index);
-  } else if (const auto* get = std::get_if<GetSetsQuestion>(&question)) {
+  } else if (const auto* get = std::get_if<GetSetsRequest>(&request)) {
     for (const uint32_t index : get->indexes) visit(index);
-  } else if (const auto* change = std::get_if<ChangeSetsQuestion>(&question)) {
+  } else if (const auto* change = std::get_if<ChangeSetsRequest>(&request)) {
     for (const ownership::SetRequest& request : change->requests) visit(request.index);
   }
 }
 
 std::vector<Settled> settled_epochs(const Layout& layout, GroupId group,
-                                    const ownership::Table& table, const WatchQuestion& watch,
+                                    const ownership::Table& table, const WatchRequest& watch,
                                     uint64_t& effort) {
   std::vector<Settled> epochs;
   size_t entries = 0;  // Whether or not they pass the filter.
@@ -68,7 +68,7 @@ std::vector<Settled> settled_epochs(const Layout& layout, GroupId group,
 }
 
 Handovers handovers_in(const Layout& layout, GroupId group, const ownership::Table& table,
-                       const WatchQuestion& watch) {
+                       const WatchRequest& watch) {
   Handovers answer{watch.epoch};
   if (watch.whole) {
     answer.handovers.reserve(table.values().size());
@@ -98,48 +98,48 @@ void for_each_predecessor(const ownership::Table& table, uint32_t index, Epoch e
 
 }  // namespace
 
-Epoch epoch_of(const Question& question) {
+Epoch epoch_of(const Request& request) {
   return std::visit(
       [](const auto& any) {
         if constexpr (requires { any.epoch; }) return any.epoch;
         return Epoch();
       },
-      question);
+      request);
 }
 
-size_t entries_of(const Question& question) {
+size_t entries_of(const Request& request) {
   return std::visit(
-      Overloaded{[](const ProposeQuestion& propose) { return propose.proposals.size(); },
-                 [](const ReadQuestion& read) { return read.indexes.size(); },
-                 [](const GetSetsQuestion& get) { return get.indexes.size(); },
-                 [](const ChangeSetsQuestion& change) { return change.requests.size(); },
+      Overloaded{[](const ProposeRequest& propose) { return propose.proposals.size(); },
+                 [](const ReadRequest& read) { return read.indexes.size(); },
+                 [](const GetSetsRequest& get) { return get.indexes.size(); },
+                 [](const ChangeSetsRequest& change) { return change.requests.size(); },
                  [](const auto&) { return size_t{0}; }},
-      question);
+      request);
 }
 
-bool is_within(const Question& question, uint32_t shards) {
+bool is_within(const Request& request, uint32_t shards) {
   bool within = true;
-  for_each_index(question, [&](uint32_t index) { within &= index < shards; });
+  for_each_index(request, [&](uint32_t index) { within &= index < shards; });
   return within;
 }
 
-Values settled_values(const ownership::Table& table, Epoch epoch, const Question& question) {
+Values settled_values(const ownership::Table& table, Epoch epoch, const Request& request) {
   Values answer{epoch};
-  answer.values.resize(entries_of(question));
+  answer.values.resize(entries_of(request));
   ownership::Value* next = answer.values.data();
   // The usual case, in a loop so bare that its cache misses overlap.
   if (const auto values = table.values();
-      epoch == table.settled() && is_within(question, values.size())) {
-    for_each_index(question, [&](uint32_t index) { *next++ = values[index]; });
+      epoch == table.settled() && is_within(request, values.size())) {
+    for_each_index(request, [&](uint32_t index) { *next++ = values[index]; });
   } else {
-    for_each_index(question, [&](uint32_t index) { *next++ = table.value_in(epoch, index); });
+    for_each_index(request, [&](uint32_t index) { *next++ = table.value_in(epoch, index); });
   }
   return answer;
 }
 
-Values early_values(const ownership::Table& table, const Question& question) {
-  Values answer{epoch_of(question)};
-  for_each_index(question, [&](uint32_t index) {
+Values early_values(const ownership::Table& table, const Request& request) {
+  Values answer{epoch_of(request)};
+  for_each_index(request, [&](uint32_t index) {
     const auto value = table.early_value(answer.epoch, index);
     if (!value) answer.undecided.push_back(answer.values.size());
     answer.values.push_back(value.value_or(ownership::Value{}));
@@ -147,7 +147,7 @@ Values early_values(const ownership::Table& table, const Question& question) {
   return answer;
 }
 
-Values values_in_force(const ownership::Table& table, const ReadQuestion& read) {
+Values values_in_force(const ownership::Table& table, const ReadRequest& read) {
   Values answer{table.settled()};
   answer.values.reserve(read.indexes.size());
   for (const uint32_t index : read.indexes) {
@@ -161,13 +161,13 @@ Values values_in_force(const ownership::Table& table, const ReadQuestion& read) 
   return answer;
 }
 
-void note_sets(const ownership::Table& table, const Question& question, Values& values) {
+void note_sets(const ownership::Table& table, const Request& request, Values& values) {
   if (!table.has_sets()) return;
-  const auto* read = std::get_if<ReadQuestion>(&question);
+  const auto* read = std::get_if<ReadRequest>(&request);
   for (uint32_t entry = 0; read && read->about_sets && entry < read->indexes.size(); ++entry) {
     if (table.set_of(read->indexes[entry]).version > 0) values.by_set.push_back(entry);
   }
-  const auto* propose = std::get_if<ProposeQuestion>(&question);
+  const auto* propose = std::get_if<ProposeRequest>(&request);
   if (!propose || !values.undecided.empty()) return;
   for (uint32_t entry = 0; entry < propose->proposals.size(); ++entry) {
     const auto& [index, value] = propose->proposals[entry];
@@ -179,7 +179,7 @@ void note_sets(const ownership::Table& table, const Question& question, Values& 
 }
 
 CandidateSets sets_of(const Layout& layout, GroupId group, const ownership::Table& table,
-                      const GetSetsQuestion& get) {
+                      const GetSetsRequest& get) {
   CandidateSets sets;
   sets.reserve(get.indexes.size());
   for (const uint32_t index : get.indexes) {
@@ -208,7 +208,7 @@ std::optional<uint32_t> stranded_shard(const Layout& layout, GroupId group,
 }
 
 std::optional<SetAnswers> verdicts_on(const ownership::Table& table,
-                                      const ChangeSetsQuestion& change) {
+                                      const ChangeSetsRequest& change) {
   SetAnswers answers;
   answers.reserve(change.requests.size());
   for (const ownership::SetRequest& request : change.requests) {
@@ -236,7 +236,7 @@ void count_primaries(const ownership::Table& table, GroupStatus& status) {
   }
 }
 
-bool lacks_failovers(const ownership::Table& table, const WatchQuestion& watch) {
+bool lacks_failovers(const ownership::Table& table, const WatchRequest& watch) {
   return watch.epoch == table.settled() + 1 && !watch.whole &&
          watch.next_failover < table.failovers().size();
 }
@@ -262,10 +262,10 @@ Failover failover_at(const Layout& layout, GroupId group, const ownership::Table
 }
 
 Reply watched_epochs(const Layout& layout, GroupId group, const ownership::Table& table,
-                     const WatchQuestion& watch, uint64_t& effort) {
-  if (watch.form == WatchQuestion::Form::kSettled)
+                     const WatchRequest& watch, uint64_t& effort) {
+  if (watch.form == WatchRequest::Form::kSettled)
     return settled_epochs(layout, group, table, watch, effort);
-  if (watch.form == WatchQuestion::Form::kEpochOnly) return Handovers{watch.epoch};
+  if (watch.form == WatchRequest::Form::kEpochOnly) return Handovers{watch.epoch};
   Handovers answer = handovers_in(layout, group, table, watch);
   effort += answer.handovers.size();
   return answer;

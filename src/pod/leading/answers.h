@@ -1,4 +1,4 @@
-// Answers to questions, given the table of the epoch that they ask about.
+// Answers to requests, given the table of the epoch that they ask about.
 #pragma once
 
 #include "ownership/table.h"
@@ -7,36 +7,36 @@
 namespace tenure::pod {
 
 // The epoch that a proposal, read or watch is about.
-Epoch epoch_of(const Question& question);
-// How many shards a question names, and whether all of them exist.
-size_t entries_of(const Question& question);
-bool is_within(const Question& question, uint32_t shards);
+Epoch epoch_of(const Request& request);
+// How many shards a request names, and whether all of them exist.
+size_t entries_of(const Request& request);
+bool is_within(const Request& request, uint32_t shards);
 
 // For a proposal or read about an epoch that has not settled.
-Values early_values(const ownership::Table& table, const Question& question);
+Values early_values(const ownership::Table& table, const Request& request);
 // For a proposal or read about this epoch, which is the table's last or one that it knows.
-Values settled_values(const ownership::Table& table, Epoch epoch, const Question& question);
+Values settled_values(const ownership::Table& table, Epoch epoch, const Request& request);
 // For an early read of epoch 0.
-Values values_in_force(const ownership::Table& table, const ReadQuestion& read);
+Values values_in_force(const ownership::Table& table, const ReadRequest& read);
 // Fills in Values::by_set, by the table as it is now.
-void note_sets(const ownership::Table& table, const Question& question, Values& values);
+void note_sets(const ownership::Table& table, const Request& request, Values& values);
 CandidateSets sets_of(const Layout& layout, GroupId group, const ownership::Table& table,
-                      const GetSetsQuestion& get);
+                      const GetSetsRequest& get);
 // A shard whose set would have no server that stays in the pod, if these left too.
 std::optional<uint32_t> stranded_shard(const Layout& layout, GroupId group,
                                        const ownership::Table& table,
                                        std::span<const ServerId> leaving);
 // Empty while some request could go into a record.
 std::optional<SetAnswers> verdicts_on(const ownership::Table& table,
-                                      const ChangeSetsQuestion& change);
+                                      const ChangeSetsRequest& change);
 
 // For a watch of such an epoch. Unless it asks for the whole, the table must know the epoch.
 // Adds to `effort` the entries that it went through.
 Reply watched_epochs(const Layout& layout, GroupId group, const ownership::Table& table,
-                     const WatchQuestion& watch, uint64_t& effort);
+                     const WatchRequest& watch, uint64_t& effort);
 
 // Whether a watch of an epoch that has not settled has yet to be shown some failover.
-bool lacks_failovers(const ownership::Table& table, const WatchQuestion& watch);
+bool lacks_failovers(const ownership::Table& table, const WatchRequest& watch);
 // One of the table's failovers, for every watch.
 Failover failover_at(const Layout& layout, GroupId group, const ownership::Table& table,
                      uint32_t number);

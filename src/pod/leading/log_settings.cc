@@ -25,7 +25,7 @@ consensus::Settings settings_for(const Context& context, GroupId group) {
     }
   };
   if (group == kMapGroup) {
-    add(layout.map().keepers, false);
+    add(layout.map().map_replicas, false);
     return settings;
   }
   const auto [home, goal] = layout.map().groups[group.value];

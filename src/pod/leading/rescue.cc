@@ -24,27 +24,29 @@ void Rescue::review(std::vector<CellId> wards) {
            (planted(Bug::kSkipEmptyCells) && context_.layout.groups_in(cell).empty());
   });
 
-  for (auto& [cell, mission] : missions_) {
-    const Station& station = *mission.station;
-    if (station.leads_any_group() || station.fitness() != Fitness::kUnfit) mission.useful_at = now;
+  for (auto& [cell, rescued_cell] : rescued_cells_) {
+    const CellState& cell_state = *rescued_cell.cell_state;
+    if (cell_state.leads_any_group() || cell_state.fitness() != Fitness::kUnfit)
+      rescued_cell.useful_at = now;
   }
-  std::erase_if(missions_, [&](const auto& entry) {
-    const auto& [cell, mission] = entry;
-    if (mission.station->leads_any_group()) return false;
+  std::erase_if(rescued_cells_, [&](const auto& entry) {
+    const auto& [cell, rescued_cell] = entry;
+    if (rescued_cell.cell_state->leads_any_group()) return false;
     if (!std::ranges::count(wards, cell)) return true;
     // Two rescuers that cannot hear each other may each hold a few places, and neither enough.
-    if (now - mission.useful_at <= context_.tuning.patience) return false;
+    if (now - rescued_cell.useful_at <= context_.tuning.patience) return false;
     const auto beats = static_cast<int>(kMostBeatsOfBackOff * context_.random.fraction());
     begin_after_[cell.value] = now + context_.pace.beat * beats;
     return true;
   });
 
-  auto unproven = std::ranges::count_if(
-      missions_, [](const auto& entry) { return !entry.second.station->monitor().as_of(); });
+  auto unproven = std::ranges::count_if(rescued_cells_, [](const auto& entry) {
+    return !entry.second.cell_state->monitor().as_of();
+  });
   for (const CellId cell : wards) {
     if (unproven >= kMostUnproven) break;
-    if (missions_.contains(cell) || now < begin_after_[cell.value]) continue;
-    missions_.emplace(cell, Mission{make_station_(cell), now});
+    if (rescued_cells_.contains(cell) || now < begin_after_[cell.value]) continue;
+    rescued_cells_.emplace(cell, RescuedCell{make_cell_state_(cell), now});
     ++unproven;
   }
 }

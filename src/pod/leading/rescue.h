@@ -1,6 +1,6 @@
 #pragma once
 
-#include "pod/leading/station.h"
+#include "pod/leading/cell_state.h"
 #include "pod/liveness/ring.h"
 
 namespace tenure::pod {
@@ -10,26 +10,26 @@ namespace tenure::pod {
 // It sets out on mere silence, since it reads the board before it takes a group or judges anyone.
 class Rescue {
  public:
-  struct Mission {
-    std::unique_ptr<Station> station;
+  struct RescuedCell {
+    std::unique_ptr<CellState> cell_state;
     Instant useful_at;
   };
-  using MakeStation = std::function<std::unique_ptr<Station>(CellId)>;
+  using MakeCellState = std::function<std::unique_ptr<CellState>(CellId)>;
 
-  Rescue(Context& context, const Prober& prober, MakeStation make_station)
-      : context_(context), prober_(prober), make_station_(std::move(make_station)) {}
+  Rescue(Context& context, const Prober& prober, MakeCellState make_cell_state)
+      : context_(context), prober_(prober), make_cell_state_(std::move(make_cell_state)) {}
 
-  // Begins and ends missions, given the cells that this process is the guardian of.
+  // Begins and ends rescued cells, given the cells that this process is the guardian of.
   void review(std::vector<CellId> wards);
-  const std::map<CellId, Mission>& missions() const { return missions_; }
+  const std::map<CellId, RescuedCell>& rescued_cells() const { return rescued_cells_; }
 
  private:
   bool has_other_rescuer(CellId cell) const;
 
   Context& context_;
   const Prober& prober_;
-  const MakeStation make_station_;
-  std::map<CellId, Mission> missions_;
+  const MakeCellState make_cell_state_;
+  std::map<CellId, RescuedCell> rescued_cells_;
   std::vector<Instant> begin_after_;
 };
 

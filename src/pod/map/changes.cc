@@ -154,7 +154,7 @@ Result<> make(PodMap& map, const Layout& layout, const Remove& remove, const Pod
     return fail("shard {} would have no candidate left; give it others with `tenure shards`",
                 shard);
   }
-  map.choose_keepers();
+  map.choose_map_replicas();
   return {};
 }
 
@@ -237,7 +237,7 @@ void welcome(PodMap& map, const Layout& layout, const PodStatus& status) {
     if (server.standing == Standing::kJoining) server.standing = Standing::kServing;
   }
   share_groups(map, layout, grown);
-  map.choose_keepers();
+  map.choose_map_replicas();
 }
 
 }  // namespace
@@ -277,14 +277,14 @@ PodMap carry_on(const Layout& layout, const PodStatus& status,
   for (ServerId id; id.value < map.servers.size(); ++id) {
     if (map.standing_of(id) != Standing::kLeaving || needed[id.value]) continue;
     map.servers[id.value].standing = Standing::kRemoved;
-    std::erase(map.keepers, id);
+    std::erase(map.map_replicas, id);
   }
   if (map.has(Standing::kJoining) && !map.is_moving()) welcome(map, layout, status);
   return map;
 }
 
-void replace_keepers(PodMap& map, std::span<const ServerId> lost, const PodStatus& status,
-                     std::span<const ServerId> map_memories) {
+void replace_map_replicas(PodMap& map, std::span<const ServerId> lost, const PodStatus& status,
+                          std::span<const ServerId> map_memories) {
   if (status.servers.size() != map.servers.size()) return;
   std::vector<ServerId> unfit(lost.begin(), lost.end());
   for (const ServerStatus& server : status.servers) {
@@ -292,10 +292,10 @@ void replace_keepers(PodMap& map, std::span<const ServerId> lost, const PodStatu
   }
   for (const ServerId id : lost) {
     if (std::ranges::count(map_memories, id)) continue;
-    const std::vector<ServerId> before = map.keepers;
-    std::erase(map.keepers, id);
-    map.choose_keepers(unfit);
-    if (map.keepers.size() < before.size()) map.keepers = before;
+    const std::vector<ServerId> before = map.map_replicas;
+    std::erase(map.map_replicas, id);
+    map.choose_map_replicas(unfit);
+    if (map.map_replicas.size() < before.size()) map.map_replicas = before;
   }
 }
 

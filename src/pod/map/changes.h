@@ -22,9 +22,9 @@ Result<PodMap> begin_change(const Layout& layout, const Change& change, const Po
 PodMap carry_on(const Layout& layout, const PodStatus& status,
                 std::span<const ServerId> map_memories);
 
-// Puts working memories in the places of these keepers, as far as there are any. Those that the
-// map's log has as `map_memories` stay.
-void replace_keepers(PodMap& map, std::span<const ServerId> lost, const PodStatus& status,
-                     std::span<const ServerId> map_memories);
+// Puts working memories in the places of these map replicas, as far as there are any. Those that
+// the map's log has as `map_memories` stay.
+void replace_map_replicas(PodMap& map, std::span<const ServerId> lost, const PodStatus& status,
+                          std::span<const ServerId> map_memories);
 
 }  // namespace tenure::pod

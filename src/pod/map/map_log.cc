@@ -14,10 +14,10 @@ constexpr double kRivalsSpread = 7;
 
 }  // namespace
 
-MapLog::MapLog(Context& context, Relays& relays, Atlas& atlas)
+MapLog::MapLog(Context& context, Relays& relays, MapCache& map_cache)
     : context_(context),
       relays_(relays),
-      atlas_(atlas),
+      map_cache_(map_cache),
       campaign_(*this, context.random, kRivalsSpread) {
   rearrange();
 }
@@ -50,16 +50,16 @@ void MapLog::advance() {
     logged_.reset();
     return;
   }
-  want_keepers();
+  want_map_replicas();
   if (!leader_) campaign();
   if (leader_) serve();
 }
 
-void MapLog::want_keepers() {
+void MapLog::want_map_replicas() {
   for (const consensus::Site& site : settings_.cell) relays_.want(site.memory);
 }
 
-size_t MapLog::keepers_in_reach() const {
+size_t MapLog::map_replicas_in_reach() const {
   return std::ranges::count_if(settings_.cell, [&](const consensus::Site& site) {
     return contact(site.memory) != Contact::kSilent;
   });
@@ -70,7 +70,7 @@ std::unique_ptr<consensus::Survey> MapLog::survey() {
 }
 
 void MapLog::campaign() {
-  if (keepers_in_reach() < consensus::majority_of(settings_.replicas)) {
+  if (map_replicas_in_reach() < consensus::majority_of(settings_.replicas)) {
     trouble_ = "too few of the pod map's memories can be reached";
     return;
   }
@@ -131,7 +131,7 @@ void MapLog::offer_maps_in(ByteView entries) {
     if (entry.kind == consensus::EntryKind::kMembers) continue;
     const auto checkpoint = consensus::parse_checkpoint(entry);
     if (auto map = decode<PodMap>(checkpoint ? checkpoint->state : entry.payload)) {
-      atlas_.offer(*std::move(map));
+      map_cache_.offer(*std::move(map));
     }
   }
 }
@@ -142,7 +142,7 @@ void MapLog::serve() {
     campaign_.note_success();
     // Only now is a restart of the log decided.
     if (logged_ && logged_->map().version > context_.layout.map().version) {
-      atlas_.offer(logged_->map());
+      map_cache_.offer(logged_->map());
     }
     if (leader_->idle() && !leader_->keep_house() && !motions_.empty()) consider();
   }

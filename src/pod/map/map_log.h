@@ -4,7 +4,7 @@
 
 #include "consensus/campaign.h"
 #include "pod/delivery/relays.h"
-#include "pod/map/atlas.h"
+#include "pod/map/map_cache.h"
 
 namespace tenure::pod {
 
@@ -22,15 +22,15 @@ class MapLog : consensus::Environment, consensus::Machine {
     bool may_restart = false;
   };
 
-  MapLog(Context& context, Relays& relays, Atlas& atlas);
+  MapLog(Context& context, Relays& relays, MapCache& map_cache);
 
   size_t waiting() const { return motions_.size(); }
   bool is_busy() const { return !motions_.empty() || leader_; }
   void move(Motion motion);
   void vouch_for(const consensus::Members& heirs);
-  // Keeps ways to the keepers open for a few beats.
-  void want_keepers();
-  size_t keepers_in_reach() const;
+  // Keeps ways to the map replicas open for a few beats.
+  void want_map_replicas();
+  size_t map_replicas_in_reach() const;
   // Of those in reach.
   std::unique_ptr<consensus::Survey> survey();
   // Follows the context's layout.
@@ -50,8 +50,8 @@ class MapLog : consensus::Environment, consensus::Machine {
 
   const consensus::Settings& settings() const override { return settings_; }
   Instant now() const override { return context_.now(); }
-  void post(ServerId memory, memory::Verb verb, Lifetime::Watch asker, OnAnswer done) override {
-    relays_.post(memory, std::move(verb), std::move(asker), std::move(done));
+  void post(ServerId memory, memory::Verb verb, Lifetime::Watch caller, OnAnswer done) override {
+    relays_.post(memory, std::move(verb), std::move(caller), std::move(done));
   }
   Contact contact(ServerId memory) const override { return relays_.contact(memory); }
   const memory::HostInfo& last_info(ServerId memory) const override {
@@ -68,7 +68,7 @@ class MapLog : consensus::Environment, consensus::Machine {
 
   Context& context_;
   Relays& relays_;
-  Atlas& atlas_;
+  MapCache& map_cache_;
   consensus::Settings settings_;
 
   std::deque<std::pair<Motion, Instant>> motions_;  // With their deadlines.

@@ -31,7 +31,7 @@ struct Closing {
   pod::PodMap map;
   WallTime taken_at;  // By the pod's clock.
   // What the map has gained goes last, so that older backups are still read.
-  TENURE_FIELDS(map.version, map.shards, map.servers, map.groups, map.keepers, map.candidates,
+  TENURE_FIELDS(map.version, map.shards, map.servers, map.groups, map.map_replicas, map.candidates,
                 taken_at, map.format)
 };
 

@@ -6,9 +6,9 @@ using consensus::Answer;
 using consensus::Contact;
 using consensus::OnAnswer;
 
-class Peer::Office : public consensus::Environment {
+class Peer::GroupState : public consensus::Environment {
  public:
-  Office(Peer& peer, GroupId group, const Servers& members, Sealed sealed)
+  GroupState(Peer& peer, GroupId group, const Servers& members, Sealed sealed)
       : peer_(peer),
         settings_{.pod = peer.layout_.shape().pod,
                   .group = group,
@@ -100,7 +100,7 @@ bool Peer::is_attached(ServerId memory) const {
 }
 
 void Peer::lead(GroupId group, const Servers& members, Sealed sealed) {
-  offices_.push_back(std::make_unique<Office>(*this, group, members, std::move(sealed)));
+  group_states_.push_back(std::make_unique<GroupState>(*this, group, members, std::move(sealed)));
   step_soon();
 }
 
@@ -135,7 +135,7 @@ void Peer::step_soon() {
 void Peer::step() {
   step_due_ = false;
   if (dead_) return;
-  for (const auto& office : offices_) office->advance();
+  for (const auto& group_state : group_states_) group_state->advance();
   for (auto& [memory, request] : std::exchange(outgoing_, {})) post_(memory, std::move(request));
 }
 

@@ -30,7 +30,7 @@ class Peer {
   void die() { dead_ = true; }
 
  private:
-  class Office;
+  class GroupState;
   struct Link {
     std::optional<memory::HostInfo> info;  // While attached.
     bool attaching = false;
@@ -51,7 +51,7 @@ class Peer {
   std::map<ServerId, memory::Request> outgoing_;
   memory::OpId last_op_;
   std::map<memory::OpId, consensus::OnAnswer> pending_;
-  std::vector<std::unique_ptr<Office>> offices_;
+  std::vector<std::unique_ptr<GroupState>> group_states_;
 };
 
 }  // namespace tenure::sim::graphs

@@ -1,0 +1,68 @@
+#pragma once
+
+#include <atomic>
+
+#include "fabric/disk/growth.h"
+#include "fabric/disk/inspection.h"
+#include "fabric/disk/log_files.h"
+#include "fabric/disk/witness.h"
+
+namespace tenure::disk {
+
+// Moves changes from the witness to the files. Every call may wait for the disk. It keeps an image
+// of its own, so that it shares nothing but the witness with the host's thread.
+class Flusher {
+ public:
+  // The witness must have been resumed if the identity is that of the files.
+  Flusher(Site site, memory::Durability durability, memory::Identity identity, Findings findings,
+          Witness& witness);
+
+  // Saves a batch, first putting the files in order if this is the first call or the last one
+  // failed. After an error all that is unsaved is still in the witness, and it can be called again.
+  Result<> save();
+  // Starts the journal again from a snapshot, if it has grown long, or if room can be freed.
+  Result<> compact();
+  // Saves and syncs everything, and says so in the files. A full disk does not prevent that.
+  Result<> stop();
+  // All but the time of a sync.
+  memory::DiskState measure(Instant now);
+
+  // These three may be called from any thread.
+  memory::Mark synced() const { return memory::Mark(synced_.load(std::memory_order_acquire)); }
+  // Changes before this mark are synced in the logs' own files, and not only in the journal.
+  memory::Mark logs_synced() const {
+    return memory::Mark(logs_synced_.load(std::memory_order_acquire));
+  }
+  // Whether the logs' files hold every change before Witness::saved().
+  bool logs_current() const { return logs_current_.load(std::memory_order_acquire); }
+
+ private:
+  Result<> put_in_order();
+  Result<> replay_logs();
+  Result<> rewrite();
+  void free_archived();
+  Result<> save_batch();
+  Result<> save_all();
+  Result<> stop_in_reserve();
+  Result<> noting_failure(Result<> result);
+
+  Site site_;
+  memory::Durability durability_;
+  memory::Identity identity_;
+  Witness& witness_;
+  Image image_;
+  bool witnessed_;  // Whether the witness names this incarnation yet.
+  bool complete_;   // What the journal says.
+  Growth growth_;
+  bool in_order_ = false;
+  std::optional<LogWriter> logs_;
+  std::optional<Journal> journal_;
+  uint64_t compact_at_bytes_ = 0;
+  bool must_free_ = true;  // Whether the logs' files may still hold what is archived.
+  Instant free_after_ = kLongAgo;
+  std::atomic<uint64_t> synced_ = 0;
+  std::atomic<uint64_t> logs_synced_ = 0;
+  std::atomic<bool> logs_current_ = false;
+};
+
+}  // namespace tenure::disk

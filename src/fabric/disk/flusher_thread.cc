@@ -1,0 +1,93 @@
+#include "fabric/disk/flusher_thread.h"
+
+#include <csignal>
+
+#include "base/clock.h"
+#include "base/priority.h"
+
+namespace tenure::disk {
+namespace {
+
+// How long a change may stay only in the witness, and how often a failing disk is tried again.
+constexpr Duration kSavePause = 250ms;
+constexpr Duration kMeasurePause = 1s;
+
+}  // namespace
+
+FlusherThread::FlusherThread(Flusher& flusher, const Witness& witness,
+                             memory::Durability durability, std::function<void()> wake)
+    : flusher_(flusher), witness_(witness), durability_(durability), wake_(std::move(wake)) {
+  note(flusher_.save());
+  thread_ = std::thread([this] { run(); });
+}
+
+Result<> FlusherThread::stop() {
+  if (!thread_.joinable()) return {};
+  ring(stopping_);
+  thread_.join();
+  // If this fails, the witness has the rest, and the files do not claim a clean stop.
+  return flusher_.stop();
+}
+
+memory::DiskState FlusherThread::disk() const {
+  const std::lock_guard lock(mutex_);
+  return disk_;
+}
+
+void FlusherThread::measure() {
+  const memory::DiskState disk = flusher_.measure(clock_now());
+  const std::lock_guard lock(mutex_);
+  disk_ = disk;
+}
+
+std::string FlusherThread::trouble() const {
+  const std::lock_guard lock(mutex_);
+  return trouble_;
+}
+
+void FlusherThread::ring(bool& reason) {
+  std::unique_lock lock(mutex_);
+  if (std::exchange(reason, true)) return;
+  lock.unlock();
+  bell_.notify_one();
+}
+
+void FlusherThread::run() {
+  sigset_t all;
+  sigfillset(&all);
+  pthread_sigmask(SIG_BLOCK, &all, nullptr);
+  // Its work comes at the tick, when leaders need the cores.
+  if (durability_ == memory::Durability::kMemory) make_thread_background();
+  for (Instant measure_at = kLongAgo; wait_for_work();) {
+    if (clock_now() >= measure_at) {
+      measure();
+      measure_at = clock_now() + kMeasurePause;
+    }
+    const memory::Mark goal = witness_.written();
+    do {
+      const memory::Mark before = flusher_.synced();
+      const bool changed = note(flusher_.save());
+      const bool synced = durability_ == memory::Durability::kDisk && flusher_.synced() != before;
+      if (changed || synced) wake_();
+      if (!failing() && note(flusher_.compact())) wake_();
+    } while (!failing() && witness_.saved() < goal);
+  }
+}
+
+bool FlusherThread::wait_for_work() {
+  std::unique_lock lock(mutex_);
+  bell_.wait_for(lock, kSavePause, [&] { return stopping_ || (hurried_ && !failing()); });
+  hurried_ = false;
+  return !stopping_;
+}
+
+// Returns whether the disk has begun or ceased to fail.
+bool FlusherThread::note(const Result<>& result) {
+  const bool fails = !result;
+  if (!fails && !failing()) return false;
+  const std::lock_guard lock(mutex_);
+  trouble_ = fails ? result.error() : "";
+  return failing_.exchange(fails, std::memory_order_acq_rel) != fails;
+}
+
+}  // namespace tenure::disk

@@ -1,0 +1,197 @@
+#include "pod/asking/router.h"
+
+namespace tenure::pod {
+namespace {
+
+constexpr size_t kMostOpenToHelp = 1 << 15;
+// An answer that is later than this share of an epoch leaves time enough to go round a cut.
+constexpr int kLateInEpoch = 4;
+
+}  // namespace
+
+// Ids start at random, so that an answer to an earlier life of this process matches nothing.
+Router::Router(Context& context, Batcher& batcher, Prober& prober, Ring& ring)
+    : context_(context),
+      batcher_(batcher),
+      prober_(prober),
+      ring_(ring),
+      last_id_(context.random.next() >> 1),
+      absences_(context.layout.groups()) {}
+
+QueryId Router::ask(GroupId group, Request request, Instant not_before, OnReply on_reply) {
+  Open open = open_for({++last_id_, group, std::move(request)}, not_before, std::move(on_reply));
+  send_if_due(open_.emplace_hint(open_.end(), last_id_, std::move(open))->second);
+  return last_id_;
+}
+
+void Router::on_referral(const Path& from, const Referral& referral) {
+  auto item = decode<Item>(referral.query);
+  Query* query = item ? std::get_if<Query>(&*item) : nullptr;
+  if (!query || query->group.value >= context_.layout.groups() || open_.size() >= kMostOpenToHelp)
+    return;
+  const auto* census = std::get_if<CensusRequest>(&query->request);
+  if (census && census->cell.value >= context_.layout.cells()) return;
+
+  // The query keeps its id, so one that is repeated is known again.
+  const QueryId id = query->id;
+  const Instant not_before = context_.now() + std::clamp(referral.not_within, 0ns, kOldestNews);
+  const auto [entry, is_new] = open_.try_emplace(id);
+  Open& open = entry->second;
+  if (is_new) open = open_for(std::move(*query), not_before, {});
+  open.ends_at = not_before + context_.tuning.patience;
+  open.on_reply = [this, from, id](Reply& reply) {
+    const bool is_answer = !std::holds_alternative<Delayed>(reply);
+    batcher_.respond({from, {id}}, std::move(reply));
+    return is_answer;
+  };
+  send_if_due(open);
+}
+
+Router::Open Router::open_for(Query query, Instant not_before, OnReply on_reply) const {
+  const GroupId group = query.group;
+  const Request& request = query.request;
+  Open open{.cell = context_.layout.cell_of(group),
+            .group = group,
+            .on_reply = std::move(on_reply),
+            .not_before = not_before,
+            .late_at = late_after(not_before)};
+  if (const auto* census = std::get_if<CensusRequest>(&request)) {
+    const auto groups = context_.layout.groups_in(census->cell);
+    open.cell = census->cell;
+    open.group = groups.empty() ? std::nullopt : std::optional(groups.front());
+  } else if (std::holds_alternative<MapRequest>(request)) {
+    // The reconciler is whoever acts for the first cell.
+    open.cell = CellId(0);
+    open.group.reset();
+  }
+  open.needs_leader = std::holds_alternative<ProposeRequest>(request) ||
+                      std::holds_alternative<ReadRequest>(request) ||
+                      std::holds_alternative<WatchRequest>(request) ||
+                      std::holds_alternative<GetSetsRequest>(request) ||
+                      std::holds_alternative<RebalanceRequest>(request) ||
+                      std::holds_alternative<ChangeSetsRequest>(request) ||
+                      std::holds_alternative<LogRequest>(request);
+  open.is_watch = std::holds_alternative<WatchRequest>(request);
+  // Under load, proposers are answered for much of an epoch after the tick. Asking again then would
+  // double the load, and come too late to win.
+  const auto* propose = std::get_if<ProposeRequest>(&request);
+  const Tuning& tuning = context_.tuning;
+  open.first_wait = tuning.timeout * 2;
+  if (propose && !propose->at_once) {
+    open.first_wait =
+        std::min(open.first_wait + context_.layout.shape().epoch, tuning.patience / 2);
+  }
+  open.item = encode(Item(std::move(query)));
+  return open;
+}
+
+void Router::on_response(Response response) {
+  // The callback may withdraw requests, this one too.
+  auto node = open_.extract(response.id);
+  if (!node) return;
+  const Open& open = node.mapped();
+  // It has a leader, though perhaps none that can be heard from here.
+  if (open.needs_leader) absences_[open.group->value].since = kNever;
+  if (!open.on_reply(response.reply)) open_.insert(std::move(node));
+}
+
+void Router::advance() {
+  const uint64_t news =
+      context_.routes.version() + context_.membership.version() + prober_.version();
+  if (std::exchange(news_seen_, news) == news && !is_review_due_) return;
+  is_review_due_ = false;
+  std::erase_if(open_, [&](const auto& entry) { return entry.second.ends_at < context_.now(); });
+  for (auto& [id, open] : open_) send_if_due(open);
+}
+
+void Router::send_if_due(Open& open) {
+  const std::optional<Route> route = route_for(open);
+  if (!route || (route == open.route && context_.now() < open.again_at)) return;
+  const Tuning& tuning = context_.tuning;
+  open.wait = route == open.route ? std::min(open.wait * 2, tuning.patience / 2) : open.first_wait;
+  // A log that is ahead of time settles epochs long before their ticks.
+  const Duration longest_rest = context_.layout.shape().epoch;
+  open.again_at =
+      std::clamp(open.not_before, context_.now(), context_.now() + longest_rest) + open.wait;
+  if (route != open.route) open.late_at = late_after(open.not_before);
+  open.route = route;
+  if (!route->refers) {
+    const bool can_wait =
+        !open.is_watch && open.not_before > context_.now() + context_.pace.overdue;
+    return can_wait ? batcher_.leave(route->path, open.item)
+                    : batcher_.send(route->path, open.item);
+  }
+  const Duration not_within = std::max(open.not_before, context_.now()) - context_.now();
+  batcher_.send(route->path, encode(Item(Referral{open.item, not_within})));
+}
+
+Instant Router::late_after(Instant not_before) const {
+  const Instant now = context_.now();
+  const Duration epoch = context_.layout.shape().epoch;
+  return std::clamp(not_before, now, now + epoch) +
+         std::clamp(epoch / kLateInEpoch, context_.pace.suspicion, context_.pace.timeout);
+}
+
+std::optional<Router::Route> Router::route_for(const Open& open) {
+  const auto claim = open.group ? context_.routes.claim_on(*open.group) : std::nullopt;
+  const bool is_late = context_.now() >= open.late_at;
+  CellId cell = open.needs_leader ? context_.layout.cell_of(*open.group) : open.cell;
+  if (claim) {
+    const ServerId leader = consensus::proposer_of(*claim);
+    if (is_late) prober_.probe(leader);
+    if (!prober_.ignores(leader)) return Route{{leader}, *claim};
+    cell = context_.layout.cell_of(leader);
+  }
+  if (claim || is_late) ring_.watch(cell);
+  // Nothing is referred twice, so nothing goes round in a circle.
+  if (open.ends_at == kNever && ring_.is_silent(cell) && !batcher_.can_mail_to(cell)) {
+    if (const auto referral = referral_for(cell)) return referral;
+  }
+  if (claim) return Route{path_to(consensus::proposer_of(*claim)), *claim};
+  const auto stand_in = ring_.stand_in(cell);
+  if (open.needs_leader || !stand_in) return std::nullopt;
+  if (is_late) prober_.probe(*stand_in);
+  return Route{path_to(*stand_in)};
+}
+
+// Until the stand-in's cell answers, the cut may be here, and this cell's leader may know a way
+// round it.
+std::optional<Router::Route> Router::referral_for(CellId cell) {
+  const CellId guardian = ring_.guardian_of(cell);
+  ring_.watch(guardian);
+  const auto helper =
+      ring_.contact_in(guardian) ? ring_.stand_in(cell) : ring_.leader_of(context_.home);
+  if (!helper || helper == context_.self) return std::nullopt;
+  prober_.probe(*helper);
+  return Route{.path = path_to(*helper), .refers = true};
+}
+
+Path Router::path_to(ServerId process) {
+  if (!prober_.ignores(process)) return {process};
+  prober_.probe(process);
+  // One that has died is not heard of after it stopped answering.
+  if (context_.membership.heard(process) <= prober_.ignores_since(process)) return {process};
+  const CellId cell = context_.layout.cell_of(process);
+  if (batcher_.can_mail_to(cell)) return {process, context_.self};
+  ring_.watch(cell);
+  return {process, ring_.contact_in(cell)};
+}
+
+bool Router::is_abandoned(GroupId group) {
+  Absence& absence = absences_[group.value];
+  const Instant now = context_.now();
+  if (context_.routes.claim_on(group)) {
+    absence.since = kNever;
+    return false;
+  }
+  // Absence counts only while someone has kept asking, for only then would a leader be heard of.
+  const Duration patience = context_.tuning.patience;
+  if (now - std::exchange(absence.checked, now) > patience / 4) absence.since = kNever;
+  absence.since = std::min(absence.since, now);
+  route_for({.cell = context_.layout.cell_of(group),
+             .group = group,
+             .late_at = absence.since + context_.tuning.timeout});
+  return now - absence.since > patience;
+}
+
+}  // namespace tenure::pod

@@ -1,0 +1,78 @@
+#pragma once
+
+#include "pod/delivery/batcher.h"
+#include "pod/liveness/ring.h"
+
+namespace tenure::pod {
+
+// Gets requests answered. Each goes to whoever leads its group, and goes again whenever that or
+// the way there changes, or the answer is overdue, until it is answered or withdrawn.
+//
+// When an answer is late the leader is probed. If it lives and yet ignores that, the request goes
+// by mail: from this process if it is on the leader's board, or else from one there that answers.
+// If none does, it is referred to the cell's stand-in, which visits that board.
+class Router {
+ public:
+  // Returns false to have the request asked again later.
+  using OnReply = std::function<bool(Reply&)>;
+
+  Router(Context& context, Batcher& batcher, Prober& prober, Ring& ring);
+
+  // No answer is expected before `not_before`.
+  QueryId ask(GroupId group, Request request, Instant not_before, OnReply on_reply);
+  void withdraw(QueryId id) { open_.erase(id); }
+  size_t open() const { return open_.size(); }
+  // Whether the group has been without a leader for so long that waiting is pointless.
+  bool is_abandoned(GroupId group);
+
+  void on_response(Response response);
+  void on_referral(const Path& from, const Referral& referral);
+  void beat() { is_review_due_ = true; }
+  void advance();
+
+ private:
+  struct Route {
+    Path path;
+    Ballot ballot;
+    bool refers = false;
+    friend bool operator==(const Route&, const Route&) = default;
+  };
+  struct Open {
+    CellId cell;
+    std::optional<GroupId> group;
+    bool needs_leader = true;
+    bool is_watch = false;  // A failover may answer it at any moment.
+    Duration first_wait{};
+    Bytes item;
+    OnReply on_reply;
+    Instant not_before;
+    std::optional<Route> route;
+    Duration wait{};
+    Instant late_at = kNever;
+    Instant again_at = kNever;
+    Instant ends_at = kNever;  // Only another process's request ends by itself.
+  };
+  struct Absence {
+    Instant since = kNever;
+    Instant checked = kLongAgo;
+  };
+
+  Open open_for(Query query, Instant not_before, OnReply on_reply) const;
+  Instant late_after(Instant not_before) const;
+  std::optional<Route> route_for(const Open& open);
+  std::optional<Route> referral_for(CellId cell);
+  Path path_to(ServerId process);
+  void send_if_due(Open& open);
+
+  Context& context_;
+  Batcher& batcher_;
+  Prober& prober_;
+  Ring& ring_;
+  QueryId last_id_;
+  std::map<QueryId, Open> open_;
+  std::vector<Absence> absences_;
+  uint64_t news_seen_ = 0;
+  bool is_review_due_ = false;
+};
+
+}  // namespace tenure::pod

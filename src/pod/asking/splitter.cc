@@ -1,0 +1,488 @@
+#include "pod/asking/splitter.h"
+
+#include <algorithm>
+
+namespace tenure::pod {
+namespace {
+
+constexpr size_t kMostEntriesOpen = 8 * kMaxCallEntries;
+constexpr size_t kMostQueriesOpen = 1 << 18;
+// A disk that has hung is as good as none.
+constexpr Duration kLongestDelay = 1min;
+constexpr size_t kMostCallsOpen = 1 << 16;
+constexpr uint32_t kNoPart = UINT32_MAX;
+
+void fill_in(Answers& answers, std::span<const uint32_t> entries, const Values& values,
+             Outcome if_undecided) {
+  if (values.values.size() != entries.size()) return;
+  for (size_t i = 0; i < entries.size(); ++i) {
+    answers.outcomes[entries[i]] = Outcome::kDecided;
+    answers.epochs[entries[i]] = values.epoch.value;
+    answers.primaries[entries[i]] = values.values[i].primary;
+    answers.tags[entries[i]] = values.values[i].tag;
+  }
+  for (const auto& [i, epoch] : values.later) {
+    if (i < entries.size()) answers.epochs[entries[i]] = epoch.value;
+  }
+  for (const uint32_t i : values.undecided) {
+    if (i < entries.size()) answers.outcomes[entries[i]] = if_undecided;
+  }
+  for (const uint32_t i : values.by_set) {
+    if (i >= entries.size()) continue;
+    answers.outcomes[entries[i]] = Outcome::kRefused;
+    answers.primaries[entries[i]] = ownership::kNoPrimary;
+    answers.tags[entries[i]] = 0;
+  }
+}
+
+}  // namespace
+
+Splitter::Splitter(Context& context, Router& router)
+    : context_(context), router_(router), part_of_group_(context.layout.groups(), kNoPart) {}
+
+Accepted Splitter::propose(CallId id, const ProposeCall& call, std::function<void(Answers)> done) {
+  const Layout& layout = context_.layout;
+  if (call.primaries.size() != call.shards.size() || call.tags.size() != call.shards.size()) {
+    return invalid("shards, primaries and tags must be equally long, not {}, {} and {}",
+                   call.shards.size(), call.primaries.size(), call.tags.size());
+  }
+  if (call.epoch == Epoch(0)) return invalid("there is no epoch 0: the first is 1");
+  for (const int32_t primary : call.primaries) {
+    if (static_cast<uint32_t>(primary) >= layout.servers()) {
+      return invalid("there is no server {}: the last is {}", primary, layout.servers() - 1);
+    }
+  }
+
+  const auto withhold = [&](uint32_t entry) -> std::optional<Withheld> {
+    const uint32_t shard = call.shards[entry];
+    const ownership::Value value{call.primaries[entry], call.tags[entry]};
+    const Objection objection = objection_to(layout, shard, ServerId(value.primary), call.at_once);
+    if (objection == Objection::kNone) return std::nullopt;
+    return Withheld{entry, layout.index_of_shard(shard), value, objection,
+                    call.at_once && layout.is_serving(ServerId(value.primary))};
+  };
+  const auto request = [&](const Part& part) {
+    ProposeRequest propose{call.epoch, call.at_once};
+    propose.proposals.reserve(part.entries.size());
+    for (const uint32_t entry : part.entries) {
+      propose.proposals.push_back(
+          {layout.index_of_shard(call.shards[entry]), {call.primaries[entry], call.tags[entry]}});
+    }
+    return propose;
+  };
+  return begin(id,
+               {call.epoch, call.shards, !call.at_once, call.deadline, from_proposals_,
+                Outcome::kRefused, withhold, request},
+               std::move(done));
+}
+
+Accepted Splitter::read(CallId id, const ReadCall& call, std::function<void(Answers)> done) {
+  const auto request = [&](const Part& part) {
+    ReadRequest read{.epoch = call.epoch, .early = call.early};
+    read.indexes.reserve(part.entries.size());
+    for (const uint32_t entry : part.entries) {
+      read.indexes.push_back(context_.layout.index_of_shard(call.shards[entry]));
+    }
+    return read;
+  };
+  return begin(id,
+               {call.epoch,
+                call.shards,
+                false,
+                call.deadline,
+                from_reads_,
+                Outcome::kUndecided,
+                {},
+                request},
+               std::move(done));
+}
+
+Accepted Splitter::begin(CallId id, const Batch& batch, std::function<void(Answers)> done) {
+  const size_t size = batch.shards.size();
+  if (Accepted known = check_shards(batch.shards); !known) return known;
+  const Duration wait =
+      std::max(context_.admission.admit_call(), batch.backoffs.of_most(batch.shards));
+  if (wait > 0ns) return busy_for(wait);
+
+  const auto answers = std::make_shared<Answers>(
+      Answers{std::vector(size, Outcome::kUnavailable), std::vector(size, batch.epoch.value),
+              std::vector(size, ownership::kNoPrimary), std::vector(size, 0U)});
+  Accepted accepted = open_until(id, batch.deadline, size,
+                                 [answers, done = std::move(done)] { done(std::move(*answers)); });
+  if (!accepted) return accepted;
+  const Instant not_before = batch.awaits_tick ? await_tick(calls_.at(id), batch.epoch) : kLongAgo;
+
+  for (Part& part : split(batch.shards, batch.withhold)) {
+    if (not_before <= context_.now() + context_.layout.shape().epoch &&
+        router_.is_abandoned(part.group)) {
+      continue;
+    }
+    if (batch.backoffs.of(part.group) > 0ns) {
+      answers->overloaded = true;
+      continue;
+    }
+    if (!part.withheld.empty()) {
+      look_up(id, part.group, batch.epoch, std::move(part.withheld), *answers);
+    }
+    if (part.entries.empty()) continue;
+    Request request = batch.request(part);
+    const GroupId group = part.group;
+    auto take = taker(*answers, batch.backoffs, batch.if_undecided, std::move(part));
+    if (auto* propose = std::get_if<ProposeRequest>(&request)) {
+      send(id, group, std::move(*propose), not_before, std::move(take));
+    } else {
+      ask(id, group, std::move(request), not_before, std::move(take));
+    }
+  }
+  if (calls_.at(id).unanswered == 0) finish(id);
+  return {};
+}
+
+Accepted Splitter::check_shards(std::span<const uint32_t> shards) const {
+  if (shards.size() > kMaxCallEntries) {
+    return invalid("a call has at most {} entries, not {}", kMaxCallEntries, shards.size());
+  }
+  const uint32_t last = context_.layout.shape().shards - 1;
+  if (!shards.empty() && std::ranges::max(shards) > last) {
+    return invalid("there is no shard {}: the last is {}", std::ranges::max(shards), last);
+  }
+  return {};
+}
+
+std::function<void(Reply&)> Splitter::taker(Answers& answers, Backoffs& backoffs,
+                                            Outcome if_undecided, Part part) {
+  return [&answers, &backoffs, if_undecided, part = std::move(part)](Reply& reply) {
+    if (const auto* values = std::get_if<Values>(&reply)) {
+      fill_in(answers, part.entries, *values, if_undecided);
+    } else if (const auto* unavailable = std::get_if<Unavailable>(&reply)) {
+      fill_in(answers, part.entries, unavailable->early, Outcome::kUnavailable);
+    } else if (const auto* busy = std::get_if<Busy>(&reply)) {
+      backoffs.grant(part.group, busy->retry_after);
+      answers.overloaded = true;
+    }
+  };
+}
+
+void Splitter::send(CallId id, GroupId group, ProposeRequest propose, Instant not_before,
+                    std::function<void(Reply&)> take) {
+  if (propose.epoch <= context_.current_epoch() + kMaxTicksAhead) {
+    pass_on(id, group, std::move(propose), not_before, std::move(take));
+  } else {
+    pass_on_unless_too_far(id, group, std::move(propose), std::move(take));
+  }
+}
+
+// A copy of the query may reach the leader later, when the epoch is near, and win. So a proposal
+// that has been sent is never refused.
+void Splitter::pass_on(CallId id, GroupId group, ProposeRequest propose, Instant not_before,
+                       std::function<void(Reply&)> take) {
+  ask(id, group, std::move(propose), not_before, [take = std::move(take)](Reply& reply) {
+    const auto* values = std::get_if<Values>(&reply);
+    if (values && !values->undecided.empty()) reply = Unavailable{};
+    take(reply);
+  });
+}
+
+void Splitter::pass_on_unless_too_far(CallId id, GroupId group, ProposeRequest propose,
+                                      std::function<void(Reply&)> take) {
+  ReadRequest read{propose.epoch};
+  for (const auto& proposal : propose.proposals) read.indexes.push_back(proposal.index);
+  ask(id, group, std::move(read), kLongAgo,
+      [=, this, propose = std::move(propose), take = std::move(take)](Reply& reply) {
+        const auto* values = std::get_if<Values>(&reply);
+        if (!values || values->too_far) return take(reply);
+        pass_on(id, group, propose, kLongAgo, take);
+      });
+}
+
+Instant Splitter::await_tick(Call& call, Epoch epoch) {
+  const Epoch furthest = context_.current_epoch() + kMaxTicksAhead;
+  const Instant tick =
+      context_.clock.instant_of(context_.layout.tick_of(std::min(epoch, furthest)));
+  call.deadline =
+      std::min(std::max(context_.now(), tick) + context_.tuning.patience, call.last_chance);
+  if (tick > context_.now()) call.awaits = epoch;
+  // By this clock the leader will refuse it at once, but the leader's own may differ.
+  return epoch > furthest ? kLongAgo : tick;
+}
+
+std::vector<Splitter::Part> Splitter::split(std::span<const uint32_t> shards,
+                                            const Withhold& withhold) {
+  std::vector<Part> parts;
+  for (uint32_t entry = 0; entry < shards.size(); ++entry) {
+    const GroupId group = context_.layout.group_of_shard(shards[entry]);
+    uint32_t& part = part_of_group_[group.value];
+    if (part == kNoPart) {
+      part = parts.size();
+      parts.push_back({group});
+      parts.back().entries.reserve(shards.size() / part_of_group_.size() + 4);
+    }
+    const auto withheld = withhold ? withhold(entry) : std::nullopt;
+    withheld ? parts[part].withheld.push_back(*withheld) : parts[part].entries.push_back(entry);
+  }
+  for (const Part& part : parts) part_of_group_[part.group.value] = kNoPart;
+  return parts;
+}
+
+void Splitter::look_up(CallId id, GroupId group, Epoch epoch, std::vector<Withheld> withheld,
+                       Answers& answers) {
+  ReadRequest read{.epoch = epoch, .about_sets = true};
+  for (const Withheld& one : withheld) read.indexes.push_back(one.index);
+  ask(id, group, std::move(read), kLongAgo,
+      [=, this, &answers, withheld = std::move(withheld)](Reply& reply) {
+        auto [open, with_sets] = judge(withheld, reply, answers);
+        send_after_all(id, group, epoch, with_sets, answers);
+        if (!open.empty()) await_decision(id, group, epoch, std::move(open), answers);
+      });
+}
+
+// For a shard that has a set in its log, the pod map's objection counts for nothing.
+void Splitter::send_after_all(CallId id, GroupId group, Epoch epoch,
+                              std::span<const Withheld> withheld, Answers& answers) {
+  for (const bool at_once : {false, true}) {
+    Part part{group};
+    ProposeRequest propose{epoch, at_once};
+    for (const Withheld& one : withheld) {
+      if (one.may_go_at_once != at_once) continue;
+      part.entries.push_back(one.entry);
+      propose.proposals.push_back({one.index, one.value});
+    }
+    if (part.entries.empty()) continue;
+    send(id, group, std::move(propose), at_once ? kLongAgo : await_tick(calls_.at(id), epoch),
+         taker(answers, from_proposals_, Outcome::kRefused, std::move(part)));
+  }
+}
+
+// A proposal of no primary is passed over, and is answered with the decision like any other.
+void Splitter::await_decision(CallId id, GroupId group, Epoch epoch, std::vector<Withheld> withheld,
+                              Answers& answers) {
+  ProposeRequest abstain{epoch};
+  for (const Withheld& one : withheld) {
+    abstain.proposals.push_back({one.index, {ownership::kNoPrimary, 0}});
+  }
+  ask(id, group, std::move(abstain), await_tick(calls_.at(id), epoch),
+      [this, &answers, withheld = std::move(withheld)](Reply& reply) {
+        for (const Withheld& too_far : judge(withheld, reply, answers).open) {
+          answers.outcomes[too_far.entry] = Outcome::kRefused;
+        }
+      });
+}
+
+Splitter::Unjudged Splitter::judge(std::span<const Withheld> withheld, const Reply& reply,
+                                   Answers& answers) const {
+  answers.overloaded |= std::holds_alternative<Busy>(reply);
+  const auto* values = std::get_if<Values>(&reply);
+  if (!values || values->values.size() != withheld.size()) return {};
+  Unjudged rest;
+  for (uint32_t i = 0; i < withheld.size(); ++i) {
+    const auto& [entry, index, proposed, objection, may_go_at_once] = withheld[i];
+    if (std::ranges::binary_search(values->by_set, i)) {
+      rest.with_sets.push_back(withheld[i]);
+    } else if (!std::ranges::binary_search(values->undecided, i)) {
+      const ownership::Value decided = values->values[i];
+      answers.outcomes[entry] = outcome_of(objection, proposed, decided);
+      if (answers.outcomes[entry] == Outcome::kRefused) continue;
+      answers.primaries[entry] = decided.primary;
+      answers.tags[entry] = decided.tag;
+    } else if (cannot_be_pending(objection, context_.layout, *values)) {
+      answers.outcomes[entry] = Outcome::kRefused;
+    } else {
+      rest.open.push_back(withheld[i]);
+    }
+  }
+  return rest;
+}
+
+Accepted Splitter::rebalance(CallId id, RebalanceCall call, std::function<void(Imbalance)> done) {
+  const Layout& layout = context_.layout;
+  const auto pod = std::make_shared<Imbalance>();
+  Accepted accepted = open(id, context_.now() + context_.tuning.patience, 0,
+                           [pod, done = std::move(done)] { done(std::move(*pod)); });
+  if (!accepted) return accepted;
+  for (ServerId server; server.value < layout.servers(); ++server) pod->shares.push_back({server});
+  for (GroupId group; group.value < layout.groups(); ++group) {
+    pod->unheard.push_back(group);
+    ask(id, group, RebalanceRequest{call.confirmed}, kLongAgo,
+        [pod = pod.get(), group](Reply& reply) {
+          const auto* part = std::get_if<Imbalance>(&reply);
+          if (!part) return;
+          std::erase(pod->unheard, group);
+          pod->shards_to_move += part->shards_to_move;
+          for (const auto& [server, now, after] : part->shares) {
+            if (server.value >= pod->shares.size()) continue;
+            pod->shares[server.value].now += now;
+            pod->shares[server.value].after += after;
+          }
+        });
+  }
+  return {};
+}
+
+Accepted Splitter::status(CallId id, std::function<void(PodStatus)> done,
+                          const StatusRequest& request) {
+  const Layout& layout = context_.layout;
+  const auto pod = std::make_shared<PodStatus>();
+  Accepted accepted = open(id, context_.now() + context_.tuning.timeout * 4, 0,
+                           [this, pod, done = std::move(done)] {
+                             pod->time = context_.clock.time();
+                             pod->verdicts = context_.membership.verdicts().newest();
+                             done(std::move(*pod));
+                           });
+  if (!accepted) return accepted;
+
+  for (ServerId server; server.value < layout.servers(); ++server) pod->servers.push_back({server});
+  for (CellId cell; cell.value < layout.cells(); ++cell) {
+    if (layout.servers_in(cell).empty()) continue;
+    ask(id, {}, CensusRequest{cell}, kLongAgo, [pod = pod.get()](Reply& reply) {
+      auto* servers = std::get_if<std::vector<ServerStatus>>(&reply);
+      if (!servers) return;
+      for (ServerStatus& server : *servers) {
+        if (server.id.value < pod->servers.size())
+          pod->servers[server.id.value] = std::move(server);
+      }
+    });
+  }
+  ask(id, {}, MapRequest{}, kLongAgo, [pod = pod.get()](Reply& reply) {
+    if (auto* map = std::get_if<std::optional<MapStatus>>(&reply)) pod->map = std::move(*map);
+  });
+  for (GroupId group; group.value < layout.groups(); ++group) {
+    pod->groups.push_back({.id = group,
+                           .memories = layout.first_memories(group),
+                           .trouble = "no process that reaches its memories answers"});
+    ask(id, group, request, kLongAgo, [pod = pod.get(), group](Reply& reply) {
+      auto* status = std::get_if<GroupStatus>(&reply);
+      if (status && status->id == group) pod->groups[group.value] = std::move(*status);
+    });
+  }
+  return {};
+}
+
+Accepted Splitter::recover(CallId id, RecoverCall call, std::function<void(Recovery)> done) {
+  return ask_one<Recovery>(
+      id, call.group, RecoverRequest{call},
+      [done = std::move(done)](std::optional<Recovery> recovery) {
+        done(recovery.value_or(Recovery{
+            .detail = "no process that reaches its memories answered in time; try again"}));
+      });
+}
+
+Accepted Splitter::vouch(CallId id, const VouchCall& call,
+                         std::function<void(std::vector<GroupId>)> done) {
+  const Layout& layout = context_.layout;
+  if (call.memories.size() > layout.servers()) return invalid("a vouch names each memory once");
+  for (const consensus::Member& member : call.memories) {
+    if (member.memory.value >= layout.servers()) {
+      return invalid("there is no server {}: the last is {}", member.memory, layout.servers() - 1);
+    }
+  }
+  const auto unheard = std::make_shared<std::vector<GroupId>>();
+  Accepted accepted = open(id, context_.now() + context_.tuning.patience, 0,
+                           [unheard, done = std::move(done)] { done(std::move(*unheard)); });
+  if (!accepted) return accepted;
+  for (GroupId group; group.value < layout.groups(); ++group) {
+    const auto [home, goal] = layout.map().groups[group.value];
+    VouchRequest request{call.memories};
+    std::erase_if(request.memories, [&, home = home, goal = goal](const consensus::Member& member) {
+      return layout.cell_of(member.memory) != home && layout.cell_of(member.memory) != goal;
+    });
+    if (request.memories.empty()) continue;
+    unheard->push_back(group);
+    ask(id, group, std::move(request), kLongAgo,
+        [unheard = unheard.get(), group](Reply&) { std::erase(*unheard, group); });
+  }
+  if (unheard->empty()) finish(id);
+  return {};
+}
+
+Accepted Splitter::read_log(CallId id, LogCall call,
+                            std::function<void(std::optional<LogPiece>)> done) {
+  return ask_one<LogPiece>(id, call.group, LogRequest{call.from}, std::move(done));
+}
+
+template <typename T>
+Accepted Splitter::ask_one(CallId id, GroupId group, Request request,
+                           std::function<void(std::optional<T>)> done) {
+  if (group.value >= context_.layout.groups()) {
+    return invalid("there is no group {}: the last is {}", group, context_.layout.groups() - 1);
+  }
+  const auto answer = std::make_shared<std::optional<T>>();
+  Accepted accepted = open(id, context_.now() + context_.tuning.patience * 4, 0,
+                           [answer, done = std::move(done)] { done(std::move(*answer)); });
+  if (!accepted) return accepted;
+  ask(id, group, std::move(request), kLongAgo, [answer](Reply& reply) {
+    if (auto* given = std::get_if<T>(&reply)) *answer = std::move(*given);
+  });
+  return {};
+}
+
+Accepted Splitter::open(CallId id, Instant deadline, size_t entries, std::function<void()> finish) {
+  if (calls_.size() >= kMostCallsOpen || router_.open() >= kMostQueriesOpen ||
+      entries_open_ + entries > kMostEntriesOpen) {
+    return overloaded("calls");
+  }
+  entries_open_ += entries;
+  calls_.emplace(id, Call{deadline, entries, std::move(finish)});
+  return {};
+}
+
+Accepted Splitter::open_until(CallId id, Instant callers_deadline, size_t entries,
+                              std::function<void()> finish) {
+  // Deadlines are looked at once a beat.
+  const Instant last_chance = context_.clock.from_monotonic(callers_deadline) - context_.pace.beat;
+  const Instant deadline = std::min(context_.now() + context_.tuning.patience, last_chance);
+  Accepted accepted = open(id, deadline, entries, std::move(finish));
+  if (accepted) calls_.at(id).last_chance = last_chance;
+  return accepted;
+}
+
+void Splitter::ask(CallId id, GroupId group, Request request, Instant not_before,
+                   std::function<void(Reply&)> take) {
+  Call& call = calls_.at(id);
+  ++call.unanswered;
+  call.queries.push_back(router_.ask(group, std::move(request), not_before,
+                                     [this, id, &call, take = std::move(take)](Reply& reply) {
+                                       if (std::holds_alternative<Delayed>(reply)) {
+                                         put_off(call);
+                                         return false;
+                                       }
+                                       take(reply);
+                                       if (--call.unanswered == 0) finish(id);
+                                       return true;
+                                     }));
+}
+
+void Splitter::put_off(Call& call) {
+  const Instant now = context_.now();
+  call.delayed_until = std::min(call.delayed_until, now + kLongestDelay);
+  call.deadline =
+      std::max(call.deadline,
+               std::min({now + context_.tuning.patience, call.delayed_until, call.last_chance}));
+}
+
+void Splitter::finish(CallId id) {
+  const std::function<void()> done = std::move(calls_.at(id).finish);
+  cancel(id);
+  done();
+}
+
+void Splitter::cancel(CallId id) {
+  const auto node = calls_.extract(id);
+  if (!node) return;
+  entries_open_ -= node.mapped().entries;
+  if (node.mapped().unanswered == 0) return;
+  for (const QueryId query : node.mapped().queries) router_.withdraw(query);
+}
+
+void Splitter::beat() {
+  for (auto next = calls_.begin(); next != calls_.end();) {
+    auto& [id, call] = *next++;
+    // Timeouts stand still while the process is paused, but ticks do not.
+    if (call.awaits && *call.awaits <= context_.current_epoch()) {
+      call.deadline = std::min(call.deadline, context_.now() + context_.tuning.patience);
+      call.awaits.reset();
+    }
+    if (call.deadline <= context_.now()) finish(id);
+  }
+}
+
+}  // namespace tenure::pod

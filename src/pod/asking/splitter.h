@@ -1,0 +1,125 @@
+#pragma once
+
+#include "pod/asking/backoffs.h"
+#include "pod/asking/objection.h"
+#include "pod/asking/rejection.h"
+#include "pod/asking/router.h"
+
+namespace tenure::pod {
+
+// Clients' calls that have one answer: splits each into a request for each group, and puts the
+// answers together again.
+class Splitter {
+ public:
+  Splitter(Context& context, Router& router);
+
+  Accepted propose(CallId id, const ProposeCall& call, std::function<void(Answers)> done);
+  Accepted read(CallId id, const ReadCall& call, std::function<void(Answers)> done);
+  // In splitter_candidates.cc.
+  Accepted get_candidates(CallId id, const GetCandidatesCall& call,
+                          std::function<void(CandidateSets)> done);
+  Accepted set_candidates(CallId id, const SetCandidatesCall& call,
+                          std::function<void(SetAnswers)> done);
+
+  Accepted rebalance(CallId id, RebalanceCall call, std::function<void(Imbalance)> done);
+  Accepted status(CallId id, std::function<void(PodStatus)> done,
+                  const StatusRequest& request = {});
+  Accepted recover(CallId id, RecoverCall call, std::function<void(Recovery)> done);
+  // Yields the groups that did not answer.
+  Accepted vouch(CallId id, const VouchCall& call, std::function<void(std::vector<GroupId>)> done);
+  Accepted read_log(CallId id, LogCall call, std::function<void(std::optional<LogPiece>)> done);
+  void cancel(CallId id);
+
+  // Ends the calls whose time is up, with what they have.
+  void beat();
+
+ private:
+  struct Call {
+    Instant deadline;
+    size_t entries = 0;
+    std::function<void()> finish;
+    std::vector<QueryId> queries;
+    size_t unanswered = 0;
+    Instant last_chance = kNever;    // To answer before the caller gives up.
+    std::optional<Epoch> awaits;     // A tick that has not come.
+    Instant delayed_until = kNever;  // How far slow disks may put the deadline off.
+  };
+  // A proposal that is not passed on.
+  struct Withheld {
+    uint32_t entry;
+    uint32_t index;
+    ownership::Value value;
+    Objection objection;
+    bool may_go_at_once;
+  };
+  using Withhold = std::function<std::optional<Withheld>(uint32_t entry)>;
+  struct Unjudged {
+    std::vector<Withheld> open;
+    std::vector<Withheld> with_sets;
+  };
+  // The entries of a call that belong to one group.
+  struct Part {
+    GroupId group;
+    std::vector<uint32_t> entries;
+    std::vector<Withheld> withheld;
+  };
+  struct Batch {
+    Epoch epoch;
+    std::span<const uint32_t> shards;
+    bool awaits_tick;
+    Instant deadline;
+    Backoffs& backoffs;
+    Outcome if_undecided;
+    Withhold withhold;
+    std::function<Request(const Part&)> request;
+  };
+
+  Accepted begin(CallId id, const Batch& batch, std::function<void(Answers)> done);
+  // For a call whose groups each reply with one Answer for each of their entries.
+  template <typename Answer>
+  Accepted ask_by_group(CallId id, std::span<const uint32_t> shards, Instant deadline,
+                        const Answer& if_unavailable,
+                        const std::function<Request(const Part&)>& request,
+                        std::function<void(std::vector<Answer>)> done);
+  Accepted check_shards(std::span<const uint32_t> shards) const;
+  std::vector<Part> split(std::span<const uint32_t> shards, const Withhold& withhold);
+  std::function<void(Reply&)> taker(Answers& answers, Backoffs& backoffs, Outcome if_undecided,
+                                    Part part);
+  void send(CallId id, GroupId group, ProposeRequest propose, Instant not_before,
+            std::function<void(Reply&)> take);
+  void send_after_all(CallId id, GroupId group, Epoch epoch, std::span<const Withheld> withheld,
+                      Answers& answers);
+  void pass_on(CallId id, GroupId group, ProposeRequest propose, Instant not_before,
+               std::function<void(Reply&)> take);
+  void pass_on_unless_too_far(CallId id, GroupId group, ProposeRequest propose,
+                              std::function<void(Reply&)> take);
+  void look_up(CallId id, GroupId group, Epoch epoch, std::vector<Withheld> withheld,
+               Answers& answers);
+  void await_decision(CallId id, GroupId group, Epoch epoch, std::vector<Withheld> withheld,
+                      Answers& answers);
+  // Answers those that it can, and returns the rest.
+  Unjudged judge(std::span<const Withheld> withheld, const Reply& reply, Answers& answers) const;
+  // Gives the call time until that tick. Returns when an answer is first to be expected.
+  Instant await_tick(Call& call, Epoch epoch);
+  template <typename T>
+  Accepted ask_one(CallId id, GroupId group, Request request,
+                   std::function<void(std::optional<T>)> done);
+  Accepted open(CallId id, Instant deadline, size_t entries, std::function<void()> finish);
+  // The same, given the deadline of the caller.
+  Accepted open_until(CallId id, Instant callers_deadline, size_t entries,
+                      std::function<void()> finish);
+  void ask(CallId id, GroupId group, Request request, Instant not_before,
+           std::function<void(Reply&)> take);
+  void put_off(Call& call);
+  void finish(CallId id);
+
+  Context& context_;
+  Router& router_;
+  Backoffs from_proposals_{context_};
+  Backoffs from_reads_{context_};
+  std::map<CallId, Call> calls_;
+  size_t entries_open_ = 0;
+  std::vector<uint32_t> part_of_group_;  // Scratch for split().
+};
+
+}  // namespace tenure::pod

@@ -1,0 +1,153 @@
+#include "pod/asking/subscriptions.h"
+
+#include <cmath>
+
+namespace tenure::pod {
+namespace {
+
+// Of one slice. Then it is more likely this process that is cut off.
+constexpr uint32_t kMostShunned = 2;
+
+uint32_t cells_in_slice(const Layout& layout) {
+  return static_cast<uint32_t>(std::ceil(std::sqrt(layout.cells())));
+}
+
+}  // namespace
+
+uint32_t slices_in(const Layout& layout) {
+  return slice_of(layout, CellId(layout.cells() - 1)) + 1;
+}
+
+uint32_t slice_of(const Layout& layout, CellId cell) { return cell.value / cells_in_slice(layout); }
+
+// Ids start at random, so that a delivery to an earlier life of this process matches nothing.
+Subscriptions::Subscriptions(Context& context, Batcher& batcher, const Ring& ring)
+    : context_(context), batcher_(batcher), ring_(ring), last_id_(mix(context.incarnation) >> 1) {}
+
+SubscriptionId Subscriptions::place(std::optional<uint32_t> slice, Topic topic,
+                                    std::vector<int32_t> primaries, OnDelivery on_delivery) {
+  Subscription subscription{++last_id_, topic, std::move(primaries), {}, slice.has_value()};
+  filled_.emplace(last_id_, Open{std::move(subscription), slice, std::move(on_delivery)});
+  return last_id_;
+}
+
+void Subscriptions::extend(SubscriptionId id, const GroupSet& groups) {
+  if (groups.empty()) return;
+  waiting_.insert(filled_.extract(id));
+  Open& open = waiting_.at(id);
+  open.subscription.groups |= groups;
+  open.again_at = kLongAgo;
+}
+
+void Subscriptions::withdraw(SubscriptionId id) {
+  waiting_.erase(id);
+  filled_.erase(id);
+}
+
+GroupSet Subscriptions::awaited(SubscriptionId id) const {
+  const auto found = waiting_.find(id);
+  return found == waiting_.end() ? GroupSet() : found->second.subscription.groups;
+}
+
+void Subscriptions::on_delivery(Delivery delivery) {
+  std::erase_if(shunned_, [&](const auto& entry) { return entry.second.probe == delivery.id; });
+  const auto found = waiting_.find(delivery.id);
+  if (found == waiting_.end()) return;
+  Open& open = found->second;
+  if (delivery.shards.size() != open.subscription.primaries.size()) return;
+  keep_only(open.subscription.groups, delivery);
+  open.subscription.groups = open.subscription.groups - delivery.groups;
+  for (const Failover& failover : delivery.failovers) open.subscription.failovers.pass(failover);
+  open.again_at = kLongAgo;
+  open.overdue_since = kNever;
+  if (open.subscription.groups.empty()) filled_.insert(waiting_.extract(found));
+  open.on_delivery(delivery);
+}
+
+// A delivery may come twice, or cross with a newer subscription.
+void Subscriptions::keep_only(const GroupSet& groups, Delivery& delivery) const {
+  delivery.groups = delivery.groups & groups;
+  delivery.lost = delivery.lost & delivery.groups;
+  for (std::vector<ShardValue>& shards : delivery.shards) {
+    std::erase_if(shards, [&](const ShardValue& one) {
+      return !delivery.groups.has(context_.layout.group_of_shard(one.shard));
+    });
+  }
+  std::erase_if(delivery.failovers, [&](const Failover& one) { return !groups.has(one.group); });
+  std::erase_if(delivery.newest, [&](Newest one) { return !delivery.groups.has(one.group); });
+}
+
+Instant Subscriptions::advance() {
+  if (waiting_.empty()) return kNever;
+  probe_shunned();
+  Instant due = kNever;
+  for (auto& [id, open] : waiting_) {
+    send_if_due(open);
+    due = std::min(due, open.again_at);
+  }
+  return due;
+}
+
+void Subscriptions::send_if_due(Open& open) {
+  const Instant now = context_.now();
+  const Tuning& tuning = context_.tuning;
+  if (open.again_at != kLongAgo && now >= open.again_at) shun_if_silent(open);
+  const ServerId fanout_cache =
+      open.slice ? fanout_cache_of_slice(*open.slice) : fanout_cache_of_cell();
+  if (std::exchange(open.sent_to, fanout_cache) != fanout_cache) {
+    open.overdue_since = kNever;
+  } else if (now < open.again_at) {
+    return;
+  }
+  // A seal may rightly wait for a dead leader to be missed, and for a takeover.
+  const Instant tick =
+      context_.clock.instant_of(context_.layout.tick_of(open.subscription.topic.epoch));
+  open.subscription.within = std::clamp(tick - now, 0ns, tuning.patience * 2) + tuning.timeout * 2;
+  open.again_at = now + open.subscription.within + tuning.timeout;
+  batcher_.send({fanout_cache}, encode(Item(open.subscription)));
+}
+
+// Going round a fan-out cache that is merely busy would only make more work, so the first is given
+// a long time. While that one stays silent there is a cut, and waiting for others is no use.
+void Subscriptions::shun_if_silent(Open& open) {
+  open.overdue_since = std::min(open.overdue_since, context_.now());
+  const bool may_be_busy =
+      shunned_.empty() && context_.now() - open.overdue_since < context_.tuning.patience;
+  if (may_be_busy || open.sent_to == context_.self) return;
+  shunned_.try_emplace(*open.sent_to, Shunned{++last_id_, context_.now()});
+}
+
+void Subscriptions::probe_shunned() {
+  std::erase_if(shunned_,
+                [&](const auto& entry) { return context_.membership.is_dead(entry.first); });
+  for (auto& [fanout_cache, shunned] : shunned_) {
+    if (context_.now() < shunned.probe_at) continue;
+    shunned.probe_at = context_.now() + context_.tuning.timeout * 4;
+    const Subscription probe{shunned.probe, {Epoch(1)}, {ownership::kNoPrimary}};
+    batcher_.send({fanout_cache}, encode(Item(probe)));
+  }
+}
+
+ServerId Subscriptions::fanout_cache_of_cell() const {
+  const ServerId leader = ring_.leader_of(context_.home).value_or(context_.self);
+  return shunned_.contains(leader) ? context_.self : leader;
+}
+
+// Leaders have enough to do.
+ServerId Subscriptions::fanout_cache_of_slice(uint32_t slice) const {
+  const Layout& layout = context_.layout;
+  const uint32_t end = std::min((slice + 1) * cells_in_slice(layout), layout.cells());
+  uint32_t shunned = 0;
+  for (uint32_t back = 1; back <= layout.cells(); ++back) {
+    const CellId cell((end + layout.cells() - back) % layout.cells());
+    const auto members = layout.servers_in(cell);
+    for (auto member = members.rbegin(); member != members.rend(); ++member) {
+      if (*member == ring_.leader_of(cell) || context_.membership.is_dead(*member)) continue;
+      if (!shunned_.contains(*member)) return *member;
+      if (++shunned == kMostShunned) return context_.self;
+    }
+  }
+  return context_.self;
+}
+
+}  // namespace tenure::pod

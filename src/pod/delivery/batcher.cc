@@ -1,0 +1,109 @@
+#include "pod/delivery/batcher.h"
+
+#include <algorithm>
+
+namespace tenure::pod {
+namespace {
+
+// A message this long leaves at once, so that its receiver can start on it.
+constexpr size_t kFullMessageBytes = 64 << 10;
+
+}  // namespace
+
+void Batcher::send(const Path& path, ByteView item) {
+  dispatch_if_full(path, outgoing_[path].append(item));
+}
+
+void Batcher::leave(const Path& path, ByteView item) {
+  if (path.via || path.to == context_.self) return send(path, item);
+  dispatch_if_full(path, unhurried_[path.to].append(item));
+}
+
+void Batcher::respond(const Incoming& incoming, Reply reply) {
+  Bytes& message = outgoing_[incoming.from];
+  put(message, Item(Response{incoming.query.id, std::move(reply)}));
+  dispatch_if_full(incoming.from, message);
+}
+
+void Batcher::dispatch_if_full(const Path& path, Bytes& message) {
+  if (message.size() >= kFullMessageBytes) dispatch(path, std::exchange(message, {}));
+}
+
+bool Batcher::has_unannounced_mail() const {
+  return std::ranges::any_of(mails_,
+                             [](const auto& entry) { return entry.second.has_unannounced(); });
+}
+
+void Batcher::flush() {
+  for (auto& [process, message] : unhurried_) {
+    if (!message.empty()) context_.network.leave(process, std::move(message));
+  }
+  unhurried_.clear();
+  for (auto& [path, message] : outgoing_) {
+    if (!message.empty()) dispatch(path, std::move(message));
+  }
+  outgoing_.clear();
+}
+
+void Batcher::dispatch(const Path& path, Bytes message) {
+  if (path.to == context_.self) return to_self_.push_back(std::move(message));
+  if (!path.via) return context_.network.send(path.to, std::move(message));
+
+  const Bytes forwarded =
+      encode(Item(Forwarded{context_.self, *path.via, path.to, std::move(message)}));
+  if (path.via == context_.self) return mail(context_.layout.cell_of(path.to)).send(forwarded);
+  if (path.via == path.to || context_.layout.cell_of(*path.via) == context_.home) {
+    return mail(context_.home).send(forwarded);
+  }
+  context_.network.send(*path.via, forwarded);
+}
+
+void Batcher::receive(const Path& from, ByteView message) {
+  for (Reader in(message); !in.rest().empty();) {
+    // One that a later release has added is passed over, as if it were lost.
+    const ByteView rest = in.rest();
+    in.varint();
+    in.take(in.varint());
+    if (!in.ok()) return;
+    auto decoded = decode<Item>(rest.substr(0, rest.size() - in.rest().size()));
+    if (!decoded) continue;
+    Item& item = *decoded;
+    if (auto* forwarded = std::get_if<Forwarded>(&item)) {
+      if (!from.via) forward(std::move(*forwarded), false);
+    } else {
+      deliver_(from, std::move(item));
+    }
+  }
+}
+
+bool Batcher::receive_local() {
+  const std::vector<Bytes> own = std::exchange(to_self_, {});
+  for (const Bytes& message : own) receive({context_.self}, message);
+  std::vector<Bytes> letters;
+  for (auto& [cell, mail] : mails_)
+    std::ranges::move(mail.take_arrived(), std::back_inserter(letters));
+  for (const Bytes& letter : letters) {
+    auto item = decode<Item>(letter);
+    if (auto* forwarded = item ? std::get_if<Forwarded>(&*item) : nullptr) {
+      forward(std::move(*forwarded), true);
+    }
+  }
+  return !own.empty() || !letters.empty();
+}
+
+void Batcher::forward(Forwarded forwarded, bool from_mail) {
+  const Layout& layout = context_.layout;
+  if (std::max({forwarded.from, forwarded.via, forwarded.to}).value >= layout.servers()) return;
+  if (forwarded.to == context_.self)
+    return receive({forwarded.from, forwarded.via}, forwarded.message);
+  if (forwarded.via != context_.self) return;
+
+  const ServerId to = forwarded.to;
+  if (const bool to_cell_mate = layout.cell_of(to) == context_.home; from_mail == to_cell_mate)
+    return;
+  Bytes message = encode(Item(std::move(forwarded)));
+  if (from_mail) return context_.network.send(to, std::move(message));
+  mail(context_.home).send(message);
+}
+
+}  // namespace tenure::pod

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <functional>
+
+#include "pod/core/messages.h"
+#include "pod/liveness/mail.h"
+
+namespace tenure::pod {
+
+// Carries queries and responses: gathers a step's worth for each process into one message, and
+// sends it directly, by mail round a cut, or to this very process.
+class Batcher {
+ public:
+  using Deliver = std::function<void(const Path& from, Item item)>;
+
+  Batcher(Context& context, Deliver deliver) : context_(context), deliver_(std::move(deliver)) {}
+
+  // On the board of that cell.
+  Mail& mail(CellId cell) { return mails_.try_emplace(cell, context_).first->second; }
+  bool has_unannounced_mail() const;
+  bool can_mail_to(CellId cell) const { return mails_.contains(cell) && mails_.at(cell).is_open(); }
+
+  // Takes an encoded Item.
+  void send(const Path& path, ByteView item);
+  // For one that can wait until its receiver's next beat. It wakes nobody.
+  void leave(const Path& path, ByteView item);
+  void respond(const Incoming& incoming, Reply reply);
+  void flush();
+
+  void receive(const Path& from, ByteView message);
+  // Delivers what came by mail, and what this process sent to itself. False if there was nothing.
+  bool receive_local();
+
+ private:
+  void dispatch_if_full(const Path& path, Bytes& message);
+  void dispatch(const Path& path, Bytes message);
+  void forward(Forwarded forwarded, bool from_mail);
+
+  Context& context_;
+  Deliver deliver_;
+  std::map<CellId, Mail> mails_;  // They outlast visits, so that readers can keep their place.
+  std::map<Path, Bytes> outgoing_;
+  std::map<ServerId, Bytes> unhurried_;
+  std::vector<Bytes> to_self_;
+};
+
+}  // namespace tenure::pod

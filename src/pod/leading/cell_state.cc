@@ -1,0 +1,218 @@
+#include "pod/leading/cell_state.h"
+
+#include <algorithm>
+
+namespace tenure::pod {
+namespace {
+
+// A millisecond or two. Beats leave only between steps, and a leader whose beats are late is
+// deposed.
+constexpr uint64_t kMostEffortInStep = 1 << 16;
+
+}  // namespace
+
+CellState::CellState(Context& context, Batcher& batcher, Relays& relays, Prober& prober,
+                     CellId cell)
+    : context_(context),
+      batcher_(batcher),
+      relays_(relays),
+      cell_(cell),
+      board_(context, cell, batcher.mail(cell)),
+      monitor_(context, prober, cell, board_) {
+  open_group_states();
+}
+
+void CellState::begin_step() {
+  effort_in_step_ = 0;
+  monitor_.begin_step();
+}
+
+void CellState::rearrange() {
+  std::vector<GroupId> groups_before;
+  for (const auto& group_state : group_states_) groups_before.push_back(group_state->group());
+  open_group_states();
+  board_.rearrange(groups_before);
+}
+
+void CellState::open_group_states() {
+  auto before = std::exchange(group_states_, {});
+  const auto held_before = std::exchange(held_at_, {});
+  rounds_.clear();
+  next_slot_ = 0;
+  for (const GroupId group : context_.layout.groups_in(cell_)) {
+    if (context_.layout.is_removed(context_.self)) break;
+    const auto old = std::ranges::find_if(before, [&](const auto& group_state) {
+      return group_state && group_state->group() == group;
+    });
+    const bool is_new = old == before.end();
+    group_states_.push_back(is_new
+                                ? std::make_unique<GroupState>(context_, batcher_, relays_, group)
+                                : std::move(*old));
+    group_states_.back()->rearrange();
+    held_at_.push_back(is_new ? context_.now() : held_before[old - before.begin()]);
+    rounds_.push_back(consensus::round_of(group_states_.back()->claim().value_or(Ballot())));
+  }
+  for (const auto& group_state : before) {
+    if (group_state && group_state->claim())
+      group_state->resign("the group has gone to another cell");
+  }
+}
+
+void CellState::beat() {
+  board_.beat();
+  for (const auto& group_state : group_states_) {
+    group_state->reach_out();
+    group_state->wake();
+  }
+}
+
+bool CellState::review(bool news, bool is_well) {
+  // A newcomer has its places one by one, and starts to warm up as soon as it has enough.
+  news |= fitness_ == Fitness::kUnfit && board_.fitness() != Fitness::kUnfit;
+  if (!board_.take_news() && !news && !monitor_.is_due()) return false;
+  fitness_ = board_.fitness();
+  // A leader is judged by its commits as well as its beats.
+  if (fitness_ == Fitness::kPrompt && std::ranges::any_of(group_states_, &GroupState::is_stalled)) {
+    fitness_ = Fitness::kSlow;
+  }
+  const bool has_found_death = monitor_.review(is_well);
+  consider();
+  return has_found_death;
+}
+
+Instant CellState::advance() {
+  const uint64_t membership = context_.membership.version();
+  if (std::exchange(membership_seen_, membership) != membership) {
+    for (const auto& group_state : group_states_) group_state->wake();
+  }
+  const Instant due = advance_group_states();
+  context_.memories.flush();
+  for (size_t slot = 0; slot < group_states_.size(); ++slot) {
+    rounds_[slot] = consensus::round_of(group_states_[slot]->claim().value_or(Ballot()));
+  }
+  board_.announce(rounds_, fitness_);
+  return std::min(due, monitor_.advance());
+}
+
+Instant CellState::advance_group_states() {
+  Instant due = kNever;
+  for (size_t turn = 0; turn < group_states_.size(); ++turn) {
+    if (effort_in_step_ >= kMostEffortInStep) return context_.now();
+    const uint64_t before = context_.effort;
+    due = std::min(due, group_states_[next_slot_]->advance());
+    effort_in_step_ += context_.effort - before;
+    next_slot_ = (next_slot_ + 1) % group_states_.size();
+  }
+  return due;
+}
+
+void CellState::consider() {
+  if (context_.layout.is_removed(context_.self)) {
+    leads_cell_ = false;
+    return;
+  }
+  auto line = contenders(std::nullopt);
+  const size_t place = place_in_line(line, line.front());
+  for (size_t slot = 0; slot < group_states_.size(); ++slot) consider(slot, place);
+  if (cell_ != context_.home || !monitor_.as_of()) return;
+  std::erase_if(line, [](const Contender& contender) { return contender.outsider; });
+  leads_cell_ = place_in_line(line, line.front()) == 0;
+}
+
+void CellState::consider(size_t slot, size_t place) {
+  GroupState& group_state = *group_states_[slot];
+  // A newcomer cannot tell yet who is absent.
+  if (!monitor_.as_of()) {
+    held_at_[slot] = context_.now();
+    return;
+  }
+  const std::vector<Contender> line = contenders(slot);
+  const Contender& self = line.front();
+  if (const Contender* holder = holder_of(line)) {
+    held_at_[slot] = context_.now();
+    context_.routes.note_claim(group_state.group(), *holder->claim);
+    if (holder != &self && group_state.claim() && group_state.claim() < holder->claim) {
+      group_state.resign(fmt::format("process {} has a higher ballot", holder->process));
+    }
+    // A working leader hands over where it disturbs no seal.
+    const bool is_good_time = holder == &self || holder->fitness > self.fitness || is_mid_epoch();
+    return group_state.stand(place == 0 && is_good_time);
+  }
+  // In a pod that is just starting, there is time to wait for whoever comes first in the line.
+  const Duration timeout = context_.pace.timeout;
+  if (self.order != 0 && context_.layout.is_starting_at(context_.clock.time() + timeout)) {
+    held_at_[slot] = context_.now();
+    return group_state.stand(false);
+  }
+  // Those further back try in their turn, in case they reach memories that the first does not.
+  group_state.stand(context_.now() - held_at_[slot] >= timeout * static_cast<int>(place));
+}
+
+std::vector<Contender> CellState::contenders(std::optional<size_t> slot) const {
+  const auto members = context_.layout.servers_in(cell_);
+  std::vector<Contender> contenders;
+  contenders.reserve(memory::kPlaces);
+  const auto add = [&](ServerId process, Fitness fitness, const std::vector<uint64_t>& rounds) {
+    const size_t rank = std::ranges::find(members, process) - members.begin();
+    const uint64_t round = slot ? rounds[*slot] : rounds.empty() ? 0 : std::ranges::max(rounds);
+    const Ballot ballot = consensus::make_ballot(round, process);
+    contenders.push_back({.process = process,
+                          .fitness = fitness,
+                          .outsider = rank == members.size(),
+                          .claim = round == 0 ? std::nullopt : std::optional(ballot),
+                          .order = static_cast<uint32_t>(rank == members.size() ? 0 : rank),
+                          .standing = context_.layout.map().standing_of(process)});
+  };
+  add(context_.self, fitness_, rounds_);
+  for (const auto& [process, presence] : board_.presences()) {
+    if (monitor_.is_present(presence)) add(process, presence.beat.fitness, presence.beat.rounds);
+  }
+  return contenders;
+}
+
+bool CellState::is_mid_epoch() const {
+  const Duration epoch = context_.layout.shape().epoch;
+  const Duration into = context_.clock.time() - context_.layout.tick_of(context_.current_epoch());
+  return epoch < context_.pace.timeout || (into > epoch / 8 && into < epoch * 5 / 8);
+}
+
+GroupState* CellState::group_state(GroupId group) {
+  const auto found = std::ranges::find(group_states_, group, &GroupState::group);
+  return found == group_states_.end() ? nullptr : found->get();
+}
+
+std::vector<ServerStatus> CellState::census() const {
+  std::vector<ServerStatus> servers;
+  for (const ServerId id : context_.layout.servers_in(cell_)) {
+    ServerStatus& server = servers.emplace_back(ServerStatus{id});
+    const Instant heard = std::max(board_.heard(id), context_.membership.heard(id));
+    // The last read of the board may be a beat old.
+    const bool is_heard = context_.now() - heard <= context_.pace.timeout + context_.pace.beat;
+    server.process_up = id == context_.self || (is_heard && !context_.membership.is_dead(id));
+    server.longest_stall = board_.longest_stall(id);
+    if (server.process_up && context_.tuning.keepalive) {
+      server.daemon = context_.membership.report_of(id).sign.daemon;
+      server.daemon->is_past_cold_start |= !context_.daemons.is_cold();
+    }
+    const Clock& clock = context_.clock;
+    if (id == context_.self) {
+      server.process_skew = clock.own_time() - clock.time();
+      server.process_version = context_.tuning.program_version;
+    } else if (server.process_up && board_.presences().contains(id)) {
+      server.process_skew = board_.presences().at(id).beat.skew;
+      server.process_version = board_.presences().at(id).beat.program_version;
+    }
+    server.memory_up = context_.memories.contact(id) != Contact::kSilent;
+    if (!server.memory_up) continue;
+    server.memory_skew =
+        clock.hosts().time_of(id, clock.monotonic()).value_or(clock.time()) - clock.time();
+    server.incarnation = context_.memories.last_info(id).incarnation;
+    server.disk_failing = context_.memories.last_info(id).disk_failing;
+    server.disk = context_.memories.last_info(id).disk;
+    server.memory_version = context_.memories.last_info(id).program_version;
+    server.remote_accessors = context_.memories.last_info(id).remote_accessors;
+  }
+  return servers;
+}
+
+}  // namespace tenure::pod

@@ -1,0 +1,65 @@
+#pragma once
+
+#include "pod/leading/group_state.h"
+#include "pod/leading/succession.h"
+#include "pod/liveness/monitor.h"
+
+namespace tenure::pod {
+
+// A process's presence in one cell, its own or one that it rescues: a place on the board, and an
+// group state for each group.
+//
+// A cell has one leader, the first in line of those on the board, and it leads all of the cell's
+// groups. The others, each in turn, try any group that it leaves without a leader.
+class CellState {
+ public:
+  CellState(Context& context, Batcher& batcher, Relays& relays, Prober& prober, CellId cell);
+
+  void begin_step();
+  // Follows the context's layout: opens and closes group states.
+  void rearrange();
+  void beat();
+  // Judges the cell's processes and decides what to stand for, if there is `news` or the board has
+  // some. `is_well`: this process is prompt in some cell. Returns whether it has found a death.
+  bool review(bool news, bool is_well);
+  // Returns when to call again.
+  Instant advance();
+
+  GroupState* group_state(GroupId group);
+  const std::vector<std::unique_ptr<GroupState>>& group_states() const { return group_states_; }
+  Board& board() { return board_; }
+  Monitor& monitor() { return monitor_; }
+  CellId cell() const { return cell_; }
+  Fitness fitness() const { return fitness_; }
+  // Whether it is the first in line of the cell's own processes.
+  bool leads_cell() const { return leads_cell_; }
+  bool leads_any_group() const { return std::ranges::any_of(rounds_, std::identity()); }
+  std::vector<ServerStatus> census() const;
+
+ private:
+  // In turn, for as long as the step has effort left.
+  Instant advance_group_states();
+  void open_group_states();
+  void consider();
+  void consider(size_t slot, size_t place);
+  // This process first, then the others present. Without a slot, claims on any group count.
+  std::vector<Contender> contenders(std::optional<size_t> slot) const;
+  bool is_mid_epoch() const;
+
+  Context& context_;
+  Batcher& batcher_;
+  Relays& relays_;
+  CellId cell_;
+  Board board_;
+  Monitor monitor_;
+  std::vector<std::unique_ptr<GroupState>> group_states_;
+  std::vector<Instant> held_at_;  // When each group was last seen to have a holder.
+  std::vector<uint64_t> rounds_;
+  size_t next_slot_ = 0;
+  uint64_t effort_in_step_ = 0;
+  uint64_t membership_seen_ = 0;
+  Fitness fitness_ = Fitness::kUnfit;
+  bool leads_cell_ = false;
+};
+
+}  // namespace tenure::pod

@@ -1,0 +1,229 @@
+#include "pod/leading/group_state.h"
+
+#include "pod/leading/answers.h"
+#include "pod/leading/log_settings.h"
+#include "pod/leading/recovery.h"
+
+namespace tenure::pod {
+namespace {
+
+constexpr Duration kComplainEvery = 1min;
+// Heirs are admitted in a moment, and the alarm must outlast that until someone has seen it.
+constexpr Duration kTrustAlarmLasts = 1h;
+// A call may have to wait for a takeover and a few records, each of which takes up to four syncs.
+constexpr int kMostSyncsInCall = 16;
+
+}  // namespace
+
+GroupState::Term::Term(GroupState& group_state, consensus::Mandate mandate)
+    : ledger(group_state.context_.layout.first_shards_in(group_state.group()),
+             [&context = group_state.context_, &campaign = group_state.campaign_, this] {
+               const Epoch ticked = latest_sign(context, *campaign.last_survey(), recover_after);
+               return last_epoch_at_risk(context, ledger.table(), ticked);
+             }),
+      leader(group_state, ledger, std::move(mandate)),
+      request_queue(group_state.context_, group_state.batcher_, group_state.group(), leader,
+                    ledger),
+      log_exporter(group_state, group_state.batcher_, leader) {}
+
+GroupState::GroupState(Context& context, Batcher& batcher, Relays& relays, GroupId group)
+    : context_(context),
+      batcher_(batcher),
+      relays_(relays),
+      settings_(settings_for(context, group)),
+      campaign_(*this, context.random) {}
+
+void GroupState::rearrange() {
+  settings_ = settings_for(context_, group());
+  const auto [home, goal] = context_.layout.map().groups[group().value];
+  goal_ = home == goal ? std::nullopt : std::optional(goal);
+  wake();
+}
+
+void GroupState::reach_out() {
+  if (!goal_) return;
+  for (const ServerId memory : context_.layout.servers_in(*goal_)) relays_.want(memory);
+}
+
+std::optional<Ballot> GroupState::claim() const {
+  return term_ ? std::optional(term_->leader.ballot()) : std::nullopt;
+}
+
+bool GroupState::is_stalled() const {
+  if (!term_ || goal_ || !term_->leader.leading() || term_->leader.idle()) return false;
+  const consensus::Members& members = term_->leader.members();
+  const size_t answering = std::ranges::count_if(members, [&](const consensus::Member& member) {
+    return context_.memories.answers_within(member.memory, context_.pace.suspicion);
+  });
+  return answering < consensus::majority_of(members.size());
+}
+
+void GroupState::stand(bool standing) {
+  if (standing == std::exchange(standing_, standing)) return;
+  campaign_.withdraw();
+  // A refusal that passes in a moment is not worth a word.
+  complain_at_ = now() + context_.tuning.timeout;
+  wake();
+}
+
+void GroupState::resign(std::string reason) {
+  end_term({std::move(reason), term_->leader.ballot()});
+}
+
+void GroupState::end_term(const consensus::Leader::Ending& ending) {
+  note(Event::kDeposed, ending.reason);
+  campaign_.note_ending(ending);
+  term_.reset();
+}
+
+void GroupState::take(Incoming incoming) {
+  const Request& request = incoming.query.request;
+  if (const auto* asked = std::get_if<StatusRequest>(&request)) {
+    GroupStatus answer = status(asked->counts_primaries);
+    if (term_ && term_->leader.leading()) {
+      answer.stranded =
+          stranded_shard(context_.layout, group(), term_->ledger.table(), asked->leaving);
+    }
+    return batcher_.respond(incoming, std::move(answer));
+  }
+  if (const auto* vouch = std::get_if<VouchRequest>(&request)) {
+    campaign_.vouch_for(vouch->memories);
+    return batcher_.respond(incoming, status());
+  }
+  if (std::holds_alternative<RecoverRequest>(request)) return recover(std::move(incoming));
+  if (!term_) return;
+  if (!std::holds_alternative<WatchRequest>(request) && has_slow_disk()) {
+    batcher_.respond(incoming, Delayed{});
+  }
+  std::holds_alternative<LogRequest>(request) ? term_->log_exporter.take(std::move(incoming))
+                                              : term_->request_queue.take(std::move(incoming));
+  wake();
+}
+
+bool GroupState::has_slow_disk() const {
+  return std::ranges::any_of(settings_.cell, [&](const consensus::Site& site) {
+    return last_info(site.memory).disk.sync_time * kMostSyncsInCall > context_.tuning.patience;
+  });
+}
+
+Instant GroupState::advance() {
+  if (now() < due_) return due_;
+  due_ = kNever;
+  if (!term_ && standing_) campaign();
+  if (term_) serve();
+  return due_;
+}
+
+void GroupState::campaign() {
+  if (auto mandate = campaign_.advance()) {
+    term_ = std::make_unique<Term>(*this, std::move(*mandate));
+  } else if (campaign_.refusal() && now() >= complain_at_) {
+    note(Event::kRefusing, campaign_.trouble());
+    complain_at_ = now() + kComplainEvery;
+  }
+}
+
+void GroupState::serve() {
+  consensus::Leader& leader = term_->leader;
+  context_.routes.note_claim(group(), leader.ballot());
+  leader.advance();
+  if (leader.leading()) {
+    campaign_.note_success();
+    due_ = term_->request_queue.advance();
+    term_->log_exporter.advance();
+    if (auto recoverer = std::exchange(term_->recoverer, std::nullopt))
+      recover(*std::move(recoverer));
+  } else if (leader.is_read_only()) {
+    due_ = term_->request_queue.advance();
+    term_->log_exporter.advance();
+  }
+  leader.flush();
+  context_.memories.flush_if_heavy();
+  if (leader.ending()) end_term(*leader.ending());
+}
+
+GroupStatus GroupState::status(bool counts_primaries) const {
+  const bool leads = term_ && term_->leader.leading();
+  GroupStatus status = leads ? status_as_leader() : status_by_survey();
+  if (leads && counts_primaries) count_primaries(term_->ledger.table(), status);
+  status.resumed_on_trust = now() < trust_alarm_until_;
+  if (term_) {
+    status.leader = context_.self;
+    status.ballot = term_->leader.ballot().value;
+    if (term_->leader.is_read_only()) status.trouble = consensus::Leader::kReadOnly;
+  }
+  return status;
+}
+
+GroupStatus GroupState::status_as_leader() const {
+  consensus::Health health = term_->leader.health();
+  GroupStatus status{.id = group(), .trouble = std::move(health.trouble)};
+  status.memories = std::move(health.memories);
+  status.voting = std::move(health.voting);
+  status.whole = std::move(health.whole);
+  status.filled = std::move(health.filled);
+  status.settled_epoch = term_->ledger.table().settled();
+  status.settle_time = term_->request_queue.settle_time();
+  status.sealed = term_->ledger.table().is_decision();
+  status.log_ahead = term_->request_queue.log_ahead();
+  status.map_version = term_->request_queue.map_version();
+  status.shards_failed_over = term_->request_queue.shards_failed_over();
+  status.needs_old_members = term_->leader.needs_old_members();
+  return status;
+}
+
+GroupStatus GroupState::status_by_survey() const {
+  GroupStatus status{.id = group(), .trouble = campaign_.trouble()};
+  if (status.trouble.empty()) status.trouble = "a process is about to take it over";
+  if (const consensus::Survey* refusal = campaign_.refusal()) {
+    status.needs_recovery = refusal->needs_recovery();
+    status.awaiting_vouch = refusal->awaiting_vouch();
+  }
+  const consensus::Survey* survey = term_ ? campaign_.last_survey() : campaign_.refusal();
+  if (const consensus::Record* newest = survey ? survey->newest() : nullptr) {
+    status.memories = memories_of(*newest);
+    status.voting = voters_of(*newest, survey->findings());
+    std::erase_if(status.voting, [&](ServerId memory) { return last_info(memory).disk_failing; });
+    status.settled_epoch = Epoch(newest->mark);
+  } else {
+    status.memories = context_.layout.first_memories(group());
+  }
+  return status;
+}
+
+void GroupState::recover(Incoming incoming) {
+  const RecoverCall& call = std::get<RecoverRequest>(incoming.query.request).call;
+  if (term_ && term_->leader.leading()) {
+    return batcher_.respond(incoming,
+                            recall_recovery(context_, term_->ledger.table(), call.confirmed));
+  }
+  if (!term_) {
+    if (!campaign_.refusal()) return;
+    const Recovery recovery = weigh_recovery(context_, *campaign_.refusal(), call);
+    if (!call.confirmed || !recovery.possible) return batcher_.respond(incoming, recovery);
+    term_ = std::make_unique<Term>(
+        *this, campaign_.begin_recovery(ballot_above_all(context_), vouch_in(call)));
+    term_->recover_after = call.after_epoch;
+    wake();
+  }
+  term_->recoverer = std::move(incoming);
+}
+
+void GroupState::note(Event event, std::string_view detail) {
+  if (event == Event::kResumedOnTrust) trust_alarm_until_ = now() + kTrustAlarmLasts;
+  context_.observer.on_event(event, group(), detail);
+}
+
+void GroupState::post(ServerId memory, memory::Verb verb, Lifetime::Watch caller, OnAnswer done) {
+  auto woken = [this, done = std::move(done)](Answer& answer) {
+    wake();
+    done(answer);
+  };
+  if (is_far(memory)) {
+    return relays_.post(memory, std::move(verb), std::move(caller), std::move(woken));
+  }
+  context_.memories.post(memory, Memories::kGroupLane, std::move(verb), std::move(caller),
+                         std::move(woken));
+}
+
+}  // namespace tenure::pod

@@ -1,0 +1,89 @@
+#pragma once
+
+#include "consensus/campaign.h"
+#include "ownership/ledger.h"
+#include "pod/delivery/relays.h"
+#include "pod/leading/log_exporter.h"
+#include "pod/leading/request_queue.h"
+
+namespace tenure::pod {
+
+// One process's part in one group. It is vacant until the succession tells it to stand. Then it
+// surveys the memories, takes over if they allow, and leads until it is deposed.
+class GroupState : public consensus::Environment {
+ public:
+  GroupState(Context& context, Batcher& batcher, Relays& relays, GroupId group);
+
+  GroupId group() const { return settings_.group; }
+  std::optional<Ballot> claim() const;
+  bool is_refusing() const { return !term_ && campaign_.refusal(); }
+  GroupStatus status(bool counts_primaries = false) const;
+  // Whether a record is waiting for memories that do not answer.
+  bool is_stalled() const;
+
+  // Follows the context's layout.
+  void rearrange();
+  // Once a beat: keeps ways open to the cell that the group is moving to, if it is moving.
+  void reach_out();
+  void stand(bool standing);
+  void resign(std::string reason);
+  void take(Incoming incoming);
+
+  // Makes the next advance() look at everything, as an answer from a memory does.
+  void wake() { due_ = kLongAgo; }
+  // Returns when to call again.
+  Instant advance();
+
+ private:
+  // All that lives and dies with one ballot.
+  struct Term {
+    Term(GroupState& group_state, consensus::Mandate mandate);
+
+    ownership::Ledger ledger;
+    consensus::Leader leader;
+    RequestQueue request_queue;
+    LogExporter log_exporter;
+    Epoch recover_after;                // As in RecoverCall.
+    std::optional<Incoming> recoverer;  // Waits for the takeover to end.
+  };
+
+  bool has_slow_disk() const;
+  void campaign();
+  void serve();
+  void end_term(const consensus::Leader::Ending& ending);
+  GroupStatus status_as_leader() const;
+  GroupStatus status_by_survey() const;
+  void recover(Incoming incoming);
+  bool is_far(ServerId memory) const {
+    return goal_ && std::ranges::count(context_.layout.servers_in(*goal_), memory);
+  }
+
+  const consensus::Settings& settings() const override { return settings_; }
+  Instant now() const override { return context_.now(); }
+  void post(ServerId memory, memory::Verb verb, Lifetime::Watch caller, OnAnswer done) override;
+  Contact contact(ServerId memory) const override {
+    return is_far(memory) ? relays_.contact(memory) : context_.memories.contact_for_groups(memory);
+  }
+  const memory::HostInfo& last_info(ServerId memory) const override {
+    return is_far(memory) ? relays_.last_info(memory) : context_.memories.last_info(memory);
+  }
+  Instant silent_since(ServerId memory) const override {
+    return is_far(memory) ? now() : context_.memories.silent_since(memory);
+  }
+  void note(Event event, std::string_view detail) override;
+
+  Context& context_;
+  Batcher& batcher_;
+  Relays& relays_;
+  consensus::Settings settings_;
+  std::optional<CellId> goal_;  // While the group is moving.
+  Instant due_ = kNever;
+
+  bool standing_ = false;
+  consensus::Campaign campaign_;
+  Instant complain_at_ = kLongAgo;
+  Instant trust_alarm_until_ = kLongAgo;
+  std::unique_ptr<Term> term_;
+};
+
+}  // namespace tenure::pod

@@ -1,0 +1,71 @@
+#include "pod/leading/log_exporter.h"
+
+namespace tenure::pod {
+namespace {
+
+constexpr size_t kMostJobs = 8;
+// A piece may be longer, by its last entry.
+constexpr uint64_t kPieceBytes = 256 << 10;
+
+}  // namespace
+
+void LogExporter::take(Incoming incoming) {
+  const auto is_same = [&](const Job& job) { return job.incoming.query.id == incoming.query.id; };
+  if (std::ranges::any_of(jobs_, is_same)) return;
+  if (jobs_.size() == kMostJobs) return batcher_.respond(incoming, Unavailable{});
+  jobs_.push_back({std::move(incoming)});
+}
+
+void LogExporter::advance() {
+  for (; !jobs_.empty(); jobs_.pop_front()) {
+    std::optional<Reply> reply = copy(jobs_.front());
+    if (!reply) return;
+    batcher_.respond(jobs_.front().incoming, *std::move(reply));
+  }
+}
+
+std::optional<Reply> LogExporter::copy(Job& job) {
+  // A deposed leader's log would lack decisions that have been reported.
+  if (!job.ticket) job.ticket = leader_.draw_ticket();
+  const bool confirmed = leader_.is_confirmed(*job.ticket);
+  if (!confirmed && !leader_.is_read_only()) return std::nullopt;
+
+  const consensus::Log& log = leader_.log();
+  const consensus::Position from = std::get<LogRequest>(job.incoming.query.request).from;
+  LogPiece piece{.next = from,
+                 .end = log.tail_start + log.tail.size(),
+                 .forks = log.id.forks,
+                 .may_end_early = !confirmed};
+  if (from < log.tail_start) return copy_from_memories(job, std::move(piece));
+  if (from >= piece.end) return piece;
+
+  const ByteView rest = log.slice({from, piece.end});
+  const ByteView some = rest.substr(0, std::max(kPieceBytes, consensus::claimed_entry_size(rest)));
+  piece.entries = some.substr(0, consensus::sound_prefix(log.id, from, some));
+  piece.next = from + piece.entries.size();
+  return piece;
+}
+
+std::optional<Reply> LogExporter::copy_from_memories(Job& job, LogPiece piece) {
+  const consensus::Log& log = leader_.log();
+  const consensus::Position from = piece.next;
+  if (!std::exchange(job.fetching, true)) {
+    const consensus::FetchRequest request{
+        {from, log.tail_start}, log.sources(environment_.settings(), from), kPieceBytes};
+    consensus::fetch(environment_, log.id, request, lifetime_.watch(),
+                     [&job](consensus::Fetched fetched) { job.fetched = std::move(fetched); });
+  }
+  if (!job.fetched) return std::nullopt;
+  if (!job.fetched->entries.empty()) {
+    piece.entries = std::move(job.fetched->entries);
+    piece.next = from + piece.entries.size();
+    return piece;
+  }
+  if (!log.is_lost(*job.fetched)) return Unavailable{};
+  const auto resumes_at = leader_.archive().checkpoint_after(from);
+  if (!resumes_at) return std::nullopt;
+  piece.next = *resumes_at;
+  return piece;
+}
+
+}  // namespace tenure::pod

@@ -1,0 +1,123 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <deque>
+
+#include "consensus/leader.h"
+#include "ownership/ledger.h"
+#include "pod/core/failover_cache.h"
+#include "pod/delivery/batcher.h"
+#include "pod/leading/failback.h"
+#include "pod/leading/ticks.h"
+
+namespace tenure::pod {
+
+// A leader's dealings with clients: holds proposals until their tick, seals epochs, fails shards
+// over between seals, changes their candidates, and answers proposals, reads and watches. Whatever
+// it still holds when the leader falls is asked again of the next.
+class RequestQueue {
+ public:
+  RequestQueue(Context& context, Batcher& batcher, GroupId group, consensus::Leader& leader,
+               ownership::Ledger& ledger);
+
+  void take(Incoming incoming);
+  // Call only while leading or read-only. Returns when to call again, if nothing else happens.
+  Instant advance();
+
+  Duration log_ahead() const { return ticks_.log_ahead(); }
+  Duration settle_time() const { return settle_time_; }
+  // Of the pod map by which it sealed the last settled epoch. 0 if it was not this leader that did.
+  uint64_t map_version() const { return settled_by_map_; }
+  uint64_t shards_failed_over() const { return shards_failed_over_; }
+
+ private:
+  // All that can give a shard the need for a failover, or the chance of one.
+  struct Circumstances {
+    uint64_t membership_version = 0;
+    uint64_t map_version = 0;
+    Epoch settled;
+    friend bool operator==(Circumstances, Circumstances) = default;
+  };
+
+  bool is_too_far(Epoch epoch) const;
+  Duration admit(const Incoming& incoming);
+  void note_progress();
+  void note_failovers();
+  void await_seal(Incoming incoming);
+  void answer_with_failovers(Incoming incoming);
+  std::deque<Incoming>& queue_for(const Incoming& incoming);
+  uint64_t end_of_slice() const;
+  void answer_some(std::deque<Incoming>& queue);
+  // Returns whether more are confirmed.
+  bool answer_some_confirmed();
+  void sort(Incoming incoming);
+  void sort_at_once(Incoming incoming);
+  void await_confirmation(Incoming incoming);
+  void answer_confirmed(Incoming incoming);
+  void answer_settled(Incoming incoming);
+  bool answer_at_hand(const Incoming& incoming);
+  bool recall_history();
+  bool answer_by_excerpt(ByteView entries);
+  void respond(const Incoming& incoming, Reply reply);
+
+  Instant write_next_record();
+  Epoch due_epoch() const;
+  bool is_bad_moment() const;
+  void move_towards(Epoch epoch);
+  // The first epoch from this one on for which it holds a proposal.
+  Epoch first_proposed(Epoch from, Epoch at_most) const;
+  void decide_early(Epoch next_seal);
+  bool may_decide_at_once(const ownership::Assignment& proposal) const;
+  void seal(Epoch epoch);
+  // These return whether there was need of a record.
+  bool fail_over();
+  bool change_sets();
+  ownership::SealInput input_for(Epoch epoch, std::span<const Life> lives) const;
+  ownership::CandidatesOf candidates() const;
+  std::vector<std::span<const ownership::Assignment>> proposals_for(Epoch epoch) const;
+
+  Context& context_;
+  Batcher& batcher_;
+  GroupId group_;
+  consensus::Leader& leader_;
+  ownership::Ledger& ledger_;
+  const ownership::Table& table_;
+  // Until then, proposals that the last leader held are on their way here.
+  Instant opens_at_;
+  Ticks ticks_{context_.layout, context_.clock, leader_, table_};
+  Failback failback_{context_, group_, table_, candidates()};
+  Epoch settled_;
+  Duration settle_time_{};
+  uint64_t sealing_by_map_ = 0;
+  uint64_t settled_by_map_ = 0;
+  std::optional<Epoch> seal_waiting_;  // For the record of early values that went before it.
+  std::optional<Circumstances> checked_under_;         // For failovers.
+  size_t failovers_noted_ = 0;                         // Of the table's.
+  FailoverCache failovers_{context_.layout.groups()};  // Those that a watch has asked for.
+  size_t shards_failing_over_ = 0;                     // In the record that is in flight.
+  uint64_t shards_failed_over_ = 0;
+  Instant failed_over_at_ = kLongAgo;
+  uint64_t seals_in_a_row_ = 0;
+  uint64_t excerpted_segment_ = 0;  // Known by its first checksum.
+  size_t excerpts_in_a_row_ = 0;
+
+  // A request is in exactly one of these until it is answered.
+  std::vector<Incoming> unsorted_;
+  std::map<Epoch, std::vector<Incoming>> awaiting_seal_;
+  // There is an answer for those in these four. They are answered a slice at a time, in this order.
+  std::deque<Incoming> watchers_;      // Of the newest epoch's changes, or of failovers.
+  std::deque<Incoming> sealed_;        // Proposals that waited for the seal.
+  std::deque<Incoming> readers_;       // And proposals that came after it.
+  std::deque<Incoming> whole_tables_;  // And watchers that are behind.
+  std::vector<Incoming> at_once_;
+  std::deque<Incoming> changing_sets_;
+  std::vector<Incoming> in_record_;
+  std::deque<std::pair<uint64_t, Incoming>> awaiting_confirmation_;
+  std::deque<Incoming> awaiting_history_;
+  size_t weight_held_ = 0;
+  // By id and way back, so that asking again costs little and is answered once.
+  absl::flat_hash_set<std::pair<uint64_t, uint64_t>> held_;
+};
+
+}  // namespace tenure::pod

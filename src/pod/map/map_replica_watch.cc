@@ -1,0 +1,157 @@
+#include "pod/map/map_replica_watch.h"
+
+#include <fmt/format.h>
+
+#include "base/planted.h"
+
+namespace tenure::pod {
+namespace {
+
+using consensus::Finding;
+using consensus::Record;
+using consensus::Survey;
+
+constexpr int kMostDoublings = 3;
+
+uint64_t version_after(const Record& record) {
+  ByteView entry = record.entry;
+  return record.mark + (consensus::pop_entry(entry).kind == consensus::EntryKind::kChange);
+}
+
+const Finding* finding_in(const Survey& survey, ServerId memory) {
+  const std::vector<const Finding*> findings = survey.findings();
+  const auto found = std::ranges::find(findings, memory, &Finding::memory);
+  return found == findings.end() ? nullptr : *found;
+}
+
+}  // namespace
+
+void MapReplicaWatch::beat(bool is_reconciler) {
+  const Instant now = context_.now();
+  if (!is_reconciler) {
+    // Reconcilers change in a failover, which has no time to spare, and several may think so at
+    // first.
+    survey_at_ = now + context_.tuning.patience;
+    calling_since_.reset();
+    survey_.reset();
+    useless_since_.clear();
+    status_.reset();
+    return;
+  }
+  if (now < survey_at_) return;
+  if (!calling_since_) calling_since_ = now;
+  log_.want_map_replicas();
+  if (!survey_ && (log_.map_replicas_in_reach() == context_.layout.map().map_replicas.size() ||
+                   now - *calling_since_ >= Relays::time_to_reach(context_.tuning))) {
+    survey_ = log_.survey();
+  }
+  if (!survey_ || !survey_->finished()) return;
+  calling_since_.reset();
+  judge(*std::exchange(survey_, nullptr));
+}
+
+void MapReplicaWatch::judge(const Survey& survey) {
+  note_absences(survey);
+  MapStatus status = assess(survey);
+  const bool has_work = needs_leader(survey, status);
+  // Most of what seems wrong at first sight is a change in progress, or a server that is starting.
+  const bool is_troubled = has_work || !status.trouble.empty();
+  const bool is_in_doubt = !std::exchange(was_troubled_, is_troubled) && is_troubled;
+  survey_at_ = context_.now() + (is_in_doubt ? context_.tuning.timeout : context_.tuning.patience);
+  if (is_in_doubt) return;
+
+  lost_spares_.clear();
+  for (const ServerId id : context_.layout.map().map_replicas) {
+    if (status.has_quorum && is_lost(id) && !std::ranges::count(status.memories, id)) {
+      lost_spares_.push_back(id);
+    }
+  }
+  if (status != status_ || !has_work) {
+    doublings_ = 0;
+    lead_after_ = kLongAgo;
+  }
+  status_ = std::move(status);
+  if (has_work) lead();
+}
+
+void MapReplicaWatch::note_absences(const Survey& survey) {
+  std::map<ServerId, Instant> useless;
+  for (const ServerId id : context_.layout.map().map_replicas) {
+    const Finding* finding = finding_in(survey, id);
+    if (finding && !finding->info.disk_failing) continue;
+    useless[id] = useless_since_.contains(id) ? useless_since_[id] : context_.now();
+  }
+  useless_since_ = std::move(useless);
+}
+
+bool MapReplicaWatch::is_lost(ServerId map_replica) const {
+  if (planted(Bug::kMapKeepsItsDead)) return false;
+  const auto since = useless_since_.find(map_replica);
+  return since != useless_since_.end() &&
+         context_.now() - since->second >= context_.tuning.replace_after;
+}
+
+MapStatus MapReplicaWatch::assess(const Survey& survey) const {
+  MapStatus status{.has_quorum = survey.mandate({}).has_value(),
+                   .needs_restart = survey.needs_recovery()};
+  if (!status.has_quorum) status.awaiting_vouch = survey.awaiting_vouch();
+  const Record* record = survey.newest();
+  if (!record) {
+    status.trouble = "no memory that answers holds it";
+    return status;
+  }
+  const std::vector<ServerId> voters = consensus::voters_of(*record, survey.findings());
+  std::vector<std::string> troubles;
+  for (const consensus::Member& member : record->after) {
+    const Finding* finding = finding_in(survey, member.memory);
+    status.memories.push_back(member.memory);
+    if (!finding) {
+      troubles.push_back(fmt::format("memory {} does not answer", member.memory));
+    } else if (finding->info.disk_failing) {
+      troubles.push_back(fmt::format("memory {} has a full or failing disk", member.memory));
+    } else if (!std::ranges::count(voters, member.memory)) {
+      const bool is_heir = finding->newest && finding->descends_from(member.incarnation);
+      troubles.push_back(
+          fmt::format("memory {} lost its {}", member.memory, is_heir ? "witness" : "vote"));
+    } else {
+      status.voting.push_back(member.memory);
+    }
+  }
+  if (troubles.empty() && !status.has_quorum)
+    troubles.emplace_back("too few of its earlier members answer");
+  status.trouble = fmt::format("{}", fmt::join(troubles, ", "));
+  for (const ServerId id : context_.layout.map().map_replicas) {
+    if (context_.layout.map().stays(id) && !useless_since_.contains(id) &&
+        !std::ranges::count(status.memories, id)) {
+      status.spares.push_back(id);
+    }
+  }
+  return status;
+}
+
+bool MapReplicaWatch::needs_leader(const Survey& survey, const MapStatus& status) const {
+  const Record* record = survey.newest();
+  if (!record) return false;
+  if (version_after(*record) > context_.layout.map().version) return true;
+  if (status.has_quorum && (record->before != record->after || record->starts_branch()))
+    return true;
+  return std::ranges::any_of(status.memories, [&](ServerId id) {
+    const Finding* finding = finding_in(survey, id);
+    if (!finding || useless_since_.contains(id)) {
+      return status.has_quorum && is_lost(id) && !status.spares.empty();
+    }
+    if (!std::ranges::count(status.voting, id)) return true;
+    const bool lags = !finding->newest || finding->newest->record.position != record->position;
+    return status.has_quorum && lags;
+  });
+}
+
+// With nothing to decide, a leader finishes the past, and refills and replaces memories.
+void MapReplicaWatch::lead() {
+  if (context_.now() < lead_after_ || log_.is_busy()) return;
+  log_.move({[](const Layout& layout, auto) { return layout.map(); }, [](const Changed&) {}});
+  lead_after_ = context_.now() + context_.tuning.patience * (1 << doublings_);
+  doublings_ = std::min(doublings_ + 1, kMostDoublings);
+}
+
+}  // namespace tenure::pod

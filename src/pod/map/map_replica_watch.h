@@ -1,0 +1,46 @@
+#pragma once
+
+#include "pod/map/map_log.h"
+
+namespace tenure::pod {
+
+// Nobody leads the map's log between changes, so nobody would notice that one of its memories has
+// died or lost its vote, or holds a map of which all who knew have died. So the reconciler surveys
+// the map replicas now and then, which takes no permission, and has the log led when there is work
+// for a leader.
+class MapReplicaWatch {
+ public:
+  MapReplicaWatch(Context& context, MapLog& log) : context_(context), log_(log) {}
+
+  void beat(bool is_reconciler);
+
+  // By the last survey. Empty unless this process is the reconciler.
+  const std::optional<MapStatus>& status() const { return status_; }
+  // Once after each survey: the map replicas that are no members, and have been of no use for too
+  // long.
+  std::vector<ServerId> take_lost_spares() { return std::exchange(lost_spares_, {}); }
+
+ private:
+  void judge(const consensus::Survey& survey);
+  void note_absences(const consensus::Survey& survey);
+  bool is_lost(ServerId map_replica) const;
+  MapStatus assess(const consensus::Survey& survey) const;
+  bool needs_leader(const consensus::Survey& survey, const MapStatus& status) const;
+  void lead();
+
+  Context& context_;
+  MapLog& log_;
+  Instant survey_at_ = context_.now() + context_.tuning.patience;
+  std::optional<Instant> calling_since_;  // Ways to the map replicas are being opened.
+  std::unique_ptr<consensus::Survey> survey_;
+
+  std::map<ServerId, Instant> useless_since_;  // MapReplicas that are silent, or whose disks fail.
+  bool was_troubled_ = false;
+  std::optional<MapStatus> status_;
+  std::vector<ServerId> lost_spares_;
+
+  Instant lead_after_ = kLongAgo;
+  int doublings_ = 0;  // Of the pause after leading, while that changes nothing.
+};
+
+}  // namespace tenure::pod

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "pod/asking/splitter.h"
+#include "pod/map/map_replica_watch.h"
+
+namespace tenure::pod {
+
+// Runs changes of the pod. Any process begins one by deciding a map that says what is wanted. The
+// rest follows from that map and from the pod's status, and is seen to by the first cell
+// leader that is alive. So a change finishes whatever becomes of whoever began it. That
+// one also looks after the map's own memories.
+class Reconciler {
+ public:
+  Reconciler(Context& context, const Ring& ring, Splitter& splitter, MapLog& log)
+      : context_(context), ring_(ring), splitter_(splitter), log_(log) {}
+
+  Accepted change(ChangeCall call, std::function<void(Changed)> done);
+  void beat(bool leads_cell);
+  const std::optional<MapStatus>& map_status() const { return map_replica_watch_.status(); }
+
+ private:
+  struct PendingChange {
+    ChangeCall call;
+    std::function<void(Changed)> done;
+    Instant judge_by;
+  };
+
+  void look_at(const PendingChange& pending);
+  void begin(const PendingChange& pending, PodStatus status);
+  bool is_in_charge() const;
+  void carry_on_with(PodStatus status, std::vector<ServerId> lost_spares);
+
+  Context& context_;
+  const Ring& ring_;
+  Splitter& splitter_;
+  MapLog& log_;
+  std::vector<PendingChange> to_look_at_;
+  size_t looking_ = 0;  // Those, and the ones whose status has been asked for.
+  bool busy_ = false;
+  Instant look_after_ = kLongAgo;
+  MapReplicaWatch map_replica_watch_{context_, log_};
+};
+
+}  // namespace tenure::pod
