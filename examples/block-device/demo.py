@@ -1,0 +1,174 @@
+"""Runs fio on replicated volumes while servers' processes and storage daemons die, all at once, and
+then come back. Checks every block, and reports the longest that a write took."""
+
+import argparse
+import contextlib
+import json
+import os
+import random
+import signal
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+
+from testbed import BLOCK, PATIENCE_S, ROOT, Program, Testbed, wait_until
+
+BUILD = Path(os.environ.get("TENURE_BUILD", ROOT / "build"))
+COPIES = 3
+VOLUMES_PER_SERVER = 2
+WRITES_PER_SECOND = 250  # To each volume.
+FIO_S = 6
+FAULT_AT_S = 2
+DOWN_S = 1.5
+STAMP = 0x54454E555245
+
+
+def parse_arguments():
+    parser = argparse.ArgumentParser(prog="demo", description=__doc__)
+    add = parser.add_argument
+    add("--servers", type=int, default=16, metavar="N", help="default: 16")
+    add("--dead", type=int, metavar="N", help="default: a bare majority")
+    add("--how", choices=["kill", "power"], default="power", help="default: power, which is silent")
+    add("--failover", choices=["early", "tick"], default="early", help="default: early")
+    add(
+        "--seed",
+        type=int,
+        default=random.randrange(10**6),
+        help="picks homes, victims and moment",
+    )
+    add("--dir", default="/dev/shm", help="where the copies' files go for now; default: /dev/shm")
+    add("--json", type=Path, metavar="OUT", help="write the report here too")
+    arguments = parser.parse_args()
+    if arguments.dead is None:
+        arguments.dead = arguments.servers // 2 + 1
+    if not 5 <= arguments.servers <= 200 or not 0 <= arguments.dead < arguments.servers:
+        parser.error("it takes from 5 to 200 servers, of which at least one must live")
+    return arguments
+
+
+def build():
+    lists = ["tools/packages.txt", "examples/block-device/packages.txt"]
+    for command in [
+        ["tools/install-packages", *lists],
+        ["cmake", "--preset", "release", "--log-level=WARNING"],
+        ["cmake", "--build", "--preset", "release", "--target", "programs", "block-device"],
+    ]:
+        subprocess.run(command, cwd=ROOT, check=True)
+
+
+def tenure(*arguments):
+    return subprocess.check_output([BUILD / "bin/tenure", *map(str, arguments)], text=True)
+
+
+def all_in_sync(bed):
+    lines = "".join(log.read_text() for log in bed.folder.glob("daemon-*.log")).splitlines()
+    return all(
+        any(f"volume {volume}," in line and line.endswith(f"in sync on {homes}") for line in lines)
+        for volume, homes in enumerate(bed.homes)
+    )
+
+
+def strike(victims, how):
+    """Returns when it happened, once they have been started again."""
+    at_ms = time.time() * 1000
+    for victim in victims:
+        victim.signal(signal.SIGKILL if how == "kill" else signal.SIGSTOP)
+    time.sleep(DOWN_S)
+    for victim in victims:
+        victim.release()
+    for victim in victims:
+        victim.start()
+    return at_ms
+
+
+def writes_in(log, fault_ms):
+    """From one of fio's logs: when each write ended, counted from the fault, and what it took."""
+    rows = [map(int, line.split(",")[:3]) for line in log.read_text().splitlines()]
+    return [(at_ms - fault_ms, ns / 1e6) for at_ms, ns, is_write in rows if is_write]
+
+
+def run(arguments, folder, cleanup):
+    dice = random.Random(arguments.seed)
+    servers = range(arguments.servers)
+    homes = [dice.sample(servers, COPIES) for _ in range(VOLUMES_PER_SERVER * len(servers))]
+    dead = sorted(dice.sample(servers, arguments.dead))
+
+    pod = folder / "pod"
+    flags = ["--servers", len(servers), "--racks", min(6, len(servers)), "--keepalive"]
+    tenure("up", "--dir", pod, "--detach", "--failover", arguments.failover, *flags)
+    cleanup.callback(tenure, "down", "--dir", pod)
+    entries = json.loads((pod / "pod.json").read_text())["servers"]
+    processes = [Program(entry["process"], folder / "restarted.log") for entry in entries]
+    for process in processes:
+        cleanup.callback(process.release)
+
+    # The pod has chosen one that suits this machine.
+    timeout_ms = json.loads(tenure("status", "--dir", pod, "--json"))["timeout_us"] // 1000
+    timeouts = {"keepalive_ttl_ms": timeout_ms, "copy_timeout_ms": timeout_ms}
+    bed = Testbed(folder, BUILD, pod, homes, FIO_S * WRITES_PER_SECOND * BLOCK, **timeouts)
+    cleanup.callback(bed.stop)
+    for _ in servers:
+        bed.start_daemon()
+    uris = bed.start_gateway()
+    wait_until(lambda: all_in_sync(bed), "every copy is in sync")
+    print(f"{len(homes)} volumes, with {COPIES} copies each on {len(servers)} servers. fio writes.")
+
+    options = [f"--rate_iops=,{WRITES_PER_SECOND}", "--write_lat_log=fio", "--log_unix_epoch=1"]
+    options += ["--continue_on_error=all", "--output-format=json", "--output=fio.json"]
+    fio = subprocess.Popen(bed.fio(uris, STAMP, *options), cwd=folder, stdout=subprocess.DEVNULL)
+    cleanup.callback(fio.kill)
+    time.sleep(FAULT_AT_S + dice.random())
+    print(f"Servers {dead} lose their processes and daemons ({arguments.how}) for {DOWN_S} s.")
+    fault_ms = strike([p for s in dead for p in (processes[s], bed.daemons[s])], arguments.how)
+    fio.wait(PATIENCE_S)
+
+    jobs = json.loads("{" + (folder / "fio.json").read_text().partition("{")[2])["jobs"]
+    writes = [writes_in(folder / f"fio_lat.{v + 1}.log", fault_ms) for v in range(len(homes))]
+    waiting = [v for v, copies in enumerate(homes) if set(copies) <= set(dead)]
+    others = [write for v, some in enumerate(writes) if v not in waiting for write in some]
+    longest = [max(took for _, took in some) for some in writes]
+    by_moment = {}
+    for at_ms, took in others:
+        moment = round(at_ms / 10) * 10
+        by_moment[moment] = max(by_moment.get(moment, 0), round(took, 1))
+    return {
+        **{key: vars(arguments)[key] for key in ("servers", "dead", "how", "failover", "seed")},
+        "cores": len(os.sched_getaffinity(0)),
+        "timeout_ms": timeout_ms,
+        "writes": sum(map(len, writes)),
+        "longest_write_ms": max((took for _, took in others), default=None),
+        "lost_writes": sum(bed.wrong_blocks(uri, STAMP) for uri in uris),
+        "io_errors": sum(job["total_err"] or bool(job["error"]) for job in jobs),
+        "volumes": len(homes),
+        "volumes_with_no_live_copy": len(waiting),
+        "longest_write_with_no_live_copy_ms": max((longest[v] for v in waiting), default=None),
+        "longest_write_by_moment_ms": sorted(by_moment.items()),
+    }
+
+
+def main():
+    arguments = parse_arguments()
+    if "TENURE_BUILD" not in os.environ:
+        build()
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    with contextlib.ExitStack() as cleanup:
+        folder = cleanup.enter_context(tempfile.TemporaryDirectory("", "block-", arguments.dir))
+        report = run(arguments, Path(folder).resolve(), cleanup)
+    if arguments.json:
+        arguments.json.write_text(json.dumps(report) + "\n")
+    print("{writes} writes, {lost_writes} lost, {io_errors} errors.".format(**report))
+    if report["longest_write_ms"]:
+        print("The longest took {longest_write_ms:.1f} ms.".format(**report))
+    if waiting := report["volumes_with_no_live_copy"]:
+        waited = report["longest_write_with_no_live_copy_ms"]
+        print(f"Apart from that, {waiting} volumes had no live copy and waited {waited:.0f} ms.")
+    return int(bool(report["lost_writes"] or report["io_errors"]))
+
+
+if __name__ == "__main__":
+    try:
+        sys.exit(main())
+    except KeyboardInterrupt:
+        sys.exit(130)
