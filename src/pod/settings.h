@@ -62,12 +62,13 @@ struct Tuning {
 // How many cells a pod of this many servers is formatted with.
 size_t cells_for(size_t servers);
 
+// Unless both are given.
+inline constexpr int kBeatsPerTimeout = 5;
+// With fewer than this, a timeout leaves no room to suspect before it condemns.
+inline constexpr int kLeastBeatsPerTimeout = 3;
+
 // For servers with machines of their own. A heartbeat or a timeout that is zero is chosen to suit
 // the other.
 Tuning tuning_for(uint32_t servers, Duration epoch, Duration heartbeat = {}, Duration timeout = {});
-
-// The same for whoever starts a pod on one machine with this many cores. Only the numbers differ.
-Tuning choose_tuning(uint32_t servers, uint32_t cores, Duration epoch, Duration heartbeat = {},
-                     Duration timeout = {});
 
 }  // namespace tenure::pod

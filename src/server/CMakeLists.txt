@@ -1,5 +1,6 @@
 find_package(OpenSSL REQUIRED GLOBAL)
 
+add_subdirectory(colocation)
 add_subdirectory(config)
 add_subdirectory(daemon)
 add_subdirectory(api)

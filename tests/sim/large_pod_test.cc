@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "lab/sim/simulation.h"
+#include "server/colocation/tuning.h"
 
 namespace tenure::sim {
 namespace {
@@ -9,7 +10,7 @@ constexpr uint32_t kCrowd = 128;
 
 Plan crowd(uint64_t seed) {
   Plan plan = calm_plan(seed, kCrowd, 5, kCrowd);
-  plan.tuning = pod::choose_tuning(kCrowd, 32, plan.shape.epoch);
+  plan.tuning = server::choose_tuning(kCrowd, 32, plan.shape.epoch);
   return plan;
 }
 

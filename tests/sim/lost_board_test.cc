@@ -4,6 +4,7 @@
 
 #include "lab/sim/simulation.h"
 #include "pod/core/pace.h"
+#include "server/colocation/tuning.h"
 
 namespace tenure::sim {
 namespace {
@@ -14,7 +15,7 @@ namespace {
 std::set<int32_t> failed_over(uint32_t servers, Duration moment, Duration at,
                               const std::set<int32_t>& victims) {
   Plan plan = calm_plan((moment + at) / 1us, servers, 5, servers);
-  plan.tuning = pod::choose_tuning(servers, 1, plan.shape.epoch);
+  plan.tuning = server::choose_tuning(servers, 1, plan.shape.epoch);
   Dice dice(plan.seed);
   plan.weather.step_delay = dice.across(100us, 3ms);
   plan.weather.memory_delay = dice.across(10us, 1ms);

@@ -1,5 +1,6 @@
 // A pod must do no more work for being late, or it stays late once the CPU is back.
 
+#include "server/colocation/tuning.h"
 #include "sim/scripts.h"
 
 namespace tenure::sim {
@@ -8,7 +9,7 @@ namespace {
 // Each step of a process begins up to `lateness` after it should.
 Plan small_crowd(Duration lateness) {
   Plan plan = calm_plan(1, 24, 3, 24);
-  plan.tuning = pod::choose_tuning(24, 1, plan.shape.epoch);
+  plan.tuning = server::choose_tuning(24, 1, plan.shape.epoch);
   plan.weather.step_delay = lateness;
   return plan;
 }

@@ -7,6 +7,7 @@
 #include "lab/etcd/client.h"
 #include "lab/etcd/servers.h"
 #include "pod/settings.h"
+#include "server/colocation/tuning.h"
 
 namespace tenure::etcd {
 namespace {
@@ -24,8 +25,9 @@ Duration choose_election_timeout(const Options& options, const pod::Tuning& tuni
 
 Plan plan_for(const scenario::Scenario& scenario, const Options& options) {
   const server::PodOptions& pod = scenario.pod;
-  const pod::Tuning tuning = pod::choose_tuning(pod.servers, available_cores(), pod.epoch_ms * 1ms,
-                                                pod.heartbeat_ms * 1ms, pod.timeout_ms * 1ms);
+  const pod::Tuning tuning =
+      server::choose_tuning(pod.servers, available_cores(), pod.epoch_ms * 1ms,
+                            pod.heartbeat_ms * 1ms, pod.timeout_ms * 1ms);
   const pid_t pid = getpid();
   Plan plan{.host = fmt::format("127.{}.{}.{}", 128 + (pid >> 16), pid >> 8 & 255, pid & 255),
             .members = pod.replicas,

@@ -5,6 +5,7 @@
 #include "lab/sim/bounds.h"
 #include "lab/sim/dice.h"
 #include "lab/sim/plan.h"
+#include "server/colocation/tuning.h"
 
 namespace tenure::sim {
 namespace {
@@ -113,7 +114,7 @@ Plan shipped_plan(uint64_t seed, uint32_t servers, std::optional<Cpu> cpu) {
   plan.cpu = cpu.value_or(Cpu{.servers = 1, .cores = kCoresOfOwnMachine});
   plan.shape.candidates = 3;
   const uint32_t machines = (servers + plan.cpu.servers - 1) / plan.cpu.servers;
-  plan.tuning = pod::choose_tuning(servers, machines * plan.cpu.cores, plan.shape.epoch);
+  plan.tuning = server::choose_tuning(servers, machines * plan.cpu.cores, plan.shape.epoch);
   plan.weather.permission_delay = 250us;
   plan.weather.attach_delay = 2ms;
   plan.load = {.calls_per_epoch = 2, .moves_per_epoch = plan.shape.shards / 100};

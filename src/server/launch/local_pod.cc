@@ -6,6 +6,7 @@
 #include "base/clock.h"
 #include "base/cores.h"
 #include "fabric/faults.h"
+#include "server/colocation/tuning.h"
 #include "server/config/option_keys.h"
 #include "server/launch/certificates.h"
 #include "server/launch/daemons.h"
@@ -28,8 +29,8 @@ Duration time_to_start(const PodFile& pod) {
 
 void suit_pace_to_machine(PodOptions& options) {
   const pod::Tuning tuning =
-      pod::choose_tuning(options.servers, available_cores(), options.epoch_ms * 1ms,
-                         options.heartbeat_ms * 1ms, options.timeout_ms * 1ms);
+      choose_tuning(options.servers, available_cores(), options.epoch_ms * 1ms,
+                    options.heartbeat_ms * 1ms, options.timeout_ms * 1ms);
   options.heartbeat_ms = tuning.heartbeat / 1ms;
   options.timeout_ms = tuning.timeout / 1ms;
 }

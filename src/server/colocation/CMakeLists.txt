@@ -1,0 +1,1 @@
+tenure_library(colocation tenure_pod)
