@@ -14,12 +14,6 @@ def pod(make_pod):
     return make_pod(candidates=2, **SLOW_TO_SUSPECT)
 
 
-@pytest.fixture
-def client(pod):
-    with tenure.Client.for_dir(pod.dir) as opened:
-        yield opened
-
-
 def holder(client):
     """The shard's primary, and an epoch of its tenure."""
     answer = client.read([SHARD], early=True)[0]

@@ -17,12 +17,6 @@ def pod(make_pod):
     return make_pod(candidates=2, **LONG_EPOCHS)
 
 
-@pytest.fixture
-def client(pod):
-    with tenure.Client.for_dir(pod.dir) as opened:
-        yield opened
-
-
 def read_by_command(pod, *flags):
     [answer] = json.loads(pod.cli("read", SHARD, "--json", *flags).stdout)
     return answer["epoch"], answer["primary"]

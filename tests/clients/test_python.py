@@ -18,12 +18,6 @@ from tenure import ChangeResponse, Outcome, Value
 HARMS = pytest.mark.parametrize("harm", [Program.kill, Program.pause])
 
 
-@pytest.fixture
-def client(pod):
-    with tenure.Client.for_dir(pod.dir) as opened:
-        yield opened
-
-
 def code_of(call):
     with pytest.raises(tenure.Error) as failure:
         call()
