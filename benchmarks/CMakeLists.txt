@@ -8,19 +8,12 @@ function(tenure_benchmark name)
   add_dependencies(benchmarks ${name})
 endfunction()
 
-tenure_benchmark(api_cost tenure_launch)
-tenure_benchmark(bench_capacity tenure_bench)
 tenure_benchmark(client_speed tenure_client tenure_launch)
 tenure_benchmark(drop_candidates tenure_bench_pod)
 tenure_benchmark(last_process tenure_client tenure_launch)
-
-tenure_benchmark(fabric_benchmark tenure_fabric)
-target_sources(fabric_benchmark PRIVATE ../tests/fabric/rig.cc)
-target_include_directories(fabric_benchmark PRIVATE ../tests)
 
 # `make build` does not install this library.
 find_package(benchmark QUIET)
 if(benchmark_FOUND)
   tenure_benchmark(disk_speed tenure_disk benchmark::benchmark_main)
-  tenure_benchmark(failover_speed tenure_pod benchmark::benchmark_main)
 endif()

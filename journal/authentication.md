@@ -35,7 +35,7 @@ the newest, within a second of its sending. Both limits are tested.
 
 ## Cost
 
-`fabric_benchmark keys`, both ends together, on a 32-core Intel Xeon 2.6 GHz VM, Debian 12:
+`fabric_benchmark keys` (last in d925a2c), both ends together, on a 32-core Intel Xeon 2.6 GHz VM, Debian 12:
 
 | What | CPU |
 |---|---|

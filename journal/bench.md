@@ -32,7 +32,7 @@ almost no timely moves, and the report said "no missed epoch". It now says when 
 
 ## What the bench itself can take
 
-`build/benchmarks/bench_capacity` runs a load against a plain table in the same program.
+`build/benchmarks/bench_capacity` (last in d925a2c) runs a load against a plain table in the same program.
 
 ```sh
 bench_capacity scenarios/full-churn.toml seconds=8 pod.shards=2000000 load.moves_per_epoch=2000000

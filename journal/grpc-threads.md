@@ -4,7 +4,7 @@ The daemon has since [stopped using gRPC's library](nghttp2.md). This is how it 
 
 Figures are from a 32-core Intel Xeon 2.6 GHz VM with Debian 12 and gRPC 1.51. It was busy with other
 work throughout, so differences under about 15% mean nothing. Unless said otherwise they come from
-`build/benchmarks/api_cost`, which sends a real process 500 Pings a second. At that rate caches are
+`build/benchmarks/api_cost` (last in d925a2c), which sends a real process 500 Pings a second. At that rate caches are
 cold and every call wakes every thread, as in a pod of 48 servers that shares its reads.
 
 ## The problem

@@ -4,7 +4,7 @@ A pod at rest does little but beat: each process posts one small request to each
 12 to 30 ms. At 1,000 servers on one machine that is 267,000 requests a second, so the loop's cost for
 one of them decides whether the pod fits.
 
-Figures are from `fabric_benchmark heartbeats`, which runs real hosts and only the beats of the
+Figures are from `fabric_benchmark heartbeats` (last in d925a2c), which runs real hosts and only the beats of the
 processes, on a 32-core Intel Xeon 2.6 GHz VM, Debian 12, that had other work throughout. The same
 program cost from 31 to 51 µs an operation at different times, so compare only within a table.
 

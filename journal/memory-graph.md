@@ -8,7 +8,7 @@ and against an overlapping ring (4 neighbours on each side), in the simulator.
 ## What runs, and what is modelled
 
 Each server has one group, on 5 memories next to it that are spread over racks. Every group seals an epoch, some
-processes die, and successors take over and seal the next (`src/lab/sim/graphs`).
+processes die, and successors take over and seal the next (`src/lab/sim/graphs`, last in d925a2c).
 
 - **Real:** the memory hosts, with their 8 places, eviction, and one line for attaches (1 ms each) and permission changes
   (88 µs); the survey, takeover and records; the table. A trial fails if a decision is lost or a host has a ninth accessor.
@@ -43,7 +43,7 @@ until the last seal. The middle two are means. The adversary is greedy, so a bet
 | Up to 9, by an adversary | 0% · 8.0 · 8.0 · 1.1 | 0% · 1.0 · 3.0 · 1.2 | 0% · 9.0 · 27.0 · 1.1 |
 | Up to 501, by an adversary | 0% · 496.0 · 496.0 · 1.1 | 0% · 493.0 · 496.0 · 2.2 | 0% · 501.0 · 1491.1 · 5.3 |
 
-`tenure sim --graphs --seeds 1..1000` prints the first table, and `--seeds 1..100 --servers 1000` the second, in about
+In that commit `tenure sim --graphs --seeds 1..1000` prints the first table, and `--seeds 1..100 --servers 1000` the second, in about
 40 minutes of CPU. Every group of every trial sealed again.
 
 ## What it shows

@@ -229,7 +229,7 @@ beat less often by default, which flatters them, so the second figure of each pa
 
 It is not wholly flat: messages grow 1.8 times from 200 to 1,000, and the busiest server's connections more than four times. None of these six runs of 35 s
 missed an epoch. The first figures are from runs that waited 130 s in all, and there the pod of 48 had a p99 settle time of 81 ms; at an earlier commit it had 6,
-with 6.3% of a core and 38 connections. `tools/scaling --variants watchers fixed` makes them, and `tools/scaling --servers --out docs/reports/scaling` draws
+with 6.3% of a core and 38 connections. `tools/scaling --variants watchers fixed` (last in d925a2c) makes them, and `tools/scaling --servers --out docs/reports/scaling` draws
 the plot from [their figures](../docs/reports/scaling).
 
 ## Trade-offs

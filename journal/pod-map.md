@@ -64,7 +64,7 @@ leader. It is now asked for again for up to a second.
 machine was busy, so these ran at real-time priority. One run each, on a pod a few seconds old: a move takes
 longer with more history to copy.
 
-| `chrt -r 1 tools/measure-changes …` | Took | Groups moved | Violations | Missed epochs | Worst settle |
+| `chrt -r 1 tools/measure-changes …` (last in d925a2c) | Took | Groups moved | Violations | Missed epochs | Worst settle |
 |---|---|---|---|---|---|
 | `grow 10`: add 8 servers | 0.59 s | 6 | 0 | 0 | 15 ms |
 | and remove them | 0.69 s | the same 6 | 0 | 0 | 15 ms |

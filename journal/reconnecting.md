@@ -36,7 +36,7 @@ them through again 1.1 s after its link was given up, and records how long the n
 
 Since Linux 6.15 a socket may lower its least retransmission timeout. We ask for 20 ms. With 1% of
 packets dropped by nftables in a network namespace, and `fabric_benchmark heartbeats --tcp
---servers 8 --seconds 6` (one run each, 32,000 operations):
+--servers 8 --seconds 6` (last in d925a2c; one run each, 32,000 operations):
 
 | Least timeout | p99 | Worst |
 |---|---|---|

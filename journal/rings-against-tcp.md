@@ -9,7 +9,7 @@ All figures are from a 32-core Intel Xeon 2.6 GHz VM, Debian 12, which was never
 
 ## The fabric alone
 
-`fabric_benchmark rounds` writes 64 bytes to five memories every 100 µs. The load average was 3.
+`fabric_benchmark rounds` (last in d925a2c) writes 64 bytes to five memories every 100 µs. The load average was 3.
 
 | Median, µs | Rings, spinning | Rings, `--never-spin` | `--tcp` |
 |---|---|---|---|

@@ -38,7 +38,7 @@ The limit on watches rose from 256 to 8,192. `GreedyReaders` in `tests/sim` hold
 
 ## Other greeds
 
-`benchmarks/greedy_clients.py` sets each of nine on the leader of 8 servers and 250,000 shards, with a timeout of 56 ms. In one run on a
+`benchmarks/greedy_clients.py` (last in d925a2c) sets each of nine on the leader of 8 servers and 250,000 shards, with a timeout of 56 ms. In one run on a
 busy 32-core VM none of them moved a shard. Another client's pings to that server, in ms:
 
 | Greed | Median | Slowest | The process's RAM, MiB |

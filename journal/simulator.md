@@ -118,7 +118,7 @@ death, and include 36 ms of waiting for it.
 | Takeover | 153 µs | 161 µs |
 | Bytes read for it | 50,733 | 59,855 |
 | The leader's heap | 201 kB | 258 kB |
-| **Real processes,** 3,000 shards, 1 ms epochs (`benchmarks/age_real_pod.py`) | | |
+| **Real processes,** 3,000 shards, 1 ms epochs (`benchmarks/age_real_pod.py`, last in d925a2c) | | |
 | Takeover, median and worst | 41.2 and 54.8 ms | 42.0 and 57.9 ms |
 | Resident memory of the processes | 52 MB | 56 MB |
 | Of the hosts | 23 MB | 26 MB |

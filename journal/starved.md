@@ -5,7 +5,7 @@
 **Problem.** 1,000 servers once collapsed on a host that took cores from the VM, and did not come back
 ([rare-beats.md](rare-beats.md#what-was-left)). We had no way to make that happen again.
 
-Figures are from AMD EPYC VMs of 8 cores, some of which were much slower than others. `benchmarks/starve_pod.py` takes about four fifths of every
+Figures are from AMD EPYC VMs of 8 cores, some of which were much slower than others. `benchmarks/starve_pod.py` (last in d925a2c) takes about four fifths of every
 core for 5 s of a 25 s run. That alone costs some 28 epochs of the 125.
 
 ## Making it happen

@@ -10,7 +10,6 @@ tenure_program(tenure "${sources}"
   tenure_bench_pod
   tenure_cli_local
   tenure_etcd
-  tenure_graphs
   tenure_scenario
   tenure_proto
   tenure_sim

@@ -6,7 +6,6 @@
 
 #include "base/clock.h"
 #include "cli/command.h"
-#include "cli/sim_graphs.h"
 #include "lab/sim/narration.h"
 #include "lab/sim/sweep.h"
 
@@ -20,8 +19,6 @@ struct Flags {
   bool trace = false;
   bool verbose = false;
   bool coverage = false;
-  bool graphs = false;
-  uint32_t attach_us = 1000;
 };
 
 std::map<std::string, sim::Kind> kinds() {
@@ -84,7 +81,6 @@ Exit simulate(Flags flags) {
   }
   flags.sweep.kind.reset();
   if (!flags.kind.empty()) flags.sweep.kind = kinds().at(flags.kind);
-  if (flags.graphs) return compare_graphs(flags.sweep, {.attach = flags.attach_us * 1us});
   const bool tracing = flags.trace || flags.verbose;
   if (tracing && flags.sweep.first_seed != flags.sweep.last_seed) {
     return complain(Exit::kBadInput, "a trace is of one run: give --seeds a single seed");
@@ -129,12 +125,6 @@ Command::Run define(CLI::App& command) {
   command.add_flag("--trace", flags->trace, "Tell the story of one seed: faults and events");
   command.add_flag("--verbose", flags->verbose, "Trace every memory operation and call too");
   command.add_flag("--coverage", flags->coverage, "Count the faults dealt and the events reached");
-  CLI::Option* graphs = command.add_flag("--graphs", flags->graphs,
-                                         "Instead, compare cells with a ring and an expander");
-  command.add_option("--attach-us", flags->attach_us, "What a new connection costs there")
-      ->check(CLI::Range(0, 20'000))
-      ->capture_default_str()
-      ->needs(graphs);
   return [flags] { return simulate(*flags); };
 }
 

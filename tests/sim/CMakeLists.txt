@@ -1,6 +1,6 @@
 set_property(DIRECTORY PROPERTY LABELS computes)
 
-tenure_tests(sim tenure_allocator tenure_sim tenure_graphs)
+tenure_tests(sim tenure_allocator tenure_sim)
 
 # In place of the thousands of seeds, which would take too long.
 if(TENURE_SANITIZE)

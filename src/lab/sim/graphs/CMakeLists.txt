@@ -1,1 +1,0 @@
-tenure_library(graphs tenure_sim)
