@@ -91,7 +91,7 @@ class Memory {
     host_.receive({}, std::move(request), now);
     for (Instant due; due = host_.advance(now, 64), !answered_; now = clock_now()) {
       std::unique_lock lock(mutex_);
-      if (due == kNever) bell_.wait(lock, [&] { return std::exchange(woken_, false); });
+      if (due == kNever) doorbell_.wait(lock, [&] { return std::exchange(woken_, false); });
     }
   }
 
@@ -99,11 +99,11 @@ class Memory {
   void wake() {
     const std::lock_guard lock(mutex_);
     woken_ = true;
-    bell_.notify_one();
+    doorbell_.notify_one();
   }
 
   std::mutex mutex_;
-  std::condition_variable bell_;
+  std::condition_variable doorbell_;
   bool woken_ = false;
   bool answered_ = false;
   uint64_t commits_ = 0;

@@ -103,7 +103,7 @@ Exit apply(const scenario::Scenario& scenario, bench::LocalSystem& system) {
   const Interrupt interrupt;
   for (const scenario::Fault& fault : scenario.faults) {
     // Asking brings up to date where the groups lie.
-    if (fault.pick.kind == scenario::Pick::Kind::kMemories) system.insides()->whole_memories();
+    if (fault.pick.kind == scenario::Pick::Kind::kMemories) system.internals()->whole_memories();
   }
   const Instant start = clock_now() + bench::FaultClock::lead_time(scenario);
   bench::FaultClock clock(scenario, system, start, [](const auto&) { return clock_now(); });

@@ -6,8 +6,8 @@
 
 #include "base/clock.h"
 #include "cli/command.h"
-#include "lab/sim/narration.h"
 #include "lab/sim/sweep.h"
+#include "lab/sim/trace_text.h"
 
 namespace tenure::cli::sim_command {
 namespace {

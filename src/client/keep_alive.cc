@@ -23,8 +23,8 @@ class KeepAlive::Caller {
  public:
   Caller(Options pod, KeepAliveOptions options)
       : pod_(std::move(pod)), options_(std::move(options)) {
-    std::random_device dice;
-    request_.set_life(uint64_t{dice()} << 32 | dice());
+    std::random_device rng;
+    request_.set_life(uint64_t{rng()} << 32 | rng());
     request_.set_server(options_.server);
     request_.set_ttl_ms(options_.ttl / 1ms);
     thread_ = std::thread([this] { run(); });

@@ -38,7 +38,7 @@ struct Options {
   // So does a call that has waited this long behind many others for the client's own thread.
   Duration longest_queueing = 5s;
   // Entries that come back UNAVAILABLE are put to one other server, for this long. 0: they are not.
-  Duration second_opinion = 500ms;
+  Duration hedge_timeout = 500ms;
   // A watch has stalled, and a table is not current, once a group is this late with an epoch.
   Duration stale_after = 2s;
   // Whether it also uses the addresses that the pod gives, as of added and replaced servers.

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "base/clock.h"
-#include "client/holdings.h"
+#include "client/owner_table.h"
 #include "client/progress.h"
 
 namespace tenure::client {
@@ -20,20 +20,20 @@ Reply<std::unique_ptr<Primaries>> Primaries::follow(Client& client, TableOptions
 template <typename Message>
 void Primaries::apply(const Message& message) {
   std::unique_lock lock(mutex_);
-  const Holdings::Shards news = holdings_->apply(message);
+  const OwnerTable::Shards news = owner_table_->apply(message);
   if (std::is_same_v<Message, v1::Settled>) heard_at_[message.group()] = clock_now();
   lock.unlock();
   changed_.notify_all();
   if (!options_.on_tenure) return;
-  // Only this thread changes the holdings.
-  for (const uint32_t shard : news) options_.on_tenure(shard, holdings_->owner(shard));
+  // Only this thread changes the table.
+  for (const uint32_t shard : news) options_.on_tenure(shard, owner_table_->owner(shard));
 }
 
 Primaries::Primaries(Client& client, const v1::PingResponse& pod, TableOptions options)
     : client_(client),
       pod_(pod),
       options_(std::move(options)),
-      holdings_(std::make_unique<Holdings>(pod.groups(), options_.primary)),
+      owner_table_(std::make_unique<OwnerTable>(pod.groups(), options_.primary)),
       heard_at_(pod.groups(), kLongAgo) {
   v1::WatchRequest request;
   request.set_early(options_.early);
@@ -52,7 +52,7 @@ Primaries::Primaries(Client& client, const v1::PingResponse& pod, TableOptions o
                                              .stalled = note_in(stalled_),
                                              .restarted = [this] {
                                                const std::lock_guard lock(mutex_);
-                                               holdings_->restart();
+                                               owner_table_->restart();
                                              }});
 }
 
@@ -63,7 +63,7 @@ Reply<Owner> Primaries::owner(uint32_t shard) const {
   if (grpc::Status status = currency(shard % pod_.groups()); !status.ok()) {
     return tl::unexpected(std::move(status));
   }
-  if (const auto owner = holdings_->owner(shard)) return *owner;
+  if (const auto owner = owner_table_->owner(shard)) return *owner;
   return tl::unexpected(grpc::Status(grpc::NOT_FOUND, "the table has no such shard"));
 }
 
@@ -72,7 +72,7 @@ grpc::Status Primaries::currency(uint32_t group) const {
   if (!ended_.ok()) return ended_;
   const Duration epoch_length = pod_.epoch_ms() * 1ms;
   const Duration limit = longest_wait(epoch_length, client_.options().stale_after);
-  const uint64_t settled = holdings_->settled(group);
+  const uint64_t settled = owner_table_->settled(group);
   // Epochs that keep coming may still be old ones, out of a backlog.
   const WallTime tick(Duration(pod_.genesis_unix_ns()) + epoch_length * settled);
   const bool behind = client_.pod_time().value_or(tick) - tick > limit;
@@ -85,13 +85,13 @@ grpc::Status Primaries::currency(uint32_t group) const {
 
 std::optional<Owner> Primaries::last_known(uint32_t shard) const {
   const std::lock_guard lock(mutex_);
-  return holdings_->owner(shard);
+  return owner_table_->owner(shard);
 }
 
 Reply<void> Primaries::wait_for(uint64_t epoch, Duration timeout) const {
   const auto reached = [&] {
     for (uint32_t group = 0; group < pod_.groups(); ++group) {
-      if (holdings_->settled(group) < std::max<uint64_t>(epoch, 1)) return false;
+      if (owner_table_->settled(group) < std::max<uint64_t>(epoch, 1)) return false;
     }
     return true;
   };

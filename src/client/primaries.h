@@ -11,7 +11,7 @@
 
 namespace tenure::client {
 
-class Holdings;
+class OwnerTable;
 
 struct TableOptions {
   // Set: only the shards that this server holds.
@@ -58,7 +58,7 @@ class Primaries {
 
   mutable std::mutex mutex_;
   mutable std::condition_variable changed_;
-  std::unique_ptr<Holdings> holdings_;
+  std::unique_ptr<OwnerTable> owner_table_;
   std::vector<Instant> heard_at_;  // By group.
   grpc::Status stalled_;
   grpc::Status ended_;

@@ -12,10 +12,10 @@
 #include <vector>
 
 #include "base/clock.h"
-#include "client/burden.h"
 #include "client/loop.h"
 #include "client/options.h"
 #include "client/pushback.h"
+#include "client/recent_load.h"
 #include "client/reply.h"
 #include "tenure.grpc.pb.h"
 
@@ -56,9 +56,11 @@ class Servers {
   std::optional<WallTime> pod_time() const;
   // The silence after which the pod counts a process as dead, or a guess until that is known.
   Duration pod_timeout() const;
-  void add_burden(size_t entries) { burden_.add(entries, clock_now()); }
+  void add_recent_load(size_t entries) { recent_load_.add(entries, clock_now()); }
   // To be added to whatever time a server is given.
-  Duration grace() const { return std::min(burden_.delay(clock_now()), pod_timeout() * 3 / 2); }
+  Duration grace() const {
+    return std::min(recent_load_.delay(clock_now()), pod_timeout() * 3 / 2);
+  }
 
   // Reconnects to the standbys. Returns when it is next due.
   Instant poll(Instant now);
@@ -110,7 +112,7 @@ class Servers {
   Loop& loop_;
   const Options& options_;
   std::shared_ptr<grpc::ChannelCredentials> credentials_;
-  Burden burden_;
+  RecentLoad recent_load_;
   Pushback on_proposals_;
   Pushback on_reads_;
   std::mt19937_64 random_;

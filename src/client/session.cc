@@ -20,7 +20,7 @@ Session::Session(Options options, uint64_t seed)
       spare_(servers_, options_, &main_, seed + 2, [this] { on_spare_moved(); }),
       links_{servers_, main_, spare_, [this] { promote_spare(); }},
       calls_(servers_, main_),
-      second_opinions_(links_, options_.second_opinion) {
+      hedged_requests_(links_, options_.hedge_timeout) {
   loop_.start([this] { return poll(); });
 }
 
@@ -28,7 +28,7 @@ Session::~Session() {
   loop_.stop([this] {
     for (const auto& subscription : subscriptions_) subscription->stop();
     calls_.close();
-    second_opinions_.calls().close();
+    hedged_requests_.calls().close();
     main_.rest();
     spare_.rest();
     servers_.rest();
@@ -71,7 +71,7 @@ Instant Session::poll() {
   Instant due = main_.poll(instant);
   for (const auto& subscription : subscriptions_) due = std::min(due, subscription->poll(instant));
 
-  const bool spare_needed = !second_opinions_.calls().empty() ||
+  const bool spare_needed = !hedged_requests_.calls().empty() ||
                             std::ranges::any_of(subscriptions_, &Subscription::needs_spare);
   if (spare_needed) {
     due = std::min(due, spare_.poll(instant));
@@ -79,7 +79,7 @@ Instant Session::poll() {
     spare_.rest();
   }
 
-  due = std::min({due, calls_.poll(instant), second_opinions_.calls().poll(instant)});
+  due = std::min({due, calls_.poll(instant), hedged_requests_.calls().poll(instant)});
   // Handshakes with the standbys would only slow the first search down.
   return servers_.pod() ? std::min(due, servers_.poll(instant)) : due;
 }
@@ -93,7 +93,7 @@ void Session::on_main_moved() {
 
 void Session::on_spare_moved() {
   for (const auto& subscription : subscriptions_) subscription->on_spare_moved();
-  second_opinions_.calls().send_again();
+  hedged_requests_.calls().send_again();
 }
 
 void Session::promote_spare() {

@@ -6,8 +6,8 @@
 
 #include "base/clock.h"
 #include "client/calls.h"
+#include "client/hedged_requests.h"
 #include "client/loop.h"
-#include "client/second_opinions.h"
 #include "client/subscription.h"
 
 namespace tenure::client {
@@ -50,7 +50,7 @@ class Session {
   Link spare_;
   Links links_;
   Calls calls_;
-  SecondOpinions second_opinions_;
+  HedgedRequests hedged_requests_;
   std::vector<std::shared_ptr<Subscription>> subscriptions_;
   Instant promoted_at_ = kLongAgo;
 };
@@ -74,13 +74,14 @@ void Session::call(Method<Request, Response> method, Request request,
   if constexpr (std::is_same_v<Response, v1::Answers>) {
     finish = [=, this, last = std::move(finish)](Reply<Response> reply) mutable {
       if (!reply) return last(std::move(reply));
-      second_opinions_.seek(method, *shared, deadline, std::move(*reply), std::move(last));
+      hedged_requests_.seek(method, *shared, deadline, std::move(*reply), std::move(last));
     };
   }
   ++queued_;
   loop_.post([=, this, finish = std::move(finish)]() mutable {
     --queued_;
-    if constexpr (std::is_same_v<Response, v1::Answers>) servers_.add_burden(shared->shards_size());
+    if constexpr (std::is_same_v<Response, v1::Answers>)
+      servers_.add_recent_load(shared->shards_size());
     if (auto why = refusal(servers_.pushback_on<Request>(), called_at))
       return finish(tl::unexpected(*std::move(why)));
     calls_.start(method, shared, deadline, std::move(finish));

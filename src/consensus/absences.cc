@@ -6,7 +6,7 @@ void Absences::note(Findings findings, Instant now) {
   const Missing missing = missing_from(findings);
   // The time without power is no part of the wait, or the slowest machine to boot would get none.
   if (missing.heirs.empty()) return;
-  // The group has been at work since the last survey, so this is another outage.
+  // The group has been at work since the last pre-vote, so this is another outage.
   if (const Position position = newest_in(findings)->record.position; position > position_) {
     position_ = position;
     absences_.clear();

@@ -5,7 +5,7 @@
 namespace tenure::consensus {
 namespace {
 
-// One for each kind of asker, and one to spare: a piece is kept only until it is collected.
+// One for each kind of caller, and one to spare: a piece is kept only until it is collected.
 constexpr size_t kCachedPieces = 3;
 constexpr size_t kCachedIndexes = 64;
 constexpr int kMostReads = 8;
@@ -22,15 +22,16 @@ const T* touch(std::list<T>& cache, Matches matches) {
 
 Archive::Segment Archive::segment_reaching(uint64_t mark) {
   if (log_.index.back().mark < mark) return {State::kFound, log_.tail};
-  const Bracket bracket = narrow([&](const Landmark& landmark) { return landmark.mark < mark; });
+  const Bracket bracket =
+      narrow([&](const CheckpointRef& checkpoint_ref) { return checkpoint_ref.mark < mark; });
   if (bracket.state != State::kFound) return {bracket.state};
   const Piece* piece = read(bracket.range, bracket.range.size());
   return piece ? Segment{piece->state, piece->entries} : Segment{};
 }
 
 std::optional<Position> Archive::checkpoint_after(Position position) {
-  const Bracket bracket =
-      narrow([&](const Landmark& landmark) { return landmark.position <= position; });
+  const Bracket bracket = narrow(
+      [&](const CheckpointRef& checkpoint_ref) { return checkpoint_ref.position <= position; });
   if (bracket.state == State::kPending) return std::nullopt;
   return bracket.range.to;
 }

@@ -9,51 +9,51 @@ constexpr Duration kLongestRestIfUnreadable = 5min;
 
 }  // namespace
 
-std::optional<Mandate> Campaign::advance() {
-  if (!survey_ && environment_.now() < survey_after_) return std::nullopt;
-  if (!survey_) survey_ = std::make_unique<Survey>(environment_, caution_);
-  survey_->go_by(trust());
-  std::optional<Mandate> mandate = survey_->mandate(highest_);
-  if (mandate && refusing_ && survey_->newest_ballot() > last_survey_->newest_ballot()) {
+std::optional<TakeoverPlan> Campaign::advance() {
+  if (!pre_vote_ && environment_.now() < pre_vote_after_) return std::nullopt;
+  if (!pre_vote_) pre_vote_ = std::make_unique<PreVote>(environment_, past_failures_);
+  pre_vote_->go_by(trust());
+  std::optional<TakeoverPlan> plan = pre_vote_->plan(highest_);
+  if (plan && refusing_ && pre_vote_->newest_ballot() > last_pre_vote_->newest_ballot()) {
     // Many stand for a group that refuses. Whoever has just resumed it needs time to be seen.
     withdraw();
     rest(2);
     return std::nullopt;
   }
-  if (mandate) {
-    mandate->last_resort = has_shunned_;
-    last_survey_ = std::move(survey_);
+  if (plan) {
+    plan->last_resort = has_excluded_;
+    last_pre_vote_ = std::move(pre_vote_);
     refusing_ = false;
-  } else if (survey_->finished() && !caution_.shunned.empty()) {
-    caution_.shunned.clear();
-    has_shunned_ = true;
-    survey_.reset();
-  } else if (survey_->finished()) {
+  } else if (pre_vote_->finished() && !past_failures_.excluded.empty()) {
+    past_failures_.excluded.clear();
+    has_excluded_ = true;
+    pre_vote_.reset();
+  } else if (pre_vote_->finished()) {
     refuse();
   }
-  return mandate;
+  return plan;
 }
 
 Trust Campaign::trust() const {
   const Settings& settings = environment_.settings();
   const bool wait_is_over = settings.rollbacks == 0 || planted(Bug::kNoWaitForAbsent) ||
-                            absences_.any_as_long_as(settings.heirs_wait, survey_->findings());
+                            absences_.any_as_long_as(settings.heirs_wait, pre_vote_->findings());
   return {wait_is_over ? settings.rollbacks : Trust::kAnyMinority, vouched_};
 }
 
 void Campaign::refuse() {
-  absences_.note(survey_->findings(), environment_.now());
-  last_survey_ = std::move(survey_);
+  absences_.note(pre_vote_->findings(), environment_.now());
+  last_pre_vote_ = std::move(pre_vote_);
   refusing_ = true;
-  trouble_ = last_survey_->trouble();
-  // A survey that reads the log costs far more than one that does not.
-  rest(last_survey_->failed_to_load() ? 6 : 1.5);
+  trouble_ = last_pre_vote_->trouble();
+  // A pre-vote that reads the log costs far more than one that does not.
+  rest(last_pre_vote_->failed_to_load() ? 6 : 1.5);
 }
 
-Mandate Campaign::begin_recovery(Ballot floor, Vouch vouch) {
-  survey_.reset();
+TakeoverPlan Campaign::begin_recovery(Ballot floor, Vouch vouch) {
+  pre_vote_.reset();
   refusing_ = false;
-  return last_survey_->mandate_to_recover(std::max(highest_, floor), vouch);
+  return last_pre_vote_->plan_to_recover(std::max(highest_, floor), vouch);
 }
 
 void Campaign::vouch_for(const Members& heirs) {
@@ -65,38 +65,38 @@ void Campaign::vouch_for(const Members& heirs) {
 }
 
 void Campaign::withdraw() {
-  survey_.reset();
+  pre_vote_.reset();
   refusing_ = false;
   if (rest_if_unreadable_ == 0s) trouble_.clear();
 }
 
 void Campaign::note_success() {
-  last_survey_.reset();
+  last_pre_vote_.reset();
   trouble_.clear();
-  caution_ = {};
+  past_failures_ = {};
   absences_ = {};
-  has_shunned_ = false;
+  has_excluded_ = false;
   rest_if_unreadable_ = 0s;
 }
 
 void Campaign::note_ending(const Leader::Ending& ending) {
   highest_ = std::max({highest_, ending.ballot, ending.outbid_by});
   trouble_ = ending.reason;
-  has_shunned_ |= !caution_.shunned.empty();
-  caution_.shunned = ending.shun;
-  if (ending.log == Leader::Ending::Log::kNotLoaded) caution_.failed_to_load = ending.ballot;
+  has_excluded_ |= !past_failures_.excluded.empty();
+  past_failures_.excluded = ending.exclude;
+  if (ending.log == Leader::Ending::Log::kNotLoaded) past_failures_.failed_to_load = ending.ballot;
   // Whoever won needs time to be seen.
   rest(2 + spread_ * random_.fraction());
   if (ending.log == Leader::Ending::Log::kUnreadable) {
     rest_if_unreadable_ =
         std::clamp(rest_if_unreadable_ * 2, kShortestRestIfUnreadable, kLongestRestIfUnreadable);
-    survey_after_ += rest_if_unreadable_;
+    pre_vote_after_ += rest_if_unreadable_;
   }
 }
 
 void Campaign::rest(double retries) {
-  survey_after_ = environment_.now() + std::chrono::duration_cast<Duration>(
-                                           environment_.settings().retry_after * retries);
+  pre_vote_after_ = environment_.now() + std::chrono::duration_cast<Duration>(
+                                             environment_.settings().retry_after * retries);
 }
 
 }  // namespace tenure::consensus

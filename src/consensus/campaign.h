@@ -6,8 +6,8 @@
 
 namespace tenure::consensus {
 
-// One process's attempts to lead one group. It surveys until the memories allow a takeover, rests
-// in between, and learns from how each ballot ends.
+// One process's attempts to lead one group. It holds pre-votes until the memories allow a takeover,
+// rests in between, and learns from how each ballot ends.
 class Campaign {
  public:
   // After a ballot has ended it rests for two retries, and at random for up to `spread` more.
@@ -15,9 +15,9 @@ class Campaign {
       : environment_(environment), random_(random), spread_(spread) {}
 
   // While the process campaigns and has no ballot.
-  std::optional<Mandate> advance();
+  std::optional<TakeoverPlan> advance();
   // Needs a refusal().
-  Mandate begin_recovery(Ballot floor, Vouch vouch);
+  TakeoverPlan begin_recovery(Ballot floor, Vouch vouch);
   // Takes an operator's word for these heirs. See Trust.
   void vouch_for(const Members& heirs);
   // The process no longer stands.
@@ -26,11 +26,11 @@ class Campaign {
   void note_success();
   void note_ending(const Leader::Ending& ending);
 
-  // The survey behind the takeover that is going on, or behind the refusal. May be null.
-  const Survey* last_survey() const { return last_survey_.get(); }
-  // That survey, if it allowed no takeover.
-  const Survey* refusal() const { return refusing_ ? last_survey() : nullptr; }
-  // Why the last survey or ballot came to nothing.
+  // The pre-vote behind the takeover that is going on, or behind the refusal. May be null.
+  const PreVote* last_pre_vote() const { return last_pre_vote_.get(); }
+  // That pre-vote, if it allowed no takeover.
+  const PreVote* refusal() const { return refusing_ ? last_pre_vote() : nullptr; }
+  // Why the last pre-vote or ballot came to nothing.
   const std::string& trouble() const { return trouble_; }
 
  private:
@@ -41,17 +41,17 @@ class Campaign {
   Environment& environment_;
   Random& random_;
   double spread_;
-  std::unique_ptr<Survey> survey_;
-  std::unique_ptr<Survey> last_survey_;
+  std::unique_ptr<PreVote> pre_vote_;
+  std::unique_ptr<PreVote> last_pre_vote_;
   bool refusing_ = false;
   std::string trouble_;
-  Instant survey_after_ = kLongAgo;
+  Instant pre_vote_after_ = kLongAgo;
 
   Ballot highest_;
-  Caution caution_;
+  PastFailures past_failures_;
   Absences absences_;
-  Members vouched_;           // At most one for each memory.
-  bool has_shunned_ = false;  // Since it last led.
+  Members vouched_;            // At most one for each memory.
+  bool has_excluded_ = false;  // Since it last led.
   Duration rest_if_unreadable_{};
 };
 

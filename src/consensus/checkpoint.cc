@@ -18,9 +18,10 @@ bool stays_in_index(uint64_t number, uint64_t newest) {
 
 Index extend_index(const Index& previous, uint64_t mark, Position position) {
   Index index = previous;
-  std::erase_if(index, [&](const Landmark& old) { return old.position >= position; });
+  std::erase_if(index, [&](const CheckpointRef& old) { return old.position >= position; });
   const uint64_t number = index.empty() ? 0 : index.back().number + 1;
-  std::erase_if(index, [&](const Landmark& old) { return !stays_in_index(old.number, number); });
+  std::erase_if(index,
+                [&](const CheckpointRef& old) { return !stays_in_index(old.number, number); });
   index.push_back({number, mark, position});
   return index;
 }
@@ -34,7 +35,7 @@ std::optional<Checkpoint> parse_checkpoint(const Entry& entry) {
   Reader in(entry.payload);
   Index index;
   get(in, index);
-  const auto out_of_order = [](const Landmark& a, const Landmark& b) {
+  const auto out_of_order = [](const CheckpointRef& a, const CheckpointRef& b) {
     return a.number >= b.number || a.position >= b.position || a.mark > b.mark;
   };
   if (!in.ok() || index.empty() ||

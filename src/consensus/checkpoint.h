@@ -8,7 +8,7 @@
 
 namespace tenure::consensus {
 
-struct Landmark {
+struct CheckpointRef {
   uint64_t number = 0;  // Checkpoints are numbered from 0.
   uint64_t mark = 0;
   Position position;
@@ -18,7 +18,7 @@ struct Landmark {
 // A skip list, oldest first and ending with the checkpoint that holds it: the last 16 checkpoints,
 // the last 16 whose number is a multiple of 16, and so on. Between any two of them, the index of
 // the later one is 16 times finer, so any checkpoint is a few hops away.
-using Index = std::vector<Landmark>;
+using Index = std::vector<CheckpointRef>;
 
 // The index of a new checkpoint. It replaces any at or beyond its position.
 Index extend_index(const Index& previous, uint64_t mark, Position position);

@@ -62,8 +62,8 @@ class Environment {
 
   virtual const Settings& settings() const = 0;
   virtual Instant now() const = 0;
-  // Calls back exactly once, in a later step, unless the asker is gone by then.
-  virtual void post(ServerId memory, memory::Verb verb, Lifetime::Watch asker, OnAnswer done) = 0;
+  // Calls back exactly once, in a later step, unless the caller is gone by then.
+  virtual void post(ServerId memory, memory::Verb verb, Lifetime::Watch caller, OnAnswer done) = 0;
   // Hints, which safety never rests on.
   virtual Contact contact(ServerId memory) const = 0;
   virtual const memory::HostInfo& last_info(ServerId memory) const = 0;

@@ -16,12 +16,12 @@ bool is_away(const Environment& environment, ServerId memory) {
 
 class Fetch : public std::enable_shared_from_this<Fetch> {
  public:
-  Fetch(Environment& environment, LogId log, FetchRequest request, Lifetime::Watch asker,
+  Fetch(Environment& environment, LogId log, FetchRequest request, Lifetime::Watch caller,
         std::function<void(Fetched)> done)
       : environment_(environment),
         log_(std::move(log)),
         request_(std::move(request)),
-        asker_(std::move(asker)),
+        caller_(std::move(caller)),
         done_(std::move(done)) {
     std::stable_sort(request_.sources.begin(), request_.sources.end(), [&](ServerId a, ServerId b) {
       return environment.contact(a) < environment.contact(b);
@@ -43,7 +43,7 @@ class Fetch : public std::enable_shared_from_this<Fetch> {
   void read(uint64_t length) {
     const auto from = environment_.settings().address(memory::Region::kLog, rest().from.value);
     environment_.post(
-        source_, memory::Read{from, static_cast<uint32_t>(length)}, asker_,
+        source_, memory::Read{from, static_cast<uint32_t>(length)}, caller_,
         [self = shared_from_this(), length](Answer& answer) { self->take(answer, length); });
   }
 
@@ -83,7 +83,7 @@ class Fetch : public std::enable_shared_from_this<Fetch> {
   Environment& environment_;
   LogId log_;
   FetchRequest request_;
-  Lifetime::Watch asker_;
+  Lifetime::Watch caller_;
   std::function<void(Fetched)> done_;
   Fetched fetched_;
   ServerId source_;
@@ -110,11 +110,11 @@ std::vector<Incarnation> reach_of(const Environment& environment) {
   return incarnations;
 }
 
-void fetch(Environment& environment, const LogId& log, FetchRequest request, Lifetime::Watch asker,
+void fetch(Environment& environment, const LogId& log, FetchRequest request, Lifetime::Watch caller,
            std::function<void(Fetched)> done) {
   // A read must be long enough to say how long its first entry is.
   request.enough_bytes = std::max<uint64_t>(request.enough_bytes, kEntryHeaderBytes);
-  std::make_shared<Fetch>(environment, log, std::move(request), std::move(asker), std::move(done))
+  std::make_shared<Fetch>(environment, log, std::move(request), std::move(caller), std::move(done))
       ->go_on();
 }
 

@@ -30,7 +30,7 @@ std::vector<Incarnation> reach_of(const Environment& environment);
 
 // Reads decided entries. Where one source has a gap or damage, it reads on from the next. It needs
 // no permission, since a sound entry in any memory's log is decided. May call back at once.
-void fetch(Environment& environment, const LogId& log, FetchRequest request, Lifetime::Watch asker,
+void fetch(Environment& environment, const LogId& log, FetchRequest request, Lifetime::Watch caller,
            std::function<void(Fetched)> done);
 
 }  // namespace tenure::consensus

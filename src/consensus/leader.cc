@@ -14,15 +14,15 @@ constexpr uint64_t kChangesPerCheckpoint = 2;
 
 }  // namespace
 
-Leader::Leader(Environment& environment, Machine& machine, Mandate mandate)
+Leader::Leader(Environment& environment, Machine& machine, TakeoverPlan plan)
     : environment_(environment),
       machine_(machine),
-      mandate_(std::move(mandate)),
+      plan_(std::move(plan)),
       started_(environment.now()),
-      seats_(environment, mandate_.ballot, mandate_.trust),
+      tracker_(environment, plan_.ballot, plan_.trust),
       archive_(environment, log_) {
-  for (const ServerId memory : mandate_.memories) {
-    if (!std::ranges::count(mandate_.shunned, memory)) seats_.add(memory);
+  for (const ServerId memory : plan_.memories) {
+    if (!std::ranges::count(plan_.excluded, memory)) tracker_.add(memory);
   }
   environment_.note(Event::kBallot, fmt::format("{}", ballot()));
 }
@@ -31,7 +31,7 @@ void Leader::advance() {
   if (phase_ == Phase::kRewriting || phase_ == Phase::kLeading) count_votes();
   if (ending_) return;
   if (should_try_again()) return end("it waits for room on its disks");
-  if (const auto higher = seats_.tend(phase_ != Phase::kTaking)) {
+  if (const auto higher = tracker_.tend(phase_ != Phase::kTaking)) {
     return end(fmt::format("process {} took a higher ballot", proposer_of(*higher)), *higher);
   }
   if (phase_ == Phase::kTaking) take();
@@ -47,24 +47,26 @@ void Leader::advance() {
 
 void Leader::flush() {
   if (phase_ != Phase::kRewriting && phase_ != Phase::kLeading) return;
-  // One round at a time serves every ticket drawn before it began.
+  // One round at a time serves every read index requested before it began.
   if (confirmed_round_ == round_ && round_ < wanted_round_) {
     round_ = wanted_round_;
     ask_all_at_ = environment_.now() + environment_.settings().retry_after / 4;
   }
-  for (const Seat& seat : seats_) {
-    if (!seat.replica) continue;
-    seat.replica->feed(log_, leading() || mandate_.last_resort);
+  for (const ReplicaProgress& progress : tracker_) {
+    if (!progress.replica) continue;
+    progress.replica->feed(log_, leading() || plan_.last_resort);
 
-    if (leading()) seat.scrub->advance(log_, archive_);
+    if (leading()) progress.scrub->advance(log_, archive_);
   }
   if (confirmed_round_ < round_) ask_to_confirm();
   // It cannot be finished if the only log that leads up to it is damaged.
-  const auto is_stuck = [](const Seat& seat) { return seat.replica && seat.replica->starved(); };
+  const auto is_stuck = [](const ReplicaProgress& progress) {
+    return progress.replica && progress.replica->starved();
+  };
   if (!leading() && environment_.now() - started_ > environment_.settings().takeover_limit &&
-      std::any_of(seats_.begin(), seats_.end(), is_stuck)) {
+      std::any_of(tracker_.begin(), tracker_.end(), is_stuck)) {
     end("no memory that answers has the log before the newest record");
-    ending_->shun = adopted_from_;
+    ending_->exclude = adopted_from_;
   }
 }
 
@@ -79,9 +81,9 @@ void Leader::ask_to_confirm() {
   for (const Contact contact :
        {Contact::kPrompt, Contact::kLate, Contact::kStuck, Contact::kSilent}) {
     for (const Site& site : environment_.settings().cell) {
-      const Seat* seat = seats_.find(site.memory);
-      if (!seat || !seat->replica || environment_.contact(site.memory) != contact) continue;
-      if (seat->replica->confirm(round_)) asked.push_back(seat->replica.get());
+      const ReplicaProgress* progress = tracker_.find(site.memory);
+      if (!progress || !progress->replica || environment_.contact(site.memory) != contact) continue;
+      if (progress->replica->confirm(round_)) asked.push_back(progress->replica.get());
       if (thrifty && is_quorum(members_, is_asked, Bug::kConfirmOnMajority)) return;
     }
   }
@@ -97,10 +99,10 @@ bool Leader::keep_house(bool bad_moment) {
   const Settings& settings = environment_.settings();
   if (environment_.now() >= plan_after_) {
     plan_after_ = environment_.now() + settings.retry_after;
-    log_.gone = seats_.gone();
-    move_ = plan_move(environment_, seats_, members_);
-    seat_members();
-    if (Members next = admit(seats_, members_, move_); next != members_) {
+    log_.gone = tracker_.gone();
+    move_ = plan_move(environment_, tracker_, members_);
+    track_members();
+    if (Members next = admit(tracker_, members_, move_); next != members_) {
       const Bytes payload = encode(next);
       propose(EntryKind::kMembers, payload, std::move(next));
       return true;
@@ -143,10 +145,10 @@ void Leader::propose_checkpoint() {
 template <typename Holds>
 bool Leader::is_quorum(const Members& members, Holds holds, Bug trusting) const {
   const auto holder = [&](ServerId memory) {
-    const Replica* replica = seats_.replica_of(memory);
+    const Replica* replica = tracker_.replica_of(memory);
     return replica && holds(*replica) ? std::optional(replica->incarnation()) : std::nullopt;
   };
-  return seats_.quorum(members, holder, needs_all(), trusting);
+  return tracker_.quorum(members, holder, needs_all(), trusting);
 }
 
 void Leader::count_votes() {
@@ -209,25 +211,25 @@ bool Leader::replay(ByteView entries) {
   return true;
 }
 
-void Leader::seat_members() {
+void Leader::track_members() {
   std::vector<ServerId> memories = memories_of(log_.newest);
   if (move_) memories.push_back(move_->to);
-  seats_.keep_only(memories);
-  for (const ServerId memory : memories) seats_.add(memory);
+  tracker_.keep_only(memories);
+  for (const ServerId memory : memories) tracker_.add(memory);
 }
 
 bool Leader::has_majority_in_reach() const {
   const auto in_reach = [&](ServerId memory) -> std::optional<Incarnation> {
-    if (!seats_.find(memory) || environment_.contact(memory) == Contact::kSilent) return {};
+    if (!tracker_.find(memory) || environment_.contact(memory) == Contact::kSilent) return {};
     return environment_.last_info(memory).incarnation;
   };
-  return seats_.quorum(members_, in_reach) &&
-         seats_.quorum(log_.newest.after, in_reach, needs_all());
+  return tracker_.quorum(members_, in_reach) &&
+         tracker_.quorum(log_.newest.after, in_reach, needs_all());
 }
 
 bool Leader::needs_old_members() const {
   const auto lags = [&](const Member& member) {
-    const Replica* replica = seats_.replica_of(member.memory);
+    const Replica* replica = tracker_.replica_of(member.memory);
     return environment_.contact(member.memory) != Contact::kSilent &&
            !environment_.last_info(member.memory).disk_failing &&
            (!replica || replica->accepted() < members_alone_from_);

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "consensus/membership.h"
-#include "consensus/survey.h"
+#include "consensus/pre_vote.h"
 
 namespace tenure::consensus {
 
@@ -16,19 +16,19 @@ class Leader {
     std::string reason;
     Ballot ballot;
     Ballot outbid_by;
-    std::vector<ServerId> shun;
+    std::vector<ServerId> exclude;
     // kUnreadable: its checksums are right, but this version cannot follow it.
     Log log = Log::kNoTrouble;
   };
 
-  Leader(Environment& environment, Machine& machine, Mandate mandate);
+  Leader(Environment& environment, Machine& machine, TakeoverPlan plan);
 
   // Acts on what has arrived.
   void advance();
   // Posts what advance() and the calls since have made due.
   void flush();
 
-  Ballot ballot() const { return mandate_.ballot; }
+  Ballot ballot() const { return plan_.ballot; }
   // Whether the past is finished. Until then nothing below may be used, nor the machine trusted.
   bool leading() const { return phase_ == Phase::kLeading; }
   const std::optional<Ending>& ending() const { return ending_; }
@@ -45,15 +45,16 @@ class Leader {
   void append(ByteView change);
   bool keep_house(bool bad_moment = false);
 
-  // Once is_confirmed(ticket), no other leader had decided anything when the ticket was drawn.
-  uint64_t draw_ticket() { return wanted_round_ = round_ + 1; }
-  bool is_confirmed(uint64_t ticket) const { return confirmed_round_ >= ticket; }
+  // Once is_confirmed(read_index), no other leader had decided anything when the read index was
+  // drawn.
+  uint64_t request_read_index() { return wanted_round_ = round_ + 1; }
+  bool is_confirmed(uint64_t read_index) const { return confirmed_round_ >= read_index; }
 
   Archive& archive() { return archive_; }
   // After the last decided record.
   const Members& members() const { return members_; }
   const Log& log() const { return log_; }
-  Health health() const { return assess(environment_, seats_, members_, log_.id); }
+  Health health() const { return assess(environment_, tracker_, members_, log_.id); }
   // Whether a takeover might yet find a newest record that names earlier members: the last decided
   // one changed them, or a member that is in working order has none since.
   bool needs_old_members() const;
@@ -61,7 +62,7 @@ class Leader {
  private:
   enum class Phase { kTaking, kLoading, kRewriting, kLeading, kReading, kEnded };
   // The memories in reach, and the disks that are full. While they stay, no takeover can succeed.
-  using Prospects = std::pair<std::vector<Incarnation>, std::vector<ServerId>>;
+  using Reachability = std::pair<std::vector<Incarnation>, std::vector<ServerId>>;
 
   // In takeover.cc.
   void take();
@@ -77,7 +78,7 @@ class Leader {
   bool may_read() const;
   void begin_reading();
   void load_for_reading(Bytes tail);
-  Prospects prospects() const;
+  Reachability reachability() const;
 
   void propose(EntryKind kind, ByteView payload, Members after);
   void propose_checkpoint();
@@ -88,14 +89,14 @@ class Leader {
   void count_votes();
   void decide();
   bool replay(ByteView entries);
-  void seat_members();
+  void track_members();
   bool has_majority_in_reach() const;
   void end(std::string reason, Ballot outbid_by = {});
   void end_at_unreadable_log();
 
   Environment& environment_;
   Machine& machine_;
-  Mandate mandate_;
+  TakeoverPlan plan_;
   Phase phase_ = Phase::kTaking;
   Instant started_;
   std::optional<Ending> ending_;
@@ -109,7 +110,7 @@ class Leader {
   Instant plan_after_ = kLongAgo;
   std::vector<ServerId> adopted_from_;
   bool had_quorum_ = false;
-  std::optional<Prospects> reading_with_;
+  std::optional<Reachability> reading_with_;
   std::string taken_on_trust_;  // If the takeover gave up waiting for a member.
 
   uint64_t wanted_round_ = 0;
@@ -117,7 +118,7 @@ class Leader {
   uint64_t confirmed_round_ = 0;
   Instant ask_all_at_;
 
-  Seats seats_;
+  ProgressTracker tracker_;
   Archive archive_;
   Lifetime lifetime_;
 };

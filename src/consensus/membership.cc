@@ -38,30 +38,31 @@ std::optional<ServerId> best_spare(const Environment& environment, const Members
   return best;
 }
 
-std::string_view ailment(const Environment& environment, const Seats& seats, const Member& member) {
+std::string_view ailment(const Environment& environment, const ProgressTracker& tracker,
+                         const Member& member) {
   if (environment.contact(member.memory) == Contact::kSilent) return "does not answer";
   const memory::HostInfo& info = environment.last_info(member.memory);
   if (info.disk_failing) return "has a full or failing disk";
   if (environment.contact(member.memory) == Contact::kStuck) {
     return "answers only heartbeats: its host or its disk hangs";
   }
-  if (!seats.stands_for(member, info.incarnation)) return "lost its vote and is being refilled";
-  const Replica* replica = seats.voter(member);
+  if (!tracker.stands_for(member, info.incarnation)) return "lost its vote and is being refilled";
+  const Replica* replica = tracker.voter(member);
   if (!replica || replica->failure() || !replica->accepted()) return "is catching up";
   return {};
 }
 
 }  // namespace
 
-std::optional<Move> plan_move(const Environment& environment, const Seats& seats,
+std::optional<Move> plan_move(const Environment& environment, const ProgressTracker& tracker,
                               const Members& members) {
   const Settings& settings = environment.settings();
-  const std::vector<ServerId> overdue = seats.gone();
+  const std::vector<ServerId> overdue = tracker.gone();
   std::optional<Move> for_spread;
   for (const Member& member : members) {
     const ServerId from = member.memory;
     const auto site = std::ranges::find(settings.cell, from, &Site::memory);
-    const bool gone = !seats.find(from) || site == settings.cell.end() || site->leaving ||
+    const bool gone = !tracker.find(from) || site == settings.cell.end() || site->leaving ||
                       std::ranges::count(overdue, from) > 0;
     const ptrdiff_t crowd = crowding(settings, members, from, from);
     if (!gone && crowd == 0) continue;
@@ -72,19 +73,19 @@ std::optional<Move> plan_move(const Environment& environment, const Seats& seats
   return for_spread;
 }
 
-Members admit(const Seats& seats, const Members& members, std::optional<Move> move) {
+Members admit(const ProgressTracker& tracker, const Members& members, std::optional<Move> move) {
   // History must stay on a majority, so only a minority may ever vote before it has been filled.
   const bool history_is_safe = majority(members, [&](const Member& member) {
-    const Replica* replica = seats.voter(member);
+    const Replica* replica = tracker.voter(member);
     return replica && replica->whole();
   });
   Members next = members;
   for (Member& member : next) {
     const bool moving = move && move->from == member.memory;
-    if (const Replica* target = moving ? seats.replica_of(move->to) : nullptr;
+    if (const Replica* target = moving ? tracker.replica_of(move->to) : nullptr;
         target && target->whole()) {
       member = {move->to, target->incarnation()};
-    } else if (const Replica* replica = seats.replica_of(member.memory);
+    } else if (const Replica* replica = tracker.replica_of(member.memory);
                replica && replica->accepted() && (history_is_safe || replica->has_all_in_reach())) {
       member.incarnation = replica->incarnation();
     }
@@ -108,16 +109,16 @@ Members choose_afresh(const Settings& settings, Findings findings) {
   return members;
 }
 
-Health assess(const Environment& environment, const Seats& seats, const Members& members,
-              const LogId& log) {
+Health assess(const Environment& environment, const ProgressTracker& tracker,
+              const Members& members, const LogId& log) {
   Health health;
   std::vector<std::string> troubles;
   for (const Member& member : members) {
     health.memories.push_back(member.memory);
-    std::string_view trouble = ailment(environment, seats, member);
+    std::string_view trouble = ailment(environment, tracker, member);
     if (trouble.empty()) {
       health.voting.push_back(member.memory);
-      if (seats.voter(member)->whole()) {
+      if (tracker.voter(member)->whole()) {
         health.filled.push_back(member.memory);
         continue;
       }
@@ -128,8 +129,8 @@ Health assess(const Environment& environment, const Seats& seats, const Members&
 
   health.whole = health.filled;
   std::optional<Position> lost;
-  for (const Seat& seat : seats) {
-    if (seat.scrub) lost = std::max(lost, seat.scrub->lost());
+  for (const ReplicaProgress& progress : tracker) {
+    if (progress.scrub) lost = std::max(lost, progress.scrub->lost());
   }
   if (lost) {
     troubles.push_back(

@@ -1,7 +1,7 @@
 // Which memories a group should have.
 #pragma once
 
-#include "consensus/seats.h"
+#include "consensus/progress_tracker.h"
 
 namespace tenure::consensus {
 
@@ -12,12 +12,12 @@ struct Move {
 
 // Replaces a member that is leaving, has been of no use for too long, or shares its rack
 // needlessly.
-std::optional<Move> plan_move(const Environment& environment, const Seats& seats,
+std::optional<Move> plan_move(const Environment& environment, const ProgressTracker& tracker,
                               const Members& members);
 
 // The members once every memory that is ready has been admitted: new incarnations of the present
 // ones, and the target of the move.
-Members admit(const Seats& seats, const Members& members, std::optional<Move> move);
+Members admit(const ProgressTracker& tracker, const Members& members, std::optional<Move> move);
 
 // The members of a group that an operator restarts: every old member that answers, so that
 // the old branch has no quorum left that misses the fork, and then spares, spread over racks.
@@ -32,7 +32,7 @@ struct Health {
   std::string trouble;
 };
 
-Health assess(const Environment& environment, const Seats& seats, const Members& members,
-              const LogId& log);
+Health assess(const Environment& environment, const ProgressTracker& tracker,
+              const Members& members, const LogId& log);
 
 }  // namespace tenure::consensus

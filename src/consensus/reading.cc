@@ -1,7 +1,7 @@
 // How a Leader serves history when full disks let it decide nothing.
 //
 // It needs no permission for that: a sound entry in any log is decided, and so is all before the
-// newest record that the survey found. That record itself may or may not be, so it is left out.
+// newest record that the pre-vote found. That record itself may or may not be, so it is left out.
 
 #include "base/planted.h"
 #include "consensus/leader.h"
@@ -20,38 +20,39 @@ bool Leader::lacks_room() const {
     return environment_.last_info(memory).incarnation;
   };
   return std::ranges::any_of(members_, is_full, &Member::memory) &&
-         !seats_.quorum(members_, with_room);
+         !tracker_.quorum(members_, with_room);
 }
 
 // A reader tries again now and then in any case: a vouch, say, may have made a quorum.
 bool Leader::should_try_again() const {
-  if (phase_ == Phase::kRewriting) return !mandate_.recovery && lacks_room();
-  return reading_with_ && (reading_with_ != prospects() ||
+  if (phase_ == Phase::kRewriting) return !plan_.recovery && lacks_room();
+  return reading_with_ && (reading_with_ != reachability() ||
                            environment_.now() - started_ > environment_.settings().replace_after);
 }
 
 bool Leader::may_read() const {
-  const auto is_full = [&](const Seat& seat) {
-    return environment_.last_info(seat.memory).disk_failing;
+  const auto is_full = [&](const ReplicaProgress& progress) {
+    return environment_.last_info(progress.memory).disk_failing;
   };
-  // If one has died since the survey, the group may lack more than room, and the next will say so.
+  // If one has died since the pre-vote, the group may lack more than room, and the next will say
+  // so.
   const auto is_gone = [&](const Member& heard) {
     return environment_.contact(heard.memory) == Contact::kSilent ||
            environment_.last_info(heard.memory).incarnation != heard.incarnation;
   };
-  if (std::ranges::any_of(mandate_.heard, is_gone)) return false;
-  return mandate_.newest && !mandate_.newest->starts_branch() && mandate_.shunned.empty() &&
-         !has_missed_a_memory() && std::any_of(seats_.begin(), seats_.end(), is_full);
+  if (std::ranges::any_of(plan_.heard, is_gone)) return false;
+  return plan_.newest && !plan_.newest->starts_branch() && plan_.excluded.empty() &&
+         !has_missed_a_memory() && std::any_of(tracker_.begin(), tracker_.end(), is_full);
 }
 
 void Leader::begin_reading() {
   const Settings& settings = environment_.settings();
-  seats_.keep_only({});
-  log_.newest = *mandate_.newest;
+  tracker_.keep_only({});
+  log_.newest = *plan_.newest;
   log_.id = {settings.pod, settings.group, log_.newest.forks};
   log_.tail_start = log_.newest.checkpoint;
   phase_ = Phase::kLoading;
-  reading_with_ = prospects();
+  reading_with_ = reachability();
   fetch(environment_, log_.id, request_for_tail(settings, log_.newest, {}), lifetime_.watch(),
         [this](Fetched fetched) { load_for_reading(std::move(fetched.entries)); });
 }
@@ -72,7 +73,7 @@ void Leader::load_for_reading(Bytes tail) {
   environment_.note(Event::kRefusing, kReadOnly);
 }
 
-Leader::Prospects Leader::prospects() const {
+Leader::Reachability Leader::reachability() const {
   std::vector<ServerId> full;
   for (const Site& site : environment_.settings().cell) {
     if (environment_.last_info(site.memory).disk_failing) full.push_back(site.memory);

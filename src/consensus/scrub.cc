@@ -75,7 +75,7 @@ void Scrub::give_up_until(Position end) {
 // What was given up may be on a memory that has come back since, or on one that never will.
 void Scrub::look_again_if_possible(const Log& log) {
   if (!given_up_with_ || !replica_.gap().empty() ||
-      given_up_with_ == Prospects{reach_of(environment_), log.gone}) {
+      given_up_with_ == Reachability{reach_of(environment_), log.gone}) {
     return;
   }
   given_up_with_.reset();
@@ -129,13 +129,13 @@ void Scrub::fill(const Log& log) {
     return write(gap.from, Bytes(entries.substr(0, claimed_entry_size(entries))));
   }
   const FetchRequest request{gap, log.sources(environment_.settings(), gap.from), kFillBytes};
-  const Prospects prospects{reach_of(environment_), log.gone};
+  const Reachability reachability{reach_of(environment_), log.gone};
   fetch(environment_, log.id, request, lifetime_.watch(),
-        [this, gap, prospects, &log](Fetched fetched) {
+        [this, gap, reachability, &log](Fetched fetched) {
           if (!fetched.entries.empty()) return write(gap.from, std::move(fetched.entries));
           const bool lost = fetched.heard_all(log.members_awaited());
           if (lost || fetched.is_out_of_reach(environment_)) {
-            if (!given_up_with_) given_up_with_ = prospects;
+            if (!given_up_with_) given_up_with_ = reachability;
             state_ = lost ? State::kFoundLoss : State::kFoundOutOfReach;
             return;
           }

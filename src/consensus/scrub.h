@@ -19,10 +19,10 @@ class Scrub {
  private:
   enum class State { kIdle, kBusy, kFoundDamage, kFoundLoss, kFoundOutOfReach };
   // While these stay the same, there is no more to find, nor to conclude.
-  struct Prospects {
+  struct Reachability {
     std::vector<Incarnation> reach;
     std::vector<ServerId> gone;
-    friend bool operator==(const Prospects&, const Prospects&) = default;
+    friend bool operator==(const Reachability&, const Reachability&) = default;
   };
 
   void give_up_until(Position end);
@@ -44,7 +44,7 @@ class Scrub {
   double share_of_pause_;  // That must pass before the next check.
   Instant fill_after_ = kLongAgo;
   std::optional<Position> lost_;
-  std::optional<Prospects> given_up_with_;
+  std::optional<Reachability> given_up_with_;
   bool mending_ = false;
   Lifetime lifetime_;
 };

@@ -16,32 +16,32 @@ constexpr int kRetriesBeforeFork = 4;
 
 void Leader::take() {
   const Settings& settings = environment_.settings();
-  const auto findings = seats_.findings();
-  const Verdict verdict = judge(settings, findings, mandate_.trust);
+  const auto findings = tracker_.findings();
+  const Verdict verdict = judge(settings, findings, plan_.trust);
   if (verdict.newest && verdict.newest->ballot >= ballot()) {
     return end("a record has a ballot as high", verdict.newest->ballot);
   }
-  if (verdict.may_lead() && !mandate_.recovery) return adopt(verdict);
+  if (verdict.may_lead() && !plan_.recovery) return adopt(verdict);
 
-  // The newest record may name members that the survey did not know of.
-  if (verdict.newest && !mandate_.recovery) {
+  // The newest record may name members that the pre-vote did not know of.
+  if (verdict.newest && !plan_.recovery) {
     for (const ServerId memory : memories_of(verdict.newest->record)) {
-      if (!std::ranges::count(mandate_.shunned, memory)) seats_.add(memory);
+      if (!std::ranges::count(plan_.excluded, memory)) tracker_.add(memory);
     }
-    if (const auto higher = seats_.tend(false)) return end("outbid", *higher);
+    if (const auto higher = tracker_.tend(false)) return end("outbid", *higher);
   }
   // A recovery cannot be undone, so it gives a memory that has only just started the time to be
   // heard.
-  const bool patient = mandate_.recovery &&
-                       environment_.now() - started_ < settings.retry_after * kRetriesBeforeFork;
-  const auto is_awaited = [&](const Seat& seat) {
-    return seat.replica ? !seat.replica->finding() : patient;
+  const bool patient =
+      plan_.recovery && environment_.now() - started_ < settings.retry_after * kRetriesBeforeFork;
+  const auto is_awaited = [&](const ReplicaProgress& progress) {
+    return progress.replica ? !progress.replica->finding() : patient;
   };
-  if (std::any_of(seats_.begin(), seats_.end(), is_awaited)) return;
+  if (std::any_of(tracker_.begin(), tracker_.end(), is_awaited)) return;
   // Nor does it go without one that has only missed a request: the next attempt will hear it.
   // Whether the log is lost shows only when it is loaded.
-  if (mandate_.recovery && !has_missed_a_memory() &&
-      bar_to_recovery(settings, findings, mandate_.trust, true).empty()) {
+  if (plan_.recovery && !has_missed_a_memory() &&
+      bar_to_recovery(settings, findings, plan_.trust, true).empty()) {
     return adopt(verdict);
   }
   if (may_read()) return begin_reading();
@@ -49,26 +49,26 @@ void Leader::take() {
 }
 
 bool Leader::has_missed_a_memory() const {
-  return std::any_of(seats_.begin(), seats_.end(), [&](const Seat& seat) {
-    return !seat.replica && environment_.contact(seat.memory) != Contact::kSilent &&
-           !environment_.last_info(seat.memory).disk_failing;
+  return std::any_of(tracker_.begin(), tracker_.end(), [&](const ReplicaProgress& progress) {
+    return !progress.replica && environment_.contact(progress.memory) != Contact::kSilent &&
+           !environment_.last_info(progress.memory).disk_failing;
   });
 }
 
 void Leader::adopt(const Verdict& verdict) {
   const Settings& settings = environment_.settings();
-  seats_.recognise_heirs();
+  tracker_.recognise_heirs();
   had_quorum_ = verdict.may_lead();
-  if (mandate_.recovery) members_ = choose_afresh(settings, seats_.findings());
+  if (plan_.recovery) members_ = choose_afresh(settings, tracker_.findings());
   if (verdict.newest) log_.newest = verdict.newest->record;
   log_.id = {settings.pod, settings.group, log_.newest.forks};
   log_.tail_start = log_.newest.checkpoint;
   phase_ = Phase::kLoading;
 
-  const auto findings = seats_.findings();
+  const auto findings = tracker_.findings();
   // A pod that allows for no rollbacks has chosen to trust its disks, and needs no alarm.
-  if (!mandate_.recovery && settings.rollbacks > 0 &&
-      !judge(settings, findings, {.vouched = mandate_.trust.vouched}).may_lead()) {
+  if (!plan_.recovery && settings.rollbacks > 0 &&
+      !judge(settings, findings, {.vouched = plan_.trust.vouched}).may_lead()) {
     taken_on_trust_ = fmt::format("{}. That is safe if at most {} of those disks was an old copy",
                                   explain(settings, findings), settings.rollbacks);
   }
@@ -80,15 +80,15 @@ void Leader::adopt(const Verdict& verdict) {
 void Leader::load(Fetched fetched) {
   if (ending_) return;
   log_.tail = std::move(fetched.entries);
-  const bool complete = complete_tail(log_.tail, log_.newest, seats_.findings());
+  const bool complete = complete_tail(log_.tail, log_.newest, tracker_.findings());
   const bool lost = !complete && log_.is_lost(fetched);
-  if (mandate_.recovery && had_quorum_ && !lost) return end("it needs no recovery after all");
-  if (mandate_.recovery && log_.tail.empty() && log_.newest.checkpoint != log_.newest.position) {
+  if (plan_.recovery && had_quorum_ && !lost) return end("it needs no recovery after all");
+  if (plan_.recovery && log_.tail.empty() && log_.newest.checkpoint != log_.newest.position) {
     log_.tail_start = Position(0);
     return salvage();
   }
   if (!replay(log_.tail)) return end_at_unreadable_log();
-  if (mandate_.recovery) return fork();
+  if (plan_.recovery) return fork();
   if (!complete) {
     end("the log since the last checkpoint could not be read");
     ending_->log = Ending::Log::kNotLoaded;
@@ -98,7 +98,7 @@ void Leader::load(Fetched fetched) {
   phase_ = Phase::kRewriting;
   in_flight_ = true;
   members_ = log_.newest.before;
-  seat_members();
+  track_members();
   environment_.note(Event::kRecordPosted, {});
   if (planted(Bug::kReportFromNeighbour)) decide();
 }
@@ -130,7 +130,7 @@ void Leader::fork() {
   const bool is_checkpoint = newest.position == newest.checkpoint;
   const bool is_kept =
       !is_checkpoint && log_.tail_start + log_.tail.size() == newest.position &&
-      (is_shown_decided(newest, seats_.findings()) || planted(Bug::kForkKeepsLoser));
+      (is_shown_decided(newest, tracker_.findings()) || planted(Bug::kForkKeepsLoser));
   if ((is_checkpoint || is_kept) && !replay(newest.entry)) return end_at_unreadable_log();
   if (is_kept) log_.append(newest.entry);
   const Position position = log_.tail_start + log_.tail.size();
@@ -139,7 +139,7 @@ void Leader::fork() {
   machine_.write_off();
   phase_ = Phase::kRewriting;
   propose_checkpoint();
-  seat_members();
+  track_members();
 }
 
 }  // namespace tenure::consensus

@@ -51,13 +51,14 @@ Result<std::unique_ptr<Context>> Context::open(const Config& config, Half half) 
   make_room_for_descriptors(static_cast<int>(half == Half::kProcess ? 1024 + 6 * servers : 256));
   auto poller = Poller::open();
   if (!poller) return tl::unexpected(poller.error());
-  Descriptor bell(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
-  if (!bell) return fail("cannot make an eventfd: {}; raise the limit on open files", last_error());
+  Descriptor doorbell(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
+  if (!doorbell)
+    return fail("cannot make an eventfd: {}; raise the limit on open files", last_error());
 
   Counter& sleeps = (*gauges)->sleeps;
   return std::unique_ptr<Context>(new Context{
       config, half, SecretKey::of_pod(config.pod, config.secret), *own, *listen, std::move(*gauges),
-      std::move(*faults), Loop(std::move(*poller), std::move(bell), may_spin(config), sleeps)});
+      std::move(*faults), Loop(std::move(*poller), std::move(doorbell), may_spin(config), sleeps)});
 }
 
 bool Context::on_this_machine(const SocketAddress& peer) const {

@@ -14,7 +14,7 @@ namespace {
 constexpr uint64_t kTurnsPerStep = 64;
 constexpr size_t kMaxHeldRequests = 1024;
 constexpr Duration kHoldCheck = 1ms;
-constexpr Duration kCensusPeriod = 100ms;
+constexpr Duration kAccessorCountPeriod = 100ms;
 
 }  // namespace
 
@@ -104,7 +104,7 @@ class HostDriver::Parts {
                                      published_.stale_writes_refused);
     gauges_.evictions.add(counters.evictions - published_.evictions);
     gauges_.frames_dropped.add(counters.requests_dropped - published_.requests_dropped);
-    if (counters.attaches != published_.attaches || now_ >= next_census_) {
+    if (counters.attaches != published_.attaches || now_ >= next_accessor_count_) {
       const memory::HostInfo info = host.info();
       gauges_.remote_accessors.set(info.remote_accessors.size());
       gauges_.disk_failing.set(info.disk_failing);
@@ -114,7 +114,7 @@ class HostDriver::Parts {
       gauges_.growth_bytes_per_day.set(info.disk.growth_bytes_per_day);
       gauges_.archived_bytes.set(info.disk.archived_bytes);
       gauges_.archive_failing.set(info.disk.archive > memory::ArchiveState::kWorking);
-      next_census_ = now_ + kCensusPeriod;
+      next_accessor_count_ = now_ + kAccessorCountPeriod;
     }
     published_ = counters;
   }
@@ -126,7 +126,7 @@ class HostDriver::Parts {
   Inbox requests_;
   std::vector<Arrival> held_;
   memory::Counters published_;
-  Instant next_census_ = kLongAgo;
+  Instant next_accessor_count_ = kLongAgo;
 };
 
 Result<std::unique_ptr<HostDriver>> HostDriver::open(const Config& config) {

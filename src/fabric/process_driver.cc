@@ -1,7 +1,7 @@
 #include "fabric/process_driver.h"
 
-#include "base/arrears.h"
 #include "base/clock.h"
+#include "base/queue_delay.h"
 #include "fabric/exit_word.h"
 #include "fabric/loop/task_queue.h"
 #include "fabric/transport.h"
@@ -78,8 +78,8 @@ class ProcessDriver::Parts final : private pod::Observer {
          [&](ServerId process, ByteView message) { node_.on_message(process, message); }});
     for (const ServerId process : std::exchange(context->closed, {})) node_.on_closed(process);
     const bool ran_all = run_tasks(had_tasks, now.instant);
-    arrears_.note(now.instant, ran_all && transport.next_due() > now.instant);
-    node_.note_arrears(arrears_.length());
+    queue_delay_.note(now.instant, ran_all && transport.next_due() > now.instant);
+    node_.note_queue_delay(queue_delay_.length());
     step_due_ = node_.end_step();
     if (std::exchange(new_ballot_, false)) publish_ballots();
     return step_due_;
@@ -131,7 +131,7 @@ class ProcessDriver::Parts final : private pod::Observer {
   std::vector<Instant> posted_at_;  // By group, of the record in flight.
   bool new_ballot_ = false;
   Instant step_due_ = kLongAgo;
-  Arrears arrears_;
+  QueueDelay queue_delay_;
   pod::Node node_;
 };
 

@@ -80,7 +80,7 @@ void Transport::post(ServerId memory, memory::Request request) {
   const Instant now = clock_now();
   for (Instant* stamp : to_stamp_) *stamp = now;
   to_stamp_.clear();
-  volley_.note_post(now);
+  burst_.note_post(now);
   gauges_.requests_posted.add();
   Faults& faults = context_.faults;
   if (faults.hold_armed(self_) && writes_a_record(request)) faults.catch_hold(self_);
@@ -129,7 +129,7 @@ void Transport::deliver_replies(Instant now, Receiver receiver) {
       continue;
     }
     gauges_.memory_op.record(now - arrival->frame.stamp);
-    volley_.note_reply(arrival->frame.stamp);
+    burst_.note_reply(arrival->frame.stamp);
     receiver.reply(arrival->from, std::move(*reply));
   }
 }
@@ -137,11 +137,11 @@ void Transport::deliver_replies(Instant now, Receiver receiver) {
 void Transport::deliver(Instant now, Receiver receiver) {
   deliver_replies(now, receiver);
   // A step that went on now would find no majority, and keep the other replies waiting.
-  const Instant give_up_at = now + Volley::kGap;
-  while (now < give_up_at && volley_.is_landing(now) && context_.loop.peek(now)) {
+  const Instant give_up_at = now + Burst::kGap;
+  while (now < give_up_at && burst_.is_landing(now) && context_.loop.peek(now)) {
     // After a pause, a reply could bear a time long after the step's, and set the pod's clock
     // ahead.
-    if (const Instant later = clock_now(); later < give_up_at + Volley::kGap) {
+    if (const Instant later = clock_now(); later < give_up_at + Burst::kGap) {
       now = later;
     } else {
       break;

@@ -1,9 +1,9 @@
 #pragma once
 
+#include "fabric/burst.h"
 #include "fabric/link/dialer.h"
 #include "fabric/link/listener.h"
 #include "fabric/signal/signal_port.h"
-#include "fabric/volley.h"
 #include "pod/world.h"
 
 namespace tenure::fabric {
@@ -54,7 +54,7 @@ class Transport final : public pod::Network {
   Gauges& gauges_;
   const ServerId self_;
   std::vector<Instant*> to_stamp_;
-  Volley volley_;
+  Burst burst_;
   Inbox replies_;
   Inbox messages_;
   Listener listener_;

@@ -203,7 +203,7 @@ struct HostInfo {
   std::vector<ServerId> remote_accessors;
   WallTime time;  // By the host's clock.
   DiskState disk;
-  // The asker's oldest operation on a space that has arrived and is not answered yet. It stands in
+  // The caller's oldest operation on a space that has arrived and is not answered yet. It stands in
   // for a transport's acknowledgements, which tell a slow operation from a lost one.
   std::optional<OpId> oldest_unanswered;
   // The incarnation of this server's process, if the kernel says that it has ended. Otherwise 0.

@@ -14,7 +14,7 @@ void Node::begin_step(Now now) { parts_->begin_step(now); }
 
 Instant Node::end_step() { return parts_->end_step(); }
 
-void Node::note_arrears(Duration length) { parts_->context.admission.note_arrears(length); }
+void Node::note_queue_delay(Duration length) { parts_->context.admission.note_queue_delay(length); }
 
 void Node::on_message(ServerId from, ByteView message) {
   if (from.value < parts_->context.layout.servers()) parts_->batcher.receive({from}, message);

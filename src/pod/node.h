@@ -33,7 +33,7 @@ class Node {
 
   // For how long every step has left calls or messages waiting. After a timeout's worth, proposals
   // and reads are refused.
-  void note_arrears(Duration length);
+  void note_queue_delay(Duration length);
   void on_message(ServerId from, ByteView message);
   // A connection with that process has closed. It is only a hint: see Monitor.
   void on_closed(ServerId process);

@@ -20,8 +20,8 @@ Plan plan_for_ageing() {
   plan.tuning = {.heartbeat = 1s, .timeout = 4s, .patience = 20s};
   plan.tuning.scrub_pause = 1h;
   // A read takes time in proportion to its size: about 10 Gbit/s.
-  plan.weather.piece_bytes = 1024;
-  plan.weather.piece_delay = 4us;
+  plan.conditions.piece_bytes = 1024;
+  plan.conditions.piece_delay = 4us;
   return plan;
 }
 
@@ -45,7 +45,7 @@ class AgeingPod {
   void live(uint64_t epochs) {
     for (uint64_t i = 0; i < epochs; ++i) {
       move_shards();
-      stage_.scheduler.run_for(stage_.plan.shape.epoch);
+      harness_.scheduler.run_for(harness_.plan.shape.epoch);
     }
   }
 
@@ -60,7 +60,7 @@ class AgeingPod {
       worst.leader_heap_bytes = std::max(worst.leader_heap_bytes, heap_with_leader - heap_bytes());
 
       first_ballot_.reset();
-      stage_.scheduler.run_for(2 * stage_.plan.tuning.timeout);
+      harness_.scheduler.run_for(2 * harness_.plan.tuning.timeout);
       EXPECT_NE(leader_, leader.id());
       worst.takeover = std::max(worst.takeover, last_leading_.time - first_ballot_.value().time);
       worst.takeover_bytes =
@@ -73,15 +73,15 @@ class AgeingPod {
   // Returns the most bytes that any one of the reads cost.
   uint64_t read_back_samples() {
     // The process that was last restarted is not ready yet.
-    stage_.scheduler.run_for(2 * stage_.plan.tuning.timeout);
+    harness_.scheduler.run_for(2 * harness_.plan.tuning.timeout);
     uint64_t most_bytes = 0;
-    for (const auto& [epoch, sample] : stage_.dice.sample(samples_, samples_.size())) {
+    for (const auto& [epoch, sample] : harness_.rng.sample(samples_, samples_.size())) {
       const uint64_t before = pod_.volume().reply_bytes;
       const auto answers = std::make_shared<pod::Answers>();
       pod_.any_process().call([answers, call = pod::ReadCall{epoch, sample.shards}](auto& node) {
         EXPECT_TRUE(node.read(call, [answers](pod::Answers got) { *answers = std::move(got); }));
       });
-      stage_.scheduler.run_for(20ms);
+      harness_.scheduler.run_for(20ms);
       const pod::Answers& read = *answers;
       EXPECT_EQ(read.outcomes, std::vector(kMovesPerEpoch, pod::Outcome::kDecided));
       EXPECT_EQ(read.primaries, sample.answers.primaries) << "epoch " << epoch.value;
@@ -113,13 +113,13 @@ class AgeingPod {
     pod::Answers answers;
   };
 
-  Reading reading() const { return {stage_.now(), pod_.volume().reply_bytes}; }
+  Reading reading() const { return {harness_.now(), pod_.volume().reply_bytes}; }
 
   void move_shards() {
-    pod::ProposeCall call{.epoch = stage_.epoch() + 1};
+    pod::ProposeCall call{.epoch = harness_.epoch() + 1};
     for (uint32_t i = 0; i < kMovesPerEpoch; ++i) {
-      call.shards.push_back(stage_.dice.below(kShards));
-      call.primaries.push_back(stage_.dice.below(pod_.processes.size()));
+      call.shards.push_back(harness_.rng.below(kShards));
+      call.primaries.push_back(harness_.rng.below(pod_.processes.size()));
       call.tags.push_back(++last_tag_);
     }
     pod_.process(leader_).call([this, call](pod::Node& node) {
@@ -130,8 +130,8 @@ class AgeingPod {
     });
   }
 
-  Stage stage_{plan_for_ageing()};
-  Pod pod_{stage_};
+  Harness harness_{plan_for_ageing()};
+  Pod pod_{harness_};
   ServerId leader_;
   std::optional<Reading> first_ballot_;
   Reading last_leading_;

@@ -8,7 +8,7 @@ namespace tenure::bench {
 namespace {
 
 // Group 0 has three memories. Clients were told of two epochs, and the memories hold both.
-class ReadBack : public ::testing::Test, protected Story, private Insides {
+class ReadBack : public ::testing::Test, protected Story, private Internals {
  protected:
   using Tables = std::map<uint64_t, std::vector<Value>>;
   struct Memory {

@@ -33,7 +33,7 @@ std::future<Reply<v1::Answers>> start_proposal(Client& client, uint64_t epoch, u
 
 // On a busy machine a healthy server can be late, and these tests need the client to stay put.
 Options patient(Options options) {
-  options.silence = options.second_opinion = 60s;
+  options.silence = options.hedge_timeout = 60s;
   return options;
 }
 
@@ -129,7 +129,7 @@ TEST(Client, DoesNotCallRefusedWhatMayStillLieAtItsFormerServer) {
   FakePod pod(2);
   pod.change([](State& state) { state.servers[1].refuses = true; });
   Options options = patient(pod.options());
-  options.second_opinion = 0s;
+  options.hedge_timeout = 0s;
   const auto client = Client::open(options).value();
   auto reply = start_proposal(*client, 99, 5);
   ASSERT_TRUE(pod.wait_until([](const State& state) { return state.servers[0].proposals == 1; }));

@@ -108,7 +108,7 @@ def test_it_changes_the_pod_and_its_table_follows(pod, client):
     assert not client.recover(0).possible
 
 
-def test_a_server_that_is_cut_off_gets_a_second_opinion_and_is_left(pod, client):
+def test_a_server_that_is_cut_off_gets_a_hedged_request_and_is_left(pod, client):
     lonely = client.ping().server
     pod.cli("fault", "cut", f"--pick=ids:{lonely}", "--what=server")
     eventually(

@@ -11,7 +11,7 @@ import tenure_pb2 as pb
 import tenure_pb2_grpc
 from local_pod import eventually
 from tenure import Failover, Outcome, Owner, Settled, Value
-from tenure.holdings import Holdings
+from tenure.owner_table import OwnerTable
 
 P, Q = 4, 5
 
@@ -87,7 +87,7 @@ def news(kind, epoch, primary=None):
 def test_the_highest_epoch_wins_in_whatever_order_and_however_often_it_is_told(primary):
     to_q, back_to_p = news(Failover, 8, Q), news(Failover, 9, P)
     for steps in set(itertools.permutations("qqppss")):
-        table = Holdings(primary)
+        table = OwnerTable(primary)
         table.apply(news(Settled, 7, P))
         seals = iter([news(Settled, 8, Q), news(Settled, 9, P)])
         told = 0
@@ -100,14 +100,14 @@ def test_the_highest_epoch_wins_in_whatever_order_and_however_often_it_is_told(p
 
 
 def test_a_failover_that_is_told_only_once_begins_a_tenure_for_the_server_that_held_the_shard():
-    table = Holdings(P)
+    table = OwnerTable(P)
     table.apply(news(Settled, 7, P))
     assert table.apply(news(Failover, 9, P)) == [0]
     assert table.owner(0) == Owner(P, 0, epoch=9, token=9)
 
 
 def test_a_tenure_ends_at_a_late_failover_to_the_same_server_and_at_missed_epochs():
-    table = Holdings(P)
+    table = OwnerTable(P)
     table.apply(news(Settled, 7, P))
     table.apply(news(Settled, 8))
     assert table.apply(news(Settled, 9, P)) == []

@@ -18,8 +18,8 @@ class CampaignTest : public testing::Test {
   // Returns whether b has come to lead.
   bool campaign_for(Duration length, Machine& machine, Duration step = 1ms) {
     for (; length > 0s && !(b.leader && b.leader->leading()); length -= step) {
-      if (auto mandate = b.leader ? std::nullopt : campaign.advance()) {
-        b.leader = std::make_unique<Leader>(b, machine, *std::move(mandate));
+      if (auto plan = b.leader ? std::nullopt : campaign.advance()) {
+        b.leader = std::make_unique<Leader>(b, machine, *std::move(plan));
       }
       cell.run();
       if (b.leader && b.leader->ending()) {

@@ -4,16 +4,16 @@ namespace tenure::consensus {
 
 bool Process::take_over(Trust trust) {
   look();
-  survey->go_by(std::move(trust));
-  auto mandate = survey->mandate({});
-  return mandate && lead(std::move(*mandate));
+  pre_vote->go_by(std::move(trust));
+  auto plan = pre_vote->plan({});
+  return plan && lead(std::move(*plan));
 }
 
-bool Process::stand_for(Duration length) {
+bool Process::campaign_for(Duration length) {
   constexpr int kSteps = 100;
   leader.reset();
   for (int step = 0; step < kSteps; ++step) {
-    if (auto mandate = campaign.advance(); mandate && lead(*std::move(mandate))) {
+    if (auto plan = campaign.advance(); plan && lead(*std::move(plan))) {
       campaign.note_success();
       return true;
     }
@@ -25,20 +25,20 @@ bool Process::stand_for(Duration length) {
 
 bool Process::recover() {
   look();
-  return bar_to_recovery(settings_, survey->findings(), {}).empty() &&
-         lead(survey->mandate_to_recover({}, Vouch::kDeclined));
+  return bar_to_recovery(settings_, pre_vote->findings(), {}).empty() &&
+         lead(pre_vote->plan_to_recover({}, Vouch::kDeclined));
 }
 
 void Process::look() {
   leader.reset();
-  survey = std::make_unique<Survey>(*this);
+  pre_vote = std::make_unique<PreVote>(*this);
   cell_.run();
 }
 
-bool Process::lead(Mandate mandate) {
-  const bool recovery = mandate.recovery;
+bool Process::lead(TakeoverPlan plan) {
+  const bool recovery = plan.recovery;
   machine = {};
-  leader = std::make_unique<Leader>(*this, machine, std::move(mandate));
+  leader = std::make_unique<Leader>(*this, machine, std::move(plan));
   cell_.run();
   if (recovery) {
     cell_.pass(settings_.retry_after * 4);
@@ -79,17 +79,17 @@ bool Process::step() {
   } else if (contact(posted.memory) != Contact::kSilent && !losing.erase(posted.memory.value)) {
     answer = cell_.perform(settings_.self, posted.memory, std::move(posted.verb));
   }
-  if (!posted.asker.expired()) posted.done(answer);
+  if (!posted.caller.expired()) posted.done(answer);
   return true;
 }
 
 Instant Process::now() const { return cell_.now_; }
 
-void Process::post(ServerId memory, memory::Verb verb, Lifetime::Watch asker, OnAnswer done) {
+void Process::post(ServerId memory, memory::Verb verb, Lifetime::Watch caller, OnAnswer done) {
   if (std::holds_alternative<memory::Write>(verb) && delayed_from_first_write.erase(memory.value)) {
     delayed.insert(memory.value);
   }
-  posted_.push_back({memory, std::move(verb), std::move(asker), std::move(done)});
+  posted_.push_back({memory, std::move(verb), std::move(caller), std::move(done)});
 }
 
 Contact Process::contact(ServerId memory) const {

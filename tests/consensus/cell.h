@@ -40,12 +40,12 @@ class Process : public Environment {
  public:
   Process(Cell& cell, Settings settings) : cell_(cell), settings_(std::move(settings)) {}
 
-  // Surveys, and takes over if that is allowed. Returns whether it then leads.
+  // Holds a pre-vote, and takes over if that is allowed. Returns whether it then leads.
   bool take_over(Trust trust = {});
   // Campaigns for at most this long. Returns whether it then leads.
-  bool stand_for(Duration length);
+  bool campaign_for(Duration length);
   bool recover();
-  bool lead(Mandate mandate);
+  bool lead(TakeoverPlan plan);
   // Returns whether the word was decided.
   bool append(ByteView word);
   // Gives every background task the time to finish.
@@ -62,7 +62,7 @@ class Process : public Environment {
   // It knows that it cannot reach these.
   std::set<uint32_t> unreachable;
 
-  std::unique_ptr<Survey> survey;
+  std::unique_ptr<PreVote> pre_vote;
   Random random{1};
   Campaign campaign{*this, random};
   Words machine;
@@ -72,7 +72,7 @@ class Process : public Environment {
   void allow_rollbacks(uint32_t rollbacks) { settings_.rollbacks = rollbacks; }
   const Settings& settings() const override { return settings_; }
   Instant now() const override;
-  void post(ServerId memory, memory::Verb verb, Lifetime::Watch asker, OnAnswer done) override;
+  void post(ServerId memory, memory::Verb verb, Lifetime::Watch caller, OnAnswer done) override;
   Contact contact(ServerId memory) const override;
   const memory::HostInfo& last_info(ServerId memory) const override;
   void note(Event event, std::string_view) override { events.insert(event); }
@@ -82,7 +82,7 @@ class Process : public Environment {
   struct Posted {
     ServerId memory;
     memory::Verb verb;
-    Lifetime::Watch asker;
+    Lifetime::Watch caller;
     OnAnswer done;
   };
 

@@ -69,11 +69,11 @@ TEST_F(LeaderTest, ADeposedLeadersLateWritesAreRefused) {
 }
 
 TEST_F(LeaderTest, ADeposedLeaderCannotConfirm) {
-  const uint64_t before = a.leader->draw_ticket();
+  const uint64_t before = a.leader->request_read_index();
   cell.run();
   EXPECT_TRUE(a.leader->is_confirmed(before));
   ASSERT_TRUE(b.take_over());
-  const uint64_t after = a.leader->draw_ticket();
+  const uint64_t after = a.leader->request_read_index();
   cell.run();
   EXPECT_FALSE(a.leader->is_confirmed(after));
 }
@@ -139,17 +139,17 @@ TEST_F(LeaderTest, ARestartedMemoryIsTakenAgainUnderTheSameBallot) {
 // Here b and c stand for two lives of one process. The first has won, but has written nothing yet.
 TEST_F(LeaderTest, OfTwoLivesWithOneBallotOnlyTheFirstWins) {
   a.leader.reset();
-  Survey survey(b);
+  PreVote pre_vote(b);
   cell.run();
-  const Mandate mandate = survey.mandate({}).value();
+  const TakeoverPlan plan = pre_vote.plan({}).value();
   b.delayed_from_first_write = {0, 1, 2};
-  EXPECT_FALSE(b.lead(mandate));
+  EXPECT_FALSE(b.lead(plan));
 
   // Whether its requests for the grants are refused, flushed or lost, it must not ask again.
   std::set<uint32_t> neither;
   for (std::set<uint32_t>* fate : {&neither, &c.flushing, &c.losing}) {
     *fate = {0, 1, 2};
-    EXPECT_FALSE(c.lead(mandate));
+    EXPECT_FALSE(c.lead(plan));
     c.keep_house();
     EXPECT_TRUE(c.leader->ending());
   }
@@ -165,7 +165,7 @@ TEST_F(LeaderTest, AMemoryThatForgotHasNoVote) {
   cell.wipe(0);
   cell.stop(1);
   EXPECT_FALSE(b.take_over());
-  EXPECT_THAT(explain(b.settings(), b.survey->findings()), HasSubstr("memory 0 came back empty"));
+  EXPECT_THAT(explain(b.settings(), b.pre_vote->findings()), HasSubstr("memory 0 came back empty"));
 }
 
 TEST_F(LeaderTest, EveryMemoryCanBeWipedInTurn) {
@@ -379,9 +379,9 @@ class TwoSparesTest : public LeaderTest {
   // The spares answer first.
   void begin_recovery() {
     ASSERT_FALSE(b.take_over());
-    Mandate mandate = b.survey->mandate_to_recover({}, Vouch::kDeclined);
-    std::ranges::reverse(mandate.memories);
-    b.lead(std::move(mandate));
+    TakeoverPlan plan = b.pre_vote->plan_to_recover({}, Vouch::kDeclined);
+    std::ranges::reverse(plan.memories);
+    b.lead(std::move(plan));
   }
 };
 
@@ -419,12 +419,12 @@ TEST_F(TwoSparesTest, ARecoveryThatLosesAMemberGivesUp) {
   EXPECT_TRUE(b.leader->ending());
 }
 
-TEST_F(TwoSparesTest, ARecoveryHearsAMemoryThatHasComeBackSinceItsSurvey) {
+TEST_F(TwoSparesTest, ARecoveryHearsAMemoryThatHasComeBackSinceItsPreVote) {
   cut_power();
   b.unreachable = {2};
   ASSERT_FALSE(b.take_over());
   b.leader =
-      std::make_unique<Leader>(b, b.machine, b.survey->mandate_to_recover({}, Vouch::kDeclined));
+      std::make_unique<Leader>(b, b.machine, b.pre_vote->plan_to_recover({}, Vouch::kDeclined));
   cell.run();
   cell.pass(b.settings().retry_after * 2);
   b.unreachable = {};
@@ -436,7 +436,7 @@ TEST_F(TwoSparesTest, ARecoveryDoesNotGoOnWithoutAMemoryThatOnlyMissedARequest) 
   cut_power();
   ASSERT_FALSE(b.take_over());
   b.losing = {2};
-  EXPECT_FALSE(b.lead(b.survey->mandate_to_recover({}, Vouch::kDeclined)));
+  EXPECT_FALSE(b.lead(b.pre_vote->plan_to_recover({}, Vouch::kDeclined)));
   EXPECT_TRUE(b.recover());
 }
 
@@ -455,10 +455,10 @@ TEST_F(SpareTest, AnInterruptedRecoveryUndoesNothingThatIsDecidedAfterIt) {
   ASSERT_FALSE(b.take_over());
 
   // The recovery chooses the spare, and its record reaches no other disk that stays.
-  Mandate mandate = b.survey->mandate_to_recover({}, Vouch::kDeclined);
-  std::ranges::reverse(mandate.memories);
+  TakeoverPlan plan = b.pre_vote->plan_to_recover({}, Vouch::kDeclined);
+  std::ranges::reverse(plan.memories);
   b.delayed_from_first_write = {1};
-  b.lead(std::move(mandate));
+  b.lead(std::move(plan));
   ASSERT_FALSE(b.leader->leading());
   ASSERT_THAT(cell.store(3).view(kSpace, Region::kBuffer0), Not(IsEmpty()));
   b.leader.reset();
@@ -483,9 +483,9 @@ TEST_F(SpareTest, ATakeoverFindsARecordThatReachedOnlyASpare) {
   cell.run();
   a.delayed = {0, 2};
   a.append("only on the spare");
-  b.survey = std::make_unique<Survey>(b);
+  b.pre_vote = std::make_unique<PreVote>(b);
   cell.run();
-  EXPECT_THAT(b.survey->mandate({}).value().memories, testing::Contains(ServerId(3)));
+  EXPECT_THAT(b.pre_vote->plan({}).value().memories, testing::Contains(ServerId(3)));
 }
 
 TEST_F(SpareTest, NoGroupWaitsForServersThatWereRemoved) {
@@ -494,9 +494,9 @@ TEST_F(SpareTest, NoGroupWaitsForServersThatWereRemoved) {
   ASSERT_FALSE(b.take_over());
   Settings settings = b.settings();
   settings.cell.erase(settings.cell.begin(), settings.cell.begin() + 2);
-  EXPECT_EQ(judge(settings, b.survey->findings()).kind, Verdict::Kind::kTooFew);
+  EXPECT_EQ(judge(settings, b.pre_vote->findings()).kind, Verdict::Kind::kTooFew);
   settings.removed = {ServerId(0), ServerId(1)};
-  EXPECT_EQ(judge(settings, b.survey->findings()).kind, Verdict::Kind::kHopeless);
+  EXPECT_EQ(judge(settings, b.pre_vote->findings()).kind, Verdict::Kind::kHopeless);
 }
 
 TEST_F(SpareTest, AMemoryThatStaysAwayIsReplacedWithAllTheHistory) {

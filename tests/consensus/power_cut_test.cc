@@ -27,7 +27,7 @@ class PowerCut : public testing::Test {
     EXPECT_THAT(b.machine.words, ElementsAre("reported"));
     EXPECT_TRUE(b.append("next"));
   }
-  const Survey& refusal() { return *b.campaign.refusal(); }
+  const PreVote& refusal() { return *b.campaign.refusal(); }
 
   Cell cell{6, 5};
   Process& a = cell.process(0);
@@ -36,16 +36,16 @@ class PowerCut : public testing::Test {
 };
 
 TEST_F(PowerCut, AllMembersResumeAtOnceAndRaiseNoAlarm) {
-  ASSERT_TRUE(b.stand_for(1s));
+  ASSERT_TRUE(b.campaign_for(1s));
   expect_nothing_lost();
   EXPECT_FALSE(b.events.contains(Event::kResumedOnTrust));
 }
 
 TEST_F(PowerCut, FourOfFiveResumeAfterTheWaitAndRaiseAnAlarm) {
   cell.stop(0);
-  EXPECT_FALSE(b.stand_for(wait * 9 / 10));
+  EXPECT_FALSE(b.campaign_for(wait * 9 / 10));
   EXPECT_THAT(b.campaign.trouble(), HasSubstr("resumes without them"));
-  ASSERT_TRUE(b.stand_for(wait / 5));
+  ASSERT_TRUE(b.campaign_for(wait / 5));
   expect_nothing_lost();
   EXPECT_EQ(b.events.count(Event::kResumedOnTrust), 1);
 
@@ -56,25 +56,25 @@ TEST_F(PowerCut, FourOfFiveResumeAfterTheWaitAndRaiseAnAlarm) {
 
 TEST_F(PowerCut, OneEmptyDiskIsNoReasonForARecovery) {
   cell.wipe(0);
-  ASSERT_FALSE(b.stand_for(1s));
+  ASSERT_FALSE(b.campaign_for(1s));
   EXPECT_FALSE(refusal().needs_recovery());
   EXPECT_NE(refusal().bar_to_recovery(Vouch::kOffer), "");
   EXPECT_NE(refusal().bar_to_recovery(Vouch::kDeclined), "");
-  EXPECT_FALSE(a.lead(refusal().mandate_to_recover({}, Vouch::kDeclined)));
-  ASSERT_TRUE(b.stand_for(wait * 2));
+  EXPECT_FALSE(a.lead(refusal().plan_to_recover({}, Vouch::kDeclined)));
+  ASSERT_TRUE(b.campaign_for(wait * 2));
   expect_nothing_lost();
 }
 
 TEST_F(PowerCut, TheWaitBeginsWhenPowerIsBack) {
   for (uint32_t id = 0; id < 5; ++id) cell.stop(id);
-  EXPECT_FALSE(b.stand_for(wait * 2));
+  EXPECT_FALSE(b.campaign_for(wait * 2));
   for (uint32_t id = 1; id < 5; ++id) cell.restart(id);
-  EXPECT_FALSE(b.stand_for(wait / 2));
+  EXPECT_FALSE(b.campaign_for(wait / 2));
 }
 
 TEST_F(PowerCut, AWaitFromAnEarlierPowerCutDoesNotCount) {
   b.unreachable = {0, 1};
-  EXPECT_FALSE(b.stand_for(wait * 2));
+  EXPECT_FALSE(b.campaign_for(wait * 2));
   a.unreachable = {0};
   ASSERT_TRUE(a.take_over({.rollbacks = 1}));
   a.keep_house();
@@ -82,26 +82,26 @@ TEST_F(PowerCut, AWaitFromAnEarlierPowerCutDoesNotCount) {
   cut_power();
   b.unreachable = {0};
   b.campaign.withdraw();
-  EXPECT_FALSE(b.stand_for(wait / 2));
+  EXPECT_FALSE(b.campaign_for(wait / 2));
 }
 
 TEST_F(PowerCut, ABareMajorityWaitsForAVouch) {
   cell.stop(0);
   cell.stop(1);
-  ASSERT_FALSE(b.stand_for(wait * 3));
+  ASSERT_FALSE(b.campaign_for(wait * 3));
   EXPECT_THAT(refusal().awaiting_vouch(), ElementsAre(ServerId(2), ServerId(3), ServerId(4)));
   b.campaign.vouch_for({cell.member(2), cell.member(3)});
-  ASSERT_FALSE(b.stand_for(1s));
+  ASSERT_FALSE(b.campaign_for(1s));
   EXPECT_THAT(refusal().awaiting_vouch(), ElementsAre(ServerId(4)));
   b.campaign.vouch_for({cell.member(4)});
-  ASSERT_TRUE(b.stand_for(1s));
+  ASSERT_TRUE(b.campaign_for(1s));
   expect_nothing_lost();
 }
 
 TEST_F(PowerCut, NoVouchMakesAMajorityOfAMinority) {
   for (const uint32_t id : {0, 1, 2}) cell.wipe(id);
   b.campaign.vouch_for({cell.member(2), cell.member(3), cell.member(4)});
-  ASSERT_FALSE(b.stand_for(wait * 2));
+  ASSERT_FALSE(b.campaign_for(wait * 2));
   EXPECT_THAT(refusal().awaiting_vouch(), IsEmpty());
   EXPECT_EQ(refusal().bar_to_recovery(Vouch::kOffer), "");
 }
@@ -110,24 +110,24 @@ TEST_F(PowerCut, WithNoRollbacksABareMajorityResumesAtOnce) {
   cell.stop(0);
   cell.stop(1);
   b.allow_rollbacks(0);
-  ASSERT_TRUE(b.stand_for(1s));
+  ASSERT_TRUE(b.campaign_for(1s));
   expect_nothing_lost();
 }
 
 TEST_F(PowerCut, WithTwoRollbacksFourOfFiveNeverResume) {
   cell.stop(0);
   b.allow_rollbacks(2);
-  EXPECT_FALSE(b.stand_for(wait * 3));
+  EXPECT_FALSE(b.campaign_for(wait * 3));
 }
 
 TEST_F(PowerCut, ARecoveryIsRefusedUntilTheVouchIsDeclined) {
   cell.wipe(0);
   cell.wipe(1);
-  ASSERT_FALSE(b.stand_for(1s));
+  ASSERT_FALSE(b.campaign_for(1s));
   EXPECT_TRUE(refusal().needs_recovery());
   EXPECT_THAT(refusal().bar_to_recovery(Vouch::kOffer), HasSubstr("can establish every decision"));
-  EXPECT_FALSE(a.lead(refusal().mandate_to_recover({}, Vouch::kOffer)));
-  ASSERT_FALSE(b.stand_for(1s));
+  EXPECT_FALSE(a.lead(refusal().plan_to_recover({}, Vouch::kOffer)));
+  ASSERT_FALSE(b.campaign_for(1s));
   EXPECT_EQ(refusal().bar_to_recovery(Vouch::kDeclined), "");
   EXPECT_TRUE(b.recover());
 }

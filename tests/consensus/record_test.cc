@@ -108,7 +108,7 @@ TEST(Index, ReachesAnyOfManyCheckpointsInAFewHops) {
     int hops = 0;
     for (uint64_t at = kCount - 1; at != sought + 1; ++hops) {
       ASSERT_LT(hops, 4) << sought;
-      at = std::ranges::upper_bound(indexes[at], sought, {}, &Landmark::number)->number;
+      at = std::ranges::upper_bound(indexes[at], sought, {}, &CheckpointRef::number)->number;
     }
   }
 }

@@ -21,7 +21,7 @@ class ComesBack : public Rig {
     EXPECT_EQ(store->identity(), identity);
     EXPECT_EQ(read({kSpace, Region::kLog}, 4), "anew");
   }
-  Origin origin() const { return read_remains(site).value().origin; }
+  Origin origin() const { return read_offline_regions(site).value().origin; }
   void run_and_stop(uint64_t count) {
     open();
     work(count);
@@ -181,11 +181,11 @@ TEST_F(ComesBack, WithAnyByteOfItsWitnessFlipped) {
   uint64_t damaged = 0;
   for (uint64_t offset = 0; offset < 4096 + 100; ++offset) {
     flip(site.witness, offset);
-    Remains remains = read_remains(site).value();
-    if (remains.origin == Origin::kKept) {
-      ASSERT_EQ(remains.spaces[kSpace].buffer1, "only in the witness") << offset;
+    OfflineRegions offline = read_offline_regions(site).value();
+    if (offline.origin == Origin::kKept) {
+      ASSERT_EQ(offline.spaces[kSpace].buffer1, "only in the witness") << offset;
     }
-    damaged += remains.origin == Origin::kDamaged;
+    damaged += offline.origin == Origin::kDamaged;
     flip(site.witness, offset);
   }
   EXPECT_GT(damaged, kChangeHeadBytes);

@@ -144,7 +144,7 @@ TEST_F(Files, ALogMayBeHugeAndSparse) {
   EXPECT_EQ(read({kSpace, Region::kLog, far.offset - 1}, 4), Bytes("\0far", 4));
   EXPECT_LT(history_bytes(site.dir), 1 << 20);
   stop();
-  EXPECT_EQ(read_remains(site)->spaces[kSpace].log.substr(far.offset), "far");
+  EXPECT_EQ(read_offline_regions(site)->spaces[kSpace].log.substr(far.offset), "far");
 }
 
 TEST_F(Files, HistoryThatIsNotCachedIsRead) {
@@ -155,14 +155,14 @@ TEST_F(Files, HistoryThatIsNotCachedIsRead) {
   EXPECT_TRUE(matches_model());
 }
 
-TEST_F(Files, TheRemainsOfAKilledHostHoldAllThatItAcknowledged) {
+TEST_F(Files, TheOfflineRegionsOfAKilledHostHoldAllThatItAcknowledged) {
   work_and_die(Durability::kMemory, 2000);
   const Bytes journal_before = read_file(journal());
-  const Result<Remains> remains = read_remains(site);
-  ASSERT_TRUE(remains);
-  EXPECT_EQ(remains->origin, Origin::kKept);
-  EXPECT_EQ(remains->spaces.size(), model.spaces());
-  for (const auto& [space, found] : remains->spaces) {
+  const Result<OfflineRegions> offline = read_offline_regions(site);
+  ASSERT_TRUE(offline);
+  EXPECT_EQ(offline->origin, Origin::kKept);
+  EXPECT_EQ(offline->spaces.size(), model.spaces());
+  for (const auto& [space, found] : offline->spaces) {
     EXPECT_EQ(found.highest_key, model.highest_key(space));
     EXPECT_TRUE(found.buffer0 == model.view(space, Region::kBuffer0));
     EXPECT_TRUE(found.buffer1 == model.view(space, Region::kBuffer1));

@@ -1,8 +1,8 @@
-// etcd's settlers must do the same job as a pod, or the comparison says nothing.
+// etcd's controllers must do the same job as a pod, or the comparison says nothing.
 #include <gmock/gmock.h>
 
-#include "lab/etcd/chooser.h"
 #include "lab/etcd/history.h"
+#include "lab/etcd/placer.h"
 
 namespace tenure::etcd {
 namespace {
@@ -22,8 +22,8 @@ class EtcdFailover : public testing::Test {
 
   // As "epoch: primary".
   std::string fail_over(const std::vector<Health>& health) {
-    const std::optional<Seal> seal = chooser_.fail_over(table_, health);
-    EXPECT_EQ(chooser_.needs_failover(table_, health), seal.has_value());
+    const std::optional<Seal> seal = placer_.fail_over(table_, health);
+    EXPECT_EQ(placer_.needs_failover(table_, health), seal.has_value());
     if (!seal) return "none";
     commit(*seal);
     return fmt::format("{}: {}", seal->epoch, seal->choices.at(0).value.primary);
@@ -36,11 +36,11 @@ class EtcdFailover : public testing::Test {
 
   void seal(const std::vector<Health>& health) {
     const Epoch epoch = table_.epoch + 1;
-    commit({.epoch = epoch, .choices = chooser_.choose(epoch, table_, health)});
+    commit({.epoch = epoch, .choices = placer_.choose(epoch, table_, health)});
   }
 
   Plan plan_{.racks = {RackId(0), RackId(1), RackId(2), RackId(3)}, .shards = 1};
-  Chooser chooser_{plan_};
+  Placer placer_{plan_};
   Table table_{.values = std::vector<ownership::Value>(1)};
   History history_{1};
 };
@@ -58,7 +58,7 @@ TEST_F(EtcdFailover, OnlyAnEarlyReadSeesItBeforeTheSeal) {
 }
 
 TEST_F(EtcdFailover, AWaitingProposalWins) {
-  chooser_.hear({Epoch(8), {{0, {.primary = 3, .tag = 5}}}}, Epoch(7));
+  placer_.hear({Epoch(8), {{0, {.primary = 3, .tag = 5}}}}, Epoch(7));
   EXPECT_EQ(fail_over({kDead, kPunctual, kPunctual, kPunctual}), "8: 3");
 }
 

@@ -2,10 +2,10 @@
 
 #include <thread>
 
+#include "fabric/burst.h"
 #include "fabric/inbox.h"
 #include "fabric/link/backlog.h"
 #include "fabric/loop/task_queue.h"
-#include "fabric/volley.h"
 
 namespace tenure::fabric {
 namespace {
@@ -84,21 +84,21 @@ TEST(TaskQueue, RefusesWhenFullOrClosed) {
   EXPECT_FALSE(queue.push(3));
 }
 
-TEST(Volley, IsLandingOnlyFromItsFirstPromptReplyUntilAMajority) {
+TEST(Burst, IsLandingOnlyFromItsFirstPromptReplyUntilAMajority) {
   const Instant start = Instant() + 1s;
-  Volley volley;
-  volley.note_post(start - 1ms);
-  for (int post = 0; post < 5; ++post) volley.note_post(start + post * 300ns);
+  Burst burst;
+  burst.note_post(start - 1ms);
+  for (int post = 0; post < 5; ++post) burst.note_post(start + post * 300ns);
   const Instant soon = start + 3us;
-  volley.note_reply(start - 1ms);
-  EXPECT_FALSE(volley.is_landing(soon));
-  volley.note_reply(start);
-  EXPECT_TRUE(volley.is_landing(soon));
-  EXPECT_FALSE(volley.is_landing(soon + Volley::kPrompt));
-  volley.note_reply(start + 300ns);
-  EXPECT_TRUE(volley.is_landing(soon));
-  volley.note_reply(start + 600ns);
-  EXPECT_FALSE(volley.is_landing(soon));
+  burst.note_reply(start - 1ms);
+  EXPECT_FALSE(burst.is_landing(soon));
+  burst.note_reply(start);
+  EXPECT_TRUE(burst.is_landing(soon));
+  EXPECT_FALSE(burst.is_landing(soon + Burst::kPrompt));
+  burst.note_reply(start + 300ns);
+  EXPECT_TRUE(burst.is_landing(soon));
+  burst.note_reply(start + 600ns);
+  EXPECT_FALSE(burst.is_landing(soon));
 }
 
 }  // namespace

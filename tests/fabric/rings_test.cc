@@ -17,7 +17,7 @@ std::vector<Descriptor> copy_of(std::array<int, 3> offer) {
 
 bool rang(const Rings& rings) {
   eventfd_t times = 0;
-  return eventfd_read(rings.bell(), &times) == 0;
+  return eventfd_read(rings.doorbell(), &times) == 0;
 }
 
 class RingsTest : public testing::Test {
@@ -63,7 +63,7 @@ TEST_F(RingsTest, ShortFramesStayInOnePage) {
   EXPECT_EQ(file().st_blocks * 512, 4096);
 }
 
-TEST_F(RingsTest, TheBellRingsOnlyForASleeper) {
+TEST_F(RingsTest, TheDoorbellRingsOnlyForASleeper) {
   writer.write("awake");
   writer.notify();
   EXPECT_FALSE(rang(reader));
@@ -79,7 +79,7 @@ TEST_F(RingsTest, TheBellRingsOnlyForASleeper) {
   EXPECT_FALSE(rang(reader));
 }
 
-TEST_F(RingsTest, TheBellRingsForRoomOnlyIfThatIsAwaited) {
+TEST_F(RingsTest, TheDoorbellRingsForRoomOnlyIfThatIsAwaited) {
   for (const bool wants_room : {false, true}) {
     ASSERT_LT(writer.write(Bytes(Rings::kCapacity, 'x')), Rings::kCapacity);
     ASSERT_TRUE(writer.sleep(wants_room));

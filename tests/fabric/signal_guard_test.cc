@@ -54,7 +54,7 @@ class SignalGuardTest : public testing::Test {
   std::set<std::pair<Bytes, ServerId>> recording;
 };
 
-TEST_F(SignalGuardTest, SignalsSentBeforeTheTicketCameArriveOnce) {
+TEST_F(SignalGuardTest, SignalsSentBeforeTheCookieCameArriveOnce) {
   const Bytes first = wrap("first");
   const Bytes second = wrap("second");
   EXPECT_THAT(carry(first), ElementsAre("first", "second"));

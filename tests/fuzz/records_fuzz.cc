@@ -23,7 +23,7 @@ struct Forgery {
 void read_entry(const Entry& entry) {
   const auto checkpoint = parse_checkpoint(entry);
   if (!checkpoint) return;
-  const Landmark& last = checkpoint->index.back();
+  const CheckpointRef& last = checkpoint->index.back();
   const Index next = extend_index(checkpoint->index, last.mark, last.position + 1);
   TENURE_CHECK(next.back().position == last.position + 1);
 }

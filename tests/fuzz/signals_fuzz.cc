@@ -14,21 +14,21 @@ constexpr uint32_t kServers = 4;
 constexpr ServerId kSelf(0);
 constexpr ServerId kPeer(1);
 constexpr Instant kStart(1h);
-constexpr size_t kTicketOffset = 16;
+constexpr size_t kCookieOffset = 16;
 
 struct Step {
   uint16_t after_ms = 0;
   bool is_signed = false;
-  bool has_ticket = false;
+  bool has_cookie = false;
   Bytes datagram;  // Without its tag.
-  TENURE_FIELDS(after_ms, is_signed, has_ticket, datagram)
+  TENURE_FIELDS(after_ms, is_signed, has_cookie, datagram)
 };
 
 Bytes signal_from(ServerId from, ServerId to) {
   return SignalGuard(pod_key(), from, kServers, kStart).wrap(to, {kStart, {}, "signal"});
 }
 
-Bytes ticket_from(SignalGuard& guard, ByteView signal) {
+Bytes cookie_from(SignalGuard& guard, ByteView signal) {
   return std::get<SignalGuard::Answer>(guard.unwrap(signal, kStart)).datagrams.at(0);
 }
 
@@ -43,13 +43,13 @@ void run(ByteView input) {
   SignalGuard guard(pod_key(), kSelf, kServers, kStart);
   const Bytes signal = signal_from(kPeer, kSelf);
   TENURE_CHECK(key.verify(without_tag(signal), signal.substr(signal.size() - fabric::kTagBytes)));
-  const Bytes ticket = ticket_from(guard, signal).substr(kTicketOffset, sizeof(uint64_t));
+  const Bytes cookie = cookie_from(guard, signal).substr(kCookieOffset, sizeof(uint64_t));
 
   Instant now = kStart;
-  for (auto& [after_ms, is_signed, has_ticket, datagram] : steps_of<Step>(input)) {
+  for (auto& [after_ms, is_signed, has_cookie, datagram] : steps_of<Step>(input)) {
     guard.wrap(kPeer, {now += after_ms * 1ms, {}, "own"});
-    if (has_ticket && datagram.size() >= kTicketOffset) {
-      datagram.replace(kTicketOffset, ticket.size(), ticket);
+    if (has_cookie && datagram.size() >= kCookieOffset) {
+      datagram.replace(kCookieOffset, cookie.size(), cookie);
     }
     if (!is_signed) {
       TENURE_CHECK(!std::holds_alternative<fabric::Arrival>(guard.unwrap(datagram, now)));
@@ -67,9 +67,9 @@ void run(ByteView input) {
 
 std::vector<Bytes> seeds() {
   SignalGuard peer(pod_key(), kPeer, kServers, kStart);
-  const Bytes ticket = ticket_from(peer, signal_from(kSelf, kPeer));
+  const Bytes cookie = cookie_from(peer, signal_from(kSelf, kPeer));
   const Bytes signal = signal_from(kPeer, kSelf);
-  return {script<Step>({{0, true, false, without_tag(ticket)},
+  return {script<Step>({{0, true, false, without_tag(cookie)},
                         {1, true, true, without_tag(signal)},
                         {1, false, false, signal}})};
 }

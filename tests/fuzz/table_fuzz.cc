@@ -55,7 +55,7 @@ void run(ByteView input) {
   const auto restore = [&](const Restore& snapshot) {
     ledger.restore(snapshot.bytes);
     append(log, consensus::EntryKind::kCheckpoint,
-           consensus::make_checkpoint({{consensus::Landmark{}}, snapshot.bytes}));
+           consensus::make_checkpoint({{consensus::CheckpointRef{}}, snapshot.bytes}));
   };
   const auto apply = [&](const Bytes& bytes) {
     const Epoch before = table.settled();

@@ -11,7 +11,7 @@ class LoneProcess : public PodMap {
  protected:
   std::string failed_check() {
     simulation_->examine();
-    return stage().failure() ? stage().failure()->check : "";
+    return harness().failure() ? harness().failure()->check : "";
   }
   void TearDown() override { planted_bug = Bug::kNone; }
 };

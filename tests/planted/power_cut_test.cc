@@ -15,12 +15,12 @@ bool knows(const Process& process, ByteView word) {
   return std::ranges::count(process.machine.words, word) > 0;
 }
 
-Mandate mandate_of(Process& process, Cell& cell) {
-  Survey survey(process);
+TakeoverPlan plan_of(Process& process, Cell& cell) {
+  PreVote pre_vote(process);
   cell.run();
-  Mandate mandate = survey.mandate({}).value();
-  mandate.trust = kOneRollback;
-  return mandate;
+  TakeoverPlan plan = pre_vote.plan({}).value();
+  plan.trust = kOneRollback;
+  return plan;
 }
 
 // Each story returns whether it ended well.
@@ -36,9 +36,9 @@ bool the_first_to_answer_include_an_old_copy() {
   a.leader.reset();
   roll_back();
 
-  Mandate mandate = mandate_of(b, cell);
+  TakeoverPlan plan = plan_of(b, cell);
   b.delayed = {0, 1};
-  b.lead(std::move(mandate));
+  b.lead(std::move(plan));
   b.delayed = {};
   cell.run();
   return knows(b, "x");
@@ -49,8 +49,8 @@ bool an_old_copy_has_forgotten_a_higher_ballot() {
   Process& low = cell.process(0);
   Process& high = cell.process(1);
   const auto roll_back = cell.copy_disk(2);
-  Mandate lower = mandate_of(low, cell);
-  Mandate higher = mandate_of(high, cell);
+  TakeoverPlan lower = plan_of(low, cell);
+  TakeoverPlan higher = plan_of(high, cell);
   high.delayed = {0, 1, 3, 4};
   high.lead(std::move(higher));
   roll_back();
@@ -77,9 +77,9 @@ bool a_bare_majority_of_heirs_confirms() {
   cell.stop(4);
   a.take_over(kOneRollback);
   a.delayed = {3};
-  const uint64_t ticket = a.leader->draw_ticket();
+  const uint64_t read_index = a.leader->request_read_index();
   cell.run();
-  return a.leader->leading() && !a.leader->is_confirmed(ticket);
+  return a.leader->leading() && !a.leader->is_confirmed(read_index);
 }
 
 bool disks_are_rolled_back_in_turn_under_a_deposed_leader() {
@@ -117,7 +117,7 @@ bool a_disk_is_rolled_back_after_its_vouch() {
   Process& a = cell.process(0);
   for (uint32_t id = 0; id < 3; ++id) cell.lose_witness(id);
   a.campaign.vouch_for({cell.member(0), cell.member(1), cell.member(2)});
-  a.stand_for(1s);
+  a.campaign_for(1s);
   a.keep_house();
   const auto roll_back = cell.copy_disk(1);
   a.unreachable = {2};
@@ -128,7 +128,7 @@ bool a_disk_is_rolled_back_after_its_vouch() {
   roll_back();
   cell.lose_witness(2);
   a.unreachable = {};
-  return reported && (!a.stand_for(1s) || knows(a, "x"));
+  return reported && (!a.campaign_for(1s) || knows(a, "x"));
 }
 
 bool two_old_copies_boot_before_the_last_sound_one() {
@@ -143,9 +143,9 @@ bool two_old_copies_boot_before_the_last_sound_one() {
   cell.stop(0);
 
   a.unreachable = {};
-  if (!a.stand_for(a.settings().heirs_wait / 2)) {
+  if (!a.campaign_for(a.settings().heirs_wait / 2)) {
     cell.lose_witness(0);
-    a.stand_for(1s);
+    a.campaign_for(1s);
   }
   return knows(a, "x");
 }

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "base/arrears.h"
+#include "base/queue_delay.h"
 #include "pod/shapes.h"
 
 namespace tenure::pod {
@@ -141,11 +141,11 @@ TEST_F(AdmissionTest, SlackLiesBetweenOneSealAndTheNextHoweverLateTheyAre) {
 }
 
 TEST_F(AdmissionTest, ABacklogRefusesEverythingButAPauseDoesNot) {
-  Arrears arrears;
+  QueueDelay queue_delay;
   const auto step = [&](Duration length, bool caught_up) {
     pass(length);
-    arrears.note(now.instant, caught_up);
-    admission.note_arrears(arrears.length());
+    queue_delay.note(now.instant, caught_up);
+    admission.note_queue_delay(queue_delay.length());
   };
   step(10s, false);
   EXPECT_EQ(admission.admit_call(), 0ns);

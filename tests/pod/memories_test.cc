@@ -19,9 +19,9 @@ TEST(Memories, OperationsTimeOutWhenTheirPlaceIsGivenUp) {
   Clock clock(Pace(tuning), 1s, 3, {Instant(1h), WallTime(2h)});
   DeafNetwork network;
   Memories memories(tuning, clock, network, 1);
-  Lifetime asker;
+  Lifetime caller;
   int timed_out = 0;
-  memories.post(ServerId(8), Memories::kGroupLane, memory::Read{}, asker.watch(),
+  memories.post(ServerId(8), Memories::kGroupLane, memory::Read{}, caller.watch(),
                 [&](Answer& answer) { timed_out += !answer.status; });
   memories.leave(ServerId(8));
   for (int beat = 0; beat < 2; ++beat) memories.tend(ServerId(0));

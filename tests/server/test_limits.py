@@ -149,7 +149,7 @@ def test_an_epoch_that_is_full_is_refused_with_a_pushback_and_is_still_sealed(ma
     request = pb.ProposeRequest(
         epoch=epoch, shards=[0] * count, primaries=[0] * count, tags=[7] * count
     )
-    # Well within the limits on queues, and beyond any leader's first allowance.
+    # Well within the limits on queues, and beyond any leader's first quota.
     calls = [stub.Propose.future(request, PATIENCE_S, metadata) for _ in range(16)]
     refused = [call for call in calls if call.code() != StatusCode.OK]
     assert refused and {call.code() for call in refused} == {StatusCode.RESOURCE_EXHAUSTED}

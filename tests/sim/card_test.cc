@@ -23,7 +23,7 @@ class OnCards : public testing::Test {
       return group.whole.size() == 5 && simulation.auditor.settled(group.id) > Epoch(1);
     };
     while (!std::ranges::all_of(status_of(simulation, 500ms).groups, has_begun)) {
-      ASSERT_LT(stage.epoch(), Epoch(100));
+      ASSERT_LT(harness.epoch(), Epoch(100));
     }
     ASSERT_LE(lag(kGroup), 1);
   }
@@ -31,15 +31,15 @@ class OnCards : public testing::Test {
   static Plan plan() {
     Plan plan = calm_plan(1, 8, 5, 64);
     // So that a process whose heartbeats had to wait for a new connection would be found dead.
-    plan.weather.permission_delay = plan.tuning.timeout * 3 / 2;
+    plan.conditions.permission_delay = plan.tuning.timeout * 3 / 2;
     plan.tuning.replace_after = 10s;
     return plan;
   }
-  void pass(Duration time) { stage.scheduler.run_for(time); }
-  uint64_t lag(GroupId group) const { return stage.epoch() - simulation.auditor.settled(group); }
+  void pass(Duration time) { harness.scheduler.run_for(time); }
+  uint64_t lag(GroupId group) const { return harness.epoch() - simulation.auditor.settled(group); }
   std::vector<int32_t> primaries(Epoch epoch) {
     std::vector<int32_t> all;
-    for (GroupId group; group.value < stage.layout.groups(); ++group) {
+    for (GroupId group; group.value < harness.layout.groups(); ++group) {
       for (const auto& value : simulation.auditor.values_in(group, epoch)) {
         all.push_back(value.primary);
       }
@@ -48,21 +48,21 @@ class OnCards : public testing::Test {
   }
   void hang(size_t members, bool hung = true) {
     for (size_t member = 0; member < members; ++member) {
-      simulation.pod.memory(stage.layout.first_memories(kGroup)[member]).set_hung(hung);
+      simulation.pod.memory(harness.layout.first_memories(kGroup)[member]).set_hung(hung);
     }
   }
 
   static constexpr GroupId kGroup{0};
   Simulation simulation{plan()};
-  Stage& stage = simulation.stage;
+  Harness& harness = simulation.harness;
   ServerId leader;
 };
 
 TEST_F(OnCards, ALeaderWhoseWritesAreRefusedEverywhereLosesNoShard) {
-  const Epoch before = stage.epoch() - 1;
+  const Epoch before = harness.epoch() - 1;
   for (Memory& memory : simulation.pod.memories) {
     memory::Request rival;
-    for (GroupId group; group.value < stage.layout.groups(); ++group) {
+    for (GroupId group; group.value < harness.layout.groups(); ++group) {
       const memory::Key key{consensus::make_ballot(100, ServerId(7)).value};
       rival.ops.push_back(
           {{}, memory::Grant{memory::Space(group.value), memory.incarnation(), key}});
@@ -71,10 +71,10 @@ TEST_F(OnCards, ALeaderWhoseWritesAreRefusedEverywhereLosesNoShard) {
   }
   pass(10s);
 
-  for (GroupId group; group.value < stage.layout.groups(); ++group) ASSERT_LE(lag(group), 1);
+  for (GroupId group; group.value < harness.layout.groups(); ++group) ASSERT_LE(lag(group), 1);
   for (Memory& memory : simulation.pod.memories) memory.hand_in_counters();
-  EXPECT_GE(stage.tally().at("connections broken"), simulation.pod.memories.size());
-  for (Epoch epoch = before; epoch < stage.epoch(); ++epoch) {
+  EXPECT_GE(harness.tally().at("connections broken"), simulation.pod.memories.size());
+  for (Epoch epoch = before; epoch < harness.epoch(); ++epoch) {
     ASSERT_EQ(primaries(epoch), primaries(before)) << epoch.value;
   }
   expect_progress(simulation);
@@ -86,7 +86,7 @@ TEST_F(OnCards, AMinorityOfHostsThatGrantNothingForGoodStopsNoTakeover) {
     simulation.pod.process(leader).crash();
     pass(2s);
     EXPECT_TRUE(simulation.pod.process(leader).running());
-    for (GroupId group; group.value < stage.layout.groups(); ++group) EXPECT_LE(lag(group), 1);
+    for (GroupId group; group.value < harness.layout.groups(); ++group) EXPECT_LE(lag(group), 1);
   }
   hang(2, false);
   expect_progress(simulation);
@@ -111,7 +111,7 @@ TEST_F(OnCards, SuchAHostIsNamedAndReplacedByASpareThatIsNotOne) {
 }
 
 TEST_F(OnCards, AHostWhoseLinkLosesAPacketNowAndThenIsNotTakenForOne) {
-  const auto members = stage.layout.first_memories(kGroup);
+  const auto members = harness.layout.first_memories(kGroup);
   simulation.pod.wire.degrade(members[members.front() == leader], {.loss = 0.02});
   for (int look = 0; look < 3000; ++look) {
     pass(20ms);
@@ -136,7 +136,8 @@ TEST_F(OnCards, AMajorityOfThemServesTheLeaderThatItHasAndNoOther) {
   expect_progress(simulation);
 }
 
-// The parameter says whether the reads that are flushed are those under the grant, or the survey's.
+// The parameter says whether the reads that are flushed are those under the grant, or the
+// pre-vote's.
 class FlushedTakeover : public testing::TestWithParam<bool> {};
 INSTANTIATE_TEST_SUITE_P(Guarded, FlushedTakeover, testing::Bool());
 
@@ -145,14 +146,14 @@ INSTANTIATE_TEST_SUITE_P(Guarded, FlushedTakeover, testing::Bool());
 TEST_P(FlushedTakeover, DoesNotWaitForADeadMemory) {
   constexpr GroupId kGroup(0);
   Simulation simulation(calm_plan(1, 8, 5, 64));
-  Stage& stage = simulation.stage;
+  Harness& harness = simulation.harness;
   Pod& pod = simulation.pod;
   std::optional<ServerId> leader;
   pod.hooks.event = [&, next = pod.hooks.event](ServerId process, Event event, GroupId group) {
     if (event == Event::kLeading && group == kGroup) leader = process;
     next(process, event, group);
   };
-  stage.scheduler.run_for(2s);
+  harness.scheduler.run_for(2s);
 
   const auto is_the_read = [&](const memory::Op& op) {
     const auto* read = std::get_if<memory::Read>(&op.verb);
@@ -164,17 +165,17 @@ TEST_P(FlushedTakeover, DoesNotWaitForADeadMemory) {
                                                     const memory::Request& request) {
     next(process, memory, request);
     if (std::ranges::none_of(request.ops, is_the_read)) return;
-    if (broken.empty()) pod.memory(stage.layout.first_memories(kGroup).back()).pause();
+    if (broken.empty()) pod.memory(harness.layout.first_memories(kGroup).back()).pause();
     if (!broken.emplace(process, memory).second) return;
     const memory::Read invalid{{{}, memory::Region::kBuffer0, memory::kMaxOpBytes}, 1};
     pod.carry_request(process, pod.process(process).life(), memory, {{{{}, invalid}}});
   };
   pod.process(std::exchange(leader, std::nullopt).value()).crash();
   while (broken.empty()) {
-    ASSERT_LT(stage.epoch(), Epoch(100));
-    stage.scheduler.run_for(100us);
+    ASSERT_LT(harness.epoch(), Epoch(100));
+    harness.scheduler.run_for(100us);
   }
-  stage.scheduler.run_for(stage.plan.tuning.heartbeat);
+  harness.scheduler.run_for(harness.plan.tuning.heartbeat);
   EXPECT_TRUE(leader);
 }
 

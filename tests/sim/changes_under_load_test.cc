@@ -14,12 +14,12 @@ struct LoadedChange {
 class ChangeUnderLoad : public PodMap, public testing::WithParamInterface<LoadedChange> {
  protected:
   void run_on_time(Duration time) {
-    const Instant end = stage().now() + time;
+    const Instant end = harness().now() + time;
     ASSERT_TRUE(run_until([&] {
-      for (GroupId group; group.value < stage().layout.groups(); ++group) {
-        EXPECT_GE(simulation_->auditor.settled(group) + 1, stage().epoch()) << group.value;
+      for (GroupId group; group.value < harness().layout.groups(); ++group) {
+        EXPECT_GE(simulation_->auditor.settled(group) + 1, harness().epoch()) << group.value;
       }
-      return HasFailure() || stage().now() >= end;
+      return HasFailure() || harness().now() >= end;
     }));
   }
 };
@@ -37,7 +37,7 @@ TEST_P(ChangeUnderLoad, MissesNoEpochThoughItsProcessDies) {
     if (!*answer) ask(1, GetParam().change);
     run_on_time(1s);
     finish_on_time();
-    EXPECT_TRUE(GetParam().is_done(stage().layout));
+    EXPECT_TRUE(GetParam().is_done(harness().layout));
     simulation_->examine();
     TearDown();
   }

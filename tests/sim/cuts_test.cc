@@ -33,7 +33,7 @@ class CutMessages : public testing::TestWithParam<std::tuple<Case, Duration>> {
 
   void take(ServerId via, const pod::Settled& settled) {
     if (settled.epoch <= calm_through_) return;
-    slowest_ = std::max(slowest_, stage_.wall() - stage_.layout.tick_of(settled.epoch));
+    slowest_ = std::max(slowest_, harness_.wall() - harness_.layout.tick_of(settled.epoch));
     moves_ += settled.shards.size();
     ++settled_[via.value];
   }
@@ -42,7 +42,8 @@ class CutMessages : public testing::TestWithParam<std::tuple<Case, Duration>> {
     Cut cut{.picked = std::vector(kServers, false), .memory = false, .one_way = sides.one_way};
     for (const uint32_t id : sides.servers) cut.picked[id] = true;
     for (const uint32_t cell : sides.cells) {
-      for (const ServerId id : stage_.layout.servers_in(CellId(cell))) cut.picked[id.value] = true;
+      for (const ServerId id : harness_.layout.servers_in(CellId(cell)))
+        cut.picked[id.value] = true;
     }
     return cut;
   }
@@ -58,13 +59,13 @@ class CutMessages : public testing::TestWithParam<std::tuple<Case, Duration>> {
           *decided += std::ranges::count(answers.outcomes, pod::Outcome::kDecided);
         });
       }
-      stage_.scheduler.run_for(stage_.plan.shape.epoch);
-      EXPECT_EQ(*decided, kServers * kServers) << "in epoch " << stage_.epoch().value;
+      harness_.scheduler.run_for(harness_.plan.shape.epoch);
+      EXPECT_EQ(*decided, kServers * kServers) << "in epoch " << harness_.epoch().value;
     }
   }
 
   Simulation simulation_{calm_plan(1, kServers, 5, kServers* kServers)};
-  Stage& stage_ = simulation_.stage;
+  Harness& harness_ = simulation_.harness;
   Epoch calm_through_{5};
   Duration slowest_{};
   size_t moves_ = 0;
@@ -74,7 +75,7 @@ class CutMessages : public testing::TestWithParam<std::tuple<Case, Duration>> {
 TEST_P(CutMessages, EveryProcessServesEveryGroupOnTime) {
   const auto& [sides, offset] = GetParam();
   const auto run_until = [&](Epoch epoch, Duration after) {
-    stage_.scheduler.run_for(stage_.layout.tick_of(epoch) + after - stage_.wall());
+    harness_.scheduler.run_for(harness_.layout.tick_of(epoch) + after - harness_.wall());
   };
   run_until(Epoch(3), 50ms);
   watch();
@@ -87,11 +88,11 @@ TEST_P(CutMessages, EveryProcessServesEveryGroupOnTime) {
   expect_reads_answered_for(2);
   run_until(calm_through_ + 13, 199ms);
 
-  EXPECT_LT(in_ms(slowest_), in_ms(stage_.plan.shape.epoch));
+  EXPECT_LT(in_ms(slowest_), in_ms(harness_.plan.shape.epoch));
   EXPECT_EQ(settled_, std::vector<size_t>(kServers, 13 * kServers));
   EXPECT_EQ(moves_, 0);
   EXPECT_EQ(simulation_.pod.ballots, ballots);
-  EXPECT_FALSE(stage_.failure()) << stage_.failure()->detail;
+  EXPECT_FALSE(harness_.failure()) << harness_.failure()->detail;
 }
 
 INSTANTIATE_TEST_SUITE_P(

@@ -18,18 +18,18 @@ TEST_F(Daemons, AColdStartSharesTheShardsOutHoweverSlowlyTheDaemonsCome) {
 
 TEST_F(Daemons, AProcessThatRestartsHasNoColdStartOfItsOwn) {
   pod_.daemon(ServerId(47)).stop(Trouble::kDaemonsExit);
-  stage_.scheduler.run_for(stage_.plan.tuning.cold_start);
+  harness_.scheduler.run_for(harness_.plan.tuning.cold_start);
   simulation_.start_stopwatch();
-  const auto cell = stage_.layout.servers_in(CellId(0));
+  const auto cell = harness_.layout.servers_in(CellId(0));
   for (const ServerId id : cell) pod_.process(id).crash();
   for (const ServerId id : cell) pod_.process(id).start();
-  stage_.scheduler.run_for(1s);
+  harness_.scheduler.run_for(1s);
   EXPECT_FALSE(shares().contains(ownership::kNoPrimary));
 }
 
 TEST_F(Daemons, AMassFaultMovesEachShardOnceAndOnTimeAndChangesNoLeader) {
   simulation_.start_stopwatch().hold_to(
-      Bounds{.failover = stage_.plan.tuning.timeout + 10ms, .settle = 10ms});
+      Bounds{.failover = harness_.plan.tuning.timeout + 10ms, .settle = 10ms});
   const uint64_t ballots = pod_.ballots;
   for (int round = 0; round < 4; ++round) {
     EXPECT_EQ(extra_hops_when(Trouble::kDaemonsHang), 0);
@@ -41,7 +41,7 @@ TEST_F(Daemons, AMassFaultMovesEachShardOnceAndOnTimeAndChangesNoLeader) {
 
 TEST_F(Daemons, LeavingWaitsForNoTtl) {
   simulation_.start_stopwatch().hold_to(
-      Bounds{.failover = stage_.plan.tuning.heartbeat * 2, .settle = 10ms});
+      Bounds{.failover = harness_.plan.tuning.heartbeat * 2, .settle = 10ms});
   EXPECT_EQ(extra_hops_when(Trouble::kDaemonsLeave), 0);
 }
 

@@ -44,10 +44,10 @@ TEST(DeadMemory, IsReplacedThoughItAloneHasSomeOldHistory) {
   plan.tuning.checkpoint_bytes = 200;
   plan.tuning.replace_after = 200ms;
   Simulation simulation(plan);
-  simulation.stage.scheduler.run_for(1005ms);
+  simulation.harness.scheduler.run_for(1005ms);
   rot(simulation, {0, 1}, 100);
   simulation.pod.memories[2].die(Death::kKilled);
-  simulation.stage.scheduler.run_for(1s);
+  simulation.harness.scheduler.run_for(1s);
 
   const pod::GroupStatus status = status_of(simulation, 100ms).groups.at(0);
   EXPECT_THAT(status.voting, testing::ElementsAre(ServerId(0), ServerId(1), ServerId(3)));
@@ -55,26 +55,26 @@ TEST(DeadMemory, IsReplacedThoughItAloneHasSomeOldHistory) {
 
   // The next leader too knows what to fetch from it.
   simulation.pod.processes.front().crash();
-  simulation.stage.scheduler.run_for(1s);
+  simulation.harness.scheduler.run_for(1s);
   simulation.pod.memories[2].start(Back::kIntact);
   expect_progress(simulation);
-  EXPECT_TRUE(simulation.auditor.prognosis(kGroup).is_whole(simulation.pod.memories[3]));
+  EXPECT_TRUE(simulation.auditor.recoverability(kGroup).is_whole(simulation.pod.memories[3]));
 }
 
 TEST(DeadMemory, IsReplacedThoughNoLeaderLastsForTheWait) {
   Plan plan = small_plan(1, 4);
   plan.tuning.replace_after = 1s;
   Simulation simulation(plan);
-  simulation.stage.scheduler.run_for(205ms);
+  simulation.harness.scheduler.run_for(205ms);
   simulation.pod.memories[2].die(Death::kKilled);
   for (int turn = 0; turn < 8; ++turn) {
     Process& leader = *std::ranges::find_if(simulation.pod.processes, [](Process& process) {
       return std::ranges::count(process.node().led_groups(), kGroup, &pod::GroupStatus::id) > 0;
     });
     leader.pause();
-    simulation.stage.scheduler.run_for(200ms);
+    simulation.harness.scheduler.run_for(200ms);
     leader.resume();
-    simulation.stage.scheduler.run_for(200ms);
+    simulation.harness.scheduler.run_for(200ms);
   }
   EXPECT_THAT(status_of(simulation, 100ms).groups.at(0).voting,
               testing::ElementsAre(ServerId(0), ServerId(1), ServerId(3)));
@@ -86,13 +86,13 @@ TEST(DeadMemory, KeepsNoOtherFromItsVoteThoughItAloneHasSomeOldHistory) {
   plan.shape.replicas = 5;
   plan.tuning.checkpoint_bytes = 200;
   Simulation simulation(plan);
-  simulation.stage.scheduler.run_for(1005ms);
+  simulation.harness.scheduler.run_for(1005ms);
   rot(simulation, {0, 1, 2, 3}, 100);
   simulation.pod.memories[4].die(Death::kKilled);
   for (const uint32_t id : {0, 1, 2, 3}) {
     simulation.pod.memories[id].die(Death::kKilled);
     simulation.pod.memories[id].start(id == 3 ? Back::kEmpty : Back::kIntact);
-    simulation.stage.scheduler.run_for(500ms);
+    simulation.harness.scheduler.run_for(500ms);
   }
   const pod::GroupStatus status = status_of(simulation, 100ms).groups.at(0);
   EXPECT_THAT(status.voting, testing::SizeIs(4));
@@ -106,9 +106,9 @@ TEST(DeadMemory, KeepsNoOtherFromItsVoteThoughItAloneHasSomeOldHistory) {
 // The search for the log fails in the very step in which the memory that has it is attached again.
 TEST(Takeover, GoesOnOnceTheOnlySoundLogIsBack) {
   Plan plan = small_plan(1, 3);
-  plan.weather.step_delay = 500us;
+  plan.conditions.step_delay = 500us;
   Simulation simulation(plan);
-  simulation.stage.scheduler.run_for(205ms);
+  simulation.harness.scheduler.run_for(205ms);
   rot(simulation, {0, 2}, 20);
   simulation.pod.processes[1].crash();
   at_next_load(simulation, [&] {
@@ -121,11 +121,11 @@ TEST(Takeover, GoesOnOnceTheOnlySoundLogIsBack) {
 TEST(Takeover, DoesNotCallALogDamagedWhenItsReadsOnlyTimedOut) {
   std::string story;
   Simulation simulation(small_plan(1, 3), {[&](std::string_view line) { story += line; }});
-  simulation.stage.scheduler.run_for(205ms);
+  simulation.harness.scheduler.run_for(205ms);
   at_next_load(simulation, [&] {
     for (Memory& memory : simulation.pod.memories) memory.pause();
   });
-  simulation.stage.scheduler.run_for(2s);
+  simulation.harness.scheduler.run_for(2s);
 
   EXPECT_THAT(story, Not(HasSubstr("damaged")));
   EXPECT_THAT(story, HasSubstr("p1 g0: refusing no memory majority"));
@@ -135,11 +135,11 @@ TEST(Takeover, DoesNotCallALogDamagedWhenItsReadsOnlyTimedOut) {
 
 TEST(Takeover, TakesNoMorePermissionsWhileTheOnlySoundLogIsAway) {
   Simulation simulation(small_plan(1, 3));
-  simulation.stage.scheduler.run_for(205ms);
+  simulation.harness.scheduler.run_for(205ms);
   rot(simulation, {0, 2}, 20);
   simulation.pod.memories[1].die(Death::kKilled);
   simulation.pod.processes.front().crash();
-  simulation.stage.scheduler.run_for(2s);
+  simulation.harness.scheduler.run_for(2s);
   const uint64_t ballots = simulation.pod.ballots;
 
   EXPECT_THAT(status_of(simulation, 2s).groups.at(0).trouble,

@@ -19,7 +19,7 @@ class Failback : public testing::Test {
     return plan;
   }
 
-  Failback() { stage_.scheduler.run_for(1s); }
+  Failback() { harness_.scheduler.run_for(1s); }
 
   long held_by(ServerId server) const {
     long held = 0;
@@ -31,19 +31,19 @@ class Failback : public testing::Test {
   }
 
   Simulation simulation_{plan()};
-  Stage& stage_ = simulation_.stage;
+  Harness& harness_ = simulation_.harness;
   Process& victim_ = simulation_.pod.process(kVictim);
 };
 
 TEST_F(Failback, ShardsReturnAfterTheWaitA64thInEachEpoch) {
   ASSERT_EQ(held_by(kVictim), kShare);
   victim_.crash();
-  stage_.scheduler.run_for(1s);
+  harness_.scheduler.run_for(1s);
   victim_.start();
-  stage_.scheduler.run_for(kWait);
+  harness_.scheduler.run_for(kWait);
   EXPECT_EQ(held_by(kVictim), 0);
   for (long held = 0, epochs = 0; epochs < 10; ++epochs) {
-    stage_.scheduler.run_for(stage_.plan.shape.epoch);
+    harness_.scheduler.run_for(harness_.plan.shape.epoch);
     const long before = std::exchange(held, held_by(kVictim));
     EXPECT_LE(held - before, kServers * kShardsInGroup / 64);
   }
@@ -54,11 +54,11 @@ TEST_F(Failback, ShardsReturnAfterTheWaitA64thInEachEpoch) {
 TEST_F(Failback, AServerThatKeepsStallingGetsNothingBack) {
   for (int stalls = 0; stalls < 10; ++stalls) {
     // Each lies between two seals.
-    stage_.run_until(stage_.epoch() + 1, 10ms);
+    harness_.run_until(harness_.epoch() + 1, 10ms);
     victim_.pause();
-    stage_.scheduler.run_for(150ms);
+    harness_.scheduler.run_for(150ms);
     victim_.resume();
-    stage_.scheduler.run_for(kWait * 3 / 4);
+    harness_.scheduler.run_for(kWait * 3 / 4);
     EXPECT_EQ(held_by(kVictim), 0);
   }
   expect_progress(simulation_);

@@ -26,15 +26,15 @@ class Failovers : public testing::Test {
 
   // P holds the shard, and an epoch has just begun.
   explicit Failovers(Plan plan = long_epochs()) : simulation_(std::move(plan)) {
-    stage_.run_until(Epoch(1), 100ms);
+    harness_.run_until(Epoch(1), 100ms);
     choose_candidates({kP});
     pass_tick();
     choose_candidates({kP, kQ, kR});
     pass_tick();
-    start_ = stage_.epoch();
+    start_ = harness_.epoch();
   }
   void TearDown() override {
-    const auto& failure = stage_.failure();
+    const auto& failure = harness_.failure();
     EXPECT_FALSE(failure) << failure->check << ": " << failure->detail;
   }
 
@@ -48,8 +48,8 @@ class Failovers : public testing::Test {
     }
     return {};
   }
-  void pass_tick() { stage_.run_until(stage_.epoch() + 1, 100ms); }
-  void await_verdicts() { stage_.scheduler.run_for(3 * stage_.plan.tuning.timeout); }
+  void pass_tick() { harness_.run_until(harness_.epoch() + 1, 100ms); }
+  void await_verdicts() { harness_.scheduler.run_for(3 * harness_.plan.tuning.timeout); }
   void kill(ServerId id) {
     pod_.process(id).crash();
     await_verdicts();
@@ -60,11 +60,11 @@ class Failovers : public testing::Test {
   }
   void decide_at_once(Epoch epoch, ServerId primary) {
     const ownership::Value value{static_cast<int32_t>(primary.value), ++last_tag_};
-    simulation_.clients.ledger().proposed({epoch, kShard}, value, true);
+    simulation_.clients.answer_checker().proposed({epoch, kShard}, value, true);
     bystander().call([=](pod::Node& node) {
       ASSERT_TRUE(node.propose({epoch, {kShard}, {value.primary}, {value.tag}, true}, [](auto) {}));
     });
-    stage_.scheduler.run_for(10ms);
+    harness_.scheduler.run_for(10ms);
   }
 
   // The shard's failovers, as they come to a watch from now on.
@@ -95,7 +95,7 @@ class Failovers : public testing::Test {
           if (answers.outcomes[0] != pod::Outcome::kDecided) return;
           *told = {Epoch(answers.epochs[0]) - start_, ServerId(answers.primaries[0])};
         });
-    stage_.scheduler.run_for(10ms);
+    harness_.scheduler.run_for(10ms);
     return *told;
   }
 
@@ -109,7 +109,7 @@ class Failovers : public testing::Test {
   }
 
   Simulation simulation_;
-  Stage& stage_ = simulation_.stage;
+  Harness& harness_ = simulation_.harness;
   Pod& pod_ = simulation_.pod;
   Epoch start_;
 

@@ -75,7 +75,7 @@ TEST_F(Failovers, Rule7PutNothingInForceThatIsOnlyDecided) {
 }
 
 TEST_F(Failovers, Rule7AreNotReadFromALeaderThatCannotConfirm) {
-  for (const ServerId id : stage_.layout.first_memories(GroupId(0))) pod_.memory(id).pause();
+  for (const ServerId id : harness_.layout.first_memories(GroupId(0))) pod_.memory(id).pause();
   EXPECT_EQ(read_in_force(), std::nullopt);
 }
 
@@ -115,13 +115,13 @@ TEST_F(FailoversOnDisk, Rule8LetASealThatIsDueGoFirst) {
   const auto& told = watch();
   kill(kR);
   // One record is in flight from before the death until after the tick.
-  stage_.run_until(start_ + 1, -200ms);
+  harness_.run_until(start_ + 1, -200ms);
   for (Memory& memory : pod_.memories) memory.slow_disk(300ms);
   decide_at_once(start_ + 9, kQ);
   kill(kP);
-  stage_.run_until(start_ + 1, 200ms);
+  harness_.run_until(start_ + 1, 200ms);
   for (Memory& memory : pod_.memories) memory.slow_disk(0ms);
-  stage_.scheduler.run_for(kEpoch / 2);
+  harness_.scheduler.run_for(kEpoch / 2);
   EXPECT_EQ(read_in_force(), Told(1, kQ));
   EXPECT_THAT(simulation_.auditor.failovers_after(GroupId(0), start_), IsEmpty());
   EXPECT_THAT(told, IsEmpty());

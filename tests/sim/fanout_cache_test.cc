@@ -30,9 +30,9 @@ class OwnWatchers {
   };
 
   explicit OwnWatchers(Plan plan) : simulation(std::move(plan)) {
-    stage.scheduler.run_for(3 * kWatchedEpoch + 50ms);
+    harness.scheduler.run_for(3 * kWatchedEpoch + 50ms);
     for (Process& process : simulation.pod.processes) {
-      Own& own = owns.emplace_back(Own{std::vector<Epoch>(stage.layout.groups())});
+      Own& own = owns.emplace_back(Own{std::vector<Epoch>(harness.layout.groups())});
       process.call([this, &own, id = static_cast<int32_t>(process.id().value)](pod::Node& node) {
         const auto settled = [this, &own, id](const pod::SharedEpochs& epochs) {
           for (const pod::SharedSettled& one : epochs) take(own, id, *one);
@@ -41,7 +41,7 @@ class OwnWatchers {
         const auto failovers = [this, &own, id](const pod::SharedFailovers& all) {
           for (const pod::SharedFailover& one : all) {
             own.gained_early += std::ranges::count(one->primaries, id);
-            own.failover_heard_at = stage.now();
+            own.failover_heard_at = harness.now();
           }
           return !own.stalled;
         };
@@ -51,21 +51,21 @@ class OwnWatchers {
     run_epochs(3);
   }
 
-  void run_epochs(int epochs) { stage.scheduler.run_for(epochs * kWatchedEpoch); }
+  void run_epochs(int epochs) { harness.scheduler.run_for(epochs * kWatchedEpoch); }
 
   // The longest time from a tick until a watcher had that epoch of a group, since last asked.
   Duration take_slowest() { return std::exchange(slowest_, {}); }
 
   // Every watcher that runs has every epoch that has been sealed, and just its server's shards.
   void expect_up_to_date() {
-    stage.scheduler.run_for(stage.layout.tick_of(stage.epoch() + 1) + 150ms - stage.wall());
+    harness.scheduler.run_for(harness.layout.tick_of(harness.epoch() + 1) + 150ms - harness.wall());
     std::vector<std::map<uint32_t, ownership::Value>> held(owns.size());
     std::vector<Epoch> settled;
-    for (GroupId group; group.value < stage.layout.groups(); ++group) {
+    for (GroupId group; group.value < harness.layout.groups(); ++group) {
       settled.push_back(simulation.auditor.settled(group));
       uint32_t index = 0;
       for (const ownership::Value value : simulation.auditor.values_in(group, settled.back())) {
-        held.at(value.primary)[stage.layout.shard_at(group, index++)] = value;
+        held.at(value.primary)[harness.layout.shard_at(group, index++)] = value;
       }
     }
     for (ServerId id; id.value < owns.size(); ++id) {
@@ -73,18 +73,20 @@ class OwnWatchers {
       ASSERT_TRUE(owns[id.value].reached == settled) << "server " << id.value << " is behind";
       ASSERT_TRUE(owns[id.value].held == held[id.value]) << "server " << id.value << " is wrong";
     }
-    ASSERT_FALSE(stage.failure()) << stage.failure()->check << ": " << stage.failure()->detail;
+    ASSERT_FALSE(harness.failure())
+        << harness.failure()->check << ": " << harness.failure()->detail;
   }
 
   Simulation simulation;
-  Stage& stage = simulation.stage;
+  Harness& harness = simulation.harness;
   std::deque<Own> owns;
 
  private:
   void take(Own& own, int32_t id, const pod::Settled& settled) {
     const Epoch before = std::exchange(own.reached[settled.group.value], settled.epoch);
-    if (before != Epoch(0) && settled.epoch != before + 1) stage.fail("watch", "a gap or a repeat");
-    slowest_ = std::max(slowest_, stage.wall() - stage.layout.tick_of(settled.epoch));
+    if (before != Epoch(0) && settled.epoch != before + 1)
+      harness.fail("watch", "a gap or a repeat");
+    slowest_ = std::max(slowest_, harness.wall() - harness.layout.tick_of(settled.epoch));
     for (size_t i = 0; i < settled.shards.size(); ++i) {
       own.held.erase(settled.shards[i]);
       if (settled.primaries[i] == id) own.held[settled.shards[i]] = {id, settled.tags[i]};
@@ -140,14 +142,14 @@ TEST(FanoutCaches, AServerOfAThousandPaysAtMostTwiceWhatOneOf48Does) {
 TEST(FanoutCaches, SurvivorsOfAMassFaultHearAlmostAsSoonAsAWatcherOfTheLeaders) {
   for (const Duration into_epoch : {1ms, 100ms, 195ms}) {
     OwnWatchers watchers(watched_plan(200));
-    Stage& stage = watchers.stage;
+    Harness& harness = watchers.harness;
     Pod& pod = watchers.simulation.pod;
-    std::vector<ServerId> dying = stage.dice.sample(pod.servers(), 102);
+    std::vector<ServerId> dying = harness.rng.sample(pod.servers(), 102);
     Duration slowest_direct{};
     const auto note = [&](const pod::SharedEpochs& epochs) {
       for (const pod::SharedSettled& settled : epochs) {
         slowest_direct =
-            std::max(slowest_direct, stage.wall() - stage.layout.tick_of(settled->epoch));
+            std::max(slowest_direct, harness.wall() - harness.layout.tick_of(settled->epoch));
       }
       return true;
     };
@@ -157,7 +159,8 @@ TEST(FanoutCaches, SurvivorsOfAMassFaultHearAlmostAsSoonAsAWatcherOfTheLeaders) 
     dying.pop_back();
     watchers.run_epochs(1);
 
-    stage.scheduler.run_for(stage.layout.tick_of(stage.epoch() + 1) + into_epoch - stage.wall());
+    harness.scheduler.run_for(harness.layout.tick_of(harness.epoch() + 1) + into_epoch -
+                              harness.wall());
     watchers.take_slowest();
     slowest_direct = {};
     for (const ServerId id : dying) pod.process(id).crash();
@@ -166,7 +169,7 @@ TEST(FanoutCaches, SurvivorsOfAMassFaultHearAlmostAsSoonAsAWatcherOfTheLeaders) 
     const Duration slowest = watchers.take_slowest();
     fmt::print("{} ms into an epoch: slowest {:.1f} ms, and {:.1f} straight from the leaders\n",
                in_ms(into_epoch), in_ms(slowest), in_ms(slowest_direct));
-    EXPECT_LT(slowest, slowest_direct + stage.plan.tuning.timeout / 2);
+    EXPECT_LT(slowest, slowest_direct + harness.plan.tuning.timeout / 2);
     EXPECT_LT(slowest, kWatchedEpoch);
   }
 }
@@ -174,16 +177,16 @@ TEST(FanoutCaches, SurvivorsOfAMassFaultHearAlmostAsSoonAsAWatcherOfTheLeaders) 
 TEST(FanoutCaches, AGroupWithoutAMajorityHoldsUpNoOtherAndIsCaughtUpLater) {
   OwnWatchers watchers(watched_plan(104));
   Pod& pod = watchers.simulation.pod;
-  const std::vector<ServerId> memories = watchers.stage.layout.first_memories(GroupId(40));
+  const std::vector<ServerId> memories = watchers.harness.layout.first_memories(GroupId(40));
   for (const ServerId id : std::span(memories).first(3)) pod.memory(id).die(Death::kKilled);
   watchers.run_epochs(8);
   watchers.expect_up_to_date();
-  EXPECT_LT(watchers.simulation.auditor.settled(GroupId(40)) + 5, watchers.stage.epoch());
+  EXPECT_LT(watchers.simulation.auditor.settled(GroupId(40)) + 5, watchers.harness.epoch());
 
   for (const ServerId id : std::span(memories).first(3)) pod.memory(id).start(Back::kIntact);
   watchers.run_epochs(8);
   watchers.expect_up_to_date();
-  EXPECT_EQ(watchers.simulation.auditor.settled(GroupId(40)), watchers.stage.epoch());
+  EXPECT_EQ(watchers.simulation.auditor.settled(GroupId(40)), watchers.harness.epoch());
 }
 
 // It falls so far behind that it first catches up from the leaders.
@@ -198,7 +201,7 @@ TEST(FanoutCaches, AStalledWatcherDelaysNobodyAndResumesWithNoGap) {
   own.stalled = true;
   watchers.run_epochs(150);
   EXPECT_LT(watchers.take_slowest(), 20ms);
-  EXPECT_LT(own.reached[0] + 140, watchers.stage.epoch());
+  EXPECT_LT(own.reached[0] + 140, watchers.harness.epoch());
 
   own.stalled = false;
   watchers.simulation.pod.process(ServerId(5)).call([&](pod::Node& node) {
@@ -235,17 +238,17 @@ TEST(ShortEpochs, AServersWatchThatHasFallenBehindSoonCatchesUp) {
   Plan plan = calm_plan(1, 24, 3, 24);
   plan.shape.epoch = 5ms;
   plan.tuning.most_cells_without_fanout_cache = 0;
-  plan.weather.message_delay = plan.weather.step_delay = 800us;
+  plan.conditions.message_delay = plan.conditions.step_delay = 800us;
   Simulation simulation(plan);
-  Stage& stage = simulation.stage;
+  Harness& harness = simulation.harness;
   const Watcher& watcher = simulation.start_server_watchers()[4];
-  stage.scheduler.run_for(1s);
+  harness.scheduler.run_for(1s);
   simulation.pod.processes[4].pause();
-  stage.scheduler.run_for(550ms);
+  harness.scheduler.run_for(550ms);
   simulation.pod.processes[4].resume();
-  stage.scheduler.run_for(400ms);
-  for (GroupId group; group.value < stage.layout.groups(); ++group) {
-    ASSERT_GE((watcher.reached(group) + 2).value, stage.epoch().value) << group.value;
+  harness.scheduler.run_for(400ms);
+  for (GroupId group; group.value < harness.layout.groups(); ++group) {
+    ASSERT_GE((watcher.reached(group) + 2).value, harness.epoch().value) << group.value;
   }
 }
 
@@ -257,16 +260,16 @@ TEST(FanoutCaches, TellEveryServerOfItsFailoversInTime) {
     plan.shape.candidates = 0;
     plan.shape.epoch = 2 * kWatchedEpoch;
     OwnWatchers watchers(plan);
-    Stage& stage = watchers.stage;
+    Harness& harness = watchers.harness;
     Pod& pod = watchers.simulation.pod;
-    stage.run_until(stage.epoch() + 1, 30ms);
-    const Instant struck = stage.now();
+    harness.run_until(harness.epoch() + 1, 30ms);
+    const Instant struck = harness.now();
     size_t orphans = 0;
-    for (const ServerId id : stage.dice.sample(pod.servers(), victims)) {
+    for (const ServerId id : harness.rng.sample(pod.servers(), victims)) {
       pod.process(id).crash();
       orphans += watchers.owns[id.value].held.size();
     }
-    stage.scheduler.run_for(usual_bounds(plan).failover);
+    harness.scheduler.run_for(usual_bounds(plan).failover);
     size_t gained = 0;
     Instant last;
     for (const OwnWatchers::Own& own : watchers.owns) {

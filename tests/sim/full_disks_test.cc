@@ -24,15 +24,15 @@ class FullDisks : public testing::TestWithParam<bool> {
   }
 
   FullDisks() {
-    simulation.stage.scheduler.run_for(2010ms);
+    simulation.harness.scheduler.run_for(2010ms);
     last = simulation.auditor.settled(GroupId(0));
     for (Memory& memory : simulation.pod.memories) memory.set_disk(Access::kFailed);
-    simulation.stage.scheduler.run_for(1s);
+    simulation.harness.scheduler.run_for(1s);
   }
 
   void change_leader() {
     simulation.pod.processes.front().crash();
-    simulation.stage.scheduler.run_for(1s);
+    simulation.harness.scheduler.run_for(1s);
   }
 
   std::optional<Outcome> read(Epoch epoch) {
@@ -41,7 +41,7 @@ class FullDisks : public testing::TestWithParam<bool> {
       ASSERT_TRUE(node.read({.epoch = epoch, .shards = {0}},
                             [&](const pod::Answers& answers) { outcome = answers.outcomes[0]; }));
     });
-    simulation.stage.scheduler.run_for(2s);
+    simulation.harness.scheduler.run_for(2s);
     return outcome;
   }
 
@@ -78,14 +78,14 @@ TEST_P(FullDisks, CostASuccessorOneBallotThoughItHasNotHeardThatThereIsRoom) {
   const uint64_t ballots = simulation.pod.ballots;
   for (Memory& memory : simulation.pod.memories) memory.set_disk(Access::kDone);
   change_leader();
-  EXPECT_EQ(simulation.pod.ballots - ballots, simulation.stage.layout.groups());
+  EXPECT_EQ(simulation.pod.ballots - ballots, simulation.harness.layout.groups());
 }
 
 TEST_P(FullDisks, AreNotBlamedOnceMostMemoriesAreDead) {
   change_leader();
   const auto dead = simulation.pod.memories | std::views::take(3);
   for (Memory& memory : dead) memory.die(Death::kKilled);
-  simulation.stage.scheduler.run_for(1s);
+  simulation.harness.scheduler.run_for(1s);
   EXPECT_THAT(status_of(simulation, 2s).groups.at(0).trouble,
               testing::HasSubstr("no memory majority"));
   for (Memory& memory : dead) memory.start(Back::kIntact);

@@ -16,13 +16,14 @@ class GreedyReaders {
   static constexpr uint64_t kTableBytes = uint64_t{kShards} * 3;
 
   GreedyReaders() : simulation(calm_plan(1, kServers, 3, kShards)) {
-    stage.scheduler.run_for(stage.layout.tick_of(Epoch(kOldEpochs + 3)) + 20ms - stage.wall());
+    harness.scheduler.run_for(harness.layout.tick_of(Epoch(kOldEpochs + 3)) + 20ms -
+                              harness.wall());
     for (Process& process : simulation.pod.processes) {
       if (process.node().led_groups().empty()) via_ = &process;
     }
     simulation.pod.hooks.sending = [this](Traffic traffic, ServerId from, ServerId, ByteView sent) {
       if (traffic != Traffic::kMessage || from == via_->id()) return;
-      if (std::exchange(step_, stage.now()) != stage.now()) in_step_ = 0;
+      if (std::exchange(step_, harness.now()) != harness.now()) in_step_ = 0;
       most_in_step = std::max(most_in_step, in_step_ += sent.size());
       bytes += sent.size();
     };
@@ -47,7 +48,7 @@ class GreedyReaders {
   // In whole tables: what the leaders send for 250 watches of the pod as it is now.
   double cost_of_a_crowd() {
     const auto& told = watch(250, [](uint32_t) { return pod::WatchCall{}; });
-    stage.scheduler.run_for(100ms);
+    harness.scheduler.run_for(100ms);
     EXPECT_EQ(std::ranges::count(told, kShards), 250);
     return static_cast<double>(bytes) / kTableBytes;
   }
@@ -55,12 +56,12 @@ class GreedyReaders {
   // Likewise for a watch from each old epoch, which can share nothing, while no answer gets back.
   double cost_of_old_tables_unheard() {
     watch(kOldEpochs, [](uint32_t i) { return pod::WatchCall{.from_epoch = Epoch(i + 1)}; });
-    while (bytes == 0) stage.scheduler.run_for(1us);
+    while (bytes == 0) harness.scheduler.run_for(1us);
     via_->pause();
-    stage.scheduler.run_for(10ms);
+    harness.scheduler.run_for(10ms);
     via_->resume();
     const uint64_t unheard = bytes;
-    stage.scheduler.run_for(100ms);
+    harness.scheduler.run_for(100ms);
     EXPECT_EQ(std::ranges::count(told_, kShards), kOldEpochs);
     return static_cast<double>(unheard) / kTableBytes;
   }
@@ -77,13 +78,13 @@ class GreedyReaders {
         }));
       });
     }
-    stage.scheduler.run_for(100ms);
+    harness.scheduler.run_for(100ms);
     EXPECT_EQ(*decided, 40 * kShards);
     return static_cast<double>(most_in_step) / (bytes / 40);
   }
 
   Simulation simulation;
-  Stage& stage = simulation.stage;
+  Harness& harness = simulation.harness;
   uint64_t bytes = 0;
   uint64_t most_in_step = 0;
 

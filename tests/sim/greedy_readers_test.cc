@@ -23,7 +23,7 @@ TEST(GreedyReaders, WatchesOfEveryServerShareOneTableAndHearOnlyOfTheirOwn) {
   const auto& told = readers.watch(kWatches, [](uint32_t i) {
     return pod::WatchCall{.primary = i % GreedyReaders::kServers, .fold = true};
   });
-  readers.stage.scheduler.run_for(100ms);
+  readers.harness.scheduler.run_for(100ms);
   EXPECT_LT(readers.bytes, kMostTablesForACrowd * GreedyReaders::kTableBytes);
   for (uint32_t i = 0; i < kWatches; i += GreedyReaders::kServers) {
     ASSERT_EQ(told[i] + told[i + 1] + told[i + 2], GreedyReaders::kShards);
@@ -36,7 +36,7 @@ TEST(GreedyReaders, WatchesOfEpochsThatAreFarOffKeepNobodyWaiting) {
   const auto& told = readers.watch(101, [](uint32_t i) {
     return pod::WatchCall{.from_epoch = Epoch(i < 100 ? 1'000'000 + i : 1)};
   });
-  readers.stage.scheduler.run_for(100ms);
+  readers.harness.scheduler.run_for(100ms);
   EXPECT_EQ(told.back(), GreedyReaders::kShards);
 }
 

@@ -16,10 +16,10 @@ Plan crowd(uint64_t seed) {
 
 // That epoch and the two after it.
 void expect_settled_within(Simulation& simulation, Epoch first, Duration limit) {
-  Stage& stage = simulation.stage;
+  Harness& harness = simulation.harness;
   for (Epoch epoch = first; epoch < first + 3; ++epoch) {
-    stage.scheduler.run_for(stage.layout.tick_of(epoch) + limit - stage.wall());
-    for (GroupId group; group.value < stage.layout.groups(); ++group) {
+    harness.scheduler.run_for(harness.layout.tick_of(epoch) + limit - harness.wall());
+    for (GroupId group; group.value < harness.layout.groups(); ++group) {
       ASSERT_EQ(simulation.auditor.settled(group), epoch) << "group " << group.value;
     }
   }
@@ -32,16 +32,16 @@ INSTANTIATE_TEST_SUITE_P(AtMs, LargePod, testing::Values(-110, -75, -25, -12, -5
 TEST_P(LargePod, MissNoEpochWhenHalfDieWithTheFirstLeaderAndAWholeCell) {
   const Plan plan = crowd(1000 + GetParam());
   Simulation simulation(plan);
-  Stage& stage = simulation.stage;
-  const pod::Layout& layout = stage.layout;
+  Harness& harness = simulation.harness;
+  const pod::Layout& layout = harness.layout;
 
   const Epoch struck(8);
-  stage.scheduler.run_for(layout.tick_of(struck) + GetParam() * 1ms - stage.wall());
-  std::vector<ServerId> victims = stage.dice.sample(simulation.pod.servers(), kCrowd / 2);
+  harness.scheduler.run_for(layout.tick_of(struck) + GetParam() * 1ms - harness.wall());
+  std::vector<ServerId> victims = harness.rng.sample(simulation.pod.servers(), kCrowd / 2);
   victims.push_back(layout.servers_in(CellId(0)).front());
   std::ranges::copy(layout.servers_in(CellId(5)), std::back_inserter(victims));
   for (const ServerId id : victims) {
-    stage.scheduler.after(1us * stage.dice.below(20'000), [&, id] {
+    harness.scheduler.after(1us * harness.rng.below(20'000), [&, id] {
       if (Process& process = simulation.pod.process(id); process.running()) process.crash();
     });
   }
@@ -66,53 +66,53 @@ std::shared_ptr<uint32_t> watch(Process& process, Epoch from, Epoch counted) {
 // A seal that is on time is of no use while the routes still name the last leader.
 TEST_P(LargePod, WatchersFindTheNewLeadersInTime) {
   Simulation simulation(crowd(5000 + GetParam()));
-  Stage& stage = simulation.stage;
-  const pod::Layout& layout = stage.layout;
+  Harness& harness = simulation.harness;
+  const pod::Layout& layout = harness.layout;
   const Epoch struck(8);
-  stage.scheduler.run_for(layout.tick_of(struck - 3) - stage.wall());
+  harness.scheduler.run_for(layout.tick_of(struck - 3) - harness.wall());
   const auto stayed = watch(simulation.pod.process(ServerId(kCrowd - 1)), struck - 3, struck);
 
-  stage.scheduler.run_for(layout.tick_of(struck) + GetParam() * 1ms - stage.wall());
+  harness.scheduler.run_for(layout.tick_of(struck) + GetParam() * 1ms - harness.wall());
   std::vector<ServerId> victims = simulation.pod.servers();
   std::erase_if(victims, [](ServerId id) { return id.value == 0 || id.value >= kCrowd - 2; });
-  for (const ServerId id : stage.dice.sample(victims, kCrowd / 2)) {
+  for (const ServerId id : harness.rng.sample(victims, kCrowd / 2)) {
     simulation.pod.process(id).crash();
   }
-  stage.scheduler.run_for(50ms);
+  harness.scheduler.run_for(50ms);
   const auto moved = watch(simulation.pod.process(ServerId(kCrowd - 2)), struck, struck);
 
-  stage.scheduler.run_for(layout.tick_of(struck) + 145ms - stage.wall());
+  harness.scheduler.run_for(layout.tick_of(struck) + 145ms - harness.wall());
   EXPECT_EQ(*stayed, layout.groups());
   EXPECT_EQ(*moved, layout.groups());
 }
 
 TEST(Watcher, FindsANewLeaderSoonAfterTheSeal) {
   Simulation simulation(crowd(12));
-  Stage& stage = simulation.stage;
-  const pod::Layout& layout = stage.layout;
+  Harness& harness = simulation.harness;
+  const pod::Layout& layout = harness.layout;
   const Epoch struck(8);
-  stage.scheduler.run_for(layout.tick_of(struck) + 10ms - stage.wall());
+  harness.scheduler.run_for(layout.tick_of(struck) + 10ms - harness.wall());
   simulation.pod.process(layout.servers_in(CellId(5)).front()).crash();
   const auto groups = watch(simulation.pod.process(ServerId(kCrowd - 1)), struck, struck);
 
-  stage.scheduler.run_for(90ms);
+  harness.scheduler.run_for(90ms);
   EXPECT_EQ(*groups, layout.groups());
 }
 
 TEST_P(LargePod, MissNoEpochInASecondFaultEither) {
   Simulation simulation(crowd(2000 + GetParam()));
-  Stage& stage = simulation.stage;
-  const pod::Layout& layout = stage.layout;
+  Harness& harness = simulation.harness;
+  const pod::Layout& layout = harness.layout;
   const auto crash = [&](std::span<const ServerId> victims) {
     for (const ServerId id : victims) {
       if (Process& process = simulation.pod.process(id); process.running()) process.crash();
     }
   };
-  stage.scheduler.run_for(layout.tick_of(Epoch(5)) - stage.wall());
-  crash(stage.dice.sample(simulation.pod.servers(), kCrowd / 2));
+  harness.scheduler.run_for(layout.tick_of(Epoch(5)) - harness.wall());
+  crash(harness.rng.sample(simulation.pod.servers(), kCrowd / 2));
   const Epoch struck(10);
-  stage.scheduler.run_for(layout.tick_of(struck) + GetParam() * 1ms - stage.wall());
-  crash(stage.dice.sample(simulation.pod.servers(), kCrowd / 4));
+  harness.scheduler.run_for(layout.tick_of(struck) + GetParam() * 1ms - harness.wall());
+  crash(harness.rng.sample(simulation.pod.servers(), kCrowd / 4));
   crash(layout.servers_in(CellId(5)));
 
   expect_settled_within(simulation, struck, 180ms);
@@ -121,34 +121,34 @@ TEST_P(LargePod, MissNoEpochInASecondFaultEither) {
 TEST(Seal, WaitsForNoProcessThatIsLate) {
   for (const uint32_t dead_in_eight : {1, 4}) {
     Simulation simulation(crowd(11));
-    Stage& stage = simulation.stage;
-    const pod::Layout& layout = stage.layout;
-    stage.scheduler.run_for(layout.tick_of(Epoch(5)) - stage.wall());
+    Harness& harness = simulation.harness;
+    const pod::Layout& layout = harness.layout;
+    harness.scheduler.run_for(layout.tick_of(Epoch(5)) - harness.wall());
     for (const ServerId id : simulation.pod.servers()) {
       if (id.value % 8 >= 8 - dead_in_eight) simulation.pod.process(id).crash();
     }
-    stage.scheduler.run_for(layout.tick_of(Epoch(12)) - 60ms - stage.wall());
+    harness.scheduler.run_for(layout.tick_of(Epoch(12)) - 60ms - harness.wall());
     simulation.pod.process(layout.servers_in(CellId(3))[2]).pause();
-    stage.scheduler.run_for(60ms + 10ms);
+    harness.scheduler.run_for(60ms + 10ms);
     EXPECT_EQ(simulation.auditor.settled(GroupId(0)), Epoch(12));
   }
 }
 
 TEST(Failover, MovesTheShardsOfManyWithoutWaitingToHearOfTheLastFew) {
   Simulation simulation(crowd(12));
-  Stage& stage = simulation.stage;
-  const pod::Layout& layout = stage.layout;
+  Harness& harness = simulation.harness;
+  const pod::Layout& layout = harness.layout;
   const auto is_victim = [](int32_t id) { return id % 8 >= 4; };
-  stage.scheduler.run_for(layout.tick_of(Epoch(8)) - 130ms - stage.wall());
+  harness.scheduler.run_for(layout.tick_of(Epoch(8)) - 130ms - harness.wall());
   for (const ServerId id : simulation.pod.servers()) {
     if (is_victim(id.value)) simulation.pod.process(id).crash();
   }
   // One that starts again shows life for a moment, and so dies later than the rest.
   Process& straggler = simulation.pod.process(layout.servers_in(CellId(3))[4]);
   straggler.start();
-  stage.scheduler.run_for(60ms);
+  harness.scheduler.run_for(60ms);
   straggler.crash();
-  stage.scheduler.run_for(70ms + 45ms);
+  harness.scheduler.run_for(70ms + 45ms);
   ASSERT_EQ(simulation.auditor.settled(GroupId(0)), Epoch(8));
   EXPECT_TRUE(std::ranges::none_of(simulation.auditor.values_in(GroupId(0), Epoch(8)), is_victim,
                                    &ownership::Value::primary));
@@ -156,17 +156,18 @@ TEST(Failover, MovesTheShardsOfManyWithoutWaitingToHearOfTheLastFew) {
 
 TEST_P(LargePod, DeposeNobodyWhenTheWholeMachineStandsStill) {
   Simulation simulation(crowd(3000 + GetParam()));
-  Stage& stage = simulation.stage;
-  const pod::Layout& layout = stage.layout;
-  stage.scheduler.run_for(layout.tick_of(Epoch(8)) + GetParam() * 1ms - stage.wall());
+  Harness& harness = simulation.harness;
+  const pod::Layout& layout = harness.layout;
+  harness.scheduler.run_for(layout.tick_of(Epoch(8)) + GetParam() * 1ms - harness.wall());
   const auto ballots = simulation.pod.ballots;
   for (const ServerId id : simulation.pod.servers()) {
     Process& process = simulation.pod.process(id);
     process.pause();
     // They do not all get a core at once.
-    stage.scheduler.after(140ms + 1us * stage.dice.below(25'000), [&process] { process.resume(); });
+    harness.scheduler.after(140ms + 1us * harness.rng.below(25'000),
+                            [&process] { process.resume(); });
   }
-  stage.scheduler.run_for(1s);
+  harness.scheduler.run_for(1s);
 
   EXPECT_EQ(simulation.pod.ballots, ballots);
   for (GroupId group; group.value < layout.groups(); ++group) {
@@ -177,52 +178,52 @@ TEST_P(LargePod, DeposeNobodyWhenTheWholeMachineStandsStill) {
 
 TEST_P(LargePod, ReplaceADeadRescuerAtOnce) {
   Simulation simulation(crowd(4000 + GetParam()));
-  Stage& stage = simulation.stage;
-  const pod::Layout& layout = stage.layout;
+  Harness& harness = simulation.harness;
+  const pod::Layout& layout = harness.layout;
   const CellId dead(5);
-  stage.scheduler.run_for(layout.tick_of(Epoch(6)) - stage.wall());
+  harness.scheduler.run_for(layout.tick_of(Epoch(6)) - harness.wall());
   for (const ServerId id : layout.servers_in(dead)) simulation.pod.process(id).crash();
-  stage.scheduler.run_for(layout.tick_of(Epoch(10)) + GetParam() * 1ms - stage.wall());
+  harness.scheduler.run_for(layout.tick_of(Epoch(10)) + GetParam() * 1ms - harness.wall());
   simulation.pod.process(layout.servers_in(dead + 1).front()).crash();
 
-  stage.scheduler.run_for(layout.tick_of(Epoch(10)) + 100ms - stage.wall());
+  harness.scheduler.run_for(layout.tick_of(Epoch(10)) + 100ms - harness.wall());
   EXPECT_EQ(simulation.auditor.settled(layout.groups_in(dead).front()), Epoch(10));
 }
 
 // With no board to read, the survivor condemns nobody.
 TEST(Rescuer, IsSucceededByACellMateThoughTheirOwnMemoriesHaveDied) {
   Simulation simulation(calm_plan(1, 16, 5, 16));
-  Stage& stage = simulation.stage;
+  Harness& harness = simulation.harness;
   Pod& pod = simulation.pod;
-  const pod::Layout& layout = stage.layout;
-  stage.scheduler.run_for(1s);
+  const pod::Layout& layout = harness.layout;
+  harness.scheduler.run_for(1s);
   for (const ServerId id : layout.servers_in(CellId(0))) pod.process(id).crash();
-  stage.scheduler.run_for(1s);
+  harness.scheduler.run_for(1s);
 
   const auto home = layout.servers_in(CellId(1));
   for (const ServerId id : home) pod.memory(id).die(Death::kKilled);
   for (const ServerId id : home.first(home.size() - 1)) pod.process(id).crash();
-  stage.scheduler.run_for(2s);
+  harness.scheduler.run_for(2s);
   for (const GroupId group : layout.groups_in(CellId(0))) {
-    EXPECT_GE(simulation.auditor.settled(group) + 1, stage.epoch());
+    EXPECT_GE(simulation.auditor.settled(group) + 1, harness.epoch());
   }
 }
 
 TEST(Rescuer, IsStillFoundOnceItNoLongerLeadsItsOwnCell) {
   Simulation simulation(crowd(7));
-  Stage& stage = simulation.stage;
-  const pod::Layout& layout = stage.layout;
+  Harness& harness = simulation.harness;
+  const pod::Layout& layout = harness.layout;
   const CellId dead(5);
-  stage.scheduler.run_for(layout.tick_of(Epoch(8)) - stage.wall());
+  harness.scheduler.run_for(layout.tick_of(Epoch(8)) - harness.wall());
   for (const ServerId id : layout.servers_in(dead)) simulation.pod.process(id).crash();
 
   // Long enough for its cell-mates to take over at home, and too short for a second rescue.
   Process& rescuer = simulation.pod.process(layout.servers_in(dead + 1).front());
-  stage.scheduler.run_for(layout.tick_of(Epoch(12)) - 5ms - stage.wall());
+  harness.scheduler.run_for(layout.tick_of(Epoch(12)) - 5ms - harness.wall());
   rescuer.pause();
-  stage.scheduler.run_for(65ms);
+  harness.scheduler.run_for(65ms);
   rescuer.resume();
-  stage.scheduler.run_for(1s);
+  harness.scheduler.run_for(1s);
 
   const uint32_t shard = layout.shard_at(layout.groups_in(dead).front(), 0);
   for (const ServerId caller : layout.servers_in(CellId(10))) {
@@ -230,7 +231,7 @@ TEST(Rescuer, IsStillFoundOnceItNoLongerLeadsItsOwnCell) {
     simulation.pod.process(caller).call([=](pod::Node& node) {
       ASSERT_TRUE(node.read({.shards = {shard}}, [=](pod::Answers got) { *answers = got; }));
     });
-    stage.scheduler.run_for(60ms);
+    harness.scheduler.run_for(60ms);
     EXPECT_EQ(answers->outcomes, std::vector{pod::Outcome::kDecided}) << "caller " << caller.value;
   }
 }

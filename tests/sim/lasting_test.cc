@@ -1,6 +1,6 @@
 // Faults that last for minutes or for good, and clocks that are wrong by hours.
 
-#include "lab/sim/narration.h"
+#include "lab/sim/trace_text.h"
 #include "sim/scripts.h"
 
 namespace tenure::sim {

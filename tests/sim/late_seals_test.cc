@@ -12,8 +12,8 @@ using ownership::Value;
 using Decisions = std::map<Epoch, Value>;
 
 Value propose(Simulation& simulation, Epoch epoch, int32_t primary, Decisions& decisions) {
-  const Value value{primary, static_cast<uint32_t>(simulation.clients.ledger().moment())};
-  simulation.clients.ledger().proposed({epoch, 0}, value, false);
+  const Value value{primary, static_cast<uint32_t>(simulation.clients.answer_checker().moment())};
+  simulation.clients.answer_checker().proposed({epoch, 0}, value, false);
   const pod::ProposeCall call{
       .epoch = epoch, .shards = {0}, .primaries = {primary}, .tags = {value.tag}};
   simulation.pod.processes.front().call([call, &decisions](pod::Node& node) {
@@ -28,7 +28,7 @@ Value propose(Simulation& simulation, Epoch epoch, int32_t primary, Decisions& d
 void stand_still(Simulation& simulation, Duration length) {
   for (Process& process : simulation.pod.processes) process.pause();
   for (Memory& memory : simulation.pod.memories) memory.pause();
-  simulation.stage.scheduler.run_for(length);
+  simulation.harness.scheduler.run_for(length);
   for (Memory& memory : simulation.pod.memories) memory.resume();
   for (Process& process : simulation.pod.processes) process.resume();
 }
@@ -36,14 +36,14 @@ void stand_still(Simulation& simulation, Duration length) {
 TEST(LateSeal, GivesTheEpochsThatItPassesOverToTheirFirstLiveProposals) {
   const Plan plan = calm_plan(1, 5, 5, 5);
   Simulation simulation(plan);
-  Scheduler& scheduler = simulation.stage.scheduler;
+  Scheduler& scheduler = simulation.harness.scheduler;
   constexpr int32_t kDead = 4;
   simulation.pod.processes[kDead].crash();
   scheduler.run_for(3005ms);
 
   Decisions expected;
   Decisions decisions;
-  const Epoch now = simulation.stage.epoch();
+  const Epoch now = simulation.harness.epoch();
   propose(simulation, now + 1, kDead, decisions);
   expected[now + 1] = propose(simulation, now + 1, 1, decisions);
   propose(simulation, now + 1, 2, decisions);
@@ -55,7 +55,7 @@ TEST(LateSeal, GivesTheEpochsThatItPassesOverToTheirFirstLiveProposals) {
   stand_still(simulation, plan.shape.epoch * 8);
   scheduler.run_for(plan.shape.epoch / 2);
   EXPECT_EQ(decisions, expected);
-  EXPECT_EQ(simulation.auditor.settled(GroupId(0)), simulation.stage.epoch());
+  EXPECT_EQ(simulation.auditor.settled(GroupId(0)), simulation.harness.epoch());
   expect_progress(simulation);
 }
 
@@ -63,21 +63,21 @@ TEST(LateSeal, GivesTheEpochsThatItPassesOverToTheirFirstLiveProposals) {
 TEST(LateSeal, KeepsUpAndLosesNoProposalWhereARecordTakesLongerThanAnEpoch) {
   Plan plan = calm_plan(1, 3, 3, 1);
   plan.shape.epoch = 2ms;
-  plan.weather.memory_delay = 2ms;
+  plan.conditions.memory_delay = 2ms;
   Simulation simulation(plan);
-  Stage& stage = simulation.stage;
-  stage.scheduler.run_for(1s);
+  Harness& harness = simulation.harness;
+  harness.scheduler.run_for(1s);
 
   Decisions expected;
   Decisions decisions;
   uint64_t worst_lag = 0;
   for (int32_t turn = 0; turn < 500; ++turn) {
-    const Epoch epoch = stage.epoch() + 2;
+    const Epoch epoch = harness.epoch() + 2;
     expected[epoch] = propose(simulation, epoch, turn % 3, decisions);
-    stage.scheduler.run_for(plan.shape.epoch);
-    worst_lag = std::max(worst_lag, stage.epoch() - simulation.auditor.settled(GroupId(0)));
+    harness.scheduler.run_for(plan.shape.epoch);
+    worst_lag = std::max(worst_lag, harness.epoch() - simulation.auditor.settled(GroupId(0)));
   }
-  stage.scheduler.run_for(1s);
+  harness.scheduler.run_for(1s);
   EXPECT_EQ(decisions, expected);
   // A round trip takes up to two epochs. One may be under way, and the roll call, the early values
   // and the seal need one each.

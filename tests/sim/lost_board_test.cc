@@ -16,26 +16,26 @@ std::set<int32_t> failed_over(uint32_t servers, Duration moment, Duration at,
                               const std::set<int32_t>& victims) {
   Plan plan = calm_plan((moment + at) / 1us, servers, 5, servers);
   plan.tuning = server::choose_tuning(servers, 1, plan.shape.epoch);
-  Dice dice(plan.seed);
-  plan.weather.step_delay = dice.across(100us, 3ms);
-  plan.weather.memory_delay = dice.across(10us, 1ms);
+  Rng rng(plan.seed);
+  plan.conditions.step_delay = rng.across(100us, 3ms);
+  plan.conditions.memory_delay = rng.across(10us, 1ms);
   // Every other beat also visits another memory, each in turn.
-  plan.shape.genesis += plan.tuning.heartbeat * dice.below(32);
+  plan.shape.genesis += plan.tuning.heartbeat * rng.below(32);
   const Epoch struck(4);
   Simulation simulation(plan);
-  Stage& stage = simulation.stage;
+  Harness& harness = simulation.harness;
   const auto run_until = [&](Epoch epoch, Duration after) {
-    stage.scheduler.run_for(stage.layout.tick_of(epoch) + after - stage.wall());
+    harness.scheduler.run_for(harness.layout.tick_of(epoch) + after - harness.wall());
   };
 
-  const WallTime beat = pod::Pace(plan.tuning).last_beat(stage.layout.tick_of(struck) + moment);
-  stage.scheduler.run_for(beat + at - stage.wall());
+  const WallTime beat = pod::Pace(plan.tuning).last_beat(harness.layout.tick_of(struck) + moment);
+  harness.scheduler.run_for(beat + at - harness.wall());
   for (const uint32_t id : {0, 1}) simulation.pod.memory(ServerId(id)).die(Death::kKilled);
   for (const int32_t id : victims) simulation.pod.process(ServerId(id)).crash();
   run_until(struck + 1, 145ms);
 
   std::set<int32_t> losers;
-  for (GroupId group; group.value < stage.layout.groups(); ++group) {
+  for (GroupId group; group.value < harness.layout.groups(); ++group) {
     const auto primary_in = [&](Epoch epoch) {
       return simulation.auditor.values_in(group, epoch).front().primary;
     };

@@ -34,7 +34,7 @@ TEST_F(LostMap, AMapIsFoundThoughItsProposerToldNobody) {
   };
   pod().wire.cut({{false, false, true}, true, false, false});
   ask(2, pod::Drain{ids(1, 1), true});
-  EXPECT_TRUE(run_until([&] { return !stage().layout.is_serving(ServerId(1)); }));
+  EXPECT_TRUE(run_until([&] { return !harness().layout.is_serving(ServerId(1)); }));
 }
 
 TEST_F(LostMap, IsReadFromItsLogEvenWithoutAQuorum) {
@@ -52,9 +52,9 @@ TEST_F(LostMap, IsReadFromACheckpointEvenWithoutAQuorum) {
   Plan plan = calm_plan(1, 3, 3, 3);
   plan.tuning.checkpoint_bytes = 1;
   start(plan);
-  const Chronicle& chronicle = simulation_->map_auditor.chronicle();
+  const LogOracle& log_oracle = simulation_->map_auditor.log_oracle();
   const auto ends_in_checkpoint = [&] {
-    return chronicle.last_decided().record.checkpoint == chronicle.last_decided().record.position;
+    return log_oracle.last_decided().record.checkpoint == log_oracle.last_decided().record.position;
   };
   for (bool drained = true; map().version == 0 || !ends_in_checkpoint(); drained = !drained) {
     ASSERT_EQ(decide(0, pod::Drain{ids(1, 1), drained}).verdict, kDecided);
@@ -87,13 +87,13 @@ TEST_F(LostMap, ShardsLeaveCandidatesThatARestartHasForgotten) {
   Plan plan = calm_plan(1, 3, 3, 1);
   plan.shape.candidates = 1;
   start(plan);
-  const ServerId other((stage().layout.candidates().of(0).front().value + 1) % 3);
+  const ServerId other((harness().layout.candidates().of(0).front().value + 1) % 3);
   ASSERT_EQ(decide(0, pod::Reshard{0, {{0, {other}}}}).verdict, kDecided);
   run_for(500ms);
   forget_map(ids(0, 2));
   spoil(memory::Space(pod::kMapGroup.value), ids(0, 2));
   ASSERT_EQ(decide(0, pod::Drain{}).verdict, kDecided);
-  ASSERT_FALSE(stage().layout.candidates().allows(0, other));
+  ASSERT_FALSE(harness().layout.candidates().allows(0, other));
   simulation_->examine();
 }
 
@@ -128,7 +128,7 @@ TEST_F(LostMap, ARestartGetsRoundThoughEveryProcessHasServersThatItHasForgotten)
   pod().hooks.acknowledging = [&, checks = pod().hooks.acknowledging](ServerId memory,
                                                                       const memory::Write& write) {
     checks(memory, write);
-    if (!stage().tally().contains("pod map restarted") || pod().memories[4].running()) return;
+    if (!harness().tally().contains("pod map restarted") || pod().memories[4].running()) return;
     for (const ServerId id : ids(0, 3)) pod().process(id).crash();
     pod().memories[4].start(Back::kIntact);
   };
@@ -136,7 +136,7 @@ TEST_F(LostMap, ARestartGetsRoundThoughEveryProcessHasServersThatItHasForgotten)
   ASSERT_TRUE(run_until([&] { return pod().memories[4].running(); }));
   for (const ServerId id : ids(0, 4)) pod().process(id).start();
   EXPECT_TRUE(run_until([&] { return map().servers.size() == 5; }));
-  EXPECT_TRUE(stage().tally().contains("processes stopped by a forgotten map"));
+  EXPECT_TRUE(harness().tally().contains("processes stopped by a forgotten map"));
   simulation_->examine();
 }
 

@@ -18,7 +18,7 @@ class MapRepair : public PodMap {
   // As the simulator has seen them decided.
   std::vector<ServerId> members() {
     std::vector<ServerId> ids;
-    for (const auto& member : simulation_->map_auditor.chronicle().last_decided().record.after) {
+    for (const auto& member : simulation_->map_auditor.log_oracle().last_decided().record.after) {
       ids.push_back(member.memory);
     }
     return ids;
@@ -31,9 +31,9 @@ class MapRepair : public PodMap {
     return run_until([&] { return !std::ranges::count(members(), id); });
   }
   bool settles_everywhere() {
-    const Epoch epoch = stage().epoch() + 1;
+    const Epoch epoch = harness().epoch() + 1;
     return run_until([&] {
-      for (GroupId group; group.value < stage().layout.groups(); ++group) {
+      for (GroupId group; group.value < harness().layout.groups(); ++group) {
         if (simulation_->auditor.settled(group) < epoch) return false;
       }
       return true;
@@ -48,19 +48,19 @@ TEST_F(MapRepair, OutlivesNineOfItsMemoriesDyingOneAtATime) {
   for (int death = 0; death < 9; ++death) {
     // Groups can spare three in a cell.
     const ServerId victim = std::ranges::min(
-        members(), {}, [&](ServerId id) { return deaths[stage().layout.cell_of(id)]; });
-    ASSERT_LE(++deaths[stage().layout.cell_of(victim)], 3);
+        members(), {}, [&](ServerId id) { return deaths[harness().layout.cell_of(id)]; });
+    ASSERT_LE(++deaths[harness().layout.cell_of(victim)], 3);
     kill_server(victim);
     ASSERT_TRUE(is_replaced(victim)) << "death " << death;
   }
   EXPECT_EQ(decide(pod().any_process().id().value, pod::Reshard{40}).verdict, kDecided);
-  EXPECT_FALSE(stage().map_was_restarted);
+  EXPECT_FALSE(harness().map_was_restarted);
 }
 
 TEST_F(MapRepair, ReplacesAMemberWhoseWholeCellIsGone) {
   start(replacing_after(1s, 48));
   const ServerId victim = members()[2];
-  const auto cell = stage().layout.servers_in(stage().layout.cell_of(victim));
+  const auto cell = harness().layout.servers_in(harness().layout.cell_of(victim));
   for (const ServerId id : std::vector(cell.begin(), cell.end())) kill_server(id);
   EXPECT_TRUE(is_replaced(victim));
 }

@@ -30,16 +30,16 @@ class PodMap : public testing::Test {
     run_for(413ms);
   }
   void TearDown() override {
-    if (simulation_ && stage().failure()) FAIL() << stage().failure()->detail;
+    if (simulation_ && harness().failure()) FAIL() << harness().failure()->detail;
   }
 
-  Stage& stage() { return simulation_->stage; }
+  Harness& harness() { return simulation_->harness; }
   Pod& pod() { return simulation_->pod; }
-  const pod::PodMap& map() { return stage().layout.map(); }
-  void run_for(Duration time) { stage().scheduler.run_for(time); }
+  const pod::PodMap& map() { return harness().layout.map(); }
+  void run_for(Duration time) { harness().scheduler.run_for(time); }
   // False if it has not come true in the end.
   bool run_until(const std::function<bool()>& holds) {
-    for (int ms = 0; ms < 10'000 && !holds() && !stage().failure(); ++ms) run_for(1ms);
+    for (int ms = 0; ms < 10'000 && !holds() && !harness().failure(); ++ms) run_for(1ms);
     return holds();
   }
 
@@ -58,8 +58,8 @@ class PodMap : public testing::Test {
   // Also fails the test if any group's epoch is still open at the next tick.
   void finish_on_time() {
     EXPECT_TRUE(run_until([&] {
-      for (GroupId group; group.value < stage().layout.groups(); ++group) {
-        EXPECT_GE(simulation_->auditor.settled(group) + 1, stage().epoch()) << group.value;
+      for (GroupId group; group.value < harness().layout.groups(); ++group) {
+        EXPECT_GE(simulation_->auditor.settled(group) + 1, harness().epoch()) << group.value;
       }
       return HasFailure() || simulation_->human.complaint().empty();
     }));
@@ -80,8 +80,8 @@ class PodMap : public testing::Test {
     start(calm_plan(1, 8, 5, 8));
     ASSERT_EQ(decide(0, newcomers(8)).verdict, kDecided);
     ASSERT_TRUE(run_until([&] { return map().servers.size() == 16; }));
-    ASSERT_TRUE(stage().layout.groups_in(CellId(1)).empty());
-    pod().processes[7].configure(stage().layout);
+    ASSERT_TRUE(harness().layout.groups_in(CellId(1)).empty());
+    pod().processes[7].configure(harness().layout);
     finish_on_time();
     move_out_and_die();
     pod().processes[7].start();
@@ -115,8 +115,8 @@ class PodMap : public testing::Test {
         const auto* read = std::get_if<memory::Read>(&op.verb);
         reads_ += read && read->from.space.value >= pod::kMapGroup.value;
         if (std::holds_alternative<memory::Attach>(op.verb) &&
-            stage().layout.cell_of(process) != stage().layout.cell_of(memory)) {
-          attached_to_.insert(stage().layout.cell_of(memory));
+            harness().layout.cell_of(process) != harness().layout.cell_of(memory)) {
+          attached_to_.insert(harness().layout.cell_of(memory));
         }
       }
       checks(process, memory, request);

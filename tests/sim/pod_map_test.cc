@@ -33,13 +33,13 @@ TEST_F(PodMap, DecidesWith36Of48DeadAndAttachesOnlyWhereNoNeighbourLives) {
   int without_attaching = 0;
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     start(calm_plan(seed, 48, 5, 48));
-    for (const ServerId id : stage().dice.sample(pod().servers(), 36)) pod().process(id).crash();
+    for (const ServerId id : harness().rng.sample(pod().servers(), 36)) pod().process(id).crash();
     attached_to_.clear();
     observe();
     EXPECT_EQ(decide(pod().any_process().id().value, pod::Drain{ids(3, 3)}).verdict, kDecided);
     finish_on_time();
     for (const CellId cell : attached_to_) {
-      for (const ServerId id : stage().layout.servers_in(cell))
+      for (const ServerId id : harness().layout.servers_in(cell))
         EXPECT_FALSE(pod().process(id).running());
     }
     without_attaching += attached_to_.empty();
@@ -59,7 +59,7 @@ TEST_F(PodMap, StaysRightWhenProposersShareRelaysThatDieRepeatAndReorder) {
   int shared = 0;
   for (uint64_t seed = 1; seed <= 20; ++seed) {
     Plan plan = calm_plan(seed, 24, 5, 24);
-    plan.weather = {.repeats = 0.2, .stragglers = 0.05, .overtaking = true};
+    plan.conditions = {.repeats = 0.2, .stragglers = 0.05, .overtaking = true};
     start(plan);
     grants_.clear();
     observe();
@@ -93,7 +93,7 @@ TEST_F(PodMap, GrowingFrom48To56AndBackMovesSixGroupsEachWay) {
   ASSERT_EQ(decide(5, newcomers(8)).verdict, kDecided);
   finish_on_time();
   EXPECT_EQ(moved_since(formatted), 6);
-  EXPECT_EQ(stage().layout.groups_in(CellId(6)).size(), 6);
+  EXPECT_EQ(harness().layout.groups_in(CellId(6)).size(), 6);
 
   const pod::PodMap grown = map();
   ASSERT_EQ(decide(5, pod::Remove{ids(48, 55)}).verdict, kDecided);
@@ -113,7 +113,7 @@ TEST_F(PodMap, AGroupLeavesItsCellOnlyOnceARecordFollowsItsLastChangeOfMembers) 
                                                       GroupId group) {
     checks(process, event, group);
     if (event != Event::kMembersChanged || group != GroupId(15) || !stopped.empty()) return;
-    const auto members = simulation_->auditor.chronicle(group).last_decided().record.after;
+    const auto members = simulation_->auditor.log_oracle(group).last_decided().record.after;
     if (std::ranges::any_of(members, [](auto member) { return member.memory.value >= 8; })) return;
     for (const consensus::Member& member : members) stopped.push_back(member.memory);
     for (const ServerId id : stopped) pod().memory(id).die(Death::kShutDown);
@@ -135,7 +135,7 @@ TEST_F(PodMap, AGroupDoesNotLeaveItsCellWhileAMemberLagsBehindTheMove) {
   const GroupId group(15);
   const auto arrived = [&] {
     std::vector<ServerId> members;
-    for (const auto& member : simulation_->auditor.chronicle(group).last_decided().record.after) {
+    for (const auto& member : simulation_->auditor.log_oracle(group).last_decided().record.after) {
       if (member.memory.value < 8) members.push_back(member.memory);
     }
     return members;
@@ -165,7 +165,7 @@ TEST_F(PodMap, ARollingRestartOfAll48LeavesNoShardWithoutALivePrimary) {
     run_for(2 * plan.shape.epoch);
     EXPECT_TRUE(pod().process(victim).node().led_groups().empty());
 
-    const Epoch first = stage().epoch();
+    const Epoch first = harness().epoch();
     pod().process(victim).crash();
     run_for(2 * plan.shape.epoch);
     int epochs_read = 0;
@@ -187,7 +187,7 @@ TEST_F(PodMap, ARollingRestartOfAll48LeavesNoShardWithoutALivePrimary) {
 TEST_F(PodMap, AChangeFinishesWhoeverDiesHalfWay) {
   for (int death_ms = 0; death_ms < 600; death_ms += 40) {
     start(calm_plan(death_ms, 16, 5, 32));
-    const auto cell = stage().layout.servers_in(CellId(1));
+    const auto cell = harness().layout.servers_in(CellId(1));
     ask(0, pod::Remove{{cell.begin(), cell.end()}});
     ASSERT_TRUE(run_until([&] { return map().version > 0; }));
     run_for(death_ms * 1ms);
@@ -207,12 +207,12 @@ TEST_F(PodMap, TheLastProcessSettlesOnAndIsRemovedOnlyOnceAnotherRuns) {
   for (const ServerId id : ids(0, 6)) pod().process(id).crash();
   run_for(5s);
   EXPECT_EQ(map().standing_of(leaver), pod::Standing::kLeaving);
-  for (GroupId group; group.value < stage().layout.groups(); ++group) {
-    EXPECT_GE(simulation_->auditor.settled(group) + 1, stage().epoch());
+  for (GroupId group; group.value < harness().layout.groups(); ++group) {
+    EXPECT_GE(simulation_->auditor.settled(group) + 1, harness().epoch());
   }
 
   pod().processes[3].start();
-  EXPECT_TRUE(run_until([&] { return stage().layout.is_removed(leaver); }));
+  EXPECT_TRUE(run_until([&] { return harness().layout.is_removed(leaver); }));
   simulation_->examine();
 }
 
@@ -222,8 +222,8 @@ TEST_F(PodMap, GroupsSettleAndMoveOnWhileMessagesBetweenTheirCellsAreCut) {
     for (uint32_t arrived = 0; arrived <= 10; ++arrived) {
       SCOPED_TRACE(fmt::format("cells {}, after {}", fmt::join(cut_cells, " "), arrived));
       start(calm_plan(arrived, 32, 5, 64));
-      const auto leaving = stage().layout.servers_in(CellId(1));
-      const GroupId group = stage().layout.groups_in(CellId(1)).front();
+      const auto leaving = harness().layout.servers_in(CellId(1));
+      const GroupId group = harness().layout.groups_in(CellId(1)).front();
       uint32_t changes = 0;
       pod().hooks.event = [&, checks = pod().hooks.event](ServerId process, Event event,
                                                           GroupId of) {
@@ -235,7 +235,7 @@ TEST_F(PodMap, GroupsSettleAndMoveOnWhileMessagesBetweenTheirCellsAreCut) {
 
       Cut cut{.picked = std::vector(32, false), .memory = false, .one_way = arrived % 2 == 1};
       for (const uint32_t cell : cut_cells) {
-        for (const ServerId id : stage().layout.servers_in(CellId(cell)))
+        for (const ServerId id : harness().layout.servers_in(CellId(cell)))
           cut.picked[id.value] = true;
       }
       pod().wire.cut(cut);
@@ -260,8 +260,8 @@ TEST_F(PodMap, AProcessThatStartsAloneFindsGroupsThatHaveMoved) {
     const pod::Layout& known = pod().processes[7].node().layout();
     return known.cells() > 1 && known.groups_in(CellId(1)).size() == 4;
   }));
-  const Epoch epoch = stage().epoch() + 1;
-  for (const GroupId group : stage().layout.groups_in(CellId(1))) {
+  const Epoch epoch = harness().epoch() + 1;
+  for (const GroupId group : harness().layout.groups_in(CellId(1))) {
     EXPECT_TRUE(run_until([&] { return simulation_->auditor.settled(group) >= epoch; }));
   }
 }
@@ -286,7 +286,7 @@ TEST_F(PodMap, KeepsItsMajorityWhileItsMemoriesAreWipedOneAfterAnother) {
     run_for(1s);
   }
   EXPECT_EQ(decide(0, pod::Drain{ids(3, 3)}).verdict, kDecided);
-  EXPECT_FALSE(stage().tally().contains("pod map restarted"));
+  EXPECT_FALSE(harness().tally().contains("pod map restarted"));
 }
 
 TEST(Changes, HoldUnderRandomFaults) {

@@ -10,7 +10,8 @@ class Loss : public testing::Test {
  protected:
   Loss() { scheduler.run_for(1005ms); }
   void TearDown() override {
-    EXPECT_FALSE(stage.failure()) << stage.failure()->check << ": " << stage.failure()->detail;
+    EXPECT_FALSE(harness.failure())
+        << harness.failure()->check << ": " << harness.failure()->detail;
   }
 
   void wipe(std::initializer_list<uint32_t> ids) {
@@ -38,8 +39,8 @@ class Loss : public testing::Test {
   }
 
   Simulation simulation{calm_plan(1, 3, 3, 6)};
-  Stage& stage = simulation.stage;
-  Scheduler& scheduler = stage.scheduler;
+  Harness& harness = simulation.harness;
+  Scheduler& scheduler = harness.scheduler;
   Pod& pod = simulation.pod;
 };
 
@@ -108,9 +109,9 @@ TEST_F(Loss, WhereNoDiskShowsThatTheLogWasAheadTheCallerCanSaySo) {
 TEST(Recovery, IsFollowedByNoOtherTakeover) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {
     Plan plan = calm_plan(seed, 8, 5, 8);
-    plan.weather.memory_delay = 500us;
+    plan.conditions.memory_delay = 500us;
     Simulation simulation(plan);
-    Scheduler& scheduler = simulation.stage.scheduler;
+    Scheduler& scheduler = simulation.harness.scheduler;
     Pod& pod = simulation.pod;
     scheduler.run_for(500ms);
     for (Memory& memory : pod.memories) memory.die(Death::kKilled);
@@ -119,7 +120,7 @@ TEST(Recovery, IsFollowedByNoOtherTakeover) {
     const uint64_t before = pod.ballots;
     for (GroupId group; group.value < 8; ++group) {
       pod.recover(group);
-      scheduler.run_for(simulation.stage.dice.between(20ms, 40ms));
+      scheduler.run_for(simulation.harness.rng.between(20ms, 40ms));
     }
     scheduler.run_for(2s);
     EXPECT_EQ(pod.ballots - before, 8) << "seed " << seed;

@@ -15,7 +15,7 @@ class Refusals : public PodMap {
 
   Answer propose(uint32_t via, Epoch epoch, bool at_once, ownership::Value value = kValue) {
     const auto answer = std::make_shared<std::optional<pod::Outcome>>();
-    simulation_->clients.ledger().proposed({epoch, kShard}, value, at_once);
+    simulation_->clients.answer_checker().proposed({epoch, kShard}, value, at_once);
     const pod::ProposeCall call{.epoch = epoch,
                                 .shards = {kShard},
                                 .primaries = {value.primary},
@@ -41,7 +41,7 @@ class Refusals : public PodMap {
 
   // The first try waits at the leader all along, and wins. Returns the answer to the second.
   std::optional<pod::Outcome> repeat_while_it_is_no_candidate() {
-    const Epoch epoch = stage().epoch() + 20;
+    const Epoch epoch = harness().epoch() + 20;
     const Answer first = propose(1, epoch, false);
     set_candidates(ids(0, 1));
     const Answer second = propose(2, epoch, false);

@@ -8,7 +8,7 @@ namespace {
 using pod::Outcome;
 
 TEST_F(Refusals, ARepeatOfWhatHasWonIsDecidedAfterADrainOrNewCandidates) {
-  const Epoch epoch = stage().epoch() + 30;
+  const Epoch epoch = harness().epoch() + 30;
   ASSERT_EQ(await(propose(1, epoch, true)), Outcome::kDecided);
   ASSERT_EQ(decide(0, pod::Drain{ids(3, 3)}).verdict, kDecided);
   run_for(300ms);
@@ -16,7 +16,7 @@ TEST_F(Refusals, ARepeatOfWhatHasWonIsDecidedAfterADrainOrNewCandidates) {
   set_candidates(ids(0, 1));
   EXPECT_EQ(await(propose(2, epoch, true)), Outcome::kDecided);
   EXPECT_EQ(decided_, kValue);
-  EXPECT_LT(stage().epoch(), epoch) << "it had no need to wait for the tick";
+  EXPECT_LT(harness().epoch(), epoch) << "it had no need to wait for the tick";
 }
 
 TEST_F(Refusals, ARepeatOfWhatTheLeaderHoldsWaitsForTheDecision) {
@@ -26,9 +26,9 @@ TEST_F(Refusals, ARepeatOfWhatTheLeaderHoldsWaitsForTheDecision) {
 TEST_F(Refusals, AFormerCandidateIsRefusedOnceAnotherValueIsDecided) {
   set_candidates(ids(0, 1));
   for (const bool at_once : {false, true}) {
-    const Epoch epoch = stage().epoch() + 10;
+    const Epoch epoch = harness().epoch() + 10;
     EXPECT_EQ(await(propose(2, epoch, at_once)), Outcome::kRefused);
-    EXPECT_GE(stage().epoch(), epoch);
+    EXPECT_GE(harness().epoch(), epoch);
   }
 }
 
@@ -38,8 +38,8 @@ TEST_F(Refusals, AProcessWhoseClockIsALittleBehindDoesNotCallAHeldProposalTooFar
   pod().skew(behind.id(), -2ms);
   behind.start();
   run_for(1s);
-  const Epoch now = stage().epoch() + 1;
-  run_for(stage().layout.tick_of(now) + 500us - stage().wall());
+  const Epoch now = harness().epoch() + 1;
+  run_for(harness().layout.tick_of(now) + 500us - harness().wall());
   const Answer first = propose(1, now + pod::kMaxTicksAhead, false);
   EXPECT_EQ(await(propose(5, now + pod::kMaxTicksAhead, false)), Outcome::kDecided);
   EXPECT_EQ(await(first), Outcome::kDecided);
@@ -51,11 +51,11 @@ TEST_F(Refusals, ALateCopyOfAQueryDoesNotMakeARefusedProposalWin) {
   pod().hooks.sending = [&](Traffic traffic, ServerId from, ServerId to, ByteView message) {
     if (traffic == Traffic::kMessage && from == ServerId(5)) sent.emplace_back(to, message);
   };
-  const Epoch epoch = stage().epoch() + pod::kMaxTicksAhead + 2;
+  const Epoch epoch = harness().epoch() + pod::kMaxTicksAhead + 2;
   ASSERT_EQ(await(propose(5, epoch, true)), Outcome::kRefused);
   pod().hooks.sending = [](auto&&...) {};
   ASSERT_FALSE(sent.empty());
-  run_for(stage().plan.shape.epoch * 3);
+  run_for(harness().plan.shape.epoch * 3);
   for (const auto& [to, message] : sent) pod().process(to).receive(ServerId(5), message);
   run_for(100ms);
   EXPECT_EQ(await(propose(1, epoch, true, {4, 78})), Outcome::kDecided);
@@ -66,11 +66,11 @@ TEST_F(Refusals, WhatNoLeaderCanHoldIsRefusedInTimeToProposeSomethingElse) {
   Plan plan = calm_plan(1, 8, 5, 16);
   plan.shape.candidates = 2;
   start(plan);
-  const auto candidate = static_cast<int32_t>(stage().layout.candidates().of(kShard)[0].value);
+  const auto candidate = static_cast<int32_t>(harness().layout.candidates().of(kShard)[0].value);
   int32_t outsider = 0;
-  while (stage().layout.candidates().allows(kShard, ServerId(outsider))) ++outsider;
+  while (harness().layout.candidates().allows(kShard, ServerId(outsider))) ++outsider;
 
-  const Epoch epoch = stage().epoch() + 2;
+  const Epoch epoch = harness().epoch() + 2;
   EXPECT_EQ(await(propose(1, epoch, false, {outsider, 1})), Outcome::kRefused);
   EXPECT_EQ(await(propose(1, epoch + 100, false, {candidate, 2})), Outcome::kRefused);
   EXPECT_EQ(await(propose(1, epoch, false, {candidate, 3})), Outcome::kDecided);

@@ -10,7 +10,7 @@ uint64_t worst_lag(Simulation& simulation) {
   uint64_t lag = 0;
   for (const Process& process : simulation.pod.processes) {
     for (const pod::GroupStatus& group : process.node().led_groups()) {
-      const Epoch now = simulation.stage.epoch();
+      const Epoch now = simulation.harness.epoch();
       lag = std::max(lag, now - std::min(now, group.settled_epoch));
     }
   }
@@ -30,9 +30,9 @@ TEST_P(WrongClock, NeitherSealsTheFutureNorDelaysAnyGroup) {
   simulation.pod.skew(wrong.id(), skew);
   wrong.start();
 
-  simulation.stage.scheduler.run_for(500ms);
+  simulation.harness.scheduler.run_for(500ms);
   for (int epoch = 0; epoch < 10; ++epoch) {
-    simulation.stage.scheduler.run_for(plan.shape.epoch);
+    simulation.harness.scheduler.run_for(plan.shape.epoch);
     EXPECT_EQ(worst_lag(simulation), 0);
   }
   EXPECT_FALSE(simulation.pod.processes.front().node().led_groups().empty());
@@ -53,11 +53,11 @@ TEST(TwoClocks, ThatDisagreeSettleByTheOneThatIsBehind) {
     simulation.pod.skew(ServerId(1), -behind);
     simulation.pod.processes[0].start();
     simulation.pod.processes[1].start();
-    simulation.stage.scheduler.run_for(2500ms);
+    simulation.harness.scheduler.run_for(2500ms);
 
-    const Stage& stage = simulation.stage;
+    const Harness& harness = simulation.harness;
     EXPECT_GE(simulation.auditor.settled(GroupId(0)),
-              stage.layout.epoch_at(stage.wall() - behind - plan.tuning.heartbeat / 4))
+              harness.layout.epoch_at(harness.wall() - behind - plan.tuning.heartbeat / 4))
         << in_ms(behind);
   }
 }
@@ -69,7 +69,7 @@ TEST(AClockThatIsALittleFast, HoldsUpNoSealWhereBeatsAreRare) {
       Plan plan = calm_plan(1, servers, 5, servers);
       plan.tuning = {.heartbeat = 100ms, .timeout = 180ms};
       Simulation simulation(plan);
-      Stage& stage = simulation.stage;
+      Harness& harness = simulation.harness;
       for (const uint32_t id : {8, 19}) {
         Process& process = simulation.pod.process(ServerId(id));
         process.crash();
@@ -78,8 +78,8 @@ TEST(AClockThatIsALittleFast, HoldsUpNoSealWhereBeatsAreRare) {
       }
 
       for (Epoch epoch(10); epoch < Epoch(15); ++epoch) {
-        stage.scheduler.run_for(stage.layout.tick_of(epoch) + 25ms - stage.wall());
-        for (GroupId group; group.value < stage.layout.groups(); ++group) {
+        harness.scheduler.run_for(harness.layout.tick_of(epoch) + 25ms - harness.wall());
+        for (GroupId group; group.value < harness.layout.groups(); ++group) {
           ASSERT_EQ(simulation.auditor.settled(group), epoch) << servers << ", " << in_ms(ahead);
         }
       }
@@ -91,7 +91,7 @@ TEST(Survivor, IsNotSetBackForEverByStaleSignals) {
   Plan plan = calm_plan(1, 16, 5, 16);
   plan.shape.epoch = 40ms;
   Simulation simulation(plan);
-  Scheduler& scheduler = simulation.stage.scheduler;
+  Scheduler& scheduler = simulation.harness.scheduler;
   Process& survivor = simulation.pod.processes.front();
 
   scheduler.run_for(500ms);
@@ -108,20 +108,20 @@ TEST(Survivor, IsNotSetBackForEverByStaleSignals) {
 TEST(Survivor, AnyOneOf48ThatStartsAfterTheRestHaveDiedSettlesEveryShard) {
   for (const uint32_t survivor : {0, 21, 47}) {
     Simulation simulation(calm_plan(survivor, 48, 5, 480));
-    simulation.stage.scheduler.run_for(413ms);
+    simulation.harness.scheduler.run_for(413ms);
     for (Process& process : simulation.pod.processes) process.crash();
     simulation.pod.processes[survivor].start();
     expect_progress(simulation);
-    EXPECT_EQ(simulation.stage.tally().at("groups that end settling"), 48);
+    EXPECT_EQ(simulation.harness.tally().at("groups that end settling"), 48);
   }
 }
 
 TEST(Status, NamesEveryLeaderAtAProcessThatHasNotAskedAboutOtherCellsBefore) {
   Simulation simulation(calm_plan(1, 24, 5, 48));
-  Scheduler& scheduler = simulation.stage.scheduler;
+  Scheduler& scheduler = simulation.harness.scheduler;
   // Leaders stay until they fail, so afterwards none is the first of its cell.
-  for (CellId cell; cell.value < simulation.stage.layout.cells(); ++cell) {
-    Process& first = simulation.pod.processes[simulation.stage.layout.servers_in(cell)[0].value];
+  for (CellId cell; cell.value < simulation.harness.layout.cells(); ++cell) {
+    Process& first = simulation.pod.processes[simulation.harness.layout.servers_in(cell)[0].value];
     first.crash();
     scheduler.after(1s, [&first] { first.start(); });
   }
@@ -136,18 +136,18 @@ TEST(Proposal, ForALaterEpochIsGivenUpSoonAfterItsTickThoughItsProcessWasPaused)
   const Plan plan = calm_plan(1, 3, 3, 1);
   Simulation simulation(plan);
   Process& via = simulation.pod.processes.front();
-  simulation.stage.scheduler.run_for(1005ms);
+  simulation.harness.scheduler.run_for(1005ms);
   bool answered = false;
   via.call([&](pod::Node& node) {
     const pod::ProposeCall call{.epoch = Epoch(30), .shards = {0}, .primaries = {0}, .tags = {1}};
     ASSERT_TRUE(node.propose(call, [&](const pod::Answers&) { answered = true; }));
   });
-  simulation.stage.scheduler.run_for(1ms);
+  simulation.harness.scheduler.run_for(1ms);
   for (Memory& memory : simulation.pod.memories) memory.die(Death::kKilled);
   via.pause();
-  simulation.stage.scheduler.run_for(5s);
+  simulation.harness.scheduler.run_for(5s);
   via.resume();
-  simulation.stage.scheduler.run_for(plan.tuning.patience * 2);
+  simulation.harness.scheduler.run_for(plan.tuning.patience * 2);
   EXPECT_TRUE(answered);
 }
 
@@ -157,13 +157,13 @@ TEST(History, IsNotHeldUpByAMemoryThatHasJustDied) {
     plan.shape.epoch = 10ms;
     plan.tuning.checkpoint_bytes = 200;
     Simulation simulation(plan);
-    simulation.stage.scheduler.run_for(1s);
+    simulation.harness.scheduler.run_for(1s);
 
     simulation.pod.memories[dead].die(Death::kKilled);
     std::vector<pod::Outcome> outcomes;
     simulation.clients.read(simulation.pod.processes.front(), Epoch(1), {0},
                             [&](const pod::Answers& answers) { outcomes = answers.outcomes; });
-    simulation.stage.scheduler.run_for(plan.tuning.timeout);
+    simulation.harness.scheduler.run_for(plan.tuning.timeout);
     EXPECT_EQ(outcomes, std::vector{pod::Outcome::kDecided}) << "memory " << dead;
   }
 }
@@ -173,24 +173,24 @@ TEST(Recovery, KeepsTheHistoryBeforeACheckpointThatIsDamagedEverywhere) {
   plan.shape.epoch = 10ms;
   plan.tuning.checkpoint_bytes = 200;
   Simulation simulation(plan);
-  const Chronicle& chronicle = simulation.auditor.chronicle(GroupId(0));
-  simulation.stage.scheduler.run_for(1005ms);
-  while (chronicle.last_decided().record.checkpoint == chronicle.last_decided().record.position) {
-    simulation.stage.scheduler.run_for(plan.shape.epoch);
+  const LogOracle& log_oracle = simulation.auditor.log_oracle(GroupId(0));
+  simulation.harness.scheduler.run_for(1005ms);
+  while (log_oracle.last_decided().record.checkpoint == log_oracle.last_decided().record.position) {
+    simulation.harness.scheduler.run_for(plan.shape.epoch);
   }
 
-  const uint64_t checkpoint = chronicle.last_decided().record.checkpoint.value;
+  const uint64_t checkpoint = log_oracle.last_decided().record.checkpoint.value;
   for (Memory& memory : simulation.pod.memories) memory.rot({{}, memory::Region::kLog, checkpoint});
   simulation.pod.processes.front().crash();
   expect_progress(simulation);
-  EXPECT_EQ(simulation.stage.tally().at("recovered by an operator"), 1);
+  EXPECT_EQ(simulation.harness.tally().at("recovered by an operator"), 1);
   EXPECT_TRUE(simulation.auditor.is_in_history(GroupId(0), Epoch(80), 0));
-  EXPECT_FALSE(simulation.stage.tally().contains("groups that lost history"));
+  EXPECT_FALSE(simulation.harness.tally().contains("groups that lost history"));
 }
 
 TEST(Recovery, IsRefusedByACellThatHearsNoOtherAndSoMayHaveAnOldMap) {
   Simulation simulation(calm_plan(1, 16, 3, 16));
-  Scheduler& scheduler = simulation.stage.scheduler;
+  Scheduler& scheduler = simulation.harness.scheduler;
   Pod& pod = simulation.pod;
   const auto recover = [&] {
     scheduler.run_for(2s);
@@ -217,7 +217,7 @@ TEST(Recovery, IsRefusedByACellThatHearsNoOtherAndSoMayHaveAnOldMap) {
 
 TEST(Recovery, IsAllowedWhereANeighbourLeadsTheOnlyOtherCell) {
   Simulation simulation(calm_plan(1, 16, 3, 16));
-  Scheduler& scheduler = simulation.stage.scheduler;
+  Scheduler& scheduler = simulation.harness.scheduler;
   Pod& pod = simulation.pod;
   scheduler.run_for(1005ms);
   for (Process& process : pod.processes) {
@@ -234,7 +234,7 @@ TEST(Recovery, IsAllowedWhereANeighbourLeadsTheOnlyOtherCell) {
 
 TEST(Recovery, IsRefusedWhileTheClocksAreBehindTheLog) {
   Simulation simulation(calm_plan(1, 3, 3, 1));
-  Scheduler& scheduler = simulation.stage.scheduler;
+  Scheduler& scheduler = simulation.harness.scheduler;
   Pod& pod = simulation.pod;
   const auto recover_with_clocks_off_by = [&](Duration skew) {
     for (Process& process : pod.processes) {
@@ -268,22 +268,22 @@ TEST(Recovery, WritesOffEnoughThoughItsProcessIsAloneAndBehind) {
   Plan plan = calm_plan(1, 3, 3, 1);
   plan.shape.epoch = 10ms;
   Simulation simulation(plan);
-  simulation.stage.scheduler.run_for(3005ms);
+  simulation.harness.scheduler.run_for(3005ms);
   for (Process& process : simulation.pod.processes) process.crash();
   for (Memory& memory : simulation.pod.memories) memory.die(Death::kKilled);
   for (Memory& memory : simulation.pod.memories) memory.start(Back::kEmpty);
   simulation.pod.skew(ServerId(0), -2s);
   simulation.pod.processes.front().start();
-  simulation.stage.scheduler.run_for(500ms);
+  simulation.harness.scheduler.run_for(500ms);
   simulation.pod.recover(GroupId(0));
-  simulation.stage.scheduler.run_for(500ms);
-  EXPECT_FALSE(simulation.stage.failure()) << simulation.stage.failure()->detail;
+  simulation.harness.scheduler.run_for(500ms);
+  EXPECT_FALSE(simulation.harness.failure()) << simulation.harness.failure()->detail;
   EXPECT_GE(simulation.auditor.lost_through(GroupId(0)), Epoch(300 + pod::kMaxTicksAhead));
 }
 
-TEST(Status, ShowsWhatTheSurveyFoundDuringATakeover) {
+TEST(Status, ShowsWhatThePreVoteFoundDuringATakeover) {
   Simulation simulation(calm_plan(1, 3, 3, 1));
-  Scheduler& scheduler = simulation.stage.scheduler;
+  Scheduler& scheduler = simulation.harness.scheduler;
   Pod& pod = simulation.pod;
   scheduler.run_for(1005ms);
   pod::PodStatus status;
@@ -303,7 +303,7 @@ TEST(Status, ShowsWhatTheSurveyFoundDuringATakeover) {
 
 TEST(Recovery, IsReportedByTheNextLeaderToo) {
   Simulation simulation(calm_plan(1, 5, 5, 1));
-  Scheduler& scheduler = simulation.stage.scheduler;
+  Scheduler& scheduler = simulation.harness.scheduler;
   Pod& pod = simulation.pod;
   const auto recover = [&](bool confirmed) {
     pod::Recovery recovery;
@@ -340,9 +340,9 @@ TEST(Status, ShowsLiveProcessesAsUpThoughTheTimeoutIsUnderTwoBeats) {
   Plan plan = calm_plan(1, 8, 3, 8);
   plan.tuning.heartbeat = 30ms;
   plan.tuning.timeout = 54ms;
-  plan.weather.step_delay = 300us;
+  plan.conditions.step_delay = 300us;
   Simulation simulation(plan);
-  simulation.stage.scheduler.run_for(1s);
+  simulation.harness.scheduler.run_for(1s);
   for (int look = 0; look < 300; ++look) {
     const pod::PodStatus status = status_of(simulation, 10100us);
     ASSERT_EQ(std::ranges::count(status.servers, true, &pod::ServerStatus::process_up), 8) << look;

@@ -9,7 +9,7 @@ namespace tenure::sim {
 
 inline void expect_progress(Simulation& simulation) {
   simulation.examine();
-  const auto& failure = simulation.stage.failure();
+  const auto& failure = simulation.harness.failure();
   EXPECT_FALSE(failure) << failure->check << ": " << failure->detail;
 }
 
@@ -24,13 +24,13 @@ inline void expect_no_failure(const SweepOptions& options, const Summary& summar
 // fails if they are beyond the usual bounds.
 inline Figures time_fault(Plan plan, Duration after_tick, absl::FunctionRef<void(Pod&)> fault) {
   Simulation simulation(std::move(plan));
-  Stage& stage = simulation.stage;
+  Harness& harness = simulation.harness;
   simulation.start_stopwatch();
-  stage.run_until(stage.epoch() + 1, after_tick);
+  harness.run_until(harness.epoch() + 1, after_tick);
   fault(simulation.pod);
-  stage.scheduler.run_for(1s);
+  harness.scheduler.run_for(1s);
   const Figures figures = simulation.take_figures();
-  EXPECT_FALSE(stage.failure()) << stage.failure()->check << ": " << stage.failure()->detail;
+  EXPECT_FALSE(harness.failure()) << harness.failure()->check << ": " << harness.failure()->detail;
   return figures;
 }
 
@@ -40,7 +40,7 @@ inline pod::PodStatus status_of(Simulation& simulation, Duration within) {
   simulation.pod.processes.back().call([&](pod::Node& node) {
     ASSERT_TRUE(node.status([&](pod::PodStatus answer) { status = std::move(answer); }));
   });
-  simulation.stage.scheduler.run_for(within);
+  simulation.harness.scheduler.run_for(within);
   return status;
 }
 

@@ -23,7 +23,7 @@ class ScrubRound : public testing::Test {
   }
 
   ScrubRound() {
-    while (log().size() < 1 << 20) simulation.stage.scheduler.run_for(1s);
+    while (log().size() < 1 << 20) simulation.harness.scheduler.run_for(1s);
     rotten = log().size() * 7 / 8;
     sound = log()[rotten];
     simulation.pod.memories[2].rot({{}, Region::kLog, rotten});
@@ -32,13 +32,13 @@ class ScrubRound : public testing::Test {
 
   // The round that was under way may have passed the place already.
   void expect_mended_in_two_rounds(const std::function<void()>& disturb) {
-    const Instant end = simulation.stage.now() + kRound * 2;
-    while (simulation.stage.now() < end && log()[rotten] != sound) {
+    const Instant end = simulation.harness.now() + kRound * 2;
+    while (simulation.harness.now() < end && log()[rotten] != sound) {
       disturb();
-      simulation.stage.scheduler.run_for(500ms);
+      simulation.harness.scheduler.run_for(500ms);
     }
     EXPECT_EQ(log()[rotten], sound);
-    EXPECT_FALSE(simulation.stage.failure());
+    EXPECT_FALSE(simulation.harness.failure());
   }
 
   Simulation simulation{plan()};

@@ -1,8 +1,8 @@
 #include <gmock/gmock.h>
 
 #include "base/planted.h"
-#include "lab/sim/narration.h"
 #include "lab/sim/sweep.h"
+#include "lab/sim/trace_text.h"
 
 namespace tenure::sim {
 namespace {
@@ -26,10 +26,10 @@ TEST(Simulator, ThousandsOfSeedsKeepThePromisesAndMeetEveryFault) {
   for (const Verdict& verdict : summary.failures) expect_pass(verdict);
   ASSERT_EQ(summary.seeds, 3000);
 
-  std::vector<std::string> expected = {"weather: lost",
-                                       "weather: late",
-                                       "weather: reordered",
-                                       "weather: repeated",
+  std::vector<std::string> expected = {"network: lost",
+                                       "network: late",
+                                       "network: reordered",
+                                       "network: repeated",
                                        "held writes landed late",
                                        "stale writes refused",
                                        "writes torn by a crash",

@@ -16,7 +16,7 @@ class ShippedPod : public testing::TestWithParam<std::tuple<uint32_t, Duration>>
 TEST_P(ShippedPod, FailsOverInTime) {
   const auto [victims, offset] = GetParam();
   const Figures figures = time_fault(shipped_plan(victims), offset, [count = victims](Pod& pod) {
-    kill(pod, pod.stage.dice.sample(pod.servers(), count));
+    kill(pod, pod.harness.rng.sample(pod.servers(), count));
   });
   EXPECT_GT(figures.failover, 0ns);
 }
@@ -31,7 +31,7 @@ INSTANTIATE_TEST_SUITE_P(Round, ShippedPod,
 
 TEST(ShippedPods, OfAThousandServersFailOverInTime) {
   const Figures figures = time_fault(shipped_plan(1, 1000), 195ms, [](Pod& pod) {
-    kill(pod, pod.stage.dice.sample(pod.servers(), 501));
+    kill(pod, pod.harness.rng.sample(pod.servers(), 501));
   });
   EXPECT_GT(figures.failover, 0ns);
 }
@@ -51,16 +51,16 @@ class StopwatchTest : public testing::Test {
     plan.load.moves_per_epoch = 16;
     return plan;
   }
-  std::string failed_check() const { return stage_.failure() ? stage_.failure()->check : ""; }
+  std::string failed_check() const { return harness_.failure() ? harness_.failure()->check : ""; }
 
   Simulation simulation_{small_plan()};
-  Stage& stage_ = simulation_.stage;
+  Harness& harness_ = simulation_.harness;
   Pod& pod_ = simulation_.pod;
   Stopwatch& stopwatch_ = simulation_.start_stopwatch();
 };
 
 TEST_F(StopwatchTest, FindsNothingAmissInACalm) {
-  stage_.scheduler.run_for(1s);
+  harness_.scheduler.run_for(1s);
   const Figures figures = stopwatch_.take_figures();
   EXPECT_EQ(figures.failover, 0ns);
   EXPECT_GT(figures.settle, 0ns);
@@ -69,31 +69,31 @@ TEST_F(StopwatchTest, FindsNothingAmissInACalm) {
 }
 
 TEST_F(StopwatchTest, FailsAFailoverThatIsLate) {
-  stopwatch_.hold_to(Bounds{.failover = stage_.plan.tuning.heartbeat, .settle = 1s});
+  stopwatch_.hold_to(Bounds{.failover = harness_.plan.tuning.heartbeat, .settle = 1s});
   pod_.process(ServerId(3)).pause();
-  stage_.scheduler.run_for(1s);
+  harness_.scheduler.run_for(1s);
   EXPECT_EQ(failed_check(), "failover time");
 }
 
 // No fault that it knows of holds the writes back.
 TEST_F(StopwatchTest, FailsAnEpochThatNeverComes) {
   pod_.hooks.posting = [&](ServerId process, auto&&...) { pod_.process(process).hold_writes(); };
-  stage_.scheduler.run_for(1s);
+  harness_.scheduler.run_for(1s);
   EXPECT_EQ(failed_check(), "settle time");
 }
 
 TEST_F(StopwatchTest, FailsAFailoverThatNoFaultExcuses) {
   simulation_.human.change(pod_.any_process(), pod::Drain{{ServerId(3)}});
-  stage_.scheduler.run_for(1s);
+  harness_.scheduler.run_for(1s);
   EXPECT_EQ(failed_check(), "needless failover");
 }
 
 TEST_F(StopwatchTest, LeavesOutAGroupOnlyWhileItLacksItsMemories) {
-  const auto memories = stage_.layout.first_memories(GroupId(0));
+  const auto memories = harness_.layout.first_memories(GroupId(0));
   for (const ServerId id : std::span(memories).first(3)) pod_.memory(id).pause();
-  stage_.scheduler.run_for(1s);
+  harness_.scheduler.run_for(1s);
   for (const ServerId id : std::span(memories).first(3)) pod_.memory(id).resume();
-  stage_.scheduler.run_for(2s);
+  harness_.scheduler.run_for(2s);
   EXPECT_EQ(failed_check(), "");
 }
 

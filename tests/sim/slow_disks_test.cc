@@ -22,11 +22,11 @@ class SlowDisks : public testing::TestWithParam<int> {
     run_for(1s);
     for (const uint32_t id : {0, 1, 2}) simulation.pod.memories[id].slow_disk(sync);
   }
-  void run_for(Duration length) { simulation.stage.scheduler.run_for(length); }
+  void run_for(Duration length) { simulation.harness.scheduler.run_for(length); }
   // Since the tick of the oldest epoch that has not settled.
   Duration lag() {
-    return simulation.stage.wall() -
-           simulation.stage.layout.tick_of(simulation.auditor.settled(kSlowGroup) + 1);
+    return simulation.harness.wall() -
+           simulation.harness.layout.tick_of(simulation.auditor.settled(kSlowGroup) + 1);
   }
   void expect_to_keep_up() {
     // A seal waits for the record in flight, for one of the leader's own, and for itself.
@@ -89,10 +89,10 @@ TEST(HungDisk, IsReplacedThoughItsHostAnswers) {
   Plan plan = syncing_plan(6);
   plan.tuning.replace_after = 2s;
   Simulation simulation(plan);
-  simulation.stage.scheduler.run_for(1s);
-  const ServerId hung = simulation.stage.layout.first_memories(kSlowGroup).front();
+  simulation.harness.scheduler.run_for(1s);
+  const ServerId hung = simulation.harness.layout.first_memories(kSlowGroup).front();
   simulation.pod.memory(hung).slow_disk(1h);
-  simulation.stage.scheduler.run_for(3s);
+  simulation.harness.scheduler.run_for(3s);
   EXPECT_THAT(status_of(simulation, 100ms).groups.at(0).memories,
               testing::AllOf(testing::SizeIs(5), testing::Not(testing::Contains(hung))));
 }

@@ -10,20 +10,20 @@ namespace {
 Plan small_crowd(Duration lateness) {
   Plan plan = calm_plan(1, 24, 3, 24);
   plan.tuning = server::choose_tuning(24, 1, plan.shape.epoch);
-  plan.weather.step_delay = lateness;
+  plan.conditions.step_delay = lateness;
   return plan;
 }
 
 size_t memory_requests_in_5_s(Duration lateness) {
   Simulation simulation(small_crowd(lateness));
-  simulation.stage.scheduler.run_for(5s);
+  simulation.harness.scheduler.run_for(5s);
   size_t requests = 0;
   auto& posting = simulation.pod.hooks.posting;
   posting = [&, checks = posting](ServerId process, ServerId memory, const auto& request) {
     ++requests;
     checks(process, memory, request);
   };
-  simulation.stage.scheduler.run_for(5s);
+  simulation.harness.scheduler.run_for(5s);
   return requests;
 }
 
@@ -40,9 +40,9 @@ TEST(Starved, ProcessesThatAreLateAskLittleMoreOfTheirMemoriesAndStarvedOnesLess
 
 TEST(Starved, ACellThatIsLeftWithTwoLeadersGoesBackToOne) {
   Simulation simulation(small_crowd(50us));
-  Scheduler& scheduler = simulation.stage.scheduler;
+  Scheduler& scheduler = simulation.harness.scheduler;
   Pod& pod = simulation.pod;
-  const pod::Layout& layout = simulation.stage.layout;
+  const pod::Layout& layout = simulation.harness.layout;
   const auto members = layout.servers_in(CellId(1));
   const auto leads = [&](ServerId id) { return !pod.process(id).node().led_groups().empty(); };
   const GroupId group = layout.groups_in(CellId(1))[3];
@@ -59,7 +59,7 @@ TEST(Starved, ACellThatIsLeftWithTwoLeadersGoesBackToOne) {
   scheduler.run_for(3s);
   EXPECT_EQ(pod.ballots, ballots);
   for (const GroupId each : layout.groups_in(CellId(1))) {
-    EXPECT_GE(simulation.auditor.settled(each) + 1, simulation.stage.epoch()) << each.value;
+    EXPECT_GE(simulation.auditor.settled(each) + 1, simulation.harness.epoch()) << each.value;
   }
   pod.wire.heal(cut);
   scheduler.run_for(2s);
@@ -74,7 +74,7 @@ TEST(Starved, ACellThatIsLeftWithTwoLeadersGoesBackToOne) {
   pod.process(members[0]).crash();
   scheduler.run_for(1s);
   pod.process(members[0]).start();
-  const auto memories = simulation.stage.layout.first_memories(group);
+  const auto memories = simulation.harness.layout.first_memories(group);
   for (const ServerId id : memories) pod.memory(id).die(Death::kKilled);
   scheduler.run_for(1s);
   takers.clear();

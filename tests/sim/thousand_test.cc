@@ -15,18 +15,18 @@ void survive(uint32_t survivors) {
   plan.load.calls_per_epoch = 50;
   plan.load.at_once_share = 0.3;
   Simulation simulation(plan);
-  Stage& stage = simulation.stage;
+  Harness& harness = simulation.harness;
 
   simulation.clients.start_load();
-  stage.scheduler.run_for(613ms);
-  for (const ServerId id : stage.dice.sample(simulation.pod.servers(), kThousand - survivors)) {
+  harness.scheduler.run_for(613ms);
+  for (const ServerId id : harness.rng.sample(simulation.pod.servers(), kThousand - survivors)) {
     simulation.pod.process(id).crash();
   }
-  stage.scheduler.run_for(400ms);
+  harness.scheduler.run_for(400ms);
   simulation.examine();
 
-  ASSERT_FALSE(stage.failure()) << stage.failure()->check << ": " << stage.failure()->detail;
-  EXPECT_EQ(stage.tally().at("groups that end settling"), kThousand);
+  ASSERT_FALSE(harness.failure()) << harness.failure()->check << ": " << harness.failure()->detail;
+  EXPECT_EQ(harness.tally().at("groups that end settling"), kThousand);
 }
 
 TEST(ThousandServers, SettleEveryShardWith501Dead) { survive(499); }

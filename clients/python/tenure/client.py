@@ -12,7 +12,7 @@ import grpc
 from . import tenure_pb2 as pb
 from .keep_alive import KeepAlive
 from .link import TRANSPORT_ERRORS, Link
-from .second_opinion import SecondOpinions
+from .hedged_requests import HedgedRequests
 from .values import Answer, Candidates, Error, NewCandidates, Outcome, SetAnswer, Value, Verdict
 from .watch import Watch
 
@@ -54,7 +54,7 @@ class Client:
             else None
         )
         self._link = Link(servers, token, tls)
-        self._second_opinions = SecondOpinions(self._link)
+        self._hedged_requests = HedgedRequests(self._link)
 
     @classmethod
     def for_dir(cls, directory: str | os.PathLike[str], *, timeout: float = 30.0) -> "Client":
@@ -216,7 +216,7 @@ class Client:
     def _ask(self, name: str, request: pb.ProposeRequest | pb.ReadRequest) -> list[Answer]:
         deadline = time.monotonic() + self._timeout
         answers = self._call(name, request, pb.Answers)
-        self._second_opinions.improve(name, request, answers, deadline)
+        self._hedged_requests.improve(name, request, answers, deadline)
         return _answers(request.shards, answers)
 
     def _call(self, name: str, request: Any, response: type[_Response]) -> _Response:

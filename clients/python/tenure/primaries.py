@@ -7,7 +7,7 @@ from collections.abc import Callable
 import grpc
 
 from .client import Client
-from .holdings import Holdings
+from .owner_table import OwnerTable
 from .values import Error, Failover, Owner, Settled, Stalled
 from .watch import Watch
 
@@ -41,7 +41,7 @@ class Primaries:
         self._on_tenure = on_tenure
         # A pod whose log is ahead of its clocks goes at half pace.
         self._longest_wait_s = stale_after + 2 * self._pod.epoch_ms / 1000
-        self._groups = [Holdings(primary) for _ in range(self._pod.groups)]
+        self._groups = [OwnerTable(primary) for _ in range(self._pod.groups)]
         self._heard_at = [time.monotonic()] * self._pod.groups
         self._stalled: Stalled | None = None
         self._failure: Error | None = None

@@ -49,7 +49,7 @@ void FlusherThread::ring(bool& reason) {
   std::unique_lock lock(mutex_);
   if (std::exchange(reason, true)) return;
   lock.unlock();
-  bell_.notify_one();
+  doorbell_.notify_one();
 }
 
 void FlusherThread::run() {
@@ -76,7 +76,7 @@ void FlusherThread::run() {
 
 bool FlusherThread::wait_for_work() {
   std::unique_lock lock(mutex_);
-  bell_.wait_for(lock, kSavePause, [&] { return stopping_ || (hurried_ && !failing()); });
+  doorbell_.wait_for(lock, kSavePause, [&] { return stopping_ || (hurried_ && !failing()); });
   hurried_ = false;
   return !stopping_;
 }

@@ -41,7 +41,7 @@ class FlusherThread {
   std::atomic<bool> failing_ = false;
 
   mutable std::mutex mutex_;  // Never held while the disk is waited for.
-  std::condition_variable bell_;
+  std::condition_variable doorbell_;
   bool hurried_ = false;
   bool stopping_ = false;
   std::string trouble_;

@@ -23,7 +23,7 @@ Condition compare(const Change& log_synced, const Logs& logs) {
 
 Result<Findings> inspect(const Site& site, const OnChange& on_change) {
   Findings findings;
-  const Logs logs = survey_logs(site);
+  const Logs logs = scan_logs(site);
   Condition of_logs = Condition::kSound;
   const Result<Journal::Reading> journal = Journal::read(site, [&](const Change& change) {
     if (change.kind == Change::Kind::kLogSynced) of_logs = std::max(of_logs, compare(change, logs));
@@ -43,10 +43,10 @@ Result<Findings> inspect(const Site& site, const OnChange& on_change) {
 
   const auto heard = Witness::hear(site, head, on_change);
   if (!heard) return tl::unexpected(heard.error());
-  if (const std::optional<Witness::Testimony>& testimony = *heard) {
-    findings.evidence.witness = {testimony->incarnation, testimony->written};
-    files.mark = testimony->reached;
-    if (testimony->damaged) files.condition = Condition::kDamaged;
+  if (const std::optional<Witness::State>& witness_state = *heard) {
+    findings.evidence.witness = {witness_state->incarnation, witness_state->written};
+    files.mark = witness_state->reached;
+    if (witness_state->damaged) files.condition = Condition::kDamaged;
   }
   return findings;
 }

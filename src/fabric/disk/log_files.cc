@@ -50,7 +50,7 @@ std::vector<Space> list_logs(const std::filesystem::path& dir) {
   return spaces;
 }
 
-std::map<Space, LogState> survey_logs(const Site& site) {
+std::map<Space, LogState> scan_logs(const Site& site) {
   std::map<Space, LogState> states;
   for (const Space space : list_logs(site.dir)) {
     const Result<File> file = File::open(log_path(site.dir, space), O_RDONLY);
@@ -63,7 +63,7 @@ std::map<Space, LogState> survey_logs(const Site& site) {
 
 Result<LogWriter> LogWriter::open(const Site& site) {
   LogWriter writer(site);
-  for (const auto& [space, state] : survey_logs(site)) {
+  for (const auto& [space, state] : scan_logs(site)) {
     TENURE_DISK_TRY(writer.add(space, state.stamp));
   }
   return writer;

@@ -21,7 +21,7 @@ struct LogState {
   // never was, or if its label is damaged.
   uint64_t stamp = 0;
 };
-std::map<memory::Space, LogState> survey_logs(const Site& site);
+std::map<memory::Space, LogState> scan_logs(const Site& site);
 
 // Writes the logs. It syncs them only when the journal is about to forget their changes.
 class LogWriter {

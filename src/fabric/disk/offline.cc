@@ -52,7 +52,7 @@ Result<> lose_tail(const std::filesystem::path& path, uint64_t synced_bytes, Ran
 
 }  // namespace
 
-Result<Remains> read_remains(const Site& site) {
+Result<OfflineRegions> read_offline_regions(const Site& site) {
   const auto storage = std::make_shared<Storage>();
   std::map<Space, std::vector<std::pair<uint64_t, Bytes>>> log_writes;
   const Result<Findings> findings = inspect(site, [&](const Change& change) {
@@ -65,17 +65,17 @@ Result<Remains> read_remains(const Site& site) {
     storage->image.extend_log(space, entry.log_bytes);
   }
 
-  Remains remains{.origin = memory::origin_of(findings->evidence), .storage = storage};
+  OfflineRegions offline{.origin = memory::origin_of(findings->evidence), .storage = storage};
   for (const auto& [space, entry] : storage->image.spaces()) {
-    remains.spaces[space] = {entry.highest_key, entry.buffers[0], entry.buffers[1]};
+    offline.spaces[space] = {entry.highest_key, entry.buffers[0], entry.buffers[1]};
     if (entry.log_bytes == 0) continue;
     Result<Mapping> mapping = map_log(site, space, entry.log_bytes);
     if (!mapping) return tl::unexpected(mapping.error());
     char* log = storage->logs.emplace_back(std::move(*mapping)).bytes().data();
     for (const auto& [offset, data] : log_writes[space]) data.copy(log + offset, data.size());
-    remains.spaces[space].log = ByteView(log, entry.log_bytes);
+    offline.spaces[space].log = ByteView(log, entry.log_bytes);
   }
-  return remains;
+  return offline;
 }
 
 Result<> cut_power(const Site& site, uint64_t seed) {

@@ -12,7 +12,7 @@ namespace tenure::disk {
 
 // The regions of a host that is stopped, paused or killed, as its next start would find them.
 // Reading them changes no file, and leaves out what is in the archive.
-struct Remains {
+struct OfflineRegions {
   struct Space {
     memory::Key highest_key;
     ByteView buffer0;
@@ -25,7 +25,7 @@ struct Remains {
   std::shared_ptr<const void> storage;  // What the views point into.
 };
 
-Result<Remains> read_remains(const Site& site);
+Result<OfflineRegions> read_offline_regions(const Site& site);
 
 // Does to a dead host's files what a power cut may: removes the witness, and loses a random part of
 // what was not synced. Fails if the host is still there.

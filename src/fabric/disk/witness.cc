@@ -56,8 +56,8 @@ Mark replay(const File& file, Mark mark, const OnChange& on_change) {
 
 }  // namespace
 
-Result<std::optional<Witness::Testimony>> Witness::hear(const Site& site, const Journal::Head& head,
-                                                        const OnChange& on_change) {
+Result<std::optional<Witness::State>> Witness::hear(const Site& site, const Journal::Head& head,
+                                                    const OnChange& on_change) {
   std::error_code ignored;
   if (!std::filesystem::exists(site.witness, ignored)) return std::nullopt;
   const Result<File> file = File::open(site.witness, O_RDONLY);
@@ -66,16 +66,16 @@ Result<std::optional<Witness::Testimony>> Witness::hear(const Site& site, const 
   if (!incarnation) return tl::unexpected(incarnation.error());
   if (!*incarnation) return std::nullopt;
 
-  Testimony testimony{**incarnation, read_mark(*file, kWrittenOffset), head.mark};
-  if (testimony.incarnation != head.identity.incarnation) return testimony;
+  State witness_state{**incarnation, read_mark(*file, kWrittenOffset), head.mark};
+  if (witness_state.incarnation != head.identity.incarnation) return witness_state;
   const bool cut_short = file->size() < kFileBytes;
   if (cut_short || head.mark >= read_mark(*file, kSavedOffset)) {
-    testimony.reached = replay(*file, head.mark, on_change);
-    testimony.damaged =
-        cut_short || testimony.reached < testimony.written || head.mark > testimony.written;
-    testimony.written = testimony.reached;
+    witness_state.reached = replay(*file, head.mark, on_change);
+    witness_state.damaged = cut_short || witness_state.reached < witness_state.written ||
+                            head.mark > witness_state.written;
+    witness_state.written = witness_state.reached;
   }
-  return testimony;
+  return witness_state;
 }
 
 Result<std::unique_ptr<Witness>> Witness::open(const Site& site) {

@@ -20,7 +20,7 @@ class Witness {
   static constexpr uint64_t kHalfBytes = 32 << 20;
   static constexpr uint64_t kLapBytes = 64 << 10;
 
-  struct Testimony {
+  struct State {
     Incarnation incarnation;
     memory::Mark written;
     // How far the files come with the changes that it holds for them. Short of `written` if they
@@ -29,8 +29,8 @@ class Witness {
     bool damaged = false;
   };
   // Visits the changes that a journal with this head lacks. Empty if there is no readable witness.
-  static Result<std::optional<Testimony>> hear(const Site& site, const Journal::Head& head,
-                                               const OnChange& on_change);
+  static Result<std::optional<State>> hear(const Site& site, const Journal::Head& head,
+                                           const OnChange& on_change);
 
   // Creates the file if it is missing, and locks it. What it says stays, until start() or resume().
   static Result<std::unique_ptr<Witness>> open(const Site& site);

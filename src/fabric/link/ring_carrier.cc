@@ -5,14 +5,14 @@
 namespace tenure::fabric {
 
 bool RingCarrier::start() {
-  if (!bell_watch_.start(rings_->bell(), Poller::Interest::kBell)) return false;
+  if (!doorbell_watch_.start(rings_->doorbell(), Poller::Interest::kDoorbell)) return false;
   start_polling();
   return true;
 }
 
 void RingCarrier::stop() {
   leave_loop();
-  bell_watch_.stop();
+  doorbell_watch_.stop();
   rings_.reset();
 }
 

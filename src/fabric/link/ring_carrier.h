@@ -8,7 +8,7 @@
 namespace tenure::fabric {
 
 // Moves an open link's bytes through rings. The loop polls them while they are busy, and otherwise
-// waits for their bell. The link's Unix socket only tells when the peer has died.
+// waits for their doorbell. The link's Unix socket only tells when the peer has died.
 class RingCarrier final : private Loop::Polled {
  public:
   RingCarrier(CarrierOwner& link, Outflow& outflow, const Descriptor& socket, Loop& loop,
@@ -18,9 +18,9 @@ class RingCarrier final : private Loop::Polled {
         outflow_(outflow),
         socket_(socket),
         rings_(std::move(rings)),
-        bell_watch_(loop.poller(), [this] { look(); }) {}
+        doorbell_watch_(loop.poller(), [this] { look(); }) {}
 
-  // False if the kernel refuses to watch the bell.
+  // False if the kernel refuses to watch the doorbell.
   [[nodiscard]] bool start();
   // Gives the rings up. Nothing may be called afterwards.
   void stop();
@@ -43,7 +43,7 @@ class RingCarrier final : private Loop::Polled {
   Outflow& outflow_;
   const Descriptor& socket_;
   std::optional<Rings> rings_;  // Until it is stopped, which a flush or a poll may lead to.
-  Poller::Watch bell_watch_;
+  Poller::Watch doorbell_watch_;
   bool polled_ = false;
 };
 

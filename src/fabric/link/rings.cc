@@ -28,7 +28,7 @@ constexpr size_t footprint(size_t chunk_bytes) {
   return (kWord + chunk_bytes + kLine - 1) / kLine * kLine;
 }
 
-Descriptor new_bell() { return Descriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)); }
+Descriptor new_doorbell() { return Descriptor(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)); }
 
 }  // namespace
 
@@ -46,26 +46,26 @@ struct alignas(kPage) Rings::Ring {
   }
 };
 
-Rings::Rings(Mapping memory, size_t side, Descriptor bell, Descriptor their_bell)
+Rings::Rings(Mapping memory, size_t side, Descriptor doorbell, Descriptor their_doorbell)
     : memory_(std::move(memory)),
       out_(&memory_.as<std::array<Ring, 2>>()[side]),
       in_(&memory_.as<std::array<Ring, 2>>()[1 - side]),
-      bell_(std::move(bell)),
-      their_bell_(std::move(their_bell)) {
+      doorbell_(std::move(doorbell)),
+      their_doorbell_(std::move(their_doorbell)) {
   static_assert(offsetof(Ring, words) == kControlBytes);
 }
 
 Result<Rings> Rings::create() {
   Descriptor file(memfd_create("tenure-rings", MFD_CLOEXEC | MFD_ALLOW_SEALING));
-  Descriptor bell = new_bell();
-  Descriptor their_bell = new_bell();
-  if (!file || !bell || !their_bell || ftruncate(file.get(), 2 * sizeof(Ring)) != 0 ||
+  Descriptor doorbell = new_doorbell();
+  Descriptor their_doorbell = new_doorbell();
+  if (!file || !doorbell || !their_doorbell || ftruncate(file.get(), 2 * sizeof(Ring)) != 0 ||
       fcntl(file.get(), F_ADD_SEALS, kSeals) != 0) {
     return fail("cannot make rings: {}; raise the limit on open files", last_error());
   }
   auto memory = map_whole(file, 2 * sizeof(Ring));
   if (!memory) return fail("cannot make rings: {}", memory.error());
-  Rings rings(std::move(*memory), 0, std::move(bell), std::move(their_bell));
+  Rings rings(std::move(*memory), 0, std::move(doorbell), std::move(their_doorbell));
   rings.file_ = std::move(file);
   return rings;
 }
@@ -158,7 +158,7 @@ void Rings::notify() {
   std::atomic_thread_fence(std::memory_order_seq_cst);
   if (out_->reader_awaits.load(std::memory_order_relaxed) & std::exchange(news_, 0)) {
     out_->reader_awaits.store(0);
-    eventfd_write(their_bell_.get(), 1);
+    eventfd_write(their_doorbell_.get(), 1);
   }
 }
 

@@ -21,7 +21,7 @@ class Rings {
 
   // The dialer creates them, and passes offer() over a Unix socket to the listener, which joins.
   static Result<Rings> create();
-  std::array<int, 3> offer() const { return {file_.get(), their_bell_.get(), bell_.get()}; }
+  std::array<int, 3> offer() const { return {file_.get(), their_doorbell_.get(), doorbell_.get()}; }
   void close_offer() { file_ = {}; }
   static Result<Rings> join(std::vector<Descriptor> offer);
 
@@ -36,16 +36,16 @@ class Rings {
   // Instead of notify(): the peer will find what was written when it next looks.
   void keep_quiet() { news_ = 0; }
   bool has_input() const;
-  // Asks for the bell to be rung when bytes come, or room. False if that has happened already.
+  // Asks for the doorbell to be rung when bytes come, or room. False if that has happened already.
   bool sleep(bool wants_room);
   void wake();
   // An eventfd.
-  int bell() const { return bell_.get(); }
+  int doorbell() const { return doorbell_.get(); }
 
  private:
   struct Ring;
 
-  Rings(Mapping memory, size_t side, Descriptor bell, Descriptor their_bell);
+  Rings(Mapping memory, size_t side, Descriptor doorbell, Descriptor their_doorbell);
   bool learn_progress();
   void rewind_if_due(size_t chunk_bytes);
 
@@ -53,8 +53,8 @@ class Rings {
   Ring* out_;
   Ring* in_;
   Descriptor file_;
-  Descriptor bell_;
-  Descriptor their_bell_;
+  Descriptor doorbell_;
+  Descriptor their_doorbell_;
 
   // Positions count bytes since the start, and the offset is a position modulo the capacity.
   uint64_t written_ = 0;

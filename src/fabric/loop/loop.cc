@@ -19,9 +19,12 @@ constexpr Duration kLongestSleep = 1h;
 
 }  // namespace
 
-Loop::Loop(Poller poller, Descriptor bell, bool may_spin, Counter& sleeps)
-    : poller_(std::move(poller)), bell_(std::move(bell)), sleeps_(sleeps), policy_(may_spin) {
-  TENURE_CHECK(bell_watch_.start(bell_.get(), Poller::Interest::kBell));
+Loop::Loop(Poller poller, Descriptor doorbell, bool may_spin, Counter& sleeps)
+    : poller_(std::move(poller)),
+      doorbell_(std::move(doorbell)),
+      sleeps_(sleeps),
+      policy_(may_spin) {
+  TENURE_CHECK(doorbell_watch_.start(doorbell_.get(), Poller::Interest::kDoorbell));
 }
 
 void Loop::Timer::set(Instant due) {
@@ -56,7 +59,7 @@ void Loop::wait(Instant until) {
 
 void Loop::wake() {
   woken_ = true;
-  if (asleep_.exchange(false)) eventfd_write(bell_.get(), 1);
+  if (asleep_.exchange(false)) eventfd_write(doorbell_.get(), 1);
 }
 
 bool Loop::peek(Instant now) {

@@ -66,8 +66,8 @@ class Loop {
     Loop& loop_;
   };
 
-  // `bell` is an eventfd.
-  Loop(Poller poller, Descriptor bell, bool may_spin, Counter& sleeps);
+  // `doorbell` is an eventfd.
+  Loop(Poller poller, Descriptor doorbell, bool may_spin, Counter& sleeps);
 
   Poller& poller() { return poller_; }
 
@@ -85,8 +85,8 @@ class Loop {
   void sleep(Instant until);
 
   Poller poller_;
-  Descriptor bell_;
-  Poller::Watch bell_watch_{poller_, [] {}};
+  Descriptor doorbell_;
+  Poller::Watch doorbell_watch_{poller_, [] {}};
   Counter& sleeps_;
   SpinPolicy policy_;
   std::vector<Polled*> polled_;

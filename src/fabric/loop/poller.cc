@@ -35,7 +35,7 @@ bool Poller::Watch::start(int descriptor, Interest interest) {
 
   epoll_event event{.events = EPOLLIN, .data = {.fd = descriptor}};
   if (interest == Interest::kInputOrRoom) event.events |= EPOLLOUT;
-  if (interest == Interest::kBell) event.events |= EPOLLET;
+  if (interest == Interest::kDoorbell) event.events |= EPOLLET;
   const int change = descriptor_ ? EPOLL_CTL_MOD : EPOLL_CTL_ADD;
   if (epoll_ctl(epoll.get(), change, descriptor, &event) != 0) return false;
   descriptor_ = descriptor;

@@ -15,7 +15,7 @@ class Poller {
   enum class Interest {
     kInput,        // For as long as there is any.
     kInputOrRoom,  // Likewise.
-    kBell,         // Once for each ring of an eventfd, which therefore need never be read.
+    kDoorbell,     // Once for each ring of an eventfd, which therefore need never be read.
   };
 
   // The only way to be called about a descriptor. It is a member of whatever its action refers to,

@@ -9,19 +9,19 @@
 namespace tenure::fabric {
 namespace {
 
-constexpr size_t kMaxAwaitingTicket = 4;
+constexpr size_t kMaxAwaitingCookie = 4;
 
 }  // namespace
 
 struct SignalGuard::Header {
-  enum class Kind : uint64_t { kSignal, kTicket };
+  enum class Kind : uint64_t { kSignal, kCookie };
 
   Kind kind;
   uint32_t from;
   uint32_t to;
-  uint64_t ticket;
+  uint64_t cookie;
   uint64_t number;
-  int64_t stamp_ns;  // A ticket bears the stamp of the signal that it answers.
+  int64_t stamp_ns;  // A cookie bears the stamp of the signal that it answers.
 };
 
 SignalGuard::SignalGuard(const SecretKey& pod_key, ServerId self, uint32_t servers, Instant now)
@@ -29,20 +29,20 @@ SignalGuard::SignalGuard(const SecretKey& pod_key, ServerId self, uint32_t serve
       self_(self),
       servers_(servers),
       started_(now),
-      ticket_(random_number() | 1) {
+      cookie_(random_number() | 1) {
   static_assert(sizeof(Header) + pod::kMaxSignalBytes + kTagBytes == kMaxDatagramBytes);
 }
 
 Bytes SignalGuard::wrap(ServerId to, Frame signal) {
   TENURE_CHECK(signal.payload.size() <= pod::kMaxSignalBytes);
   Sending& sending = sending_[to];
-  if (sending.ticket != 0) sending.recent.clear();
-  if (sending.recent.size() == kMaxAwaitingTicket) sending.recent.erase(sending.recent.begin());
+  if (sending.cookie != 0) sending.recent.clear();
+  if (sending.recent.size() == kMaxAwaitingCookie) sending.recent.erase(sending.recent.begin());
   return wrap_next(to, sending, sending.recent.emplace_back(std::move(signal)));
 }
 
 Bytes SignalGuard::wrap_next(ServerId to, Sending& sending, const Frame& signal) const {
-  return sign({Header::Kind::kSignal, self_.value, to.value, sending.ticket, ++sending.number,
+  return sign({Header::Kind::kSignal, self_.value, to.value, sending.cookie, ++sending.number,
                signal.stamp.time_since_epoch().count()},
               signal.payload);
 }
@@ -65,18 +65,18 @@ SignalGuard::Verdict SignalGuard::unwrap(ByteView datagram, Instant now) {
   const auto header = in.fixed<Header>();
   if (header.to != self_.value || header.from >= servers_) return Forged{};
   return header.kind == Header::Kind::kSignal ? on_signal(header, in.rest(), now)
-                                              : on_ticket(header, now);
+                                              : on_cookie(header, now);
 }
 
 SignalGuard::Verdict SignalGuard::on_signal(const Header& header, ByteView payload, Instant now) {
   const ServerId from(header.from);
   Receiving& receiving = receiving_[from];
-  if (header.ticket != ticket_) {
+  if (header.cookie != cookie_) {
     // The sender may have restarted, and its clock with it.
     receiving.freshness = {};
-    const Header ticket{Header::Kind::kTicket, self_.value,    from.value, ticket_,
+    const Header cookie{Header::Kind::kCookie, self_.value,    from.value, cookie_,
                         receiving.number,      header.stamp_ns};
-    return Answer{from, {sign(ticket, "")}};
+    return Answer{from, {sign(cookie, "")}};
   }
   if (header.number <= receiving.number) return Useless{};
   receiving.number = header.number;
@@ -85,16 +85,16 @@ SignalGuard::Verdict SignalGuard::on_signal(const Header& header, ByteView paylo
   return Arrival{from, Frame{.stamp = stamp, .payload = Bytes(payload)}};
 }
 
-SignalGuard::Verdict SignalGuard::on_ticket(const Header& header, Instant now) {
+SignalGuard::Verdict SignalGuard::on_cookie(const Header& header, Instant now) {
   const ServerId from(header.from);
   Sending& sending = sending_[from];
   const Instant asked = stamp_from(header.stamp_ns);
-  if (header.ticket == sending.ticket || asked < started_ || asked > now ||
-      asked <= sending.ticket_as_of) {
+  if (header.cookie == sending.cookie || asked < started_ || asked > now ||
+      asked <= sending.cookie_as_of) {
     return Useless{};
   }
-  sending.ticket = header.ticket;
-  sending.ticket_as_of = asked;
+  sending.cookie = header.cookie;
+  sending.cookie_as_of = asked;
   sending.number = std::max(sending.number, header.number);
 
   Answer again{from, {}};

@@ -1,8 +1,8 @@
 // Keeps datagrams from being forged or replayed, without a connection or a clock. No I/O.
 //
-// A process draws a random ticket when it starts, and takes only signed signals that bear it, each
-// numbered above the sender's last. It answers a signed signal that lacks the ticket with the
-// ticket and that last number, and the sender sends again. The format is in docs/fabric.md.
+// A process draws a random cookie when it starts, and takes only signed signals that bear it, each
+// numbered above the sender's last. It answers a signed signal that lacks the cookie with the
+// cookie and that last number, and the sender sends again. The format is in docs/fabric.md.
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
@@ -37,10 +37,10 @@ class SignalGuard {
  private:
   struct Header;
   struct Sending {
-    uint64_t ticket = 0;
+    uint64_t cookie = 0;
     uint64_t number = 0;
-    Instant ticket_as_of = kLongAgo;
-    std::vector<Frame> recent;  // To send again if the ticket turns out to be wrong.
+    Instant cookie_as_of = kLongAgo;
+    std::vector<Frame> recent;  // To send again if the cookie turns out to be wrong.
   };
   struct Receiving {
     uint64_t number = 0;
@@ -50,13 +50,13 @@ class SignalGuard {
   Bytes sign(const Header& header, ByteView payload) const;
   Bytes wrap_next(ServerId to, Sending& sending, const Frame& signal) const;
   Verdict on_signal(const Header& header, ByteView payload, Instant now);
-  Verdict on_ticket(const Header& header, Instant now);
+  Verdict on_cookie(const Header& header, Instant now);
 
   const SecretKey key_;
   const ServerId self_;
   uint32_t servers_;
   const Instant started_;
-  const uint64_t ticket_;
+  const uint64_t cookie_;
   absl::flat_hash_map<ServerId, Sending> sending_;
   absl::flat_hash_map<ServerId, Receiving> receiving_;
 };

@@ -8,9 +8,9 @@
 
 #include "base/clock.h"
 #include "base/cores.h"
+#include "lab/bench/evaluators.h"
 #include "lab/bench/faults/fault_clock.h"
 #include "lab/bench/faults/fault_record.h"
-#include "lab/bench/judges.h"
 #include "lab/bench/load/last_trials.h"
 #include "lab/bench/load/resharder.h"
 #include "lab/bench/load/server_watchers.h"
@@ -29,7 +29,7 @@ constexpr Duration kWarmUpPatience = 60s;
 constexpr Duration kHeadStart = 100ms;
 // After the measured time, for what is still owed. What is owed even then counts against the pod.
 constexpr Duration kDrainPatience = 10s;
-constexpr uint32_t kMaxJudges = 8;
+constexpr uint32_t kMaxEvaluators = 8;
 
 class Run {
  public:
@@ -40,8 +40,8 @@ class Run {
         options_(options),
         seeds_(~scenario.seed),
         phases_(scenario, geometry_),
-        judges_(geometry_, std::clamp(available_cores() / 4, 1U, kMaxJudges),
-                !options.fault_record.empty()) {}
+        evaluators_(geometry_, std::clamp(available_cores() / 4, 1U, kMaxEvaluators),
+                    !options.fault_record.empty()) {}
 
   Result<Report> execute() {
     return start_server_watchers()
@@ -72,10 +72,10 @@ class Run {
   Result<> connect_clients() {
     auto calling = connect_callers(system_, scenario_, options_.callers, seeds_.next());
     if (!calling) return tl::unexpected(calling.error());
-    callers_.emplace(std::move(*calling), judges_.recorder(), geometry_.servers());
+    callers_.emplace(std::move(*calling), evaluators_.recorder(), geometry_.servers());
     auto watching = connect_watchers(system_, options_.watchers, seeds_.next());
     if (!watching) return tl::unexpected(watching.error());
-    watchers_.emplace(std::move(*watching), system_, judges_.recorder(), seeds_.next());
+    watchers_.emplace(std::move(*watching), system_, evaluators_.recorder(), seeds_.next());
     return {};
   }
 
@@ -94,26 +94,26 @@ class Run {
     const Duration lead = std::max(geometry_.epoch, FaultClock::lead_time(scenario_)) + kHeadStart;
     window_ = Window::of(geometry_, geometry_.epoch_at(clock_now() + lead) + 1, scenario_.length);
     next_to_show_ = window_.first;
-    judges_.set_window(window_);
+    evaluators_.set_window(window_);
     callers_->start(Moves(geometry_, phases_, window_, seeds_.next()),
                     Reads(geometry_, phases_, window_, seeds_.next()));
     if (system_.machines() && system_.placement()) start_faults();
     if (scenario_.reshard) {
-      resharder_.emplace(geometry_, system_, *callers_, judges_.recorder(), window_,
+      resharder_.emplace(geometry_, system_, *callers_, evaluators_.recorder(), window_,
                          window_.start + scenario_.reshard->at, seeds_.next());
     }
     if (const auto waited = pass_time(window_.start - kPollPause); !waited) return waited;
 
-    Insides* insides = system_.insides();
+    Internals* internals = system_.internals();
     UsageMeter own_usage([] { return std::vector{::getpid()}; });
     std::optional<UsageMeter> usage;
-    if (insides) {
-      insides->start_counting();
-      usage.emplace([=] { return insides->pids(); });
+    if (internals) {
+      internals->start_counting();
+      usage.emplace([=] { return internals->pids(); });
     }
     if (const auto waited = pass_time(window_.end); !waited) return waited;
-    if (insides) {
-      const Counters counters = insides->counters();
+    if (internals) {
+      const Counters counters = internals->counters();
       report_.history_bytes = counters.history_bytes;
       report_.traffic = counters.traffic;
       report_.usage = usage->finish();
@@ -127,11 +127,11 @@ class Run {
     faults_.emplace(scenario_, system_, window_.start, [this](const Conditions& conditions) {
       callers_->set_live(conditions.live);
       if (server_watchers_) server_watchers_->set_live(conditions.live);
-      return judges_.recorder().record(conditions);
+      return evaluators_.recorder().record(conditions);
     });
-    if (!system_.insides()) return;
+    if (!system_.internals()) return;
     repairs_.emplace(
-        *system_.insides(), [this] { return faults_->log(); },
+        *system_.internals(), [this] { return faults_->log(); },
         scenario_.pod.replace_after_ms * 1ms);
   }
 
@@ -179,7 +179,7 @@ class Run {
   Unanswered read_history_again(const FaultLog& faults) {
     const Instant now = clock_now();
     const std::vector<bool> able = able_groups(geometry_, faults, {now, now});
-    std::vector<Epoch> newest = judges_.newest_received();
+    std::vector<Epoch> newest = evaluators_.newest_received();
     for (uint32_t group = 0; group < geometry_.groups; ++group) {
       if (!able[group]) newest[group] = Epoch(0);
     }
@@ -193,7 +193,7 @@ class Run {
         .map([&](std::vector<Strike> strikes) {
           // A record may cover many runs.
           std::erase_if(strikes, [&](const Strike& strike) { return strike.at > end; });
-          judges_.measure_again(window_, conditions_of(strikes, geometry_));
+          evaluators_.measure_again(window_, conditions_of(strikes, geometry_));
           return log_of(std::move(strikes),
                         membership_of(*system_.placement(), geometry_.groups, kLongAgo),
                         scenario_.pod.durability);
@@ -207,21 +207,21 @@ class Run {
     const Mended mended = repairs_ ? repairs_->mended() : Mended{};
     const Instant end = clock_now();
     repairs_.reset();
-    Insides* insides = system_.insides();
-    if (insides) report_.counters = insides->counters();
+    Internals* internals = system_.internals();
+    if (internals) report_.counters = internals->counters();
     report_.calls = callers_->figures();
 
     const Unanswered unanswered =
         options_.keeps_history ? read_history_again(faults) : Unanswered{};
-    const bool readable = insides && insides->can_read_back();
+    const bool readable = internals && internals->can_read_back();
     if (readable) tempt_leaders(geometry_, system_, *callers_);
     // Clients listen to the last, so that the memories are also held to the very last report.
-    if (insides) insides->halt();
+    if (internals) internals->halt();
     callers_->stop();
     watchers_->stop();
-    judges_.finish();
+    evaluators_.finish();
     if (readable)
-      report_.copies_read_back = judges_.read_back(system_, still_lacking(faults, mended));
+      report_.copies_read_back = evaluators_.read_back(system_, still_lacking(faults, mended));
 
     report_.knows_faults = system_.machines() != nullptr;
     if (!options_.fault_record.empty()) {
@@ -230,11 +230,12 @@ class Run {
       faults = recorded ? *recorded : FaultLog{.errors = {recorded.error()}};
     }
 
-    report_.violations = judges_.violations();
-    check_settling(geometry_, judges_.tallies(), faults, window_.last(), end, report_.violations);
+    report_.violations = evaluators_.violations();
+    check_settling(geometry_, evaluators_.tallies(), faults, window_.last(), end,
+                   report_.violations);
     check_answering(geometry_, faults, unanswered, report_.violations);
     if (server_watchers_) {
-      report_.server_watches = server_watchers_->conclude(judges_, window_, report_.violations);
+      report_.server_watches = server_watchers_->conclude(evaluators_, window_, report_.violations);
     }
     if (const auto most = report_.counters.max_remote_accessors;
         most > memory::kMaxRemoteAccessors) {
@@ -244,9 +245,10 @@ class Run {
     report_.seed = scenario_.seed;
     report_.cores = available_cores();
     report_.repairs = repair_times(faults, mended, end);
-    report_.entries_checked = judges_.entries_checked() + report_.server_watches.entries_checked;
-    report_.checker_lag = judges_.recorder().worst_lag();
-    add_measures(report_, geometry_, window_, judges_.tallies(), faults, end);
+    report_.entries_checked =
+        evaluators_.entries_checked() + report_.server_watches.entries_checked;
+    report_.checker_lag = evaluators_.recorder().worst_lag();
+    add_measures(report_, geometry_, window_, evaluators_.tallies(), faults, end);
     // A record of faults may begin before the run.
     std::erase_if(report_.faults, [](const FaultReport& fault) { return fault.at < 0ms; });
     return std::move(report_);
@@ -255,8 +257,8 @@ class Run {
   Progress progress() {
     const FaultLog faults = fault_log();
     Progress progress{.elapsed = clock_now() - window_.start,
-                      .violations = judges_.violations().count()};
-    judges_.look(faults, [&](const Timing& timing) {
+                      .violations = evaluators_.violations().count()};
+    evaluators_.look(faults, [&](const Timing& timing) {
       // An epoch is shown once it has had all of its time.
       const Epoch due = std::min(geometry_.epoch_at(clock_now()) - 1, window_.last());
       for (; next_to_show_ <= due; ++next_to_show_)
@@ -274,15 +276,15 @@ class Run {
 
   bool received_through(Epoch epoch) {
     bool received = false;
-    judges_.look(fault_log(),
-                 [&](const Timing& timing) { received = timing.received_through(epoch); });
+    evaluators_.look(fault_log(),
+                     [&](const Timing& timing) { received = timing.received_through(epoch); });
     return received;
   }
 
   bool complete_through(Epoch epoch) {
     if (server_watchers_ && !server_watchers_->have(epoch)) return false;
     bool complete = false;
-    judges_.look(fault_log(), [&](const Timing& timing) {
+    evaluators_.look(fault_log(), [&](const Timing& timing) {
       // Of a pod that it did not start, the bench does not know who is live.
       complete =
           timing.received_through(epoch) && (!system_.machines() || timing.all_primaries_live());
@@ -317,7 +319,7 @@ class Run {
   size_t strikes_shown_ = 0;
 
   // Each of these has threads that use those before it.
-  Judges judges_;
+  Evaluators evaluators_;
   std::optional<Callers> callers_;
   std::optional<Resharder> resharder_;
   std::optional<Watchers> watchers_;

@@ -21,7 +21,7 @@ struct RunOptions {
 };
 
 // Puts the scenario's load and faults on a running system, checks every answer, and measures. At
-// the end it halts the system, if it has its insides, and reads the decisions back. Of [pod] it
+// the end it halts the system, if it has its internals, and reads the decisions back. Of [pod] it
 // uses only `durability` and `replace_after_ms`: the rest comes from the system's geometry.
 Result<Report> run(const scenario::Scenario& scenario, System& system, const RunOptions& options);
 

@@ -169,9 +169,9 @@ struct StoredVisitor {
 };
 
 // The servers from the inside: what is measured there, and what their memories hold at the end.
-class Insides {
+class Internals {
  public:
-  virtual ~Insides() = default;
+  virtual ~Internals() = default;
 
   // The programs that exist now, for measuring CPU and memory. Any thread may call it.
   virtual std::vector<pid_t> pids() = 0;
@@ -188,7 +188,7 @@ class Insides {
   virtual void read_back(GroupId, ServerId /*memory*/, bool /*accepted*/, const StoredVisitor&) {}
 };
 
-// It runs, and has settled an epoch. It has machines and insides only if the bench started it.
+// It runs, and has settled an epoch. It has machines and internals only if the bench started it.
 class System {
  public:
   virtual ~System() = default;
@@ -209,7 +209,7 @@ class System {
 
   virtual Machines* machines() { return nullptr; }
   virtual Placement* placement() { return nullptr; }
-  virtual Insides* insides() { return nullptr; }
+  virtual Internals* internals() { return nullptr; }
 };
 
 }  // namespace tenure::bench

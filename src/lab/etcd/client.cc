@@ -4,7 +4,7 @@
 
 namespace tenure::etcd {
 
-Client::~Client() { front_.abandon(this); }
+Client::~Client() { frontend_.abandon(this); }
 
 void Client::propose(const pod::ProposeCall& call, Done done) {
   Proposal proposal{.epoch = call.epoch};
@@ -15,13 +15,13 @@ void Client::propose(const pod::ProposeCall& call, Done done) {
       proposal.choices.clear();
     }
   }
-  front_.submit(
+  frontend_.submit(
       {this, call.epoch, call.shards, true, false, call.deadline, one_at_a_time(std::move(done))});
 }
 
 void Client::read(const pod::ReadCall& call, Done done) {
-  front_.submit({this, call.epoch, call.shards, false, call.early, call.deadline,
-                 one_at_a_time(std::move(done))});
+  frontend_.submit({this, call.epoch, call.shards, false, call.early, call.deadline,
+                    one_at_a_time(std::move(done))});
 }
 
 void Client::watch(Epoch from, std::span<const GroupId> groups, bench::Watcher watcher) {
@@ -38,7 +38,7 @@ void Client::watch(Epoch from, std::span<const GroupId> groups, bench::Watcher w
   };
   Watch watch{from, {groups.begin(), groups.end()}, tell};
   watchers_.emplace_back([this, watch = std::move(watch)](std::stop_token stop) {
-    follow(plan_, front_.mirror(), watch, stop);
+    follow(plan_, frontend_.mirror(), watch, stop);
   });
 }
 

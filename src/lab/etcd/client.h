@@ -1,14 +1,14 @@
 #pragma once
 
-#include "lab/etcd/front.h"
-#include "lab/etcd/letters.h"
+#include "lab/etcd/datagrams.h"
+#include "lab/etcd/frontend.h"
 
 namespace tenure::etcd {
 
-// Sends proposals to the settlers, and has the front answer. Callbacks run one at a time.
+// Sends proposals to the controllers, and has the frontend answer. Callbacks run one at a time.
 class Client final : public bench::Client {
  public:
-  Client(const Plan& plan, Front& front) : plan_(plan), front_(front), outbox_(plan) {}
+  Client(const Plan& plan, Frontend& frontend) : plan_(plan), frontend_(frontend), outbox_(plan) {}
   ~Client() override;
 
   // Never at once: every value is decided at its tick.
@@ -20,7 +20,7 @@ class Client final : public bench::Client {
   Done one_at_a_time(Done done);
 
   const Plan& plan_;
-  Front& front_;
+  Frontend& frontend_;
   Outbox outbox_;
   std::mutex calling_back_;
   std::vector<std::jthread> watchers_;

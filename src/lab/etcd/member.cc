@@ -21,12 +21,12 @@ constexpr auto kReconnectPause = 20ms;
 
 struct Head {
   Epoch epoch;
-  ServerId settler;
+  ServerId controller;
   bool early = false;
-  TENURE_FIELDS(epoch, settler, early)
+  TENURE_FIELDS(epoch, controller, early)
 };
 
-// Only settlers write these keys.
+// Only controllers write these keys.
 template <typename T>
 T value_of(const pb::Pair& pair) {
   auto value = decode<T>(pair.value());
@@ -79,7 +79,7 @@ pb::TxnRequest transaction_of(const Plan& plan, const Seal& seal, int64_t after)
     add_put(transaction, seal.early ? fmt::format("{}/{}", name, after) : name,
             encode(contents[key]));
   }
-  add_put(transaction, kHeadKey, encode(Head{seal.epoch, seal.settler, seal.early}));
+  add_put(transaction, kHeadKey, encode(Head{seal.epoch, seal.controller, seal.early}));
   return transaction;
 }
 
@@ -155,7 +155,7 @@ void Member::follow(std::stop_token stop, const std::function<int64_t()>& resume
         const pb::Pair& pair = event.pair();
         if (pair.key() == kHeadKey) {
           const auto head = value_of<Head>(pair);
-          deliver({head.epoch, head.settler, pair.mod_revision(), std::exchange(choices, {}),
+          deliver({head.epoch, head.controller, pair.mod_revision(), std::exchange(choices, {}),
                    head.early});
         } else {
           std::ranges::copy(value_of<std::vector<Choice>>(pair), std::back_inserter(choices));

@@ -24,10 +24,10 @@ std::shared_ptr<const Seal> Mirror::await_seal(size_t index, std::stop_token sto
   return stop.stop_requested() ? nullptr : seals_[index];
 }
 
-std::optional<ServerId> Mirror::settler() const {
+std::optional<ServerId> Mirror::controller() const {
   const std::scoped_lock lock(mutex_);
   if (seals_.empty()) return std::nullopt;
-  return seals_.back()->settler;
+  return seals_.back()->controller;
 }
 
 std::optional<int64_t> Mirror::ask_newest_revision() {

@@ -20,7 +20,7 @@ class Mirror {
   // Likewise, but null only once told to stop.
   std::shared_ptr<const Seal> await_seal(size_t index, std::stop_token stop) const;
   // Who wrote the newest seal.
-  std::optional<ServerId> settler() const;
+  std::optional<ServerId> controller() const;
 
   // Asks etcd itself, linearizably. Empty if the member that it tried gave no answer in time; the
   // next call tries another. One thread at a time.

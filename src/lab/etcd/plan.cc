@@ -8,7 +8,7 @@ namespace {
 // Below the ports that the kernel hands out, so that none is taken while its owner is down.
 constexpr uint16_t kFirstClientPort = 2400;
 constexpr uint16_t kFirstPeerPort = 2420;
-constexpr uint16_t kFirstSettlerPort = 2440;
+constexpr uint16_t kFirstControllerPort = 2440;
 
 }  // namespace
 
@@ -20,9 +20,9 @@ std::string Plan::peer_address(ServerId server) const {
   return fmt::format("{}:{}", host, kFirstPeerPort + server.value);
 }
 
-sockaddr_in Plan::settler_address(ServerId server) const {
+sockaddr_in Plan::controller_address(ServerId server) const {
   return {.sin_family = AF_INET,
-          .sin_port = htons(kFirstSettlerPort + server.value),
+          .sin_port = htons(kFirstControllerPort + server.value),
           .sin_addr = {inet_addr(host.c_str())}};
 }
 

@@ -1,7 +1,7 @@
 // The job of a pod, done with etcd instead. journal/etcd.md says why it is built this way.
 //
-// Every server runs a settler, and the first few run a member of etcd too. All settlers beat to
-// those few. The one beside etcd's leader writes each seal and failover, as one transaction.
+// Every server runs a controller, and the first few run a member of etcd too. All controllers beat
+// to those few. The one beside etcd's leader writes each seal and failover, as one transaction.
 #pragma once
 
 #include <netinet/in.h>
@@ -18,7 +18,7 @@ enum class Packing : uint8_t {
   kPerKey,  // A key for each instance.
 };
 
-// What the bench and all settlers agree on before anything starts.
+// What the bench and all controllers agree on before anything starts.
 struct Plan {
   std::string host;  // A loopback address that nothing else uses, so that the ports can be fixed.
   std::vector<RackId> racks;  // Of each server, by id.
@@ -30,7 +30,7 @@ struct Plan {
   Packing packing{};
   WallTime genesis;
   Duration epoch{};
-  Duration heartbeat{};  // Of settlers, like the timeout.
+  Duration heartbeat{};  // Of controllers, like the timeout.
   Duration timeout{};
   Duration election_timeout{};  // Of etcd.
   TENURE_FIELDS(host, racks, members, shards, groups, candidates_per_shard, seed, packing, genesis,
@@ -50,7 +50,7 @@ struct Plan {
   // Of a server that has a member.
   std::string client_address(ServerId server) const;
   std::string peer_address(ServerId server) const;
-  sockaddr_in settler_address(ServerId server) const;
+  sockaddr_in controller_address(ServerId server) const;
 };
 
 }  // namespace tenure::etcd

@@ -18,7 +18,7 @@ struct Choice {
 // Settles every epoch up to its own. Those since the seal before are unchanged.
 struct Seal {
   Epoch epoch;
-  ServerId settler;
+  ServerId controller;
   int64_t revision = 0;  // Given by etcd.
   std::vector<Choice> choices;
   // A failover. It settles nothing, and decides only its choices, which the seal will repeat.

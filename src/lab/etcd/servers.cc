@@ -59,9 +59,9 @@ Result<> Servers::start_members() {
   return started;
 }
 
-Result<> Servers::start_settlers() {
+Result<> Servers::start_controllers() {
   Result<> started = server::write_file(dir_ / "plan", encode(plan_));
-  for (ServerId id; started && id.value < plan_.servers(); ++id) started = start_settler(id);
+  for (ServerId id; started && id.value < plan_.servers(); ++id) started = start_controller(id);
   return started;
 }
 
@@ -69,7 +69,7 @@ void Servers::signal(bench::Target target, int number) {
   if (target.is_memory()) return;
   Server& server = servers_[target.server.value];
   const std::scoped_lock lock(server.mutex);
-  server.settler.signal(number);
+  server.controller.signal(number);
   server.member.signal(number);
 }
 
@@ -82,15 +82,15 @@ Result<> Servers::start(bench::Target target) {
   if (target.is_memory()) return {};
   const Result<> member =
       plan_.has_member(target.server) ? start_member(target.server) : Result<>();
-  return member.and_then([&] { return start_settler(target.server); });
+  return member.and_then([&] { return start_controller(target.server); });
 }
 
 Servers::State Servers::state(bench::Target target) {
   if (target.is_memory()) return State::kRunning;
   Server& server = servers_[target.server.value];
   const std::scoped_lock lock(server.mutex);
-  const bool ended =
-      server.settler.await_end() || (plan_.has_member(target.server) && server.member.await_end());
+  const bool ended = server.controller.await_end() ||
+                     (plan_.has_member(target.server) && server.member.await_end());
   return ended ? State::kEnded : State::kRunning;
 }
 
@@ -98,7 +98,7 @@ std::vector<pid_t> Servers::pids() {
   std::vector<pid_t> pids;
   for (Server& server : servers_) {
     const std::scoped_lock lock(server.mutex);
-    for (const pid_t pid : {server.settler.pid(), server.member.pid()}) {
+    for (const pid_t pid : {server.controller.pid(), server.member.pid()}) {
       if (pid != 0) pids.push_back(pid);
     }
   }
@@ -113,22 +113,21 @@ Result<> Servers::start_member(ServerId id) {
       .map([&](server::Running running) { server.member = std::move(running); });
 }
 
-Result<> Servers::start_settler(ServerId id) {
+Result<> Servers::start_controller(ServerId id) {
   std::error_code ignored;
   const std::string command[] = {
-      fs::read_symlink("/proc/self/exe", ignored).replace_filename("tenure-etcd-settler"),
+      fs::read_symlink("/proc/self/exe", ignored).replace_filename("tenure-etcd-controller"),
       dir_ / "plan", fmt::format("{}", id)};
   Server& server = servers_[id.value];
   const std::scoped_lock lock(server.mutex);
-  return spawner_.spawn(command, dir_ / "settlers.log", nullptr).map([&](server::Running running) {
-    server.settler = std::move(running);
-  });
+  return spawner_.spawn(command, dir_ / "controllers.log", nullptr)
+      .map([&](server::Running running) { server.controller = std::move(running); });
 }
 
 void Servers::kill(ServerId id) {
   Server& server = servers_[id.value];
   const std::scoped_lock lock(server.mutex);
-  for (server::Running* program : {&server.settler, &server.member}) {
+  for (server::Running* program : {&server.controller, &server.member}) {
     program->signal(SIGKILL);
     program->await_end(1min);
     *program = {};

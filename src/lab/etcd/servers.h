@@ -9,17 +9,17 @@
 
 namespace tenure::etcd {
 
-// The programs of every server. Its "process" is its settler and its member, if it has one, which
-// live and die together. There are no memory hosts, so a fault of a memory does nothing. A member's
-// files are in RAM, and outlast even a power cut.
-class Servers final : public bench::Machines, public bench::Insides {
+// The programs of every server. Its "process" is its controller and its member, if it has one,
+// which live and die together. There are no memory hosts, so a fault of a memory does nothing. A
+// member's files are in RAM, and outlast even a power cut.
+class Servers final : public bench::Machines, public bench::Internals {
  public:
   explicit Servers(const Plan& plan);
   ~Servers() override;
 
   Result<> start_members();
   // They take the plan as it is now.
-  Result<> start_settlers();
+  Result<> start_controllers();
 
   void signal(bench::Target target, int number) override;
   Result<> prepare_restart(bench::Target target, bool lost_power, scenario::Back back,
@@ -32,12 +32,12 @@ class Servers final : public bench::Machines, public bench::Insides {
  private:
   struct Server {
     std::mutex mutex;
-    server::Running settler;
+    server::Running controller;
     server::Running member;
   };
 
   Result<> start_member(ServerId id);
-  Result<> start_settler(ServerId id);
+  Result<> start_controller(ServerId id);
   void kill(ServerId id);
 
   const Plan& plan_;

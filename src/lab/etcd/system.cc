@@ -14,7 +14,7 @@ namespace {
 
 constexpr auto kPatience = 60s;
 constexpr auto kStartPoll = 20ms;
-constexpr auto kSettlersStart = 1s;
+constexpr auto kControllersStart = 1s;
 
 Duration choose_election_timeout(const Options& options, const pod::Tuning& tuning) {
   if (options.election_ms != 0) return options.election_ms * 1ms;
@@ -82,26 +82,26 @@ class System final : public bench::System, public bench::Placement {
         return fail("etcd does not answer at {}", plan_.client_address(server));
       }
     }
-    plan_.genesis = wall_now() + kSettlersStart;
-    if (const auto started = servers_.start_settlers(); !started) return started;
+    plan_.genesis = wall_now() + kControllersStart;
+    if (const auto started = servers_.start_controllers(); !started) return started;
     geometry_ = geometry_of(plan_);
-    front_.emplace(plan_);
-    if (!await([&] { return front_->mirror().seal(0) != nullptr; })) {
+    frontend_.emplace(plan_);
+    if (!await([&] { return frontend_->mirror().seal(0) != nullptr; })) {
       return fail("etcd settled no epoch; try fewer shards, or a longer --etcd-election-ms");
     }
-    geometry_.first_epoch = front_->mirror().seal(0)->epoch;
+    geometry_.first_epoch = frontend_->mirror().seal(0)->epoch;
     return {};
   }
 
   const bench::Geometry& geometry() const override { return geometry_; }
   Result<std::unique_ptr<bench::Client>> connect(ServerId) override {
-    return std::make_unique<Client>(plan_, *front_);
+    return std::make_unique<Client>(plan_, *frontend_);
   }
   bench::Machines* machines() override { return &servers_; }
   bench::Placement* placement() override { return this; }
-  bench::Insides* insides() override { return &servers_; }
+  bench::Internals* internals() override { return &servers_; }
 
-  std::optional<ServerId> leader(GroupId) override { return front_->mirror().settler(); }
+  std::optional<ServerId> leader(GroupId) override { return frontend_->mirror().controller(); }
   std::vector<ServerId> memories(GroupId) override {
     std::vector<ServerId> members;
     for (ServerId server; plan_.has_member(server); ++server) members.push_back(server);
@@ -113,7 +113,7 @@ class System final : public bench::System, public bench::Placement {
   Plan plan_;
   Servers servers_;
   bench::Geometry geometry_;
-  std::optional<Front> front_;
+  std::optional<Frontend> frontend_;
 };
 
 }  // namespace

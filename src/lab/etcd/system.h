@@ -13,7 +13,7 @@ struct Options {
 // Fails if the scenario asks for something that the comparison does not do.
 Result<> check(const scenario::Scenario& scenario);
 
-// Starts etcd and the settlers on this machine, and returns once an epoch has settled.
+// Starts etcd and the controllers on this machine, and returns once an epoch has settled.
 Result<std::unique_ptr<bench::System>> start(const scenario::Scenario& scenario,
                                              const Options& options);
 

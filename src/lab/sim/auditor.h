@@ -1,8 +1,8 @@
 #pragma once
 
-#include "lab/sim/chronicle.h"
-#include "lab/sim/ledger.h"
-#include "lab/sim/set_book.h"
+#include "lab/sim/answer_checker.h"
+#include "lab/sim/log_oracle.h"
+#include "lab/sim/set_oracle.h"
 #include "ownership/table.h"
 
 namespace tenure::sim {
@@ -13,7 +13,7 @@ class Auditor {
  public:
   explicit Auditor(Pod& pod);
 
-  SetBook sets;
+  SetOracle sets;
 
   // Every guarded write passes through both. The first returns the proposal in it, if any.
   const Proposal* posted(const memory::Write& write);
@@ -36,21 +36,21 @@ class Auditor {
   bool is_decided_ahead(uint32_t shard) const;
   // When the present tenure of that shard was put in force.
   Instant given_at(GroupId group, uint32_t index) const {
-    return books_[group.value].given_at.at(index);
+    return audits_[group.value].given_at.at(index);
   }
   // The last decision must still be there when the next leader looks for it.
   void ballot_begun(GroupId group, ServerId process);
 
-  const Chronicle& chronicle(GroupId group) const { return books_[group.value].chronicle; }
-  Prognosis prognosis(GroupId group) const { return chronicle(group).prognosis(); }
-  Epoch settled(GroupId group) const { return books_[group.value].settled; }
+  const LogOracle& log_oracle(GroupId group) const { return audits_[group.value].log_oracle; }
+  Recoverability recoverability(GroupId group) const { return log_oracle(group).recoverability(); }
+  Epoch settled(GroupId group) const { return audits_[group.value].settled; }
   // Whether its decision is in the log as it now stands, and so not written off by an operator.
   bool is_in_history(GroupId group, Epoch epoch, uint32_t index) const;
   // By index. The epoch must have settled.
   std::span<const ownership::Value> values_in(GroupId group, Epoch epoch) const {
-    return books_[group.value].find(epoch)->values;
+    return audits_[group.value].find(epoch)->values;
   }
-  Epoch lost_through(GroupId group) const { return books_[group.value].lost_through; }
+  Epoch lost_through(GroupId group) const { return audits_[group.value].lost_through; }
   // The most by which any seal has come before its tick.
   Duration earliest_seal() const { return earliest_seal_; }
 
@@ -67,8 +67,8 @@ class Auditor {
     std::vector<ownership::Value> values;
     const Proposal* by;
   };
-  struct Book {
-    Chronicle chronicle;
+  struct Audit {
+    LogOracle log_oracle;
     std::vector<ownership::Value> values;
     Epoch settled;
     std::map<Epoch, SettledEpochs> epochs;                 // By the last.
@@ -90,12 +90,12 @@ class Auditor {
   void settle(GroupId group, const ownership::Seal& seal, const Proposal& by);
   void fail_over(GroupId group, const ownership::Early& failover, const Proposal& by);
   void check_checkpoint(GroupId group, const consensus::Entry& entry, const Proposal& by);
-  void write_off(Book& book, const ownership::Table& restart);
+  void write_off(Audit& audit, const ownership::Table& restart);
   void check_stored(GroupId group, const Proposal& decided);
 
   Pod& pod_;
-  Stage& stage_;
-  std::deque<Book> books_;
+  Harness& harness_;
+  std::deque<Audit> audits_;
   Duration earliest_seal_{};
   // No store changes within one action, so a record need be looked for only once in each.
   std::pair<const Proposal*, uint64_t> last_found_;

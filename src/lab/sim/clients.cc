@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "lab/sim/narration.h"
+#include "lab/sim/trace_text.h"
 
 namespace tenure::sim {
 namespace {
@@ -15,52 +15,52 @@ using ownership::Value;
 using pod::Outcome;
 
 void Clients::start_load() {
-  loading_ = stage_.plan.load.calls_per_epoch > 0;
+  loading_ = harness_.plan.load.calls_per_epoch > 0;
   call_at_random();
-  if (stage_.plan.load.moves_per_epoch > 0) move_a_batch();
+  if (harness_.plan.load.moves_per_epoch > 0) move_a_batch();
 }
 
 void Clients::move_a_batch() {
   if (!loading_) return;
-  const uint32_t moves = stage_.plan.load.moves_per_epoch;
+  const uint32_t moves = harness_.plan.load.moves_per_epoch;
   std::vector<uint32_t> shards(std::min(moves, kMovesInBatch));
-  for (uint32_t& shard : shards) shard = stage_.dice.below(stage_.layout.shape().shards);
-  const Duration gap = stage_.plan.shape.epoch * shards.size() / moves;
-  propose(pod_.any_process(), stage_.epoch() + 1, std::move(shards), /*at_once=*/false);
-  stage_.scheduler.after(gap, [this] { move_a_batch(); });
+  for (uint32_t& shard : shards) shard = harness_.rng.below(harness_.layout.shape().shards);
+  const Duration gap = harness_.plan.shape.epoch * shards.size() / moves;
+  propose(pod_.any_process(), harness_.epoch() + 1, std::move(shards), /*at_once=*/false);
+  harness_.scheduler.after(gap, [this] { move_a_batch(); });
 }
 
 void Clients::call_at_random() {
   if (!loading_) return;
-  stage_.dice.chance(0.5) ? propose_at_random() : read_at_random();
-  if (stage_.dice.chance(0.03)) lose_interest();
+  harness_.rng.chance(0.5) ? propose_at_random() : read_at_random();
+  if (harness_.rng.chance(0.03)) lose_interest();
   // Long epochs get their calls by the heartbeat, so that every fault meets some.
-  const Duration period = std::clamp(stage_.plan.shape.epoch, stage_.plan.tuning.heartbeat,
-                                     2 * stage_.plan.tuning.heartbeat);
-  const Duration gap = stage_.dice.between(0ns, 2 * period / stage_.plan.load.calls_per_epoch);
-  stage_.scheduler.after(gap, [this] { call_at_random(); });
+  const Duration period = std::clamp(harness_.plan.shape.epoch, harness_.plan.tuning.heartbeat,
+                                     2 * harness_.plan.tuning.heartbeat);
+  const Duration gap = harness_.rng.between(0ns, 2 * period / harness_.plan.load.calls_per_epoch);
+  harness_.scheduler.after(gap, [this] { call_at_random(); });
 }
 
 void Clients::propose_at_random() {
-  Dice& dice = stage_.dice;
-  Epoch epoch = stage_.epoch() + dice.among({0U, 1U, 1U, 1U, 2U, 4U});
-  if (dice.chance(0.03)) epoch = epoch + (pod::kMaxTicksAhead - 2);
+  Rng& rng = harness_.rng;
+  Epoch epoch = harness_.epoch() + rng.among({0U, 1U, 1U, 1U, 2U, 4U});
+  if (rng.chance(0.03)) epoch = epoch + (pod::kMaxTicksAhead - 2);
   if (epoch == Epoch(0)) return;
   const std::vector<uint32_t> shards = some_shards();
-  for (uint32_t contenders = dice.among({1, 1, 2, 3}); contenders > 0; --contenders) {
-    const bool at_once = dice.chance(stage_.plan.load.at_once_share);
+  for (uint32_t contenders = rng.among({1, 1, 2, 3}); contenders > 0; --contenders) {
+    const bool at_once = rng.chance(harness_.plan.load.at_once_share);
     propose(pod_.any_process(), epoch, shards, at_once);
   }
 }
 
 void Clients::read_at_random() {
-  Dice& dice = stage_.dice;
-  const uint32_t now = stage_.epoch().value;
-  const Epoch old(dice.between(1, now + 1));
-  const Epoch near(now + dice.between(0, 3));
-  const Epoch epoch = dice.among({Epoch(0), old, near});
+  Rng& rng = harness_.rng;
+  const uint32_t now = harness_.epoch().value;
+  const Epoch old(rng.between(1, now + 1));
+  const Epoch near(now + rng.between(0, 3));
+  const Epoch epoch = rng.among({Epoch(0), old, near});
   Process& via = pod_.any_process();
-  const bool early = epoch == Epoch(0) && dice.chance(0.5);
+  const bool early = epoch == Epoch(0) && rng.chance(0.5);
   early ? read_in_force(via, some_shards()) : read(via, epoch, some_shards());
 }
 
@@ -71,13 +71,13 @@ void Clients::lose_interest() {
     if (is_behind(node)) return;
     const auto cancelled = std::make_shared<bool>(false);
     const auto done = [this, cancelled](const auto&) {
-      if (*cancelled) stage_.fail("call", "a call was answered after it was cancelled");
+      if (*cancelled) harness_.fail("call", "a call was answered after it was cancelled");
     };
     const auto id =
-        stage_.dice.chance(0.5) ? node.status(done) : node.read({{}, some_shards()}, done);
+        harness_.rng.chance(0.5) ? node.status(done) : node.read({{}, some_shards()}, done);
     if (!id) return rejected(0, id.error());
-    const Duration patience = stage_.dice.across(10us, stage_.plan.tuning.timeout);
-    stage_.scheduler.after(patience, [&via, id = id.value(), life = via.life(), cancelled] {
+    const Duration patience = harness_.rng.across(10us, harness_.plan.tuning.timeout);
+    harness_.scheduler.after(patience, [&via, id = id.value(), life = via.life(), cancelled] {
       if (via.life() != life) return;
       via.call([id, cancelled](pod::Node& same_node) {
         same_node.cancel(id);
@@ -89,22 +89,22 @@ void Clients::lose_interest() {
 
 // The read that is likeliest to be stale is one that follows hard on the news.
 void Clients::read_again_elsewhere(Instance instance) {
-  if (!loading_ || !stage_.dice.chance(0.3)) return;
-  const Epoch epoch = stage_.dice.chance(0.7) ? instance.epoch : Epoch(0);
+  if (!loading_ || !harness_.rng.chance(0.3)) return;
+  const Epoch epoch = harness_.rng.chance(0.7) ? instance.epoch : Epoch(0);
   read(pod_.any_process(), epoch, {instance.shard});
 }
 
 std::vector<uint32_t> Clients::some_shards() {
-  std::vector<uint32_t> shards(stage_.dice.between(1, 3));
-  for (uint32_t& shard : shards) shard = stage_.dice.below(stage_.layout.shape().shards);
+  std::vector<uint32_t> shards(harness_.rng.between(1, 3));
+  for (uint32_t& shard : shards) shard = harness_.rng.below(harness_.layout.shape().shards);
   return shards;
 }
 
 int32_t Clients::some_primary(uint32_t shard) {
   const auto candidates = auditor_.sets.candidates_of(shard);
-  if (candidates.empty() || stage_.dice.chance(0.1)) return pod_.any_process().id().value;
-  const ServerId candidate = stage_.dice.among(candidates);
-  return (stage_.is_forgotten(candidate) ? pod_.any_process().id() : candidate).value;
+  if (candidates.empty() || harness_.rng.chance(0.1)) return pod_.any_process().id().value;
+  const ServerId candidate = harness_.rng.among(candidates);
+  return (harness_.is_forgotten(candidate) ? pod_.any_process().id() : candidate).value;
 }
 
 void Clients::propose(Process& via, Epoch epoch, std::vector<uint32_t> shards, bool at_once) {
@@ -113,19 +113,20 @@ void Clients::propose(Process& via, Epoch epoch, std::vector<uint32_t> shards, b
     const Value value{some_primary(shard), ++last_tag_};
     call.primaries.push_back(value.primary);
     call.tags.push_back(value.tag);
-    ledger_.proposed({epoch, shard}, value, at_once);
-    if (stage_.verbose()) {
-      stage_.note("client proposes {} for {} via p{}{}", value, Instance{epoch, shard}, via.id(),
-                  at_once ? ", at once" : "");
+    answer_checker_.proposed({epoch, shard}, value, at_once);
+    if (harness_.verbose()) {
+      harness_.note("client proposes {} for {} via p{}{}", value, Instance{epoch, shard}, via.id(),
+                    at_once ? ", at once" : "");
     }
   }
   via.call([this, &via, call = std::move(call)](pod::Node& node) {
     if (is_behind(node) || is_forgotten(node, call.shards, call.primaries)) return;
-    const uint64_t debt = open_debt(via);
-    const auto accepted = node.propose(call, [this, call, debt](pod::Answers answers) {
-      if (close_debt(debt, answers, call.shards.size())) check_proposed(call, answers);
+    const uint64_t pending_call = open_pending_call(via);
+    const auto accepted = node.propose(call, [this, call, pending_call](pod::Answers answers) {
+      if (close_pending_call(pending_call, answers, call.shards.size()))
+        check_proposed(call, answers);
     });
-    if (!accepted) rejected(debt, accepted.error());
+    if (!accepted) rejected(pending_call, accepted.error());
   });
 }
 
@@ -140,17 +141,18 @@ void Clients::read_in_force(Process& via, std::vector<uint32_t> shards, Done don
 void Clients::read(Process& via, pod::ReadCall call, Done done) {
   via.call([this, &via, call = std::move(call), done = std::move(done)](pod::Node& node) {
     if (is_behind(node) || is_forgotten(node, call.shards)) return;
-    if (stage_.verbose()) {
-      stage_.note("client reads {} via p{}", Instance{call.epoch, call.shards[0]}, via.id());
+    if (harness_.verbose()) {
+      harness_.note("client reads {} via p{}", Instance{call.epoch, call.shards[0]}, via.id());
     }
-    const uint64_t debt = open_debt(via);
-    const Ledger::Moment began = ledger_.moment();
-    const auto accepted = node.read(call, [this, call, debt, began, done](pod::Answers answers) {
-      if (!close_debt(debt, answers, call.shards.size())) return;
-      check_read(call, began, answers);
-      if (done) done(answers);
-    });
-    if (!accepted) rejected(debt, accepted.error());
+    const uint64_t pending_call = open_pending_call(via);
+    const AnswerChecker::Moment began = answer_checker_.moment();
+    const auto accepted =
+        node.read(call, [this, call, pending_call, began, done](pod::Answers answers) {
+          if (!close_pending_call(pending_call, answers, call.shards.size())) return;
+          check_read(call, began, answers);
+          if (done) done(answers);
+        });
+    if (!accepted) rejected(pending_call, accepted.error());
   });
 }
 
@@ -162,57 +164,58 @@ void Clients::check_proposed(const pod::ProposeCall& call, const pod::Answers& a
       told(instance, {answers.primaries[i], answers.tags[i]});
       read_again_elsewhere(instance);
     } else if (outcome == Outcome::kRefused) {
-      ledger_.refused(instance, {call.primaries[i], call.tags[i]});
+      answer_checker_.refused(instance, {call.primaries[i], call.tags[i]});
     } else if (outcome != Outcome::kUnavailable) {
-      stage_.fail("call", "a proposal for {} was answered \"{}\" for epoch {}", instance,
-                  name(outcome), answers.epochs[i]);
+      harness_.fail("call", "a proposal for {} was answered \"{}\" for epoch {}", instance,
+                    name(outcome), answers.epochs[i]);
     }
   }
 }
 
-void Clients::check_read(const pod::ReadCall& call, Ledger::Moment began,
+void Clients::check_read(const pod::ReadCall& call, AnswerChecker::Moment began,
                          const pod::Answers& answers) {
   const bool newest = call.epoch == Epoch(0);
   for (size_t i = 0; i < call.shards.size(); ++i) {
     const Instance instance{newest ? Epoch(answers.epochs[i]) : call.epoch, call.shards[i]};
-    const GroupId group = stage_.layout.group_of_shard(instance.shard);
+    const GroupId group = harness_.layout.group_of_shard(instance.shard);
     const Outcome outcome = answers.outcomes[i];
     if (outcome == Outcome::kDecided && newest && call.early) {
       told_in_force(instance, {answers.primaries[i], answers.tags[i]}, began);
     } else if (outcome == Outcome::kDecided && answers.epochs[i] == instance.epoch.value) {
       if (newest) {
-        ledger_.newest(group, instance.epoch, began);
+        answer_checker_.newest(group, instance.epoch, began);
         told_settled(group, instance.epoch);
       }
       told(instance, {answers.primaries[i], answers.tags[i]});
     } else if (outcome == Outcome::kUndecided) {
-      newest ? ledger_.newest(group, Epoch(0), began) : ledger_.undecided(instance, began);
+      newest ? answer_checker_.newest(group, Epoch(0), began)
+             : answer_checker_.undecided(instance, began);
     } else if (outcome != Outcome::kUnavailable) {
-      stage_.fail("call", "a read of {} was answered \"{}\" for epoch {}", instance, name(outcome),
-                  answers.epochs[i]);
+      harness_.fail("call", "a read of {} was answered \"{}\" for epoch {}", instance,
+                    name(outcome), answers.epochs[i]);
     }
   }
 }
 
 void Clients::told(Instance instance, Value value) {
-  if (stage_.verbose()) stage_.note("client learns {} for {}", value, instance);
-  stage_.absorb(mix(instance.epoch.value) + instance.shard + mix(value.tag) + value.primary);
-  ledger_.decided(instance, value);
+  if (harness_.verbose()) harness_.note("client learns {} for {}", value, instance);
+  harness_.absorb(mix(instance.epoch.value) + instance.shard + mix(value.tag) + value.primary);
+  answer_checker_.decided(instance, value);
   auditor_.check_reported(instance, value);
 }
 
 void Clients::told_settled(GroupId group, Epoch epoch) {
-  ledger_.settled(group, epoch);
+  answer_checker_.settled(group, epoch);
   auditor_.check_settled(group, epoch);
 }
 
-void Clients::told_in_force(Instance instance, Value value, Ledger::Moment began) {
-  ledger_.in_force(instance, began);
+void Clients::told_in_force(Instance instance, Value value, AnswerChecker::Moment began) {
+  answer_checker_.in_force(instance, began);
   if (auditor_.is_failover(instance)) {
-    stage_.count("failovers read");
-    ledger_.failed_over(instance);
+    harness_.count("failovers read");
+    answer_checker_.failed_over(instance);
   } else {
-    told_settled(stage_.layout.group_of_shard(instance.shard), instance.epoch);
+    told_settled(harness_.layout.group_of_shard(instance.shard), instance.epoch);
   }
   told(instance, value);
 }
@@ -223,7 +226,7 @@ void Clients::told_failover(const pod::Failover& failover, Epoch reached, uint32
   const auto is_due = [&](uint32_t number, std::span<const uint32_t> shards) {
     std::vector<uint32_t> due;
     for (const ownership::Assignment& move : decided[number]->values) {
-      const uint32_t shard = stage_.layout.shard_at(failover.group, move.index);
+      const uint32_t shard = harness_.layout.shard_at(failover.group, move.index);
       if (!filter || auditor_.names(*filter, shard, reached, decided[number]->epoch)) {
         due.push_back(shard);
       }
@@ -236,73 +239,75 @@ void Clients::told_failover(const pod::Failover& failover, Epoch reached, uint32
   for (; is_right && next_number < failover.number; ++next_number)
     is_right = is_due(next_number, {});
   if (!is_right) {
-    return stage_.fail("watch", "failover {} of group {} after epoch {} is not what was due",
-                       failover.number, failover.group, reached);
+    return harness_.fail("watch", "failover {} of group {} after epoch {} is not what was due",
+                         failover.number, failover.group, reached);
   }
   for (size_t i = 0; i < failover.shards.size(); ++i) {
     const Instance instance{failover.epoch, failover.shards[i]};
     told(instance, {failover.primaries.at(i), failover.tags.at(i)});
-    ledger_.failed_over(instance);
+    answer_checker_.failed_over(instance);
   }
-  stage_.count("failovers watched");
-  if (loading_ && stage_.dice.chance(0.3))
+  harness_.count("failovers watched");
+  if (loading_ && harness_.rng.chance(0.3))
     read_in_force(pod_.any_process(), {failover.shards.at(0)});
 }
 
 void Clients::told_held(GroupId group, Epoch epoch, int32_t primary, size_t shards) {
-  if (stage_.failure()) return;
+  if (harness_.failure()) return;
   const size_t held =
       std::ranges::count(auditor_.values_in(group, epoch), primary, &Value::primary);
   if (held == shards) return;
-  stage_.fail("watch", "server {} was told of {} of its {} shards in epoch {} of group {}", primary,
-              shards, held, epoch, group);
+  harness_.fail("watch", "server {} was told of {} of its {} shards in epoch {} of group {}",
+                primary, shards, held, epoch, group);
 }
 
 // Only a pod whose work takes time can have too much of it.
-void Clients::rejected(uint64_t debt, const pod::Rejection& rejection) {
-  debts_.erase(debt);
+void Clients::rejected(uint64_t pending_call, const pod::Rejection& rejection) {
+  pending_calls_.erase(pending_call);
   if (rejection.kind == pod::Rejection::Kind::kOverloaded && pod_.machines.charge()) {
-    return stage_.count("calls turned away");
+    return harness_.count("calls turned away");
   }
-  stage_.fail("call", "a call was rejected: {}", rejection.message);
+  harness_.fail("call", "a call was rejected: {}", rejection.message);
 }
 
 // It would rightly reject a call that names a shard or a server of which it has not heard.
 bool Clients::is_behind(const pod::Node& node) const {
-  return node.layout().servers() < stage_.layout.servers() ||
-         node.layout().shape().shards < stage_.layout.shape().shards;
+  return node.layout().servers() < harness_.layout.servers() ||
+         node.layout().shape().shards < harness_.layout.shape().shards;
 }
 
 // Likewise, if the call was made under a map that a restart of the map has since forgotten.
 bool Clients::is_forgotten(const pod::Node& node, std::span<const uint32_t> shards,
                            std::span<const int32_t> primaries) const {
   const pod::Layout& layout = node.layout();
-  return stage_.map_was_restarted &&
+  return harness_.map_was_restarted &&
          (std::ranges::any_of(shards, [&](uint32_t id) { return id >= layout.shape().shards; }) ||
           std::ranges::any_of(primaries, [&](uint32_t id) { return id >= layout.servers(); }));
 }
 
-uint64_t Clients::open_debt(const Process& process) {
-  debts_.emplace(++last_debt_, Debt{&process, process.life(), stage_.now()});
-  return last_debt_;
+uint64_t Clients::open_pending_call(const Process& process) {
+  pending_calls_.emplace(++last_pending_call_,
+                         PendingCall{&process, process.life(), harness_.now()});
+  return last_pending_call_;
 }
 
-bool Clients::close_debt(uint64_t debt, const pod::Answers& answers, size_t entries) {
-  if (debts_.erase(debt) == 0) stage_.fail("call", "a call was answered twice");
+bool Clients::close_pending_call(uint64_t pending_call, const pod::Answers& answers,
+                                 size_t entries) {
+  if (pending_calls_.erase(pending_call) == 0) harness_.fail("call", "a call was answered twice");
   for (const size_t size : {answers.outcomes.size(), answers.epochs.size(),
                             answers.primaries.size(), answers.tags.size()}) {
-    if (size != entries) stage_.fail("call", "{} answers to {} entries", size, entries);
+    if (size != entries) harness_.fail("call", "{} answers to {} entries", size, entries);
   }
-  if (stage_.failure()) return false;
-  for (const Outcome outcome : answers.outcomes) stage_.count(name(outcome));
+  if (harness_.failure()) return false;
+  for (const Outcome outcome : answers.outcomes) harness_.count(name(outcome));
   return true;
 }
 
 void Clients::check_answered(Instant asked_before) {
-  for (const auto& [number, debt] : debts_) {
-    if (debt.life == debt.process->life() && debt.since < asked_before) {
-      stage_.fail("stall", "p{} never answered a call made at {:.3f} ms", debt.process->id(),
-                  in_ms(debt.since.time_since_epoch()));
+  for (const auto& [number, pending_call] : pending_calls_) {
+    if (pending_call.life == pending_call.process->life() && pending_call.since < asked_before) {
+      harness_.fail("stall", "p{} never answered a call made at {:.3f} ms",
+                    pending_call.process->id(), in_ms(pending_call.since.time_since_epoch()));
     }
   }
 }

@@ -2,8 +2,8 @@
 
 #include <map>
 
+#include "lab/sim/answer_checker.h"
 #include "lab/sim/auditor.h"
-#include "lab/sim/ledger.h"
 #include "lab/sim/pod.h"
 
 namespace tenure::sim {
@@ -14,7 +14,7 @@ class Clients {
   using Done = std::function<void(const pod::Answers&)>;
 
   Clients(Pod& pod, Auditor& auditor)
-      : pod_(pod), stage_(pod.stage), auditor_(auditor), ledger_(pod.stage) {}
+      : pod_(pod), harness_(pod.harness), auditor_(auditor), answer_checker_(pod.harness) {}
 
   // Random calls, at the plan's rate.
   void start_load();
@@ -38,17 +38,17 @@ class Clients {
   // Fails the run if a process that is still running owes an answer since before that time.
   void check_answered(Instant asked_before);
 
-  Ledger& ledger() { return ledger_; }
+  AnswerChecker& answer_checker() { return answer_checker_; }
 
  private:
-  struct Debt {
+  struct PendingCall {
     const Process* process;
     uint64_t life;
     Instant since;
   };
 
   void read(Process& via, pod::ReadCall call, Done done);
-  void told_in_force(Instance instance, ownership::Value value, Ledger::Moment began);
+  void told_in_force(Instance instance, ownership::Value value, AnswerChecker::Moment began);
   void call_at_random();
   void move_a_batch();
   void propose_at_random();
@@ -58,24 +58,25 @@ class Clients {
   std::vector<uint32_t> some_shards();
   int32_t some_primary(uint32_t shard);
 
-  void rejected(uint64_t debt, const pod::Rejection& rejection);
+  void rejected(uint64_t pending_call, const pod::Rejection& rejection);
   bool is_behind(const pod::Node& node) const;
   bool is_forgotten(const pod::Node& node, std::span<const uint32_t> shards,
                     std::span<const int32_t> primaries = {}) const;
-  uint64_t open_debt(const Process& process);
+  uint64_t open_pending_call(const Process& process);
   // False if the answers are too malformed to look at.
-  bool close_debt(uint64_t debt, const pod::Answers& answers, size_t entries);
+  bool close_pending_call(uint64_t pending_call, const pod::Answers& answers, size_t entries);
   void check_proposed(const pod::ProposeCall& call, const pod::Answers& answers);
-  void check_read(const pod::ReadCall& call, Ledger::Moment began, const pod::Answers& answers);
+  void check_read(const pod::ReadCall& call, AnswerChecker::Moment began,
+                  const pod::Answers& answers);
 
   Pod& pod_;
-  Stage& stage_;
+  Harness& harness_;
   Auditor& auditor_;
-  Ledger ledger_;
+  AnswerChecker answer_checker_;
   bool loading_ = false;
   uint32_t last_tag_ = 0;
-  uint64_t last_debt_ = 0;
-  std::map<uint64_t, Debt> debts_;
+  uint64_t last_pending_call_ = 0;
+  std::map<uint64_t, PendingCall> pending_calls_;
 };
 
 }  // namespace tenure::sim

@@ -1,18 +1,18 @@
 #include "lab/sim/daemon.h"
 
-#include "lab/sim/narration.h"
+#include "lab/sim/trace_text.h"
 
 namespace tenure::sim {
 
-Daemon::Daemon(Stage& stage, Process& process) : stage_(stage), process_(process) {
-  if (!stage.plan.tuning.keepalive) return;
-  stage.scheduler.after(stage.dice.between(0ns, stage.plan.tuning.timeout),
-                        [this] { call_again(); });
+Daemon::Daemon(Harness& harness, Process& process) : harness_(harness), process_(process) {
+  if (!harness.plan.tuning.keepalive) return;
+  harness.scheduler.after(harness.rng.between(0ns, harness.plan.tuning.timeout),
+                          [this] { call_again(); });
 }
 
 void Daemon::stop(Trouble how) {
-  stage_.note("d{} stops: {}", process_.id(), name(how));
-  stage_.on_fault();
+  harness_.note("d{} stops: {}", process_.id(), name(how));
+  harness_.on_fault();
   if (how == Trouble::kDaemonsLeave && is_well()) call(/*leaving=*/true);
   if (how == Trouble::kDaemonsHang) {
     ++hangs_;
@@ -22,30 +22,30 @@ void Daemon::stop(Trouble how) {
 }
 
 void Daemon::undo(Trouble how) {
-  stage_.note("d{} is back", process_.id());
-  stage_.on_fault();
+  harness_.note("d{} is back", process_.id());
+  harness_.on_fault();
   if (how == Trouble::kDaemonsHang) {
     --hangs_;
   } else if (!std::exchange(running_, true)) {
     ++life_;
-    started_at_ = stage_.now();
+    started_at_ = harness_.now();
   }
 }
 
 void Daemon::call_again() {
   if (is_well()) call(/*leaving=*/false);
-  const Duration period = stage_.plan.tuning.timeout / 4;
-  stage_.scheduler.after(stage_.dice.between(period * 9 / 10, period), [this] { call_again(); });
+  const Duration period = harness_.plan.tuning.timeout / 4;
+  harness_.scheduler.after(harness_.rng.between(period * 9 / 10, period), [this] { call_again(); });
 }
 
 void Daemon::call(bool leaving) {
-  const pod::KeepAliveCall call{stage_.plan.tuning.timeout, process_.id(), life_, leaving};
+  const pod::KeepAliveCall call{harness_.plan.tuning.timeout, process_.id(), life_, leaving};
   process_.call([this, call](pod::Node& node) {
     if (const auto taken = node.keep_alive(call); !taken) {
-      stage_.fail("call", "a KeepAlive was rejected: {}", taken.error().message);
+      harness_.fail("call", "a KeepAlive was rejected: {}", taken.error().message);
     }
   });
-  stage_.scheduler.after(call.ttl, [this, number = ++calls_] {
+  harness_.scheduler.after(call.ttl, [this, number = ++calls_] {
     if (number == calls_) process_.call([](pod::Node& node) { node.note_daemon_silence(); });
   });
 }

@@ -8,7 +8,7 @@ namespace tenure::sim {
 // pod's timeout. In a pod without `keepalive` it does nothing, and always counts as well.
 class Daemon {
  public:
-  Daemon(Stage& stage, Process& process);
+  Daemon(Harness& harness, Process& process);
 
   bool is_well() const { return running_ && hangs_ == 0; }
   bool running() const { return running_; }
@@ -24,7 +24,7 @@ class Daemon {
   void call_again();
   void call(bool leaving);
 
-  Stage& stage_;
+  Harness& harness_;
   Process& process_;
   bool running_ = true;
   uint32_t hangs_ = 0;

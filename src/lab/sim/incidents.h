@@ -10,7 +10,7 @@ namespace tenure::sim {
 class Incidents {
  public:
   Incidents(Pod& pod, const MapAuditor& map_auditor, Stopwatch& stopwatch)
-      : pod_(pod), stage_(pod.stage), map_auditor_(map_auditor), stopwatch_(stopwatch) {}
+      : pod_(pod), harness_(pod.harness), map_auditor_(map_auditor), stopwatch_(stopwatch) {}
 
   // Runs the pod through the incident, and until it has had time to get over it.
   void go_through(const Incident& incident);
@@ -35,7 +35,7 @@ class Incidents {
   Undo black_out(const Servers& lost);
 
   Pod& pod_;
-  Stage& stage_;
+  Harness& harness_;
   const MapAuditor& map_auditor_;
   Stopwatch& stopwatch_;
 };

@@ -14,20 +14,20 @@ void Machines::run(ServerId server, Work work) {
 void Machines::dispatch(Machine& machine) {
   auto& [busy_until, waiting] = machine;
   for (; !waiting.empty(); waiting.pop_front()) {
-    while (!busy_until.empty() && busy_until.top() <= stage_.now()) busy_until.pop();
+    while (!busy_until.empty() && busy_until.top() <= harness_.now()) busy_until.pop();
     if (busy_until.size() == cpu_.cores) {
-      return stage_.scheduler.at(busy_until.top(), [this, &machine] { dispatch(machine); });
+      return harness_.scheduler.at(busy_until.top(), [this, &machine] { dispatch(machine); });
     }
     const Duration took = waiting.front()();
     used_ += took;
-    busy_until.push(stage_.now() + took);
+    busy_until.push(harness_.now() + took);
   }
 }
 
 std::vector<ServerId> Machines::neighbours(ServerId server) const {
   std::vector<ServerId> ids;
   const uint32_t first = server.value - server.value % cpu_.servers;
-  const uint32_t end = std::min(first + cpu_.servers, stage_.layout.servers());
+  const uint32_t end = std::min(first + cpu_.servers, harness_.layout.servers());
   for (ServerId id(first); id.value < end; ++id) ids.push_back(id);
   return ids;
 }

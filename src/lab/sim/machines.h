@@ -3,7 +3,7 @@
 #include <deque>
 #include <queue>
 
-#include "lab/sim/stage.h"
+#include "lab/sim/harness.h"
 
 namespace tenure::sim {
 
@@ -14,7 +14,7 @@ class Machines {
   // Runs once it has a core, and returns for how long it keeps it.
   using Work = absl::AnyInvocable<Duration()>;
 
-  explicit Machines(Stage& stage) : stage_(stage), cpu_(stage.plan.cpu) {}
+  explicit Machines(Harness& harness) : harness_(harness), cpu_(harness.plan.cpu) {}
 
   // Whether work takes any time in this run.
   bool charge() const { return cpu_.cores > 0; }
@@ -38,7 +38,7 @@ class Machines {
 
   void dispatch(Machine& machine);
 
-  Stage& stage_;
+  Harness& harness_;
   const Cpu& cpu_;
   std::deque<Machine> machines_;
   uint32_t slowdown_ = 1;

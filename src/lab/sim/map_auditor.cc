@@ -6,34 +6,34 @@ namespace tenure::sim {
 
 void MapAuditor::asked(const memory::Grant& grant) {
   const consensus::Ballot ballot(grant.key.major);
-  if (ballots_.insert(ballot).second) chronicle_.ballot_begun(consensus::proposer_of(ballot));
+  if (ballots_.insert(ballot).second) log_oracle_.ballot_begun(consensus::proposer_of(ballot));
 }
 
 void MapAuditor::acknowledged(ServerId memory, const memory::Write& write) {
-  const Proposal* decided = chronicle_.acknowledged(memory, write);
+  const Proposal* decided = log_oracle_.acknowledged(memory, write);
   if (!decided) return;
   ByteView bytes = decided->record.entry;
   const consensus::Entry entry = consensus::pop_entry(bytes);
   if (entry.kind == consensus::EntryKind::kMembers) return;
   const auto checkpoint = consensus::parse_checkpoint(entry);
   const auto map = decode<pod::PodMap>(checkpoint ? checkpoint->state : entry.payload);
-  if (!map) return stage_.fail("format", "a pod map was decided that makes no sense");
+  if (!map) return harness_.fail("format", "a pod map was decided that makes no sense");
 
   if (decided->record.starts_branch()) {
-    stage_.map_was_restarted = true;
-    stage_.count("pod map restarted");
+    harness_.map_was_restarted = true;
+    harness_.count("pod map restarted");
   }
   const auto [known, is_new] = decided_.try_emplace(map->version, *map);
-  if (is_new) stage_.count("pod maps decided");
+  if (is_new) harness_.count("pod maps decided");
   if (known->second != *map) {
-    stage_.fail("agreement", "two pod maps were decided as version {}", map->version);
+    harness_.fail("agreement", "two pod maps were decided as version {}", map->version);
   }
 }
 
 void MapAuditor::check_adopted(ServerId process, const pod::PodMap& map) {
   const auto decided = decided_.find(map.version);
   if (decided != decided_.end() && decided->second == map) return;
-  stage_.fail("promise 2", "p{} goes by a pod map {} that was not decided", process, map.version);
+  harness_.fail("promise 2", "p{} goes by a pod map {} that was not decided", process, map.version);
 }
 
 }  // namespace tenure::sim

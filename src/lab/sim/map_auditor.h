@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "lab/sim/chronicle.h"
+#include "lab/sim/log_oracle.h"
 
 namespace tenure::sim {
 
@@ -10,20 +10,20 @@ namespace tenure::sim {
 // that no process goes by a map that was not decided there.
 class MapAuditor {
  public:
-  explicit MapAuditor(Pod& pod) : stage_(pod.stage), chronicle_(pod, pod::kMapGroup) {}
+  explicit MapAuditor(Pod& pod) : harness_(pod.harness), log_oracle_(pod, pod::kMapGroup) {}
 
-  const Proposal* posted(const memory::Write& write) { return chronicle_.posted(write); }
+  const Proposal* posted(const memory::Write& write) { return log_oracle_.posted(write); }
   void asked(const memory::Grant& grant);
   void acknowledged(ServerId memory, const memory::Write& write);
   void check_adopted(ServerId process, const pod::PodMap& map);
 
   uint64_t newest_version() const { return decided_.empty() ? 0 : decided_.rbegin()->first; }
-  const Chronicle& chronicle() const { return chronicle_; }
-  Prognosis prognosis() const { return chronicle_.prognosis(); }
+  const LogOracle& log_oracle() const { return log_oracle_; }
+  Recoverability recoverability() const { return log_oracle_.recoverability(); }
 
  private:
-  Stage& stage_;
-  Chronicle chronicle_;
+  Harness& harness_;
+  LogOracle log_oracle_;
   std::map<uint64_t, pod::PodMap> decided_;  // By version.
   std::set<consensus::Ballot> ballots_;
 };

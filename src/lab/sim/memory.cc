@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "base/overloaded.h"
-#include "lab/sim/narration.h"
 #include "lab/sim/pod.h"
+#include "lab/sim/trace_text.h"
 #include "pod/format.h"
 
 namespace tenure::sim {
@@ -34,9 +34,9 @@ size_t bytes_in(const memory::Request& request) {
 }
 
 Memory::Memory(Pod& pod, ServerId id, std::span<const Incarnation> incarnations)
-    : pod_(pod), stage_(pod.stage), id_(id), disk_(blank_disk()) {
+    : pod_(pod), harness_(pod.harness), id_(id), disk_(blank_disk()) {
   if (incarnations.empty()) return;
-  for (const memory::Write& write : pod::format_memory(stage_.layout, id, incarnations)) {
+  for (const memory::Write& write : pod::format_memory(harness_.layout, id, incarnations)) {
     disk_.store.write(write.to, write.data);
   }
   disk_.store.sync_everything();
@@ -46,7 +46,7 @@ Memory::Memory(Pod& pod, ServerId id, std::span<const Incarnation> incarnations)
 
 Memory::Disk Memory::blank_disk() const {
   using memory::Durability;
-  return {memory::RamStore(stage_.plan.sync_writes ? Durability::kDisk : Durability::kMemory)};
+  return {memory::RamStore(harness_.plan.sync_writes ? Durability::kDisk : Durability::kMemory)};
 }
 
 bool Memory::inherited(Incarnation forebear, Incarnation heir) const {
@@ -57,8 +57,8 @@ bool Memory::inherited(Incarnation forebear, Incarnation heir) const {
 
 void Memory::die(Death death) {
   if (running()) {
-    stage_.note("m{} dies", id_);
-    stage_.on_fault();
+    harness_.note("m{} dies", id_);
+    harness_.on_fault();
     hand_in_counters();
     witness_ = {incarnation(), disk_.store.written()};
     if (death == Death::kShutDown && health_ != memory::Access::kFailed) {
@@ -70,24 +70,24 @@ void Memory::die(Death death) {
     in_service_.clear();
   }
   if (death == Death::kKilled) return;
-  stage_.note("m{} loses its witness", id_);
+  harness_.note("m{} loses its witness", id_);
   witness_.reset();
   if (disk_.store.synced() == disk_.store.written()) return;
-  disk_.store.cut_power(stage_.dice);
+  disk_.store.cut_power(harness_.rng);
   losses_ += !disk_.complete;
 }
 
 void Memory::hand_in_counters() {
   if (!running()) return;
-  stage_.count("stale writes refused", host_->counters().stale_writes_refused);
-  stage_.count("writes torn by a revocation", host_->counters().writes_torn);
-  stage_.count("connections broken", host_->counters().connections_broken);
-  stage_.count("windows retired", host_->counters().windows_retired);
-  stage_.count("accessors evicted", host_->counters().evictions);
+  harness_.count("stale writes refused", host_->counters().stale_writes_refused);
+  harness_.count("writes torn by a revocation", host_->counters().writes_torn);
+  harness_.count("connections broken", host_->counters().connections_broken);
+  harness_.count("windows retired", host_->counters().windows_retired);
+  harness_.count("accessors evicted", host_->counters().evictions);
 }
 
 void Memory::start(Back back) {
-  if (running() || stage_.is_forgotten(id_)) return;
+  if (running() || harness_.is_forgotten(id_)) return;
   const Incarnation before = incarnation();
   const memory::Mark written = disk_.store.written();
   tamper(back);
@@ -96,16 +96,16 @@ void Memory::start(Back back) {
       {disk_.condition, disk_.identity, disk_.store.written(), disk_.complete}, witness_};
   const bool inherits = !witness_ && disk_.complete && disk_.condition == memory::Condition::kSound;
   const Incarnation on_disk = incarnation();
-  disk_.identity = memory::judge(evidence, Incarnation(stage_.dice.next() | 1));
+  disk_.identity = memory::judge(evidence, Incarnation(harness_.rng.next() | 1));
   if (incarnation() != on_disk) {
     if (inherits) parents_.emplace(incarnation(), on_disk);
     if (inherits) pod_.suspicion.note_heir({id_, incarnation()});
   } else if (on_disk != before || disk_.store.written() != written) {
-    stage_.fail("incarnation", "m{} forgot writes and kept its incarnation", id_);
+    harness_.fail("incarnation", "m{} forgot writes and kept its incarnation", id_);
   }
   const auto verdict = incarnation() == on_disk ? "kept" : name(disk_.identity.origin);
-  stage_.note("m{} starts {} as {}: {}", id_, name(back), brief(incarnation()), verdict);
-  stage_.count(fmt::format("memory started: {}", verdict));
+  harness_.note("m{} starts {} as {}: {}", id_, name(back), brief(incarnation()), verdict);
+  harness_.count(fmt::format("memory started: {}", verdict));
   run_host();
 }
 
@@ -122,8 +122,8 @@ void Memory::tamper(Back back) {
   } else if (back == Back::kCorrupt) {
     // A host checks all of its files when it starts but the logs, which are too long for that.
     damage(Region::kLog);
-    if (stage_.dice.chance(0.3)) return;
-    damage(stage_.dice.among({Region::kBuffer0, Region::kBuffer1}));
+    if (harness_.rng.chance(0.3)) return;
+    damage(harness_.rng.among({Region::kBuffer0, Region::kBuffer1}));
     disk_.condition = memory::Condition::kDamaged;
     ++losses_;  // Even if that buffer was empty: the host no longer trusts any of its files.
   }
@@ -132,37 +132,37 @@ void Memory::tamper(Back back) {
 void Memory::damage(Region region) {
   std::vector<memory::Space> spaces = disk_.store.list_spaces();
   // Where the pod never changes, damage to the map would be a fault wasted.
-  if (stage_.plan.storm.changes == 0) std::erase(spaces, memory::Space(pod::kMapGroup.value));
+  if (harness_.plan.storm.changes == 0) std::erase(spaces, memory::Space(pod::kMapGroup.value));
   if (spaces.empty()) return;
-  const memory::Space space = stage_.dice.among(spaces);
+  const memory::Space space = harness_.rng.among(spaces);
   const uint64_t size = disk_.store.size(space, region);
-  if (size > 0) rot({space, region, stage_.dice.below(size)});
+  if (size > 0) rot({space, region, harness_.rng.below(size)});
 }
 
 void Memory::rot(memory::Address at) {
-  stage_.note("m{} s{}: byte {} of {} rots", id_, at.space, at.offset,
-              at.region == Region::kLog ? "the log" : "a buffer");
+  harness_.note("m{} s{}: byte {} of {} rots", id_, at.space, at.offset,
+                at.region == Region::kLog ? "the log" : "a buffer");
   disk_.store.flip(at);
   rotten_ = true;
   ++losses_;
 }
 
 void Memory::run_host() {
-  stage_.on_fault();
+  harness_.on_fault();
   disk_.condition = memory::Condition::kSound;
-  disk_.complete = stage_.plan.sync_writes;
-  const auto residents = stage_.layout.servers_in(stage_.layout.cell_of(id_));
-  const Weather& weather = stage_.plan.weather;
+  disk_.complete = harness_.plan.sync_writes;
+  const auto residents = harness_.layout.servers_in(harness_.layout.cell_of(id_));
+  const Conditions& conditions = harness_.plan.conditions;
   const memory::HostSettings settings{
       .owner = id_,
       .residents = {residents.begin(), residents.end()},
-      .timeout = stage_.plan.tuning.timeout,
-      .permission_cost = weather.permission_delay,
-      .attach_cost = weather.attach_delay.value_or(weather.permission_delay),
-      .piece_bytes = weather.piece_bytes,
-      .keys_per_window = weather.keys_per_window,
-      .seed = stage_.dice.next(),
-      .wall_clock = [this] { return stage_.wall() + skew_; },
+      .timeout = harness_.plan.tuning.timeout,
+      .permission_cost = conditions.permission_delay,
+      .attach_cost = conditions.attach_delay.value_or(conditions.permission_delay),
+      .piece_bytes = conditions.piece_bytes,
+      .keys_per_window = conditions.keys_per_window,
+      .seed = harness_.rng.next(),
+      .wall_clock = [this] { return harness_.wall() + skew_; },
       .exited_process = [this] { return pod_.process(id_).exited(); }};
   host_ = std::make_unique<memory::Host>(
       settings, disk_.identity, disk_.store,
@@ -172,12 +172,12 @@ void Memory::run_host() {
 }
 
 void Memory::pause() {
-  stage_.on_fault();
+  harness_.on_fault();
   ++pauses_;
 }
 
 void Memory::resume() {
-  stage_.on_fault();
+  harness_.on_fault();
   if (--pauses_ > 0) return;
   for (Arrival& arrival : std::exchange(unread_, {})) admit(std::move(arrival));
   advance();
@@ -185,7 +185,7 @@ void Memory::resume() {
 
 void Memory::set_hung(bool hung) {
   if (running()) host_->set_hung(hung);
-  stage_.scheduler.after(0ns, [this] { advance(); });
+  harness_.scheduler.after(0ns, [this] { advance(); });
 }
 
 void Memory::skew(Duration by) {
@@ -201,18 +201,18 @@ void Memory::set_disk(memory::Access health) {
   health_ = health;
   pieces_until_stall_ = 0;
   disk_.store.set_health(health);
-  stage_.scheduler.after(0ns, [this] { advance(); });
+  harness_.scheduler.after(0ns, [this] { advance(); });
 }
 
 void Memory::arrive(ServerId from, uint64_t life, memory::Request request) {
   Machines& machines = pod_.machines;
   if (!machines.charge() || !running()) return receive(from, life, std::move(request));
   machines.run(id_, [=, this, &machines, request = std::move(request)]() mutable {
-    const bool was_asleep = busy_until_ < stage_.now();
+    const bool was_asleep = busy_until_ < harness_.now();
     const Duration cost =
         machines.handling(bytes_in(request)) + (was_asleep ? machines.waking() : 0ns);
-    busy_until_ = std::max(busy_until_, stage_.now()) + cost;
-    stage_.scheduler.at(busy_until_, [=, this, request = std::move(request)]() mutable {
+    busy_until_ = std::max(busy_until_, harness_.now()) + cost;
+    harness_.scheduler.at(busy_until_, [=, this, request = std::move(request)]() mutable {
       receive(from, life, std::move(request));
     });
     return cost;
@@ -220,7 +220,7 @@ void Memory::arrive(ServerId from, uint64_t life, memory::Request request) {
 }
 
 void Memory::slow_disk(Duration sync_time) {
-  stage_.note("the syncs of m{} take {:.1f} ms", id_, in_ms(sync_time));
+  harness_.note("the syncs of m{} take {:.1f} ms", id_, in_ms(sync_time));
   sync_time_ = sync_time;
   disk_.store.set_sync_time(sync_time);
   if (syncing_) begin_sync();
@@ -239,10 +239,10 @@ void Memory::admit(Arrival arrival) {
   if (!std::all_of(ops.begin(), ops.end(), is_routine)) {
     in_service_.emplace(arrival.from.route, arrival.request);
   }
-  host_->receive(arrival.from, std::move(arrival.request), stage_.now());
+  host_->receive(arrival.from, std::move(arrival.request), harness_.now());
   if (host_->counters().max_remote_accessors > memory::kMaxRemoteAccessors) {
-    stage_.fail("accessors", "m{} has {} remote accessors", id_,
-                host_->counters().max_remote_accessors);
+    harness_.fail("accessors", "m{} has {} remote accessors", id_,
+                  host_->counters().max_remote_accessors);
   }
 }
 
@@ -250,16 +250,16 @@ void Memory::advance() {
   if (!running() || pauses_ > 0) return;
   Instant due = give_turns();
   if (host_->dead()) {
-    stage_.count("writes torn by a crash");
+    harness_.count("writes torn by a crash");
     return die(Death::kKilled);
   }
 
   if (disk_.store.sync_wanted() && health_ == memory::Access::kDone && !syncing_) begin_sync();
-  due = std::max(due, stage_.now() + stage_.plan.weather.piece_delay);
+  due = std::max(due, harness_.now() + harness_.plan.conditions.piece_delay);
   if (due >= next_advance_) return;
   next_advance_ = due;
-  stage_.scheduler.at(due, [this] {
-    if (next_advance_ != stage_.now()) return;
+  harness_.scheduler.at(due, [this] {
+    if (next_advance_ != harness_.now()) return;
     next_advance_ = kNever;
     advance();
   });
@@ -267,9 +267,9 @@ void Memory::advance() {
 
 void Memory::begin_sync() {
   syncing_ = true;
-  if (sync_time_ > 0ns) stage_.count("slow syncs");
-  const Duration time = std::max(sync_time_, stage_.dice.across(20us, 500us));
-  stage_.scheduler.after(time, [this, number = ++syncs_begun_] {
+  if (sync_time_ > 0ns) harness_.count("slow syncs");
+  const Duration time = std::max(sync_time_, harness_.rng.across(20us, 500us));
+  harness_.scheduler.after(time, [this, number = ++syncs_begun_] {
     if (number != syncs_begun_) return;
     syncing_ = false;
     if (running()) disk_.store.finish_sync();
@@ -278,7 +278,7 @@ void Memory::begin_sync() {
 }
 
 Instant Memory::give_turns() {
-  const Instant now = stage_.now();
+  const Instant now = harness_.now();
   // Going piece by piece is costly, and pointless unless a space is involved.
   if (in_service_.empty()) return host_->advance(now, UINT64_MAX);
   while (pieces_until_stall_ > 0) {
@@ -288,17 +288,17 @@ Instant Memory::give_turns() {
       set_disk(memory::Access::kBusy);
     if (due > now) return due;
   }
-  const bool dawdle = stage_.plan.weather.piece_delay > 0ns && stage_.dice.chance(0.85);
-  return host_->advance(now, dawdle ? stage_.dice.between(1, 8) : UINT64_MAX);
+  const bool dawdle = harness_.plan.conditions.piece_delay > 0ns && harness_.rng.chance(0.85);
+  return host_->advance(now, dawdle ? harness_.rng.between(1, 8) : UINT64_MAX);
 }
 
 void Memory::answer(memory::Sender to, memory::Reply reply) {
   if (const auto served = in_service_.extract(to.route)) {
     for (size_t i = 0; i < reply.completions.size(); ++i) {
       const memory::Verb& verb = served.mapped().ops[i].verb;
-      if (stage_.verbose()) {
+      if (harness_.verbose()) {
         const std::string text = describe(verb, reply.completions[i]);
-        if (!text.empty()) stage_.note("    m{} for p{}: {}", id_, to.server, text);
+        if (!text.empty()) harness_.note("    m{} for p{}: {}", id_, to.server, text);
       }
       const auto* write = std::get_if<memory::Write>(&verb);
       if (write && write->guard && reply.completions[i].status == memory::Status::kOk) {

@@ -6,7 +6,7 @@
 #include <memory>
 #include <span>
 
-#include "lab/sim/stage.h"
+#include "lab/sim/harness.h"
 #include "memory/host.h"
 #include "memory/ram_store.h"
 
@@ -57,7 +57,7 @@ class Memory {
   // Each sync takes this long from now on, the present one too. With 0 it is as fast as usual.
   void slow_disk(Duration sync_time);
   // The disk turns busy once some of the next write has landed.
-  void stall_next_write() { pieces_until_stall_ = stage_.dice.between(1, 6); }
+  void stall_next_write() { pieces_until_stall_ = harness_.rng.between(1, 6); }
   // Flips a bit behind the host's back: that one, or any in a log.
   void rot(memory::Address at);
   void rot() { damage(memory::Region::kLog); }
@@ -94,7 +94,7 @@ class Memory {
   void answer(memory::Sender to, memory::Reply reply);
 
   Pod& pod_;
-  Stage& stage_;
+  Harness& harness_;
   ServerId id_;
   Disk disk_;
   std::optional<Disk> old_disk_;

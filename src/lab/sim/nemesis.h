@@ -1,13 +1,13 @@
 #pragma once
 
-#include "lab/sim/saboteur.h"
+#include "lab/sim/fault_injector.h"
 
 namespace tenure::sim {
 
 // Chooses when the plan's faults strike, and whom: at random, and on cue.
 class Nemesis {
  public:
-  explicit Nemesis(Pod& pod) : pod_(pod), stage_(pod.stage), dice_(pod.stage.dice) {}
+  explicit Nemesis(Pod& pod) : pod_(pod), harness_(pod.harness), rng_(pod.harness.rng) {}
 
   void begin_storm();
   // Undoes every fault, and then kills what the plan leaves dead.
@@ -24,9 +24,9 @@ class Nemesis {
   Aim random_aim();
 
   Pod& pod_;
-  Stage& stage_;
-  Dice& dice_;
-  Saboteur saboteur_{pod_};
+  Harness& harness_;
+  Rng& rng_;
+  FaultInjector fault_injector_{pod_};
   uint32_t aimed_ = 0;
 };
 

@@ -1,18 +1,18 @@
 #include "lab/sim/operator.h"
 
-#include "lab/sim/narration.h"
+#include "lab/sim/trace_text.h"
 
 namespace tenure::sim {
 
 void Operator::change(Process& via, pod::Change change, Done done) {
-  stage_.note("the operator asks p{} to {}", via.id(), name(change));
+  harness_.note("the operator asks p{} to {}", via.id(), name(change));
   const auto answered = [this, change, done, counted = open_calls_](const pod::Changed& changed) {
     const std::string outcome = fmt::format("{}: {}", name(change), name(changed.verdict));
-    stage_.note("{} {}", outcome, changed.reason);
-    stage_.count(outcome);
+    harness_.note("{} {}", outcome, changed.reason);
+    harness_.count(outcome);
     const auto* replace = std::get_if<pod::Replace>(&change);
     if (replace && changed.verdict == pod::Changed::Verdict::kDecided) {
-      stage_.scheduler.after(0ns, [this, id = replace->server] { pod_.replace(id); });
+      harness_.scheduler.after(0ns, [this, id = replace->server] { pod_.replace(id); });
     }
     if (done) done(changed);
   };
@@ -22,18 +22,18 @@ void Operator::change(Process& via, pod::Change change, Done done) {
 }
 
 void Operator::begin_changes() {
-  const Plan& plan = stage_.plan;
+  const Plan& plan = harness_.plan;
   for (uint32_t i = 0; i < plan.storm.changes; ++i) {
     // Often two at once, so that proposers meet, and share relays.
-    const uint32_t rivals = dice_.among({1, 1, 2});
-    stage_.scheduler.after(dice_.between(0ns, plan.storm.length * 3 / 4), [this, rivals] {
+    const uint32_t rivals = rng_.among({1, 1, 2});
+    harness_.scheduler.after(rng_.between(0ns, plan.storm.length * 3 / 4), [this, rivals] {
       for (uint32_t rival = 0; rival < rivals; ++rival) {
         Process& via = pod_.any_process();
         change(via, draw_change());
-        if (!dice_.chance(0.3)) continue;
-        stage_.scheduler.after(dice_.across(100us, stage_.plan.tuning.timeout), [this, &via] {
+        if (!rng_.chance(0.3)) continue;
+        harness_.scheduler.after(rng_.across(100us, harness_.plan.tuning.timeout), [this, &via] {
           if (!via.running()) return;
-          stage_.count("whoever ran a change died");
+          harness_.count("whoever ran a change died");
           via.crash();
           via.start();
         });
@@ -43,30 +43,30 @@ void Operator::begin_changes() {
 }
 
 std::vector<ServerId> Operator::some_servers(uint32_t most) {
-  const uint32_t count = dice_.between(1, most);
-  return dice_.sample(pod_.servers(), count);
+  const uint32_t count = rng_.between(1, most);
+  return rng_.sample(pod_.servers(), count);
 }
 
 pod::Change Operator::draw_change() {
-  const pod::Layout& layout = stage_.layout;
-  const uint32_t kind = dice_.below(10);
-  if (kind < 2) return pod::Drain{some_servers(3), dice_.chance(0.7)};
+  const pod::Layout& layout = harness_.layout;
+  const uint32_t kind = rng_.below(10);
+  if (kind < 2) return pod::Drain{some_servers(3), rng_.chance(0.7)};
   if (kind < 5 && layout.servers() < 24) {
     pod::Add add;
-    for (uint32_t count = dice_.among({1, 2, 5, 8, 12}); count > 0; --count) {
-      add.newcomers.push_back({RackId(dice_.below(6)), fmt::format("{}", ++addresses_given_)});
+    for (uint32_t count = rng_.among({1, 2, 5, 8, 12}); count > 0; --count) {
+      add.newcomers.push_back({RackId(rng_.below(6)), fmt::format("{}", ++addresses_given_)});
     }
     return add;
   }
   if (kind < 7) return pod::Remove{some_servers(3)};
   if (kind < 8) {
-    const auto cell = layout.servers_in(layout.cell_of(dice_.among(pod_.servers())));
-    return dice_.chance(0.7) ? pod::Change(pod::Remove{{cell.begin(), cell.end()}})
-                             : pod::Replace{dice_.among(cell)};
+    const auto cell = layout.servers_in(layout.cell_of(rng_.among(pod_.servers())));
+    return rng_.chance(0.7) ? pod::Change(pod::Remove{{cell.begin(), cell.end()}})
+                            : pod::Replace{rng_.among(cell)};
   }
-  pod::Reshard reshard{layout.shape().shards + dice_.between(0, 5)};
-  for (uint32_t count = dice_.below(4); count > 0; --count) {
-    const uint32_t shard = dice_.below(reshard.shards);
+  pod::Reshard reshard{layout.shape().shards + rng_.between(0, 5)};
+  for (uint32_t count = rng_.below(4); count > 0; --count) {
+    const uint32_t shard = rng_.below(reshard.shards);
     reshard.candidates.push_back({shard, some_servers(3)});
   }
   return reshard;
@@ -82,16 +82,16 @@ void Operator::bring_back_machines() {
              !process.node().layout().is_removed(id);
     };
     if (memory.running() || std::ranges::none_of(pod_.processes, asks_for_it)) continue;
-    stage_.count("machines brought back");
+    harness_.count("machines brought back");
     memory.start(Back::kEmpty);
   }
 }
 
 // The log would resume by itself in the end, so it refuses a restart.
 void Operator::cut_wait_short() {
-  const Prognosis prognosis = auditor_.prognosis();
-  if (!prognosis.can_resume({}, Prognosis::Doubt::kAfterWait)) return;
-  if (prognosis.can_resume({}, Prognosis::Doubt::kOldCopies)) return pod_.vouch();
+  const Recoverability recoverability = auditor_.recoverability();
+  if (!recoverability.can_resume({}, Recoverability::Doubt::kAfterWait)) return;
+  if (recoverability.can_resume({}, Recoverability::Doubt::kOldCopies)) return pod_.vouch();
   for (const ServerId id : pod_.servers()) {
     if (pod_.suspicion.is_old_copy(id)) pod_.replace(id);
   }
@@ -114,7 +114,7 @@ std::string unfinished_in(const pod::PodMap& map) {
 }  // namespace
 
 std::string Operator::complaint(bool changes_must_finish) {
-  const pod::PodMap& map = stage_.layout.map();
+  const pod::PodMap& map = harness_.layout.map();
   std::string complaint;
   for (const ServerId id : pod_.servers()) {
     const Process& process = pod_.process(id);
@@ -127,8 +127,9 @@ std::string Operator::complaint(bool changes_must_finish) {
   if (complaint.empty() && auditor_.newest_version() > map.version)
     complaint = "a decided map is unknown";
   // The map's log may have lost its votes, and only an operator restarts it.
-  if (!complaint.empty() && stage_.now() >= nudge_after_ && !auditor_.prognosis().can_resume()) {
-    nudge_after_ = stage_.now() + stage_.plan.tuning.patience * 2;
+  if (!complaint.empty() && harness_.now() >= nudge_after_ &&
+      !auditor_.recoverability().can_resume()) {
+    nudge_after_ = harness_.now() + harness_.plan.tuning.patience * 2;
     bring_back_machines();
     cut_wait_short();
     change(pod_.any_process(), pod::Drain{});

@@ -10,7 +10,7 @@ class Operator {
   using Done = std::function<void(const pod::Changed&)>;
 
   Operator(Pod& pod, const MapAuditor& auditor)
-      : pod_(pod), auditor_(auditor), stage_(pod.stage), dice_(pod.stage.dice) {}
+      : pod_(pod), auditor_(auditor), harness_(pod.harness), rng_(pod.harness.rng) {}
 
   // `done` never runs if the process dies first.
   void change(Process& via, pod::Change change, Done done = {});
@@ -28,8 +28,8 @@ class Operator {
 
   Pod& pod_;
   const MapAuditor& auditor_;
-  Stage& stage_;
-  Dice& dice_;
+  Harness& harness_;
+  Rng& rng_;
   std::shared_ptr<char> open_calls_ = std::make_shared<char>();  // Counted by its copies.
   uint32_t addresses_given_ = 0;
   Instant nudge_after_ = kLongAgo;

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "lab/sim/dice.h"
+#include "lab/sim/rng.h"
 #include "pod/pod_map.h"
 
 namespace tenure::sim {
@@ -13,10 +13,10 @@ constexpr WallTime kGenesis{1'800'000'000s + 123'456'789ns};
 
 // At least one of the enum's values, and each with the given chance.
 template <typename Enum>
-std::vector<Enum> some_of(Dice& dice, size_t values, double chance) {
-  std::vector<Enum> chosen{static_cast<Enum>(dice.below(values))};
+std::vector<Enum> some_of(Rng& rng, size_t values, double chance) {
+  std::vector<Enum> chosen{static_cast<Enum>(rng.below(values))};
   for (size_t value = 0; value < values; ++value) {
-    if (dice.chance(chance)) chosen.push_back(static_cast<Enum>(value));
+    if (rng.chance(chance)) chosen.push_back(static_cast<Enum>(value));
   }
   return chosen;
 }
@@ -30,87 +30,87 @@ std::vector<RackId> stripe(uint32_t servers, uint32_t racks) {
 bool cuts_power(Fault fault) { return fault == Fault::kPowerCut || fault == Fault::kBlackout; }
 
 // Most pods are small, because a run's cost grows with the square of the cell.
-uint32_t draw_servers(Dice& dice) {
-  const double size = dice.fraction();
-  if (size < 0.62) return dice.between(3, 5);
-  if (size < 0.85) return dice.between(6, 8);
-  if (size < 0.95) return dice.between(9, 12);
+uint32_t draw_servers(Rng& rng) {
+  const double size = rng.fraction();
+  if (size < 0.62) return rng.between(3, 5);
+  if (size < 0.85) return rng.between(6, 8);
+  if (size < 0.95) return rng.between(9, 12);
   // Places run short only in cells of 8.
-  return size < 0.98 ? 16 : dice.between(13, 20);
+  return size < 0.98 ? 16 : rng.between(13, 20);
 }
 
-void draw_shape(Dice& dice, pod::Shape& shape) {
+void draw_shape(Rng& rng, pod::Shape& shape) {
   const uint32_t servers = shape.racks.size();
-  const uint32_t racks = dice.between(1, std::min(servers, 6U));
+  const uint32_t racks = rng.between(1, std::min(servers, 6U));
   shape.racks = stripe(servers, racks);
-  do shape.replicas = dice.among({3U, 3U, 5U, 5U, 7U});
+  do shape.replicas = rng.among({3U, 3U, 5U, 5U, 7U});
   while (shape.replicas > servers);
   // There are no more groups than shards, so few shards make few groups.
-  shape.shards = dice.chance(0.7) ? dice.between(1, 3) : dice.between(4, 3 * servers);
-  shape.candidates = dice.chance(0.6) ? 0 : dice.between(1, racks);
-  shape.groups_per_server = dice.chance(0.9) ? 1 : 2;
-  shape.epoch = dice.among({5ms, 10ms, 10ms, 20ms, 40ms});
+  shape.shards = rng.chance(0.7) ? rng.between(1, 3) : rng.between(4, 3 * servers);
+  shape.candidates = rng.chance(0.6) ? 0 : rng.between(1, racks);
+  shape.groups_per_server = rng.chance(0.9) ? 1 : 2;
+  shape.epoch = rng.among({5ms, 10ms, 10ms, 20ms, 40ms});
   // Only with thousands of shards to a group is a record too long for a takeover's first read.
-  if (servers == 3 && dice.chance(0.01)) {
+  if (servers == 3 && rng.chance(0.01)) {
     shape.shards = 15'000;
     shape.groups_per_server = 1;
     shape.epoch = 40ms;
   }
 }
 
-void draw_tuning(Dice& dice, pod::Tuning& tuning) {
-  tuning.timeout = tuning.heartbeat * dice.between(3, 4);
+void draw_tuning(Rng& rng, pod::Tuning& tuning) {
+  tuning.timeout = tuning.heartbeat * rng.between(3, 4);
   // A timeout of little more than one beat.
-  const bool rare = dice.chance(0.5);
-  if (const uint32_t times = dice.below(4) + 2; rare && times > 2) {
+  const bool rare = rng.chance(0.5);
+  if (const uint32_t times = rng.below(4) + 2; rare && times > 2) {
     tuning.timeout += tuning.heartbeat * (times - 1);
     tuning.heartbeat *= times;
   }
-  tuning.patience = tuning.timeout * dice.between(3, 6);
-  tuning.replace_after = dice.chance(0.4) ? 1h : tuning.timeout * dice.between(1, 4);
-  tuning.scrub_pause = dice.chance(0.5) ? 1h : tuning.heartbeat * dice.between(1, 3);
-  tuning.checkpoint_bytes = dice.among({1U, 200U, 600U, 16'000U});
+  tuning.patience = tuning.timeout * rng.between(3, 6);
+  tuning.replace_after = rng.chance(0.4) ? 1h : tuning.timeout * rng.between(1, 4);
+  tuning.scrub_pause = rng.chance(0.5) ? 1h : tuning.heartbeat * rng.between(1, 3);
+  tuning.checkpoint_bytes = rng.among({1U, 200U, 600U, 16'000U});
 }
 
-Weather draw_weather(Dice& dice) {
-  Weather weather;
-  weather.memory_delay = dice.across(2us, 500us);
-  weather.message_delay = dice.across(20us, 500us);
-  weather.permission_delay = dice.across(2us, 1000us);
-  weather.step_delay = dice.across(20us, 500us);
-  if (dice.chance(0.5)) weather.piece_delay = dice.across(1us, 50us);
-  weather.piece_bytes = dice.among({16U, 56U, 56U, 104U, 104U});
-  if (dice.chance(0.3)) weather.loss = dice.among({0.003, 0.02, 0.1});
-  if (dice.chance(0.3)) weather.repeats = dice.among({0.01, 0.1});
-  if (dice.chance(0.4)) weather.stragglers = dice.among({0.003, 0.02, 0.1});
-  weather.overtaking = dice.chance(0.5);
-  return weather;
+Conditions draw_conditions(Rng& rng) {
+  Conditions conditions;
+  conditions.memory_delay = rng.across(2us, 500us);
+  conditions.message_delay = rng.across(20us, 500us);
+  conditions.permission_delay = rng.across(2us, 1000us);
+  conditions.step_delay = rng.across(20us, 500us);
+  if (rng.chance(0.5)) conditions.piece_delay = rng.across(1us, 50us);
+  conditions.piece_bytes = rng.among({16U, 56U, 56U, 104U, 104U});
+  if (rng.chance(0.3)) conditions.loss = rng.among({0.003, 0.02, 0.1});
+  if (rng.chance(0.3)) conditions.repeats = rng.among({0.01, 0.1});
+  if (rng.chance(0.4)) conditions.stragglers = rng.among({0.003, 0.02, 0.1});
+  conditions.overtaking = rng.chance(0.5);
+  return conditions;
 }
 
-Storm draw_storm(Dice& dice, const Plan& plan) {
+Storm draw_storm(Rng& rng, const Plan& plan) {
   const uint32_t servers = plan.shape.racks.size();
   Storm storm;
-  storm.length = plan.tuning.timeout * dice.between(4, 16);
-  storm.mean_gap = storm.length / dice.between(1, 12);
-  storm.faults = some_of<Fault>(dice, kKindsOfFault, dice.among({0.1, 0.2, 0.5}));
-  storm.backs = some_of<Back>(dice, kKindsOfBack, 0.4);
-  storm.cues = some_of<Cue>(dice, kKindsOfCue, 0.3);
-  storm.cue_chance = dice.among({0.03, 0.15, 0.5});
-  storm.most_aimed = dice.between(0, 12);
-  storm.most_wipes = dice.among({1U, 2U, 3U, 20U});
-  if (dice.chance(0.3)) {
-    storm.processes_left_dead = dice.chance(0.5) ? servers - 1 : dice.between(1, servers - 1);
+  storm.length = plan.tuning.timeout * rng.between(4, 16);
+  storm.mean_gap = storm.length / rng.between(1, 12);
+  storm.faults = some_of<Fault>(rng, kKindsOfFault, rng.among({0.1, 0.2, 0.5}));
+  storm.backs = some_of<Back>(rng, kKindsOfBack, 0.4);
+  storm.cues = some_of<Cue>(rng, kKindsOfCue, 0.3);
+  storm.cue_chance = rng.among({0.03, 0.15, 0.5});
+  storm.most_aimed = rng.between(0, 12);
+  storm.most_wipes = rng.among({1U, 2U, 3U, 20U});
+  if (rng.chance(0.3)) {
+    storm.processes_left_dead = rng.chance(0.5) ? servers - 1 : rng.between(1, servers - 1);
   }
-  if (dice.chance(0.2)) storm.memories_left_dead = dice.between(1, plan.shape.replicas / 2 + 1);
-  storm.lasting_cut = storm.processes_left_dead + storm.memories_left_dead == 0 && dice.chance(0.2);
+  if (rng.chance(0.2)) storm.memories_left_dead = rng.between(1, plan.shape.replicas / 2 + 1);
+  storm.lasting_cut = storm.processes_left_dead + storm.memories_left_dead == 0 && rng.chance(0.2);
   return storm;
 }
 
-std::map<ServerId, Duration> draw_slow_disks(Dice& dice, const Plan& plan) {
-  const double share = dice.among({0.3, 0.6, 1.0});
+std::map<ServerId, Duration> draw_slow_disks(Rng& rng, const Plan& plan) {
+  const double share = rng.among({0.3, 0.6, 1.0});
   std::map<ServerId, Duration> disks;
   for (ServerId id; id.value < plan.shape.racks.size(); ++id) {
-    if (dice.chance(share)) disks[id] = dice.across(1ms, plan.storm.length);
+    if (rng.chance(share)) disks[id] = rng.across(1ms, plan.storm.length);
   }
   return disks;
 }
@@ -128,36 +128,35 @@ Plan calm_plan(uint64_t seed, uint32_t servers, uint32_t replicas, uint32_t shar
 }
 
 Plan draw_plan(uint64_t seed, std::optional<uint32_t> servers) {
-  Dice dice(seed);
-  const uint32_t drawn_servers = draw_servers(dice);
+  Rng rng(seed);
+  const uint32_t drawn_servers = draw_servers(rng);
   Plan plan = calm_plan(seed, servers.value_or(drawn_servers), 3, 1);
-  draw_shape(dice, plan.shape);
-  draw_tuning(dice, plan.tuning);
-  plan.sync_writes = dice.chance(0.5);
-  plan.weather = draw_weather(dice);
-  plan.storm = draw_storm(dice, plan);
+  draw_shape(rng, plan.shape);
+  draw_tuning(rng, plan.tuning);
+  plan.sync_writes = rng.chance(0.5);
+  plan.conditions = draw_conditions(rng);
+  plan.storm = draw_storm(rng, plan);
   // Only an epoch of several timeouts has room for one failover after another.
-  Dice failover_dice(mix(seed) + 1);
-  plan.tuning.fails_over_early = failover_dice.chance(0.9);
-  if (failover_dice.chance(0.1))
-    plan.shape.epoch = plan.tuning.timeout * failover_dice.between(2, 4);
+  Rng failover_rng(mix(seed) + 1);
+  plan.tuning.fails_over_early = failover_rng.chance(0.9);
+  if (failover_rng.chance(0.1)) plan.shape.epoch = plan.tuning.timeout * failover_rng.between(2, 4);
   // After a recovery, 68 epochs must pass with nothing to see. Where one is likely, keep them
   // short.
   if (std::ranges::any_of(plan.storm.faults, cuts_power) && !plan.sync_writes &&
       plan.shape.shards < 1000)
     plan.shape.epoch = 5ms;
-  plan.load = {.calls_per_epoch = dice.between(1, 6),
-               .at_once_share = dice.among({0.0, 0.3, 0.9}),
-               .watchers = dice.between(0, 2)};
-  if (dice.chance(0.5)) plan.tuning.most_cells_without_fanout_cache = 0;
-  plan.tuning.rollbacks = Dice(mix(~seed)).among({0U, 1U, 1U, 1U, 2U, 3U});
-  plan.load.server_watchers = dice.chance(plan.shape.racks.size() > pod::kCellSize ? 0.5 : 0.1);
-  plan.weather.keys_per_window = dice.among({1U, 2U, 3U, 256U});
-  if (plan.sync_writes && dice.chance(0.15)) plan.storm.slow_disks = draw_slow_disks(dice, plan);
-  Dice storage_dice(mix(seed) + 2);
-  if (storage_dice.chance(0.3)) plan.load.sets_per_timeout = storage_dice.between(1, 12);
-  if (storage_dice.chance(0.25) && plan.shape.shards < 1000) {
-    plan.tuning.failback_after = storage_dice.across(1ms, 4 * plan.tuning.timeout);
+  plan.load = {.calls_per_epoch = rng.between(1, 6),
+               .at_once_share = rng.among({0.0, 0.3, 0.9}),
+               .watchers = rng.between(0, 2)};
+  if (rng.chance(0.5)) plan.tuning.most_cells_without_fanout_cache = 0;
+  plan.tuning.rollbacks = Rng(mix(~seed)).among({0U, 1U, 1U, 1U, 2U, 3U});
+  plan.load.server_watchers = rng.chance(plan.shape.racks.size() > pod::kCellSize ? 0.5 : 0.1);
+  plan.conditions.keys_per_window = rng.among({1U, 2U, 3U, 256U});
+  if (plan.sync_writes && rng.chance(0.15)) plan.storm.slow_disks = draw_slow_disks(rng, plan);
+  Rng storage_rng(mix(seed) + 2);
+  if (storage_rng.chance(0.3)) plan.load.sets_per_timeout = storage_rng.between(1, 12);
+  if (storage_rng.chance(0.25) && plan.shape.shards < 1000) {
+    plan.tuning.failback_after = storage_rng.across(1ms, 4 * plan.tuning.timeout);
   }
   return plan;
 }
@@ -177,10 +176,10 @@ Plan with_daemons(Plan plan) {
 }
 
 Plan with_changes(Plan plan) {
-  Dice dice(mix(plan.seed));
-  plan.storm.changes = dice.between(1, 8);
+  Rng rng(mix(plan.seed));
+  plan.storm.changes = rng.between(1, 8);
   plan.storm.length *= 2;
-  plan.storm.mean_gap *= dice.between(2, 6);
+  plan.storm.mean_gap *= rng.between(2, 6);
   // A change can finish only on servers that run. In the end all processes but one die instead.
   plan.storm.processes_left_dead = plan.storm.memories_left_dead = 0;
   plan.storm.lasting_cut = false;

@@ -108,7 +108,7 @@ inline constexpr size_t kKindsOfCue = static_cast<size_t>(Cue::kRescue) + 1;
 inline constexpr size_t kKindsOfBack = static_cast<size_t>(Back::kUnmounted) + 1;
 
 // How the fabric and the machines behave. Only the usual delays outlast the storm.
-struct Weather {
+struct Conditions {
   Duration memory_delay = 2us;  // Each of these is the most; the least is half.
   Duration message_delay = 20us;
   Duration permission_delay = 10us;
@@ -173,7 +173,7 @@ struct Plan {
   pod::Shape shape;
   pod::Tuning tuning;
   bool sync_writes = false;  // durability = "disk".
-  Weather weather;
+  Conditions conditions;
   Storm storm;
   Load load;
   Kind kind = Kind::kRaces;

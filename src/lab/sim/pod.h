@@ -28,13 +28,13 @@ struct Hooks {
 // The servers of one run, formatted and started, and the wire between them.
 class Pod {
  public:
-  explicit Pod(Stage& stage);
+  explicit Pod(Harness& harness);
 
-  Stage& stage;
+  Harness& harness;
   Wire wire;
   Machines machines;
   Hooks hooks;
-  Suspicion suspicion{stage};
+  Suspicion suspicion{harness};
   uint64_t ballots = 0;  // Taken so far.
   std::deque<Process> processes;
   std::deque<Memory> memories;

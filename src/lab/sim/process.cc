@@ -4,8 +4,8 @@
 
 #include "base/check.h"
 #include "base/overloaded.h"
-#include "lab/sim/narration.h"
 #include "lab/sim/pod.h"
+#include "lab/sim/trace_text.h"
 #include "pod/map/first_layout.h"
 
 namespace tenure::sim {
@@ -29,33 +29,35 @@ size_t bytes_in(const memory::Reply& reply) {
 
 Process::Process(Pod& pod, ServerId id)
     : pod_(pod),
-      stage_(pod.stage),
+      harness_(pod.harness),
       id_(id),
-      first_layout_(pod.stage.layout),
-      keeps_disk_(stage_.plan.storm.changes > 0 && (stage_.plan.seed + id.value) % 3 == 0) {}
+      first_layout_(pod.harness.layout),
+      keeps_disk_(harness_.plan.storm.changes > 0 && (harness_.plan.seed + id.value) % 3 == 0) {}
 
-Now Process::clocks() const { return {stage_.now() + uptime_at_genesis_, stage_.wall() + skew_}; }
+Now Process::clocks() const {
+  return {harness_.now() + uptime_at_genesis_, harness_.wall() + skew_};
+}
 
 void Process::start() {
-  if (running_ || stage_.is_forgotten(id_) || stage_.layout.is_removed(id_)) return;
+  if (running_ || harness_.is_forgotten(id_) || harness_.layout.is_removed(id_)) return;
   TENURE_CHECK(!stepping_);
-  stage_.note("p{} starts", id_);
-  stage_.on_fault();
+  harness_.note("p{} starts", id_);
+  harness_.on_fault();
   running_ = true;
-  started_at_ = stage_.now();
+  started_at_ = harness_.now();
   exited_ = 0;
   ++life_;
-  uptime_at_genesis_ = stage_.dice.across(1ms, 1000h);
+  uptime_at_genesis_ = harness_.rng.across(1ms, 1000h);
   node_ = std::make_unique<pod::Node>(pod::first_layout(first_layout_, kept_map_, id_),
-                                      stage_.plan.tuning, id_, stage_.dice.next(), clocks(),
+                                      harness_.plan.tuning, id_, harness_.rng.next(), clocks(),
                                       static_cast<Network&>(*this), static_cast<Observer&>(*this));
-  wake_after(stage_.now());
+  wake_after(harness_.now());
 }
 
 void Process::crash() {
   if (!running_) return;
-  stage_.note("p{} dies", id_);
-  stage_.on_fault();
+  harness_.note("p{} dies", id_);
+  harness_.on_fault();
   running_ = false;
   ++life_;
   inbox_.clear();
@@ -72,7 +74,7 @@ void Process::exit() {
   const bool led = leads(*this);
   crash();
   // A cell's leader has a connection with each of its cell-mates.
-  for (const ServerId mate : stage_.layout.servers_in(stage_.layout.cell_of(id_))) {
+  for (const ServerId mate : harness_.layout.servers_in(harness_.layout.cell_of(id_))) {
     if (mate == id_ || !(led || leads(pod_.process(mate)))) continue;
     pod_.wire.carry(Traffic::kMessage, id_, mate, [this, mate] {
       pod_.process(mate).call([closed = id_](pod::Node& node) { node.on_closed(closed); });
@@ -81,30 +83,30 @@ void Process::exit() {
 }
 
 void Process::pause() {
-  stage_.on_fault();
+  harness_.on_fault();
   ++pauses_;
 }
 
 void Process::resume() {
-  stage_.on_fault();
-  if (--pauses_ == 0 && running_) wake_after(stage_.now());
+  harness_.on_fault();
+  if (--pauses_ == 0 && running_) wake_after(harness_.now());
 }
 
 void Process::enqueue(Input input) {
   if (!running_) return;
   inbox_.push_back(std::move(input));
-  if (inbox_.size() == 1) wake_after(stage_.now());
+  if (inbox_.size() == 1) wake_after(harness_.now());
 }
 
 void Process::wake_after(Instant due) {
   if (due >= next_step_) return;
-  const Duration most = stage_.plan.weather.step_delay;
+  const Duration most = harness_.plan.conditions.step_delay;
   const Instant when =
-      std::max({due, stage_.now(), busy_until_}) + stage_.dice.between(most / 2, most);
+      std::max({due, harness_.now(), busy_until_}) + harness_.rng.between(most / 2, most);
   if (when >= next_step_) return;
   next_step_ = when;
-  stage_.scheduler.at(when, [this] {
-    if (next_step_ != stage_.now()) return;
+  harness_.scheduler.at(when, [this] {
+    if (next_step_ != harness_.now()) return;
     next_step_ = kNever;
     if (live()) ask_for_core();
   });
@@ -122,7 +124,7 @@ Duration Process::step() {
   const Machines& machines = pod_.machines;
   stepping_ = true;
   next_step_ = kNever;
-  if (machines.charge()) busy_until_ = stage_.now() + machines.waking();
+  if (machines.charge()) busy_until_ = harness_.now() + machines.waking();
   const auto handle = [&](size_t bytes) {
     if (machines.charge()) busy_until_ += machines.handling(bytes);
   };
@@ -147,14 +149,14 @@ Duration Process::step() {
   }
   const Instant due = node_->end_step();
   stepping_ = false;
-  const Duration took = std::max(busy_until_ - stage_.now(), 0ns);
+  const Duration took = std::max(busy_until_ - harness_.now(), 0ns);
   if (!running_) {
     node_.reset();
     return took;
   }
 
   restless_steps_ = inputs.empty() && due <= clocks().instant ? restless_steps_ + 1 : 0;
-  if (restless_steps_ > kMostRestlessSteps) stage_.fail("spin", "p{} never sleeps", id_);
+  if (restless_steps_ > kMostRestlessSteps) harness_.fail("spin", "p{} never sleeps", id_);
   if (due != kNever) wake_after(due - uptime_at_genesis_);
   return took;
 }
@@ -164,7 +166,7 @@ void Process::send_after_handling(size_t bytes, Send send) {
   if (!running_) return;
   if (!pod_.machines.charge()) return send();
   busy_until_ += pod_.machines.handling(bytes);
-  stage_.scheduler.at(busy_until_, [this, life = life_, send = std::move(send)]() mutable {
+  harness_.scheduler.at(busy_until_, [this, life = life_, send = std::move(send)]() mutable {
     if (life == life_) send();
   });
 }
@@ -186,7 +188,7 @@ bool Process::should_hold(ServerId memory, const memory::Request& request) {
   const auto same_memory = [&](const Held& held) { return held.memory == memory; };
   return std::any_of(held_.begin(), held_.end(), same_memory) ||
          (std::any_of(request.ops.begin(), request.ops.end(), writes_under_grant) &&
-          stage_.dice.chance(0.8));
+          harness_.rng.chance(0.8));
 }
 
 bool Process::release_writes() {
@@ -204,7 +206,7 @@ void Process::send(ServerId process, Bytes message) {
 
 void Process::signal(ServerId process, Bytes message) {
   if (message.size() > pod::kMaxSignalBytes) {
-    stage_.fail("signal", "p{} sent a signal of {} bytes", id_, message.size());
+    harness_.fail("signal", "p{} sent a signal of {} bytes", id_, message.size());
   }
   carry(Traffic::kSignal, process, std::move(message));
 }
@@ -217,12 +219,12 @@ void Process::carry(Traffic traffic, ServerId to, Bytes message) {
 }
 
 void Process::on_verdict(const pod::Report& verdict) {
-  stage_.note("p{} finds p{} {}", id_, verdict.server, name(verdict.health));
+  harness_.note("p{} finds p{} {}", id_, verdict.server, name(verdict.health));
 }
 
 void Process::on_map(const pod::Layout& layout) {
   if (!running_) return;
-  stage_.note("p{} goes by pod map {}", id_, layout.map().version);
+  harness_.note("p{} goes by pod map {}", id_, layout.map().version);
   if (keeps_disk_ && !layout.is_removed(id_)) kept_map_ = layout.map();
   pod_.hooks.adopting(id_, layout.map());
   pod_.follow(layout);
@@ -231,16 +233,16 @@ void Process::on_map(const pod::Layout& layout) {
 // The daemon stops, and is started again unless its own configuration is of the forgotten map.
 void Process::on_map_forgotten() {
   if (!running_) return;
-  stage_.count("processes stopped by a forgotten map");
+  harness_.count("processes stopped by a forgotten map");
   empty_disk();
   crash();
-  stage_.scheduler.after(stage_.plan.tuning.timeout, [this] { start(); });
+  harness_.scheduler.after(harness_.plan.tuning.timeout, [this] { start(); });
 }
 
 void Process::on_event(Event event, GroupId group, std::string_view detail) {
   if (!running_) return;
-  stage_.note("p{} g{}: {} {}", id_, group, name(event), detail);
-  stage_.count(name(event));
+  harness_.note("p{} g{}: {} {}", id_, group, name(event), detail);
+  harness_.count(name(event));
   pod_.ballots += event == Event::kBallot;
   pod_.hooks.event(id_, event, group);
 }

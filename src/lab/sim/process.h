@@ -95,7 +95,7 @@ class Process : pod::Network, pod::Observer {
   void send_after_handling(size_t bytes, Send send);
 
   Pod& pod_;
-  Stage& stage_;
+  Harness& harness_;
   ServerId id_;
   pod::Layout first_layout_;             // All that its configuration says.
   std::optional<pod::PodMap> kept_map_;  // On its disk.

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "lab/sim/narration.h"
+#include "lab/sim/trace_text.h"
 
 namespace tenure::sim {
 namespace {
@@ -15,21 +15,22 @@ constexpr uint32_t kOldEpochsRead = 4;
 
 void ReadBack::check(GroupId group, std::optional<Epoch> settled) {
   if (!settled) {
-    stage_.count("groups that end refusing");
+    harness_.count("groups that end refusing");
     return read(group, Epoch(0), Outcome::kUnavailable);
   }
-  stage_.count("groups that end settling");
+  harness_.count("groups that end settling");
   read(group, Epoch(0), Outcome::kDecided);
-  if (!auditor_.prognosis(group).is_intact()) return stage_.count("groups that lost history");
+  if (!auditor_.recoverability(group).is_intact())
+    return harness_.count("groups that lost history");
   for (uint32_t i = 0; i < kOldEpochsRead; ++i) {
-    const Epoch epoch(i == 0 ? 1 : stage_.dice.between(1, settled->value));
+    const Epoch epoch(i == 0 ? 1 : harness_.rng.between(1, settled->value));
     read(group, epoch, Outcome::kDecided);
   }
 }
 
 void ReadBack::read(GroupId group, Epoch epoch, Outcome expected) {
-  std::vector<uint32_t> shards(stage_.layout.shards_in(group));
-  for (uint32_t i = 0; i < shards.size(); ++i) shards[i] = stage_.layout.shard_at(group, i);
+  std::vector<uint32_t> shards(harness_.layout.shards_in(group));
+  for (uint32_t i = 0; i < shards.size(); ++i) shards[i] = harness_.layout.shard_at(group, i);
   ++reads_open_;
   Process& via = pod_.any_process();
   clients_.read(via, epoch, shards, [=, this, id = via.id()](const pod::Answers& answers) {
@@ -38,23 +39,23 @@ void ReadBack::read(GroupId group, Epoch epoch, Outcome expected) {
       const bool is_lost = epoch != Epoch(0) && !auditor_.is_in_history(group, epoch, index);
       const Outcome due = is_lost ? Outcome::kUnavailable : expected;
       if (answers.outcomes[index] == due) continue;
-      return stage_.fail("stall", "through p{}, epoch {} of group {} reads as {}, not {}", id,
-                         epoch, group, name(answers.outcomes[index]), name(due));
+      return harness_.fail("stall", "through p{}, epoch {} of group {} reads as {}, not {}", id,
+                           epoch, group, name(answers.outcomes[index]), name(due));
     }
     if (epoch == Epoch(0) && expected == Outcome::kDecided) check_primaries(shards, answers);
   });
 }
 
 void ReadBack::check_standing(Instance instance, ServerId primary) {
-  const pod::Layout& layout = stage_.layout;
+  const pod::Layout& layout = harness_.layout;
   const auto could_take = [&](const Process& other) {
     return other.running() && other.node().ready() && layout.is_serving(other.id()) &&
            auditor_.sets.allows(instance.shard, other.id());
   };
   if (!auditor_.sets.allows(instance.shard, primary)) {
-    stage_.fail("stall", "{} stays with {}, which is a candidate no longer", instance, primary);
+    harness_.fail("stall", "{} stays with {}, which is a candidate no longer", instance, primary);
   } else if (!layout.is_serving(primary) && std::ranges::any_of(pod_.processes, could_take)) {
-    stage_.fail("stall", "{} stays with {}, which is drained", instance, primary);
+    harness_.fail("stall", "{} stays with {}, which is drained", instance, primary);
   }
 }
 
@@ -68,8 +69,8 @@ void ReadBack::check_primaries(const std::vector<uint32_t>& shards, const pod::A
   };
   for (size_t i = 0; i < shards.size(); ++i) {
     const Instance instance{Epoch(answers.epochs[i]), shards[i]};
-    // These may have been decided long ago. The Examiner looks at what is in force.
-    if (clients_.ledger().was_proposed_at_once(instance) || auditor_.is_failover(instance))
+    // These may have been decided long ago. The LivenessChecker looks at what is in force.
+    if (clients_.answer_checker().was_proposed_at_once(instance) || auditor_.is_failover(instance))
       continue;
     const int32_t primary = answers.primaries[i];
     const auto may_serve = [&](const Process& process) {
@@ -77,7 +78,7 @@ void ReadBack::check_primaries(const std::vector<uint32_t>& shards, const pod::A
     };
     if (primary == ownership::kNoPrimary ? std::ranges::any_of(pod_.processes, may_serve)
                                          : !is_up(ServerId(primary))) {
-      stage_.fail("stall", "{} has no live primary, but {}", instance, primary);
+      harness_.fail("stall", "{} has no live primary, but {}", instance, primary);
     } else if (primary != ownership::kNoPrimary) {
       check_standing(instance, ServerId(primary));
     }
@@ -85,12 +86,12 @@ void ReadBack::check_primaries(const std::vector<uint32_t>& shards, const pod::A
 }
 
 void ReadBack::await_answers() {
-  const pod::Tuning& tuning = stage_.plan.tuning;
-  const Instant give_up = stage_.now() + 3 * tuning.patience;
-  while (reads_open_ > 0 && stage_.now() < give_up && !stage_.failure()) {
-    stage_.scheduler.run_for(tuning.heartbeat / 4);
+  const pod::Tuning& tuning = harness_.plan.tuning;
+  const Instant give_up = harness_.now() + 3 * tuning.patience;
+  while (reads_open_ > 0 && harness_.now() < give_up && !harness_.failure()) {
+    harness_.scheduler.run_for(tuning.heartbeat / 4);
   }
-  if (reads_open_ > 0) stage_.fail("stall", "{} reads got no answer", reads_open_);
+  if (reads_open_ > 0) harness_.fail("stall", "{} reads got no answer", reads_open_);
 }
 
 }  // namespace tenure::sim

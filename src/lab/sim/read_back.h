@@ -9,7 +9,7 @@ namespace tenure::sim {
 class ReadBack {
  public:
   ReadBack(Pod& pod, const Auditor& auditor, Clients& clients)
-      : pod_(pod), stage_(pod.stage), auditor_(auditor), clients_(clients) {}
+      : pod_(pod), harness_(pod.harness), auditor_(auditor), clients_(clients) {}
 
   // A group that settles on time, and has reached this epoch, must have live primaries and give old
   // epochs back. Any other must be unavailable.
@@ -23,7 +23,7 @@ class ReadBack {
   void check_standing(Instance instance, ServerId primary);
 
   Pod& pod_;
-  Stage& stage_;
+  Harness& harness_;
   const Auditor& auditor_;
   Clients& clients_;
   uint64_t reads_open_ = 0;

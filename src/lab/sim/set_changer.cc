@@ -1,6 +1,6 @@
 #include "lab/sim/set_changer.h"
 
-#include "lab/sim/narration.h"
+#include "lab/sim/trace_text.h"
 
 namespace tenure::sim {
 
@@ -8,38 +8,38 @@ using ownership::CandidateSet;
 using ownership::SetVerdict;
 
 void SetChanger::start() {
-  running_ = stage_.plan.load.sets_per_timeout > 0;
+  running_ = harness_.plan.load.sets_per_timeout > 0;
   act();
 }
 
 void SetChanger::act() {
   if (!running_) return;
-  const uint32_t shard = stage_.dice.below(stage_.layout.shape().shards);
+  const uint32_t shard = harness_.rng.below(harness_.layout.shape().shards);
   clients_.read_in_force(pod_.any_process(), {shard}, [this, shard](const pod::Answers& answers) {
     if (answers.outcomes[0] != pod::Outcome::kDecided || answers.primaries[0] < 0) return;
     std::vector<Tenure>& known = tenures_[shard];
     known.push_back({ServerId(answers.primaries[0]), Epoch(answers.epochs[0])});
-    const Tenure tenure = stage_.dice.chance(0.7) ? known.back() : stage_.dice.among(known);
+    const Tenure tenure = harness_.rng.chance(0.7) ? known.back() : harness_.rng.among(known);
     get(pod_.any_process(), shard,
         [=, this](const CandidateSet& set) { act_as(tenure, shard, set); });
   });
-  const Duration gap = 2 * stage_.plan.tuning.timeout / stage_.plan.load.sets_per_timeout;
-  stage_.scheduler.after(stage_.dice.between(0ns, gap), [this] { act(); });
+  const Duration gap = 2 * harness_.plan.tuning.timeout / harness_.plan.load.sets_per_timeout;
+  harness_.scheduler.after(harness_.rng.between(0ns, gap), [this] { act(); });
 }
 
 void SetChanger::act_as(Tenure tenure, uint32_t shard, const CandidateSet& set) {
-  Dice& dice = stage_.dice;
-  const uint32_t count = dice.between(1, 4);
-  const std::vector<ServerId> servers = dice.sample(pod_.servers(), count);
+  Rng& rng = harness_.rng;
+  const uint32_t count = rng.between(1, 4);
+  const std::vector<ServerId> servers = rng.sample(pod_.servers(), count);
   Entry entry{shard, tenure.token, set.version, {servers.begin(), servers.end()}};
-  if (!std::ranges::count(servers, tenure.primary) && dice.chance(0.9)) {
-    entry.servers[dice.below(servers.size())] = tenure.primary;
+  if (!std::ranges::count(servers, tenure.primary) && rng.chance(0.9)) {
+    entry.servers[rng.below(servers.size())] = tenure.primary;
   }
-  const auto primary = dice.chance(0.95) ? std::optional(tenure.primary) : std::nullopt;
-  for (uint32_t tries = dice.among({1, 1, 2}); tries > 0; --tries) {
+  const auto primary = rng.chance(0.95) ? std::optional(tenure.primary) : std::nullopt;
+  for (uint32_t tries = rng.among({1, 1, 2}); tries > 0; --tries) {
     const Duration delay =
-        dice.chance(0.7) ? 0ns : dice.across(10us, 2 * stage_.plan.tuning.timeout);
-    stage_.scheduler.after(delay, [=, this] {
+        rng.chance(0.7) ? 0ns : rng.across(10us, 2 * harness_.plan.tuning.timeout);
+    harness_.scheduler.after(delay, [=, this] {
       if (running_) this->set(pod_.any_process(), primary, entry);
     });
   }
@@ -59,14 +59,14 @@ void SetChanger::get(Process& via, uint32_t shard, std::function<void(CandidateS
 
 void SetChanger::set(Process& via, std::optional<ServerId> primary, Entry entry, Done done) {
   auditor_.sets.asked(primary, entry);
-  for (const ServerId server : entry.servers) clients_.ledger().listed(entry.shard, server);
-  stage_.note("{} asks that shard {} have {} after version {}, in epoch {}",
-              primary ? fmt::format("server {}", *primary) : "an operator", entry.shard,
-              fmt::join(entry.servers, ","), entry.version, entry.epoch);
+  for (const ServerId server : entry.servers) clients_.answer_checker().listed(entry.shard, server);
+  harness_.note("{} asks that shard {} have {} after version {}, in epoch {}",
+                primary ? fmt::format("server {}", *primary) : "an operator", entry.shard,
+                fmt::join(entry.servers, ","), entry.version, entry.epoch);
   via.call([=, this](pod::Node& node) {
     const auto take = [=, this, before = told_of(entry.shard)](pod::SetAnswers answers) {
       const pod::SetAnswer answer = answers.at(0);
-      stage_.count(fmt::format("candidates: {}", name(answer.verdict)));
+      harness_.count(fmt::format("candidates: {}", name(answer.verdict)));
       if (answer.verdict != SetVerdict::kUnavailable) {
         check_version(entry.shard, answer.version, before);
         check_verdict(primary, entry, answer);
@@ -78,7 +78,7 @@ void SetChanger::set(Process& via, std::optional<ServerId> primary, Entry entry,
 }
 
 SetChanger::Told SetChanger::told_of(uint32_t shard) {
-  const Epoch lost_through = auditor_.lost_through(stage_.layout.group_of_shard(shard));
+  const Epoch lost_through = auditor_.lost_through(harness_.layout.group_of_shard(shard));
   Told& told = told_[shard];
   if (told.lost_through != lost_through) told = {lost_through};
   return told;
@@ -87,8 +87,8 @@ SetChanger::Told SetChanger::told_of(uint32_t shard) {
 void SetChanger::check_version(uint32_t shard, uint64_t version, Told before) {
   if (told_of(shard).lost_through != before.lost_through) return;
   if (version < before.version) {
-    stage_.fail("linearizability", "shard {} had candidates of version {} after {} was reported",
-                shard, version, before.version);
+    harness_.fail("linearizability", "shard {} had candidates of version {} after {} was reported",
+                  shard, version, before.version);
   }
   told_[shard].version = std::max(told_[shard].version, version);
 }
@@ -105,15 +105,15 @@ void SetChanger::check_verdict(std::optional<ServerId> primary, const Entry& ent
     is_right = (answer.version == entry.version) == (answer.verdict == SetVerdict::kRefused);
   }
   if (is_right) return;
-  stage_.fail("call",
-              "a change of shard {}'s candidates after version {} was answered \"{}\" at {}",
-              entry.shard, entry.version, name(answer.verdict), answer.version);
+  harness_.fail("call",
+                "a change of shard {}'s candidates after version {} was answered \"{}\" at {}",
+                entry.shard, entry.version, name(answer.verdict), answer.version);
 }
 
 // While the pod changes, a process may not know a shard or a server.
 void SetChanger::check_accepted(const pod::Node::Accepted& accepted) {
-  if (accepted || stage_.plan.storm.changes > 0) return;
-  stage_.fail("call", "a call was rejected: {}", accepted.error().message);
+  if (accepted || harness_.plan.storm.changes > 0) return;
+  harness_.fail("call", "a call was rejected: {}", accepted.error().message);
 }
 
 }  // namespace tenure::sim

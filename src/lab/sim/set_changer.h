@@ -12,7 +12,7 @@ class SetChanger {
   using Done = std::function<void(pod::SetAnswer)>;
 
   SetChanger(Pod& pod, Auditor& auditor, Clients& clients)
-      : pod_(pod), stage_(pod.stage), auditor_(auditor), clients_(clients) {}
+      : pod_(pod), harness_(pod.harness), auditor_(auditor), clients_(clients) {}
 
   // At random, at the plan's rate.
   void start();
@@ -41,7 +41,7 @@ class SetChanger {
   void check_accepted(const pod::Node::Accepted& accepted);
 
   Pod& pod_;
-  Stage& stage_;
+  Harness& harness_;
   Auditor& auditor_;
   Clients& clients_;
   bool running_ = false;

@@ -12,12 +12,12 @@ constexpr uint32_t kMostShardsExamined = 10'000;
 }  // namespace
 
 Simulation::Simulation(Plan plan, Trace trace)
-    : stage(std::move(plan), std::move(trace)),
-      pod(stage),
+    : harness(std::move(plan), std::move(trace)),
+      pod(harness),
       auditor(pod),
       clients(pod, auditor),
       nemesis_(pod),
-      last_ballots_(stage.layout.groups()) {
+      last_ballots_(harness.layout.groups()) {
   pod.hooks.posting = [this](ServerId process, ServerId memory, const memory::Request& request) {
     for (const memory::Op& op : request.ops) on_posting(process, memory, op.verb);
   };
@@ -35,13 +35,13 @@ Simulation::Simulation(Plan plan, Trace trace)
 }
 
 void Simulation::on_posting(ServerId process, ServerId memory, const memory::Verb& verb) {
-  const bool is_known = !stage.is_forgotten(process) && !stage.is_forgotten(memory);
+  const bool is_known = !harness.is_forgotten(process) && !harness.is_forgotten(memory);
   const auto cue = [&](Cue moment) { nemesis_.cue(moment, process, memory); };
   if (const auto* grant = std::get_if<memory::Grant>(&verb)) {
     if (grant->space.value == pod::kMapGroup.value) map_auditor.asked(*grant);
     cue(Cue::kGrant);
   } else if (std::holds_alternative<memory::Attach>(verb)) {
-    if (is_known && stage.layout.cell_of(process) != stage.layout.cell_of(memory))
+    if (is_known && harness.layout.cell_of(process) != harness.layout.cell_of(memory))
       cue(Cue::kRescue);
   } else if (const auto* read = std::get_if<memory::Read>(&verb)) {
     if (read->from.space == pod::kNoticeSpace) return;
@@ -57,7 +57,7 @@ void Simulation::on_posting(ServerId process, ServerId memory, const memory::Ver
       return;
     }
     const Proposal* proposal = auditor.posted(write);
-    if (!auditor.chronicle(group).has_vote(memory)) cue(Cue::kRefill);
+    if (!auditor.log_oracle(group).has_vote(memory)) cue(Cue::kRefill);
     if (!proposal) return;
     consensus::Ballot& last = last_ballots_[group.value];
     if (std::exchange(last, proposal->ballot) != last) cue(Cue::kRewrite);
@@ -80,8 +80,8 @@ const std::deque<Watcher>& Simulation::start_server_watchers() {
 }
 
 Stopwatch& Simulation::start_stopwatch() {
-  stage.scheduler.run_for(kTimeToReturn - stage.plan.shape.epoch / 2);
-  for (GroupId group; group.value < stage.layout.groups(); ++group) {
+  harness.scheduler.run_for(kTimeToReturn - harness.plan.shape.epoch / 2);
+  for (GroupId group; group.value < harness.layout.groups(); ++group) {
     TENURE_CHECK(auditor.settled(group) > Epoch(0));
   }
   clients.start_load();
@@ -90,33 +90,33 @@ Stopwatch& Simulation::start_stopwatch() {
 
 void Simulation::go_through_incidents() {
   Incidents incidents(pod, map_auditor, start_stopwatch());
-  for (const Incident& incident : stage.plan.incidents) incidents.go_through(incident);
-  if (stage.failure()) return;
-  if (stage.plan.shape.shards <= kMostShardsExamined) {
+  for (const Incident& incident : harness.plan.incidents) incidents.go_through(incident);
+  if (harness.failure()) return;
+  if (harness.plan.shape.shards <= kMostShardsExamined) {
     expect_move();
     expect_change();
     return examine();
   }
 
   ReadBack read_back(pod, auditor, clients);
-  const GroupId group(stage.dice.below(stage.layout.groups()));
+  const GroupId group(harness.rng.below(harness.layout.groups()));
   read_back.check(group, auditor.settled(group));
   read_back.await_answers();
-  stage.scheduler.halt();
+  harness.scheduler.halt();
 }
 
 // For the epoch after the newest, wherever the clocks stand.
 void Simulation::expect_move() {
   const GroupId group(0);
-  stage.run_until(stage.epoch() + 1, stage.plan.shape.epoch / 2);
+  harness.run_until(harness.epoch() + 1, harness.plan.shape.epoch / 2);
   const Epoch newest = auditor.settled(group);
   // A log that is ahead keeps its own pace, so its next seal may be at hand.
   for (const Epoch epoch : {newest + 1, newest + 2}) {
     clients.propose(pod.any_process(), epoch, {0}, /*at_once=*/false);
   }
-  stage.scheduler.run_for(bounds_ahead_of_time(stage.plan).failover);
+  harness.scheduler.run_for(bounds_ahead_of_time(harness.plan).failover);
   if (auditor.values_in(group, auditor.settled(group))[0] == auditor.values_in(group, newest)[0]) {
-    stage.fail("stall", "group {} takes no move after epoch {}", group, newest);
+    harness.fail("stall", "group {} takes no move after epoch {}", group, newest);
   }
 }
 
@@ -124,89 +124,91 @@ void Simulation::expect_move() {
 void Simulation::expect_change() {
   stopwatch_->look_away_until(kNever);
   const uint64_t version = map_auditor.newest_version();
-  const pod::Tuning& tuning = stage.plan.tuning;
+  const pod::Tuning& tuning = harness.plan.tuning;
   // The wait for a disk that a blackout took begins again if the process that waited has died.
   const bool may_wait =
-      std::ranges::count(stage.plan.incidents, Trouble::kBlackout, &Incident::trouble) > 0;
-  const Instant last_try = stage.now() + (may_wait ? tuning.replace_after : 0s);
+      std::ranges::count(harness.plan.incidents, Trouble::kBlackout, &Incident::trouble) > 0;
+  const Instant last_try = harness.now() + (may_wait ? tuning.replace_after : 0s);
   Process& via = pod.any_process();
-  const pod::Drain drain{{stage.dice.among(pod.servers())}};
+  const pod::Drain drain{{harness.rng.among(pod.servers())}};
   for (bool is_last = false; !is_last && map_auditor.newest_version() == version;) {
-    is_last = stage.now() >= last_try || stage.failure();
+    is_last = harness.now() >= last_try || harness.failure();
     human.change(via, drain);
-    stage.scheduler.run_for(3 * tuning.patience);
+    harness.scheduler.run_for(3 * tuning.patience);
   }
-  if (map_auditor.newest_version() == version || stage.map_was_restarted) {
-    stage.fail("stall", "the pod can no longer be changed");
+  if (map_auditor.newest_version() == version || harness.map_was_restarted) {
+    harness.fail("stall", "the pod can no longer be changed");
   }
 }
 
-void Simulation::weather_storm() {
+void Simulation::run_storm() {
   clients.start_load();
   primaries.start();
-  if (stage.plan.load.server_watchers) start_server_watchers();
-  for (uint32_t i = 0; i < stage.plan.load.watchers; ++i) {
-    watchers_.emplace_back(pod, clients, Watcher::Habits::kRandom);
+  if (harness.plan.load.server_watchers) start_server_watchers();
+  for (uint32_t i = 0; i < harness.plan.load.watchers; ++i) {
+    watchers_.emplace_back(pod, clients, Watcher::Behaviour::kRandom);
   }
   // Some storms begin before the pod has found its feet.
-  stage.scheduler.run_for(stage.plan.tuning.timeout * stage.dice.between(1, 6) / 2);
-  for (const auto& [id, time] : stage.plan.storm.slow_disks) pod.memory(id).slow_disk(time);
+  harness.scheduler.run_for(harness.plan.tuning.timeout * harness.rng.between(1, 6) / 2);
+  for (const auto& [id, time] : harness.plan.storm.slow_disks) pod.memory(id).slow_disk(time);
   nemesis_.begin_storm();
   human.begin_changes();
-  stage.scheduler.run_for(stage.plan.storm.length);
+  harness.scheduler.run_for(harness.plan.storm.length);
   nemesis_.end_storm();
-  for (const auto& [id, time] : stage.plan.storm.slow_disks) pod.memory(id).slow_disk(0ns);
+  for (const auto& [id, time] : harness.plan.storm.slow_disks) pod.memory(id).slow_disk(0ns);
   // Timing is not stable until the last straggler is in.
-  stage.scheduler.run_for(std::max(stage.plan.tuning.timeout, pod.wire.clear_at() - stage.now()));
+  harness.scheduler.run_for(
+      std::max(harness.plan.tuning.timeout, pod.wire.clear_at() - harness.now()));
 }
 
 void Simulation::examine() {
   clients.stop_load();
   primaries.stop();
-  Examiner examiner(pod, auditor, clients, server_watchers_);
-  if (stage.plan.storm.changes > 0) examiner.expect([this] { return human.complaint(); });
-  examiner.examine();
-  if (stage.plan.storm.changes > 0 && !stage.failure()) examine_lone_survivor(examiner);
-  if (stage.plan.storm.changes > 0 && !stage.failure()) examine_among_few_memories(examiner);
-  if (stage.plan.storm.lasting_cut && !stage.failure()) {
+  LivenessChecker liveness_checker(pod, auditor, clients, server_watchers_);
+  if (harness.plan.storm.changes > 0) liveness_checker.expect([this] { return human.complaint(); });
+  liveness_checker.examine();
+  if (harness.plan.storm.changes > 0 && !harness.failure()) examine_lone_survivor(liveness_checker);
+  if (harness.plan.storm.changes > 0 && !harness.failure())
+    examine_among_few_memories(liveness_checker);
+  if (harness.plan.storm.lasting_cut && !harness.failure()) {
     nemesis_.cut_for_good();
-    examiner.examine_under_cut();
+    liveness_checker.examine_under_cut();
   }
-  stage.scheduler.halt();
+  harness.scheduler.halt();
 }
 
 // It starts from its configuration, which is as old as the server.
-void Simulation::examine_lone_survivor(Examiner& examiner) {
-  const ServerId survivor = stage.dice.among(pod.servers());
+void Simulation::examine_lone_survivor(LivenessChecker& liveness_checker) {
+  const ServerId survivor = harness.rng.among(pod.servers());
   for (Process& process : pod.processes) process.crash();
   pod.process(survivor).empty_disk();
   pod.process(survivor).start();
   // It may find a removal of itself that a dead proposer left half decided. To finish that would
   // stop the last process, so it must go on settling, and the removal must wait for one that stays.
   const auto is_leaving = [this, survivor] {
-    return !stage.is_forgotten(survivor) &&
-           stage.layout.map().standing_of(survivor) == pod::Standing::kLeaving;
+    return !harness.is_forgotten(survivor) &&
+           harness.layout.map().standing_of(survivor) == pod::Standing::kLeaving;
   };
-  examiner.expect(
+  liveness_checker.expect(
       [this, is_leaving] { return human.complaint(/*changes_must_finish=*/!is_leaving()); });
-  examiner.examine();
-  if (stage.failure() || !is_leaving()) return;
+  liveness_checker.examine();
+  if (harness.failure() || !is_leaving()) return;
 
-  stage.count("removals that waited for a process that stays");
+  harness.count("removals that waited for a process that stays");
   std::vector<ServerId> staying = pod.servers();
-  std::erase_if(staying, [&](ServerId id) { return !stage.layout.map().stays(id); });
-  pod.process(stage.dice.among(staying)).start();
-  examiner.expect([this] { return human.complaint(); });
-  examiner.examine();
+  std::erase_if(staying, [&](ServerId id) { return !harness.layout.map().stays(id); });
+  pod.process(harness.rng.among(staying)).start();
+  liveness_checker.expect([this] { return human.complaint(); });
+  liveness_checker.examine();
 }
 
 // Only the groups' own memories stay up, and one process starts with a map of any age on its disk.
 // That must do if the map names one of those memories, as the newest does.
-void Simulation::examine_among_few_memories(Examiner& examiner) {
+void Simulation::examine_among_few_memories(LivenessChecker& liveness_checker) {
   std::set<ServerId> members;
-  for (GroupId group; group.value < stage.layout.groups(); ++group) {
+  for (GroupId group; group.value < harness.layout.groups(); ++group) {
     const std::vector<ServerId> ids =
-        consensus::memories_of(auditor.chronicle(group).last_decided().record);
+        consensus::memories_of(auditor.log_oracle(group).last_decided().record);
     members.insert(ids.begin(), ids.end());
   }
   for (Process& process : pod.processes) process.crash();
@@ -214,45 +216,45 @@ void Simulation::examine_among_few_memories(Examiner& examiner) {
     if (memory.running() && !members.contains(memory.id())) memory.die(Death::kKilled);
   }
 
-  std::vector<const pod::Layout*> will_do{&stage.layout};
-  for (const pod::Layout& layout : stage.earlier_layouts) {
+  std::vector<const pod::Layout*> will_do{&harness.layout};
+  for (const pod::Layout& layout : harness.earlier_layouts) {
     const auto is_named = [&](ServerId id) {
       return id.value < layout.servers() && pod.memory(id).running();
     };
     // One that a restart of the log has forgotten is deleted from a disk.
-    if (!stage.map_was_restarted && std::ranges::any_of(members, is_named)) {
+    if (!harness.map_was_restarted && std::ranges::any_of(members, is_named)) {
       will_do.push_back(&layout);
     }
   }
-  Process& survivor = pod.process(stage.dice.among(pod.servers()));
-  const pod::PodMap& kept = stage.dice.among(will_do)->map();
-  stage.note("p{} starts alone, with pod map {} on its disk", survivor.id(), kept.version);
+  Process& survivor = pod.process(harness.rng.among(pod.servers()));
+  const pod::PodMap& kept = harness.rng.among(will_do)->map();
+  harness.note("p{} starts alone, with pod map {} on its disk", survivor.id(), kept.version);
   survivor.put_on_disk(kept);
   survivor.start();
-  examiner.expect({});
-  examiner.examine();
+  liveness_checker.expect({});
+  liveness_checker.examine();
 }
 
 Verdict run(Plan plan, Trace trace) {
   Simulation simulation(std::move(plan), std::move(trace));
-  Stage& stage = simulation.stage;
+  Harness& harness = simulation.harness;
   try {
     const ThrowOnFailedCheck throwing;
-    if (stage.plan.incidents.empty()) {
-      simulation.weather_storm();
+    if (harness.plan.incidents.empty()) {
+      simulation.run_storm();
       simulation.examine();
     } else {
       simulation.go_through_incidents();
     }
   } catch (const std::exception& error) {
-    stage.fail("crash", "{}", error.what());
+    harness.fail("crash", "{}", error.what());
   }
   for (Memory& memory : simulation.pod.memories) memory.hand_in_counters();
   const Machines& machines = simulation.pod.machines;
-  if (machines.charge()) stage.count("milliseconds of CPU", machines.used() / 1ms);
+  if (machines.charge()) harness.count("milliseconds of CPU", machines.used() / 1ms);
   const Figures figures = simulation.take_figures();
-  return {stage.plan.seed, stage.failure(), stage.now().time_since_epoch(),
-          stage.digest(),  stage.tally(),   figures};
+  return {harness.plan.seed, harness.failure(), harness.now().time_since_epoch(),
+          harness.digest(),  harness.tally(),   figures};
 }
 
 }  // namespace tenure::sim

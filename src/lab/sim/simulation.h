@@ -1,7 +1,7 @@
 #pragma once
 
-#include "lab/sim/examiner.h"
 #include "lab/sim/incidents.h"
+#include "lab/sim/liveness_checker.h"
 #include "lab/sim/nemesis.h"
 #include "lab/sim/operator.h"
 #include "lab/sim/set_changer.h"
@@ -15,7 +15,7 @@ class Simulation {
  public:
   explicit Simulation(Plan plan, Trace trace = {});
 
-  Stage stage;
+  Harness harness;
   Pod pod;
   Auditor auditor;
   MapAuditor map_auditor{pod};
@@ -32,15 +32,15 @@ class Simulation {
   void go_through_incidents();
   Figures take_figures() { return stopwatch_ ? stopwatch_->take_figures() : Figures(); }
   // Load and faults, as planned, until the faults have all been undone.
-  void weather_storm();
+  void run_storm();
   // Stops the load and checks progress. Nothing may follow.
   void examine();
 
  private:
   void expect_move();
   void expect_change();
-  void examine_lone_survivor(Examiner& examiner);
-  void examine_among_few_memories(Examiner& examiner);
+  void examine_lone_survivor(LivenessChecker& liveness_checker);
+  void examine_among_few_memories(LivenessChecker& liveness_checker);
   void on_posting(ServerId process, ServerId memory, const memory::Verb& verb);
   void on_event(ServerId process, Event event, GroupId group);
 

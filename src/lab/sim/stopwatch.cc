@@ -14,22 +14,22 @@ void Figures::add(const Figures& other) {
 
 Stopwatch::Stopwatch(Pod& pod, const Auditor& auditor, Clients& clients)
     : pod_(pod),
-      stage_(pod.stage),
+      harness_(pod.harness),
       auditor_(auditor),
       clients_(clients),
-      excuses_(pod, auditor),
-      bounds_(usual_bounds(stage_.plan)),
-      timed_from_(stage_.now()) {
-  for (GroupId id; id.value < stage_.layout.groups(); ++id) {
+      exemptions_(pod, auditor),
+      bounds_(usual_bounds(harness_.plan)),
+      timed_from_(harness_.now()) {
+  for (GroupId id; id.value < harness_.layout.groups(); ++id) {
     const Epoch epoch = auditor.settled(id);
     const auto values = auditor.values_in(id, epoch);
     Group& group = groups_.emplace_back(Group{epoch, {values.begin(), values.end()}});
     for (const Value value : values) group.in_force.push_back({value, epoch});
   }
   // A fault may strike in the middle of a step, and many at one instant.
-  stage_.on_fault = [this] {
+  harness_.on_fault = [this] {
     if (std::exchange(review_due_, true)) return;
-    stage_.scheduler.after(0ns, [this] { review_faults(); });
+    harness_.scheduler.after(0ns, [this] { review_faults(); });
   };
   review_faults();
   look_around();
@@ -42,23 +42,23 @@ Figures Stopwatch::take_figures() {
 
 // Members change without any fault, and what never comes must be timed too.
 void Stopwatch::look_around() {
-  excuses_.review();
+  exemptions_.review();
   for (GroupId group; group.value < groups_.size(); ++group) time_waits(group);
-  stage_.scheduler.after(stage_.plan.shape.epoch, [this] { look_around(); });
+  harness_.scheduler.after(harness_.plan.shape.epoch, [this] { look_around(); });
 }
 
 void Stopwatch::review_faults() {
   review_due_ = false;
   for (GroupId group; group.value < groups_.size(); ++group) time_waits(group);
-  excuses_.review();
-  for (GroupId group; group.value < groups_.size(); ++group) review_orphans(group, stage_.now());
-  if (!via_ || via_->life() != via_life_ || excuses_.is_picked(via_->id())) open_watch();
+  exemptions_.review();
+  for (GroupId group; group.value < groups_.size(); ++group) review_orphans(group, harness_.now());
+  if (!via_ || via_->life() != via_life_ || exemptions_.is_picked(via_->id())) open_watch();
 }
 
 void Stopwatch::open_watch() {
   std::vector<ServerId> servers = pod_.servers();
   std::erase_if(servers, [&](ServerId id) { return !pod_.process(id).live(); });
-  const auto is_picked = [&](ServerId id) { return excuses_.is_picked(id); };
+  const auto is_picked = [&](ServerId id) { return exemptions_.is_picked(id); };
   if (!std::ranges::all_of(servers, is_picked)) std::erase_if(servers, is_picked);
   if (servers.empty()) return;
 
@@ -66,9 +66,9 @@ void Stopwatch::open_watch() {
     via_->call([stream = *stream_](pod::Node& node) { node.cancel(stream); });
   }
   stream_.reset();
-  via_ = &pod_.process(stage_.dice.among(servers));
+  via_ = &pod_.process(harness_.rng.among(servers));
   via_life_ = via_->life();
-  stage_.note("the stopwatch watches through p{}", via_->id());
+  harness_.note("the stopwatch watches through p{}", via_->id());
 
   pod::WatchCall call{.early = true};
   for (GroupId group; group.value < groups_.size(); ++group) {
@@ -88,12 +88,13 @@ void Stopwatch::open_watch() {
     return true;
   };
   sink.lost = [this](GroupId group, Epoch epoch) {
-    stage_.fail("promise 3", "epoch {} of group {} is lost", epoch, group);
+    harness_.fail("promise 3", "epoch {} of group {} is lost", epoch, group);
   };
   via_->call([this, is_current, call = std::move(call), sink = std::move(sink)](pod::Node& node) {
     if (!is_current()) return;
     const auto accepted = node.watch(call, sink);
-    if (!accepted) return stage_.fail("call", "a watch was rejected: {}", accepted.error().message);
+    if (!accepted)
+      return harness_.fail("call", "a watch was rejected: {}", accepted.error().message);
     stream_ = *accepted;
   });
 }
@@ -102,24 +103,24 @@ void Stopwatch::take(const pod::Settled& settled) {
   const GroupId id = settled.group;
   Group& group = groups_.at(id.value);
   if (settled.epoch != group.reached + 1) {
-    return stage_.fail("watch", "group {} sent epoch {} after {}", id, settled.epoch,
-                       group.reached);
+    return harness_.fail("watch", "group {} sent epoch {} after {}", id, settled.epoch,
+                         group.reached);
   }
   time_waits(id);
   group.reached = settled.epoch;
   clients_.told_settled(id, settled.epoch);
 
-  Instant since = stage_.now();
+  Instant since = harness_.now();
   for (size_t i = 0; i < settled.shards.size(); ++i) {
-    const uint32_t index = stage_.layout.index_of_shard(settled.shards[i]);
+    const uint32_t index = harness_.layout.index_of_shard(settled.shards[i]);
     const Value value{settled.primaries[i], settled.tags[i]};
     clients_.told({settled.epoch, settled.shards[i]}, value);
     group.settled.at(index) = value;
     since = std::min(since, put_in_force(id, index, {value, settled.epoch}, false).value_or(since));
   }
-  if (stage_.failure()) return;
+  if (harness_.failure()) return;
   if (!std::ranges::equal(group.settled, auditor_.values_in(id, settled.epoch))) {
-    return stage_.fail("watch", "epoch {} of group {} left a change out", settled.epoch, id);
+    return harness_.fail("watch", "epoch {} of group {} left a change out", settled.epoch, id);
   }
   if (!settled.shards.empty()) review_orphans(id, since);
 }
@@ -128,10 +129,10 @@ void Stopwatch::take(const pod::Failover& failover) {
   const GroupId id = failover.group;
   time_waits(id);
   clients_.told_failover(failover, groups_.at(id.value).reached, failover.number, std::nullopt);
-  if (stage_.failure()) return;
-  Instant since = stage_.now();
+  if (harness_.failure()) return;
+  Instant since = harness_.now();
   for (size_t i = 0; i < failover.shards.size(); ++i) {
-    const uint32_t index = stage_.layout.index_of_shard(failover.shards[i]);
+    const uint32_t index = harness_.layout.index_of_shard(failover.shards[i]);
     const Known news{{failover.primaries[i], failover.tags[i]}, failover.epoch};
     since = std::min(since, put_in_force(id, index, news, true).value_or(since));
   }
@@ -140,8 +141,8 @@ void Stopwatch::take(const pod::Failover& failover) {
 
 // A restart costs a server its tokens, and a group that has had to stop gets to that late.
 bool Stopwatch::is_owed_for_restart(GroupId group, ServerId server) const {
-  return stage_.now() < excuses_.counts_from(group) &&
-         pod_.started_at(server) >= excuses_.stopped_at(group);
+  return harness_.now() < exemptions_.counts_from(group) &&
+         pod_.started_at(server) >= exemptions_.stopped_at(group);
 }
 
 std::optional<Instant> Stopwatch::put_in_force(GroupId group, uint32_t index, Known news,
@@ -155,25 +156,25 @@ std::optional<Instant> Stopwatch::put_in_force(GroupId group, uint32_t index, Kn
   // Only what the pod proposes has tag 0. A failover takes the shard whomever it names.
   const bool is_taken =
       is_failover || (news.value.tag == 0 && loser != winner && !may_go_home(before, news.value));
-  const Instant decided = std::min(stage_.now(), stage_.tick_of(news.epoch));
+  const Instant decided = std::min(harness_.now(), harness_.tick_of(news.epoch));
   if (is_taken && loser != ownership::kNoPrimary && decided >= away_until_ &&
       !(is_failover && is_owed_for_restart(group, ServerId(loser))) &&
-      !excuses_.may_lose_shards(ServerId(loser), decided)) {
+      !exemptions_.may_lose_shards(ServerId(loser), decided)) {
     ++figures_.needless_failovers;
     if (bounds_) {
-      stage_.fail("needless failover", "server {} lost {}, and no fault had picked it", loser,
-                  Instance{news.epoch, stage_.layout.shard_at(group, index)});
+      harness_.fail("needless failover", "server {} lost {}, and no fault had picked it", loser,
+                    Instance{news.epoch, harness_.layout.shard_at(group, index)});
     }
   }
-  return winner == ownership::kNoPrimary ? std::nullopt : excuses_.down_since(ServerId(winner));
+  return winner == ownership::kNoPrimary ? std::nullopt : exemptions_.down_since(ServerId(winner));
 }
 
 bool Stopwatch::may_go_home(Value from, Value to) const {
-  const Duration wait = stage_.plan.tuning.failback_after;
+  const Duration wait = harness_.plan.tuning.failback_after;
   return wait > 0ns && from.tag == 0 && to.primary != ownership::kNoPrimary &&
          // If it has died since, the next failover is timed.
          (!pod_.process(ServerId(to.primary)).running() ||
-          pod_.started_at(ServerId(to.primary)) + wait <= stage_.now());
+          pod_.started_at(ServerId(to.primary)) + wait <= harness_.now());
 }
 
 void Stopwatch::review_orphans(GroupId group, Instant since) {
@@ -182,14 +183,14 @@ void Stopwatch::review_orphans(GroupId group, Instant since) {
 }
 
 bool Stopwatch::has_orphans(GroupId group) const {
-  const auto is_live = [&](ServerId id) { return !excuses_.down_since(id); };
+  const auto is_live = [&](ServerId id) { return !exemptions_.down_since(id); };
   // Nobody is to blame if the only candidates are cut off, or slow.
-  const auto is_sound = [&](ServerId id) { return !excuses_.is_picked(id); };
+  const auto is_sound = [&](ServerId id) { return !exemptions_.is_picked(id); };
   const std::vector<Known>& in_force = groups_[group.value].in_force;
   for (uint32_t index = 0; index < in_force.size(); ++index) {
     const int32_t primary = in_force[index].value.primary;
     if (primary != ownership::kNoPrimary && is_live(ServerId(primary))) continue;
-    const auto candidates = stage_.layout.candidates().of(stage_.layout.shard_at(group, index));
+    const auto candidates = harness_.layout.candidates().of(harness_.layout.shard_at(group, index));
     if (candidates.empty()) return std::ranges::any_of(pod_.servers(), is_live);
     if (std::ranges::any_of(candidates, is_sound)) return true;
   }
@@ -198,21 +199,21 @@ bool Stopwatch::has_orphans(GroupId group) const {
 
 void Stopwatch::time_waits(GroupId id) {
   const Group& group = groups_[id.value];
-  const Instant from = std::max(timed_from_, excuses_.counts_from(id));
-  if (from > stage_.now()) return;
+  const Instant from = std::max(timed_from_, exemptions_.counts_from(id));
+  if (from > harness_.now()) return;
   const auto waited = [&](Instant since) {
-    return stage_.now() - std::max(since, from) - discount_;
+    return harness_.now() - std::max(since, from) - discount_;
   };
-  const Figures waits{.failover = waited(group.orphaned.value_or(stage_.now())),
-                      .settle = waited(stage_.tick_of(group.reached + 1))};
+  const Figures waits{.failover = waited(group.orphaned.value_or(harness_.now())),
+                      .settle = waited(harness_.tick_of(group.reached + 1))};
   figures_.add(waits);
   if (!bounds_) return;
   if (waits.settle > bounds_->settle) {
-    stage_.fail("settle time", "epoch {} of group {} was awaited for {:.1f} ms, over {:g}",
-                group.reached + 1, id, in_ms(waits.settle), in_ms(bounds_->settle));
+    harness_.fail("settle time", "epoch {} of group {} was awaited for {:.1f} ms, over {:g}",
+                  group.reached + 1, id, in_ms(waits.settle), in_ms(bounds_->settle));
   } else if (waits.failover > bounds_->failover) {
-    stage_.fail("failover time", "group {} lacked a live primary for {:.1f} ms, over {:g}", id,
-                in_ms(waits.failover), in_ms(bounds_->failover));
+    harness_.fail("failover time", "group {} lacked a live primary for {:.1f} ms, over {:g}", id,
+                  in_ms(waits.failover), in_ms(bounds_->failover));
   }
 }
 

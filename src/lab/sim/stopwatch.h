@@ -2,7 +2,7 @@
 
 #include "lab/sim/bounds.h"
 #include "lab/sim/clients.h"
-#include "lab/sim/excuses.h"
+#include "lab/sim/exemptions.h"
 
 namespace tenure::sim {
 
@@ -64,10 +64,10 @@ class Stopwatch {
   void time_waits(GroupId group);
 
   Pod& pod_;
-  Stage& stage_;
+  Harness& harness_;
   const Auditor& auditor_;
   Clients& clients_;
-  Excuses excuses_;
+  Exemptions exemptions_;
   std::optional<Bounds> bounds_;
   Instant timed_from_;
   Instant away_until_{};

@@ -4,7 +4,7 @@
 #include <set>
 
 #include "consensus/record.h"
-#include "lab/sim/stage.h"
+#include "lab/sim/harness.h"
 
 namespace tenure::sim {
 
@@ -12,20 +12,20 @@ namespace tenure::sim {
 // that the pod has to allow for.
 class Suspicion {
  public:
-  explicit Suspicion(const Stage& stage) : stage_(stage) {}
+  explicit Suspicion(const Harness& harness) : harness_(harness) {}
 
   // How many old copies a quorum must allow for, now and once the wait for the absent is over.
   uint32_t rollbacks_now() const {
     const bool may_have_waited =
-        first_heir_at_ && stage_.now() - *first_heir_at_ >= stage_.plan.tuning.replace_after;
+        first_heir_at_ && harness_.now() - *first_heir_at_ >= harness_.plan.tuning.replace_after;
     return may_have_waited || rollbacks_in_the_end() == 0 ? rollbacks_in_the_end() : minority();
   }
   uint32_t rollbacks_in_the_end() const {
-    return std::min(stage_.plan.tuning.rollbacks, minority());
+    return std::min(harness_.plan.tuning.rollbacks, minority());
   }
   void note_heir(const consensus::Member& heir) {
-    first_heir_at_ = first_heir_at_.value_or(stage_.now());
-    heirs_since_.emplace(std::pair(heir.memory, heir.incarnation), stage_.now());
+    first_heir_at_ = first_heir_at_.value_or(harness_.now());
+    heirs_since_.emplace(std::pair(heir.memory, heir.incarnation), harness_.now());
   }
   Instant since_when(const consensus::Member& heir) const {
     return heirs_since_.at({heir.memory, heir.incarnation});
@@ -33,7 +33,7 @@ class Suspicion {
 
   // Refuses once the promises would no longer hold. No run lasts a minute.
   bool roll_back(ServerId memory) {
-    const bool waits_for_ever = stage_.plan.tuning.replace_after >= 1min;
+    const bool waits_for_ever = harness_.plan.tuning.replace_after >= 1min;
     const uint32_t most =
         waits_for_ever && rollbacks_in_the_end() > 0 ? minority() : rollbacks_in_the_end();
     if (old_copies_.size() < most) old_copies_.insert(memory);
@@ -53,9 +53,9 @@ class Suspicion {
   bool was_declined(GroupId group) const { return declined_.contains(group); }
 
  private:
-  uint32_t minority() const { return (stage_.plan.shape.replicas - 1) / 2; }
+  uint32_t minority() const { return (harness_.plan.shape.replicas - 1) / 2; }
 
-  const Stage& stage_;
+  const Harness& harness_;
   std::optional<Instant> first_heir_at_;
   std::map<std::pair<ServerId, Incarnation>, Instant> heirs_since_;
   std::set<ServerId> old_copies_;

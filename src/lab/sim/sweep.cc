@@ -6,7 +6,7 @@
 
 #include "base/clock.h"
 #include "base/cores.h"
-#include "lab/sim/narration.h"
+#include "lab/sim/trace_text.h"
 
 namespace tenure::sim {
 namespace {

@@ -3,8 +3,8 @@
 #include <algorithm>
 
 #include "lab/sim/bounds.h"
-#include "lab/sim/dice.h"
 #include "lab/sim/plan.h"
+#include "lab/sim/rng.h"
 #include "server/colocation/tuning.h"
 
 namespace tenure::sim {
@@ -40,17 +40,17 @@ const std::vector<Possibility> kInService = {
     {Trouble::kOverload, {kAll}},
 };
 
-Incident draw_incident(Dice& dice, Plan& plan, const std::vector<Possibility>& among) {
-  const Possibility drawn = dice.among(among);
-  Incident incident{drawn.trouble, dice.among(drawn.victims)};
+Incident draw_incident(Rng& rng, Plan& plan, const std::vector<Possibility>& among) {
+  const Possibility drawn = rng.among(among);
+  Incident incident{drawn.trouble, rng.among(drawn.victims)};
   if (drawn.trouble == Trouble::kSlowDisks) plan.sync_writes = true;
   const Duration timeout = plan.tuning.timeout;
   const bool may_be_brief =
       drawn.trouble == Trouble::kProcessesDie || drawn.trouble == Trouble::kProcessesExit ||
       drawn.trouble == Trouble::kProcessesPause || drawn.trouble == Trouble::kMachineStalls ||
       drawn.trouble >= Trouble::kDaemonsHang;
-  incident.length = may_be_brief && dice.chance(0.3) ? dice.between(timeout / 8, 2 * timeout)
-                                                     : dice.between(800ms, 1600ms);
+  incident.length = may_be_brief && rng.chance(0.3) ? rng.between(timeout / 8, 2 * timeout)
+                                                    : rng.between(800ms, 1600ms);
   return incident;
 }
 
@@ -82,8 +82,8 @@ const std::vector<Possibility> kLasting = {
     {Trouble::kSlowDisks, {kLeader, kMajority, kAll}},
 };
 
-void draw_lasting_incidents(Dice& dice, Plan& plan) {
-  Incident incident = draw_incident(dice, plan, kLasting);
+void draw_lasting_incidents(Rng& rng, Plan& plan) {
+  Incident incident = draw_incident(rng, plan, kLasting);
   const Trouble trouble = incident.trouble;
   if (trouble == Trouble::kServersDie) {
     // One after another, each with time for the pod to mend itself, while its cell has a spare.
@@ -96,14 +96,14 @@ void draw_lasting_incidents(Dice& dice, Plan& plan) {
     plan.sync_writes = true;
     plan.incidents = {incident};
   } else {
-    incident.length = dice.between(65s, 130s);
+    incident.length = rng.between(65s, 130s);
     if (trouble >= Trouble::kProcessClocksWrong) {
-      incident.meanwhile = {draw_incident(dice, plan, kOfProcesses)};
-      incident.meanwhile.push_back(draw_incident(dice, plan, kOfProcesses));
+      incident.meanwhile = {draw_incident(rng, plan, kOfProcesses)};
+      incident.meanwhile.push_back(draw_incident(rng, plan, kOfProcesses));
     }
     plan.incidents = {incident};
   }
-  plan.incidents.push_back(draw_incident(dice, plan, kOfProcesses));
+  plan.incidents.push_back(draw_incident(rng, plan, kOfProcesses));
 }
 
 }  // namespace
@@ -115,24 +115,24 @@ Plan shipped_plan(uint64_t seed, uint32_t servers, std::optional<Cpu> cpu) {
   plan.shape.candidates = 3;
   const uint32_t machines = (servers + plan.cpu.servers - 1) / plan.cpu.servers;
   plan.tuning = server::choose_tuning(servers, machines * plan.cpu.cores, plan.shape.epoch);
-  plan.weather.permission_delay = 250us;
-  plan.weather.attach_delay = 2ms;
+  plan.conditions.permission_delay = 250us;
+  plan.conditions.attach_delay = 2ms;
   plan.load = {.calls_per_epoch = 2, .moves_per_epoch = plan.shape.shards / 100};
   return plan;
 }
 
 Plan draw_shipped_plan(uint64_t seed, std::optional<uint32_t> servers) {
-  Dice dice(mix(seed));
-  const uint32_t drawn = dice.chance(0.9) ? 48 : dice.among({104U, 200U, 200U, 400U, 1000U});
+  Rng rng(mix(seed));
+  const uint32_t drawn = rng.chance(0.9) ? 48 : rng.among({104U, 200U, 200U, 400U, 1000U});
   const uint32_t size = servers.value_or(drawn);
   std::optional<Cpu> shared;
-  if (dice.chance(0.5)) shared = dice.among({Cpu{8, 8}, Cpu{48, 32}, Cpu{48, 16}});
+  if (rng.chance(0.5)) shared = rng.among({Cpu{8, 8}, Cpu{48, 32}, Cpu{48, 16}});
 
   Plan plan = shipped_plan(seed, size, shared);
-  plan.shape.candidates = dice.among({0, 3});
-  plan.sync_writes = dice.chance(0.5);
-  for (uint32_t count = dice.between(1, 3); count > 0; --count) {
-    plan.incidents.push_back(draw_incident(dice, plan, kInService));
+  plan.shape.candidates = rng.among({0, 3});
+  plan.sync_writes = rng.chance(0.5);
+  for (uint32_t count = rng.between(1, 3); count > 0; --count) {
+    plan.incidents.push_back(draw_incident(rng, plan, kInService));
   }
   return plan;
 }
@@ -148,25 +148,25 @@ Plan lasting_plan(uint64_t seed, uint32_t servers) {
 }
 
 Plan draw_lasting_plan(uint64_t seed, std::optional<uint32_t> servers) {
-  Dice dice(mix(seed));
-  const uint32_t drawn = dice.among({5, 6, 8, 8, 8, 16});
+  Rng rng(mix(seed));
+  const uint32_t drawn = rng.among({5, 6, 8, 8, 8, 16});
   Plan plan = lasting_plan(seed, servers.value_or(drawn));
-  plan.sync_writes = dice.chance(0.5);
-  if (dice.chance(0.7)) plan.tuning.replace_after = dice.between(2s, 10s);
-  draw_lasting_incidents(dice, plan);
-  if (dice.chance(0.3)) plan.tuning.failback_after = 1s;
+  plan.sync_writes = rng.chance(0.5);
+  if (rng.chance(0.7)) plan.tuning.replace_after = rng.between(2s, 10s);
+  draw_lasting_incidents(rng, plan);
+  if (rng.chance(0.3)) plan.tuning.failback_after = 1s;
   return plan;
 }
 
 Plan draw_timed_daemons_plan(uint64_t seed, std::optional<uint32_t> servers) {
-  Dice dice(mix(seed));
-  const uint32_t drawn = dice.among({5, 8, 16, 48});
+  Rng rng(mix(seed));
+  const uint32_t drawn = rng.among({5, 8, 16, 48});
   Plan plan = lasting_plan(seed, servers.value_or(drawn));
   plan.kind = Kind::kDaemons;
   plan.tuning.keepalive = true;
-  plan.shape.candidates = dice.among({0, 3});
-  for (const auto* among : {&kOfDaemons, dice.among({&kOfProcesses, &kInService}), &kOfDaemons}) {
-    plan.incidents.push_back(draw_incident(dice, plan, *among));
+  plan.shape.candidates = rng.among({0, 3});
+  for (const auto* among : {&kOfDaemons, rng.among({&kOfProcesses, &kInService}), &kOfDaemons}) {
+    plan.incidents.push_back(draw_incident(rng, plan, *among));
   }
   return plan;
 }

@@ -2,27 +2,27 @@
 
 namespace tenure::sim {
 
-Watcher::Watcher(Pod& pod, Clients& clients, Habits habits)
-    : pod_(pod), stage_(pod.stage), clients_(clients), habits_(habits) {
-  Dice& dice = stage_.dice;
-  const bool picky = habits == Habits::kRandom && dice.chance(0.5);
-  for (GroupId group; group.value < stage_.layout.groups(); ++group) {
-    if (!picky || followed_.empty() || dice.chance(0.5)) followed_[group];
+Watcher::Watcher(Pod& pod, Clients& clients, Behaviour behaviour)
+    : pod_(pod), harness_(pod.harness), clients_(clients), behaviour_(behaviour) {
+  Rng& rng = harness_.rng;
+  const bool picky = behaviour == Behaviour::kRandom && rng.chance(0.5);
+  for (GroupId group; group.value < harness_.layout.groups(); ++group) {
+    if (!picky || followed_.empty() || rng.chance(0.5)) followed_[group];
   }
-  if (picky && dice.chance(0.5)) primary_ = dice.below(stage_.layout.servers());
-  early_ = habits != Habits::kRandom || dice.chance(0.8);
+  if (picky && rng.chance(0.5)) primary_ = rng.below(harness_.layout.servers());
+  early_ = behaviour != Behaviour::kRandom || rng.chance(0.8);
   start_afresh();
   look_around();
 }
 
 Watcher::Watcher(Pod& pod, Clients& clients, ServerId server)
     : pod_(pod),
-      stage_(pod.stage),
+      harness_(pod.harness),
       clients_(clients),
-      habits_(Habits::kDiligent),
+      behaviour_(Behaviour::kDiligent),
       primary_(server.value),
       own_(&pod.process(server)) {
-  for (GroupId group; group.value < stage_.layout.groups(); ++group) followed_[group];
+  for (GroupId group; group.value < harness_.layout.groups(); ++group) followed_[group];
   start_afresh();
   look_around();
 }
@@ -33,8 +33,8 @@ void Watcher::start_afresh() {
   for (auto& [group, followed] : followed_) followed = {};
   pod::WatchCall call = resumption();
   call.resume_after.clear();
-  if (habits_ == Habits::kRandom && stage_.dice.chance(0.7)) {
-    call.from_epoch = Epoch(stage_.dice.between(1, stage_.epoch().value + 2));
+  if (behaviour_ == Behaviour::kRandom && harness_.rng.chance(0.7)) {
+    call.from_epoch = Epoch(harness_.rng.between(1, harness_.epoch().value + 2));
   }
   open(std::move(call));
 }
@@ -49,20 +49,21 @@ pod::WatchCall Watcher::resumption() const {
 }
 
 void Watcher::look_around() {
-  const bool restless = habits_ == Habits::kRandom;
-  if (met_loss_ || (restless && stage_.dice.chance(0.03))) {
+  const bool restless = behaviour_ == Behaviour::kRandom;
+  if (met_loss_ || (restless && harness_.rng.chance(0.03))) {
     start_afresh();
   } else if (own_) {
     if (own_->running() && own_->life() != via_life_) {
-      stage_.dice.chance(0.5) ? start_afresh() : open(resumption());
+      harness_.rng.chance(0.5) ? start_afresh() : open(resumption());
     }
-  } else if (!via_->live() || via_->life() != via_life_ || (restless && stage_.dice.chance(0.05))) {
+  } else if (!via_->live() || via_->life() != via_life_ ||
+             (restless && harness_.rng.chance(0.05))) {
     open(resumption());
-  } else if (stalled_ && stream_ && stage_.dice.chance(0.5)) {
+  } else if (stalled_ && stream_ && harness_.rng.chance(0.5)) {
     stalled_ = false;
     via_->call([stream = *stream_](pod::Node& node) { node.resume(stream); });
   }
-  stage_.scheduler.after(stage_.plan.tuning.heartbeat, [this] { look_around(); });
+  harness_.scheduler.after(harness_.plan.tuning.heartbeat, [this] { look_around(); });
 }
 
 void Watcher::open(pod::WatchCall call) {
@@ -72,13 +73,13 @@ void Watcher::open(pod::WatchCall call) {
   stream_.reset();
   stalled_ = met_loss_ = false;
   asked_from_ = call.from_epoch;
-  asked_at_ = clients_.ledger().moment();
+  asked_at_ = clients_.answer_checker().moment();
   via_ = own_ ? own_ : &pod_.any_process();
   via_life_ = via_->life();
 
   const auto is_current = [this, number = ++streams_opened_] { return number == streams_opened_; };
   const auto has_room = [this] {
-    stalled_ |= habits_ == Habits::kRandom && stage_.dice.chance(0.05);
+    stalled_ |= behaviour_ == Behaviour::kRandom && harness_.rng.chance(0.05);
     return !stalled_;
   };
   pod::WatchSink sink;
@@ -99,14 +100,15 @@ void Watcher::open(pod::WatchCall call) {
   via_->call([this, is_current, call = std::move(call), sink = std::move(sink)](pod::Node& node) {
     if (!is_current()) return;
     const auto accepted = node.watch(call, sink);
-    if (!accepted) return stage_.fail("call", "a watch was rejected: {}", accepted.error().message);
+    if (!accepted)
+      return harness_.fail("call", "a watch was rejected: {}", accepted.error().message);
     stream_ = *accepted;
   });
 }
 
 bool Watcher::is_well_formed(const pod::Settled& settled) const {
   const auto in_group = [&](uint32_t shard) {
-    return shard < stage_.most_shards && stage_.layout.group_of_shard(shard) == settled.group;
+    return shard < harness_.most_shards && harness_.layout.group_of_shard(shard) == settled.group;
   };
   return followed_.contains(settled.group) && settled.primaries.size() == settled.shards.size() &&
          settled.tags.size() == settled.shards.size() &&
@@ -115,26 +117,27 @@ bool Watcher::is_well_formed(const pod::Settled& settled) const {
 
 void Watcher::take(const pod::Settled& settled) {
   if (!is_well_formed(settled)) {
-    return stage_.fail("watch", "a malformed epoch {} of group {}", settled.epoch, settled.group);
+    return harness_.fail("watch", "a malformed epoch {} of group {}", settled.epoch, settled.group);
   }
   auto& [reached, values, next_failover, tenures] = followed_.at(settled.group);
   const Epoch expected = reached == Epoch(0) ? asked_from_ : reached + 1;
   if (expected != Epoch(0) && settled.epoch != expected) {
-    return stage_.fail("watch", "group {} sent epoch {} when {} was due", settled.group,
-                       settled.epoch, expected);
+    return harness_.fail("watch", "group {} sent epoch {} when {} was due", settled.group,
+                         settled.epoch, expected);
   }
-  if (expected == Epoch(0)) clients_.ledger().newest(settled.group, settled.epoch, asked_at_);
+  if (expected == Epoch(0))
+    clients_.answer_checker().newest(settled.group, settled.epoch, asked_at_);
   reached = settled.epoch;
   next_failover = 0;
   for (size_t i = 0; i < settled.shards.size(); ++i) {
     if (primary_ && primary_ != settled.primaries[i] && !values.contains(settled.shards[i])) {
-      return stage_.fail("watch", "shard {} is no concern of server {}", settled.shards[i],
-                         *primary_);
+      return harness_.fail("watch", "shard {} is no concern of server {}", settled.shards[i],
+                           *primary_);
     }
     values[settled.shards[i]] = {settled.primaries[i], settled.tags[i]};
   }
-  if (!primary_ && values.size() < stage_.layout.first_shards_in(settled.group)) {
-    return stage_.fail("watch", "the first epoch of group {} left shards out", settled.group);
+  if (!primary_ && values.size() < harness_.layout.first_shards_in(settled.group)) {
+    return harness_.fail("watch", "the first epoch of group {} left shards out", settled.group);
   }
 
   clients_.told_settled(settled.group, settled.epoch);
@@ -146,7 +149,7 @@ void Watcher::take(const pod::Settled& settled) {
       begin_tenure(tenure, {settled.epoch, shard}, value.primary);
     if (value.primary != ownership::kNoPrimary &&
         primary_.value_or(value.primary) == value.primary) {
-      clients_.ledger().still_acts({tenure.token, shard}, value.primary, settled.epoch);
+      clients_.answer_checker().still_acts({tenure.token, shard}, value.primary, settled.epoch);
     }
   }
   if (primary_) {
@@ -154,13 +157,13 @@ void Watcher::take(const pod::Settled& settled) {
     std::erase_if(values, [&](auto entry) { return entry.second.primary != primary_; });
     clients_.told_held(settled.group, settled.epoch, *primary_, values.size());
   }
-  stage_.count("epochs watched");
+  harness_.count("epochs watched");
 }
 
 void Watcher::take(const pod::Failover& failover) {
   const auto found = followed_.find(failover.group);
   if (!early_ || found == followed_.end() || found->second.reached == Epoch(0)) {
-    return stage_.fail("watch", "a failover of group {} was not asked for", failover.group);
+    return harness_.fail("watch", "a failover of group {} was not asked for", failover.group);
   }
   Followed& followed = found->second;
   clients_.told_failover(failover, followed.reached, followed.next_failover, primary_);
@@ -174,7 +177,7 @@ void Watcher::take(const pod::Failover& failover) {
 
 void Watcher::begin_tenure(Tenure& tenure, Instance token, int32_t primary) {
   tenure = {token.epoch, primary, token.epoch};
-  if (primary != ownership::kNoPrimary) clients_.ledger().took_token(token, primary);
+  if (primary != ownership::kNoPrimary) clients_.answer_checker().took_token(token, primary);
 }
 
 }  // namespace tenure::sim

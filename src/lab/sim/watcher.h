@@ -12,9 +12,9 @@ namespace tenure::sim {
 class Watcher {
  public:
   // A diligent watcher follows every shard, never stalls, and moves only off a dead server.
-  enum class Habits { kRandom, kDiligent };
+  enum class Behaviour { kRandom, kDiligent };
 
-  Watcher(Pod& pod, Clients& clients, Habits habits);
+  Watcher(Pod& pod, Clients& clients, Behaviour behaviour);
   // A server's own: it follows that server's shards through its process, and waits while that is
   // dead. Then it resumes, or starts afresh.
   Watcher(Pod& pod, Clients& clients, ServerId server);
@@ -48,9 +48,9 @@ class Watcher {
   bool is_well_formed(const pod::Settled& settled) const;
 
   Pod& pod_;
-  Stage& stage_;
+  Harness& harness_;
   Clients& clients_;
-  Habits habits_;
+  Behaviour behaviour_;
   std::optional<int32_t> primary_;
   bool early_ = true;
   std::map<GroupId, Followed> followed_;
@@ -61,7 +61,7 @@ class Watcher {
   std::optional<pod::CallId> stream_;
   uint64_t streams_opened_ = 0;
   Epoch asked_from_;
-  Ledger::Moment asked_at_ = 0;
+  AnswerChecker::Moment asked_at_ = 0;
   bool stalled_ = false;
   bool met_loss_ = false;
 };

@@ -21,17 +21,17 @@ bool parts(const Cut& cut, ServerId picked, ServerId other) {
 }  // namespace
 
 Wire::CutId Wire::cut(Cut cut) {
-  stage_.on_fault();
+  harness_.on_fault();
   return cuts_.insert(cuts_.end(), std::move(cut));
 }
 
 void Wire::heal(CutId cut) {
-  stage_.on_fault();
+  harness_.on_fault();
   cuts_.erase(cut);
 }
 
 void Wire::degrade(ServerId server, Link link) {
-  stage_.on_fault();
+  harness_.on_fault();
   links_[server.value] = link;
 }
 
@@ -50,34 +50,34 @@ bool Wire::severed(Traffic traffic, ServerId from, ServerId to) const {
 }
 
 Wire::Fate Wire::decide(Traffic traffic, ServerId from, ServerId to) {
-  const Weather& weather = stage_.plan.weather;
-  Dice& dice = stage_.dice;
+  const Conditions& conditions = harness_.plan.conditions;
+  Rng& rng = harness_.rng;
   const uint64_t link = uint64_t{from.value} << 32 | to.value << 2 | static_cast<int>(traffic);
-  stage_.absorb(link);
+  harness_.absorb(link);
   if (severed(traffic, from, to)) return {};
   const Link& own = links_[from.value];
-  if ((stormy_ && dice.chance(weather.loss)) || (own.loss > 0 && dice.chance(own.loss))) {
-    stage_.count("weather: lost");
+  if ((stormy_ && rng.chance(conditions.loss)) || (own.loss > 0 && rng.chance(own.loss))) {
+    harness_.count("network: lost");
     return {};
   }
 
-  const Duration usual = is_memory(traffic) ? weather.memory_delay : weather.message_delay;
-  Instant arrives = stage_.now() + dice.between(usual / 2, usual) + own.delay;
-  if (own.jitter > 0ns) arrives += dice.between(0ns, own.jitter);
-  const auto straggle = [&] { return dice.across(usual, 3 * stage_.plan.tuning.timeout); };
+  const Duration usual = is_memory(traffic) ? conditions.memory_delay : conditions.message_delay;
+  Instant arrives = harness_.now() + rng.between(usual / 2, usual) + own.delay;
+  if (own.jitter > 0ns) arrives += rng.between(0ns, own.jitter);
+  const auto straggle = [&] { return rng.across(usual, 3 * harness_.plan.tuning.timeout); };
   bool in_order = traffic != Traffic::kSignal;
-  if (stormy_ && dice.chance(weather.stragglers)) {
-    stage_.count(weather.overtaking ? "weather: reordered" : "weather: late");
+  if (stormy_ && rng.chance(conditions.stragglers)) {
+    harness_.count(conditions.overtaking ? "network: reordered" : "network: late");
     arrives += straggle();
-    in_order &= !weather.overtaking;
+    in_order &= !conditions.overtaking;
   }
   if (in_order) {
     Instant& last = last_arrival_[link];
     last = arrives = std::max(arrives, last);
   }
 
-  if (!stormy_ || !dice.chance(weather.repeats)) return {arrives};
-  stage_.count("weather: repeated");
+  if (!stormy_ || !rng.chance(conditions.repeats)) return {arrives};
+  harness_.count("network: repeated");
   return {arrives, arrives + straggle()};
 }
 

@@ -5,7 +5,7 @@
 #include <list>
 #include <vector>
 
-#include "lab/sim/stage.h"
+#include "lab/sim/harness.h"
 
 namespace tenure::sim {
 
@@ -33,16 +33,16 @@ class Wire {
  public:
   using CutId = std::list<Cut>::iterator;
 
-  explicit Wire(Stage& stage) : stage_(stage), links_(stage.layout.servers()) {}
+  explicit Wire(Harness& harness) : harness_(harness), links_(harness.layout.servers()) {}
 
-  // Runs `deliver` later: usually once, but in bad weather never or twice.
+  // Runs `deliver` later: usually once, but in bad conditions never or twice.
   template <typename Deliver>
   void carry(Traffic traffic, ServerId from, ServerId to, Deliver deliver) {
     const Fate fate = decide(traffic, from, to);
     clear_at_ =
         std::max({clear_at_, fate.arrives.value_or(clear_at_), fate.again.value_or(clear_at_)});
-    if (fate.again) stage_.scheduler.at(*fate.again, deliver);
-    if (fate.arrives) stage_.scheduler.at(*fate.arrives, std::move(deliver));
+    if (fate.again) harness_.scheduler.at(*fate.again, deliver);
+    if (fate.arrives) harness_.scheduler.at(*fate.arrives, std::move(deliver));
   }
 
   // When the last of what is on its way will arrive.
@@ -69,7 +69,7 @@ class Wire {
   Fate decide(Traffic traffic, ServerId from, ServerId to);
   bool severed(Traffic traffic, ServerId from, ServerId to) const;
 
-  Stage& stage_;
+  Harness& harness_;
   bool stormy_ = false;
   Instant clear_at_{};
   std::list<Cut> cuts_;

@@ -45,7 +45,7 @@ void Admission::note_beat(Duration late) {
 }
 
 Duration Admission::admit_call() const {
-  return arrears_ > tuning_.timeout ? tuning_.timeout / 4 : Duration::zero();
+  return queue_delay_ > tuning_.timeout ? tuning_.timeout / 4 : Duration::zero();
 }
 
 Duration Admission::admit_proposals(Epoch epoch, size_t weight) {

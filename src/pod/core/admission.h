@@ -17,7 +17,7 @@ class Admission {
   Admission(const Layout& layout, const Tuning& tuning, const Clock& clock);
 
   // For how long the process has left calls or messages waiting after every step.
-  void note_arrears(Duration length) { arrears_ = length; }
+  void note_queue_delay(Duration length) { queue_delay_ = length; }
   // A seal that is due, or an answer to one of its proposers, is not out yet or only just.
   void note_unfinished_epoch();
   void note_beat(Duration late);
@@ -51,7 +51,7 @@ class Admission {
   const Clock& clock_;
   Quota proposals_;
   Quota reads_;
-  Duration arrears_{};
+  Duration queue_delay_{};
   // The last epoch to have ticked, and the worst lateness since.
   Epoch current_;
   Duration seals_late_{};

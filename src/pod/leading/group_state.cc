@@ -15,13 +15,13 @@ constexpr int kMostSyncsInCall = 16;
 
 }  // namespace
 
-GroupState::Term::Term(GroupState& group_state, consensus::Mandate mandate)
+GroupState::Term::Term(GroupState& group_state, consensus::TakeoverPlan plan)
     : ledger(group_state.context_.layout.first_shards_in(group_state.group()),
              [&context = group_state.context_, &campaign = group_state.campaign_, this] {
-               const Epoch ticked = latest_sign(context, *campaign.last_survey(), recover_after);
+               const Epoch ticked = latest_sign(context, *campaign.last_pre_vote(), recover_after);
                return last_epoch_at_risk(context, ledger.table(), ticked);
              }),
-      leader(group_state, ledger, std::move(mandate)),
+      leader(group_state, ledger, std::move(plan)),
       request_queue(group_state.context_, group_state.batcher_, group_state.group(), leader,
                     ledger),
       log_exporter(group_state, group_state.batcher_, leader) {}
@@ -115,8 +115,8 @@ Instant GroupState::advance() {
 }
 
 void GroupState::campaign() {
-  if (auto mandate = campaign_.advance()) {
-    term_ = std::make_unique<Term>(*this, std::move(*mandate));
+  if (auto plan = campaign_.advance()) {
+    term_ = std::make_unique<Term>(*this, std::move(*plan));
   } else if (campaign_.refusal() && now() >= complain_at_) {
     note(Event::kRefusing, campaign_.trouble());
     complain_at_ = now() + kComplainEvery;
@@ -144,7 +144,7 @@ void GroupState::serve() {
 
 GroupStatus GroupState::status(bool counts_primaries) const {
   const bool leads = term_ && term_->leader.leading();
-  GroupStatus status = leads ? status_as_leader() : status_by_survey();
+  GroupStatus status = leads ? status_as_leader() : status_by_pre_vote();
   if (leads && counts_primaries) count_primaries(term_->ledger.table(), status);
   status.resumed_on_trust = now() < trust_alarm_until_;
   if (term_) {
@@ -172,17 +172,17 @@ GroupStatus GroupState::status_as_leader() const {
   return status;
 }
 
-GroupStatus GroupState::status_by_survey() const {
+GroupStatus GroupState::status_by_pre_vote() const {
   GroupStatus status{.id = group(), .trouble = campaign_.trouble()};
   if (status.trouble.empty()) status.trouble = "a process is about to take it over";
-  if (const consensus::Survey* refusal = campaign_.refusal()) {
+  if (const consensus::PreVote* refusal = campaign_.refusal()) {
     status.needs_recovery = refusal->needs_recovery();
     status.awaiting_vouch = refusal->awaiting_vouch();
   }
-  const consensus::Survey* survey = term_ ? campaign_.last_survey() : campaign_.refusal();
-  if (const consensus::Record* newest = survey ? survey->newest() : nullptr) {
+  const consensus::PreVote* pre_vote = term_ ? campaign_.last_pre_vote() : campaign_.refusal();
+  if (const consensus::Record* newest = pre_vote ? pre_vote->newest() : nullptr) {
     status.memories = memories_of(*newest);
-    status.voting = voters_of(*newest, survey->findings());
+    status.voting = voters_of(*newest, pre_vote->findings());
     std::erase_if(status.voting, [&](ServerId memory) { return last_info(memory).disk_failing; });
     status.settled_epoch = Epoch(newest->mark);
   } else {

@@ -9,7 +9,7 @@
 namespace tenure::pod {
 
 // One process's part in one group. It is vacant until the succession tells it to stand. Then it
-// surveys the memories, takes over if they allow, and leads until it is deposed.
+// holds a pre-vote, takes over if it allows, and leads until it is deposed.
 class GroupState : public consensus::Environment {
  public:
   GroupState(Context& context, Batcher& batcher, Relays& relays, GroupId group);
@@ -37,7 +37,7 @@ class GroupState : public consensus::Environment {
  private:
   // All that lives and dies with one ballot.
   struct Term {
-    Term(GroupState& group_state, consensus::Mandate mandate);
+    Term(GroupState& group_state, consensus::TakeoverPlan plan);
 
     ownership::Ledger ledger;
     consensus::Leader leader;
@@ -52,7 +52,7 @@ class GroupState : public consensus::Environment {
   void serve();
   void end_term(const consensus::Leader::Ending& ending);
   GroupStatus status_as_leader() const;
-  GroupStatus status_by_survey() const;
+  GroupStatus status_by_pre_vote() const;
   void recover(Incoming incoming);
   bool is_far(ServerId memory) const {
     return goal_ && std::ranges::count(context_.layout.servers_in(*goal_), memory);

@@ -26,8 +26,8 @@ void LogExporter::advance() {
 
 std::optional<Reply> LogExporter::copy(Job& job) {
   // A deposed leader's log would lack decisions that have been reported.
-  if (!job.ticket) job.ticket = leader_.draw_ticket();
-  const bool confirmed = leader_.is_confirmed(*job.ticket);
+  if (!job.read_index) job.read_index = leader_.request_read_index();
+  const bool confirmed = leader_.is_confirmed(*job.read_index);
   if (!confirmed && !leader_.is_read_only()) return std::nullopt;
 
   const consensus::Log& log = leader_.log();

@@ -21,7 +21,7 @@ class LogExporter {
  private:
   struct Job {
     Incoming incoming;
-    std::optional<uint64_t> ticket;
+    std::optional<uint64_t> read_index;
     bool fetching = false;
     std::optional<consensus::Fetched> fetched;
   };

@@ -79,7 +79,7 @@ bool hears_other_cells(const Context& context) {
   return !any_abroad;
 }
 
-std::string bar_to_recovery(const Context& context, const consensus::Survey& refusal,
+std::string bar_to_recovery(const Context& context, const consensus::PreVote& refusal,
                             const RecoverCall& call) {
   std::string bar = doubt_about_clock(context, refusal.findings(), call);
   if (bar.empty()) bar = refusal.bar_to_recovery(vouch_in(call));
@@ -95,13 +95,13 @@ Ballot ballot_above_all(const Context& context) {
   return consensus::make_ballot(age / 1ms, context.self);
 }
 
-Epoch latest_sign(const Context& context, const consensus::Survey& survey, Epoch after_epoch) {
+Epoch latest_sign(const Context& context, const consensus::PreVote& pre_vote, Epoch after_epoch) {
   WallTime latest = context.clock.time();
-  for (const consensus::Finding* finding : survey.findings()) {
+  for (const consensus::Finding* finding : pre_vote.findings()) {
     latest = std::max(latest, finding->info.time);
   }
   return std::max(context.layout.epoch_at(latest),
-                  newest_settled(context, survey.findings(), after_epoch));
+                  newest_settled(context, pre_vote.findings(), after_epoch));
 }
 
 Epoch last_epoch_at_risk(const Context& context, const ownership::Table& table, Epoch ticked) {
@@ -116,7 +116,7 @@ bool was_ahead_of_time(const Layout& layout, const ownership::Loss& loss, WallTi
          loss.lost_through > layout.epoch_at(now + kMostAhead) + kTicksAtRisk;
 }
 
-Recovery weigh_recovery(const Context& context, const consensus::Survey& refusal,
+Recovery weigh_recovery(const Context& context, const consensus::PreVote& refusal,
                         const RecoverCall& call) {
   const std::string bar = bar_to_recovery(context, refusal, call);
   const consensus::Record* newest = refusal.newest();

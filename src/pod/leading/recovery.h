@@ -1,7 +1,7 @@
 // What an operator is told by `tenure recover`, and when they may go ahead.
 #pragma once
 
-#include "consensus/survey.h"
+#include "consensus/pre_vote.h"
 #include "ownership/table.h"
 #include "pod/calls.h"
 #include "pod/core/context.h"
@@ -12,10 +12,10 @@ namespace tenure::pod {
 // lost. No log goes through a round in every millisecond, so this is above them all the same.
 Ballot ballot_above_all(const Context& context);
 
-// The newest epoch that has ticked by any clock that the survey heard, or has settled by any record
-// that it found, or by the caller's word. A recovery hears several machines, so one clock that is
-// behind does no harm.
-Epoch latest_sign(const Context& context, const consensus::Survey& survey, Epoch after_epoch);
+// The newest epoch that has ticked by any clock that the pre-vote heard, or has settled by any
+// record that it found, or by the caller's word. A recovery hears several machines, so one clock
+// that is behind does no harm.
+Epoch latest_sign(const Context& context, const consensus::PreVote& pre_vote, Epoch after_epoch);
 // The last epoch that lost records may have decided, if this table is all that is left.
 Epoch last_epoch_at_risk(const Context& context, const ownership::Table& table, Epoch ticked);
 // Whether the loss was counted from an epoch that had settled before its tick, and not from a
@@ -26,7 +26,7 @@ inline consensus::Vouch vouch_in(const RecoverCall& call) {
   return call.without_vouch ? consensus::Vouch::kDeclined : consensus::Vouch::kOffer;
 }
 // Whether a group that refuses may be recovered, and at what cost.
-Recovery weigh_recovery(const Context& context, const consensus::Survey& refusal,
+Recovery weigh_recovery(const Context& context, const consensus::PreVote& refusal,
                         const RecoverCall& call);
 // For a group that has a leader. A confirmation may come again, and to a later leader than the one
 // that acted on it.

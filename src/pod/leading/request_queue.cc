@@ -252,7 +252,7 @@ void RequestQueue::sort_at_once(Incoming incoming) {
 // "Newest", "undecided" and "refused" are true only if no other leader has gone further.
 void RequestQueue::await_confirmation(Incoming incoming) {
   if (planted(Bug::kSkipConfirm)) return answer_confirmed(std::move(incoming));
-  awaiting_confirmation_.emplace_back(leader_.draw_ticket(), std::move(incoming));
+  awaiting_confirmation_.emplace_back(leader_.request_read_index(), std::move(incoming));
 }
 
 void RequestQueue::answer_confirmed(Incoming incoming) {

@@ -65,8 +65,8 @@ size_t MapLog::map_replicas_in_reach() const {
   });
 }
 
-std::unique_ptr<consensus::Survey> MapLog::survey() {
-  return std::make_unique<consensus::Survey>(static_cast<Environment&>(*this));
+std::unique_ptr<consensus::PreVote> MapLog::pre_vote() {
+  return std::make_unique<consensus::PreVote>(static_cast<Environment&>(*this));
 }
 
 void MapLog::campaign() {
@@ -74,20 +74,20 @@ void MapLog::campaign() {
     trouble_ = "too few of the pod map's memories can be reached";
     return;
   }
-  std::optional<consensus::Mandate> mandate = campaign_.advance();
-  if (const consensus::Survey* refusal = campaign_.refusal()) {
+  std::optional<consensus::TakeoverPlan> plan = campaign_.advance();
+  if (const consensus::PreVote* refusal = campaign_.refusal()) {
     read_decided_maps(*refusal);
     if (may_restart(*refusal))
-      mandate = campaign_.begin_recovery(ballot_above_all(context_), consensus::Vouch::kDeclined);
+      plan = campaign_.begin_recovery(ballot_above_all(context_), consensus::Vouch::kDeclined);
     campaign_.withdraw();
   }
-  if (!mandate) return;
-  mandate->last_resort = true;
+  if (!plan) return;
+  plan->last_resort = true;
   leader_ = std::make_unique<consensus::Leader>(static_cast<Environment&>(*this),
-                                                static_cast<Machine&>(*this), *std::move(mandate));
+                                                static_cast<Machine&>(*this), *std::move(plan));
 }
 
-bool MapLog::may_restart(const consensus::Survey& refusal) {
+bool MapLog::may_restart(const consensus::PreVote& refusal) {
   const auto& [motion, deadline] = motions_.front();
   if (!refusal.bar_to_recovery(consensus::Vouch::kDeclined).empty()) {
     trouble_ = refusal.awaiting_vouch().empty()
@@ -112,8 +112,8 @@ bool MapLog::may_restart(const consensus::Survey& refusal) {
 }
 
 // The log may have moved to memories that only a newer map names, and be the last to have that map.
-void MapLog::read_decided_maps(const consensus::Survey& survey) {
-  const consensus::Record* record = survey.newest();
+void MapLog::read_decided_maps(const consensus::PreVote& pre_vote) {
+  const consensus::Record* record = pre_vote.newest();
   if (!record || record->mark <= context_.layout.map().version) return;
   // A checkpoint holds only what was decided before it, unless it restarts the log.
   if (record->checkpoint == record->position) {
@@ -121,7 +121,7 @@ void MapLog::read_decided_maps(const consensus::Survey& survey) {
     return;
   }
   fetch(*this, {settings_.pod, settings_.group, record->forks},
-        request_for_tail(settings_, *record, survey.findings()), lifetime_.watch(),
+        request_for_tail(settings_, *record, pre_vote.findings()), lifetime_.watch(),
         [this](const consensus::Fetched& fetched) { offer_maps_in(fetched.entries); });
 }
 
@@ -153,15 +153,15 @@ void MapLog::serve() {
     trouble_ = "the pod map could not be led: " + ending->reason;
     leader_.reset();
     logged_.reset();
-    ticket_.reset();
+    read_index_.reset();
   }
 }
 
 void MapLog::consider() {
   mend_until_ = now() + context_.tuning.patience * 2;
   // "Refused" and "there is nothing to do" are true only of the newest map.
-  if (!ticket_) ticket_ = leader_->draw_ticket();
-  if (!leader_->is_confirmed(*ticket_)) return;
+  if (!read_index_) read_index_ = leader_->request_read_index();
+  if (!leader_->is_confirmed(*read_index_)) return;
 
   const consensus::Health health = leader_->health();
   Result<PodMap> map = motions_.front().first.amend(newest(), health.memories);
@@ -178,12 +178,13 @@ void MapLog::consider() {
 void MapLog::conclude(Verdict verdict, std::string detail) {
   const Motion motion = std::move(motions_.front().first);
   motions_.pop_front();
-  ticket_.reset();
+  read_index_.reset();
   const PodMap& map = newest().map();
   motion.done(verdict == Verdict::kDecided ? Changed{verdict, {}, map.version, encode(map)}
                                            : Changed{verdict, std::move(detail)});
   // The next is looked at when its confirmation arrives.
-  if (!motions_.empty() && leader_ && leader_->leading()) ticket_ = leader_->draw_ticket();
+  if (!motions_.empty() && leader_ && leader_->leading())
+    read_index_ = leader_->request_read_index();
 }
 
 bool MapLog::needs_mending() const {

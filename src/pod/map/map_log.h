@@ -32,15 +32,15 @@ class MapLog : consensus::Environment, consensus::Machine {
   void want_map_replicas();
   size_t map_replicas_in_reach() const;
   // Of those in reach.
-  std::unique_ptr<consensus::Survey> survey();
+  std::unique_ptr<consensus::PreVote> pre_vote();
   // Follows the context's layout.
   void rearrange();
   void advance();
 
  private:
   void campaign();
-  bool may_restart(const consensus::Survey& refusal);
-  void read_decided_maps(const consensus::Survey& survey);
+  bool may_restart(const consensus::PreVote& refusal);
+  void read_decided_maps(const consensus::PreVote& pre_vote);
   void offer_maps_in(ByteView entries);
   void serve();
   void consider();
@@ -72,7 +72,7 @@ class MapLog : consensus::Environment, consensus::Machine {
   consensus::Settings settings_;
 
   std::deque<std::pair<Motion, Instant>> motions_;  // With their deadlines.
-  std::optional<uint64_t> ticket_;
+  std::optional<uint64_t> read_index_;
   Instant mend_until_ = kLongAgo;
   std::string trouble_;
   std::optional<Layout> logged_;

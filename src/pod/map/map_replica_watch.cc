@@ -8,8 +8,8 @@ namespace tenure::pod {
 namespace {
 
 using consensus::Finding;
+using consensus::PreVote;
 using consensus::Record;
-using consensus::Survey;
 
 constexpr int kMostDoublings = 3;
 
@@ -18,8 +18,8 @@ uint64_t version_after(const Record& record) {
   return record.mark + (consensus::pop_entry(entry).kind == consensus::EntryKind::kChange);
 }
 
-const Finding* finding_in(const Survey& survey, ServerId memory) {
-  const std::vector<const Finding*> findings = survey.findings();
+const Finding* finding_in(const PreVote& pre_vote, ServerId memory) {
+  const std::vector<const Finding*> findings = pre_vote.findings();
   const auto found = std::ranges::find(findings, memory, &Finding::memory);
   return found == findings.end() ? nullptr : *found;
 }
@@ -31,33 +31,34 @@ void MapReplicaWatch::beat(bool is_reconciler) {
   if (!is_reconciler) {
     // Reconcilers change in a failover, which has no time to spare, and several may think so at
     // first.
-    survey_at_ = now + context_.tuning.patience;
+    pre_vote_at_ = now + context_.tuning.patience;
     calling_since_.reset();
-    survey_.reset();
+    pre_vote_.reset();
     useless_since_.clear();
     status_.reset();
     return;
   }
-  if (now < survey_at_) return;
+  if (now < pre_vote_at_) return;
   if (!calling_since_) calling_since_ = now;
   log_.want_map_replicas();
-  if (!survey_ && (log_.map_replicas_in_reach() == context_.layout.map().map_replicas.size() ||
-                   now - *calling_since_ >= Relays::time_to_reach(context_.tuning))) {
-    survey_ = log_.survey();
+  if (!pre_vote_ && (log_.map_replicas_in_reach() == context_.layout.map().map_replicas.size() ||
+                     now - *calling_since_ >= Relays::time_to_reach(context_.tuning))) {
+    pre_vote_ = log_.pre_vote();
   }
-  if (!survey_ || !survey_->finished()) return;
+  if (!pre_vote_ || !pre_vote_->finished()) return;
   calling_since_.reset();
-  judge(*std::exchange(survey_, nullptr));
+  judge(*std::exchange(pre_vote_, nullptr));
 }
 
-void MapReplicaWatch::judge(const Survey& survey) {
-  note_absences(survey);
-  MapStatus status = assess(survey);
-  const bool has_work = needs_leader(survey, status);
+void MapReplicaWatch::judge(const PreVote& pre_vote) {
+  note_absences(pre_vote);
+  MapStatus status = assess(pre_vote);
+  const bool has_work = needs_leader(pre_vote, status);
   // Most of what seems wrong at first sight is a change in progress, or a server that is starting.
   const bool is_troubled = has_work || !status.trouble.empty();
   const bool is_in_doubt = !std::exchange(was_troubled_, is_troubled) && is_troubled;
-  survey_at_ = context_.now() + (is_in_doubt ? context_.tuning.timeout : context_.tuning.patience);
+  pre_vote_at_ =
+      context_.now() + (is_in_doubt ? context_.tuning.timeout : context_.tuning.patience);
   if (is_in_doubt) return;
 
   lost_spares_.clear();
@@ -74,10 +75,10 @@ void MapReplicaWatch::judge(const Survey& survey) {
   if (has_work) lead();
 }
 
-void MapReplicaWatch::note_absences(const Survey& survey) {
+void MapReplicaWatch::note_absences(const PreVote& pre_vote) {
   std::map<ServerId, Instant> useless;
   for (const ServerId id : context_.layout.map().map_replicas) {
-    const Finding* finding = finding_in(survey, id);
+    const Finding* finding = finding_in(pre_vote, id);
     if (finding && !finding->info.disk_failing) continue;
     useless[id] = useless_since_.contains(id) ? useless_since_[id] : context_.now();
   }
@@ -91,19 +92,19 @@ bool MapReplicaWatch::is_lost(ServerId map_replica) const {
          context_.now() - since->second >= context_.tuning.replace_after;
 }
 
-MapStatus MapReplicaWatch::assess(const Survey& survey) const {
-  MapStatus status{.has_quorum = survey.mandate({}).has_value(),
-                   .needs_restart = survey.needs_recovery()};
-  if (!status.has_quorum) status.awaiting_vouch = survey.awaiting_vouch();
-  const Record* record = survey.newest();
+MapStatus MapReplicaWatch::assess(const PreVote& pre_vote) const {
+  MapStatus status{.has_quorum = pre_vote.plan({}).has_value(),
+                   .needs_restart = pre_vote.needs_recovery()};
+  if (!status.has_quorum) status.awaiting_vouch = pre_vote.awaiting_vouch();
+  const Record* record = pre_vote.newest();
   if (!record) {
     status.trouble = "no memory that answers holds it";
     return status;
   }
-  const std::vector<ServerId> voters = consensus::voters_of(*record, survey.findings());
+  const std::vector<ServerId> voters = consensus::voters_of(*record, pre_vote.findings());
   std::vector<std::string> troubles;
   for (const consensus::Member& member : record->after) {
-    const Finding* finding = finding_in(survey, member.memory);
+    const Finding* finding = finding_in(pre_vote, member.memory);
     status.memories.push_back(member.memory);
     if (!finding) {
       troubles.push_back(fmt::format("memory {} does not answer", member.memory));
@@ -129,14 +130,14 @@ MapStatus MapReplicaWatch::assess(const Survey& survey) const {
   return status;
 }
 
-bool MapReplicaWatch::needs_leader(const Survey& survey, const MapStatus& status) const {
-  const Record* record = survey.newest();
+bool MapReplicaWatch::needs_leader(const PreVote& pre_vote, const MapStatus& status) const {
+  const Record* record = pre_vote.newest();
   if (!record) return false;
   if (version_after(*record) > context_.layout.map().version) return true;
   if (status.has_quorum && (record->before != record->after || record->starts_branch()))
     return true;
   return std::ranges::any_of(status.memories, [&](ServerId id) {
-    const Finding* finding = finding_in(survey, id);
+    const Finding* finding = finding_in(pre_vote, id);
     if (!finding || useless_since_.contains(id)) {
       return status.has_quorum && is_lost(id) && !status.spares.empty();
     }

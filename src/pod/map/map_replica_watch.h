@@ -5,34 +5,34 @@
 namespace tenure::pod {
 
 // Nobody leads the map's log between changes, so nobody would notice that one of its memories has
-// died or lost its vote, or holds a map of which all who knew have died. So the reconciler surveys
-// the map replicas now and then, which takes no permission, and has the log led when there is work
-// for a leader.
+// died or lost its vote, or holds a map of which all who knew have died. So the reconciler
+// pre-votes the map replicas now and then, which takes no permission, and has the log led when
+// there is work for a leader.
 class MapReplicaWatch {
  public:
   MapReplicaWatch(Context& context, MapLog& log) : context_(context), log_(log) {}
 
   void beat(bool is_reconciler);
 
-  // By the last survey. Empty unless this process is the reconciler.
+  // By the last pre-vote. Empty unless this process is the reconciler.
   const std::optional<MapStatus>& status() const { return status_; }
-  // Once after each survey: the map replicas that are no members, and have been of no use for too
+  // Once after each pre-vote: the map replicas that are no members, and have been of no use for too
   // long.
   std::vector<ServerId> take_lost_spares() { return std::exchange(lost_spares_, {}); }
 
  private:
-  void judge(const consensus::Survey& survey);
-  void note_absences(const consensus::Survey& survey);
+  void judge(const consensus::PreVote& pre_vote);
+  void note_absences(const consensus::PreVote& pre_vote);
   bool is_lost(ServerId map_replica) const;
-  MapStatus assess(const consensus::Survey& survey) const;
-  bool needs_leader(const consensus::Survey& survey, const MapStatus& status) const;
+  MapStatus assess(const consensus::PreVote& pre_vote) const;
+  bool needs_leader(const consensus::PreVote& pre_vote, const MapStatus& status) const;
   void lead();
 
   Context& context_;
   MapLog& log_;
-  Instant survey_at_ = context_.now() + context_.tuning.patience;
+  Instant pre_vote_at_ = context_.now() + context_.tuning.patience;
   std::optional<Instant> calling_since_;  // Ways to the map replicas are being opened.
-  std::unique_ptr<consensus::Survey> survey_;
+  std::unique_ptr<consensus::PreVote> pre_vote_;
 
   std::map<ServerId, Instant> useless_since_;  // MapReplicas that are silent, or whose disks fail.
   bool was_troubled_ = false;

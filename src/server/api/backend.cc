@@ -12,7 +12,7 @@ struct Backend::Call {
 };
 
 template <typename T, typename Start>
-Backend::Ticket Backend::start(Budget& places, size_t entries, Done<T> done, Start start) {
+Backend::Handle Backend::start(Budget& places, size_t entries, Done<T> done, Start start) {
   auto call = std::make_shared<Call>(Call{places.take(), entries_.take(entries)});
   if (!call->place || !call->entries) {
     done(tl::unexpected(pod::Rejection{pod::Rejection::Kind::kOverloaded,
@@ -31,7 +31,7 @@ Backend::Ticket Backend::start(Budget& places, size_t entries, Done<T> done, Sta
   return call;
 }
 
-Backend::Ticket Backend::ask(pod::ProposeCall call, Done<pod::Answers> done) {
+Backend::Handle Backend::ask(pod::ProposeCall call, Done<pod::Answers> done) {
   const size_t entries = call.shards.size();
   return start(calls_, entries, std::move(done),
                [call = std::move(call)](pod::Node& node, auto answer) mutable {
@@ -39,7 +39,7 @@ Backend::Ticket Backend::ask(pod::ProposeCall call, Done<pod::Answers> done) {
                });
 }
 
-Backend::Ticket Backend::ask(pod::ReadCall call, Done<pod::Answers> done) {
+Backend::Handle Backend::ask(pod::ReadCall call, Done<pod::Answers> done) {
   const size_t entries = call.shards.size();
   return start(calls_, entries, std::move(done),
                [call = std::move(call)](pod::Node& node, auto answer) mutable {
@@ -47,7 +47,7 @@ Backend::Ticket Backend::ask(pod::ReadCall call, Done<pod::Answers> done) {
                });
 }
 
-Backend::Ticket Backend::ask(pod::GetCandidatesCall call, Done<pod::CandidateSets> done) {
+Backend::Handle Backend::ask(pod::GetCandidatesCall call, Done<pod::CandidateSets> done) {
   const size_t entries = call.shards.size() * kEntriesPerList;
   return start(calls_, entries, std::move(done),
                [call = std::move(call)](pod::Node& node, auto answer) mutable {
@@ -55,7 +55,7 @@ Backend::Ticket Backend::ask(pod::GetCandidatesCall call, Done<pod::CandidateSet
                });
 }
 
-Backend::Ticket Backend::ask(pod::SetCandidatesCall call, Done<pod::SetAnswers> done) {
+Backend::Handle Backend::ask(pod::SetCandidatesCall call, Done<pod::SetAnswers> done) {
   const size_t entries = call.entries.size() * kEntriesPerList;
   return start(calls_, entries, std::move(done),
                [call = std::move(call)](pod::Node& node, auto answer) mutable {
@@ -63,33 +63,33 @@ Backend::Ticket Backend::ask(pod::SetCandidatesCall call, Done<pod::SetAnswers> 
                });
 }
 
-Backend::Ticket Backend::ask(pod::RebalanceCall call, Done<pod::Imbalance> done) {
+Backend::Handle Backend::ask(pod::RebalanceCall call, Done<pod::Imbalance> done) {
   return start(calls_, layout()->servers(), std::move(done), [call](pod::Node& node, auto answer) {
     return node.rebalance(call, std::move(answer));
   });
 }
 
-Backend::Ticket Backend::ask(pod::RecoverCall call, Done<pod::Recovery> done) {
+Backend::Handle Backend::ask(pod::RecoverCall call, Done<pod::Recovery> done) {
   return start(calls_, 1, std::move(done), [call](pod::Node& node, auto answer) {
     return node.recover(call, std::move(answer));
   });
 }
 
-Backend::Ticket Backend::ask(pod::VouchCall call, Done<std::vector<GroupId>> done) {
+Backend::Handle Backend::ask(pod::VouchCall call, Done<std::vector<GroupId>> done) {
   return start(calls_, 1, std::move(done),
                [call = std::move(call)](pod::Node& node, auto answer) mutable {
                  return node.vouch(std::move(call), std::move(answer));
                });
 }
 
-Backend::Ticket Backend::ask(pod::ChangeCall call, Done<pod::Changed> done) {
+Backend::Handle Backend::ask(pod::ChangeCall call, Done<pod::Changed> done) {
   return start(calls_, 1, std::move(done),
                [call = std::move(call)](pod::Node& node, auto answer) mutable {
                  return node.change(std::move(call), std::move(answer));
                });
 }
 
-Backend::Ticket Backend::ask(pod::LogCall call, Done<std::optional<pod::LogPiece>> done) {
+Backend::Handle Backend::ask(pod::LogCall call, Done<std::optional<pod::LogPiece>> done) {
   // A piece weighs about as much as this many entries.
   constexpr size_t kEntriesPerPiece = 1 << 15;
   return start(calls_, kEntriesPerPiece, std::move(done), [call](pod::Node& node, auto answer) {
@@ -97,14 +97,14 @@ Backend::Ticket Backend::ask(pod::LogCall call, Done<std::optional<pod::LogPiece
   });
 }
 
-Backend::Ticket Backend::status(Done<pod::PodStatus> done) {
+Backend::Handle Backend::status(Done<pod::PodStatus> done) {
   // A group's status weighs about as much as this many entries.
   constexpr size_t kEntriesPerGroup = 16;
   return start(calls_, layout()->groups() * kEntriesPerGroup, std::move(done),
                [](pod::Node& node, auto answer) { return node.status(std::move(answer)); });
 }
 
-Backend::Ticket Backend::watch(pod::WatchCall call, pod::WatchSink sink, Done<void> accepted) {
+Backend::Handle Backend::watch(pod::WatchCall call, pod::WatchSink sink, Done<void> accepted) {
   return start(
       watches_, 0, std::move(accepted),
       [call = std::move(call), sink = std::move(sink)](pod::Node& node, auto accept) mutable {
@@ -132,13 +132,13 @@ void Backend::note_daemon_silence() {
   }
 }
 
-void Backend::resume(const Ticket& watch) {
+void Backend::resume(const Handle& watch) {
   driver_.submit([watch](pod::Node& node) {
     if (watch->id && !watch->over) node.resume(*watch->id);
   });
 }
 
-void Backend::cancel(const Ticket& call) {
+void Backend::cancel(const Handle& call) {
   if (!call) return;
   driver_.submit([call](pod::Node& node) {
     if (call->id && !std::exchange(call->over, true)) node.cancel(*call->id);

@@ -18,7 +18,7 @@ class Backend {
   using Done = std::function<void(Reply<T>)>;
 
   struct Call;
-  using Ticket = std::shared_ptr<Call>;
+  using Handle = std::shared_ptr<Call>;
 
   // The references must outlive it.
   Backend(const Config& config, const CurrentKeys& keys, const CurrentLayout& layout,
@@ -26,25 +26,25 @@ class Backend {
       : config(config), keys(keys), tuning(tuning), layout_(layout), driver_(driver) {}
 
   // All of these may be called from any thread.
-  Ticket ask(pod::ProposeCall call, Done<pod::Answers> done);
-  Ticket ask(pod::ReadCall call, Done<pod::Answers> done);
-  Ticket ask(pod::GetCandidatesCall call, Done<pod::CandidateSets> done);
-  Ticket ask(pod::SetCandidatesCall call, Done<pod::SetAnswers> done);
-  Ticket ask(pod::RebalanceCall call, Done<pod::Imbalance> done);
-  Ticket ask(pod::RecoverCall call, Done<pod::Recovery> done);
-  Ticket ask(pod::VouchCall call, Done<std::vector<GroupId>> done);
-  Ticket ask(pod::ChangeCall call, Done<pod::Changed> done);
-  Ticket ask(pod::LogCall call, Done<std::optional<pod::LogPiece>> done);
-  Ticket status(Done<pod::PodStatus> done);
+  Handle ask(pod::ProposeCall call, Done<pod::Answers> done);
+  Handle ask(pod::ReadCall call, Done<pod::Answers> done);
+  Handle ask(pod::GetCandidatesCall call, Done<pod::CandidateSets> done);
+  Handle ask(pod::SetCandidatesCall call, Done<pod::SetAnswers> done);
+  Handle ask(pod::RebalanceCall call, Done<pod::Imbalance> done);
+  Handle ask(pod::RecoverCall call, Done<pod::Recovery> done);
+  Handle ask(pod::VouchCall call, Done<std::vector<GroupId>> done);
+  Handle ask(pod::ChangeCall call, Done<pod::Changed> done);
+  Handle ask(pod::LogCall call, Done<std::optional<pod::LogPiece>> done);
+  Handle status(Done<pod::PodStatus> done);
   // `accepted` runs before anything reaches the sink.
-  Ticket watch(pod::WatchCall call, pod::WatchSink sink, Done<void> accepted);
-  // These two have an allowance of their own, so that clients cannot cost a daemon its shards.
+  Handle watch(pod::WatchCall call, pod::WatchSink sink, Done<void> accepted);
+  // These two have a budget of their own, so that clients cannot cost a daemon its shards.
   void keep_alive(pod::KeepAliveCall call, Done<void> done);
   void note_daemon_silence();
-  void resume(const Ticket& watch);
-  void cancel(const Ticket& call);
+  void resume(const Handle& watch);
+  void cancel(const Handle& call);
 
-  // Runs `look` on the Node's thread. It has its own allowance, so that an overloaded process is
+  // Runs `look` on the Node's thread. It has its own budget, so that an overloaded process is
   // not taken for a dead one. False if even that is spent.
   bool peek(absl::AnyInvocable<void(const pod::Node&)> look);
 
@@ -72,7 +72,7 @@ class Backend {
                 fabric::ProcessDriver::kMaxWaitingTasks);
 
   template <typename T, typename Start>
-  Ticket start(Budget& places, size_t entries, Done<T> done, Start start);
+  Handle start(Budget& places, size_t entries, Done<T> done, Start start);
 
   const CurrentLayout& layout_;
   fabric::ProcessDriver& driver_;

@@ -6,7 +6,7 @@
 namespace tenure::server {
 namespace {
 
-using Haste = RpcLoop::Haste;
+using Priority = RpcLoop::Priority;
 using Interest = fabric::Poller::Interest;
 
 constexpr size_t kBytesInTurn = 4 * ClientSocket::kRecordBytes;
@@ -47,7 +47,7 @@ void GrpcConnection::on_ready() {
   if (!trusted_) {
     // A crowd of them that wait for their turns must not be reported again and again.
     if (scheduled_) watch(std::nullopt);
-    return schedule(Haste::kStranger);
+    return schedule(Priority::kStranger);
   }
   const Instant began = clock_now();
   RpcLoop& loop = listener_.loop;
@@ -56,14 +56,14 @@ void GrpcConnection::on_ready() {
 }
 
 void GrpcConnection::on_work() {
-  if (!in_turn_) schedule(trusted_ ? Haste::kAtOnce : Haste::kStranger);
+  if (!in_turn_) schedule(trusted_ ? Priority::kAtOnce : Priority::kStranger);
 }
 
 void GrpcConnection::on_trusted() {
   if (!std::exchange(trusted_, true)) listener_.trust(id_);
 }
 
-void GrpcConnection::schedule(Haste haste) {
+void GrpcConnection::schedule(Priority priority) {
   if (std::exchange(scheduled_, true)) return;
   RpcLoop::Task turn = [weak = weak_from_this()] {
     const auto self = weak.lock();
@@ -72,11 +72,11 @@ void GrpcConnection::schedule(Haste haste) {
     self->take_turn();
   };
   if (trusted_ || paid_until_ - kStrangerCredit <= clock_now()) {
-    return listener_.loop.defer(std::move(turn), haste);
+    return listener_.loop.defer(std::move(turn), priority);
   }
   watch(std::nullopt);
   listener_.loop.at(paid_until_, [&loop = listener_.loop, turn = std::move(turn)]() mutable {
-    loop.defer(std::move(turn), Haste::kStranger);
+    loop.defer(std::move(turn), Priority::kStranger);
   });
 }
 
@@ -137,7 +137,7 @@ bool GrpcConnection::await_next_turn() {
   if (queued > kBlamelessFrames && listener_.queued_frames > kMaxQueuedFrames) return false;
   if (!watch(blocked ? Interest::kInputOrRoom : Interest::kInput)) return false;
   if (session_->has_calls_to_run() || (more_to_send_ && !blocked)) {
-    schedule(trusted_ ? Haste::kBulk : Haste::kStranger);
+    schedule(trusted_ ? Priority::kBulk : Priority::kStranger);
   }
   return true;
 }

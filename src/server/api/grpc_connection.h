@@ -32,7 +32,7 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection>,
   void on_work() override;
   void on_trusted() override;
 
-  void schedule(RpcLoop::Haste haste);
+  void schedule(RpcLoop::Priority priority);
   void take_turn();
   // These return false if the connection is over.
   bool receive();
@@ -55,7 +55,7 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection>,
   bool more_to_send_ = false;
   bool in_turn_ = false;
   bool scheduled_ = false;
-  Instant paid_until_;  // When a stranger's allowance will have covered all that it has moved.
+  Instant paid_until_;  // When a stranger's budget will have covered all that it has moved.
 };
 
 }  // namespace tenure::server

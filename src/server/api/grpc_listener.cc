@@ -66,7 +66,7 @@ void GrpcListener::on_ready() {
     }
     watch_listening();
   };
-  loop.defer(accept, RpcLoop::Haste::kStranger);
+  loop.defer(accept, RpcLoop::Priority::kStranger);
 }
 
 void GrpcListener::admit(Descriptor socket, const fabric::SocketAddress& address) {

@@ -6,8 +6,9 @@
 
 namespace tenure::server {
 
-GrpcServer::GrpcServer(Backend& backend, fabric::Poller poller, Descriptor bell)
-    : loop_(std::move(poller), std::move(bell), [&backend] { return backend.injected_lateness(); }),
+GrpcServer::GrpcServer(Backend& backend, fabric::Poller poller, Descriptor doorbell)
+    : loop_(std::move(poller), std::move(doorbell),
+            [&backend] { return backend.injected_lateness(); }),
       api_{backend, loop_, encodings_},
       methods_{{
           {"/tenure.v1.Tenure/Read", Role::kRead, serve_read},
@@ -37,9 +38,10 @@ Result<std::unique_ptr<GrpcServer>> GrpcServer::listen(Backend& backend) {
   });
   auto poller = fabric::Poller::open();
   if (!poller) return tl::unexpected(poller.error());
-  Descriptor bell(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
-  if (!bell) return fail("cannot make an eventfd: {}", last_error());
-  std::unique_ptr<GrpcServer> server(new GrpcServer(backend, *std::move(poller), std::move(bell)));
+  Descriptor doorbell(::eventfd(0, EFD_NONBLOCK | EFD_CLOEXEC));
+  if (!doorbell) return fail("cannot make an eventfd: {}", last_error());
+  std::unique_ptr<GrpcServer> server(
+      new GrpcServer(backend, *std::move(poller), std::move(doorbell)));
   return server->listener_.listen(backend.config).map([&] { return std::move(server); });
 }
 

@@ -30,7 +30,7 @@ class GrpcServer {
  private:
   static constexpr size_t kMaxStrangerCalls = 256;
 
-  GrpcServer(Backend& backend, fabric::Poller poller, Descriptor bell);
+  GrpcServer(Backend& backend, fabric::Poller poller, Descriptor doorbell);
   void admit(Rpc& rpc);
   Budget::Share place_for_stranger(Rpc& rpc);
 

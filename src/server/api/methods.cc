@@ -51,35 +51,35 @@ void answer_all_or_none(Api& api, Rpc& rpc, const pod::CandidateSets& sets) {
 template <typename T>
 Backend::Done<T> reply_to(Api& api, Rpc& rpc, void (*respond)(Api&, Rpc&, const T&) = answer) {
   return [&api, respond, weak = rpc.weak_from_this()](Backend::Reply<T> reply) {
-    const auto haste = reply ? RpcLoop::Haste::kInTurn : RpcLoop::Haste::kAtOnce;
+    const auto priority = reply ? RpcLoop::Priority::kInTurn : RpcLoop::Priority::kAtOnce;
     api.loop.post(
         [&api, respond, weak, reply = std::move(reply)] {
           if (const auto rpc = weak.lock())
             reply ? respond(api, *rpc, *reply) : refuse(*rpc, reply.error());
         },
-        haste);
+        priority);
   };
 }
 
 // Before the request is read, since calls queue in their sockets, where nothing else limits them.
 bool refuse_if_behind(Api& api, Rpc& rpc) {
-  constexpr Duration kLongestArrears = 200ms;
-  if (api.loop.arrears() <= kLongestArrears) return false;
-  refuse(rpc, {pod::Rejection::Kind::kOverloaded, pod::kBusyMessage, kLongestArrears / 4});
+  constexpr Duration kLongestQueueDelay = 200ms;
+  if (api.loop.queue_delay() <= kLongestQueueDelay) return false;
+  refuse(rpc, {pod::Rejection::Kind::kOverloaded, pod::kBusyMessage, kLongestQueueDelay / 4});
   return true;
 }
 
-// The call also keeps the ticket's share of the budget until the client has taken the reply.
-void cancel_with(Api& api, Rpc& rpc, Backend::Ticket ticket) {
-  rpc.on_end([&api, ticket = std::move(ticket)](bool cancelled) {
-    if (cancelled) api.backend.cancel(ticket);
+// The call also keeps the handle's share of the budget until the client has taken the reply.
+void cancel_with(Api& api, Rpc& rpc, Backend::Handle handle) {
+  rpc.on_end([&api, handle = std::move(handle)](bool cancelled) {
+    if (cancelled) api.backend.cancel(handle);
   });
 }
 
 // Likewise, but the share returns with the reply. Those that a client leaves unread must not keep
 // new primaries from learning their candidates.
-void cancel_while_open(Api& api, Rpc& rpc, const Backend::Ticket& ticket) {
-  rpc.on_end([&api, open = std::weak_ptr(ticket)](bool cancelled) {
+void cancel_while_open(Api& api, Rpc& rpc, const Backend::Handle& handle) {
+  rpc.on_end([&api, open = std::weak_ptr(handle)](bool cancelled) {
     if (cancelled) api.backend.cancel(open.lock());
   });
 }

@@ -15,9 +15,9 @@ constexpr Duration kLongestSleep = 1h;
 
 }  // namespace
 
-RpcLoop::RpcLoop(fabric::Poller poller, Descriptor bell, std::function<Duration()> lateness)
-    : poller_(std::move(poller)), bell_(std::move(bell)), lateness_(std::move(lateness)) {
-  TENURE_CHECK(bell_watch_.start(bell_.get(), fabric::Poller::Interest::kBell));
+RpcLoop::RpcLoop(fabric::Poller poller, Descriptor doorbell, std::function<Duration()> lateness)
+    : poller_(std::move(poller)), doorbell_(std::move(doorbell)), lateness_(std::move(lateness)) {
+  TENURE_CHECK(doorbell_watch_.start(doorbell_.get(), fabric::Poller::Interest::kDoorbell));
 }
 
 void RpcLoop::run() {
@@ -29,33 +29,33 @@ void RpcLoop::run() {
       timers_.extract(timers_.begin()).mapped()();
     }
     const Instant began = clock_now();
-    run_for(Haste::kAtOnce, kLongestSleep);
+    run_for(Priority::kAtOnce, kLongestSleep);
     const Duration urgent = clock_now() - began;
-    run_for(Haste::kInTurn, std::max(kSlice, worked * kAnswersShare));
-    run_for(Haste::kAtOnce, kLongestSleep);
-    const bool caught_up = !std::exchange(input_left_, false) && worked < Arrears::kLongestTurn &&
-                           queue_of(Haste::kInTurn).empty();
-    arrears_.note(clock_now(), caught_up);
+    run_for(Priority::kInTurn, std::max(kSlice, worked * kAnswersShare));
+    run_for(Priority::kAtOnce, kLongestSleep);
+    const bool caught_up = !std::exchange(input_left_, false) &&
+                           worked < QueueDelay::kLongestTurn && queue_of(Priority::kInTurn).empty();
+    queue_delay_.note(clock_now(), caught_up);
     // Thousands of watches make a turn long, and those who are still arriving must not starve.
-    run_for(Haste::kBulk, std::max(kSlice, worked + urgent));
-    run_for(Haste::kStranger, std::max(kSlice, worked + urgent));
+    run_for(Priority::kBulk, std::max(kSlice, worked + urgent));
+    run_for(Priority::kStranger, std::max(kSlice, worked + urgent));
   }
 }
 
 // Behind what the sockets have just stirred.
 void RpcLoop::start_after_input() {
-  for (Task& task : std::exchange(after_input_, {})) defer(std::move(task), Haste::kAtOnce);
+  for (Task& task : std::exchange(after_input_, {})) defer(std::move(task), Priority::kAtOnce);
 }
 
-void RpcLoop::run_for(Haste haste, Duration slice) {
-  std::deque<Task>& queue = queue_of(haste);
+void RpcLoop::run_for(Priority priority, Duration slice) {
+  std::deque<Task>& queue = queue_of(priority);
   if (queue.empty()) return;
   const Instant until = clock_now() + slice;
   do {
     Task task = std::move(queue.front());
     queue.pop_front();
     task();
-  } while (!queue.empty() && (haste == Haste::kAtOnce || clock_now() < until));
+  } while (!queue.empty() && (priority == Priority::kAtOnce || clock_now() < until));
 }
 
 Duration RpcLoop::longest_wait() const {
@@ -65,13 +65,13 @@ Duration RpcLoop::longest_wait() const {
   return std::clamp(timers_.begin()->first - clock_now(), Duration::zero(), kLongestSleep);
 }
 
-void RpcLoop::post(Task task, Haste haste) {
+void RpcLoop::post(Task task, Priority priority) {
   {
     const std::lock_guard lock(mutex_);
-    posted_.emplace_back(std::move(task), haste);
+    posted_.emplace_back(std::move(task), priority);
     if (posted_.size() > 1) return;
   }
-  eventfd_write(bell_.get(), 1);
+  eventfd_write(doorbell_.get(), 1);
 }
 
 void RpcLoop::take_posted() {
@@ -91,7 +91,7 @@ void RpcLoop::take_posted() {
 }
 
 void RpcLoop::start(Posted tasks) {
-  for (auto& [task, haste] : tasks) defer(std::move(task), haste);
+  for (auto& [task, priority] : tasks) defer(std::move(task), priority);
 }
 
 }  // namespace tenure::server

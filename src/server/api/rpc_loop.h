@@ -12,8 +12,8 @@
 #include <optional>
 #include <vector>
 
-#include "base/arrears.h"
 #include "base/descriptor.h"
+#include "base/queue_delay.h"
 #include "fabric/loop/poller.h"
 
 namespace tenure::server {
@@ -24,60 +24,60 @@ class RpcLoop {
 
   // Each turn does all that is kAtOnce, and a slice of each of the others. So watches and pings
   // wait behind none of these, and none of these can starve another.
-  enum class Haste {
+  enum class Priority {
     kAtOnce,
     kInTurn,    // Thousands of answers fall due at one tick.
     kBulk,      // The rest of what is too long to send in one turn.
     kStranger,  // Anything for a connection that has shown no token.
   };
 
-  // `bell` is an eventfd. Whatever the Node has for a client is posted, so that is where an
+  // `doorbell` is an eventfd. Whatever the Node has for a client is posted, so that is where an
   // injected `lateness` applies.
-  RpcLoop(fabric::Poller poller, Descriptor bell, std::function<Duration()> lateness);
+  RpcLoop(fabric::Poller poller, Descriptor doorbell, std::function<Duration()> lateness);
 
   [[noreturn]] void run();
 
   // From any thread. What may be waiting is bounded by the Backend's budgets.
-  void post(Task task, Haste haste = Haste::kAtOnce);
+  void post(Task task, Priority priority = Priority::kAtOnce);
 
   // The rest is for the loop's own thread.
-  void defer(Task task, Haste haste) { queue_of(haste).push_back(std::move(task)); }
+  void defer(Task task, Priority priority) { queue_of(priority).push_back(std::move(task)); }
   void at(Instant due, Task task) { timers_.emplace(due, std::move(task)); }
   // Runs the task once every socket that has input now has had a turn.
   void after_input(Task task) { after_input_.push_back(std::move(task)); }
   fabric::Poller& poller() { return poller_; }
 
   // For how long it has not caught up with its clients' calls.
-  Duration arrears() const { return arrears_.length(); }
+  Duration queue_delay() const { return queue_delay_.length(); }
   // A client has sent more than one turn takes.
   void note_unread_input() { input_left_ = true; }
   // Sockets' watchers say how long they have worked for clients.
   void note_work(Duration length) { worked_ += length; }
 
  private:
-  using Posted = std::vector<std::pair<Task, Haste>>;
+  using Posted = std::vector<std::pair<Task, Priority>>;
 
   void take_posted();
   void start_after_input();
   void start(Posted tasks);
-  std::deque<Task>& queue_of(Haste haste) { return queues_[static_cast<size_t>(haste)]; }
-  void run_for(Haste haste, Duration slice);
+  std::deque<Task>& queue_of(Priority priority) { return queues_[static_cast<size_t>(priority)]; }
+  void run_for(Priority priority, Duration slice);
   Duration longest_wait() const;
 
   fabric::Poller poller_;
-  Descriptor bell_;
-  fabric::Poller::Watch bell_watch_{poller_, [this] { take_posted(); }};
+  Descriptor doorbell_;
+  fabric::Poller::Watch doorbell_watch_{poller_, [this] { take_posted(); }};
   std::multimap<Instant, Task> timers_;
   std::array<std::deque<Task>, 4> queues_;
   std::vector<Task> after_input_;
-  Arrears arrears_;
+  QueueDelay queue_delay_;
   bool input_left_ = false;
   Duration worked_{};
   std::function<Duration()> lateness_;
   std::optional<Instant> held_until_;  // Of the last tasks that were made late, until they start.
 
   std::mutex mutex_;
-  // The bell has been rung while this is not empty, so a burst of tasks costs one wake-up.
+  // The doorbell has been rung while this is not empty, so a burst of tasks costs one wake-up.
   Posted posted_;
 };
 

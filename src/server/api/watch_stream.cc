@@ -33,7 +33,7 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
     if (request.keepalive_ms() != 0) {
       keepalive_ = std::clamp<Duration>(request.keepalive_ms() * 1ms, kLeastKeepalive, 1min);
     }
-    ticket_ = api_.backend.watch(to_call(request), sink(), handoff(&WatchStream::on_accepted));
+    handle_ = api_.backend.watch(to_call(request), sink(), handoff(&WatchStream::on_accepted));
     rpc_.on_end([self = shared_from_this()](bool) { self->let_go(); });
   }
 
@@ -118,7 +118,7 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
       return rpc_.finish(grpc::DATA_LOSS, *loss_);
     }
     if ((*backlog_weight_ -= weight) <= kBacklogEntries / 2 && std::exchange(paused_, false)) {
-      api_.backend.resume(ticket_);
+      api_.backend.resume(handle_);
     }
     if (!backlog_.empty()) guard_against_blocking();
   }
@@ -157,15 +157,15 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
     api_.loop.at(clock_now() + *keepalive_, later(&WatchStream::keep_alive));
   }
 
-  // Keeps the ticket, and so this watcher's place, for as long as its stream holds any memory.
+  // Keeps the handle, and so this watcher's place, for as long as its stream holds any memory.
   void let_go() {
-    if (!std::exchange(cancelled_, true)) api_.backend.cancel(ticket_);
+    if (!std::exchange(cancelled_, true)) api_.backend.cancel(handle_);
     backlog_ = {};
   }
 
   Api& api_;
   Rpc& rpc_;
-  Backend::Ticket ticket_;
+  Backend::Handle handle_;
   std::deque<Encoded> backlog_;
   // Of the backlog, and of what is on its way there.
   std::shared_ptr<std::atomic<size_t>> backlog_weight_ = std::make_shared<std::atomic<size_t>>(0);

@@ -11,7 +11,7 @@ namespace {
 using consensus::LogId;
 
 // Under a lock, so that two restores at once get different counts.
-Result<Leap> count_restore(const Contents& contents, Epoch after) {
+Result<EpochBump> count_restore(const Contents& contents, Epoch after) {
   const server::PodFile& pod = contents.pod;
   const server::Path folder = std::filesystem::absolute(contents.path).parent_path();
   const std::string name = server::to_text(pod.lineage ? pod.lineage->pod : pod.id) + ".restores";
@@ -29,12 +29,12 @@ Result<Leap> count_restore(const Contents& contents, Epoch after) {
   if (!text->empty() && std::from_chars(text->data(), end, rivals.restores).ec != std::errc()) {
     return fail("{} must hold the number of restores so far", file->path().string());
   }
-  auto leap = plan_leap(pod, contents.taken_at, wall_now(), rivals);
-  if (!leap) return leap;
-  TENURE_DISK_TRY(file->write(0, fmt::format("{}\n", leap->lineage.restores)));
+  auto epoch_bump = plan_epoch_bump(pod, contents.taken_at, wall_now(), rivals);
+  if (!epoch_bump) return epoch_bump;
+  TENURE_DISK_TRY(file->write(0, fmt::format("{}\n", epoch_bump->lineage.restores)));
   TENURE_DISK_TRY(file->sync_data());
   TENURE_DISK_TRY(disk::sync_directory(folder));
-  return leap;
+  return epoch_bump;
 }
 
 // As after a recovery, a checkpoint writes off what is unknown and starts a branch, so that history
@@ -142,14 +142,14 @@ void move_addresses(pod::PodMap& map, server::PodFile& plan) {
 }  // namespace
 
 Result<Restoration> prepare_restore(const Contents& contents, Epoch after) {
-  const Result<Leap> leap = count_restore(contents, after);
-  if (!leap) return tl::unexpected(leap.error());
+  const Result<EpochBump> epoch_bump = count_restore(contents, after);
+  if (!epoch_bump) return tl::unexpected(epoch_bump.error());
 
-  Restoration restoration{contents.pod, {contents.map}, leap->lost_through};
-  restoration.plan.lineage = leap->lineage;
-  restoration.plan.genesis = leap->genesis;
+  Restoration restoration{contents.pod, {contents.map}, epoch_bump->lost_through};
+  restoration.plan.lineage = epoch_bump->lineage;
+  restoration.plan.genesis = epoch_bump->genesis;
   move_addresses(restoration.past.map, restoration.plan);
-  restoration.past.last_record = [&contents, through = leap->lost_through](const LogId& log) {
+  restoration.past.last_record = [&contents, through = epoch_bump->lost_through](const LogId& log) {
     return record_of_loss(log, contents.groups[log.group.value], through);
   };
   restoration.past.write_logs = [&contents](const pod::Layout& layout,

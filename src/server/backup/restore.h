@@ -3,7 +3,7 @@
 #pragma once
 
 #include "server/backup/contents.h"
-#include "server/backup/leap.h"
+#include "server/backup/epoch_bump.h"
 #include "server/launch/format.h"
 
 namespace tenure::backup {

@@ -8,11 +8,11 @@ using pod::Outcome;
 using Claim = GroupChecker::Claim;
 
 Checker::Checker(const Geometry& geometry, Share share)
-    : geometry_(geometry), share_(share), excuses_(geometry), groups_(geometry.groups) {
+    : geometry_(geometry), share_(share), exemptions_(geometry), groups_(geometry.groups) {
   for (uint32_t id = 0; id < geometry.groups; ++id) {
     if (!share.has(id)) continue;
     groups_[id] =
-        std::make_unique<GroupChecker>(geometry, GroupId(id), excuses_, spill_, violations_);
+        std::make_unique<GroupChecker>(geometry, GroupId(id), exemptions_, spill_, violations_);
   }
 }
 
@@ -144,7 +144,7 @@ void Checker::on(const FailedOver& event, Instant at) {
 }
 
 void Checker::on(const Conditions& event, Instant at) {
-  excuses_.on_conditions(event, at);
+  exemptions_.on_conditions(event, at);
   for (const auto& group : groups_) {
     if (group) group->on_conditions(event, at);
   }

@@ -45,7 +45,7 @@ class Checker {
   Share share_;
   Spill spill_;
   Violations violations_;
-  Excuses excuses_;
+  Exemptions exemptions_;
   std::vector<std::unique_ptr<GroupChecker>> groups_;  // Null outside the share.
   // For each entry of a read in flight, what was known when it was sent.
   absl::flat_hash_map<const pod::ReadCall*, std::vector<Floor>> floors_;

@@ -13,11 +13,11 @@ std::pair<Epoch, uint32_t> instance_of(const GroupChecker::Unwatched& told) {
 
 }  // namespace
 
-GroupChecker::GroupChecker(const Geometry& geometry, GroupId group, const Excuses& excuses,
+GroupChecker::GroupChecker(const Geometry& geometry, GroupId group, const Exemptions& exemptions,
                            Spill& spill, Violations& violations)
     : geometry_(geometry),
       group_(group),
-      excuses_(excuses),
+      exemptions_(exemptions),
       violations_(violations),
       history_(spill, geometry.shards_in(group.value), geometry.all_shards_in(group.value),
                geometry.first_epoch),
@@ -141,7 +141,7 @@ void GroupChecker::demand_failover(Epoch epoch, uint32_t index, Rule rule) {
 void GroupChecker::judge_demand(Epoch epoch, uint32_t index, Rule rule) {
   if (epoch <= history_.first()) return;
   const int32_t last = history_.value_at(std::min(epoch, history_.next()) - 1, index).primary;
-  if (excuses_.cover(last, epoch) || deposed_.contains({epoch.value, last})) return;
+  if (exemptions_.cover(last, epoch) || deposed_.contains({epoch.value, last})) return;
   violations_.add(rule, "shard {} epoch {} was told {}, though nothing failed over from server {}",
                   shard_at(index), epoch,
                   rule == Rule::kFreshness ? "before a read took an older epoch for the newest"

@@ -8,7 +8,7 @@
 
 #include "lab/bench/check/history.h"
 #include "lab/bench/check/violations.h"
-#include "lab/bench/excuses.h"
+#include "lab/bench/exemptions.h"
 
 namespace tenure::bench {
 
@@ -28,7 +28,7 @@ class GroupChecker {
   // What an answer says of its instance. A read that names its epoch says the least.
   enum class Claim { kRead, kDecided, kInForce, kSettled };
 
-  GroupChecker(const Geometry& geometry, GroupId group, const Excuses& excuses, Spill& spill,
+  GroupChecker(const Geometry& geometry, GroupId group, const Exemptions& exemptions, Spill& spill,
                Violations& violations);
 
   void on_conditions(const Conditions& conditions, Instant at);
@@ -97,7 +97,7 @@ class GroupChecker {
 
   const Geometry& geometry_;
   GroupId group_;
-  const Excuses& excuses_;
+  const Exemptions& exemptions_;
   Violations& violations_;
   History history_;
   std::map<Epoch, OpenEpoch> open_;

@@ -81,7 +81,7 @@ class Comparison {
 }  // namespace
 
 uint64_t read_back(const GroupChecker& told, std::span<const ServerId> memories, uint32_t needed,
-                   Insides& insides, Violations& violations) {
+                   Internals& internals, Violations& violations) {
   const History& history = told.history();
   const size_t epochs = history.next() - history.first();
   const std::vector<Unwatched> unwatched = told.unwatched();
@@ -89,13 +89,13 @@ uint64_t read_back(const GroupChecker& told, std::span<const ServerId> memories,
   std::vector<uint32_t> holders(epochs + unwatched.size());
   for (const ServerId memory : memories) {
     Comparison all(history, unwatched);
-    insides.read_back(told.group(), memory, true, all.visitor());
+    internals.read_back(told.group(), memory, true, all.visitor());
     for (size_t i = 0; i < holders.size(); ++i) holders[i] += all.agrees()[i];
     if (!all.conflict()) continue;
 
     // The record that a memory accepted last may be a loser. Those in its log may not.
     Comparison decided(history, unwatched);
-    insides.read_back(told.group(), memory, false, decided.visitor());
+    internals.read_back(told.group(), memory, false, decided.visitor());
     if (const auto& other = decided.conflict()) {
       violations.add(Rule::kStored, "memory {} holds {} for shard {} epoch {}, unlike clients",
                      memory, to_text(other->value), told.shard_at(other->index), other->epoch);

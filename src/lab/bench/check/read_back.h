@@ -9,6 +9,6 @@ namespace tenure::bench {
 // these memories, and no memory's log may say otherwise. Returns how many epochs of how many
 // memories it has compared.
 uint64_t read_back(const GroupChecker& told, std::span<const ServerId> memories, uint32_t needed,
-                   Insides& insides, Violations& violations);
+                   Internals& internals, Violations& violations);
 
 }  // namespace tenure::bench

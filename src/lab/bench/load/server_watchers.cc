@@ -69,11 +69,11 @@ Epoch ServerWatchers::stop() {
   return newest;
 }
 
-ServerWatchFigures ServerWatchers::conclude(const Judges& judges, const Window& window,
+ServerWatchFigures ServerWatchers::conclude(const Evaluators& evaluators, const Window& window,
                                             Violations& violations) {
   const auto is_behind = [&](const OwnStream& stream) {
     for (GroupId group; group.value < geometry_.groups; ++group) {
-      const Epoch owed = std::min(window.last(), judges.history_of(group).next() - 1);
+      const Epoch owed = std::min(window.last(), evaluators.history_of(group).next() - 1);
       if (stream.run_of(group).last < owed) return true;
     }
     return false;
@@ -95,7 +95,7 @@ ServerWatchFigures ServerWatchers::conclude(const Judges& judges, const Window& 
   }
   for (GroupId group; group.value < geometry_.groups; ++group) {
     figures.unfinished +=
-        check_own_streams(geometry_, group, judges.history_of(group), streams, violations);
+        check_own_streams(geometry_, group, evaluators.history_of(group), streams, violations);
   }
   check_fences(geometry_, streams, violations);
   std::vector<double> times_ms;

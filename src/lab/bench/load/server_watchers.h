@@ -5,7 +5,7 @@
 #include <mutex>
 
 #include "lab/bench/check/own_shards.h"
-#include "lab/bench/judges.h"
+#include "lab/bench/evaluators.h"
 
 namespace tenure::bench {
 
@@ -29,8 +29,9 @@ class ServerWatchers : private OwnWatchSink {
   // Returns the newest epoch that any of them has heard of.
   Epoch stop();
 
-  // After stop, and after the judges have finished.
-  ServerWatchFigures conclude(const Judges& judges, const Window& window, Violations& violations);
+  // After stop, and after the evaluators have finished.
+  ServerWatchFigures conclude(const Evaluators& evaluators, const Window& window,
+                              Violations& violations);
 
  private:
   struct Server {

@@ -18,7 +18,7 @@ Meter::Meter(const Geometry& geometry, std::span<GroupTally> tallies, Share shar
     : geometry_(geometry),
       groups_(geometry.groups),
       live_since_(geometry.servers(), kLongAgo),
-      excuses_(geometry) {
+      exemptions_(geometry) {
   for (uint32_t id = 0; id < geometry.groups; ++id) {
     if (!share.has(id)) continue;
     groups_[id] = std::make_unique<Group>(id, tallies[id], geometry.all_shards_in(id));
@@ -169,7 +169,7 @@ uint32_t Meter::count_without_primary(const Group& group, Epoch epoch) const {
 }
 
 void Meter::on_conditions(const Conditions& conditions, Instant at) {
-  excuses_.on_conditions(conditions, at);
+  exemptions_.on_conditions(conditions, at);
   bool liveness_changed = false;
   for (uint32_t server = 0; server < geometry_.servers(); ++server) {
     if (conditions.live[server] == (live_since_[server] != kNever)) continue;
@@ -233,7 +233,7 @@ bool Meter::goes_home(const Group& group, uint32_t shard, int32_t to, Epoch epoc
 void Meter::judge_failover(Group& group, uint32_t index, Epoch epoch, Epoch due_in) {
   const uint32_t shard = index * geometry_.groups + group.id;
   const int32_t from = group.at_tick.primaries[index];
-  if (excuses_.cover(from, due_in)) return;
+  if (exemptions_.cover(from, due_in)) return;
   if (resharding_.asked && geometry_.reshard.candidates.contains(shard)) return;
   if (group.tally.needless_failovers++ > 0) return;
   group.tally.first_needless_failover =

@@ -3,7 +3,7 @@
 #include <map>
 #include <string>
 
-#include "lab/bench/excuses.h"
+#include "lab/bench/exemptions.h"
 #include "lab/bench/measure/interval.h"
 #include "lab/bench/window.h"
 #include "ownership/value.h"
@@ -98,7 +98,7 @@ class Meter {
   std::vector<std::unique_ptr<Group>> groups_;  // Null outside the share.
   std::vector<Instant> live_since_;             // By server. kNever while it is not live.
   bool any_live_ = true;
-  Excuses excuses_;
+  Exemptions exemptions_;
   Resharding resharding_;
 };
 

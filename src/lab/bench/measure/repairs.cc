@@ -41,8 +41,9 @@ std::vector<ServerId> still_lacking(const FaultLog& log, const Mended& mended) {
   return memories;
 }
 
-RepairWatch::RepairWatch(Insides& insides, std::function<FaultLog()> log, Duration replace_after)
-    : insides_(insides),
+RepairWatch::RepairWatch(Internals& internals, std::function<FaultLog()> log,
+                         Duration replace_after)
+    : internals_(internals),
       log_(std::move(log)),
       replace_after_(replace_after),
       thread_([this](std::stop_token stop) {
@@ -70,7 +71,7 @@ void RepairWatch::look() {
   if (awaited.empty() && !may_have_moved) return;
 
   last_asked_ = start;
-  const std::optional<std::vector<bool>> whole = insides_.whole_memories();
+  const std::optional<std::vector<bool>> whole = internals_.whole_memories();
   if (!whole) return;
   const std::lock_guard lock(mutex_);
   for (const size_t i : awaited) {

@@ -21,14 +21,14 @@ std::vector<ServerId> still_lacking(const FaultLog& log, const Mended& mended);
 class RepairWatch {
  public:
   // Once a fault is `replace_after` old it also asks now and then, to learn of replaced memories.
-  RepairWatch(Insides& insides, std::function<FaultLog()> log, Duration replace_after);
+  RepairWatch(Internals& internals, std::function<FaultLog()> log, Duration replace_after);
 
   Mended mended();
 
  private:
   void look();
 
-  Insides& insides_;
+  Internals& internals_;
   std::function<FaultLog()> log_;
   Duration replace_after_;
   Instant last_asked_ = kLongAgo;

@@ -131,11 +131,12 @@ void LocalSystem::read_back(GroupId group, ServerId memory, bool accepted,
   DeadMemory& dead = dead_memories_[memory.value];
   // Files that cannot be read hold nothing, and the check says if that matters.
   std::call_once(dead.read, [&] {
-    dead.remains = disk::read_remains(site_of(pod_, memory)).value_or(disk::Remains{});
+    dead.offline =
+        disk::read_offline_regions(site_of(pod_, memory)).value_or(disk::OfflineRegions{});
   });
-  const auto found = dead.remains.spaces.find(memory::Space(group.value));
-  if (found == dead.remains.spaces.end()) return;
-  const disk::Remains::Space& space = found->second;
+  const auto found = dead.offline.spaces.find(memory::Space(group.value));
+  if (found == dead.offline.spaces.end()) return;
+  const disk::OfflineRegions::Space& space = found->second;
   pod::audit(pod_.layout(), group, {space.buffer0, space.buffer1, space.log}, accepted,
              {.settled = visitor.settled, .early = visitor.early});
 }

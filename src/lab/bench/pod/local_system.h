@@ -8,7 +8,7 @@
 namespace tenure::bench {
 
 // A Tenure pod on this machine, with everything that the bench can use.
-class LocalSystem : public System, private Placement, private Insides {
+class LocalSystem : public System, private Placement, private Internals {
  public:
   // The pod must have been started, and must outlive it.
   static Result<std::unique_ptr<LocalSystem>> open(server::LocalPod& pod, uint64_t seed);
@@ -20,7 +20,7 @@ class LocalSystem : public System, private Placement, private Insides {
   Result<std::shared_ptr<void>> watch_own_shards(OwnWatchSink& sink) override;
   LocalMachines* machines() override { return machines_.get(); }
   Placement* placement() override { return this; }
-  Insides* insides() override { return this; }
+  Internals* internals() override { return this; }
 
  private:
   LocalSystem(server::LocalPod& pod, client::Options options,
@@ -41,7 +41,7 @@ class LocalSystem : public System, private Placement, private Insides {
 
   struct DeadMemory {
     std::once_flag read;
-    disk::Remains remains;
+    disk::OfflineRegions offline;
   };
 
   server::LocalPod& pod_;

@@ -1,0 +1,74 @@
+"""Each shard's current value, out of all that one watch has said: the highest epoch wins."""
+
+from dataclasses import dataclass, field
+from typing import NamedTuple
+
+from .values import NO_PRIMARY, Failover, Owner, Settled, Value
+
+
+class _Entry(NamedTuple):
+    value: Value = Value(NO_PRIMARY)
+    said: int = 0  # The highest epoch in which it was listed.
+    token: int = 0  # 0: it is unknown, or another server's.
+
+
+_UNKNOWN = _Entry()
+
+
+@dataclass
+class OwnerTable:
+    """Of one group. No I/O."""
+
+    primary: int | None = None  # For a watch of that server's shards only.
+    settled: int = 0
+    next_is_whole: bool = True  # Set it when the watch begins again.
+    _listed_whole: int = 0  # Whatever is said of this epoch or an earlier one is no news.
+    _entries: dict[int, _Entry] = field(default_factory=dict)
+
+    def apply(self, news: Settled | Failover) -> list[int]:
+        """Returns the shards of which a tenure has begun, or that `primary` has lost."""
+        return self._settle(news) if isinstance(news, Settled) else self._fail_over(news)
+
+    def owner(self, shard: int) -> Owner | None:
+        value, said, token = self._entries.get(shard, _UNKNOWN)
+        return Owner(*value, max(said, self.settled), token) if token else None
+
+    def _settle(self, settled: Settled) -> list[int]:
+        epoch, changed = settled.epoch, []
+        # In epochs that were missed, a shard may have gone to another server and come back.
+        after_gap, self.settled = epoch > self.settled + 1, epoch
+        for shard, value in settled.values.items():
+            old = self._entries.get(shard, _UNKNOWN)
+            if epoch <= old.said:
+                continue
+            goes_on = old.token and old.value.primary == value.primary and not after_gap
+            token = old.token if goes_on else self._token(value, epoch)
+            self._entries[shard] = _Entry(value, epoch, token)
+            if token != old.token:
+                changed.append(shard)
+        if self.next_is_whole:
+            self.next_is_whole, self._listed_whole = False, epoch
+            for shard, entry in self._entries.items():
+                if entry.said < epoch and entry.token:
+                    self._entries[shard] = entry._replace(token=0)
+                    changed.append(shard)
+        return changed
+
+    def _fail_over(self, failover: Failover) -> list[int]:
+        epoch, changed = failover.epoch, []
+        if epoch <= self._listed_whole:
+            return []
+        for shard, value in failover.values.items():
+            new = old = self._entries.get(shard, _UNKNOWN)
+            if epoch > old.said:
+                new = _Entry(value, epoch, self._token(value, epoch))
+            elif 0 < old.token < epoch:
+                # It comes late, in the midst of a tenure. It names the same server and still ends it.
+                new = old._replace(token=epoch)
+            self._entries[shard] = new
+            if new.token != old.token:
+                changed.append(shard)
+        return changed
+
+    def _token(self, value: Value, epoch: int) -> int:
+        return epoch if self.primary in (None, value.primary) else 0

@@ -1,0 +1,188 @@
+#include "consensus/pre_vote.h"
+
+#include <fmt/format.h>
+
+#include "consensus/tail.h"
+
+namespace tenure::consensus {
+
+PreVote::PreVote(Environment& environment, PastFailures past_failures)
+    : environment_(environment),
+      settings_(environment.settings()),
+      past_failures_(std::move(past_failures)) {
+  for (const Site& site : settings_.cell) {
+    const ServerId memory = site.memory;
+    if (environment.contact(memory) == Contact::kSilent) continue;
+    ++awaited_;
+    const auto read = [&environment, memory, caller = lifetime_.watch()](
+                          memory::Address from, uint32_t length, OnAnswer done) {
+      environment.post(memory, memory::Read{from, length}, caller, std::move(done));
+    };
+    inspect(settings_, memory, read, [this](std::optional<Finding> finding) {
+      if (finding) findings_.push_back(std::move(*finding));
+      if (--awaited_ == 0) try_loading();
+    });
+  }
+}
+
+void PreVote::go_by(Trust trust) {
+  trust_ = std::move(trust);
+  if (finished() && tail_ == Tail::kNotTried) try_loading();
+}
+
+std::vector<const Finding*> PreVote::findings() const {
+  std::vector<const Finding*> pointers;
+  for (const Finding& finding : findings_) pointers.push_back(&finding);
+  return pointers;
+}
+
+const Record* PreVote::newest() const {
+  const Accepted* accepted = newest_in(findings());
+  return accepted ? &accepted->record : nullptr;
+}
+
+Ballot PreVote::newest_ballot() const {
+  const Accepted* accepted = newest_in(findings());
+  return accepted ? accepted->ballot : Ballot();
+}
+
+std::vector<const Finding*> PreVote::heeded() const {
+  std::vector<const Finding*> pointers = findings();
+  std::erase_if(pointers, [&](const Finding* finding) {
+    return std::ranges::count(past_failures_.excluded, finding->memory) > 0;
+  });
+  return pointers;
+}
+
+const Record* PreVote::record_in_doubt() const {
+  const Verdict verdict = judge(settings_, heeded(), trust_);
+  const bool in_doubt =
+      verdict.may_lead() && verdict.newest->ballot < past_failures_.failed_to_load;
+  return in_doubt && tail_ != Tail::kLoaded ? &verdict.newest->record : nullptr;
+}
+
+void PreVote::try_loading() {
+  const Record* record = record_in_doubt();
+  if (!record) return;
+  ++awaited_;
+  fetch(environment_, {settings_.pod, settings_.group, record->forks},
+        request_for_tail(settings_, *record, findings()), lifetime_.watch(),
+        [this, record](Fetched fetched) {
+          --awaited_;
+          const bool complete = complete_tail(fetched.entries, *record, heeded());
+          tail_ = complete ? Tail::kLoaded : diagnose(*record, fetched);
+        });
+}
+
+PreVote::Tail PreVote::diagnose(const Record& record, const Fetched& fetched) const {
+  if (fetched.heard_all(memories_of(record))) return Tail::kLost;
+  const bool fell_silent = std::ranges::any_of(findings_, [&](const Finding& finding) {
+    return std::ranges::count(fetched.silent, finding.memory) > 0;
+  });
+  return fell_silent ? Tail::kTimedOut : Tail::kMissing;
+}
+
+std::optional<TakeoverPlan> PreVote::plan(Ballot floor) const {
+  const Verdict verdict = judge(settings_, heeded(), trust_);
+  if (!verdict.may_lead() || record_in_doubt()) return std::nullopt;
+  TakeoverPlan plan{next_ballot(floor), memories_of(verdict.newest->record),
+                    past_failures_.excluded};
+  plan.trust = trust_;
+  plan.newest = verdict.newest->record;
+  for (const Finding& any : findings_) plan.heard.push_back({any.memory, any.info.incarnation});
+  // It may have reached only a spare that was being filled, and the takeover must find it too.
+  const auto finding = std::ranges::find_if(
+      findings_, [&](const Finding& any) { return any.newest && &*any.newest == verdict.newest; });
+  if (!std::ranges::count(plan.memories, finding->memory)) {
+    plan.memories.push_back(finding->memory);
+  }
+  return plan;
+}
+
+TakeoverPlan PreVote::plan_to_recover(Ballot floor, Vouch vouch) const {
+  TakeoverPlan plan{
+      .ballot = next_ballot(floor), .recovery = true, .trust = trust_before_recovery(vouch)};
+  // One that has come back since the pre-vote may make the recovery needless.
+  for (const Site& site : settings_.cell) plan.memories.push_back(site.memory);
+  return plan;
+}
+
+Ballot PreVote::next_ballot(Ballot floor) const {
+  for (const Finding& finding : findings_) {
+    floor = std::max(floor, Ballot(finding.highest_key.major));
+    if (finding.newest) floor = std::max(floor, finding.newest->ballot);
+  }
+  return make_ballot(round_of(floor) + 1, settings_.self);
+}
+
+Verdict::Kind PreVote::verdict_under(const Trust& trust) const {
+  return judge(settings_, findings(), trust).kind;
+}
+
+bool PreVote::needs_recovery() const {
+  return tail_ == Tail::kLost || verdict_under(trust_in_the_end()) == Verdict::Kind::kHopeless;
+}
+
+std::vector<ServerId> PreVote::awaiting_vouch() const {
+  std::vector<ServerId> memories;
+  if (verdict_under(trust_) == Verdict::Kind::kQuorum ||
+      verdict_under(trust_in_all()) != Verdict::Kind::kQuorum) {
+    return memories;
+  }
+  for (const Member& heir : missing_from(findings()).heirs) {
+    if (!trust_.vouches_for(heir)) memories.push_back(heir.memory);
+  }
+  std::ranges::sort(memories);
+  return memories;
+}
+
+std::string PreVote::lack_of_quorum() const {
+  const std::string memories = explain(settings_, findings());
+  // It gives no command, since one vouch should cover all the logs that wait.
+  const std::string_view vouch =
+      awaiting_vouch().empty()
+          ? ""
+          : ". If no disk that is back is an old copy, a vouch resumes it now, with nothing lost";
+  switch (verdict_under(trust_in_the_end())) {
+    case Verdict::Kind::kQuorum:
+      return fmt::format(
+          "it waits for absent memories: {}. It resumes without them after replace_after_ms{}",
+          memories, vouch);
+    case Verdict::Kind::kHopeless:
+      return fmt::format(
+          "too many votes are lost: {}. It stays unavailable until an operator runs `tenure "
+          "recover`{}",
+          memories, vouch);
+    case Verdict::Kind::kTooFew:
+      break;
+  }
+  return fmt::format("no memory majority: {}. Bring back those that do not answer{}", memories,
+                     vouch);
+}
+
+std::string PreVote::trouble() const {
+  switch (tail_) {
+    case Tail::kTimedOut:
+      return "reads of its log time out. Look for a congested network or a slow disk";
+    case Tail::kMissing:
+      return "the log since the last checkpoint is damaged on every memory that answers. Bring "
+             "back those that do not";
+    case Tail::kLost:
+      return "the log since the last checkpoint is damaged on every memory. It stays unavailable "
+             "until an operator runs `tenure recover`";
+    case Tail::kNotTried:
+    case Tail::kLoaded:
+      break;
+  }
+  return lack_of_quorum();
+}
+
+std::string PreVote::bar_to_recovery(Vouch vouch) const {
+  if (vouch == Vouch::kOffer && !awaiting_vouch().empty()) {
+    return "its disks can establish every decision, unless they are old copies";
+  }
+  return consensus::bar_to_recovery(settings_, findings(), trust_before_recovery(vouch),
+                                    tail_ == Tail::kLost);
+}
+
+}  // namespace tenure::consensus

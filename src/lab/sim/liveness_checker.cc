@@ -1,0 +1,287 @@
+#include "lab/sim/liveness_checker.h"
+
+#include <algorithm>
+
+namespace tenure::sim {
+namespace {
+
+constexpr int kTimeoutsToRest = 60;
+constexpr size_t kMostLeadersAfterLoss = 8;
+
+}  // namespace
+
+LivenessChecker::LivenessChecker(Pod& pod, Auditor& auditor, Clients& clients,
+                                 const std::deque<Watcher>& server_watchers)
+    : pod_(pod),
+      harness_(pod.harness),
+      auditor_(auditor),
+      clients_(clients),
+      read_back_(pod, auditor, clients),
+      watcher_(pod, clients, Watcher::Behaviour::kDiligent),
+      server_watchers_(server_watchers) {}
+
+void LivenessChecker::examine() {
+  const Instant began = harness_.now();
+  if (!await_rest([this] { return complain(); })) return;
+  harness_.note("the pod is at rest");
+
+  for (GroupId group; group.value < harness_.layout.groups(); ++group) {
+    read_back_.check(group,
+                     is_on_time(group) ? std::optional(watcher_.reached(group)) : std::nullopt);
+  }
+  read_back_.await_answers();
+  // A proposal for a distant epoch rightly waits for it.
+  clients_.check_answered(
+      std::min(began, harness_.now() - 3 * harness_.plan.tuning.patience -
+                          harness_.plan.shape.epoch * int{pod::kMaxTicksAhead + 8}));
+}
+
+void LivenessChecker::examine_under_cut() {
+  // Where rot has not been scrubbed yet, the only sound copy may lie beyond the cut.
+  std::vector<GroupId> sound;
+  for (GroupId group; group.value < harness_.layout.groups(); ++group) {
+    if (auditor_.recoverability(group).can_any_majority_load()) sound.push_back(group);
+  }
+  // A change of members that is posted before the cut can be noticed may need both of its sides.
+  const Instant noticed = harness_.now() + 2 * harness_.plan.tuning.heartbeat;
+  const auto is_split = [&](GroupId group) {
+    return std::ranges::none_of(pod_.servers(), [&](ServerId process) {
+      return auditor_.recoverability(group).can_resume(process);
+    });
+  };
+  std::set<GroupId> split_early;
+  await_rest([&] {
+    for (const GroupId group : sound) {
+      if (harness_.now() <= noticed && is_split(group)) split_early.insert(group);
+    }
+    for (const GroupId group : sound) {
+      if (split_early.contains(group) && is_split(group)) continue;
+      if (is_on_time(auditor_.settled(group))) continue;
+      return fmt::format("group {} stops under a cut", group);
+    }
+    return Complaint();
+  });
+  if (std::ranges::any_of(split_early, is_split)) harness_.count("excused: split by a cut");
+}
+
+void LivenessChecker::extend_deadline() {
+  deadline_ = harness_.now() + harness_.plan.tuning.timeout * kTimeoutsToRest +
+              harness_.plan.shape.epoch * 10;
+}
+
+bool LivenessChecker::await_rest(absl::FunctionRef<Complaint()> look) {
+  extend_deadline();
+  const pod::Tuning& tuning = harness_.plan.tuning;
+  // Long enough for the dead to be noticed, and then to lose their shards.
+  const Duration rest = 2 * tuning.timeout + 2 * harness_.plan.shape.epoch;
+  Instant quiet_since = harness_.now();
+  uint64_t ballots = pod_.ballots;
+  Complaint last;
+  while (harness_.now() - quiet_since < rest && !harness_.failure()) {
+    harness_.scheduler.run_for(tuning.heartbeat);
+    Complaint complaint = look();
+    if (std::exchange(ballots, pod_.ballots) != ballots && complaint.empty()) {
+      complaint = "leadership does not come to rest";
+    }
+    if (complaint.empty()) continue;
+    if (complaint != last) harness_.note("not at rest: {}", complaint);
+    if (harness_.now() > deadline_) harness_.fail("stall", "{}", complaint);
+    last = std::move(complaint);
+    quiet_since = harness_.now();
+  }
+  return !harness_.failure();
+}
+
+LivenessChecker::Complaint LivenessChecker::complain() {
+  std::map<GroupId, pod::GroupStatus> led;
+  for (const Process& process : pod_.processes) {
+    if (!process.running()) continue;
+    for (pod::GroupStatus& status : process.node().led_groups()) {
+      const auto [known, added] = led.try_emplace(status.id, status);
+      if (!added && status.ballot > known->second.ballot) known->second = std::move(status);
+    }
+  }
+  Complaint first;
+  for (GroupId group; group.value < harness_.layout.groups(); ++group) {
+    const auto found = led.find(group);
+    const pod::GroupStatus* status = found == led.end() ? nullptr : &found->second;
+    // A group may find a way that Recoverability does not demand. Then it must go all the way.
+    const Complaint complaint = status || auditor_.recoverability(group).can_resume()
+                                    ? complain_of_resumable(group, status)
+                                    : complain_of_refusing(group);
+    if (first.empty() && !complaint.empty()) first = fmt::format("group {} {}", group, complaint);
+  }
+  const Complaint more = more_ ? more_() : Complaint();
+  return first.empty() ? more : first;
+}
+
+bool LivenessChecker::is_on_time(Epoch settled, Duration detour) const {
+  return settled + 1 >= harness_.layout.epoch_at(harness_.wall() - detour);
+}
+
+LivenessChecker::Complaint LivenessChecker::complain_of_resumable(GroupId group,
+                                                                  const pod::GroupStatus* status) {
+  if (!status) return "has no leader";
+  // Epochs that an operator wrote off have to pass first.
+  if (const Epoch lost = auditor_.lost_through(group); lost >= harness_.epoch()) {
+    // That puts the deadline off, and so would hide a duel.
+    std::set<uint64_t>& ballots = ballots_after_loss_[{group, lost}];
+    if (ballots.insert(status->ballot); ballots.size() > kMostLeadersAfterLoss) {
+      harness_.fail("stall", "leaders of group {} duel while its lost epochs pass", group);
+    }
+    extend_deadline();
+    return "waits for its lost epochs to pass";
+  }
+  if (!is_on_time(group)) return fmt::format("does not settle on time. {}", status->trouble);
+  if (Complaint complaint = complain_of_primaries(group); !complaint.empty()) return complaint;
+  if (Complaint complaint = complain_of_strays(group); !complaint.empty()) return complaint;
+  // These get their news by way of two fan-out caches.
+  const Duration detour =
+      2 * (harness_.plan.conditions.message_delay + harness_.plan.conditions.step_delay);
+  for (const Watcher& watcher : server_watchers_) {
+    if (!watcher.via().running() || is_on_time(watcher.reached(group), detour)) continue;
+    // A watch skips nothing, so it must wait for an epoch that only a dead memory has.
+    const Epoch reached = watcher.reached(group);
+    if (reached != Epoch(0) && auditor_.recoverability(group).awaits_the_dead(reached + 1)) {
+      harness_.count("excused: looks at a watcher that awaits the dead");
+      continue;
+    }
+    return fmt::format("is late at the watcher of server {}", watcher.via().id());
+  }
+  return complain_of_memories(group, *status);
+}
+
+LivenessChecker::Complaint LivenessChecker::complain_of_primaries(GroupId group) const {
+  const pod::Layout& layout = harness_.layout;
+  if (!harness_.plan.tuning.fails_over_early || auditor_.settled(group) == Epoch(0)) return {};
+  const std::vector<ownership::Value> values = auditor_.values_in_force(group);
+  for (uint32_t index = 0; index < values.size(); ++index) {
+    const uint32_t shard = layout.shard_at(group, index);
+    const auto could_take = [&](const Process& process) {
+      return process.running() && pod_.daemon(process.id()).is_well() && process.node().ready() &&
+             !harness_.is_forgotten(process.id()) && auditor_.sets.allows(shard, process.id());
+    };
+    const ServerId primary(values[index].primary);
+    if (harness_.is_forgotten(primary) || !pod_.process(primary).running() ||
+        !pod_.daemon(primary).is_well()) {
+      if (std::ranges::none_of(pod_.processes, could_take)) continue;
+      return fmt::format("has no live primary in force for shard {}", shard);
+    }
+    if (auditor_.given_at(group, index) < pod_.started_at(primary)) {
+      return fmt::format("leaves shard {} under the token of its primary's last life", shard);
+    }
+  }
+  return {};
+}
+
+// The simulator's clients tag their values, so any other is the pod's.
+LivenessChecker::Complaint LivenessChecker::complain_of_strays(GroupId group) const {
+  const pod::Layout& layout = harness_.layout;
+  if (harness_.plan.tuning.failback_after == 0ns) return {};
+  const std::vector<ownership::Value> values = auditor_.values_in_force(group);
+  const auto load_of = [&](ServerId id) {
+    return std::ranges::count(values, static_cast<int32_t>(id.value), &ownership::Value::primary);
+  };
+  for (uint32_t index = 0; index < values.size(); ++index) {
+    const uint32_t shard = layout.shard_at(group, index);
+    if (values[index].tag != 0 || auditor_.is_decided_ahead(shard)) continue;
+    const ServerId primary(values[index].primary);
+    const auto candidates = auditor_.sets.candidates_of(shard);
+    for (const Process& other : pod_.processes) {
+      const ServerId id = other.id();
+      if (id == primary || !other.running() || !other.node().ready() || harness_.is_forgotten(id) ||
+          !layout.is_serving(id) || !pod_.daemon(id).is_well())
+        continue;
+      if (candidates.empty() ? load_of(id) + 1 < load_of(primary) : id == candidates.front()) {
+        return fmt::format("does not send shard {} home to server {}", shard, id);
+      }
+    }
+  }
+  return {};
+}
+
+LivenessChecker::Complaint LivenessChecker::complain_of_memories(
+    GroupId group, const pod::GroupStatus& status) const {
+  const Recoverability recoverability = auditor_.recoverability(group);
+  const pod::Tuning& tuning = harness_.plan.tuning;
+  const auto is_running = [&](ServerId id) { return pod_.memory(id).running(); };
+  const auto cell = harness_.layout.servers_in(harness_.layout.cell_of(group));
+  const bool intact = recoverability.is_intact();
+  const bool has_spare =
+      std::ranges::count_if(cell, is_running) > std::ranges::count_if(status.memories, is_running);
+
+  for (const ServerId id : status.memories) {
+    const Memory& memory = pod_.memory(id);
+    if (!memory.running()) {
+      if (has_spare && tuning.replace_after < 1min) {
+        return fmt::format("keeps dead memory {}", id);
+      }
+    } else if (!auditor_.log_oracle(group).has_vote(id)) {
+      return fmt::format("gives memory {} no vote", id);
+    } else if (intact && !std::ranges::count(status.whole, id)) {
+      return fmt::format("says that memory {} is not whole", id);
+    } else if (intact && (!memory.rotten() || tuning.scrub_pause < 1min) &&
+               !recoverability.is_whole(memory)) {
+      return fmt::format("takes memory {} for whole, and it is not", id);
+    }
+  }
+  return {};
+}
+
+LivenessChecker::Complaint LivenessChecker::complain_of_refusing(GroupId group) {
+  ask_status();
+  const auto status = std::ranges::find(status_.groups, group, &pod::GroupStatus::id);
+  if (status == status_.groups.end() || status->trouble.empty()) {
+    return "cannot resume, and does not say why";
+  }
+
+  using Doubt = Recoverability::Doubt;
+  const Recoverability recoverability = auditor_.recoverability(group);
+  const auto is_time_to_act = [&] {
+    Instant& after = recover_after_[group];
+    if (harness_.now() < after) return false;
+    after = harness_.now() + harness_.plan.tuning.patience;
+    return true;
+  };
+  if (recoverability.can_resume({}, Doubt::kNone) && status->awaiting_vouch.empty()) {
+    return fmt::format("offers no vouch: {}", status->trouble);
+  }
+  if (recoverability.can_resume({}, Doubt::kOldCopies)) {
+    if (is_time_to_act()) {
+      harness_.count("vouched for by an operator");
+      pod_.vouch();
+    }
+    return "awaits a vouch";
+  }
+  const auto cell = harness_.layout.servers_in(harness_.layout.cell_of(group));
+  if (recoverability.can_resume({}, Doubt::kAfterWait)) {
+    // It may rightly wait for an hour, and a change of the pod with it. That must still finish, so
+    // the operator gives up the disks that cannot be vouched for.
+    if (harness_.layout.map().is_in_flux() && is_time_to_act()) {
+      for (const ServerId id : cell) {
+        if (pod_.suspicion.is_old_copy(id)) pod_.replace(id);
+      }
+    }
+    return {};
+  }
+
+  // While memories are missing, the remedy is to bring them back.
+  if (!std::ranges::all_of(cell, [&](ServerId id) { return pod_.memory(id).running(); })) return {};
+  if (!status->needs_recovery) return fmt::format("asks for no recovery: {}", status->trouble);
+  if (is_time_to_act()) pod_.recover(group, /*without_vouch=*/!status->awaiting_vouch.empty());
+  return "needs recovery";
+}
+
+void LivenessChecker::ask_status() {
+  if (asked_ && asked_->life() == asked_life_) return;
+  asked_ = &pod_.any_process();
+  asked_life_ = asked_->life();
+  asked_->call([this](pod::Node& node) {
+    std::ignore = node.status([this](pod::PodStatus status) {
+      status_ = std::move(status);
+      asked_ = nullptr;
+    });
+  });
+}
+
+}  // namespace tenure::sim

@@ -1,0 +1,65 @@
+#include "lab/sim/set_oracle.h"
+
+#include <algorithm>
+
+namespace tenure::sim {
+
+using ownership::CandidateSet;
+
+void SetOracle::asked(std::optional<ServerId> primary, const Entry& entry) {
+  shards_[entry.shard].requests.emplace_back(primary, entry);
+}
+
+void SetOracle::decided(uint32_t shard, const ownership::ServerList& servers, const Proposal& by,
+                        const IsInTenure& is_in_tenure) {
+  Shard& known = shards_[shard];
+  const auto is_entitled = [&](const auto& request) {
+    const auto& [primary, entry] = request;
+    return entry.servers == servers && entry.version == known.set.version &&
+           (!primary || is_in_tenure(*primary, entry.epoch));
+  };
+  if (std::ranges::none_of(known.requests, is_entitled)) {
+    harness_.fail("candidates",
+                  "shard {} was given {} after version {}, which its primary did not ask", shard,
+                  fmt::join(servers, ","), known.set.version);
+  }
+  known.set = {known.set.version + 1, servers};
+  known.history.emplace_back(known.set, &by);
+  harness_.note("  shard {} has {} from version {}", shard, fmt::join(servers, ","),
+                known.set.version);
+}
+
+void SetOracle::go_back(uint32_t shard, const CandidateSet& set) {
+  if (set.version > 0 && !record_of(shard, set)) {
+    harness_.fail("recovery", "shard {} resumes with candidates that it never had", shard);
+  }
+  if (set != set_of(shard)) shards_[shard].set = set;
+}
+
+CandidateSet SetOracle::set_of(uint32_t shard) const {
+  const auto found = shards_.find(shard);
+  return found == shards_.end() ? CandidateSet() : found->second.set;
+}
+
+const Proposal* SetOracle::record_of(uint32_t shard, const CandidateSet& set) const {
+  const auto found = shards_.find(shard);
+  if (found == shards_.end()) return nullptr;
+  const Proposal* last = nullptr;
+  for (const auto& [had, by] : found->second.history) {
+    if (had == set) last = by;
+  }
+  return last;
+}
+
+ownership::Candidates::List SetOracle::candidates_of(uint32_t shard) const {
+  const CandidateSet set = set_of(shard);
+  if (set.version == 0) return harness_.layout.candidates().of(shard);
+  return {set.servers.begin(), set.servers.end()};
+}
+
+bool SetOracle::allows(uint32_t shard, ServerId server) const {
+  const auto candidates = candidates_of(shard);
+  return candidates.empty() || std::ranges::count(candidates, server);
+}
+
+}  // namespace tenure::sim

@@ -1,0 +1,44 @@
+#pragma once
+
+#include "lab/sim/harness.h"
+#include "lab/sim/proposals.h"
+#include "pod/calls.h"
+
+namespace tenure::sim {
+
+// The Auditor's record of the candidates that groups' logs have given their shards, and of the
+// requests that may have led to them.
+class SetOracle {
+ public:
+  using Entry = pod::SetCandidatesCall::Entry;
+  using IsInTenure = std::function<bool(ServerId primary, Epoch)>;
+
+  explicit SetOracle(Harness& harness) : harness_(harness) {}
+
+  void asked(std::optional<ServerId> primary, const Entry& entry);
+  // Fails the run unless some request was entitled to it at this point of the log.
+  void decided(uint32_t shard, const ownership::ServerList& servers, const Proposal& by,
+               const IsInTenure& is_in_tenure);
+  // A recovery may go back to any that the shard has had.
+  void go_back(uint32_t shard, const ownership::CandidateSet& set);
+
+  // Version 0 if it has none.
+  ownership::CandidateSet set_of(uint32_t shard) const;
+  // The last record that gave it this one, if any did.
+  const Proposal* record_of(uint32_t shard, const ownership::CandidateSet& set) const;
+  // By its set, or else by the newest map.
+  ownership::Candidates::List candidates_of(uint32_t shard) const;
+  bool allows(uint32_t shard, ServerId server) const;
+
+ private:
+  struct Shard {
+    ownership::CandidateSet set;
+    std::vector<std::pair<std::optional<ServerId>, Entry>> requests;
+    std::vector<std::pair<ownership::CandidateSet, const Proposal*>> history;
+  };
+
+  Harness& harness_;
+  std::map<uint32_t, Shard> shards_;
+};
+
+}  // namespace tenure::sim
