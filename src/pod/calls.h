@@ -23,6 +23,14 @@ inline constexpr uint64_t kMaxTicksAhead = 64;
 
 using CallId = Strong<struct CallTag, uint64_t>;
 
+class CallIds {
+ public:
+  CallId next() { return ++last_; }
+
+ private:
+  CallId last_;
+};
+
 inline constexpr char kBusyMessage[] =
     "the pod has more work than it can do on time; send less, or retry after a pause";
 

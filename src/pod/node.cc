@@ -14,10 +14,10 @@ void Node::begin_step(Now now) { parts_->begin_step(now); }
 
 Instant Node::end_step() { return parts_->end_step(); }
 
-void Node::note_queue_delay(Duration length) { parts_->context.admission.note_queue_delay(length); }
+void Node::note_queue_delay(Duration length) { parts_->admission.note_queue_delay(length); }
 
 void Node::on_message(ServerId from, ByteView message) {
-  if (from.value < parts_->context.layout.servers()) parts_->batcher.receive({from}, message);
+  if (from.value < parts_->layout.servers()) parts_->batcher.receive({from}, message);
 }
 
 void Node::on_closed(ServerId process) {
@@ -28,7 +28,7 @@ void Node::on_closed(ServerId process) {
 }
 
 void Node::on_reply(ServerId memory, memory::Reply reply) {
-  parts_->context.memories.on_reply(memory, std::move(reply));
+  parts_->memories.on_reply(memory, std::move(reply));
 }
 
 Node::Accepted Node::propose(ProposeCall call, Done<Answers> done) {
@@ -91,10 +91,10 @@ Node::Accepted Node::watch(WatchCall call, WatchSink sink) {
 }
 
 tl::expected<void, Rejection> Node::keep_alive(const KeepAliveCall& call) {
-  return parts_->context.daemons.take(call);
+  return parts_->daemons.take(call);
 }
 
-void Node::note_daemon_silence() { parts_->context.daemons.note_silence(); }
+void Node::note_daemon_silence() { parts_->daemons.note_silence(); }
 
 void Node::resume(CallId watch) { parts_->watches.resume(watch); }
 
@@ -105,13 +105,12 @@ void Node::cancel(CallId call) {
 
 bool Node::ready() const { return parts_->home.fitness() != Fitness::kUnfit; }
 
-const Layout& Node::layout() const { return parts_->context.layout; }
+const Layout& Node::layout() const { return parts_->layout; }
 
 Readiness Node::readiness() const {
-  const Context& context = parts_->context;
-  Readiness readiness{.ready = ready(), .time = context.clock.time()};
-  for (const GroupId group : context.layout.groups_in(context.home)) {
-    if (context.routes.claim_on(group)) readiness.near_groups.push_back(group);
+  Readiness readiness{.ready = ready(), .time = parts_->clock.time()};
+  for (const GroupId group : layout().groups_in(parts_->context.home)) {
+    if (parts_->routes.claim_on(group)) readiness.near_groups.push_back(group);
   }
   return readiness;
 }
@@ -122,7 +121,7 @@ ServerStatus Node::own_status() const {
   return own == cell.end() ? ServerStatus{parts_->context.self} : *own;
 }
 
-const VerdictLog& Node::verdicts() const { return parts_->context.membership.verdicts(); }
+const VerdictLog& Node::verdicts() const { return parts_->membership.verdicts(); }
 
 uint32_t Node::incarnation() const { return parts_->context.incarnation; }
 

@@ -1,25 +1,38 @@
 #include "pod/parts.h"
 
 #include "base/overloaded.h"
+#include "consensus/quorum.h"
 
 namespace tenure::pod {
 
+Node::Parts::Parts(const Layout& first_layout, const Tuning& given_tuning, ServerId self,
+                   uint64_t seed, Now now, Network& network, Observer& observer)
+    : layout(first_layout),
+      tuning(given_tuning),
+      network(network),
+      observer(observer),
+      clock(Pace(tuning), host_clocks, consensus::majority_of(layout.shape().replicas), now),
+      context{layout, tuning, clock, self, seed} {}
+
 void Node::Parts::begin_step(Now now) {
-  context.clock.begin_step(now);
-  context.membership.advance();
+  clock.begin_step(now);
+  membership.advance();
   for_each_cell_state([](CellState& cell_state) { cell_state.begin_step(); });
   watches.begin_step();
 }
 
 Instant Node::Parts::end_step() {
-  Clock& clock = context.clock;
+  for_each_cell_state([&](CellState& cell_state) {
+    for (const auto& [report, heard] : cell_state.board().take_sightings())
+      membership.take(report, heard);
+  });
   const Pace& pace = context.pace;
   // A clock that has been set back beats at once too, unless it was only nudged.
   if (clock.time() >= last_beat_ + pace.beat || clock.time() < last_beat_ - pace.retry) beat();
   Instant due;
   do {
     due = advance();
-    context.memories.flush();
+    memories.flush();
     batcher.flush();
   } while (batcher.receive_local() || news() != news_seen_ || batcher.has_unannounced_mail());
   return clock.sleep_until(std::min(due, clock.instant_of(last_beat_ + pace.beat)));
@@ -34,9 +47,7 @@ CellState* Node::Parts::cell_state_in(CellId cell) {
 
 void Node::Parts::deliver(const Path& from, Item item) {
   std::visit(Overloaded{[&](Signal& signal) {
-                          if (from.via) return;
-                          map_cache.hear_of(signal.map_version, from.to);
-                          gossip.take(from.to, signal);
+                          if (!from.via) take(from.to, signal);
                         },
                         [&](Query& query) {
                           take({from, std::move(query)});
@@ -53,6 +64,26 @@ void Node::Parts::deliver(const Path& from, Item item) {
              item);
 }
 
+void Node::Parts::take(ServerId from, const Signal& signal) {
+  map_cache.hear_of(signal.map_version, from);
+  for (const Report& report : signal.reports) {
+    // Its stamp may be from a wrong clock, but what its sender says of itself is fresh.
+    membership.take(report, report.server == from ? clock.now() - context.pace.beat : kLongAgo);
+  }
+  for (const Route& route : signal.routes) routes.take(route);
+  gossip.take(from, signal);
+}
+
+void Node::Parts::take(const CellState::Review& review) {
+  for (const auto& [process, health] : review.findings) {
+    membership.declare(process, health);
+    if (!is_death(health)) continue;
+    observer.on_verdict(membership.report_of(process));
+    gossip.hurry();
+  }
+  for (const auto& [group, ballot] : review.claims) routes.note_claim(group, ballot);
+}
+
 void Node::Parts::take(Incoming incoming) {
   const GroupId group = incoming.query.group;
   if (const auto* census = std::get_if<CensusRequest>(&incoming.query.request)) {
@@ -61,25 +92,25 @@ void Node::Parts::take(Incoming incoming) {
     }
   } else if (std::holds_alternative<MapRequest>(incoming.query.request)) {
     batcher.respond(incoming, reconciler.map_status());
-  } else if (group.value < context.layout.groups()) {
-    CellState* cell_state = cell_state_in(context.layout.cell_of(group));
+  } else if (group.value < layout.groups()) {
+    CellState* cell_state = cell_state_in(layout.cell_of(group));
     if (GroupState* group_state = cell_state ? cell_state->group_state(group) : nullptr)
       group_state->take(std::move(incoming));
   }
 }
 
 void Node::Parts::beat() {
-  const Duration late = context.clock.time() - (last_beat_ + context.pace.beat);
-  context.admission.note_beat(late);
-  if (context.membership.take_wrong_verdict()) context.clock.note_wrong_verdict();
-  context.clock.note_lateness(std::max(late, home.board().round_trip()));
-  context.clock.correct();
-  last_beat_ = context.pace.last_beat(context.clock.time());
+  const Duration late = clock.time() - (last_beat_ + context.pace.beat);
+  admission.note_beat(late);
+  if (membership.take_wrong_verdict()) clock.note_wrong_verdict();
+  clock.note_lateness(std::max(late, home.board().round_trip()));
+  clock.correct();
+  last_beat_ = context.pace.last_beat(clock.time());
   ++beats_;
 
-  context.membership.issue();
-  for (const Death& verdict : context.membership.verdicts().take_news()) {
-    context.observer.on_death_news(verdict);
+  membership.issue();
+  for (const Death& verdict : membership.take_death_news()) {
+    observer.on_death_news(verdict);
   }
   prober.beat();
   gossip.beat();
@@ -99,12 +130,12 @@ void Node::Parts::beat() {
 }
 
 void Node::Parts::clear_stale_routes() {
-  for (GroupId group; group.value < context.layout.groups(); ++group) {
-    const Ballot ballot = context.routes.of(group).ballot;
+  for (GroupId group; group.value < layout.groups(); ++group) {
+    const Ballot ballot = routes.of(group).ballot;
     if (ballot == Ballot() || consensus::proposer_of(ballot) != context.self) continue;
-    CellState* cell_state = cell_state_in(context.layout.cell_of(group));
+    CellState* cell_state = cell_state_in(layout.cell_of(group));
     const GroupState* group_state = cell_state ? cell_state->group_state(group) : nullptr;
-    if (!group_state || group_state->claim() != ballot) context.routes.clear(group);
+    if (!group_state || group_state->claim() != ballot) routes.clear(group);
   }
 }
 
@@ -116,9 +147,9 @@ void Node::Parts::follow_map() {
   map_log.advance();
   std::optional<Layout> newer = map_cache.take_newer();
   if (!newer) return;
-  context.layout = *std::move(newer);
-  context.observer.on_map(context.layout);
-  context.membership.rearrange();
+  layout = *std::move(newer);
+  observer.on_map(layout);
+  membership.rearrange();
   prober.rearrange();
   map_log.rearrange();
   for_each_cell_state([](CellState& cell_state) { cell_state.rearrange(); });
@@ -130,17 +161,45 @@ Instant Node::Parts::advance() {
   review();
   // Verdicts leave first, since this process's own failovers will take a while.
   const bool spreads_news = is_on_duty() || !rescue.rescued_cells().empty();
-  gossip.advance(spreads_news);
+  spread_news(spreads_news);
 
-  Instant due = context.membership.gathering_ends();
-  for_each_cell_state([&](CellState& cell_state) { due = std::min(due, cell_state.advance()); });
+  Instant due = membership.gathering_ends();
+  for_each_cell_state([&](CellState& cell_state) { due = std::min(due, advance(cell_state)); });
   due = std::min({due, watches.deliver(), fanout_cache.advance(), subscriptions.advance()});
   router.advance();
-  return std::min({due, gossip.advance(spreads_news), prober.advance(), context.daemons.due()});
+  return std::min({due, spread_news(spreads_news), prober.advance(), daemons.due()});
+}
+
+Instant Node::Parts::advance(CellState& cell_state) {
+  const Instant due = cell_state.advance();
+  for (const auto& group_state : cell_state.group_states()) {
+    if (const auto claim = group_state->claim()) routes.note_claim(group_state->group(), *claim);
+  }
+  if (cell_state.note_claims()) {
+    membership.issue();
+    cell_state.board().beat_out_of_turn();
+  }
+  return std::min(due, cell_state.monitor().advance());
+}
+
+Instant Node::Parts::spread_news(bool leads) {
+  // A failover may be waiting to hear that this process has outlived the victim.
+  if (membership.owes_sign()) {
+    const WallTime doubt = membership.doubt_before();
+    const bool is_new_doubt = std::exchange(doubt_answered_, doubt) != doubt;
+    if (is_new_doubt || gossip.has_answers_to_send()) membership.issue();
+    if (is_new_doubt) gossip.tell_own_cell();
+  }
+  return gossip.advance(leads);
 }
 
 void Node::Parts::review() {
-  if (context.daemons.review()) gossip.tell_own_cell();
+  const DaemonMonitor::News of_daemons = daemons.review();
+  if (of_daemons.has_cold_start_changed) membership.touch();
+  if (of_daemons.sign) {
+    membership.issue(*of_daemons.sign);
+    gossip.tell_own_cell();
+  }
   const bool has_news = std::exchange(news_seen_, news()) != news();
   if (has_news) {
     rescue.review(is_on_duty() ? ring.watch_wards(gossip.is_astir()) : std::vector<CellId>());
@@ -148,17 +207,15 @@ void Node::Parts::review() {
   bool is_well = false;
   for_each_cell_state(
       [&](CellState& cell_state) { is_well |= cell_state.fitness() == Fitness::kPrompt; });
-  for_each_cell_state([&](CellState& cell_state) {
-    if (cell_state.review(has_news, is_well)) gossip.hurry();
-  });
-  const Sign& own = context.membership.own();
+  for_each_cell_state([&](CellState& cell_state) { take(cell_state.review(has_news, is_well)); });
+  const Sign& own = membership.own();
   if (own.fitness != home.fitness() || own.leads != home.leads_cell()) {
-    context.membership.issue(home.fitness(), home.leads_cell());
+    membership.issue(home.fitness(), home.leads_cell());
   }
 }
 
 uint64_t Node::Parts::news() const {
-  return beats_ + context.membership.version() + prober.version() + context.memories.exits_heard();
+  return beats_ + membership.version() + prober.version() + memories.exits_heard();
 }
 
 // One that is cut off from the board takes itself for the only one there.

@@ -14,8 +14,7 @@ namespace tenure::pod {
 // turns in a step.
 struct Node::Parts {
   Parts(const Layout& layout, const Tuning& tuning, ServerId self, uint64_t seed, Now now,
-        Network& network, Observer& observer)
-      : context(layout, tuning, self, seed, now, network, observer) {}
+        Network& network, Observer& observer);
 
   void begin_step(Now now);
   Instant end_step();
@@ -41,42 +40,67 @@ struct Node::Parts {
 
   template <typename Begin>
   Node::Accepted accept(Begin begin) {
-    const CallId id = context.next_call();
+    const CallId id = call_ids.next();
     return begin(id).map([id] { return id; });
   }
 
-  Context context;
-  Batcher batcher{context, [this](const Path& from, Item item) { deliver(from, std::move(item)); }};
-  Prober prober{context.layout, context.pace, context.clock, context.self};
-  Ring ring{context.layout, context.membership, prober, context.home};
-  Gossip gossip{context, prober, ring};
-  Relays relays{context, batcher, ring};
-  CellState home{context, batcher, relays, prober, context.home};
-  Rescue rescue{context, prober, [this](CellId cell) {
-                  return std::make_unique<CellState>(context, batcher, relays, prober, cell);
+  // A part can write only what it is given without const. Those below read the map, the clock, the
+  // membership view and the routes, and say what they have found. Only this class writes them.
+  Layout layout;
+  const Tuning tuning;
+  Network& network;
+  Observer& observer;
+  HostClocks host_clocks{Memories::longest_quiet(tuning)};
+  Clock clock;
+  const Context context;
+  Membership membership{layout, context.pace, clock, context.self, context.incarnation};
+  Routes routes{layout, membership};
+  DaemonMonitor daemons{layout, tuning, clock, membership, context.self};
+  Admission admission{layout, tuning, clock};
+  CallIds call_ids;
+
+  Memories memories{tuning, clock, host_clocks, network, mix(context.seed + 2)};
+  Batcher batcher{context, network, memories, std::bind_front(&Parts::deliver, this)};
+  Prober prober{layout, context.pace, clock, context.self};
+  Ring ring{layout, membership, prober, context.home};
+  Gossip gossip{context, membership, routes, network, prober, ring};
+  Relays relays{context, routes, memories, batcher, ring};
+
+  const LeaderServices services{membership, daemons, routes, admission,
+                                memories,   batcher, relays, observer};
+  CellState home{context, services, prober, context.home};
+  Rescue rescue{context, membership, routes, prober, [this](CellId cell) {
+                  return std::make_unique<CellState>(context, services, prober, cell);
                 }};
-  Router router{context, batcher, prober, ring};
-  Splitter splitter{context, router};
-  Subscriptions subscriptions{context, batcher, ring};
+
+  Router router{context, membership, routes, batcher, prober, ring};
+  Splitter splitter{context, membership, admission, router};
+  Subscriptions subscriptions{context, membership, batcher, ring};
   FanoutCache fanout_cache{context, batcher, router, subscriptions};
   Watches watches{context, router, subscriptions};
-  MapCache map_cache{context, batcher};
+
+  MapCache map_cache{context, memories, observer, batcher};
   MapLog map_log{context, relays, map_cache};
-  Reconciler reconciler{context, ring, splitter, map_log};
+  Reconciler reconciler{context, membership, call_ids, ring, splitter, map_log};
 
  private:
   void deliver(const Path& from, Item item);
+  void take(ServerId from, const Signal& signal);
   void take(Incoming incoming);
+  void take(const CellState::Review& review);
   void beat();
   void clear_stale_routes();
   void follow_map();
   Instant advance();
+  Instant advance(CellState& cell_state);
+  Instant spread_news(bool leads);
   void review();
   // Rises with anything that may change who is judged dead, or who should lead.
   uint64_t news() const;
   bool is_on_duty() const;
 
-  WallTime last_beat_ = context.pace.last_beat(context.clock.time());
+  WallTime last_beat_ = context.pace.last_beat(clock.time());
+  WallTime doubt_answered_;
   uint64_t beats_ = 0;
   uint64_t news_seen_ = 0;
 };

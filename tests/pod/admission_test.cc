@@ -48,7 +48,8 @@ class AdmissionTest : public testing::Test {
   const Duration epoch = layout.shape().epoch;
   const Tuning tuning{.timeout = 60ms, .least_quota = 16'384, .first_quota = 200'000};
   Now now{Instant(1h), layout.tick_of(Epoch(100))};
-  Clock clock{Pace(tuning), tuning.patience, 3, now};
+  HostClocks hosts{tuning.patience};
+  Clock clock{Pace(tuning), hosts, 3, now};
   Admission admission{layout, tuning, clock};
 
   Duration fixed = 4ms;

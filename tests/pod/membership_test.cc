@@ -73,7 +73,7 @@ TEST_F(MembershipTest, EachDeathIsRememberedOnceWithWhatCameOfIt) {
   EXPECT_TRUE(verdicts[0].was_undone);
   EXPECT_EQ(verdicts[1].cause, Death::Cause::kExited);
   EXPECT_FALSE(verdicts[1].was_undone);
-  EXPECT_EQ(membership.verdicts().take_news().size(), 1);
+  EXPECT_EQ(membership.take_death_news().size(), 1);
 }
 
 TEST_F(MembershipTest, OnlyTheNewestDeathsAreRememberedButAllAreCounted) {

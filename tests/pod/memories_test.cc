@@ -16,9 +16,10 @@ struct DeafNetwork : Network {
 // A leader may write through a place that its process holds only for a rescue.
 TEST(Memories, OperationsTimeOutWhenTheirPlaceIsGivenUp) {
   const Tuning tuning;
-  Clock clock(Pace(tuning), 1s, 3, {Instant(1h), WallTime(2h)});
+  HostClocks hosts(1s);
+  Clock clock(Pace(tuning), hosts, 3, {Instant(1h), WallTime(2h)});
   DeafNetwork network;
-  Memories memories(tuning, clock, network, 1);
+  Memories memories(tuning, clock, hosts, network, 1);
   Lifetime caller;
   int timed_out = 0;
   memories.post(ServerId(8), Memories::kGroupLane, memory::Read{}, caller.watch(),

@@ -20,7 +20,8 @@ class PassingTime : public testing::Test {
   const Pace pace{Tuning{.heartbeat = 10ms, .timeout = 50ms}};
   const ServerId self{0};
   Now now{Instant(1h), WallTime(2h)};
-  Clock clock{pace, 1s, 3, now};
+  HostClocks hosts{1s};
+  Clock clock{pace, hosts, 3, now};
 };
 
 }  // namespace tenure::pod

@@ -81,7 +81,8 @@ TEST_F(RingTest, GossipPassesOverADeadCell) {
 TEST(Prober, SendsNoMoreThanItsBudgetInABeat) {
   const Layout layout = Layout::make(shape_of(1000)).value();
   const Pace pace{Tuning()};
-  const Clock clock(pace, 1s, 3, {});
+  const HostClocks hosts(1s);
+  const Clock clock(pace, hosts, 3, {});
   Prober prober(layout, pace, clock, ServerId(0));
   for (ServerId id; id.value < layout.servers(); ++id) prober.probe(id);
   EXPECT_EQ(prober.take_due().size(), 256);

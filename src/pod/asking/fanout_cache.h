@@ -18,7 +18,8 @@ namespace tenure::pod {
 // changes, so any process may be a fan-out cache, and one that dies takes nothing with it.
 class FanoutCache {
  public:
-  FanoutCache(Context& context, Batcher& batcher, Router& router, Subscriptions& subscriptions)
+  FanoutCache(const Context& context, Batcher& batcher, Router& router,
+              Subscriptions& subscriptions)
       : context_(context), batcher_(batcher), router_(router), subscriptions_(subscriptions) {}
 
   void take(const Path& from, Subscription subscription);
@@ -50,7 +51,7 @@ class FanoutCache {
   void close_idle();
   Duration linger() const;
 
-  Context& context_;
+  const Context& context_;
   Batcher& batcher_;
   Router& router_;
   Subscriptions& subscriptions_;

@@ -40,7 +40,7 @@ class Feeds::Source : public std::enable_shared_from_this<Source> {
   Feeds& feeds_;
 };
 
-Feeds::Feeds(Context& context, Router& router, Subscriptions& subscriptions)
+Feeds::Feeds(const Context& context, Router& router, Subscriptions& subscriptions)
     : context_(context),
       router_(router),
       subscriptions_(subscriptions),

@@ -19,7 +19,7 @@ class Feeds {
   class Source;
   using Held = std::shared_ptr<Source>;
 
-  Feeds(Context& context, Router& router, Subscriptions& subscriptions);
+  Feeds(const Context& context, Router& router, Subscriptions& subscriptions);
 
   Held open(const Feed::Key& key);
   static Feed& feed_of(const Held& held);
@@ -52,7 +52,7 @@ class Feeds {
   void keep(Source& source, const GroupSet& groups, size_t entries);
   void forget_old();
 
-  Context& context_;
+  const Context& context_;
   Router& router_;
   Subscriptions& subscriptions_;
   std::map<Feed::Key, Weak> shared_;

@@ -7,7 +7,7 @@ constexpr size_t kEnoughEntriesInDelivery = 1 << 18;
 
 }  // namespace
 
-Page::Page(Context& context, Router& router, Subscriptions& subscriptions, Topic topic,
+Page::Page(const Context& context, Router& router, Subscriptions& subscriptions, Topic topic,
            std::vector<int32_t> primaries)
     : context_(context),
       router_(router),

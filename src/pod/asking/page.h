@@ -13,7 +13,7 @@ namespace tenure::pod {
 class Page {
  public:
   // For these primaries, from the slices' fan-out caches. With none: for all, from the leaders.
-  Page(Context& context, Router& router, Subscriptions& subscriptions, Topic topic,
+  Page(const Context& context, Router& router, Subscriptions& subscriptions, Topic topic,
        std::vector<int32_t> primaries);
   Page(const Page&) = delete;
   Page& operator=(const Page&) = delete;
@@ -38,7 +38,7 @@ class Page {
   std::span<const ShardValue> shards_of(int32_t primary) const;
   GroupSet first_few(const GroupSet& groups, std::span<const int32_t> primaries) const;
 
-  Context& context_;
+  const Context& context_;
   Router& router_;
   Subscriptions& subscriptions_;
   const Topic topic_;

@@ -10,12 +10,15 @@ constexpr int kLateInEpoch = 4;
 }  // namespace
 
 // Ids start at random, so that an answer to an earlier life of this process matches nothing.
-Router::Router(Context& context, Batcher& batcher, Prober& prober, Ring& ring)
+Router::Router(const Context& context, const Membership& membership, const Routes& routes,
+               Batcher& batcher, Prober& prober, Ring& ring)
     : context_(context),
+      membership_(membership),
+      routes_(routes),
       batcher_(batcher),
       prober_(prober),
       ring_(ring),
-      last_id_(context.random.next() >> 1),
+      last_id_(mix(context.seed + 1) >> 1),
       absences_(context.layout.groups()) {}
 
 QueryId Router::ask(GroupId group, Request request, Instant not_before, OnReply on_reply) {
@@ -96,8 +99,7 @@ void Router::on_response(Response response) {
 }
 
 void Router::advance() {
-  const uint64_t news =
-      context_.routes.version() + context_.membership.version() + prober_.version();
+  const uint64_t news = routes_.version() + membership_.version() + prober_.version();
   if (std::exchange(news_seen_, news) == news && !is_review_due_) return;
   is_review_due_ = false;
   std::erase_if(open_, [&](const auto& entry) { return entry.second.ends_at < context_.now(); });
@@ -133,7 +135,7 @@ Instant Router::late_after(Instant not_before) const {
 }
 
 std::optional<Router::Route> Router::route_for(const Open& open) {
-  const auto claim = open.group ? context_.routes.claim_on(*open.group) : std::nullopt;
+  const auto claim = open.group ? routes_.claim_on(*open.group) : std::nullopt;
   const bool is_late = context_.now() >= open.late_at;
   CellId cell = open.needs_leader ? context_.layout.cell_of(*open.group) : open.cell;
   if (claim) {
@@ -170,7 +172,7 @@ Path Router::path_to(ServerId process) {
   if (!prober_.ignores(process)) return {process};
   prober_.probe(process);
   // One that has died is not heard of after it stopped answering.
-  if (context_.membership.heard(process) <= prober_.ignores_since(process)) return {process};
+  if (membership_.heard(process) <= prober_.ignores_since(process)) return {process};
   const CellId cell = context_.layout.cell_of(process);
   if (batcher_.can_mail_to(cell)) return {process, context_.self};
   ring_.watch(cell);
@@ -180,7 +182,7 @@ Path Router::path_to(ServerId process) {
 bool Router::is_abandoned(GroupId group) {
   Absence& absence = absences_[group.value];
   const Instant now = context_.now();
-  if (context_.routes.claim_on(group)) {
+  if (routes_.claim_on(group)) {
     absence.since = kNever;
     return false;
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include "pod/core/membership.h"
+#include "pod/core/routes.h"
 #include "pod/delivery/batcher.h"
 #include "pod/liveness/ring.h"
 
@@ -16,7 +18,8 @@ class Router {
   // Returns false to have the request asked again later.
   using OnReply = std::function<bool(Reply&)>;
 
-  Router(Context& context, Batcher& batcher, Prober& prober, Ring& ring);
+  Router(const Context& context, const Membership& membership, const Routes& routes,
+         Batcher& batcher, Prober& prober, Ring& ring);
 
   // No answer is expected before `not_before`.
   QueryId ask(GroupId group, Request request, Instant not_before, OnReply on_reply);
@@ -64,7 +67,9 @@ class Router {
   Path path_to(ServerId process);
   void send_if_due(Open& open);
 
-  Context& context_;
+  const Context& context_;
+  const Membership& membership_;
+  const Routes& routes_;
   Batcher& batcher_;
   Prober& prober_;
   Ring& ring_;

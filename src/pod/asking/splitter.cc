@@ -37,8 +37,13 @@ void fill_in(Answers& answers, std::span<const uint32_t> entries, const Values& 
 
 }  // namespace
 
-Splitter::Splitter(Context& context, Router& router)
-    : context_(context), router_(router), part_of_group_(context.layout.groups(), kNoPart) {}
+Splitter::Splitter(const Context& context, const Membership& membership, const Admission& admission,
+                   Router& router)
+    : context_(context),
+      membership_(membership),
+      admission_(admission),
+      router_(router),
+      part_of_group_(context.layout.groups(), kNoPart) {}
 
 Accepted Splitter::propose(CallId id, const ProposeCall& call, std::function<void(Answers)> done) {
   const Layout& layout = context_.layout;
@@ -100,8 +105,7 @@ Accepted Splitter::read(CallId id, const ReadCall& call, std::function<void(Answ
 Accepted Splitter::begin(CallId id, const Batch& batch, std::function<void(Answers)> done) {
   const size_t size = batch.shards.size();
   if (Accepted known = check_shards(batch.shards); !known) return known;
-  const Duration wait =
-      std::max(context_.admission.admit_call(), batch.backoffs.of_most(batch.shards));
+  const Duration wait = std::max(admission_.admit_call(), batch.backoffs.of_most(batch.shards));
   if (wait > 0ns) return busy_for(wait);
 
   const auto answers = std::make_shared<Answers>(
@@ -325,7 +329,7 @@ Accepted Splitter::status(CallId id, std::function<void(PodStatus)> done,
   Accepted accepted = open(id, context_.now() + context_.tuning.timeout * 4, 0,
                            [this, pod, done = std::move(done)] {
                              pod->time = context_.clock.time();
-                             pod->verdicts = context_.membership.verdicts().newest();
+                             pod->verdicts = membership_.verdicts().newest();
                              done(std::move(*pod));
                            });
   if (!accepted) return accepted;

@@ -4,6 +4,8 @@
 #include "pod/asking/objection.h"
 #include "pod/asking/rejection.h"
 #include "pod/asking/router.h"
+#include "pod/core/admission.h"
+#include "pod/core/membership.h"
 
 namespace tenure::pod {
 
@@ -11,7 +13,8 @@ namespace tenure::pod {
 // answers together again.
 class Splitter {
  public:
-  Splitter(Context& context, Router& router);
+  Splitter(const Context& context, const Membership& membership, const Admission& admission,
+           Router& router);
 
   Accepted propose(CallId id, const ProposeCall& call, std::function<void(Answers)> done);
   Accepted read(CallId id, const ReadCall& call, std::function<void(Answers)> done);
@@ -113,7 +116,9 @@ class Splitter {
   void put_off(Call& call);
   void finish(CallId id);
 
-  Context& context_;
+  const Context& context_;
+  const Membership& membership_;
+  const Admission& admission_;
   Router& router_;
   Backoffs from_proposals_{context_};
   Backoffs from_reads_{context_};

@@ -30,7 +30,7 @@ Accepted Splitter::ask_by_group(CallId id, std::span<const uint32_t> shards, Ins
                                 const std::function<Request(const Part&)>& request,
                                 std::function<void(std::vector<Answer>)> done) {
   if (Accepted known = check_shards(shards); !known) return known;
-  if (const Duration wait = context_.admission.admit_call(); wait > 0ns) return busy_for(wait);
+  if (const Duration wait = admission_.admit_call(); wait > 0ns) return busy_for(wait);
   const auto answers = std::make_shared<std::vector<Answer>>(shards.size(), if_unavailable);
   Accepted accepted = open_until(id, deadline, shards.size(),
                                  [answers, done = std::move(done)] { done(std::move(*answers)); });

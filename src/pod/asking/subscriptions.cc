@@ -21,8 +21,13 @@ uint32_t slices_in(const Layout& layout) {
 uint32_t slice_of(const Layout& layout, CellId cell) { return cell.value / cells_in_slice(layout); }
 
 // Ids start at random, so that a delivery to an earlier life of this process matches nothing.
-Subscriptions::Subscriptions(Context& context, Batcher& batcher, const Ring& ring)
-    : context_(context), batcher_(batcher), ring_(ring), last_id_(mix(context.incarnation) >> 1) {}
+Subscriptions::Subscriptions(const Context& context, const Membership& membership, Batcher& batcher,
+                             const Ring& ring)
+    : context_(context),
+      membership_(membership),
+      batcher_(batcher),
+      ring_(ring),
+      last_id_(mix(context.incarnation) >> 1) {}
 
 SubscriptionId Subscriptions::place(std::optional<uint32_t> slice, Topic topic,
                                     std::vector<int32_t> primaries, OnDelivery on_delivery) {
@@ -118,8 +123,7 @@ void Subscriptions::shun_if_silent(Open& open) {
 }
 
 void Subscriptions::probe_shunned() {
-  std::erase_if(shunned_,
-                [&](const auto& entry) { return context_.membership.is_dead(entry.first); });
+  std::erase_if(shunned_, [&](const auto& entry) { return membership_.is_dead(entry.first); });
   for (auto& [fanout_cache, shunned] : shunned_) {
     if (context_.now() < shunned.probe_at) continue;
     shunned.probe_at = context_.now() + context_.tuning.timeout * 4;
@@ -142,7 +146,7 @@ ServerId Subscriptions::fanout_cache_of_slice(uint32_t slice) const {
     const CellId cell((end + layout.cells() - back) % layout.cells());
     const auto members = layout.servers_in(cell);
     for (auto member = members.rbegin(); member != members.rend(); ++member) {
-      if (*member == ring_.leader_of(cell) || context_.membership.is_dead(*member)) continue;
+      if (*member == ring_.leader_of(cell) || membership_.is_dead(*member)) continue;
       if (!shunned_.contains(*member)) return *member;
       if (++shunned == kMostShunned) return context_.self;
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "pod/core/membership.h"
 #include "pod/delivery/batcher.h"
 #include "pod/liveness/ring.h"
 
@@ -22,7 +23,8 @@ class Subscriptions {
   // subscriptions, but not withdraw any.
   using OnDelivery = std::function<void(Delivery&)>;
 
-  Subscriptions(Context& context, Batcher& batcher, const Ring& ring);
+  Subscriptions(const Context& context, const Membership& membership, Batcher& batcher,
+                const Ring& ring);
 
   // With the fan-out cache of this slice, or else with that of this process's cell. The
   // subscription starts with no groups, costs nothing while it has none, and stands until it is
@@ -60,7 +62,8 @@ class Subscriptions {
   ServerId fanout_cache_of_cell() const;
   ServerId fanout_cache_of_slice(uint32_t slice) const;
 
-  Context& context_;
+  const Context& context_;
+  const Membership& membership_;
   Batcher& batcher_;
   const Ring& ring_;
   SubscriptionId last_id_;

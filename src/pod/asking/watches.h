@@ -14,7 +14,7 @@ namespace tenure::pod {
 // fan-out cache, since every server may have such a watch.
 class Watches {
  public:
-  Watches(Context& context, Router& router, Subscriptions& subscriptions)
+  Watches(const Context& context, Router& router, Subscriptions& subscriptions)
       : context_(context), feeds_(context, router, subscriptions) {}
 
   Accepted begin(CallId id, const WatchCall& call, WatchSink sink);
@@ -49,7 +49,7 @@ class Watches {
   void follow(CallId id, Watch& watch);
   Feed::Key key_for(const Watch& watch, Topic topic) const;
 
-  Context& context_;
+  const Context& context_;
   Feeds feeds_;
   std::map<CallId, Watch> watches_;
   std::map<std::optional<int32_t>, size_t> filters_;  // How many watches have each.

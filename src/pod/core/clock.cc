@@ -11,12 +11,12 @@ constexpr int kBeatsToForgetVerdict = 32;
 
 }  // namespace
 
-Clock::Clock(const Pace& pace, Duration shelf_life, size_t voters, Now now)
+Clock::Clock(const Pace& pace, const HostClocks& hosts, size_t voters, Now now)
     : pace_(pace),
       monotonic_(now.instant),
       now_(now.instant),
       voters_(voters),
-      hosts_(shelf_life),
+      hosts_(hosts),
       own_time_(now.wall),
       offset_(now.wall.time_since_epoch() - now.instant.time_since_epoch()) {}
 

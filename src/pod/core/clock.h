@@ -15,7 +15,7 @@ namespace tenure::pod {
 class Clock {
  public:
   // `voters`: how many hosts must have answered for their median to count.
-  Clock(const Pace& pace, Duration shelf_life, size_t voters, Now now);
+  Clock(const Pace& pace, const HostClocks& hosts, size_t voters, Now now);
 
   void begin_step(Now now);
   // Translates to the monotonic clock.
@@ -40,12 +40,8 @@ class Clock {
   // For something that has happened: no later than now(), and allowing for the last pause.
   Instant instant_of_past(WallTime when) const;
 
-  // A host has told its time, in answer to what was asked then, on the monotonic clock.
-  void note_host(ServerId host, WallTime time, Instant asked) {
-    hosts_.note(host, time, asked, monotonic_);
-  }
   const HostClocks& hosts() const { return hosts_; }
-  // Once a beat: makes time() follow them.
+  // Once a beat: makes time() follow the hosts.
   void correct();
 
  private:
@@ -65,7 +61,7 @@ class Clock {
   Instant wrong_verdict_at_ = kLongAgo;
   double rate_ = 1;
   size_t voters_;
-  HostClocks hosts_;
+  const HostClocks& hosts_;
   bool has_median_ = false;
   WallTime own_time_;
   Duration offset_;  // From the monotonic clock to time().

@@ -53,21 +53,17 @@ Instant DaemonMonitor::late_at() const {
   return heard_ + ttl_ + (is_silent_ ? 0ns : tuning_.patience);
 }
 
-bool DaemonMonitor::review() {
-  if (!tuning_.keepalive) return false;
+DaemonMonitor::News DaemonMonitor::review() {
+  if (!tuning_.keepalive) return {};
   const Instant now = clock_.now();
   if (own_.is_calling() && now >= suspect_at_) own_.state = State::kSuspect;
   if (own_.is_calling() && now >= late_at()) own_.state = State::kLate;
   // By then the others have had the same news as this process, and will not act on half of it.
   own_.is_past_cold_start = warm_since_ <= now - tuning_.timeout;
-  const bool has_changed = own_ != membership_.own().daemon;
-  if (has_changed) membership_.issue(own_);
-
-  if (is_cold() && is_cold_start_over()) {
-    warm_since_ = now;
-    membership_.touch();
-  }
-  return has_changed;
+  News news{.has_cold_start_changed = is_cold() && is_cold_start_over()};
+  if (own_ != membership_.own().daemon) news.sign = own_;
+  if (news.has_cold_start_changed) warm_since_ = now;
+  return news;
 }
 
 bool DaemonMonitor::is_cold_start_over() {

@@ -17,15 +17,18 @@ namespace tenure::pod {
 class DaemonMonitor {
  public:
   DaemonMonitor(const Layout& layout, const Tuning& tuning, const Clock& clock,
-                Membership& membership, ServerId self)
+                const Membership& membership, ServerId self)
       : layout_(layout), tuning_(tuning), clock_(clock), membership_(membership), self_(self) {}
 
   tl::expected<void, Rejection> take(const KeepAliveCall& call);
   // The last call's time is over, and no other is waiting to be read. Silence is counted only up to
   // here, since it may be the thread that reads them that is late.
   void note_silence() { is_silent_ = true; }
-  // Issues a new sign if anything has changed, and returns whether it did.
-  bool review();
+  struct News {
+    std::optional<DaemonSign> sign;  // If the process's sign of life says something else.
+    bool has_cold_start_changed = false;
+  };
+  News review();
   Instant due() const;
 
   // What a server's daemon leaves of its life as a primary.
@@ -43,7 +46,7 @@ class DaemonMonitor {
   const Layout& layout_;
   const Tuning& tuning_;
   const Clock& clock_;
-  Membership& membership_;
+  const Membership& membership_;
   const ServerId self_;
 
   DaemonSign own_;

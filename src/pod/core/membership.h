@@ -62,7 +62,9 @@ class Membership {
   uint64_t version() const { return version_; }
   // Whether a process has outlived a verdict since this was last asked.
   bool take_wrong_verdict() { return std::exchange(has_wrong_verdict_, false); }
-  VerdictLog& verdicts() { return verdicts_; }
+  const VerdictLog& verdicts() const { return verdicts_; }
+  // The deaths that have come into the log since this was last asked.
+  std::vector<Death> take_death_news() { return verdicts_.take_news(); }
   // Makes it rise, since the same reports have come to mean something else.
   void touch() { ++version_; }
 

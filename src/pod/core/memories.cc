@@ -34,9 +34,11 @@ bool is_under_grant(const memory::Verb& verb) {
 
 }  // namespace
 
-Memories::Memories(const Tuning& tuning, Clock& clock, Network& network, uint64_t first_id)
+Memories::Memories(const Tuning& tuning, const Clock& clock, HostClocks& host_clocks,
+                   Network& network, uint64_t first_id)
     : tuning_(tuning),
       clock_(clock),
+      host_clocks_(host_clocks),
       network_(network),
       born_(clock.now()),
       first_id_(first_id >> 1),
@@ -241,7 +243,7 @@ void Memories::complete(ServerId memory, Link& link, const memory::Reply& reply,
   // A grant is written to the disk, so it is newer word of that than the host's last info.
   if (node.mapped().is_grant && completion.status == memory::Status::kOk)
     link.info.disk_failing = false;
-  clock_.note_host(memory, reply.time, node.mapped().asked);
+  note_time(memory, reply.time, node.mapped().asked);
   Answer answer{completion.status, reply.incarnation, completion.highest_key,
                 std::move(completion.data)};
   if (!node.mapped().caller.expired()) node.mapped().done(answer);

@@ -25,7 +25,8 @@ class Memories {
   static constexpr Lane kGroupLane = Lane::kGroups;
 
   // `first_id` must differ from life to life, so that no reply to an earlier one is taken for new.
-  Memories(const Tuning& tuning, Clock& clock, Network& network, uint64_t first_id);
+  Memories(const Tuning& tuning, const Clock& clock, HostClocks& host_clocks, Network& network,
+           uint64_t first_id);
 
   // A memory that works is heard from at least this often.
   static Duration longest_quiet(const Tuning& tuning);
@@ -37,6 +38,10 @@ class Memories {
 
   void post(ServerId memory, Lane lane, memory::Verb verb, Lifetime::Watch caller, OnAnswer done);
   void on_reply(ServerId memory, memory::Reply reply);
+  // A host has told its time, here or through a relay. `asked` is on the monotonic clock.
+  void note_time(ServerId memory, WallTime time, Instant asked) {
+    host_clocks_.note(memory, time, asked, clock_.monotonic());
+  }
   void flush();
   // Large writes should leave at once: the memories can start on them, and the next ones reuse
   // their RAM instead of touching more.
@@ -110,7 +115,8 @@ class Memories {
 
   const Tuning& tuning_;
   const Pace pace_{tuning_};
-  Clock& clock_;
+  const Clock& clock_;
+  HostClocks& host_clocks_;
   Network& network_;
   Instant born_;
   memory::OpId first_id_;

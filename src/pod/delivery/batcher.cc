@@ -36,7 +36,7 @@ bool Batcher::has_unannounced_mail() const {
 
 void Batcher::flush() {
   for (auto& [process, message] : unhurried_) {
-    if (!message.empty()) context_.network.leave(process, std::move(message));
+    if (!message.empty()) network_.leave(process, std::move(message));
   }
   unhurried_.clear();
   for (auto& [path, message] : outgoing_) {
@@ -47,7 +47,7 @@ void Batcher::flush() {
 
 void Batcher::dispatch(const Path& path, Bytes message) {
   if (path.to == context_.self) return to_self_.push_back(std::move(message));
-  if (!path.via) return context_.network.send(path.to, std::move(message));
+  if (!path.via) return network_.send(path.to, std::move(message));
 
   const Bytes forwarded =
       encode(Item(Forwarded{context_.self, *path.via, path.to, std::move(message)}));
@@ -55,7 +55,7 @@ void Batcher::dispatch(const Path& path, Bytes message) {
   if (path.via == path.to || context_.layout.cell_of(*path.via) == context_.home) {
     return mail(context_.home).send(forwarded);
   }
-  context_.network.send(*path.via, forwarded);
+  network_.send(*path.via, forwarded);
 }
 
 void Batcher::receive(const Path& from, ByteView message) {
@@ -102,7 +102,7 @@ void Batcher::forward(Forwarded forwarded, bool from_mail) {
   if (const bool to_cell_mate = layout.cell_of(to) == context_.home; from_mail == to_cell_mate)
     return;
   Bytes message = encode(Item(std::move(forwarded)));
-  if (from_mail) return context_.network.send(to, std::move(message));
+  if (from_mail) return network_.send(to, std::move(message));
   mail(context_.home).send(message);
 }
 

@@ -2,8 +2,10 @@
 
 #include <functional>
 
+#include "pod/core/memories.h"
 #include "pod/core/messages.h"
 #include "pod/liveness/mail.h"
+#include "pod/world.h"
 
 namespace tenure::pod {
 
@@ -13,10 +15,11 @@ class Batcher {
  public:
   using Deliver = std::function<void(const Path& from, Item item)>;
 
-  Batcher(Context& context, Deliver deliver) : context_(context), deliver_(std::move(deliver)) {}
+  Batcher(const Context& context, Network& network, Memories& memories, Deliver deliver)
+      : context_(context), network_(network), memories_(memories), deliver_(std::move(deliver)) {}
 
   // On the board of that cell.
-  Mail& mail(CellId cell) { return mails_.try_emplace(cell, context_).first->second; }
+  Mail& mail(CellId cell) { return mails_.try_emplace(cell, context_, memories_).first->second; }
   bool has_unannounced_mail() const;
   bool can_mail_to(CellId cell) const { return mails_.contains(cell) && mails_.at(cell).is_open(); }
 
@@ -36,7 +39,9 @@ class Batcher {
   void dispatch(const Path& path, Bytes message);
   void forward(Forwarded forwarded, bool from_mail);
 
-  Context& context_;
+  const Context& context_;
+  Network& network_;
+  Memories& memories_;
   Deliver deliver_;
   std::map<CellId, Mail> mails_;  // They outlast visits, so that readers can keep their place.
   std::map<Path, Bytes> outgoing_;

@@ -26,8 +26,14 @@ bool may_relay(const memory::Verb& verb) {
 }  // namespace
 
 // Ids differ from life to life, so that an answer to an earlier one matches nothing.
-Relays::Relays(Context& context, Batcher& batcher, Ring& ring)
-    : context_(context), batcher_(batcher), ring_(ring), last_id_(mix(context.incarnation) >> 1) {}
+Relays::Relays(const Context& context, const Routes& routes, Memories& memories, Batcher& batcher,
+               Ring& ring)
+    : context_(context),
+      routes_(routes),
+      memories_(memories),
+      batcher_(batcher),
+      ring_(ring),
+      last_id_(mix(context.incarnation) >> 1) {}
 
 void Relays::want(ServerId memory) {
   const auto [way, is_new] = ways_.try_emplace(memory);
@@ -59,7 +65,7 @@ void Relays::tend(ServerId memory, Way& way) {
     probe(memory, *stand_in);
   }
   for (const GroupId group : layout.groups_in(cell)) {
-    const auto leader = context_.routes.leader_of(group);
+    const auto leader = routes_.leader_of(group);
     if (leader && layout.cell_of(*leader) != cell) return probe(memory, *leader);
   }
 }
@@ -80,7 +86,7 @@ void Relays::probe(ServerId memory, ServerId neighbour) {
          Way& way = found->second;
          auto info = answer.ok() ? memory::parse_info(answer.data) : std::nullopt;
          if (!info) return;
-         context_.clock.note_host(memory, info->time, asked);
+         memories_.note_time(memory, info->time, asked);
          const Duration lapse = context_.now() - way.answered;
          if (way.relay != neighbour && lapse < context_.pace.suspicion) return;
          if (way.relay != neighbour || lapse > context_.tuning.timeout) drop_relay(memory, way);
@@ -92,8 +98,8 @@ void Relays::probe(ServerId memory, ServerId neighbour) {
 
 void Relays::post(ServerId memory, memory::Verb verb, Lifetime::Watch caller, OnAnswer done) {
   if (is_at_hand(memory)) {
-    return context_.memories.post(memory, Memories::kGroupLane, std::move(verb), std::move(caller),
-                                  std::move(done));
+    return memories_.post(memory, Memories::kGroupLane, std::move(verb), std::move(caller),
+                          std::move(done));
   }
   const auto way = ways_.find(memory);
   send(way == ways_.end() ? memory : way->second.relay.value_or(memory), memory, std::move(verb),
@@ -117,7 +123,7 @@ void Relays::give_up(const std::function<bool(const Pending&)>& is_hopeless) {
 
 Contact Relays::contact(ServerId memory) const {
   const auto way = ways_.find(memory);
-  if (is_at_hand(memory) || way == ways_.end()) return context_.memories.contact(memory);
+  if (is_at_hand(memory) || way == ways_.end()) return memories_.contact(memory);
   const Duration silence = context_.now() - way->second.answered;
   if (silence > context_.tuning.timeout * 2) return Contact::kSilent;
   return silence > context_.pace.suspicion ? Contact::kLate : Contact::kPrompt;
@@ -125,8 +131,7 @@ Contact Relays::contact(ServerId memory) const {
 
 const memory::HostInfo& Relays::last_info(ServerId memory) const {
   const auto way = ways_.find(memory);
-  return is_at_hand(memory) || way == ways_.end() ? context_.memories.last_info(memory)
-                                                  : way->second.info;
+  return is_at_hand(memory) || way == ways_.end() ? memories_.last_info(memory) : way->second.info;
 }
 
 void Relays::take(const Path& from, RelayedOp relayed_op) {
@@ -140,8 +145,8 @@ void Relays::take(const Path& from, RelayedOp relayed_op) {
     Answer no_place{memory::Status::kNotAttached};
     return report(no_place);
   }
-  context_.memories.post(relayed_op.memory, Memories::kGroupLane, std::move(relayed_op.verb),
-                         lifetime_.watch(), std::move(report));
+  memories_.post(relayed_op.memory, Memories::kGroupLane, std::move(relayed_op.verb),
+                 lifetime_.watch(), std::move(report));
 }
 
 void Relays::take(RelayedOpDone done) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include "pod/core/memories.h"
+#include "pod/core/routes.h"
 #include "pod/delivery/batcher.h"
 #include "pod/liveness/ring.h"
 
@@ -13,7 +15,8 @@ namespace tenure::pod {
 // carries, since the host applies only the next operation under the current key.
 class Relays {
  public:
-  Relays(Context& context, Batcher& batcher, Ring& ring);
+  Relays(const Context& context, const Routes& routes, Memories& memories, Batcher& batcher,
+         Ring& ring);
 
   // Keeps a way to the memory open for a few beats.
   void want(ServerId memory);
@@ -51,11 +54,11 @@ class Relays {
             OnAnswer done);
   void give_up(const std::function<bool(const Pending&)>& is_hopeless);
   void drop_relay(ServerId memory, Way& way);
-  bool is_at_hand(ServerId memory) const {
-    return context_.memories.contact(memory) != Contact::kSilent;
-  }
+  bool is_at_hand(ServerId memory) const { return memories_.contact(memory) != Contact::kSilent; }
 
-  Context& context_;
+  const Context& context_;
+  const Routes& routes_;
+  Memories& memories_;
   Batcher& batcher_;
   Ring& ring_;
   std::map<ServerId, Way> ways_;

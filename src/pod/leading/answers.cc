@@ -96,6 +96,12 @@ void for_each_predecessor(const ownership::Table& table, uint32_t index, Epoch e
   }
 }
 
+bool is_within(const Request& request, uint32_t shards) {
+  bool within = true;
+  for_each_index(request, [&](uint32_t index) { within &= index < shards; });
+  return within;
+}
+
 }  // namespace
 
 Epoch epoch_of(const Request& request) {
@@ -117,10 +123,10 @@ size_t entries_of(const Request& request) {
       request);
 }
 
-bool is_within(const Request& request, uint32_t shards) {
-  bool within = true;
-  for_each_index(request, [&](uint32_t index) { within &= index < shards; });
-  return within;
+bool is_valid(const Request& request, uint32_t shards) {
+  // Epoch 0 stands for the newest, which only a read or a watch can ask for.
+  const auto* propose = std::get_if<ProposeRequest>(&request);
+  return is_within(request, shards) && !(propose && propose->epoch == Epoch(0));
 }
 
 Values settled_values(const ownership::Table& table, Epoch epoch, const Request& request) {

@@ -1,16 +1,28 @@
 // Answers to requests, given the table of the epoch that they ask about.
 #pragma once
 
+#include "base/planted.h"
 #include "ownership/table.h"
 #include "pod/core/messages.h"
 
 namespace tenure::pod {
 
+inline bool is_watch(const Incoming& incoming) {
+  return std::holds_alternative<WatchRequest>(incoming.query.request);
+}
+
+// So that beats stay on time, each queue is served only so far before other groups have a turn.
+inline uint64_t end_of_slice(uint64_t effort) {
+  constexpr uint64_t kEffortInSlice = 1 << 13;
+  return planted(Bug::kAnswerAllAtOnce) ? UINT64_MAX : effort + kEffortInSlice;
+}
+
 // The epoch that a proposal, read or watch is about.
 Epoch epoch_of(const Request& request);
-// How many shards a request names, and whether all of them exist.
+// How many shards a request names.
 size_t entries_of(const Request& request);
-bool is_within(const Request& request, uint32_t shards);
+// Whether a peer in good order could have sent it to a group of so many shards.
+bool is_valid(const Request& request, uint32_t shards);
 
 // For a proposal or read about an epoch that has not settled.
 Values early_values(const ownership::Table& table, const Request& request);

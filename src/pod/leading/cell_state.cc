@@ -8,17 +8,20 @@ namespace {
 // A millisecond or two. Beats leave only between steps, and a leader whose beats are late is
 // deposed.
 constexpr uint64_t kMostEffortInStep = 1 << 16;
+// A handover within these shares of an epoch comes after one seal's answers, and has time to finish
+// before the next seal.
+constexpr double kHandoverFrom = 0.125;
+constexpr double kHandoverUntil = 0.625;
 
 }  // namespace
 
-CellState::CellState(Context& context, Batcher& batcher, Relays& relays, Prober& prober,
+CellState::CellState(const Context& context, const LeaderServices& services, Prober& prober,
                      CellId cell)
     : context_(context),
-      batcher_(batcher),
-      relays_(relays),
+      services_(services),
       cell_(cell),
-      board_(context, cell, batcher.mail(cell)),
-      monitor_(context, prober, cell, board_) {
+      board_(context, services.membership, services.memories, cell, services.batcher.mail(cell)),
+      monitor_(context, services.membership, services.memories, prober, cell, board_) {
   open_group_states();
 }
 
@@ -45,9 +48,8 @@ void CellState::open_group_states() {
       return group_state && group_state->group() == group;
     });
     const bool is_new = old == before.end();
-    group_states_.push_back(is_new
-                                ? std::make_unique<GroupState>(context_, batcher_, relays_, group)
-                                : std::move(*old));
+    group_states_.push_back(is_new ? std::make_unique<GroupState>(context_, services_, group)
+                                   : std::move(*old));
     group_states_.back()->rearrange();
     held_at_.push_back(is_new ? context_.now() : held_before[old - before.begin()]);
     rounds_.push_back(consensus::round_of(group_states_.back()->claim().value_or(Ballot())));
@@ -66,86 +68,93 @@ void CellState::beat() {
   }
 }
 
-bool CellState::review(bool news, bool is_well) {
+CellState::Review CellState::review(bool news, bool is_well) {
   // A newcomer has its places one by one, and starts to warm up as soon as it has enough.
   news |= fitness_ == Fitness::kUnfit && board_.fitness() != Fitness::kUnfit;
-  if (!board_.take_news() && !news && !monitor_.is_due()) return false;
+  if (!board_.take_news() && !news && !monitor_.is_due()) return {};
   fitness_ = board_.fitness();
   // A leader is judged by its commits as well as its beats.
   if (fitness_ == Fitness::kPrompt && std::ranges::any_of(group_states_, &GroupState::is_stalled)) {
     fitness_ = Fitness::kSlow;
   }
-  const bool has_found_death = monitor_.review(is_well);
-  consider();
-  return has_found_death;
+  return {.findings = monitor_.review(is_well), .claims = consider()};
 }
 
 Instant CellState::advance() {
-  const uint64_t membership = context_.membership.version();
+  const uint64_t membership = services_.membership.version();
   if (std::exchange(membership_seen_, membership) != membership) {
     for (const auto& group_state : group_states_) group_state->wake();
   }
   const Instant due = advance_group_states();
-  context_.memories.flush();
+  services_.memories.flush();
+  return due;
+}
+
+bool CellState::note_claims() {
   for (size_t slot = 0; slot < group_states_.size(); ++slot) {
     rounds_[slot] = consensus::round_of(group_states_[slot]->claim().value_or(Ballot()));
   }
-  board_.announce(rounds_, fitness_);
-  return std::min(due, monitor_.advance());
+  return board_.note_claims(rounds_, fitness_);
 }
 
 Instant CellState::advance_group_states() {
   Instant due = kNever;
   for (size_t turn = 0; turn < group_states_.size(); ++turn) {
     if (effort_in_step_ >= kMostEffortInStep) return context_.now();
-    const uint64_t before = context_.effort;
     due = std::min(due, group_states_[next_slot_]->advance());
-    effort_in_step_ += context_.effort - before;
+    effort_in_step_ += group_states_[next_slot_]->take_effort();
     next_slot_ = (next_slot_ + 1) % group_states_.size();
   }
   return due;
 }
 
-void CellState::consider() {
+std::vector<CellState::Claim> CellState::consider() {
   if (context_.layout.is_removed(context_.self)) {
     leads_cell_ = false;
-    return;
+    return {};
   }
   auto line = contenders(std::nullopt);
   const size_t place = place_in_line(line, line.front());
-  for (size_t slot = 0; slot < group_states_.size(); ++slot) consider(slot, place);
-  if (cell_ != context_.home || !monitor_.as_of()) return;
+  std::vector<Claim> claims;
+  for (size_t slot = 0; slot < group_states_.size(); ++slot) {
+    if (const auto claim = consider(slot, place))
+      claims.push_back({group_states_[slot]->group(), *claim});
+  }
+  if (cell_ != context_.home || !monitor_.as_of()) return claims;
   std::erase_if(line, [](const Contender& contender) { return contender.outsider; });
   leads_cell_ = place_in_line(line, line.front()) == 0;
+  return claims;
 }
 
-void CellState::consider(size_t slot, size_t place) {
+std::optional<Ballot> CellState::consider(size_t slot, size_t place) {
   GroupState& group_state = *group_states_[slot];
   // A newcomer cannot tell yet who is absent.
   if (!monitor_.as_of()) {
     held_at_[slot] = context_.now();
-    return;
+    return std::nullopt;
   }
   const std::vector<Contender> line = contenders(slot);
   const Contender& self = line.front();
   if (const Contender* holder = holder_of(line)) {
     held_at_[slot] = context_.now();
-    context_.routes.note_claim(group_state.group(), *holder->claim);
     if (holder != &self && group_state.claim() && group_state.claim() < holder->claim) {
       group_state.resign(fmt::format("process {} has a higher ballot", holder->process));
     }
     // A working leader hands over where it disturbs no seal.
     const bool is_good_time = holder == &self || holder->fitness > self.fitness || is_mid_epoch();
-    return group_state.stand(place == 0 && is_good_time);
+    group_state.stand(place == 0 && is_good_time);
+    return holder->claim;
   }
   // In a pod that is just starting, there is time to wait for whoever comes first in the line.
   const Duration timeout = context_.pace.timeout;
   if (self.order != 0 && context_.layout.is_starting_at(context_.clock.time() + timeout)) {
     held_at_[slot] = context_.now();
-    return group_state.stand(false);
+    group_state.stand(false);
+    return std::nullopt;
   }
   // Those further back try in their turn, in case they reach memories that the first does not.
   group_state.stand(context_.now() - held_at_[slot] >= timeout * static_cast<int>(place));
+  return std::nullopt;
 }
 
 std::vector<Contender> CellState::contenders(std::optional<size_t> slot) const {
@@ -173,7 +182,8 @@ std::vector<Contender> CellState::contenders(std::optional<size_t> slot) const {
 bool CellState::is_mid_epoch() const {
   const Duration epoch = context_.layout.shape().epoch;
   const Duration into = context_.clock.time() - context_.layout.tick_of(context_.current_epoch());
-  return epoch < context_.pace.timeout || (into > epoch / 8 && into < epoch * 5 / 8);
+  return epoch < context_.pace.timeout ||
+         (into > epoch * kHandoverFrom && into < epoch * kHandoverUntil);
 }
 
 GroupState* CellState::group_state(GroupId group) {
@@ -185,14 +195,14 @@ std::vector<ServerStatus> CellState::census() const {
   std::vector<ServerStatus> servers;
   for (const ServerId id : context_.layout.servers_in(cell_)) {
     ServerStatus& server = servers.emplace_back(ServerStatus{id});
-    const Instant heard = std::max(board_.heard(id), context_.membership.heard(id));
+    const Instant heard = std::max(board_.heard(id), services_.membership.heard(id));
     // The last read of the board may be a beat old.
     const bool is_heard = context_.now() - heard <= context_.pace.timeout + context_.pace.beat;
-    server.process_up = id == context_.self || (is_heard && !context_.membership.is_dead(id));
+    server.process_up = id == context_.self || (is_heard && !services_.membership.is_dead(id));
     server.longest_stall = board_.longest_stall(id);
     if (server.process_up && context_.tuning.keepalive) {
-      server.daemon = context_.membership.report_of(id).sign.daemon;
-      server.daemon->is_past_cold_start |= !context_.daemons.is_cold();
+      server.daemon = services_.membership.report_of(id).sign.daemon;
+      server.daemon->is_past_cold_start |= !services_.daemons.is_cold();
     }
     const Clock& clock = context_.clock;
     if (id == context_.self) {
@@ -202,15 +212,15 @@ std::vector<ServerStatus> CellState::census() const {
       server.process_skew = board_.presences().at(id).beat.skew;
       server.process_version = board_.presences().at(id).beat.program_version;
     }
-    server.memory_up = context_.memories.contact(id) != Contact::kSilent;
+    server.memory_up = services_.memories.contact(id) != Contact::kSilent;
     if (!server.memory_up) continue;
     server.memory_skew =
         clock.hosts().time_of(id, clock.monotonic()).value_or(clock.time()) - clock.time();
-    server.incarnation = context_.memories.last_info(id).incarnation;
-    server.disk_failing = context_.memories.last_info(id).disk_failing;
-    server.disk = context_.memories.last_info(id).disk;
-    server.memory_version = context_.memories.last_info(id).program_version;
-    server.remote_accessors = context_.memories.last_info(id).remote_accessors;
+    server.incarnation = services_.memories.last_info(id).incarnation;
+    server.disk_failing = services_.memories.last_info(id).disk_failing;
+    server.disk = services_.memories.last_info(id).disk;
+    server.memory_version = services_.memories.last_info(id).program_version;
+    server.remote_accessors = services_.memories.last_info(id).remote_accessors;
   }
   return servers;
 }

@@ -6,24 +6,36 @@
 
 namespace tenure::pod {
 
-// A process's presence in one cell, its own or one that it rescues: a place on the board, and an
+// A process's presence in one cell, its own or one that it rescues: a place on the board, and a
 // group state for each group.
 //
 // A cell has one leader, the first in line of those on the board, and it leads all of the cell's
 // groups. The others, each in turn, try any group that it leaves without a leader.
 class CellState {
  public:
-  CellState(Context& context, Batcher& batcher, Relays& relays, Prober& prober, CellId cell);
+  struct Claim {
+    GroupId group;
+    Ballot ballot;
+  };
+  // What a look at the board has shown, for the membership view and the routes.
+  struct Review {
+    std::vector<Monitor::Finding> findings;
+    std::vector<Claim> claims;
+  };
+
+  CellState(const Context& context, const LeaderServices& services, Prober& prober, CellId cell);
 
   void begin_step();
   // Follows the context's layout: opens and closes group states.
   void rearrange();
   void beat();
   // Judges the cell's processes and decides what to stand for, if there is `news` or the board has
-  // some. `is_well`: this process is prompt in some cell. Returns whether it has found a death.
-  bool review(bool news, bool is_well);
+  // some. `is_well`: this process is prompt in some cell.
+  Review review(bool news, bool is_well);
   // Returns when to call again.
   Instant advance();
+  // Tells the board what it leads now. Returns whether that calls for a beat out of turn.
+  bool note_claims();
 
   GroupState* group_state(GroupId group);
   const std::vector<std::unique_ptr<GroupState>>& group_states() const { return group_states_; }
@@ -40,15 +52,15 @@ class CellState {
   // In turn, for as long as the step has effort left.
   Instant advance_group_states();
   void open_group_states();
-  void consider();
-  void consider(size_t slot, size_t place);
+  std::vector<Claim> consider();
+  // Returns the claim that stands on the group, if any.
+  std::optional<Ballot> consider(size_t slot, size_t place);
   // This process first, then the others present. Without a slot, claims on any group count.
   std::vector<Contender> contenders(std::optional<size_t> slot) const;
   bool is_mid_epoch() const;
 
-  Context& context_;
-  Batcher& batcher_;
-  Relays& relays_;
+  const Context& context_;
+  const LeaderServices& services_;
   CellId cell_;
   Board board_;
   Monitor monitor_;

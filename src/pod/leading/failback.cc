@@ -13,9 +13,13 @@ constexpr uint64_t kSealsPerIdleLook = 8;
 
 using ownership::Life;
 
-Failback::Failback(Context& context, GroupId group, const ownership::Table& table,
-                   ownership::CandidatesOf candidates)
-    : context_(context), group_(group), table_(table), candidates_(std::move(candidates)) {}
+Failback::Failback(const Context& context, GroupId group, const ownership::Table& table,
+                   ownership::CandidatesOf candidates, uint64_t& effort)
+    : context_(context),
+      group_(group),
+      table_(table),
+      candidates_(std::move(candidates)),
+      effort_(effort) {}
 
 void Failback::note(Lives lives, std::span<const uint32_t> incarnations) {
   lives_.assign(lives.begin(), lives.end());
@@ -68,7 +72,7 @@ Imbalance Failback::rebalance(Lives lives, bool confirmed) {
 }
 
 std::vector<ownership::Assignment> Failback::moves(Lives lives, size_t most) {
-  context_.effort += table_.values().size();
+  effort_ += table_.values().size();
   return moves_home(table_, {lives, candidates_, group_.value, most});
 }
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "ownership/homing.h"
+#include "pod/calls.h"
 #include "pod/core/context.h"
 
 namespace tenure::pod {
@@ -14,8 +15,8 @@ class Failback {
   // At most this share of a group's shards goes home in one epoch.
   static constexpr size_t kEpochsForAll = 64;
 
-  Failback(Context& context, GroupId group, const ownership::Table& table,
-           ownership::CandidatesOf candidates);
+  Failback(const Context& context, GroupId group, const ownership::Table& table,
+           ownership::CandidatesOf candidates, uint64_t& effort);
 
   // Both are by server. An incarnation that is 0, or left out, is unknown.
   void note(Lives lives, std::span<const uint32_t> incarnations);
@@ -32,10 +33,11 @@ class Failback {
 
   std::vector<ownership::Assignment> moves(Lives lives, size_t most);
 
-  Context& context_;
+  const Context& context_;
   GroupId group_;
   const ownership::Table& table_;
   ownership::CandidatesOf candidates_;
+  uint64_t& effort_;
   std::vector<ownership::Life> lives_;
   std::vector<Run> runs_;
   bool is_rebalancing_ = false;

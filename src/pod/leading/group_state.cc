@@ -22,16 +22,15 @@ GroupState::Term::Term(GroupState& group_state, consensus::TakeoverPlan plan)
                return last_epoch_at_risk(context, ledger.table(), ticked);
              }),
       leader(group_state, ledger, std::move(plan)),
-      request_queue(group_state.context_, group_state.batcher_, group_state.group(), leader,
-                    ledger),
-      log_exporter(group_state, group_state.batcher_, leader) {}
+      assigner(group_state.context_, group_state.services_.membership,
+               group_state.services_.daemons, group_state.group(), ledger.table(),
+               group_state.effort_),
+      request_queue(group_state.context_, group_state.services_, group_state.group(), leader,
+                    ledger, assigner, group_state.effort_),
+      log_exporter(group_state, group_state.services_.batcher, leader) {}
 
-GroupState::GroupState(Context& context, Batcher& batcher, Relays& relays, GroupId group)
-    : context_(context),
-      batcher_(batcher),
-      relays_(relays),
-      settings_(settings_for(context, group)),
-      campaign_(*this, context.random) {}
+GroupState::GroupState(const Context& context, const LeaderServices& services, GroupId group)
+    : context_(context), services_(services), settings_(settings_for(context, group)) {}
 
 void GroupState::rearrange() {
   settings_ = settings_for(context_, group());
@@ -42,7 +41,7 @@ void GroupState::rearrange() {
 
 void GroupState::reach_out() {
   if (!goal_) return;
-  for (const ServerId memory : context_.layout.servers_in(*goal_)) relays_.want(memory);
+  for (const ServerId memory : context_.layout.servers_in(*goal_)) services_.relays.want(memory);
 }
 
 std::optional<Ballot> GroupState::claim() const {
@@ -53,7 +52,7 @@ bool GroupState::is_stalled() const {
   if (!term_ || goal_ || !term_->leader.leading() || term_->leader.idle()) return false;
   const consensus::Members& members = term_->leader.members();
   const size_t answering = std::ranges::count_if(members, [&](const consensus::Member& member) {
-    return context_.memories.answers_within(member.memory, context_.pace.suspicion);
+    return services_.memories.answers_within(member.memory, context_.pace.suspicion);
   });
   return answering < consensus::majority_of(members.size());
 }
@@ -84,16 +83,16 @@ void GroupState::take(Incoming incoming) {
       answer.stranded =
           stranded_shard(context_.layout, group(), term_->ledger.table(), asked->leaving);
     }
-    return batcher_.respond(incoming, std::move(answer));
+    return services_.batcher.respond(incoming, std::move(answer));
   }
   if (const auto* vouch = std::get_if<VouchRequest>(&request)) {
     campaign_.vouch_for(vouch->memories);
-    return batcher_.respond(incoming, status());
+    return services_.batcher.respond(incoming, status());
   }
   if (std::holds_alternative<RecoverRequest>(request)) return recover(std::move(incoming));
   if (!term_) return;
   if (!std::holds_alternative<WatchRequest>(request) && has_slow_disk()) {
-    batcher_.respond(incoming, Delayed{});
+    services_.batcher.respond(incoming, Delayed{});
   }
   std::holds_alternative<LogRequest>(request) ? term_->log_exporter.take(std::move(incoming))
                                               : term_->request_queue.take(std::move(incoming));
@@ -125,7 +124,6 @@ void GroupState::campaign() {
 
 void GroupState::serve() {
   consensus::Leader& leader = term_->leader;
-  context_.routes.note_claim(group(), leader.ballot());
   leader.advance();
   if (leader.leading()) {
     campaign_.note_success();
@@ -138,7 +136,7 @@ void GroupState::serve() {
     term_->log_exporter.advance();
   }
   leader.flush();
-  context_.memories.flush_if_heavy();
+  services_.memories.flush_if_heavy();
   if (leader.ending()) end_term(*leader.ending());
 }
 
@@ -194,13 +192,13 @@ GroupStatus GroupState::status_by_pre_vote() const {
 void GroupState::recover(Incoming incoming) {
   const RecoverCall& call = std::get<RecoverRequest>(incoming.query.request).call;
   if (term_ && term_->leader.leading()) {
-    return batcher_.respond(incoming,
-                            recall_recovery(context_, term_->ledger.table(), call.confirmed));
+    return services_.batcher.respond(
+        incoming, recall_recovery(context_, term_->ledger.table(), call.confirmed));
   }
   if (!term_) {
     if (!campaign_.refusal()) return;
-    const Recovery recovery = weigh_recovery(context_, *campaign_.refusal(), call);
-    if (!call.confirmed || !recovery.possible) return batcher_.respond(incoming, recovery);
+    const Recovery recovery = weigh_recovery(context_, services_, *campaign_.refusal(), call);
+    if (!call.confirmed || !recovery.possible) return services_.batcher.respond(incoming, recovery);
     term_ = std::make_unique<Term>(
         *this, campaign_.begin_recovery(ballot_above_all(context_), vouch_in(call)));
     term_->recover_after = call.after_epoch;
@@ -211,7 +209,7 @@ void GroupState::recover(Incoming incoming) {
 
 void GroupState::note(Event event, std::string_view detail) {
   if (event == Event::kResumedOnTrust) trust_alarm_until_ = now() + kTrustAlarmLasts;
-  context_.observer.on_event(event, group(), detail);
+  services_.observer.on_event(event, group(), detail);
 }
 
 void GroupState::post(ServerId memory, memory::Verb verb, Lifetime::Watch caller, OnAnswer done) {
@@ -220,10 +218,10 @@ void GroupState::post(ServerId memory, memory::Verb verb, Lifetime::Watch caller
     done(answer);
   };
   if (is_far(memory)) {
-    return relays_.post(memory, std::move(verb), std::move(caller), std::move(woken));
+    return services_.relays.post(memory, std::move(verb), std::move(caller), std::move(woken));
   }
-  context_.memories.post(memory, Memories::kGroupLane, std::move(verb), std::move(caller),
-                         std::move(woken));
+  services_.memories.post(memory, Memories::kGroupLane, std::move(verb), std::move(caller),
+                          std::move(woken));
 }
 
 }  // namespace tenure::pod

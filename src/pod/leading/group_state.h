@@ -2,9 +2,9 @@
 
 #include "consensus/campaign.h"
 #include "ownership/ledger.h"
-#include "pod/delivery/relays.h"
 #include "pod/leading/log_exporter.h"
 #include "pod/leading/request_queue.h"
+#include "pod/leading/services.h"
 
 namespace tenure::pod {
 
@@ -12,7 +12,7 @@ namespace tenure::pod {
 // holds a pre-vote, takes over if it allows, and leads until it is deposed.
 class GroupState : public consensus::Environment {
  public:
-  GroupState(Context& context, Batcher& batcher, Relays& relays, GroupId group);
+  GroupState(const Context& context, const LeaderServices& services, GroupId group);
 
   GroupId group() const { return settings_.group; }
   std::optional<Ballot> claim() const;
@@ -33,6 +33,8 @@ class GroupState : public consensus::Environment {
   void wake() { due_ = kLongAgo; }
   // Returns when to call again.
   Instant advance();
+  // Roughly, how many values it has handled since this was last asked.
+  uint64_t take_effort() { return std::exchange(effort_, 0); }
 
  private:
   // All that lives and dies with one ballot.
@@ -41,6 +43,7 @@ class GroupState : public consensus::Environment {
 
     ownership::Ledger ledger;
     consensus::Leader leader;
+    Assigner assigner;
     RequestQueue request_queue;
     LogExporter log_exporter;
     Epoch recover_after;                // As in RecoverCall.
@@ -62,25 +65,28 @@ class GroupState : public consensus::Environment {
   Instant now() const override { return context_.now(); }
   void post(ServerId memory, memory::Verb verb, Lifetime::Watch caller, OnAnswer done) override;
   Contact contact(ServerId memory) const override {
-    return is_far(memory) ? relays_.contact(memory) : context_.memories.contact_for_groups(memory);
+    return is_far(memory) ? services_.relays.contact(memory)
+                          : services_.memories.contact_for_groups(memory);
   }
   const memory::HostInfo& last_info(ServerId memory) const override {
-    return is_far(memory) ? relays_.last_info(memory) : context_.memories.last_info(memory);
+    return is_far(memory) ? services_.relays.last_info(memory)
+                          : services_.memories.last_info(memory);
   }
   Instant silent_since(ServerId memory) const override {
-    return is_far(memory) ? now() : context_.memories.silent_since(memory);
+    return is_far(memory) ? now() : services_.memories.silent_since(memory);
   }
   void note(Event event, std::string_view detail) override;
 
-  Context& context_;
-  Batcher& batcher_;
-  Relays& relays_;
+  const Context& context_;
+  const LeaderServices& services_;
   consensus::Settings settings_;
   std::optional<CellId> goal_;  // While the group is moving.
   Instant due_ = kNever;
 
   bool standing_ = false;
-  consensus::Campaign campaign_;
+  uint64_t effort_ = 0;
+  Random random_ = context_.random_for(settings_.group.value);
+  consensus::Campaign campaign_{*this, random_};
   Instant complain_at_ = kLongAgo;
   Instant trust_alarm_until_ = kLongAgo;
   std::unique_ptr<Term> term_;

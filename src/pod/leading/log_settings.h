@@ -1,5 +1,6 @@
 #pragma once
 
+#include "consensus/environment.h"
 #include "pod/core/context.h"
 
 namespace tenure::pod {

@@ -59,31 +59,31 @@ std::string doubt_about_clock(const Context& context, consensus::Findings findin
 
 // Their signals would have told of a newer map, or the notices in their memories, whether this
 // process reads them or a neighbour that leads there.
-bool hears_other_cells(const Context& context) {
+bool hears_other_cells(const Context& context, const LeaderServices& services) {
   const Layout& layout = context.layout;
   const auto is_heard = [&](ServerId process) {
-    return context.membership.health_of(process) == Health::kAlive &&
-           context.now() - context.membership.heard(process) < context.tuning.timeout;
+    return services.membership.health_of(process) == Health::kAlive &&
+           context.now() - services.membership.heard(process) < context.tuning.timeout;
   };
   for (ServerId id; id.value < layout.servers(); ++id) {
     if (layout.cell_of(id) == context.home) continue;
-    if (is_heard(id) || context.memories.contact(id) != Contact::kSilent) return true;
+    if (is_heard(id) || services.memories.contact(id) != Contact::kSilent) return true;
   }
   bool any_abroad = false;
   for (GroupId group; group.value < layout.groups(); ++group) {
     if (layout.cell_of(group) == context.home) continue;
-    if (const auto leader = context.routes.leader_of(group); leader && is_heard(*leader))
+    if (const auto leader = services.routes.leader_of(group); leader && is_heard(*leader))
       return true;
     any_abroad = true;
   }
   return !any_abroad;
 }
 
-std::string bar_to_recovery(const Context& context, const consensus::PreVote& refusal,
-                            const RecoverCall& call) {
+std::string bar_to_recovery(const Context& context, const LeaderServices& services,
+                            const consensus::PreVote& refusal, const RecoverCall& call) {
   std::string bar = doubt_about_clock(context, refusal.findings(), call);
   if (bar.empty()) bar = refusal.bar_to_recovery(vouch_in(call));
-  if (!bar.empty() || hears_other_cells(context)) return bar;
+  if (!bar.empty() || hears_other_cells(context, services)) return bar;
   return "nothing outside this cell answers, so the group may have moved without its knowing. "
          "Start or reconnect another cell";
 }
@@ -116,9 +116,9 @@ bool was_ahead_of_time(const Layout& layout, const ownership::Loss& loss, WallTi
          loss.lost_through > layout.epoch_at(now + kMostAhead) + kTicksAtRisk;
 }
 
-Recovery weigh_recovery(const Context& context, const consensus::PreVote& refusal,
-                        const RecoverCall& call) {
-  const std::string bar = bar_to_recovery(context, refusal, call);
+Recovery weigh_recovery(const Context& context, const LeaderServices& services,
+                        const consensus::PreVote& refusal, const RecoverCall& call) {
+  const std::string bar = bar_to_recovery(context, services, refusal, call);
   const consensus::Record* newest = refusal.newest();
   return {.possible = bar.empty(),
           .known_through = Epoch(newest ? newest->mark : 0),

@@ -5,6 +5,7 @@
 #include "ownership/table.h"
 #include "pod/calls.h"
 #include "pod/core/context.h"
+#include "pod/leading/services.h"
 
 namespace tenure::pod {
 
@@ -26,8 +27,8 @@ inline consensus::Vouch vouch_in(const RecoverCall& call) {
   return call.without_vouch ? consensus::Vouch::kDeclined : consensus::Vouch::kOffer;
 }
 // Whether a group that refuses may be recovered, and at what cost.
-Recovery weigh_recovery(const Context& context, const consensus::PreVote& refusal,
-                        const RecoverCall& call);
+Recovery weigh_recovery(const Context& context, const LeaderServices& services,
+                        const consensus::PreVote& refusal, const RecoverCall& call);
 // For a group that has a leader. A confirmation may come again, and to a later leader than the one
 // that acted on it.
 Recovery recall_recovery(const Context& context, const ownership::Table& table, bool confirmed);

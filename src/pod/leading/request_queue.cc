@@ -1,14 +1,10 @@
 #include "pod/leading/request_queue.h"
 
 #include "base/planted.h"
-#include "ownership/excerpt.h"
-#include "ownership/failover.h"
 #include "pod/leading/answers.h"
 
 namespace tenure::pod {
 namespace {
-
-using consensus::Archive;
 
 // In entries. A request weighs a few more than it names.
 constexpr size_t kMostWeightHeld = 4 * kMaxCallEntries;
@@ -16,16 +12,9 @@ constexpr size_t kWeightOfIncoming = 16;
 // So that a checkpoint always fits in one write.
 constexpr size_t kMostEarlyValues = 1 << 20;
 constexpr size_t kEnoughSetsInRecord = 1 << 14;
-// So that beats stay on time, each queue is served only so far before other groups have a turn.
-constexpr uint64_t kEffortInSlice = 1 << 13;
-constexpr uint64_t kShardsScannedPerEffort = 16;
-constexpr size_t kMostAwaitingHistory = 1024;
 constexpr uint64_t kSealsPerHousekeeping = 4;
-constexpr size_t kLargeGroup = 1 << 14;
-// A segment's table costs about as much as this many excerpts.
-constexpr size_t kExcerptsPerTable = 4;
-constexpr size_t kMostShardsInExcerpt = 256;
-constexpr size_t kBytesPerValue = 8;  // In the log, roughly.
+// Housekeeping stays out of this share of an epoch after a seal or a failover.
+constexpr double kBusyShareOfEpoch = 0.25;
 
 size_t weight_of(const Incoming& incoming) {
   return kWeightOfIncoming + entries_of(incoming.query.request);
@@ -36,53 +25,31 @@ std::pair<uint64_t, uint64_t> key_of(const Incoming& incoming) {
   return {incoming.query.id.value, uint64_t{via ? via->value + 1 : 0} << 32 | to.value};
 }
 
-bool is_watch(const Incoming& incoming) {
-  return std::holds_alternative<WatchRequest>(incoming.query.request);
-}
-
 bool is_about_sets(const Request& request) {
   return std::holds_alternative<GetSetsRequest>(request) ||
          std::holds_alternative<ChangeSetsRequest>(request);
 }
 
-std::vector<Life> lives_as_primaries(const Context& context) {
-  std::vector<Life> lives = context.membership.lives();
-  for (ServerId id; id.value < lives.size(); ++id) {
-    Life& life = lives[id.value];
-    life = std::max(life, context.daemons.life_of(id));
-    if (life == Life::kDead || context.layout.is_serving(id)) continue;
-    life = life == Life::kAlive ? Life::kDrained : Life::kDoubtfulDrained;
-  }
-  return lives;
-}
-
-// Only a failover acts on a restart, so a pod that has none records none.
-std::vector<uint32_t> incarnations_of_primaries(const Context& context) {
-  std::vector<uint32_t> incarnations(context.tuning.fails_over_early ? context.layout.servers()
-                                                                     : 0);
-  for (ServerId id; id.value < incarnations.size(); ++id) {
-    incarnations[id.value] = context.daemons.incarnation_of(id);
-  }
-  return incarnations;
-}
-
 }  // namespace
 
-RequestQueue::RequestQueue(Context& context, Batcher& batcher, GroupId group,
-                           consensus::Leader& leader, ownership::Ledger& ledger)
+RequestQueue::RequestQueue(const Context& context, const LeaderServices& services, GroupId group,
+                           consensus::Leader& leader, ownership::Ledger& ledger, Assigner& assigner,
+                           uint64_t& effort)
     : context_(context),
-      batcher_(batcher),
+      admission_(services.admission),
+      batcher_(services.batcher),
+      observer_(services.observer),
       group_(group),
       leader_(leader),
-      ledger_(ledger),
       table_(ledger.table()),
-      opens_at_(context.now() + context.pace.reply_wait) {}
+      assigner_(assigner),
+      effort_(effort),
+      opens_at_(context.now() + context.pace.reply_wait),
+      history_(context, services.admission, group, leader, ledger, effort,
+               std::bind_front(&RequestQueue::respond, this)) {}
 
 void RequestQueue::take(Incoming incoming) {
-  if (!is_within(incoming.query.request, context_.layout.shards_in(group_))) return;
-  // Epoch 0 stands for the newest, which only a read or a watch can ask for.
-  const auto* propose = std::get_if<ProposeRequest>(&incoming.query.request);
-  if (propose && propose->epoch == Epoch(0)) return;
+  if (!is_valid(incoming.query.request, context_.layout.shards_in(group_))) return;
   if (!held_.insert(key_of(incoming)).second) return;
   weight_held_ += weight_of(incoming);
   if (const Duration wait = admit(incoming); wait > 0ns) return respond(incoming, Busy{wait});
@@ -99,18 +66,17 @@ Duration RequestQueue::admit(const Incoming& incoming) {
   // After a death, writes on the data path wait for these.
   if (is_watch(incoming) || is_about_sets(incoming.query.request)) return Duration::zero();
   const auto* propose = std::get_if<ProposeRequest>(&incoming.query.request);
-  Admission& admission = context_.admission;
   const size_t weight = weight_of(incoming);
   if (!propose || propose->epoch <= table_.settled() || is_too_far(propose->epoch)) {
-    return admission.admit_reads(weight);
+    return admission_.admit_reads(weight);
   }
-  return propose->at_once ? admission.admit_at_once(weight)
-                          : admission.admit_proposals(propose->epoch, weight);
+  return propose->at_once ? admission_.admit_at_once(weight)
+                          : admission_.admit_proposals(propose->epoch, weight);
 }
 
 Instant RequestQueue::advance() {
   if (settled_ < context_.current_epoch() || !sealed_.empty()) {
-    context_.admission.note_unfinished_epoch();
+    admission_.note_unfinished_epoch();
   }
   // A failover waits for watchers, so proposers wait until the other groups have had a turn.
   if (watchers_.empty()) answer_some(sealed_);
@@ -130,7 +96,7 @@ Instant RequestQueue::advance() {
   const Instant due = leader_.idle() ? write_next_record() : kNever;
 
   // Old segments take work, so one is read at a time, and a seal never waits behind many.
-  const bool recalling = recall_history() && !awaiting_history_.empty();
+  const bool recalling = history_.advance();
   const bool all_answered =
       watchers_.empty() && sealed_.empty() && readers_.empty() && whole_tables_.empty();
   return recalling || more_confirmed || !all_answered ? context_.now() : due;
@@ -142,13 +108,13 @@ void RequestQueue::note_progress() {
   failovers_noted_ = 0;
   failovers_ = FailoverCache(context_.layout.groups());
   ticks_.note_settled();
-  context_.effort += table_.values().size();
-  settled_by_map_ = sealing_by_map_;
+  effort_ += table_.values().size();
+  settled_by_map_ = assigner_.sealed_by_map();
   settle_time_ = std::max(context_.clock.time() - context_.layout.tick_of(settled_), 0ns);
-  context_.observer.on_event(Event::kSealed, group_, {});
+  observer_.on_event(Event::kSealed, group_, {});
   while (!awaiting_seal_.empty() && awaiting_seal_.begin()->first <= settled_) {
-    auto inquiries = std::move(awaiting_seal_.extract(awaiting_seal_.begin()).mapped());
-    for (Incoming& incoming : inquiries) {
+    auto held = std::move(awaiting_seal_.extract(awaiting_seal_.begin()).mapped());
+    for (Incoming& incoming : held) {
       (is_watch(incoming) ? queue_for(incoming) : sealed_).push_back(std::move(incoming));
     }
   }
@@ -177,7 +143,7 @@ void RequestQueue::answer_with_failovers(Incoming incoming) {
   failovers_.add(std::move(failovers));
   const auto filter = watch.primary ? std::span(&*watch.primary, 1) : std::span<int32_t>();
   const uint32_t from = std::exchange(watch.next_failover, failovers_.next_of(group_));
-  failovers = failovers_.read(group_, filter, from, context_.effort);
+  failovers = failovers_.read(group_, filter, from, effort_);
   failovers.empty() ? await_seal(std::move(incoming)) : respond(incoming, std::move(failovers));
 }
 
@@ -189,24 +155,20 @@ std::deque<Incoming>& RequestQueue::queue_for(const Incoming& incoming) {
   return is_news && watch->epoch == table_.settled() ? watchers_ : whole_tables_;
 }
 
-uint64_t RequestQueue::end_of_slice() const {
-  return planted(Bug::kAnswerAllAtOnce) ? UINT64_MAX : context_.effort + kEffortInSlice;
-}
-
 void RequestQueue::answer_some(std::deque<Incoming>& queue) {
-  for (const uint64_t end = end_of_slice(); !queue.empty() && context_.effort < end;
+  for (const uint64_t end = end_of_slice(effort_); !queue.empty() && effort_ < end;
        queue.pop_front()) {
     Incoming& incoming = queue.front();
     epoch_of(incoming.query.request) > table_.settled() ? answer_with_failovers(std::move(incoming))
-                                                        : answer_settled(std::move(incoming));
+                                                        : history_.answer(std::move(incoming));
   }
 }
 
 bool RequestQueue::answer_some_confirmed() {
-  const uint64_t end = end_of_slice();
+  const uint64_t end = end_of_slice(effort_);
   for (auto& queue = awaiting_confirmation_;
        !queue.empty() && leader_.is_confirmed(queue.front().first); queue.pop_front()) {
-    if (context_.effort >= end) return true;
+    if (effort_ >= end) return true;
     answer_confirmed(std::move(queue.front().second));
   }
   return false;
@@ -262,7 +224,7 @@ void RequestQueue::answer_confirmed(Incoming incoming) {
     watch->epoch = table_.settled() + (table_.is_decision() ? 0 : 1);
     sort(std::move(incoming));
   } else if (const auto* rebalance = std::get_if<RebalanceRequest>(&request)) {
-    respond(incoming, failback_.rebalance(lives_as_primaries(context_), rebalance->confirmed));
+    respond(incoming, assigner_.rebalance(rebalance->confirmed));
   } else if (const auto* get = std::get_if<GetSetsRequest>(&request)) {
     respond(incoming, sets_of(context_.layout, group_, table_, *get));
   } else if (const auto* change = std::get_if<ChangeSetsRequest>(&request)) {
@@ -276,7 +238,7 @@ void RequestQueue::answer_confirmed(Incoming incoming) {
     values.too_far = is_too_far(epoch);
     respond(incoming, std::move(values));
   } else if (epoch != Epoch(0)) {
-    answer_settled(std::move(incoming));
+    history_.answer(std::move(incoming));
   } else if (table_.is_decision()) {
     const auto* read = std::get_if<ReadRequest>(&request);
     respond(incoming, read && read->early ? values_in_force(table_, *read)
@@ -286,84 +248,12 @@ void RequestQueue::answer_confirmed(Incoming incoming) {
   }
 }
 
-void RequestQueue::answer_settled(Incoming incoming) {
-  if (answer_at_hand(incoming)) return;
-  if (is_watch(incoming)) return awaiting_history_.push_front(std::move(incoming));
-  if (awaiting_history_.size() >= kMostAwaitingHistory)
-    return respond(incoming, Busy{context_.pace.beat});
-  awaiting_history_.push_back(std::move(incoming));
-}
-
-bool RequestQueue::answer_at_hand(const Incoming& incoming) {
-  const Request& request = incoming.query.request;
-  const Epoch epoch = epoch_of(request);
-  const auto* watch = std::get_if<WatchRequest>(&request);
-  // Just after a checkpoint the table has the last epoch's values, though not its moves.
-  const bool is_last =
-      epoch == table_.settled() && table_.is_decision() && (!watch || watch->whole);
-  const ownership::Table* table = is_last ? &table_ : ledger_.find(epoch);
-  if (!table) return false;
-  respond(incoming, watch ? watched_epochs(context_.layout, group_, *table, *watch, context_.effort)
-                          : Reply(settled_values(*table, epoch, request)));
-  return true;
-}
-
-bool RequestQueue::recall_history() {
-  const uint64_t end = end_of_slice();
-  while (!awaiting_history_.empty() && answer_at_hand(awaiting_history_.front())) {
-    awaiting_history_.pop_front();
-    if (context_.effort >= end) return true;
-  }
-  if (awaiting_history_.empty()) return false;
-  // A large group's segment is as much work as several seals. A watcher that is behind cannot wait.
-  const bool can_wait =
-      table_.values().size() > kLargeGroup && !is_watch(awaiting_history_.front());
-  if (can_wait && !context_.admission.has_slack()) return false;
-  const Epoch epoch = epoch_of(awaiting_history_.front().query.request);
-  const Archive::Segment segment = leader_.archive().segment_reaching(epoch.value);
-  if (segment.state == Archive::State::kPending) return false;
-
-  context_.effort += segment.entries.size() / kBytesPerValue;
-  if (answer_by_excerpt(segment.entries)) return true;
-  ledger_.recall(segment.entries);
-  const bool found = ledger_.find(epoch) != nullptr;
-  std::erase_if(awaiting_history_, [&, end = end_of_slice()](const Incoming& incoming) {
-    if (found && context_.effort >= end) return false;
-    if (answer_at_hand(incoming)) return true;
-    const Request& request = incoming.query.request;
-    if (epoch_of(request) != epoch) return false;
-    const ownership::Table* before = ledger_.find_early(epoch);
-    respond(incoming, Unavailable{.for_ever = segment.state != Archive::State::kUnavailable,
-                                  .early = before ? early_values(*before, request) : Values()});
-    return true;
-  });
-  return true;
-}
-
-// A lone read of a few shards is not worth a table, until its segment is asked for again and again.
-bool RequestQueue::answer_by_excerpt(ByteView entries) {
-  const Incoming& incoming = awaiting_history_.front();
-  const auto* read = std::get_if<ReadRequest>(&incoming.query.request);
-  const uint64_t segment = consensus::checksum_in(entries);
-  if (std::exchange(excerpted_segment_, segment) != segment) excerpts_in_a_row_ = 0;
-  if (!read || read->indexes.size() > kMostShardsInExcerpt ||
-      excerpts_in_a_row_ + awaiting_history_.size() > kExcerptsPerTable) {
-    return false;
-  }
-  auto values = ownership::excerpt(entries, read->epoch, read->indexes);
-  if (!values) return false;
-  ++excerpts_in_a_row_;
-  respond(incoming, Values{read->epoch, *std::move(values)});
-  awaiting_history_.pop_front();
-  return true;
-}
-
 void RequestQueue::respond(const Incoming& incoming, Reply reply) {
   if (auto* values = std::get_if<Values>(&reply))
     note_sets(table_, incoming.query.request, *values);
   held_.erase(key_of(incoming));
   weight_held_ -= weight_of(incoming);
-  context_.effort += weight_of(incoming);
+  effort_ += weight_of(incoming);
   batcher_.respond(incoming, std::move(reply));
 }
 
@@ -394,12 +284,7 @@ Instant RequestQueue::write_next_record() {
 // The newest that may be sealed now.
 Epoch RequestQueue::due_epoch() const {
   if (table_.settled() != Epoch(0)) return ticks_.current();
-  // Shards stay where they are first put, so give every server of a new pod time to start.
-  const Layout& layout = context_.layout;
-  const bool is_starting =
-      context_.clock.time() < layout.tick_of(Epoch(1)) + context_.tuning.patience * 2 &&
-      std::ranges::count(context_.membership.lives(), Life::kAlive) < layout.servers();
-  return is_starting ? Epoch(0) : std::min(ticks_.current(), Epoch(1));
+  return assigner_.awaits_servers() ? Epoch(0) : std::min(ticks_.current(), Epoch(1));
 }
 
 // Proposals at once go before a seal, and so do those for epochs that it would pass over. They get
@@ -426,7 +311,7 @@ Epoch RequestQueue::first_proposed(Epoch from, Epoch at_most) const {
 bool RequestQueue::is_bad_moment() const {
   // Just after a seal or a failover, other groups are likely to be at theirs, and clients waiting.
   return context_.now() - std::max(ticks_.settled_at(), failed_over_at_) <
-         context_.layout.shape().epoch / 4;
+         context_.layout.shape().epoch * kBusyShareOfEpoch;
 }
 
 void RequestQueue::decide_early(Epoch next_seal) {
@@ -435,7 +320,7 @@ void RequestQueue::decide_early(Epoch next_seal) {
   for (Incoming& incoming : std::exchange(at_once_, {})) {
     const auto& propose = std::get<ProposeRequest>(incoming.query.request);
     if (propose.epoch <= table_.settled()) {
-      answer_settled(std::move(incoming));
+      history_.answer(std::move(incoming));
     } else if (count + propose.proposals.size() > kMostEarlyValues) {
       respond(incoming, Unavailable{});
     } else {
@@ -448,11 +333,10 @@ void RequestQueue::decide_early(Epoch next_seal) {
   }
   for (Epoch epoch = first_proposed(table_.settled() + 1, next_seal); epoch < next_seal;
        epoch = first_proposed(epoch + 1, next_seal)) {
-    ownership::Early early =
-        choose_proposals(table_, input_for(epoch, lives_as_primaries(context_)));
+    ownership::Early early = assigner_.winners(epoch, proposals_for(epoch));
     count += early.values.size();
     if (count > kMostEarlyValues) break;
-    context_.effort += early.values.size();
+    effort_ += early.values.size();
     earlies.push_back(std::move(early));
   }
   leader_.append(encode(ownership::Change(std::move(earlies))));
@@ -464,41 +348,16 @@ bool RequestQueue::may_decide_at_once(const ownership::Assignment& proposal) con
 }
 
 void RequestQueue::seal(Epoch epoch) {
-  const std::vector<Life> lives = lives_as_primaries(context_);
-  const std::vector<uint32_t> incarnations = incarnations_of_primaries(context_);
-  ownership::SealInput input = input_for(epoch, lives);
-  input.incarnations = incarnations;
-  failback_.note(lives, incarnations);
-  const std::vector<ownership::Assignment> moves_home = failback_.next_moves();
-  input.moves_home = moves_home;
-  ownership::Seal seal = make_seal(table_, input);
-  sealing_by_map_ = context_.layout.map().version;
-  context_.effort += table_.values().size();
+  ownership::Seal seal = assigner_.seal(epoch, proposals_for(epoch));
   leader_.append(encode(ownership::Change(std::move(seal))));
 }
 
-// A failover is a condition and not an event: a seal or a new map can bring one about, as a verdict
-// can. A record of failovers leaves none undone, and one of values decided at once makes none due.
 bool RequestQueue::fail_over() {
-  if (!context_.tuning.fails_over_early || context_.membership.is_gathering()) return false;
-  const Circumstances now{context_.membership.version(), context_.layout.map().version,
-                          planted(Bug::kFailoverOnlyOnVerdict) ? Epoch() : table_.settled()};
-  if (std::exchange(checked_under_, now) == now) return false;
-
-  const std::vector<Life> lives = lives_as_primaries(context_);
-  const std::vector<uint32_t> incarnations = incarnations_of_primaries(context_);
-  failback_.note(lives, incarnations);
   ownership::Failovers failovers =
-      make_failovers(table_, {.lives = lives,
-                              .incarnations = incarnations,
-                              .candidates = candidates(),
-                              .proposals = [this](Epoch epoch) { return proposals_for(epoch); },
-                              .furthest = ticks_.furthest(),
-                              .turn = group_.value});
-  context_.effort += table_.values().size() / kShardsScannedPerEffort;
+      assigner_.failovers(std::bind_front(&RequestQueue::proposals_for, this), ticks_.furthest());
   if (failovers.moves.empty()) return false;
   for (const ownership::Early& moves : failovers.moves) shards_failing_over_ += moves.values.size();
-  context_.effort += shards_failing_over_;
+  effort_ += shards_failing_over_;
   failed_over_at_ = context_.now();
   leader_.append(encode(ownership::Change(std::move(failovers))));
   return true;
@@ -519,7 +378,7 @@ bool RequestQueue::change_sets() {
       has_any_open = true;
       if (taken.insert(request.index).second) sets.push_back({request.index, request.servers});
     }
-    context_.effort += requests.size();
+    effort_ += requests.size();
     has_any_open ? in_record_.push_back(std::move(incoming))
                  : await_confirmation(std::move(incoming));
   }
@@ -528,26 +387,8 @@ bool RequestQueue::change_sets() {
   return true;
 }
 
-ownership::SealInput RequestQueue::input_for(Epoch epoch, std::span<const Life> lives) const {
-  const Layout& layout = context_.layout;
-  // A restart of the map may have forgotten the candidates that a primary was chosen from.
-  const bool is_new_map = sealing_by_map_ != layout.map().version;
-  return {.epoch = epoch,
-          .proposals = proposals_for(epoch),
-          .lives = lives,
-          .candidates = candidates(),
-          .turn = group_.value,
-          .check_candidates = is_new_map || layout.candidates().any_chosen() || table_.has_sets()};
-}
-
-ownership::CandidatesOf RequestQueue::candidates() const {
-  return [this, &layout = context_.layout](uint32_t index) {
-    return candidates_of(table_, index, layout.candidates(), layout.shard_at(group_, index));
-  };
-}
-
-std::vector<std::span<const ownership::Assignment>> RequestQueue::proposals_for(Epoch epoch) const {
-  std::vector<std::span<const ownership::Assignment>> proposals;
+Assigner::Proposals RequestQueue::proposals_for(Epoch epoch) const {
+  Assigner::Proposals proposals;
   const auto held = awaiting_seal_.find(epoch);
   if (held == awaiting_seal_.end()) return proposals;
   for (const Incoming& incoming : held->second) {

@@ -7,19 +7,22 @@
 #include "consensus/leader.h"
 #include "ownership/ledger.h"
 #include "pod/core/failover_cache.h"
-#include "pod/delivery/batcher.h"
-#include "pod/leading/failback.h"
+#include "pod/leading/assigner.h"
+#include "pod/leading/history_reader.h"
+#include "pod/leading/services.h"
 #include "pod/leading/ticks.h"
 
 namespace tenure::pod {
 
-// A leader's dealings with clients: holds proposals until their tick, seals epochs, fails shards
-// over between seals, changes their candidates, and answers proposals, reads and watches. Whatever
-// it still holds when the leader falls is asked again of the next.
+// A leader's requests from clients. It holds each until it can be answered, and decides which
+// record the group writes next: a seal that is due, then failovers, housekeeping, changes of
+// candidates and proposals at once. Whatever it still holds when the leader falls is asked again of
+// the next.
 class RequestQueue {
  public:
-  RequestQueue(Context& context, Batcher& batcher, GroupId group, consensus::Leader& leader,
-               ownership::Ledger& ledger);
+  RequestQueue(const Context& context, const LeaderServices& services, GroupId group,
+               consensus::Leader& leader, ownership::Ledger& ledger, Assigner& assigner,
+               uint64_t& effort);
 
   void take(Incoming incoming);
   // Call only while leading or read-only. Returns when to call again, if nothing else happens.
@@ -32,14 +35,6 @@ class RequestQueue {
   uint64_t shards_failed_over() const { return shards_failed_over_; }
 
  private:
-  // All that can give a shard the need for a failover, or the chance of one.
-  struct Circumstances {
-    uint64_t membership_version = 0;
-    uint64_t map_version = 0;
-    Epoch settled;
-    friend bool operator==(Circumstances, Circumstances) = default;
-  };
-
   bool is_too_far(Epoch epoch) const;
   Duration admit(const Incoming& incoming);
   void note_progress();
@@ -47,7 +42,6 @@ class RequestQueue {
   void await_seal(Incoming incoming);
   void answer_with_failovers(Incoming incoming);
   std::deque<Incoming>& queue_for(const Incoming& incoming);
-  uint64_t end_of_slice() const;
   void answer_some(std::deque<Incoming>& queue);
   // Returns whether more are confirmed.
   bool answer_some_confirmed();
@@ -55,10 +49,6 @@ class RequestQueue {
   void sort_at_once(Incoming incoming);
   void await_confirmation(Incoming incoming);
   void answer_confirmed(Incoming incoming);
-  void answer_settled(Incoming incoming);
-  bool answer_at_hand(const Incoming& incoming);
-  bool recall_history();
-  bool answer_by_excerpt(ByteView entries);
   void respond(const Incoming& incoming, Reply reply);
 
   Instant write_next_record();
@@ -73,34 +63,30 @@ class RequestQueue {
   // These return whether there was need of a record.
   bool fail_over();
   bool change_sets();
-  ownership::SealInput input_for(Epoch epoch, std::span<const Life> lives) const;
-  ownership::CandidatesOf candidates() const;
-  std::vector<std::span<const ownership::Assignment>> proposals_for(Epoch epoch) const;
+  Assigner::Proposals proposals_for(Epoch epoch) const;
 
-  Context& context_;
+  const Context& context_;
+  Admission& admission_;
   Batcher& batcher_;
+  Observer& observer_;
   GroupId group_;
   consensus::Leader& leader_;
-  ownership::Ledger& ledger_;
   const ownership::Table& table_;
+  Assigner& assigner_;
+  uint64_t& effort_;
   // Until then, proposals that the last leader held are on their way here.
   Instant opens_at_;
   Ticks ticks_{context_.layout, context_.clock, leader_, table_};
-  Failback failback_{context_, group_, table_, candidates()};
   Epoch settled_;
   Duration settle_time_{};
-  uint64_t sealing_by_map_ = 0;
   uint64_t settled_by_map_ = 0;
   std::optional<Epoch> seal_waiting_;  // For the record of early values that went before it.
-  std::optional<Circumstances> checked_under_;         // For failovers.
-  size_t failovers_noted_ = 0;                         // Of the table's.
+  size_t failovers_noted_ = 0;         // Of the table's.
   FailoverCache failovers_{context_.layout.groups()};  // Those that a watch has asked for.
   size_t shards_failing_over_ = 0;                     // In the record that is in flight.
   uint64_t shards_failed_over_ = 0;
   Instant failed_over_at_ = kLongAgo;
   uint64_t seals_in_a_row_ = 0;
-  uint64_t excerpted_segment_ = 0;  // Known by its first checksum.
-  size_t excerpts_in_a_row_ = 0;
 
   // A request is in exactly one of these until it is answered.
   std::vector<Incoming> unsorted_;
@@ -114,7 +100,7 @@ class RequestQueue {
   std::deque<Incoming> changing_sets_;
   std::vector<Incoming> in_record_;
   std::deque<std::pair<uint64_t, Incoming>> awaiting_confirmation_;
-  std::deque<Incoming> awaiting_history_;
+  HistoryReader history_;
   size_t weight_held_ = 0;
   // By id and way back, so that asking again costs little and is answered once.
   absl::flat_hash_set<std::pair<uint64_t, uint64_t>> held_;

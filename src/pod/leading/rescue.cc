@@ -35,7 +35,7 @@ void Rescue::review(std::vector<CellId> wards) {
     if (!std::ranges::count(wards, cell)) return true;
     // Two rescuers that cannot hear each other may each hold a few places, and neither enough.
     if (now - rescued_cell.useful_at <= context_.tuning.patience) return false;
-    const auto beats = static_cast<int>(kMostBeatsOfBackOff * context_.random.fraction());
+    const auto beats = static_cast<int>(kMostBeatsOfBackOff * random_.fraction());
     begin_after_[cell.value] = now + context_.pace.beat * beats;
     return true;
   });
@@ -54,11 +54,11 @@ void Rescue::review(std::vector<CellId> wards) {
 bool Rescue::has_other_rescuer(CellId cell) const {
   const auto groups = context_.layout.groups_in(cell);
   // A process that cannot read its own board may never hear of that rescuer's death.
-  const bool is_blind = context_.membership.own().fitness == Fitness::kUnfit;
+  const bool is_blind = membership_.own().fitness == Fitness::kUnfit;
   return !groups.empty() && std::ranges::all_of(groups, [&](GroupId group) {
-    const auto leader = context_.routes.leader_of(group);
+    const auto leader = routes_.leader_of(group);
     return leader && leader != context_.self && context_.layout.cell_of(*leader) != cell &&
-           context_.membership.health_of(*leader) == Health::kAlive &&
+           membership_.health_of(*leader) == Health::kAlive &&
            !(is_blind && prober_.ignores(*leader));
   });
 }

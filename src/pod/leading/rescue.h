@@ -1,5 +1,7 @@
 #pragma once
 
+#include "pod/core/membership.h"
+#include "pod/core/routes.h"
 #include "pod/leading/cell_state.h"
 #include "pod/liveness/ring.h"
 
@@ -16,8 +18,13 @@ class Rescue {
   };
   using MakeCellState = std::function<std::unique_ptr<CellState>(CellId)>;
 
-  Rescue(Context& context, const Prober& prober, MakeCellState make_cell_state)
-      : context_(context), prober_(prober), make_cell_state_(std::move(make_cell_state)) {}
+  Rescue(const Context& context, const Membership& membership, const Routes& routes,
+         const Prober& prober, MakeCellState make_cell_state)
+      : context_(context),
+        membership_(membership),
+        routes_(routes),
+        prober_(prober),
+        make_cell_state_(std::move(make_cell_state)) {}
 
   // Begins and ends rescued cells, given the cells that this process is the guardian of.
   void review(std::vector<CellId> wards);
@@ -26,9 +33,12 @@ class Rescue {
  private:
   bool has_other_rescuer(CellId cell) const;
 
-  Context& context_;
+  const Context& context_;
+  const Membership& membership_;
+  const Routes& routes_;
   const Prober& prober_;
   const MakeCellState make_cell_state_;
+  Random random_{context_.seed};
   std::map<CellId, RescuedCell> rescued_cells_;
   std::vector<Instant> begin_after_;
 };

@@ -24,8 +24,11 @@ std::vector<uint64_t> reordered(std::span<const uint64_t> rounds, std::span<cons
 
 }  // namespace
 
-Board::Board(Context& context, CellId cell, Mail& mail)
+Board::Board(const Context& context, const Membership& membership, Memories& memories, CellId cell,
+             Mail& mail)
     : context_(context),
+      membership_(membership),
+      memories_(memories),
       cell_(cell),
       mail_(mail),
       own_{.process = context.self, .fitness = Fitness::kUnfit} {
@@ -35,7 +38,7 @@ Board::Board(Context& context, CellId cell, Mail& mail)
 
 Board::~Board() {
   mail_.close();
-  for (const View& view : views_) context_.memories.leave(view.memory);
+  for (const View& view : views_) memories_.leave(view.memory);
 }
 
 void Board::rearrange(std::span<const GroupId> groups_before) {
@@ -44,7 +47,7 @@ void Board::rearrange(std::span<const GroupId> groups_before) {
       layout.is_removed(context_.self) ? std::span<const ServerId>() : layout.servers_in(cell_);
   for (const View& view : std::exchange(views_, {})) {
     std::ranges::count(memories, view.memory) ? views_.push_back(view)
-                                              : context_.memories.leave(view.memory);
+                                              : memories_.leave(view.memory);
   }
   for (const ServerId memory : memories) {
     if (!std::ranges::count(views_, memory, &View::memory)) views_.push_back({memory});
@@ -60,7 +63,7 @@ void Board::rearrange(std::span<const GroupId> groups_before) {
 }
 
 void Board::beat() {
-  for (const View& view : views_) context_.memories.tend(view.memory);
+  for (const View& view : views_) memories_.tend(view.memory);
   choose_views();
   const Instant now = context_.clock.monotonic();
   stalls_[context_.self].note(now - std::exchange(last_beat_, now), now);
@@ -83,20 +86,22 @@ void Board::choose_views() {
     // A rescuer must keep its places, and be seen by whichever member comes back.
     view.in_use = cell_ != context_.home || main.size() < kMemoriesInUse;
     if (main.size() < kMemoriesInUse && view.answered_at >= beaten_at_ &&
-        context_.memories.answers_within(view.memory, context_.pace.timeout) &&
-        shows_everyone(view)) {
+        memories_.answers_within(view.memory, context_.pace.timeout) && shows_everyone(view)) {
       main.push_back(view.memory);
     }
   }
   mail_.set_carriers(std::move(main));
 }
 
-void Board::announce(const std::vector<uint64_t>& rounds, Fitness fitness) {
+bool Board::note_claims(const std::vector<uint64_t>& rounds, Fitness fitness) {
   const bool mailed = mail_.take_unannounced();
-  if (!mailed && rounds == own_.rounds && fitness == own_.fitness) return;
+  if (!mailed && rounds == own_.rounds && fitness == own_.fitness) return false;
   own_.rounds = rounds;
   own_.fitness = fitness;
-  context_.membership.issue();
+  return true;
+}
+
+void Board::beat_out_of_turn() {
   for (View& view : views_) {
     if (view.in_use) write(view);
   }
@@ -115,27 +120,24 @@ Instant Board::read_at_or_after(Instant due) {
 }
 
 void Board::write(View& view) {
-  if (context_.memories.contact(view.memory) == Contact::kSilent) return;
-  own_.sign = context_.membership.own();
+  if (memories_.contact(view.memory) == Contact::kSilent) return;
+  own_.sign = membership_.own();
   own_.skew = context_.clock.own_time() - context_.clock.time();
   own_.program_version = context_.tuning.program_version;
   own_.mail_written = mail_.written_on(view.memory);
-  context_.memories.post(view.memory, Memories::kBoardLane,
-                         memory::Write{kBoard, make_slot(own_, context_.layout.shape().pod)}, {},
-                         {});
+  memories_.post(view.memory, Memories::kBoardLane,
+                 memory::Write{kBoard, make_slot(own_, context_.layout.shape().pod)}, {}, {});
 }
 
 void Board::read(View& view) {
-  if (context_.memories.contact(view.memory) == Contact::kSilent) return;
+  if (memories_.contact(view.memory) == Contact::kSilent) return;
   view.asked_at = context_.now();
-  context_.memories.post(view.memory, Memories::kBoardLane,
-                         memory::Read{kBoard, memory::kPlaces * memory::kBoardSlotBytes},
-                         lifetime_.watch(),
-                         [this, memory = view.memory, posted = context_.now()](Answer& answer) {
-                           const auto view = std::ranges::find(views_, memory, &View::memory);
-                           if (view != views_.end() && answer.ok())
-                             take(*view, posted, answer.data);
-                         });
+  memories_.post(view.memory, Memories::kBoardLane,
+                 memory::Read{kBoard, memory::kPlaces * memory::kBoardSlotBytes}, lifetime_.watch(),
+                 [this, memory = view.memory, posted = context_.now()](Answer& answer) {
+                   const auto view = std::ranges::find(views_, memory, &View::memory);
+                   if (view != views_.end() && answer.ok()) take(*view, posted, answer.data);
+                 });
 }
 
 void Board::take(View& view, Instant posted, ByteView slots) {
@@ -152,7 +154,7 @@ void Board::take(View& view, Instant posted, ByteView slots) {
     const Instant heard = std::max(context_.clock.instant_of_past(beat->sign.stamp), view.read_at);
     view.slots[place] = {sum, beat->process, heard};
     newest_map_ = std::max(newest_map_, {beat->map_version, beat->process});
-    context_.membership.take({beat->process, beat->sign}, heard);
+    sightings_.push_back({{beat->process, beat->sign}, heard});
     if (beat->process == context_.self || beat->process.value >= layout.servers() ||
         layout.is_removed(beat->process)) {
       continue;
@@ -210,14 +212,14 @@ Duration Board::longest_stall(ServerId process) const {
 
 Fitness Board::fitness() const {
   const auto answers_within = [&](Duration limit) {
-    return is_majority([&](ServerId id) { return context_.memories.answers_within(id, limit); });
+    return is_majority([&](ServerId id) { return memories_.answers_within(id, limit); });
   };
   if (answers_within(context_.pace.suspicion)) return Fitness::kPrompt;
   return answers_within(context_.pace.timeout) ? Fitness::kSlow : Fitness::kUnfit;
 }
 
 bool Board::is_in_reach() const {
-  return is_majority([&](ServerId memory) { return context_.memories.is_in_reach(memory); });
+  return is_majority([&](ServerId memory) { return memories_.is_in_reach(memory); });
 }
 
 bool Board::is_majority(const std::function<bool(ServerId memory)>& holds) const {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include "pod/core/membership.h"
+#include "pod/core/memories.h"
 #include "pod/liveness/beat.h"
 #include "pod/liveness/longest_stall.h"
 #include "pod/liveness/mail.h"
@@ -19,18 +21,29 @@ class Board {
     Instant heard = kLongAgo;
   };
 
-  Board(Context& context, CellId cell, Mail& mail);
+  // A sign of life that was read here, and how old it is at most.
+  struct Sighting {
+    Report report;
+    Instant heard;
+  };
+
+  Board(const Context& context, const Membership& membership, Memories& memories, CellId cell,
+        Mail& mail);
   ~Board();
 
   // Follows the context's layout, in which the cell had these groups before.
   void rearrange(std::span<const GroupId> groups_before);
   // Writes this process's newest sign of life, and reads the others'.
   void beat();
-  // Beats out of turn if either of these has changed, or mail has been sent.
-  void announce(const std::vector<uint64_t>& rounds, Fitness fitness);
+  // What the next beat is to say. Returns whether that cannot wait, since either of these has
+  // changed or mail has been sent.
+  bool note_claims(const std::vector<uint64_t>& rounds, Fitness fitness);
+  // The others take notice only of a new sign of life.
+  void beat_out_of_turn();
   // Makes sure of one read at that moment or later. Returns when to call again.
   Instant read_at_or_after(Instant due);
 
+  std::vector<Sighting> take_sightings() { return std::exchange(sightings_, {}); }
   bool take_news() { return std::exchange(news_, false); }
   // When the last read that was answered had been posted.
   Instant read_at() const { return read_at_; }
@@ -71,12 +84,15 @@ class Board {
   bool shows_everyone(const View& view) const;
   bool is_majority(const std::function<bool(ServerId memory)>& holds) const;
 
-  Context& context_;
+  const Context& context_;
+  const Membership& membership_;
+  Memories& memories_;
   CellId cell_;
   Mail& mail_;
   std::vector<View> views_;
   Beat own_;
   std::map<ServerId, Presence> presences_;
+  std::vector<Sighting> sightings_;
   std::map<ServerId, LongestStall> stalls_;
   const Instant began_ = context_.now();
   Instant last_beat_ = context_.clock.monotonic();  // On a clock that goes on in a pause.

@@ -13,43 +13,37 @@ constexpr uint32_t kServersInSignal = kMaxSignalBytes / 48;
 }  // namespace
 
 void Gossip::take(ServerId from, const Signal& signal) {
-  Membership& membership = context_.membership;
   // A reply gets no answer, or two who cannot agree would never stop.
   Answer unsent;
   Answer& answer = signal.kind == Signal::Kind::kReply ? unsent : answers_[from];
   // While much is changing, everyone is a little out of date, and the news is on its way.
   const bool is_calm = !is_astir();
   for (const Report& report : signal.reports) {
-    // Its stamp may be from a wrong clock, but what its sender says of itself is fresh.
-    membership.take(report, report.server == from ? context_.now() - context_.pace.beat : kLongAgo);
-    if (!membership.contradicts(report)) continue;
+    if (!membership_.contradicts(report)) continue;
     const bool is_slander =
-        report.health != Health::kAlive && membership.health_of(report.server) == Health::kAlive;
+        report.health != Health::kAlive && membership_.health_of(report.server) == Health::kAlive;
     if (is_calm || is_slander) answer.servers.insert(report.server);
   }
   for (const Route& route : signal.routes) {
-    context_.routes.take(route);
-    if (is_calm && context_.routes.contradicts(route)) answer.groups.insert(route.group);
+    if (is_calm && routes_.contradicts(route)) answer.groups.insert(route.group);
   }
   if (signal.kind == Signal::Kind::kReply) return prober_.on_reply(from);
-  answer.is_reply |= signal.kind == Signal::Kind::kProbe || membership.owes_sign();
+  answer.is_reply |= signal.kind == Signal::Kind::kProbe || membership_.owes_sign();
 }
 
 // However many signals have piled up, each sender gets one.
 void Gossip::send_answers() {
-  if (!answers_.empty() && context_.membership.owes_sign()) context_.membership.issue();
   for (const auto& [process, answer] : std::exchange(answers_, {})) {
     Signal signal = answer.is_reply ? own_cell(Signal::Kind::kReply) : Signal{};
     for (const ServerId server : answer.servers) {
-      signal.reports.push_back(context_.membership.report_of(server));
+      signal.reports.push_back(membership_.report_of(server));
     }
-    for (const GroupId group : answer.groups) signal.routes.push_back(context_.routes.of(group));
+    for (const GroupId group : answer.groups) signal.routes.push_back(routes_.of(group));
     if (!signal.reports.empty() || !signal.routes.empty()) send(process, encode(Item(signal)));
   }
 }
 
 Instant Gossip::advance(bool leads) {
-  pay_sign();
   send_answers();
   if (const std::vector<ServerId> probed = prober_.take_due(); !probed.empty()) {
     const Bytes probe = encode(Item(own_cell(Signal::Kind::kProbe)));
@@ -75,19 +69,6 @@ Instant Gossip::advance(bool leads) {
   return kNever;
 }
 
-// A failover may be waiting to hear that this process has outlived the victim.
-void Gossip::pay_sign() {
-  Membership& membership = context_.membership;
-  if (!membership.owes_sign()) return;
-  if (std::exchange(doubt_answered_, membership.doubt_before()) == membership.doubt_before())
-    return;
-  membership.issue();
-  const Bytes news = encode(Item(own_cell(Signal::Kind::kNews)));
-  for (const ServerId member : context_.layout.servers_in(context_.home)) {
-    if (member != context_.self && !membership.is_dead(member)) send(member, news);
-  }
-}
-
 std::vector<ServerId> Gossip::audience() const {
   std::vector<ServerId> audience = ring_.neighbours();
   std::ranges::remove_copy(context_.layout.servers_in(context_.home), std::back_inserter(audience),
@@ -103,7 +84,7 @@ void Gossip::send_wave() {
   const auto before = std::exchange(listeners_, {});
   int sent = 0;
   for (const ServerId process : audience()) {
-    if (context_.membership.is_dead(process)) continue;
+    if (membership_.is_dead(process)) continue;
     listeners_[process] = edition;
     // One that has just begun to lead has missed what went to a dead leader.
     uint64_t has = before.contains(process) ? before.at(process) : editions_at_beats_.front();
@@ -119,7 +100,7 @@ void Gossip::send_wave() {
 void Gossip::tell_own_cell() {
   const Bytes news = encode(Item(own_cell(Signal::Kind::kNews)));
   for (const ServerId member : context_.layout.servers_in(context_.home)) {
-    if (member != context_.self && !context_.membership.is_dead(member)) send(member, news);
+    if (member != context_.self && !membership_.is_dead(member)) send(member, news);
   }
 }
 
@@ -129,24 +110,24 @@ void Gossip::tell_next() {
   if (listeners.empty()) return;
   const uint32_t parts = (view_size() + kServersInSignal - 1) / kServersInSignal;
   const uint32_t part = ++turn_ / listeners.size() % parts;
-  context_.network.leave(listeners[turn_ % listeners.size()],
-                         encode(Item(part_of_view(part * kServersInSignal, kServersInSignal))));
+  network_.leave(listeners[turn_ % listeners.size()],
+                 encode(Item(part_of_view(part * kServersInSignal, kServersInSignal))));
 }
 
 Signal Gossip::own_cell(Signal::Kind kind) const {
   Signal signal{.kind = kind, .map_version = context_.layout.map().version};
   for (const ServerId member : context_.layout.servers_in(context_.home)) {
-    signal.reports.push_back(context_.membership.report_of(member));
+    signal.reports.push_back(membership_.report_of(member));
   }
   for (const GroupId group : context_.layout.groups_in(context_.home)) {
-    signal.routes.push_back(context_.routes.of(group));
+    signal.routes.push_back(routes_.of(group));
   }
   return signal;
 }
 
 void Gossip::send(ServerId to, Bytes message) {
-  if (message.size() > kMaxSignalBytes) return context_.network.send(to, std::move(message));
-  context_.network.signal(to, std::move(message));
+  if (message.size() > kMaxSignalBytes) return network_.send(to, std::move(message));
+  network_.signal(to, std::move(message));
 }
 
 // The servers and the groups that have those numbers.
@@ -154,8 +135,8 @@ Signal Gossip::part_of_view(uint32_t first, uint32_t count) const {
   const Layout& layout = context_.layout;
   Signal signal{.map_version = layout.map().version};
   for (uint32_t i = first; i < first + count; ++i) {
-    if (i < layout.servers()) signal.reports.push_back(context_.membership.report_of(ServerId(i)));
-    if (i < layout.groups()) signal.routes.push_back(context_.routes.of(GroupId(i)));
+    if (i < layout.servers()) signal.reports.push_back(membership_.report_of(ServerId(i)));
+    if (i < layout.groups()) signal.routes.push_back(routes_.of(GroupId(i)));
   }
   return signal;
 }

@@ -3,8 +3,11 @@
 #include <deque>
 
 #include "pod/core/context.h"
+#include "pod/core/membership.h"
+#include "pod/core/routes.h"
 #include "pod/liveness/news.h"
 #include "pod/liveness/ring.h"
+#include "pod/world.h"
 
 namespace tenure::pod {
 
@@ -17,11 +20,19 @@ namespace tenure::pod {
 // Whoever is told something that it knows to be out of date says so.
 class Gossip {
  public:
-  Gossip(Context& context, Prober& prober, const Ring& ring)
-      : context_(context), prober_(prober), ring_(ring) {}
+  Gossip(const Context& context, const Membership& membership, const Routes& routes,
+         Network& network, Prober& prober, const Ring& ring)
+      : context_(context),
+        membership_(membership),
+        routes_(routes),
+        network_(network),
+        prober_(prober),
+        ring_(ring) {}
 
   void beat() { has_beaten_ = true; }
+  // After what it says has been merged into the view.
   void take(ServerId from, const Signal& signal);
+  bool has_answers_to_send() const { return !answers_.empty(); }
   // This process has found a death itself, so that is sent without a pause.
   void hurry() { next_wave_at_ = kLongAgo; }
   // Its own sign has changed, and its cell should not have to wait for a beat to read that.
@@ -44,10 +55,9 @@ class Gossip {
     std::set<GroupId> groups;
   };
 
-  uint64_t version() const { return context_.membership.version() + context_.routes.version(); }
+  uint64_t version() const { return membership_.version() + routes_.version(); }
   std::vector<ServerId> audience() const;
   void send_wave();
-  void pay_sign();
   void tell_next();
   void send_answers();
   Signal own_cell(Signal::Kind kind) const;
@@ -58,14 +68,16 @@ class Gossip {
   Signal part_of_view(uint32_t first, uint32_t count) const;
   std::vector<Bytes> in_datagrams(const Signal& signal) const;
 
-  Context& context_;
+  const Context& context_;
+  const Membership& membership_;
+  const Routes& routes_;
+  Network& network_;
   Prober& prober_;
   const Ring& ring_;
   std::map<ServerId, Answer> answers_;
-  News news_{context_.layout, context_.membership, context_.routes};
+  News news_{context_.layout, membership_, routes_};
   std::map<ServerId, uint64_t> listeners_;  // Of the last wave, and the edition that each has.
   std::deque<uint64_t> editions_at_beats_ = std::deque<uint64_t>(kBeatsOfRecentNews);
-  WallTime doubt_answered_;
   uint64_t seen_version_ = 0;
   uint64_t sent_version_ = 0;
   Instant astir_until_ = kLongAgo;

@@ -54,7 +54,7 @@ void Mail::send(ByteView message) {
 }
 
 void Mail::post(ServerId memory, const Letter& letter) {
-  context_.memories.post(memory, Memories::kBoardLane, letter.write, {}, {});
+  memories_.post(memory, Memories::kBoardLane, letter.write, {}, {});
 }
 
 uint64_t Mail::written_on(ServerId memory) const {
@@ -73,8 +73,8 @@ void Mail::collect(ServerId memory, uint32_t place, ServerId sender, uint64_t li
   const uint64_t from = std::max(std::exchange(cursor.read, written), written - written % kLap);
   const memory::Read read{{{}, memory::Region::kMail, place * kLap + from % kLap},
                           static_cast<uint32_t>(written - from)};
-  context_.memories.post(memory, Memories::kBoardLane, read, lifetime_.watch(),
-                         [this, life, from](Answer& answer) { unpack(life, from, answer.data); });
+  memories_.post(memory, Memories::kBoardLane, read, lifetime_.watch(),
+                 [this, life, from](Answer& answer) { unpack(life, from, answer.data); });
 }
 
 void Mail::unpack(uint64_t life, uint64_t offset, ByteView letters) {

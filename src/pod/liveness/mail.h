@@ -3,6 +3,7 @@
 #include <vector>
 
 #include "pod/core/context.h"
+#include "pod/core/memories.h"
 
 namespace tenure::pod {
 
@@ -11,7 +12,7 @@ namespace tenure::pod {
 // how far it has written. Like any message, one may be lost.
 class Mail {
  public:
-  explicit Mail(Context& context) : context_(context) {}
+  Mail(const Context& context, Memories& memories) : context_(context), memories_(memories) {}
 
   // Once a beat: the memories that everyone on the board is reading. Without any, messages wait.
   void set_carriers(std::vector<ServerId> memories);
@@ -44,7 +45,8 @@ class Mail {
   void post(ServerId memory, const Letter& letter);
   void unpack(uint64_t life, uint64_t offset, ByteView letters);
 
-  Context& context_;
+  const Context& context_;
+  Memories& memories_;
   uint64_t written_ = 0;
   std::vector<ServerId> carriers_;
   std::vector<Letter> recent_;

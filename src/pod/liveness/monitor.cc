@@ -2,8 +2,11 @@
 
 namespace tenure::pod {
 
-Monitor::Monitor(Context& context, Prober& prober, CellId cell, Board& board)
+Monitor::Monitor(const Context& context, const Membership& membership, Memories& memories,
+                 Prober& prober, CellId cell, Board& board)
     : context_(context),
+      membership_(membership),
+      memories_(memories),
       prober_(prober),
       cell_(cell),
       board_(board),
@@ -14,7 +17,7 @@ void Monitor::look_for_exits() {
   exits_likely_until_ = context_.now() + context_.pace.overdue;
 }
 
-bool Monitor::review(bool is_well) {
+std::vector<Monitor::Finding> Monitor::review(bool is_well) {
   using Sight = FailureDetector::Sight;
   Sight sight = Sight::kClear;
   if (board_.fitness() == Fitness::kUnfit) {
@@ -23,42 +26,38 @@ bool Monitor::review(bool is_well) {
   detector_.see(sight, board_.read_at(), context_.now());
 
   read_due_ = as_of() ? kNever : detector_.next_read(kLongAgo);
-  bool has_found_death = false;
+  std::vector<Finding> findings;
   for (const ServerId member : context_.layout.servers_in(cell_)) {
-    if (member != context_.self && !context_.membership.is_dead(member)) {
-      has_found_death |= judge(member);
-    }
+    if (member == context_.self || membership_.is_dead(member)) continue;
+    const Health health = judge(member);
+    if (health > membership_.health_of(member)) findings.push_back({member, health});
   }
   // With no board to read, only time passes.
   review_at_ = sight == Sight::kClear ? kNever : read_due_;
-  return has_found_death;
+  return findings;
 }
 
-bool Monitor::judge(ServerId process) {
-  Membership& membership = context_.membership;
+Health Monitor::judge(ServerId process) {
   const Instant on_board = board_.heard(process);
   const Instant seen_until = std::max(board_.read_at(), context_.now() - context_.pace.overdue);
   if (seen_until - on_board >= context_.pace.overdue) {
     prober_.probe(process);
-    context_.memories.refresh_info(process, context_.pace.beat);
+    memories_.refresh_info(process, context_.pace.beat);
   }
 
-  const Instant heard = std::max(on_board, membership.heard(process));
+  const Instant heard = std::max(on_board, membership_.heard(process));
   const Health health =
       detector_.judge({.heard = heard,
                        .ignores_probes = prober_.ignores(process),
-                       .has_exited = has_exited(process, membership.incarnation_of(process))});
+                       .has_exited = has_exited(process, membership_.incarnation_of(process))});
   read_due_ = std::min({read_due_, detector_.next_read(heard), detector_.next_read(on_board)});
-  if (health <= membership.health_of(process)) return false;
-  membership.declare(process, health);
-  if (is_death(health)) context_.observer.on_verdict(membership.report_of(process));
-  return is_death(health);
+  return health;
 }
 
 bool Monitor::has_exited(ServerId process, uint32_t incarnation) const {
-  const Report& known = context_.membership.report_of(process);
+  const Report& known = membership_.report_of(process);
   return incarnation != 0 &&
-         (context_.memories.last_info(process).exited_process == incarnation ||
+         (memories_.last_info(process).exited_process == incarnation ||
           (known.health == Health::kExited && known.sign.incarnation == incarnation));
 }
 
@@ -73,8 +72,8 @@ Instant Monitor::advance() {
   const bool exits_likely = now < exits_likely_until_;
   if (exits_likely && now >= next_look_at_) {
     for (const ServerId member : context_.layout.servers_in(cell_)) {
-      if (member == context_.self || context_.membership.is_dead(member)) continue;
-      context_.memories.refresh_info(member, 0ns);
+      if (member == context_.self || membership_.is_dead(member)) continue;
+      memories_.refresh_info(member, 0ns);
     }
     next_look_at_ = now + context_.pace.retry;
   }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include "pod/core/membership.h"
+#include "pod/core/memories.h"
 #include "pod/liveness/board.h"
 #include "pod/liveness/failure_detector.h"
 #include "pod/liveness/prober.h"
@@ -7,18 +9,24 @@
 namespace tenure::pod {
 
 // Watches the processes of one cell: gathers evidence from the board, from probes and from their
-// memory hosts, puts it to the failure detector, and records the findings in the membership view.
+// memory hosts, and puts it to the failure detector.
 // Every process does so for its own cell all the time, so that timeouts never add up.
 class Monitor {
  public:
-  Monitor(Context& context, Prober& prober, CellId cell, Board& board);
+  // Graver than what the membership view has.
+  struct Finding {
+    ServerId process;
+    Health health;
+  };
+
+  Monitor(const Context& context, const Membership& membership, Memories& memories, Prober& prober,
+          CellId cell, Board& board);
 
   void begin_step() { detector_.note_pause(context_.clock.pause(), context_.now()); }
   // A connection to one of them has closed. That proves nothing, but their hosts may know more.
   void look_for_exits();
   // After any news, and when advance() says. `is_well`: this process is prompt in some cell.
-  // Returns whether it has found a death.
-  bool review(bool is_well);
+  std::vector<Finding> review(bool is_well);
   // Returns when to call again.
   Instant advance();
   bool is_due() const { return context_.now() >= review_at_; }
@@ -28,10 +36,12 @@ class Monitor {
   bool is_present(const Board::Presence& presence) const;
 
  private:
-  bool judge(ServerId process);
+  Health judge(ServerId process);
   bool has_exited(ServerId process, uint32_t incarnation) const;
 
-  Context& context_;
+  const Context& context_;
+  const Membership& membership_;
+  Memories& memories_;
   Prober& prober_;
   const CellId cell_;
   Board& board_;

@@ -54,15 +54,15 @@ void MapCache::take(const Path& from, const MapNews& news) {
 }
 
 void MapCache::tend_notices(CellId cell, bool responsible) {
-  if (context_.now() >= stop_at_) return context_.observer.on_map_forgotten();
+  if (context_.now() >= stop_at_) return observer_.on_map_forgotten();
   responsible |= bequest_ || context_.now() - adopted_at_ > context_.tuning.timeout * 2;
   for (const ServerId memory : context_.layout.servers_in(cell)) {
     Notice& notice = notices_[memory];
-    if (context_.memories.contact(memory) == Contact::kSilent) {
+    if (memories_.contact(memory) == Contact::kSilent) {
       notice = {};
       continue;
     }
-    const Incarnation incarnation = context_.memories.last_info(memory).incarnation;
+    const Incarnation incarnation = memories_.last_info(memory).incarnation;
     if (notice.incarnation != incarnation) notice = {incarnation};
     const bool settled = notice.version && *notice.version <= version() &&
                          (!responsible || *notice.version == version());
@@ -75,7 +75,7 @@ void MapCache::tend_notices(CellId cell, bool responsible) {
 void MapCache::read_heads(ServerId memory, bool responsible) {
   const auto heads = std::make_shared<std::vector<Head>>();
   for (const Region buffer : {Region::kBuffer0, Region::kBuffer1}) {
-    context_.memories.post(
+    memories_.post(
         memory, Memories::kGroupLane, memory::Read{{kNoticeSpace, buffer}, kHeadBytes},
         lifetime_.watch(), [=, this](Answer& answer) {
           if (!answer.ok()) return;
@@ -100,16 +100,17 @@ void MapCache::read_map(ServerId memory, Region buffer, Head head, bool responsi
   if (head.version == 0) return;
   const auto length =
       static_cast<uint32_t>(std::min<uint64_t>(head.size, memory::kMaxOpBytes - kHeadBytes));
-  context_.memories.post(
-      memory, Memories::kGroupLane, memory::Read{{kNoticeSpace, buffer, kHeadBytes}, length},
-      lifetime_.watch(), [=, this](Answer& answer) {
-        if (!answer.ok() || head.version < version()) return;
-        const bool sound =
-            checksum(answer.data, context_.layout.shape().pod.value) == head.checksum;
-        auto map = sound ? decode<PodMap>(answer.data) : std::nullopt;
-        if (map && map->version == head.version) return offer(*std::move(map));
-        if (responsible && map_for_notices().version > 0) write_map(memory, buffer, answer);
-      });
+  memories_.post(memory, Memories::kGroupLane,
+                 memory::Read{{kNoticeSpace, buffer, kHeadBytes}, length}, lifetime_.watch(),
+                 [=, this](Answer& answer) {
+                   if (!answer.ok() || head.version < version()) return;
+                   const bool sound =
+                       checksum(answer.data, context_.layout.shape().pod.value) == head.checksum;
+                   auto map = sound ? decode<PodMap>(answer.data) : std::nullopt;
+                   if (map && map->version == head.version) return offer(*std::move(map));
+                   if (responsible && map_for_notices().version > 0)
+                     write_map(memory, buffer, answer);
+                 });
   notices_[memory].busy_until = context_.now() + context_.tuning.timeout;
 }
 
@@ -125,7 +126,7 @@ void MapCache::write_map(ServerId memory, Region buffer, const Answer& found) {
 
   const memory::Key key{map.version, found.highest_key.minor + 1};
   const auto post = [&](memory::Verb verb, Lifetime::Watch caller = {}, OnAnswer done = {}) {
-    context_.memories.post(memory, Memories::kGroupLane, std::move(verb), caller, std::move(done));
+    memories_.post(memory, Memories::kGroupLane, std::move(verb), caller, std::move(done));
   };
   post(memory::Grant{kNoticeSpace, found.incarnation, key});
   post(memory::Write{

@@ -1,6 +1,8 @@
 #pragma once
 
+#include "pod/core/memories.h"
 #include "pod/delivery/batcher.h"
+#include "pod/world.h"
 
 namespace tenure::pod {
 
@@ -9,7 +11,8 @@ namespace tenure::pod {
 // attaches; so one that starts alone, knowing only how the pod was formatted, finds every group.
 class MapCache {
  public:
-  MapCache(Context& context, Batcher& batcher) : context_(context), batcher_(batcher) {}
+  MapCache(const Context& context, Memories& memories, Observer& observer, Batcher& batcher)
+      : context_(context), memories_(memories), observer_(observer), batcher_(batcher) {}
 
   // The map must be decided. It is ignored unless it is the newest yet, and makes sense.
   void offer(PodMap map);
@@ -43,7 +46,9 @@ class MapCache {
     return bequest_ ? bequest_->version : (newer_ ? *newer_ : context_.layout).map().version;
   }
 
-  Context& context_;
+  const Context& context_;
+  Memories& memories_;
+  Observer& observer_;
   Batcher& batcher_;
   std::optional<Layout> newer_;
   // A map that has forgotten servers of ours. This process must stop for it, but first puts it in

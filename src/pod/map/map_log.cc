@@ -14,11 +14,11 @@ constexpr double kRivalsSpread = 7;
 
 }  // namespace
 
-MapLog::MapLog(Context& context, Relays& relays, MapCache& map_cache)
+MapLog::MapLog(const Context& context, Relays& relays, MapCache& map_cache)
     : context_(context),
       relays_(relays),
       map_cache_(map_cache),
-      campaign_(*this, context.random, kRivalsSpread) {
+      campaign_(*this, random_, kRivalsSpread) {
   rearrange();
 }
 

@@ -22,7 +22,7 @@ class MapLog : consensus::Environment, consensus::Machine {
     bool may_restart = false;
   };
 
-  MapLog(Context& context, Relays& relays, MapCache& map_cache);
+  MapLog(const Context& context, Relays& relays, MapCache& map_cache);
 
   size_t waiting() const { return motions_.size(); }
   bool is_busy() const { return !motions_.empty() || leader_; }
@@ -66,7 +66,7 @@ class MapLog : consensus::Environment, consensus::Machine {
   Bytes snapshot() const override { return encode(newest().map()); }
   void write_off() override;
 
-  Context& context_;
+  const Context& context_;
   Relays& relays_;
   MapCache& map_cache_;
   consensus::Settings settings_;
@@ -76,6 +76,7 @@ class MapLog : consensus::Environment, consensus::Machine {
   Instant mend_until_ = kLongAgo;
   std::string trouble_;
   std::optional<Layout> logged_;
+  Random random_ = context_.random_for(kMapGroup.value);
   consensus::Campaign campaign_;
   std::unique_ptr<consensus::Leader> leader_;
   Lifetime lifetime_;

@@ -6,11 +6,11 @@ namespace tenure::pod {
 
 // Nobody leads the map's log between changes, so nobody would notice that one of its memories has
 // died or lost its vote, or holds a map of which all who knew have died. So the reconciler
-// pre-votes the map replicas now and then, which takes no permission, and has the log led when
-// there is work for a leader.
+// holds a pre-vote among the map replicas now and then, which takes no permission, and has the log
+// led when there is work for a leader.
 class MapReplicaWatch {
  public:
-  MapReplicaWatch(Context& context, MapLog& log) : context_(context), log_(log) {}
+  MapReplicaWatch(const Context& context, MapLog& log) : context_(context), log_(log) {}
 
   void beat(bool is_reconciler);
 
@@ -28,7 +28,7 @@ class MapReplicaWatch {
   bool needs_leader(const consensus::PreVote& pre_vote, const MapStatus& status) const;
   void lead();
 
-  Context& context_;
+  const Context& context_;
   MapLog& log_;
   Instant pre_vote_at_ = context_.now() + context_.tuning.patience;
   std::optional<Instant> calling_since_;  // Ways to the map replicas are being opened.

@@ -15,7 +15,7 @@ Accepted Reconciler::change(ChangeCall call, std::function<void(Changed)> done) 
   if (log_.waiting() + looking_ >= kMostChangesWaiting) return overloaded("changes");
   if (auto* upgrade = std::get_if<Upgrade>(&call.change)) {
     for (ServerId id; id.value < context_.layout.servers(); ++id) {
-      const Report& report = context_.membership.report_of(id);
+      const Report& report = membership_.report_of(id);
       const bool is_alike =
           report.health == Health::kAlive && report.sign.newest_format == kNewestFormat;
       if (!is_alike && !context_.layout.is_removed(id)) upgrade->unlike.push_back(id);
@@ -43,7 +43,7 @@ void Reconciler::look_at(const PendingChange& pending) {
   };
   const auto* remove = std::get_if<Remove>(&pending.call.change);
   const StatusRequest asked = remove ? StatusRequest{remove->servers} : StatusRequest{};
-  if (!splitter_.status(context_.next_call(), seen, asked)) to_look_at_.push_back(pending);
+  if (!splitter_.status(call_ids_.next(), seen, asked)) to_look_at_.push_back(pending);
 }
 
 void Reconciler::begin(const PendingChange& pending, PodStatus status) {
@@ -64,7 +64,7 @@ void Reconciler::beat(bool leads_cell) {
   if (lost_spares.empty() && !(context_.layout.is_in_flux() && is_in_charge())) return;
   busy_ = true;
   const auto seen = [=, this](PodStatus status) { carry_on_with(std::move(status), lost_spares); };
-  if (!splitter_.status(context_.next_call(), seen)) busy_ = false;
+  if (!splitter_.status(call_ids_.next(), seen)) busy_ = false;
 }
 
 // Two who both think so cost time and nothing else.

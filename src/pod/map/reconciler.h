@@ -1,6 +1,8 @@
 #pragma once
 
 #include "pod/asking/splitter.h"
+#include "pod/calls.h"
+#include "pod/core/membership.h"
 #include "pod/map/map_replica_watch.h"
 
 namespace tenure::pod {
@@ -11,8 +13,14 @@ namespace tenure::pod {
 // one also looks after the map's own memories.
 class Reconciler {
  public:
-  Reconciler(Context& context, const Ring& ring, Splitter& splitter, MapLog& log)
-      : context_(context), ring_(ring), splitter_(splitter), log_(log) {}
+  Reconciler(const Context& context, const Membership& membership, CallIds& call_ids,
+             const Ring& ring, Splitter& splitter, MapLog& log)
+      : context_(context),
+        membership_(membership),
+        call_ids_(call_ids),
+        ring_(ring),
+        splitter_(splitter),
+        log_(log) {}
 
   Accepted change(ChangeCall call, std::function<void(Changed)> done);
   void beat(bool leads_cell);
@@ -30,7 +38,9 @@ class Reconciler {
   bool is_in_charge() const;
   void carry_on_with(PodStatus status, std::vector<ServerId> lost_spares);
 
-  Context& context_;
+  const Context& context_;
+  const Membership& membership_;
+  CallIds& call_ids_;
   const Ring& ring_;
   Splitter& splitter_;
   MapLog& log_;

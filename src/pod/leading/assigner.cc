@@ -1,0 +1,106 @@
+#include "pod/leading/assigner.h"
+
+#include "base/planted.h"
+
+namespace tenure::pod {
+namespace {
+
+constexpr uint64_t kShardsScannedPerEffort = 16;
+constexpr int kPatiencesForFirstEpoch = 2;
+
+}  // namespace
+
+Assigner::Assigner(const Context& context, const Membership& membership,
+                   const DaemonMonitor& daemons, GroupId group, const ownership::Table& table,
+                   uint64_t& effort)
+    : context_(context),
+      membership_(membership),
+      daemons_(daemons),
+      group_(group),
+      table_(table),
+      effort_(effort) {}
+
+// Shards stay where they are first put, so every server is given time to start.
+bool Assigner::awaits_servers() const {
+  const Layout& layout = context_.layout;
+  const Duration wait = context_.tuning.patience * kPatiencesForFirstEpoch;
+  return context_.clock.time() < layout.tick_of(Epoch(1)) + wait &&
+         std::ranges::count(membership_.lives(), Life::kAlive) < layout.servers();
+}
+
+ownership::Seal Assigner::seal(Epoch epoch, Proposals proposals) {
+  const Servers servers = look_at_servers();
+  const std::vector<ownership::Assignment> moves_home = failback_.next_moves();
+  ownership::SealInput input = input_for(epoch, std::move(proposals), servers.lives);
+  input.incarnations = servers.incarnations;
+  input.moves_home = moves_home;
+  sealed_by_map_ = context_.layout.map().version;
+  effort_ += table_.values().size();
+  return make_seal(table_, input);
+}
+
+ownership::Early Assigner::winners(Epoch epoch, Proposals proposals) const {
+  return choose_proposals(table_, input_for(epoch, std::move(proposals), lives()));
+}
+
+// A failover is a condition and not an event: a seal or a new map can bring one about, as a verdict
+// can. A record of failovers leaves none undone, and one of values decided at once makes none due.
+ownership::Failovers Assigner::failovers(std::function<Proposals(Epoch)> proposals,
+                                         Epoch furthest) {
+  if (!context_.tuning.fails_over_early || membership_.is_gathering()) return {};
+  const Circumstances now{membership_.version(), context_.layout.map().version,
+                          planted(Bug::kFailoverOnlyOnVerdict) ? Epoch() : table_.settled()};
+  if (std::exchange(checked_under_, now) == now) return {};
+
+  const Servers servers = look_at_servers();
+  effort_ += table_.values().size() / kShardsScannedPerEffort;
+  return make_failovers(table_, {.lives = servers.lives,
+                                 .incarnations = servers.incarnations,
+                                 .candidates = candidates(),
+                                 .proposals = std::move(proposals),
+                                 .furthest = furthest,
+                                 .turn = group_.value});
+}
+
+std::vector<Life> Assigner::lives() const {
+  std::vector<Life> lives = membership_.lives();
+  for (ServerId id; id.value < lives.size(); ++id) {
+    Life& life = lives[id.value];
+    life = std::max(life, daemons_.life_of(id));
+    if (life == Life::kDead || context_.layout.is_serving(id)) continue;
+    life = life == Life::kAlive ? Life::kDrained : Life::kDoubtfulDrained;
+  }
+  return lives;
+}
+
+Assigner::Servers Assigner::look_at_servers() {
+  Servers servers{lives()};
+  // Only a failover acts on a restart, so a pod that has none records none.
+  if (context_.tuning.fails_over_early) servers.incarnations.resize(context_.layout.servers());
+  for (ServerId id; id.value < servers.incarnations.size(); ++id) {
+    servers.incarnations[id.value] = daemons_.incarnation_of(id);
+  }
+  failback_.note(servers.lives, servers.incarnations);
+  return servers;
+}
+
+ownership::SealInput Assigner::input_for(Epoch epoch, Proposals proposals,
+                                         std::span<const Life> lives) const {
+  const Layout& layout = context_.layout;
+  // A restart of the map may have forgotten the candidates that a primary was chosen from.
+  const bool is_new_map = sealed_by_map_ != layout.map().version;
+  return {.epoch = epoch,
+          .proposals = std::move(proposals),
+          .lives = lives,
+          .candidates = candidates(),
+          .turn = group_.value,
+          .check_candidates = is_new_map || layout.candidates().any_chosen() || table_.has_sets()};
+}
+
+ownership::CandidatesOf Assigner::candidates() const {
+  return [this, &layout = context_.layout](uint32_t index) {
+    return candidates_of(table_, index, layout.candidates(), layout.shard_at(group_, index));
+  };
+}
+
+}  // namespace tenure::pod

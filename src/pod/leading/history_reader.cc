@@ -1,0 +1,102 @@
+#include "pod/leading/history_reader.h"
+
+#include "ownership/excerpt.h"
+#include "pod/leading/answers.h"
+
+namespace tenure::pod {
+namespace {
+
+using consensus::Archive;
+
+constexpr size_t kMostWaiting = 1024;
+constexpr size_t kLargeGroup = 1 << 14;
+// A segment's table costs about as much as this many excerpts.
+constexpr size_t kExcerptsPerTable = 4;
+constexpr size_t kMostShardsInExcerpt = 256;
+constexpr size_t kBytesPerValue = 8;  // In the log, roughly.
+
+}  // namespace
+
+HistoryReader::HistoryReader(const Context& context, const Admission& admission, GroupId group,
+                             consensus::Leader& leader, ownership::Ledger& ledger, uint64_t& effort,
+                             Respond respond)
+    : context_(context),
+      admission_(admission),
+      group_(group),
+      leader_(leader),
+      ledger_(ledger),
+      table_(ledger.table()),
+      effort_(effort),
+      respond_(std::move(respond)) {}
+
+void HistoryReader::answer(Incoming incoming) {
+  if (answer_at_hand(incoming)) return;
+  if (is_watch(incoming)) return waiting_.push_front(std::move(incoming));
+  if (waiting_.size() >= kMostWaiting) return respond_(incoming, Busy{context_.pace.beat});
+  waiting_.push_back(std::move(incoming));
+}
+
+bool HistoryReader::answer_at_hand(const Incoming& incoming) {
+  const Request& request = incoming.query.request;
+  const Epoch epoch = epoch_of(request);
+  const auto* watch = std::get_if<WatchRequest>(&request);
+  // Just after a checkpoint the table has the last epoch's values, though not its moves.
+  const bool is_last =
+      epoch == table_.settled() && table_.is_decision() && (!watch || watch->whole);
+  const ownership::Table* table = is_last ? &table_ : ledger_.find(epoch);
+  if (!table) return false;
+  respond_(incoming, watch ? watched_epochs(context_.layout, group_, *table, *watch, effort_)
+                           : Reply(settled_values(*table, epoch, request)));
+  return true;
+}
+
+bool HistoryReader::recall() {
+  const uint64_t end = end_of_slice(effort_);
+  while (!waiting_.empty() && answer_at_hand(waiting_.front())) {
+    waiting_.pop_front();
+    if (effort_ >= end) return true;
+  }
+  if (waiting_.empty()) return false;
+  // A large group's segment is as much work as several seals. A watcher that is behind cannot wait.
+  const bool can_wait = table_.values().size() > kLargeGroup && !is_watch(waiting_.front());
+  if (can_wait && !admission_.has_slack()) return false;
+  const Epoch epoch = epoch_of(waiting_.front().query.request);
+  const Archive::Segment segment = leader_.archive().segment_reaching(epoch.value);
+  if (segment.state == Archive::State::kPending) return false;
+
+  effort_ += segment.entries.size() / kBytesPerValue;
+  if (answer_by_excerpt(segment.entries)) return true;
+  ledger_.recall(segment.entries);
+  const bool found = ledger_.find(epoch) != nullptr;
+  std::erase_if(waiting_, [&, end = end_of_slice(effort_)](const Incoming& incoming) {
+    if (found && effort_ >= end) return false;
+    if (answer_at_hand(incoming)) return true;
+    const Request& request = incoming.query.request;
+    if (epoch_of(request) != epoch) return false;
+    const ownership::Table* before = ledger_.find_early(epoch);
+    respond_(incoming, Unavailable{.for_ever = segment.state != Archive::State::kUnavailable,
+                                   .early = before ? early_values(*before, request) : Values()});
+    return true;
+  });
+  return true;
+}
+
+// A lone read of a few shards is not worth a table, until its segment is asked for again and again.
+bool HistoryReader::answer_by_excerpt(ByteView entries) {
+  const Incoming& incoming = waiting_.front();
+  const auto* read = std::get_if<ReadRequest>(&incoming.query.request);
+  const uint64_t segment = consensus::checksum_in(entries);
+  if (std::exchange(excerpted_segment_, segment) != segment) excerpts_in_a_row_ = 0;
+  if (!read || read->indexes.size() > kMostShardsInExcerpt ||
+      excerpts_in_a_row_ + waiting_.size() > kExcerptsPerTable) {
+    return false;
+  }
+  auto values = ownership::excerpt(entries, read->epoch, read->indexes);
+  if (!values) return false;
+  ++excerpts_in_a_row_;
+  respond_(incoming, Values{read->epoch, *std::move(values)});
+  waiting_.pop_front();
+  return true;
+}
+
+}  // namespace tenure::pod

@@ -1,0 +1,45 @@
+#pragma once
+
+#include <deque>
+
+#include "consensus/leader.h"
+#include "ownership/ledger.h"
+#include "pod/core/admission.h"
+#include "pod/core/context.h"
+#include "pod/core/messages.h"
+
+namespace tenure::pod {
+
+// Answers a leader's requests about epochs that have settled: at once if their table is at hand,
+// and otherwise from a segment of the log, which it reads back from the memories.
+class HistoryReader {
+ public:
+  using Respond = std::function<void(const Incoming&, Reply)>;
+
+  HistoryReader(const Context& context, const Admission& admission, GroupId group,
+                consensus::Leader& leader, ownership::Ledger& ledger, uint64_t& effort,
+                Respond respond);
+
+  void answer(Incoming incoming);
+  // Returns whether it could do more at once.
+  bool advance() { return recall() && !waiting_.empty(); }
+
+ private:
+  bool answer_at_hand(const Incoming& incoming);
+  bool recall();
+  bool answer_by_excerpt(ByteView entries);
+
+  const Context& context_;
+  const Admission& admission_;
+  const GroupId group_;
+  consensus::Leader& leader_;
+  ownership::Ledger& ledger_;
+  const ownership::Table& table_;
+  uint64_t& effort_;
+  const Respond respond_;
+  std::deque<Incoming> waiting_;
+  uint64_t excerpted_segment_ = 0;  // Known by its first checksum.
+  size_t excerpts_in_a_row_ = 0;
+};
+
+}  // namespace tenure::pod

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "pod/core/admission.h"
+#include "pod/core/daemon_monitor.h"
+#include "pod/delivery/relays.h"
+
+namespace tenure::pod {
+
+// What it takes to lead. Cells and groups come and go, so each hands this on to those it makes.
+struct LeaderServices {
+  const Membership& membership;
+  const DaemonMonitor& daemons;
+  const Routes& routes;
+  Admission& admission;
+  Memories& memories;
+  Batcher& batcher;
+  Relays& relays;
+  Observer& observer;
+};
+
+}  // namespace tenure::pod
