@@ -186,3 +186,5 @@
 | Promise 4: a lone process whose own cell's memories had died left a rescued cell to its dead rescuer for ever. It could read no board, so it never condemned that one | One seed of `--changes` in 12,000, by a message that outlived its sender. Lone survivors were otherwise new processes, which know of no rescuer | Such a process defers to no rescuer that ignores its probes |
 | `--changes` wanted a move finished while its group rightly waited an hour for an absent disk | Two seeds in 9,000. The fault was the check's | The simulated operator ends that wait, and the move must still finish |
 | A memory host that was killed just after its first move to the archive, and started again without `archive_dir`, crashed at the first read of that history | `test_archived_history_is_read_refilled_and_backed_up_after_crashes_in_moves`, on a loaded machine. The moment is a few milliseconds wide, and no test aims at it | A move that only the witness knows of counts too |
+| A volume of the block device hung for ever with everything alive. Its primary's process had restarted quickly, the daemon's watch came back after the renewing failover had settled, and so the pod refused its token from then on | `tests/outside/volumes.py`, in its first six seconds. The example's own test never restarted a process quickly under a daemon that lived | Each takeover uses the newest epoch of the tenure, and the documents tell every primary to |
+| The block device lost an acknowledged write if every copy in sync restarted, and a dropped copy had that write's version without its bytes, as a power cut can leave it | Reading, and then a staged test | A candidate wins a tie |

@@ -15,7 +15,7 @@ namespace v1 = tenure::v1;
 
 // For the pod, or for the first copy to answer. After that it takes over again.
 constexpr auto kLongestWait = 2s;
-// Between two tries to take over under one token.
+// Between two tries to take over in one tenure.
 constexpr auto kRetryPause = 10ms;
 // Between two pieces of a refill, so that gateways get their turn.
 constexpr auto kRefillPause = 200us;
@@ -47,12 +47,15 @@ Message Primary::serve(const Message& request) {
 }
 
 bool Primary::in_charge() {
-  const uint64_t token = token_in_table();
-  const bool is_new = std::exchange(token_, token) != token;
+  const auto owner = table_.last_known(volume_.id).value_or(tenure::client::Owner{});
+  const bool is_new = std::exchange(tenure_, owner.token) != owner.token;
   if (is_new) copies_.clear();
-  if (token_ == 0) return false;
-  if (is_new) return take_over(config_.copy_timeout / kTakeoverHaste);
-  return !copies_.empty() || (Clock::now() >= retry_at_ && take_over(config_.copy_timeout));
+  if (!copies_.empty()) return true;
+  if (tenure_ == 0 || (!is_new && Clock::now() < retry_at_)) return false;
+  // Not the table's token. A table may miss that the pod has given the same server a new tenure,
+  // and the pod would then refuse that token for ever.
+  token_ = owner.epoch;
+  return take_over(is_new ? config_.copy_timeout / kTakeoverHaste : config_.copy_timeout);
 }
 
 bool Primary::take_over(Clock::duration patience) {
@@ -75,7 +78,9 @@ bool Primary::take_over(Clock::duration patience) {
   const auto rank = [](const Peer& copy) {
     return std::pair(copy.in_sync && !copy.reply.header.restarted, copy.reply.header.version);
   };
-  const auto best = std::ranges::max_element(copies_, {}, rank);
+  // A member wins a tie: one that was dropped may have a write's version without its bytes.
+  const auto best = std::ranges::max_element(
+      copies_, {}, [&](const Peer& copy) { return std::pair(rank(copy), copy.in_sync); });
   if (best == copies_.end()) return give_up("no copy obeys");
   const auto [is_sure, newest] = rank(*best);
   if (!is_sure && in_sync().size() < members.size()) {
@@ -231,7 +236,7 @@ void Primary::exchange(uint64_t token, std::vector<Peer>& peers, const RequestFo
   const bool any_in_sync = std::ranges::any_of(peers, &Peer::in_sync);
   auto deadline = Clock::now() + (any_in_sync ? kLongestWait : patience);
   while (true) {
-    const bool last_look = Clock::now() >= deadline || token_in_table() != token;
+    const bool last_look = Clock::now() >= deadline || is_over(token);
     std::vector<Connection*> connections;
     std::erase_if(waiting, [&](Peer* peer) {
       auto reply = peer->connection.try_receive();
@@ -248,9 +253,9 @@ void Primary::exchange(uint64_t token, std::vector<Peer>& peers, const RequestFo
 }
 
 // However old the table is: it is the copies and the pod that stop a primary, never the table.
-uint64_t Primary::token_in_table() const {
+bool Primary::is_over(uint64_t token) const {
   const auto owner = table_.last_known(volume_.id);
-  return owner ? owner->token : 0;
+  return !owner || owner->token > token;
 }
 
 // In the order of the homes, which the pod keeps to in a failover, and in going home.

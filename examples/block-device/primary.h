@@ -55,7 +55,7 @@ class Primary {
                           const std::vector<uint32_t>& in_sync, Clock::duration patience) const;
   void exchange(uint64_t token, std::vector<Peer>& peers, const RequestFor& request_for,
                 Clock::duration patience) const;
-  uint64_t token_in_table() const;
+  bool is_over(uint64_t token) const;
   std::vector<uint32_t> in_sync() const;
   bool refilling() const { return copies_.size() > in_sync().size(); }
 
@@ -66,7 +66,8 @@ class Primary {
   const tenure::client::Primaries& table_;
 
   std::mutex mutex_;
-  uint64_t token_ = 0;
+  uint64_t tenure_ = 0;  // The epoch in which it began, as far as the table knows. 0: none.
+  uint64_t token_ = 0;   // The newest epoch of that tenure when it last took over.
   uint64_t takeovers_ = 0;
   std::vector<Peer> copies_;  // In sync, or being refilled. Empty: it is not in charge.
   Version version_;

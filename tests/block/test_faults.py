@@ -20,7 +20,7 @@ import pytest
 import tenure_pb2 as pb
 from local_pod import eventually
 from rig import BUILD, DONE, OTHER_VERSION, TIMEOUT_MS, VOLUME_BYTES, Disk, Register, Rig
-from rig import WrongData, in_background, number_in
+from rig import DATA_START, WrongData, in_background, number_in
 
 ROUNDS = int(os.environ.get("BLOCK_ROUNDS", 6))
 SEED = int(os.environ.get("BLOCK_SEED", 1))
@@ -38,7 +38,7 @@ def pace():
 
 @pytest.fixture
 def rig(make_pod, tmp_path, pace):
-    pod = make_pod(keepalive=True, timeout_ms=TIMEOUT_MS, **pace)
+    pod = make_pod(**{"keepalive": True, "timeout_ms": TIMEOUT_MS} | pace)
     rig = Rig(pod, tmp_path, HOMES)
     yield rig
     rig.stop()
@@ -280,6 +280,46 @@ def test_a_volume_that_goes_away_and_comes_back_between_two_ticks_can_be_written
     eventually(lambda: primary() == first, "it comes back")
     register.check()
     register.write()
+    register.check()
+
+
+# Without `keepalive`, so that a daemon can sleep through its new tenure.
+@pytest.mark.parametrize("pace", [{"keepalive": False, "epoch_ms": 10 * TIMEOUT_MS}])
+def test_a_primary_whose_table_has_missed_a_new_token_goes_on(rig):
+    rig.start()
+    register = Register(rig, STAGED)
+    rig.mend()
+    primary, *others = primary_and_others(rig)
+    for other in others:
+        rig.daemons[other].kill()
+    register.write()
+    assert rig.primary(STAGED) == primary  # It returns just after a tick.
+    rig.freeze(primary)
+    rig.pod.processes[primary].kill()
+    rig.pod.processes[primary].start()
+    rig.pod.settles()  # Every shard, since its own are decided before the tick.
+    assert rig.primary(STAGED) == primary
+    rig.mend()
+    register.write()
+    register.check()
+
+
+def test_a_dropped_copy_with_a_version_but_not_its_bytes_is_not_believed(rig):
+    rig.start()
+    register = Register(rig, STAGED)
+    rig.mend()
+    dropped, *others = HOMES[STAGED]
+    rig.daemons[dropped].kill()
+    register.write()
+    for act in "pause", "kill":
+        for server in others:
+            getattr(rig.daemons[server], act)()
+    # As if it had lost power in that write, when only the first page had reached its disk.
+    version = rig.file(rig.candidates(STAGED)[0], STAGED).read_bytes()[:DATA_START]
+    rig.file(dropped, STAGED).write_bytes(version + rig.contents(dropped, STAGED))
+    rig.daemons[dropped].start()
+    eventually(lambda: rig.primary(STAGED) == -1, "the volume has no primary")
+    rig.mend()
     register.check()
 
 

@@ -14,6 +14,12 @@ set_tests_properties(outside-audit outside-audit-disk outside-audit-hops outside
   outside-audit-failback outside-audit-daemons
   PROPERTIES PROCESSORS 2 LABELS pods)
 
+if(TARGET block-daemon)
+  add_test(NAME outside-volumes COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/volumes.py
+    --build ${PROJECT_BINARY_DIR} --seconds 15)
+  set_tests_properties(outside-volumes PROPERTIES PROCESSORS 2)
+endif()
+
 if(CMAKE_CXX_FLAGS MATCHES TENURE_PLANTED_BUGS)
   target_sources(tenure-server PRIVATE plant.cc)
   target_sources(tenure-memory PRIVATE plant.cc)

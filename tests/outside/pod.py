@@ -52,18 +52,18 @@ class Pod:
         self.paused: set[Program] = set()
 
     def up(self, flags: Iterable[str] = ()) -> None:
-        self._run("up", "--detach", *flags)
+        self.run("up", "--detach", *flags)
         self._adopt()
         self.servers = [s["id"] for s in self.description["servers"] if s["process"]["pid"]]
 
     def down(self) -> None:
-        self._run("down")
+        self.run("down")
         for child in self._children.values():
             child.wait()
 
     def fault(self, *words: object) -> None:
         """`tenure fault`, for what signals cannot do."""
-        self._run("fault", *map(str, words))
+        self.run("fault", *map(str, words))
         self._adopt()
 
     def add(self, count: int, wait_s: int, map_may_be_lost: bool) -> range:
@@ -71,17 +71,17 @@ class Pod:
         first = len(self.description["servers"])
         command = "server add", f"--count={count}", f"--wait={wait_s}"
         try:
-            self._run(*command)
+            self.run(*command)
         except RuntimeError as error:
             if not (map_may_be_lost and "the pod map's log has lost too much" in str(error)):
                 raise
             print("            with --restart-map", flush=True)
-            self._run(*command, "--restart-map")
+            self.run(*command, "--restart-map")
         self._adopt()
         return range(first, first + count)
 
     def remove(self, guests: range, wait_s: int) -> None:
-        self._run("server remove", f"{guests[0]}-{guests[-1]}", f"--wait={wait_s}")
+        self.run("server remove", f"{guests[0]}-{guests[-1]}", f"--wait={wait_s}")
 
     def destroy(self, programs: Iterable[Program]) -> None:
         """Kills programs of guests, for good."""
@@ -92,14 +92,14 @@ class Pod:
     def save(self) -> Path:
         """`tenure backup`."""
         file = self._folder / "pod.backup"
-        self._run("backup", file)
+        self.run("backup", file)
         return file
 
     def restore(self, file: Path) -> "Pod":
         """Another pod, which is not up yet."""
         (self._folder / "restored").mkdir()
         other = Pod(self._tenure.parent, self._folder / "restored")
-        other._run("restore", file)
+        other.run("restore", file)
         return other
 
     def live(self) -> set[int]:
@@ -163,7 +163,7 @@ class Pod:
         if how == "old":
             shutil.copytree(self._copy(program), disk, dirs_exist_ok=True)
 
-    def _run(self, command: str, *words: object) -> None:
+    def run(self, command: str, *words: object) -> None:
         done = subprocess.run(
             [self._tenure, *command.split(), "--dir", self._dir, *words],
             text=True,
