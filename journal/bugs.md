@@ -99,7 +99,7 @@
 | A real process never heard that a restart of the map had forgotten servers, and so ignored every later map instead of stopping. Only the simulator's did | Reading the way from the Node to the daemon | The driver passes it on, and an observer has no default for it |
 | The documents promised 2,048 watches for each process, which takes 256 | Reading the documents against the code | They say 256, and a test holds the process to the figure that it finds there |
 | A process that lost its core between reading the two clocks at its start ran ahead by that long for a minute, and sealed 3 ms before the tick. A large pod's roll call had hidden it | The bench's check of ticks, after 501 restarts on a full machine | The clocks are read again until nothing came between them |
-| With the wrong `--ca-file`, a command printed a line of gRPC's every 40 ms, and with none it blamed the addresses | Trying the commands as a new user | One line, which names the flag |
+| With the wrong `--ca-file`, a command printed a line of gRPC's every 40 ms, and with none it blamed the addresses | Trying the commands as a new user would | One line, which names the flag |
 | The Python client's instructions failed on Debian 12, whose pip installs only into a virtual environment | The same | They make one, and a test runs them and the volume example's |
 | The dashboard's panels lacked `overrides`, which Grafana's schema requires | Checking it against the types of `@grafana/schema` 13.2.3 | They have it |
 | A rescuer that stopped being its own cell's speaker was heard by nobody, so calls for the rescued cell waited until they were late | Epochs of 184 ms in `thousand`, a second after the fault | Followers subscribe to rescuers |
@@ -120,7 +120,7 @@
 | After a fault just before a tick, the hub stayed subscribed to dead speakers and named them as leaders, so watchers got epochs up to 150 ms after their seals | Timing a watcher, and not only the seals, in the simulator | [It gives up on an overdue speaker](lost-speakers.md), and a new one greets it |
 | Where servers had names, the first signal to each peer and the first answer were dropped while the name was looked up, so live cells were found silent in every mass fault | A trace of 1,000 servers on 50 machines | [Names are looked up ahead](lost-speakers.md#names-were-looked-up-too-late) |
 | A process that led very many cells got to one call in each step, and so refused most calls as overload | `last-of-thousand`, and a trace of why calls failed | [Calls have their own budget](real-machines.md#the-last-of-a-thousand-refused-its-clients) in a step |
-| The bench paused a held process as soon as its trap sprang, so some or all of the writes that it reported caught never reached a memory | A new user's trial: no stale write was refused. Then 2 of 16 runs side by side had none, and 10 of 48 more had too few | It waits until the process has ended that step. All of 48 runs then had every write refused |
+| The bench paused a held process as soon as its trap sprang, so some or all of the writes that it reported caught never reached a memory | A trial as a new user would make it: no stale write was refused. Then 2 of 16 runs side by side had none, and 10 of 48 more had too few | It waits until the process has ended that step. All of 48 runs then had every write refused |
 | A process that was paused in mid-step judged calls that came afterwards by the time before the pause, and refused proposals for the next epoch as "over 64 ticks away" | The outside audit, with seed 1: a process that had just started stood still for 10 s | A step that is an epoch old takes no new call. The record could also be explained by stale news setting a new process's clock back, so a refusal needs its own clock to agree too; that part has no test |
 | One process whose clock was an hour ahead sealed that hour, when the step had lasted a minute or when it was alone | A review that kept a clock wrong for 80 s. The simulator's runs last a second, and its oracle excused any seal that the worst clock could explain | [Ticks come from a majority of the memory hosts' clocks](clocks.md) |
 | A group whose log was ahead of time decided nothing until the time came, and `status` said that all was well | The same review. No check ever set a clock right | It goes on at half pace, and says so |

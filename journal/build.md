@@ -1,4 +1,4 @@
-# The build, and a new user
+# The build, and a trial on a fresh machine
 
 Times are from a 32-core Intel Xeon 2.6 GHz VM, Debian 12, that was busy with other work throughout. Single compiles
 varied by a quarter from one run to the next.
@@ -30,7 +30,7 @@ of CPU against 12.6.
 
 The second column is of code that had grown meanwhile, and it still built the benchmarks, which `make test` no longer does.
 
-## As a new user would
+## A trial as a new user would make it
 
 `tools/try-fresh` makes a minimal Debian 12 with only git and make, clones, and runs `make run` and `make test`.
 

@@ -71,7 +71,7 @@ Each sanitizer is another whole [build](build.md), so below 16 cores `make test`
 
 ## Checks that were changed after they failed
 
-Each one since 9f3d8f0 was read again by someone who had not changed it. Was it wrong, and is the new one as strict?
+Each one since 9f3d8f0 was read again in a separate review. Was it wrong, and is the new one as strict?
 
 | Check | Verdict |
 |---|---|
@@ -96,7 +96,7 @@ Each one since 9f3d8f0 was read again by someone who had not changed it. Was it 
 
 ### The second look
 
-Six of those were tightened by their review, and two scripts had lost an option. These were read once more, again by someone who had not touched them.
+Six of those were tightened by their review, and two scripts had lost an option. These were read once more, in another separate review.
 
 | Change | As strict as before it was first changed? |
 |---|---|
@@ -118,7 +118,7 @@ An excuse that is used often could hide a bug, so `tenure sim --coverage` now co
 
 ### The third look
 
-Every change to an existing test or simulator check from 1f8fc58 to 90f2414, read by someone who made none of them. **None is less strict.**
+Every change to an existing test or simulator check from 1f8fc58 to 90f2414 was read in a separate review. **None is less strict.**
 They were read, and not tried with planted faults.
 
 | Change | Verdict |
@@ -138,7 +138,7 @@ They were read, and not tried with planted faults.
 
 ### The fourth look
 
-Every change to an existing test or simulator check from 57c721f to 4062ea2, read by someone who made none of them. Nine tests had been made to bear
+Every change to an existing test or simulator check from 57c721f to 4062ea2 was read in a separate review. Nine tests had been made to bear
 [stalls](late-seals.md#the-other-tests-under-stalls), of which six had failed. All nine were wrong, since the pod may rightly take a stalled server for dead. **Four had become weaker.**
 
 | Change | Verdict |
@@ -167,7 +167,7 @@ once its proposer has heard. The rules on ticks and outages count it as before. 
 ### The hold that caught no write
 
 At a load of 84 on 32 cores, `test_processes_die_pause_and_are_held[tcp]` failed: its hold caught no write in the 450 ms for which it waits.
-4358fb7 replaced it with two tests, which someone else then checked. **The test was wrong.** That pod's median epoch took 705 ms, and nothing
+4358fb7 replaced it with two tests, which a separate review then checked. **The test was wrong.** That pod's median epoch took 705 ms, and nothing
 promises that one process writes within 450 ms. The trap is set above the transport, and works over TCP. `leader:0` picks the highest ballot,
 as documented, and its holder may be deposed a moment later.
 
@@ -194,7 +194,7 @@ No other test changed from 5c7299a to 4358fb7.
 
 ### The fifth look
 
-The fourth look's own changes (94fecca, 1a413ea, 9300ed9), read by someone else and held against 57c721f. The four tests on real pods also ran six times each, while
+The fourth look's own changes (94fecca, 1a413ea, 9300ed9) were read in a separate review, and held against 57c721f. The four tests on real pods also ran six times each, while
 some or all of their programs were stopped for 100 to 600 ms every 0.7 s on average.
 
 | Change | Verdict |
@@ -310,7 +310,7 @@ Each of these runs had all 26 acts, and every rule held, with four proposals jud
 | 717 | 48 servers | 22,620 | 581,485 | 124,453 | 15 | 21,846 |
 | 718 | 13 servers, 3 replicas, disk durability | 21,995 | 543,828 | 45,340 | 10 | 121,808 |
 
-**One other run failed,** in a [new user's trial](build.md#once-more) on 2 cores, at a274e96 with seed 1. After `storm`, `tenure server add` said that the pod map's log had lost too much. **The audit was wrong.** A storm spoils a minority of each
+**One other run failed,** in a [trial as a new user would make it](build.md#once-more) on 2 cores, at a274e96 with seed 1. After `storm`, `tenure server add` said that the pod map's log had lost too much. **The audit was wrong.** A storm spoils a minority of each
 cell, but the map's five memories lie in both cells. Memories 2, 7 and 9 were three of them, and forgot within 0.8 s. The refusal is [documented](../docs/pod-map.md). Wiping just those three brings it back, and wiping 1, 2 and 7 does not.
 
 The storm is as it was. If one has spoiled more than a minority in all, and `add` then fails with just those words, it must now succeed with `--restart-map`. With those three wiped it did, twice of twice, and every rule held; none of the runs above needed it.
@@ -318,7 +318,7 @@ The API does not name the map's memories, so the audit would excuse a map that s
 
 After the mend of the bench's `hold` (481c861), every rule held again on seeds 741 to 743, with 104 servers, with 7 and disk durability, and with 48.
 
-**Both later changes to fault tests were read by someone who did not make them.** The excuse for a hold that catches nothing (fda104f) needs the report itself to show lateness or a failover in the
+**Both later changes to fault tests were read in a separate review.** The excuse for a hold that catches nothing (fda104f) needs the report itself to show lateness or a failover in the
 wait, and `held` has no excuse. The audit's `--restart-map` (90ab18f) needs a storm that took more than a minority, and those exact words; the command must then succeed, and all rules still apply.
 It is weaker in the one way that is said above.
 

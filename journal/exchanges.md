@@ -1,5 +1,7 @@
 # Every server watches its own shards
 
+*The design stands. An exchange is now called a fan-out cache, and a cell's leader has taken its speaker's place ([early failover and one failure detector](failure-detector.md)).*
+
 **Problem.** A storage server wants to know which shards it holds, gains and loses, so it watches with `primary` set.
 Its candidates lie anywhere, so that is a watch of every group, and a watch asked each group's leader for each epoch. With
 1,000 servers that is 125,000 pairs of processes and a million queries an epoch.

@@ -1,6 +1,6 @@
 # Serving gRPC from a thousand processes on one machine
 
-The daemon has since [stopped using gRPC's library](nghttp2.md). This is how it was.
+*Superseded by [gRPC over nghttp2](nghttp2.md): the daemon no longer uses gRPC's library.*
 
 Figures are from a 32-core Intel Xeon 2.6 GHz VM with Debian 12 and gRPC 1.51. It was busy with other
 work throughout, so differences under about 15% mean nothing. Unless said otherwise they come from

@@ -1,5 +1,7 @@
 # Checking the protocol with a model
 
+*Partly superseded. The rule that all members must answer after a power cut was replaced by [the restart-rollback quorum](power-cuts.md).*
+
 The simulator runs the real code on random schedules. Some traps need five or six things to happen in one
 order, and random schedules may never get there. So [`spec/`](../spec/README.md) searches a small model
 exhaustively. Figures are from a busy 32-core Intel Xeon 2.6 GHz VM, Debian 12, Spin 6.5.2.

@@ -1,5 +1,7 @@
 # The figures before early failover
 
+*Superseded by [the current figures](../docs/performance.md), since [early failover and one failure detector](failure-detector.md).*
+
 This was the performance page while shards moved only at a tick, after [a roll call](roll-call.md), and large pods had a hub. "Now" and the targets are those of that time.
 [docs/performance.md](../docs/performance.md) has the current ones.
 

@@ -1,5 +1,7 @@
 # Four ways in which the pod fell over and stayed down
 
+*Partly superseded. The hub of the third collapse was replaced by [early failover and one failure detector](failure-detector.md). The other cures remain.*
+
 Each of these was a loop in which being late made more work. None broke a promise, and the simulator found none, since
 its processes take no time. All were found by running out of CPU, and reading the profile.
 

@@ -1,6 +1,8 @@
 # Separate machines, before early failover
 
-These are the figures of commits that moved shards only at a tick. [The current ones](../docs/real-machines.md) replaced them.
+*Superseded by [the current figures](../docs/real-machines.md).*
+
+These are the figures of commits that moved shards only at a tick. 
 
 **No raw report of any run on this page was kept.** Its figures were copied from the bench's output at the time, and cannot be checked again.
 Take them as a guide. The bench of that time also counted no needless failovers in such a pod.
@@ -165,7 +167,7 @@ restarted. All servers were started 6 s later: at once the first time, and over 
 - A watcher recorded all that it was told in this run and the two before. After both losses we read those 1,481 epochs
   again from history, and compared a digest for each group and epoch. All 370 million instances were the same.
 
-At that commit a group then waited for **all** of its memories. [The README](../README.md#after-a-power-cut) has the rule of today.
+At that commit a group then waited for **all** of its memories. [The protocol](../docs/protocol.md#after-a-power-cut) has the rule of today.
 
 ## Earlier commits
 

@@ -1,5 +1,7 @@
 # What separate machines showed
 
+*Partly superseded. [Early failover and one failure detector](failure-detector.md) replaced the roll call, the hub and the speakers, and [the memory hosts' clocks](clocks.md) replaced the processes' own.*
+
 **Problem.** On one machine all processes share a clock, a round trip is microseconds, bytes are
 free, and names are never looked up. Anything that leans on one of those passes every test there.
 [docs/real-machines.md](../docs/real-machines.md) has the hardware and the figures. Safety held from the

@@ -1,6 +1,6 @@
 # Reading the checks that were changed
 
-When a check fails, either it or the system is wrong, and the author of both is a poor judge of which. So a second reader went through the fault tests that
+When a check fails, either it or the system is wrong, and the author of both is a poor judge of which. So a separate review went through the fault tests that
 had been changed. [The results of the whole review](../docs/separate-review.md) are in the documents. Most changes were sound. These were not.
 
 | The change | What was wrong with it | Now |

@@ -1,6 +1,6 @@
 # Two thousand small programs
 
-All of this but the launcher has since been [undone](debian-libraries.md). This is how it was.
+*Superseded by [libraries as Debian ships them](debian-libraries.md), which undid all of this but the launcher.*
 
 Figures are from a 32-core Intel Xeon 2.6 GHz VM, Debian 12. Those of a whole pod are from
 `tenure bench scenarios/thousand.toml --seconds 17` with little else running. Those of a lone pair are from one process and

@@ -1,5 +1,7 @@
 # The stalls of the third million
 
+*Partly superseded. The correction of processes' clocks, under "Two clocks", was replaced by [the memory hosts' clocks](clocks.md).*
+
 Seeds 2,000,001 to 3,000,000 left 19 runs that gave no wrong answer but did not come to rest
 ([simulator.md](simulator.md#two-more-millions)). We replayed each at 9f3d8f0, where they all still failed. They have five
 causes, all in the system and none in the checks. They are mended in b8da0bc. Any change to the protocol deals a seed anew, so a seed that
