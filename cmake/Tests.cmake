@@ -21,13 +21,32 @@ function(tenure_test_code target)
   target_link_libraries(${target} PRIVATE GTest::gmock)
 endfunction()
 
+# tenure_add_test(NAME COMMAND...): a test. If the variable PARTS_NAME is set, its cases are dealt out
+# among so many tests that run side by side: NAME_a, NAME_b and so on. Sets `tests` to their names.
+function(tenure_add_test name)
+  if(NOT PARTS_${name})
+    add_test(NAME ${name} COMMAND ${ARGN})
+    set(tests ${name} PARENT_SCOPE)
+    return()
+  endif()
+  set(tests "")
+  math(EXPR last "${PARTS_${name}} - 1")
+  foreach(index RANGE ${last})
+    string(SUBSTRING abcdefghijklmnopqrstuvwxyz ${index} 1 letter)
+    add_test(NAME ${name}_${letter}
+      COMMAND env GTEST_TOTAL_SHARDS=${PARTS_${name}} GTEST_SHARD_INDEX=${index} ${ARGN})
+    list(APPEND tests ${name}_${letter})
+  endforeach()
+  set(tests ${tests} PARENT_SCOPE)
+endfunction()
+
 # tenure_tests(NAME DEPENDENCY...): every .cc file of this folder, as the test program NAME_test.
 function(tenure_tests name)
   file(GLOB sources CONFIGURE_DEPENDS *.cc)
   add_executable(${name}_test ${sources})
   tenure_test_code(${name}_test)
   target_link_libraries(${name}_test PRIVATE ${ARGN} GTest::gmock_main)
-  add_test(NAME ${name} COMMAND ${name}_test --gtest_brief=1)
+  tenure_add_test(${name} $<TARGET_FILE:${name}_test> --gtest_brief=1)
 endfunction()
 
 # tenure_pytests(NAME [FIXTURE]): each test_X.py of this folder, as the test NAME-X. They can use the
@@ -39,9 +58,8 @@ function(tenure_pytests name)
   file(GLOB files CONFIGURE_DEPENDS test_*.py)
   foreach(file ${files})
     string(REGEX REPLACE "^.*/test_(.*)\\.py$" "${name}-\\1" test ${file})
-    add_test(NAME ${test} COMMAND /usr/bin/python3 -B -m pytest -q -p no:cacheprovider -p pod_fixtures
-                                  ${file})
-    set_tests_properties(${test} PROPERTIES LABELS pods FIXTURES_REQUIRED "${ARGN}"
+    tenure_add_test(${test} /usr/bin/python3 -B -m pytest -q -p no:cacheprovider -p pod_fixtures ${file})
+    set_tests_properties(${tests} PROPERTIES LABELS pods FIXTURES_REQUIRED "${ARGN}"
       ENVIRONMENT "PYTHONPATH=${path};TENURE_BUILD=${PROJECT_BINARY_DIR}")
   endforeach()
 endfunction()

@@ -1,4 +1,3 @@
 tenure_tests(bench tenure_bench)
+set(PARTS_bench-scenarios 3)
 tenure_pytests(bench)
-# The longest of all begins first.
-set_tests_properties(bench-scenarios PROPERTIES COST 1000)

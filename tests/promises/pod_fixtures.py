@@ -1,5 +1,6 @@
 """A pytest plugin that gives tests real pods, and stops them afterwards."""
 
+import os
 import subprocess
 
 import pytest
@@ -9,6 +10,12 @@ pytest.register_assert_rewrite("ledger", "local_pod", "traffic")
 from local_pod import PATIENCE_S, TENURE, LocalPod  # noqa: E402
 
 SMALL = {"servers": 5, "racks": 5, "shards": 200, "epoch_ms": 100}
+
+
+def pytest_collection_modifyitems(items):
+    """Runs one part of a long file, as GoogleTest does. See cmake/Tests.cmake."""
+    if parts := os.environ.get("GTEST_TOTAL_SHARDS"):
+        items[:] = items[int(os.environ["GTEST_SHARD_INDEX"]) :: int(parts)]
 
 
 @pytest.fixture

@@ -1,2 +1,3 @@
 tenure_tests(server tenure_launch tenure_config)
+set(PARTS_server-archive 3)
 tenure_pytests(server)
