@@ -188,3 +188,5 @@
 | A memory host that was killed just after its first move to the archive, and started again without `archive_dir`, crashed at the first read of that history | `test_archived_history_is_read_refilled_and_backed_up_after_crashes_in_moves`, on a loaded machine. The moment is a few milliseconds wide, and no test aims at it | A move that only the witness knows of counts too |
 | A volume of the block device hung for ever with everything alive. Its primary's process had restarted quickly, the daemon's watch came back after the renewing failover had settled, and so the pod refused its token from then on | `tests/outside/volumes.py`, in its first six seconds. The example's own test never restarted a process quickly under a daemon that lived | Each takeover uses the newest epoch of the tenure, and the documents tell every primary to |
 | The block device lost an acknowledged write if every copy in sync restarted, and a dropped copy had that write's version without its bytes, as a power cut can leave it | Reading, and then a staged test | A candidate wins a tie |
+| A recovery could decide epochs again. If the clocks had leapt ahead and back, and the seal that leapt was the last record, a surviving memory held the proof and nobody looked: a record's mark is from before its own entry | `test_a_log_that_was_ahead_is_recovered_from_beyond_all_that_it_had_settled`, on two busy cores. The simulator's scripts had let seconds pass after the leap | The newest record's own seal counts |
+| The block device's `demo` could not start on a minimal Debian, which has no Python | `tools/try-fresh` | `demo` is a shell script that installs Python first |

@@ -20,6 +20,10 @@ def test_the_demo_loses_nothing(how, tmp_path):
     assert report["lost_writes"] == report["io_errors"] == 0
 
 
+def test_the_demo_starts_on_a_machine_with_no_python():
+    assert "python" not in (EXAMPLE / "demo").read_text().splitlines()[0]
+
+
 def test_the_commands_of_its_readme_succeed(tmp_path):
     (tmp_path / "build").symlink_to(BUILD)
     (commands,) = re.findall(r"^```sh\n(.*?)^```", (EXAMPLE / "README.md").read_text(), re.M | re.S)

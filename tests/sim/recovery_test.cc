@@ -92,6 +92,21 @@ TEST_F(Loss, ALogThatIsAheadIsRecoveredFromItsOwnEndOnAnOperatorsWord) {
   expect_it_to_settle_within(30s);
 }
 
+TEST_F(Loss, ALogIsSeenToBeAheadThoughOnlyItsLastRecordLeapt) {
+  const Epoch before = settled();
+  for (const ServerId id : pod.servers()) pod.skew(id, 5min);
+  while (settled() < before + 1000) scheduler.run_for(1ms);
+  scheduler.run_for(1ms);
+  for (const ServerId id : pod.servers()) pod.skew(id, 0s);
+  wipe({0, 1});
+  const Epoch reached = settled();
+  EXPECT_FALSE(recover().possible);
+
+  const pod::Recovery done = recover({.confirmed = true, .clocks_are_right = true});
+  ASSERT_TRUE(done.done) << done.detail;
+  EXPECT_GE(done.lost_through, reached + pod::kMaxTicksAhead);
+}
+
 TEST_F(Loss, WhereNoDiskShowsThatTheLogWasAheadTheCallerCanSaySo) {
   set_all_clocks_off_by(5min);
   set_all_clocks_off_by(0s);

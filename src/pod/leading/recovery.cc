@@ -18,6 +18,17 @@ Epoch horizon(const Context& context, Epoch ticked = {}) {
   return std::max(context.current_epoch(), ticked) + kTicksAtRisk;
 }
 
+// A record's mark is from before its own entry. That is usually one epoch short, but a seal leaps
+// as far as the clocks have, and so the epochs that it passes over count too.
+Epoch mark_with_leap(const consensus::Record& record) {
+  ByteView bytes = record.entry;
+  const consensus::Entry entry = consensus::pop_entry(bytes);
+  if (entry.kind != consensus::EntryKind::kChange) return Epoch(record.mark);
+  const auto change = decode<ownership::Change>(entry.payload);
+  const auto* seal = change ? std::get_if<ownership::Seal>(&*change) : nullptr;
+  return seal && seal->epoch > Epoch(record.mark) ? seal->epoch - 1 : Epoch(record.mark);
+}
+
 // The newest epoch that the memories or the caller show to have settled. A mark that an earlier
 // recovery could have left, by writing off epochs that are still to come, shows nothing.
 Epoch newest_settled(const Context& context, consensus::Findings findings, Epoch after_epoch) {
@@ -25,9 +36,8 @@ Epoch newest_settled(const Context& context, consensus::Findings findings, Epoch
   for (const consensus::Finding* finding : findings) {
     if (!finding->newest) continue;
     const consensus::Record& record = finding->newest->record;
-    if (record.forks.empty() || Epoch(record.mark) > horizon(context)) {
-      newest = std::max(newest, Epoch(record.mark));
-    }
+    const Epoch mark = mark_with_leap(record);
+    if (record.forks.empty() || mark > horizon(context)) newest = std::max(newest, mark);
   }
   return newest;
 }
