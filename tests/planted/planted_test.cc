@@ -23,6 +23,8 @@ struct Planting {
   const char* name;
   Bug bug;
   Kind kind = Kind::kRaces;
+  // It has caught the bug before, so trying it first saves a dear search. 0: none.
+  uint64_t likely_seed = 0;
 };
 
 constexpr Planting kPlantings[] = {
@@ -41,17 +43,17 @@ constexpr Planting kPlantings[] = {
     {"ReportEarly", Bug::kReportEarly},
     {"GapIsUnchanged", Bug::kGapIsUnchanged},
     {"TrustOldFiles", Bug::kTrustOldFiles},
-    {"ConfirmWithNoBytes", Bug::kConfirmWithNoBytes},
+    {"ConfirmWithNoBytes", Bug::kConfirmWithNoBytes, Kind::kRaces, 1403},
     {"KeysComeRound", Bug::kKeysComeRound},
     {"ResumeOnMajority", Bug::kResumeOnMajority},
     {"SealByOwnClock", Bug::kSealByOwnClock, Kind::kClocks},
-    {"WaitForClocks", Bug::kWaitForClocks, Kind::kLasting},
-    {"WaitForAllHeirs", Bug::kWaitForAllHeirs, Kind::kLasting},
-    {"MapKeepsItsDead", Bug::kMapKeepsItsDead, Kind::kLasting},
-    {"LateFailover", Bug::kLateFailover, Kind::kShipped},
+    {"WaitForClocks", Bug::kWaitForClocks, Kind::kLasting, 14},
+    {"WaitForAllHeirs", Bug::kWaitForAllHeirs, Kind::kLasting, 13},
+    {"MapKeepsItsDead", Bug::kMapKeepsItsDead, Kind::kLasting, 9},
+    {"LateFailover", Bug::kLateFailover, Kind::kShipped, 1},
     {"IgnoreRestart", Bug::kIgnoreRestart},
-    {"DaemonNeverLate", Bug::kDaemonNeverLate, Kind::kDaemons},
-    {"IgnoreDaemonRestart", Bug::kIgnoreDaemonRestart, Kind::kDaemons},
+    {"DaemonNeverLate", Bug::kDaemonNeverLate, Kind::kDaemons, 1},
+    {"IgnoreDaemonRestart", Bug::kIgnoreDaemonRestart, Kind::kDaemons, 31},
     {"ForgetFailovers", Bug::kForgetFailovers},
     {"SetWithoutTenure", Bug::kSetWithoutTenure},
     {"SetInOldTenure", Bug::kSetInOldTenure},
@@ -59,23 +61,31 @@ constexpr Planting kPlantings[] = {
     {"SetDespitePromise", Bug::kSetDespitePromise},
     {"AtOnceIgnoresSet", Bug::kAtOnceIgnoresSet},
     {"ForgetSets", Bug::kForgetSets},
-    {"ClientsValuesGoHome", Bug::kClientsValuesGoHome, Kind::kLasting},
-    {"GoHomeAtOnce", Bug::kGoHomeAtOnce, Kind::kLasting},
+    {"ClientsValuesGoHome", Bug::kClientsValuesGoHome, Kind::kLasting, 3},
+    {"GoHomeAtOnce", Bug::kGoHomeAtOnce, Kind::kLasting, 4},
     {"TakeOverOnMajority", Bug::kTakeOverOnMajority},
     {"DecideOnMajority", Bug::kDecideOnMajority},
-    {"VouchIsInherited", Bug::kVouchIsInherited},
+    {"VouchIsInherited", Bug::kVouchIsInherited, Kind::kRaces, 916},
     {"NoWaitForAbsent", Bug::kNoWaitForAbsent},
     {"ForkOnQuorum", Bug::kForkOnQuorum},
     {"CountUnreadHeirs", Bug::kCountUnreadHeirs},
     {"ForkKeepsLoser", Bug::kForkKeepsLoser},
 };
 
+Summary search(const SweepOptions& options, uint64_t likely_seed) {
+  if (likely_seed == 0) return sweep(options);
+  SweepOptions one = options;
+  one.first_seed = one.last_seed = likely_seed;
+  const Summary summary = sweep(one);
+  return summary.failures.empty() ? sweep(options) : summary;
+}
+
 class PlantedBug : public testing::TestWithParam<Planting> {};
 
 TEST_P(PlantedBug, IsCaught) {
   const SweepOptions options = search_among(GetParam().kind);
   planted_bug = GetParam().bug;
-  const Summary summary = sweep(options);
+  const Summary summary = search(options, GetParam().likely_seed);
   planted_bug = Bug::kNone;
 
   ASSERT_FALSE(summary.failures.empty()) << "it survived " << summary.seeds << " seeds";
