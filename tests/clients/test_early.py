@@ -88,7 +88,13 @@ def test_a_table_hears_of_failovers_from_the_last_process(make_pod, harm):
     with tenure.Client.for_dir(pod.dir) as client, tenure.Primaries(client) as table:
         table.wait_for()
         last = (client.ping().server + 1) % len(pod.servers)
-        for server in set(pod.servers) - {last}:
-            getattr(pod.processes[server], harm)()
+        victims = [pod.processes[server] for server in pod.servers if server != last]
+        # They fall silent together. Deaths in turn could move a shard three times, and it would
+        # rightly wait for the tick after two.
+        for victim in victims:
+            victim.pause()
+        if harm == "kill":
+            for victim in victims:
+                victim.kill()
         eventually(lambda: all(table.owner(s).primary == last for s in pod.shards), "it has all")
         assert {answer.value.primary for answer in client.read(pod.shards)} == set(pod.servers)
