@@ -28,12 +28,11 @@ using tenure::client::Primaries;
 constexpr auto kTendPause = 100ms;
 constexpr int kMostConnections = 1000;  // Each has a thread.
 
-int listen_at(const sockaddr_in& address) {
+int bind_to(const sockaddr_in& address) {
   const int listener = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
   const int on = 1;
   setsockopt(listener, SOL_SOCKET, SO_REUSEADDR, &on, sizeof on);
-  if (bind(listener, reinterpret_cast<const sockaddr*>(&address), sizeof address) < 0 ||
-      listen(listener, kMostConnections) < 0) {
+  if (bind(listener, reinterpret_cast<const sockaddr*>(&address), sizeof address) < 0) {
     throw std::system_error(errno, std::generic_category(), "cannot listen at its address");
   }
   return listener;
@@ -50,7 +49,7 @@ std::unique_ptr<Client> open_own_process(tenure::client::Options options, uint32
 
 std::unique_ptr<Primaries> follow_own_shards(Client& pod, uint32_t server) {
   while (true) {
-    auto table = Primaries::follow(pod, {.primary = server});
+    auto table = Primaries::follow(pod, {.primary = server, .exclusive = true});
     if (table) return std::move(*table);
     spdlog::warn("waiting for this server's process: {}", table.error().error_message());
     std::this_thread::sleep_for(1s);
@@ -62,9 +61,9 @@ class Daemon {
   Daemon(const Config& config, uint32_t server, const std::filesystem::path& folder)
       : config_(config),
         server_(server),
+        listener_(bind_to(config.daemons.at(server))),
         pod_(open_own_process(config.pod, server)),
-        table_(follow_own_shards(*pod_, server)),
-        listener_(listen_at(config.daemons.at(server))) {
+        table_(follow_own_shards(*pod_, server)) {
     for (const Volume& volume : config.volumes) {
       if (std::ranges::count(volume.homes, server) == 0) continue;
       copies_.try_emplace(volume.id, volume, folder / fmt::format("volume-{}", volume.id));
@@ -73,6 +72,7 @@ class Daemon {
   }
 
   [[noreturn]] void run() {
+    if (listen(listener_, kMostConnections) < 0) throw std::runtime_error("cannot listen");
     // Only now that it can serve does it ask to be a primary.
     const auto alive =
         KeepAlive::start(config_.pod, {.server = server_, .ttl = config_.keepalive_ttl});
@@ -111,9 +111,9 @@ class Daemon {
 
   const Config& config_;
   const uint32_t server_;
+  const int listener_;  // First, so that a daemon started twice does not end the other's table.
   const std::unique_ptr<Client> pod_;
   const std::unique_ptr<Primaries> table_;
-  const int listener_;
   std::map<uint32_t, Copy> copies_;
   std::map<uint32_t, Primary> primaries_;
   std::counting_semaphore<> room_{kMostConnections};

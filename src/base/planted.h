@@ -42,6 +42,10 @@ enum class Bug {
   kIgnoreDaemonRestart,    // A daemon that is back before it is missed keeps its tokens.
   kTrustSuspectDaemon,     // Shards go to a server whose daemon hung with their last primary's.
   kNoColdStart,            // The first daemon to call takes every shard.
+  kBeginAtNewest,          // A daemon's new run is sent the epoch that its last run may have had,
+  kBeginAtFailover,        // or one in which that was sent a failover.
+  kOldRunWatchesOn,        // A daemon's old run goes on hearing what the new one does.
+  kAnyRunResumes,          // A run resumes its watch at a process that has not seen it begin.
   kUnsharedWatches,        // Each watch asks the leaders for itself.
   kUnrationedWatches,      // A process asks at once for every old table that its watches want.
   kAnswerAllAtOnce,        // A leader answers all that it can in one step.

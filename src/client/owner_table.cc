@@ -24,8 +24,9 @@ void OwnerTable::for_each_entry(const Message& message, Visit visit) {
 OwnerTable::Shards OwnerTable::apply(const v1::Settled& settled) {
   Group& group = groups_.at(settled.group());
   const uint64_t epoch = settled.epoch();
-  // In epochs that were missed, a shard may have gone to another server and come back.
-  const bool after_gap = epoch > std::exchange(group.settled, epoch) + 1;
+  // In epochs that were missed, a shard may have gone to another server and come back. A watch that
+  // begins again may have missed a failover of this very epoch.
+  const bool after_gap = epoch > std::exchange(group.settled, epoch) + 1 || group.next_is_whole;
   Shards news;
   for_each_entry(settled, [&](uint32_t shard, Entry& entry, Entry value) {
     if (epoch <= entry.said) return;

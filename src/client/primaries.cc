@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <random>
 
 #include "base/clock.h"
 #include "client/owner_table.h"
@@ -12,6 +13,12 @@ namespace tenure::client {
 
 Reply<std::unique_ptr<Primaries>> Primaries::follow(Client& client, TableOptions options,
                                                     Timeout timeout) {
+  const Options& reach = client.options();
+  if (options.exclusive && (!options.primary || reach.servers.size() != 1 || reach.learn_servers)) {
+    return tl::unexpected(grpc::Status(
+        grpc::INVALID_ARGUMENT,
+        "an exclusive table needs `primary`, and a client that keeps to that server's process"));
+  }
   return client.ping(timeout).map([&](const v1::PingResponse& pod) {
     return std::unique_ptr<Primaries>(new Primaries(client, pod, std::move(options)));
   });
@@ -38,6 +45,10 @@ Primaries::Primaries(Client& client, const v1::PingResponse& pod, TableOptions o
   v1::WatchRequest request;
   request.set_early(options_.early);
   if (options_.primary) request.set_primary(*options_.primary);
+  if (options_.exclusive) {
+    std::random_device device;
+    request.set_life(std::uniform_int_distribution<uint64_t>()(device));
+  }
   const auto note_in = [this](grpc::Status& noted) {
     return [this, &noted](grpc::Status status) {
       const std::lock_guard lock(mutex_);

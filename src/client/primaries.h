@@ -21,6 +21,10 @@ struct TableOptions {
   // Runs on the client's thread when a shard's tenure begins, and so for every shard at first.
   // Empty: `primary` has lost the shard.
   std::function<void(uint32_t shard, std::optional<Owner>)> on_tenure;
+  // For the program that acts as `primary`. No other such table ever has the same token for a
+  // shard: this one fills only at a later tick, and ends the last with INVALID_ARGUMENT. The client
+  // must have a write token and only that server's process, without Options::learn_servers.
+  bool exclusive = false;
 };
 
 // A local table of every shard's primary, which a watch keeps up to date. Any thread may ask it.

@@ -74,6 +74,12 @@ std::vector<Value> Table::values_in_force() const {
   return values;
 }
 
+Epoch Table::furthest_in_force() const {
+  Epoch furthest = settled_;
+  for (const Early& failover : failovers_) furthest = std::max(furthest, failover.epoch);
+  return furthest;
+}
+
 bool Table::is_new_incarnation(ServerId server, std::span<const uint32_t> incarnations) const {
   const auto of = [&](std::span<const uint32_t> all) {
     return server.value < all.size() ? all[server.value] : 0;

@@ -133,6 +133,8 @@ class Table {
     return is_ahead ? last_failover_[index] : InForce{settled_, values_[index]};
   }
   std::vector<Value> values_in_force() const;
+  // The highest in which any shard's value is in force.
+  Epoch furthest_in_force() const;
   // Whether these, which are by server, know of another run of it than the one on record.
   bool is_new_incarnation(ServerId server, std::span<const uint32_t> incarnations) const;
 

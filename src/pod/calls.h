@@ -36,7 +36,8 @@ inline constexpr char kBusyMessage[] =
 
 // Why a call was turned away whole. Nothing has changed.
 struct Rejection {
-  enum class Kind { kInvalid, kOverloaded };
+  // A watch that is kForgotten cannot resume, and has to begin again.
+  enum class Kind { kInvalid, kOverloaded, kForgotten };
   Kind kind;
   std::string message;
   Duration retry_after{};  // Not zero: calls like it will be refused for about this long.
@@ -139,6 +140,8 @@ struct WatchCall {
   bool fold = false;  // Whether the watcher understands Settled::unchanged.
   // Whether it is sent each Failover that has not settled, once it has an epoch of that group.
   bool early = false;
+  // Of the run that acts as `primary`. No other run is told of an epoch that this one is.
+  std::optional<uint64_t> life;
 };
 
 struct Settled {
@@ -189,6 +192,8 @@ struct WatchSink {
   std::function<void(GroupId group, Epoch first_lost)> lost;
   // Only for a watch that is early. It returns as `settled` does.
   std::function<bool(SharedFailovers)> failovers;
+  // Only for a watch that has a life. A newer run has begun, and this watch is over.
+  std::function<void(Rejection)> superseded;
 };
 
 // How many shards a server is the primary of, failovers included.

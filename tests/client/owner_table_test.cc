@@ -78,7 +78,7 @@ TEST(OwnerTable, EpochsThatWereMissedEndEveryTenure) {
   OwnerTable table(1, kP);
   table.apply(settled(7, kP));
   table.restart();
-  EXPECT_THAT(table.apply(settled(8, kP)), IsEmpty()) << "none was missed";
+  EXPECT_THAT(table.apply(settled(8, kP)), ElementsAre(0)) << "its failover may have been missed";
   table.restart();
   EXPECT_THAT(table.apply(settled(20, kP)), ElementsAre(0));
   EXPECT_EQ(table.owner(0)->token, 20);

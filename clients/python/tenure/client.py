@@ -36,10 +36,11 @@ class Client:
         certificate_pem: bytes | None = None,
         key_pem: bytes | None = None,
         timeout: float = 30.0,
+        learn_servers: bool = True,
     ) -> None:
         """`servers` are "host:port". List them all: any one may be the only one alive at the start.
 
-        It learns of the pod's other servers, and of those that are added or replaced later.
+        With `learn_servers` it learns of the pod's other servers, also of those that come later.
         With `ca_pem` it uses TLS. A certificate that the pod gives a role needs no token.
         """
         if isinstance(servers, str) or not servers:
@@ -48,12 +49,13 @@ class Client:
             raise ValueError("certificate_pem and key_pem go together, and need ca_pem")
         self._timeout = timeout
         self._servers = list(servers)
+        self.keeps_to_one_server = len(servers) == 1 and not learn_servers
         tls = (
             grpc.ssl_channel_credentials(ca_pem, key_pem, certificate_pem)
             if ca_pem is not None
             else None
         )
-        self._link = Link(servers, token, tls)
+        self._link = Link(servers, token, tls, learn_servers)
         self._hedged_requests = HedgedRequests(self._link)
 
     @classmethod
@@ -201,15 +203,16 @@ class Client:
         primary: int | None = None,
         early: bool = False,
         patience: float | None = None,
+        life: int | None = None,
     ) -> Watch:
         """Every settled epoch, by default of all groups and from the newest.
 
         With `primary`, lists only the shards which that server holds, gains or loses. With `early`,
         also yields each Failover. Raises Stalled whenever it has waited `patience` seconds for some
-        group's epoch; by default, the client's timeout.
+        group's epoch; by default, the client's timeout. `life` is as in WatchRequest.
         """
         request = pb.WatchRequest(
-            from_epoch=from_epoch, groups=groups, primary=primary, early=early
+            from_epoch=from_epoch, groups=groups, primary=primary, early=early, life=life
         )
         return Watch(self._link, request, self._timeout if patience is None else patience)
 

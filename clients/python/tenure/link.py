@@ -84,8 +84,13 @@ class Link:
     """
 
     def __init__(
-        self, addresses: Sequence[str], token: str | None, tls: grpc.ChannelCredentials | None
+        self,
+        addresses: Sequence[str],
+        token: str | None,
+        tls: grpc.ChannelCredentials | None,
+        learns: bool,
     ) -> None:
+        self._learns = learns
         self._given = random.sample(list(addresses), len(addresses))
         self._addresses = self._given  # And those that the pod has told of.
         self._next_map_version = 0
@@ -287,7 +292,7 @@ class Link:
         self._rejection = None
         if pod.memories_time_unix_ns:
             self._pod_time_ahead_s = pod.memories_time_unix_ns / 1e9 - time.monotonic()
-        if pod.servers and pod.map_version >= self._next_map_version:
+        if self._learns and pod.servers and pod.map_version >= self._next_map_version:
             self._next_map_version = pod.map_version + 1
             # The caller's own addresses stay, whatever the pod says: they may lead through a proxy.
             others = list(set(pod.servers) - set(self._given))

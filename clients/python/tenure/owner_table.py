@@ -36,7 +36,8 @@ class OwnerTable:
     def _settle(self, settled: Settled) -> list[int]:
         epoch, changed = settled.epoch, []
         # In epochs that were missed, a shard may have gone to another server and come back.
-        after_gap, self.settled = epoch > self.settled + 1, epoch
+        # A watch that begins again may have missed a failover of this very epoch.
+        after_gap, self.settled = epoch > self.settled + 1 or self.next_is_whole, epoch
         for shard, value in settled.values.items():
             old = self._entries.get(shard, _UNKNOWN)
             if epoch <= old.said:

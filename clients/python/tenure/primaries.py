@@ -1,5 +1,6 @@
 """Who owns this shard, and under which epoch? Answered with no round trip."""
 
+import secrets
 import threading
 import time
 from collections.abc import Callable
@@ -29,13 +30,21 @@ class Primaries:
         early: bool = True,
         on_tenure: Callable[[int, Owner | None], None] | None = None,
         stale_after: float = 2.0,
+        exclusive: bool = False,
     ) -> None:
         """Waits for a server, but not for the table to fill.
 
         With `primary` it has only that server's shards. Without `early` a failover shows only once
         its epoch has settled. `on_tenure` runs on the table's thread when a shard's tenure begins,
         and so for every shard at first; and with None when `primary` has lost one.
+
+        `exclusive` is for the program that acts as `primary`. No other such table ever has the same
+        token for a shard: this one fills only at a later tick, and ends the last. The client must
+        have a write token and only that server's process, without `learn_servers`.
         """
+        if exclusive and (primary is None or not client.keeps_to_one_server):
+            raise ValueError("exclusive needs primary, and a client that keeps to its process")
+        life = secrets.randbits(64) if exclusive else None
         self._client = client
         self._pod = client.ping()
         self._on_tenure = on_tenure
@@ -47,7 +56,7 @@ class Primaries:
         self._failure: Error | None = None
         self._changed = threading.Condition()
         self._open: Callable[[], Watch] = lambda: client.watch(
-            primary=primary, early=early, patience=self._longest_wait_s
+            primary=primary, early=early, patience=self._longest_wait_s, life=life
         )
         self._watch = self._open()
         self._thread = threading.Thread(target=self._run, name="tenure-primaries", daemon=True)

@@ -163,7 +163,8 @@ struct Load {
   uint32_t calls_per_epoch = 0;
   double at_once_share = 0;
   uint32_t watchers = 0;
-  bool server_watchers = false;   // Every server follows its own shards.
+  bool server_watchers = false;  // Every server follows its own shards.
+  bool runs = false;  // One server's storage keeps restarting, and each run follows its shards.
   uint32_t sets_per_timeout = 0;  // Changes of a shard's candidates by its primary.
   uint32_t moves_per_epoch = 0;   // Besides those calls, in batches.
 };

@@ -4,6 +4,7 @@
 #include "lab/sim/liveness_checker.h"
 #include "lab/sim/nemesis.h"
 #include "lab/sim/operator.h"
+#include "lab/sim/run_watchers.h"
 #include "lab/sim/set_changer.h"
 #include "lab/sim/watcher.h"
 
@@ -48,6 +49,7 @@ class Simulation {
   std::optional<Stopwatch> stopwatch_;
   std::deque<Watcher> watchers_;
   std::deque<Watcher> server_watchers_;
+  std::optional<RunWatchers> run_watchers_;
   // By group: the last under which a record was posted.
   std::vector<consensus::Ballot> last_ballots_;
 };

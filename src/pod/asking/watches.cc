@@ -1,5 +1,7 @@
 #include "pod/asking/watches.h"
 
+#include "base/planted.h"
+
 namespace tenure::pod {
 namespace {
 
@@ -34,7 +36,7 @@ Accepted Watches::begin(CallId id, const WatchCall& call, WatchSink sink) {
   }
   if (watches_.size() >= kMaxWatches) return overloaded("watches");
 
-  Watch watch{std::move(sink), call.primary, call.fold, call.early};
+  Watch watch{std::move(sink), call.primary, call.fold, call.early, call.life.has_value()};
   GroupSet listed;
   for (size_t i = 0; i < (call.groups.empty() ? layout.groups() : call.groups.size()); ++i) {
     const GroupId group = call.groups.empty() ? GroupId(i) : call.groups[i];
@@ -50,6 +52,9 @@ Accepted Watches::begin(CallId id, const WatchCall& call, WatchSink sink) {
     if (!listed.has(group)) watch.idle[first].add(group);
     listed.add(group);
   }
+  if (call.life) {
+    if (Accepted admitted = admit_run(call, watch.idle); !admitted) return admitted;
+  }
   watch.topics = watch.idle.size();
   if (topics_ + watch.topics > kMostTopics) return overloaded("watches");
   topics_ += watch.topics;
@@ -57,6 +62,45 @@ Accepted Watches::begin(CallId id, const WatchCall& call, WatchSink sink) {
   watches_.emplace(id, std::move(watch));
   wake(id);
   return {};
+}
+
+// It also moves the groups that begin, from their newest epochs to their first untold ones.
+Accepted Watches::admit_run(const WatchCall& call, Needs& first) {
+  if (call.primary != static_cast<int32_t>(context_.self.value) || call.from_epoch != Epoch(0)) {
+    return invalid(
+        "this is the process of server {}; a watch with a life must have that as its primary, and "
+        "no from_epoch",
+        context_.self);
+  }
+  const DaemonRuns::Age age = runs_.meet(*call.life);
+  if (age == DaemonRuns::Age::kOld) return invalid(kOldRunMessage);
+  if (age == DaemonRuns::Age::kNew) end_last_run();
+
+  const Topic newest{Epoch(0), true};
+  for (const auto& [topic, groups] : first) {
+    // Before this process restarted, another run may have been told of the epochs that follow.
+    if (topic == newest || (groups - begun_by_run_).empty() || planted(Bug::kAnyRunResumes)) {
+      continue;
+    }
+    return tl::unexpected(
+        Rejection{Rejection::Kind::kForgotten,
+                  "this process has not seen that run begin; watch from epoch 0"});
+  }
+  if (auto beginning = first.extract(newest)) {
+    begun_by_run_ |= beginning.mapped();
+    first[planted(Bug::kBeginAtNewest) ? newest : Topic::first_untold()] = beginning.mapped();
+  }
+  return {};
+}
+
+void Watches::end_last_run() {
+  begun_by_run_ = {};
+  for (auto next = watches_.begin(); next != watches_.end();) {
+    const auto& [id, watch] = *next++;
+    if (!watch.has_life || planted(Bug::kOldRunWatchesOn)) continue;
+    watch.sink.superseded({Rejection::Kind::kInvalid, kOldRunMessage});
+    cancel(id);
+  }
 }
 
 void Watches::wake(CallId id) {

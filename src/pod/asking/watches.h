@@ -2,6 +2,7 @@
 
 #include "pod/asking/feeds.h"
 #include "pod/asking/rejection.h"
+#include "pod/core/daemon_runs.h"
 
 namespace tenure::pod {
 
@@ -12,6 +13,9 @@ namespace tenure::pod {
 //
 // Their feeds come from the leaders. But in a large pod those of a single primary come from an
 // fan-out cache, since every server may have such a watch.
+//
+// A watch with a life is of the program that acts as this server. A new run ends the watches of
+// the last, and only then asks how far anyone can have been told. So they share no token.
 class Watches {
  public:
   Watches(const Context& context, Router& router, Subscriptions& subscriptions)
@@ -37,6 +41,7 @@ class Watches {
     std::optional<int32_t> primary;
     bool fold = false;
     bool early = false;
+    bool has_life = false;
     size_t topics = 0;  // With which it began.
     Needs idle;
     std::map<Feed::Key, Cursor> cursors;
@@ -44,6 +49,8 @@ class Watches {
     bool queued = false;
   };
 
+  Accepted admit_run(const WatchCall& call, Needs& first);
+  void end_last_run();
   void wake(CallId id);
   void take_turn(CallId id, Watch& watch);
   void follow(CallId id, Watch& watch);
@@ -56,6 +63,8 @@ class Watches {
   size_t topics_ = 0;
   std::deque<CallId> turns_;
   size_t effort_in_step_ = 0;
+  DaemonRuns runs_;
+  GroupSet begun_by_run_;  // By the current one.
 };
 
 }  // namespace tenure::pod

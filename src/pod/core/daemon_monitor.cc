@@ -9,8 +9,6 @@
 namespace tenure::pod {
 namespace {
 
-constexpr size_t kLivesRemembered = 16;
-
 tl::unexpected<Rejection> refuse_keep_alive(std::string why) {
   return tl::unexpected(Rejection{Rejection::Kind::kInvalid, std::move(why)});
 }
@@ -27,14 +25,10 @@ tl::expected<void, Rejection> DaemonMonitor::take(const KeepAliveCall& call) {
     return refuse_keep_alive(fmt::format("ttl_ms must be from {} to {}, not {}", kLeastTtl / 1ms,
                                          kMostTtl / 1ms, call.ttl / 1ms));
   }
-  if (!std::ranges::count(lives_, call.life)) {
-    if (lives_.size() == kLivesRemembered) lives_.pop_front();
-    lives_.push_back(call.life);
-    own_.runs += !planted(Bug::kIgnoreDaemonRestart);
-  } else if (call.life != lives_.back()) {
-    // Otherwise a run that was only hung would take turns with its successor, a death each time.
-    return refuse_keep_alive("a newer run of this server's daemon has called; this one must stop");
-  }
+  const DaemonRuns::Age age = runs_.meet(call.life);
+  // Otherwise a run that was only hung would take turns with its successor, a death each time.
+  if (age == DaemonRuns::Age::kOld) return refuse_keep_alive(kOldRunMessage);
+  own_.runs += age == DaemonRuns::Age::kNew && !planted(Bug::kIgnoreDaemonRestart);
 
   // Daemons that hang together must all be suspect before the first is late. One that calls seldom
   // is given longer, or it would be suspected between any two calls.

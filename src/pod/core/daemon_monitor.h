@@ -1,8 +1,7 @@
 #pragma once
 
-#include <deque>
-
 #include "pod/calls.h"
+#include "pod/core/daemon_runs.h"
 #include "pod/core/membership.h"
 
 namespace tenure::pod {
@@ -50,7 +49,7 @@ class DaemonMonitor {
   const ServerId self_;
 
   DaemonSign own_;
-  std::deque<uint64_t> lives_;  // Of its latest runs, the newest last.
+  DaemonRuns runs_;
   Instant heard_ = kLongAgo;
   Instant suspect_at_ = kNever;
   Duration ttl_{};

@@ -59,7 +59,7 @@ struct WatchRequest {
   TENURE_MESSAGE
   // A fan-out cache asks for one of the last two, and is answered with the Handovers of one epoch.
   enum class Form : uint8_t { kSettled, kHandovers, kEpochOnly };
-  Epoch epoch;  // 0: the newest.
+  Epoch epoch;  // With `whole`, as in a Topic.
   bool whole = false;
   std::optional<int32_t> primary;
   Form form = Form::kSettled;

@@ -8,8 +8,10 @@
 namespace tenure::pod {
 
 // What a watch needs next of a group: an epoch's changes, all of its values, or, with epoch 0, the
-// number of the newest.
+// number of the newest. If that is not `whole`, it is the first of which nobody has been told.
 struct Topic {
+  static Topic first_untold() { return {}; }
+
   Epoch epoch;
   bool whole = false;
   bool is_newest() const { return epoch == Epoch(0); }

@@ -220,7 +220,11 @@ void RequestQueue::await_confirmation(Incoming incoming) {
 void RequestQueue::answer_confirmed(Incoming incoming) {
   Request& request = incoming.query.request;
   const Epoch epoch = epoch_of(request);
-  if (auto* watch = std::get_if<WatchRequest>(&request)) {
+  if (auto* watch = std::get_if<WatchRequest>(&request); watch && !watch->whole) {
+    const Epoch told =
+        planted(Bug::kBeginAtFailover) ? table_.settled() : table_.furthest_in_force();
+    respond(incoming, Handovers{told + 1});
+  } else if (watch) {
     watch->epoch = table_.settled() + (table_.is_decision() ? 0 : 1);
     sort(std::move(incoming));
   } else if (const auto* rebalance = std::get_if<RebalanceRequest>(&request)) {

@@ -55,7 +55,7 @@ void GrpcServer::close_revoked(std::shared_ptr<const Keys> old, RpcLoop::Task th
 void GrpcServer::admit(Rpc& rpc) {
   const auto keys = api_.backend.keys.get();
   const std::optional<Role> role = rpc.peer().prove(keys->secrets, rpc.authorization());
-  if (role) rpc.trust();
+  if (role) rpc.trust(*role);
   const auto method = std::ranges::find(methods_, rpc.method(), &Method::path);
   if (method == methods_.end()) return rpc.finish(grpc::UNIMPLEMENTED, "no such method");
   rpc.count_in(method->counts);

@@ -169,7 +169,8 @@ pod::WatchCall to_call(const v1::WatchRequest& request) {
           .primary = request.has_primary() ? std::optional(request.primary()) : std::nullopt,
           .resume_after = to_vector<Epoch>(request.resume_after()),
           .fold = true,
-          .early = request.early()};
+          .early = request.early(),
+          .life = request.has_life() ? std::optional(request.life()) : std::nullopt};
 }
 
 v1::Answers to_message(const pod::Answers& answers) {

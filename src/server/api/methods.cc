@@ -213,7 +213,9 @@ void serve_read_log(Api& api, Rpc& rpc) {
 }
 
 void refuse(Rpc& rpc, const pod::Rejection& rejection) {
-  const bool invalid = rejection.kind == pod::Rejection::Kind::kInvalid;
+  using Kind = pod::Rejection::Kind;
+  if (rejection.kind == Kind::kForgotten) return rpc.finish(grpc::DATA_LOSS, rejection.message);
+  const bool invalid = rejection.kind == Kind::kInvalid;
   if (rejection.retry_after > 0ns) rpc.push_back(rejection.retry_after);
   rpc.finish(invalid ? grpc::INVALID_ARGUMENT : grpc::RESOURCE_EXHAUSTED, rejection.message);
 }

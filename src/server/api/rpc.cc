@@ -74,8 +74,8 @@ bool Rpc::take_header(std::string_view name, std::string_view value) {
 
 Peer& Rpc::peer() { return session_->peer(); }
 
-void Rpc::trust() {
-  trusted_ = true;
+void Rpc::trust(Role role) {
+  role_ = role;
   session_->trust();
 }
 
@@ -111,7 +111,7 @@ void Rpc::read_into(Message& request, grpc::StatusCode if_none, RpcLoop::Task th
 void Rpc::deliver_request() {
   if (finished_) return;
   const std::string_view rest = std::string_view(incoming_).substr(consumed_);
-  const size_t most = trusted_ ? kMaxRequestBytes : kMaxStrangerBytes;
+  const size_t most = role_ ? kMaxRequestBytes : kMaxStrangerBytes;
   const size_t size = rest.size() < kPrefixBytes ? 0 : size_in(rest);
   if (size > most || rest.size() > kPrefixBytes + most) {
     return finish(grpc::RESOURCE_EXHAUSTED, fmt::format("a request has at most {} bytes", most));

@@ -43,7 +43,8 @@ class Rpc : public std::enable_shared_from_this<Rpc> {
   // Until the call has ended.
   Peer& peer();
   // The caller has proved a role, so its connection is no stranger's.
-  void trust();
+  void trust(Role role);
+  std::optional<Role> role() const { return role_; }
   // Who made it, as pairs for the log. Only an admin's call has that.
   const std::string& caller() const { return caller_; }
   bool is_by_admin() const { return !caller_.empty(); }
@@ -117,7 +118,7 @@ class Rpc : public std::enable_shared_from_this<Rpc> {
   Instant deadline_ = kNever;
   size_t header_bytes_ = 0;
   bool is_grpc_ = false;
-  bool trusted_ = false;
+  std::optional<Role> role_;
 
   std::string incoming_;
   size_t consumed_ = 0;  // Of `incoming_`.

@@ -62,7 +62,8 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
   pod::WatchSink sink() {
     return {.settled = sink_for<pod::SharedEpochs>(),
             .lost = handoff(&WatchStream::on_lost),
-            .failovers = sink_for<pod::SharedFailovers>()};
+            .failovers = sink_for<pod::SharedFailovers>(),
+            .superseded = handoff(&WatchStream::on_superseded)};
   }
 
   template <typename Batch>
@@ -99,6 +100,10 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
     loss_ = fmt::format("epoch {} of group {} was lost for good; watch again from a later epoch",
                         first_lost, group);
     send();
+  }
+
+  void on_superseded(pod::Rejection why) {
+    if (!rpc_.finished()) refuse(rpc_, why);
   }
 
   void send() {
@@ -182,6 +187,10 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
 void serve_watch(Api& api, Rpc& rpc) {
   rpc.read<v1::WatchRequest>([&](const v1::WatchRequest& request) {
     if (refuse_if_too_long(rpc, {request.groups_size(), request.resume_after_size()})) return;
+    // It ends the watches of other runs.
+    if (request.has_life() && rpc.role() < Role::kWrite) {
+      return rpc.finish(grpc::PERMISSION_DENIED, "`life` needs the pod's write token");
+    }
     std::make_shared<WatchStream>(api, rpc)->start(request);
   });
 }

@@ -1,0 +1,35 @@
+# Two runs, one token
+
+## The problem
+
+A restart is a death, so that two lives of a server never share a token. The leader does renew them, but reading the rule against the code showed three ways round it.
+
+1. The new run's watch begins with the newest `Settled`, which may come before the renewal. The old run may have taken that very epoch.
+2. A watch that begins is sent every unsettled `Failover`, also one that the old run has acted on.
+3. A storage daemon that has only hung still has its watch. When it wakes it is sent the renewal, and takes the new run's token.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Hold back the first `Settled` of every watch whose `primary` has restarted | No. A watch that begins is owed the newest epoch and the unsettled failovers, and most are onlookers'. It does nothing about the third way, nor about a daemon that watches before it calls `KeepAlive`, when nobody knows that it is new |
+| Send such a watch the renewal first, and the older news after it | No. It costs no time and keeps to the API, but each `Settled` and `Failover` would have to carry incarnations through the shared feeds and the fan-out caches. It leaves the same two holes |
+| Let each library ignore what it is told up to some epoch | No. The epoch has to come from a leader anyway, the rule would be written once in each language, and the old run cannot know that it is old |
+| **The watch names its run. The process ends the last run's watches, and then begins this one above all that is in force** | Chosen |
+
+Only the last was built. Its argument is local: all that the old run heard was decided before its watch ended, and the leader is asked after that.
+It needs neither incarnations nor the order of `Watch` and `KeepAlive`, and any client has it by setting one field.
+
+A process forgets the runs when it restarts. An old run that resumed there would be sent epochs that its successor had. So a run that the process
+has not seen begin has to begin again. A table then takes new tokens even if it has missed no epoch, since it may have missed a failover of the first.
+
+## The price
+
+A new run's table fills at the next tick, and not at once. If its own renewal has already taken that epoch, it fills at the tick after: 400 ms at the worst.
+That delays a write only where the server keeps or gains shards in that time, so after a restart within the timeout, or when it has the only copy.
+A watch that runs on is not touched, and so neither is any failover to it.
+
+## What checks it
+
+In a quarter of the simulator's storms, one server's storage starts up to 12 times, and the old runs read on. No two may be told of one epoch of a group.
+The three ways above, and the resumed watch, are planted bugs, and each is caught.
