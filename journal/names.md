@@ -13,7 +13,7 @@ Some words also had several meanings. A *ticket* was four things, and a *ledger*
 This was settled by argument, and nothing was measured. [The glossary](../docs/glossary.md) has the 40 terms that are left. The API, the bytes on disk and on the wire, and the flags did not change.
 One public name of the C++ client did: `Options::second_opinion` is now `hedge_timeout`.
 
-**What stayed.** *Seal*, *board*, *witness*, *heir*, *vouch* and *rescue* name things for which we know no usual word. Plain words that say what they mean, such as *finding* and *stopwatch*, stayed too.
+**What stayed.** *Seal*, *board*, *witness*, *heir*, *vouch* and *rescue* name things for which we know no usual word. Plain words that say what they mean, such as *finding*, *patience* and *stopwatch*, stayed too.
 
 **Two names are only near.** Raft's pre-vote asks other processes, whereas ours reads the memories. It has the same purpose, which is that a process that could not win disturbs nobody.
 Raft's read index is a position in the log, whereas ours is the number of the round that confirms the leader.
@@ -37,7 +37,6 @@ So every comment that it had touched was read again.
 | | stand, line | campaign, succession order |
 | | guardian, ward | a cell's successor on the ring, and its predecessor |
 | | stand-in, visitor (for a cell) | proxy |
-| | letter | mail message |
 | Leading | station, office, desk | cell state, group state, request queue |
 | | mission, copyist | rescued cell, log exporter |
 | Calls | front, asker, courier | splitter, router, batcher |

@@ -6,8 +6,8 @@
 
 namespace tenure::client {
 
-// How many more hedged requests may be sought. An overloaded pod answers UNAVAILABLE too, and
-// asking twice would double its load; so those that help are paid back, and the rest soon run out.
+// How many more hedged requests may be sent. An overloaded pod answers UNAVAILABLE too, and asking
+// twice would double its load; so those that help are paid back, and the rest soon run out.
 class HedgeBudget {
  public:
   static constexpr int kMost = 256;
@@ -20,7 +20,7 @@ class HedgeBudget {
     return true;
   }
 
-  // Twice what it cost, so that a hedge budget that has run out grows back as soon as they help.
+  // Twice what it cost, so that a budget that has run out grows back as soon as they help.
   void reward() { full_at_ -= kEarnOneEvery * 2; }
 
  private:

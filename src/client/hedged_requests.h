@@ -10,7 +10,7 @@ namespace tenure::client {
 // puts the entries in question to another server, over the spare link.
 class HedgedRequests {
  public:
-  // Each may take as long as `patience`. With 0, none is sought.
+  // Each may take as long as `patience`. With 0, none is sent.
   HedgedRequests(const Links& links, Duration patience)
       : links_(links), patience_(patience), calls_(links.servers, links.spare) {}
 

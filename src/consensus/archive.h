@@ -7,15 +7,14 @@
 namespace tenure::consensus {
 
 // Finds old history in the memories, in bounded RAM. A segment is a checkpoint and the entries up
-// to the next. A question that needs a read is answered kPending: ask again when woken.
+// to the next. A request that needs a read is answered kPending: ask again when woken.
 class Archive {
  public:
   enum class State { kPending, kFound, kUnavailable, kLost };
 
   struct Segment {
     State state = State::kPending;
-    // Valid until the next question. Unless it was found whole, this is the part that could be
-    // read.
+    // Valid until the next request. Unless it was found whole, this is the part that could be read.
     ByteView entries;
   };
 

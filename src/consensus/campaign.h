@@ -20,7 +20,7 @@ class Campaign {
   TakeoverPlan begin_recovery(Ballot floor, Vouch vouch);
   // Takes an operator's word for these heirs. See Trust.
   void vouch_for(const Members& heirs);
-  // The process no longer stands.
+  // The process no longer campaigns.
   void withdraw();
 
   void note_success();

@@ -45,8 +45,7 @@ class Leader {
   void append(ByteView change);
   bool keep_house(bool bad_moment = false);
 
-  // Once is_confirmed(read_index), no other leader had decided anything when the read index was
-  // drawn.
+  // Once a read index is confirmed, no other leader had decided anything when it was drawn.
   uint64_t request_read_index() { return wanted_round_ = round_ + 1; }
   bool is_confirmed(uint64_t read_index) const { return confirmed_round_ >= read_index; }
 

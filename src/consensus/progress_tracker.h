@@ -55,12 +55,12 @@ class ProgressTracker {
   template <typename Holds>
   bool quorum(const Members& members, Holds holds, bool needs_all = false,
               Bug trusting = Bug::kResumeOnMajority) const {
-    const auto speaker = [&](const Member& member) {
+    const auto voter_for = [&](const Member& member) {
       const std::optional<Incarnation> incarnation = holds(member.memory);
       return incarnation && stands_for(member, *incarnation) ? incarnation : std::nullopt;
     };
-    if (planted(trusting)) return trust_.allowing(0).is_quorum(members, speaker, needs_all);
-    return trust_.is_quorum(members, speaker, needs_all);
+    if (planted(trusting)) return trust_.allowing(0).is_quorum(members, voter_for, needs_all);
+    return trust_.is_quorum(members, voter_for, needs_all);
   }
 
  private:

@@ -34,7 +34,7 @@ Standing standing_of(Findings findings, const Record& record, const Member& memb
 // Whether the record's members make quorums, if each silent one turns out as given.
 bool has_quorums(const Settings& settings, Findings findings, const Record& record,
                  const Trust& given, Standing silent) {
-  const auto speaker = [&](const Member& member) -> std::optional<Incarnation> {
+  const auto voter_for = [&](const Member& member) -> std::optional<Incarnation> {
     Standing standing = standing_of(findings, record, member);
     if (standing == Standing::kSilent && !is_removed(settings, member)) standing = silent;
     if (standing == Standing::kVotes) return member.incarnation;
@@ -43,8 +43,8 @@ bool has_quorums(const Settings& settings, Findings findings, const Record& reco
   };
   const Trust& trust = planted(Bug::kTakeOverOnMajority) ? given.allowing(0) : given;
   const bool needs_all = record.starts_branch() || planted(Bug::kWaitForAll);
-  return (trust.is_quorum(record.before, speaker, needs_all) || planted(Bug::kOneSetOfMembers)) &&
-         trust.is_quorum(record.after, speaker, needs_all);
+  return (trust.is_quorum(record.before, voter_for, needs_all) || planted(Bug::kOneSetOfMembers)) &&
+         trust.is_quorum(record.after, voter_for, needs_all);
 }
 
 Members members_of(const Record& record) {

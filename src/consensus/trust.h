@@ -38,14 +38,14 @@ struct Trust {
     return std::ranges::count(vouched, heir) > 0;
   }
 
-  // `speaker` gives the incarnation that takes part for a member, which is the member's own or an
+  // `voter_for` gives the incarnation that takes part for a member, which is the member's own or an
   // heir's; or nothing.
-  template <typename Speaker>
-  bool is_quorum(const Members& members, Speaker speaker, bool needs_all) const {
+  template <typename VoterFor>
+  bool is_quorum(const Members& members, VoterFor voter_for, bool needs_all) const {
     size_t heard = 0;
     size_t doubted = 0;
     for (const Member& member : members) {
-      const std::optional<Incarnation> incarnation = speaker(member);
+      const std::optional<Incarnation> incarnation = voter_for(member);
       if (!incarnation) continue;
       ++heard;
       doubted += *incarnation != member.incarnation && !vouches_for({member.memory, *incarnation});

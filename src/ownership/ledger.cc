@@ -9,7 +9,7 @@ namespace tenure::ownership {
 namespace {
 
 constexpr size_t kEarlierTables = 3;
-// Late questions are about recent epochs. Older tables are worth their RAM only until a checkpoint.
+// Late requests are about recent epochs. Older tables are worth their RAM only until a checkpoint.
 constexpr uint64_t kRecentEpochs = 32;
 
 }  // namespace

@@ -9,7 +9,7 @@
 namespace tenure::ownership {
 
 // A group's table as the state machine of its log, whose mark is the last settled epoch; and the
-// tables of a few earlier segments, so that a late question costs no more than a timely one.
+// tables of a few earlier segments, so that a late request costs no more than a timely one.
 class Ledger : public consensus::Machine {
  public:
   // `horizon` gives the last epoch that anyone can have decided anything for.

@@ -118,7 +118,7 @@ void Layout::follow(PodMap map) {
   candidates_.choose({map_, &map_->candidates});
   shape_.shards = map_->shards;
 
-  // Those that were in a cell at first keep their order in its line.
+  // Those that were in a cell at first keep their succession order.
   cells_.assign(map_->cells(), {});
   shape_.racks.clear();
   cell_of_server_.clear();

@@ -116,7 +116,7 @@ Readiness Node::readiness() const {
 }
 
 ServerStatus Node::own_status() const {
-  const std::vector<ServerStatus> cell = parts_->home.census();
+  const std::vector<ServerStatus> cell = parts_->home.server_statuses();
   const auto own = std::ranges::find(cell, parts_->context.self, &ServerStatus::id);
   return own == cell.end() ? ServerStatus{parts_->context.self} : *own;
 }

@@ -86,9 +86,9 @@ void Node::Parts::take(const CellState::Review& review) {
 
 void Node::Parts::take(Incoming incoming) {
   const GroupId group = incoming.query.group;
-  if (const auto* census = std::get_if<CensusRequest>(&incoming.query.request)) {
-    if (const CellState* cell_state = cell_state_in(census->cell)) {
-      batcher.respond(incoming, cell_state->census());
+  if (const auto* cell_status = std::get_if<CellStatusRequest>(&incoming.query.request)) {
+    if (const CellState* cell_state = cell_state_in(cell_status->cell)) {
+      batcher.respond(incoming, cell_state->server_statuses());
     }
   } else if (std::holds_alternative<MapRequest>(incoming.query.request)) {
     batcher.respond(incoming, reconciler.map_status());
@@ -126,7 +126,7 @@ void Node::Parts::beat() {
                              : cell_state.leads_any_group() || cell_state.group_states().empty();
     map_cache.tend_notices(cell_state.cell(), is_in_charge);
   });
-  reconciler.beat(is_on_duty());
+  reconciler.beat(leads_own_cell());
 }
 
 void Node::Parts::clear_stale_routes() {
@@ -160,7 +160,7 @@ Instant Node::Parts::advance() {
   prober.advance();
   review();
   // Verdicts leave first, since this process's own failovers will take a while.
-  const bool spreads_news = is_on_duty() || !rescue.rescued_cells().empty();
+  const bool spreads_news = leads_own_cell() || !rescue.rescued_cells().empty();
   spread_news(spreads_news);
 
   Instant due = membership.gathering_ends();
@@ -202,7 +202,8 @@ void Node::Parts::review() {
   }
   const bool has_news = std::exchange(news_seen_, news()) != news();
   if (has_news) {
-    rescue.review(is_on_duty() ? ring.watch_wards(gossip.is_astir()) : std::vector<CellId>());
+    rescue.review(leads_own_cell() ? ring.watch_predecessors(gossip.has_recent_changes())
+                                   : std::vector<CellId>());
   }
   bool is_well = false;
   for_each_cell_state(
@@ -219,7 +220,7 @@ uint64_t Node::Parts::news() const {
 }
 
 // One that is cut off from the board takes itself for the only one there.
-bool Node::Parts::is_on_duty() const {
+bool Node::Parts::leads_own_cell() const {
   return home.leads_cell() && (home.fitness() != Fitness::kUnfit ||
                                ring.first_to_answer_in(context.home) == context.self);
 }

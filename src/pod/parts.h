@@ -97,7 +97,7 @@ struct Node::Parts {
   void review();
   // Rises with anything that may change who is judged dead, or who should lead.
   uint64_t news() const;
-  bool is_on_duty() const;
+  bool leads_own_cell() const;
 
   WallTime last_beat_ = context.pace.last_beat(clock.time());
   WallTime doubt_answered_;

@@ -267,7 +267,7 @@ std::vector<Bytes> message_seeds() {
       script<Step>({ask(pod::ChangeSetsRequest{{}, {{0, {}, 0, {ServerId(1), ServerId(99)}}}}),
                     ask(pod::GetSetsRequest{{0, 1}}), ask(pod::RebalanceRequest{true})}),
       script<Step>({ask(pod::RecoverRequest{{.confirmed = true}}),
-                    ask(pod::CensusRequest{CellId(1)}), Message{0, mate, relayed}}),
+                    ask(pod::CellStatusRequest{CellId(1)}), Message{0, mate, relayed}}),
       script<Step>({Message{0, stranger, pod::Item(signal)}}),
       script<Step>({FalseBeat{uint8_t(mate.value), 0, beat, relayed}}),
   };

@@ -96,7 +96,7 @@ TEST(Succession, FitMembersComeFirstAndAmongThemTheHolder) {
                                     {.process = ServerId(4), .fitness = Fitness::kSlow, .order = 4},
                                     {.process = ServerId(0), .fitness = Fitness::kUnfit}};
   for (size_t place = 0; place < line.size(); ++place) {
-    EXPECT_EQ(place_in_line(line, line[place]), place);
+    EXPECT_EQ(succession_rank(line, line[place]), place);
   }
 }
 

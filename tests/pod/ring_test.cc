@@ -7,17 +7,17 @@ namespace {
 
 class RingTest : public PassingTime {
  protected:
-  // One beat in which the wards are watched, and all answer but those of the silent cells.
+  // One beat in which the predecessors are watched, and all answer but those of the silent cells.
   std::vector<CellId> beat(const std::set<uint32_t>& silent) {
     prober.beat();
-    std::vector<CellId> wards = ring.watch_wards(false);
+    std::vector<CellId> predecessors = ring.watch_predecessors(false);
     probes = prober.take_due();
     for (const ServerId process : probes) {
       if (!silent.contains(layout.cell_of(process).value)) prober.on_reply(process);
     }
     pass(pace.beat);
     prober.advance();
-    return wards;
+    return predecessors;
   }
 
   Membership membership{layout, pace, clock, self, 1};
@@ -31,11 +31,11 @@ TEST_F(RingTest, ACalmBeatCostsOneProbe) {
   EXPECT_EQ(probes, std::vector{layout.servers_in(CellId(5)).front()});
 }
 
-TEST_F(RingTest, TheWardsAreTheSilentCellsUpToTheFirstThatAnswers) {
+TEST_F(RingTest, ThePredecessorsToRescueAreTheSilentCellsUpToTheFirstThatAnswers) {
   beat({2, 4, 5});
   EXPECT_EQ(beat({2, 4, 5}), std::vector{CellId(5)});
   EXPECT_EQ(beat({2, 4, 5}), (std::vector{CellId(5), CellId(4)}));
-  EXPECT_EQ(ring.guardian_of(CellId(2)), CellId(3));
+  EXPECT_EQ(ring.successor_of(CellId(2)), CellId(3));
 }
 
 TEST_F(RingTest, ALongSilenceCostsFewProbesAndItsEndIsNoticed) {

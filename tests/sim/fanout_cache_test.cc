@@ -252,7 +252,7 @@ TEST(ShortEpochs, AServersWatchThatHasFallenBehindSoonCatchesUp) {
   }
 }
 
-// Most fan-out caches die too, with the orders that they hold.
+// Most fan-out caches die too, with the subscriptions that they hold.
 TEST(FanoutCaches, TellEveryServerOfItsFailoversInTime) {
   for (const uint32_t victims : {1, 101}) {
     Plan plan = shipped_plan(victims, 200);

@@ -64,7 +64,7 @@ void Clients::read_at_random() {
   early ? read_in_force(via, some_shards()) : read(via, epoch, some_shards());
 }
 
-// Asks for the status or reads, and often cancels the call while its questions are on their way.
+// Asks for the status or reads, and often cancels the call while its requests are on their way.
 void Clients::lose_interest() {
   Process& via = pod_.any_process();
   via.call([this, &via](pod::Node& node) {

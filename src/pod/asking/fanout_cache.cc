@@ -5,7 +5,7 @@ namespace {
 
 constexpr size_t kMostQueues = 512;
 constexpr size_t kMostHeldInQueue = 2 * kMaxServers;
-// In pages that no subscription is waiting for.
+// In cache entries that no subscription is waiting for.
 constexpr size_t kMostEntriesKept = 1 << 21;
 // So that beats stay on time.
 constexpr size_t kEntriesInStep = 1 << 16;
@@ -21,8 +21,8 @@ void FanoutCache::take(const Path& from, Subscription subscription) {
   const SubscriptionId id = subscription.id;
   const Instant due =
       context_.now() + std::clamp(subscription.within, 0ns, context_.tuning.patience * 4);
-  if (queue->page) {
-    queue->page->want(subscription.groups);
+  if (queue->cache_entry) {
+    queue->cache_entry->want(subscription.groups);
   } else {
     queue->early.insert(id);
   }
@@ -60,9 +60,10 @@ FanoutCache::Queue* FanoutCache::queue_for(const Subscription& subscription) {
     // "Newest" is true only of what leaders are asked after the watch began. Queues for it open
     // one after another, so that a thousand watches that begin together need only a few.
     opens_at = std::max(opens_at, queue->opens_at + linger());
-    if (!subscription.topic.is_newest() || !queue->page || queue->early.contains(subscription.id)) {
+    if (!subscription.topic.is_newest() || !queue->cache_entry ||
+        queue->early.contains(subscription.id)) {
       found = queue;
-      if (queue->page) break;
+      if (queue->cache_entry) break;
     }
   }
   if (found != queues_.end()) {
@@ -79,15 +80,15 @@ Instant FanoutCache::advance() {
   Instant due = kNever;
   size_t entries_sent = 0;
   for (Queue& queue : queues_) {
-    if (!queue.page && context_.now() >= queue.opens_at) {
-      queue.page =
-          std::make_unique<Page>(context_, router_, subscriptions_, queue.topic, queue.primaries);
-      for (const auto& [id, held] : queue.held) queue.page->want(held.subscription.groups);
+    if (!queue.cache_entry && context_.now() >= queue.opens_at) {
+      queue.cache_entry = std::make_unique<CacheEntry>(context_, router_, subscriptions_,
+                                                       queue.topic, queue.primaries);
+      for (const auto& [id, held] : queue.held) queue.cache_entry->want(held.subscription.groups);
     }
-    if (queue.page && (queue.page->take_news() || context_.now() >= queue.due)) {
+    if (queue.cache_entry && (queue.cache_entry->take_news() || context_.now() >= queue.due)) {
       serve(queue, entries_sent);
     }
-    due = std::min(due, queue.page ? queue.due : queue.opens_at);
+    due = std::min(due, queue.cache_entry ? queue.due : queue.opens_at);
   }
   close_idle();
   return due;
@@ -97,14 +98,14 @@ Instant FanoutCache::advance() {
 // late, or stuck, must not hold up the others for long. A failover waits for nothing.
 void FanoutCache::serve(Queue& queue, size_t& entries_sent) {
   const Instant now = context_.now();
-  const GroupSet& known = queue.page->known();
+  const GroupSet& known = queue.cache_entry->known();
   queue.due = kNever;
   for (auto next = queue.held.begin(); next != queue.held.end();) {
     auto& [from, subscription, due] = next->second;
     if (!(subscription.groups & known).empty()) due = std::min(due, now + linger());
     std::vector<Failover> failovers;
     if (entries_sent < kEntriesInStep) {
-      failovers = queue.page->take_failovers(subscription);
+      failovers = queue.cache_entry->take_failovers(subscription);
     } else {
       queue.due = now;
     }
@@ -114,7 +115,7 @@ void FanoutCache::serve(Queue& queue, size_t& entries_sent) {
       ++next;
       continue;
     }
-    Delivery delivery = queue.page->fill(subscription);
+    Delivery delivery = queue.cache_entry->fill(subscription);
     for (const auto& shards : delivery.shards) entries_sent += shards.size();
     for (const Failover& failover : failovers) entries_sent += failover.shards.size();
     delivery.failovers = std::move(failovers);
@@ -129,7 +130,7 @@ void FanoutCache::close_idle() {
   size_t idle = 0;
   for (auto queue = queues_.end(); queue != queues_.begin();) {
     if (!(--queue)->held.empty()) continue;
-    entries += queue->page->entries();
+    entries += queue->cache_entry->entries();
     // The newest stays whatever its size, since the next subscription is likely to be for it.
     const bool has_room = ++idle == 1 || (entries <= kMostEntriesKept && idle <= kMostQueues / 2);
     if (has_room && context_.now() - queue->used_at < context_.tuning.patience) continue;

@@ -3,17 +3,16 @@
 #include <list>
 #include <set>
 
-#include "pod/asking/page.h"
+#include "pod/asking/cache_entry.h"
 
 namespace tenure::pod {
 
 // Fills the subscriptions that this process is sent. In a large pod, news of who holds which shard
-// goes
+// goes this way:
 //
-//   leaders -> the fan-out cache of their slice -> the fan-out cache of each cell -> that cell's
-//   watches
+//   leaders -> the cache of their slice -> the cache of each cell -> that cell's watches
 //
-// so that each server can follow its own shards without asking every leader. A fan-out cache only
+// So each server can follow its own shards without asking every leader. A fan-out cache only
 // joins subscriptions for the same topic, and keeps the answers for a moment. A settled epoch never
 // changes, so any process may be a fan-out cache, and one that dies takes nothing with it.
 class FanoutCache {
@@ -32,12 +31,12 @@ class FanoutCache {
     Subscription subscription;
     Instant due;  // By then it gets whatever there is.
   };
-  // The subscriptions that one page will fill.
+  // The subscriptions that one cache entry will fill.
   struct Queue {
     Topic topic;
-    std::vector<int32_t> primaries;  // As for a Page.
+    std::vector<int32_t> primaries;  // As for a CacheEntry.
     Instant opens_at;
-    std::unique_ptr<Page> page;  // Null until it opens.
+    std::unique_ptr<CacheEntry> cache_entry;  // Null until it opens.
     std::map<SubscriptionId, Held> held;
     std::set<SubscriptionId> early;  // The subscriptions that came before it opened.
     Instant used_at;

@@ -8,8 +8,8 @@
 
 namespace tenure::pod {
 
-// Fills the feeds that watches read: a fan-out cache. However many watches want a topic of a group,
-// it is fetched once and kept for a moment (journal/shared-watches.md).
+// Fills the feeds that the watches of one process read. However many watches want a topic of a
+// group, it is fetched once and kept for a moment (journal/shared-watches.md).
 //
 // Coming epochs cost a leader one answer each. All else could be asked for without end, so it is
 // rationed: a process has only a few such requests open for each group, and the rest queue here.

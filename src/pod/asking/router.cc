@@ -32,8 +32,8 @@ void Router::on_referral(const Path& from, const Referral& referral) {
   Query* query = item ? std::get_if<Query>(&*item) : nullptr;
   if (!query || query->group.value >= context_.layout.groups() || open_.size() >= kMostOpenToHelp)
     return;
-  const auto* census = std::get_if<CensusRequest>(&query->request);
-  if (census && census->cell.value >= context_.layout.cells()) return;
+  const auto* cell_status = std::get_if<CellStatusRequest>(&query->request);
+  if (cell_status && cell_status->cell.value >= context_.layout.cells()) return;
 
   // The query keeps its id, so one that is repeated is known again.
   const QueryId id = query->id;
@@ -58,9 +58,9 @@ Router::Open Router::open_for(Query query, Instant not_before, OnReply on_reply)
             .on_reply = std::move(on_reply),
             .not_before = not_before,
             .late_at = late_after(not_before)};
-  if (const auto* census = std::get_if<CensusRequest>(&request)) {
-    const auto groups = context_.layout.groups_in(census->cell);
-    open.cell = census->cell;
+  if (const auto* cell_status = std::get_if<CellStatusRequest>(&request)) {
+    const auto groups = context_.layout.groups_in(cell_status->cell);
+    open.cell = cell_status->cell;
     open.group = groups.empty() ? std::nullopt : std::optional(groups.front());
   } else if (std::holds_alternative<MapRequest>(request)) {
     // The reconciler is whoever acts for the first cell.
@@ -150,19 +150,19 @@ std::optional<Router::Route> Router::route_for(const Open& open) {
     if (const auto referral = referral_for(cell)) return referral;
   }
   if (claim) return Route{path_to(consensus::proposer_of(*claim)), *claim};
-  const auto stand_in = ring_.stand_in(cell);
-  if (open.needs_leader || !stand_in) return std::nullopt;
-  if (is_late) prober_.probe(*stand_in);
-  return Route{path_to(*stand_in)};
+  const auto proxy = ring_.proxy_for(cell);
+  if (open.needs_leader || !proxy) return std::nullopt;
+  if (is_late) prober_.probe(*proxy);
+  return Route{path_to(*proxy)};
 }
 
-// Until the stand-in's cell answers, the cut may be here, and this cell's leader may know a way
+// Until the proxy's cell answers, the cut may be here, and this cell's leader may know a way
 // round it.
 std::optional<Router::Route> Router::referral_for(CellId cell) {
-  const CellId guardian = ring_.guardian_of(cell);
-  ring_.watch(guardian);
+  const CellId successor = ring_.successor_of(cell);
+  ring_.watch(successor);
   const auto helper =
-      ring_.contact_in(guardian) ? ring_.stand_in(cell) : ring_.leader_of(context_.home);
+      ring_.contact_in(successor) ? ring_.proxy_for(cell) : ring_.leader_of(context_.home);
   if (!helper || helper == context_.self) return std::nullopt;
   prober_.probe(*helper);
   return Route{.path = path_to(*helper), .refers = true};

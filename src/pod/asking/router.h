@@ -12,7 +12,7 @@ namespace tenure::pod {
 //
 // When an answer is late the leader is probed. If it lives and yet ignores that, the request goes
 // by mail: from this process if it is on the leader's board, or else from one there that answers.
-// If none does, it is referred to the cell's stand-in, which visits that board.
+// If none does, it is referred to the cell's proxy, which visits that board.
 class Router {
  public:
   // Returns false to have the request asked again later.

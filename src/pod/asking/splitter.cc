@@ -61,9 +61,10 @@ Accepted Splitter::propose(CallId id, const ProposeCall& call, std::function<voi
   const auto withhold = [&](uint32_t entry) -> std::optional<Withheld> {
     const uint32_t shard = call.shards[entry];
     const ownership::Value value{call.primaries[entry], call.tags[entry]};
-    const Objection objection = objection_to(layout, shard, ServerId(value.primary), call.at_once);
-    if (objection == Objection::kNone) return std::nullopt;
-    return Withheld{entry, layout.index_of_shard(shard), value, objection,
+    const RefusalReason reason =
+        refusal_reason(layout, shard, ServerId(value.primary), call.at_once);
+    if (reason == RefusalReason::kNone) return std::nullopt;
+    return Withheld{entry, layout.index_of_shard(shard), value, reason,
                     call.at_once && layout.is_serving(ServerId(value.primary))};
   };
   const auto request = [&](const Part& part) {
@@ -240,7 +241,7 @@ void Splitter::look_up(CallId id, GroupId group, Epoch epoch, std::vector<Withhe
       });
 }
 
-// For a shard that has a set in its log, the pod map's objection counts for nothing.
+// For a shard that has a set in its log, a reason that rests on the pod map counts for nothing.
 void Splitter::send_after_all(CallId id, GroupId group, Epoch epoch,
                               std::span<const Withheld> withheld, Answers& answers) {
   for (const bool at_once : {false, true}) {
@@ -279,16 +280,16 @@ Splitter::Unjudged Splitter::judge(std::span<const Withheld> withheld, const Rep
   if (!values || values->values.size() != withheld.size()) return {};
   Unjudged rest;
   for (uint32_t i = 0; i < withheld.size(); ++i) {
-    const auto& [entry, index, proposed, objection, may_go_at_once] = withheld[i];
+    const auto& [entry, index, proposed, reason, may_go_at_once] = withheld[i];
     if (std::ranges::binary_search(values->by_set, i)) {
       rest.with_sets.push_back(withheld[i]);
     } else if (!std::ranges::binary_search(values->undecided, i)) {
       const ownership::Value decided = values->values[i];
-      answers.outcomes[entry] = outcome_of(objection, proposed, decided);
+      answers.outcomes[entry] = outcome_of(reason, proposed, decided);
       if (answers.outcomes[entry] == Outcome::kRefused) continue;
       answers.primaries[entry] = decided.primary;
       answers.tags[entry] = decided.tag;
-    } else if (cannot_be_pending(objection, context_.layout, *values)) {
+    } else if (cannot_be_pending(reason, context_.layout, *values)) {
       answers.outcomes[entry] = Outcome::kRefused;
     } else {
       rest.open.push_back(withheld[i]);
@@ -337,7 +338,7 @@ Accepted Splitter::status(CallId id, std::function<void(PodStatus)> done,
   for (ServerId server; server.value < layout.servers(); ++server) pod->servers.push_back({server});
   for (CellId cell; cell.value < layout.cells(); ++cell) {
     if (layout.servers_in(cell).empty()) continue;
-    ask(id, {}, CensusRequest{cell}, kLongAgo, [pod = pod.get()](Reply& reply) {
+    ask(id, {}, CellStatusRequest{cell}, kLongAgo, [pod = pod.get()](Reply& reply) {
       auto* servers = std::get_if<std::vector<ServerStatus>>(&reply);
       if (!servers) return;
       for (ServerStatus& server : *servers) {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "pod/asking/backoffs.h"
-#include "pod/asking/objection.h"
+#include "pod/asking/refusal.h"
 #include "pod/asking/rejection.h"
 #include "pod/asking/router.h"
 #include "pod/core/admission.h"
@@ -52,7 +52,7 @@ class Splitter {
     uint32_t entry;
     uint32_t index;
     ownership::Value value;
-    Objection objection;
+    RefusalReason reason;
     bool may_go_at_once;
   };
   using Withhold = std::function<std::optional<Withheld>(uint32_t entry)>;

@@ -6,7 +6,7 @@ namespace tenure::pod {
 namespace {
 
 // Of one slice. Then it is more likely this process that is cut off.
-constexpr uint32_t kMostShunned = 2;
+constexpr uint32_t kMostAvoided = 2;
 
 uint32_t cells_in_slice(const Layout& layout) {
   return static_cast<uint32_t>(std::ceil(std::sqrt(layout.cells())));
@@ -55,7 +55,7 @@ GroupSet Subscriptions::awaited(SubscriptionId id) const {
 }
 
 void Subscriptions::on_delivery(Delivery delivery) {
-  std::erase_if(shunned_, [&](const auto& entry) { return entry.second.probe == delivery.id; });
+  std::erase_if(avoided_, [&](const auto& entry) { return entry.second.probe == delivery.id; });
   const auto found = waiting_.find(delivery.id);
   if (found == waiting_.end()) return;
   Open& open = found->second;
@@ -84,7 +84,7 @@ void Subscriptions::keep_only(const GroupSet& groups, Delivery& delivery) const 
 
 Instant Subscriptions::advance() {
   if (waiting_.empty()) return kNever;
-  probe_shunned();
+  probe_avoided();
   Instant due = kNever;
   for (auto& [id, open] : waiting_) {
     send_if_due(open);
@@ -117,38 +117,38 @@ void Subscriptions::send_if_due(Open& open) {
 void Subscriptions::shun_if_silent(Open& open) {
   open.overdue_since = std::min(open.overdue_since, context_.now());
   const bool may_be_busy =
-      shunned_.empty() && context_.now() - open.overdue_since < context_.tuning.patience;
+      avoided_.empty() && context_.now() - open.overdue_since < context_.tuning.patience;
   if (may_be_busy || open.sent_to == context_.self) return;
-  shunned_.try_emplace(*open.sent_to, Shunned{++last_id_, context_.now()});
+  avoided_.try_emplace(*open.sent_to, Avoided{++last_id_, context_.now()});
 }
 
-void Subscriptions::probe_shunned() {
-  std::erase_if(shunned_, [&](const auto& entry) { return membership_.is_dead(entry.first); });
-  for (auto& [fanout_cache, shunned] : shunned_) {
-    if (context_.now() < shunned.probe_at) continue;
-    shunned.probe_at = context_.now() + context_.tuning.timeout * 4;
-    const Subscription probe{shunned.probe, {Epoch(1)}, {ownership::kNoPrimary}};
+void Subscriptions::probe_avoided() {
+  std::erase_if(avoided_, [&](const auto& entry) { return membership_.is_dead(entry.first); });
+  for (auto& [fanout_cache, avoided] : avoided_) {
+    if (context_.now() < avoided.probe_at) continue;
+    avoided.probe_at = context_.now() + context_.tuning.timeout * 4;
+    const Subscription probe{avoided.probe, {Epoch(1)}, {ownership::kNoPrimary}};
     batcher_.send({fanout_cache}, encode(Item(probe)));
   }
 }
 
 ServerId Subscriptions::fanout_cache_of_cell() const {
   const ServerId leader = ring_.leader_of(context_.home).value_or(context_.self);
-  return shunned_.contains(leader) ? context_.self : leader;
+  return avoided_.contains(leader) ? context_.self : leader;
 }
 
 // Leaders have enough to do.
 ServerId Subscriptions::fanout_cache_of_slice(uint32_t slice) const {
   const Layout& layout = context_.layout;
   const uint32_t end = std::min((slice + 1) * cells_in_slice(layout), layout.cells());
-  uint32_t shunned = 0;
+  uint32_t avoided = 0;
   for (uint32_t back = 1; back <= layout.cells(); ++back) {
     const CellId cell((end + layout.cells() - back) % layout.cells());
     const auto members = layout.servers_in(cell);
     for (auto member = members.rbegin(); member != members.rend(); ++member) {
       if (*member == ring_.leader_of(cell) || membership_.is_dead(*member)) continue;
-      if (!shunned_.contains(*member)) return *member;
-      if (++shunned == kMostShunned) return context_.self;
+      if (!avoided_.contains(*member)) return *member;
+      if (++avoided == kMostAvoided) return context_.self;
     }
   }
   return context_.self;

@@ -13,10 +13,9 @@ uint32_t slice_of(const Layout& layout, CellId cell);
 // Gets subscriptions filled. Each goes to a fan-out cache, and goes again, for the groups that are
 // left, after every delivery, when the fan-out cache changes, or when no delivery has come in time.
 //
-// Any process can be any fan-out cache, so nothing but cost depends on choosing alike. The fan-out
-// cache of a cell is its leader. That of a slice is its last live process that is no leader. One
-// that is alive but does not answer is shunned until it does; the last resort is this process
-// itself.
+// Any process can act as any cache, so if two choose differently it costs only work. A cell's cache
+// is its leader, and a slice's is its last live process that is not a leader. One that is alive but
+// does not answer is avoided until it does. The last resort is this process itself.
 class Subscriptions {
  public:
   // It is given each group's epoch once, and a failover perhaps twice. It may place and extend
@@ -49,7 +48,7 @@ class Subscriptions {
     Instant again_at = kLongAgo;
     Instant overdue_since = kNever;  // At that fan-out cache.
   };
-  struct Shunned {
+  struct Avoided {
     SubscriptionId probe;  // A subscription for nothing, which is filled at once.
     Instant probe_at;
   };
@@ -57,7 +56,7 @@ class Subscriptions {
 
   void send_if_due(Open& open);
   void shun_if_silent(Open& open);
-  void probe_shunned();
+  void probe_avoided();
   void keep_only(const GroupSet& groups, Delivery& delivery) const;
   ServerId fanout_cache_of_cell() const;
   ServerId fanout_cache_of_slice(uint32_t slice) const;
@@ -69,7 +68,7 @@ class Subscriptions {
   SubscriptionId last_id_;
   Table waiting_;  // Those that have groups.
   Table filled_;
-  std::map<ServerId, Shunned> shunned_;
+  std::map<ServerId, Avoided> avoided_;
 };
 
 }  // namespace tenure::pod

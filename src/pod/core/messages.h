@@ -106,15 +106,15 @@ struct MapRequest {
 };
 
 // About a cell's servers; every other request but the one above is about a group.
-struct CensusRequest {
+struct CellStatusRequest {
   TENURE_MESSAGE
   CellId cell;
   TENURE_FIELDS(cell)
 };
 
 using Request = std::variant<ProposeRequest, ReadRequest, WatchRequest, StatusRequest,
-                             RecoverRequest, CensusRequest, LogRequest, VouchRequest, MapRequest,
-                             GetSetsRequest, ChangeSetsRequest, RebalanceRequest>;
+                             RecoverRequest, CellStatusRequest, LogRequest, VouchRequest,
+                             MapRequest, GetSetsRequest, ChangeSetsRequest, RebalanceRequest>;
 
 // The leader has no time for such requests, and has done nothing about this one.
 struct Busy {
@@ -190,7 +190,7 @@ struct Referral {
 };
 
 // A message that goes round a cut: between `via` and its cell-mate it travels through memory. So it
-// does between a visitor, which is then `via` too, and a process of the cell that it visits.
+// does between a proxy, which is then `via` too, and a process of the cell that it visits.
 struct Forwarded {
   TENURE_MESSAGE
   ServerId from;

@@ -61,8 +61,8 @@ void Relays::tend(ServerId memory, Way& way) {
   for (const ServerId neighbour : layout.servers_in(cell)) probe(memory, neighbour);
   ring_.watch(cell);
   // If the cell is only cut off, that one takes no group there, but has a place all the same.
-  if (const auto stand_in = ring_.stand_in(cell); stand_in && ring_.is_silent(cell)) {
-    probe(memory, *stand_in);
+  if (const auto proxy = ring_.proxy_for(cell); proxy && ring_.is_silent(cell)) {
+    probe(memory, *proxy);
   }
   for (const GroupId group : layout.groups_in(cell)) {
     const auto leader = routes_.leader_of(group);

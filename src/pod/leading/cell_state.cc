@@ -113,16 +113,16 @@ std::vector<CellState::Claim> CellState::consider() {
     leads_cell_ = false;
     return {};
   }
-  auto line = contenders(std::nullopt);
-  const size_t place = place_in_line(line, line.front());
+  auto ranking = contenders(std::nullopt);
+  const size_t place = succession_rank(ranking, ranking.front());
   std::vector<Claim> claims;
   for (size_t slot = 0; slot < group_states_.size(); ++slot) {
     if (const auto claim = consider(slot, place))
       claims.push_back({group_states_[slot]->group(), *claim});
   }
   if (cell_ != context_.home || !monitor_.as_of()) return claims;
-  std::erase_if(line, [](const Contender& contender) { return contender.outsider; });
-  leads_cell_ = place_in_line(line, line.front()) == 0;
+  std::erase_if(ranking, [](const Contender& contender) { return contender.outsider; });
+  leads_cell_ = succession_rank(ranking, ranking.front()) == 0;
   return claims;
 }
 
@@ -133,27 +133,28 @@ std::optional<Ballot> CellState::consider(size_t slot, size_t place) {
     held_at_[slot] = context_.now();
     return std::nullopt;
   }
-  const std::vector<Contender> line = contenders(slot);
-  const Contender& self = line.front();
-  if (const Contender* holder = holder_of(line)) {
+  const std::vector<Contender> ranking = contenders(slot);
+  const Contender& self = ranking.front();
+  if (const Contender* holder = holder_of(ranking)) {
     held_at_[slot] = context_.now();
     if (holder != &self && group_state.claim() && group_state.claim() < holder->claim) {
       group_state.resign(fmt::format("process {} has a higher ballot", holder->process));
     }
     // A working leader hands over where it disturbs no seal.
     const bool is_good_time = holder == &self || holder->fitness > self.fitness || is_mid_epoch();
-    group_state.stand(place == 0 && is_good_time);
+    group_state.set_campaigning(place == 0 && is_good_time);
     return holder->claim;
   }
-  // In a pod that is just starting, there is time to wait for whoever comes first in the line.
+  // In a pod that is just starting, there is time to wait for whoever comes first in the succession
+  // order.
   const Duration timeout = context_.pace.timeout;
   if (self.order != 0 && context_.layout.is_starting_at(context_.clock.time() + timeout)) {
     held_at_[slot] = context_.now();
-    group_state.stand(false);
+    group_state.set_campaigning(false);
     return std::nullopt;
   }
   // Those further back try in their turn, in case they reach memories that the first does not.
-  group_state.stand(context_.now() - held_at_[slot] >= timeout * static_cast<int>(place));
+  group_state.set_campaigning(context_.now() - held_at_[slot] >= timeout * static_cast<int>(place));
   return std::nullopt;
 }
 
@@ -191,7 +192,7 @@ GroupState* CellState::group_state(GroupId group) {
   return found == group_states_.end() ? nullptr : found->get();
 }
 
-std::vector<ServerStatus> CellState::census() const {
+std::vector<ServerStatus> CellState::server_statuses() const {
   std::vector<ServerStatus> servers;
   for (const ServerId id : context_.layout.servers_in(cell_)) {
     ServerStatus& server = servers.emplace_back(ServerStatus{id});

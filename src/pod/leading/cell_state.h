@@ -9,8 +9,8 @@ namespace tenure::pod {
 // A process's presence in one cell, its own or one that it rescues: a place on the board, and a
 // group state for each group.
 //
-// A cell has one leader, the first in line of those on the board, and it leads all of the cell's
-// groups. The others, each in turn, try any group that it leaves without a leader.
+// A cell has one leader, the first in the succession order of those on the board, and it leads all
+// of the cell's groups. The others, each in turn, try any group that it leaves without a leader.
 class CellState {
  public:
   struct Claim {
@@ -29,8 +29,8 @@ class CellState {
   // Follows the context's layout: opens and closes group states.
   void rearrange();
   void beat();
-  // Judges the cell's processes and decides what to stand for, if there is `news` or the board has
-  // some. `is_well`: this process is prompt in some cell.
+  // Judges the cell's processes and decides what to campaign for, if there is `news` or the board
+  // has some. `is_well`: this process is prompt in some cell.
   Review review(bool news, bool is_well);
   // Returns when to call again.
   Instant advance();
@@ -43,10 +43,10 @@ class CellState {
   Monitor& monitor() { return monitor_; }
   CellId cell() const { return cell_; }
   Fitness fitness() const { return fitness_; }
-  // Whether it is the first in line of the cell's own processes.
+  // Whether it comes first in the succession order, among the cell's own processes.
   bool leads_cell() const { return leads_cell_; }
   bool leads_any_group() const { return std::ranges::any_of(rounds_, std::identity()); }
-  std::vector<ServerStatus> census() const;
+  std::vector<ServerStatus> server_statuses() const;
 
  private:
   // In turn, for as long as the step has effort left.

@@ -57,8 +57,8 @@ bool GroupState::is_stalled() const {
   return answering < consensus::majority_of(members.size());
 }
 
-void GroupState::stand(bool standing) {
-  if (standing == std::exchange(standing_, standing)) return;
+void GroupState::set_campaigning(bool campaigning) {
+  if (campaigning == std::exchange(campaigning_, campaigning)) return;
   campaign_.withdraw();
   // A refusal that passes in a moment is not worth a word.
   complain_at_ = now() + context_.tuning.timeout;
@@ -108,7 +108,7 @@ bool GroupState::has_slow_disk() const {
 Instant GroupState::advance() {
   if (now() < due_) return due_;
   due_ = kNever;
-  if (!term_ && standing_) campaign();
+  if (!term_ && campaigning_) campaign();
   if (term_) serve();
   return due_;
 }

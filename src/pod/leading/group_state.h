@@ -8,8 +8,8 @@
 
 namespace tenure::pod {
 
-// One process's part in one group. It is vacant until the succession tells it to stand. Then it
-// holds a pre-vote, takes over if it allows, and leads until it is deposed.
+// One process's part in one group. It is idle until the succession order tells it to campaign. Then
+// it holds a pre-vote, takes over if it allows, and leads until it is deposed.
 class GroupState : public consensus::Environment {
  public:
   GroupState(const Context& context, const LeaderServices& services, GroupId group);
@@ -25,7 +25,7 @@ class GroupState : public consensus::Environment {
   void rearrange();
   // Once a beat: keeps ways open to the cell that the group is moving to, if it is moving.
   void reach_out();
-  void stand(bool standing);
+  void set_campaigning(bool campaigning);
   void resign(std::string reason);
   void take(Incoming incoming);
 
@@ -83,7 +83,7 @@ class GroupState : public consensus::Environment {
   std::optional<CellId> goal_;  // While the group is moving.
   Instant due_ = kNever;
 
-  bool standing_ = false;
+  bool campaigning_ = false;
   uint64_t effort_ = 0;
   Random random_ = context_.random_for(settings_.group.value);
   consensus::Campaign campaign_{*this, random_};

@@ -14,12 +14,12 @@ constexpr int kMostBeatsOfBackOff = 20;
 
 }  // namespace
 
-void Rescue::review(std::vector<CellId> wards) {
+void Rescue::review(std::vector<CellId> predecessors) {
   const Instant now = context_.now();
   begin_after_.resize(context_.layout.cells(), kLongAgo);
   // A pod that is starting has cells that are not there yet.
-  if (context_.layout.is_starting_at(context_.clock.time())) wards.clear();
-  std::erase_if(wards, [&](CellId cell) {
+  if (context_.layout.is_starting_at(context_.clock.time())) predecessors.clear();
+  std::erase_if(predecessors, [&](CellId cell) {
     return has_other_rescuer(cell) ||
            (planted(Bug::kSkipEmptyCells) && context_.layout.groups_in(cell).empty());
   });
@@ -32,7 +32,7 @@ void Rescue::review(std::vector<CellId> wards) {
   std::erase_if(rescued_cells_, [&](const auto& entry) {
     const auto& [cell, rescued_cell] = entry;
     if (rescued_cell.cell_state->leads_any_group()) return false;
-    if (!std::ranges::count(wards, cell)) return true;
+    if (!std::ranges::count(predecessors, cell)) return true;
     // Two rescuers that cannot hear each other may each hold a few places, and neither enough.
     if (now - rescued_cell.useful_at <= context_.tuning.patience) return false;
     const auto beats = static_cast<int>(kMostBeatsOfBackOff * random_.fraction());
@@ -43,7 +43,7 @@ void Rescue::review(std::vector<CellId> wards) {
   auto unproven = std::ranges::count_if(rescued_cells_, [](const auto& entry) {
     return !entry.second.cell_state->monitor().as_of();
   });
-  for (const CellId cell : wards) {
+  for (const CellId cell : predecessors) {
     if (unproven >= kMostUnproven) break;
     if (rescued_cells_.contains(cell) || now < begin_after_[cell.value]) continue;
     rescued_cells_.emplace(cell, RescuedCell{make_cell_state_(cell), now});

@@ -26,8 +26,8 @@ class Rescue {
         prober_(prober),
         make_cell_state_(std::move(make_cell_state)) {}
 
-  // Begins and ends rescued cells, given the cells that this process is the guardian of.
-  void review(std::vector<CellId> wards);
+  // Begins and ends rescues, given the cells before this one on the ring that need them.
+  void review(std::vector<CellId> predecessors);
   const std::map<CellId, RescuedCell>& rescued_cells() const { return rescued_cells_; }
 
  private:

@@ -9,7 +9,7 @@ const Contender* holder_of(std::span<const Contender> contenders) {
   return highest != contenders.end() && highest->claim ? &*highest : nullptr;
 }
 
-size_t place_in_line(std::span<const Contender> contenders, const Contender& contender) {
+size_t succession_rank(std::span<const Contender> contenders, const Contender& contender) {
   const Contender* holder = holder_of(contenders);
   const auto rank = [&](const Contender& any) {
     return std::tuple(any.fitness, any.outsider, any.standing, &any != holder, any.order,

@@ -13,7 +13,7 @@ struct Contender {
   Fitness fitness{};
   bool outsider = false;
   std::optional<Ballot> claim;
-  uint32_t order = 0;  // Its fixed place in the line.
+  uint32_t order = 0;  // Its fixed place in the succession order.
   Standing standing{};
 };
 
@@ -23,6 +23,6 @@ const Contender* holder_of(std::span<const Contender> contenders);
 // How many rank above this one. The fitter come first, then members of the cell before outsiders,
 // the serving before the drained and the leaving, the holder before the rest, and those in their
 // fixed order.
-size_t place_in_line(std::span<const Contender> contenders, const Contender& contender);
+size_t succession_rank(std::span<const Contender> contenders, const Contender& contender);
 
 }  // namespace tenure::pod

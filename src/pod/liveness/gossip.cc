@@ -17,7 +17,7 @@ void Gossip::take(ServerId from, const Signal& signal) {
   Answer unsent;
   Answer& answer = signal.kind == Signal::Kind::kReply ? unsent : answers_[from];
   // While much is changing, everyone is a little out of date, and the news is on its way.
-  const bool is_calm = !is_astir();
+  const bool is_calm = !has_recent_changes();
   for (const Report& report : signal.reports) {
     if (!membership_.contradicts(report)) continue;
     const bool is_slander =
@@ -50,7 +50,7 @@ Instant Gossip::advance(bool leads) {
     for (const ServerId process : probed) send(process, probe);
   }
   if (std::exchange(seen_version_, version()) != version()) {
-    astir_until_ = context_.now() + context_.pace.timeout;
+    changes_recent_until_ = context_.now() + context_.pace.timeout;
   }
   const bool has_beaten = std::exchange(has_beaten_, false);
   if (has_beaten) {

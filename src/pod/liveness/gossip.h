@@ -41,7 +41,7 @@ class Gossip {
   Instant advance(bool leads);
 
   // Whether anything has changed within the timeout.
-  bool is_astir() const { return context_.now() < astir_until_; }
+  bool has_recent_changes() const { return context_.now() < changes_recent_until_; }
 
  private:
   // By then a leader that has died has been replaced.
@@ -80,7 +80,7 @@ class Gossip {
   std::deque<uint64_t> editions_at_beats_ = std::deque<uint64_t>(kBeatsOfRecentNews);
   uint64_t seen_version_ = 0;
   uint64_t sent_version_ = 0;
-  Instant astir_until_ = kLongAgo;
+  Instant changes_recent_until_ = kLongAgo;
   Instant next_wave_at_ = kLongAgo;
   bool has_beaten_ = false;
   bool is_wave_due_ = false;

@@ -65,9 +65,9 @@ void Mail::collect(ServerId memory, uint32_t place, ServerId sender, uint64_t li
                    uint64_t written) {
   Cursor& cursor = cursors_[sender];
   if (cursor.life != life) {
-    // A visitor writes as soon as it arrives, perhaps before its first beat has been read.
-    const bool is_visitor = context_.layout.cell_of(sender) != context_.layout.cell_of(memory);
-    cursor = {life, is_visitor ? 0 : written};
+    // A proxy writes as soon as it arrives, perhaps before its first beat has been read.
+    const bool is_proxy = context_.layout.cell_of(sender) != context_.layout.cell_of(memory);
+    cursor = {life, is_proxy ? 0 : written};
   }
   if (written <= cursor.read) return;
   const uint64_t from = std::max(std::exchange(cursor.read, written), written - written % kLap);

@@ -13,8 +13,8 @@ void Ring::watch(CellId cell) {
 }
 
 // Each silent cell makes it look two further, so a run of them is found in a few round trips.
-std::vector<CellId> Ring::watch_wards(bool in_trouble) {
-  std::vector<CellId> wards;
+std::vector<CellId> Ring::watch_predecessors(bool in_trouble) {
+  std::vector<CellId> predecessors;
   const uint32_t cells = layout_.cells();
   uint32_t horizon = in_trouble ? kFanOut : 1;
   for (uint32_t back = 1; back <= horizon && back < cells; ++back) {
@@ -24,11 +24,11 @@ std::vector<CellId> Ring::watch_wards(bool in_trouble) {
       continue;
     }
     watch(cell);
-    if (!needs_rescue(cell) || guardian_of(cell) != home_) continue;
-    wards.push_back(cell);
+    if (!needs_rescue(cell) || successor_of(cell) != home_) continue;
+    predecessors.push_back(cell);
     horizon = std::max(horizon, back * 2 + kFanOut);
   }
-  return wards;
+  return predecessors;
 }
 
 template <typename Condition>
@@ -54,9 +54,9 @@ std::optional<ServerId> Ring::contact_in(CellId cell) const {
   return likeliest_in(cell, [&](ServerId member) { return prober_.answers(member); });
 }
 
-std::optional<ServerId> Ring::stand_in(CellId cell) const {
-  const CellId guardian = guardian_of(cell);
-  return needs_rescue(guardian) ? first_to_answer_in(guardian) : leader_of(guardian);
+std::optional<ServerId> Ring::proxy_for(CellId cell) const {
+  const CellId successor = successor_of(cell);
+  return needs_rescue(successor) ? first_to_answer_in(successor) : leader_of(successor);
 }
 
 std::optional<ServerId> Ring::first_to_answer_in(CellId cell) const {
@@ -79,7 +79,7 @@ bool Ring::needs_rescue(CellId cell) const {
 }
 
 // If every cell needs rescue, a process that is unfit at home may be fit in another.
-CellId Ring::guardian_of(CellId cell) const {
+CellId Ring::successor_of(CellId cell) const {
   std::optional<CellId> unfit;
   for (uint32_t distance = 0; distance < layout_.cells(); ++distance) {
     const CellId next = after(cell, distance);

@@ -6,7 +6,7 @@
 namespace tenure::pod {
 
 // The cells, in a ring. A dead cell says nothing, so each is watched by the leader of the next, and
-// is rescued by the first after it that needs no rescue itself: its guardian.
+// is rescued by the first after it that needs no rescue itself: its successor.
 class Ring {
  public:
   // A leader gossips to so many cells at each scale of distance, and in trouble looks so far back.
@@ -17,8 +17,8 @@ class Ring {
 
   // Once a beat, for as long as it matters whether the cell answers.
   void watch(CellId cell);
-  // Likewise for a leader. Returns the cells that its own is the guardian of, nearest first.
-  std::vector<CellId> watch_wards(bool in_trouble);
+  // Likewise for a leader. Returns the cells that need rescue by its own, nearest first.
+  std::vector<CellId> watch_predecessors(bool in_trouble);
 
   // The likeliest of those who are not dead.
   std::optional<ServerId> leader_of(CellId cell) const;
@@ -30,9 +30,9 @@ class Ring {
   // Whether it has no process that answers and is fit to lead.
   bool needs_rescue(CellId cell) const;
   // The cell itself, unless it needs rescue.
-  CellId guardian_of(CellId cell) const;
+  CellId successor_of(CellId cell) const;
   // The leader of that.
-  std::optional<ServerId> stand_in(CellId cell) const;
+  std::optional<ServerId> proxy_for(CellId cell) const;
   // Leaders at distances of 1 to 5, 6 to 30 by sixes, and so on: news reaches all in a few hops.
   std::vector<ServerId> neighbours() const;
 

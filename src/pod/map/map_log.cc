@@ -28,23 +28,23 @@ void MapLog::rearrange() {
   settings_.replace_after = std::min(settings_.replace_after, context_.tuning.patience);
 }
 
-void MapLog::move(Motion motion) {
-  motions_.emplace_back(std::move(motion), now() + context_.tuning.patience * 4);
+void MapLog::propose(MapProposal proposal) {
+  proposals_.emplace_back(std::move(proposal), now() + context_.tuning.patience * 4);
 }
 
 void MapLog::vouch_for(const consensus::Members& heirs) {
   campaign_.vouch_for(heirs);
   // Only this process knows of the vouch, so it must lead for long enough to admit the heirs.
-  if (motions_.empty()) {
-    move({[](const Layout& layout, auto) { return layout.map(); }, [](const Changed&) {}});
+  if (proposals_.empty()) {
+    propose({[](const Layout& layout, auto) { return layout.map(); }, [](const Changed&) {}});
   }
 }
 
 void MapLog::advance() {
-  while (!motions_.empty() && motions_.front().second <= now()) {
+  while (!proposals_.empty() && proposals_.front().second <= now()) {
     conclude(Verdict::kUnavailable, trouble_);
   }
-  if (motions_.empty() && !(leader_ && now() < mend_until_ && needs_mending())) {
+  if (proposals_.empty() && !(leader_ && now() < mend_until_ && needs_mending())) {
     campaign_.withdraw();
     leader_.reset();
     logged_.reset();
@@ -88,14 +88,14 @@ void MapLog::campaign() {
 }
 
 bool MapLog::may_restart(const consensus::PreVote& refusal) {
-  const auto& [motion, deadline] = motions_.front();
+  const auto& [proposal, deadline] = proposals_.front();
   if (!refusal.bar_to_recovery(consensus::Vouch::kDeclined).empty()) {
     trouble_ = refusal.awaiting_vouch().empty()
                    ? "too few of the pod map's memories answer. Bring them back"
                    : "the pod map's log refuses: " + refusal.trouble();
     return false;
   }
-  if (!motion.may_restart) {
+  if (!proposal.may_restart) {
     const std::vector<ServerId> heirs = refusal.awaiting_vouch();
     const std::string first = heirs.empty()
                                   ? ""
@@ -144,7 +144,7 @@ void MapLog::serve() {
     if (logged_ && logged_->map().version > context_.layout.map().version) {
       map_cache_.offer(logged_->map());
     }
-    if (leader_->idle() && !leader_->keep_house() && !motions_.empty()) consider();
+    if (leader_->idle() && !leader_->keep_house() && !proposals_.empty()) consider();
   }
   leader_->flush();
 
@@ -164,7 +164,7 @@ void MapLog::consider() {
   if (!leader_->is_confirmed(*read_index_)) return;
 
   const consensus::Health health = leader_->health();
-  Result<PodMap> map = motions_.front().first.amend(newest(), health.memories);
+  Result<PodMap> map = proposals_.front().first.amend(newest(), health.memories);
   if (map && *map == newest().map()) return conclude(Verdict::kDecided);
   const auto next = map.and_then([&](PodMap& amended) {
     ++amended.version;
@@ -176,14 +176,14 @@ void MapLog::consider() {
 }
 
 void MapLog::conclude(Verdict verdict, std::string detail) {
-  const Motion motion = std::move(motions_.front().first);
-  motions_.pop_front();
+  const MapProposal proposal = std::move(proposals_.front().first);
+  proposals_.pop_front();
   read_index_.reset();
   const PodMap& map = newest().map();
-  motion.done(verdict == Verdict::kDecided ? Changed{verdict, {}, map.version, encode(map)}
-                                           : Changed{verdict, std::move(detail)});
+  proposal.done(verdict == Verdict::kDecided ? Changed{verdict, {}, map.version, encode(map)}
+                                             : Changed{verdict, std::move(detail)});
   // The next is looked at when its confirmation arrives.
-  if (!motions_.empty() && leader_ && leader_->leading())
+  if (!proposals_.empty() && leader_ && leader_->leading())
     read_index_ = leader_->request_read_index();
 }
 

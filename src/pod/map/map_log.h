@@ -13,7 +13,7 @@ namespace tenure::pod {
 // decides that, mends its memories if they need it, and lets go.
 class MapLog : consensus::Environment, consensus::Machine {
  public:
-  struct Motion {
+  struct MapProposal {
     // What to make of the newest map, given the memories that this log now has. It may be asked
     // again after its first answer has been decided.
     std::function<Result<PodMap>(const Layout&, std::span<const ServerId> memories)> amend;
@@ -24,9 +24,9 @@ class MapLog : consensus::Environment, consensus::Machine {
 
   MapLog(const Context& context, Relays& relays, MapCache& map_cache);
 
-  size_t waiting() const { return motions_.size(); }
-  bool is_busy() const { return !motions_.empty() || leader_; }
-  void move(Motion motion);
+  size_t waiting() const { return proposals_.size(); }
+  bool is_busy() const { return !proposals_.empty() || leader_; }
+  void propose(MapProposal proposal);
   void vouch_for(const consensus::Members& heirs);
   // Keeps ways to the map replicas open for a few beats.
   void want_map_replicas();
@@ -71,7 +71,7 @@ class MapLog : consensus::Environment, consensus::Machine {
   MapCache& map_cache_;
   consensus::Settings settings_;
 
-  std::deque<std::pair<Motion, Instant>> motions_;  // With their deadlines.
+  std::deque<std::pair<MapProposal, Instant>> proposals_;  // With their deadlines.
   std::optional<uint64_t> read_index_;
   Instant mend_until_ = kLongAgo;
   std::string trouble_;

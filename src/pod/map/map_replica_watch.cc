@@ -150,7 +150,7 @@ bool MapReplicaWatch::needs_leader(const PreVote& pre_vote, const MapStatus& sta
 // With nothing to decide, a leader finishes the past, and refills and replaces memories.
 void MapReplicaWatch::lead() {
   if (context_.now() < lead_after_ || log_.is_busy()) return;
-  log_.move({[](const Layout& layout, auto) { return layout.map(); }, [](const Changed&) {}});
+  log_.propose({[](const Layout& layout, auto) { return layout.map(); }, [](const Changed&) {}});
   lead_after_ = context_.now() + context_.tuning.patience * (1 << doublings_);
   doublings_ = std::min(doublings_ + 1, kMostDoublings);
 }

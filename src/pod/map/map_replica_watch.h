@@ -5,8 +5,8 @@
 namespace tenure::pod {
 
 // Nobody leads the map's log between changes, so nobody would notice that one of its memories has
-// died or lost its vote, or holds a map of which all who knew have died. So the reconciler
-// holds a pre-vote among the map replicas now and then, which takes no permission, and has the log
+// died or lost its vote, or holds a map of which all who knew have died. So now and then the
+// reconciler holds a pre-vote among the map replicas, which takes no permission, and has the log
 // led when there is work for a leader.
 class MapReplicaWatch {
  public:
@@ -34,7 +34,7 @@ class MapReplicaWatch {
   std::optional<Instant> calling_since_;  // Ways to the map replicas are being opened.
   std::unique_ptr<consensus::PreVote> pre_vote_;
 
-  std::map<ServerId, Instant> useless_since_;  // MapReplicas that are silent, or whose disks fail.
+  std::map<ServerId, Instant> useless_since_;  // Those that are silent, or whose disks fail.
   bool was_troubled_ = false;
   std::optional<MapStatus> status_;
   std::vector<ServerId> lost_spares_;

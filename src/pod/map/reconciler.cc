@@ -51,12 +51,12 @@ void Reconciler::begin(const PendingChange& pending, PodStatus status) {
                          const Layout& layout, auto) {
     return begin_change(layout, change, status);
   };
-  log_.move({amend, pending.done, pending.call.restart_map});
+  log_.propose({amend, pending.done, pending.call.restart_map});
 }
 
 void Reconciler::beat(bool leads_cell) {
   for (const PendingChange& pending : std::exchange(to_look_at_, {})) look_at(pending);
-  const bool is_first = leads_cell && ring_.stand_in(CellId(0)) == context_.self;
+  const bool is_first = leads_cell && ring_.proxy_for(CellId(0)) == context_.self;
   map_replica_watch_.beat(is_first);
   if (!leads_cell || busy_ || context_.now() < look_after_) return;
 
@@ -90,7 +90,7 @@ void Reconciler::carry_on_with(PodStatus status, std::vector<ServerId> lost_spar
     return map;
   };
   if (amend(context_.layout, {}) == context_.layout.map()) return rest();
-  log_.move({amend, rest});
+  log_.propose({amend, rest});
 }
 
 }  // namespace tenure::pod

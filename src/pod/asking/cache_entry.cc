@@ -1,4 +1,4 @@
-#include "pod/asking/page.h"
+#include "pod/asking/cache_entry.h"
 
 namespace tenure::pod {
 namespace {
@@ -7,29 +7,29 @@ constexpr size_t kEnoughEntriesInDelivery = 1 << 18;
 
 }  // namespace
 
-Page::Page(const Context& context, Router& router, Subscriptions& subscriptions, Topic topic,
-           std::vector<int32_t> primaries)
+CacheEntry::CacheEntry(const Context& context, Router& router, Subscriptions& subscriptions,
+                       Topic topic, std::vector<int32_t> primaries)
     : context_(context),
       router_(router),
       subscriptions_(subscriptions),
       topic_(topic),
       primaries_(std::move(primaries)) {}
 
-Page::~Page() {
+CacheEntry::~CacheEntry() {
   for (const auto& [group, query] : queries_) router_.withdraw(query);
   for (const auto& [slice, subscription] : subscription_of_slice_)
     subscriptions_.withdraw(subscription);
 }
 
-void Page::want(const GroupSet& groups) {
+void CacheEntry::want(const GroupSet& groups) {
   const GroupSet more = groups - wanted_;
   if (more.empty()) return;
   wanted_ |= more;
-  if (!primaries_.empty()) return subscription_by_slice(more);
+  if (!primaries_.empty()) return subscribe_by_slice(more);
   for (const GroupId group : more.list()) ask_leader(group);
 }
 
-void Page::ask_leader(GroupId group) {
+void CacheEntry::ask_leader(GroupId group) {
   using Form = WatchRequest::Form;
   const WatchRequest request{.epoch = topic_.epoch,
                              .whole = topic_.whole,
@@ -40,7 +40,7 @@ void Page::ask_leader(GroupId group) {
       router_.ask(group, request, tick, [this, group](Reply& reply) { return take(group, reply); });
 }
 
-bool Page::take(GroupId group, Reply& reply) {
+bool CacheEntry::take(GroupId group, Reply& reply) {
   if (auto* failovers = std::get_if<std::vector<Failover>>(&reply)) {
     if (!failovers_.add(std::move(*failovers))) return false;
     news_ = true;
@@ -67,7 +67,7 @@ bool Page::take(GroupId group, Reply& reply) {
   return true;
 }
 
-void Page::subscription_by_slice(const GroupSet& groups) {
+void CacheEntry::subscribe_by_slice(const GroupSet& groups) {
   const Layout& layout = context_.layout;
   std::vector<GroupSet> shares(slices_in(layout));
   for (const GroupId group : groups.list()) {
@@ -84,7 +84,7 @@ void Page::subscription_by_slice(const GroupSet& groups) {
   }
 }
 
-void Page::take(Delivery& delivery) {
+void CacheEntry::take(Delivery& delivery) {
   failovers_.add(std::move(delivery.failovers));
   for (size_t i = 0; i < primaries_.size(); ++i) {
     std::vector<ShardValue>& shards = shards_[primaries_[i]];
@@ -97,12 +97,12 @@ void Page::take(Delivery& delivery) {
   news_ = true;
 }
 
-std::span<const ShardValue> Page::shards_of(int32_t primary) const {
+std::span<const ShardValue> CacheEntry::shards_of(int32_t primary) const {
   const auto found = shards_.find(primary);
   return found == shards_.end() ? std::span<const ShardValue>() : found->second;
 }
 
-Delivery Page::fill(const Subscription& subscription) const {
+Delivery CacheEntry::fill(const Subscription& subscription) const {
   Delivery delivery{subscription.id,
                     first_few(subscription.groups & known_, subscription.primaries)};
   delivery.lost = lost_ & delivery.groups;
@@ -119,7 +119,7 @@ Delivery Page::fill(const Subscription& subscription) const {
   return delivery;
 }
 
-std::vector<Failover> Page::take_failovers(Subscription& subscription) {
+std::vector<Failover> CacheEntry::take_failovers(Subscription& subscription) {
   std::vector<Failover> failovers;
   size_t entries = 0;
   // Those of a group whose epoch has settled are no longer worth their way.
@@ -132,7 +132,7 @@ std::vector<Failover> Page::take_failovers(Subscription& subscription) {
 }
 
 // The last survivor of a pod gains all of its shards at once.
-GroupSet Page::first_few(const GroupSet& groups, std::span<const int32_t> primaries) const {
+GroupSet CacheEntry::first_few(const GroupSet& groups, std::span<const int32_t> primaries) const {
   size_t entries = 0;
   for (const int32_t primary : primaries) entries += shards_of(primary).size();
   if (entries <= kEnoughEntriesInDelivery) return groups;

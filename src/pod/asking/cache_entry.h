@@ -10,14 +10,14 @@ namespace tenure::pod {
 
 // What a fan-out cache has of one topic, sorted by primary. It fetches each group once, when the
 // group is first wanted, and what it has fetched never changes. Failovers gather in it meanwhile.
-class Page {
+class CacheEntry {
  public:
   // For these primaries, from the slices' fan-out caches. With none: for all, from the leaders.
-  Page(const Context& context, Router& router, Subscriptions& subscriptions, Topic topic,
-       std::vector<int32_t> primaries);
-  Page(const Page&) = delete;
-  Page& operator=(const Page&) = delete;
-  ~Page();
+  CacheEntry(const Context& context, Router& router, Subscriptions& subscriptions, Topic topic,
+             std::vector<int32_t> primaries);
+  CacheEntry(const CacheEntry&) = delete;
+  CacheEntry& operator=(const CacheEntry&) = delete;
+  ~CacheEntry();
 
   void want(const GroupSet& groups);
   const GroupSet& known() const { return known_; }
@@ -33,7 +33,7 @@ class Page {
  private:
   void ask_leader(GroupId group);
   bool take(GroupId group, Reply& reply);
-  void subscription_by_slice(const GroupSet& groups);
+  void subscribe_by_slice(const GroupSet& groups);
   void take(Delivery& delivery);
   std::span<const ShardValue> shards_of(int32_t primary) const;
   GroupSet first_few(const GroupSet& groups, std::span<const int32_t> primaries) const;

@@ -9,19 +9,19 @@
 namespace tenure::pod {
 
 // Why a proposal is not passed on. Whether its epoch is too far off is for the leader to say.
-enum class Objection : uint8_t {
+enum class RefusalReason : uint8_t {
   kNone,
   kNotServing,      // A seal passes over a drained server, but nothing checks a value at once.
   kNotChosen,       // An operator has set the shard's candidates, so it may have been one before.
   kNeverCandidate,  // The shard has the candidates that it was born with.
 };
 
-Objection objection_to(const Layout& layout, uint32_t shard, ServerId primary, bool at_once);
+RefusalReason refusal_reason(const Layout& layout, uint32_t shard, ServerId primary, bool at_once);
 
 // Of an instance that the leader has just called undecided: whether no earlier try can have been
 // taken. If one can, only the decision will tell.
-bool cannot_be_pending(Objection objection, const Layout& layout, const Values& from_leader);
+bool cannot_be_pending(RefusalReason reason, const Layout& layout, const Values& from_leader);
 
-Outcome outcome_of(Objection objection, ownership::Value proposed, ownership::Value decided);
+Outcome outcome_of(RefusalReason reason, ownership::Value proposed, ownership::Value decided);
 
 }  // namespace tenure::pod
