@@ -191,3 +191,4 @@
 | A recovery could decide epochs again. If the clocks had leapt ahead and back, and the seal that leapt was the last record, a surviving memory held the proof and nobody looked: a record's mark is from before its own entry | `test_a_log_that_was_ahead_is_recovered_from_beyond_all_that_it_had_settled`, on two busy cores. The simulator's scripts had let seconds pass after the leap | The newest record's own seal counts |
 | The block device's `demo` could not start on a minimal Debian, which has no Python | `tools/try-fresh` | `demo` is a shell script that installs Python first |
 | A new run of a server's storage could take a token of the last run, and one that had hung could take the new run's | Reading the rule about restarts against the code. The simulator only checked that tokens were renewed in the end | [A watch names its run](runs.md) |
+| While a client kept moving shards, `tenure rebalance` ran until its ten minutes were up, and its leaders then went on rebalancing for good, with no wait for servers that had just returned | Following the documents on a pod under load. Every test rebalanced an idle one | A request lasts for the 64 seals that can move every shard, and the command ends after 16 epochs without a gain |

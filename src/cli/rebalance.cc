@@ -13,6 +13,8 @@ namespace {
 
 constexpr Duration kLookEvery = 200ms;
 constexpr uint64_t kBarWidth = 40;
+// With no gain in so many epochs, clients' moves undo as much as the pod does.
+constexpr uint64_t kEpochsWithoutGain = 16;
 
 struct Flags {
   bool confirmed = false;
@@ -46,29 +48,47 @@ void show_progress(uint64_t left, uint64_t total, bool is_last) {
              is_last ? "\n" : "");
 }
 
+// That of the group which is furthest behind. Empty if the pod does not say.
+std::optional<uint64_t> settled_epoch(const Target& target) {
+  const auto status = target.client.status();
+  if (!status || status->groups().empty()) return std::nullopt;
+  return std::ranges::min(status->groups(), {}, &v1::StatusResponse::Group::settled_epoch)
+      .settled_epoch();
+}
+
 // A process that takes a group over knows nothing of the request, so it is repeated.
 Exit carry_out(uint64_t total, const Flags& flags, Target target) {
   v1::RebalanceRequest request;
   request.set_confirmed(true);
   const auto give_up = clock_now() + flags.wait_s * 1s;
+  uint64_t fewest_left = UINT64_MAX;
+  std::optional<uint64_t> gained_in;
   for (;; std::this_thread::sleep_for(kLookEvery)) {
     const auto plan = target.client.rebalance(request);
     if (!plan) return complain(plan.error());
     const uint64_t left = plan->shards_to_move();
     total = std::max(total, left);
-    const bool is_last = (left == 0 && plan->unheard_groups().empty()) || clock_now() >= give_up;
+    const bool all_heard = plan->unheard_groups().empty();
+    const auto epoch = settled_epoch(target);
+    if (left < fewest_left || !all_heard || !gained_in) gained_in = epoch;
+    fewest_left = all_heard ? std::min(fewest_left, left) : UINT64_MAX;
+    const bool is_in_vain = gained_in && epoch > *gained_in + kEpochsWithoutGain;
+    const bool is_done = all_heard && (left == 0 || is_in_vain);
+    const bool is_last = is_done || clock_now() >= give_up;
     show_progress(left, total, is_last);
     if (!is_last) continue;
 
     if (target.json) print_json({{"moved", total - left}, {"left", to_json(*plan)}});
-    if (left > 0) {
+    if (left > 0 && !is_done) {
       return complain(Exit::kFailed, fmt::format("{} shards have yet to move; it goes on", left));
     }
-    if (!plan->unheard_groups().empty()) {
+    if (!all_heard) {
       return complain(Exit::kFailed, fmt::format("no leader answers for {}; see `tenure doctor`",
                                                  unheard_text(*plan)));
     }
-    if (!target.json) fmt::print("Moved {} shards.\n", total);
+    if (target.json) return Exit::kOk;
+    fmt::print("Moved {} shards.\n", total - left);
+    if (left > 0) fmt::print("Clients' own moves keep about {} out of place.\n", left);
     return Exit::kOk;
   }
 }

@@ -2,9 +2,10 @@
 
 import json
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 
 import tenure_pb2 as pb
-from local_pod import SLOW_TO_SUSPECT, LocalPod, eventually, tenure, values_of
+from local_pod import PATIENCE_S, SLOW_TO_SUSPECT, LocalPod, eventually, tenure, values_of
 from test_changes import server
 
 
@@ -59,6 +60,30 @@ def test_rebalance_shows_what_it_would_do_and_then_does_it(make_pod):
     assert set(loads(pod).values()) == {40}
     assert values_of(pod.read(shards=[3, 4])) == [chosen] * 2
     assert "Nothing to move" in pod.cli("rebalance").stdout
+
+
+def test_a_rebalance_ends_though_a_client_keeps_moving_shards(make_pod):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    pod.decided(1)
+
+    def unbalance():
+        """In each of the coming epochs, half of the shards go to another server."""
+        now = pod.epoch_now()
+        for epoch in range(now + 1, now + 60):
+            pod.propose(epoch, dict.fromkeys(range(100), (epoch % 5, epoch)), at_once=True)
+        pod.decided(now + 10)
+
+    def others_rest():
+        unbalance()
+        return len({tuple(pod.settles(range(100, 200))) for _ in range(10)}) == 1
+
+    unbalance()
+    with ThreadPoolExecutor() as pool:
+        command = pool.submit(pod.cli, "rebalance", "--confirm", "--wait", PATIENCE_S)
+        while not command.done():
+            unbalance()
+    assert "Clients' own moves keep" in command.result().stdout
+    eventually(others_rest, "the pod leaves the other shards alone")
 
 
 def test_an_operator_overrules_a_primary_only_by_force(make_pod):

@@ -35,17 +35,18 @@ void Failback::note(Lives lives, std::span<const uint32_t> incarnations) {
 
 std::vector<ownership::Assignment> Failback::next_moves() {
   const Duration wait = context_.tuning.failback_after;
-  if (wait == 0ns && !is_rebalancing_) return {};
+  const bool is_rebalancing = seals_to_rebalance_ > 0;
+  if (wait == 0ns && !is_rebalancing) return {};
   std::vector<Life> lives = lives_;
-  for (size_t server = 0; server < lives.size() && !is_rebalancing_; ++server) {
+  for (size_t server = 0; server < lives.size() && !is_rebalancing; ++server) {
     const bool is_new = runs_[server].since > context_.now() - wait && !planted(Bug::kGoHomeAtOnce);
     if (lives[server] == Life::kAlive && is_new) lives[server] = Life::kDoubtful;
   }
   const bool is_turn = (++seals_ + group_.value) % kSealsPerIdleLook == 0;
-  if (lives == at_rest_under_ && !is_turn && !is_rebalancing_) return {};
+  if (lives == at_rest_under_ && !is_turn && !is_rebalancing) return {};
 
   auto found = moves(lives, (table_.values().size() + kEpochsForAll - 1) / kEpochsForAll);
-  is_rebalancing_ &= !found.empty();
+  seals_to_rebalance_ = is_rebalancing && !found.empty() ? seals_to_rebalance_ - 1 : 0;
   at_rest_under_ = found.empty() ? std::move(lives) : std::vector<Life>();
   return found;
 }
@@ -62,7 +63,7 @@ Imbalance Failback::rebalance(Lives lives, bool confirmed) {
     --shares[ServerId(table_.values()[index].primary)].after;
     ++shares[ServerId(value.primary)].after;
   }
-  is_rebalancing_ |= confirmed && !all.empty();
+  if (confirmed && !all.empty()) seals_to_rebalance_ = kEpochsForAll;
 
   Imbalance imbalance{.shards_to_move = all.size()};
   for (const auto& [server, share] : shares) {

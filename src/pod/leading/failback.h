@@ -40,7 +40,8 @@ class Failback {
   uint64_t& effort_;
   std::vector<ownership::Life> lives_;
   std::vector<Run> runs_;
-  bool is_rebalancing_ = false;
+  // Clients' moves can unbalance a group for ever, so a rebalance has only the seals that it needs.
+  size_t seals_to_rebalance_ = 0;
   // The last look found nothing to move, with the servers in this state.
   std::vector<ownership::Life> at_rest_under_;
   uint64_t seals_ = 0;
