@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace tenure::consensus {
 namespace {
 
@@ -21,6 +23,7 @@ const T* touch(std::list<T>& cache, Matches matches) {
 }  // namespace
 
 Archive::Segment Archive::segment_reaching(uint64_t mark) {
+  TENURE_CHECK(!log_.index.empty());
   if (log_.index.back().mark < mark) return {State::kFound, log_.tail};
   const Bracket bracket =
       narrow([&](const CheckpointRef& checkpoint_ref) { return checkpoint_ref.mark < mark; });
@@ -87,6 +90,7 @@ const Archive::Piece* Archive::read(Range range, uint64_t enough_bytes) {
   const FetchRequest request{range, log_.sources(environment_.settings(), range.from),
                              enough_bytes};
   fetch(environment_, log_.id, request, lifetime_.watch(), [=, this](Fetched fetched) {
+    TENURE_CHECK(reads_ > 0 && reads_ <= kMostReads);
     --reads_;
     overdue_at_ = kLongAgo;
     if (fetched.entries.size() < enough_bytes) {

@@ -1,5 +1,7 @@
 #include "consensus/campaign.h"
 
+#include "base/check.h"
+
 namespace tenure::consensus {
 namespace {
 
@@ -42,6 +44,7 @@ Trust Campaign::trust() const {
 }
 
 void Campaign::refuse() {
+  TENURE_CHECK(pre_vote_->finished());
   absences_.note(pre_vote_->findings(), environment_.now());
   last_pre_vote_ = std::move(pre_vote_);
   refusing_ = true;
@@ -51,6 +54,7 @@ void Campaign::refuse() {
 }
 
 TakeoverPlan Campaign::begin_recovery(Ballot floor, Vouch vouch) {
+  TENURE_CHECK(refusal() != nullptr);
   pre_vote_.reset();
   refusing_ = false;
   return last_pre_vote_->plan_to_recover(std::max(highest_, floor), vouch);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <memory>
 
+#include "base/check.h"
+
 namespace tenure::consensus {
 namespace {
 
@@ -30,6 +32,7 @@ class Fetch : public std::enable_shared_from_this<Fetch> {
   }
 
   void go_on() {
+    TENURE_CHECK(fetched_.entries.size() <= request_.range.size());
     if (rest().empty() || fetched_.entries.size() >= request_.enough_bytes) {
       return done_(std::move(fetched_));
     }

@@ -1,5 +1,6 @@
 #include "consensus/grant.h"
 
+#include "base/check.h"
 #include "base/planted.h"
 
 namespace tenure::consensus {
@@ -33,6 +34,7 @@ void Grant::read(memory::Address from, uint32_t length, OnAnswer done) {
 }
 
 void Grant::write(memory::Address to, Bytes data, std::function<void()> done) {
+  TENURE_CHECK(granted_);
   post(memory::Write{to, std::move(data), next_guard()},
        [done = std::move(done)](Answer&) { done(); });
 }

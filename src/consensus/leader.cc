@@ -47,6 +47,7 @@ void Leader::advance() {
 
 void Leader::flush() {
   if (phase_ != Phase::kRewriting && phase_ != Phase::kLeading) return;
+  TENURE_CHECK(confirmed_round_ <= round_ && round_ <= wanted_round_);
   // One round at a time serves every read index requested before it began.
   if (confirmed_round_ == round_ && round_ < wanted_round_) {
     round_ = wanted_round_;
@@ -123,7 +124,10 @@ bool Leader::keep_house(bool bad_moment) {
 }
 
 void Leader::propose(EntryKind kind, ByteView payload, Members after) {
-  const Position position = log_.tail_start + log_.tail.size();
+  // A record shows that the one before it was decided, so there is one at a time.
+  TENURE_CHECK(!in_flight_);
+  TENURE_CHECK(!members_.empty() && after.size() == members_.size());
+  const Position position = log_.tail_end();
   log_.newest = {.position = position,
                  .checkpoint = kind == EntryKind::kCheckpoint ? position : log_.tail_start,
                  .mark = machine_.mark(),
@@ -138,7 +142,7 @@ void Leader::propose(EntryKind kind, ByteView payload, Members after) {
 
 void Leader::propose_checkpoint() {
   const Bytes state = machine_.snapshot();
-  const Index index = extend_index(log_.index, machine_.mark(), log_.tail_start + log_.tail.size());
+  const Index index = extend_index(log_.index, machine_.mark(), log_.tail_end());
   propose(EntryKind::kCheckpoint, make_checkpoint({index, state}), members_);
 }
 
@@ -172,10 +176,13 @@ void Leader::count_votes() {
 }
 
 void Leader::decide() {
+  TENURE_CHECK(in_flight_);
   environment_.note(Event::kRecordDecided, {});
   in_flight_ = false;
   const Record& record = log_.newest;
+  TENURE_CHECK(record.position == log_.tail_end() && record.before == members_);
   log_.append(record.entry);
+  TENURE_CHECK(record.end() == log_.tail_end());
   if (!replay(record.entry) || log_.index.empty()) {
     return end_at_unreadable_log();
   }
@@ -238,6 +245,7 @@ bool Leader::needs_old_members() const {
 }
 
 void Leader::end(std::string reason, Ballot outbid_by) {
+  TENURE_CHECK(!ending_);
   ending_ = Ending{std::move(reason), ballot(), outbid_by};
   phase_ = Phase::kEnded;
 }

@@ -1,12 +1,16 @@
 #include "consensus/log.h"
 
+#include "base/check.h"
 #include "base/random.h"
 
 namespace tenure::consensus {
 
 void Log::append(ByteView entry) {
-  if (ByteView bytes = entry; pop_entry(bytes).kind == EntryKind::kCheckpoint) {
-    tail_start = tail_start + tail.size();
+  ByteView rest = entry;
+  const EntryKind kind = pop_entry(rest).kind;
+  TENURE_CHECK(rest.empty());
+  if (kind == EntryKind::kCheckpoint) {
+    tail_start = tail_end();
     tail.clear();
   }
   tail.append(entry);

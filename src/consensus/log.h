@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/check.h"
 #include "consensus/checkpoint.h"
 #include "consensus/fetch.h"
 #include "consensus/quorum.h"
@@ -15,7 +16,9 @@ struct Log {
   Index index;                 // That checkpoint's.
   std::vector<ServerId> gone;  // Members that have been of no use for so long that they must go.
 
+  Position tail_end() const { return tail_start + tail.size(); }
   ByteView slice(Range range) const {
+    TENURE_CHECK(tail_start <= range.from && range.to <= tail_end());
     return ByteView(tail).substr(range.from - tail_start, range.size());
   }
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/check.h"
+
 namespace tenure::consensus {
 namespace {
 
@@ -94,6 +96,7 @@ Members admit(const ProgressTracker& tracker, const Members& members, std::optio
 }
 
 Members choose_afresh(const Settings& settings, Findings findings) {
+  TENURE_CHECK(findings.size() >= settings.replicas);
   std::vector<const Finding*> rest(findings.begin(), findings.end());
   const Accepted* newest = newest_in(findings);
   const Members old = newest ? newest->record.after : Members();

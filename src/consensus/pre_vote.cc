@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/check.h"
 #include "consensus/tail.h"
 
 namespace tenure::consensus {
@@ -93,6 +94,7 @@ std::optional<TakeoverPlan> PreVote::plan(Ballot floor) const {
   // It may have reached only a spare that was being filled, and the takeover must find it too.
   const auto finding = std::ranges::find_if(
       findings_, [&](const Finding& any) { return any.newest && &*any.newest == verdict.newest; });
+  TENURE_CHECK(finding != findings_.end());
   if (!std::ranges::count(plan.memories, finding->memory)) {
     plan.memories.push_back(finding->memory);
   }

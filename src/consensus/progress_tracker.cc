@@ -1,5 +1,7 @@
 #include "consensus/progress_tracker.h"
 
+#include "base/check.h"
+
 namespace tenure::consensus {
 
 const ReplicaProgress* ProgressTracker::find(ServerId memory) const {
@@ -65,6 +67,7 @@ std::optional<Ballot> ProgressTracker::tend(bool won) {
     if (progress.replica) {
       if (progress.replica->accepted()) progress.useful_at = progress.replica->kept_up_until();
     } else if (is_due && environment_.contact(progress.memory) != Contact::kSilent) {
+      TENURE_CHECK(!progress.scrub);
       const bool just_back = progress.attempt > 0;
       const memory::Key key{ballot_.value, progress.attempt++};
       progress.replica = std::make_unique<Replica>(environment_, progress.memory, incarnation, key);
@@ -76,6 +79,7 @@ std::optional<Ballot> ProgressTracker::tend(bool won) {
 }
 
 void ProgressTracker::recognise_heirs() {
+  TENURE_CHECK(heirs_.empty());
   for (const Finding* finding : findings()) {
     if (!finding->newest) continue;  // It is damaged, or was copied before it joined the group.
     for (const Incarnation forebear : finding->info.forebears) {

@@ -3,6 +3,7 @@
 // It needs no permission for that: a sound entry in any log is decided, and so is all before the
 // newest record that the pre-vote found. That record itself may or may not be, so it is left out.
 
+#include "base/check.h"
 #include "base/planted.h"
 #include "consensus/leader.h"
 #include "consensus/tail.h"
@@ -46,6 +47,7 @@ bool Leader::may_read() const {
 }
 
 void Leader::begin_reading() {
+  TENURE_CHECK(phase_ == Phase::kTaking && plan_.newest);
   const Settings& settings = environment_.settings();
   tracker_.keep_only({});
   log_.newest = *plan_.newest;

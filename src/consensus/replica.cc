@@ -1,5 +1,6 @@
 #include "consensus/replica.h"
 
+#include "base/check.h"
 #include "base/planted.h"
 
 namespace tenure::consensus {
@@ -33,6 +34,7 @@ Replica::Replica(Environment& environment, ServerId memory, Incarnation incarnat
 void Replica::feed(const Log& log, bool may_skip) {
   if (!finding_ || failure()) return;
   if (!log_end_) find_place(log);
+  TENURE_CHECK(*log_end_ <= log.newest.position);
   const Position target = log.newest.position;
   while (posted_ != target && writes_in_flight_ < kMostWritesInFlight && !fetching_) {
     if (*log_end_ < log.tail_start) {
@@ -93,8 +95,12 @@ void Replica::write_record(const Log& log) {
   const Region buffer = finding_->spare;
   finding_->spare = other_buffer(buffer);
   const Position position = log.newest.position;
+  // A memory gets each record once, and only after every entry before it.
+  TENURE_CHECK(posted_ < position && log_end_ == position);
   posted_ = position;
   const Range lacking = hull(gap_, given_up_);
+  // Whoever reads the buffer takes it for damaged otherwise.
+  TENURE_CHECK(lacking.to <= position && log.newest.checkpoint <= position);
   write(
       environment_.settings().address(planted(Bug::kOverwriteOnlyCopy) ? Region::kBuffer0 : buffer),
       make_buffer(log.id, ballot_, log.newest, incarnation(), lacking, scrubbed_),
@@ -107,8 +113,11 @@ void Replica::write_log(Position position, Bytes entries, std::function<void()> 
 }
 
 void Replica::write(memory::Address to, Bytes data, std::function<void()> done) {
+  // Nothing is written to a memory before what it holds has been read.
+  TENURE_CHECK(finding_.has_value());
   if (writes_in_flight_++ == 0) moved_at_ = environment_.now();
   grant_.write(to, std::move(data), [this, done = std::move(done)] {
+    TENURE_CHECK(writes_in_flight_ > 0);
     --writes_in_flight_;
     moved_at_ = environment_.now();
     if (done) done();

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/random.h"
 
 namespace tenure::consensus {
@@ -99,6 +100,7 @@ bool Scrub::is_check_due() {
 }
 
 void Scrub::check(const Log& log) {
+  TENURE_CHECK(state_ == State::kIdle && replica_.accepted());
   checked_at_ = environment_.now();
   share_of_pause_ = 1;
   // Once round the log is enough.
@@ -145,6 +147,7 @@ void Scrub::fill(const Log& log) {
 }
 
 void Scrub::write(Position position, Bytes entries) {
+  TENURE_CHECK(state_ == State::kBusy);
   const Position end = position + entries.size();
   replica_.write_log(position, std::move(entries), [this, position, end] {
     state_ = State::kIdle;

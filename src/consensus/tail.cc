@@ -1,5 +1,7 @@
 #include "consensus/tail.h"
 
+#include "base/check.h"
+
 namespace tenure::consensus {
 
 std::vector<ServerId> holders_of(const Record& record, Findings findings) {
@@ -22,6 +24,7 @@ FetchRequest request_for_tail(const Settings& settings, const Record& record, Fi
 
 bool complete_tail(Bytes& tail, const Record& record, Findings findings) {
   const Position end = record.checkpoint + tail.size();
+  TENURE_CHECK(end <= record.position);
   if (end == record.position) return true;
   const auto lagging = std::ranges::find_if(findings, [&](const Finding* finding) {
     return finding->newest && finding->newest->record.position == end &&

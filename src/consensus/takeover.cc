@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "base/check.h"
 #include "base/planted.h"
 #include "consensus/leader.h"
 #include "consensus/tail.h"
@@ -56,6 +57,9 @@ bool Leader::has_missed_a_memory() const {
 }
 
 void Leader::adopt(const Verdict& verdict) {
+  TENURE_CHECK(phase_ == Phase::kTaking);
+  TENURE_CHECK(verdict.may_lead() || plan_.recovery);
+  TENURE_CHECK(!verdict.newest || verdict.newest->ballot < ballot());
   const Settings& settings = environment_.settings();
   tracker_.recognise_heirs();
   had_quorum_ = verdict.may_lead();
@@ -79,6 +83,7 @@ void Leader::adopt(const Verdict& verdict) {
 
 void Leader::load(Fetched fetched) {
   if (ending_) return;
+  TENURE_CHECK(phase_ == Phase::kLoading);
   log_.tail = std::move(fetched.entries);
   const bool complete = complete_tail(log_.tail, log_.newest, tracker_.findings());
   const bool lost = !complete && log_.is_lost(fetched);
@@ -95,6 +100,7 @@ void Leader::load(Fetched fetched) {
     return;
   }
 
+  TENURE_CHECK(log_.tail_end() == log_.newest.position);
   phase_ = Phase::kRewriting;
   in_flight_ = true;
   members_ = log_.newest.before;
@@ -106,7 +112,7 @@ void Leader::load(Fetched fetched) {
 // The last checkpoint is lost, and with it the index of the others. Rather than give up all
 // history, read the log from its start, as far as it goes.
 void Leader::salvage() {
-  const Range rest{log_.tail_start + log_.tail.size(), log_.newest.position};
+  const Range rest{log_.tail_end(), log_.newest.position};
   FetchRequest request{rest, log_.sources(environment_.settings(), rest.from), kSalvageBytes};
   fetch(environment_, log_.id, std::move(request), lifetime_.watch(), [this](Fetched fetched) {
     if (ending_) return;
@@ -126,14 +132,16 @@ void Leader::salvage() {
 // Unless the disks show that the newest record won, it may have lost, and the new branch starts in
 // its place. A checkpoint, though, holds only decided state either way.
 void Leader::fork() {
+  // Only an operator may give decisions up.
+  TENURE_CHECK(plan_.recovery && phase_ == Phase::kLoading);
   const Record& newest = log_.newest;
   const bool is_checkpoint = newest.position == newest.checkpoint;
   const bool is_kept =
-      !is_checkpoint && log_.tail_start + log_.tail.size() == newest.position &&
+      !is_checkpoint && log_.tail_end() == newest.position &&
       (is_shown_decided(newest, tracker_.findings()) || planted(Bug::kForkKeepsLoser));
   if ((is_checkpoint || is_kept) && !replay(newest.entry)) return end_at_unreadable_log();
   if (is_kept) log_.append(newest.entry);
-  const Position position = log_.tail_start + log_.tail.size();
+  const Position position = log_.tail_end();
   std::erase_if(log_.id.forks, [&](const Fork& fork) { return fork.position >= position; });
   log_.id.forks.push_back({position, ballot()});
   machine_.write_off();

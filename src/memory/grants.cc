@@ -2,12 +2,15 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/planted.h"
 
 namespace tenure::memory {
 
 void Grants::give(Space space, Key key, ServerId taker) {
   std::vector<Key>& window = windows_[space];
+  // No key is given twice, and permits() searches them by their order.
+  TENURE_CHECK(window.empty() || window.back() < key);
   if (window.size() == keys_per_window_ && !planted(Bug::kKeysComeRound)) {
     window.clear();
     ++counters_.windows_retired;
@@ -36,6 +39,7 @@ bool Grants::permits(Space space, const Guard& guard, ServerId from) const {
 
 void Grants::finish(Space space, const Guard& guard) {
   if (InForce* grant = named_by(space, guard)) {
+    TENURE_CHECK(grant->under_way && guard.sequence == grant->next_sequence);
     grant->under_way = false;
     ++grant->next_sequence;
   }

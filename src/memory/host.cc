@@ -167,6 +167,7 @@ Instant Host::advance(Instant now, uint64_t turns) {
 
 bool Host::serve(uint32_t index, Instant now) {
   Connection& connection = connections_[index];
+  TENURE_CHECK(!connection.jobs.empty() && places_.taken(index / kLanes));
   if (connection.due() > now) return false;
   const Place place = index / kLanes;
   Job& job = connection.jobs.front();
@@ -184,6 +185,7 @@ bool Host::serve(uint32_t index, Instant now) {
     connection.bytes -= job.request_bytes;
     finish(std::move(job));
     connection.jobs.pop_front();
+    TENURE_CHECK(connection.jobs.empty() == (connection.bytes == 0));
     if (connection.jobs.empty()) waiting_ &= ~(1u << index);
   }
   return true;
@@ -286,6 +288,7 @@ Instant Host::next_due(Instant now) const {
 }
 
 void Host::finish(Job job) {
+  TENURE_CHECK(job.done());
   // Even a job that changed nothing waits behind those held, to keep a grant's replies in order.
   const bool hold = job.must_sync && store_.durability() == Durability::kDisk &&
                     (!held_.empty() || store_.synced() < store_.written());
@@ -304,6 +307,7 @@ void Host::release_held() {
     held_bytes_ -= job.request_bytes + job.reply_bytes;
     reply_to(job);
   }
+  TENURE_CHECK(held_bytes_ == 0);
 }
 
 void Host::reply_to(Job& job) {

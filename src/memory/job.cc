@@ -1,5 +1,7 @@
 #include "memory/job.h"
 
+#include "base/check.h"
+
 namespace tenure::memory {
 
 Job::Job(Sender sender, Request whole_request, Incarnation incarnation)
@@ -12,6 +14,7 @@ Job::Job(Sender sender, Request whole_request, Incarnation incarnation)
 }
 
 void Job::complete(Status status, Key highest_key) {
+  TENURE_CHECK(!done());
   Completion& completion = reply.completions.emplace_back();
   completion.id = request.ops[reply.completions.size() - 1].id;
   completion.status = status;

@@ -1,5 +1,6 @@
 #include "memory/origin.h"
 
+#include "base/check.h"
 #include "base/planted.h"
 
 namespace tenure::memory {
@@ -36,6 +37,7 @@ Identity judge(const Evidence& evidence, Incarnation fresh) {
     const size_t kept = std::min(before.forebears.size(), kMaxForebears - 1);
     identity.forebears.assign(before.forebears.end() - kept, before.forebears.end());
     identity.forebears.push_back(before.incarnation);
+    TENURE_CHECK(identity.forebears.size() <= kMaxForebears);
   }
   return identity;
 }

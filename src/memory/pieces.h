@@ -5,6 +5,7 @@
 #include <numeric>
 #include <vector>
 
+#include "base/check.h"
 #include "base/random.h"
 
 namespace tenure::memory {
@@ -41,6 +42,7 @@ class Pieces {
   bool done() const { return moved_ == count_; }
 
   Piece front() const {
+    TENURE_CHECK(!done());
     const uint64_t index = order_.empty() ? moved_ : order_[moved_];
     const uint64_t begin = index == 0 ? 0 : index * piece_bytes_ - lead_;
     return {begin, std::min(length_, (index + 1) * piece_bytes_ - lead_) - begin};

@@ -77,6 +77,7 @@ Status Regions::begin_read(Job& job, const Read& read) {
 }
 
 Turn Regions::end_read(Job& job, const Read& read, Status status) {
+  TENURE_CHECK(job.data.size() <= read.length);
   if (status == Status::kOk) job.data.resize(read.length);
   if (job.begun && is_guarded(read)) {
     grants_.finish(read.from.space, *read.guard);
@@ -157,6 +158,8 @@ void Regions::cut(Job& job, const Write& write) {
 }
 
 Access Regions::land(const Write& write, Pieces::Piece piece) {
+  // The store trusts both.
+  TENURE_CHECK(is_guarded(write) && fits_in_space(write.to, write.data.size()));
   Address to = write.to;
   to.offset += piece.begin;
   const Access access = store_.write(to, ByteView(write.data).substr(piece.begin, piece.length));

@@ -4,6 +4,7 @@
 #include <array>
 #include <span>
 
+#include "base/check.h"
 #include "memory/places.h"
 #include "memory/store.h"
 
@@ -21,11 +22,13 @@ class Slots {
   }
 
   void write(Place place, uint64_t offset, ByteView piece) {
+    TENURE_CHECK(fits_in_slot(offset, piece.size()));
     overwrite(slots_[place], offset, piece);
   }
 
   // Stays within size(). Leaves `into` as it is where nothing was written.
   void read(uint64_t offset, std::span<char> into) const {
+    TENURE_CHECK(fits(offset, into.size(), size()));
     while (!into.empty()) {
       const Bytes& slot = slots_[offset / slot_bytes_];
       const uint64_t within = offset % slot_bytes_;

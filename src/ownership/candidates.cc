@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/random.h"
 
 namespace tenure::ownership {
@@ -44,7 +45,9 @@ Choices Choices::with(std::span<const Choice> later) const {
 }
 
 Candidates::Candidates(std::span<const RackId> racks, uint32_t count, uint64_t seed)
-    : racks_(racks.begin(), racks.end()), count_(count), seed_(seed) {}
+    : racks_(racks.begin(), racks.end()), count_(count), seed_(seed) {
+  TENURE_CHECK(count <= kMaxCandidates && count <= racks.size());
+}
 
 template <typename Wanted>
 bool Candidates::any_of(uint32_t shard, Wanted wanted) const {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/planted.h"
 
 namespace tenure::ownership {
@@ -68,6 +69,7 @@ class Attempt {
         const bool is_ranked = candidates.is_chosen && !candidates.empty();
         value = {is_eligible(last) && !is_ranked ? last : placer_.place(candidates), 0};
       }
+      TENURE_CHECK(is_sure(life_of(lives_, value->primary)));
       moves_[epoch].push_back({index, *value});
       return true;
     }

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "base/check.h"
 #include "base/planted.h"
 
 namespace tenure::ownership {
@@ -31,6 +32,7 @@ void even_out(std::vector<std::vector<uint32_t>> movable, std::span<const uint32
     const auto [left, from] = givers.extract(std::prev(givers.end())).value();
     const auto [load, to] = takers.extract(takers.begin()).value();
     std::vector<uint32_t>& shards = movable[server_at(from)];
+    TENURE_CHECK(from != to && !shards.empty());
     moves.push_back({shards.back(), {static_cast<int32_t>(server_at(to)), 0}});
     shards.pop_back();
     if (!shards.empty()) givers.emplace(left - 1, from);

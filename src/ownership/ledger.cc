@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/planted.h"
 #include "consensus/checkpoint.h"
 
@@ -57,6 +58,7 @@ void Ledger::keep(Table table) {
   if (!table.knows(table.settled()) && table.early_epochs().empty()) return;
   if (earlier_.size() == kEarlierTables) earlier_.pop_back();
   earlier_.push_front(std::move(table));
+  TENURE_CHECK(earlier_.size() <= kEarlierTables);
 }
 
 }  // namespace tenure::ownership

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace tenure::ownership {
 
 bool is_among(std::span<const ServerId> candidates, int32_t primary) {
@@ -14,6 +16,7 @@ Placer::Placer(std::span<const Life> lives, std::span<const Value> values, uint3
       turn_(turn % lives.size()),
       by_preference_(by_preference),
       load_(lives.size()) {
+  TENURE_CHECK(lives.size() <= kLoadUnit);
   for (const Value value : values) {
     if (static_cast<uint32_t>(value.primary) < load_.size()) ++load_[value.primary];
   }
@@ -39,6 +42,7 @@ int32_t Placer::place(const Candidates::List& candidates) {
   const int32_t best = best_of(candidates);
   if (best == kNoPrimary) return best;
   if (candidates.empty()) {
+    TENURE_CHECK(!queue_.empty());
     const Rank idlest = queue_.top();
     queue_.pop();
     queue_.push(idlest + kLoadUnit);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/planted.h"
 
 namespace tenure::ownership {
@@ -17,6 +18,7 @@ Life life_as_primary(const SealInput& input, uint32_t index, int32_t primary) {
 void for_each_winner(const SealInput& input, std::span<uint8_t> decided, auto take) {
   for (const auto proposals : input.proposals) {
     for (const auto& [index, value] : proposals) {
+      TENURE_CHECK(index < decided.size());
       if (decided[index] || life_as_primary(input, index, value.primary) >= Life::kDrained)
         continue;
       take(Assignment{index, value});
@@ -64,6 +66,7 @@ std::vector<ServerIncarnation> newcomers_to(const Table& table, std::span<const 
 }  // namespace
 
 Seal make_seal(const Table& table, const SealInput& input) {
+  TENURE_CHECK(input.epoch > table.settled());
   // What the epoch would hold if the seal changed nothing.
   std::vector<Value> next(table.values().begin(), table.values().end());
   std::vector<uint8_t> decided(next.size());
@@ -76,6 +79,7 @@ Seal make_seal(const Table& table, const SealInput& input) {
 
   const std::vector<Value> with_early = any_early ? next : std::vector<Value>();
   const std::span<const Value> unchanged = with_early.empty() ? table.values() : with_early;
+  const std::vector<uint8_t> was_decided = decided;
   for_each_winner(input, decided, [&](Assignment winner) { next[winner.index] = winner.value; });
 
   Seal seal{.epoch = input.epoch, .untagged = untagged_winners(input, next, decided)};
@@ -100,13 +104,17 @@ Seal make_seal(const Table& table, const SealInput& input) {
       const int32_t heir = placer->place(input.candidates(index));
       if (life == Life::kDead || input.lives[heir] == Life::kAlive) next[index] = {heir, 0};
     }
-    if (next[index] != unchanged[index]) seal.changes.push_back({index, next[index]});
+    if (next[index] == unchanged[index]) continue;
+    // An instance has one value.
+    TENURE_CHECK(!was_decided[index]);
+    seal.changes.push_back({index, next[index]});
   }
   seal.incarnations = newcomers_to(table, next, input.incarnations);
   return seal;
 }
 
 Early choose_proposals(const Table& table, const SealInput& input) {
+  TENURE_CHECK(input.epoch > table.settled());
   Early early{input.epoch};
   std::vector<uint8_t> decided(table.values().size());
   for_each_winner(input, decided, [&](Assignment winner) { early.values.push_back(winner); });

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/overloaded.h"
 #include "base/planted.h"
 
@@ -16,11 +17,13 @@ bool are_of_servers(std::span<const ServerIncarnation> incarnations) {
 }  // namespace
 
 Value Table::value_in(Epoch epoch, uint32_t index) const {
+  TENURE_CHECK(epoch == settled_ || knows(epoch));
   if (index >= values_.size()) return {};
   return epoch == settled_ ? values_[index] : undo_from(first_undo_after(epoch), index);
 }
 
 std::vector<Move> Table::moves_in(Epoch epoch) const {
+  TENURE_CHECK(knows(epoch));
   const uint32_t end = first_undo_after(epoch);
   uint32_t next = first_undo_after(epoch - 1);
   std::vector<Move> moves;
@@ -142,6 +145,7 @@ bool Table::apply(ByteView bytes) {
 }
 
 void Table::grow(size_t shards) {
+  TENURE_CHECK(shards >= values_.size());
   values_.resize(shards);
   last_undo_.resize(shards);
   tenures_began_.resize(shards);
@@ -149,6 +153,8 @@ void Table::grow(size_t shards) {
 }
 
 void Table::settle(const Seal& seal) {
+  // An epoch settles once.
+  TENURE_CHECK(seal.epoch > settled_);
   // Growing by steps would touch twice the memory, just when watchers are waiting.
   if (undo_.size() == 1) {
     size_t moves = seal.changes.size();
@@ -167,6 +173,7 @@ void Table::settle(const Seal& seal) {
   for (const uint32_t index : seal.untagged) untagged_[index] = true;
   settled_ = seal.epoch;
   is_decision_ = true;
+  TENURE_CHECK(early_.empty() || early_.begin()->first > settled_);
 }
 
 void Table::set(Epoch epoch, uint32_t index, Value value) {
@@ -176,13 +183,18 @@ void Table::set(Epoch epoch, uint32_t index, Value value) {
   }
   untagged_[index] = false;
   const auto number = static_cast<uint32_t>(undo_.size());
-  if (starts_.empty() || starts_.back().epoch != epoch) starts_.push_back({epoch, number});
+  if (starts_.empty() || starts_.back().epoch != epoch) {
+    // History only grows at its end.
+    TENURE_CHECK(epoch > settled_ && (starts_.empty() || starts_.back().epoch < epoch));
+    starts_.push_back({epoch, number});
+  }
   undo_.push_back(
       {index, std::exchange(last_undo_[index], number), std::exchange(values_[index], value)});
 }
 
 void Table::decide_early(const std::vector<Early>& earlies) {
   for (const Early& early : earlies) {
+    TENURE_CHECK(early.epoch > settled_);
     auto& values = early_[early.epoch];
     // The first value for an instance stays.
     for (const auto& [index, value] : early.values) {
@@ -194,6 +206,7 @@ void Table::decide_early(const std::vector<Early>& earlies) {
 void Table::fail_over(const Failovers& failovers) {
   if (!failovers.moves.empty()) last_failover_.resize(values_.size());
   for (const auto& [epoch, moves] : failovers.moves) {
+    TENURE_CHECK(epoch > settled_);
     std::vector<Assignment>& kept = failovers_.emplace_back(Early{epoch}).values;
     kept.reserve(moves.size());
     for (const auto& [index, value] : moves) {
@@ -231,6 +244,7 @@ void Table::write_off(Epoch through) {
 }
 
 Bytes Table::snapshot() const {
+  TENURE_CHECK(tenures_began_.size() == values_.size() && untagged_.size() == values_.size());
   Snapshot snapshot{settled_, is_decision_, values_, {}, last_loss_};
   for (const auto& [epoch, values] : early_) {
     Early& early = snapshot.earlies.emplace_back(Early{epoch});
@@ -275,6 +289,7 @@ bool Table::restore(Snapshot snapshot) {
   for (const uint32_t index : snapshot.untagged) untagged_[index] = true;
   decide_early(snapshot.earlies);
   fail_over(snapshot.failovers);
+  TENURE_CHECK(tenures_began_.size() == values_.size() && untagged_.size() == values_.size());
   return true;
 }
 
