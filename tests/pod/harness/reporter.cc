@@ -1,0 +1,149 @@
+#include "pod/harness/reporter.h"
+
+#include <fmt/ranges.h>
+
+#include "base/overloaded.h"
+#include "consensus/record.h"
+
+namespace tenure::pod::script {
+
+void Reporter::on_event(ServerId process, Event event, GroupId group, std::string_view detail) {
+  const auto list = [&](const std::string& line) { transcript_.list(line, group.value); };
+  switch (event) {
+    case Event::kLeading:
+      leading_.emplace(process, group);
+      return list(fmt::format("process {} leads group(s) {{}}", process));
+    case Event::kDeposed:
+      // A takeover that fails is no news.
+      if (!leading_.erase({process, group})) return;
+      return list(fmt::format("process {} stops leading group(s) {{}}", process));
+    case Event::kRecordDecided:
+      return on_decided(process, group);
+    case Event::kMembersChanged:
+      return list("the members change in group(s) {}");
+    case Event::kResumedOnTrust:
+      return list(fmt::format("group(s) {{}} resumed on trust: {}", detail));
+    case Event::kHistoryLost:
+      return list("some history is lost in group(s) {}");
+    default:
+      return;
+  }
+}
+
+// Those who see the same board give the same verdict, and it is chance who is first.
+void Reporter::on_verdict(const Report& verdict) {
+  const auto [known, is_first] = found_dead_.try_emplace(verdict.server);
+  if (std::exchange(known->second, verdict.sign.incarnation) == verdict.sign.incarnation &&
+      !is_first)
+    return;
+  transcript_.list(fmt::format("verdict in cell {}: process(es) {{}} {}",
+                               layout_.cell_of(verdict.judge), name(verdict.health)),
+                   verdict.server.value);
+}
+
+void Reporter::on_death_news(const Death& death) {
+  if (!death.was_undone) {
+    return transcript_.list(fmt::format("verdict: server(s) {{}} {}", death.reason()),
+                            death.server.value);
+  }
+  if (!death.is_daemons()) found_dead_.erase(death.server);
+  transcript_.list(death.is_daemons() ? "verdict undone: daemon(s) {} alive"
+                                      : "verdict undone: process(es) {} alive",
+                   death.server.value);
+}
+
+void Reporter::on_map(const Layout& layout) {
+  const PodMap& before = layout_.map();
+  const PodMap& map = layout.map();
+  if (map.version <= before.version) return;
+  constexpr std::array kStandings = {"serving", "drained", "joining", "leaving", "removed"};
+  for (ServerId id; id.value < map.servers.size(); ++id) {
+    if (id.value < before.servers.size() && before.standing_of(id) == map.standing_of(id)) continue;
+    const char* standing = kStandings.at(static_cast<size_t>(map.standing_of(id)));
+    transcript_.list(fmt::format("map: server(s) {{}} {}", standing), id.value);
+  }
+  for (uint32_t group = 0; group < map.groups.size(); ++group) {
+    if (map.groups[group] == before.groups[group]) continue;
+    const auto [home, goal] = map.groups[group];
+    transcript_.list(
+        fmt::format("map: group(s) {{}} {} cell {}", home == goal ? "now in" : "moving to", goal),
+        group);
+  }
+  if (map.shards != before.shards) transcript_.say(fmt::format("map: {} shards", map.shards));
+  if (map.map_replicas != before.map_replicas) {
+    transcript_.say("map: its own log may use memories " + ranges_of_ids(map.map_replicas));
+  }
+  layout_ = layout;
+}
+
+void Reporter::on_request(ServerId process, ServerId memory, const memory::Request& request) {
+  for (const memory::Op& op : request.ops) {
+    if (const auto* write = std::get_if<memory::Write>(&op.verb)) on_write(process, *write);
+    const auto* attach = std::get_if<memory::Attach>(&op.verb);
+    if (!attach || !shown_.places || layout_.cell_of(process) == layout_.cell_of(memory)) continue;
+    const bool is_news = attach->wanted ? outsiders_.emplace(process, memory).second
+                                        : outsiders_.erase({process, memory}) > 0;
+    if (!is_news) continue;
+    transcript_.list(fmt::format("process {} {} memory(ies) {{}}", process,
+                                 attach->wanted ? "attaches to" : "detaches from"),
+                     memory.value);
+  }
+}
+
+void Reporter::on_exit(ServerId process) {
+  std::erase_if(leading_, [&](const auto& entry) { return entry.first == process; });
+  std::erase_if(outsiders_, [&](const auto& entry) { return entry.first == process; });
+}
+
+void Reporter::on_write(ServerId process, const memory::Write& write) {
+  if (write.to.region == memory::Region::kMail && shown_.mail) {
+    return transcript_.list("mail is written by process(es) {}", process.value);
+  }
+  if (write.to.region > memory::Region::kBuffer1) return;
+  const GroupId group(write.to.space.value);
+  if (const auto accepted = consensus::parse_buffer(layout_.shape().pod, group, write.data)) {
+    last_posted_[{consensus::proposer_of(accepted->ballot), group}] = accepted->record.entry;
+  }
+}
+
+void Reporter::on_decided(ServerId process, GroupId group) {
+  ByteView bytes = last_posted_.at({process, group});
+  // A takeover decides the last record again.
+  if (std::exchange(last_decided_[group], Bytes(bytes)) == bytes) return;
+  const consensus::Entry entry = consensus::pop_entry(bytes);
+  if (entry.kind != consensus::EntryKind::kChange) return;
+  report(group, decode<ownership::Change>(entry.payload).value());
+}
+
+void Reporter::report(GroupId group, const ownership::Change& change) {
+  using namespace ownership;
+  const auto report_all = [&](std::string_view what, const std::vector<Early>& earlies) {
+    for (const auto& [epoch, values] : earlies) {
+      report(fmt::format("record: {} epoch {}: {{}}", what, epoch), group, values);
+    }
+  };
+  std::visit(
+      Overloaded{
+          [&](const Seal& seal) {
+            report(fmt::format("record: seal of epoch {}: {{}}", seal.epoch), group, seal.changes);
+          },
+          [&](const Failovers& failovers) { report_all("failover into", failovers.moves); },
+          [&](const std::vector<Early>& earlies) { report_all("decided ahead for", earlies); },
+          [&](const Growth&) { transcript_.list("record: growth of group(s) {}", group.value); },
+          [&](const std::vector<NewSet>& sets) {
+            for (const auto& [index, servers] : sets) {
+              transcript_.say(fmt::format("record: shard {} has candidates {}",
+                                          layout_.shard_at(group, index), fmt::join(servers, ",")));
+            }
+          }},
+      change);
+}
+
+void Reporter::report(const std::string& line, GroupId group,
+                      std::span<const ownership::Assignment> values) {
+  for (const auto& [index, value] : values) {
+    transcript_.list(line, layout_.shard_at(group, index), value.primary);
+  }
+}
+
+}  // namespace tenure::pod::script
