@@ -1,0 +1,118 @@
+#include "pod/map/changes.h"
+
+#include <gmock/gmock.h>
+
+#include "pod/map/first_layout.h"
+#include "pod/shapes.h"
+
+namespace tenure::pod {
+namespace {
+
+using testing::HasSubstr;
+
+// Two cells of six servers, with six groups each.
+class ChangesTest : public testing::Test {
+ protected:
+  ChangesTest() {
+    for (ServerId id; id.value < layout.servers(); ++id) status.servers.push_back({id, true, true});
+    for (GroupId id; id.value < layout.groups(); ++id) {
+      GroupStatus& group = status.groups.emplace_back(GroupStatus{id});
+      group.memories = group.filled = layout.first_memories(id);
+    }
+  }
+
+  void begin(const Change& change) {
+    PodMap map = begin_change(layout, change, status).value();
+    ++map.version;
+    layout = layout.with(map).value();
+  }
+  std::string refusal_of(const Change& change) const {
+    const auto map = begin_change(layout, change, status);
+    return map ? "" : map.error();
+  }
+  // Every leader has the map, and has put a spare in the place of this memory.
+  void move_off(ServerId leaving) {
+    for (GroupStatus& group : status.groups) {
+      group.map_version = layout.map().version;
+      for (const ServerId spare : layout.servers_in(layout.cell_of(group.id))) {
+        if (spare == leaving || std::ranges::count(group.memories, spare)) continue;
+        std::ranges::replace(group.memories, leaving, spare);
+      }
+    }
+  }
+  Standing standing_after_carrying_on(std::vector<ServerId> map_memories = {}) const {
+    return carry_on(layout, status, map_memories).standing_of(first);
+  }
+
+  const ServerId first{0};
+  Layout layout = Layout::make(shape_of(12)).value();
+  PodStatus status;
+};
+
+TEST_F(ChangesTest, EachChangesNothingTheSecondTime) {
+  for (const Change& change :
+       std::vector<Change>{Drain{{ServerId(7)}}, Add{{{RackId(0), "new"}}}, Remove{{first}},
+                           Replace{ServerId(8), "other"}, Reshard{300'000, {{5, {ServerId(1)}}}}}) {
+    const PodMap before = layout.map();
+    EXPECT_FALSE(begin_change(layout, change, status).value() == before) << change.index();
+    begin(change);
+    EXPECT_TRUE(begin_change(layout, change, status).value() == layout.map()) << change.index();
+  }
+}
+
+TEST_F(ChangesTest, AServerIsRemovedOnlyOnceNoLogCanNeedItsMemory) {
+  begin(Remove{{first}});
+  EXPECT_EQ(standing_after_carrying_on(), Standing::kLeaving);
+  move_off(first);
+  EXPECT_EQ(standing_after_carrying_on(), Standing::kRemoved);
+  EXPECT_EQ(standing_after_carrying_on({first}), Standing::kLeaving);
+
+  status.groups[0].needs_old_members = true;
+  EXPECT_EQ(standing_after_carrying_on(), Standing::kLeaving);
+  status.groups[0].needs_old_members = false;
+  status.groups[0].map_version = 0;
+  EXPECT_EQ(standing_after_carrying_on(), Standing::kLeaving);
+}
+
+TEST_F(ChangesTest, ARemovalMustLeaveEnoughWorkingMemories) {
+  status.servers[1].disk_failing = true;
+  EXPECT_THAT(refusal_of(Remove{{first}}), HasSubstr("would be left with 4 working memories"));
+  status.groups[0].filled.clear();
+  EXPECT_THAT(refusal_of(Remove{{first}}), HasSubstr("group 0 has no working majority"));
+}
+
+TEST_F(ChangesTest, ARemovalMustLeaveEveryShardACandidate) {
+  begin(Reshard{0, {{5, {first}}}});
+  EXPECT_THAT(refusal_of(Remove{{first}}), HasSubstr("shard 5 would have no candidate"));
+  status.groups[3].stranded = 3;
+  EXPECT_THAT(refusal_of(Remove{{first}}), HasSubstr("shard 3 would have no copy in sync"));
+}
+
+TEST_F(ChangesTest, NewcomersServeOnlyOnceAllOfThemRun) {
+  begin(Add{{{RackId(0), "a"}, {RackId(1), "b"}}});
+  status.servers.push_back({ServerId(12), true, true});
+  status.servers.push_back({ServerId(13), true, false});
+  EXPECT_EQ(carry_on(layout, status, {}).standing_of(ServerId(12)), Standing::kJoining);
+  status.servers.back().memory_up = true;
+  EXPECT_FALSE(carry_on(layout, status, {}).has(Standing::kJoining));
+}
+
+TEST_F(ChangesTest, NonsenseIsRefusedWithItsReason) {
+  EXPECT_THAT(refusal_of(Drain{{ServerId(12)}}), HasSubstr("there is no server 12"));
+  EXPECT_THAT(refusal_of(Add{{{RackId(0), ""}}}), HasSubstr("address"));
+  EXPECT_THAT(refusal_of(Reshard{0, {{250'000, {first}}}}), HasSubstr("no shard 250000"));
+  EXPECT_THAT(refusal_of(Upgrade{{first}}), HasSubstr("another format"));
+}
+
+TEST_F(ChangesTest, AProcessStartsFromTheMapThatItKeptOnlyIfThatIsNewerAndSound) {
+  const Layout given = layout;
+  begin(Drain{{first}});
+  PodMap kept = layout.map();
+  EXPECT_EQ(first_layout(given, kept, first).map().version, 1);
+  EXPECT_EQ(first_layout(layout, given.map(), first).map().version, 1);
+  kept.groups.pop_back();
+  EXPECT_EQ(first_layout(given, kept, first).map().version, 0);
+}
+
+}  // namespace
+}  // namespace tenure::pod
