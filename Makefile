@@ -1,4 +1,4 @@
-.PHONY: run build test test-all test-rdma test-upgrade lint fuzz benchmarks plots dist format clean test-packages
+.PHONY: run build test test-all test-rdma test-upgrade lint fuzz coverage benchmarks plots dist format clean test-packages
 .DEFAULT_GOAL := build
 
 # For another pod than the usual one: make run ARGS="--servers 8 --shards 1000"
@@ -41,6 +41,9 @@ fuzz: test-packages
 	@cmake --preset fuzz >/dev/null
 	@cmake --build --preset fuzz
 	@tools/fuzz $(FUZZ_SECONDS)
+
+coverage: test-packages
+	@tools/coverage
 
 benchmarks: test-packages
 	@cmake --preset release >/dev/null
