@@ -84,7 +84,7 @@ Attempt Servers::ping(size_t server, Done<v1::PingResponse> done) {
         reply.error().error_code() != grpc::DEADLINE_EXCEEDED) {
       rejection_ = reply.error();
     }
-    if (const auto why = objection(reply)) {
+    if (const auto why = why_unusable(reply)) {
       return done(tl::unexpected(grpc::Status(grpc::UNAVAILABLE, *why)));
     }
     if (!knows_pod()) pod_ = reply;
@@ -122,7 +122,7 @@ void Servers::learn(const v1::PingResponse& pod) {
   standbys_ = std::min(options_.standbys, shuffled_.size());
 }
 
-std::optional<std::string> Servers::objection(const Reply<v1::PingResponse>& reply) const {
+std::optional<std::string> Servers::why_unusable(const Reply<v1::PingResponse>& reply) const {
   if (reply) {
     if (knows_pod() && reply->pod_id() != (*pod_)->pod_id()) return "it belongs to another pod";
     return std::nullopt;

@@ -102,7 +102,7 @@ class Servers {
 
   bool knows_pod() const { return pod_ && *pod_; }
   // Why a server that answered a ping like this is of no use.
-  std::optional<std::string> objection(const Reply<v1::PingResponse>& reply) const;
+  std::optional<std::string> why_unusable(const Reply<v1::PingResponse>& reply) const;
   void learn(const v1::PingResponse& pod);
   Connection& connection(size_t server);
   void keep_connected(size_t server);

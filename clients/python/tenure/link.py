@@ -206,28 +206,28 @@ class Link:
     def _search(self, former: str | None) -> str | None:
         """The first server to answer, in waves that widen. None if the client is closed."""
         # A server that a caller has given up on gets its turn only after all the others.
-        shunned = former if not self._has_server() else None
+        avoided = former if not self._has_server() else None
         give_up_at = time.monotonic() + _MOST_SILENCE_S
         while not self._failure:
             if self._stay and time.monotonic() > give_up_at:
                 self._stay.end()
             standbys = self._addresses[:_STANDBYS]
             order = random.sample(standbys, len(standbys)) + self._addresses[_STANDBYS:]
-            order = [address for address in order if address != shunned]
+            order = [address for address in order if address != avoided]
             asked = 0
             while asked < len(order):
                 wave = order[asked : max(_FIRST_WAVE, 4 * asked)]
                 asked += len(wave)
                 for address in self._ask(wave, self._silence_s / 8):
-                    if address != shunned:
+                    if address != avoided:
                         return address
             # gRPC carries on with a new connection only while some call waits for it.
             for address in standbys:
                 self._ping(address, waits_to_connect=True)
             for address in self._answers(_ROUND_PAUSE_S):
-                if address != shunned:
+                if address != avoided:
                     return address
-            shunned = None
+            avoided = None
         return None
 
     def open_channel(self, address: str) -> grpc.Channel:

@@ -96,7 +96,7 @@ Instant Subscriptions::advance() {
 void Subscriptions::send_if_due(Open& open) {
   const Instant now = context_.now();
   const Tuning& tuning = context_.tuning;
-  if (open.again_at != kLongAgo && now >= open.again_at) shun_if_silent(open);
+  if (open.again_at != kLongAgo && now >= open.again_at) avoid_if_silent(open);
   const ServerId fanout_cache =
       open.slice ? fanout_cache_of_slice(*open.slice) : fanout_cache_of_cell();
   if (std::exchange(open.sent_to, fanout_cache) != fanout_cache) {
@@ -114,7 +114,7 @@ void Subscriptions::send_if_due(Open& open) {
 
 // Going round a fan-out cache that is merely busy would only make more work, so the first is given
 // a long time. While that one stays silent there is a cut, and waiting for others is no use.
-void Subscriptions::shun_if_silent(Open& open) {
+void Subscriptions::avoid_if_silent(Open& open) {
   open.overdue_since = std::min(open.overdue_since, context_.now());
   const bool may_be_busy =
       avoided_.empty() && context_.now() - open.overdue_since < context_.tuning.patience;

@@ -55,7 +55,7 @@ class Subscriptions {
   using Table = std::map<SubscriptionId, Open>;
 
   void send_if_due(Open& open);
-  void shun_if_silent(Open& open);
+  void avoid_if_silent(Open& open);
   void probe_avoided();
   void keep_only(const GroupSet& groups, Delivery& delivery) const;
   ServerId fanout_cache_of_cell() const;

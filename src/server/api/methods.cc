@@ -29,7 +29,7 @@ void answer(Api& api, Rpc& rpc, const pod::PodStatus& status) {
 
 void answer(Api&, Rpc& rpc, const pod::Answers& answers) {
   if (answers.overloaded) {
-    // The leaders' respite may be over by now. This only tells the client why.
+    // The leaders' back-off may be over by now. This only tells the client why.
     rpc.push_back(0ms);
     if (std::ranges::count(answers.outcomes, pod::Outcome::kUnavailable) ==
         std::ssize(answers.outcomes)) {
