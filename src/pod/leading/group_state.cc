@@ -45,43 +45,56 @@ void GroupState::reach_out() {
 }
 
 std::optional<Ballot> GroupState::claim() const {
-  return term_ ? std::optional(term_->leader.ballot()) : std::nullopt;
+  return term() ? std::optional(term()->leader.ballot()) : std::nullopt;
 }
 
 bool GroupState::is_stalled() const {
-  if (!term_ || goal_ || !term_->leader.leading() || term_->leader.idle()) return false;
-  const consensus::Members& members = term_->leader.members();
+  if (!term() || goal_ || !term()->leader.leading() || term()->leader.idle()) return false;
+  const consensus::Members& members = term()->leader.members();
   const size_t answering = std::ranges::count_if(members, [&](const consensus::Member& member) {
     return services_.memories.answers_within(member.memory, context_.pace.suspicion);
   });
   return answering < consensus::majority_of(members.size());
 }
 
-void GroupState::set_campaigning(bool campaigning) {
-  if (campaigning == std::exchange(campaigning_, campaigning)) return;
+void GroupState::set_campaigning(bool wanted) {
+  if (auto* leading = std::get_if<Leading>(&role_)) {
+    leading->campaigns_again = wanted;
+    return;
+  }
+  if (wanted == std::holds_alternative<Candidate>(role_)) return;
   campaign_.withdraw();
-  // A refusal that passes in a moment is not worth a word.
-  complain_at_ = now() + context_.tuning.timeout;
+  wanted ? role_ = new_candidate() : role_ = Follower();
   wake();
 }
 
+// A refusal that passes in a moment is not worth a word.
+GroupState::Candidate GroupState::new_candidate() const {
+  return {.complain_at = now() + context_.tuning.timeout};
+}
+
+void GroupState::begin_term(consensus::TakeoverPlan plan) {
+  role_ = Leading{std::make_unique<Term>(*this, std::move(plan)),
+                  std::holds_alternative<Candidate>(role_)};
+}
+
 void GroupState::resign(std::string reason) {
-  end_term({std::move(reason), term_->leader.ballot()});
+  end_term({std::move(reason), term()->leader.ballot()});
 }
 
 void GroupState::end_term(const consensus::Leader::Ending& ending) {
   note(Event::kDeposed, ending.reason);
   campaign_.note_ending(ending);
-  term_.reset();
+  std::get<Leading>(role_).campaigns_again ? role_ = new_candidate() : role_ = Follower();
 }
 
 void GroupState::take(Incoming incoming) {
   const Request& request = incoming.query.request;
   if (const auto* asked = std::get_if<StatusRequest>(&request)) {
     GroupStatus answer = status(asked->counts_primaries);
-    if (term_ && term_->leader.leading()) {
+    if (term() && term()->leader.leading()) {
       answer.stranded =
-          stranded_shard(context_.layout, group(), term_->ledger.table(), asked->leaving);
+          stranded_shard(context_.layout, group(), term()->ledger.table(), asked->leaving);
     }
     return services_.batcher.respond(incoming, std::move(answer));
   }
@@ -90,12 +103,12 @@ void GroupState::take(Incoming incoming) {
     return services_.batcher.respond(incoming, status());
   }
   if (std::holds_alternative<RecoverRequest>(request)) return recover(std::move(incoming));
-  if (!term_) return;
+  if (!term()) return;
   if (!std::holds_alternative<WatchRequest>(request) && has_slow_disk()) {
     services_.batcher.respond(incoming, Delayed{});
   }
-  std::holds_alternative<LogRequest>(request) ? term_->log_exporter.take(std::move(incoming))
-                                              : term_->request_queue.take(std::move(incoming));
+  std::holds_alternative<LogRequest>(request) ? term()->log_exporter.take(std::move(incoming))
+                                              : term()->request_queue.take(std::move(incoming));
   wake();
 }
 
@@ -108,32 +121,32 @@ bool GroupState::has_slow_disk() const {
 Instant GroupState::advance() {
   if (now() < due_) return due_;
   due_ = kNever;
-  if (!term_ && campaigning_) campaign();
-  if (term_) serve();
+  if (auto* candidate = std::get_if<Candidate>(&role_)) campaign(*candidate);
+  if (term()) serve();
   return due_;
 }
 
-void GroupState::campaign() {
+void GroupState::campaign(Candidate& candidate) {
   if (auto plan = campaign_.advance()) {
-    term_ = std::make_unique<Term>(*this, std::move(*plan));
-  } else if (campaign_.refusal() && now() >= complain_at_) {
+    begin_term(std::move(*plan));
+  } else if (campaign_.refusal() && now() >= candidate.complain_at) {
     note(Event::kRefusing, campaign_.trouble());
-    complain_at_ = now() + kComplainEvery;
+    candidate.complain_at = now() + kComplainEvery;
   }
 }
 
 void GroupState::serve() {
-  consensus::Leader& leader = term_->leader;
+  consensus::Leader& leader = term()->leader;
   leader.advance();
   if (leader.leading()) {
     campaign_.note_success();
-    due_ = term_->request_queue.advance();
-    term_->log_exporter.advance();
-    if (auto recoverer = std::exchange(term_->recoverer, std::nullopt))
+    due_ = term()->request_queue.advance();
+    term()->log_exporter.advance();
+    if (auto recoverer = std::exchange(term()->recoverer, std::nullopt))
       recover(*std::move(recoverer));
   } else if (leader.is_read_only()) {
-    due_ = term_->request_queue.advance();
-    term_->log_exporter.advance();
+    due_ = term()->request_queue.advance();
+    term()->log_exporter.advance();
   }
   leader.flush();
   services_.memories.flush_if_heavy();
@@ -141,32 +154,32 @@ void GroupState::serve() {
 }
 
 GroupStatus GroupState::status(bool counts_primaries) const {
-  const bool leads = term_ && term_->leader.leading();
+  const bool leads = term() && term()->leader.leading();
   GroupStatus status = leads ? status_as_leader() : status_by_pre_vote();
-  if (leads && counts_primaries) count_primaries(term_->ledger.table(), status);
+  if (leads && counts_primaries) count_primaries(term()->ledger.table(), status);
   status.resumed_on_trust = now() < trust_alarm_until_;
-  if (term_) {
+  if (term()) {
     status.leader = context_.self;
-    status.ballot = term_->leader.ballot().value;
-    if (term_->leader.is_read_only()) status.trouble = consensus::Leader::kReadOnly;
+    status.ballot = term()->leader.ballot().value;
+    if (term()->leader.is_read_only()) status.trouble = consensus::Leader::kReadOnly;
   }
   return status;
 }
 
 GroupStatus GroupState::status_as_leader() const {
-  consensus::Health health = term_->leader.health();
+  consensus::Health health = term()->leader.health();
   GroupStatus status{.id = group(), .trouble = std::move(health.trouble)};
   status.memories = std::move(health.memories);
   status.voting = std::move(health.voting);
   status.whole = std::move(health.whole);
   status.filled = std::move(health.filled);
-  status.settled_epoch = term_->ledger.table().settled();
-  status.settle_time = term_->request_queue.settle_time();
-  status.sealed = term_->ledger.table().is_decision();
-  status.log_ahead = term_->request_queue.log_ahead();
-  status.map_version = term_->request_queue.map_version();
-  status.shards_failed_over = term_->request_queue.shards_failed_over();
-  status.needs_old_members = term_->leader.needs_old_members();
+  status.settled_epoch = term()->ledger.table().settled();
+  status.settle_time = term()->request_queue.settle_time();
+  status.sealed = term()->ledger.table().is_decision();
+  status.log_ahead = term()->request_queue.log_ahead();
+  status.map_version = term()->request_queue.map_version();
+  status.shards_failed_over = term()->request_queue.shards_failed_over();
+  status.needs_old_members = term()->leader.needs_old_members();
   return status;
 }
 
@@ -177,7 +190,7 @@ GroupStatus GroupState::status_by_pre_vote() const {
     status.needs_recovery = refusal->needs_recovery();
     status.awaiting_vouch = refusal->awaiting_vouch();
   }
-  const consensus::PreVote* pre_vote = term_ ? campaign_.last_pre_vote() : campaign_.refusal();
+  const consensus::PreVote* pre_vote = term() ? campaign_.last_pre_vote() : campaign_.refusal();
   if (const consensus::Record* newest = pre_vote ? pre_vote->newest() : nullptr) {
     status.memories = memories_of(*newest);
     status.voting = voters_of(*newest, pre_vote->findings());
@@ -191,20 +204,19 @@ GroupStatus GroupState::status_by_pre_vote() const {
 
 void GroupState::recover(Incoming incoming) {
   const RecoverCall& call = std::get<RecoverRequest>(incoming.query.request).call;
-  if (term_ && term_->leader.leading()) {
+  if (term() && term()->leader.leading()) {
     return services_.batcher.respond(
-        incoming, recall_recovery(context_, term_->ledger.table(), call.confirmed));
+        incoming, recall_recovery(context_, term()->ledger.table(), call.confirmed));
   }
-  if (!term_) {
+  if (!term()) {
     if (!campaign_.refusal()) return;
     const Recovery recovery = weigh_recovery(context_, services_, *campaign_.refusal(), call);
     if (!call.confirmed || !recovery.possible) return services_.batcher.respond(incoming, recovery);
-    term_ = std::make_unique<Term>(
-        *this, campaign_.begin_recovery(ballot_above_all(context_), vouch_in(call)));
-    term_->recover_after = call.after_epoch;
+    begin_term(campaign_.begin_recovery(ballot_above_all(context_), vouch_in(call)));
+    term()->recover_after = call.after_epoch;
     wake();
   }
-  term_->recoverer = std::move(incoming);
+  term()->recoverer = std::move(incoming);
 }
 
 void GroupState::note(Event event, std::string_view detail) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <variant>
+
 #include "consensus/campaign.h"
 #include "ownership/ledger.h"
 #include "pod/leading/log_exporter.h"
@@ -8,15 +10,15 @@
 
 namespace tenure::pod {
 
-// One process's part in one group. It is idle until the succession order tells it to campaign. Then
-// it holds a pre-vote, takes over if it allows, and leads until it is deposed.
+// One process's part in one group. It follows until the order of succession tells it to campaign.
+// Then it holds a pre-vote, takes over if the memories allow, and leads until it is deposed.
 class GroupState : public consensus::Environment {
  public:
   GroupState(const Context& context, const LeaderServices& services, GroupId group);
 
   GroupId group() const { return settings_.group; }
   std::optional<Ballot> claim() const;
-  bool is_refusing() const { return !term_ && campaign_.refusal(); }
+  bool is_refusing() const { return !term() && campaign_.refusal(); }
   GroupStatus status(bool counts_primaries = false) const;
   // Whether a record is waiting for memories that do not answer.
   bool is_stalled() const;
@@ -25,7 +27,7 @@ class GroupState : public consensus::Environment {
   void rearrange();
   // Once a beat: keeps ways open to the cell that the group is moving to, if it is moving.
   void reach_out();
-  void set_campaigning(bool campaigning);
+  void set_campaigning(bool wanted);
   void resign(std::string reason);
   void take(Incoming incoming);
 
@@ -50,8 +52,24 @@ class GroupState : public consensus::Environment {
     std::optional<Incoming> recoverer;  // Waits for the takeover to end.
   };
 
+  struct Follower {};
+  struct Candidate {
+    Instant complain_at;  // If it is still refused then.
+  };
+  struct Leading {
+    std::unique_ptr<Term> term;
+    bool campaigns_again = false;  // Once it is deposed.
+  };
+
+  // Null unless it has a ballot.
+  Term* term() const {
+    const auto* leading = std::get_if<Leading>(&role_);
+    return leading ? leading->term.get() : nullptr;
+  }
+  Candidate new_candidate() const;
+  void begin_term(consensus::TakeoverPlan plan);
   bool has_slow_disk() const;
-  void campaign();
+  void campaign(Candidate& candidate);
   void serve();
   void end_term(const consensus::Leader::Ending& ending);
   GroupStatus status_as_leader() const;
@@ -83,13 +101,11 @@ class GroupState : public consensus::Environment {
   std::optional<CellId> goal_;  // While the group is moving.
   Instant due_ = kNever;
 
-  bool campaigning_ = false;
   uint64_t effort_ = 0;
   Random random_ = context_.random_for(settings_.group.value);
   consensus::Campaign campaign_{*this, random_};
-  Instant complain_at_ = kLongAgo;
   Instant trust_alarm_until_ = kLongAgo;
-  std::unique_ptr<Term> term_;
+  std::variant<Follower, Candidate, Leading> role_;
 };
 
 }  // namespace tenure::pod
