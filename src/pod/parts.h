@@ -56,6 +56,7 @@ struct Node::Parts {
   Membership membership{layout, context.pace, clock, context.self, context.incarnation};
   Routes routes{layout, membership};
   DaemonMonitor daemons{layout, tuning, clock, membership, context.self};
+  Eligibility eligibility{layout, tuning, membership, daemons};
   Admission admission{layout, tuning, clock};
   CallIds call_ids;
 
@@ -66,7 +67,7 @@ struct Node::Parts {
   Gossip gossip{context, membership, routes, network, prober, ring};
   Relays relays{context, routes, memories, batcher, ring};
 
-  const LeaderServices services{membership, daemons, routes, admission,
+  const LeaderServices services{membership, daemons, routes, eligibility, admission,
                                 memories,   batcher, relays, observer};
   CellState home{context, services, prober, context.home};
   Rescue rescue{context, membership, routes, prober, [this](CellId cell) {

@@ -36,6 +36,28 @@ TEST_F(Failovers, Rule1FollowAMapThatBringsALiveCandidate) {
   EXPECT_THAT(told, ElementsAre(Told(1, bystander().id())));
 }
 
+TEST_F(Failovers, Rule1FollowAReturnAtOnce) {
+  const auto& told = watch();
+  for (const ServerId id : {kR, kQ, kP}) kill(id);
+  pod_.process(kR).start();
+  harness_.scheduler.run_for(harness_.plan.tuning.timeout / 2);
+  EXPECT_THAT(told, ElementsAre(Told(1, kR)));
+}
+
+TEST_F(Failovers, Rule1FollowFurtherReturnsOnceInATimeout) {
+  const Duration timeout = harness_.plan.tuning.timeout;
+  const ServerId other(3);
+  const auto& told = watch();
+  for (const ServerId id : {other, kR, kQ, kP}) kill(id);
+  for (const ServerId id : {other, kR}) {
+    pod_.process(id).start();
+    harness_.scheduler.run_for(timeout / 2);
+  }
+  EXPECT_THAT(told, IsEmpty());
+  harness_.scheduler.run_for(timeout);
+  EXPECT_THAT(told, ElementsAre(Told(1, kR)));
+}
+
 TEST_F(Failovers, Rule1FollowATakeover) {
   const auto& told = watch();
   const ServerId leader = status().leader.value();

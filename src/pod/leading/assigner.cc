@@ -10,12 +10,11 @@ constexpr int kPatiencesForFirstEpoch = 2;
 
 }  // namespace
 
-Assigner::Assigner(const Context& context, const Membership& membership,
-                   const DaemonMonitor& daemons, GroupId group, const ownership::Table& table,
-                   uint64_t& effort)
+Assigner::Assigner(const Context& context, const Membership& membership, Eligibility& eligibility,
+                   GroupId group, const ownership::Table& table, uint64_t& effort)
     : context_(context),
       membership_(membership),
-      daemons_(daemons),
+      eligibility_(eligibility),
       group_(group),
       table_(table),
       effort_(effort) {}
@@ -29,7 +28,7 @@ bool Assigner::awaits_servers() const {
 }
 
 ownership::Seal Assigner::seal(Epoch epoch, Proposals proposals) {
-  const Servers servers = look_at_servers();
+  const Eligibility::View& servers = look_at_servers();
   const std::vector<ownership::Assignment> moves_home = failback_.next_moves();
   ownership::SealInput input = input_for(epoch, std::move(proposals), servers.lives);
   input.incarnations = servers.incarnations;
@@ -40,19 +39,14 @@ ownership::Seal Assigner::seal(Epoch epoch, Proposals proposals) {
 }
 
 ownership::Early Assigner::winners(Epoch epoch, Proposals proposals) const {
-  return choose_proposals(table_, input_for(epoch, std::move(proposals), lives()));
+  return choose_proposals(table_,
+                          input_for(epoch, std::move(proposals), eligibility_.view().lives));
 }
 
-// A failover is a condition and not an event: a seal or a new map can bring one about, as a verdict
-// can. A record of failovers leaves none undone, and one of values decided at once makes none due.
 ownership::Failovers Assigner::failovers(std::function<Proposals(Epoch)> proposals,
                                          Epoch furthest) {
-  if (!context_.tuning.fails_over_early || membership_.is_gathering()) return {};
-  const Circumstances now{membership_.version(), context_.layout.map().version,
-                          planted(Bug::kFailoverOnlyOnVerdict) ? Epoch() : table_.settled()};
-  if (std::exchange(checked_under_, now) == now) return {};
-
-  const Servers servers = look_at_servers();
+  if (!is_time_to_look()) return {};
+  const Eligibility::View& servers = look_at_servers();
   effort_ += table_.values().size() / kShardsScannedPerEffort;
   return make_failovers(table_, {.lives = servers.lives,
                                  .incarnations = servers.incarnations,
@@ -62,24 +56,25 @@ ownership::Failovers Assigner::failovers(std::function<Proposals(Epoch)> proposa
                                  .turn = group_.value});
 }
 
-std::vector<Life> Assigner::lives() const {
-  std::vector<Life> lives = membership_.lives();
-  for (ServerId id; id.value < lives.size(); ++id) {
-    Life& life = lives[id.value];
-    life = std::max(life, daemons_.life_of(id));
-    if (life == Life::kDead || context_.layout.is_serving(id)) continue;
-    life = life == Life::kAlive ? Life::kDrained : Life::kDoubtfulDrained;
-  }
-  return lives;
+// A failover is a condition and not an event: a seal or a new map can bring one about, as a verdict
+// can. A record of failovers leaves none undone, and one of values decided at once makes none due.
+bool Assigner::is_time_to_look() {
+  if (!context_.tuning.fails_over_early || membership_.is_gathering()) return false;
+  const Eligibility::View& servers = eligibility_.view();
+  const Circumstances now{servers.changes, context_.layout.map().version,
+                          planted(Bug::kFailoverOnlyOnVerdict) ? Epoch() : table_.settled()};
+  // A return helps only shards that have lost every candidate. After a mass fault each of hundreds
+  // would cost a record in every group, so those that follow the first share one in each timeout.
+  const bool has_returns = servers.returns != returns_checked_;
+  const bool are_returns_due = has_returns && context_.now() >= next_look_at_returns_;
+  if (std::exchange(checked_under_, now) == now && !are_returns_due) return false;
+  returns_checked_ = servers.returns;
+  if (has_returns) next_look_at_returns_ = context_.now() + context_.pace.timeout;
+  return true;
 }
 
-Assigner::Servers Assigner::look_at_servers() {
-  Servers servers{lives()};
-  // Only a failover acts on a restart, so a pod that has none records none.
-  if (context_.tuning.fails_over_early) servers.incarnations.resize(context_.layout.servers());
-  for (ServerId id; id.value < servers.incarnations.size(); ++id) {
-    servers.incarnations[id.value] = daemons_.incarnation_of(id);
-  }
+const Eligibility::View& Assigner::look_at_servers() {
+  const Eligibility::View& servers = eligibility_.view();
   failback_.note(servers.lives, servers.incarnations);
   return servers;
 }

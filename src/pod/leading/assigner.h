@@ -1,7 +1,7 @@
 #pragma once
 
 #include "ownership/failover.h"
-#include "pod/core/daemon_monitor.h"
+#include "pod/core/eligibility.h"
 #include "pod/leading/failback.h"
 
 namespace tenure::pod {
@@ -12,7 +12,7 @@ class Assigner {
  public:
   using Proposals = std::vector<std::span<const ownership::Assignment>>;
 
-  Assigner(const Context& context, const Membership& membership, const DaemonMonitor& daemons,
+  Assigner(const Context& context, const Membership& membership, Eligibility& eligibility,
            GroupId group, const ownership::Table& table, uint64_t& effort);
 
   // Whether the first epoch of a new pod should wait for more servers to start.
@@ -22,40 +22,39 @@ class Assigner {
   ownership::Early winners(Epoch epoch, Proposals proposals) const;
   // Has no moves if none is due. None goes beyond `furthest`.
   ownership::Failovers failovers(std::function<Proposals(Epoch)> proposals, Epoch furthest);
-  Imbalance rebalance(bool confirmed) { return failback_.rebalance(lives(), confirmed); }
+  Imbalance rebalance(bool confirmed) {
+    return failback_.rebalance(eligibility_.view().lives, confirmed);
+  }
 
   // The version of the pod map by which it made its last seal.
   uint64_t sealed_by_map() const { return sealed_by_map_; }
 
  private:
-  // All that can give a shard the need for a failover, or the chance of one.
+  // All that can give a shard the need for a failover, or the chance of one, but for a return.
   struct Circumstances {
-    uint64_t membership_version = 0;
+    uint64_t eligibility_changes = 0;
     uint64_t map_version = 0;
     Epoch settled;
     friend bool operator==(Circumstances, Circumstances) = default;
   };
-  // By server, as primaries.
-  struct Servers {
-    std::vector<Life> lives;
-    std::vector<uint32_t> incarnations;
-  };
 
-  std::vector<Life> lives() const;
-  Servers look_at_servers();
+  bool is_time_to_look();
+  const Eligibility::View& look_at_servers();
   ownership::SealInput input_for(Epoch epoch, Proposals proposals,
                                  std::span<const Life> lives) const;
   ownership::CandidatesOf candidates() const;
 
   const Context& context_;
   const Membership& membership_;
-  const DaemonMonitor& daemons_;
+  Eligibility& eligibility_;
   const GroupId group_;
   const ownership::Table& table_;
   uint64_t& effort_;
   Failback failback_{context_, group_, table_, candidates(), effort_};
   uint64_t sealed_by_map_ = 0;
   std::optional<Circumstances> checked_under_;
+  uint64_t returns_checked_ = 0;
+  Instant next_look_at_returns_ = kLongAgo;
 };
 
 }  // namespace tenure::pod

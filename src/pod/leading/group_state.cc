@@ -23,7 +23,7 @@ GroupState::Term::Term(GroupState& group_state, consensus::TakeoverPlan plan)
              }),
       leader(group_state, ledger, std::move(plan)),
       assigner(group_state.context_, group_state.services_.membership,
-               group_state.services_.daemons, group_state.group(), ledger.table(),
+               group_state.services_.eligibility, group_state.group(), ledger.table(),
                group_state.effort_),
       request_queue(group_state.context_, group_state.services_, group_state.group(), leader,
                     ledger, assigner, group_state.effort_),

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "pod/core/admission.h"
-#include "pod/core/daemon_monitor.h"
+#include "pod/core/eligibility.h"
 #include "pod/delivery/relays.h"
 
 namespace tenure::pod {
@@ -11,6 +11,7 @@ struct LeaderServices {
   const Membership& membership;
   const DaemonMonitor& daemons;
   const Routes& routes;
+  Eligibility& eligibility;
   Admission& admission;
   Memories& memories;
   Batcher& batcher;

@@ -1,0 +1,33 @@
+#include "pod/core/eligibility.h"
+
+namespace tenure::pod {
+
+const Eligibility::View& Eligibility::view() {
+  if (std::exchange(membership_seen_, membership_.version()) == membership_.version()) return view_;
+  view_.lives.resize(layout_.servers(), Life::kDoubtful);
+  if (tuning_.fails_over_early) view_.incarnations.resize(layout_.servers());
+  for (ServerId id; id.value < layout_.servers(); ++id) review(id);
+  return view_;
+}
+
+Life Eligibility::life_of(ServerId server) const {
+  const Life life = std::max(membership_.lives()[server.value], daemons_.life_of(server));
+  if (life == Life::kDead || layout_.is_serving(server)) return life;
+  return life == Life::kAlive ? Life::kDrained : Life::kDoubtfulDrained;
+}
+
+void Eligibility::review(ServerId server) {
+  const Life life = life_of(server);
+  const Life before = std::exchange(view_.lives[server.value], life);
+  if (!tuning_.fails_over_early) return;
+  const uint32_t incarnation = daemons_.incarnation_of(server);
+  const bool is_new = std::exchange(view_.incarnations[server.value], incarnation) != incarnation;
+  if (before == Life::kDead) {
+    view_.returns += life != Life::kDead;
+  } else {
+    const bool is_doubtful = life == Life::kDoubtful || life == Life::kDoubtfulDrained;
+    view_.changes += is_new || (life != before && !is_doubtful);
+  }
+}
+
+}  // namespace tenure::pod

@@ -1,0 +1,38 @@
+#pragma once
+
+#include "pod/core/daemon_monitor.h"
+
+namespace tenure::pod {
+
+// Which servers may be primaries: what their processes, their storage daemons and the pod map leave
+// of each. It is worked out once for all the groups that a process leads, and only when asked.
+class Eligibility {
+ public:
+  struct View {
+    std::vector<Life> lives;  // By server.
+    // Likewise. Only a failover acts on a restart, so a pod that has none records none.
+    std::vector<uint32_t> incarnations;
+    // These count what can call for a failover. Suspicion cannot, nor can a change of leader.
+    uint64_t changes = 0;  // A death, a restart that nobody had missed, or the end of a doubt.
+    uint64_t returns = 0;  // From the dead.
+  };
+
+  Eligibility(const Layout& layout, const Tuning& tuning, const Membership& membership,
+              const DaemonMonitor& daemons)
+      : layout_(layout), tuning_(tuning), membership_(membership), daemons_(daemons) {}
+
+  const View& view();
+
+ private:
+  Life life_of(ServerId server) const;
+  void review(ServerId server);
+
+  const Layout& layout_;
+  const Tuning& tuning_;
+  const Membership& membership_;
+  const DaemonMonitor& daemons_;
+  View view_;
+  uint64_t membership_seen_ = 0;  // A new map makes that version rise too.
+};
+
+}  // namespace tenure::pod
