@@ -108,7 +108,7 @@ void Membership::declare(ServerId server, Health health) {
 
 void Membership::record(const Report& report) {
   const Report before = std::exchange(entries_[report.server.value].report, report);
-  version_ += gist(before) != gist(report);
+  version_ += has_news_beyond(report.server, before);
   has_wrong_verdict_ |= is_death(before.health) && report.health == Health::kAlive &&
                         report.sign.incarnation == before.sign.incarnation &&
                         report.sign.stamp - before.sign.stamp >= pace_.timeout;

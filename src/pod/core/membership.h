@@ -58,7 +58,7 @@ class Membership {
   // that did not wait for them would give everything to the few who were heard first.
   bool is_gathering() const;
   Instant gathering_ends() const { return gathering_ends_; }
-  // Rises whenever anything changes but the stamps.
+  // Rises whenever anything changes but a stamp that is no news.
   uint64_t version() const { return version_; }
   // Whether a process has outlived a verdict since this was last asked.
   bool take_wrong_verdict() { return std::exchange(has_wrong_verdict_, false); }

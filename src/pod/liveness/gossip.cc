@@ -66,7 +66,7 @@ Instant Gossip::advance(bool leads) {
   if (!is_wave_due_) return kNever;
   if (context_.now() < next_wave_at_) return next_wave_at_;
   send_wave();
-  return kNever;
+  return is_wave_due_ ? std::max(next_wave_at_, context_.now()) : kNever;
 }
 
 std::vector<ServerId> Gossip::audience() const {
@@ -80,21 +80,43 @@ void Gossip::send_wave() {
   is_wave_due_ = false;
   sent_version_ = version();
   const uint64_t edition = news_.publish();
+  const std::vector<ServerId> audience = this->audience();
+  const std::vector<ServerId> passed_over = passed_over_in(audience);
   std::map<uint64_t, std::vector<Bytes>> datagrams;  // By the edition that they follow.
   const auto before = std::exchange(listeners_, {});
-  int sent = 0;
-  for (const ServerId process : audience()) {
+  int behind = 0;
+  for (const ServerId process : audience) {
     if (membership_.is_dead(process)) continue;
-    listeners_[process] = edition;
     // One that has just begun to lead has missed what went to a dead leader.
     uint64_t has = before.contains(process) ? before.at(process) : editions_at_beats_.front();
     if (news_.has_joined_since(process, has)) has = 0;
+    const bool waits = std::ranges::count(passed_over, process) > 0;
+    listeners_[process] = waits ? has : edition;
+    if (has == edition) continue;
+    ++behind;
+    is_wave_due_ |= waits;
+    if (waits) continue;
     const auto [entry, is_new] = datagrams.try_emplace(has);
     if (is_new) entry->second = in_datagrams(news_.since(has));
     for (const Bytes& datagram : entry->second) send(process, datagram);
-    sent += !entry->second.empty();
   }
-  next_wave_at_ = context_.now() + context_.pace.beat * sent / kListenersInBeat;
+  // After a calm, a beat's worth may follow each other at once.
+  next_wave_at_ = std::max(next_wave_at_, context_.now() - context_.pace.beat) +
+                  context_.pace.beat * behind / kListenersInBeat;
+}
+
+// News needs one hop at each scale of the ring, in any order. So while waves follow each other,
+// each goes to one scale, and the news is hardly slower for a third of the datagrams.
+std::vector<ServerId> Gossip::passed_over_in(std::span<const ServerId> audience) {
+  if (context_.now() >= next_wave_at_ + context_.pace.beat) return {};
+  std::vector<ServerId> neighbours;
+  std::ranges::copy_if(audience, std::back_inserter(neighbours),
+                       [&](ServerId id) { return context_.layout.cell_of(id) != context_.home; });
+  scale_in_turn_ =
+      (scale_in_turn_ + 1) * Ring::kFanOut < neighbours.size() ? scale_in_turn_ + 1 : 0;
+  const auto first = neighbours.begin() + scale_in_turn_ * Ring::kFanOut;
+  neighbours.erase(first, first + std::min<size_t>(Ring::kFanOut, neighbours.end() - first));
+  return neighbours;
 }
 
 void Gossip::tell_own_cell() {
@@ -104,14 +126,18 @@ void Gossip::tell_own_cell() {
   }
 }
 
-// Over a connection, whose closing will be the first hint of an exit at either end.
+// Over a connection, whose closing will be the first hint of an exit at either end. But after a
+// mass fault most neighbours are new, and dialling them all can wait.
 void Gossip::tell_next() {
   const std::vector<ServerId> listeners = audience();
   if (listeners.empty()) return;
   const uint32_t parts = (view_size() + kServersInSignal - 1) / kServersInSignal;
   const uint32_t part = ++turn_ / listeners.size() % parts;
-  network_.leave(listeners[turn_ % listeners.size()],
-                 encode(Item(part_of_view(part * kServersInSignal, kServersInSignal))));
+  const ServerId listener = listeners[turn_ % listeners.size()];
+  Bytes message = encode(Item(part_of_view(part * kServersInSignal, kServersInSignal)));
+  const bool is_far = context_.layout.cell_of(listener) != context_.home;
+  is_far&& has_recent_changes() ? send(listener, std::move(message))
+                                : network_.leave(listener, std::move(message));
 }
 
 Signal Gossip::own_cell(Signal::Kind kind) const {

@@ -58,6 +58,7 @@ class Gossip {
   uint64_t version() const { return membership_.version() + routes_.version(); }
   std::vector<ServerId> audience() const;
   void send_wave();
+  std::vector<ServerId> passed_over_in(std::span<const ServerId> audience);
   void tell_next();
   void send_answers();
   Signal own_cell(Signal::Kind kind) const;
@@ -85,6 +86,7 @@ class Gossip {
   bool has_beaten_ = false;
   bool is_wave_due_ = false;
   size_t turn_ = 0;
+  size_t scale_in_turn_ = 0;
 };
 
 }  // namespace tenure::pod

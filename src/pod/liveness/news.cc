@@ -3,6 +3,8 @@
 namespace tenure::pod {
 
 uint64_t News::publish() {
+  const uint64_t version = membership_.version() + routes_.version();
+  if (std::exchange(version_seen_, version) == version) return edition_;
   reports_.resize(layout_.servers());
   joined_in_.resize(layout_.servers());
   routes_published_.resize(layout_.groups());

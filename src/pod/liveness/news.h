@@ -36,6 +36,7 @@ class News {
   std::vector<Published<Route>> routes_published_;
   std::vector<uint64_t> joined_in_;
   uint64_t edition_ = 0;
+  uint64_t version_seen_ = 0;
 };
 
 }  // namespace tenure::pod

@@ -1,0 +1,78 @@
+#include "pod/liveness/gossip.h"
+
+#include "pod/passing_time.h"
+
+namespace tenure::pod {
+namespace {
+
+// Server 0 leads its cell in a pod of 1,000, and so has 13 neighbours and 7 cell-mates to tell.
+class GossipTest : public PassingTime, private Network {
+ protected:
+  static constexpr size_t kListeners = 20;
+
+  GossipTest() {
+    gossip.advance(true);
+    pass(1s);
+    told.clear();
+    datagrams = 0;
+  }
+
+  void suspect(ServerId server) { membership.take({server, {clock.time(), 7}, Health::kSuspect}); }
+  // Until nothing is left to send.
+  void finish() {
+    for (Instant due; (due = gossip.advance(true)) != kNever;) pass(due - clock.now());
+  }
+
+  const Layout large = Layout::make(shape_of(1000)).value();
+  const Tuning tuning{.heartbeat = pace.beat, .timeout = pace.timeout};
+  const Context context{large, tuning, clock, self, 1};
+  Membership membership{large, pace, clock, self, 1};
+  Routes routes{large, membership};
+  Prober prober{large, pace, clock, self};
+  Ring ring{large, membership, prober, context.home};
+  Gossip gossip{context, membership, routes, *this, prober, ring};
+  std::map<ServerId, std::map<ServerId, Report>> told;  // By listener, and by whom it is about.
+  size_t datagrams = 0;
+
+ private:
+  void post(ServerId, memory::Request) override {}
+  void send(ServerId, Bytes) override {}
+  void signal(ServerId process, Bytes message) override {
+    ++datagrams;
+    const Signal sent = std::get<Signal>(decode<Item>(message).value());
+    for (const Report& report : sent.reports) told[process][report.server] = report;
+  }
+};
+
+TEST_F(GossipTest, TheFirstNewsAfterACalmGoesToAllAtOnce) {
+  suspect(ServerId(999));
+  EXPECT_EQ(gossip.advance(true), kNever);
+  EXPECT_EQ(told.size(), kListeners);
+}
+
+TEST_F(GossipTest, AStreamOfNewsGoesToOneScaleAtATimeAndAllOfItReachesAll) {
+  constexpr uint32_t kSuspects = 100;
+  for (uint32_t i = 0; i < kSuspects; ++i) {
+    suspect(ServerId(999 - i));
+    gossip.advance(true);
+    pass(pace.beat / 10);
+  }
+  // Ten beats, and one that the calm had saved up. Whole waves would take 48 in each.
+  EXPECT_LT(datagrams, 11 * 32);
+  finish();
+  EXPECT_EQ(told.size(), kListeners);
+  for (const auto& [listener, reports] : told) EXPECT_EQ(reports.size(), kSuspects);
+}
+
+// It changes nothing in the process's own view, in which it was never in doubt.
+TEST_F(GossipTest, ItsOwnSignIsNewsOnceItHasOutlivedAVictim) {
+  membership.take({ServerId(999), {clock.time() - pace.timeout, 7}, Health::kSilent});
+  finish();
+  membership.issue();
+  finish();
+  ASSERT_EQ(told.size(), kListeners);
+  for (auto& [listener, reports] : told) EXPECT_EQ(reports[self].sign, membership.own());
+}
+
+}  // namespace
+}  // namespace tenure::pod
