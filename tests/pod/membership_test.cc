@@ -127,6 +127,25 @@ TEST_F(MembershipTest, AFailoverWaitsBrieflyToHearFromAllWhoAreNotSuspected) {
   EXPECT_GT(membership.version(), version);
 }
 
+TEST_F(MembershipTest, AFailoverWaitsForTheVerdictsThatFallDueWithTheFirstAndForNoLaterOne) {
+  const Report with_p = alive(q);
+  membership.take(alive(p));
+  pass(pace.beat);
+  const Report a_beat_later = alive(q);
+  pass(pace.timeout - pace.beat);
+  for (ServerId id(3); id.value < layout.servers(); ++id) membership.take(alive(id));
+  membership.declare(p, Health::kSilent);
+
+  Membership staggered = membership;
+  staggered.take(found(a_beat_later, Health::kSuspect));
+  EXPECT_FALSE(staggered.is_gathering());
+
+  membership.take(found(with_p, Health::kSuspect));
+  EXPECT_TRUE(membership.is_gathering());
+  membership.take(found(with_p, Health::kSilent));
+  EXPECT_FALSE(membership.is_gathering());
+}
+
 TEST_F(MembershipTest, AVictimWithAFastClockCastsDoubtForOneTimeout) {
   membership.take(alive(q));
   membership.take({p, {clock.time() + 1h, 7}, Health::kSilent});

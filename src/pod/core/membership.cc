@@ -127,10 +127,11 @@ void Membership::record(const Report& report) {
 }
 
 bool Membership::is_gathering() const {
-  return gathering_ends_ != kNever && std::ranges::any_of(entries_, [&](const Entry& entry) {
-           return entry.report.health == Health::kAlive &&
-                  lives_[entry.report.server.value] == Life::kDoubtful;
-         });
+  const auto is_awaited = [&](const Entry& entry) {
+    if (lives_[entry.report.server.value] != Life::kDoubtful) return false;
+    return entry.report.health == Health::kAlive || entry.heard + pace_.timeout < gathering_ends_;
+  };
+  return gathering_ends_ != kNever && std::ranges::any_of(entries_, is_awaited);
 }
 
 void Membership::doubt_those_before(WallTime stamp) {

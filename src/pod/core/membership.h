@@ -54,8 +54,9 @@ class Membership {
   // By server. One that is unknown or suspected is doubtful. So, for a while after a death, is one
   // that has shown no life since the victim was suspected: it may have died with it.
   const std::vector<Life>& lives() const { return lives_; }
-  // Just after a death, while some are in doubt only because their news is on its way. A failover
-  // that did not wait for them would give everything to the few who were heard first.
+  // Just after a death, while news of others is on its way: a sign of life, or the verdict on a
+  // suspect whose time is up too. A failover that did not wait would give everything to the few who
+  // were heard first, and would be done over for each cell's verdicts.
   bool is_gathering() const;
   Instant gathering_ends() const { return gathering_ends_; }
   // Rises whenever anything changes but a stamp that is no news.

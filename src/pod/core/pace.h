@@ -35,7 +35,7 @@ struct Pace {
   const Duration reply_wait;
   // 2.5 ms. Between two looks at something that is expected at any moment.
   const Duration retry;
-  // 5 ms. After a death, the longest that a failover waits to hear from all the others.
+  // 5 ms. After a death, the longest that a failover waits for news of all the others.
   const Duration gathering;
   // 6 ms. A process that is always later than this itself stretches all of these waits.
   const Duration tolerance;
