@@ -98,8 +98,10 @@ void Router::on_response(Response response) {
   if (!open.on_reply(response.reply)) open_.insert(std::move(node));
 }
 
+// A verdict alone opens no new way to a leader. In a mass fault they come by the dozen, just when
+// a pass over thousands of open queries would hold up the failovers.
 void Router::advance() {
-  const uint64_t news = routes_.version() + membership_.version() + prober_.version();
+  const uint64_t news = routes_.version() + prober_.version();
   if (std::exchange(news_seen_, news) == news && !is_review_due_) return;
   is_review_due_ = false;
   std::erase_if(open_, [&](const auto& entry) { return entry.second.ends_at < context_.now(); });
