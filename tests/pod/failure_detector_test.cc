@@ -77,6 +77,16 @@ TEST_F(FailureDetectorTest, ARescuerNeedWatchOnlyUntilABeatIsOverdue) {
   EXPECT_EQ(rescuer.judge(evidence), kSilent);
 }
 
+TEST_F(FailureDetectorTest, ARescuerMayTakeOverAlmostAtOnceUnlessTheMemoriesKeptItWaiting) {
+  for (const int attached_ms : {1045, 1070}) {
+    FailureDetector rescuer(pace, at(1040), at(1040));
+    rescuer.see(kClear, at(attached_ms), at(attached_ms));
+    EXPECT_EQ(rescuer.as_of(), std::nullopt);
+    rescuer.see(kClear, at(attached_ms + 3), at(attached_ms + 3));
+    EXPECT_EQ(rescuer.as_of().has_value(), attached_ms == 1045);
+  }
+}
+
 TEST_F(FailureDetectorTest, ADarkCellGetsAWholeTimeoutFromWhenItIsWatched) {
   EXPECT_EQ(see(kDark, 2000, 0), kAlive);
   EXPECT_EQ(see(kDark, 2049, 0), kSuspect);

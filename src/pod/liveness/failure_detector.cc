@@ -5,7 +5,7 @@
 namespace tenure::pod {
 
 FailureDetector::FailureDetector(const Pace& pace, Instant now, Instant blind_since)
-    : pace_(pace), began_(now), since_(blind_since), warm_up_(pace.timeout), now_(now) {
+    : pace_(pace), began_(now), since_(blind_since), now_(now) {
   TENURE_CHECK(blind_since <= now);
   TENURE_CHECK(pace.overdue <= pace.suspicion && pace.suspicion <= pace.timeout);
 }
@@ -15,14 +15,22 @@ void FailureDetector::see(Sight sight, Instant read_at, Instant now) {
   now_ = now;
   read_at_ = read_at;
   if (std::exchange(sight_, sight) == sight) return;
-  warm_up_ = std::clamp(now - since_, pace_.overdue, pace_.timeout);
+  const Duration blind_for = now - since_;
+  const bool is_rescuers_first_sight = since_ == began_;
+  warm_up(blind_for, now);
+  // It has only been attaching. The memories that carry the beats must have time to answer too.
+  if (is_rescuers_first_sight && blind_for < pace_.suspicion) may_suspect_at_ = now + pace_.retry;
+}
+
+void FailureDetector::warm_up(Duration blind_for, Instant now) {
+  const Duration length = std::clamp(blind_for, pace_.overdue, pace_.timeout);
   since_ = now;
+  may_suspect_at_ = now + length / 2;
+  may_condemn_at_ = now + length;
 }
 
 void FailureDetector::note_pause(Duration length, Instant now) {
-  if (length < pace_.suspicion) return;
-  warm_up_ = pace_.timeout;
-  since_ = now;
+  if (length >= pace_.suspicion) warm_up(pace_.timeout, now);
 }
 
 Health FailureDetector::judge(const Evidence& evidence) const {
@@ -34,14 +42,14 @@ Health FailureDetector::judge(const Evidence& evidence) const {
   if (sight_ == Sight::kDark) {
     return by_silence(now_ - std::max(evidence.heard, since_), true, Health::kUnreachable);
   }
-  if (sight_ == Sight::kBlind || read_at_ < may_suspect_at()) return Health::kAlive;
-  return by_silence(read_at_ - evidence.heard, read_at_ >= may_condemn_at(), Health::kSilent);
+  if (sight_ == Sight::kBlind || read_at_ < may_suspect_at_) return Health::kAlive;
+  return by_silence(read_at_ - evidence.heard, read_at_ >= may_condemn_at_, Health::kSilent);
 }
 
 // With no board to read, the others count as absent in the end, or nobody would act for them.
 std::optional<Instant> FailureDetector::as_of() const {
   if (sight_ == Sight::kClear) {
-    return read_at_ >= may_suspect_at() ? std::optional(read_at_) : std::nullopt;
+    return read_at_ >= may_suspect_at_ ? std::optional(read_at_) : std::nullopt;
   }
   if (now_ - began_ < pace_.timeout) return std::nullopt;
   return std::max(read_at_, now_ - pace_.timeout);
@@ -50,9 +58,8 @@ std::optional<Instant> FailureDetector::as_of() const {
 Instant FailureDetector::next_read(Instant heard) const {
   const bool is_clear = sight_ == Sight::kClear;
   const Instant from = is_clear ? heard : std::max(heard, since_);
-  for (const Instant moment :
-       {std::max(from + pace_.suspicion, is_clear ? may_suspect_at() : from),
-        std::max(from + pace_.timeout, is_clear ? may_condemn_at() : from)}) {
+  for (const Instant moment : {std::max(from + pace_.suspicion, is_clear ? may_suspect_at_ : from),
+                               std::max(from + pace_.timeout, is_clear ? may_condemn_at_ : from)}) {
     if (moment > (is_clear ? read_at_ : now_)) return moment;
   }
   return kNever;

@@ -46,14 +46,15 @@ class FailureDetector {
   Instant next_read(Instant heard) const;
 
  private:
-  Instant may_suspect_at() const { return since_ + warm_up_ / 2; }
-  Instant may_condemn_at() const { return since_ + warm_up_; }
+  // Whatever blinded it may have kept the others from the board too, so they get as long again.
+  void warm_up(Duration blind_for, Instant now);
 
   const Pace pace_;
   const Instant began_;
   Sight sight_ = Sight::kBlind;
-  Instant since_;     // When the sight became what it is.
-  Duration warm_up_;  // Whatever blinded it may have kept the others from the board too.
+  Instant since_;  // When the sight became what it is.
+  Instant may_suspect_at_ = kNever;
+  Instant may_condemn_at_ = kNever;
   Instant read_at_ = kLongAgo;
   Instant now_;
 };
