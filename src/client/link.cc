@@ -9,8 +9,8 @@
 namespace tenure::client {
 namespace {
 
-constexpr int kPingsPerSilence = 4;
-constexpr int kWavesPerSilence = 8;
+constexpr int kPingsPerSilence = 3;
+constexpr int kWavesPerSilence = 5;
 // Even to a server that is never quiet, for the pod's time and for news of its servers.
 constexpr Duration kMostBetweenPings = 250ms;
 // The first search waits for handshakes.
@@ -77,7 +77,7 @@ Instant Link::poll(Instant now) {
 
 Patience Link::patience() const {
   const bool is_chosen = options_.silence > Duration::zero();
-  return {.usual = is_chosen ? options_.silence : servers_.pod_timeout() * 3 / 5,
+  return {.usual = is_chosen ? options_.silence : servers_.pod_timeout() * 2 / 5,
           .lenience = clock_now() - moved_at_ < kCalmAfter ? lenience_ : 1,
           .grace = servers_.grace(),
           .watches = watches_};

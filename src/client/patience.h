@@ -12,14 +12,14 @@ namespace tenure::client {
 // by the time that the pod finds the same fault and decides its failovers. Only moves that follow
 // each other show that the client is too hasty for that (journal/client-failover.md).
 struct Patience {
-  Duration usual;        // Three fifths of the pod's timeout, unless the caller has chosen.
+  Duration usual;        // Two fifths of the pod's timeout, unless the caller has chosen.
   int lenience = 1;      // 2 just after a move, and doubled by each move that soon follows another.
   Duration grace{};      // For the calls that the client has given the server.
   bool watches = false;  // Some watch has had every group, and waits for news.
 
   // Pings and the waves of a search are paced by this.
   Duration silence() const { return usual * (watches ? std::max(lenience / 2, 1) : lenience); }
-  // For a watch, at most four fifths of the timeout. The last fifth is for the search.
+  // For a watch, little over half of the timeout at most.
   Duration limit() const { return silence() + (watches ? std::min(grace, silence() / 3) : grace); }
 };
 

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "pod/core/pace.h"
 #include "sim/failover_scripts.h"
 
 namespace tenure::sim {
@@ -121,6 +122,22 @@ TEST_F(Failovers, Rule9LeaveADrainToTheSeal) {
   pass_tick();
   EXPECT_EQ(read_in_force(), Told(1, kQ));
   EXPECT_THAT(told, IsEmpty());
+}
+
+TEST_F(Failovers, TheSuccessorOfASilentLeaderSealsOnlyOnceClientsCanHaveFoundOtherServers) {
+  const pod::Pace pace(harness_.plan.tuning);
+  harness_.run_until(start_ + 1, -pace.beat);
+  pod_.process(*status().leader).crash();
+  while (!status().leader) harness_.scheduler.run_for(100us);
+  harness_.scheduler.run_for((pace.reply_wait + pace.overdue) / 2);
+
+  const ownership::Value value{static_cast<int32_t>(kQ.value), 77};
+  simulation_.clients.answer_checker().proposed({start_ + 1, kShard}, value, false);
+  bystander().call([&](pod::Node& node) {
+    ASSERT_TRUE(node.propose({start_ + 1, {kShard}, {value.primary}, {value.tag}}, [](auto) {}));
+  });
+  await_verdicts();
+  EXPECT_EQ(read_in_force(), Told(1, kQ));
 }
 
 class FailoversOnDisk : public Failovers {

@@ -30,6 +30,19 @@ bool is_about_sets(const Request& request) {
          std::holds_alternative<ChangeSetsRequest>(request);
 }
 
+// Those that the last leader held are sent again. If it fell silent, so may the servers that they
+// came through, and their clients must first find others.
+Duration wait_for_proposals(const Context& context, const LeaderServices& services, GroupId group) {
+  // Where beats are slow the seal is late enough already.
+  constexpr int kLongestWaitsInEpoch = 10;
+  const Pace& pace = context.pace;
+  const Duration for_clients =
+      std::min(pace.overdue, context.layout.shape().epoch / kLongestWaitsInEpoch);
+  const auto last = services.routes.leader_of(group);
+  const bool fell_silent = last && services.membership.health_of(*last) == Health::kSuspect;
+  return fell_silent ? std::max(for_clients, pace.reply_wait) : pace.reply_wait;
+}
+
 }  // namespace
 
 RequestQueue::RequestQueue(const Context& context, const LeaderServices& services, GroupId group,
@@ -44,7 +57,7 @@ RequestQueue::RequestQueue(const Context& context, const LeaderServices& service
       table_(ledger.table()),
       assigner_(assigner),
       effort_(effort),
-      opens_at_(context.now() + context.pace.reply_wait),
+      opens_at_(context.now() + wait_for_proposals(context, services, group)),
       history_(context, services.admission, group, leader, ledger, effort,
                std::bind_front(&RequestQueue::respond, this)) {}
 
