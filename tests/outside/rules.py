@@ -275,7 +275,10 @@ def few_hops(ev: Evidence) -> Breaches:
 
 @rule
 def clients_values_stay(ev: Evidence) -> Breaches:
-    """The pod takes a client's value only from a server that it gives up, and then takes them all."""
+    """The pod takes a client's value only from a server that it gives up, and then takes them all.
+
+    After a needless verdict, that is all for which it had a live candidate before it saw its error.
+    """
     for _, shard, epoch, (primary, tag) in ev.first.values():
         before, tick = ev.value(shard, epoch - 1), ev.shape.tick(epoch)
         if tag != 0 or not before or before[1] == 0 or epoch in ev.failovers.get(shard, ()):
@@ -287,6 +290,8 @@ def clients_values_stay(ev: Evidence) -> Breaches:
         if any(h.start < end and (h.end or inf) > lately for h in ev.record.harms):
             continue
         for other in ev.shape.shards_of(shard % ev.shape.groups):
+            if other in ev.shape.narrowed or primary not in ev.shape.candidates[other]:
+                continue
             kept = {ev.value(other, e) for e in range(epoch - MOST_HOPS - 2, epoch + MOST_HOPS + 1)}
             if len(kept) == 1 and (value := kept.pop()) and value[0] == before[0] and value[1] != 0:
                 yield f"epoch {epoch} took shard {shard} from {before} for {primary}, but left {other}"
