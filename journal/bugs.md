@@ -192,3 +192,5 @@
 | The block device's `demo` could not start on a minimal Debian, which has no Python | `tools/try-fresh` | `demo` is a shell script that installs Python first |
 | A new run of a server's storage could take a token of the last run, and one that had hung could take the new run's | Reading the rule about restarts against the code. The simulator only checked that tokens were renewed in the end | [A watch names its run](runs.md) |
 | While a client kept moving shards, `tenure rebalance` ran until its ten minutes were up, and its leaders then went on rebalancing for good, with no wait for servers that had just returned | Following the documents on a pod under load. Every test rebalanced an idle one | A request lasts for the 64 seals that can move every shard, and the command ends after 16 epochs without a gain |
+| `tenure vouch` took a status with no report on the pod map for one in which the map had resumed. After a change of leader it could stop repeating the vouch, and say that nothing had resumed | `test_the_pod_map_takes_a_vouch_though_no_group_needs_one` on two cores | It waits for a report, and keeps the last while there is none |
+| The audit said that a client's value had been taken. A needless verdict had moved the shards that had a live candidate, and was undone before the rest could go | The audit on two cores beside other pods. The fault was the check's | A shard that stays counts only if it could have gone to the same server |

@@ -43,7 +43,18 @@ struct Waiting {
   bool map = false;                 // Whether the pod map's log may.
 };
 
-Waiting waiting_in(const Status& status, const std::vector<uint32_t>& servers) {
+// For a second or so after a change of leader, nobody reports on the pod map's log.
+client::Reply<Status> await_report_on_map(client::Client& client) {
+  auto status = client.status();
+  for (int looks = 1; looks < kMostLooks && status && !status->has_map_log(); ++looks) {
+    std::this_thread::sleep_for(kLookEvery);
+    status = client.status();
+  }
+  return status;
+}
+
+Waiting waiting_in(const Status& status, const std::vector<uint32_t>& servers,
+                   bool map_was_waiting = false) {
   Waiting waiting;
   const auto is_named = [&](uint32_t id) { return std::ranges::count(servers, id) > 0; };
   for (const Status::Group& group : status.groups()) {
@@ -53,7 +64,9 @@ Waiting waiting_in(const Status& status, const std::vector<uint32_t>& servers) {
       waiting.for_these.push_back(group.id());
     }
   }
-  waiting.map = std::ranges::any_of(status.map_log().awaiting_vouch(), is_named);
+  waiting.map = status.has_map_log()
+                    ? std::ranges::any_of(status.map_log().awaiting_vouch(), is_named)
+                    : map_was_waiting;
   return waiting;
 }
 
@@ -71,7 +84,7 @@ bool operator_vouches(const std::vector<uint32_t>& servers) {
 // repeated.
 Exit give(const v1::VouchRequest& request, const std::vector<uint32_t>& servers,
           const Waiting& before, Target target) {
-  Waiting waiting;
+  Waiting waiting{.map = before.map};
   for (int looks = 1; looks <= kMostLooks; ++looks) {
     const auto reply = target.client.vouch(request);
     if (!reply) return complain(reply.error());
@@ -79,7 +92,8 @@ Exit give(const v1::VouchRequest& request, const std::vector<uint32_t>& servers,
     const auto status = target.client.status();
     if (!status) return complain(status.error());
     const bool as_before =
-        std::exchange(waiting, waiting_in(*status, servers)).leaderless == waiting.leaderless;
+        std::exchange(waiting, waiting_in(*status, servers, waiting.map)).leaderless ==
+        waiting.leaderless;
     if (waiting.for_these.empty() && !waiting.map && reply->unheard_groups().empty() && as_before)
       break;
   }
@@ -132,7 +146,7 @@ const Command kVouch("vouch", Section::kOperator,
 }  // namespace vouch_command
 
 Exit vouch_for(const std::vector<uint32_t>& servers, bool confirmed, Target target) {
-  const auto status = target.client.status();
+  const auto status = vouch_command::await_report_on_map(target.client);
   if (!status) return complain(status.error());
   // The incarnations are those from before the question, so a restart during it is not vouched for.
   const auto request = vouch_command::request_for(servers, *status);

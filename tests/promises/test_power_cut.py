@@ -97,7 +97,8 @@ def test_a_bare_majority_resumes_on_a_vouch_and_recover_offers_it(make_pod, lost
     map_goes_on(pod, via)
 
 
-def test_the_pod_map_takes_a_vouch_though_no_group_needs_one(make_pod):
+@pytest.mark.parametrize("reporter", ["lives", "dies"])
+def test_the_pod_map_takes_a_vouch_though_no_group_needs_one(make_pod, reporter):
     pod = make_pod(servers=16, durability="disk", replace_after_ms=100)
     map_replicas = eventually(lambda: list(pod.status().map_log.memories), "the map's log is found")
     groups = [set(group.memories) for group in pod.status().groups]
@@ -109,6 +110,10 @@ def test_the_pod_map_takes_a_vouch_though_no_group_needs_one(make_pod):
     pod.settles(via=via)
     heirs = sorted(set(map_replicas) - set(dead))
     eventually(lambda: pod.status(via).map_log.awaiting_vouch == heirs, "the map asks for a vouch")
+    if reporter == "dies":  # Its successor says nothing of the map at first.
+        pod.processes[via].kill()
+        via = max(pod.servers)
+        pod.settles(via=via)
 
     done = pod.cli("vouch", ",".join(map(str, heirs)), "--confirm")
     assert "the pod map" in done.stdout
