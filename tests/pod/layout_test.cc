@@ -26,7 +26,7 @@ TEST(Layout, EverySizeHasCellsThatFitTheAccessorsAndHoldEveryShard) {
   }
 }
 
-TEST(Layout, AGroupsMemoriesProxyDifferentRacksHoweverServersAreNumbered) {
+TEST(Layout, AGroupsMemoriesStandInDifferentRacksHoweverServersAreNumbered) {
   Shape by_rack = shape_of(48);
   std::ranges::sort(by_rack.racks);
   for (const Shape& shape : {shape_of(48), by_rack}) {
