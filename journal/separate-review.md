@@ -15,6 +15,10 @@ had been changed. [The results of the whole review](../docs/separate-review.md) 
 Two guards had no check at all. The audit demanded a `Failover` only under a flag that no test gave. And the rule that a takeover asks each memory once
 was argued in a comment, but neither tested nor modelled.
 
+One more change was read later. A test of the memory host's random traffic failed under Clang, which drew two arguments in another order than GCC, and it was given
+GCC's order. No assertion was touched, and every answer was right in either order. But what had failed was "some write was torn": GCC's traffic tears 3, Clang's none, and 6 of 40 other
+seeds none. So the test had passed by luck. It now runs a second time with longer writes, of which each of 30 seeds tore 7 or more.
+
 ## Where the wait for a dead memory is kept
 
 It could be written into the log, and would then outlast every process. But that needs a record for each memory that falls silent, and a time that

@@ -81,7 +81,7 @@ TEST_F(Limits, AFloodFillsOnlyItsSendersQueue) {
   EXPECT_TRUE(answered(beat));
 }
 
-Verb random_verb(Random& random, uint64_t key) {
+Verb random_verb(Random& random, uint64_t key, size_t most_bytes) {
   const Address address{Space(random.below(2)), static_cast<Region>(random.below(7)),
                         random.chance(0.05) ? random.next() : random.below(300)};
   const Guard guard{Incarnation(77), {key - random.below(2), 0}, random.below(3)};
@@ -95,11 +95,15 @@ Verb random_verb(Random& random, uint64_t key) {
     case 3:
       return Read{address, static_cast<uint32_t>(random.below(200)), maybe};
     default:
-      return Write{address, Bytes(random.below(100), 'w'), maybe};
+      return Write{address, Bytes(random.below(most_bytes), 'w'), maybe};
   }
 }
 
-TEST_F(Limits, AnyTrafficIsAnsweredOnceAndInFull) {
+// By the longest write. Short ones seldom tear: with one seed in seven, none does.
+class AnyTraffic : public Limits, public testing::WithParamInterface<size_t> {};
+INSTANTIATE_TEST_SUITE_P(Limits, AnyTraffic, testing::Values(100, 4000));
+
+TEST_P(AnyTraffic, IsAnsweredOnceAndInFull) {
   settings.piece_bytes = 32;
   settings.permission_cost = 300us;
   settings.attach_cost = 1ms;
@@ -109,7 +113,7 @@ TEST_F(Limits, AnyTrafficIsAnsweredOnceAndInFull) {
   std::map<uint64_t, size_t> ops;
   for (uint64_t step = 0; step < 50'000; ++step) {
     std::vector<Verb> verbs(random.below(5));
-    for (Verb& verb : verbs) verb = random_verb(random, 1 + step / 20);
+    for (Verb& verb : verbs) verb = random_verb(random, 1 + step / 20, GetParam());
     if (random.chance(0.8)) verbs.insert(verbs.begin(), Reconnect{});
     // Drawn apart, so that every compiler makes the same traffic.
     const auto lane = static_cast<Lane>(random.chance(0.1));
