@@ -9,17 +9,24 @@ void MapAuditor::asked(const memory::Grant& grant) {
   if (ballots_.insert(ballot).second) log_oracle_.ballot_begun(consensus::proposer_of(ballot));
 }
 
+const Proposal* MapAuditor::posted(const memory::Write& write) {
+  if (const Proposal* decided = log_oracle_.kept_by_recovery(write)) interpret(*decided);
+  return log_oracle_.posted(write);
+}
+
 void MapAuditor::acknowledged(ServerId memory, const memory::Write& write) {
-  const Proposal* decided = log_oracle_.acknowledged(memory, write);
-  if (!decided) return;
-  ByteView bytes = decided->record.entry;
+  if (const Proposal* decided = log_oracle_.acknowledged(memory, write)) interpret(*decided);
+}
+
+void MapAuditor::interpret(const Proposal& decided) {
+  ByteView bytes = decided.record.entry;
   const consensus::Entry entry = consensus::pop_entry(bytes);
   if (entry.kind == consensus::EntryKind::kMembers) return;
   const auto checkpoint = consensus::parse_checkpoint(entry);
   const auto map = decode<pod::PodMap>(checkpoint ? checkpoint->state : entry.payload);
   if (!map) return harness_.fail("format", "a pod map was decided that makes no sense");
 
-  if (decided->record.starts_branch()) {
+  if (decided.record.starts_branch()) {
     harness_.map_was_restarted = true;
     harness_.count("pod map restarted");
   }

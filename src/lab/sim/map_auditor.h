@@ -12,7 +12,7 @@ class MapAuditor {
  public:
   explicit MapAuditor(Pod& pod) : harness_(pod.harness), log_oracle_(pod, pod::kMapGroup) {}
 
-  const Proposal* posted(const memory::Write& write) { return log_oracle_.posted(write); }
+  const Proposal* posted(const memory::Write& write);
   void asked(const memory::Grant& grant);
   void acknowledged(ServerId memory, const memory::Write& write);
   void check_adopted(ServerId process, const pod::PodMap& map);
@@ -22,6 +22,8 @@ class MapAuditor {
   Recoverability recoverability() const { return log_oracle_.recoverability(); }
 
  private:
+  void interpret(const Proposal& decided);
+
   Harness& harness_;
   LogOracle log_oracle_;
   std::map<uint64_t, pod::PodMap> decided_;  // By version.
