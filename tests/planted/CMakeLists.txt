@@ -14,7 +14,7 @@ target_compile_definitions(tenure_planted PUBLIC TENURE_PLANTED_BUGS)
 target_link_libraries(tenure_planted PUBLIC tenure_sim)
 
 set(PARTS_planted 4)
-tenure_tests(planted tenure_allocator tenure_planted)
+tenure_tests(planted tenure_allocator tenure_planted pod_harness)
 target_sources(planted_test PRIVATE ../consensus/cell.cc)
 add_test(NAME planted_switch_is_not_released
   COMMAND ${CMAKE_CURRENT_SOURCE_DIR}/no-switch-in $<TARGET_FILE:planted_test> ${PROJECT_BINARY_DIR}/bin)

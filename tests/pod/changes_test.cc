@@ -30,10 +30,9 @@ class ChangesTest : public testing::Test {
     const auto map = begin_change(layout, change, status);
     return map ? "" : map.error();
   }
-  // Every leader has the map, and has put a spare in the place of this memory.
+  // Every leader has put a spare in the place of this memory.
   void move_off(ServerId leaving) {
     for (GroupStatus& group : status.groups) {
-      group.map_version = layout.map().version;
       for (const ServerId spare : layout.servers_in(layout.cell_of(group.id))) {
         if (spare == leaving || std::ranges::count(group.memories, spare)) continue;
         std::ranges::replace(group.memories, leaving, spare);
@@ -62,6 +61,7 @@ TEST_F(ChangesTest, EachChangesNothingTheSecondTime) {
 
 TEST_F(ChangesTest, AServerIsRemovedOnlyOnceNoLogCanNeedItsMemory) {
   begin(Remove{{first}});
+  for (GroupStatus& group : status.groups) group.map_version = layout.map().version;
   EXPECT_EQ(standing_after_carrying_on(), Standing::kLeaving);
   move_off(first);
   EXPECT_EQ(standing_after_carrying_on(), Standing::kRemoved);

@@ -1,11 +1,5 @@
-// Runs each file of tests/pod/scripts as a test: the file must be what its commands make of it.
-// With
-// --rewrite, it is made so.
+#include "pod/harness/player.h"
 
-#include <absl/strings/str_split.h>
-#include <gtest/gtest.h>
-
-#include <filesystem>
 #include <fstream>
 #include <sstream>
 
@@ -65,12 +59,22 @@ class Player {
   std::unique_ptr<ScriptedPod> pod_;
 };
 
-// The same text, with a new transcript under each command.
-std::string played(std::istream& script) {
+}  // namespace
+
+std::filesystem::path scripts_folder() { return SCRIPTS_DIR; }
+
+std::string text_of(const std::filesystem::path& file) {
+  std::ifstream in(file);
+  if (!in) throw std::runtime_error("cannot read " + file.string());
+  return {std::istreambuf_iterator<char>(in), {}};
+}
+
+std::string played(const std::string& script) {
   const ThrowOnFailedCheck throwing;
   Player player;
   std::string text;
-  for (std::string line; std::getline(script, line);) {
+  std::istringstream lines(script);
+  for (std::string line; std::getline(lines, line);) {
     if (line.starts_with(kIndent)) continue;
     text += line + "\n";
     if (!line.starts_with(kPrompt)) continue;
@@ -85,42 +89,4 @@ std::string played(std::istream& script) {
   return text;
 }
 
-class ScriptTest : public testing::Test {
- public:
-  ScriptTest(std::filesystem::path file, bool rewrite)
-      : file_(std::move(file)), rewrite_(rewrite) {}
-
-  void TestBody() override {
-    std::stringstream expected;
-    expected << std::ifstream(file_).rdbuf();
-    const std::string actual = played(expected);
-    if (rewrite_) {
-      std::ofstream(file_) << actual;
-    } else if (actual != expected.str()) {
-      ADD_FAILURE_AT(file_.c_str(), 1)
-          << testing::internal::edit_distance::CreateUnifiedDiff(
-                 absl::StrSplit(expected.str(), '\n'), absl::StrSplit(actual, '\n'), 4)
-          << "If that is right, run pod_scripts --rewrite.";
-    }
-  }
-
- private:
-  std::filesystem::path file_;
-  bool rewrite_;
-};
-
-}  // namespace
 }  // namespace tenure::pod::script
-
-int main(int argc, char** argv) {
-  testing::InitGoogleTest(&argc, argv);
-  const bool rewrite = argc > 1 && argv[1] == std::string_view("--rewrite");
-  const std::filesystem::directory_iterator folder(SCRIPTS_DIR);
-  for (const auto& file : std::set<std::filesystem::path>(begin(folder), end(folder))) {
-    if (file.extension() != ".txt") continue;
-    testing::RegisterTest(
-        "Script", file.stem().c_str(), nullptr, nullptr, file.c_str(), 1,
-        [=]() -> testing::Test* { return new tenure::pod::script::ScriptTest(file, rewrite); });
-  }
-  return RUN_ALL_TESTS();
-}
