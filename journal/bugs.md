@@ -194,3 +194,6 @@
 | While a client kept moving shards, `tenure rebalance` ran until its ten minutes were up, and its leaders then went on rebalancing for good, with no wait for servers that had just returned | Following the documents on a pod under load. Every test rebalanced an idle one | A request lasts for the 64 seals that can move every shard, and the command ends after 16 epochs without a gain |
 | `tenure vouch` took a status with no report on the pod map for one in which the map had resumed. After a change of leader it could stop repeating the vouch, and say that nothing had resumed | `test_the_pod_map_takes_a_vouch_though_no_group_needs_one` on two cores | It waits for a report, and keeps the last while there is none |
 | The audit said that a client's value had been taken. A needless verdict had moved the shards that had a live candidate, and was undone before the rest could go | The audit on two cores beside other pods. The fault was the check's | A shard that stays counts only if it could have gone to the same server |
+| A leader that took a proposal for a new shard, and then went by a restarted map that had forgotten the shard, before it had written the group's growth, wrote beyond its table in the next seal | Asking whether anything but a programmer's error could fail a new assertion. `ForgottenShards` stages it | A group grows to the most shards that any map has given its leader |
+| After a log whose last epoch was forged to 2^64 − 1, a failover went into epoch 0, and no leader could read that record | The same question | No failover follows the furthest epoch |
+| The simulator's oracle called a restart of the map's log wrong for keeping a record that had landed on a majority, of which one died before it acknowledged | Seed 20792 with `--changes`. The oracle knew of that case for groups only | The map's auditor asks the same of the disks |

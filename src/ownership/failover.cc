@@ -60,6 +60,7 @@ class Attempt {
     };
 
     const Table::InForce current = table_.in_force(index);
+    if (current.epoch >= input_.furthest) return false;
     for (Epoch epoch = current.epoch + 1; epoch <= input_.furthest; ++epoch) {
       std::optional<Value> value = table_.early_value(epoch, index);
       if (value && !is_eligible(value->primary)) continue;

@@ -5,6 +5,7 @@
 #include <numeric>
 #include <set>
 
+#include "base/check.h"
 #include "base/random.h"
 #include "ownership/table.h"
 
@@ -182,6 +183,7 @@ std::vector<ServerId> Layout::first_memories(GroupId group) const {
   const auto siblings = groups_in(cell);
   const auto turn = std::find(siblings.begin(), siblings.end(), group) - siblings.begin();
   std::vector<ServerId> rest(servers_in(cell).begin(), servers_in(cell).end());
+  TENURE_CHECK(rest.size() >= shape_.replicas);
   std::rotate(rest.begin(), rest.begin() + turn % std::ssize(rest), rest.end());
 
   std::vector<ServerId> chosen;

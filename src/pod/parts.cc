@@ -1,5 +1,6 @@
 #include "pod/parts.h"
 
+#include "base/check.h"
 #include "base/overloaded.h"
 #include "consensus/quorum.h"
 
@@ -147,6 +148,9 @@ void Node::Parts::follow_map() {
   map_log.advance();
   std::optional<Layout> newer = map_cache.take_newer();
   if (!newer) return;
+  // Every part keeps something for each server and each group, by its id.
+  TENURE_CHECK(newer->servers() >= layout.servers() && newer->groups() == layout.groups());
+  TENURE_CHECK(newer->map().version > layout.map().version);
   layout = *std::move(newer);
   observer.on_map(layout);
   membership.rearrange();

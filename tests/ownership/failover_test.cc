@@ -245,5 +245,11 @@ TEST(Table, ReadsWhatWasWrittenBeforeThereWereFailovers) {
   EXPECT_FALSE(table.apply("\x00\x09\x01\x00\x02"sv));
 }
 
+TEST_F(FailoverTest, NothingFollowsTheLastEpochOfAForgedLog) {
+  seal(UINT64_MAX);
+  leave_alive(kQ);
+  EXPECT_FALSE(fail_over());
+}
+
 }  // namespace
 }  // namespace tenure::ownership

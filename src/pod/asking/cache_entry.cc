@@ -1,5 +1,7 @@
 #include "pod/asking/cache_entry.h"
 
+#include "base/check.h"
+
 namespace tenure::pod {
 namespace {
 
@@ -85,6 +87,7 @@ void CacheEntry::subscribe_by_slice(const GroupSet& groups) {
 }
 
 void CacheEntry::take(Delivery& delivery) {
+  TENURE_CHECK(delivery.shards.size() == primaries_.size());
   failovers_.add(std::move(delivery.failovers));
   for (size_t i = 0; i < primaries_.size(); ++i) {
     std::vector<ShardValue>& shards = shards_[primaries_[i]];

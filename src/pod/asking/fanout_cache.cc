@@ -1,5 +1,7 @@
 #include "pod/asking/fanout_cache.h"
 
+#include "base/check.h"
+
 namespace tenure::pod {
 namespace {
 
@@ -130,6 +132,7 @@ void FanoutCache::close_idle() {
   size_t idle = 0;
   for (auto queue = queues_.end(); queue != queues_.begin();) {
     if (!(--queue)->held.empty()) continue;
+    TENURE_CHECK(queue->cache_entry != nullptr);
     entries += queue->cache_entry->entries();
     // The newest stays whatever its size, since the next subscription is likely to be for it.
     const bool has_room = ++idle == 1 || (entries <= kMostEntriesKept && idle <= kMostQueues / 2);

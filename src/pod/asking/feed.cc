@@ -1,5 +1,7 @@
 #include "pod/asking/feed.h"
 
+#include "base/check.h"
+
 namespace tenure::pod {
 namespace {
 
@@ -54,6 +56,7 @@ size_t Feed::add(GroupId group, std::vector<Settled> epochs) {
 }
 
 size_t Feed::add(const Layout& layout, Delivery& delivery) {
+  TENURE_CHECK(delivery.shards.size() == 1);
   failovers.add(std::move(delivery.failovers));
   known_ |= delivery.groups;
   lost_ |= delivery.lost;

@@ -1,5 +1,6 @@
 #include "pod/asking/feeds.h"
 
+#include "base/check.h"
 #include "base/planted.h"
 
 namespace tenure::pod {
@@ -107,6 +108,7 @@ void Feeds::ask_leader(Source& source, GroupId group, bool rationed) {
                              topic.is_newest() ? Form::kEpochOnly : Form::kSettled,
                              source.feed.failovers.next_of(group)};
   const auto on_reply = [this, &source, group](Reply& reply) { return take(source, group, reply); };
+  TENURE_CHECK(!source.queries.contains(group));
   source.queries[group] = {router_.ask(group, request, tick_of(topic), on_reply), rationed};
   rations_[group.value].open += rationed ? 1 : 0;
 }
@@ -154,6 +156,7 @@ void Feeds::end_query(Source& source, GroupId group) {
   const Source::Query query = source.queries.extract(group).mapped();
   router_.withdraw(query.id);
   if (!query.rationed) return;
+  TENURE_CHECK(rations_[group.value].open > 0);
   --rations_[group.value].open;
   may_ask_.add(group);
 }
@@ -198,6 +201,7 @@ void Feeds::forget_old() {
     const auto& [held, groups, entries, until] = kept_.front();
     held->feed.forget(groups);
     held->wanted = held->wanted - groups;
+    TENURE_CHECK(entries <= entries_kept_);
     entries_kept_ -= entries;
     kept_.pop_front();
   }

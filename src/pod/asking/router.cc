@@ -1,5 +1,7 @@
 #include "pod/asking/router.h"
 
+#include "base/check.h"
+
 namespace tenure::pod {
 namespace {
 
@@ -53,6 +55,7 @@ void Router::on_referral(const Path& from, const Referral& referral) {
 Router::Open Router::open_for(Query query, Instant not_before, OnReply on_reply) const {
   const GroupId group = query.group;
   const Request& request = query.request;
+  TENURE_CHECK(group.value < context_.layout.groups());
   Open open{.cell = context_.layout.cell_of(group),
             .group = group,
             .on_reply = std::move(on_reply),

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace tenure::pod {
 namespace {
 
@@ -425,6 +427,7 @@ Accepted Splitter::open(CallId id, Instant deadline, size_t entries, std::functi
       entries_open_ + entries > kMostEntriesOpen) {
     return overloaded("calls");
   }
+  TENURE_CHECK(!calls_.contains(id));
   entries_open_ += entries;
   calls_.emplace(id, Call{deadline, entries, std::move(finish)});
   return {};
@@ -451,6 +454,7 @@ void Splitter::ask(CallId id, GroupId group, Request request, Instant not_before
                                          return false;
                                        }
                                        take(reply);
+                                       TENURE_CHECK(call.unanswered > 0);
                                        if (--call.unanswered == 0) finish(id);
                                        return true;
                                      }));
@@ -474,6 +478,7 @@ void Splitter::cancel(CallId id) {
   const auto node = calls_.extract(id);
   if (!node) return;
   entries_open_ -= node.mapped().entries;
+  TENURE_CHECK(!calls_.empty() || entries_open_ == 0);
   if (node.mapped().unanswered == 0) return;
   for (const QueryId query : node.mapped().queries) router_.withdraw(query);
 }

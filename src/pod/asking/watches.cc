@@ -1,5 +1,6 @@
 #include "pod/asking/watches.h"
 
+#include "base/check.h"
 #include "base/planted.h"
 
 namespace tenure::pod {
@@ -202,6 +203,7 @@ void Watches::cancel(CallId id) {
   for (const auto& [key, cursor] : watch.cursors) Feeds::feed_of(cursor.feed).waiting.erase(id);
   if (--filters_[watch.primary] == 0) filters_.erase(watch.primary);
   topics_ -= watch.topics;
+  TENURE_CHECK(!watches_.empty() || (topics_ == 0 && filters_.empty()));
 }
 
 }  // namespace tenure::pod

@@ -1,5 +1,7 @@
 #include "pod/core/failover_cache.h"
 
+#include "base/check.h"
+
 namespace tenure::pod {
 namespace {
 
@@ -33,6 +35,7 @@ bool FailoverCache::add(std::vector<Failover> failovers) {
 void FailoverCache::forget(const GroupSet& groups) {
   entries_ -= entries_of(groups);
   absl::erase_if(cached_, [&](const auto& entry) { return groups.has(entry.first); });
+  TENURE_CHECK(!cached_.empty() || entries_ == 0);
 }
 
 uint32_t FailoverCache::next_of(GroupId group) const {

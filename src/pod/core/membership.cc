@@ -107,6 +107,8 @@ void Membership::declare(ServerId server, Health health) {
 }
 
 void Membership::record(const Report& report) {
+  // Whatever others say, a process never takes itself for dead.
+  TENURE_CHECK(report.server != self_ || report.health == Health::kAlive);
   const Report before = std::exchange(entries_[report.server.value].report, report);
   version_ += has_news_beyond(report.server, before);
   has_wrong_verdict_ |= is_death(before.health) && report.health == Health::kAlive &&

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/overloaded.h"
 
 namespace tenure::pod {
@@ -148,6 +149,7 @@ void Memories::post(ServerId memory, memory::Verb verb, Pending pending) {
   pending.is_grant = std::holds_alternative<memory::Grant>(verb);
   pending.asked = clock_.monotonic();
   const memory::OpId id = queue(memory, pending.lane, std::move(verb), pending.under_grant);
+  TENURE_CHECK(link.pending.empty() || link.pending.rbegin()->first < id);
   link.pending.emplace_hint(link.pending.end(), id, std::move(pending));
 }
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace tenure::pod {
 namespace {
 
@@ -46,6 +48,7 @@ void Batcher::flush() {
 }
 
 void Batcher::dispatch(const Path& path, Bytes message) {
+  TENURE_CHECK(path.to.value < context_.layout.servers());
   if (path.to == context_.self) return to_self_.push_back(std::move(message));
   if (!path.via) return network_.send(path.to, std::move(message));
 

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace tenure::pod {
 namespace {
 
@@ -91,6 +93,7 @@ Instant CellState::advance() {
 }
 
 bool CellState::note_claims() {
+  TENURE_CHECK(rounds_.size() == group_states_.size() && held_at_.size() == group_states_.size());
   for (size_t slot = 0; slot < group_states_.size(); ++slot) {
     rounds_[slot] = consensus::round_of(group_states_[slot]->claim().value_or(Ballot()));
   }
@@ -164,6 +167,7 @@ std::vector<Contender> CellState::contenders(std::optional<size_t> slot) const {
   contenders.reserve(memory::kPlaces);
   const auto add = [&](ServerId process, Fitness fitness, const std::vector<uint64_t>& rounds) {
     const size_t rank = std::ranges::find(members, process) - members.begin();
+    TENURE_CHECK(!slot || *slot < rounds.size());
     const uint64_t round = slot ? rounds[*slot] : rounds.empty() ? 0 : std::ranges::max(rounds);
     const Ballot ballot = consensus::make_ballot(round, process);
     contenders.push_back({.process = process,

@@ -1,5 +1,6 @@
 #include "pod/leading/group_state.h"
 
+#include "base/check.h"
 #include "pod/leading/answers.h"
 #include "pod/leading/log_settings.h"
 #include "pod/leading/recovery.h"
@@ -74,11 +75,14 @@ GroupState::Candidate GroupState::new_candidate() const {
 }
 
 void GroupState::begin_term(consensus::TakeoverPlan plan) {
+  // A process has one ballot for a group at a time.
+  TENURE_CHECK(term() == nullptr);
   role_ = Leading{std::make_unique<Term>(*this, std::move(plan)),
                   std::holds_alternative<Candidate>(role_)};
 }
 
 void GroupState::resign(std::string reason) {
+  TENURE_CHECK(term() != nullptr);
   end_term({std::move(reason), term()->leader.ballot()});
 }
 

@@ -1,5 +1,6 @@
 #include "pod/leading/history_reader.h"
 
+#include "base/check.h"
 #include "ownership/excerpt.h"
 #include "pod/leading/answers.h"
 
@@ -30,6 +31,7 @@ HistoryReader::HistoryReader(const Context& context, const Admission& admission,
       respond_(std::move(respond)) {}
 
 void HistoryReader::answer(Incoming incoming) {
+  TENURE_CHECK(epoch_of(incoming.query.request) <= table_.settled());
   if (answer_at_hand(incoming)) return;
   if (is_watch(incoming)) return waiting_.push_front(std::move(incoming));
   if (waiting_.size() >= kMostWaiting) return respond_(incoming, Busy{context_.pace.beat});

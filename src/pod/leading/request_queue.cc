@@ -1,5 +1,6 @@
 #include "pod/leading/request_queue.h"
 
+#include "base/check.h"
 #include "base/planted.h"
 #include "pod/leading/answers.h"
 
@@ -63,6 +64,7 @@ RequestQueue::RequestQueue(const Context& context, const LeaderServices& service
 
 void RequestQueue::take(Incoming incoming) {
   if (!is_valid(incoming.query.request, context_.layout.shards_in(group_))) return;
+  shards_ = std::max(shards_, context_.layout.shards_in(group_));
   if (!held_.insert(key_of(incoming)).second) return;
   weight_held_ += weight_of(incoming);
   if (const Duration wait = admit(incoming); wait > 0ns) return respond(incoming, Busy{wait});
@@ -88,6 +90,7 @@ Duration RequestQueue::admit(const Incoming& incoming) {
 }
 
 Instant RequestQueue::advance() {
+  TENURE_CHECK(leader_.leading() || leader_.is_read_only());
   if (settled_ < context_.current_epoch() || !sealed_.empty()) {
     admission_.note_unfinished_epoch();
   }
@@ -117,6 +120,7 @@ Instant RequestQueue::advance() {
 
 void RequestQueue::note_progress() {
   if (settled_ == table_.settled()) return;
+  TENURE_CHECK(settled_ < table_.settled());
   settled_ = table_.settled();
   failovers_noted_ = 0;
   failovers_ = FailoverCache(context_.layout.groups());
@@ -268,15 +272,18 @@ void RequestQueue::answer_confirmed(Incoming incoming) {
 void RequestQueue::respond(const Incoming& incoming, Reply reply) {
   if (auto* values = std::get_if<Values>(&reply))
     note_sets(table_, incoming.query.request, *values);
-  held_.erase(key_of(incoming));
+  const bool was_held = held_.erase(key_of(incoming)) == 1;
   weight_held_ -= weight_of(incoming);
+  // Each request is answered once.
+  TENURE_CHECK(was_held && held_.empty() == (weight_held_ == 0));
   effort_ += weight_of(incoming);
   batcher_.respond(incoming, std::move(reply));
 }
 
 Instant RequestQueue::write_next_record() {
-  if (const uint32_t shards = context_.layout.shards_in(group_); table_.values().size() < shards) {
-    leader_.append(encode(ownership::Change(ownership::Growth{shards})));
+  shards_ = std::max(shards_, context_.layout.shards_in(group_));
+  if (table_.values().size() < shards_) {
+    append(ownership::Growth{shards_});
     return kNever;
   }
   if (context_.now() < opens_at_ && ticks_.current() > table_.settled()) return opens_at_;
@@ -296,6 +303,12 @@ Instant RequestQueue::write_next_record() {
   }
   if (!leader_.idle()) return kNever;
   return epoch < ticks_.current() && table_.settled() == Epoch(0) ? kNever : ticks_.next();
+}
+
+// Whoever reads the record asks the same, and could never lead this group again.
+void RequestQueue::append(const ownership::Change& change) {
+  TENURE_CHECK(table_.can_follow(change));
+  leader_.append(encode(change));
 }
 
 // The newest that may be sealed now.
@@ -356,7 +369,7 @@ void RequestQueue::decide_early(Epoch next_seal) {
     effort_ += early.values.size();
     earlies.push_back(std::move(early));
   }
-  leader_.append(encode(ownership::Change(std::move(earlies))));
+  append(std::move(earlies));
 }
 
 bool RequestQueue::may_decide_at_once(const ownership::Assignment& proposal) const {
@@ -365,8 +378,9 @@ bool RequestQueue::may_decide_at_once(const ownership::Assignment& proposal) con
 }
 
 void RequestQueue::seal(Epoch epoch) {
+  TENURE_CHECK(epoch <= ticks_.current());
   ownership::Seal seal = assigner_.seal(epoch, proposals_for(epoch));
-  leader_.append(encode(ownership::Change(std::move(seal))));
+  append(std::move(seal));
 }
 
 bool RequestQueue::fail_over() {
@@ -376,7 +390,7 @@ bool RequestQueue::fail_over() {
   for (const ownership::Early& moves : failovers.moves) shards_failing_over_ += moves.values.size();
   effort_ += shards_failing_over_;
   failed_over_at_ = context_.now();
-  leader_.append(encode(ownership::Change(std::move(failovers))));
+  append(std::move(failovers));
   return true;
 }
 
@@ -400,7 +414,7 @@ bool RequestQueue::change_sets() {
                  : await_confirmation(std::move(incoming));
   }
   if (sets.empty()) return false;
-  leader_.append(encode(ownership::Change(std::move(sets))));
+  append(std::move(sets));
   return true;
 }
 

@@ -52,6 +52,7 @@ class RequestQueue {
   void respond(const Incoming& incoming, Reply reply);
 
   Instant write_next_record();
+  void append(const ownership::Change& change);
   Epoch due_epoch() const;
   bool is_bad_moment() const;
   void move_towards(Epoch epoch);
@@ -87,6 +88,9 @@ class RequestQueue {
   uint64_t shards_failed_over_ = 0;
   Instant failed_over_at_ = kLongAgo;
   uint64_t seals_in_a_row_ = 0;
+  // The most that any map has given the group. A restart of the map may forget some, and requests
+  // for those may be held here.
+  uint32_t shards_ = 0;
 
   // A request is in exactly one of these until it is answered.
   std::vector<Incoming> unsorted_;

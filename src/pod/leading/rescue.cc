@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/check.h"
 #include "base/planted.h"
 
 namespace tenure::pod {
@@ -46,6 +47,7 @@ void Rescue::review(std::vector<CellId> predecessors) {
   for (const CellId cell : predecessors) {
     if (unproven >= kMostUnproven) break;
     if (rescued_cells_.contains(cell) || now < begin_after_[cell.value]) continue;
+    TENURE_CHECK(cell != context_.home);
     rescued_cells_.emplace(cell, RescuedCell{make_cell_state_(cell), now});
     ++unproven;
   }

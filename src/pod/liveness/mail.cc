@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace tenure::pod {
 namespace {
 
@@ -46,6 +48,7 @@ void Mail::send(ByteView message) {
   if (written_ % kLap + size >= kLap) written_ += kLap - written_ % kLap;
   put_fixed(letter, checksum(message, context_.incarnation + written_));
 
+  TENURE_CHECK(written_ % kLap + size < kLap);
   const memory::Address to{{}, memory::Region::kMail, written_ % kLap};
   recent_.push_back({context_.now(), {to, std::move(letter)}});
   for (const ServerId memory : carriers_) post(memory, recent_.back());
@@ -71,6 +74,7 @@ void Mail::collect(ServerId memory, uint32_t place, ServerId sender, uint64_t li
   }
   if (written <= cursor.read) return;
   const uint64_t from = std::max(std::exchange(cursor.read, written), written - written % kLap);
+  TENURE_CHECK(place < memory::kPlaces && from % kLap + (written - from) < kLap);
   const memory::Read read{{{}, memory::Region::kMail, place * kLap + from % kLap},
                           static_cast<uint32_t>(written - from)};
   memories_.post(memory, Memories::kBoardLane, read, lifetime_.watch(),

@@ -1,5 +1,6 @@
 #include "pod/liveness/prober.h"
 
+#include "base/check.h"
 #include "base/random.h"
 
 namespace tenure::pod {
@@ -22,6 +23,7 @@ void Prober::beat() {
 }
 
 void Prober::probe(ServerId process) {
+  TENURE_CHECK(process.value < peers_.size() && sent_in_beat_ <= kMostProbesInBeat);
   Peer& peer = peers_[process.value];
   if (process == self_ || peer.probed_in == beat_ || sent_in_beat_ == kMostProbesInBeat) return;
   const Instant now = clock_.now();

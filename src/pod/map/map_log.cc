@@ -1,5 +1,6 @@
 #include "pod/map/map_log.h"
 
+#include "base/check.h"
 #include "consensus/tail.h"
 #include "pod/leading/log_settings.h"
 #include "pod/leading/recovery.h"
@@ -176,6 +177,7 @@ void MapLog::consider() {
 }
 
 void MapLog::conclude(Verdict verdict, std::string detail) {
+  TENURE_CHECK(!proposals_.empty());
   const MapProposal proposal = std::move(proposals_.front().first);
   proposals_.pop_front();
   read_index_.reset();
@@ -214,7 +216,9 @@ void MapLog::write_off() {
   PodMap map = newest().map();
   // Above any that was lost, for the same reason as the ballot is.
   map.version = std::max(map.version + 1, consensus::round_of(leader_->ballot()));
-  logged_ = *context_.layout.with(std::move(map));
+  Result<Layout> restarted = context_.layout.with(std::move(map));
+  TENURE_CHECK(restarted.has_value());
+  logged_ = *std::move(restarted);
 }
 
 }  // namespace tenure::pod

@@ -1,5 +1,6 @@
 #include "pod/map/reconciler.h"
 
+#include "base/check.h"
 #include "pod/map/changes.h"
 
 #include "pod/record_format.h"
@@ -38,6 +39,7 @@ void Reconciler::look_at(const PendingChange& pending) {
     if (context_.now() < pending.judge_by && !std::ranges::all_of(status.groups, is_led)) {
       return to_look_at_.push_back(pending);
     }
+    TENURE_CHECK(looking_ > 0);
     --looking_;
     begin(pending, std::move(status));
   };
@@ -77,6 +79,7 @@ bool Reconciler::is_in_charge() const {
 }
 
 void Reconciler::carry_on_with(PodStatus status, std::vector<ServerId> lost_spares) {
+  TENURE_CHECK(busy_);
   const auto rest = [this](const Changed& = {}) {
     busy_ = false;
     look_after_ = context_.now() + context_.tuning.timeout;
