@@ -42,6 +42,29 @@ It does not refuse it at once, since a copy of the query could win after the ser
   answer now also says whether the shard has a set, and if so the proposal is passed on after all.
 - Neither call counts against the allowance of reads or proposals. After a death, writes on the data path wait for them, and that is when the pod is busiest.
 
+## When a recovery takes changes back
+
+The last records are gone, so nothing in the pod knows which sets changed. Even a shard with no set may have had one. On real processes, the block device then served a copy that had missed a write.
+
+| Option | Verdict |
+|---|---|
+| Name no primary for the group's shards until an operator says so | No. It stops every shard of a pod that keeps no sets, and the operator knows no more than the pod |
+| Mark each shard as in doubt until its set is next changed | No. It is a new field of the checkpoint, with a byte for each shard, to say what the copies already know |
+| **Give the group's last lost epoch with each answer** | Chosen. The table has it already. A copy whose version has a later epoch proves that the doubt was settled |
+
+With no set to go by, a tie between restarted copies cannot be broken: one may have a write's version without its bytes. So they are compared, and the volume waits if they differ.
+
+## Why an operator's lists stay in the map
+
+`tenure shards 1=3,4,5` still writes the whole map. That costs about 9 bytes for each list that the map holds, and primaries' sets add nothing to it. I looked at sending the command to the groups' logs, and deleting the map's lists. It is not simpler.
+
+- `Change` adds shards and sets their candidates in one decision, with one verdict. Through the logs it would be one decision for each group, some of which may be unavailable, and an added shard could get a primary with no copy before its list arrived.
+- `Change` is safe to repeat at any time. A set is changed only from its present version, so the process would have to read and retry, and a late repeat could overrule a primary.
+- Version 0 is how the command knows that no primary keeps the list, and so that it needs no `--force`. The log would need a further mark for that.
+- Maps and backups that hold lists must still be read, so the old way could not be deleted.
+
+A tool that changes many lists often can use the logs already: `SetCandidates` with `force` costs the same few bytes as a primary's change.
+
 ## Figures
 
 `build/benchmarks/drop_candidates` on an idle 32-core VM, six seeds: 100,000 drops took 22 to 42 ms. The first version met the target, and I did not

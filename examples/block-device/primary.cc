@@ -73,6 +73,12 @@ bool Primary::take_over(Clock::duration patience) {
   candidates_version_ = listed.version();
 
   copies_ = fence(token_, volume_.homes, members, patience);
+  const auto is_since_loss = [&](const Peer& copy) {
+    return copy.reply.header.version.epoch > listed.lost_through();
+  };
+  if (listed.lost_through() != 0 && std::ranges::none_of(copies_, is_since_loss)) {
+    return take_over_in_doubt();
+  }
   // One member that has run all along has every acknowledged write. Of those that restarted any may
   // have old files, so without such a one it takes them all to find the newest.
   const auto rank = [](const Peer& copy) {
@@ -99,6 +105,38 @@ bool Primary::take_over(Clock::duration patience) {
   if (!publish()) return false;
   // From here on they outrank any copy that was left out, whatever more it holds.
   return write(0, "", {token_, newest.writes});
+}
+
+// The pod has been recovered or restored, and may have forgotten which copies were dropped or
+// added.
+bool Primary::take_over_in_doubt() {
+  if (copies_.size() < volume_.homes.size()) {
+    return give_up("the pod may have forgotten which copies are in sync: waiting for all of them");
+  }
+  const auto rank = [](const Peer& copy) {
+    return std::pair(copy.reply.header.version, !copy.reply.header.restarted);
+  };
+  const auto best = rank(*std::ranges::max_element(copies_, {}, rank));
+  std::erase_if(copies_, [&](const Peer& copy) { return rank(copy) != best; });
+  for (Peer& copy : copies_) copy.in_sync = true;
+  const auto [newest, ran_all_along] = best;
+  if (!ran_all_along && !are_copies_equal()) {
+    return give_up("copies of one version differ: remove the file of any that had been dropped");
+  }
+  return publish() && write(0, "", {token_, newest.writes});
+}
+
+bool Primary::are_copies_equal() {
+  const size_t count = copies_.size();
+  const auto agrees = [&](const Peer& copy) { return copy.reply.data == copies_[0].reply.data; };
+  for (uint64_t offset = 0; offset < volume_.bytes; offset += kMostBytes) {
+    const uint32_t length = std::min<uint64_t>(kMostBytes, volume_.bytes - offset);
+    Message digest{{.kind = Kind::kDigest, .offset = offset, .length = length}};
+    exchange(
+        token_, copies_, [&](const Peer&) { return digest; }, config_.copy_timeout);
+    if (copies_.size() < count || !std::ranges::all_of(copies_, agrees)) return false;
+  }
+  return true;
 }
 
 // The other copies are asked too, for no bytes. A later primary would have fenced one of them.

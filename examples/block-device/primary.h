@@ -44,6 +44,8 @@ class Primary {
 
   bool in_charge();
   bool take_over(Clock::duration patience);
+  bool take_over_in_doubt();
+  bool are_copies_equal();
   std::optional<std::string> read(uint64_t offset, uint32_t length);
   bool write(uint64_t offset, const std::string& data, Version version);
   bool refill(uint64_t offset, uint32_t length);

@@ -46,11 +46,9 @@ client::Reply<Needs> find_needs(client::Client& client) {
 }
 
 // If the clocks were once ahead, the groups that still run show how far the lost one may have come.
-client::Reply<v1::RecoverRequest> draft_request(client::Client& client, const Flags& flags) {
-  const auto status = client.status();
-  if (!status) return tl::unexpected(status.error());
+v1::RecoverRequest draft_request(const v1::StatusResponse& pod, const Flags& flags) {
   uint64_t newest = flags.after_epoch.value_or(0);
-  for (const auto& group : status->groups()) {
+  for (const auto& group : pod.groups()) {
     if (group.sealed()) newest = std::max(newest, group.settled_epoch());
   }
   v1::RecoverRequest request;
@@ -72,7 +70,21 @@ grpc::Status ask(client::Client& client, const std::vector<uint32_t>& groups,
   return grpc::Status::OK;
 }
 
-void print(const Recoveries& recoveries, bool json) {
+void print_doubt(const Recoveries& recoveries, uint32_t groups_in_pod) {
+  std::vector<uint32_t> groups;
+  for (const auto& [group, recovery] : recoveries) {
+    if (recovery.possible() || recovery.done()) groups.push_back(group);
+  }
+  if (groups.empty()) return;
+  fmt::print(
+      "\nChanges of candidates are lost with those epochs. That puts in doubt every shard whose\n"
+      "number, modulo {}, is among {}: a copy that was dropped may be named again. Where "
+      "primaries\n"
+      "keep the candidates, they must compare all copies of those shards before they serve.\n",
+      groups_in_pod, ranges(groups));
+}
+
+void print(const Recoveries& recoveries, uint32_t groups_in_pod, bool json) {
   Json objects = Json::array();
   for (const auto& [group, recovery] : recoveries) {
     objects.emplace_back(to_json(recovery))["group"] = group;
@@ -89,7 +101,7 @@ void print(const Recoveries& recoveries, bool json) {
     }
     if (!recovery.detail().empty()) fmt::print("  {}\n", recovery.detail());
   }
-  if (json) print_json(objects);
+  json ? print_json(objects) : print_doubt(recoveries, groups_in_pod);
 }
 
 bool operator_consents() {
@@ -121,10 +133,11 @@ Exit offer_vouch(const Recoveries& recoveries, const std::vector<uint32_t>& heir
 }
 
 Exit recover(const std::vector<uint32_t>& groups, const Flags& flags, Target target) {
-  auto request = draft_request(target.client, flags);
-  if (!request) return complain(request.error());
+  const auto pod = target.client.status();
+  if (!pod) return complain(pod.error());
+  v1::RecoverRequest request = draft_request(*pod, flags);
   Recoveries recoveries;
-  grpc::Status status = ask(target.client, groups, *request, recoveries);
+  grpc::Status status = ask(target.client, groups, request, recoveries);
   if (!status.ok()) return complain(status);
   std::set<uint32_t> heirs;
   std::vector<uint32_t> possible;
@@ -135,7 +148,7 @@ Exit recover(const std::vector<uint32_t>& groups, const Flags& flags, Target tar
   }
 
   if (!flags.confirmed) {
-    print(recoveries, target.json);
+    print(recoveries, pod->groups_size(), target.json);
     // What costs nothing comes first. The other groups wait for the next run.
     if (!heirs.empty()) {
       const Exit exit = offer_vouch(recoveries, {heirs.begin(), heirs.end()}, flags, target);
@@ -146,9 +159,9 @@ Exit recover(const std::vector<uint32_t>& groups, const Flags& flags, Target tar
       return complain(Exit::kFailed, "nothing has changed; --confirm gives those epochs up");
     }
   }
-  request->set_confirmed(true);
-  status = ask(target.client, possible, *request, recoveries);
-  print(recoveries, target.json);
+  request.set_confirmed(true);
+  status = ask(target.client, possible, request, recoveries);
+  print(recoveries, pod->groups_size(), target.json);
   if (!status.ok()) return complain(status);
   if (!heirs.empty()) return offer_vouch(recoveries, {heirs.begin(), heirs.end()}, flags, target);
   const auto done = [](const auto& entry) { return entry.second.done(); };

@@ -85,8 +85,14 @@ struct GetCandidatesCall {
   Instant deadline = kNever;
 };
 
-// Empty for a shard whose group is unavailable. With version 0 the servers are the pod map's.
-using CandidateSets = std::vector<std::optional<ownership::CandidateSet>>;
+// With version 0 the servers are the pod map's.
+struct CandidatesAnswer : ownership::CandidateSet {
+  Epoch lost_through;  // Not 0: the group's last loss, which may have taken changes of the set.
+  TENURE_FIELDS(version, servers, lost_through)
+};
+
+// Empty for a shard whose group is unavailable.
+using CandidateSets = std::vector<std::optional<CandidatesAnswer>>;
 
 struct SetCandidatesCall {
   struct Entry {

@@ -29,6 +29,7 @@ endfunction()
 daemon_without(fence copy.cc "connection != obeyed_" "false")
 daemon_without(in-sync primary.cc "in_sync() == before || publish()" "true")
 daemon_without(distrust primary.cc " && !copy.reply.header.restarted" "")
+daemon_without(doubt primary.cc "listed.lost_through() != 0" "false")
 
 tenure_pytests(block)
 # They need more than the programs, so they wait until all is built.

@@ -38,7 +38,7 @@ def test_failovers_follow_the_set_in_its_order_and_never_leave_it(pod, client):
     primary, token = holder(client)
     servers = [primary, *strangers_to(pod, client)[2:0:-1]]
     assert change(client, primary, servers, token, 0) == (Verdict.DECIDED, 1)
-    assert client.candidate_sets([SHARD]) == {SHARD: (servers, 1)}
+    assert client.candidate_sets([SHARD]) == {SHARD: (servers, 1, 0)}
     # After an exit the second might not be eligible, if the third were heard from first.
     pod.processes[primary].pause()
     awaits_holder(client, servers[1])

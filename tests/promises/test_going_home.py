@@ -111,8 +111,10 @@ def test_a_backup_has_the_sets(make_pod, tmp_path):
     pod.down()
     restored = LocalPod(tmp_path / "restored")
     try:
-        tenure("restore", tmp_path / "backup", "--dir", restored.dir)
+        told = tenure("restore", tmp_path / "backup", "--dir", restored.dir).stdout
         restored.up()
         assert candidates(restored, 7) == [primary]
+        [listed] = restored.call("GetCandidates", pb.GetCandidatesRequest(shards=[7])).candidates
+        assert f"goes on at epoch {listed.lost_through + 1}." in told and "in doubt" in told
     finally:
         restored.destroy()

@@ -107,7 +107,7 @@ class Client:
         request = pb.GetCandidatesRequest(shards=shards, partial=True)
         response = self._call("GetCandidates", request, pb.GetCandidatesResponse)
         return {
-            shard: Candidates(list(candidates.servers), candidates.version)
+            shard: Candidates(list(candidates.servers), candidates.version, candidates.lost_through)
             for shard, candidates in zip(request.shards, response.candidates, strict=True)
             if not candidates.unavailable
         }

@@ -63,6 +63,8 @@ class Candidates(NamedTuple):
 
     servers: list[int]  # In order of preference. Empty: any server.
     version: int  # How often set_candidates has changed them.
+    # Not 0: changes up to this epoch may be lost. Unless a later primary has, compare every copy.
+    lost_through: int = 0
 
 
 class NewCandidates(NamedTuple):

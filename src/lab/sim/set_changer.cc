@@ -50,6 +50,10 @@ void SetChanger::get(Process& via, uint32_t shard, std::function<void(CandidateS
     const auto take = [=, this, before = told_of(shard)](pod::CandidateSets sets) {
       if (!sets.at(0)) return;
       check_version(shard, sets[0]->version, before);
+      if (sets[0]->lost_through < before.lost_through) {
+        harness_.fail("recovery", "shard {}'s candidates hide the loss through epoch {}", shard,
+                      before.lost_through);
+      }
       if (sets[0]->version > 0) auditor_.check_reported(shard, *sets[0]);
       done(*sets[0]);
     };

@@ -188,11 +188,12 @@ CandidateSets sets_of(const Layout& layout, GroupId group, const ownership::Tabl
                       const GetSetsRequest& get) {
   CandidateSets sets;
   sets.reserve(get.indexes.size());
+  const Epoch lost_through = table.last_loss() ? table.last_loss()->lost_through : Epoch(0);
   for (const uint32_t index : get.indexes) {
     const auto list =
         candidates_of(table, index, layout.candidates(), layout.shard_at(group, index));
     sets.emplace_back(
-        ownership::CandidateSet{table.set_of(index).version, {list.begin(), list.end()}});
+        CandidatesAnswer{{table.set_of(index).version, {list.begin(), list.end()}}, lost_through});
   }
   return sets;
 }

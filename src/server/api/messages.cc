@@ -328,6 +328,7 @@ v1::GetCandidatesResponse to_message(const pod::CandidateSets& sets) {
     candidates.set_unavailable(!set);
     if (!set) continue;
     candidates.set_version(set->version);
+    candidates.set_lost_through(set->lost_through.value);
     for (const ServerId server : set->servers) candidates.add_servers(server.value);
   }
   return out;

@@ -1,0 +1,89 @@
+"""A recovery of the pod takes back changes of the candidates, and still no read is stale."""
+
+import time
+
+import pytest
+from local_pod import eventually
+from rig import BUILD, DATA_START, DONE, TIMEOUT_MS, Register, Rig, WrongData, number_in
+
+HOMES = DROPPED, *KEPT = [1, 2, 3]
+VOLUME = 0
+FAILOVER_S = 3 * TIMEOUT_MS / 1000
+
+
+@pytest.fixture
+def rig(make_pod, tmp_path):
+    rig = Rig(make_pod(keepalive=True, timeout_ms=TIMEOUT_MS, epoch_ms=50), tmp_path, [HOMES])
+    yield rig
+    rig.stop()
+
+
+def drop_a_copy_and_make_the_pod_forget(rig, program=None):
+    """Afterwards only the daemon of the copy that has missed a write runs, and it is the primary."""
+    pod = rig.pod
+    rig.start(program)
+    register = Register(rig, VOLUME)
+    rig.mend()
+    register.write()
+    pod.becomes_whole()
+    for memory in pod.memories[3:]:
+        memory.kill()
+    rig.freeze(DROPPED)
+    register.write()  # The gateway may send it to that daemon first.
+    register.write()
+    assert DROPPED not in rig.candidates(VOLUME)
+    for act in "pause", "kill":
+        for victim in [rig.daemons[server] for server in KEPT] + pod.processes + pod.memories[:3]:
+            getattr(victim, act)()
+    for memory in pod.memories[:3]:
+        memory.wipe()
+    pod.restart_dead()
+    eventually(lambda: all(g.needs_recovery for g in pod.status().groups), "every group refuses")
+    assert "modulo 5, is among 0-4" in pod.cli("recover", "--confirm").stdout
+    rig.daemons[DROPPED].resume()
+    pod.decided(pod.epoch_now() + 70, [VOLUME])  # The epochs that were given up have to pass.
+    eventually(lambda: rig.primary(VOLUME) == DROPPED, "the copy that was dropped is the primary")
+    return register
+
+
+def check_what_is_answered(rig, register):
+    for _ in range(5):
+        time.sleep(FAILOVER_S / 2)
+        for server in HOMES:
+            kind, _, data = rig.ask(server, VOLUME)
+            if kind == DONE:
+                register.expect(number_in(data))
+
+
+def test_a_copy_whose_removal_the_pod_has_forgotten_is_not_believed(rig):
+    register = drop_a_copy_and_make_the_pod_forget(rig)
+    check_what_is_answered(rig, register)
+    rig.mend()
+    register.check()
+    # The doubt is over, so it no longer takes every copy.
+    rig.daemons[rig.primary(VOLUME)].kill()
+    register.write()
+    register.check()
+
+
+def test_a_daemon_that_has_no_doubt_serves_that_copy(rig):
+    program = BUILD / "tests/block/block-daemon-without-doubt"
+    register = drop_a_copy_and_make_the_pod_forget(rig, program)
+    with pytest.raises(WrongData):
+        eventually(lambda: check_what_is_answered(rig, register), "it serves the old value")
+
+
+def test_copies_in_doubt_that_have_one_version_and_differ_wait_for_an_operator(rig):
+    register = drop_a_copy_and_make_the_pod_forget(rig)
+    rig.daemons[DROPPED].kill()
+    version = rig.file(KEPT[0], VOLUME).read_bytes()[:DATA_START]
+    rig.file(DROPPED, VOLUME).write_bytes(version + rig.contents(DROPPED, VOLUME))
+    for server in HOMES:
+        rig.daemons[server].start()
+    logs = [rig.folder / f"daemon-{server}.log" for server in HOMES]
+    eventually(lambda: any("version differ" in log.read_text() for log in logs), "it asks for help")
+    check_what_is_answered(rig, register)
+    rig.daemons[DROPPED].kill()
+    rig.file(DROPPED, VOLUME).unlink()
+    rig.mend()
+    register.check()
