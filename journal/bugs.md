@@ -198,3 +198,4 @@
 | After a log whose last epoch was forged to 2^64 − 1, a failover went into epoch 0, and no leader could read that record | The same question | No failover follows the furthest epoch |
 | The simulator's oracle called a restart of the map's log wrong for keeping a record that had landed on a majority, of which one died before it acknowledged | Seed 20792 with `--changes`. The oracle knew of that case for groups only | The map's auditor asks the same of the disks |
 | After a recovery or a restore, the block device could serve a copy whose removal the pod had forgotten | Known, and left to the operator. `test_a_daemon_that_has_no_doubt_serves_that_copy` shows it | [Candidates come with the last lost epoch](in-sync-sets.md#when-a-recovery-takes-changes-back) |
+| When every storage daemon of a running pod had been down, the first one back took every shard | Known, and listed as not promised | [Shards with no primary wait for the others](keepalive.md#when-all-have-been-down) |

@@ -43,7 +43,21 @@ A thread that stays stuck costs the shards all the same, after the pod's patienc
 Each process ends its own cold start. One that restarts in a running pod must not begin another, so signs say that it is over. They say so only a timeout later:
 otherwise a leader could hear that before it hears of the last daemons, and leave them out.
 
-The price: a resumed pod places its shards afresh, and forgets where clients had put them. And if every daemon of a running pod is down, the first to return takes all. Waiting then would be a 5 s outage.
+The price: a resumed pod places its shards afresh, and forgets where clients had put them.
+
+## When all have been down
+
+At first a running pod had no such rule, since waiting seemed a 5 s outage. But a bad release of the daemon takes them all down, and the first one back was then given every shard:
+2,304 of 2,304 in the simulator, where its share is 48.
+
+| Option | Verdict |
+|---|---|
+| Begin the cold start again | No. A stall of 60 ms would cost 5 s if one daemon stays away. And a cold process counts every primary as dead, so one that was merely cut off could take their shards |
+| Give the first all shards, and rebalance as the others come | No. It is buried just as it starts, and shards would leave a live server in a pod that has going home turned off |
+| **Only shards that have no primary wait, and for each further daemon no longer than the outage lasted** | Chosen |
+
+Each process judges that alone, and says nothing of it in its sign. It need not: a leader that is wrong takes no shard from anyone. A daemon whose process is dead is not awaited,
+so a lone survivor does not wait at all. The price is that a daemon which returns alone doubles the outage, by at most 5 s, and that daemons which trickle in prolong it, as at a cold start.
 
 ## An old run
 

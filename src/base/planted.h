@@ -41,7 +41,7 @@ enum class Bug {
   kDaemonNeverLate,        // A server keeps its shards though its storage daemon has hung.
   kIgnoreDaemonRestart,    // A daemon that is back before it is missed keeps its tokens.
   kTrustSuspectDaemon,     // Shards go to a server whose daemon hung with their last primary's.
-  kNoColdStart,            // The first daemon to call takes every shard.
+  kNoColdStart,            // The first daemon to call, or to come back, takes every shard.
   kBeginAtNewest,          // A daemon's new run is sent the epoch that its last run may have had,
   kBeginAtFailover,        // or one in which that was sent a failover.
   kOldRunWatchesOn,        // A daemon's old run goes on hearing what the new one does.

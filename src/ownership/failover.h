@@ -15,8 +15,9 @@ struct FailoverInput {
   CandidatesOf candidates;
   // Clients' proposals that wait for an epoch's seal, in the order in which they came.
   std::function<std::vector<std::span<const Assignment>>(Epoch)> proposals;
-  Epoch furthest;     // Nothing is decided beyond it.
-  uint32_t turn = 0;  // As for a Placer.
+  Epoch furthest;               // Nothing is decided beyond it.
+  uint32_t turn = 0;            // As for a Placer.
+  bool fills_vacancies = true;  // Otherwise a shard that has no primary waits.
 };
 
 // A new epoch for each shard whose primary in force is dead, has restarted or is none, and that has

@@ -16,6 +16,7 @@ struct SealInput {
   bool check_candidates = false;
   std::span<const uint32_t> incarnations;  // By server. 0, or left out: unknown.
   std::span<const Assignment> moves_home;
+  bool fills_vacancies = true;  // Otherwise only a proposal gives a primary to a shard with none.
 };
 
 // For each shard that is still open: the first proposal that names a live primary; otherwise its

@@ -199,7 +199,7 @@ Instant Node::Parts::spread_news(bool leads) {
 
 void Node::Parts::review() {
   const DaemonMonitor::News of_daemons = daemons.review();
-  if (of_daemons.has_cold_start_changed) membership.touch();
+  if (of_daemons.has_wait_ended) membership.touch();
   if (of_daemons.sign) {
     membership.issue(*of_daemons.sign);
     gossip.tell_own_cell();

@@ -16,6 +16,12 @@ TEST_F(UnguardedDaemons, WithNoColdStartTheFirstTakesEveryShard) {
   EXPECT_GT(start_daemons_one_by_one(), kServers * kServers / 4);
 }
 
+TEST_F(UnguardedDaemons, WithNoWaitAfterAnOutageTheFirstTakesEveryShard) {
+  planted_bug = Bug::kNoColdStart;
+  harness_.scheduler.run_for(1s);
+  EXPECT_EQ(start_daemons_one_by_one(/*outage=*/1s), kServers * kServers);
+}
+
 TEST_F(UnguardedDaemons, WithNoSuspicionShardsGoToDaemonsThatHaveHungToo) {
   planted_bug = Bug::kTrustSuspectDaemon;
   simulation_.start_stopwatch().hold_to(std::nullopt);

@@ -47,9 +47,14 @@ class Daemons : public testing::Test {
     return moves;
   }
 
-  // Returns the most shards that any server has afterwards.
-  uint32_t start_daemons_one_by_one() {
+  void stop_daemons_for(Duration outage) {
     for (Daemon& daemon : pod_.daemons) daemon.stop(Trouble::kDaemonsExit);
+    harness_.scheduler.run_for(outage);
+  }
+
+  // Returns the most shards that any server has afterwards.
+  uint32_t start_daemons_one_by_one(Duration outage = {}) {
+    stop_daemons_for(outage);
     for (Daemon& daemon : pod_.daemons) {
       harness_.scheduler.run_for(150ms);
       daemon.undo(Trouble::kDaemonsExit);

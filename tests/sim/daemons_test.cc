@@ -16,6 +16,36 @@ TEST_F(Daemons, AColdStartSharesTheShardsOutHoweverSlowlyTheDaemonsCome) {
   EXPECT_EQ(shares().size(), kServers);
 }
 
+TEST_F(Daemons, SoDoesTheEndOfAnOutageOfThemAll) {
+  harness_.scheduler.run_for(1s);
+  EXPECT_EQ(start_daemons_one_by_one(/*outage=*/1s), kServers);
+  EXPECT_EQ(shares().size(), kServers);
+}
+
+TEST_F(Daemons, OneThatComesBackAloneWaitsNoLongerThanTheOutageOrAColdStart) {
+  harness_.scheduler.run_for(1s);
+  for (const Duration outage : {500ms, 8000ms}) {
+    stop_daemons_for(outage);
+    pod_.daemon(ServerId(20)).undo(Trouble::kDaemonsExit);
+    const Duration wait = std::min(outage, harness_.plan.tuning.cold_start);
+    harness_.scheduler.run_for(wait / 2);
+    EXPECT_EQ(shares()[ownership::kNoPrimary], kServers * kServers);
+    harness_.scheduler.run_for(wait / 2 + harness_.plan.tuning.timeout);
+    EXPECT_EQ(shares()[20], kServers * kServers);
+  }
+}
+
+TEST_F(Daemons, NobodyWaitsForTheDaemonOfAProcessThatIsDead) {
+  harness_.scheduler.run_for(1s);
+  for (Process& process : pod_.processes) {
+    if (process.id() != ServerId(20)) process.crash();
+  }
+  stop_daemons_for(2s);
+  pod_.daemon(ServerId(20)).undo(Trouble::kDaemonsExit);
+  harness_.scheduler.run_for(harness_.plan.tuning.timeout);
+  EXPECT_EQ(shares()[20], kServers * kServers);
+}
+
 TEST_F(Daemons, AProcessThatRestartsHasNoColdStartOfItsOwn) {
   pod_.daemon(ServerId(47)).stop(Trouble::kDaemonsExit);
   harness_.scheduler.run_for(harness_.plan.tuning.cold_start);

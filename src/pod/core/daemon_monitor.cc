@@ -54,9 +54,11 @@ DaemonMonitor::News DaemonMonitor::review() {
   if (own_.is_calling() && now >= late_at()) own_.state = State::kLate;
   // By then the others have had the same news as this process, and will not act on half of it.
   own_.is_past_cold_start = warm_since_ <= now - tuning_.timeout;
-  News news{.has_cold_start_changed = is_cold() && is_cold_start_over()};
+  const bool ends_cold_start = is_cold() && is_cold_start_over();
+  if (ends_cold_start) warm_since_ = now;
+  const bool ends_outage = !is_cold() && has_outage_ended();
+  News news{.has_wait_ended = ends_cold_start || ends_outage};
   if (own_ != membership_.own().daemon) news.sign = own_;
-  if (news.has_cold_start_changed) warm_since_ = now;
   return news;
 }
 
@@ -76,6 +78,22 @@ bool DaemonMonitor::is_cold_start_over() {
     cold_until_ = now + tuning_.cold_start;
   if (have_called == 0) cold_until_ = kNever;
   return !is_any_awaited;
+}
+
+bool DaemonMonitor::has_outage_ended() {
+  if (planted(Bug::kNoColdStart)) return false;
+  if (std::exchange(counted_under_, membership_.version()) != membership_.version()) {
+    count_ = {};
+    for (ServerId id; id.value < layout_.servers(); ++id) {
+      if (membership_.is_dead(id)) continue;
+      const bool is_calling = membership_.report_of(id).sign.daemon.is_calling();
+      count_.calling += is_calling;
+      count_.absent += !is_calling && layout_.is_serving(id);
+    }
+  }
+  const bool was_on = outage_.is_on();
+  outage_.note(count_, clock_.now());
+  return was_on && !outage_.is_on();
 }
 
 Instant DaemonMonitor::due() const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "pod/calls.h"
+#include "pod/core/daemon_outage.h"
 #include "pod/core/daemon_runs.h"
 #include "pod/core/membership.h"
 
@@ -25,7 +26,7 @@ class DaemonMonitor {
   void note_silence() { is_silent_ = true; }
   struct News {
     std::optional<DaemonSign> sign;  // If the process's sign of life says something else.
-    bool has_cold_start_changed = false;
+    bool has_wait_ended = false;     // That of a cold start, or of an outage.
   };
   News review();
   Instant due() const;
@@ -35,12 +36,14 @@ class DaemonMonitor {
   // Changes when its process or its daemon restarts. 0: unknown.
   uint32_t incarnation_of(ServerId server) const;
   bool is_cold() const { return tuning_.keepalive && warm_since_ == kNever; }
+  bool is_in_outage() const { return outage_.is_on(); }
 
  private:
   using State = DaemonSign::State;
 
   Instant late_at() const;
   bool is_cold_start_over();
+  bool has_outage_ended();
 
   const Layout& layout_;
   const Tuning& tuning_;
@@ -58,6 +61,10 @@ class DaemonMonitor {
   uint32_t have_called_ = 0;
   Instant cold_until_ = kNever;
   Instant warm_since_ = kNever;
+
+  DaemonOutage outage_{tuning_.cold_start};
+  DaemonOutage::Count count_;
+  std::optional<uint64_t> counted_under_;  // A version of the membership view.
 };
 
 }  // namespace tenure::pod

@@ -3,6 +3,8 @@
 namespace tenure::pod {
 
 const Eligibility::View& Eligibility::view() {
+  const bool fills = !daemons_.is_in_outage();
+  view_.changes += !std::exchange(view_.fills_vacancies, fills) && fills;
   if (std::exchange(membership_seen_, membership_.version()) == membership_.version()) return view_;
   view_.lives.resize(layout_.servers(), Life::kDoubtful);
   if (tuning_.fails_over_early) view_.incarnations.resize(layout_.servers());

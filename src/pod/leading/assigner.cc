@@ -33,6 +33,7 @@ ownership::Seal Assigner::seal(Epoch epoch, Proposals proposals) {
   ownership::SealInput input = input_for(epoch, std::move(proposals), servers.lives);
   input.incarnations = servers.incarnations;
   input.moves_home = moves_home;
+  input.fills_vacancies = servers.fills_vacancies;
   sealed_by_map_ = context_.layout.map().version;
   effort_ += table_.values().size();
   return make_seal(table_, input);
@@ -53,7 +54,8 @@ ownership::Failovers Assigner::failovers(std::function<Proposals(Epoch)> proposa
                                  .candidates = candidates(),
                                  .proposals = std::move(proposals),
                                  .furthest = furthest,
-                                 .turn = group_.value});
+                                 .turn = group_.value,
+                                 .fills_vacancies = servers.fills_vacancies});
 }
 
 // A failover is a condition and not an event: a seal or a new map can bring one about, as a verdict
