@@ -185,7 +185,7 @@
 | A process that was told of its own exit denied it, was corrected, and denied it again, without end | The fuzzer of a whole process | A reply gets no answer |
 | Promise 4: a lone process whose own cell's memories had died left a rescued cell to its dead rescuer for ever. It could read no board, so it never condemned that one | One seed of `--changes` in 12,000, by a message that outlived its sender. Lone survivors were otherwise new processes, which know of no rescuer | Such a process defers to no rescuer that ignores its probes |
 | `--changes` wanted a move finished while its group rightly waited an hour for an absent disk | Two seeds in 9,000. The fault was the check's | The simulated operator ends that wait, and the move must still finish |
-| A memory host that was killed just after its first move to the archive, and started again without `archive_dir`, crashed at the first read of that history | `test_archived_history_is_read_refilled_and_backed_up_after_crashes_in_moves`, on a loaded machine. The moment is a few milliseconds wide, and no test aims at it | A move that only the witness knows of counts too |
+| A memory host that was killed just after its first move to the archive, and started again without `archive_dir`, crashed at the first read of that history | `test_archived_history_is_read_refilled_and_backed_up_after_crashes_in_moves`, on a loaded machine. The moment is a few milliseconds wide. `Archived.AFirstMoveThatOnlyTheWitnessKnowsOfCountsThoughArchiveDirIsGone` now aims at it | A move that only the witness knows of counts too |
 | A volume of the block device hung for ever with everything alive. Its primary's process had restarted quickly, the daemon's watch came back after the renewing failover had settled, and so the pod refused its token from then on | `tests/outside/volumes.py`, in its first six seconds. The example's own test never restarted a process quickly under a daemon that lived | Each takeover uses the newest epoch of the tenure, and the documents tell every primary to |
 | The block device lost an acknowledged write if every copy in sync restarted, and a dropped copy had that write's version without its bytes, as a power cut can leave it | Reading, and then a staged test | A candidate wins a tie |
 | A recovery could decide epochs again. If the clocks had leapt ahead and back, and the seal that leapt was the last record, a surviving memory held the proof and nobody looked: a record's mark is from before its own entry | `test_a_log_that_was_ahead_is_recovered_from_beyond_all_that_it_had_settled`, on two busy cores. The simulator's scripts had let seconds pass after the leap | The newest record's own seal counts |
@@ -199,3 +199,4 @@
 | The simulator's oracle called a restart of the map's log wrong for keeping a record that had landed on a majority, of which one died before it acknowledged | Seed 20792 with `--changes`. The oracle knew of that case for groups only | The map's auditor asks the same of the disks |
 | After a recovery or a restore, the block device could serve a copy whose removal the pod had forgotten | Known, and left to the operator. `test_a_daemon_that_has_no_doubt_serves_that_copy` shows it | [Candidates come with the last lost epoch](in-sync-sets.md#when-a-recovery-takes-changes-back) |
 | When every storage daemon of a running pod had been down, the first one back took every shard | Known, and listed as not promised | [Shards with no primary wait for the others](keepalive.md#when-all-have-been-down) |
+| The bench counted 42,184 needless failovers after power cuts on 16 machines, with no verdict in any log | The waves came a `failback_after_ms` after each resumption. The first suspect, the renewal of restarted servers' tokens, was innocent. The fault was the bench's | It had since learnt to count going home apart. `test_after_a_power_cut_neither_new_tokens_nor_going_home_are_needless` holds it to that |

@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 import tenure_pb2 as pb
-from local_pod import TENURE, eventually, tenure
+from local_pod import SLOW_TO_SUSPECT, TENURE, eventually, tenure
 
 SMALL = """
 seconds = {seconds}
@@ -109,6 +109,22 @@ def test_a_record_of_the_faults_tells_needed_failovers_from_needless_ones(make_p
     assert 0 < report["failover_ms"]["max"] <= report["failover_at_tick_ms"]["max"]
     assert 0 < report["needless_failovers"] < report["shards_failed_over"]
     assert report["timeout_ms"] > report["heartbeat_ms"] > 0
+
+
+def test_after_a_power_cut_neither_new_tokens_nor_going_home_are_needless(make_pod, tmp_path):
+    pod = make_pod(candidates=2, durability="disk", failback_after_ms=2000, **SLOW_TO_SUSPECT)
+    out, record = tmp_path / "out.json", tmp_path / "faults.txt"
+    os.mkfifo(record)
+    flags = "--pod", pod.dir / "pod.json", "--faults", record, "--json", out
+    bench = start_bench(scenario(tmp_path, 12), *flags, "--set=pod.durability=disk")
+    began = time.time()
+    pod.cut_power()
+    pod.restart_dead()
+    record.write_text(f"{began} {time.time()} 0,1,2,3,4 power server\n")
+    assert bench.communicate() and bench.returncode == 0
+    report = json.loads(out.read_text())
+    assert report["shards_failed_over"] > 0 and report["shards_gone_home"] > 0
+    assert report["needless_failovers"] == 0
 
 
 def test_a_pod_that_stops_for_good_with_no_fault_on_record_is_a_violation(pod, tmp_path):

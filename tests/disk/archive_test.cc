@@ -175,6 +175,36 @@ TEST_F(Archived, ACrashOrAPowerCutAtAnySyncOfAMoveLosesNothing) {
   }
 }
 
+TEST_F(Archived, AFirstMoveThatOnlyTheWitnessKnowsOfCountsThoughArchiveDirIsGone) {
+  const Address moved{kSpace, Region::kLog, 0};
+  const pid_t child = fork();
+  if (child == 0) {
+    std::atomic<bool> is_open = false;
+    std::atomic<bool> is_journal_stuck = false;
+    before_sync = [&](const fs::path& path) {
+      if (is_partial(path)) is_journal_stuck.wait(false);
+      if (!is_open || path != journal()) return true;
+      is_journal_stuck = true;
+      is_journal_stuck.notify_all();
+      for (;;) pause();
+    };
+    open(Durability::kDisk);
+    is_open = true;
+    write_until([&] { return store->prepare(moved, 10) != Access::kDone; });
+    raise(SIGKILL);
+  }
+  waitpid(child, nullptr, 0);
+
+  const fs::path archive = std::exchange(site.archive, {});
+  EXPECT_EQ(restart(), Origin::kKept);
+  EXPECT_EQ(read(moved, 10), "the read failed");
+  EXPECT_THAT(store->archive_trouble(), HasSubstr("archive_dir is not set"));
+  stop();
+  site.archive = archive;
+  open();
+  EXPECT_TRUE(matches_model());
+}
+
 TEST_F(Archived, AMissingArchiveIsNeitherTakenForEmptyNorMadeAgain) {
   open();
   move_all();
