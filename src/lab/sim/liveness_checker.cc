@@ -73,7 +73,9 @@ bool LivenessChecker::await_rest(absl::FunctionRef<Complaint()> look) {
   extend_deadline();
   const pod::Tuning& tuning = harness_.plan.tuning;
   // Long enough for the dead to be noticed, and then to lose their shards.
-  const Duration rest = 2 * tuning.timeout + 2 * harness_.plan.shape.epoch;
+  Duration rest = 2 * tuning.timeout + 2 * harness_.plan.shape.epoch;
+  // There nothing complains of shards that wait for a daemon which never calls.
+  if (tuning.keepalive && !tuning.fails_over_early) rest += tuning.cold_start;
   Instant quiet_since = harness_.now();
   uint64_t ballots = pod_.ballots;
   Complaint last;
