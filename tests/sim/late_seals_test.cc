@@ -79,9 +79,9 @@ TEST(LateSeal, KeepsUpAndLosesNoProposalWhereARecordTakesLongerThanAnEpoch) {
   }
   harness.scheduler.run_for(1s);
   EXPECT_EQ(decisions, expected);
-  // A round trip takes up to two epochs. One may be under way, and the roll call, the early values
-  // and the seal need one each.
-  EXPECT_LE(worst_lag, 4 * 2 + 1);
+  // A round trip takes up to two epochs. One may be under way, and the early values and the seal
+  // need one each.
+  EXPECT_LE(worst_lag, 3 * 2 + 1);
 }
 
 }  // namespace

@@ -11,7 +11,7 @@ namespace tenure::pod {
 // where the old one stopped, with no gap and no repeat. Watches take turns, as many in a step as
 // leave the beats on time. Failovers come while an epoch is awaited, in the same way.
 //
-// Their feeds come from the leaders. But in a large pod those of a single primary come from an
+// Their feeds come from the leaders. But in a large pod those of a single primary come from a
 // fan-out cache, since every server may have such a watch.
 //
 // A watch with a life is of the program that acts as this server. A new run ends the watches of
