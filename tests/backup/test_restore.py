@@ -49,7 +49,8 @@ def churn(pod, moves):
 
 
 def candidates(pod, via=0):
-    return pod.call("GetCandidates", pb.GetCandidatesRequest(shards=pod.shards), via)
+    answer = pod.call("GetCandidates", pb.GetCandidatesRequest(shards=pod.shards), via)
+    return [(list(one.servers), one.version, one.unavailable) for one in answer.candidates]
 
 
 def test_history_reads_the_same_and_the_original_is_never_contradicted(make_pod, restore, file):

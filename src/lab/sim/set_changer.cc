@@ -45,7 +45,7 @@ void SetChanger::act_as(Tenure tenure, uint32_t shard, const CandidateSet& set) 
   }
 }
 
-void SetChanger::get(Process& via, uint32_t shard, std::function<void(CandidateSet)> done) {
+void SetChanger::get(Process& via, uint32_t shard, std::function<void(const CandidateSet&)> done) {
   via.call([=, this](pod::Node& node) {
     const auto take = [=, this, before = told_of(shard)](pod::CandidateSets sets) {
       if (!sets.at(0)) return;

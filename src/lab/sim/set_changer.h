@@ -19,7 +19,7 @@ class SetChanger {
   void stop() { running_ = false; }
 
   // Neither `done` runs if the process dies first, nor the first if the group is unavailable.
-  void get(Process& via, uint32_t shard, std::function<void(ownership::CandidateSet)> done);
+  void get(Process& via, uint32_t shard, std::function<void(const ownership::CandidateSet&)> done);
   void set(Process& via, std::optional<ServerId> primary, Entry entry, Done done = {});
 
  private:
