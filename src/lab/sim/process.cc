@@ -200,6 +200,19 @@ bool Process::release_writes() {
   return any;
 }
 
+void Process::watch(pod::WatchCall request, pod::WatchSink sink, std::function<bool()> is_current,
+                    std::optional<pod::CallId>& stream) {
+  call([this, &stream, request = std::move(request), sink = std::move(sink),
+        is_current = std::move(is_current)](pod::Node& node) {
+    if (!is_current()) return;
+    const auto accepted = node.watch(request, sink);
+    if (!accepted) {
+      return harness_.fail("call", "a watch was rejected: {}", accepted.error().message);
+    }
+    stream = *accepted;
+  });
+}
+
 void Process::send(ServerId process, Bytes message) {
   carry(Traffic::kMessage, process, std::move(message));
 }

@@ -56,6 +56,9 @@ class Process : pod::Network, pod::Observer {
 
   // Each is handled in the next step, and lost if the process dies first.
   void call(Call call) { enqueue(std::move(call)); }
+  // Sets `stream`, unless the caller has moved on by then. A refusal fails the run.
+  void watch(pod::WatchCall request, pod::WatchSink sink, std::function<bool()> is_current,
+             std::optional<pod::CallId>& stream);
   void receive(ServerId from, Bytes message) { enqueue(Message{from, std::move(message)}); }
   void receive(ServerId from, memory::Reply reply) { enqueue(Answer{from, std::move(reply)}); }
 

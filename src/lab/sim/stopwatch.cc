@@ -90,13 +90,7 @@ void Stopwatch::open_watch() {
   sink.lost = [this](GroupId group, Epoch epoch) {
     harness_.fail("promise 3", "epoch {} of group {} is lost", epoch, group);
   };
-  via_->call([this, is_current, call = std::move(call), sink = std::move(sink)](pod::Node& node) {
-    if (!is_current()) return;
-    const auto accepted = node.watch(call, sink);
-    if (!accepted)
-      return harness_.fail("call", "a watch was rejected: {}", accepted.error().message);
-    stream_ = *accepted;
-  });
+  via_->watch(std::move(call), std::move(sink), is_current, stream_);
 }
 
 void Stopwatch::take(const pod::Settled& settled) {

@@ -97,13 +97,7 @@ void Watcher::open(pod::WatchCall call) {
     return has_room();
   };
   sink.lost = [this, is_current](GroupId, Epoch) { met_loss_ |= is_current(); };
-  via_->call([this, is_current, call = std::move(call), sink = std::move(sink)](pod::Node& node) {
-    if (!is_current()) return;
-    const auto accepted = node.watch(call, sink);
-    if (!accepted)
-      return harness_.fail("call", "a watch was rejected: {}", accepted.error().message);
-    stream_ = *accepted;
-  });
+  via_->watch(std::move(call), std::move(sink), is_current, stream_);
 }
 
 bool Watcher::is_well_formed(const pod::Settled& settled) const {
