@@ -12,6 +12,17 @@ import pytest
 ROOT = pathlib.Path(__file__).resolve().parents[2]
 BUILD = pathlib.Path(os.environ["TENURE_BUILD"])
 
+# A busy machine can get a server taken for dead, and a proposal may then rightly lose. It is made
+# again, but only if a verdict has been given since it was last made.
+PROPOSE_AGAIN = """verdicts() { cat pod/servers/*/process.log | grep -c event=verdict || true; }
+tenure() {
+  local seen=0
+  until command tenure "$@"; do
+    [ "$1" = propose ] && [ "$(verdicts)" -gt "$seen" ] || return
+    seen=$(verdicts)
+  done
+}"""
+
 
 def commands_in(document, language="sh"):
     blocks = re.findall(rf"^```{language}\n(.*?)^```", (ROOT / document).read_text(), re.M | re.S)
@@ -25,7 +36,8 @@ def test_every_command_succeeds(document, tmp_path):
     (tmp_path / "build").symlink_to(BUILD)
     (tmp_path / "scenarios").symlink_to(ROOT / "scenarios")
     # This test is itself run by make, so make is only asked whether it knows what to do.
-    script = ["set -ex", f"make() {{ command make -n -C '{ROOT}' \"$@\" >/dev/null; }}", *commands]
+    script = ["set -ex", f"make() {{ command make -n -C '{ROOT}' \"$@\" >/dev/null; }}"]
+    script += [PROPOSE_AGAIN, *commands]
     try:
         subprocess.run(["bash", "-c", "\n".join(script)], cwd=tmp_path, check=True, timeout=600)
     finally:
