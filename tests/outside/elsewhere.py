@@ -25,14 +25,18 @@ from pathlib import Path
 from types import SimpleNamespace
 
 from audit import tally
-from clients import DEADLINE_S, Clients, Load, generate_messages, leave
+from clients import DEADLINE_S, QUIET_SHARDS, Clients, Load, generate_messages, leave
 from evidence import Evidence
+from narrowing import narrow
 from record import DECIDED, Demand, Harm, Outage, Record, Skew
 from rules import check, entries
 from stage import Stage, Stuck
 
 OWN_WATCHERS = 3
 LOOK_PERIOD_S = 0.1
+LOOKS_FOR_A_ROUND = 8  # So many unanswered looks try every server, whatever the pod's size.
+MOVE_PERIOD_S = 0.5
+MOVE_EPOCHS_AHEAD = 5
 RULES_OF_TICKS = ("not_before_the_tick", "few_hops", "refusals_have_cause")
 
 
@@ -51,8 +55,8 @@ class Followers(Clients):
         """
         servers = {self._answered}
         if self._is_unanswered:
-            self._tried = (self._tried + 1) % self.shape.servers
-            servers.add(self._tried)
+            self._tried = (self._tried + 1) % LOOKS_FOR_A_ROUND
+            servers.update(range(self._tried, self.shape.servers, LOOKS_FOR_A_ROUND))
         self._is_unanswered = True
         await asyncio.gather(*map(self._look_at, servers))
 
@@ -61,6 +65,14 @@ class Followers(Clients):
         if call.code == "OK":
             self._answered, self._is_unanswered = server, False
         self.newest = max([self.newest, *(a.epoch for a in call.answers if a.outcome == DECIDED)])
+
+    async def move(self, rng: random.Random) -> None:
+        """Proposes for a shard of every group, since the load alone seldom finds a last process."""
+        shape = self.shape
+        busy = range(shape.shards - QUIET_SHARDS)
+        shards = [rng.choice(busy[group :: shape.groups]) for group in range(shape.groups)]
+        primaries = {shard: rng.choice(sorted(shape.candidates[shard])) for shard in shards}
+        await self.propose(self._answered, self.epoch() + MOVE_EPOCHS_AHEAD, primaries, True)
 
 
 async def observe(messages, description: dict, options: argparse.Namespace):
@@ -72,10 +84,12 @@ async def observe(messages, description: dict, options: argparse.Namespace):
     load = Load(clients, rng, OWN_WATCHERS)
     load.start()
     load.repeat(LOOK_PERIOD_S, clients.look)
-    await asyncio.sleep(options.seconds)
+    load.repeat(MOVE_PERIOD_S, lambda: clients.move(rng))
+    stage = Stage(SimpleNamespace(servers=servers), clients, rng, "disk")
+    async with stage.meanwhile(*narrow(clients, options.seed)):
+        await asyncio.sleep(options.seconds)
     await load.stop()
     with suppress(Stuck):  # The rule `kept` says what could not be read.
-        stage = Stage(SimpleNamespace(servers=servers), clients, rng, "disk")
         await stage.read_back(clients.epoch())
     await clients.close()
     return record, genesis
