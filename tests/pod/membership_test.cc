@@ -76,6 +76,17 @@ TEST_F(MembershipTest, EachDeathIsRememberedOnceWithWhatCameOfIt) {
   EXPECT_EQ(membership.take_death_news().size(), 1);
 }
 
+TEST_F(MembershipTest, StampsThatAWrongClockLeftAheadDateNothingInTheFuture) {
+  const WallTime ahead = clock.time() + 1h;
+  membership.take({p, {ahead, 7}});
+  membership.declare(p, Health::kExited);
+  pass(1s);
+  membership.take({p, {ahead + 1ns, 8}});
+  const Death death = membership.verdicts().newest().at(0);
+  EXPECT_EQ(death.last_sign, death.time);
+  EXPECT_EQ(death.ended, death.time + 1s);
+}
+
 TEST_F(MembershipTest, OnlyTheNewestDeathsAreRememberedButAllAreCounted) {
   for (int i = 0; i < 1000; ++i) {
     pass(60ms);

@@ -15,6 +15,9 @@ Death::Cause cause_of(Health health) {
 
 uint32_t daemon_run_of(const Sign& sign) { return sign.incarnation + sign.daemon.runs; }
 
+// A server's stamps never go back, so they stay ahead long after any clock that was.
+WallTime time_of(const Sign& sign, WallTime now) { return std::min(sign.stamp, now); }
+
 }  // namespace
 
 void VerdictLog::note(const Report& before, const Report& after, WallTime now, size_t servers) {
@@ -30,21 +33,21 @@ void VerdictLog::note_process(const Report& before, const Report& after, WallTim
       before.sign.incarnation != 0 && sign.incarnation != before.sign.incarnation;
   // It restarted more quickly than anyone could miss it.
   if (is_new_run && !was_dead) {
-    verdicts_.push_back(
-        {server, self_, Death::Cause::kExited, before.sign.incarnation, before.sign.stamp, now});
+    verdicts_.push_back({server, self_, Death::Cause::kExited, before.sign.incarnation,
+                         time_of(before.sign, now), now});
   }
   // Silence after a much later sign means that this process has missed a return.
   const bool is_silent_again =
       health != Health::kExited && sign.stamp > before.sign.stamp + timeout_;
   const bool has_returned = is_new_run || (was_dead && (!is_death(health) || is_silent_again));
-  if (has_returned) close(server, false, sign.incarnation, sign.stamp);
+  if (has_returned) close(server, false, sign.incarnation, time_of(sign, now));
   if (!is_death(health) || (was_dead && !has_returned)) return;
 
   // Gossip does not say when a verdict was given. One that is older than this process is dated by
   // its victim's last sign.
   const WallTime due = sign.stamp + (health == Health::kExited ? 0ns : timeout_);
   const bool is_old = judge != self_ && sign.incarnation != 0 && due < began_;
-  open({server, judge, cause_of(health), sign.incarnation, sign.stamp, is_old ? due : now});
+  open({server, judge, cause_of(health), sign.incarnation, time_of(sign, now), is_old ? due : now});
 }
 
 void VerdictLog::note_daemon(ServerId server, const Sign& before, const Sign& after, WallTime now) {
@@ -56,10 +59,10 @@ void VerdictLog::note_daemon(ServerId server, const Sign& before, const Sign& af
     const Cause cause = after.daemon.is_calling()                        ? Cause::kDaemonRestarted
                         : after.daemon.state == DaemonSign::State::kLeft ? Cause::kDaemonLeft
                                                                          : Cause::kDaemonLate;
-    open({server, server, cause, daemon_run_of(before), after.stamp, now});
+    open({server, server, cause, daemon_run_of(before), time_of(after, now), now});
   }
   if (after.daemon.is_calling() && (is_new_run || !before.daemon.is_calling())) {
-    close(server, true, daemon_run_of(after), after.stamp);
+    close(server, true, daemon_run_of(after), time_of(after, now));
   }
 }
 
