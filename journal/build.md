@@ -114,3 +114,47 @@ provoke the race itself. A claim now lists every server, which also brings back 
 | 97e5ce0 | root, in the earlier clone | 2 | | | 696 s | Passed |
 | 481c861 | root, in the earlier clone | 10 | | | About 3.5 minutes | **Failed:** only a link to this section, which was not yet written |
 | 53a3c81 | root, and a user with sudo | 15 each | | | 162 and 165 s | Both passed |
+
+## After early failover
+
+The tests had doubled since they were last run on two cores. We ran them on quiet VMs of two AMD EPYC cores and 8 GiB, first one at a time and then as `make test`.
+
+| At a8bda6b, one at a time | Seconds | Of CPU |
+|---|---|---|
+| The tests on real pods | 1,640 | 870 |
+| The simulator's tests | 258 | 351 |
+| Planted bugs | 110 | 198 |
+| The model | About 190 | About 190 |
+| The rest, with the block device | 180 | 135 |
+
+Two at a time, the tests on real pods take 17 to 19 minutes. Building the other tests and computing, which go on meanwhile, take about as long. So to gain
+much, both would have to shrink.
+
+| Tried | Result |
+|---|---|
+| Three, four or six tests on real pods at once | Four took 9 minutes, with nothing computing beside them. But a pod then waits for a core for longer than its timeout, and all four runs failed, some for no other reason. Dropped |
+| Each planted bug's search begins with the seed that caught it before | Only the ten dear searches have one, and they were 90 of the 110 s. If it no longer catches the bug, the whole search follows. Kept |
+| `sim`, `planted`, `bench-scenarios` and `server-archive` in parts | Nothing on two cores. On many, no test of four minutes is left for all the others to wait for. Kept |
+| Fewer seeds on small machines | Not built. It would save about 100 s of CPU in 2,000, and `make test` is to run every test |
+
+Two cores were worth the time, since they put pauses where 32 never do. They found a recovery that could decide an epoch twice, a `tenure rebalance` that never ended and a
+`tenure vouch` that stopped too soon ([bugs](bugs.md)), and three checks that were wrong:
+
+- A test killed four processes in turn and wanted all shards on the last one before the tick. Some had moved twice by then, and rightly waited. The four now fall silent together.
+- The audit wanted a server that loses one client's value to lose them all. A needless verdict can be undone when only some have gone.
+- The quick start's `tenure propose` lost to a needless failover. The test now makes it again, but only after a new verdict.
+
+| `make test`, after `make build` | Cores | Minutes | Result |
+|---|---|---|---|
+| a8bda6b | 2 | 19 | **Failed:** the four processes, the vouch and the rebalance |
+| 39df92e, four runs | 2 | 20 to 24 | Two passed. **Two failed:** the rebalance, and the audit's rule |
+| f27c121 with the vouch and the audit mended, two runs | 2 | 24 or more | One passed. **One failed:** the quick start's proposal |
+| c808253, as root in a minimal Debian 12 | 8, of a busy machine | 1 to build and 6 | Passed |
+| d3539c7, as a user with sudo there | 8, of a busy machine | 1 to build and 6 | **Failed:** the README's bench, below |
+
+Two more runs on two cores were lost with their VMs. We did not find out why.
+
+The README's bench makes a full pod, whose timeout suits all of the machine's cores. Beside seven other pods and other work it got 2.3 cores of 8, missed every epoch, and left reads unanswered
+for so long that the bench called it a lack of progress. That test now claims more than half of the cores.
+
+`make run` and the block device's demo worked for both users, and for root on two cores too. The demo first had to learn to install Python.
