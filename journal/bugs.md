@@ -202,3 +202,4 @@
 | The bench counted 42,184 needless failovers after power cuts on 16 machines, with no verdict in any log | The waves came a `failback_after_ms` after each resumption. The first suspect, the renewal of restarted servers' tokens, was innocent. The fault was the bench's | It had since learnt to count going home apart. `test_after_a_power_cut_neither_new_tokens_nor_going_home_are_needless` holds it to that |
 | `--kind daemons` wanted primaries before a cold start was over, in pods that fail over at the tick | Seeds 1374 and 2983. The fault was the check's: it waited two timeouts, and the simulated cold start takes three | It allows those pods the cold start's wait, and no more |
 | After a clock had been an hour ahead, `tenure history` said that servers with good clocks had "started 3457.995 s later" | The check on 48 machines. A judge dates an exit by its own clock, and a server's stamps never go back, so they stay ahead for that hour | The list of verdicts dates no sign later than the present. `MembershipTest.StampsThatAWrongClockLeftAheadDateNothingInTheFuture` |
+| A storage daemon of the block device whose table had been ended by another run went on calling `KeepAlive`. Its server was given volumes that it never heard of, and they hung. Two daemons that are started together for one server can do that, since both bind the port before either listens | Reading the new rule about runs for what its loser does next | The daemon exits when its table ends |

@@ -77,6 +77,7 @@ class Daemon {
     const auto alive =
         KeepAlive::start(config_.pod, {.server = server_, .ttl = config_.keepalive_ttl});
     if (!alive) throw std::runtime_error(alive.error());
+    std::thread(&Daemon::exit_when_table_ends, this).detach();
     for (auto& entry : primaries_) {
       std::thread([&primary = entry.second] {
         for (;; std::this_thread::sleep_for(kTendPause)) primary.tend();
@@ -95,6 +96,16 @@ class Daemon {
   }
 
  private:
+  // Otherwise it would go on saying that it is alive, and be given volumes that it never hears of.
+  void exit_when_table_ends() const {
+    grpc::Status why;
+    do {
+      why = table_->wait_for(UINT64_MAX, 1h).error();
+    } while (why.error_code() == grpc::DEADLINE_EXCEEDED);
+    fmt::print(stderr, "block-daemon: its table has ended: {}\n", why.error_message());
+    std::_Exit(2);
+  }
+
   Message serve(const Message& request, uint64_t connection) {
     const Header& asked = request.header;
     if (!copies_.contains(asked.volume)) return {{.kind = Kind::kRefused}};
@@ -111,7 +122,7 @@ class Daemon {
 
   const Config& config_;
   const uint32_t server_;
-  const int listener_;  // First, so that a daemon started twice does not end the other's table.
+  const int listener_;  // First, so that a second start does not end the table of one that runs.
   const std::unique_ptr<Client> pod_;
   const std::unique_ptr<Primaries> table_;
   std::map<uint32_t, Copy> copies_;

@@ -304,6 +304,20 @@ def test_a_primary_whose_table_has_missed_a_new_token_goes_on(rig):
     register.check()
 
 
+def test_a_daemon_whose_table_another_run_has_ended_gives_its_volumes_up(rig):
+    rig.start()
+    register = Register(rig, STAGED)
+    rig.mend()
+    primary = rig.primary(STAGED)
+    watch = rig.pod.call("Watch", pb.WatchRequest(primary=primary, life=1), primary)
+    next(watch)
+    eventually(lambda: rig.primary(STAGED) != primary, "another server takes over")
+    watch.cancel()
+    assert not rig.daemons[primary].running()
+    register.write()
+    register.check()
+
+
 def test_a_dropped_copy_with_a_version_but_not_its_bytes_is_not_believed(rig):
     rig.start()
     register = Register(rig, STAGED)
