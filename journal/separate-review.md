@@ -19,6 +19,24 @@ One more change was read later. A test of the memory host's random traffic faile
 GCC's order. No assertion was touched, and every answer was right in either order. But what had failed was "some write was torn": GCC's traffic tears 3, Clang's none, and 6 of 40 other
 seeds none. So the test had passed by luck. It now runs a second time with longer writes, of which each of 30 seeds tore 7 or more.
 
+## A second reading
+
+The checks that changed after that were read by someone who had written none of them.
+
+| The change | Was the check wrong? | Outcome |
+|---|---|---|
+| Four processes of a test are paused before they are killed | Yes. Killed in turn on two cores, they could move a shard three times, and the third move rightly waits for the tick | It stands. The assertions are the same |
+| The simulator accepts a pod map that a restart of its log has kept | Yes. The record lay on a majority, so it was chosen, though its leader died before it knew | It stands. The oracle looks at the disks, as it does for a group |
+| The audit excused any client's value that stayed behind, if the heir was not among its candidates | Only after a needless verdict. The excuse held always, and with 4 candidates among 48 servers it left almost nothing to compare | **Tightened.** It holds only where `Status` has shown a verdict on that server at that time |
+| The simulator gave a pod that fails over at the tick a cold start's time to place its shards | Only while a daemon is awaited. The time was given to every such run | **Tightened.** It is given only while some daemon or process is down |
+| A proposal in the quick start is made again after a verdict | Yes. A needless verdict can take its instance | It stands. Each repeat needs a further verdict in the logs, so a proposal that always fails still fails the test |
+| A restored pod's candidates are compared field by field | Yes. They now say that they are in doubt | It stands. Another test checks the new field |
+| A planted bug's search begins with a known seed, and long tests run in parts | Neither changes a claim | They stand |
+
+The same reader went through the new assertions for any that a peer, a disk, a clock or an operator could trip, and found none: each such input is judged
+before it gets there. One reply between processes, that to `GetCandidates`, gained a field in a way that older builds cannot read. That was left, since release 0.1.0 has no such call and
+talks to no later one. [The rules for formats](../docs/upgrades.md#for-whoever-changes-a-format) now name the case.
+
 ## Where the wait for a dead memory is kept
 
 It could be written into the log, and would then outlast every process. But that needs a record for each memory that falls silent, and a time that

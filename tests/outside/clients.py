@@ -140,6 +140,10 @@ class Clients:
         ]
         accessors = [len(s.remote_accessors) for s in got.servers]
         self.record.statuses.append(Status(server, self.now(), accessors, groups))
+        self.record.verdicts |= {
+            (verdict.server, (verdict.unix_ns - got.genesis_unix_ns) / 1e9)
+            for verdict in got.verdicts
+        }
         return got
 
     async def watch(self, watch: Watch, servers: list[int], seconds: float, nap_s: float) -> None:

@@ -184,6 +184,7 @@ class Record:
     outages: list[Outage] = field(default_factory=list)
     harms: list[Harm] = field(default_factory=list)
     demands: list[Demand] = field(default_factory=list)
+    verdicts: set[tuple[int, float]] = field(default_factory=set)  # On whom and when, by Status.
     skews: list[Skew] = field(default_factory=list)
     sweeps: list[Sweep] = field(default_factory=list)
     recoveries: list[Recovery] = field(default_factory=list)

@@ -289,8 +289,10 @@ def clients_values_stay(ev: Evidence) -> Breaches:
         lately = tick - ev.shape.tick(MOST_HOPS + 1) - HARM_LINGERS_S
         if any(h.start < end and (h.end or inf) > lately for h in ev.record.harms):
             continue
+        condemned = any(who == before[0] and lately < at < end for who, at in ev.record.verdicts)
         for other in ev.shape.shards_of(shard % ev.shape.groups):
-            if other in ev.shape.narrowed or primary not in ev.shape.candidates[other]:
+            could_follow = other not in ev.shape.narrowed and primary in ev.shape.candidates[other]
+            if condemned and not could_follow:
                 continue
             kept = {ev.value(other, e) for e in range(epoch - MOST_HOPS - 2, epoch + MOST_HOPS + 1)}
             if len(kept) == 1 and (value := kept.pop()) and value[0] == before[0] and value[1] != 0:

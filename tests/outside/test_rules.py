@@ -126,6 +126,10 @@ def neighbours_won():
     return both(calls(*won), watch(20, Settled(20.1, 0, 20, values), *epochs, start=19))
 
 
+def other_cannot_follow(record):
+    record.shape.candidates[1] = {0, 1}
+
+
 def both(*changes):
     return lambda record: [change(record) for change in changes]
 
@@ -138,7 +142,12 @@ AWAY, BACK = Settled(3.6, 0, 4, {0: (2, 0)}), Settled(3.7, 0, 5, {0: (1, 0)})
 WAITING = [3.71 + 0.01 * i for i in range(20)]
 
 DOCTORED = {
-    "clients_values_stay": {"one of a server's two goes home": neighbours_won()},
+    "clients_values_stay": {
+        "one of a server's two goes home": neighbours_won(),
+        "with no verdict, the other's candidates are no excuse": both(
+            neighbours_won(), other_cannot_follow
+        ),
+    },
     "one_value": {
         "a rival is told that it won": calls(call(3.6, 2, (DECIDED, 2, LOST))),
         "a watch leaves out a change": watch(1, EPOCH_1, Settled(3.5, 0, 2, {})),
@@ -396,3 +405,10 @@ def test_a_doctored_record_breaks_its_rule_and_no_other(rule, how):
     record = honest()
     DOCTORED[rule][how](record)
     assert list(check(record)) == [rule]
+
+
+def test_after_a_verdict_a_shard_may_stay_that_could_not_follow():
+    record = honest()
+    both(neighbours_won(), other_cannot_follow)(record)
+    record.verdicts.add((1, 29.9))
+    assert check(record) == {}

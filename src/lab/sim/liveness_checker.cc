@@ -75,7 +75,10 @@ bool LivenessChecker::await_rest(absl::FunctionRef<Complaint()> look) {
   // Long enough for the dead to be noticed, and then to lose their shards.
   Duration rest = 2 * tuning.timeout + 2 * harness_.plan.shape.epoch;
   // There nothing complains of shards that wait for a daemon which never calls.
-  if (tuning.keepalive && !tuning.fails_over_early) rest += tuning.cold_start;
+  const bool all_call = std::ranges::all_of(pod_.servers(), [&](ServerId id) {
+    return pod_.process(id).running() && pod_.daemon(id).is_well();
+  });
+  if (tuning.keepalive && !tuning.fails_over_early && !all_call) rest += tuning.cold_start;
   Instant quiet_since = harness_.now();
   uint64_t ballots = pod_.ballots;
   Complaint last;
