@@ -49,6 +49,7 @@ struct Stage {
   std::atomic<Instant> fault_at = kNever;
   std::atomic<uint32_t> current = 0;
   std::atomic<uint32_t> endings = 0;
+  std::atomic<uint64_t> responses = 0;
   std::atomic<uint64_t> entries = 0;
   std::atomic<bool> lacked_primary = false;
   std::array<Duration, kMostWatchers> took{};
@@ -142,6 +143,7 @@ class Crowd {
 
   void take(Watcher& watcher, const v1::WatchResponse& response) {
     const int32_t holder = watcher.filter.value_or(survivor_);
+    ++stage_.responses;
     for (const v1::Failover& failover : response.failovers()) {
       stage_.entries += failover.shards_size();
     }
@@ -217,7 +219,10 @@ Result<> measure(LocalPod& pod, ServerId survivor, const Flags& flags, Stage& st
   for (const auto& [thread, used] : cpu_of(pid))
     cpu_ms.push_back((used - cpu_before[thread]) / 1ms);
   std::ranges::sort(cpu_ms, std::greater());
+  const uint64_t responses_before = stage.responses;
   std::this_thread::sleep_for(kAftermath);
+  const double responses_in_epoch = static_cast<double>(stage.responses - responses_before) /
+                                    flags.watchers() / (kAftermath / pod.layout().shape().epoch);
 
   if (stage.lacked_primary) return fail("some epoch left a shard with no primary");
   const auto took = std::span(stage.took).first(flags.watchers());
@@ -227,9 +232,10 @@ Result<> measure(LocalPod& pod, ServerId survivor, const Flags& flags, Stage& st
   fmt::print(
       "survivor {}: first {:.0f} ms, median {:.0f} ms, all current in {:.0f} ms; {} streams ended, "
       "{} million entries, its busiest threads used {} and {} ms; afterwards a table was at most "
-      "{:.0f} ms old\n",
+      "{:.0f} ms old, and an epoch came in {:.1f} responses\n",
       survivor.value, in_ms(took.front()), in_ms(took[took.size() / 2]), in_ms(took.back()),
-      stage.endings.load(), stage.entries / 1'000'000, cpu_ms[0], cpu_ms[1], in_ms(lag));
+      stage.endings.load(), stage.entries / 1'000'000, cpu_ms[0], cpu_ms[1], in_ms(lag),
+      responses_in_epoch);
   return {};
 }
 

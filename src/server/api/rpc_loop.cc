@@ -39,7 +39,19 @@ void RpcLoop::run() {
     // Thousands of watches make a turn long, and those who are still arriving must not starve.
     run_for(Priority::kBulk, std::max(kSlice, worked + urgent));
     run_for(Priority::kStranger, std::max(kSlice, worked + urgent));
+    if (urgent > kSlice) catch_up_with_sockets(urgent);
   }
+}
+
+// A poll reports a few hundred sockets, and a newcomer needs several polls to make its first call.
+// With one poll in each long turn, a crowd would wait for seconds behind those who came first.
+void RpcLoop::catch_up_with_sockets(Duration slice) {
+  const Instant until = clock_now() + slice;
+  do {
+    poller_.poll(Duration::zero());
+    if (!poller_.is_behind() && queue_of(Priority::kStranger).empty()) return;
+    run_for(Priority::kStranger, until - clock_now());
+  } while (clock_now() < until);
 }
 
 // Behind what the sockets have just stirred.

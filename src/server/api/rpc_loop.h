@@ -62,6 +62,7 @@ class RpcLoop {
   void start(Posted tasks);
   std::deque<Task>& queue_of(Priority priority) { return queues_[static_cast<size_t>(priority)]; }
   void run_for(Priority priority, Duration slice);
+  void catch_up_with_sockets(Duration slice);
   Duration longest_wait() const;
 
   fabric::Poller poller_;
