@@ -19,6 +19,8 @@ constexpr size_t kBytesOfTurn = 512;
 // A connection that keeps no more than this waiting is not to blame when there are too many.
 constexpr size_t kBlamelessFrames = 64;
 constexpr size_t kMaxQueuedFrames = 4 * Http2Session::kMaxStreams;
+// Longer than the usual epoch, and far shorter than any client waits for it.
+constexpr Duration kLongestPingDelay = 250ms;
 
 }  // namespace
 
@@ -113,18 +115,34 @@ bool GrpcConnection::send() {
   std::string& out = unsent_.empty() ? listener_.scratch : unsent_;
   more_to_send_ = true;
   if (unsent_.empty()) {
-    out.clear();
+    out.assign(std::exchange(delayed_, {}));
     if (!session_->send(out, kBytesInTurn)) return false;
     more_to_send_ = out.size() >= kBytesInTurn;
     // A stream closes as its last frame is made, and a write is done as its last byte is taken.
     session_->run_calls(listener_.handler);
     if (!more_to_send_ && !session_->send(out, kBytesInTurn)) return false;
     more_to_send_ = out.size() >= kBytesInTurn;
+    if (delay_if_ping_answer(out)) return true;
   }
   const std::optional<size_t> size = out.empty() ? 0 : socket_.write(out);
   if (!size) return false;
   if (!trusted_) paid_until_ += *size * kStrangerTimePerByte;
   if (&out != &unsent_ || *size > 0) out.substr(*size).swap(unsent_);
+  return true;
+}
+
+// gRPC's clients ping when data arrives, to size their windows. To answer each by itself would
+// double the writes of a crowd of watches, so there the answer leaves with the next epoch.
+bool GrpcConnection::delay_if_ping_answer(std::string_view frames) {
+  const std::optional<Instant> due = std::exchange(delayed_until_, std::nullopt);
+  if (!Http2Session::is_ping_answer(frames) || !trusted_ || !listener_.is_crowded()) return false;
+  if (due && *due <= clock_now()) return false;
+  delayed_ = frames;
+  delayed_until_ = due.value_or(clock_now() + kLongestPingDelay);
+  if (due) return true;
+  listener_.loop.at(*delayed_until_, [weak = weak_from_this()] {
+    if (const auto self = weak.lock(); self && self->delayed_until_) self->on_work();
+  });
   return true;
 }
 

@@ -40,6 +40,8 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection>,
   bool await_next_turn();
   bool watch(std::optional<fabric::Poller::Interest> interest);
 
+  bool delay_if_ping_answer(std::string_view frames);
+
   GrpcListener& listener_;
   const uint64_t id_;
   const Instant opened_at_;
@@ -49,6 +51,8 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection>,
   std::optional<Http2Session> session_;  // From its first byte on.
   std::optional<fabric::Poller::Interest> interest_;
   std::string unsent_;
+  std::string delayed_;  // The answer to a ping, until there is more to send.
+  std::optional<Instant> delayed_until_;
   size_t queued_frames_ = 0;
   bool trusted_ = false;
   bool readable_ = false;

@@ -21,6 +21,7 @@ class GrpcListener {
   // The rest is for each GrpcConnection.
   void trust(uint64_t id) { clients_.insert(strangers_.extract(id)); }
   void close(uint64_t id);
+  bool is_crowded() const { return clients_.size() >= kCrowd; }
 
   RpcLoop& loop;
   Buffers& buffers;
@@ -29,6 +30,9 @@ class GrpcListener {
   std::string scratch;
 
  private:
+  // One write to each of so many takes about a tenth of an epoch.
+  static constexpr size_t kCrowd = 512;
+
   using Table = std::map<uint64_t, std::shared_ptr<GrpcConnection>>;  // The oldest first.
 
   void on_ready();
