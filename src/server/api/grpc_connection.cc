@@ -19,8 +19,6 @@ constexpr size_t kBytesOfTurn = 512;
 // A connection that keeps no more than this waiting is not to blame when there are too many.
 constexpr size_t kBlamelessFrames = 64;
 constexpr size_t kMaxQueuedFrames = 4 * Http2Session::kMaxStreams;
-// Longer than the usual epoch, and far shorter than any client waits for it.
-constexpr Duration kLongestPingDelay = 250ms;
 
 }  // namespace
 
@@ -53,7 +51,7 @@ void GrpcConnection::on_ready() {
   }
   const Instant began = clock_now();
   RpcLoop& loop = listener_.loop;
-  take_turn();
+  take_turn(Priority::kAtOnce);
   loop.note_work(clock_now() - began);
 }
 
@@ -67,11 +65,11 @@ void GrpcConnection::on_trusted() {
 
 void GrpcConnection::schedule(Priority priority) {
   if (std::exchange(scheduled_, true)) return;
-  RpcLoop::Task turn = [weak = weak_from_this()] {
+  RpcLoop::Task turn = [weak = weak_from_this(), priority] {
     const auto self = weak.lock();
     if (!self) return;
     self->scheduled_ = false;
-    self->take_turn();
+    self->take_turn(priority);
   };
   if (trusted_ || paid_until_ - kStrangerCredit <= clock_now()) {
     return listener_.loop.defer(std::move(turn), priority);
@@ -82,17 +80,22 @@ void GrpcConnection::schedule(Priority priority) {
   });
 }
 
-void GrpcConnection::take_turn() {
+void GrpcConnection::take_turn(Priority priority) {
   const auto alive = shared_from_this();
   if (!trusted_)
     paid_until_ = std::max(paid_until_, clock_now()) + kBytesOfTurn * kStrangerTimePerByte;
   in_turn_ = true;
   bool goes_on = !std::exchange(readable_, false) || receive();
+  const bool was_in_batch = in_batch_;
   if (goes_on && session_) {
     session_->run_calls(listener_.handler);
     goes_on = send();
   }
   in_turn_ = false;
+  if (goes_on && in_batch_) {
+    if (!was_in_batch) listener_.writes.add(alive, priority);
+    return;
+  }
   if (!goes_on || !await_next_turn()) listener_.close(id_);
 }
 
@@ -115,14 +118,17 @@ bool GrpcConnection::send() {
   std::string& out = unsent_.empty() ? listener_.scratch : unsent_;
   more_to_send_ = true;
   if (unsent_.empty()) {
-    out.assign(std::exchange(delayed_, {}));
+    out.clear();
     if (!session_->send(out, kBytesInTurn)) return false;
     more_to_send_ = out.size() >= kBytesInTurn;
     // A stream closes as its last frame is made, and a write is done as its last byte is taken.
     session_->run_calls(listener_.handler);
     if (!more_to_send_ && !session_->send(out, kBytesInTurn)) return false;
     more_to_send_ = out.size() >= kBytesInTurn;
-    if (delay_if_ping_answer(out)) return true;
+  }
+  if (!out.empty() && (in_batch_ || (trusted_ && listener_.is_crowded()))) {
+    unsent_ = out;
+    return in_batch_ = true;
   }
   const std::optional<size_t> size = out.empty() ? 0 : socket_.write(out);
   if (!size) return false;
@@ -131,19 +137,12 @@ bool GrpcConnection::send() {
   return true;
 }
 
-// gRPC's clients ping when data arrives, to size their windows. To answer each by itself would
-// double the writes of a crowd of watches, so there the answer leaves with the next epoch.
-bool GrpcConnection::delay_if_ping_answer(std::string_view frames) {
-  const std::optional<Instant> due = std::exchange(delayed_until_, std::nullopt);
-  if (!Http2Session::is_ping_answer(frames) || !trusted_ || !listener_.is_crowded()) return false;
-  if (due && *due <= clock_now()) return false;
-  delayed_ = frames;
-  delayed_until_ = due.value_or(clock_now() + kLongestPingDelay);
-  if (due) return true;
-  listener_.loop.at(*delayed_until_, [weak = weak_from_this()] {
-    if (const auto self = weak.lock(); self && self->delayed_until_) self->on_work();
-  });
-  return true;
+void GrpcConnection::write() { written_ = socket_.write(unsent_); }
+
+void GrpcConnection::on_written() {
+  in_batch_ = false;
+  if (written_) unsent_.substr(*written_).swap(unsent_);
+  if (!written_ || !await_next_turn()) listener_.close(id_);
 }
 
 bool GrpcConnection::await_next_turn() {

@@ -2,6 +2,7 @@
 
 #include "server/api/client_socket.h"
 #include "server/api/http2_session.h"
+#include "server/api/write_batch.h"
 
 namespace tenure::server {
 
@@ -13,6 +14,7 @@ class GrpcListener;
 // each turn, rests when it has moved more bytes than it is allowed, and is closed if it does not
 // read.
 class GrpcConnection : public std::enable_shared_from_this<GrpcConnection>,
+                       public WriteBatch::Writer,
                        private Http2Session::Owner {
  public:
   GrpcConnection(GrpcListener& listener, uint64_t id, ClientSocket socket,
@@ -31,16 +33,16 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection>,
   void on_ready();
   void on_work() override;
   void on_trusted() override;
+  void write() override;
+  void on_written() override;
 
   void schedule(RpcLoop::Priority priority);
-  void take_turn();
+  void take_turn(RpcLoop::Priority priority);
   // These return false if the connection is over.
   bool receive();
   bool send();
   bool await_next_turn();
   bool watch(std::optional<fabric::Poller::Interest> interest);
-
-  bool delay_if_ping_answer(std::string_view frames);
 
   GrpcListener& listener_;
   const uint64_t id_;
@@ -51,8 +53,8 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection>,
   std::optional<Http2Session> session_;  // From its first byte on.
   std::optional<fabric::Poller::Interest> interest_;
   std::string unsent_;
-  std::string delayed_;  // The answer to a ping, until there is more to send.
-  std::optional<Instant> delayed_until_;
+  bool in_batch_ = false;          // The listener's batch is to write what is unsent.
+  std::optional<size_t> written_;  // By that.
   size_t queued_frames_ = 0;
   bool trusted_ = false;
   bool readable_ = false;

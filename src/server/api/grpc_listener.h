@@ -28,10 +28,11 @@ class GrpcListener {
   const Rpc::Handler handler;
   size_t queued_frames = 0;  // In all sessions.
   std::string scratch;
+  WriteBatch writes{loop};  // Used only while it is crowded.
 
  private:
-  // One write to each of so many takes about a tenth of an epoch.
-  static constexpr size_t kCrowd = 512;
+  // One write to each of so many takes a few milliseconds.
+  static constexpr size_t kCrowd = 256;
 
   using Table = std::map<uint64_t, std::shared_ptr<GrpcConnection>>;  // The oldest first.
 

@@ -166,12 +166,6 @@ bool Http2Session::send(std::string& out, size_t most) {
   return true;
 }
 
-bool Http2Session::is_ping_answer(std::string_view frames) {
-  constexpr size_t kPingBytes = 17;
-  constexpr size_t kPlaceOfType = 3;
-  return frames.size() == kPingBytes && frames[kPlaceOfType] == NGHTTP2_PING;
-}
-
 bool Http2Session::is_over() const {
   return nghttp2_session_want_read(session_) == 0 && nghttp2_session_want_write(session_) == 0;
 }

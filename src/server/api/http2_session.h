@@ -40,9 +40,6 @@ class Http2Session {
   // Appends frames until `out` has about `most` bytes. False if the connection cannot go on.
   bool send(std::string& out, size_t most);
 
-  // Whether that is all that these frames hold.
-  static bool is_ping_answer(std::string_view frames);
-
   bool has_calls_to_run() const { return !stirred_.empty(); }
   bool is_over() const;
   bool is_greeted() const { return greeted_; }
