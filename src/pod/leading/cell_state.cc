@@ -116,11 +116,13 @@ std::vector<CellState::Claim> CellState::consider() {
     leads_cell_ = false;
     return {};
   }
-  auto ranking = contenders(std::nullopt);
+  auto ranking = contenders();
   const size_t place = succession_rank(ranking, ranking.front());
   std::vector<Claim> claims;
+  std::vector<Contender> for_group = ranking;
   for (size_t slot = 0; slot < group_states_.size(); ++slot) {
-    if (const auto claim = consider(slot, place))
+    for (Contender& contender : for_group) contender.claim = claim_of(contender.process, slot);
+    if (const auto claim = consider(slot, for_group, place))
       claims.push_back({group_states_[slot]->group(), *claim});
   }
   if (cell_ != context_.home || !monitor_.as_of()) return claims;
@@ -129,14 +131,14 @@ std::vector<CellState::Claim> CellState::consider() {
   return claims;
 }
 
-std::optional<Ballot> CellState::consider(size_t slot, size_t place) {
+std::optional<Ballot> CellState::consider(size_t slot, std::span<const Contender> ranking,
+                                          size_t place) {
   GroupState& group_state = *group_states_[slot];
   // A newcomer cannot tell yet who is absent.
   if (!monitor_.as_of()) {
     held_at_[slot] = context_.now();
     return std::nullopt;
   }
-  const std::vector<Contender> ranking = contenders(slot);
   const Contender& self = ranking.front();
   if (const Contender* holder = holder_of(ranking)) {
     held_at_[slot] = context_.now();
@@ -161,27 +163,32 @@ std::optional<Ballot> CellState::consider(size_t slot, size_t place) {
   return std::nullopt;
 }
 
-std::vector<Contender> CellState::contenders(std::optional<size_t> slot) const {
+std::vector<Contender> CellState::contenders() const {
   const auto members = context_.layout.servers_in(cell_);
   std::vector<Contender> contenders;
   contenders.reserve(memory::kPlaces);
-  const auto add = [&](ServerId process, Fitness fitness, const std::vector<uint64_t>& rounds) {
+  const auto add = [&](ServerId process, Fitness fitness) {
     const size_t rank = std::ranges::find(members, process) - members.begin();
-    TENURE_CHECK(!slot || *slot < rounds.size());
-    const uint64_t round = slot ? rounds[*slot] : rounds.empty() ? 0 : std::ranges::max(rounds);
-    const Ballot ballot = consensus::make_ballot(round, process);
     contenders.push_back({.process = process,
                           .fitness = fitness,
                           .outsider = rank == members.size(),
-                          .claim = round == 0 ? std::nullopt : std::optional(ballot),
+                          .claim = claim_of(process, std::nullopt),
                           .order = static_cast<uint32_t>(rank == members.size() ? 0 : rank),
                           .standing = context_.layout.map().standing_of(process)});
   };
-  add(context_.self, fitness_, rounds_);
+  add(context_.self, fitness_);
   for (const auto& [process, presence] : board_.presences()) {
-    if (monitor_.is_present(presence)) add(process, presence.beat.fitness, presence.beat.rounds);
+    if (monitor_.is_present(presence)) add(process, presence.beat.fitness);
   }
   return contenders;
+}
+
+std::optional<Ballot> CellState::claim_of(ServerId process, std::optional<size_t> slot) const {
+  const std::vector<uint64_t>& rounds =
+      process == context_.self ? rounds_ : board_.presences().at(process).beat.rounds;
+  TENURE_CHECK(!slot || *slot < rounds.size());
+  const uint64_t round = slot ? rounds[*slot] : rounds.empty() ? 0 : std::ranges::max(rounds);
+  return round == 0 ? std::nullopt : std::optional(consensus::make_ballot(round, process));
 }
 
 bool CellState::is_mid_epoch() const {

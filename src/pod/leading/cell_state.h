@@ -54,9 +54,11 @@ class CellState {
   void open_group_states();
   std::vector<Claim> consider();
   // Returns the claim that stands on the group, if any.
-  std::optional<Ballot> consider(size_t slot, size_t place);
-  // This process first, then the others present. Without a slot, claims on any group count.
-  std::vector<Contender> contenders(std::optional<size_t> slot) const;
+  std::optional<Ballot> consider(size_t slot, std::span<const Contender> ranking, size_t place);
+  // This process first, then the others present, with their claims on any group.
+  std::vector<Contender> contenders() const;
+  // Without a slot, the highest.
+  std::optional<Ballot> claim_of(ServerId process, std::optional<size_t> slot) const;
   bool is_mid_epoch() const;
 
   const Context& context_;
