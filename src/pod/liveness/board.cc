@@ -73,11 +73,20 @@ void Board::beat() {
   for (View& view : views_) {
     const bool visits = beat % kBeatsBetweenVisits == 0 &&
                         &view == &views_[beat / kBeatsBetweenVisits % views_.size()];
-    if (!view.in_use && !visits) continue;
+    if (!view.in_use && !(visits && is_worth_visit(view))) continue;
     write(view);
     read(view);
   }
   news_ = true;
+}
+
+// A visit looks for a member who is missing, or learns that a late memory is prompt again.
+bool Board::is_worth_visit(const View& view) const {
+  const auto is_missing = [&](ServerId member) {
+    return member != context_.self && heard(member) + context_.pace.suspicion <= read_at_;
+  };
+  return memories_.contact(view.memory) != Contact::kPrompt ||
+         std::ranges::any_of(context_.layout.servers_in(cell_), is_missing);
 }
 
 void Board::choose_views() {

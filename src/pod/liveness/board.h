@@ -12,8 +12,9 @@ namespace tenure::pod {
 // other's beats there, whatever has happened to messages.
 //
 // A process uses the cell's memories in order, until it has two that answer and on which it finds
-// everyone that it sees at all. That is nearly always the first two. It visits the others in turn,
-// so any two processes that could both lead a group come to see each other.
+// everyone that it sees at all. That is nearly always the first two. While a member is missing it
+// visits the others in turn, so any two processes that could both lead a group come to see each
+// other.
 class Board {
  public:
   struct Presence {
@@ -76,6 +77,7 @@ class Board {
     std::array<Slot, memory::kPlaces> slots{};
   };
 
+  bool is_worth_visit(const View& view) const;
   void choose_views();
   void write(View& view);
   void read(View& view);
