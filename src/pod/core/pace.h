@@ -23,6 +23,8 @@ struct Pace {
   WallTime last_beat(WallTime time) const {
     return time - (time.time_since_epoch() % beat + beat) % beat;
   }
+  // The nearest such moment. A seal that begins there does not wait behind everyone's beats.
+  WallTime between_beats(WallTime time) const { return last_beat(time) + beat / 2; }
 
   const Duration beat;
   // 56 ms. A process that is silent for this long is dead, and its shards move.

@@ -5,6 +5,7 @@
 
 #include "base/clock.h"
 #include "fabric/disk/file_store.h"
+#include "pod/core/pace.h"
 #include "pod/format.h"
 #include "server/launch/certificates.h"
 #include "server/launch/pod_json.h"
@@ -148,7 +149,7 @@ Result<> format_servers(const pod::Layout& layout, const ServerFile& common,
 }
 
 Result<PodFile> init_pod(PodFile plan, const Path& out, const Past* past) {
-  if (!past) plan.genesis = wall_now();
+  if (!past) plan.genesis = pod::Pace(plan.tuning()).between_beats(wall_now());
   const auto layout = settle_plan(plan, past);
   if (!layout) return tl::unexpected(layout.error());
   for (ServerId id; id.value < layout->servers(); ++id) {

@@ -6,6 +6,7 @@
 #include "base/clock.h"
 #include "base/cores.h"
 #include "fabric/faults.h"
+#include "pod/core/pace.h"
 #include "server/colocation/tuning.h"
 #include "server/config/option_keys.h"
 #include "server/launch/certificates.h"
@@ -100,7 +101,8 @@ Result<> write_files(PodFile& pod, const pod::Layout& layout, const Path& dir, c
       .and_then([&](const fabric::Faults&) {
         // Last, since formatting takes as long as the disk likes, and this file makes it a pod.
         const WallTime first_tick = wall_now() + time_to_start(pod);
-        if (!past) pod.genesis = first_tick - layout.shape().epoch;
+        const pod::Pace pace(pod.tuning());
+        if (!past) pod.genesis = pace.between_beats(first_tick - layout.shape().epoch);
         return write_file(dir / "pod.toml", pod.to_toml());
       });
 }
