@@ -13,6 +13,8 @@ constexpr size_t kWeightOfIncoming = 16;
 // So that a checkpoint always fits in one write.
 constexpr size_t kMostEarlyValues = 1 << 20;
 constexpr size_t kEnoughSetsInRecord = 1 << 14;
+// To choose a shard's new primary and apply that takes as long as to list this many entries.
+constexpr uint64_t kEffortOfMove = 8;
 constexpr uint64_t kSealsPerHousekeeping = 4;
 // Housekeeping stays out of this share of an epoch after a seal or a failover.
 constexpr double kBusyShareOfEpoch = 0.25;
@@ -388,7 +390,7 @@ bool RequestQueue::fail_over() {
       assigner_.failovers(std::bind_front(&RequestQueue::proposals_for, this), ticks_.furthest());
   if (failovers.moves.empty()) return false;
   for (const ownership::Early& moves : failovers.moves) shards_failing_over_ += moves.values.size();
-  effort_ += shards_failing_over_;
+  effort_ += shards_failing_over_ * kEffortOfMove;
   failed_over_at_ = context_.now();
   append(std::move(failovers));
   return true;
