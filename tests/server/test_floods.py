@@ -237,3 +237,24 @@ def test_a_reason_of_any_bytes_and_length_reaches_a_stock_client(pod):
         pod.call("Change", request)
     assert refusal.value.code() == StatusCode.INVALID_ARGUMENT
     assert "é 100%" in refusal.value.details()
+
+
+@pytest.mark.parametrize("tls", [[], ["--tls"]], ids=["plain", "tls"])
+def test_each_of_a_crowd_of_connections_gets_every_epoch_while_others_leave(tmp_path, tls):
+    """There are enough of them for the writes to be shared out among threads."""
+    tenure("up", "--dir", tmp_path, "--detach", *tls, *TINY)
+    pod = pod_json(tmp_path)
+    address, ca_file = pod["servers"][0]["grpc"], pod["ca_file"] if tls else None
+    apart = [("grpc.use_local_subchannel_pool", 1)]
+    channels = [channel_to(address, ca_file, apart) for _ in range(400)]
+    request, metadata = pb.WatchRequest(from_epoch=1, groups=[0]), bearer(pod["token"])
+    watches = [tenure_pb2_grpc.TenureStub(c).Watch(request, PATIENCE_S, metadata) for c in channels]
+    epochs = [(settled.epoch for response in w for settled in response.settled) for w in watches]
+    assert [next(one) for one in epochs] == [1] * len(epochs)
+    last = tenure_pb2_grpc.TenureStub(channels[0]).Read(pb.ReadRequest(shards=[0]), 5, metadata)
+    for epoch in range(2, last.epochs[0] + 10):
+        assert [next(one) for one in epochs] == [epoch] * len(epochs)
+        if epoch > last.epochs[0]:
+            epochs.pop()
+            channels.pop().close()
+    tenure("down", "--dir", tmp_path)

@@ -1,0 +1,1 @@
+tenure_tests(api tenure_api)
