@@ -19,7 +19,7 @@ std::set<int32_t> failed_over(uint32_t servers, Duration moment, Duration at,
   Rng rng(plan.seed);
   plan.conditions.step_delay = rng.across(100us, 3ms);
   plan.conditions.memory_delay = rng.across(10us, 1ms);
-  // Every other beat also visits another memory, each in turn.
+  // Every other beat may also visit another memory, each in turn.
   plan.shape.genesis += plan.tuning.heartbeat * rng.below(32);
   const Epoch struck(4);
   Simulation simulation(plan);
@@ -59,6 +59,22 @@ TEST_P(LostBoard, CostsOnlyTheDeadTheirShards) {
       }
     }
   }
+}
+
+TEST(Boards, OnTheOtherMemoriesAreReadOnlyWhileAMemberIsMissing) {
+  Simulation simulation(calm_plan(1, 8, 3, 8));
+  const auto boards_read_by_last_memory = [&] {
+    const Memory& last = simulation.pod.memory(ServerId(7));
+    const uint64_t before = last.bytes_read();
+    simulation.harness.scheduler.run_for(simulation.harness.plan.tuning.heartbeat * 64);
+    return (last.bytes_read() - before) / (memory::kPlaces * memory::kBoardSlotBytes);
+  };
+  simulation.harness.scheduler.run_for(1s);
+  EXPECT_EQ(boards_read_by_last_memory(), 0);
+
+  simulation.pod.process(ServerId(5)).crash();
+  // Each of the seven comes by in every sixteenth beat.
+  EXPECT_GE(boards_read_by_last_memory(), 7 * 3);
 }
 
 }  // namespace

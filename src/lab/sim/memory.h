@@ -38,6 +38,7 @@ class Memory {
   // Rises whenever a fault destroys some of what it stores.
   uint64_t losses() const { return losses_; }
   // Whether it has ever suffered damage that only a scrub can find.
+  uint64_t bytes_read() const { return host_->counters().bytes_read; }  // While it runs.
   bool rotten() const { return rotten_; }
   bool has_witness() const { return witness_.has_value(); }
 
