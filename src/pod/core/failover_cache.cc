@@ -109,7 +109,10 @@ SharedFailover FailoverCache::Cached::part_for(std::span<const int32_t> primarie
   }
   if (concerns.empty()) return nullptr;
   effort += concerns.size();
-  std::ranges::stable_sort(concerns, {}, &Failover::Predecessor::entry);
+  // Those of one server that only gains shards are in order already.
+  if (!std::ranges::is_sorted(concerns, {}, &Failover::Predecessor::entry)) {
+    std::ranges::stable_sort(concerns, {}, &Failover::Predecessor::entry);
+  }
 
   Failover part{all->group, all->epoch, all->number};
   std::optional<uint32_t> listed;
