@@ -21,7 +21,7 @@ constexpr auto kRetryPause = 10ms;
 constexpr auto kRefillPause = 200us;
 // A new primary waits this many times less for a copy, which has no disk to wait for then. If it
 // died with the old primary, clients have sat through one timeout already.
-constexpr int kTakeoverHaste = 5;
+constexpr int kTakeoverHaste = 10;
 
 bool contains(const std::vector<uint32_t>& servers, uint32_t server) {
   return std::ranges::count(servers, server) > 0;
