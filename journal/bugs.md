@@ -203,3 +203,6 @@
 | `--kind daemons` wanted primaries before a cold start was over, in pods that fail over at the tick | Seeds 1374 and 2983. The fault was the check's: it waited two timeouts, and the simulated cold start takes three | It allows those pods the cold start's wait, and no more |
 | After a clock had been an hour ahead, `tenure history` said that servers with good clocks had "started 3457.995 s later" | The check on 48 machines. A judge dates an exit by its own clock, and a server's stamps never go back, so they stay ahead for that hour | The list of verdicts dates no sign later than the present. `MembershipTest.StampsThatAWrongClockLeftAheadDateNothingInTheFuture` |
 | A storage daemon of the block device whose table had been ended by another run went on calling `KeepAlive`. Its server was given volumes that it never heard of, and they hung. Two daemons that are started together for one server can do that, since both bind the port before either listens | Reading the new rule about runs for what its loser does next | The daemon exits when its table ends |
+| In a pod with fan-out caches, a server that was the only one in its cell to watch its own shards was not told early of those that it lost (rule 4). It learnt at the seal | Seed 31065918 of `--kind races`, one in 660,000. A failover that was filtered for one primary dropped who had held its shards, and the cell's cache then filtered it again | A part keeps them. `FailoverCacheTest.WhatPassedAFilterPassesItAgainInTheNextCache` |
+| A takeover that a damaged log held up stalled its group for 1.2 s for each process of the cell | Seed 30634932. Only the process that has failed knows what to try next, and while it rested the next one began from nothing | It tries again at once. The seed is among those that once failed |
+| `--kind daemons` said that a group took no move | Seed 30597605. The fault was the check's: both of its proposals happened to name a server that was no candidate, and were rightly refused | It proposes candidates |

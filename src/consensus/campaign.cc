@@ -29,7 +29,7 @@ std::optional<TakeoverPlan> Campaign::advance() {
   } else if (pre_vote_->finished() && !past_failures_.excluded.empty()) {
     past_failures_.excluded.clear();
     has_excluded_ = true;
-    pre_vote_.reset();
+    pre_vote_ = std::make_unique<PreVote>(environment_, past_failures_);
   } else if (pre_vote_->finished()) {
     refuse();
   }
@@ -89,8 +89,9 @@ void Campaign::note_ending(const Leader::Ending& ending) {
   has_excluded_ |= !past_failures_.excluded.empty();
   past_failures_.excluded = ending.exclude;
   if (ending.log == Leader::Ending::Log::kNotLoaded) past_failures_.failed_to_load = ending.ballot;
-  // Whoever won needs time to be seen.
-  rest(2 + spread_ * random_.fraction());
+  // Whoever won needs time to be seen. But if nobody won, and only this process knows what to try
+  // next, a rest would let each of the others learn that in turn.
+  if (ending.exclude.empty()) rest(2 + spread_ * random_.fraction());
   if (ending.log == Leader::Ending::Log::kUnreadable) {
     rest_if_unreadable_ =
         std::clamp(rest_if_unreadable_ * 2, kShortestRestIfUnreadable, kLongestRestIfUnreadable);

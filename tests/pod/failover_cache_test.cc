@@ -53,6 +53,14 @@ TEST_F(FailoverCacheTest, AFilterPassesWhatItsServerGainsOrHasHad) {
   EXPECT_THAT(shards_for({1, 3}, readers[3]), ElementsAre(10, 11));
 }
 
+TEST_F(FailoverCacheTest, WhatPassedAFilterPassesItAgainInTheNextCache) {
+  FailoverCache upstream(2);
+  upstream.add({failover(0, 0)});
+  size_t effort = 0;
+  cache.add(upstream.read(GroupId(0), std::array{1}, 0, effort));
+  EXPECT_THAT(shards_for({1}, cursor), ElementsAre(10, 11));
+}
+
 TEST_F(FailoverCacheTest, AReaderGetsEachOnceAndGoesOnWhereItsEffortEnded) {
   cache.add({failover(0, 0), failover(1, 0)});
   EXPECT_FALSE(cache.add({failover(0, 0)}));

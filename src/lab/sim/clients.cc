@@ -100,17 +100,18 @@ std::vector<uint32_t> Clients::some_shards() {
   return shards;
 }
 
-int32_t Clients::some_primary(uint32_t shard) {
+int32_t Clients::some_primary(uint32_t shard, double strays) {
   const auto candidates = auditor_.sets.candidates_of(shard);
-  if (candidates.empty() || harness_.rng.chance(0.1)) return pod_.any_process().id().value;
+  if (candidates.empty() || harness_.rng.chance(strays)) return pod_.any_process().id().value;
   const ServerId candidate = harness_.rng.among(candidates);
   return (harness_.is_forgotten(candidate) ? pod_.any_process().id() : candidate).value;
 }
 
-void Clients::propose(Process& via, Epoch epoch, std::vector<uint32_t> shards, bool at_once) {
+void Clients::propose(Process& via, Epoch epoch, std::vector<uint32_t> shards, bool at_once,
+                      double strays) {
   pod::ProposeCall call{.epoch = epoch, .shards = std::move(shards), .at_once = at_once};
   for (const uint32_t shard : call.shards) {
-    const Value value{some_primary(shard), ++last_tag_};
+    const Value value{some_primary(shard, strays), ++last_tag_};
     call.primaries.push_back(value.primary);
     call.tags.push_back(value.tag);
     answer_checker_.proposed({epoch, shard}, value, at_once);
@@ -239,8 +240,11 @@ void Clients::told_failover(const pod::Failover& failover, Epoch reached, uint32
   for (; is_right && next_number < failover.number; ++next_number)
     is_right = is_due(next_number, {});
   if (!is_right) {
-    return harness_.fail("watch", "failover {} of group {} after epoch {} is not what was due",
-                         failover.number, failover.group, reached);
+    return harness_.fail("watch",
+                         "failover {} of group {} after epoch {} is not what was due: shards [{}] "
+                         "in epoch {}, for primary {}",
+                         failover.number, failover.group, reached, fmt::join(failover.shards, ", "),
+                         failover.epoch, filter ? fmt::to_string(*filter) : "any");
   }
   for (size_t i = 0; i < failover.shards.size(); ++i) {
     const Instance instance{failover.epoch, failover.shards[i]};

@@ -21,7 +21,9 @@ class Clients {
   void stop_load() { loading_ = false; }
 
   // Each shard gets a value of its own with a fresh tag, most often for one of its candidates.
-  void propose(Process& via, Epoch epoch, std::vector<uint32_t> shards, bool at_once);
+  // `strays`: the share of proposals that name any server, candidate or not.
+  void propose(Process& via, Epoch epoch, std::vector<uint32_t> shards, bool at_once,
+               double strays = 0.1);
   // `done` never runs if the process dies first.
   void read(Process& via, Epoch epoch, std::vector<uint32_t> shards, Done done = {});
   void read_in_force(Process& via, std::vector<uint32_t> shards, Done done = {});
@@ -56,7 +58,7 @@ class Clients {
   void lose_interest();
   void read_again_elsewhere(Instance instance);
   std::vector<uint32_t> some_shards();
-  int32_t some_primary(uint32_t shard);
+  int32_t some_primary(uint32_t shard, double strays);
 
   void rejected(uint64_t pending_call, const pod::Rejection& rejection);
   bool is_behind(const pod::Node& node) const;

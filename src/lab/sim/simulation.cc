@@ -112,7 +112,7 @@ void Simulation::expect_move() {
   const Epoch newest = auditor.settled(group);
   // A log that is ahead keeps its own pace, so its next seal may be at hand.
   for (const Epoch epoch : {newest + 1, newest + 2}) {
-    clients.propose(pod.any_process(), epoch, {0}, /*at_once=*/false);
+    clients.propose(pod.any_process(), epoch, {0}, /*at_once=*/false, /*strays=*/0);
   }
   harness.scheduler.run_for(bounds_ahead_of_time(harness.plan).failover);
   if (auditor.values_in(group, auditor.settled(group))[0] == auditor.values_in(group, newest)[0]) {

@@ -122,8 +122,8 @@ SharedFailover FailoverCache::Cached::part_for(std::span<const int32_t> primarie
       part.primaries.push_back(all->primaries[entry]);
       part.tags.push_back(all->tags[entry]);
     }
-    // A part for several is filtered again.
-    if (primaries.size() > 1 && primary != all->primaries[entry]) {
+    // A part may be filtered again, even one for a single primary, by a fan-out cache on its way.
+    if (primary != all->primaries[entry]) {
       part.predecessors.push_back({static_cast<uint32_t>(part.shards.size() - 1), primary});
     }
   }

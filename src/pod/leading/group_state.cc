@@ -90,6 +90,7 @@ void GroupState::end_term(const consensus::Leader::Ending& ending) {
   note(Event::kDeposed, ending.reason);
   campaign_.note_ending(ending);
   std::get<Leading>(role_).campaigns_again ? role_ = new_candidate() : role_ = Follower();
+  wake();
 }
 
 void GroupState::take(Incoming incoming) {
