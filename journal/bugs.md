@@ -206,3 +206,4 @@
 | In a pod with fan-out caches, a server that was the only one in its cell to watch its own shards was not told early of those that it lost (rule 4). It learnt at the seal | Seed 31065918 of `--kind races`, one in 660,000. A failover that was filtered for one primary dropped who had held its shards, and the cell's cache then filtered it again | A part keeps them. `FailoverCacheTest.WhatPassedAFilterPassesItAgainInTheNextCache` |
 | A takeover that a damaged log held up stalled its group for 1.2 s for each process of the cell | Seed 30634932. Only the process that has failed knows what to try next, and while it rested the next one began from nothing | It tries again at once. The seed is among those that once failed |
 | `--kind daemons` said that a group took no move | Seed 30597605. The fault was the check's: both of its proposals happened to name a server that was no candidate, and were rightly refused | It proposes candidates |
+| `tenure vouch` said that the pod map had resumed, and exited with 0, while the map still waited. Every `server replace` then failed | The check on 48 machines. One of the map's memories was late to answer, so for a moment the log asked for no vouch, and `doctor`'s list lacked a server that only the map needed | The command waits for the map's quorum, and otherwise says that it is still waiting. `test_a_pod_map_that_asks_for_no_vouch_any_more_is_not_said_to_have_resumed` |

@@ -64,9 +64,10 @@ Waiting waiting_in(const Status& status, const std::vector<uint32_t>& servers,
       waiting.for_these.push_back(group.id());
     }
   }
-  waiting.map = status.has_map_log()
-                    ? std::ranges::any_of(status.map_log().awaiting_vouch(), is_named)
-                    : map_was_waiting;
+  // Only a quorum ends its wait. It also stops asking for a vouch while a memory is late to answer.
+  const Status::MapLog& log = status.map_log();
+  waiting.map =
+      !log.has_quorum() && (map_was_waiting || std::ranges::any_of(log.awaiting_vouch(), is_named));
   return waiting;
 }
 

@@ -1,6 +1,7 @@
 """The power is cut, and some machines never come back."""
 
 import json
+from concurrent.futures import ThreadPoolExecutor
 from itertools import combinations
 
 import pytest
@@ -97,9 +98,8 @@ def test_a_bare_majority_resumes_on_a_vouch_and_recover_offers_it(make_pod, lost
     map_goes_on(pod, via)
 
 
-@pytest.mark.parametrize("reporter", ["lives", "dies"])
-def test_the_pod_map_takes_a_vouch_though_no_group_needs_one(make_pod, reporter):
-    pod = make_pod(servers=16, durability="disk", replace_after_ms=100)
+def leave_only_the_map_waiting(pod):
+    """Returns a server that runs, and those for which the pod map's log asks a vouch."""
     map_replicas = eventually(lambda: list(pod.status().map_log.memories), "the map's log is found")
     groups = [set(group.memories) for group in pod.status().groups]
     dead = next(
@@ -110,6 +110,28 @@ def test_the_pod_map_takes_a_vouch_though_no_group_needs_one(make_pod, reporter)
     pod.settles(via=via)
     heirs = sorted(set(map_replicas) - set(dead))
     eventually(lambda: pod.status(via).map_log.awaiting_vouch == heirs, "the map asks for a vouch")
+    return via, heirs
+
+
+def test_a_pod_map_that_asks_for_no_vouch_any_more_is_not_said_to_have_resumed(make_pod):
+    pod = make_pod(servers=16, durability="disk", replace_after_ms=100)
+    _, heirs = leave_only_the_map_waiting(pod)
+
+    def has_begun():
+        return any("method=Vouch" in log.read_text() for log in pod.dir.rglob("*.log"))
+
+    with ThreadPoolExecutor() as pool:
+        too_few = pool.submit(pod.cli, "vouch", str(heirs[0]), "--confirm", "--json", check=False)
+        eventually(has_begun, "the vouch is given")
+        pod.memories[heirs[-1]].kill()
+    assert too_few.result().returncode == 1
+    assert json.loads(too_few.result().stdout)["map_waiting"]
+
+
+@pytest.mark.parametrize("reporter", ["lives", "dies"])
+def test_the_pod_map_takes_a_vouch_though_no_group_needs_one(make_pod, reporter):
+    pod = make_pod(servers=16, durability="disk", replace_after_ms=100)
+    via, heirs = leave_only_the_map_waiting(pod)
     if reporter == "dies":  # Its successor says nothing of the map at first.
         pod.processes[via].kill()
         via = max(pod.servers)
