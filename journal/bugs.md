@@ -207,3 +207,4 @@
 | A takeover that a damaged log held up stalled its group for 1.2 s for each process of the cell | Seed 30634932. Only the process that has failed knows what to try next, and while it rested the next one began from nothing | It tries again at once. The seed is among those that once failed |
 | `--kind daemons` said that a group took no move | Seed 30597605. The fault was the check's: both of its proposals happened to name a server that was no candidate, and were rightly refused | It proposes candidates |
 | `tenure vouch` said that the pod map had resumed, and exited with 0, while the map still waited. Every `server replace` then failed | The check on 48 machines. One of the map's memories was late to answer, so for a moment the log asked for no vouch, and `doctor`'s list lacked a server that only the map needed | The command waits for the map's quorum, and otherwise says that it is still waiting. `test_a_pod_map_that_asks_for_no_vouch_any_more_is_not_said_to_have_resumed` |
+| `make test-upgrade` could not build its made-up release, since a line that it patches had changed | Looking for the check of each promise. The list had no row for upgrades, and `make test` does not run that one | The patch is mended, and `make test` checks that it still applies |

@@ -33,9 +33,8 @@ change(
 change("src/pod/record_format.h", "kNewestFormat = 1", "kNewestFormat = 2")
 change(
     "src/pod/leading/request_queue.cc",
-    "  leader_.append(encode(ownership::Change(std::move(seal))));",
-    "  seal.novelty.is_there = context_.layout.map().format >= 2;\n"
-    "  leader_.append(encode(ownership::Change(std::move(seal))));",
+    "  append(std::move(seal));",
+    "  seal.novelty.is_there = context_.layout.map().format >= 2;\n" "  append(std::move(seal));",
 )
 change(
     "src/ownership/table.h",
