@@ -31,6 +31,8 @@ The checks that changed after that were read by someone who had written none of 
 | The simulator gave a pod that fails over at the tick a cold start's time to place its shards | Only while a daemon is awaited. The time was given to every such run | **Tightened.** It is given only while some daemon or process is down |
 | A proposal in the quick start is made again after a verdict | Yes. A needless verdict can take its instance | It stands. Each repeat needs a further verdict in the logs, so a proposal that always fails still fails the test |
 | A restored pod's candidates are compared field by field | Yes. They now say that they are in doubt | It stands. Another test checks the new field |
+| The simulator's demand that a move is taken proposes only candidates | Yes. One proposal in ten named any server, and in one seed both were rightly refused | It stands. The demand is the same |
+| The README's bench gets over half of the cores while the tests run | In part. With 2.3 of 8 cores, a pod whose pace was chosen for all 8 left reads unanswered. Its timing was not stable, so no promise was broken, but the weakness is real | It stands, and the weakness is listed as not promised |
 | A planted bug's search begins with a known seed, and long tests run in parts | Neither changes a claim | They stand |
 
 The same reader went through the new assertions for any that a peer, a disk, a clock or an operator could trip, and found none: each such input is judged
