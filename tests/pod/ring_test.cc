@@ -8,9 +8,9 @@ namespace {
 class RingTest : public PassingTime {
  protected:
   // One beat in which the predecessors are watched, and all answer but those of the silent cells.
-  std::vector<CellId> beat(const std::set<uint32_t>& silent) {
+  std::vector<CellId> beat(const std::set<uint32_t>& silent, bool in_trouble = false) {
     prober.beat();
-    std::vector<CellId> predecessors = ring.watch_predecessors(false);
+    std::vector<CellId> predecessors = ring.watch_predecessors(in_trouble);
     probes = prober.take_due();
     for (const ServerId process : probes) {
       if (!silent.contains(layout.cell_of(process).value)) prober.on_reply(process);
@@ -29,6 +29,26 @@ class RingTest : public PassingTime {
 TEST_F(RingTest, ACalmBeatCostsOneProbe) {
   for (int i = 0; i < 5; ++i) EXPECT_TRUE(beat({}).empty());
   EXPECT_EQ(probes, std::vector{layout.servers_in(CellId(5)).front()});
+}
+
+TEST_F(RingTest, SoDoesOneInTroubleOnceTheCellBeforeHasAnswered) {
+  beat({}, true);
+  EXPECT_EQ(probes.size(), Ring::kFanOut * kCellSize);
+  beat({}, true);
+  EXPECT_EQ(probes, std::vector{layout.servers_in(CellId(5)).front()});
+}
+
+TEST_F(RingTest, SlowRepliesLengthenTheWaitForOthersUpToALimitAndForAWhile) {
+  const auto time_to_be_ignored = [&](ServerId silent) {
+    prober.probe(silent);
+    return prober.ignores_since(silent) - clock.now();
+  };
+  EXPECT_EQ(time_to_be_ignored(ServerId(9)), pace.reply_wait);
+  pass(1s);
+  prober.on_reply(ServerId(9));
+  EXPECT_EQ(time_to_be_ignored(ServerId(10)), pace.suspicion / 2);
+  for (int i = 0; i < 8; ++i) prober.beat();
+  EXPECT_EQ(time_to_be_ignored(ServerId(11)), pace.reply_wait);
 }
 
 TEST_F(RingTest, ThePredecessorsToRescueAreTheSilentCellsUpToTheFirstThatAnswers) {

@@ -33,7 +33,7 @@ struct Pace {
   const Duration suspicion;
   // 15 ms. What comes at every beat has been missed.
   const Duration overdue;
-  // 6 ms. A probe has been ignored.
+  // 6 ms. A probe has been ignored, unless replies have been slow of late.
   const Duration reply_wait;
   // 2.5 ms. Between two looks at something that is expected at any moment.
   const Duration retry;

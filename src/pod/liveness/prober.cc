@@ -11,6 +11,9 @@ constexpr uint32_t kMostProbesInBeat = 256;
 constexpr uint64_t kBackOffBeats = 8;
 // After so many beats without a probe, what was found is forgotten.
 constexpr uint64_t kMemoryBeats = kBackOffBeats * 4;
+// A probe is given so many round trips. One that is slow is forgotten by an eighth in each beat.
+constexpr int kRoundTripsToWait = 2;
+constexpr int kBeatsToForgetRoundTrip = 8;
 
 }  // namespace
 
@@ -19,6 +22,7 @@ Prober::Prober(const Layout& layout, const Pace& pace, const Clock& clock, Serve
 
 void Prober::beat() {
   ++beat_;
+  slowest_round_trip_ -= slowest_round_trip_ / kBeatsToForgetRoundTrip;
   sent_in_beat_ = 0;
 }
 
@@ -35,15 +39,23 @@ void Prober::probe(ServerId process) {
   ++sent_in_beat_;
   due_.push_back(process);
   if (peer.deadline != kNever) return;
+  peer.asked_at = now;
+  const Duration wait = std::max(pace_.reply_wait, slowest_round_trip_ * kRoundTripsToWait);
   // One that answers at every beat ignores nothing, however long the way is.
-  peer.deadline = std::max(now + pace_.reply_wait, peer.answered_at + pace_.overdue);
+  peer.deadline = std::max(now + wait, peer.answered_at + pace_.overdue);
   deadlines_.emplace(peer.deadline, process);
 }
 
 void Prober::on_reply(ServerId from) {
   version_ += !answers(from);
+  Peer& peer = peers_[from.value];
+  // A reply from one that was paused must not put off a verdict, so it counts only up to a limit.
+  if (peer.deadline != kNever) {
+    slowest_round_trip_ =
+        std::max(slowest_round_trip_, std::min(clock_.now() - peer.asked_at, pace_.tolerance));
+  }
   forgive(from);
-  peers_[from.value].answered_at = clock_.now();
+  peer.answered_at = clock_.now();
 }
 
 void Prober::forgive(ServerId process) {

@@ -14,6 +14,7 @@ namespace tenure::pod {
 //
 // However much is asked, a process gets one probe in a beat, and fewer once it has been silent for
 // the timeout. There is a limit on the sum too: being late must never make more work.
+// Nor must the lateness of others, so while replies are slow it waits longer for them.
 class Prober {
  public:
   Prober(const Layout& layout, const Pace& pace, const Clock& clock, ServerId self);
@@ -38,7 +39,8 @@ class Prober {
 
  private:
   struct Peer {
-    uint64_t probed_in = 0;  // Which beat.
+    uint64_t probed_in = 0;       // Which beat.
+    Instant asked_at = kLongAgo;  // The first time since its last answer.
     Instant answered_at = kLongAgo;
     Instant deadline = kNever;  // For an answer, if one is owed.
     bool ignores = false;
@@ -53,6 +55,7 @@ class Prober {
   std::vector<Peer> peers_;
   std::set<std::pair<Instant, ServerId>> deadlines_;  // Those that are still to come.
   std::vector<ServerId> due_;
+  Duration slowest_round_trip_{};
   uint64_t beat_ = 1;
   uint32_t sent_in_beat_ = 0;
   uint64_t version_ = 0;

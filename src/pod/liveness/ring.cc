@@ -24,6 +24,8 @@ std::vector<CellId> Ring::watch_predecessors(bool in_trouble) {
       continue;
     }
     watch(cell);
+    // Those behind it are its concern.
+    if (const auto contact = contact_in(cell); contact && may_lead(*contact)) break;
     if (!needs_rescue(cell) || successor_of(cell) != home_) continue;
     predecessors.push_back(cell);
     horizon = std::max(horizon, back * 2 + kFanOut);
