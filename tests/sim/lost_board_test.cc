@@ -15,7 +15,9 @@ namespace {
 std::set<int32_t> failed_over(uint32_t servers, Duration moment, Duration at,
                               const std::set<int32_t>& victims) {
   Plan plan = calm_plan((moment + at) / 1us, servers, 5, servers);
-  plan.tuning = server::choose_tuning(servers, 1, plan.shape.epoch);
+  // Given the heartbeat, it chooses the shortest timeout that it dares.
+  const Duration heartbeat = server::choose_tuning(servers, 1, plan.shape.epoch).heartbeat;
+  plan.tuning = server::choose_tuning(servers, 1, plan.shape.epoch, heartbeat);
   Rng rng(plan.seed);
   plan.conditions.step_delay = rng.across(100us, 3ms);
   plan.conditions.memory_delay = rng.across(10us, 1ms);

@@ -9,7 +9,7 @@ namespace {
 // Each step of a process begins up to `lateness` after it should.
 Plan small_crowd(Duration lateness) {
   Plan plan = calm_plan(1, 24, 3, 24);
-  plan.tuning = server::choose_tuning(24, 1, plan.shape.epoch);
+  plan.tuning = server::choose_tuning(24, 1, plan.shape.epoch, 40ms, 146ms);
   plan.conditions.step_delay = lateness;
   return plan;
 }

@@ -17,12 +17,13 @@ pod::Tuning choose_tuning(uint32_t servers, uint32_t cores, Duration epoch, Dura
     return std::chrono::round<std::chrono::milliseconds>(span * factor);
   };
   const Duration beat = times(pod::Tuning().heartbeat, std::max(crowd / kServersOnCore, 1.0));
+  // A timeout of fewer beats would bring the verdicts while the takeovers still need the cores.
+  const Duration least_timeout =
+      heartbeat == 0ns ? beat * pod::kBeatsPerTimeout : heartbeat * pod::kLeastBeatsPerTimeout;
   if (heartbeat == 0ns)
     heartbeat = timeout == 0ns ? beat : std::min(beat, timeout / pod::kBeatsPerTimeout);
-  if (timeout == 0ns) {
-    timeout = std::max<Duration>(kLeastTimeout + times(kWaitForEachOnCore, crowd),
-                                 heartbeat * pod::kLeastBeatsPerTimeout);
-  }
+  if (timeout == 0ns)
+    timeout = std::max<Duration>(kLeastTimeout + times(kWaitForEachOnCore, crowd), least_timeout);
   return pod::tuning_for(servers, epoch, heartbeat, timeout);
 }
 
