@@ -208,3 +208,5 @@
 | `--kind daemons` said that a group took no move | Seed 30597605. The fault was the check's: both of its proposals happened to name a server that was no candidate, and were rightly refused | It proposes candidates |
 | `tenure vouch` said that the pod map had resumed, and exited with 0, while the map still waited. Every `server replace` then failed | The check on 48 machines. One of the map's memories was late to answer, so for a moment the log asked for no vouch, and `doctor`'s list lacked a server that only the map needed | The command waits for the map's quorum, and otherwise says that it is still waiting. `test_a_pod_map_that_asks_for_no_vouch_any_more_is_not_said_to_have_resumed` |
 | `make test-upgrade` could not build its made-up release, since a line that it patches had changed | Looking for the check of each promise. The list had no row for upgrades, and `make test` does not run that one | The patch is mended, and `make test` checks that it still applies |
+| While 501 of 1,000 servers came back, each cost a record in nearly every group, and epochs were missed | Counting the records of `thousand`: 63,000 in 1.4 s | [Returns share a record](thousand.md) |
+| On a full machine a cell that answered its first probe late was taken to need rescue, and dozens of rescues made the machine fuller | Counting the rescues of `thousand` | A probe waits longer while replies are slow |
