@@ -22,7 +22,7 @@ needs 100 to 200 among them. `perf record -a -g`, on a busy machine, gave these 
 | Waking others and being woken | 9% | 8% |
 
 The first two **grow to fill whatever is free**. Every change of the view made each of 1,000 groups go through its 5,208 shards, and each leader tell 17 listeners. While 501 servers start, the view changes all the time.
-And a late reply makes more work: a cell that does not answer within 15 ms seems to need rescue, which takes eight new connections. One fault began 15 to 340 rescues, where on average half a cell has lost all its members.
+And a late reply makes more work: a cell that does not answer within 15 ms seems to need rescue, which takes eight new connections. One fault began dozens of rescues, and at worst 338, where on average half a cell has lost all its members.
 
 ## The first series
 
