@@ -148,9 +148,10 @@ Two cores were worth the time, since they put pauses where 32 never do. They fou
 |---|---|---|---|
 | a8bda6b | 2 | 19 | **Failed:** the four processes, the vouch and the rebalance |
 | 39df92e, four runs | 2 | 20 to 24 | Two passed. **Two failed:** the rebalance, and the audit's rule |
-| f27c121 with the vouch and the audit mended, two runs | 2 | 24 or more | One passed. **One failed:** the quick start's proposal |
+| f27c121 with the vouch and the audit mended, two runs | 2 | 24 and 29 | One passed. **One failed:** the quick start's proposal |
 | c808253, as root in a minimal Debian 12 | 8, of a busy machine | 1 to build and 6 | Passed |
 | d3539c7, as a user with sudo there | 8, of a busy machine | 1 to build and 6 | **Failed:** the README's bench, below |
+| The same user, with that mended | 8, of a busy machine | 1 to build and 6 | Passed |
 
 Two more runs on two cores were lost with their VMs. We did not find out why.
 
