@@ -64,6 +64,7 @@ def test_a_pod_under_load_goes_up_and_down_a_release_and_misses_no_epoch(make_po
         assert "format 2" in pod.cli("upgrade").stdout
         eventually(lambda: has_new_records(pod), "the new format is written")
         restart_as(pod, 0, NEXT)
+    assert laggard.is_alive(), "it has watched throughout"
     laggard.ending = True
     laggard.join()
     assert laggard.looks > 10 and laggard.worst <= 1
