@@ -210,3 +210,4 @@
 | `make test-upgrade` could not build its made-up release, since a line that it patches had changed | Looking for the check of each promise. The list had no row for upgrades, and `make test` does not run that one | The patch is mended, and `make test` checks that it still applies |
 | While 501 of 1,000 servers came back, each cost a record in nearly every group, and epochs were missed | Counting the records of `thousand`: 63,000 in 1.4 s | [Returns share a record](thousand.md) |
 | On a full machine a cell that answered its first probe late was taken to need rescue, and dozens of rescues made the machine fuller | Counting the rescues of `thousand` | A probe waits longer while replies are slow |
+| A recovery wrote off five minutes of the future, and left the log that far ahead of time | Seed 32133039 of `--kind clocks`, at acae4b1. The process that ran it had just started, and still went by its own wrong clock | It refuses while its time is far ahead of every memory's. `Loss.IsNotCountedFromATimeThatIsFarAheadOfEveryMemory` |

@@ -57,6 +57,27 @@ TEST_F(Loss, EpochsThatWereWrittenOffBringNoLaterOnesWithinReach) {
   EXPECT_TRUE(recover().done);
 }
 
+// A process's time follows the hosts' clocks only at its beats, so for a moment it can be far ahead
+// of what its pre-vote has just heard. So it is in one that has just started with a wrong clock.
+TEST_F(Loss, IsNotCountedFromATimeThatIsFarAheadOfEveryMemory) {
+  wipe({0, 1});
+  int refusals = 0;
+  const auto count = [&](const pod::Recovery& preview) {
+    refusals += !preview.possible && preview.detail.starts_with("this process's time is far ahead");
+  };
+  for (int round = 0; round < 20; ++round) {
+    for (const ServerId id : pod.servers()) pod.skew(id, 5min);
+    scheduler.run_for(201ms);
+    for (const ServerId id : pod.servers()) pod.skew(id, 0s);
+    for (int i = 0; i < 30; ++i, scheduler.run_for(1ms)) {
+      pod.processes.back().call([&](pod::Node& node) { std::ignore = node.recover({}, count); });
+    }
+  }
+  scheduler.run_for(500ms);
+  EXPECT_GT(refusals, 0);
+  EXPECT_LT(recover().lost_through, harness.epoch() + 2 * pod::kMaxTicksAhead);
+}
+
 TEST_F(Loss, AValueDecidedAtOnceOutlivesTheEpochThatIsWrittenOff) {
   const Epoch epoch = settled() + 40;
   pod::Answers answers;

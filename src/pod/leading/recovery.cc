@@ -54,6 +54,15 @@ std::string doubt_about_clock(const Context& context, consensus::Findings findin
           finding->memory, ahead / 1s);
     }
   }
+  // A process that has only just started goes by its own clock, which may be wrong.
+  const auto is_far_behind = [&](const consensus::Finding* finding) {
+    return context.clock.time() - finding->info.time > kMostAhead;
+  };
+  if (!findings.empty() && std::ranges::all_of(findings, is_far_behind)) {
+    return "this process's time is far ahead of every memory's clock. Try again in a moment, and "
+           "if "
+           "that fails set the clocks right";
+  }
   const Epoch settled = newest_settled(context, findings, call.after_epoch);
   if (settled > context.layout.epoch_at(context.layout.shape().genesis + kMostAge)) {
     return fmt::format("no pod reaches epoch {}", settled);
