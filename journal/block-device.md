@@ -12,7 +12,7 @@ are the choices behind them. Those without numbers were settled by argument, bef
 | Wait for each as long as for a write | When 9 of 16 die, most new primaries have a dead copy. The timeouts add up: 67 ms to hear of the failover and 52 more |
 | Shrink the set to itself at once, and refill the rest | The least code. But every failover would leave one copy for as long as a refill takes, and deaths come together |
 | Keep a log, and replay the last write to those that lack it | A second way to mend a copy, beside the refill that old files need anyway |
-| **Keep those that answer soon with the newest version** | Chosen. Dropping a copy is always safe, so the wait can be a fifth of the timeout. Whoever differs is refilled |
+| **Keep those that answer soon with the newest version** | Chosen. Dropping a copy is always safe, so the wait can be a tenth of the timeout. Whoever differs is refilled |
 
 With one write in flight for each volume, copies in sync differ by one write at most. That is what makes a version two numbers.
 
@@ -51,6 +51,31 @@ We expected one timeout for a primary that lives. But nine servers do not stop i
 and the primary then sits through two timeouts, in two writes. The check for idle volumes could take the first of them while a write waited
 behind it, which would make about 140 ms. It now runs only on volumes that are idle. That is a guess at the fifth seed, whose next longest write, 106 ms, missed the target too. The 140 did not come back in two more runs,
 the same seed also had one write 33 ms later than the rest with `failover = "tick"`, and the figures were not taken again.
+
+## The slow runs
+
+Five new seeds on an idle machine gave 95, 95, 99, 133 and 134 ms, so that guess was wrong or not the whole story. We then logged each step of a takeover, in six more idle runs.
+
+| After the fault | What happens |
+|---|---|
+| 43 to 50 ms | The first verdicts |
+| 67 to 83 ms | The last new primary hears of its volume. The pod's 250,000 shards have only two leaders, or one if a whole cell has died, and they move 140,000 at about 0.2 µs each, and then tell of them |
+| 1 to 17 ms more | It reads the candidates, from that same busy leader |
+| 11 ms more | It waits for a dead copy |
+| 2 ms more | It has the new set decided, and writes |
+
+That makes 95 to 101. The other three runs took 141 to 166 ms, and in each the logs show **a second takeover** at 88 to 135 ms. A local run showed why: the leader had been deposed while it was busy. A step has a budget of effort so that beats leave
+on time, but a move counted as one entry and costs about eight. So all the moves fitted in a step or two, which outlasted the suspicion.
+
+| Option | Verdict |
+|---|---|
+| **Count a move as eight** (cd64d70) | Chosen. No leader was deposed in six local runs afterwards, and the first groups' failovers leave while the last are being chosen |
+| **Wait less for a silent copy** | With a fifth of the timeout, four seeds took 84 to 101 ms. With a twentieth they took 79 to 86, and no live copy was dropped at a load of 60. We took a tenth, to leave some slack |
+| Make a move cheaper | The profile is flat: nothing has a tenth of it. One needless sort is gone |
+| Wait for no copy that the pod passed over | Not built. The slowest volume is one whose *last* copy is dead, and of that the order says nothing |
+| Give the demo's pod fewer shards | No. The figure is for a volume among 250,000 |
+
+The result has been timed only on the busy VM, at a load of 50 to 115: 80, 85, 103, 124 and 127 ms for five new seeds. So the 100 ms are still not shown to be met. What is left is one thread that moves half of a pod's shards.
 
 ## The test
 

@@ -54,4 +54,4 @@ The median settle time is 0.1 to 0.3 ms longer. The p99 was longer in two rounds
 
 ## Stalls
 
-`stalls` settled in 74 ms where 70 were asked. That was not the pod: a watcher waited three fifths of the timeout for its paused server before it went to another. It [now waits two fifths](client-failover.md).
+`stalls` settled in 74 ms where 70 were asked. That was not the pod: a watcher waited three fifths of the timeout for its paused server before it went to another. It now waits two fifths (d656bd0).
