@@ -213,3 +213,4 @@
 | A recovery wrote off five minutes of the future, and left the log that far ahead of time | Seed 32133039 of `--kind clocks`, at acae4b1. The process that ran it had just started, and still went by its own wrong clock | It refuses while its time is far ahead of every memory's. `Loss.IsNotCountedFromATimeThatIsFarAheadOfEveryMemory` |
 | The one leader left of 16 servers moved 140,000 shards in a step or two, beat late, and was deposed in the middle of the failover | The block device's slowest runs on an idle machine, whose logs show a second takeover at 88 to 135 ms. The simulator charges for bytes and not for moves, so no test shows it | [A move counts for what it costs](block-device.md#the-slow-runs) |
 | Newcomers to a process with thousands of watches waited for seconds, since a long turn polled only 256 sockets | `benchmarks/last_process` on an idle machine | [It polls again, and shares its writes out](last-process.md#the-second-look) |
+| The simulator wanted a recovery to be asked for, while the group rightly waited for an absent member | Seed 34797753. The fault was the check's: every heir's log was damaged, which no process can know before it may read them, and two were old copies, so no vouch could end the wait | It allows for that wait, until `replace_after_ms` |

@@ -259,7 +259,13 @@ LivenessChecker::Complaint LivenessChecker::complain_of_refusing(GroupId group) 
     return "awaits a vouch";
   }
   const auto cell = harness_.layout.servers_in(harness_.layout.cell_of(group));
-  if (recoverability.can_resume({}, Doubt::kAfterWait)) {
+  // That the heirs' logs are damaged shows only when they are read, which the wait puts off too.
+  const bool waits_unaware =
+      !status->needs_recovery && status->trouble.starts_with("it waits for absent memories") &&
+      harness_.now().time_since_epoch() < harness_.plan.tuning.replace_after &&
+      std::ranges::any_of(status->awaiting_vouch,
+                          [&](ServerId id) { return pod_.suspicion.is_old_copy(id); });
+  if (recoverability.can_resume({}, Doubt::kAfterWait) || waits_unaware) {
     // It may rightly wait for an hour, and a change of the pod with it. That must still finish, so
     // the operator gives up the disks that cannot be vouched for.
     if (harness_.layout.map().is_in_flux() && is_time_to_act()) {
