@@ -213,6 +213,12 @@ void Node::Parts::review() {
   for_each_cell_state(
       [&](CellState& cell_state) { is_well |= cell_state.fitness() == Fitness::kPrompt; });
   for_each_cell_state([&](CellState& cell_state) { take(cell_state.review(has_news, is_well)); });
+  if (const auto exited = membership.take_exit()) {
+    // Processes often exit together, and their connections close long after their kernels know.
+    home.monitor().look_for_exits();
+    const bool is_first = layout.cell_of(*exited) == context.home && !gossip.has_recent_changes();
+    if (is_first && leads_own_cell()) gossip.tell_next_cells();
+  }
   const Sign& own = membership.own();
   if (own.fitness != home.fitness() || own.leads != home.leads_cell()) {
     membership.issue(home.fitness(), home.leads_cell());

@@ -114,6 +114,7 @@ void Membership::record(const Report& report) {
   has_wrong_verdict_ |= is_death(before.health) && report.health == Health::kAlive &&
                         report.sign.incarnation == before.sign.incarnation &&
                         report.sign.stamp - before.sign.stamp >= pace_.timeout;
+  if (report.health == Health::kExited) newest_exit_ = report.server;
   verdicts_.note(before, report, clock_.time(), entries_.size());
   review(report.server);
   // A daemon that is late needs no such care: those that hung with it are suspect by now.

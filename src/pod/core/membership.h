@@ -1,5 +1,6 @@
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -63,6 +64,8 @@ class Membership {
   uint64_t version() const { return version_; }
   // Whether a process has outlived a verdict since this was last asked.
   bool take_wrong_verdict() { return std::exchange(has_wrong_verdict_, false); }
+  // The last process that has been found to have exited since this was last asked.
+  std::optional<ServerId> take_exit() { return std::exchange(newest_exit_, std::nullopt); }
   const VerdictLog& verdicts() const { return verdicts_; }
   // The deaths that have come into the log since this was last asked.
   std::vector<Death> take_death_news() { return verdicts_.take_news(); }
@@ -90,6 +93,7 @@ class Membership {
   WallTime doubt_before_ = WallTime::min();
   Instant doubt_ends_ = kNever;
   Instant gathering_ends_ = kNever;
+  std::optional<ServerId> newest_exit_;
   bool is_accused_ = false;
   bool has_wrong_verdict_ = false;
 };

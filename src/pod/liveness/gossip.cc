@@ -126,6 +126,15 @@ void Gossip::tell_own_cell() {
   }
 }
 
+void Gossip::tell_next_cells() {
+  const Layout& layout = context_.layout;
+  const Bytes news = encode(Item(own_cell(Signal::Kind::kNews)));
+  for (uint32_t distance = 1; distance <= std::min(Ring::kFanOut, layout.cells() - 1); ++distance) {
+    const CellId cell((context_.home.value + distance) % layout.cells());
+    for (const ServerId member : layout.servers_in(cell)) send(member, news);
+  }
+}
+
 // Over a connection, whose closing will be the first hint of an exit at either end. But after a
 // mass fault most neighbours are new, and dialling them all can wait.
 void Gossip::tell_next() {
