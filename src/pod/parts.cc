@@ -18,7 +18,8 @@ Node::Parts::Parts(const Layout& first_layout, const Tuning& given_tuning, Serve
 void Node::Parts::begin_step(Now now) {
   clock.begin_step(now);
   membership.advance();
-  for_each_cell_state([](CellState& cell_state) { cell_state.begin_step(); });
+  const size_t cells = 1 + rescue.rescued_cells().size();
+  for_each_cell_state([&](CellState& cell_state) { cell_state.begin_step(cells); });
   watches.begin_step();
 }
 

@@ -27,8 +27,8 @@ CellState::CellState(const Context& context, const LeaderServices& services, Pro
   open_group_states();
 }
 
-void CellState::begin_step() {
-  effort_in_step_ = 0;
+void CellState::begin_step(size_t cells) {
+  effort_left_ = kMostEffortInStep / cells;
   monitor_.begin_step();
 }
 
@@ -103,9 +103,9 @@ bool CellState::note_claims() {
 Instant CellState::advance_group_states() {
   Instant due = kNever;
   for (size_t turn = 0; turn < group_states_.size(); ++turn) {
-    if (effort_in_step_ >= kMostEffortInStep) return context_.now();
+    if (effort_left_ == 0) return context_.now();
     due = std::min(due, group_states_[next_slot_]->advance());
-    effort_in_step_ += group_states_[next_slot_]->take_effort();
+    effort_left_ -= std::min(effort_left_, group_states_[next_slot_]->take_effort());
     next_slot_ = (next_slot_ + 1) % group_states_.size();
   }
   return due;

@@ -25,7 +25,8 @@ class CellState {
 
   CellState(const Context& context, const LeaderServices& services, Prober& prober, CellId cell);
 
-  void begin_step();
+  // A step's work is shared among all the `cells` in which this process is present.
+  void begin_step(size_t cells);
   // Follows the context's layout: opens and closes group states.
   void rearrange();
   void beat();
@@ -70,7 +71,7 @@ class CellState {
   std::vector<Instant> held_at_;  // When each group was last seen to have a holder.
   std::vector<uint64_t> rounds_;
   size_t next_slot_ = 0;
-  uint64_t effort_in_step_ = 0;
+  uint64_t effort_left_ = 0;  // In this step.
   uint64_t membership_seen_ = 0;
   Fitness fitness_ = Fitness::kUnfit;
   bool leads_cell_ = false;
