@@ -22,8 +22,11 @@ void Batcher::leave(const Path& path, ByteView item) {
 }
 
 void Batcher::respond(const Incoming& incoming, Reply reply) {
+  Response response{incoming.query.id, std::move(reply)};
+  // A lone survivor answers itself about every shard of the pod.
+  if (incoming.from.to == context_.self) return responses_to_self_.push_back(std::move(response));
   Bytes& message = outgoing_[incoming.from];
-  put(message, Item(Response{incoming.query.id, std::move(reply)}));
+  put(message, Item(std::move(response)));
   dispatch_if_full(incoming.from, message);
 }
 
@@ -82,6 +85,8 @@ void Batcher::receive(const Path& from, ByteView message) {
 bool Batcher::receive_local() {
   const std::vector<Bytes> own = std::exchange(to_self_, {});
   for (const Bytes& message : own) receive({context_.self}, message);
+  std::vector<Response> responses = std::exchange(responses_to_self_, {});
+  for (Response& response : responses) deliver_({context_.self}, std::move(response));
   std::vector<Bytes> letters;
   for (auto& [cell, mail] : mails_)
     std::ranges::move(mail.take_arrived(), std::back_inserter(letters));
@@ -91,7 +96,7 @@ bool Batcher::receive_local() {
       forward(std::move(*forwarded), true);
     }
   }
-  return !own.empty() || !letters.empty();
+  return !own.empty() || !responses.empty() || !letters.empty();
 }
 
 void Batcher::forward(Forwarded forwarded, bool from_mail) {

@@ -47,6 +47,7 @@ class Batcher {
   std::map<Path, Bytes> outgoing_;
   std::map<ServerId, Bytes> unhurried_;
   std::vector<Bytes> to_self_;
+  std::vector<Response> responses_to_self_;  // These are never encoded.
 };
 
 }  // namespace tenure::pod
