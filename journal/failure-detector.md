@@ -94,4 +94,4 @@ On VMs of 2 cores it takes four times as long, and a quarter of that is the firs
 ## Left open
 
 - A cell that is cut off whole cannot tell that from the death of all the others, and takes the shards of its own groups.
-- A new leader fails over before the proposals that its predecessor held have come again. That may be why `crash` loses 2% of its moves.
+- A new leader fails over before the proposals that its predecessor held have come again. That may be why `crash` loses 2% of its moves. [A later entry](rescue.md) counts where moves are lost.
