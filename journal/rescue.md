@@ -1,7 +1,7 @@
 # The worst faults
 
 With [early failover](failure-detector.md) in place, the worst failover of `majority-dies` was 93 ms where 75 were asked, and 98.7% of moves were on time where 99 were.
-`crash` took 78 ms for 30, and `lone-survivor` 173 for 120. The first two aims are now met in every run that we made. **The last two are still missed.**
+`crash` took 78 ms for 30, and `lone-survivor` 173 for 120. The first two aims are now met in every idle run that we made. **The last two are still missed.**
 
 | Idle | Asked | bd16248 | Now | Of |
 |---|---|---|---|---|
@@ -29,13 +29,13 @@ What remains after the verdicts, idle, is 3 to 6 ms to choose the moves of a lea
 
 ## Moves on time: clients were slower than the new leader
 
-We sorted the lost moves of one run by when they had been sent. The guess in the earlier entry was right for only a twentieth of them.
+We sorted the lost moves of one run by when they had been sent. The guess in the earlier entry was right for only a thirtieth of them.
 
 | Lost moves, of 1.15 million (busy) | Before | After |
 |---|---|---|
 | Sent after a failover had taken their instance, which is [the price](../docs/failover.md#the-price) | 9,500 | 7,300 |
 | Held by a silent leader, and its successor **sealed** before they came again | 2,400 | 320 |
-| Held by a silent leader, and its successor failed over before they came again | 550 | 7 |
+| Held by a silent leader, and its successor failed over before they came again | 440 | 7 |
 | Lost by one cell while the victims restarted, which we did not trace | 870 | 0 |
 
 A proposal that came through a server that also went silent must be sent again by its client. Clients moved after 30 to 47 ms, and a new leader sealed after about 30.
@@ -58,7 +58,7 @@ It kept a connection to each of the 48 servers. gRPC tears down each one that cl
 |---|---|---|---|---|---|
 | 64 standbys | 22 | 52 | 67 | 31 to 47 | |
 | And gRPC's channelz off | 9 | 48 | 67 | 38 to 57 | Kept, though the gain is within the noise |
-| 64 standbys, and word of an exit makes every cell look | 31 | 45 | 78 | 23 to 59 | |
+| 64 standbys, and word of an exit makes every cell look | 31 | 45 | 78 | 22 to 59 | |
 | 16 standbys | 18 | 36 | 47 | 11 to 28 | |
 | **16 standbys, and word of an exit** | 18 | 36 | **42** | 13 to 25 | Kept |
 
@@ -80,7 +80,7 @@ So whatever makes it start sooner only makes it busy sooner.
 
 | Tried | Result | |
 |---|---|---|
-| A rescuer takes the groups 2.5 ms after it has seen the board, and not 7.5 (7c0276d), and the router no longer goes through all open queries at each verdict (cd47085) | Idle: median 140, worst 161, in 7 faults. In 14 later ones, 154 and 202 | Kept. The router's share fell from 7 ms to 3 |
+| A rescuer takes the groups 2.5 ms after it has seen the board, and not 7.5 (7c0276d), and the router no longer goes through all open queries at each verdict (cd47085) | Idle: median 140, worst 161, in 7 faults. In 14 later ones, 154 and 202 | Kept. The router's share fell from 7 ms to 3.5 |
 | Huge pages for the heap, by `MALLOC_CONF=thp:always` | Idle: median 133, worst 172, against that 140 and 161 | No. It adds [8 MB to each server](default-timeout.md#the-lone-survivor) |
 | The cells share one step's work, where each had its own allowance, and the process hands itself its answers without encoding them | Idle: median 142, worst 182, against that 154 and 202. The longest step of the worst faults fell from 12–33 ms to 8–19 | Kept, chiefly because short steps keep its beats on time |
 
