@@ -69,6 +69,7 @@ but `lone-survivor` had 99.7% of its moves on time and not 99.8. A program that 
 
 **Word of an exit** is the first half of 50834ca, with one addition. Gossip goes to leaders, so a cell whose leader has exited heard nothing until a connection closed, which takes up to 15 ms when 25 processes are torn down at once.
 The first leader to find an exit now tells every member of the next five cells. The last takeover then ends after 23 to 33 ms, and not 29 to 42. The median did not change.
+The probes that a leader sends in trouble carry the same word to most cells, so the telling may matter only where those go to a dead leader alone. We did not time the two halves apart.
 
 What is left is a chain with no slack: 5 ms to the verdict, 4 for the pre-vote, 3 for the grants, 5 to read and replay eight logs, 10 to write their last records again and choose the moves, and 6 to tell the clients.
 To reach 30 in every fault, followers would have to keep their tables warm, which costs CPU in every calm epoch. Reading the log while the grants are on their way should gain 3 ms. Neither was built.
