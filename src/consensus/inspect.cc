@@ -11,8 +11,8 @@ namespace {
 
 using memory::Region;
 
-// Holds nearly any head, and most records whole. A takeover reads this much some 20 times a group.
-constexpr uint32_t kFirstReadBytes = 1536;
+// Holds nearly any head, and a calm record whole. A takeover reads this much some 20 times a group.
+constexpr uint32_t kFirstReadBytes = 1024;
 // A head grows by some 15 bytes with each recovery.
 constexpr uint32_t kLongestHeadBytes = 1 << 20;
 

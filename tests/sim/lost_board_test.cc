@@ -79,5 +79,22 @@ TEST(Boards, OnTheOtherMemoriesAreReadOnlyWhileAMemberIsMissing) {
   EXPECT_GE(boards_read_by_last_memory(), 7 * 3);
 }
 
+TEST(Boards, OnTheOtherMemoriesAreOnlyVisitedByARescuer) {
+  constexpr int kBeats = 64;
+  Simulation simulation(calm_plan(1, 16, 3, 8));
+  Scheduler& scheduler = simulation.harness.scheduler;
+  scheduler.run_for(1s);
+  for (ServerId id; id.value < 8; ++id) simulation.pod.process(id).crash();
+  scheduler.run_for(1s);
+
+  const Memory& last = simulation.pod.memory(ServerId(7));
+  const uint64_t before = last.bytes_read();
+  scheduler.run_for(simulation.harness.plan.tuning.heartbeat * kBeats);
+  const uint64_t boards =
+      (last.bytes_read() - before) / (memory::kPlaces * memory::kBoardSlotBytes);
+  EXPECT_GT(boards, 0);
+  EXPECT_LT(boards, kBeats / 4);
+}
+
 }  // namespace
 }  // namespace tenure::sim

@@ -11,6 +11,8 @@ namespace {
 // When every cell seems silent, it may be that this process is starved. So it looks at a few boards
 // at a time, and does not add to the load all at once.
 constexpr ptrdiff_t kMostUnproven = 8;
+// Cells whose groups it has had to take show that it is not. So many of them earn one more.
+constexpr ptrdiff_t kTakenForOneMore = 2;
 constexpr int kMostBeatsOfBackOff = 20;
 
 }  // namespace
@@ -44,8 +46,10 @@ void Rescue::review(std::vector<CellId> predecessors) {
   auto unproven = std::ranges::count_if(rescued_cells_, [](const auto& entry) {
     return !entry.second.cell_state->monitor().as_of();
   });
+  const auto taken = std::ranges::count_if(
+      rescued_cells_, [](const auto& entry) { return entry.second.cell_state->leads_any_group(); });
   for (const CellId cell : predecessors) {
-    if (unproven >= kMostUnproven) break;
+    if (unproven >= std::max(kMostUnproven, taken / kTakenForOneMore)) break;
     if (rescued_cells_.contains(cell) || now < begin_after_[cell.value]) continue;
     TENURE_CHECK(cell != context_.home);
     rescued_cells_.emplace(cell, RescuedCell{make_cell_state_(cell), now});

@@ -73,9 +73,9 @@ void Board::beat() {
   for (View& view : views_) {
     const bool visits = beat % kBeatsBetweenVisits == 0 &&
                         &view == &views_[beat / kBeatsBetweenVisits % views_.size()];
-    if (!view.in_use && !(visits && is_worth_visit(view))) continue;
-    write(view);
-    read(view);
+    const bool is_read = view.in_use || (visits && is_worth_visit(view));
+    if (is_read || is_place_due(view)) write(view);
+    if (is_read) read(view);
   }
   news_ = true;
 }
@@ -92,14 +92,19 @@ bool Board::is_worth_visit(const View& view) const {
 void Board::choose_views() {
   std::vector<ServerId> main;
   for (View& view : views_) {
-    // A rescuer must keep its places, and be seen by whichever member comes back.
-    view.in_use = cell_ != context_.home || main.size() < kMemoriesInUse;
+    view.in_use = main.size() < kMemoriesInUse;
     if (main.size() < kMemoriesInUse && view.answered_at >= beaten_at_ &&
         memories_.answers_within(view.memory, context_.pace.timeout) && shows_everyone(view)) {
       main.push_back(view.memory);
     }
   }
   mail_.set_carriers(std::move(main));
+}
+
+// A rescuer must keep its places, which another may take after a timeout's silence. It does no
+// more than that, since a lone survivor has the boards of the whole pod to tend.
+bool Board::is_place_due(const View& view) const {
+  return cell_ != context_.home && context_.now() >= view.written_at + context_.pace.suspicion;
 }
 
 bool Board::note_claims(const std::vector<uint64_t>& rounds, Fitness fitness) {
@@ -112,7 +117,8 @@ bool Board::note_claims(const std::vector<uint64_t>& rounds, Fitness fitness) {
 
 void Board::beat_out_of_turn() {
   for (View& view : views_) {
-    if (view.in_use) write(view);
+    // A rescuer's claims must be seen by whichever member comes back.
+    if (view.in_use || cell_ != context_.home) write(view);
   }
 }
 
@@ -130,6 +136,7 @@ Instant Board::read_at_or_after(Instant due) {
 
 void Board::write(View& view) {
   if (memories_.contact(view.memory) == Contact::kSilent) return;
+  view.written_at = context_.now();
   own_.sign = membership_.own();
   own_.skew = context_.clock.own_time() - context_.clock.time();
   own_.program_version = context_.tuning.program_version;

@@ -70,6 +70,7 @@ class Board {
   };
   struct View {
     ServerId memory;
+    Instant written_at = kLongAgo;
     Instant asked_at = kLongAgo;
     Instant read_at = kLongAgo;
     Instant answered_at = kLongAgo;
@@ -79,6 +80,7 @@ class Board {
 
   bool is_worth_visit(const View& view) const;
   void choose_views();
+  bool is_place_due(const View& view) const;
   void write(View& view);
   void read(View& view);
   void take(View& view, Instant posted, ByteView slots);
