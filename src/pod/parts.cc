@@ -25,8 +25,7 @@ void Node::Parts::begin_step(Now now) {
 
 Instant Node::Parts::end_step() {
   for_each_cell_state([&](CellState& cell_state) {
-    for (const auto& [report, heard] : cell_state.board().take_sightings())
-      membership.take(report, heard);
+    for (const auto& [report, heard] : cell_state.board().take_sightings()) take(report, heard);
   });
   const Pace& pace = context.pace;
   // A clock that has been set back beats at once too, unless it was only nudged.
@@ -70,10 +69,20 @@ void Node::Parts::take(ServerId from, const Signal& signal) {
   map_cache.hear_of(signal.map_version, from);
   for (const Report& report : signal.reports) {
     // Its stamp may be from a wrong clock, but what its sender says of itself is fresh.
-    membership.take(report, report.server == from ? clock.now() - context.pace.beat : kLongAgo);
+    take(report, report.server == from ? clock.now() - context.pace.beat : kLongAgo);
   }
   for (const Route& route : signal.routes) routes.take(route);
   gossip.take(from, signal);
+}
+
+// What one run of a process ignored says nothing of the next. Held against it, the news for its
+// cell would go to others until it happened to be probed again.
+void Node::Parts::take(const Report& report, Instant not_before) {
+  if (report.server.value >= layout.servers()) return;
+  const uint32_t before = membership.incarnation_of(report.server);
+  membership.take(report, not_before);
+  const bool has_restarted = before != 0 && membership.incarnation_of(report.server) != before;
+  if (has_restarted) prober.forgive(report.server);
 }
 
 void Node::Parts::take(const CellState::Review& review) {

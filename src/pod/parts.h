@@ -87,6 +87,7 @@ struct Node::Parts {
  private:
   void deliver(const Path& from, Item item);
   void take(ServerId from, const Signal& signal);
+  void take(const Report& report, Instant not_before);
   void take(Incoming incoming);
   void take(const CellState::Review& review);
   void beat();

@@ -26,6 +26,8 @@ class Prober {
   // Those who are to be sent a probe now.
   std::vector<ServerId> take_due() { return std::exchange(due_, {}); }
   void on_reply(ServerId from);
+  // It owes no answer to the probes that it has had so far.
+  void forgive(ServerId process);
   // Returns when to call again.
   Instant advance();
 
@@ -45,8 +47,6 @@ class Prober {
     Instant deadline = kNever;  // For an answer, if one is owed.
     bool ignores = false;
   };
-
-  void forgive(ServerId process);
 
   const Layout& layout_;
   const Pace pace_;
