@@ -45,17 +45,17 @@ TEST_F(Failovers, Rule1FollowAReturnAtOnce) {
   EXPECT_THAT(told, ElementsAre(Told(1, kR)));
 }
 
-TEST_F(Failovers, Rule1FollowFurtherReturnsOnceInATimeout) {
-  const Duration timeout = harness_.plan.tuning.timeout;
+TEST_F(Failovers, Rule1FollowFurtherReturnsTogetherAndSoonerThanDeaths) {
+  const Duration wait = pod::Pace(harness_.plan.tuning).suspicion;
   const ServerId other(3);
   const auto& told = watch();
   for (const ServerId id : {other, kR, kQ, kP}) kill(id);
   for (const ServerId id : {other, kR}) {
     pod_.process(id).start();
-    harness_.scheduler.run_for(timeout / 2);
+    harness_.scheduler.run_for(wait / 2);
   }
   EXPECT_THAT(told, IsEmpty());
-  harness_.scheduler.run_for(timeout);
+  harness_.scheduler.run_for(wait);
   EXPECT_THAT(told, ElementsAre(Told(1, kR)));
 }
 

@@ -42,6 +42,17 @@ TEST(ShippedPods, KeepTimeThroughTheirIncidents) {
   expect_no_failure(options, sweep(options));
 }
 
+// In each of these, many processes come back together.
+class ShippedSeed : public testing::TestWithParam<uint64_t> {};
+INSTANTIATE_TEST_SUITE_P(ThatOnceFailed, ShippedSeed,
+                         testing::Values(30080900, 30306700, 30349900, 30451400, 30562400),
+                         testing::PrintToStringParamName());
+
+TEST_P(ShippedSeed, Passes) {
+  const SweepOptions options{.first_seed = GetParam(), .last_seed = GetParam()};
+  expect_no_failure(options, sweep(options));
+}
+
 // The stopwatch itself: each figure must be seen to move, and each bound to fail a run.
 class StopwatchTest : public testing::Test {
  protected:

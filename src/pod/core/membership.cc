@@ -129,6 +129,12 @@ void Membership::record(const Report& report) {
   doubt_those_before(suspected);
 }
 
+bool Membership::has_unknown_servers() const {
+  return std::ranges::any_of(entries_, [&](const Entry& entry) {
+    return entry.report.sign.incarnation == 0 && !is_dead(entry.report.server);
+  });
+}
+
 bool Membership::is_gathering() const {
   const auto is_awaited = [&](const Entry& entry) {
     if (lives_[entry.report.server.value] != Life::kDoubtful) return false;

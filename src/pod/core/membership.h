@@ -51,6 +51,8 @@ class Membership {
   uint32_t incarnation_of(ServerId server) const { return report_of(server).sign.incarnation; }
   Instant heard(ServerId server) const { return entries_[server.value].heard; }
   bool is_dead(ServerId server) const { return lives_[server.value] == Life::kDead; }
+  // Whether there is any of which it has had neither a sign nor a verdict.
+  bool has_unknown_servers() const;
 
   // By server. One that is unknown or suspected is doubtful. So, for a while after a death, is one
   // that has shown no life since the victim was suspected: it may have died with it.

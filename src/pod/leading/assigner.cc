@@ -7,6 +7,7 @@ namespace {
 
 constexpr uint64_t kShardsScannedPerEffort = 16;
 constexpr int kPatiencesForFirstEpoch = 2;
+constexpr int kLongestWaitsForNewsInEpoch = 2;
 
 }  // namespace
 
@@ -17,7 +18,10 @@ Assigner::Assigner(const Context& context, const Membership& membership, Eligibi
       eligibility_(eligibility),
       group_(group),
       table_(table),
-      effort_(effort) {}
+      effort_(effort),
+      awaits_news_until_(context.now() +
+                         std::min(context.pace.timeout,
+                                  context.layout.shape().epoch / kLongestWaitsForNewsInEpoch)) {}
 
 // Shards stay where they are first put, so every server is given time to start.
 bool Assigner::awaits_servers() const {
@@ -25,6 +29,13 @@ bool Assigner::awaits_servers() const {
   const Duration wait = context_.tuning.patience * kPatiencesForFirstEpoch;
   return context_.clock.time() < layout.tick_of(Epoch(1)) + wait &&
          std::ranges::count(membership_.lives(), Life::kAlive) < layout.servers();
+}
+
+// A seal cannot note the incarnation of a server that this process has never heard of. If it gave
+// that server a shard, the first news of it would look like a restart.
+bool Assigner::awaits_news() const {
+  return context_.tuning.fails_over_early && context_.now() < awaits_news_until_ &&
+         membership_.has_unknown_servers();
 }
 
 ownership::Seal Assigner::seal(Epoch epoch, Proposals proposals) {
@@ -66,12 +77,13 @@ bool Assigner::is_time_to_look() {
   const Circumstances now{servers.changes, context_.layout.map().version,
                           planted(Bug::kFailoverOnlyOnVerdict) ? Epoch() : table_.settled()};
   // A return helps only shards that have lost every candidate. After a mass fault each of hundreds
-  // would cost a record in every group, so those that follow the first share one in each timeout.
+  // would cost a record in every group, so those that follow the first share one. The wait for it
+  // is well short of the timeout, or a return would be slower than a death.
   const bool has_returns = servers.returns != returns_checked_;
   const bool are_returns_due = has_returns && context_.now() >= next_look_at_returns_;
   if (std::exchange(checked_under_, now) == now && !are_returns_due) return false;
   returns_checked_ = servers.returns;
-  if (has_returns) next_look_at_returns_ = context_.now() + context_.pace.timeout;
+  if (has_returns) next_look_at_returns_ = context_.now() + context_.pace.suspicion;
   return true;
 }
 

@@ -17,6 +17,8 @@ class Assigner {
 
   // Whether the first epoch of a new pod should wait for more servers to start.
   bool awaits_servers() const;
+  // Whether a seal should wait, because this process has only just started.
+  bool awaits_news() const;
   ownership::Seal seal(Epoch epoch, Proposals proposals);
   // The proposals that would win in a seal of that epoch.
   ownership::Early winners(Epoch epoch, Proposals proposals) const;
@@ -50,6 +52,7 @@ class Assigner {
   const GroupId group_;
   const ownership::Table& table_;
   uint64_t& effort_;
+  const Instant awaits_news_until_;
   Failback failback_{context_, group_, table_, candidates(), effort_};
   uint64_t sealed_by_map_ = 0;
   std::optional<Circumstances> checked_under_;

@@ -304,7 +304,7 @@ Instant RequestQueue::write_next_record() {
     }
   }
   if (!leader_.idle()) return kNever;
-  return epoch < ticks_.current() && table_.settled() == Epoch(0) ? kNever : ticks_.next();
+  return epoch < ticks_.current() ? kNever : ticks_.next();
 }
 
 // Whoever reads the record asks the same, and could never lead this group again.
@@ -315,7 +315,9 @@ void RequestQueue::append(const ownership::Change& change) {
 
 // The newest that may be sealed now.
 Epoch RequestQueue::due_epoch() const {
-  if (table_.settled() != Epoch(0)) return ticks_.current();
+  if (table_.settled() != Epoch(0)) {
+    return assigner_.awaits_news() ? table_.settled() : ticks_.current();
+  }
   return assigner_.awaits_servers() ? Epoch(0) : std::min(ticks_.current(), Epoch(1));
 }
 
