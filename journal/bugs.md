@@ -214,3 +214,6 @@
 | The one leader left of 16 servers moved 140,000 shards in a step or two, beat late, and was deposed in the middle of the failover | The block device's slowest runs on an idle machine, whose logs show a second takeover at 88 to 135 ms. The simulator charges for bytes and not for moves, so no test shows it | [A move counts for what it costs](block-device.md#the-slow-runs) |
 | Newcomers to a process with thousands of watches waited for seconds, since a long turn polled only 256 sockets | `benchmarks/last_process` on an idle machine | [It polls again, and shares its writes out](last-process.md#the-second-look) |
 | The simulator wanted a recovery to be asked for, while the group rightly waited for an absent member | Seed 34797753. The fault was the check's: every heir's log was damaged, which no process can know before it may read them, and two were old copies, so no vouch could end the wait | It allows for that wait, until `replace_after_ms` |
+| When many processes came back together, shards with no primary waited longer than after a death | Seed 30080900 and three more | [Returns wait for less than the timeout](timed-simulation.md#the-tails-of-660000-seeds). `Rule1FollowFurtherReturnsTogetherAndSoonerThanDeaths` |
+| A leader that had just started gave a shard to a server that it had never heard of, and then took that server to have restarted | Seed 30306700, as a needless failover | [The seal waits for news](timed-simulation.md#the-tails-of-660000-seeds), and probes that an earlier run ignored no longer keep news from it. The script `unknown_servers` |
+| The lone survivor of 400 or 1,000 servers spent most of its core on the boards of the cells that it had rescued | Seed 30149500 and three more | [A rescuer reads what a member reads](timed-simulation.md#the-tails-of-660000-seeds). `Boards.OnTheOtherMemoriesAreOnlyVisitedByARescuer` |

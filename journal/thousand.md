@@ -44,7 +44,7 @@ The pace is a beat of 52 ms and a timeout of 175, unless a row says otherwise. R
 
 **Returns share a record.** With three candidates and half of the servers dead, an eighth of the shards have no primary, so each server that comes back has some to take in nearly every group.
 `Eligibility` works out once for a process who may be a primary, and counts returns apart from deaths. Suspicion and changes of leader now cause no look at all. The price is that a return which follows another waits for the next look.
-In this series that was a timeout.
+In this series that was a timeout. It is now the time to suspicion, since [a timeout was too long](timed-simulation.md#the-tails-of-660000-seeds).
 
 **One scale at a time.** News needs one hop at each of the ring's three scales, in any order. The first news after a calm still goes to all, and a pod of six cells has only one scale, so nothing changes for it.
 The same commit stops scanning the view at every beat when nothing has changed, which was 5% of the processes' time in calm, and puts off dialling new neighbours until the fault is over.

@@ -82,3 +82,27 @@ Three new checks asked for more than is promised. Each showed something that we 
   the 60 s again. A wait is one process's own observation, and is stored nowhere.
 - **"A memory that has been dead for `replace_after_ms` is replaced."** Each leader counts that time anew, also one that has just waited as long to resume without it. Leaders that change more often
   than that never replaced it. This guess was right and the code was wrong: at first the check was made to wait longer, and now silence is counted by the process, not by its term.
+
+## The tails of 660,000 seeds
+
+At acae4b1, nine of about 4,400 `shipped` runs failed. None broke safety. All but one had a lone survivor. No bound, plan or seed was changed.
+
+| Seeds | What happened | What was done |
+|---|---|---|
+| 30080900, 30349900, 30451400, 30562400 | When 47 processes came back, all returns but the first waited a timeout for their shared record, and the survivor then needed up to 50 ms to write 48 of them. The same wait had raised the worst of `--kind daemons` from 53.8 to 64.3 ms | They wait for the time to suspicion. The four now take 43 to 83 ms, from 105 to 115, and the daemons' worst is 54.1. A long mass return may cost twice the records, which was not measured on a real pod |
+| 30306700 | A leader that had just started sealed a proposal for a server that it had never heard of, so no incarnation went on record. The first news of that server looked like a restart, and its one shard got a new token | The seal waits for news. To take a first incarnation on trust instead could let two runs share a token. To refuse the proposal would break a promise |
+| The same | That news took 35 ms from the takeover, because the neighbours remembered that its last run had ignored probes, and sent theirs to other members | A new run is forgiven. It then took 6 ms. Only this seed, at that commit, shows the difference: a hand-made return of a cell did not |
+| 30149500, 30358600, 30425000, 30545200 | The lone survivor of 400 or 1,000 wrote and read eight boards of each rescued cell at every beat, which came to take most of its core | The table below |
+
+With returns acted on sooner, the survivor of 30149500 wrote the records of 400 groups in one step, and was condemned for it. Sharing a step's work among the cells mends that.
+
+| The survivor of 1,000 in seed 30545200, whose bound is 578 ms | Failover, ms |
+|---|---|
+| A rescuer reads two boards, as a member does | Over 597 |
+| And it looks at more cells at once as it takes more | Over 597 |
+| And it writes only those two | 518. Not chosen: a second rescuer could take its places |
+| It writes the others just often enough to keep its places | 532 |
+| **And a takeover first reads 1,024 bytes of a buffer, not 1,536** | **517**. A last record between those sizes costs one more round trip |
+
+**What is not mended.** That survivor is still short of CPU, and has only a tenth to spare. Of its 500 ms, about 180 went on those first reads, 110 on reading boards and 70 on writing records.
+The next step would be for a takeover to reuse what the pre-vote has read. And the seal's wait for news has a limit, so a leader that hears nothing for longer can still renew a token needlessly.
