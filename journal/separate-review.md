@@ -33,6 +33,8 @@ The checks that changed after that were read by someone who had written none of 
 | A restored pod's candidates are compared field by field | Yes. They now say that they are in doubt | It stands. Another test checks the new field |
 | The simulator's demand that a move is taken proposes only candidates | Yes. One proposal in ten named any server, and in one seed both were rightly refused | It stands. The demand is the same |
 | The README's bench gets over half of the cores while the tests run | In part. With 2.3 of 8 cores, a pod whose pace was chosen for all 8 left reads unanswered. Its timing was not stable, so no promise was broken, but the weakness is real | It stands, and the weakness is listed as not promised |
+| The simulator lets a group wait for absent memories though its heirs' logs are damaged | Yes. The damage shows only when the logs are read, after the wait. But the excuse rested on what the pod said of itself | **Tightened.** The oracle must also see that no majority holds the log |
+| Two tests of a starved pod name their heartbeat | No. The default pace had grown longer, and they keep the old, harder one | They stand |
 | A planted bug's search begins with a known seed, and long tests run in parts | Neither changes a claim | They stand |
 
 The same reader went through the new assertions for any that a peer, a disk, a clock or an operator could trip, and found none: each such input is judged

@@ -261,7 +261,8 @@ LivenessChecker::Complaint LivenessChecker::complain_of_refusing(GroupId group) 
   const auto cell = harness_.layout.servers_in(harness_.layout.cell_of(group));
   // That the heirs' logs are damaged shows only when they are read, which the wait puts off too.
   const bool waits_unaware =
-      !status->needs_recovery && status->trouble.starts_with("it waits for absent memories") &&
+      !recoverability.can_any_majority_load() && !status->needs_recovery &&
+      status->trouble.starts_with("it waits for absent memories") &&
       harness_.now().time_since_epoch() < harness_.plan.tuning.replace_after &&
       std::ranges::any_of(status->awaiting_vouch,
                           [&](ServerId id) { return pod_.suspicion.is_old_copy(id); });

@@ -59,9 +59,8 @@ std::string doubt_about_clock(const Context& context, consensus::Findings findin
     return context.clock.time() - finding->info.time > kMostAhead;
   };
   if (!findings.empty() && std::ranges::all_of(findings, is_far_behind)) {
-    return "this process's time is far ahead of every memory's clock. Try again in a moment, and "
-           "if "
-           "that fails set the clocks right";
+    return "this process's time is far ahead of every memory's clock. Try again in a moment, "
+           "and if that fails set the clocks right";
   }
   const Epoch settled = newest_settled(context, findings, call.after_epoch);
   if (settled > context.layout.epoch_at(context.layout.shape().genesis + kMostAge)) {
