@@ -32,6 +32,7 @@ class GossipTest : public PassingTime, private Network {
   Ring ring{large, membership, prober, context.home};
   Gossip gossip{context, membership, routes, *this, prober, ring};
   std::map<ServerId, std::map<ServerId, Report>> told;  // By listener, and by whom it is about.
+  std::map<ServerId, std::vector<Route>> routes_told;
   size_t datagrams = 0;
 
  private:
@@ -41,6 +42,7 @@ class GossipTest : public PassingTime, private Network {
     ++datagrams;
     const Signal sent = std::get<Signal>(decode<Item>(message).value());
     for (const Report& report : sent.reports) told[process][report.server] = report;
+    routes_told[process] = sent.routes;
   }
 };
 
@@ -72,6 +74,20 @@ TEST_F(GossipTest, ItsOwnSignIsNewsOnceItHasOutlivedAVictim) {
   finish();
   ASSERT_EQ(told.size(), kListeners);
   for (auto& [listener, reports] : told) EXPECT_EQ(reports[self].sign, membership.own());
+}
+
+// Its cell has started afresh, and so counts the versions of its routes from the beginning.
+TEST_F(GossipTest, OneThatRepliesWithAnOlderRouteIsToldOfTheNewer) {
+  const ServerId restarted(999);
+  const GroupId group(7);
+  routes.take({group, 2, consensus::make_ballot(4, restarted)});
+  gossip.advance(false);
+  pass(pace.timeout);
+  gossip.take(restarted, {.kind = Signal::Kind::kReply,
+                          .routes = {{group, 1, consensus::make_ballot(5, ServerId(998))}}});
+  gossip.advance(false);
+  ASSERT_EQ(routes_told[restarted].size(), 1);
+  EXPECT_EQ(routes_told[restarted].front().version, 2);
 }
 
 }  // namespace

@@ -13,21 +13,23 @@ constexpr uint32_t kServersInSignal = kMaxSignalBytes / 48;
 }  // namespace
 
 void Gossip::take(ServerId from, const Signal& signal) {
-  // A reply gets no answer, or two who cannot agree would never stop.
-  Answer unsent;
-  Answer& answer = signal.kind == Signal::Kind::kReply ? unsent : answers_[from];
   // While much is changing, everyone is a little out of date, and the news is on its way.
   const bool is_calm = !has_recent_changes();
+  // Even in a reply: a cell that has started afresh hears of an old route only from those who go by
+  // it, and their probes carry only their own cell's routes.
+  for (const Route& route : signal.routes) {
+    if (is_calm && routes_.contradicts(route)) answers_[from].groups.insert(route.group);
+  }
+  // A reply's reports get no answer, or two who cannot agree would never stop.
+  if (signal.kind == Signal::Kind::kReply) return prober_.on_reply(from);
+
+  Answer& answer = answers_[from];
   for (const Report& report : signal.reports) {
     if (!membership_.contradicts(report)) continue;
     const bool is_slander =
         report.health != Health::kAlive && membership_.health_of(report.server) == Health::kAlive;
     if (is_calm || is_slander) answer.servers.insert(report.server);
   }
-  for (const Route& route : signal.routes) {
-    if (is_calm && routes_.contradicts(route)) answer.groups.insert(route.group);
-  }
-  if (signal.kind == Signal::Kind::kReply) return prober_.on_reply(from);
   answer.is_reply |= signal.kind == Signal::Kind::kProbe || membership_.owes_sign();
 }
 
