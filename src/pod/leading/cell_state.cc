@@ -148,6 +148,8 @@ std::optional<Ballot> CellState::consider(size_t slot, std::span<const Contender
     // A working leader hands over where it disturbs no seal.
     const bool is_good_time = holder == &self || holder->fitness > self.fitness || is_mid_epoch();
     group_state.set_campaigning(place == 0 && is_good_time);
+    // A rescuer leaves a cell to whoever the routes name, and so would never see that beat age.
+    if (holder != &self && board_.presences().at(holder->process).is_undated) return std::nullopt;
     return holder->claim;
   }
   // In a pod that is just starting, there is time to wait for whoever comes first in the succession

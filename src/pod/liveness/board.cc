@@ -170,13 +170,15 @@ void Board::take(View& view, Instant posted, ByteView slots) {
     const Instant heard = std::max(context_.clock.instant_of_past(beat->sign.stamp), view.read_at);
     view.slots[place] = {sum, beat->process, heard};
     newest_map_ = std::max(newest_map_, {beat->map_version, beat->process});
-    sightings_.push_back({{beat->process, beat->sign}, heard});
-    if (beat->process == context_.self || beat->process.value >= layout.servers() ||
-        layout.is_removed(beat->process)) {
-      continue;
+    const bool is_known = beat->process.value < layout.servers();
+    const bool undated = is_undated(*beat, view);
+    // It undoes no verdict. If its writer lives, this memory comes into use and shows the next.
+    if (!(undated && is_known && membership_.is_dead(beat->process))) {
+      sightings_.push_back({{beat->process, beat->sign}, heard});
     }
+    if (beat->process == context_.self || !is_known || layout.is_removed(beat->process)) continue;
     mail_.collect(view.memory, place, beat->process, beat->sign.incarnation, beat->mail_written);
-    take(*std::move(beat), heard);
+    take(*std::move(beat), heard, undated);
   }
   view.read_at = posted;
   view.answered_at = context_.now();
@@ -186,7 +188,13 @@ void Board::take(View& view, Instant posted, ByteView slots) {
   news_ = true;
 }
 
-void Board::take(Beat beat, Instant heard) {
+// A stamp from a clock that is ahead gives no age, so such a beat may be as old as the last read.
+bool Board::is_undated(const Beat& beat, const View& view) const {
+  return beat.sign.stamp > context_.clock.time() + context_.pace.beat &&
+         view.read_at < context_.now() - context_.pace.timeout;
+}
+
+void Board::take(Beat beat, Instant heard, bool undated) {
   Presence& presence = presences_[beat.process];
   const Sign& known = presence.beat.sign;
   const bool is_same_run = beat.sign.incarnation == known.incarnation;
@@ -202,7 +210,7 @@ void Board::take(Beat beat, Instant heard) {
   if (beat.map_version != own_.map_version) beat.rounds = presence.beat.rounds;
   beat.rounds.resize(own_.rounds.size());
   news_ |= beat.rounds != presence.beat.rounds || presence.heard < read_at_ - context_.pace.overdue;
-  presence = {std::move(beat), std::max(heard, presence.heard)};
+  presence = {std::move(beat), std::max(heard, presence.heard), undated};
 }
 
 bool Board::shows_everyone(const View& view) const {

@@ -20,6 +20,7 @@ class Board {
   struct Presence {
     Beat beat;
     Instant heard = kLongAgo;
+    bool is_undated = false;  // The beat may be much older than `heard`.
   };
 
   // A sign of life that was read here, and how old it is at most.
@@ -84,7 +85,8 @@ class Board {
   void write(View& view);
   void read(View& view);
   void take(View& view, Instant posted, ByteView slots);
-  void take(Beat beat, Instant heard);
+  void take(Beat beat, Instant heard, bool undated);
+  bool is_undated(const Beat& beat, const View& view) const;
   bool shows_everyone(const View& view) const;
   bool is_majority(const std::function<bool(ServerId memory)>& holds) const;
 
