@@ -217,3 +217,9 @@
 | When many processes came back together, shards with no primary waited longer than after a death | Seed 30080900 and three more | [Returns wait for less than the timeout](timed-simulation.md#the-tails-of-660000-seeds). `Rule1FollowFurtherReturnsTogetherAndSoonerThanDeaths` |
 | A leader that had just started gave a shard to a server that it had never heard of, and then took that server to have restarted | Seed 30306700, as a needless failover | [The seal waits for news](timed-simulation.md#the-tails-of-660000-seeds), and probes that an earlier run ignored no longer keep news from it. The script `unknown_servers` |
 | The lone survivor of 400 or 1,000 servers spent most of its core on the boards of the cells that it had rescued | Seed 30149500 and three more | [A rescuer reads what a member reads](timed-simulation.md#the-tails-of-660000-seeds). `Boards.OnTheOtherMemoriesAreOnlyVisitedByARescuer` |
+| After its clock had been ahead, a rescuer that restarted left a cell without a leader for good | Seed 32046072 of `--kind clocks`. Its old beat on that cell's board claimed the groups, and its stamp lay in the future, so it looked fresh to every newcomer. The next rescuer made a route of the claim and left the cell to it, before the beat could age. The named process cleared the route, and all began again | A beat whose stamp is ahead, on a memory that has not been read for a timeout, is undated, and its claims make no route. The script `undated_claim` |
+| A dead server was given a shard again, until it was found silent a second time | Seed 32107069 of `--kind clocks`. Its last beat, stamped in the future, lay on a memory that was visited only after the verdict | An undated beat undoes no verdict. The seed is among those that once failed |
+| A process that had outlived a whole cell sent that cell's requests to a former leader for longer than a call's patience | Seed 31407880. The cell had started afresh, so its routes had lower versions than the survivor's. The survivor saw that in every reply to its probes, but a reply got no answer | An old route in a reply is answered like any other. Routes, unlike reports, can always be agreed on. `GossipTest.OneThatRepliesWithAnOlderRouteIsToldOfTheNewer` |
+| The simulator said that a shard kept a dead primary | Seed 30377189. The fault was the check's. After wrong verdicts the leader had stretched its waits 2.2 times, as it should, and gave its verdict 29 ms after the check had looked | The pod is not at rest while a dead primary is in force and some process stretches its waits. Other runs get no more time than before |
+| The simulator said that an addition did not finish | Seed 33023344 with `--changes`. The fault was the check's. A half-decided addition came to light just after the pod had come to rest, and the check then killed the newcomer, which must be seen up to join | The addition must finish before all but one process are killed |
+| A takeover that a damaged log held up stalled its group for 1.5 s for each process | Seed 30388226, which has the same cause as 30634932 | That seed's fix alone makes it pass |

@@ -121,6 +121,8 @@ ServerStatus Node::own_status() const {
   return own == cell.end() ? ServerStatus{parts_->context.self} : *own;
 }
 
+bool Node::is_slowed() const { return parts_->clock.is_slowed(); }
+
 const VerdictLog& Node::verdicts() const { return parts_->membership.verdicts(); }
 
 uint32_t Node::incarnation() const { return parts_->context.incarnation; }

@@ -65,6 +65,8 @@ class Node {
   // Whether this process reaches enough of its cell's memories to lead.
   bool ready() const;
   Readiness readiness() const;
+  // Whether it stretches its waits, because it has been late or has seen wrong verdicts.
+  bool is_slowed() const;
   // Its own server's, as it sees it.
   ServerStatus own_status() const;
   const VerdictLog& verdicts() const;

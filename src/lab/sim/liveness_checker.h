@@ -32,6 +32,7 @@ class LivenessChecker {
   Complaint complain();
   Complaint complain_of_resumable(GroupId group, const pod::GroupStatus* status);
   Complaint complain_of_primaries(GroupId group) const;
+  bool awaits_slow_verdict(GroupId group) const;
   Complaint complain_of_strays(GroupId group) const;
   Complaint complain_of_memories(GroupId group, const pod::GroupStatus& status) const;
   Complaint complain_of_refusing(GroupId group);

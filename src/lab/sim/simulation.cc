@@ -182,6 +182,10 @@ void Simulation::examine() {
 
 // It starts from its configuration, which is as old as the server.
 void Simulation::examine_lone_survivor(LivenessChecker& liveness_checker) {
+  // An addition that was left half decided may have been found just as the pod came to rest. It
+  // cannot finish once the newcomers are dead, so it must do so first.
+  if (harness.layout.map().has(pod::Standing::kJoining)) liveness_checker.examine();
+  if (harness.failure()) return;
   const ServerId survivor = harness.rng.among(pod.servers());
   for (Process& process : pod.processes) process.crash();
   pod.process(survivor).empty_disk();
