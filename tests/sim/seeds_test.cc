@@ -113,7 +113,7 @@ TEST(Simulator, SeedsThatOnceFailedPassWithChanges) {
 }
 
 TEST(Simulator, SeedsThatOnceFailedPassWithWrongClocks) {
-  for (const uint64_t seed : {32046072, 32107069}) {
+  for (const uint64_t seed : {32046072, 32107069, 36103450, 36336782}) {
     expect_pass(run(SweepOptions{.kind = Kind::kClocks}.plan_for(seed)));
   }
 }
