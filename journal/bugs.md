@@ -210,7 +210,7 @@
 | `make test-upgrade` could not build its made-up release, since a line that it patches had changed | Looking for the check of each promise. The list had no row for upgrades, and `make test` does not run that one | The patch is mended, and `make test` checks that it still applies |
 | While 501 of 1,000 servers came back, each cost a record in nearly every group, and epochs were missed | Counting the records of `thousand`: 63,000 in 1.4 s | [Returns share a record](thousand.md) |
 | On a full machine a cell that answered its first probe late was taken to need rescue, and dozens of rescues made the machine fuller | Counting the rescues of `thousand` | A probe waits longer while replies are slow |
-| A recovery wrote off five minutes of the future, and left the log that far ahead of time | Seed 32133039 of `--kind clocks`, at acae4b1. The process that ran it had just started, and still went by its own wrong clock | It refuses while its time is far ahead of every memory's. `Loss.IsNotCountedFromATimeThatIsFarAheadOfEveryMemory` |
+| A recovery wrote off five minutes of the future, and left the log that far ahead of time | Seed 32133039 of `--kind clocks`, at acae4b1. The process that ran it had just started, and still went by its own wrong clock | It refuses while its time is far ahead of most memories'. `Loss.IsNotCountedFromATimeThatIsFarAheadOfMostMemories` |
 | The one leader left of 16 servers moved 140,000 shards in a step or two, beat late, and was deposed in the middle of the failover | The block device's slowest runs on an idle machine, whose logs show a second takeover at 88 to 135 ms. The simulator charges for bytes and not for moves, so no test shows it | [A move counts for what it costs](block-device.md#the-slow-runs) |
 | Newcomers to a process with thousands of watches waited for seconds, since a long turn polled only 256 sockets | `benchmarks/last_process` on an idle machine | [It polls again, and shares its writes out](last-process.md#the-second-look) |
 | The simulator wanted a recovery to be asked for, while the group rightly waited for an absent member | Seed 34797753. The fault was the check's: every heir's log was damaged, which no process can know before it may read them, and two were old copies, so no vouch could end the wait | It allows for that wait, until `replace_after_ms` |

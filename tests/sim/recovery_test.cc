@@ -59,7 +59,7 @@ TEST_F(Loss, EpochsThatWereWrittenOffBringNoLaterOnesWithinReach) {
 
 // A process's time follows the hosts' clocks only at its beats, so for a moment it can be far ahead
 // of what its pre-vote has just heard. So it is in one that has just started with a wrong clock.
-TEST_F(Loss, IsNotCountedFromATimeThatIsFarAheadOfEveryMemory) {
+TEST_F(Loss, IsNotCountedFromATimeThatIsFarAheadOfMostMemories) {
   wipe({0, 1});
   int refusals = 0;
   const auto count = [&](const pod::Recovery& preview) {
