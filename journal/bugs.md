@@ -223,3 +223,4 @@
 | The simulator said that a shard kept a dead primary | Seed 30377189. The fault was the check's. After wrong verdicts the leader had stretched its waits 2.2 times, as it should, and gave its verdict 29 ms after the check had looked | The pod is not at rest while a dead primary is in force and some process stretches its waits. Other runs get no more time than before |
 | The simulator said that an addition did not finish | Seed 33023344 with `--changes`. The fault was the check's. A half-decided addition came to light just after the pod had come to rest, and the check then killed the newcomer, which must be seen up to join | The addition must finish before all but one process are killed |
 | A takeover that a damaged log held up stalled its group for 1.5 s for each process | Seed 30388226, which has the same cause as 30634932 | That seed's fix alone makes it pass |
+| "Logs an entry that was not decided", in a recovery | Seed 35440948 of `--kind races`. The fault was the oracle's: a write tore one byte before its end, and that byte was a zero, so every reader found the record whole on a majority. The oracle looked only at the bytes written | It reads a buffer as a process does |

@@ -35,8 +35,16 @@ bool StoredLog::has_in_log(const Memory& memory, const Record& record) const {
 }
 
 std::optional<consensus::Accepted> StoredLog::in_buffer(const Memory& memory, Region buffer) const {
-  return consensus::parse_buffer(pod_.harness.plan.shape.pod, group_,
-                                 memory.store().view(memory::Space(group_.value), buffer));
+  const PodId pod = pod_.harness.plan.shape.pod;
+  const ByteView written = memory.store().view(memory::Space(group_.value), buffer);
+  if (auto accepted = consensus::parse_buffer(pod, group_, written)) return accepted;
+  // What was never written reads as zeros, so a write that tore just before its last zeros is
+  // whole.
+  const auto head = consensus::parse_buffer_head(pod, group_, written);
+  if (!head || head->buffer_size() <= written.size()) return std::nullopt;
+  Bytes as_read(written);
+  as_read.resize(head->buffer_size());
+  return consensus::parse_buffer(pod, group_, as_read);
 }
 
 std::optional<consensus::Accepted> StoredLog::newest_in(const Memory& memory) const {
