@@ -58,16 +58,9 @@ std::string doubt_about_clock(const Context& context, consensus::Findings findin
   const auto is_far_behind = [&](const consensus::Finding* finding) {
     return context.clock.time() - finding->info.time > kMostAhead;
   };
-<<<<<<< HEAD
-  if (!findings.empty() && std::ranges::all_of(findings, is_far_behind)) {
-    return "this process's time is far ahead of every memory's clock. Try again in a moment, "
-           "and if that fails set the clocks right";
-=======
   if (2 * std::ranges::count_if(findings, is_far_behind) > std::ssize(findings)) {
-    return "this process's time is far ahead of most memories' clocks. Try again in a moment, and "
-           "if "
-           "that fails set the clocks right";
->>>>>>> e882b62 (Refuse such a recovery though one memory shares the process's wrong clock)
+    return "this process's time is far ahead of most memories' clocks. Try again in a moment, "
+           "and if that fails set the clocks right";
   }
   const Epoch settled = newest_settled(context, findings, call.after_epoch);
   if (settled > context.layout.epoch_at(context.layout.shape().genesis + kMostAge)) {
