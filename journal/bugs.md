@@ -224,3 +224,4 @@
 | The simulator said that an addition did not finish | Seed 33023344 with `--changes`. The fault was the check's. A half-decided addition came to light just after the pod had come to rest, and the check then killed the newcomer, which must be seen up to join | The addition must finish before all but one process are killed |
 | A takeover that a damaged log held up stalled its group for 1.5 s for each process | Seed 30388226, which has the same cause as 30634932 | That seed's fix alone makes it pass |
 | "Logs an entry that was not decided", in a recovery | Seed 35440948 of `--kind races`. The fault was the oracle's: a write tore one byte before its end, and that byte was a zero, so every reader found the record whole on a majority. The oracle looked only at the bytes written | It reads a buffer as a process does |
+| After a step of the machine's wall clock, the bench blamed the pod for thousands of early seals and gave no hint of the cause. After a step back it would have reported late epochs | Looking for the cause of [violations in five pods at once](thousand.md#violations-that-did-not-come-again) | The run names the step as an error. `test_a_step_of_the_machines_clock_is_named_beside_the_violations_that_it_causes` |

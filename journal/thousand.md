@@ -83,9 +83,32 @@ Nothing changes below 11.5 servers to a core. **260 itself was not timed:** 230 
   1,000 servers at the old commit did not recover in 70 s. The beats never slow down, whatever else does.
 - A wrong *suspicion* of a leader could stretch the judge's waits, as a wrong verdict does. For its own cell that gave 9 to 13 missed epochs and at most 5,039 needless failovers in those runs, against 17,292. It was not kept,
   since it would slow real verdicts wherever leaders stall.
-- **The same for any leader in the pod gave 15,000 to 36,000 violations in each of five runs that were side by side, and their kind was not recorded.** That option is not in the code. Twelve more runs of it, on a busy machine, and 1,000 simulated seeds
-  had none. Until it is explained, it may be a fault that the option only brought out.
+- The same for any leader in the pod missed 15 to 27 epochs, and was not kept either. Its first five runs had the violations that are discussed below, **whose cause is likely but not proven.**
 - Why a second fault can leave a shard without a primary for seconds is not known. A verdict that is lost with its datagrams is made good only by the slow round of the whole view, which takes 6 s at this size.
 - A fault just before a tick misses that epoch: the leader is suspected after up to 130 ms, and the takeover, the routes and the watchers' new connections take over 100 more.
 - A seal that falls among the verdicts ranks a suspect with a server that is merely unheard, so some shards move twice.
 - Spreading the checkpoints was not tried, since none fell within a fault in these runs. Nothing here was timed on separate machines.
+
+## Violations that did not come again
+
+Five pods of 256 servers ran side by side, on 6 cores each, with the option by which any wrong suspicion of a leader slows a process's clock. **Each reported 15,000 to 36,000 violations, and only the counts were kept.**
+A slow detector must never cause a wrong answer, so this was either a fault of the pod or a false alarm.
+
+The counts say two things. *Progress* can be broken only nine times by a group, or 2,304 times in all, so these were not merely true findings about a starved pod. And five pods of five had them, while no other option
+that was run in this way had any. So either the option causes them nearly always, or something happened to the whole machine. Each guess was tried with the same code, scenario and pace:
+
+| Guess | Trial | Runs | Violations |
+|---|---|---|---|
+| The option, or pods that mix | The same five side by side, with the same seeds, on an idle 32-core EPYC VM | 15 | 0 |
+| The option, when starved | One pod on 6 or 8 cores of a busy machine | 3, after 12 earlier ones | 0 |
+| A slow clock | Every process's clock 16 times slow, or jumping among 1 to 16 times every 300 ms | 3 | 0 |
+| The same | The jumping clock in the simulator | 600 seeds | No wrong answer. 45 were late or left a call unanswered, as such timers must |
+| The machine stood still | The bench and its pod stopped together for 2 s | 2 | 0 |
+| **The wall clock was stepped** | Forward by 30, 100, 250 and 1,000 ms, through `LD_PRELOAD`, near the start of the measured time; and by 300 ms in the middle | 5 | **4,641, 9,979, 11,291 and 18,370; and 7,038.** Every example was of *tick* |
+
+Epochs tick by the wall clock, so the pod rightly follows a step. The bench turns genesis into its monotonic clock once, and allows its own pod no error. So after a step every seal seems early, and so does each move that it decides.
+**That is the only cause found that strikes all pods of a machine at once, and it gives counts of that size.** It is not proven: nobody recorded that VM's clocks, and no such VM has been seen to step.
+The repeats also differed in two ways: the temporary counters were off, and no pod of 1,000 had run on the VM before them.
+
+The bench now compares its two clocks at the end, and names a step as an error. The violations are still counted and the run still fails. Following the step would have saved such a run, but the bench cannot know
+when each server saw it, and would have had to excuse early seals around it. `tools/measure` now prints which rules were broken and the first error, so a count never again comes without its kind.

@@ -18,6 +18,20 @@ load = {{ moves_per_epoch = 20, reads_per_second = 1000 }}
 fault = [{{ at_ms = 0, do = "power", what = "server", pick = "random:2" }}]
 """
 
+# For LD_PRELOAD: the wall clock is a second ahead once the file $STEPPED exists.
+STEPPED_CLOCK = """
+#include <stdlib.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+
+int clock_gettime(clockid_t clock, struct timespec* time) {
+  const int result = syscall(SYS_clock_gettime, clock, time);
+  if (clock == CLOCK_REALTIME && access(getenv("STEPPED"), F_OK) == 0) ++time->tv_sec;
+  return result;
+}
+"""
+
 
 def scenario(folder, seconds):
     path = folder / "small.toml"
@@ -79,6 +93,19 @@ def test_a_program_that_crashes_fails_the_run(tmp_path):
     os.kill(pids_in(tmp_path / "pod" / "pod.json", "memory")[3], signal.SIGKILL)
     assert b"memory host of server 3 ended" in bench.communicate()[0]
     assert bench.returncode == 1
+
+
+def test_a_step_of_the_machines_clock_is_named_beside_the_violations_that_it_causes(tmp_path):
+    library, stepped = tmp_path / "clock.so", tmp_path / "stepped"
+    build = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library]
+    subprocess.run(build, input=STEPPED_CLOCK, text=True, check=True)
+    env = os.environ | {"LD_PRELOAD": str(library), "STEPPED": str(stepped)}
+    env["ASAN_OPTIONS"] = env.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"
+    bench = start_bench(scenario(tmp_path, 5), "--set=fault=[]", env=env)
+    stepped.touch()
+    said = bench.communicate()[0]
+    assert b"ERROR: this machine's clock was stepped by +1000 ms" in said
+    assert b"VIOLATION of tick" in said and bench.returncode == 1
 
 
 def test_it_checks_a_pod_that_it_did_not_start_through_faults_by_hand(make_pod, tmp_path):

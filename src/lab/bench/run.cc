@@ -30,6 +30,8 @@ constexpr Duration kHeadStart = 100ms;
 // After the measured time, for what is still owed. What is owed even then counts against the pod.
 constexpr Duration kDrainPatience = 10s;
 constexpr uint32_t kMaxEvaluators = 8;
+// Slewing moves both of a machine's clocks alike, so they part only by an error in reading them.
+constexpr Duration kLeastClockStep = 1ms;
 
 class Run {
  public:
@@ -200,6 +202,18 @@ class Run {
         });
   }
 
+  // Epochs tick by the wall clock, and the bench judges them by the monotonic one. It does not
+  // follow a step, since it cannot know when each server saw it.
+  void check_own_clock() {
+    const Now now = read_clocks();
+    const Duration step = (now.wall - began_.wall) - (now.instant - began_.instant);
+    if (std::chrono::abs(step) < kLeastClockStep + geometry_.clock_error) return;
+    report_.errors.push_back(fmt::format(
+        "this machine's clock was stepped by {:+.0f} ms during the run, so settle times "
+        "and the rules that go by ticks cannot be trusted",
+        in_ms(step)));
+  }
+
   Report conclude() {
     if (resharder_) conclude_reshard();
     if (faults_) faults_->stop();
@@ -220,6 +234,7 @@ class Run {
     callers_->stop();
     watchers_->stop();
     evaluators_.finish();
+    check_own_clock();
     if (readable)
       report_.copies_read_back = evaluators_.read_back(system_, still_lacking(faults, mended));
 
@@ -311,6 +326,7 @@ class Run {
   System& system_;
   const Geometry geometry_;
   const RunOptions& options_;
+  const Now began_ = read_clocks();
   Random seeds_;
   Phases phases_;
   Window window_;
