@@ -104,5 +104,8 @@ With returns acted on sooner, the survivor of 30149500 wrote the records of 400 
 | It writes the others just often enough to keep its places | 532 |
 | **And a takeover first reads 1,024 bytes of a buffer, not 1,536** | **517**. A last record between those sizes costs one more round trip |
 
-**What is not mended.** That survivor is still short of CPU, and has only a tenth to spare. Of its 500 ms, about 180 went on those first reads, 110 on reading boards and 70 on writing records.
+Afterwards 291 runs were given the death or exit of all processes but one as their only incident, by a passing edit of the plan. None failed. The worst failovers were 86 ms in 150 runs of 48 servers (the bound is 102 or more),
+105 in 50 of 104 (130), 138 in 46 of 200 (178), 214 in 12 of 400 (278) and 546 in 33 of 1,000 (578).
+
+**What is not mended.** The survivor of 1,000 is still short of CPU, and has only 6% to spare. Of its 500 ms, about 180 went on those first reads, 110 on reading boards and 70 on writing records.
 The next step would be for a takeover to reuse what the pre-vote has read. And the seal's wait for news has a limit, so a leader that hears nothing for longer can still renew a token needlessly.
