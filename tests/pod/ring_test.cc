@@ -91,6 +91,16 @@ TEST_F(RingTest, ACellWithOnlyUnfitProcessesNeedsRescueThoughItAnswers) {
   EXPECT_FALSE(ring.is_silent(CellId(5)));
 }
 
+TEST_F(RingTest, OneThatIsUnfitAtHomeFindsThatNoLaterCellCanRescue) {
+  membership.issue(Fitness::kUnfit, true);
+  for (const ServerId id : layout.servers_in(CellId(0))) {
+    if (id != self) membership.declare(id, Health::kUnreachable);
+  }
+  const std::set<uint32_t> others{1, 2, 3, 4, 5};
+  for (int i = 0; i < 10; ++i) beat(others);
+  EXPECT_EQ(beat(others).size(), others.size());
+}
+
 TEST_F(RingTest, GossipPassesOverADeadCell) {
   for (const ServerId id : layout.servers_in(CellId(2))) membership.declare(id, Health::kSilent);
   std::vector<ServerId> leaders;

@@ -24,6 +24,8 @@ std::vector<CellId> Ring::watch_predecessors(bool in_trouble) {
       continue;
     }
     watch(cell);
+    // If nobody here is fit, the task falls to a later cell, which may be dead without a sign.
+    if (needs_rescue(home_) && needs_rescue(cell)) watch(successor_of(cell));
     // Those behind it are its concern.
     if (const auto contact = contact_in(cell); contact && may_lead(*contact)) break;
     if (!needs_rescue(cell) || successor_of(cell) != home_) continue;
