@@ -225,3 +225,5 @@
 | A takeover that a damaged log held up stalled its group for 1.5 s for each process | Seed 30388226, which has the same cause as 30634932 | That seed's fix alone makes it pass |
 | "Logs an entry that was not decided", in a recovery | Seed 35440948 of `--kind races`. The fault was the oracle's: a write tore one byte before its end, and that byte was a zero, so every reader found the record whole on a majority. The oracle looked only at the bytes written | It reads a buffer as a process does |
 | After a step of the machine's wall clock, the bench blamed the pod for thousands of early seals and gave no hint of the cause. After a step back it would have reported late epochs | Looking for the cause of [violations in five pods at once](thousand.md#violations-that-did-not-come-again) | The run names the step as an error. `test_a_step_of_the_machines_clock_is_named_beside_the_violations_that_it_causes` |
+| A last process whose own cell's memories were dead never found some dead cells, so a shard kept a dead primary for good | Seed 37111048 with `--changes`, at 53 servers. Being unfit, it left its predecessors to the cell after its own. It never probed that cell, and so took it for alive | It also probes the cell to which it leaves the task. `RingTest.OneThatIsUnfitAtHomeFindsThatNoLaterCellCanRescue` |
+| A process took a group's leader for dead, though that leader replied to its probes | Seed 36259518 of `--kind clocks`. The verdict on an earlier run had a later stamp than the new run's signs, and the reports in a reply got no answer | One that replies while it is taken for dead is told so, and then issues a later stamp. `GossipTest.OneThatRepliesWhileItIsTakenForDeadIsToldSo` |

@@ -90,5 +90,14 @@ TEST_F(GossipTest, OneThatRepliesWithAnOlderRouteIsToldOfTheNewer) {
   EXPECT_EQ(routes_told[restarted].front().version, 2);
 }
 
+TEST_F(GossipTest, OneThatRepliesWhileItIsTakenForDeadIsToldSo) {
+  const ServerId restarted(999);
+  membership.take({restarted, {clock.time() + 1h, 7}, Health::kExited});
+  gossip.take(restarted,
+              {.kind = Signal::Kind::kReply, .reports = {{restarted, {clock.time(), 8}}}});
+  gossip.advance(false);
+  EXPECT_EQ(told[restarted][restarted].health, Health::kExited);
+}
+
 }  // namespace
 }  // namespace tenure::pod

@@ -20,8 +20,12 @@ void Gossip::take(ServerId from, const Signal& signal) {
   for (const Route& route : signal.routes) {
     if (is_calm && routes_.contradicts(route)) answers_[from].groups.insert(route.group);
   }
-  // A reply's reports get no answer, or two who cannot agree would never stop.
-  if (signal.kind == Signal::Kind::kReply) return prober_.on_reply(from);
+  // A reply's reports get no answer, or two who cannot agree would never stop. But a sender that
+  // is still taken for dead must hear that, since only it can issue a later stamp.
+  if (signal.kind == Signal::Kind::kReply) {
+    if (is_death(membership_.health_of(from))) answers_[from].servers.insert(from);
+    return prober_.on_reply(from);
+  }
 
   Answer& answer = answers_[from];
   for (const Report& report : signal.reports) {
