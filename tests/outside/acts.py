@@ -109,6 +109,24 @@ async def cell_unheard(s: Stage) -> None:
     await cut(s, s.rng.choice(s.cells()), "messages")
 
 
+async def cuts_cross(s: Stage) -> None:
+    """Messages are cut along one line and memory links along another, so reach is not transitive.
+
+    Some servers then reach each other by neither, while a third reaches both. No side need have a
+    majority, so progress is owed only afterwards. It is played only when it is named.
+    """
+    for links in s.rng.sample(("messages", "memory"), 2):
+        side = s.some(s.pod.servers, s.rng.randint(1, len(s.pod.servers) // 2))
+        how = "--links", links, *s.rng.choice(([], [], ["--one-way"]))
+        await s.do(s.pod.fault, "cut", "--what", "server", "--pick", ids(side), *how)
+        await s.linger(1)
+    await stop(s, processes(s.some(s.pod.servers, s.rng.randint(0, len(s.pod.servers) // 2))))
+    await s.linger(3)
+    await s.do(s.pod.revive, s.pod.killed | s.pod.paused)  # Or `undo` would, unknown to the audit.
+    await s.linger(1)
+    await s.do(s.pod.fault, "undo")
+
+
 @act
 async def deposed_with_a_minority(s: Stage) -> None:
     """A leader is cut off with one memory fewer than it needs, and is read from all the while."""

@@ -15,7 +15,7 @@ from pathlib import Path
 
 os.environ["GRPC_ENABLE_FORK_SUPPORT"] = "0"  # Children only ever exec.
 
-from acts import ACTS
+from acts import ACTS, cuts_cross
 from clients import Clients, Load, generate_messages, leave
 import daemons
 import hops
@@ -41,7 +41,7 @@ def parse_arguments() -> argparse.Namespace:
     add("--shards", type=int, default=331)
     add("--durability", choices=("memory", "disk"), default="memory")
     add("--own-watchers", type=int, default=3, help="servers that watch their own shards")
-    every_act = {**ACTS, **lasting.ACTS}
+    every_act = {**ACTS, **lasting.ACTS, "cuts_cross": cuts_cross}
     add("--acts", nargs="+", choices=every_act, metavar="ACT", help=" ".join(every_act))
     add("--lasting", action="store_true", help="in place of the acts: disks, power and clocks")
     add("--hops", action="store_true", help="in place of the acts: failovers within long epochs")
