@@ -162,3 +162,15 @@ just after the move, and its record named members in the old cell. The map now a
 
 That leaves a member that was *dead* during the move, and is then the only one with any data. Its group asks for memories that it cannot reach, and can be recovered only once that
 disk too is emptied. We could count members outside the cell as lost. But to a process with an old map the members of the *next* cell look the same, and it would offer to recover a healthy group.
+
+## A call that is put off for a disk that is no longer slow
+
+**This one is not mended.** At commit a1cd95d, seed 36309725 of `--kind clocks` fails with "p4 never answered a call made at 457.773 ms". The call was still open after 2.2 s.
+
+A leader answers "delayed" while any memory of its cell last reported a slow sync, and each such answer renews the caller's patience, for a minute at most. In this run the syncs of two memories
+took a second during the storm. One of them then died, and both still counted as slow 1.2 s after the storm. The call named a shard of a group that changed leaders and was then recovered,
+and a shard of a group that had no majority. The first group kept renewing the deadline, which the call needed in order to give up on the second.
+No answer was wrong, and the minute bounds the wait.
+
+Leaving out the memories that do not answer was tried and did not suffice, since the live memory also kept reporting its old sync time. A report should expire as well, or a leader should
+go only by its own group's members. That was left for want of time to test it against disks that really are slow.
