@@ -227,3 +227,4 @@
 | After a step of the machine's wall clock, the bench blamed the pod for thousands of early seals and gave no hint of the cause. After a step back it would have reported late epochs | Looking for the cause of [violations in five pods at once](thousand.md#violations-that-did-not-come-again) | The run names the step as an error. `test_a_step_of_the_machines_clock_is_named_beside_the_violations_that_it_causes` |
 | A last process whose own cell's memories were dead never found some dead cells, so a shard kept a dead primary for good | Seed 37111048 with `--changes`, at 53 servers. Being unfit, it left its predecessors to the cell after its own. It never probed that cell, and so took it for alive | It also probes the cell to which it leaves the task. `RingTest.OneThatIsUnfitAtHomeFindsThatNoLaterCellCanRescue` |
 | A process took a group's leader for dead, though that leader replied to its probes | Seed 36259518 of `--kind clocks`. The verdict on an earlier run had a later stamp than the new run's signs, and the reports in a reply got no answer | One that replies while it is taken for dead is told so, and then issues a later stamp. `GossipTest.OneThatRepliesWhileItIsTakenForDeadIsToldSo` |
+| The audit said that watches had missed 70 failovers | `outside-audit-hops` on a busy machine. The fault was the check's: the watches had them, but the recorder had stalled, and then read 26 old keepalives in 0.12 s, which it counted as a second of waiting | Keepalives that come in a burst do not count |

@@ -25,6 +25,7 @@ from record import (
 CLOCK_SLACK_S = 0.25  # A process follows its neighbours' clocks only to within a few beats.
 TRUE_CLOCK_SLACK_S = 0.0002  # For reading the wall clock beside the monotonic one.
 HORIZON_TICKS = 64
+BACKLOG_GAP_S = 0.025  # Keepalives are sent 50 ms apart. Closer ones were waiting to be read.
 KEEPALIVES_TO_WAIT = 20  # For a Failover that others have had. They show that its server runs.
 MAX_ACCESSORS = 8
 YEAR_S = 365 * 24 * 3600
@@ -369,14 +370,16 @@ def failovers_miss_nobody(ev: Evidence) -> Breaches:
     """A watch gets a Failover if any instance since its last settled epoch names its server."""
     for watch in (watch for watch in ev.record.watches if watch.keepalives):
         got, last_settled = defaultdict(list), last_settled_of(watch)
+        gaps = zip([-inf, *watch.keepalives], watch.keepalives)
+        fresh = [at for before, at in gaps if at - before > BACKLOG_GAP_S]
         for seen in failovers_of(watch):
             got[seen.shard].append(seen)
         for shard, epochs in ev.failovers.items():
             for epoch, at in epochs.items():
-                due = bisect_right(watch.keepalives, at) + KEEPALIVES_TO_WAIT - 1
-                if due >= len(watch.keepalives):
+                due = bisect_right(fresh, at) + KEEPALIVES_TO_WAIT - 1
+                if due >= len(fresh):
                     continue
-                by = watch.keepalives[due]
+                by = fresh[due]
                 last = last_settled(shard % ev.shape.groups, by)
                 # A later hop may stand for this one, since the highest epoch wins.
                 told_of_it = any(seen.epoch >= epoch and seen.at < by for seen in got[shard])

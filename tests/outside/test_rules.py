@@ -139,7 +139,7 @@ EPOCH_1 = Settled(3.5, 0, 1, {0: FIRST, 1: FIRST})
 EPOCH_3 = Settled(3.5, 0, 3, {0: WON, 1: FIRST})
 # Shard 0 leaves server 1 for server 2 before tick 4, and comes back.
 AWAY, BACK = Settled(3.6, 0, 4, {0: (2, 0)}), Settled(3.7, 0, 5, {0: (1, 0)})
-WAITING = [3.71 + 0.01 * i for i in range(20)]
+WAITING = [3.71 + 0.03 * i for i in range(20)]
 
 DOCTORED = {
     "clients_values_stay": {
@@ -359,6 +359,13 @@ def test_a_late_leader_may_decide_a_proposal_before_it_seals():
         call(4.1, 4, (DECIDED, 4, (2, 12))),
         call(4.3, 4, (UNDECIDED, 4, NONE), shard=1),
     ]
+    assert check(record) == {}
+
+
+def test_keepalives_that_a_slow_recorder_reads_in_a_burst_are_no_wait_for_a_failover():
+    record = honest()
+    early(AWAY)(record)
+    early(settled=[EPOCH_3], keepalives=[3.71 + 0.001 * i for i in range(40)])(record)
     assert check(record) == {}
 
 
