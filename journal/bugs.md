@@ -228,3 +228,6 @@
 | A last process whose own cell's memories were dead never found some dead cells, so a shard kept a dead primary for good | Seed 37111048 with `--changes`, at 53 servers. Being unfit, it left its predecessors to the cell after its own. It never probed that cell, and so took it for alive | It also probes the cell to which it leaves the task. `RingTest.OneThatIsUnfitAtHomeFindsThatNoLaterCellCanRescue` |
 | A process took a group's leader for dead, though that leader replied to its probes | Seed 36259518 of `--kind clocks`. The verdict on an earlier run had a later stamp than the new run's signs, and the reports in a reply got no answer | One that replies while it is taken for dead is told so, and then issues a later stamp. `GossipTest.OneThatRepliesWhileItIsTakenForDeadIsToldSo` |
 | The audit said that watches had missed 70 failovers | `outside-audit-hops` on a busy machine. The fault was the check's: the watches had them, but the recorder had stalled, and then read 26 old keepalives in 0.12 s, which it counted as a second of waiting | Keepalives that come in a burst do not count |
+| Old tables piled up between the Node's thread and gRPC's, bounded only for each watch | On an overloaded machine a flood of unread watches grew a process by 477 MiB, where 320 are allowed. With gRPC's thread stopped it grew by 1,140 MiB. An epoch was counted only once it was encoded | Only coming epochs are fetched while that thread is behind ([why](shared-watches.md)). `test_old_tables_do_not_pile_up_while_the_api_is_stuck` |
+| Answers to `GetCandidates` waited uncounted in the same place | With that thread slowed, a flood of them added up to 87 MiB to the peak. The call gave its share of the budget back when the Node answered | It keeps the share until the answer is encoded. `test_lists_of_candidates_are_counted_until_the_api_has_taken_them` |
+| Not a bug: "group 5 never settled epoch 31" in the bench's `memories` scenario, on an overloaded machine | The pod had had 0.31 cores. With the pod on one core beside 50 to 75 busy loops, it came again in 8 runs of 10, also at acae4b1. Each group that was reported had logged "too many votes are lost": three of its five memories had lost data before the first was refilled. With 3 to 30 busy loops, 8 runs of 8 had no violation | Nothing is changed. The group must refuse, and the bench means to count a slow refill against the pod |

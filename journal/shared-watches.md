@@ -29,6 +29,9 @@ None but the last was built.
   primary, and sorts it by primary once.
 - Coming epochs limit themselves: there is one every tick. Anything else is **rationed** to 4 open questions for each group. The ration is by
   group, so that one without a majority holds up no other, and a question that is refused gives up its place.
+- No rationed question is asked while over half a million entries wait for gRPC's thread. Without that, 399 watches of old tables took
+  1.1 GiB while that thread was stopped, and with it they take about 0.2 GiB. Pausing the watches would not do, since each has asked for its
+  first table already, and ending them would punish clients for the server's own delay.
 - Watches take turns, and a step has room for about 500 turns.
 - A leader counts the entries that it goes through, and serves four queues a slice at a time: watchers of the newest changes, proposers,
   readers, and whole tables.

@@ -200,6 +200,9 @@ struct WatchSink {
   std::function<bool(SharedFailovers)> failovers;
   // Only for a watch that has a life. A newer run has begun, and this watch is over.
   std::function<void(Rejection)> superseded;
+  // Optional, and alike for all watches: whether the thread that serves them has yet to take much
+  // of what they were given. Meanwhile only coming epochs are fetched.
+  std::function<bool()> is_behind;
 };
 
 // How many shards a server is the primary of, failovers included.

@@ -206,6 +206,35 @@ def api_thread(process):
     return api
 
 
+def test_old_tables_do_not_pile_up_while_the_api_is_stuck(make_pod):
+    """The tables that these watches ask for take 900 MiB."""
+    pod = make_pod(shards=200_000, epoch_ms=20, candidates=3, **SLOW_TO_SUSPECT)
+    process, token = pod.processes[0], pod.json["read_token"]
+    pod.await_tick(400)
+    requests = [pb.WatchRequest(from_epoch=n).SerializeToString() for n in range(1, 400)]
+    with growing_at_most(process.pid, 320), greet(pod.json["servers"][0]["grpc"]) as link:
+        calls = (call(2 * n + 1, WATCH, request, token) for n, request in enumerate(requests))
+        link.sendall(window_for_streams(0) + b"".join(calls))
+        eventually(lambda: metric(pod, "tenure_open_watches") >= 200, "they have begun")
+        with frozen(api_thread(process)):
+            time.sleep(4)
+        shed = 'tenure_calls_total{method="Watch",code="RESOURCE_EXHAUSTED"}'
+        eventually(lambda: metric(pod, shed) >= 200, "the fetching goes on")
+
+
+def test_lists_of_candidates_are_counted_until_the_api_has_taken_them(make_pod):
+    pod = make_pod(candidates=3, **SLOW_TO_SUSPECT)
+    request = pb.GetCandidatesRequest(shards=[0]).SerializeToString()
+    pod.settles()
+    pod.cli("fault", "slow", "--what", "process", "--pick", "ids:0", "--by-ms", 1000)
+    with greet(pod.json["servers"][0]["grpc"]) as link:
+        link.sendall(call(1, "/tenure.v1.Tenure/GetCandidates", request, pod.json["read_token"]))
+        answered = 'tenure_calls_total{method="GetCandidates",code="OK"}'
+        eventually(lambda: metric(pod, "tenure_open_calls") or metric(pod, answered), "it begins")
+        eventually(lambda: metric(pod, "tenure_open_calls") == 0, "its share returns")
+        assert metric(pod, answered) == 1
+
+
 def test_a_daemon_is_not_blamed_while_its_calls_cannot_be_read(make_pod):
     """Its time is 1.5 s, and its process waits five times that for the thread."""
     pod = make_pod(keepalive="true", stand_ins="true", **SLOW_TO_SUSPECT)

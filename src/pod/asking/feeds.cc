@@ -184,6 +184,10 @@ Instant Feeds::advance() {
     auto [weak, group] = std::move(refused_.extract(refused_.begin()).mapped());
     if (!weak.expired()) enqueue(std::move(weak), group);
   }
+  return refused_.empty() ? kNever : refused_.begin()->first;
+}
+
+void Feeds::ask_queued() {
   for (const GroupId group : std::exchange(may_ask_, {}).list()) {
     auto& [open, queue] = rations_[group.value];
     for (; !queue.empty() && (open < kRationedPerGroup || planted(Bug::kUnrationedWatches));
@@ -191,7 +195,6 @@ Instant Feeds::advance() {
       if (const Held held = queue.front().lock()) ask_leader(*held, group, true);
     }
   }
-  return refused_.empty() ? kNever : refused_.begin()->first;
 }
 
 // A watch that has yet to read what is forgotten wants it again.

@@ -27,8 +27,10 @@ class Feeds {
   size_t want(const Held& held, const GroupSet& groups);
   // The watches whose feeds have had news.
   std::vector<CallId> take_woken();
-  // Asks what has queued, and forgets what is old. Returns when to call again.
+  // Forgets what is old, and queues again what was refused. Returns when to call again.
   Instant advance();
+  // Asks for what has queued, as far as the rations allow.
+  void ask_queued();
 
  private:
   using Weak = std::weak_ptr<Source>;

@@ -12,6 +12,8 @@ constexpr size_t kMostTopics = 1 << 16;
 constexpr size_t kMostWatchEffortInStep = 1 << 15;
 constexpr size_t kEffortOfTurn = 64;
 constexpr size_t kEffortOfCursor = 32;
+// Nothing tells the Node when the sinks have caught up.
+constexpr Duration kPauseWhileBehind = 1ms;
 // Beyond this many, every shard from the leaders is cheaper than a subscription for each filter.
 constexpr size_t kMostFiltersForFanoutCache = 4 * kCellSize;
 
@@ -116,8 +118,20 @@ Instant Watches::deliver() {
     turns_.pop_front();
     if (found != watches_.end()) take_turn(found->first, found->second);
   }
-  const Instant due = feeds_.advance();
+  Instant due = feeds_.advance();
+  if (are_sinks_behind()) {
+    due = std::min(due, context_.now() + kPauseWhileBehind);
+  } else {
+    feeds_.ask_queued();
+  }
   return turns_.empty() ? due : context_.now();
+}
+
+// Each watch has a backlog of its own, but thousands of those together would fill the machine.
+bool Watches::are_sinks_behind() const {
+  if (watches_.empty()) return false;
+  const WatchSink& any = watches_.begin()->second.sink;
+  return any.is_behind && any.is_behind();
 }
 
 void Watches::take_turn(CallId id, Watch& watch) {

@@ -52,6 +52,7 @@ class Watches {
   Accepted admit_run(const WatchCall& call, Needs& first);
   void end_last_run();
   void wake(CallId id);
+  bool are_sinks_behind() const;
   void take_turn(CallId id, Watch& watch);
   void follow(CallId id, Watch& watch);
   Feed::Key key_for(const Watch& watch, Topic topic) const;

@@ -47,13 +47,15 @@ void answer_all_or_none(Api& api, Rpc& rpc, const pod::CandidateSets& sets) {
              "the groups of some of those shards are unavailable; retry, or set `partial`");
 }
 
-// The Node's thread only passes its reply on. It becomes a message on the loop's thread.
+// The Node's thread only passes its reply on. It becomes a message on the loop's thread, and
+// `held` is kept until then.
 template <typename T>
-Backend::Done<T> reply_to(Api& api, Rpc& rpc, void (*respond)(Api&, Rpc&, const T&) = answer) {
-  return [&api, respond, weak = rpc.weak_from_this()](Backend::Reply<T> reply) {
+Backend::Done<T> reply_to(Api& api, Rpc& rpc, void (*respond)(Api&, Rpc&, const T&) = answer,
+                          std::shared_ptr<Backend::Handle> held = {}) {
+  return [&api, respond, held, weak = rpc.weak_from_this()](Backend::Reply<T> reply) {
     const auto priority = reply ? RpcLoop::Priority::kInTurn : RpcLoop::Priority::kAtOnce;
     api.loop.post(
-        [&api, respond, weak, reply = std::move(reply)] {
+        [&api, respond, held, weak, reply = std::move(reply)] {
           if (const auto rpc = weak.lock())
             reply ? respond(api, *rpc, *reply) : refuse(*rpc, reply.error());
         },
@@ -127,9 +129,10 @@ void serve_candidates(Api& api, Rpc& rpc) {
     if (refuse_if_too_long(rpc, {request.shards_size()})) return;
     pod::GetCandidatesCall call = to_call(request);
     call.deadline = node_deadline(rpc);
-    auto done = request.partial() ? reply_to<pod::CandidateSets>(api, rpc)
-                                  : reply_to(api, rpc, answer_all_or_none);
-    cancel_while_open(api, rpc, api.backend.ask(std::move(call), std::move(done)));
+    const auto respond = request.partial() ? answer<pod::CandidateSets> : answer_all_or_none;
+    const auto handle = std::make_shared<Backend::Handle>();
+    *handle = api.backend.ask(std::move(call), reply_to(api, rpc, respond, handle));
+    cancel_while_open(api, rpc, *handle);
   });
 }
 

@@ -13,6 +13,8 @@ struct Api {
   RpcLoop& loop;
   Encodings& encodings;
   DaemonCalls daemon{backend, loop};
+  // What the Node's thread has posted for all watches, and the loop has yet to take. In entries.
+  std::atomic<size_t> posted_for_watches = 0;
 };
 
 // tenure.v1.Tenure

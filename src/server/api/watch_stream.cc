@@ -13,6 +13,8 @@ namespace {
 // At most 15 bytes each, so a response stays far below a client's default limit of 4 MiB.
 constexpr size_t kEntriesPerResponse = 1 << 16;
 constexpr size_t kBacklogEntries = 1 << 18;
+// For all watches together. Buffers counts an epoch only once the loop has encoded it.
+constexpr size_t kPostedEntries = 1 << 19;
 // A watcher that takes nothing for this long, with more waiting, is ended.
 constexpr Duration kMaxBlocked = 10s;
 constexpr Duration kLeastKeepalive = 5ms;
@@ -63,16 +65,21 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
     return {.settled = sink_for<pod::SharedEpochs>(),
             .lost = handoff(&WatchStream::on_lost),
             .failovers = sink_for<pod::SharedFailovers>(),
-            .superseded = handoff(&WatchStream::on_superseded)};
+            .superseded = handoff(&WatchStream::on_superseded),
+            .is_behind = [&api = api_] { return api.posted_for_watches >= kPostedEntries; }};
   }
 
   template <typename Batch>
   std::function<bool(Batch)> sink_for() {
-    return [total = backlog_weight_, deliver = handoff(&WatchStream::on_news<Batch>)](Batch batch) {
+    return [&api = api_, total = backlog_weight_, weak = weak_from_this()](Batch batch) {
       size_t weight = 0;
       for (const auto& news : batch) weight += weight_of(*news);
       const bool full = (*total += weight) >= kBacklogEntries;
-      deliver(std::move(batch), full);
+      api.posted_for_watches += weight;
+      api.loop.post([&api, weak, weight, full, batch = std::move(batch)] {
+        api.posted_for_watches -= weight;
+        if (const auto self = weak.lock()) self->on_news(batch, full);
+      });
       return !full;
     };
   }
@@ -86,7 +93,7 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
   }
 
   template <typename Batch>
-  void on_news(Batch batch, bool full) {
+  void on_news(const Batch& batch, bool full) {
     if (rpc_.finished()) return;
     const bool has_company = api_.backend.open_watches() > 1;
     for (const auto& news : batch) {
