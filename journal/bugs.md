@@ -231,3 +231,4 @@
 | Old tables piled up between the Node's thread and gRPC's, bounded only for each watch | On an overloaded machine a flood of unread watches grew a process by 477 MiB, where 320 are allowed. With gRPC's thread stopped it grew by 1,140 MiB. An epoch was counted only once it was encoded | Only coming epochs are fetched while that thread is behind ([why](shared-watches.md)). `test_old_tables_do_not_pile_up_while_the_api_is_stuck` |
 | Answers to `GetCandidates` waited uncounted in the same place | With that thread slowed, a flood of them added up to 87 MiB to the peak. The call gave its share of the budget back when the Node answered | It keeps the share until the answer is encoded. `test_lists_of_candidates_are_counted_until_the_api_has_taken_them` |
 | Not a bug: "group 5 never settled epoch 31" in the bench's `memories` scenario, on an overloaded machine | The pod had had 0.31 cores. With the pod on one core beside 50 to 75 busy loops, it came again in 8 runs of 10, also at acae4b1. Each group that was reported had logged "too many votes are lost": three of its five memories had lost data before the first was refilled. With 3 to 30 busy loops, 8 runs of 8 had no violation | Nothing is changed. The group must refuse, and the bench means to count a slow refill against the pod |
+| With 16 standbys, the C++ client never found a lone survivor that was no standby and had once been down, until the others returned | The check on 48 machines: failovers of 1.8 s, and of 12 s where the fault lasted so long. Its ping failed at once on the old failure, and under gRPC's `poll` strategy nothing carried a new handshake on | Such a ping waits for its connection. `Client.FindsASurvivorThatIsNoStandbyAndWasOnceDown`, as `client_under_poll` |

@@ -51,9 +51,15 @@ std::optional<size_t> Search::found(Instant now) const {
 
 void Search::send_wave(Instant now) {
   const auto ping = [this](size_t server) {
-    if (server == plan_.never || pings_.contains(server)) return;
-    if (!first_round_) servers_.hurry(server);
-    pings_[server] = servers_.ping(server, [this, server](auto reply) { on_reply(server, reply); });
+    if (server == plan_.never) return;
+    // Nothing reconnects to a server that is no standby, so a failure of long ago would stand. Only
+    // a ping that waits learns better: some of gRPC's pollers carry on no handshake without one.
+    const bool waits = next_ >= connected_ && servers_.has_failed(server);
+    if (waits || !first_round_) servers_.hurry(server);
+    if (pings_.contains(server)) return;
+    pings_[server] = servers_.ping(
+        server, [this, server](auto reply) { on_reply(server, reply); },
+        waits ? Servers::Unconnected::kWait : Servers::Unconnected::kFail);
   };
   if (plan_.first) {
     ping(*std::exchange(plan_.first, std::nullopt));

@@ -78,7 +78,11 @@ void Servers::hurry(size_t server) {
   grpc::experimental::ChannelResetConnectionBackoff(connection(server).channel.get());
 }
 
-Attempt Servers::ping(size_t server, Done<v1::PingResponse> done) {
+bool Servers::has_failed(size_t server) {
+  return connection(server).channel->GetState(false) == GRPC_CHANNEL_TRANSIENT_FAILURE;
+}
+
+Attempt Servers::ping(size_t server, Done<v1::PingResponse> done, Unconnected unconnected) {
   Done<v1::PingResponse> judge = [this, done = std::move(done)](Reply<v1::PingResponse> reply) {
     if (!reply && !is_transport_error(reply.error()) &&
         reply.error().error_code() != grpc::DEADLINE_EXCEEDED) {
@@ -94,7 +98,7 @@ Attempt Servers::ping(size_t server, Done<v1::PingResponse> done) {
   v1::PingRequest request;
   if (options_.learn_servers && knows_pod()) request.set_servers_from_map(next_map_version_);
   return call(server, &v1::Tenure::Stub::AsyncPing, request, clock_now() + kPingTimeout,
-              std::move(judge));
+              std::move(judge), unconnected);
 }
 
 void Servers::learn(const v1::PingResponse& pod) {

@@ -68,6 +68,8 @@ class Servers {
   void rest();
   // Ends the wait between two attempts to connect.
   void hurry(size_t server);
+  // Whether the last attempt to connect to it failed, however long ago.
+  bool has_failed(size_t server);
 
   template <typename Request, typename Response>
   Attempt call(size_t server, Method<Request, Response> method, const Request& request,
@@ -79,7 +81,8 @@ class Servers {
     return std::is_same_v<Request, v1::ReadRequest> ? &on_reads_ : nullptr;
   }
   // It fails with UNAVAILABLE if the server is of no use: dead, silent, or of another pod.
-  Attempt ping(size_t server, Done<v1::PingResponse> done);
+  Attempt ping(size_t server, Done<v1::PingResponse> done,
+               Unconnected unconnected = Unconnected::kFail);
   Attempt watch(size_t server, const v1::WatchRequest& request,
                 std::function<void(const v1::WatchResponse&)> received,
                 std::function<void(grpc::Status)> ended,

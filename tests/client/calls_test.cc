@@ -115,6 +115,22 @@ TEST(Client, SendsCallsInFlightToTheOnlyServerThatIsNotSilent) {
   }
 }
 
+TEST(Client, FindsASurvivorThatIsNoStandbyAndWasOnceDown) {
+  FakePod pod(2);
+  Options options = pod.options();
+  options.standbys = 1;  // Either of the two.
+  options.call_timeout = 20s;
+  const auto client = Client::open(options).value();
+  for (const size_t survivor : {0, 1}) {
+    pod.kill(0);
+    pod.kill(1);
+    auto reply = std::async(std::launch::async, [&] { return client->read(read_of({0})); });
+    ASSERT_EQ(reply.wait_for(300ms), std::future_status::timeout);
+    pod.restart(survivor);
+    EXPECT_TRUE(reply.get());
+  }
+}
+
 TEST(Client, MovesWhenItsServerCloses) {
   FakePod pod(3);
   const auto client = Client::open(patient(pod.options())).value();
