@@ -84,6 +84,19 @@ TEST_F(MapRepair, LeavesAMemoryAloneThatIsAwayForLessThanTheWait) {
   EXPECT_EQ(map().version, 0);
 }
 
+// As on a busy machine. `tenure vouch` waits for this report.
+TEST_F(MapRepair, IsReportedOnThoughNoReconcilerLastsForASecond) {
+  start(replacing_after(60s, 8));
+  run_for(2s);
+  bool is_reported = false;
+  for (int turn = 0; turn < 10; ++turn) {
+    hold_up_leaders(*simulation_, 35ms);
+    run_for(500ms);
+    is_reported |= status_of(*simulation_, 100ms).map.has_value();
+  }
+  EXPECT_TRUE(is_reported);
+}
+
 TEST_F(MapRepair, ALoneProcessFindsGroupsInACellThatHadNoneWhenItLastKnew) {
   start_alone_with_an_old_map();
   EXPECT_TRUE(settles_everywhere());

@@ -34,6 +34,17 @@ inline Figures time_fault(Plan plan, Duration after_tick, absl::FunctionRef<void
   return figures;
 }
 
+// Pauses every process that has a ballot, for so long.
+inline void hold_up_leaders(Simulation& simulation, Duration length) {
+  std::vector<Process*> leaders;
+  for (Process& process : simulation.pod.processes) {
+    if (process.live() && !process.node().led_groups().empty()) leaders.push_back(&process);
+  }
+  std::ranges::for_each(leaders, &Process::pause);
+  simulation.harness.scheduler.run_for(length);
+  std::ranges::for_each(leaders, &Process::resume);
+}
+
 // What the last process says, within this time.
 inline pod::PodStatus status_of(Simulation& simulation, Duration within) {
   pod::PodStatus status;

@@ -28,10 +28,11 @@ const Finding* finding_in(const PreVote& pre_vote, ServerId memory) {
 
 void MapReplicaWatch::beat(bool is_reconciler) {
   const Instant now = context_.now();
+  const Instant last_beat = std::exchange(beaten_at_, now);
   if (!is_reconciler) {
     // Reconcilers change in a failover, which has no time to spare, and several may think so at
-    // first.
-    pre_vote_at_ = now + context_.tuning.patience;
+    // first. But the wait only stands still, or those who keep changing would never look.
+    pre_vote_at_ = now + std::max(pre_vote_at_ - last_beat, context_.tuning.timeout);
     calling_since_.reset();
     pre_vote_.reset();
     useless_since_.clear();

@@ -30,6 +30,7 @@ class MapReplicaWatch {
 
   const Context& context_;
   MapLog& log_;
+  Instant beaten_at_ = context_.now();
   Instant pre_vote_at_ = context_.now() + context_.tuning.patience;
   std::optional<Instant> calling_since_;  // Ways to the map replicas are being opened.
   std::unique_ptr<consensus::PreVote> pre_vote_;
