@@ -232,3 +232,5 @@
 | Answers to `GetCandidates` waited uncounted in the same place | With that thread slowed, a flood of them added up to 87 MiB to the peak. The call gave its share of the budget back when the Node answered | It keeps the share until the answer is encoded. `test_lists_of_candidates_are_counted_until_the_api_has_taken_them` |
 | Not a bug: "group 5 never settled epoch 31" in the bench's `memories` scenario, on an overloaded machine | The pod had had 0.31 cores. With the pod on one core beside 50 to 75 busy loops, it came again in 8 runs of 10, also at acae4b1. Each group that was reported had logged "too many votes are lost": three of its five memories had lost data before the first was refilled. With 3 to 30 busy loops, 8 runs of 8 had no violation | Nothing is changed. The group must refuse, and the bench means to count a slow refill against the pod |
 | With 16 standbys, the C++ client never found a lone survivor that was no standby and had once been down, until the others returned | The check on 48 machines: failovers of 1.8 s, and of 12 s where the fault lasted so long. Its ping failed at once on the old failure, and under gRPC's `poll` strategy nothing carried a new handshake on | Such a ping waits for its connection. `Client.FindsASurvivorThatIsNoStandbyAndWasOnceDown`, as `client_under_poll` |
+| With syncs of 250 ms on an overloaded machine, a cell settled no epoch for 45 s. Its leader changed about once a second | The audit's act `slow_disks`, beside a load of 70 on 32 cores. A leader was replaced whenever it was 25 ms late, and a takeover with its first seal took longer than the time between two such moments | On slow disks a leader may be late for as long as one sync. A longer suspicion for all would have slowed every failover. `SlowDisks.KeepUpThoughEveryLeaderIsSoonLate` |
+| On an overloaded machine `tenure vouch` said after ten seconds that the pod map still waited | `test_after_a_power_cut_doctor_gives_one_vouch_and_nothing_to_spare`. Only a process that had been the reconciler for a whole second reported on the map, and the log's last lines showed leaders changing about that often. The status was not kept, so this cause is inferred | The second need not be in one piece. `MapRepair.IsReportedOnThoughNoReconcilerLastsForASecond` |

@@ -59,6 +59,17 @@ TEST_P(SlowDisks, LetATakeoverFinishAtItsFirstBallot) {
   EXPECT_EQ(simulation.pod.ballots, ballots + 1);
 }
 
+// As on a busy machine: whoever has a ballot is suspected sooner than a takeover could finish.
+TEST_P(SlowDisks, KeepUpThoughEveryLeaderIsSoonLate) {
+  constexpr Duration kLate = 45ms;
+  run_for(sync * 2 + 1s);
+  for (int turn = 0; turn < 20; ++turn) {
+    hold_up_leaders(simulation, kLate);
+    run_for(sync + 50ms);
+    ASSERT_LE(lag(), sync * 3 + 50ms + kLate) << "turn " << turn;
+  }
+}
+
 TEST_P(SlowDisks, LetAMemoryThatCameBackEmptyVoteAgain) {
   Memory& memory = simulation.pod.memories[4];
   memory.die(Death::kKilled);

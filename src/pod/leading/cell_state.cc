@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "consensus/quorum.h"
 
 namespace tenure::pod {
 namespace {
@@ -14,6 +15,8 @@ constexpr uint64_t kMostEffortInStep = 1 << 16;
 // before the next seal.
 constexpr double kHandoverFrom = 0.125;
 constexpr double kHandoverUntil = 0.625;
+// A process that is only short of CPU is back well within this many timeouts.
+constexpr int kMostTimeoutsOfGrace = 4;
 
 }  // namespace
 
@@ -118,11 +121,13 @@ std::vector<CellState::Claim> CellState::consider() {
   }
   auto ranking = contenders();
   const size_t place = succession_rank(ranking, ranking.front());
+  if (place != 0) outranked_at_ = context_.now();
+  const Duration grace = leaders_grace();
   std::vector<Claim> claims;
   std::vector<Contender> for_group = ranking;
   for (size_t slot = 0; slot < group_states_.size(); ++slot) {
     for (Contender& contender : for_group) contender.claim = claim_of(contender.process, slot);
-    if (const auto claim = consider(slot, for_group, place))
+    if (const auto claim = consider(slot, for_group, place, grace))
       claims.push_back({group_states_[slot]->group(), *claim});
   }
   if (cell_ != context_.home || !monitor_.as_of()) return claims;
@@ -132,7 +137,7 @@ std::vector<CellState::Claim> CellState::consider() {
 }
 
 std::optional<Ballot> CellState::consider(size_t slot, std::span<const Contender> ranking,
-                                          size_t place) {
+                                          size_t place, Duration grace) {
   GroupState& group_state = *group_states_[slot];
   // A newcomer cannot tell yet who is absent.
   if (!monitor_.as_of()) {
@@ -147,7 +152,8 @@ std::optional<Ballot> CellState::consider(size_t slot, std::span<const Contender
     }
     // A working leader hands over where it disturbs no seal.
     const bool is_good_time = holder == &self || holder->fitness > self.fitness || is_mid_epoch();
-    group_state.set_campaigning(place == 0 && is_good_time);
+    const bool is_grace_over = holder == &self || context_.now() >= outranked_at_ + grace;
+    group_state.set_campaigning(place == 0 && is_good_time && is_grace_over);
     // A rescuer leaves a cell to whoever the routes name, and so would never see that beat age.
     if (holder != &self && board_.presences().at(holder->process).is_undated) return std::nullopt;
     return holder->claim;
@@ -161,8 +167,24 @@ std::optional<Ballot> CellState::consider(size_t slot, std::span<const Contender
     return std::nullopt;
   }
   // Those further back try in their turn, in case they reach memories that the first does not.
-  group_state.set_campaigning(context_.now() - held_at_[slot] >= timeout * static_cast<int>(place));
+  const Duration wait = grace + timeout * static_cast<int>(place);
+  group_state.set_campaigning(context_.now() - held_at_[slot] >= wait);
   return std::nullopt;
+}
+
+// A leader is replaced on mere suspicion because that is cheap, but a takeover takes a few syncs.
+// On slow disks, leaders that are often a little late would depose each other faster than any could
+// finish one. So there a leader may be late for as long as a majority needs for one sync.
+Duration CellState::leaders_grace() const {
+  std::vector<Duration> syncs;
+  for (const ServerId memory : context_.layout.servers_in(cell_)) {
+    syncs.push_back(services_.memories.last_info(memory).disk.sync_time);
+  }
+  const size_t majority = consensus::majority_of(context_.layout.shape().replicas);
+  if (syncs.size() < majority) return 0ns;
+  std::ranges::sort(syncs);
+  return std::clamp(syncs[majority - 1] - context_.pace.suspicion, 0ns,
+                    context_.pace.timeout * kMostTimeoutsOfGrace);
 }
 
 std::vector<Contender> CellState::contenders() const {

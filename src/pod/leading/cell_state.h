@@ -55,7 +55,10 @@ class CellState {
   void open_group_states();
   std::vector<Claim> consider();
   // Returns the claim that stands on the group, if any.
-  std::optional<Ballot> consider(size_t slot, std::span<const Contender> ranking, size_t place);
+  std::optional<Ballot> consider(size_t slot, std::span<const Contender> ranking, size_t place,
+                                 Duration grace);
+  // How much longer than usual a leader may be absent or outranked. 0 unless the disks are slow.
+  Duration leaders_grace() const;
   // This process first, then the others present, with their claims on any group.
   std::vector<Contender> contenders() const;
   // Without a slot, the highest.
@@ -68,7 +71,8 @@ class CellState {
   Board board_;
   Monitor monitor_;
   std::vector<std::unique_ptr<GroupState>> group_states_;
-  std::vector<Instant> held_at_;  // When each group was last seen to have a holder.
+  std::vector<Instant> held_at_;     // When each group was last seen to have a holder.
+  Instant outranked_at_ = kLongAgo;  // When this process last did not come first.
   std::vector<uint64_t> rounds_;
   size_t next_slot_ = 0;
   uint64_t effort_left_ = 0;  // In this step.
