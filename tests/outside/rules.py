@@ -463,6 +463,16 @@ def version_known(listings: list[Listing], time: float) -> int:
     return max((listing.version for listing in listings if listing.known_at < time), default=0)
 
 
+def repeats_a_rival(listing: Listing, listings: list[Listing]) -> bool:
+    """Whether a rival, with another token, had just made this very change. That is DECIDED too."""
+    return listing.version == version_known(listings, listing.start) and any(
+        (other.version, other.servers) == (listing.version, listing.servers)
+        and other.tenure not in (None, listing.tenure)
+        and other.start < listing.start
+        for other in listings
+    )
+
+
 @rule
 def candidates_in_order(ev: Evidence) -> Breaches:
     """Each version of a shard's candidates is one list that was asked for, and none goes back."""
@@ -475,7 +485,8 @@ def candidates_in_order(ev: Evidence) -> Breaches:
             elif listing.version and (listing.version, listing.servers) not in asked:
                 yield f"nobody asked for {listing}"
             elif listing.version < version_known(listings, listing.start) + bool(listing.tenure):
-                yield f"{listing} began when a later version was known"
+                if not repeats_a_rival(listing, listings):
+                    yield f"{listing} began when a later version was known"
 
 
 @rule

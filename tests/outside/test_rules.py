@@ -419,3 +419,11 @@ def test_after_a_verdict_a_shard_may_stay_that_could_not_follow():
     both(neighbours_won(), other_cannot_follow)(record)
     record.verdicts.add((1, 29.9))
     assert check(record) == {}
+
+
+def test_a_rival_that_asks_for_the_same_change_is_decided_only_until_the_next():
+    record = honest()
+    record.listings += [NARROWED, listing(3.0, 1, 1, 2, tenure=(1, 3))]
+    assert check(record) == {}
+    record.listings.append(listing(2.7, 2, 1, 2, tenure=(1, 2)))
+    assert set(check(record)) == {"candidates_in_order"}
