@@ -1,7 +1,7 @@
 # Reading the checks that were changed
 
 When a check fails, either it or the system is wrong, and the author of both is a poor judge of which. So a separate review went through the fault tests that
-had been changed. [The results of the whole review](../docs/separate-review.md) are in the documents. Most changes were sound. These were not.
+had been changed. [The results of the last check](../docs/separate-review.md) are in the documents. Most changes were sound. These were not.
 
 | The change | What was wrong with it | Now |
 |---|---|---|
@@ -35,6 +35,12 @@ The checks that changed after that were read by someone who had written none of 
 | The README's bench gets over half of the cores while the tests run | In part. With 2.3 of 8 cores, a pod whose pace was chosen for all 8 left reads unanswered. Its timing was not stable, so no promise was broken, but the weakness is real | It stands, and the weakness is listed as not promised |
 | The simulator lets a group wait for absent memories though its heirs' logs are damaged | Yes. The damage shows only when the logs are read, after the wait. But the excuse rested on what the pod said of itself | **Tightened.** The oracle must also see that no majority holds the log |
 | Two tests of a starved pod name their heartbeat | No. The default pace had grown longer, and they keep the old, harder one | They stand |
+| The simulator waits for a verdict while a process stretches its timeouts | Yes. After wrong verdicts a process waits longer on purpose | It stands. The wait has the usual deadline, and other runs get no more time |
+| It lets an addition finish before it kills all processes but one | Yes. An addition cannot finish once its servers are dead | It stands. No demand was dropped |
+| The oracle pads a torn buffer with zeros | Yes. A real read does, so a write that lost only its last zeros is whole | It stands. The checksum must still hold |
+| The audit counts no keepalives that come in a burst as a wait for a `Failover` | Yes. In the record that failed, all 70 had arrived, within 0.12 s of the first watcher's | It stands. Three quarters of that record's keepalives still count |
+| The audit lets a rival that asks for the very same candidates be told `DECIDED` | Yes. The pod cannot tell that from a repeat | The second reader made this change. It holds only for another token, and until a later version is known |
+| A second return is acted on sooner, and the bench fails if the clock steps | Both ask for more | They stand |
 | A planted bug's search begins with a known seed, and long tests run in parts | Neither changes a claim | They stand |
 
 The same reader went through the new assertions for any that a peer, a disk, a clock or an operator could trip, and found none: each such input is judged
@@ -53,3 +59,89 @@ all leaders agree on. Every process of a cell already knows since when a memory 
 - **"A seed that passes again has been mended."** Two had been left because later changes shifted their dice. Each hid a defect that a short script reaches.
 - **"Any lone process with dead memories shows the dead rescuer."** The first script passed without the fix. With a third cell the survivor rescues that one, has a board again, and condemns the rescuer.
 - **"`skew` of a server moves its memory host's clock."** It moves only the process's, as documented, and the first act for a log ahead of time never got ahead.
+
+## The passes before the last
+
+Fixes kept arriving, so the whole check was made four times, with new seeds each time. [The documents](../docs/separate-review.md) have the last.
+In these three, too, every rule held, no block was wrong, and none of the fourteen scripts showed its defect.
+
+| Commit | Runs of the audit | Calls | Decided answers | Faults of the block device | Blocks written |
+|---|---|---|---|---|---|
+| 4d47d2a | 11 | 227,828 | 5,919,036 | 1,074 | 190,414 |
+| 10436c8 | 12 | 250,928 | 5,948,581 | 2,328 | 565,355 |
+| 2cfe166 | 12 | 253,169 | 6,077,299 | 1,117 | 253,746 |
+
+One further run at 4d47d2a failed, and the fault was the new act's. `cuts_cross` ended with `tenure fault undo`, which also starts dead programs. The audit then started them
+again, found their ports taken, and reported that they had ended by themselves. The act now starts them first, and the same seed was run with that.
+
+## The earlier reviews
+
+This review was made separately from the writing of the system. It listed the system's promises, recorded what clients sent and got back while real daemons failed under load,
+and checked the record against each promise. It was done twice, the second time at ad7293d, after the fixes below. The machine was a busy 32-core Xeon VM,
+so this says nothing of speed.
+
+### The record
+
+Each row is one run of [`tests/outside/audit.py`](../tests/outside/README.md) at ad7293d. **Every rule held in every run,** and none was repeated.
+
+| Flags | Faults | Calls | Decided answers |
+|---|---|---|---|
+| `--seed 21` | Exits, pauses, restarts, cuts, torn writes, floods, old, empty and corrupt disks, a recovery, a restore | 24,485 | 594,870 |
+| `--seed 22 --servers 23 --durability disk --keepalive` | The same, with power cuts and storage daemons | 25,413 | 625,291 |
+| `--seed 28 --servers 48 -- --epoch-ms=200 --candidates=4` | The same as the first | 29,840 | 531,227 |
+| `--seed 27 -- --failover=tick --epoch-ms=100 --candidates=4` | Likewise, and no `Failover` may come | 25,444 | 608,879 |
+| `--seed 23 --hops --servers 6` | Several failovers within an epoch, with every server's token followed | 4,891 | 93,245 |
+| `--seed 24 --lasting --servers 16` | Slow and full disks, hung hosts, power cuts with machines that stay dead, a vouch, clocks wrong by an hour, a log ahead of time | 16,552 | 691,617 |
+| `--seed 25 --lasting --keepalive --servers 7` | The same, with storage daemons | 16,613 | 697,581 |
+| `--seed 26 --daemons` | Storage daemons hang, leave and restart | 2,974 | 61,210 |
+
+The pods had 331 shards. The review added `--lasting`, and the rules for candidates and for restarts. Those catch [each of the 11 planted bugs](../tests/outside/README.md#bugs-that-it-catches) that was tried.
+
+Fourteen scripts that each showed a defect of f7ee726 were run as well. None showed it. The one for a clock that steps could not tell at first, since its leader
+changed on the busy machine, and was run again.
+
+### What it found
+
+It found no wrong answer. It found these, and [each is mended](bugs.md):
+
+- A process whose own cell's memories had died could leave another cell to a dead rescuer for ever. That broke promise 4.
+- A dead memory was never replaced while leaders kept changing.
+- With a timeout of two beats or less, status showed live processes as down, and added servers never finished joining.
+- A group whose memories died during a takeover blamed a full disk, and took no recovery.
+
+It also read the fault tests that had been changed along with the code. [Six had become weaker](separate-review.md), and were tightened again.
+
+### The data path, the libraries and operations
+
+A second reviewer, who had written none of these, checked what the first had left out. The counts are from its last pass, at 0f98ddd, after the fixes below.
+**No answer was wrong.** All but the block device ran on pods of 5 to 7 servers made by `tenure init`, with TLS, by the steps in the documents. Only the first recorder is kept.
+
+| What | Faults | Record, and what it was held to |
+|---|---|---|
+| [The block device](../docs/data-path.md): `tests/outside/volumes.py --seconds 200`, with seed 71, and with seed 72 and `-- --failback-after-ms=300 --epoch-ms=50` | 2,250 that overlap: processes, memory hosts, daemons and gateways killed or paused, links cut, and 296 copies made old or empty | 448,230 blocks written and 977,382 read. None lost, stale or torn, and every copy back in sync after each storm |
+| Both libraries, as 65 runs of six storage daemons | 190 kills and pauses of up to five at once, and 19 lone daemons that hang | 5,998 tenures, 1,202 of them heard before their tick. Each token rose, and its epoch reads as that server's. No `exclusive` tables shared one. 30,876 sets decided, one for each version, and no primary outside its set |
+| [The archive](../docs/archive.md), and a chain of 20 [backups](../docs/backup.md) taken meanwhile | 33: kills, 4 of them in a move; pauses; empty and old disks; archives away. Then every memory replaced, two archives rotten and a third emptied | 11.3 million values compared with their first answer, in the pod and in its restore. A chain with one bit changed or one file missing restored nothing |
+| [Upgrades](../docs/upgrades.md) to a made-up next release, down, and up again; and from 0.1.0 | 21 rolling restarts; 16 mass kills in the mixed pod; an old process after the last step, also alone | 1.7 million values compared. No epoch was missed in the rolling restarts, and the old process stopped |
+| [Keys](../docs/keys.md) | A token retired, an unsound reload, 200 SIGHUPs, a server added, a new authority | 18 times, nine calls at every server: each caller got its role and no more. No epoch was missed |
+
+The block device's recorder fails on the daemon without the fence and on the one without the set in sync, each within its first three storms. It does not catch the one that
+trusts a restarted copy, which [a staged fault](../tests/block/test_faults.py) does. The `demo` lost none of 96,000 writes in two runs, and a C++ daemon was built from the `.deb` with `pkg-config`.
+
+It found these, and [each is mended](bugs.md):
+
+- After a quick restart of a process, a volume could hang for ever, because the pod refused its primary's token.
+- The block device could lose an acknowledged write to a copy that a power cut had torn.
+- `tenure rebalance` never ended while a client kept moving shards.
+
+It left these:
+
+- Where any server will do, going home [makes up for every move of a client's](../docs/candidates.md#going-home). With a quarter of the shards moved in each epoch, the pod moved a 64th more, and never rested.
+- In one of three passes over the archive, a Python client saw an epoch 3 s late, and no fault lasted that long without a majority. Some 260 more faults did not bring it back, and its cause is not known.
+- For a second after a new pod starts, `doctor` may warn that the pod map's memories have lost their witnesses. It does not notice rotten or missing archive files before the scrub does.
+- `tenure shards 1=1 1=2` is accepted, and the last list wins. `tenure server add` does not add the newcomer to the operator's `pod.json`.
+
+### What was not checked
+
+- An archive that hangs, the units under systemd, and the alerts in a running Prometheus. Their own tests are in [the list](../docs/promises.md).
+- Real power cuts, clocks and disks. Here they are injected; [these runs](../docs/faults-on-machines.md) had machines.
+- Faults that last for more than some seconds. `replace_after_ms` was 2 s.
