@@ -174,3 +174,29 @@ No answer was wrong, and the minute bounds the wait.
 
 Leaving out the memories that do not answer was tried and did not suffice, since the live memory also kept reporting its old sync time. A report should expire as well, or a leader should
 go only by its own group's members. That was left for want of time to test it against disks that really are slow.
+
+## The last sweep
+
+We meant to pass ten million seeds on one commit, and did not. Trial sweeps of about four million seeds at acae4b1 and a1cd95d had roughly one failure in 150,000 storms, and one in 400 timed runs of a shipped pod.
+Those are in [bugs.md](bugs.md). Four of them mattered beyond the simulator: a watcher that was not told early of the shards that it lost, a recovery that wrote off hours of the future, and two ways for a
+group to stay leaderless for good. Each had been there through sweeps of some thousands of seeds, which is all that a change usually gets. So the large sweep should have come first, and not last.
+
+After those fixes, [8,925,000 new seeds](../docs/reports/last-seeds.txt) ran on 23 VMs of 8 cores, until the budget for machines ran out.
+
+| Commit | Kind | Seeds | Failed |
+|---|---|---|---|
+| 4d47d2a | `--kind races` | 5,175,000 | 5 |
+| | `--kind clocks` | 390,000 | 1 |
+| | `--changes` | 260,000 | 3 |
+| | The usual mix, with about 1,900 timed runs | 130,000 | 0 |
+| 10436c8 | `--kind races` | 2,970,000 | 2 |
+
+**None of the eleven is mended,** and only three were traced. Replay each at its commit, since any change shifts a run.
+
+| Seeds | Complaint | What is known |
+|---|---|---|
+| 41113234, 41172961 (`--changes`) | A shard has no live primary | The check seems to look too soon. In the first, the shard had just been added to a pod that moves shards at the tick. In the second, the verdict was 2.4 ms old |
+| 46206638, 46820018, 50450624, 64381598 (`races`) | The same | Not traced |
+| 41066041 (`--changes`) | An old epoch reads as unavailable | The read went through a process that had started 220 ms before, after its group had moved to another cell. No log was read for it, while reads through others were answered. A stale route is the suspect |
+| 40195896 (`clocks`) | The same | Not traced. It passes at 10436c8, but that run differs early on |
+| 46117846, 48915309, 60411352 (`races`) | A call got no answer | Not traced. They may be [the call that is put off](#a-call-that-is-put-off-for-a-disk-that-is-no-longer-slow) |
