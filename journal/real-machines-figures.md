@@ -1,10 +1,10 @@
-# Separate machines, before early failover
+# Separate machines: earlier figures
 
 *Superseded by [the current figures](../docs/real-machines.md).*
 
-These are the figures of commits that moved shards only at a tick. 
+Most of these are the figures of commits that moved shards only at a tick. The last two sections are later.
 
-**No raw report of any run on this page was kept.** Its figures were copied from the bench's output at the time, and cannot be checked again.
+**Except for those two sections, no raw report was kept.** The figures were copied from the bench's output at the time, and cannot be checked again.
 Take them as a guide. The bench of that time also counted no needless failovers in such a pod.
 
 Two pods ran on separate machines, under load, with `durability = "disk"` and TLS. Of over 200 million
@@ -182,3 +182,179 @@ None of these had a violation either. Commit 93f3d70 has this page with the firs
 So the large pod now settles in under half the time, but we cannot show that it fails over sooner. The lone survivor was slower than before, on a slower network.
 The journal has [that comparison](real-machines.md#both-pods-again-after-the-head-start), [worse runs before it](real-machines.md#1000-servers-again), and the
 [first try](real-machines.md#1000-servers-kept-their-own-network-congested), which collapsed.
+
+## With early failover, before the last check
+
+*Superseded by [the current figures](../docs/real-machines.md).* These runs kept their reports.
+
+| Pod | Fault | Failover | Aim | Missed epochs |
+|---|---|---|---|---|
+| 48 servers on 48 VMs of 2 cores | 25 go silent | 181 to **198 ms** | 190 ms | None |
+| | 25 exit | 67 to 167 ms | | None |
+| | 47 go silent | **275 to 484 ms** | 270 ms | **12, in six faults and restarts** |
+| | [Bad links](#bad-links) | No shard moved | | None |
+| 1,000 servers on 250 VMs of 4 cores | 501 go silent | **319 to 429 ms** | 250 ms | **3, in four faults** |
+
+### 48 servers on 48 machines
+
+250,000 shards with 3 candidates each, in 6 racks, under the load of `scenarios/steady.toml`. The table above is of [one run](../docs/reports/48-machines/mass-150.json) of 3842295, with six faults of each kind.
+Random processes got SIGSTOP or SIGKILL, 1 to 150 ms before a tick, and were started again 1.5 s later. No failover was needless.
+An earlier run (39660cc) took 179 to 198, 76 to 183 and 270 to 773 ms. Over all runs with this timeout, 25 silent took up to 224 ms.
+
+| Milliseconds after the fault | 25 silent | 25 exit | 47 silent |
+|---|---|---|---|
+| Groups have new leaders | 63 to 135 | 23 to 98 | 61 to 383 |
+| Verdicts | 139 to 170 | 3 to 40 | 157 to 209 |
+| Clients know every new primary | 181 to 198 | 67 to 167 | 275 to 484 |
+
+**With 25 silent,** the takeovers are over before the verdicts. Some 45 ms then pass until the bench has all of some 100,000 moves. We did not trace those.
+
+**With 47 silent,** the survivor's main thread is busy throughout, and its second core cannot help. **On such a VM, expect to miss up to three epochs,** and often one more when the others return.
+[The journal](default-timeout.md#the-lone-survivor) has a profile, and what was tried.
+
+With no fault an epoch settled in 18 ms at the median. A server took 0.11 of a core.
+
+### Bad links
+
+Of 39660cc, and for the cuts at 60 ms of 47d8be5. Each cut lasted 3 s, and was made three times.
+
+| Fault | With 150 ms: missed epochs | Shards moved | Worst settle time | With 60 ms |
+|---|---|---|---|---|
+| One rack cut from another, or two from two, while the rest reach both | 0 | 0 | 183 ms | 0 and 0 |
+| A leader cut from the memories of other servers | 0 | 0 | The same run | 0 and 0 |
+| All that one server of each cell sends is 35 ms late, for 12 to 22 s | 0 | 0 | 121 ms | 0 and 0 |
+| All that any server sends is up to 20 ms late, for 22 s | 0 | 0 | 102 ms | **3 epochs, and 3,964 shards** |
+
+The slowed servers were the first of their cells, which usually lead, and 40 groups changed leader. One more run of the cuts, in which shards could go home, counted those 3,270 as needless.
+
+### 1,000 servers on 250 machines
+
+[One run](../docs/reports/250-machines/thousand.json) of bd16248, of 68 s, with four servers on each VM and the same heartbeat and timeout as at 48. The pod had 5,208,000 shards in 25 racks,
+under the load of `scenarios/thousand.toml`. The round trip was 1.9 ms. Four times, 501 random processes got SIGSTOP within 4 ms, and were started again 4 s later.
+
+| Milliseconds, from the fault | | | | |
+|---|---|---|---|---|
+| The next tick | 5 | 75 | 40 | 150 |
+| Half of the takeovers, and the last | 78, 342 | 80, 323 | 73, 149 | 76, 141 |
+| The last verdict | 172 | 176 | 167 | 169 |
+| **Failover** | **416** | **336** | **319** | **429** |
+| The worst settle time | **207** | **260** | 166 | **219** |
+
+The bench checked 34.6 million answers. No failover was needless, the logs have no wrong verdict, every read was answered, and no epoch was missed in calm or while the 501 returned.
+
+The verdicts were on time, and the time went after them. In each fault the last new primary became known within 6 ms of the `Settled` that named it, so for the last shards early failover gained nothing.
+The bench takes all 2.6 million moves through one watch, which may be the cause. We did not trace it. Before early failover, on 50 other VMs, the worst was 365 ms, so **at this size we can show no gain.**
+
+| For each server, with no fault | 48 servers | 1,000 servers |
+|---|---|---|
+| Cores, in its two programs | 0.11 | 0.046 |
+| Cores, with kernels and tunnels | 0.35 | 0.14 |
+| Resident memory | 26 MB | 26 MB |
+| Sent | 0.80 MB/s | 0.84 MB/s |
+| The pod's median settle time | 18 ms | 22 ms |
+
+The large pod has a fifth of the moves for each server, and a twentieth of the reads.
+
+## Clocks, power and disks on 16 machines
+
+*Superseded by [the check on 48 machines](../docs/faults-on-machines.md).*
+
+Twelve runs had real steps of the clock, losses of power, cut links, and disks that were capped or full. In nine, every rule of the outside audit held.
+[Three failed](#the-runs-that-failed) by mistakes in their script or recorder, and the mended runs passed. [The reports](../docs/reports/16-machines) are kept, but not the records behind them.
+
+The servers were 16 VMs of 2 cores in 8 racks, with TLS, and the clients had one of 8 cores. Their network is a tunnel on their own cores, with a round trip
+of about 2 ms, and their speeds vary. Each VM served two pods with `durability = "disk"`, so one fault hit both. Under one, of 199 shards, the
+[outside audit](../tests/outside/README.md) recorded every call. Under the other, of 250,000, the bench ran `scenarios/steady.toml` and checked 74 million answers. Its only complaint was [its own mistake](#the-runs-that-failed).
+Each run ended with a restart of every process, after which the audit read all of history back.
+
+```sh
+tests/outside/elsewhere.py record small/pod.json record --seconds 110     # make the faults meanwhile
+tests/outside/elsewhere.py check record spans.txt                         # --help has the format
+tenure bench scenarios/steady.toml --pod large/pod.json --seconds 110 --faults faults.txt
+```
+
+A **wait** below is the longest time for which the audit saw no new epoch of some group. Each figure is of one run.
+
+### Clocks
+
+They were stepped with `date -s`.
+
+| Fault | What happened |
+|---|---|
+| In each cell one machine an hour ahead and one an hour behind, for 75 s | No epoch was sealed early, to within the 50 ms that the bench allows. `doctor` named all four |
+| Meanwhile the only live process was on a machine that was ahead, and had just started | It led all 16 groups, and sealed nothing early |
+| Meanwhile two other memories of each cell died for 10 s | The bench's pod fell 4.3 s behind. That is [half pace](clocks.md), for want of a majority of clocks |
+| All clocks 20 s ahead, and then set right | `doctor` said so. 47 s later the clocks had caught up and all was well |
+| All an hour ahead and set right; then 9 of 16 processes killed | Every shard failed over, and every group took moves. The wait was 0.84 s |
+
+The last two had only the audit's pod, and not its three rules that go by the ticks.
+
+### Power
+
+Every program was killed with its connections open, unsynced writes were dropped beneath the file system, and the witnesses were deleted. The kernels ran on.
+
+| Who came back | What happened |
+|---|---|
+| All, after 8 s | Every group resumed within a second |
+| All but one of each cell | The 6 groups without those two resumed at once, and the other 10 after the minute's wait, with the alarm |
+| Then all but three of each cell | `tenure vouch`, as `doctor` gave it, resumed the 12 groups that had three or four memories. The 4 with two refused until more were back |
+
+Nothing that had been reported was lost. Two things cost time. A restart of the processes forgets a vouch that has not yet led to a quorum, and begins the wait again.
+And the pod map still waited 89 s after the second cut. In the later run, with newer programs, it had resumed and replaced its dead memory before the third cut.
+
+With early failover (34e61cc, [report](../docs/reports/16-machines/power-mended.txt)) the same three cuts broke no rule in 78,509 calls, and all 1,447 epochs read back.
+The waits were 8.5 s, 67 s, and 21 s, which ended with the vouch. The bench counted 42,184 needless failovers, and the logs have no verdict at those times. They came in waves 60 s after servers had
+returned, so they were shards going home, which that bench could not tell apart. The same kind of cuts on one machine confirm it: with 16 servers, 16,000 shards and both waits at 5 s, the bench
+of that time (0deba82) counted 1,135 needless failovers, and today's counts none, and 1,152 shards that went home. The run on machines was not repeated.
+
+### Everything at once
+
+One run of 130 s, with a timeout of 150 ms ([report](../docs/reports/16-machines/mixed-mended.txt)). Every rule held in 39,243 calls, and the bench found no violation and no needless failover.
+
+| Fault | Wait |
+|---|---|
+| 9 of 16 processes stopped for 6 s, and then resumed | 0.31 s |
+| In each cell one clock an hour ahead and one an hour behind; then two memories killed, and the leader | 0.62 s |
+| With those clocks: two servers of each cell cut from two others | 0.42 s |
+| With those clocks: the first server of each cell cut from all memories | 0.33 s |
+| Each cell cut in halves, while the clocks were set right | 0.68 s |
+| Six memories of each cell stopped for 6 s. Nothing may be decided, and nothing was | 6.3 s |
+| A server of each cell killed, and started with an empty disk | 0.23 s |
+| All processes but one stopped, on 2 cores | 1.4 s |
+
+The bench counted 64 missed epochs of 650. All but five came while some groups could reach only one right clock of three or four, and so went at [half pace](clocks.md).
+
+### The runs that failed
+
+The last two runs were examined from their records in a separate review. No instance had two values in any.
+
+| Run | What broke | Why |
+|---|---|---|
+| [Power](../docs/reports/16-machines/power-again.txt) | Five rules | The script vouched for 3 servers and not for 10, and declared an outage of groups that had all their memories. Its record was lost, so 5,673 breaches of `no_guess` were never checked. With the outage declared rightly, that rule held in both later runs |
+| [Power again](../docs/reports/16-machines/power-third.txt) | Two rules of progress, and two that read history back | The script demanded them of every group, while groups 0 and 7 had two memories of five. Only those two were named, and the reading stopped at the first shard of group 7. The script now brings four servers back first |
+| | The bench: 60 stale reads | The bench's mistake. It took a proposal that a late leader had decided ahead of its seal for a value in force, which [it is not](../docs/protocol.md#failover). Its report keeps three examples. They fit that, as does their shard's history, and a unit test gives the same complaint |
+| [Everything at once](../docs/reports/16-machines/mixed.txt) | Progress, for 172 shards | The recorder waited 3 s for each silent server, and never asked a live one about 171 of them. The other was read once, in the epoch for which a client had chosen a dead primary at once. The next epoch gave it a live one |
+
+### Slow disks
+
+Disks were capped in operations a second, which the two pods shared.
+
+| Cap | A sync, by `doctor` | Wait | The bench's pod was behind by |
+|---|---|---|---|
+| 1,000 on all | under 100 ms | 0.27 s | under 0.1 s |
+| 200 on all | under 100 ms | 0.54 s | 0.2 s |
+| 20 on three | 0.3 s | 3.1 s | 6.1 s |
+| 20 on all | 0.4 s | 3.4 s | 6.6 s |
+| 20 on all, and the leaders killed | 0.4 s | 7.2 s | 10.3 s |
+| 10 on all | 0.75 s | 8.2 s | 18.5 s |
+
+In every row each group settled epochs and took moves, and `doctor` blamed the disks from 100 ms on. No live server lost a shard while disks were slow. The report's 4,220 needless
+failovers fall in the last restart, which began on one machine 0.2 s before the time that was written down.
+
+That is the second run. The first fell 33.6 s behind, and [found a defect](slow-disks.md#what-a-real-disk-added).
+
+### Full disks
+
+Every file system was filled to its last block, once with each durability. Nothing was decided, and old epochs were read in every group, also after a restart of
+every process and of two whole servers. `tenure backup` worked before and after the restart. Then each server in turn stopped cleanly, lost its witness, had its memory copied
+into free space, and started. The pods had resumed within a second of the last, with no vouch and no recovery.
