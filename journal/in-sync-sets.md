@@ -69,7 +69,7 @@ A tool that changes many lists often can use the logs already: `SetCandidates` w
 
 `build/benchmarks/drop_candidates` on an idle 32-core VM, six seeds: 100,000 drops took 22 to 42 ms. The first version met the target, and I did not
 profile it. A drop adds 25 bytes over five copies. Every fifth round or so brings on a checkpoint in each group and adds about 100; the mean is 42.
-[Five more seeds](../docs/reports/drop-candidates.txt) took 22 to 36 ms, and their ten rounds with a checkpoint added 98 or 99 bytes. Three quarters of that is the checkpoint of all 250,000 shards, which the rounds before it
+[Five more seeds](../docs/reports/drop-candidates.txt), at a8bda6b, took 22 to 36 ms, and their ten rounds with a checkpoint added 98 or 99 bytes. Three quarters of that is the checkpoint of all 250,000 shards, which the rounds before it
 earned too. Leaving out a table's trailing shards that have no set would bring it well under 100, but only because this benchmark drops the first 100,000, so we did not.
 
 ## What the checks found

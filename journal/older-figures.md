@@ -1,8 +1,9 @@
-# The figures before early failover
+# Older figures
 
 *Superseded by [the current figures](../docs/performance.md), since [early failover and one failure detector](failure-detector.md).*
 
-This was the performance page while shards moved only at a tick, after [a roll call](roll-call.md), and large pods had a hub. "Now" and the targets are those of that time.
+[The last sections](#the-first-figures-of-early-failover) have the first figures of early failover, and list what was not measured again.
+The rest was the performance page while shards moved only at a tick, after [a roll call](roll-call.md), and large pods had a hub. "Now" and the targets are those of that time.
 [docs/performance.md](../docs/performance.md) has the current ones.
 
 When 25 of 48 processes die, the worst failover is **213 ms**, against a floor of 200. With one process left it is 243 ms, and
@@ -246,3 +247,62 @@ Each was built both ways. The figures are from the entries, and so from earlier 
 | [One group a server, or four](groups-and-leaders.md) | The same failover. Four take four times the ballots |
 | [`memory` or `disk` durability](groups-and-leaders.md) | Syncing adds 6 ms to a commit, and nothing to failover |
 | [Rings, or TCP](rings-against-tcp.md) | A memory operation in 4 µs against 154, where there are cores to spin. No difference at 48 servers on 32 cores |
+
+## The first figures of early failover
+
+These were the targets before the work on [the worst faults](rescue.md), [1,000 servers](thousand.md) and [the cost of a calm pod](calm-cost.md).
+Each figure is the worst of its seeds. Five were asked, and only the headline has them. No run was repeated or left out, and none of these missed an epoch or had a needless failover.
+They are of [bd16248](../docs/reports/targets-bd16248.txt), or where marked † of the slightly earlier [73c1dba](../docs/reports/targets-73c1dba.txt). That one took turns with [af90538](../docs/reports/targets-af90538.txt),
+the last commit before early failover, which had three seeds of `majority-dies` and one of the others.
+
+| Scenario | Seeds | Figure | Asked | af90538 | Measured | |
+|---|---|---|---|---|---|---|
+| `majority-dies` | 5 | Failover | ≤ 75 ms | 216 | **92.6** (others 72.4, 73.1, 74.7, 79.5) | **missed in two** |
+| | | Settle time | ≤ 100 ms | 69 | 51 | met |
+| | | Moves on time | ≥ 99% | 99.7 | 98.7 | **missed in all** |
+| With `timeout_ms = 50` | 1 | Failover at the tick | ≤ 260 ms | | 248 | met |
+| With `timeout_ms = 130` | 1 | Failover, settle time | ≤ 155, 100 ms | | 145, 78 | met |
+| With the load of `full-churn` | 1 | Failover | ≤ 100 ms | | 76 | met |
+| `crash` | 3 | Failover | ≤ 30 ms | 214 | 78 (median fault 45) | **missed** |
+| `lone-survivor` | 3 | Failover | ≤ 120 ms | 229 | 173 | **missed** |
+| `stalls` † | 2 | Shards moved | 0 | 0 | 0 | met |
+| | | Settle time | ≤ 70 ms | 97 | 74 | **missed** |
+| `bad-links` † | 2 | Needless failovers | 0 | 53,136 | 0 | met |
+| | | Shards leave the dark cell | ≤ 120 ms | 107 | 84 | met |
+| | | Settle time | | 56 | 110 | worse |
+| `steady` †, 20 s | 1 | p99 settle time, p99 read | no worse | 3.8, 2.9 ms | 4.6, 3.4 | **worse** |
+| | | Cores | no worse | 1.9 | 2.3 | **worse** |
+| `full-churn` † | 1 | p99 settle time at 1.25 million values a second | no worse | 31 ms | 26 | met |
+| | | Cores | no worse | 3.0 | 3.4 | **worse** |
+| `one-decision` † | 1 | Median commit | no worse | 7.6 µs | 7.9 | about the same |
+
+Three rounds in turn have since found [that `steady` takes about as many cores as at af90538](calm-cost.md#figures) while the host is quiet, and `full-churn` 3 to 5% more.
+
+73c1dba took 72.8 to 78.5 ms in five seeds of `majority-dies`, and 58 and 70 in `crash`. In `lone-survivor` it took 183 and **252**, while the VM's cores, together, waited 19 s for their host.
+The first version, a7f3dac, was not run again. It took [214 to 216 ms](#against-the-baseline).
+
+In `thousand` the timeout was 175 ms. Each commit had one run, with no violation and at most 8 accessors.
+
+| | Asked | [The old design](#1000-servers), ten runs | 73c1dba | bd16248 |
+|---|---|---|---|---|
+| Worst failover | 250 ms | 330 ms | **520 ms** | **601 ms** |
+| Missed epochs, of 200 | 0 | 0 | **9** | **6** |
+| Missed before the first fault | 0 | 0 | 0 | 0 |
+| Missed over a second after a fault or restart | 0 | 0 | **5** | 0 |
+| Needless failovers | 0 | 0 | **45,864** | 0 |
+| Cores | | 9.1 to 9.9 | 14.2 | 14.8 |
+
+Nothing between the two commits was aimed at the late epochs and needless failovers of the first, so they may come again.
+
+The block device's longest write was 95, 95, 97, 97 and 140 ms with silent deaths, and 54 to 72 ms with kills ([report](../docs/reports/block-device-fd92017.txt)).
+
+## Not measured again
+
+These have not been measured on such a machine since early failover. Nor have [the fair shares](#no-storms-and-fair-shares), or failover with slow permissions.
+
+| What | Commit | Figure |
+|---|---|---|
+| [The ceiling](#the-misses) | 5c7299a | 5.1 million values a second, where 10 were asked |
+| [Thirty minutes of `steady`](#thirty-minutes-of-steady) | 8304ad6 | No missed epoch, and flat memory. A later run had 1,779 needless failovers in one stall |
+| [Other faults](#under-other-faults) | Several | No violation in 124 runs, and missed epochs on busy machines |
+| [The cost of one server](#the-cost-of-one-server) | 8304ad6 | No figure of the average server doubles from 48 to 1,000 |
