@@ -34,4 +34,4 @@ Older entries use [older words](names.md#old-words-and-new). No entry is removed
 | [One failure detector](failure-detector.md) | [The roll call, and the timeout](roll-call.md) · [Who is alive](liveness.md) · [Rare beats, for 1,000 servers](rare-beats.md) · [A head start](head-start.md) · [Seals on time, and watchers late](lost-speakers.md) · [A mass restart](mass-restart.md) · [A beat lost with its board](lost-board.md) · [A starved pod](starved.md) |
 | [gRPC over nghttp2](nghttp2.md) | [gRPC's own library](grpc-threads.md) |
 | [Debian's libraries](debian-libraries.md) | [Small programs](small-programs.md) |
-| [The current figures](../docs/performance.md) | [The figures before early failover](older-figures.md) · [Those of separate machines](real-machines-figures.md) |
+| [The current figures](../docs/performance.md) | [Older figures](older-figures.md) · [Those of separate machines](real-machines-figures.md) |
