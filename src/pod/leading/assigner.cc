@@ -108,7 +108,13 @@ ownership::SealInput Assigner::input_for(Epoch epoch, Proposals proposals,
 
 ownership::CandidatesOf Assigner::candidates() const {
   return [this, &layout = context_.layout](uint32_t index) {
-    return candidates_of(table_, index, layout.candidates(), layout.shard_at(group_, index));
+    const uint32_t shard = layout.shard_at(group_, index);
+    // An earlier leader added it by a newer map, which may name its candidates. Until that map
+    // comes it can only stay where it is, or nowhere.
+    if (shard >= layout.shape().shards && index >= grown_to_ && table_.set_of(index).version == 0) {
+      return ownership::Candidates::List{ServerId(table_.in_force(index).value.primary)};
+    }
+    return candidates_of(table_, index, layout.candidates(), shard);
   };
 }
 

@@ -19,6 +19,7 @@ class Assigner {
   bool awaits_servers() const;
   // Whether a seal should wait, because this process has only just started.
   bool awaits_news() const;
+  ownership::Growth grow(uint32_t shards) { return {grown_to_ = shards}; }
   ownership::Seal seal(Epoch epoch, Proposals proposals);
   // The proposals that would win in a seal of that epoch.
   ownership::Early winners(Epoch epoch, Proposals proposals) const;
@@ -55,6 +56,7 @@ class Assigner {
   const Instant awaits_news_until_;
   Failback failback_{context_, group_, table_, candidates(), effort_};
   uint64_t sealed_by_map_ = 0;
+  uint32_t grown_to_ = 0;  // By this leader.
   std::optional<Circumstances> checked_under_;
   uint64_t returns_checked_ = 0;
   Instant next_look_at_returns_ = kLongAgo;

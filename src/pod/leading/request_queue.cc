@@ -285,7 +285,7 @@ void RequestQueue::respond(const Incoming& incoming, Reply reply) {
 Instant RequestQueue::write_next_record() {
   shards_ = std::max(shards_, context_.layout.shards_in(group_));
   if (table_.values().size() < shards_) {
-    append(ownership::Growth{shards_});
+    append(assigner_.grow(shards_));
     return kNever;
   }
   if (context_.now() < opens_at_ && ticks_.current() > table_.settled()) return opens_at_;
