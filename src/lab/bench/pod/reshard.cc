@@ -63,9 +63,30 @@ std::vector<uint32_t> set_as_primaries(client::Client& client, const Reshard& re
   return left;
 }
 
+constexpr size_t kShardsInRound = 1 << 16;
+
+// By the leaders' own word. A failover from before a change may have decided an epoch that has yet
+// to settle, and no watcher need hear of it.
+std::optional<Epoch> furthest_in_force(client::Client& client, const Reshard& reshard) {
+  Epoch furthest;
+  for (auto next = reshard.candidates.begin(); next != reshard.candidates.end();) {
+    v1::ReadRequest read;
+    read.set_early(true);
+    for (size_t count = 0; count < kShardsInRound && next != reshard.candidates.end(); ++count) {
+      read.add_shards((next++)->first);
+    }
+    const auto values = client.read(read);
+    if (!values) return std::nullopt;
+    for (int i = 0; i < read.shards_size(); ++i) {
+      if (values->outcomes(i) != v1::OUTCOME_DECIDED) return std::nullopt;
+      furthest = std::max(furthest, Epoch(values->epochs(i)));
+    }
+  }
+  return furthest;
+}
+
 Result<Epoch> reshard_as_primaries(client::Client& client, const Reshard& reshard,
                                    const std::stop_token& stop) {
-  constexpr size_t kShardsInRound = 1 << 16;
   std::vector<uint32_t> left;
   for (const auto& [shard, servers] : reshard.candidates) left.push_back(shard);
   do {
@@ -74,8 +95,7 @@ Result<Epoch> reshard_as_primaries(client::Client& client, const Reshard& reshar
     left.erase(first, left.end());
     left.insert(left.begin(), again.begin(), again.end());
     if (!left.empty()) continue;
-    const auto newest = client.status().map([](const auto& pod) { return in_force_from(pod, 0); });
-    if (newest && *newest != Epoch(0)) return *newest + 1;
+    if (const auto furthest = furthest_in_force(client, reshard)) return *furthest + 1;
   } while (sleep_until(clock_now() + kAskAgainAfter, stop));
   return fail("the primaries of {} shards could not change their candidates", left.size());
 }
