@@ -235,5 +235,5 @@
 | With syncs of 250 ms on an overloaded machine, a cell settled no epoch for 45 s. Its leader changed about once a second | The audit's act `slow_disks`, beside a load of 70 on 32 cores. A leader was replaced whenever it was 25 ms late, and a takeover with its first seal took longer than the time between two such moments | On slow disks a leader may be late for as long as one sync. A longer suspicion for all would have slowed every failover. `SlowDisks.KeepUpThoughEveryLeaderIsSoonLate` |
 | On an overloaded machine `tenure vouch` said after ten seconds that the pod map still waited | `test_after_a_power_cut_doctor_gives_one_vouch_and_nothing_to_spare`. Only a process that had been the reconciler for a whole second reported on the map, and the log's last lines showed leaders changing about that often. The status was not kept, so this cause is inferred | The second need not be in one piece. `MapRepair.IsReportedOnThoughNoReconcilerLastsForASecond` |
 | Added shards went to servers that were not their candidates | The bench's `reshard`, on a starved pod, read from its report and the code. A leader grew the group and died, and the next one still had the older map, so it drew candidates for shards that it did not know | It places no shard that its map lacks. `AssignerTest.PlacesNoShardThatItsMapHasYetToHearOf` |
-| The bench said that dropped candidates kept their shards for one epoch | `in-sync`, on a starved pod. We believe that the fault was the bench's, and did not reproduce it: it dated the change by the groups' status, which may be stale and does not show failovers that are decided ahead | It dates the change by an early read of those shards |
+| A primary that was dropped from its set kept the shard in the epochs that a late seal passed over | The bench's `in-sync`, on a starved pod. We first blamed the way in which the bench dated the change, and made that exact. A separate review of that change found the likelier cause in the seal | A late leader first seals the next epoch if a primary has been dropped. `DroppedPrimary.LosesItsShardInTheNextEpochThoughThatIsSealedLate` |
 | `make test` starved its own pods on 32 cores | Since its longest tests ran in parts, a test of real pods began on every core at once. Memory operations took 6 to 20 ms at the median | Half as many run at once |

@@ -95,8 +95,9 @@ Seal make_seal(const Table& table, const SealInput& input) {
     const auto primary = static_cast<uint32_t>(next[index].primary);
     if (may_skip && !decided[index] && primary < lives.size() && lives[primary] < Life::kDrained)
       continue;
-    const Life life =
-        decided[index] ? Life::kAlive : life_as_primary(input, index, next[index].primary);
+    const Life life = decided[index] || index >= input.known_shards
+                          ? Life::kAlive
+                          : life_as_primary(input, index, next[index].primary);
     const bool dawdles =
         planted(Bug::kLateFailover) && index % 25 == 0 && input.epoch.value % 5 != 1;
     const bool stays_vacant = !input.fills_vacancies && next[index].primary == kNoPrimary;

@@ -17,6 +17,8 @@ struct SealInput {
   std::span<const uint32_t> incarnations;  // By server. 0, or left out: unknown.
   std::span<const Assignment> moves_home;
   bool fills_vacancies = true;  // Otherwise only a proposal gives a primary to a shard with none.
+  // Shards from this index on stay as they are, since the leader cannot know their candidates.
+  uint32_t known_shards = UINT32_MAX;
 };
 
 // For each shard that is still open: the first proposal that names a live primary; otherwise its

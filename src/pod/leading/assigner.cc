@@ -1,6 +1,7 @@
 #include "pod/leading/assigner.h"
 
 #include "base/planted.h"
+#include "ownership/set_request.h"
 
 namespace tenure::pod {
 namespace {
@@ -44,10 +45,22 @@ ownership::Seal Assigner::seal(Epoch epoch, Proposals proposals) {
   ownership::SealInput input = input_for(epoch, std::move(proposals), servers.lives);
   input.incarnations = servers.incarnations;
   input.moves_home = moves_home;
+  input.known_shards = std::max(context_.layout.shards_in(group_), grown_to_);
   input.fills_vacancies = servers.fills_vacancies;
   sealed_by_map_ = context_.layout.map().version;
   effort_ += table_.values().size();
   return make_seal(table_, input);
+}
+
+bool Assigner::has_dropped_primary() const {
+  if (!table_.has_sets()) return false;
+  const auto values = table_.values();
+  const uint32_t known = std::max(context_.layout.shards_in(group_), grown_to_);
+  for (uint32_t index = 0; index < std::min<size_t>(values.size(), known); ++index) {
+    const int32_t primary = table_.in_force(index).value.primary;
+    if (primary != ownership::kNoPrimary && is_left_out(table_, index, primary)) return true;
+  }
+  return false;
 }
 
 ownership::Early Assigner::winners(Epoch epoch, Proposals proposals) const {

@@ -21,6 +21,8 @@ class Assigner {
   bool awaits_news() const;
   ownership::Growth grow(uint32_t shards) { return {grown_to_ = shards}; }
   ownership::Seal seal(Epoch epoch, Proposals proposals);
+  // Whether some shard's set leaves out the primary that is in force.
+  bool has_dropped_primary() const;
   // The proposals that would win in a seal of that epoch.
   ownership::Early winners(Epoch epoch, Proposals proposals) const;
   // Has no moves if none is due. None goes beyond `furthest`.

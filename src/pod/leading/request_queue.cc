@@ -382,6 +382,9 @@ bool RequestQueue::may_decide_at_once(const ownership::Assignment& proposal) con
 }
 
 void RequestQueue::seal(Epoch epoch) {
+  // The epochs that a late seal passes over keep their primaries, and one that was dropped must
+  // not.
+  if (epoch > table_.settled() + 1 && assigner_.has_dropped_primary()) epoch = table_.settled() + 1;
   TENURE_CHECK(epoch <= ticks_.current());
   ownership::Seal seal = assigner_.seal(epoch, proposals_for(epoch));
   append(std::move(seal));
