@@ -45,17 +45,23 @@ ownership::Seal Assigner::seal(Epoch epoch, Proposals proposals) {
   ownership::SealInput input = input_for(epoch, std::move(proposals), servers.lives);
   input.incarnations = servers.incarnations;
   input.moves_home = moves_home;
-  input.known_shards = std::max(context_.layout.shards_in(group_), grown_to_);
+  input.known_shards = known_shards();
   input.fills_vacancies = servers.fills_vacancies;
   sealed_by_map_ = context_.layout.map().version;
   effort_ += table_.values().size();
   return make_seal(table_, input);
 }
 
+// A map that still lacks a shard after so long has been restarted, and has forgotten it.
+uint32_t Assigner::known_shards() const {
+  if (context_.now() - began_ > context_.tuning.patience) return UINT32_MAX;
+  return std::max(context_.layout.shards_in(group_), grown_to_);
+}
+
 bool Assigner::has_dropped_primary() const {
   if (!table_.has_sets()) return false;
   const auto values = table_.values();
-  const uint32_t known = std::max(context_.layout.shards_in(group_), grown_to_);
+  const uint32_t known = known_shards();
   for (uint32_t index = 0; index < std::min<size_t>(values.size(), known); ++index) {
     const int32_t primary = table_.in_force(index).value.primary;
     if (primary != ownership::kNoPrimary && is_left_out(table_, index, primary)) return true;
@@ -124,7 +130,7 @@ ownership::CandidatesOf Assigner::candidates() const {
     const uint32_t shard = layout.shard_at(group_, index);
     // An earlier leader added it by a newer map, which may name its candidates. Until that map
     // comes it can only stay where it is, or nowhere.
-    if (shard >= layout.shape().shards && index >= grown_to_ && table_.set_of(index).version == 0) {
+    if (index >= known_shards() && table_.set_of(index).version == 0) {
       return ownership::Candidates::List{ServerId(table_.in_force(index).value.primary)};
     }
     return candidates_of(table_, index, layout.candidates(), shard);

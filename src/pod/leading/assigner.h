@@ -48,6 +48,8 @@ class Assigner {
   ownership::SealInput input_for(Epoch epoch, Proposals proposals,
                                  std::span<const Life> lives) const;
   ownership::CandidatesOf candidates() const;
+  // Shards from this index on were added by a map that has yet to come.
+  uint32_t known_shards() const;
 
   const Context& context_;
   const Membership& membership_;
@@ -57,6 +59,7 @@ class Assigner {
   uint64_t& effort_;
   const Instant awaits_news_until_;
   Failback failback_{context_, group_, table_, candidates(), effort_};
+  const Instant began_ = context_.now();
   uint64_t sealed_by_map_ = 0;
   uint32_t grown_to_ = 0;  // By this leader.
   std::optional<Circumstances> checked_under_;
