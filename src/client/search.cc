@@ -54,8 +54,8 @@ void Search::send_wave(Instant now) {
     if (server == plan_.never) return;
     // Nothing reconnects to a server that is no standby, so a failure of long ago would stand. Only
     // a ping that waits learns better: some of gRPC's pollers carry on no handshake without one.
-    const bool waits = next_ >= connected_ && servers_.has_failed(server);
-    if (waits || !first_round_) servers_.hurry(server);
+    const bool waits = !first_round_ || (next_ >= connected_ && servers_.has_failed(server));
+    if (waits) servers_.hurry(server);
     if (pings_.contains(server)) return;
     pings_[server] = servers_.ping(
         server, [this, server](auto reply) { on_reply(server, reply); },
