@@ -234,6 +234,7 @@
 | With 16 standbys, the C++ client never found a lone survivor that was no standby and had once been down, until the others returned | The check on 48 machines: failovers of 1.8 s, and of 12 s where the fault lasted so long. Its ping failed at once on the old failure, and under gRPC's `poll` strategy nothing carried a new handshake on | Such a ping waits for its connection. `Client.FindsASurvivorThatIsNoStandbyAndWasOnceDown`, as `client_under_poll` |
 | With syncs of 250 ms on an overloaded machine, a cell settled no epoch for 45 s. Its leader changed about once a second | The audit's act `slow_disks`, beside a load of 70 on 32 cores. A leader was replaced whenever it was 25 ms late, and a takeover with its first seal took longer than the time between two such moments | On slow disks a leader may be late for as long as one sync. A longer suspicion for all would have slowed every failover. `SlowDisks.KeepUpThoughEveryLeaderIsSoonLate` |
 | On an overloaded machine `tenure vouch` said after ten seconds that the pod map still waited | `test_after_a_power_cut_doctor_gives_one_vouch_and_nothing_to_spare`. Only a process that had been the reconciler for a whole second reported on the map, and the log's last lines showed leaders changing about that often. The status was not kept, so this cause is inferred | The second need not be in one piece. `MapRepair.IsReportedOnThoughNoReconcilerLastsForASecond` |
-| Added shards went to servers that were not their candidates | The bench's `reshard`, on a starved pod, read from its report and the code. A leader grew the group and died, and the next one still had the older map, so it drew candidates for shards that it did not know | It places no shard that its map lacks. `AssignerTest.PlacesNoShardThatItsMapHasYetToHearOf` |
+| Added shards went to servers that were not their candidates | The bench's `reshard`, on a starved pod, read from its report and the code. A leader grew the group and died, and the next one still had the older map, so it drew candidates for shards that it did not know | For its first `patience` it places no shard that its map lacks. Without that limit, a shard that a restarted map had forgotten kept a dead primary (seed 212 of `--changes`). `AssignerTest.PlacesNoShardThatItsMapHasYetToHearOf` |
 | A primary that was dropped from its set kept the shard in the epochs that a late seal passed over | The bench's `in-sync`, on a starved pod. We first blamed the way in which the bench dated the change, and made that exact. A separate review of that change found the likelier cause in the seal | A late leader first seals the next epoch if a primary has been dropped. `DroppedPrimary.LosesItsShardInTheNextEpochThoughThatIsSealedLate` |
 | `make test` starved its own pods on 32 cores | Since its longest tests ran in parts, a test of real pods began on every core at once. Memory operations took 6 to 20 ms at the median | Half as many run at once |
+| Under gRPC's `poll`, the C++ client still missed a survivor in about half of the runs of `client_under_poll` | That test, run 24 times at once | After a search's first round, every ping waits for its connection |

@@ -222,7 +222,10 @@ def test_incremental_backups_restore_as_one_and_need_their_bases(make_pod, resto
     history |= churn(pod, 1)
     pod.restart_processes()
     pod.cli("backup", second, "--since", full)
-    assert second.stat().st_size < full.stat().st_size / 2
+    # The restart fails shards over a varying number of times, so the base's size is no yardstick.
+    whole = file.with_name("whole")
+    pod.cli("backup", whole)
+    assert whole.stat().st_size - second.stat().st_size > 0.9 * full.stat().st_size
     history |= churn(pod, 4)
     pod.cli("backup", file, "--since", second)
     again = restore(pod)
