@@ -145,7 +145,7 @@ Layout::Layout(Shape shape)
   form_cells();
   place_groups();
 
-  PodMap map{.shards = shape_.shards};
+  PodMap map{.shards = shape_.shards, .format = shape_.format};
   for (ServerId id; id.value < servers(); ++id) map.servers.push_back({rack_of(id), cell_of(id)});
   for (const CellId cell : cell_of_group_) map.groups.push_back({cell, cell});
   map.choose_map_replicas();

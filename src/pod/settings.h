@@ -6,6 +6,7 @@
 
 #include "base/ids.h"
 #include "base/time.h"
+#include "pod/record_format.h"
 
 namespace tenure::pod {
 
@@ -21,6 +22,7 @@ struct Shape {
   PodId ancestor;  // If it was restored: the first pod of its lineage, whose candidates it keeps.
   WallTime genesis;
   Duration epoch = 200ms;
+  uint32_t format = kNewestFormat;  // Of records, until an upgrade raises it in the pod map.
 };
 
 // How a pod paces itself. Only `rollbacks` bears on safety.

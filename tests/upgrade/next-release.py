@@ -30,11 +30,11 @@ change(
     '  outgoing_[path].append("\\x7f\\x03new");',
 )
 
-change("src/pod/record_format.h", "kNewestFormat = 1", "kNewestFormat = 2")
+change("src/pod/record_format.h", "kNewestFormat = 2", "kNewestFormat = 3")
 change(
     "src/pod/leading/request_queue.cc",
     "  append(std::move(seal));",
-    "  seal.novelty.is_there = context_.layout.map().format >= 2;\n" "  append(std::move(seal));",
+    "  seal.novelty.is_there = context_.layout.map().format >= 3;\n" "  append(std::move(seal));",
 )
 change(
     "src/ownership/table.h",
@@ -42,8 +42,8 @@ change(
     """struct Novelty { bool is_there = false; };
 }
 template <> struct tenure::Codec<tenure::ownership::Novelty> {
-  static void put(Bytes& out, ownership::Novelty it) { if (it.is_there) out += "format 2"; }
-  static void get(Reader& in, ownership::Novelty& it) { it.is_there = in.take(8) == "format 2"; }
+  static void put(Bytes& out, ownership::Novelty it) { if (it.is_there) out += "format 3"; }
+  static void get(Reader& in, ownership::Novelty& it) { it.is_there = in.take(8) == "format 3"; }
 };
 namespace tenure::ownership {
 struct Seal {""",

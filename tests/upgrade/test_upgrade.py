@@ -29,7 +29,7 @@ def restart_as(pod, server, release):
 
 def has_new_records(pod):
     files = [file for memory in pod.memories for file in memory.dir.rglob("*") if file.is_file()]
-    return any(b"format 2" in file.read_bytes() for file in files)
+    return any(b"format 3" in file.read_bytes() for file in files)
 
 
 class Laggard(threading.Thread):
@@ -61,7 +61,7 @@ def test_a_pod_under_load_goes_up_and_down_a_release_and_misses_no_epoch(make_po
                     refused = pod.cli("upgrade", check=False)
                     assert refused.returncode == 1 and "another format" in refused.stderr
         assert not has_new_records(pod)
-        assert "format 2" in pod.cli("upgrade").stdout
+        assert "format 3" in pod.cli("upgrade").stdout
         eventually(lambda: has_new_records(pod), "the new format is written")
         restart_as(pod, 0, NEXT)
     assert laggard.is_alive(), "it has watched throughout"

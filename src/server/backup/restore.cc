@@ -148,6 +148,7 @@ Result<Restoration> prepare_restore(const Contents& contents, Epoch after) {
   Restoration restoration{contents.pod, {contents.map}, epoch_bump->lost_through};
   restoration.plan.lineage = epoch_bump->lineage;
   restoration.plan.genesis = epoch_bump->genesis;
+  restoration.plan.format = restoration.past.map.format = pod::kNewestFormat;
   move_addresses(restoration.past.map, restoration.plan);
   restoration.past.last_record = [&contents, through = epoch_bump->lost_through](const LogId& log) {
     return record_of_loss(log, contents.groups[log.group.value], through);

@@ -28,6 +28,7 @@ std::string fingerprint(const PodFile& pod) {
     std::apply([&](const auto&... field) { (put(bytes, field), ...); },
                std::tie(first, genesis, servers, restores));
   }
+  if (pod.format > 1) put(bytes, pod.format);
   return fmt::format("{:016x}", checksum(bytes, shape.pod.value));
 }
 
@@ -107,6 +108,8 @@ void read_formatted(Section& root, PodFile& pod) {
   Section section = root.table("formatted");
   std::string written_fingerprint;
   read_birth(section, pod.id, pod.genesis);
+  pod.format = 1;  // The files of older pods do not say.
+  section.get("format", pod.format, 1, INT32_MAX);
   section.get("fingerprint", written_fingerprint);
   section.reject_the_rest();
   if (written_fingerprint != fingerprint(pod)) {
@@ -177,8 +180,9 @@ std::string PodFile::to_toml() const {
                         birth_to_toml(lineage->pod, lineage->genesis), lineage->servers,
                         lineage->restores);
   }
-  return text + fmt::format("\n[formatted]\n{}fingerprint = \"{}\"\n", birth_to_toml(id, genesis),
-                            fingerprint(*this));
+  text += "\n[formatted]\n" + birth_to_toml(id, genesis);
+  if (format > 1) text += fmt::format("format = {}\n", format);
+  return text + fmt::format("fingerprint = \"{}\"\n", fingerprint(*this));
 }
 
 pod::Shape PodFile::shape() const {
@@ -189,7 +193,8 @@ pod::Shape PodFile::shape() const {
                    .candidate_seed = options.candidate_seed,
                    .groups_per_server = options.groups_per_server,
                    .genesis = genesis,
-                   .epoch = std::chrono::milliseconds(options.epoch_ms)};
+                   .epoch = std::chrono::milliseconds(options.epoch_ms),
+                   .format = format};
   for (const Server& server : servers) shape.racks.push_back(server.rack);
   if (lineage) {
     shape.ancestor = lineage->pod;

@@ -34,6 +34,7 @@ struct PodFile {
 
   PodId id;
   WallTime genesis;
+  uint32_t format = pod::kNewestFormat;  // Of records, when the pod was formatted.
   std::optional<Lineage> lineage;
 
   static Result<PodFile> read_plan(const Path& file);
