@@ -1,4 +1,4 @@
-.PHONY: run build test test-all test-rdma test-upgrade lint fuzz coverage benchmarks plots dist format clean test-packages
+.PHONY: run build test test-all test-defects test-rdma test-upgrade lint fuzz coverage benchmarks plots dist format clean test-packages
 .DEFAULT_GOAL := build
 
 # For another pod than the usual one: make run ARGS="--servers 8 --shards 1000"
@@ -20,6 +20,11 @@ test: test-packages build
 
 test-all: lint
 	@$(MAKE) --no-print-directory test SANITIZERS=all
+
+# The bugs that are still open. Each test is expected to fail: tests/defects/README.md.
+test-defects: test-packages build
+	@cmake --build --preset release
+	@tools/test-defects
 
 # Checks what the protocol takes from a card, on Soft-RoCE in a virtual machine: docs/fabric.md.
 test-rdma:

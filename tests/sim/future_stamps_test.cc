@@ -1,0 +1,66 @@
+// A process stamps its first sign of life by its own wall clock, and its stamps never fall.
+
+#include <gtest/gtest.h>
+
+#include "sim/scripts.h"
+
+namespace tenure::sim {
+namespace {
+
+constexpr ServerId kVictim(5);
+
+// With the timeout of a pod on separate machines, and three candidates for each shard.
+Plan plan_with_candidates() {
+  Plan plan = lasting_plan(/*seed=*/1, /*servers=*/16);
+  plan.tuning = pod::tuning_for(16, plan.shape.epoch);
+  plan.shape.shards = 320;
+  plan.shape.candidates = 3;
+  plan.load = {};
+  return plan;
+}
+
+// The victim's process is started again while its clock is wrong by that much. The clock is set
+// right, and long after that the process dies. Returns the time until its shards have moved.
+Duration failover_after_a_start_with(Duration clock_error, bool exits) {
+  Simulation simulation(plan_with_candidates());
+  Scheduler& scheduler = simulation.harness.scheduler;
+  Process& victim = simulation.pod.process(kVictim);
+  const auto shards_held = [&] {
+    ptrdiff_t held = 0;
+    for (GroupId group; group.value < simulation.harness.layout.groups(); ++group) {
+      held += std::ranges::count(simulation.auditor.values_in_force(group),
+                                 static_cast<int32_t>(kVictim.value), &ownership::Value::primary);
+    }
+    return held;
+  };
+
+  scheduler.run_for(1s);
+  victim.crash();
+  victim.skew(clock_error);
+  victim.start();
+  scheduler.run_for(1s);
+  victim.skew(0ns);
+  scheduler.run_for(20s);
+  EXPECT_GT(shards_held(), 0);
+
+  // So that it is found dead early in an epoch, and no seal comes to help.
+  simulation.harness.run_until(simulation.harness.epoch() + 1, exits ? 10ms : 80ms);
+  const Instant died = simulation.harness.now();
+  exits ? victim.exit() : victim.crash();
+  while (shards_held() > 0 && simulation.harness.now() < died + 2s) scheduler.run_for(1ms);
+  return simulation.harness.now() - died;
+}
+
+TEST(DISABLED_FutureStamps, DoNotDelayTheFailoverAfterASilence) {
+  const Duration bound = usual_bounds(plan_with_candidates()).failover;
+  EXPECT_LE(in_ms(failover_after_a_start_with(0s, /*exits=*/false)), in_ms(bound));
+  EXPECT_LE(in_ms(failover_after_a_start_with(1h, /*exits=*/false)), in_ms(bound));
+}
+
+TEST(DISABLED_FutureStamps, DoNotDelayTheFailoverAfterAnExit) {
+  EXPECT_LE(in_ms(failover_after_a_start_with(0s, /*exits=*/true)), in_ms(kTimeToFailOver));
+  EXPECT_LE(in_ms(failover_after_a_start_with(1h, /*exits=*/true)), in_ms(kTimeToFailOver));
+}
+
+}  // namespace
+}  // namespace tenure::sim
