@@ -9,6 +9,8 @@ namespace tenure::consensus {
 namespace {
 
 constexpr uint64_t kLongestReadBytes = 1 << 20;
+// A read fails whole, wherever the bad sector lies. So each next one is this many times shorter.
+constexpr uint64_t kNarrowing = 8;
 
 // To a fetch, a memory without its archive is as good as silent.
 bool is_away(const Environment& environment, ServerId memory) {
@@ -37,7 +39,7 @@ class Fetch : public std::enable_shared_from_this<Fetch> {
       return done_(std::move(fetched_));
     }
     if (environment_.contact(source_) == Contact::kSilent) return try_next_source(true);
-    read(std::min({rest().size(), request_.enough_bytes, kLongestReadBytes}));
+    read(std::min({rest().size(), request_.enough_bytes, longest_bytes_}));
   }
 
  private:
@@ -51,21 +53,44 @@ class Fetch : public std::enable_shared_from_this<Fetch> {
   }
 
   void take(const Answer& answer, uint64_t length) {
+    if (answer.status == memory::Status::kUnreadable) return narrow(length);
     if (!answer.ok()) return try_next_source(true);
     const ByteView bytes = ByteView(answer.data).substr(0, length);
     if (const uint64_t sound = sound_prefix(log_, rest().from, bytes); sound > 0) {
-      fetched_.entries.append(bytes.substr(0, sound));
-      fetched_.silent.clear();
-      failed_.clear();
-      return go_on();
+      return keep(bytes.substr(0, sound));
     }
+    const auto shown = std::ranges::find_if(request_.candidates, [&](const Record& record) {
+      return record.position == rest().from && record.end() <= rest().to &&
+             is_remnant_of(record.entry, bytes) &&
+             sound_prefix(log_, record.position, record.entry) > 0;
+    });
+    if (shown != request_.candidates.end()) return keep(shown->entry);
     const uint64_t claimed = claimed_entry_size(bytes);
     const uint64_t most = std::min<uint64_t>(rest().size(), memory::kMaxOpBytes);
     if (claimed > length && claimed <= most) return read(claimed);
     try_next_source(false);
   }
 
+  void keep(ByteView entries) {
+    fetched_.entries.append(entries);
+    fetched_.silent.clear();
+    fetched_.unreadable.clear();
+    failed_.clear();
+    go_on();
+  }
+
+  // Only a read of the first entry alone is ever longer than the limit.
+  void narrow(uint64_t failed_length) {
+    if (failed_length <= kEntryHeaderBytes || failed_length > longest_bytes_) {
+      fetched_.unreadable.push_back(source_);
+      return try_next_source(true);
+    }
+    longest_bytes_ = std::max<uint64_t>(failed_length / kNarrowing, kEntryHeaderBytes);
+    go_on();
+  }
+
   void try_next_source(bool silent) {
+    longest_bytes_ = kLongestReadBytes;
     if (silent) fetched_.silent.push_back(source_);
     failed_.push_back(source_);
     if (failed_.size() == request_.sources.size()) give_second_chance();
@@ -81,6 +106,7 @@ class Fetch : public std::enable_shared_from_this<Fetch> {
   void give_second_chance() {
     if (fetched_.is_out_of_reach(environment_) || std::exchange(gave_second_chance_, true)) return;
     for (const ServerId source : std::exchange(fetched_.silent, {})) std::erase(failed_, source);
+    fetched_.unreadable.clear();
   }
 
   Environment& environment_;
@@ -90,6 +116,7 @@ class Fetch : public std::enable_shared_from_this<Fetch> {
   std::function<void(Fetched)> done_;
   Fetched fetched_;
   ServerId source_;
+  uint64_t longest_bytes_ = kLongestReadBytes;
   std::vector<ServerId> failed_;  // Since the last entry was found.
   bool gave_second_chance_ = false;
 };

@@ -12,12 +12,18 @@ struct FetchRequest {
   std::vector<ServerId> sources;
   // It may stop early once it has this many bytes.
   uint64_t enough_bytes = UINT64_MAX;
+  // Records from buffers, which may have won or lost. One is taken where a log's copy is damaged,
+  // but still shows that it was of that entry.
+  std::vector<Record> candidates;
 };
 
 struct Fetched {
   Bytes entries;  // Whole and sound, from the start of the range.
-  // If it fell short: the sources that did not answer, and so may have the rest.
+  // If it fell short: the sources that did not answer or could not read the next entry now, and so
+  // may have it. Every other source has shown that it lacks it.
   std::vector<ServerId> silent;
+  // Those of them whose disks gave an error for that very entry.
+  std::vector<ServerId> unreadable;
 
   // Whether none of these was silent.
   bool heard_all(const std::vector<ServerId>& memories) const;

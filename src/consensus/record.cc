@@ -82,6 +82,13 @@ uint64_t claimed_entry_size(ByteView bytes) {
 
 uint64_t checksum_in(ByteView entry) { return Reader(entry).fixed<uint64_t>(); }
 
+bool is_remnant_of(ByteView entry, ByteView bytes) {
+  constexpr int kLeastEqualBytes = 6;
+  int equal = 0;
+  for (size_t i = 0; i < std::min(kChecksumBytes, bytes.size()); ++i) equal += entry[i] == bytes[i];
+  return equal >= kLeastEqualBytes;
+}
+
 uint64_t sound_prefix(const LogId& log, Position position, ByteView bytes) {
   uint64_t sound = 0;
   while (const auto size = sound_frame_size(bytes.substr(sound), seed_at(log, position + sound))) {

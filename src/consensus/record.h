@@ -71,6 +71,9 @@ Bytes make_entry(const LogId& log, Position position, EntryKind kind, ByteView p
 // The size that the entry at the start of these bytes claims to have, unchecked.
 uint64_t claimed_entry_size(ByteView bytes);
 uint64_t checksum_in(ByteView entry);
+// Whether these bytes, however damaged, were once this entry: they begin with its checksum, or with
+// so much of it that no other entry's would match by chance.
+bool is_remnant_of(ByteView entry, ByteView bytes);
 // How many of these bytes, from the start, are whole and sound entries.
 uint64_t sound_prefix(const LogId& log, Position position, ByteView bytes);
 // Takes the first entry off bytes that are known to be sound.

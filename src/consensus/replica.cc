@@ -17,6 +17,17 @@ Range hull(Range a, Range b) {
   return {std::min(a.from, b.from), std::max(a.to, b.to)};
 }
 
+// As many whole entries as fit in one write, and at least one.
+ByteView first_entries(ByteView entries) {
+  uint64_t size = claimed_entry_size(entries);
+  while (size < entries.size()) {
+    const uint64_t more = size + claimed_entry_size(entries.substr(size));
+    if (more > kChunkBytes * 8) break;
+    size = more;
+  }
+  return entries.substr(0, size);
+}
+
 }  // namespace
 
 Replica::Replica(Environment& environment, ServerId memory, Incarnation incarnation,
@@ -40,10 +51,13 @@ void Replica::feed(const Log& log, bool may_skip) {
     if (*log_end_ < log.tail_start) {
       if (environment_.now() < fetch_after_) return;
       fetch_missing(log, may_skip);
+    } else if (unsaved_) {
+      save_own_entry(log);
     } else if (*log_end_ < target) {
-      const Range chunk{*log_end_, std::min(target, *log_end_ + kChunkBytes * 8)};
-      write_log(chunk.from, Bytes(log.slice(chunk)));
-      log_end_ = chunk.to;
+      // The log must never end within an entry: the rest may have to be fetched from there.
+      const ByteView entries = first_entries(log.slice({*log_end_, target}));
+      write_log(*log_end_, Bytes(entries));
+      *log_end_ = *log_end_ + entries.size();
     } else {
       write_record(log);
     }
@@ -55,6 +69,7 @@ void Replica::find_place(const Log& log) {
   if (!own || !finding_->descends_from(own->written_for) || own->record.forks != log.id.forks) {
     gap_ = {Position(0), log.tail_start};
     log_end_ = log.tail_start;
+    unsaved_ = own && own->record.end() <= log.tail_start;
     return;
   }
   // Its own last record may be a loser, so the log goes on from where that record starts.
@@ -70,11 +85,30 @@ void Replica::find_place(const Log& log) {
   if (own->scrubbed.checked <= *log_end_) scrubbed_ = own->scrubbed;
 }
 
+// The memory's own record will be written over, and may be the last sound copy of its entry.
+FetchRequest Replica::request_from(Position from, const Log& log, uint64_t enough_bytes) const {
+  FetchRequest request{
+      {from, log.tail_start}, log.sources(environment_.settings(), from), enough_bytes};
+  const std::optional<Accepted>& own = finding_->newest;
+  if (own && own->record.position == from) request.candidates.push_back(own->record);
+  return request;
+}
+
+void Replica::save_own_entry(const Log& log) {
+  fetching_ = true;
+  unsaved_ = false;
+  const Position position = finding_->newest->record.position;
+  fetch(environment_, log.id, request_from(position, log, 1), lifetime_.watch(),
+        [=, this](Fetched fetched) {
+          fetching_ = false;
+          if (!fetched.entries.empty()) write_log(position, std::move(fetched.entries));
+        });
+}
+
 void Replica::fetch_missing(const Log& log, bool may_skip) {
   fetching_ = true;
   const Range missing{*log_end_, log.tail_start};
-  const FetchRequest request{missing, log.sources(environment_.settings(), missing.from),
-                             kChunkBytes};
+  const FetchRequest request = request_from(missing.from, log, kChunkBytes);
   fetch(environment_, log.id, request, lifetime_.watch(), [=, this](Fetched fetched) {
     fetching_ = false;
     if (!fetched.entries.empty()) {

@@ -51,6 +51,8 @@ class Replica {
 
  private:
   void find_place(const Log& log);
+  FetchRequest request_from(Position from, const Log& log, uint64_t enough_bytes) const;
+  void save_own_entry(const Log& log);
   void fetch_missing(const Log& log, bool may_skip);
   void write_record(const Log& log);
   void write(memory::Address to, Bytes data, std::function<void()> done);
@@ -66,6 +68,7 @@ class Replica {
   Range given_up_;
   ScrubProgress scrubbed_;
   bool awaits_member_ = false;  // One that is away may have some of that.
+  bool unsaved_ = false;        // The entry of its own record lies in its gap.
   std::optional<Position> accepted_;
   size_t writes_in_flight_ = 0;
   Instant moved_at_;

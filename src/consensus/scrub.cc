@@ -115,7 +115,7 @@ void Scrub::check(const Log& log) {
           hurry_bytes_ -= std::min<uint64_t>(hurry_bytes_, fetched.entries.size());
           if (progress_.checked >= range.to) {
             progress_ = {};
-          } else if (!fetched.silent.empty()) {
+          } else if (fetched.silent != fetched.unreadable) {
             hurry_bytes_ = 0;
           } else if (fetched.entries.size() < kCheckBytes) {
             state_ = State::kFoundDamage;

@@ -23,7 +23,11 @@ std::vector<Space> RamStore::list_spaces() const {
 }
 
 Access RamStore::read(Address from, std::span<char> into) {
-  if (health_ == Access::kBusy && from.region == Region::kLog) return Access::kBusy;
+  if (from.region == Region::kLog) {
+    if (health_ == Access::kBusy) return Access::kBusy;
+    const auto [first, last] = bad_bytes_in(from, into.size());
+    if (unreadable_ || first != last) return Access::kUnreadable;
+  }
   const size_t copied = view(from.space, from.region).copy(into.data(), into.size(), from.offset);
   TENURE_CHECK(copied == into.size());
   return Access::kDone;
@@ -37,6 +41,10 @@ Access RamStore::write(Address to, ByteView piece) {
         .before = region.substr(std::min<uint64_t>(to.offset, region.size()), piece.size()),
         .size_before = region.size()});
   overwrite(region, to.offset, piece);
+  if (to.region == Region::kLog) {
+    const auto [first, last] = bad_bytes_in(to, piece.size());
+    bad_bytes_.erase(first, last);
+  }
   return Access::kDone;
 }
 

@@ -3,6 +3,7 @@
 #include <array>
 #include <deque>
 #include <map>
+#include <set>
 
 #include "base/random.h"
 #include "memory/store.h"
@@ -51,6 +52,12 @@ class RamStore final : public Store {
   void cut_power(Random& random);
   // Flips one bit of a byte that exists, behind the host's back.
   void flip(Address at);
+  // Reads of this byte of a log fail, until it is written or the failure is ended.
+  void fail_reads_of(Space space, uint64_t offset) { bad_bytes_.emplace(space, offset); }
+  // Returns whether it was still failing.
+  bool end_failure_of(Space space, uint64_t offset) { return bad_bytes_.erase({space, offset}); }
+  // Whether every read of a log fails.
+  void set_unreadable(bool unreadable) { unreadable_ = unreadable; }
 
  private:
   struct Contents {
@@ -66,10 +73,16 @@ class RamStore final : public Store {
   };
 
   Bytes& bytes_of(Address at);
+  auto bad_bytes_in(Address at, uint64_t length) const {
+    return std::pair(bad_bytes_.lower_bound({at.space, at.offset}),
+                     bad_bytes_.lower_bound({at.space, at.offset + length}));
+  }
   void note(Change change);
 
   Durability durability_;
   Access health_ = Access::kDone;
+  bool unreadable_ = false;
+  std::set<std::pair<Space, uint64_t>> bad_bytes_;
   Duration sync_time_{};
   std::map<Space, Contents> spaces_;
   std::deque<Change> unsynced_;

@@ -14,6 +14,7 @@ bool is_guarded(const Write& write) { return write.guard && !is_of_host(write.to
 Status status_of(Access access) {
   if (access == Access::kNotYet) return Status::kNotYet;
   if (access == Access::kUnreachable) return Status::kUnreachable;
+  if (access == Access::kUnreadable) return Status::kUnreadable;
   return access == Access::kDone ? Status::kOk : Status::kDiskFailed;
 }
 

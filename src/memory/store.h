@@ -21,6 +21,7 @@ enum class Access : uint8_t {
   // Only for a read of history that has been archived. As the Status of the same name.
   kNotYet,
   kUnreachable,
+  kUnreadable,  // Only for a read of a log. Likewise.
 };
 
 // Where a host keeps its spaces: their buffers, logs and highest keys. No call blocks. The host has

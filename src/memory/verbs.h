@@ -131,6 +131,9 @@ enum class Status : uint8_t {
   // A read of history that has been archived. It never waits, since its connection would wait too.
   kNotYet,       // The host is fetching it. Ask again shortly.
   kUnreachable,  // The archive is missing, failing or very slow. Ask another memory.
+  // The disk cannot read some of these bytes of a log now. A sector that stays bad reads as zeros
+  // in the end, like any other damage.
+  kUnreadable,
 };
 
 struct Completion {

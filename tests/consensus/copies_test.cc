@@ -1,0 +1,150 @@
+// Disks that cannot read, and copies that are not what they seem.
+
+#include <gmock/gmock.h>
+
+#include "consensus/cell.h"
+
+namespace tenure::consensus {
+namespace {
+
+using memory::Region;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+using testing::SizeIs;
+
+class Copies : public testing::Test {
+ protected:
+  void SetUp() override {
+    ASSERT_TRUE(a.take_over());
+    append_many(20);
+  }
+
+  void append_many(int count) {
+    for (int i = 0; i < count; ++i) {
+      ASSERT_TRUE(a.append("word " + std::to_string(i)));
+      a.leader->keep_house();
+      cell.run();
+    }
+  }
+  ByteView log_of(uint32_t memory) { return cell.store(memory).view(kSpace, Region::kLog); }
+
+  Fetched fetch_all(std::vector<ServerId> sources) {
+    const Log& log = a.leader->log();
+    const Lifetime lifetime;
+    Fetched result;
+    fetch(a, log.id, {{Position(0), log.tail_start}, std::move(sources)}, lifetime.watch(),
+          [&](Fetched fetched) { result = std::move(fetched); });
+    cell.run();
+    return result;
+  }
+
+  // Memory 2 stops with an entry in its buffer alone, whose copies then rot at this byte.
+  void leave_the_last_copy_in_a_buffer(uint64_t rotten_byte) {
+    ASSERT_TRUE(a.append("the last copy"));
+    record = a.leader->log().newest;
+    cell.stop(2);
+    append_many(60);
+    ASSERT_LT(record.end(), a.leader->log().tail_start);
+    for (const uint32_t id : {0, 1}) {
+      cell.store(id).flip({kSpace, Region::kLog, record.position.value + rotten_byte});
+    }
+  }
+  void expect_the_copy_everywhere() {
+    a.keep_house();
+    a.keep_house();
+    for (const uint32_t id : {0, 1, 2}) {
+      EXPECT_EQ(log_of(id).substr(record.position.value, record.entry.size()), record.entry);
+    }
+    EXPECT_THAT(a.leader->health().whole, SizeIs(3));
+  }
+
+  Cell cell;
+  Process& a = cell.process(0);
+  Record record;
+};
+
+TEST_F(Copies, AFetchReadsUpToABadSectorAndDoesNotCallItLost) {
+  cell.store(1).fail_reads_of(kSpace, 300);
+  const Fetched fetched = fetch_all({ServerId(1)});
+  const uint64_t got = fetched.entries.size();
+  EXPECT_LE(got, 300);
+  EXPECT_GT(got + claimed_entry_size(log_of(1).substr(got)), 300);
+  EXPECT_THAT(fetched.silent, ElementsAre(ServerId(1)));
+  EXPECT_THAT(fetched.unreadable, ElementsAre(ServerId(1)));
+}
+
+TEST_F(Copies, DamageBeforeABadSectorIsDamage) {
+  cell.store(1).flip({kSpace, Region::kLog, 5});
+  cell.store(1).fail_reads_of(kSpace, 300);
+  EXPECT_THAT(fetch_all({ServerId(1)}).silent, IsEmpty());
+}
+
+TEST_F(Copies, ABadSectorOnEveryMemoryHidesNothing) {
+  for (const uint32_t id : {0, 1, 2}) cell.store(id).fail_reads_of(kSpace, 10 + 200 * id);
+  EXPECT_EQ(fetch_all({ServerId(0), ServerId(1), ServerId(2)}).entries.size(),
+            a.leader->log().tail_start.value);
+}
+
+TEST_F(Copies, TheScrubMendsABadSectorAndGoesOn) {
+  cell.store(1).fail_reads_of(kSpace, 100);
+  cell.store(1).flip({kSpace, Region::kLog, log_of(1).size() - 50});
+  a.keep_house();
+  EXPECT_FALSE(cell.store(1).end_failure_of(kSpace, 100));
+  EXPECT_EQ(log_of(1), log_of(0));
+}
+
+TEST_F(Copies, WhatNoDiskCanReadNowIsNeitherLostNorWhole) {
+  for (const uint32_t id : {0, 1, 2}) cell.store(id).set_unreadable(true);
+  a.keep_house();
+  EXPECT_THAT(a.leader->health().filled, IsEmpty());
+  for (const uint32_t id : {0, 1, 2}) cell.store(id).set_unreadable(false);
+  a.keep_house();
+  EXPECT_THAT(a.leader->health().whole, SizeIs(3));
+  EXPECT_EQ(a.events.count(Event::kHistoryLost), 0);
+}
+
+class LastCopy : public Copies, public testing::WithParamInterface<uint64_t> {};
+
+TEST_P(LastCopy, InTheBufferOfAMemoryThatLagsIsSaved) {
+  leave_the_last_copy_in_a_buffer(GetParam());
+  cell.restart(2);
+  expect_the_copy_everywhere();
+}
+
+TEST_P(LastCopy, InTheBufferOfAMemoryThatHasLostItsVoteIsSaved) {
+  leave_the_last_copy_in_a_buffer(GetParam());
+  const memory::RamStore disk = cell.store(2);
+  cell.wipe(2);
+  cell.store(2) = disk;
+  expect_the_copy_everywhere();
+}
+
+// In the checksum, the size and the payload.
+INSTANTIATE_TEST_SUITE_P(All, LastCopy, testing::Values(3, 9, 20));
+
+TEST_F(Copies, ALoserInABufferDoesNotStandInForAWinnerThatHasRotted) {
+  a.delayed = {0, 1};
+  ASSERT_FALSE(a.append("loser"));
+  const Record loser = a.leader->log().newest;
+  cell.stop(2);
+  Process& b = cell.process(1);
+  ASSERT_TRUE(b.take_over());
+  ASSERT_TRUE(b.append("loses"));
+  while (b.leader->log().tail_start <= loser.position) {
+    ASSERT_TRUE(b.append("more"));
+    b.leader->keep_house();
+    cell.run();
+  }
+  // The last letter becomes the loser's.
+  for (const uint32_t id : {0, 1})
+    cell.store(id).flip({kSpace, Region::kLog, loser.end().value - 1});
+  a.leader.reset();
+  cell.restart(2);
+  b.keep_house();
+  EXPECT_EQ(log_of(2).find(loser.entry), Bytes::npos);
+  EXPECT_THAT(b.leader->health().trouble, HasSubstr("history is lost"));
+}
+
+}  // namespace
+}  // namespace tenure::consensus
