@@ -5,14 +5,13 @@
 namespace tenure::consensus {
 
 // For how long heirs have been waiting for each member that is absent, as one process's pre-votes
-// show it. A process that starts waits afresh, which costs only time.
+// and ballots show it. A process that starts waits afresh, which costs only time.
 class Absences {
  public:
-  // The findings of a pre-vote that has finished without a quorum.
-  void note(Findings findings, Instant now);
-  // Whether these findings are of the outage that was noted, and lack a member that has been seen
-  // absent for so long.
-  bool any_as_long_as(Duration length, Findings findings) const;
+  // What a pre-vote or a ballot lacks for a quorum.
+  void note(const Missing& missing, Instant now);
+  // Whether this is the outage that was noted, and one of these has been seen absent for so long.
+  bool any_as_long_as(Duration length, const Missing& missing) const;
 
  private:
   struct Absence {

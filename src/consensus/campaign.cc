@@ -14,7 +14,10 @@ constexpr Duration kLongestRestIfUnreadable = 5min;
 std::optional<TakeoverPlan> Campaign::advance() {
   if (!pre_vote_ && environment_.now() < pre_vote_after_) return std::nullopt;
   if (!pre_vote_) pre_vote_ = std::make_unique<PreVote>(environment_, past_failures_);
-  pre_vote_->go_by(trust());
+  Missing missing = missing_from(pre_vote_->findings());
+  // A pre-vote only reads, so it may hear members that the last ballot found to be of no use.
+  if (holdup_) std::ranges::copy(holdup_->absent, std::back_inserter(missing.absent));
+  pre_vote_->go_by(trust(missing));
   std::optional<TakeoverPlan> plan = pre_vote_->plan(highest_);
   if (plan && refusing_ && pre_vote_->newest_ballot() > last_pre_vote_->newest_ballot()) {
     // Many stand for a group that refuses. Whoever has just resumed it needs time to be seen.
@@ -36,16 +39,16 @@ std::optional<TakeoverPlan> Campaign::advance() {
   return plan;
 }
 
-Trust Campaign::trust() const {
+Trust Campaign::trust(const Missing& missing) const {
   const Settings& settings = environment_.settings();
   const bool wait_is_over = settings.rollbacks == 0 || planted(Bug::kNoWaitForAbsent) ||
-                            absences_.any_as_long_as(settings.heirs_wait, pre_vote_->findings());
+                            absences_.any_as_long_as(settings.heirs_wait, missing);
   return {wait_is_over ? settings.rollbacks : Trust::kAnyMinority, vouched_};
 }
 
 void Campaign::refuse() {
   TENURE_CHECK(pre_vote_->finished());
-  absences_.note(pre_vote_->findings(), environment_.now());
+  absences_.note(missing_from(pre_vote_->findings()), environment_.now());
   last_pre_vote_ = std::move(pre_vote_);
   refusing_ = true;
   trouble_ = last_pre_vote_->trouble();
@@ -74,11 +77,22 @@ void Campaign::withdraw() {
   if (rest_if_unreadable_ == 0s) trouble_.clear();
 }
 
+void Campaign::follow(Leader& leader) {
+  holdup_ = leader.holdup();
+  awaiting_vouch_ = holdup_ ? leader.awaiting_vouch() : std::vector<ServerId>();
+  if (leader.leading()) note_success();
+  if (!holdup_) return;
+  absences_.note(*holdup_, environment_.now());
+  if (!leader.ending() && leader.has_working_quorum(trust(*holdup_))) {
+    leader.give_way("another ballot can do without the memories that hold this one up");
+  }
+}
+
 void Campaign::note_success() {
   last_pre_vote_.reset();
   trouble_.clear();
   past_failures_ = {};
-  absences_ = {};
+  if (!holdup_) absences_ = {};
   has_excluded_ = false;
   rest_if_unreadable_ = 0s;
 }

@@ -23,18 +23,23 @@ class Campaign {
   // The process no longer campaigns.
   void withdraw();
 
-  void note_success();
+  // After each advance() of its ballot. One that is held up is ended as soon as the wait or a vouch
+  // would let the next one decide.
+  void follow(Leader& leader);
   void note_ending(const Leader::Ending& ending);
 
   // The pre-vote behind the takeover that is going on, or behind the refusal. May be null.
   const PreVote* last_pre_vote() const { return last_pre_vote_.get(); }
   // That pre-vote, if it allowed no takeover.
   const PreVote* refusal() const { return refusing_ ? last_pre_vote() : nullptr; }
+  // As Leader::awaiting_vouch, of its last ballot.
+  const std::vector<ServerId>& awaiting_vouch() const { return awaiting_vouch_; }
   // Why the last pre-vote or ballot came to nothing.
   const std::string& trouble() const { return trouble_; }
 
  private:
-  Trust trust() const;
+  Trust trust(const Missing& missing) const;
+  void note_success();
   void refuse();
   void rest(double retries);
 
@@ -50,6 +55,8 @@ class Campaign {
   Ballot highest_;
   PastFailures past_failures_;
   Absences absences_;
+  std::optional<Missing> holdup_;  // Of the last ballot.
+  std::vector<ServerId> awaiting_vouch_;
   Members vouched_;            // At most one for each memory.
   bool has_excluded_ = false;  // Since it last led.
   Duration rest_if_unreadable_{};

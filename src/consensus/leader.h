@@ -39,6 +39,16 @@ class Leader {
   static constexpr std::string_view kReadOnly =
       "too many of its disks are full or failing, so only old epochs can be read";
 
+  // Set while too few of its members work to make a quorum. A member that gives no grant or takes
+  // no write is absent, whatever it answers to a read.
+  std::optional<Missing> holdup() const;
+  // Whether those that work would be a quorum for a ballot that took this much on trust.
+  bool has_working_quorum(const Trust& trust) const;
+  // The heirs that would end the holdup, if an operator vouched for them. Empty if they would not.
+  std::vector<ServerId> awaiting_vouch() const;
+  std::string explain_holdup() const;
+  void give_way(std::string reason) { end(std::move(reason)); }
+
   bool idle() const { return leading() && !in_flight_; }
   // Both need idle(). The second changes members or writes a checkpoint, if either is due. At a
   // `bad_moment` a checkpoint is put off, unless it is long overdue.
@@ -70,6 +80,10 @@ class Leader {
   void load(Fetched fetched);
   void salvage();
   void fork();
+
+  // In holdup.cc.
+  const Record* record_at_stake() const;
+  std::optional<Incarnation> worker_for(const Member& member) const;
 
   // In reading.cc.
   bool lacks_room() const;

@@ -126,25 +126,16 @@ bool PreVote::needs_recovery() const {
 }
 
 std::vector<ServerId> PreVote::awaiting_vouch() const {
-  std::vector<ServerId> memories;
   if (verdict_under(trust_) == Verdict::Kind::kQuorum ||
       verdict_under(trust_in_all()) != Verdict::Kind::kQuorum) {
-    return memories;
+    return {};
   }
-  for (const Member& heir : missing_from(findings()).heirs) {
-    if (!trust_.vouches_for(heir)) memories.push_back(heir.memory);
-  }
-  std::ranges::sort(memories);
-  return memories;
+  return trust_.doubted_among(missing_from(findings()).heirs);
 }
 
 std::string PreVote::lack_of_quorum() const {
   const std::string memories = explain(settings_, findings());
-  // It gives no command, since one vouch should cover all the logs that wait.
-  const std::string_view vouch =
-      awaiting_vouch().empty()
-          ? ""
-          : ". If no disk that is back is an old copy, a vouch resumes it now, with nothing lost";
+  const std::string_view vouch = awaiting_vouch().empty() ? "" : kVouchResumes;
   switch (verdict_under(trust_in_the_end())) {
     case Verdict::Kind::kQuorum:
       return fmt::format(

@@ -47,13 +47,6 @@ bool has_quorums(const Settings& settings, Findings findings, const Record& reco
          trust.is_quorum(record.after, voter_for, needs_all);
 }
 
-Members members_of(const Record& record) {
-  Members members = record.after;
-  std::ranges::copy_if(record.before, std::back_inserter(members),
-                       [&](const Member& old) { return !std::ranges::count(record.after, old); });
-  return members;
-}
-
 std::string_view describe(memory::Origin origin) {
   switch (origin) {
     case memory::Origin::kUnsynced:
@@ -97,6 +90,13 @@ std::vector<ServerId> memories_of(const Record& record) {
   return memories;
 }
 
+Members members_of(const Record& record) {
+  Members members = record.after;
+  std::ranges::copy_if(record.before, std::back_inserter(members),
+                       [&](const Member& old) { return !std::ranges::count(record.after, old); });
+  return members;
+}
+
 std::vector<ServerId> voters_of(const Record& record, Findings findings) {
   std::vector<ServerId> voters;
   for (const Member& member : record.after) {
@@ -129,17 +129,23 @@ bool is_shown_decided(const Record& record, Findings findings) {
   });
 }
 
+void Missing::note(const Member& member, std::optional<Incarnation> voter) {
+  if (!voter) return absent.push_back(member);
+  const Member heir{member.memory, *voter};
+  if (heir != member && !std::ranges::count(heirs, heir)) heirs.push_back(heir);
+}
+
 Missing missing_from(Findings findings) {
   Missing missing;
   const Accepted* newest = newest_in(findings);
   if (!newest) return missing;
+  missing.position = newest->record.position;
   for (const Member& member : members_of(newest->record)) {
     const Standing standing = standing_of(findings, newest->record, member);
     if (standing == Standing::kHeir) {
-      const Member heir{member.memory, finding_of(findings, member.memory)->info.incarnation};
-      if (!std::ranges::count(missing.heirs, heir)) missing.heirs.push_back(heir);
+      missing.note(member, finding_of(findings, member.memory)->info.incarnation);
     } else if (standing != Standing::kVotes) {
-      missing.absent.push_back(member);
+      missing.note(member, std::nullopt);
     }
   }
   return missing;

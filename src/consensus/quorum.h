@@ -18,6 +18,8 @@ bool majority(const Members& members, Predicate holds) {
 
 // Every memory that has a say in this record, once.
 std::vector<ServerId> memories_of(const Record& record);
+// Its members, before or after, once.
+Members members_of(const Record& record);
 
 using Findings = std::span<const Finding* const>;
 
@@ -31,9 +33,16 @@ bool is_shown_decided(const Record& record, Findings findings);
 
 // The members before or after the newest record that have not answered as themselves.
 struct Missing {
-  Members heirs;   // As they are now.
-  Members absent;  // Nor has an heir answered for these.
+  Position position;  // Of that record.
+  Members heirs;      // As they are now.
+  Members absent;     // Nor has an heir answered for these.
+
+  // The incarnation that takes part for a member: its own, an heir's, or none.
+  void note(const Member& member, std::optional<Incarnation> voter);
 };
+// It gives no command, since one vouch should cover all the logs that wait.
+inline constexpr std::string_view kVouchResumes =
+    ". If no disk that is back is an old copy, a vouch resumes it now, with nothing lost";
 Missing missing_from(Findings findings);
 
 struct Verdict {

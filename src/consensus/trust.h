@@ -37,6 +37,15 @@ struct Trust {
     }
     return std::ranges::count(vouched, heir) > 0;
   }
+  // The memories of those that nobody has vouched for, in order.
+  std::vector<ServerId> doubted_among(const Members& heirs) const {
+    std::vector<ServerId> memories;
+    for (const Member& heir : heirs) {
+      if (!vouches_for(heir)) memories.push_back(heir.memory);
+    }
+    std::ranges::sort(memories);
+    return memories;
+  }
 
   // `voter_for` gives the incarnation that takes part for a member, which is the member's own or an
   // heir's; or nothing.

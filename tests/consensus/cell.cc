@@ -14,7 +14,7 @@ bool Process::campaign_for(Duration length) {
   leader.reset();
   for (int step = 0; step < kSteps; ++step) {
     if (auto plan = campaign.advance(); plan && lead(*std::move(plan))) {
-      campaign.note_success();
+      campaign.follow(*leader);
       return true;
     }
     cell_.run();

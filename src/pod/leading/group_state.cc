@@ -143,8 +143,8 @@ void GroupState::campaign(Candidate& candidate) {
 void GroupState::serve() {
   consensus::Leader& leader = term()->leader;
   leader.advance();
+  campaign_.follow(leader);
   if (leader.leading()) {
-    campaign_.note_success();
     due_ = term()->request_queue.advance();
     term()->log_exporter.advance();
     if (auto recoverer = std::exchange(term()->recoverer, std::nullopt))
@@ -167,6 +167,8 @@ GroupStatus GroupState::status(bool counts_primaries) const {
     status.leader = context_.self;
     status.ballot = term()->leader.ballot().value;
     if (term()->leader.is_read_only()) status.trouble = consensus::Leader::kReadOnly;
+    status.awaiting_vouch = term()->leader.awaiting_vouch();
+    if (!status.awaiting_vouch.empty()) status.trouble = term()->leader.explain_holdup();
   }
   return status;
 }

@@ -139,8 +139,8 @@ void MapLog::offer_maps_in(ByteView entries) {
 
 void MapLog::serve() {
   leader_->advance();
+  campaign_.follow(*leader_);
   if (leader_->leading()) {
-    campaign_.note_success();
     // Only now is a restart of the log decided.
     if (logged_ && logged_->map().version > context_.layout.map().version) {
       map_cache_.offer(logged_->map());

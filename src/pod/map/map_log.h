@@ -28,6 +28,7 @@ class MapLog : consensus::Environment, consensus::Machine {
   bool is_busy() const { return !proposals_.empty() || leader_; }
   void propose(MapProposal proposal);
   void vouch_for(const consensus::Members& heirs);
+  const std::vector<ServerId>& awaiting_vouch() const { return campaign_.awaiting_vouch(); }
   // Keeps ways to the map replicas open for a few beats.
   void want_map_replicas();
   size_t map_replicas_in_reach() const;

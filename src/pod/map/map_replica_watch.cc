@@ -97,6 +97,11 @@ MapStatus MapReplicaWatch::assess(const PreVote& pre_vote) const {
   MapStatus status{.has_quorum = pre_vote.plan({}).has_value(),
                    .needs_restart = pre_vote.needs_recovery()};
   if (!status.has_quorum) status.awaiting_vouch = pre_vote.awaiting_vouch();
+  // Only a ballot shows that heirs wait for a member which answers, and takes no write.
+  if (status.has_quorum && !consensus::missing_from(pre_vote.findings()).heirs.empty()) {
+    status.awaiting_vouch = log_.awaiting_vouch();
+    status.has_quorum = status.awaiting_vouch.empty();
+  }
   const Record* record = pre_vote.newest();
   if (!record) {
     status.trouble = "no memory that answers holds it";

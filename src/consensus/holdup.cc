@@ -1,0 +1,79 @@
+// How a Leader tells that members which answer, and do not work, keep it from a quorum.
+//
+// These are hints. They end a ballot and begin the heirs' wait, and no vote is counted by them.
+
+#include <fmt/format.h>
+
+#include "consensus/leader.h"
+
+namespace tenure::consensus {
+namespace {
+
+bool makes_quorums(const Record& record, const Trust& trust, auto voter_for) {
+  return trust.is_quorum(record.before, voter_for, record.starts_branch()) &&
+         trust.is_quorum(record.after, voter_for, record.starts_branch());
+}
+
+}  // namespace
+
+// A recovery has rules of its own.
+const Record* Leader::record_at_stake() const {
+  if (plan_.recovery && !leading()) return nullptr;
+  if (!members_.empty()) return &log_.newest;
+  return plan_.newest ? &*plan_.newest : nullptr;
+}
+
+// The member itself or its heir, unless that fails or has long done nothing that it was asked to.
+std::optional<Incarnation> Leader::worker_for(const Member& member) const {
+  const memory::HostInfo& info = environment_.last_info(member.memory);
+  if (environment_.contact(member.memory) >= Contact::kStuck || info.disk_failing) return {};
+  if (info.incarnation != member.incarnation &&
+      !std::ranges::count(info.forebears, member.incarnation)) {
+    return {};
+  }
+  const ReplicaProgress* progress = tracker_.find(member.memory);
+  const bool is_awaited =
+      progress && (!members_.empty() || !progress->replica || !progress->replica->finding());
+  const Instant overdue = environment_.now() - environment_.settings().takeover_limit / 2;
+  if (is_awaited && std::max(progress->useful_at, started_) < overdue) return {};
+  return info.incarnation;
+}
+
+bool Leader::has_working_quorum(const Trust& trust) const {
+  const Record* record = record_at_stake();
+  return !record || makes_quorums(*record, trust, [&](const Member& m) { return worker_for(m); });
+}
+
+std::optional<Missing> Leader::holdup() const {
+  // An heir that has turned up since the takeover can vote only under another ballot.
+  const auto voter_for = [&](const Member& member) {
+    const std::optional<Incarnation> worker = worker_for(member);
+    return worker && (members_.empty() || tracker_.stands_for(member, *worker)) ? worker
+                                                                                : std::nullopt;
+  };
+  const Record* record = record_at_stake();
+  if (!record || makes_quorums(*record, plan_.trust, voter_for)) return std::nullopt;
+  Missing missing{.position = record->position};
+  for (const Member& member : members_of(*record)) missing.note(member, worker_for(member));
+  return missing;
+}
+
+std::vector<ServerId> Leader::awaiting_vouch() const {
+  const std::optional<Missing> missing = holdup();
+  if (!missing || !has_working_quorum(plan_.trust.allowing(0))) return {};
+  return plan_.trust.doubted_among(missing->heirs);
+}
+
+std::string Leader::explain_holdup() const {
+  std::vector<std::string> parts;
+  for (const Member& member : holdup().value_or(Missing()).absent) {
+    parts.push_back(fmt::format("memory {} takes no write", member.memory));
+  }
+  const bool only_waits =
+      has_working_quorum(plan_.trust.allowing(environment_.settings().rollbacks));
+  return fmt::format("it waits for memories that do not work: {}. {}{}", fmt::join(parts, ", "),
+                     only_waits ? "It resumes without them after replace_after_ms" : "Mend them",
+                     kVouchResumes);
+}
+
+}  // namespace tenure::consensus
