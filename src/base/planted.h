@@ -57,6 +57,8 @@ enum class Bug {
   kNoWaitForAbsent,        // Heirs are trusted as `rollbacks` says without waiting for the absent.
   kVouchIsInherited,       // A vouch holds for every later incarnation of the memory.
   kForkOnQuorum,           // A restart of the log is decided or adopted without all its members.
+  kForkOnMembersOnly,      // It is kept from the memories that answered and were not chosen.
+  kVoteAcrossBranches,     // A memory that holds a fork still votes for the branch before it.
   kForkKeepsLoser,         // A recovery keeps the newest record, though it may have lost.
   kWaitForAllHeirs,        // Heirs count only all together, however long one stays away.
   kMapKeepsItsDead,        // The pod map's log never replaces a memory that is gone.

@@ -27,6 +27,8 @@ struct Settings {
   uint32_t replicas = 0;
   std::vector<Site> cell;         // Every memory that the group may use.
   std::vector<ServerId> removed;  // From the pod, and so silent for good.
+  // By the map. Those of them outside `cell` are given up. 0: none is, as the map may be old.
+  uint32_t servers = 0;
   Duration retry_after{};
   Duration takeover_limit{};
   Duration replace_after{};

@@ -119,14 +119,14 @@ bool Leader::keep_house(bool bad_moment) {
   const uint64_t due_after =
       std::max<uint64_t>(settings.checkpoint_bytes, checkpoint_size * kChangesPerCheckpoint);
   if (log_.tail.size() - checkpoint_size < due_after * (bad_moment ? 2 : 1)) return false;
-  propose_checkpoint();
+  propose_checkpoint(members_);
   return true;
 }
 
 void Leader::propose(EntryKind kind, ByteView payload, Members after) {
   // A record shows that the one before it was decided, so there is one at a time.
   TENURE_CHECK(!in_flight_);
-  TENURE_CHECK(!members_.empty() && after.size() == members_.size());
+  TENURE_CHECK(!members_.empty() && after.size() == environment_.settings().replicas);
   const Position position = log_.tail_end();
   log_.newest = {.position = position,
                  .checkpoint = kind == EntryKind::kCheckpoint ? position : log_.tail_start,
@@ -140,10 +140,10 @@ void Leader::propose(EntryKind kind, ByteView payload, Members after) {
   environment_.note(Event::kRecordPosted, {});
 }
 
-void Leader::propose_checkpoint() {
+void Leader::propose_checkpoint(Members after) {
   const Bytes state = machine_.snapshot();
   const Index index = extend_index(log_.index, machine_.mark(), log_.tail_end());
-  propose(EntryKind::kCheckpoint, make_checkpoint({index, state}), members_);
+  propose(EntryKind::kCheckpoint, make_checkpoint({index, state}), std::move(after));
 }
 
 template <typename Holds>

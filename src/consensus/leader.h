@@ -94,7 +94,7 @@ class Leader {
   Reachability reachability() const;
 
   void propose(EntryKind kind, ByteView payload, Members after);
-  void propose_checkpoint();
+  void propose_checkpoint(Members after);
   template <typename Holds>
   bool is_quorum(const Members& members, Holds holds, Bug trusting) const;
   bool needs_all() const { return in_flight_ && log_.newest.starts_branch(); }

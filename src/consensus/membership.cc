@@ -95,6 +95,12 @@ Members admit(const ProgressTracker& tracker, const Members& members, std::optio
   return next;
 }
 
+Members all_that_answered(Findings findings) {
+  Members all;
+  for (const Finding* one : findings) all.push_back({one->memory, one->info.incarnation});
+  return all;
+}
+
 Members choose_afresh(const Settings& settings, Findings findings) {
   TENURE_CHECK(findings.size() >= settings.replicas);
   std::vector<const Finding*> rest(findings.begin(), findings.end());

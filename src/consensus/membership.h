@@ -19,8 +19,10 @@ std::optional<Move> plan_move(const Environment& environment, const ProgressTrac
 // ones, and the target of the move.
 Members admit(const ProgressTracker& tracker, const Members& members, std::optional<Move> move);
 
-// The members of a group that an operator restarts: every old member that answers, so that
-// the old branch has no quorum left that misses the fork, and then spares, spread over racks.
+// Who must accept a fork. Any memory may be a member of the old branch, by a record that was lost
+// or that only the silent ones hold, so none that answers is left out.
+Members all_that_answered(Findings findings);
+// The members after a fork: those before it that answer, and then spares, spread over racks.
 Members choose_afresh(const Settings& settings, Findings findings);
 
 // The state of a group's memories, for operators.

@@ -20,6 +20,20 @@ bool is_removed(const Settings& settings, const Member& member) {
   return std::ranges::count(settings.removed, member.memory) > 0;
 }
 
+// A server that the pod has yet to tell this process of may be anywhere.
+bool is_gone(const Settings& settings, const Member& member) {
+  return is_removed(settings, member) ||
+         (member.memory.value < settings.servers &&
+          !std::ranges::count(settings.cell, member.memory, &Site::memory));
+}
+
+// A memory that holds a fork cannot tell whether that was decided, and ballots, which a recovery
+// takes from clocks, need not tell either. So it has no say in any other branch.
+bool is_on_another_branch(const Finding& finding, const Record& record) {
+  return finding.newest && finding.newest->record.forks != record.forks &&
+         !record.starts_branch() && !planted(Bug::kVoteAcrossBranches);
+}
+
 Standing standing_of(Findings findings, const Record& record, const Member& member) {
   const Finding* finding = finding_of(findings, member.memory);
   if (!finding) return Standing::kSilent;
@@ -28,7 +42,26 @@ Standing standing_of(Findings findings, const Record& record, const Member& memb
   // Only an operator's recovery makes a member of a memory without a record. Any other is damaged.
   const bool damaged = !finding->newest && !(itself && !record.forks.empty());
   if (damaged || !finding->descends_from(member.incarnation)) return Standing::kLost;
+  if (is_on_another_branch(*finding, record)) return Standing::kLost;
   return itself ? Standing::kVotes : Standing::kHeir;
+}
+
+bool has_most_members(Findings findings, const Record& record) {
+  return majority(record.after, [&](const Member& member) {
+    return standing_of(findings, record, member) <= Standing::kHeir;
+  });
+}
+
+template <typename Condition>
+const Accepted* newest_where(Findings findings, Condition holds) {
+  const Accepted* newest = nullptr;
+  for (const Finding* finding : findings) {
+    if (finding->newest && holds(finding->newest->record) &&
+        (!newest || outranks(*finding->newest, *newest))) {
+      newest = &*finding->newest;
+    }
+  }
+  return newest;
 }
 
 // Whether the record's members make quorums, if each silent one turns out as given.
@@ -36,7 +69,7 @@ bool has_quorums(const Settings& settings, Findings findings, const Record& reco
                  const Trust& given, Standing silent) {
   const auto voter_for = [&](const Member& member) -> std::optional<Incarnation> {
     Standing standing = standing_of(findings, record, member);
-    if (standing == Standing::kSilent && !is_removed(settings, member)) standing = silent;
+    if (standing == Standing::kSilent && !is_gone(settings, member)) standing = silent;
     if (standing == Standing::kVotes) return member.incarnation;
     if (standing == Standing::kHeir) return finding_of(findings, member.memory)->info.incarnation;
     return std::nullopt;
@@ -68,8 +101,12 @@ std::string_view describe(Findings findings, const Record& record, const Member&
       return "votes";
     case Standing::kHeir:
       return "lost its witness";
-    case Standing::kLost:
-      return describe(finding_of(findings, member.memory)->info.origin);
+    case Standing::kLost: {
+      const Finding& finding = *finding_of(findings, member.memory);
+      return finding.descends_from(member.incarnation) && is_on_another_branch(finding, record)
+                 ? "holds another branch of the log"
+                 : describe(finding.info.origin);
+    }
     case Standing::kSilent:
       break;
   }
@@ -107,13 +144,18 @@ std::vector<ServerId> voters_of(const Record& record, Findings findings) {
 
 const Accepted* newest_in(Findings findings) {
   // A record counts wherever it is found: some leader proposed it, so its value is safe.
-  const Accepted* newest = nullptr;
-  for (const Finding* finding : findings) {
-    if (finding->newest && (!newest || outranks(*finding->newest, *newest))) {
-      newest = &*finding->newest;
-    }
-  }
-  return newest;
+  const Accepted* newest = newest_where(findings, [](const Record&) { return true; });
+  if (!newest) return nullptr;
+  // A recovery that found no trace of a branch may have replaced it under a lower ballot. Had it
+  // been the other way round, most members of this rival would have been given the other's fork.
+  const auto is_of_rival = [&](const Record& record) {
+    return !record.forks.empty() && !std::ranges::count(newest->record.forks, record.forks.back());
+  };
+  const Accepted* rival = newest_where(findings, is_of_rival);
+  const bool has_replaced_it = rival && !rival->record.starts_branch() &&
+                               has_most_members(findings, rival->record) &&
+                               !has_most_members(findings, newest->record);
+  return has_replaced_it ? rival : newest;
 }
 
 bool is_shown_decided(const Record& record, Findings findings) {
@@ -159,7 +201,9 @@ Verdict judge(const Settings& settings, Findings findings, const Trust& trust) {
   if (suffices(Standing::kSilent)) return {Verdict::Kind::kQuorum, newest};
   // Enough silent memories could be a majority of members that none of the others has heard of.
   const bool heard_enough = settings.cell.size() - findings.size() < majority_of(settings.replicas);
-  const bool hopeless = heard_enough && !suffices(Standing::kVotes);
+  // A fork waits for all its memories, but another may take its place as safely as it began.
+  const bool hopeless =
+      heard_enough && (!suffices(Standing::kVotes) || newest->record.starts_branch());
   return {hopeless ? Verdict::Kind::kHopeless : Verdict::Kind::kTooFew, newest};
 }
 
@@ -171,9 +215,9 @@ std::string explain(const Settings& settings, Findings findings) {
   }
   std::vector<std::string> parts;
   for (const Member& member : members_of(newest->record)) {
-    const std::string_view state = is_removed(settings, member)
-                                       ? "was removed from the pod"
-                                       : describe(findings, newest->record, member);
+    std::string_view state = describe(findings, newest->record, member);
+    if (is_gone(settings, member)) state = "lies in another cell";
+    if (is_removed(settings, member)) state = "was removed from the pod";
     parts.push_back(fmt::format("memory {} {}", member.memory, state));
   }
   return fmt::format("{}", fmt::join(parts, ", "));

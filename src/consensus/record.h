@@ -95,8 +95,8 @@ struct Record {
   bool names(const Record& other) const {
     return other.end() == position && checksum_in(other.entry) == follows;
   }
-  // Whether an operator restarted the log with it. Only all of its members decide such a record:
-  // a mere majority of them might share no memory with a quorum of the old branch.
+  // Whether an operator restarted the log with it. Such a record has as `before` every memory that
+  // answered, and only all of them decide it: fewer might miss some quorum of the old branch.
   bool starts_branch() const { return !forks.empty() && forks.back().position == position; }
 };
 

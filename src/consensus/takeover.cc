@@ -63,7 +63,7 @@ void Leader::adopt(const Verdict& verdict) {
   const Settings& settings = environment_.settings();
   tracker_.recognise_heirs();
   had_quorum_ = verdict.may_lead();
-  if (plan_.recovery) members_ = choose_afresh(settings, tracker_.findings());
+  if (plan_.recovery) members_ = all_that_answered(tracker_.findings());
   if (verdict.newest) log_.newest = verdict.newest->record;
   log_.id = {settings.pod, settings.group, log_.newest.forks};
   log_.tail_start = log_.newest.checkpoint;
@@ -146,7 +146,9 @@ void Leader::fork() {
   log_.id.forks.push_back({position, ballot()});
   machine_.write_off();
   phase_ = Phase::kRewriting;
-  propose_checkpoint();
+  Members chosen = choose_afresh(environment_.settings(), tracker_.findings());
+  if (planted(Bug::kForkOnMembersOnly) || chosen.size() == members_.size()) members_ = chosen;
+  propose_checkpoint(std::move(chosen));
   track_members();
 }
 

@@ -169,6 +169,59 @@ bool a_disk_returns_during_a_recovery() {
   return a.take_over() && !forked;
 }
 
+// Memory 4 takes the place of 3, and hears nothing of that. Then 2 loses its disk.
+bool a_member_is_known_only_to_the_silent() {
+  Cell cell(5, 3);
+  Process& a = cell.process(0);
+  Process& b = cell.process(1);
+  const auto replace = [&](uint32_t id) {
+    cell.stop(id);
+    a.append("x");
+    cell.pass(a.settings().replace_after * 2);
+    cell.run();
+    a.leader->keep_house();
+    cell.run();
+  };
+  a.take_over();
+  cell.stop(4);
+  replace(0);
+  a.keep_house();
+  cell.restart(4);
+  replace(3);
+  cell.pass(a.settings().retry_after);
+  a.delayed = {4};
+  a.keep_house();
+  EXPECT_EQ(a.leader->members().front(), cell.member(4));
+  a.leader.reset();
+
+  cell.restart(0);
+  cell.wipe(2);
+  cell.wipe(3);
+  b.unreachable = {1};
+  EXPECT_TRUE(b.recover());
+  b.keep_house();
+  b.unreachable = {0, 2, 3};
+  return !b.take_over();
+}
+
+// The old branch has a ballot that the recovery never saw.
+bool a_fork_has_the_lower_ballot() {
+  Cell cell(4, 3);
+  Process& a = cell.process(0);
+  Process& b = cell.process(1);
+  a.take_over();
+  a.unreachable = {1};
+  for (int i = 0; i < 3; ++i) a.take_over();
+  a.leader.reset();
+  cell.lose_witness(1);
+  cell.wipe(2);
+  b.unreachable = {0};
+  EXPECT_TRUE(b.recover());
+  b.keep_house();
+  b.unreachable = {2, 3};
+  return !b.take_over({.rollbacks = 0});
+}
+
 struct Story {
   const char* name;
   Bug bug;
@@ -184,6 +237,8 @@ constexpr Story kStories[] = {
     {"VouchIsInherited", Bug::kVouchIsInherited, a_disk_is_rolled_back_after_its_vouch},
     {"NoWaitForAbsent", Bug::kNoWaitForAbsent, two_old_copies_boot_before_the_last_sound_one},
     {"ForkOnQuorum", Bug::kForkOnQuorum, a_disk_returns_during_a_recovery},
+    {"ForkOnMembersOnly", Bug::kForkOnMembersOnly, a_member_is_known_only_to_the_silent},
+    {"VoteAcrossBranches", Bug::kVoteAcrossBranches, a_fork_has_the_lower_ballot},
 };
 
 class RuleForHeirs : public testing::TestWithParam<Story> {};

@@ -136,6 +136,8 @@ TEST_F(ConfigTest, AMistakeInAPlanIsNamedWithItsLine) {
       {kServers + std::string("[pod]\ntls = 1"), "plan.toml:7: pod.tls: must be true or false"},
       {kServers + std::string("[pod]\ndurability = 'tape'"), "one of \"memory\", \"disk\""},
       {kServers + std::string("[pod]\nheartbeat_ms = 9\ntimeout_ms = 9"), "must be longer than"},
+      {kServers + std::string("[pod]\nreplicas = 3\nrollbacks = 2"),
+       "plan.toml:8: pod.rollbacks: rollbacks must be at most 1"},
       {kServers + std::string("[formatted]"), "plan.toml:6: formatted: unknown key"},
   };
   for (const auto& [text, error] : cases) {
@@ -148,6 +150,8 @@ TEST_F(ConfigTest, AMistakeInAPlanIsNamedWithItsLine) {
 TEST_F(ConfigTest, ThePaceMayBeEditedButNotTheShape) {
   const Path pod = init("timeout_ms = 90") / "pod.toml";
   EXPECT_EQ(error_after(pod, "timeout_ms = 90", "timeout_ms = 200"), "accepted");
+  EXPECT_THAT(error_after(pod, "rollbacks = 1", "rollbacks = 3"), HasSubstr("lower it"));
+  EXPECT_EQ(error_after(pod, "rollbacks = 1", "rollbacks = 0"), "accepted");
   EXPECT_EQ(error_after(pod, "10.0.0.1:", "10.9.9.9:"), "accepted");
   EXPECT_THAT(error_after(pod, "timeout_ms = 90", "timeout_ms = 0"), HasSubstr("timeout_ms: must"));
   for (const auto& [from, to] : {std::pair{"shards = 250000", "shards = 250001"},

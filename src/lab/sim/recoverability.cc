@@ -12,25 +12,27 @@ bool Recoverability::can_resume(std::optional<ServerId> led_by, Doubt doubt) con
     if (led_by && pod_.wire.is_parted(*led_by, id)) continue;
     if (pod_.memory(id).running()) newest_of.emplace(id, stored_log_.newest_in(pod_.memory(id)));
   }
+  const consensus::Accepted* newest = nullptr;
+  for (const auto& [id, held] : newest_of) {
+    if (held && (!newest || outranks(*held, *newest))) newest = &*held;
+  }
   const Suspicion& suspicion = pod_.suspicion;
   // A vouch that was given is not counted on: it may have died with the process that had it.
   const auto part_of = [&](const Member& member) {
     const Memory& memory = pod_.memory(member.memory);
     if (!newest_of.contains(member.memory)) return Part::kNone;
+    const auto& held = newest_of.at(member.memory);
+    if (held && held->record.forks != newest->record.forks && !newest->record.starts_branch())
+      return Part::kNone;
     if (memory.incarnation() == member.incarnation) return Part::kSurely;
     // One that was rolled back to before it joined the group is known to be old.
-    if (!memory.inherited(member.incarnation, memory.incarnation()) || !newest_of.at(member.memory))
-      return Part::kNone;
+    if (!memory.inherited(member.incarnation, memory.incarnation()) || !held) return Part::kNone;
     const bool trusted = doubt == Doubt::kNone ||
                          (doubt == Doubt::kOldCopies && !suspicion.is_old_copy(member.memory));
     return trusted ? Part::kSurely : Part::kByHeir;
   };
   const uint32_t rollbacks =
       doubt == Doubt::kAfterWait ? suspicion.rollbacks_in_the_end() : suspicion.rollbacks_now();
-  const consensus::Accepted* newest = nullptr;
-  for (const auto& [id, held] : newest_of) {
-    if (held && (!newest || outranks(*held, *newest))) newest = &*held;
-  }
   return newest && has_quorum(newest->record, rollbacks, part_of) &&
          can_load(newest->record, newest_of);
 }

@@ -20,6 +20,12 @@ Result<> check_ranges(const PodOptions& options) {
   if (result && options.timeout_ms != 0 && options.heartbeat_ms >= options.timeout_ms) {
     return fail("timeout_ms must be longer than heartbeat_ms; by 50 ms or more works well");
   }
+  // A majority of old copies looks like a sound group, however many disks are waited for.
+  const uint32_t most = std::max(options.replicas / 2, 1U);
+  if (result && options.rollbacks > most) {
+    return fail("rollbacks must be at most {}, a minority of {} replicas, not {}; lower it", most,
+                options.replicas, options.rollbacks);
+  }
   return result;
 }
 

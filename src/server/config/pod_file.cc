@@ -74,7 +74,10 @@ void read_settings(Section& root, Section& section, PodFile& pod) {
   read_options(section, "pod", pod.options);
   Section fabric = root.table("fabric");
   read_options(fabric, "fabric", pod.options);
-  if (auto valid = check_ranges(pod.options); !valid) section.reject("timeout_ms", valid.error());
+  if (auto valid = check_ranges(pod.options); !valid) {
+    // The message begins with the key that is at fault.
+    section.reject(valid.error().substr(0, valid.error().find(' ')), valid.error());
+  }
 }
 
 void read_birth(Section& section, PodId& id, WallTime& genesis) {
