@@ -230,7 +230,7 @@ bool Leader::has_majority_in_reach() const {
     if (!tracker_.find(memory) || environment_.contact(memory) == Contact::kSilent) return {};
     return environment_.last_info(memory).incarnation;
   };
-  return tracker_.quorum(members_, in_reach) &&
+  return tracker_.quorum(members_, in_reach, needs_all()) &&
          tracker_.quorum(log_.newest.after, in_reach, needs_all());
 }
 
