@@ -71,6 +71,7 @@ bool Primary::take_over(Clock::duration patience) {
   const std::vector<uint32_t> members(listed.servers().begin(), listed.servers().end());
   if (members.empty()) return give_up("its shard has no candidates: set them to its homes");
   candidates_version_ = listed.version();
+  lost_through_ = listed.lost_through();
 
   copies_ = fence(token_, volume_.homes, members, patience);
   const auto is_since_loss = [&](const Peer& copy) {
@@ -225,6 +226,7 @@ bool Primary::publish() {
   entry.set_shard(volume_.id);
   entry.set_epoch(token_);
   entry.set_version(candidates_version_);
+  entry.set_lost_through(lost_through_);
   entry.mutable_servers()->Assign(servers.begin(), servers.end());
   const auto answer = pod_.set_candidates(request, kLongestWait);
   if (!answer || answer->verdicts(0) != v1::SetCandidatesResponse::DECIDED) {

@@ -74,6 +74,7 @@ class Primary {
   std::vector<Peer> copies_;  // In sync, or being refilled. Empty: it is not in charge.
   Version version_;
   uint64_t candidates_version_ = 0;
+  uint64_t lost_through_ = 0;  // The pod's last loss, which take_over() has allowed for.
   Clock::time_point retry_at_;
   bool asked_lately_ = false;      // Since tend() last ran.
   const char* trouble_ = nullptr;  // The last that was logged.

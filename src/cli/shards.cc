@@ -76,7 +76,8 @@ Result<v1::ChangeRequest> request_for(const Flags& flags) {
 }
 
 // For those of the shards whose primaries keep their candidates, where the pod map has no say.
-Result<v1::SetCandidatesRequest> overruling(const Request& request, client::Client& client) {
+Result<v1::SetCandidatesRequest> overruling(const Request& request, bool force,
+                                            client::Client& client) {
   const auto pod = client.ping();
   if (!pod) return fail("{}", pod.error().error_message());
   std::map<uint32_t, const v1::ChangeRequest::Choice*> choices;
@@ -91,7 +92,9 @@ Result<v1::SetCandidatesRequest> overruling(const Request& request, client::Clie
   v1::SetCandidatesRequest overrule;
   overrule.set_force(true);
   for (int i = 0; i < sets->candidates_size(); ++i) {
-    if (sets->candidates(i).version() == 0) continue;
+    // A loss may have taken the set itself.
+    const bool ends_doubt = force && sets->candidates(i).lost_through() != 0;
+    if (sets->candidates(i).version() == 0 && !ends_doubt) continue;
     auto& entry = *overrule.add_entries();
     entry.set_shard(get.shards(i));
     entry.set_version(sets->candidates(i).version());
@@ -101,7 +104,7 @@ Result<v1::SetCandidatesRequest> overruling(const Request& request, client::Clie
 }
 
 Result<> overrule_primaries(const Flags& flags, const Request& request, client::Client& client) {
-  const auto overrule = overruling(request, client);
+  const auto overrule = overruling(request, flags.force, client);
   if (!overrule) return tl::unexpected(overrule.error());
   if (overrule->entries().empty()) return {};
   if (!flags.force) {

@@ -12,9 +12,10 @@ namespace tenure::ownership {
 // tables of a few earlier segments, so that a late request costs no more than a timely one.
 class Ledger : public consensus::Machine {
  public:
-  // `horizon` gives the last epoch that anyone can have decided anything for.
-  Ledger(uint32_t shards, std::function<Epoch()> horizon)
-      : table_(shards), horizon_(std::move(horizon)) {}
+  // `horizon` gives the last epoch that anyone can have decided anything for, and `format` the
+  // newest format of records that may be written. Without it, any may.
+  Ledger(uint32_t shards, std::function<Epoch()> horizon, std::function<uint32_t()> format = {})
+      : table_(shards), horizon_(std::move(horizon)), format_(std::move(format)) {}
 
   const Table& table() const { return table_; }
   // A table that knows this epoch, if one is at hand. Valid until the ledger changes.
@@ -28,7 +29,7 @@ class Ledger : public consensus::Machine {
   bool restore(ByteView state) override;
   bool apply(ByteView change) override { return table_.apply(change); }
   uint64_t mark() const override { return table_.settled().value; }
-  Bytes snapshot() const override { return table_.snapshot(); }
+  Bytes snapshot() const override { return table_.snapshot(format_ && format_() < 2); }
   void write_off() override { table_.write_off(horizon_()); }
 
  private:
@@ -37,6 +38,7 @@ class Ledger : public consensus::Machine {
   Table table_;
   std::list<Table> earlier_;  // The most recently used first.
   std::function<Epoch()> horizon_;
+  std::function<uint32_t()> format_;
 };
 
 }  // namespace tenure::ownership

@@ -21,7 +21,7 @@ bool is_in_tenure(const Table& table, ServerId primary, const SetRequest& reques
 }  // namespace
 
 std::optional<SetVerdict> verdict_on(const Table& table, std::optional<ServerId> primary,
-                                     const SetRequest& request) {
+                                     const SetRequest& request, Epoch known_loss) {
   // The record that adds the shard may be on its way.
   if (!table.is_decision() || request.index >= table.values().size()) {
     return SetVerdict::kUnavailable;
@@ -35,6 +35,11 @@ std::optional<SetVerdict> verdict_on(const Table& table, std::optional<ServerId>
   }
   if (set.version != request.version && !planted(Bug::kSetAnyVersion)) return SetVerdict::kConflict;
 
+  // This primary's own copy may have been dropped, and it would now drop the only good one.
+  if (primary && table.is_in_doubt(request.index) &&
+      known_loss != table.last_loss()->lost_through) {
+    return SetVerdict::kRefused;
+  }
   if (request.servers.size() * table.values().size() > kMostCandidatesInGroup)
     return SetVerdict::kRefused;
   // A value that was decided at once is final, so its server will be named whatever the set says.

@@ -18,8 +18,9 @@ enum class SetVerdict : uint8_t { kDecided = 1, kDeposed, kConflict, kRefused, k
 
 // Empty if the request may go into the next record. Once it has, the verdict is kDecided, and so it
 // is for a repeat. Without a primary the request is an operator's, whose epoch is not looked at.
+// `known_loss` is the end of the last loss that the primary has allowed for.
 std::optional<SetVerdict> verdict_on(const Table& table, std::optional<ServerId> primary,
-                                     const SetRequest& request);
+                                     const SetRequest& request, Epoch known_loss = {});
 
 // The shard's set if it has one, and otherwise what the pod map says of it.
 Candidates::List candidates_of(const Table& table, uint32_t index, const Candidates& by_map,

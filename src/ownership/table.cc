@@ -228,7 +228,11 @@ void Table::record(std::span<const ServerIncarnation> incarnations) {
 
 void Table::change_sets(const std::vector<NewSet>& sets) {
   sets_.resize(values_.size());
-  for (const auto& [index, servers] : sets) sets_[index] = {sets_[index].version + 1, servers};
+  if (last_loss_) set_since_loss_.resize(values_.size());
+  for (const auto& [index, servers] : sets) {
+    sets_[index] = {sets_[index].version + 1, servers};
+    if (last_loss_) set_since_loss_[index] = true;
+  }
 }
 
 void Table::write_off(Epoch through) {
@@ -241,9 +245,10 @@ void Table::write_off(Epoch through) {
   restored_at_ = settled_;
   early_.clear();
   failovers_.clear();
+  set_since_loss_.clear();
 }
 
-Bytes Table::snapshot() const {
+Bytes Table::snapshot(bool in_first_format) const {
   TENURE_CHECK(tenures_began_.size() == values_.size() && untagged_.size() == values_.size());
   Snapshot snapshot{settled_, is_decision_, values_, {}, last_loss_};
   for (const auto& [epoch, values] : early_) {
@@ -261,6 +266,7 @@ Bytes Table::snapshot() const {
     if (untagged_[index]) snapshot.untagged.push_back(index);
   }
   if (!planted(Bug::kForgetSets)) snapshot.sets = sets_;
+  if (!in_first_format) snapshot.set_since_loss = set_since_loss_;
   return encode(snapshot);
 }
 
@@ -285,6 +291,7 @@ bool Table::restore(Snapshot snapshot) {
   }
   tenures_began_ = std::move(snapshot.tenures_began);
   sets_ = std::move(snapshot.sets);
+  set_since_loss_ = std::move(snapshot.set_since_loss);
   grow(values_.size());
   for (const uint32_t index : snapshot.untagged) untagged_[index] = true;
   decide_early(snapshot.earlies);

@@ -75,6 +75,7 @@ struct Loss {
 // What a checkpoint holds.
 struct Snapshot {
   static constexpr size_t kFirstFields = 5;
+  static constexpr size_t kFormat1Fields = 9;
 
   Epoch settled;
   bool is_decision = false;
@@ -85,8 +86,10 @@ struct Snapshot {
   std::vector<Epoch> tenures_began;  // By index.
   std::vector<uint32_t> untagged;    // As in a seal.
   std::vector<CandidateSet> sets;    // By index. Empty until a shard has one.
+  // By index: whether the set has been changed since the last loss. Empty until one has.
+  std::vector<uint8_t> set_since_loss;
   TENURE_FIELDS(settled, is_decision, values, earlies, last_loss, failovers, tenures_began,
-                untagged, sets)
+                untagged, sets, set_since_loss)
 };
 
 // The values of one group's shards: in its last settled epoch, in every epoch since the table was
@@ -151,6 +154,11 @@ class Table {
     return index < sets_.size() ? sets_[index] : none;
   }
 
+  // Whether a loss may have taken changes of the shard's set, and nobody has set it since.
+  bool is_in_doubt(uint32_t index) const {
+    return last_loss_ && (index >= set_since_loss_.size() || !set_since_loss_[index]);
+  }
+
   bool can_follow(const Change& change) const;
   // Empty unless the bytes are a change that can follow this state.
   std::optional<Change> parse(ByteView bytes) const;
@@ -160,7 +168,8 @@ class Table {
   void write_off(Epoch through);
   const std::optional<Loss>& last_loss() const { return last_loss_; }
 
-  Bytes snapshot() const;
+  // Format 1 cannot say that a set is no longer in doubt.
+  Bytes snapshot(bool in_first_format = false) const;
   // No bytes stand for the state before the first seal.
   bool restore(ByteView bytes);
   bool restore(Snapshot snapshot);
@@ -199,6 +208,7 @@ class Table {
   std::vector<Epoch> tenures_began_;
   std::vector<bool> untagged_;
   std::vector<CandidateSet> sets_;
+  std::vector<uint8_t> set_since_loss_;
 
   std::map<Epoch, absl::btree_map<uint32_t, Value>> early_;
   std::vector<Early> failovers_;

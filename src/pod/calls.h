@@ -100,6 +100,7 @@ struct SetCandidatesCall {
     Epoch epoch;
     uint64_t version = 0;
     ownership::ServerList servers;
+    Epoch lost_through;  // As in the CandidatesAnswer that the primary has acted on.
   };
 
   std::optional<ServerId> primary;  // Empty: an operator overrules the primaries.

@@ -45,8 +45,8 @@ class Group : public testing::Test {
                                  table.settled() + 64}));
   }
   std::optional<SetVerdict> ask(uint32_t primary, uint64_t epoch, uint64_t version,
-                                const ServerList& servers) {
-    return verdict_on(table, ServerId(primary), {0, Epoch(epoch), version, servers});
+                                const ServerList& servers, Epoch known_loss = {}) {
+    return verdict_on(table, ServerId(primary), {0, Epoch(epoch), version, servers}, known_loss);
   }
   void set(const ServerList& servers) { apply(std::vector<NewSet>{{0, servers}}); }
   std::vector<Assignment> homeward(size_t most = SIZE_MAX) {
@@ -106,7 +106,34 @@ TEST_F(Sets, ARestartEndsATenureAndSoDoesALoss) {
   EXPECT_EQ(ask(0, 2, 0, list_of({0})), SetVerdict::kUnavailable);
   seal();
   EXPECT_EQ(ask(0, 2, 0, list_of({0})), SetVerdict::kDeposed);
-  EXPECT_EQ(ask(0, 3, 0, list_of({0})), std::nullopt);
+  EXPECT_EQ(ask(0, 3, 0, list_of({0}), Epoch(2)), std::nullopt);
+}
+
+TEST_F(Sets, AfterALossOnlyAPrimaryThatKnowsOfItChangesASet) {
+  set(list_of({0, 1}));
+  table.write_off(Epoch(5));
+  seal();
+  EXPECT_EQ(ask(0, 6, 1, list_of({0})), SetVerdict::kRefused);
+  EXPECT_EQ(ask(0, 6, 1, list_of({0}), Epoch(4)), SetVerdict::kRefused);
+  EXPECT_EQ(ask(0, 6, 1, list_of({0}), Epoch(5)), std::nullopt);
+  EXPECT_EQ(verdict_on(table, std::nullopt, {0, {}, 1, list_of({0})}), std::nullopt);
+
+  set(list_of({0, 1}));
+  EXPECT_EQ(ask(0, 6, 2, list_of({0})), std::nullopt) << "that change has ended the doubt";
+  EXPECT_TRUE(table.is_in_doubt(1)) << "but no other shard's";
+  table.write_off(Epoch(9));
+  seal();
+  EXPECT_EQ(ask(0, 10, 2, list_of({0}), Epoch(5)), SetVerdict::kRefused);
+}
+
+TEST_F(Sets, ACheckpointOfTheFirstFormatKeepsEverySetInDoubt) {
+  table.write_off(Epoch(5));
+  seal();
+  EXPECT_EQ(table.snapshot(), table.snapshot(true));
+  set(list_of({0, 1}));
+  EXPECT_TRUE(table.snapshot(true).ends_with(encode(decode<Snapshot>(table.snapshot())->sets)));
+  ASSERT_TRUE(table.restore(table.snapshot(true)));
+  EXPECT_TRUE(table.is_in_doubt(0));
 }
 
 TEST_F(Sets, AFailoverTakesTheFirstThatIsEligibleHoweverBusy) {

@@ -116,5 +116,22 @@ def test_a_backup_has_the_sets(make_pod, tmp_path):
         assert candidates(restored, 7) == [primary]
         [listed] = restored.call("GetCandidates", pb.GetCandidatesRequest(shards=[7])).candidates
         assert f"goes on at epoch {listed.lost_through + 1}." in told and "in doubt" in told
+
+        def confirms(shard, **known):
+            answers = restored.read(shards=[shard])
+            [now] = restored.call(
+                "GetCandidates", pb.GetCandidatesRequest(shards=[shard])
+            ).candidates
+            request = pb.SetCandidatesRequest(primary=max(answers.primaries[0], 0))
+            entry = {"shard": shard, "epoch": answers.epochs[0], "version": now.version}
+            request.entries.add(servers=[request.primary], **entry, **known)
+            return restored.call("SetCandidates", request).verdicts[0]
+
+        verdicts = pb.SetCandidatesResponse
+        for shard in (7, 8):
+            eventually(lambda s=shard: confirms(s) == verdicts.REFUSED, "the set is in doubt")
+        assert confirms(7, lost_through=listed.lost_through) == verdicts.DECIDED
+        restored.cli("shards", f"8={primary}", "--force")
+        eventually(lambda: confirms(8) == verdicts.DECIDED, "an operator has ended the doubt")
     finally:
         restored.destroy()

@@ -120,8 +120,11 @@ class Client:
         With `force` and an admin token, `primary` and the fencing tokens are not looked at.
         """
         request = pb.SetCandidatesRequest(primary=primary, force=force)
-        for shard, (servers, token, version) in changes.items():
-            request.entries.add(shard=shard, epoch=token, version=version, servers=servers)
+        for shard, change in changes.items():
+            servers, token, version, lost = NewCandidates(*change)
+            request.entries.add(
+                shard=shard, epoch=token, version=version, servers=servers, lost_through=lost
+            )
         response = self._call("SetCandidates", request, pb.SetCandidatesResponse)
         answers = map(SetAnswer, map(Verdict, response.verdicts), response.versions)
         return dict(zip(changes, answers, strict=True))

@@ -71,13 +71,17 @@ class NewCandidates(NamedTuple):
     servers: list[int]  # From 1 to 16. A failover takes the first that is eligible.
     token: int  # The primary's, as in Owner.
     version: int  # Of the candidates that these replace.
+    # As in Candidates, once every copy has been compared. A set that is in doubt needs it.
+    lost_through: int = 0
 
 
 class Verdict(enum.Enum):
     DECIDED = 1  # No value decided from now on gives the shard to a server that is not among them.
     DEPOSED = 2  # That tenure is over. An earlier try may have been decided while it lasted.
     CONFLICT = 3  # The version is another, perhaps through a request that was never answered.
-    REFUSED = 4  # A value decided at once for a coming epoch names a server that is left out.
+    # A value decided at once for a coming epoch names a server that is left out, or the set is in
+    # doubt and the request lacks its lost_through.
+    REFUSED = 4
     UNAVAILABLE = 5  # It may yet be decided.
 
 

@@ -4,7 +4,6 @@
 
 namespace tenure::sim {
 
-using ownership::CandidateSet;
 using ownership::SetVerdict;
 
 void SetChanger::start() {
@@ -21,17 +20,17 @@ void SetChanger::act() {
     known.push_back({ServerId(answers.primaries[0]), Epoch(answers.epochs[0])});
     const Tenure tenure = harness_.rng.chance(0.7) ? known.back() : harness_.rng.among(known);
     get(pod_.any_process(), shard,
-        [=, this](const CandidateSet& set) { act_as(tenure, shard, set); });
+        [=, this](const pod::CandidatesAnswer& set) { act_as(tenure, shard, set); });
   });
   const Duration gap = 2 * harness_.plan.tuning.timeout / harness_.plan.load.sets_per_timeout;
   harness_.scheduler.after(harness_.rng.between(0ns, gap), [this] { act(); });
 }
 
-void SetChanger::act_as(Tenure tenure, uint32_t shard, const CandidateSet& set) {
+void SetChanger::act_as(Tenure tenure, uint32_t shard, const pod::CandidatesAnswer& set) {
   Rng& rng = harness_.rng;
   const uint32_t count = rng.between(1, 4);
   const std::vector<ServerId> servers = rng.sample(pod_.servers(), count);
-  Entry entry{shard, tenure.token, set.version, {servers.begin(), servers.end()}};
+  Entry entry{shard, tenure.token, set.version, {servers.begin(), servers.end()}, set.lost_through};
   if (!std::ranges::count(servers, tenure.primary) && rng.chance(0.9)) {
     entry.servers[rng.below(servers.size())] = tenure.primary;
   }
@@ -45,7 +44,8 @@ void SetChanger::act_as(Tenure tenure, uint32_t shard, const CandidateSet& set) 
   }
 }
 
-void SetChanger::get(Process& via, uint32_t shard, std::function<void(const CandidateSet&)> done) {
+void SetChanger::get(Process& via, uint32_t shard,
+                     std::function<void(const pod::CandidatesAnswer&)> done) {
   via.call([=, this](pod::Node& node) {
     const auto take = [=, this, before = told_of(shard)](pod::CandidateSets sets) {
       if (!sets.at(0)) return;

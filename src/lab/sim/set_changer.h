@@ -19,7 +19,7 @@ class SetChanger {
   void stop() { running_ = false; }
 
   // Neither `done` runs if the process dies first, nor the first if the group is unavailable.
-  void get(Process& via, uint32_t shard, std::function<void(const ownership::CandidateSet&)> done);
+  void get(Process& via, uint32_t shard, std::function<void(const pod::CandidatesAnswer&)> done);
   void set(Process& via, std::optional<ServerId> primary, Entry entry, Done done = {});
 
  private:
@@ -34,7 +34,7 @@ class SetChanger {
   };
 
   void act();
-  void act_as(Tenure tenure, uint32_t shard, const ownership::CandidateSet& set);
+  void act_as(Tenure tenure, uint32_t shard, const pod::CandidatesAnswer& set);
   Told told_of(uint32_t shard);
   void check_version(uint32_t shard, uint64_t version, Told before);
   void check_verdict(std::optional<ServerId> primary, const Entry& entry, pod::SetAnswer answer);

@@ -80,8 +80,9 @@ Accepted Splitter::set_candidates(CallId id, const SetCandidatesCall& call,
     ChangeSetsRequest change{call.primary};
     change.requests.reserve(part.entries.size());
     for (const uint32_t entry : part.entries) {
-      const auto& [shard, epoch, version, servers] = call.entries[entry];
+      const auto& [shard, epoch, version, servers, lost_through] = call.entries[entry];
       change.requests.push_back({layout.index_of_shard(shard), epoch, version, servers});
+      change.known_losses.push_back(lost_through);
     }
     return change;
   };

@@ -50,7 +50,11 @@ struct ChangeSetsRequest {
   TENURE_MESSAGE
   std::optional<ServerId> primary;
   std::vector<ownership::SetRequest> requests;
-  TENURE_FIELDS(primary, requests)
+  std::vector<Epoch> known_losses;  // Beside the requests.
+  Epoch known_loss(size_t place) const {
+    return place < known_losses.size() ? known_losses[place] : Epoch();
+  }
+  TENURE_FIELDS(primary, requests, known_losses)
 };
 
 // Answered once the epoch has settled: with it, and perhaps some that follow. A request for the

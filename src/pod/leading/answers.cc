@@ -219,7 +219,8 @@ std::optional<SetAnswers> verdicts_on(const ownership::Table& table,
   SetAnswers answers;
   answers.reserve(change.requests.size());
   for (const ownership::SetRequest& request : change.requests) {
-    const auto verdict = verdict_on(table, change.primary, request);
+    const auto verdict =
+        verdict_on(table, change.primary, request, change.known_loss(answers.size()));
     if (!verdict) return std::nullopt;
     answers.push_back({*verdict, table.set_of(request.index).version});
   }

@@ -407,16 +407,17 @@ bool RequestQueue::change_sets() {
   absl::flat_hash_set<uint32_t> taken;
   for (; !changing_sets_.empty() && sets.size() < kEnoughSetsInRecord; changing_sets_.pop_front()) {
     Incoming& incoming = changing_sets_.front();
-    const auto& [primary, requests] = std::get<ChangeSetsRequest>(incoming.query.request);
+    const auto& change = std::get<ChangeSetsRequest>(incoming.query.request);
     const size_t before = sets.size();
     bool has_any_open = false;
-    for (const ownership::SetRequest& request : requests) {
+    for (size_t place = 0; place < change.requests.size(); ++place) {
+      const ownership::SetRequest& request = change.requests[place];
       if (sets.size() == before + kEnoughSetsInRecord) break;
-      if (verdict_on(table_, primary, request)) continue;
+      if (verdict_on(table_, change.primary, request, change.known_loss(place))) continue;
       has_any_open = true;
       if (taken.insert(request.index).second) sets.push_back({request.index, request.servers});
     }
-    effort_ += requests.size();
+    effort_ += change.requests.size();
     has_any_open ? in_record_.push_back(std::move(incoming))
                  : await_confirmation(std::move(incoming));
   }

@@ -339,7 +339,8 @@ pod::SetCandidatesCall to_call(const v1::SetCandidatesRequest& request) {
   if (!request.force()) call.primary = ServerId(request.primary());
   call.entries.reserve(request.entries_size());
   for (const auto& entry : request.entries()) {
-    call.entries.push_back({entry.shard(), Epoch(entry.epoch()), entry.version()});
+    call.entries.push_back(
+        {entry.shard(), Epoch(entry.epoch()), entry.version(), {}, Epoch(entry.lost_through())});
     for (const uint32_t server : entry.servers()) call.entries.back().servers.emplace_back(server);
   }
   return call;
