@@ -11,7 +11,7 @@ set(CMAKE_POSITION_INDEPENDENT_CODE ON)
 set(CMAKE_UNITY_BUILD OFF)
 
 add_library(block-common STATIC config.cc wire.cc)
-target_link_libraries(block-common PUBLIC Tenure::client PRIVATE nlohmann_json::nlohmann_json)
+target_link_libraries(block-common PUBLIC Tenure::client PRIVATE nlohmann_json::nlohmann_json OpenSSL::Crypto)
 
 add_executable(block-daemon copy.cc daemon.cc primary.cc)
 target_link_libraries(block-daemon PRIVATE block-common OpenSSL::Crypto spdlog::spdlog)

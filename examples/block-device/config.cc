@@ -35,6 +35,16 @@ tenure::client::Options read_pod(const path& file) {
   return options;
 }
 
+std::string read_secret(const path& folder, const json& all) {
+  if (all.contains("secret_file")) return text_of(folder / all["secret_file"]);
+  const json pod = json::parse(text_of(folder / all.at("pod")));
+  const json token = pod.value("write_token", pod.at("token"));
+  if (!token.is_string() || token == "") {
+    throw std::runtime_error("the pod has no token to serve as a secret: give `secret_file`");
+  }
+  return token;
+}
+
 sockaddr_in parse_address(const std::string& text) {
   const size_t colon = text.find(':');
   sockaddr_in address{.sin_family = AF_INET};
@@ -52,6 +62,7 @@ Config Config::read(const std::string& file) {
   const json all = json::parse(text_of(file));
   Config config{
       .pod = read_pod(path(file).parent_path() / all.at("pod")),
+      .secret = read_secret(path(file).parent_path(), all),
       .keepalive_ttl = std::chrono::milliseconds(all.value("keepalive_ttl_ms", kDefaultTimeoutMs)),
       .copy_timeout = std::chrono::milliseconds(all.value("copy_timeout_ms", kDefaultTimeoutMs))};
   for (const json& address : all.at("daemons")) config.daemons.push_back(parse_address(address));

@@ -21,10 +21,14 @@ struct Config {
   tenure::client::Options pod;       // Its `servers` are in order of their ids.
   std::vector<sockaddr_in> daemons;  // By server.
   std::vector<Volume> volumes;
+  std::string secret;  // Whoever has it may read and write every volume.
   // A daemon that has been silent for this long loses its volumes to other primaries.
   std::chrono::milliseconds keepalive_ttl{};
   // A copy that answers this much later than another is dropped from those in sync.
   std::chrono::milliseconds copy_timeout{};
+
+  // Each daemon has its own, so that whoever takes a dead one's port cannot pass a caller on.
+  std::string key_of(uint32_t server) const { return std::to_string(server) + ":" + secret; }
 
   // Throws an exception that says what is wrong.
   static Config read(const std::string& file);

@@ -5,6 +5,7 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include <chrono>
 #include <cstdio>
 #include <filesystem>
 
@@ -12,6 +13,8 @@ namespace block {
 namespace {
 
 constexpr uint64_t kDataStart = 4096;  // In the file. The version lies before it.
+// For an earlier request. Behind a disk that hangs, callers would pile up until the daemon is full.
+constexpr std::chrono::seconds kLongestQueueing{1};
 
 std::string digest_of(const std::string& data) {
   std::string digest(SHA256_DIGEST_LENGTH, '\0');
@@ -27,6 +30,10 @@ Copy::Copy(const Volume& volume, std::string path)
   check(file_ >= 0 && flock(file_, LOCK_EX | LOCK_NB) == 0);
   errno = posix_fallocate(file_, 0, kDataStart + volume.bytes);
   check(errno == 0 && fsync(file_) == 0);
+  // After a sync that failed, Linux keeps the pages that never reached the disk, and calls them
+  // clean. They would pass every comparison, until the day that they leave the cache.
+  errno = posix_fadvise(file_, 0, 0, POSIX_FADV_DONTNEED);
+  check(errno == 0);
   const int folder = open(std::filesystem::absolute(path_).parent_path().c_str(), O_RDONLY);
   check(fsync(folder) == 0 && close(folder) == 0);
   check(pread(file_, &version_, sizeof version_, 0) == sizeof version_);
@@ -36,7 +43,8 @@ Copy::Copy(const Volume& volume, std::string path)
 Copy::~Copy() { close(file_); }
 
 Message Copy::serve(const Message& request, uint64_t connection) {
-  const std::lock_guard lock(mutex_);
+  const std::unique_lock lock(mutex_, kLongestQueueing);
+  if (!lock) return {{.kind = Kind::kRefused}};
   const Header& asked = request.header;
   if (asked.kind == Kind::kFence) return fence(asked.version.epoch, connection);
   // Epochs alone would let in what the same primary sent on a connection that it has given up.
@@ -65,10 +73,10 @@ std::string Copy::read(uint64_t offset, uint32_t length) const {
 // A crash may keep any part of this write, which nobody has been told is done.
 void Copy::write(uint64_t offset, const std::string& data, Version version) {
   check(pwrite(file_, data.data(), data.size(), kDataStart + offset) == std::ssize(data));
-  check(pwrite(file_, &version, sizeof version, 0) == sizeof version);
-  check(fdatasync(file_) == 0);
-  version_ = version;
   restarted_ = version == Version{};
+  if (!restarted_) version_ = version;
+  check(pwrite(file_, &version_, sizeof version_, 0) == sizeof version_);
+  check(fdatasync(file_) == 0);
 }
 
 void Copy::check(bool succeeded) const {

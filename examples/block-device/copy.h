@@ -12,7 +12,7 @@ namespace block {
 // pod, and obeys whichever primary has shown it the highest epoch. Any thread may call it.
 //
 // Its file may be an old one, or empty, and it cannot tell. So from its start until a primary has
-// given it a version, it says that it has `restarted`.
+// given it a version, it says that it has `restarted`. So it does while it is being refilled.
 //
 // If the disk fails it ends the program, which the pod and the other daemons know how to handle.
 class Copy {
@@ -34,7 +34,7 @@ class Copy {
   const std::string path_;
   const int file_;
 
-  std::mutex mutex_;
+  std::timed_mutex mutex_;
   Version version_;
   bool restarted_ = true;
   uint64_t highest_epoch_ = 0;

@@ -7,6 +7,7 @@
 #include <tenure/primaries.h>
 
 #include <algorithm>
+#include <atomic>
 #include <filesystem>
 #include <map>
 #include <semaphore>
@@ -27,6 +28,13 @@ using tenure::client::Primaries;
 
 constexpr auto kTendPause = 100ms;
 constexpr int kMostConnections = 1000;  // Each has a thread.
+constexpr auto kLongestHandshake = 2s;
+
+// With no destructors, since other threads may be at work.
+[[noreturn]] void exit_with(const std::string& why) {
+  fmt::print(stderr, "block-daemon: {}\n", why);
+  std::_Exit(2);
+}
 
 int bind_to(const sockaddr_in& address) {
   const int listener = socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0);
@@ -62,48 +70,63 @@ class Daemon {
       : config_(config),
         server_(server),
         listener_(bind_to(config.daemons.at(server))),
-        pod_(open_own_process(config.pod, server)),
-        table_(follow_own_shards(*pod_, server)) {
+        pod_(open_own_process(config.pod, server)) {
     for (const Volume& volume : config.volumes) {
       if (std::ranges::count(volume.homes, server) == 0) continue;
       copies_.try_emplace(volume.id, volume, folder / fmt::format("volume-{}", volume.id));
-      primaries_.try_emplace(volume.id, config, volume, server, *pod_, *table_);
     }
   }
 
   [[noreturn]] void run() {
     if (listen(listener_, kMostConnections) < 0) throw std::runtime_error("cannot listen");
+    // The copies need no pod, and other primaries may be waiting for them.
+    std::thread(&Daemon::accept_connections, this).detach();
+    table_ = follow_own_shards(*pod_, server_);
+    for (const auto& [id, copy] : copies_) {
+      primaries_.try_emplace(id, config_, config_.volumes[id], server_, *pod_, *table_);
+    }
+    has_primaries_ = true;
     // Only now that it can serve does it ask to be a primary.
     const auto alive =
         KeepAlive::start(config_.pod, {.server = server_, .ttl = config_.keepalive_ttl});
-    if (!alive) throw std::runtime_error(alive.error());
-    std::thread(&Daemon::exit_when_table_ends, this).detach();
+    if (!alive) exit_with(alive.error());
     for (auto& entry : primaries_) {
       std::thread([&primary = entry.second] {
         for (;; std::this_thread::sleep_for(kTendPause)) primary.tend();
       }).detach();
     }
+    exit_when_table_ends();
+  }
+
+ private:
+  [[noreturn]] void accept_connections() {
     for (uint64_t id = 1;; ++id) {
       room_.acquire();
       const int socket = accept4(listener_, nullptr, nullptr, SOCK_CLOEXEC);
       if (socket < 0) std::this_thread::sleep_for(kTendPause);
       std::thread([this, socket, id] {
-        Connection connection(socket);
-        while (const auto request = connection.receive()) connection.send(serve(*request, id));
+        converse(Connection::accepted(socket, config_.key_of(server_)), id);
         room_.release();
       }).detach();
     }
   }
 
- private:
+  void converse(Connection connection, uint64_t id) {
+    const auto deadline = std::chrono::steady_clock::now() + kLongestHandshake;
+    auto request = connection.receive(
+        [&] { return connection.trusted() || std::chrono::steady_clock::now() > deadline; });
+    if (!connection.trusted()) return;
+    if (!request) request = connection.receive();
+    for (; request; request = connection.receive()) connection.send(serve(*request, id));
+  }
+
   // Otherwise it would go on saying that it is alive, and be given volumes that it never hears of.
-  void exit_when_table_ends() const {
+  [[noreturn]] void exit_when_table_ends() const {
     grpc::Status why;
     do {
       why = table_->wait_for(UINT64_MAX, 1h).error();
     } while (why.error_code() == grpc::DEADLINE_EXCEEDED);
-    fmt::print(stderr, "block-daemon: its table has ended: {}\n", why.error_message());
-    std::_Exit(2);
+    exit_with("its table has ended: " + why.error_message());
   }
 
   Message serve(const Message& request, uint64_t connection) {
@@ -115,6 +138,7 @@ class Daemon {
       return {{.kind = Kind::kRefused}};
     }
     if (asked.kind == Kind::kClientRead || asked.kind == Kind::kClientWrite) {
+      if (!has_primaries_) return {{.kind = Kind::kRefused}};
       return primaries_.at(asked.volume).serve(request);
     }
     return copies_.at(asked.volume).serve(request, connection);
@@ -124,9 +148,10 @@ class Daemon {
   const uint32_t server_;
   const int listener_;  // First, so that a second start does not end the table of one that runs.
   const std::unique_ptr<Client> pod_;
-  const std::unique_ptr<Primaries> table_;
+  std::unique_ptr<Primaries> table_;
   std::map<uint32_t, Copy> copies_;
   std::map<uint32_t, Primary> primaries_;
+  std::atomic<bool> has_primaries_ = false;
   std::counting_semaphore<> room_{kMostConnections};
 };
 
@@ -143,6 +168,5 @@ int main(int argc, char** argv) try {
   std::filesystem::create_directories(argv[3]);
   block::Daemon(config, server, argv[3]).run();
 } catch (const std::exception& error) {
-  fmt::print(stderr, "block-daemon: {}\n", error.what());
-  return 2;
+  block::exit_with(error.what());
 }

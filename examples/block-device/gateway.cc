@@ -7,6 +7,7 @@
 #include <tenure/primaries.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cerrno>
 #include <cstring>
 #include <map>
@@ -36,42 +37,81 @@ class Export {
 
   uint64_t bytes() const { return volume_.bytes; }
 
-  // Waits for as long as the volume has no primary. Empty: nbdkit has been told what is wrong.
-  std::optional<Message> call(Message request) {
+  // A client has attached, which may have written through another gateway.
+  void attach() { is_writer_ = false; }
+
+  // These two wait for as long as the volume has no primary. Empty or false: nbdkit has been told
+  // what is wrong.
+  std::optional<Message> read(uint64_t offset, uint32_t length) {
     const std::lock_guard lock(mutex_);
-    request.header.volume = volume_.id;
+    return call({{.kind = Kind::kClientRead, .offset = offset, .length = length}}).reply;
+  }
+
+  bool write(uint64_t offset, const std::string& data) {
+    const std::lock_guard lock(mutex_);
+    // With an old count, others' writes from long ago would seem to have come since the first try.
+    if (!is_writer_ && !call({{.kind = Kind::kClientRead}}).reply) return false;
+    const uint32_t length = data.size();
     while (true) {
-      request.header.version = version_;
-      auto reply = try_primary(request);
-      if (!reply || reply->header.kind == Kind::kRefused) {
-        // It fails if the client has left, or if nbdkit is stopping.
-        if (nbdkit_nanosleep(0, kRetryPause.count()) < 0) return std::nullopt;
-        continue;
+      const uint64_t follows = version_.writes;
+      const auto [reply, was_repeated] =
+          call({{.kind = Kind::kClientWrite, .offset = offset, .length = length}, data});
+      if (!reply) return false;
+      if (reply->header.kind == Kind::kDone || reply->data == data) return is_writer_ = true;
+      // A try that was not answered may have been done, and then written over. To do it again would
+      // undo that. If there has been only one write, it was another, since the bytes differ.
+      if (was_repeated && version_.writes > follows + 1) {
+        fail("was written through another gateway while a write's outcome was unknown");
+        return false;
       }
-      if (reply->header.version.writes < version_.writes) {
-        nbdkit_error("volume %u has gone back in time: every copy in sync has old files",
-                     volume_.id);
-        nbdkit_set_error(EIO);
-        return std::nullopt;
-      }
-      version_ = reply->header.version;
-      if (reply->header.kind == Kind::kDone) return reply;
     }
   }
 
  private:
+  struct Outcome {
+    std::optional<Message> reply;
+    bool was_repeated = false;
+  };
+
+  Outcome call(Message request) {
+    request.header.volume = volume_.id;
+    request.header.version = version_;
+    for (bool is_repeat = false;; is_repeat = true) {
+      // It fails if the client has left, or if nbdkit is stopping. So a write names only a count
+      // from its client's lifetime, and cannot follow those of the client's successor.
+      if (nbdkit_nanosleep(0, is_repeat ? kRetryPause.count() : 0) < 0) return {};
+      auto reply = try_primary(request);
+      if (!reply || reply->header.kind == Kind::kRefused) continue;
+      if (reply->header.version.writes < version_.writes) {
+        fail("has gone back in time: every copy in sync has old files");
+        return {};
+      }
+      if (reply->header.version.writes > version_.writes) is_writer_ = false;
+      version_ = reply->header.version;
+      return {std::move(reply), is_repeat};
+    }
+  }
+
+  void fail(const char* why) const {
+    nbdkit_error("volume %u %s", volume_.id, why);
+    nbdkit_set_error(EIO);
+  }
+
   std::optional<Message> try_primary(const Message& request) {
-    const int32_t server = primary();
-    if (server < 0 || server >= std::ssize(config_.daemons)) return std::nullopt;
+    // While the pod names nobody, the last primary may still be obeyed. It is one of the homes.
+    const int32_t named = primary();
+    const int32_t server = named >= 0 ? named : volume_.homes[guess_ % volume_.homes.size()];
+    if (server >= std::ssize(config_.daemons)) return std::nullopt;
     if (std::exchange(server_, server) != server || connection_.broken()) {
-      connection_ = Connection::dial(config_.daemons[server]);
+      connection_ = Connection::dial(config_.daemons[server], config_.key_of(server));
     }
     connection_.send(request);
     const auto deadline = std::chrono::steady_clock::now() + kLongestSilence;
     auto reply = connection_.receive(
-        [&] { return primary() != server || std::chrono::steady_clock::now() > deadline; });
+        [&] { return primary() != named || std::chrono::steady_clock::now() > deadline; });
     // Or a late reply would be taken for that of the next request.
     if (!reply) connection_ = {};
+    if (!reply || reply->header.kind == Kind::kRefused) ++guess_;
     return reply;
   }
 
@@ -86,7 +126,9 @@ class Export {
   std::mutex mutex_;
   int32_t server_ = -1;
   Connection connection_;
-  Version version_;  // The newest that a primary has told of.
+  size_t guess_ = 0;
+  Version version_;                      // The newest that a primary has told of.
+  std::atomic<bool> is_writer_ = false;  // The last write was this gateway's, as far as it knows.
 };
 
 struct Gateway {
@@ -128,16 +170,18 @@ int after_fork() {
 void* open_export(int /*readonly*/) {
   const char* name = nbdkit_export_name();
   const auto found = gateway->exports.find(name ? name : "");
-  if (found != gateway->exports.end()) return &found->second;
-  complain("an export's name must be the number of a volume");
-  return nullptr;
+  if (found == gateway->exports.end()) {
+    complain("an export's name must be the number of a volume");
+    return nullptr;
+  }
+  found->second.attach();
+  return &found->second;
 }
 
 int read_bytes(void* handle, void* buffer, uint32_t count, uint64_t offset, uint32_t /*flags*/) {
   for (uint64_t done = 0; done < count; done += kMostBytes) {
     const uint32_t length = std::min<uint64_t>(kMostBytes, count - done);
-    const auto reply = static_cast<Export*>(handle)->call(
-        {{.kind = Kind::kClientRead, .offset = offset + done, .length = length}});
+    const auto reply = static_cast<Export*>(handle)->read(offset + done, length);
     if (!reply) return -1;
     reply->data.copy(static_cast<char*>(buffer) + done, length);
   }
@@ -148,9 +192,8 @@ int write_bytes(void* handle, const void* buffer, uint32_t count, uint64_t offse
                 uint32_t /*flags*/) {
   const std::string_view bytes(static_cast<const char*>(buffer), count);
   for (uint64_t done = 0; done < count; done += kMostBytes) {
-    const Header header{.kind = Kind::kClientWrite, .offset = offset + done};
     const std::string data(bytes.substr(done, kMostBytes));
-    if (!static_cast<Export*>(handle)->call({header, data})) return -1;
+    if (!static_cast<Export*>(handle)->write(offset + done, data)) return -1;
   }
   return 0;
 }

@@ -12,9 +12,12 @@ namespace {
 
 using namespace std::chrono_literals;
 namespace v1 = tenure::v1;
+using Clock = std::chrono::steady_clock;
 
-// For the pod, or for the first copy to answer. After that it takes over again.
-constexpr auto kLongestWait = 2s;
+// The bounds of `longest_wait_`. After that wait it takes over again. Clients sit through a
+// refill's patience, so that never grows beyond the first.
+constexpr Clock::duration kFirstLongestWait = 2s;
+constexpr Clock::duration kLastLongestWait = 64s;
 // Between two tries to take over in one tenure.
 constexpr auto kRetryPause = 10ms;
 // Between two pieces of a refill, so that gateways get their turn.
@@ -37,7 +40,8 @@ Message Primary::serve(const Message& request) {
 
   // A try that its gateway gave up may turn up after later writes. It then has an old version.
   if (asked.kind == Kind::kClientWrite && asked.version.writes == version_.writes) {
-    const bool done = write(asked.offset, request.data, {token_, version_.writes + 1});
+    ++version_.writes;
+    const bool done = write(asked.offset, request.data);
     return {{.kind = done ? Kind::kDone : Kind::kRefused, .version = version_}};
   }
   auto data = read(asked.offset, asked.length);
@@ -49,7 +53,11 @@ Message Primary::serve(const Message& request) {
 bool Primary::in_charge() {
   const auto owner = table_.last_known(volume_.id).value_or(tenure::client::Owner{});
   const bool is_new = std::exchange(tenure_, owner.token) != owner.token;
-  if (is_new) copies_.clear();
+  if (is_new) {
+    copies_.clear();
+    longest_wait_ = kFirstLongestWait;
+    refill_patience_ = config_.copy_timeout;
+  }
   if (!copies_.empty()) return true;
   if (tenure_ == 0 || (!is_new && Clock::now() < retry_at_)) return false;
   // Not the table's token. A table may miss that the pod has given the same server a new tenure,
@@ -63,7 +71,9 @@ bool Primary::take_over(Clock::duration patience) {
   v1::GetCandidatesRequest request;
   request.add_shards(volume_.id);
   request.set_partial(true);
-  const auto answer = pod_.candidates(request, kLongestWait);
+  const auto began = Clock::now();
+  const auto answer = pod_.candidates(request, longest_wait_);
+  allow_for(Clock::now() - began);
   if (!answer || answer->candidates(0).unavailable()) {
     return give_up("the pod does not say which copies are in sync");
   }
@@ -93,6 +103,20 @@ bool Primary::take_over(Clock::duration patience) {
   if (!is_sure && in_sync().size() < members.size()) {
     return give_up("every copy in sync has restarted or is away: waiting for those that are away");
   }
+  // A file from before the set last changed may lack writes that a dropped copy has.
+  if (!is_sure && newest.set < listed.version() && copies_.size() < volume_.homes.size()) {
+    return give_up("the copies in sync may have old or empty files: waiting for all the homes");
+  }
+  // A member lacks at most the one write that was in flight, unless its disk has gone back.
+  const auto is_recent_member = [&](const Peer& copy) {
+    return copy.in_sync && copy.reply.header.version.writes + 1 >= rank(*best).second.writes;
+  };
+  if (std::ranges::none_of(copies_, is_recent_member)) {
+    return give_up(fmt::format(
+        "the copies in sync have old or empty files. Put theirs back, or give up any writes that "
+        "they alone had with `tenure shards {}={} --force`",
+        volume_.id, best->server));
+  }
 
   // A copy that differs by a write that was never acknowledged leaves, and tend() brings it back.
   // So does one that restarted, perhaps in the middle of a write: its version proves no equality.
@@ -103,9 +127,8 @@ bool Primary::take_over(Clock::duration patience) {
   std::erase_if(copies_, [](const Peer& copy) { return !copy.in_sync; });
   // Even if the set is the same. It proves that no later primary had been named when the copies
   // were fenced, which one that restarted would have forgotten.
-  if (!publish()) return false;
-  // From here on they outrank any copy that was left out, whatever more it holds.
-  return write(0, "", {token_, newest.writes});
+  version_ = newest;
+  return publish();
 }
 
 // The pod has been recovered or restored, and may have forgotten which copies were dropped or
@@ -121,21 +144,27 @@ bool Primary::take_over_in_doubt() {
   std::erase_if(copies_, [&](const Peer& copy) { return rank(copy) != best; });
   for (Peer& copy : copies_) copy.in_sync = true;
   const auto [newest, ran_all_along] = best;
-  if (!ran_all_along && !are_copies_equal()) {
-    return give_up("copies of one version differ: remove the file of any that had been dropped");
-  }
-  return publish() && write(0, "", {token_, newest.writes});
+  version_ = newest;
+  return (ran_all_along || compare_copies()) && publish();
 }
 
-bool Primary::are_copies_equal() {
+// Returns whether they are equal. Nothing is served meanwhile, so there is no call for haste.
+bool Primary::compare_copies() {
   const size_t count = copies_.size();
   const auto agrees = [&](const Peer& copy) { return copy.reply.data == copies_[0].reply.data; };
   for (uint64_t offset = 0; offset < volume_.bytes; offset += kMostBytes) {
     const uint32_t length = std::min<uint64_t>(kMostBytes, volume_.bytes - offset);
     Message digest{{.kind = Kind::kDigest, .offset = offset, .length = length}};
+    const auto began = Clock::now();
     exchange(
-        token_, copies_, [&](const Peer&) { return digest; }, config_.copy_timeout);
-    if (copies_.size() < count || !std::ranges::all_of(copies_, agrees)) return false;
+        token_, copies_, [&](const Peer&) { return digest; }, longest_wait_);
+    allow_for(Clock::now() - began);
+    if (copies_.size() < count) return give_up("a copy went away while they were compared");
+    if (!std::ranges::all_of(copies_, agrees)) {
+      return give_up(
+          "copies of one version differ: remove the file of any that had been dropped, or else of "
+          "all but one");
+    }
   }
   return true;
 }
@@ -150,17 +179,17 @@ std::optional<std::string> Primary::read(uint64_t offset, uint32_t length) {
           {.kind = Kind::kRead, .offset = offset, .length = copy.server == source ? length : 0}};
     };
     if (!ask(request_for)) return std::nullopt;
-    const auto copy = std::ranges::find(copies_, source, &Peer::server);
-    if (copy != copies_.end()) return std::move(copy->reply.data);
+    if (in_sync() != servers) continue;
+    return std::move(std::ranges::find(copies_, source, &Peer::server)->reply.data);
   }
 }
 
-// A copy that is being refilled gets the bytes, but no version until it has all the others.
-bool Primary::write(uint64_t offset, const std::string& data, Version version) {
-  version_ = version;
+// A copy that is being refilled gets the bytes, but keeps its old version until it has all the
+// others. That stays true of it, and it may yet be the best that is left.
+bool Primary::write(uint64_t offset, const std::string& data) {
   return ask([&](const Peer& copy) -> Message {
-    return {{.kind = Kind::kWrite, .offset = offset, .version = copy.in_sync ? version : Version{}},
-            data};
+    const Version version = copy.in_sync ? version_ : Version{};
+    return {{.kind = Kind::kWrite, .offset = offset, .version = version}, data};
   });
 }
 
@@ -181,8 +210,6 @@ void Primary::tend() {
   // As in take_over(), the pod confirms between the fence and the first change.
   if (returned.empty() || !goes_on() || !publish()) return;
   std::ranges::move(returned, std::back_inserter(copies_));
-  // They give up their versions first, or a crash could leave half a volume that passes for whole.
-  if (!write(0, "", version_)) return;
 
   for (uint64_t offset = 0; offset < volume_.bytes; offset += kMostBytes) {
     lock.unlock();
@@ -193,14 +220,15 @@ void Primary::tend() {
   }
   // Only now may the pod name them.
   for (Peer& copy : copies_) copy.in_sync = true;
-  if (write(0, "", version_)) publish();
+  if (write(0, "")) publish();
 }
 
 bool Primary::refill(uint64_t offset, uint32_t length) {
   Message digest{{.kind = Kind::kDigest, .offset = offset, .length = length}};
+  const std::vector<uint32_t> before = in_sync();
   if (!ask([&](const Peer&) { return digest; })) return false;
   const auto agrees = [&](const Peer& copy) { return copy.reply.data == copies_[0].reply.data; };
-  if (std::ranges::all_of(copies_, agrees)) return true;
+  if (in_sync() == before && std::ranges::all_of(copies_, agrees)) return true;
 
   const auto data = read(offset, length);
   return data && ask([&](const Peer& copy) -> Message {
@@ -209,10 +237,18 @@ bool Primary::refill(uint64_t offset, uint32_t length) {
          });
 }
 
-// Returns whether every candidate has obeyed. Those that did not are candidates no longer.
+// Returns whether every candidate has obeyed. Those that did not are candidates no longer, and
+// the others' replies are then those of publish().
 bool Primary::ask(const RequestFor& request_for) {
   const std::vector<uint32_t> before = in_sync();
-  exchange(token_, copies_, request_for, config_.copy_timeout);
+  const Clock::duration patience = refilling() ? refill_patience_ : config_.copy_timeout;
+  const size_t refills = copies_.size() - before.size();
+  const auto began = Clock::now();
+  exchange(token_, copies_, request_for, patience);
+  allow_for(Clock::now() - began);
+  if (copies_.size() - in_sync().size() < refills && Clock::now() >= began + patience) {
+    refill_patience_ = std::max(patience, std::min(2 * patience, kFirstLongestWait));
+  }
   if (in_sync().empty()) return give_up("no copy obeys");
   return in_sync() == before || publish();
 }
@@ -228,17 +264,27 @@ bool Primary::publish() {
   entry.set_version(candidates_version_);
   entry.set_lost_through(lost_through_);
   entry.mutable_servers()->Assign(servers.begin(), servers.end());
-  const auto answer = pod_.set_candidates(request, kLongestWait);
+  const auto began = Clock::now();
+  const auto answer = pod_.set_candidates(request, longest_wait_);
+  allow_for(Clock::now() - began);
   if (!answer || answer->verdicts(0) != v1::SetCandidatesResponse::DECIDED) {
     return give_up("the pod did not confirm which copies are in sync");
   }
   candidates_version_ = answer->versions(0);
-  trouble_ = nullptr;
+  trouble_.clear();
   spdlog::info("volume {}, epoch {}: in sync on {}", volume_.id, token_, servers);
-  return true;
+  // From here on they outrank any copy that was left out, whatever more it holds, and any older
+  // file of their own.
+  version_.epoch = token_;
+  version_.set = candidates_version_;
+  return write(0, "");
 }
 
-bool Primary::give_up(const char* why) {
+void Primary::allow_for(Clock::duration took) {
+  longest_wait_ = std::clamp(2 * took, longest_wait_, kLastLongestWait);
+}
+
+bool Primary::give_up(const std::string& why) {
   if (std::exchange(trouble_, why) != why) {
     spdlog::warn("volume {}, epoch {}: {}", volume_.id, token_, why);
   }
@@ -253,7 +299,8 @@ std::vector<Primary::Peer> Primary::fence(uint64_t token, const std::vector<uint
                                           Clock::duration patience) const {
   std::vector<Peer> peers;
   for (const uint32_t server : servers) {
-    peers.push_back({server, Connection::dial(config_.daemons[server]), contains(in_sync, server)});
+    peers.push_back({server, Connection::dial(config_.daemons[server], config_.key_of(server)),
+                     contains(in_sync, server)});
   }
   Message request{{.kind = Kind::kFence, .version = {.epoch = token}}};
   exchange(
@@ -274,7 +321,7 @@ void Primary::exchange(uint64_t token, std::vector<Peer>& peers, const RequestFo
     waiting.push_back(&peer);
   }
   const bool any_in_sync = std::ranges::any_of(peers, &Peer::in_sync);
-  auto deadline = Clock::now() + (any_in_sync ? kLongestWait : patience);
+  auto deadline = Clock::now() + (any_in_sync ? longest_wait_ : patience);
   while (true) {
     const bool last_look = Clock::now() >= deadline || is_over(token);
     std::vector<Connection*> connections;

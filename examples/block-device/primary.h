@@ -6,6 +6,7 @@
 #include <chrono>
 #include <functional>
 #include <mutex>
+#include <string>
 #include <vector>
 
 #include "config.h"
@@ -45,13 +46,14 @@ class Primary {
   bool in_charge();
   bool take_over(Clock::duration patience);
   bool take_over_in_doubt();
-  bool are_copies_equal();
+  bool compare_copies();
   std::optional<std::string> read(uint64_t offset, uint32_t length);
-  bool write(uint64_t offset, const std::string& data, Version version);
+  bool write(uint64_t offset, const std::string& data);
   bool refill(uint64_t offset, uint32_t length);
   bool ask(const RequestFor& request_for);
   bool publish();
-  bool give_up(const char* why);
+  bool give_up(const std::string& why);
+  void allow_for(Clock::duration took);
 
   std::vector<Peer> fence(uint64_t token, const std::vector<uint32_t>& servers,
                           const std::vector<uint32_t>& in_sync, Clock::duration patience) const;
@@ -76,8 +78,11 @@ class Primary {
   uint64_t candidates_version_ = 0;
   uint64_t lost_through_ = 0;  // The pod's last loss, which take_over() has allowed for.
   Clock::time_point retry_at_;
-  bool asked_lately_ = false;      // Since tend() last ran.
-  const char* trouble_ = nullptr;  // The last that was logged.
+  // Each grows when it runs short, so that what is merely slow gets through in the end.
+  Clock::duration longest_wait_{};     // For the pod, or for the first copy to answer.
+  Clock::duration refill_patience_{};  // For the other copies, while any is being refilled.
+  bool asked_lately_ = false;          // Since tend() last ran.
+  std::string trouble_;                // The last that was logged.
 };
 
 }  // namespace block

@@ -65,12 +65,13 @@ class Testbed:
         command = [program, self._write_config(name, **changes), str(server), self.folder / name]
         self.daemons.append(self._start(name, command))
 
-    def start_gateway(self):
+    def start_gateway(self, **changes):
         """Returns the NBD address of each volume."""
         name = f"gateway-{len(self.gateways)}"
         path = self.folder / f"{name}.socket"
         plugin = self.build / "examples/block-device/block-gateway.so"
-        command = ["nbdkit", "--exit-with-parent", "--unix", path, plugin, self._write_config(name)]
+        config = self._write_config(name, **changes)
+        command = ["nbdkit", "--exit-with-parent", "--unix", path, plugin, config]
         self.gateways.append(self._start(name, command))
 
         def listens():

@@ -1,11 +1,15 @@
 #include "wire.h"
 
 #include <netinet/tcp.h>
+#include <openssl/crypto.h>
+#include <openssl/hmac.h>
 #include <poll.h>
+#include <sys/random.h>
 #include <sys/socket.h>
 #include <unistd.h>
 
 #include <array>
+#include <cstdlib>
 #include <cstring>
 #include <utility>
 
@@ -18,16 +22,42 @@ struct Frame {
   uint64_t data_bytes = 0;
 };
 
+constexpr size_t kChallengeBytes = 32;
+constexpr size_t kAnswerBytes = 32;
+constexpr int kProbeAfterS = 5;  // So that a peer that has lost power frees its place in a minute.
+
+// It names the end that gives it, so that nobody can hand an end its own answer back.
+std::string answer(const std::string& key, bool is_dialer, const std::string& own_challenge,
+                   const std::string& other_challenge) {
+  const std::string text = (is_dialer ? "dialer" : "daemon") + own_challenge + other_challenge;
+  std::string hash(kAnswerBytes, '\0');
+  if (!HMAC(EVP_sha256(), key.data(), key.size(), reinterpret_cast<const uint8_t*>(text.data()),
+            text.size(), reinterpret_cast<uint8_t*>(hash.data()), nullptr)) {
+    std::abort();
+  }
+  return hash;
+}
+
 }  // namespace
 
-Connection::Connection(int socket) : socket_(socket) {
+Connection::Connection(int socket, std::string key, bool is_dialer)
+    : socket_(socket), key_(std::move(key)), is_dialer_(is_dialer), challenge_(kChallengeBytes, 0) {
   const int on = 1;
   setsockopt(socket_, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
   setsockopt(socket_, SOL_SOCKET, SO_KEEPALIVE, &on, sizeof on);
+  setsockopt(socket_, IPPROTO_TCP, TCP_KEEPIDLE, &kProbeAfterS, sizeof kProbeAfterS);
+  setsockopt(socket_, IPPROTO_TCP, TCP_KEEPINTVL, &kProbeAfterS, sizeof kProbeAfterS);
+  if (getrandom(challenge_.data(), kChallengeBytes, 0) != kChallengeBytes) close();
+  unsent_ = challenge_;
 }
 
-Connection Connection::dial(const sockaddr_in& address) {
-  Connection connection(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+Connection Connection::accepted(int socket, std::string key) {
+  return {socket, std::move(key), /*is_dialer=*/false};
+}
+
+Connection Connection::dial(const sockaddr_in& address, std::string key) {
+  Connection connection(socket(AF_INET, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0),
+                        std::move(key), /*is_dialer=*/true);
   const auto* peer = reinterpret_cast<const sockaddr*>(&address);
   if (connect(connection.socket_, peer, sizeof address) < 0 && errno != EINPROGRESS) {
     connection.close();
@@ -37,8 +67,13 @@ Connection Connection::dial(const sockaddr_in& address) {
 
 Connection& Connection::operator=(Connection&& other) noexcept {
   std::swap(socket_, other.socket_);
-  unsent_.swap(other.unsent_);
-  received_.swap(other.received_);
+  key_ = std::move(other.key_);
+  is_dialer_ = other.is_dialer_;
+  stage_ = other.stage_;
+  challenge_ = std::move(other.challenge_);
+  held_ = std::move(other.held_);
+  unsent_ = std::move(other.unsent_);
+  received_ = std::move(other.received_);
   return *this;
 }
 
@@ -48,7 +83,8 @@ void Connection::close() {
 
 void Connection::send(const Message& message) {
   const Frame frame{message.header, message.data.size()};
-  unsent_.append(reinterpret_cast<const char*>(&frame), sizeof frame).append(message.data);
+  std::string& queue = trusted() ? unsent_ : held_;
+  queue.append(reinterpret_cast<const char*>(&frame), sizeof frame).append(message.data);
   flush();
 }
 
@@ -60,24 +96,42 @@ void Connection::flush() {
 }
 
 std::optional<Message> Connection::try_receive() {
-  flush();
-  while (!broken()) {
-    Frame frame;
-    if (received_.size() >= sizeof frame) std::memcpy(&frame, received_.data(), sizeof frame);
-    if (frame.data_bytes > kMostBytes) break;
-    if (received_.size() >= sizeof frame + frame.data_bytes) {
-      Message message{frame.header, received_.substr(sizeof frame, frame.data_bytes)};
-      received_.erase(0, sizeof frame + frame.data_bytes);
-      return message;
-    }
+  while (true) {
+    shake_hands();
+    flush();
+    if (broken() || !unsent_.empty()) return std::nullopt;
+    if (auto message = take_message()) return message;
     std::array<char, kMostBytes / 4> bytes;
     const ssize_t got = recv(socket_, bytes.data(), bytes.size(), MSG_DONTWAIT);
     if (got < 0 && errno == EAGAIN) return std::nullopt;
-    if (got <= 0) break;
-    received_.append(bytes.data(), got);
+    if (got <= 0) close();
+    if (got > 0) received_.append(bytes.data(), got);
   }
-  close();
-  return std::nullopt;
+}
+
+void Connection::shake_hands() {
+  if (trusted() || received_.size() < kChallengeBytes) return;
+  const std::string theirs = received_.substr(0, kChallengeBytes);
+  if (std::exchange(stage_, Stage::kAnswered) == Stage::kChallenged) {
+    unsent_ += answer(key_, is_dialer_, challenge_, theirs);
+  }
+  if (received_.size() < kChallengeBytes + kAnswerBytes) return;
+  const std::string right = answer(key_, !is_dialer_, theirs, challenge_);
+  if (CRYPTO_memcmp(right.data(), &received_[kChallengeBytes], kAnswerBytes) != 0) return close();
+  received_.erase(0, kChallengeBytes + kAnswerBytes);
+  unsent_ += std::exchange(held_, {});
+  stage_ = Stage::kTrusted;
+}
+
+std::optional<Message> Connection::take_message() {
+  Frame frame;
+  if (!trusted() || received_.size() < sizeof frame) return std::nullopt;
+  std::memcpy(&frame, received_.data(), sizeof frame);
+  if (frame.data_bytes > kMostBytes) close();
+  if (broken() || received_.size() < sizeof frame + frame.data_bytes) return std::nullopt;
+  Message message{frame.header, received_.substr(sizeof frame, frame.data_bytes)};
+  received_.erase(0, sizeof frame + frame.data_bytes);
+  return message;
 }
 
 std::optional<Message> Connection::receive(const std::function<bool()>& give_up) {
@@ -91,7 +145,7 @@ std::optional<Message> Connection::receive(const std::function<bool()>& give_up)
 void Connection::wait(const std::vector<Connection*>& connections, int timeout_ms) {
   std::vector<pollfd> sockets;
   for (const Connection* connection : connections) {
-    const short events = connection->unsent_.empty() ? POLLIN : POLLIN | POLLOUT;
+    const short events = connection->unsent_.empty() ? POLLIN : POLLOUT;
     sockets.push_back({.fd = connection->socket_, .events = events});
   }
   poll(sockets.data(), sockets.size(), timeout_ms);

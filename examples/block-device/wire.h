@@ -1,5 +1,5 @@
 // What gateways and storage daemons say to each other: requests and replies over TCP, one at a
-// time.
+// time, between two ends that have shown each other that they hold the key.
 #pragma once
 
 #include <netinet/in.h>
@@ -9,6 +9,7 @@
 #include <functional>
 #include <optional>
 #include <string>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -16,11 +17,16 @@ namespace block {
 
 inline constexpr uint32_t kMostBytes = 256 << 10;  // In one read or write.
 
-// How far a copy has come. Every copy begins at {0, 0}, and is there while it is being refilled.
+// How far a copy has come. Every copy begins at zero. It lies in the copy's file as it does here.
 struct Version {
   uint64_t epoch = 0;   // The token of the last primary that changed it or took it over.
   uint64_t writes = 0;  // How many the volume has had, under all its primaries.
-  friend auto operator<=>(Version, Version) = default;
+  uint64_t set = 0;     // The pod's version of the last set of candidates that it was in.
+
+  friend bool operator==(Version, Version) = default;
+  friend auto operator<=>(Version a, Version b) {
+    return std::tie(a.epoch, a.set, a.writes) <=> std::tie(b.epoch, b.set, b.writes);
+  }
 };
 
 enum class Kind : uint32_t {
@@ -31,11 +37,13 @@ enum class Kind : uint32_t {
   kFence,   // Obey only this connection, whose primary has `version.epoch`. Gives the version.
   kRead,    // Of no bytes, it only shows that the primary has not been fenced out.
   kDigest,  // Gives a hash of the bytes.
-  kWrite,   // Store the bytes, if any, and then the version.
+  kWrite,   // Store the bytes, if any, and then the version, unless that is zero.
   // Replies.
   kDone,
   kRefused,
-  kOtherVersion,  // Nothing was written, since the volume is at this version and not the gateway's.
+  // Nothing was written, since the volume is at this version and not the gateway's. Gives the bytes
+  // that the write would have replaced.
+  kOtherVersion,
 };
 
 // It travels as it lies in memory, so all machines must have one byte order.
@@ -54,18 +62,22 @@ struct Message {
 };
 
 // One TCP connection. After any error it is broken for good, and receives nothing more.
+//
+// Each end begins with a random challenge, and answers the other's with an HMAC under `key`. No
+// message leaves or is taken until the other's answer is right.
 class Connection {
  public:
   Connection() = default;
-  explicit Connection(int socket);
+  static Connection accepted(int socket, std::string key);
   // It does not wait. Whatever is sent meanwhile leaves once the peer has answered.
-  static Connection dial(const sockaddr_in& address);
+  static Connection dial(const sockaddr_in& address, std::string key);
   Connection(Connection&& other) noexcept { *this = std::move(other); }
   Connection& operator=(Connection&& other) noexcept;
   ~Connection() { close(); }
 
   bool broken() const { return socket_ < 0; }
-  // These two never wait.
+  bool trusted() const { return stage_ == Stage::kTrusted; }
+  // These two never wait. Nothing is received while anything is unsent, which bounds the queues.
   void send(const Message& message);
   std::optional<Message> try_receive();
   // Waits until a message comes or the connection breaks. `give_up` is asked every millisecond.
@@ -74,10 +86,20 @@ class Connection {
   static void wait(const std::vector<Connection*>& connections, int timeout_ms);
 
  private:
+  enum class Stage { kChallenged, kAnswered, kTrusted };
+
+  Connection(int socket, std::string key, bool is_dialer);
+  void shake_hands();
+  std::optional<Message> take_message();
   void flush();
   void close();
 
   int socket_ = -1;
+  std::string key_;
+  bool is_dialer_ = false;
+  Stage stage_ = Stage::kChallenged;
+  std::string challenge_;  // This end's.
+  std::string held_;       // Messages that wait for the handshake.
   std::string unsent_;
   std::string received_;
 };

@@ -31,6 +31,8 @@ daemon_without(in-sync primary.cc "in_sync() == before || publish()" "true")
 daemon_without(distrust primary.cc " && !copy.reply.header.restarted" "")
 daemon_without(doubt primary.cc "listed.lost_through() != 0" "false")
 
+add_library(block-bad-disk MODULE bad_disk.cc)
+
 tenure_pytests(block)
 # They need more than the programs, so they wait until all is built.
 get_property(tests DIRECTORY PROPERTY TESTS)

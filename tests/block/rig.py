@@ -1,7 +1,9 @@
 """The example's testbed, with links that can be cut and a witness that knows what was acknowledged."""
 
 import contextlib
+import hmac
 import itertools
+import json
 import os
 import socket
 import struct
@@ -25,7 +27,7 @@ VOLUME_BYTES = 1 << 20
 DATA_START = 4096  # In a copy's file.
 TIMEOUT_MS = 300  # The pod's, a daemon's and a copy's.
 # As in wire.h.
-FRAME = struct.Struct("IIQIIQQQ")
+FRAME = struct.Struct("IIQIIQQQQ")
 CLIENT_READ, CLIENT_WRITE, DONE, REFUSED, OTHER_VERSION = 0, 1, 6, 7, 8
 
 
@@ -129,9 +131,9 @@ class Register:
 
 
 class Rig(Testbed):
-    def __init__(self, pod, folder, homes):
+    def __init__(self, pod, folder, homes, volume_bytes=VOLUME_BYTES):
         timeouts = {"keepalive_ttl_ms": TIMEOUT_MS, "copy_timeout_ms": TIMEOUT_MS}
-        super().__init__(folder, BUILD, pod.dir, homes, VOLUME_BYTES, **timeouts)
+        super().__init__(folder, BUILD, pod.dir, homes, volume_bytes, **timeouts)
         self.pod = pod
         self.links = {
             (a, b): Link(self.hosts[b]) for a, b in itertools.permutations(pod.servers, 2)
@@ -145,6 +147,14 @@ class Rig(Testbed):
         self.uris, self.other_uris = self.start_gateway(), self.start_gateway()
         for uri in self.other_uris:
             Disk(uri).read()
+
+    def restart_on_a_bad_disk(self, server):
+        """bad_disk.cc has the faults that `self.file(server, volume).with_suffix(...)` then deal."""
+        daemon = self.daemons[server]
+        daemon.release()
+        preload = f"LD_PRELOAD={BUILD}/tests/block/libblock-bad-disk.so"
+        daemon.command = ["env", preload, "ASAN_OPTIONS=verify_asan_link_order=0", *daemon.command]
+        daemon.start()
 
     def stop(self):
         super().stop()
@@ -205,16 +215,32 @@ class Rig(Testbed):
     def contents(self, server, volume):
         return self.file(server, volume).read_bytes()[DATA_START:]
 
-    def ask(self, server, volume, write=None, writes=0):
+    def log(self):
+        """Of all daemons."""
+        return "".join(log.read_text() for log in self.folder.glob("daemon-*.log"))
+
+    def dial(self, server, secret=None):
+        """A connection to its daemon, on which the handshake has been made."""
+        secret = secret or json.loads((self.pod.dir / "pod.json").read_text())["write_token"]
+        connection = socket.create_connection((self.hosts[server], PORT), PATIENCE_S)
+        own = os.urandom(32)
+        connection.sendall(own)
+        with connection.makefile("rb") as stream:
+            theirs = stream.read(64)[:32]
+        key = f"{server}:{secret}".encode()
+        connection.sendall(hmac.digest(key, b"dialer" + own + theirs, "sha256"))
+        return connection
+
+    def ask(self, server, volume, write=None, writes=0, secret=None):
         """As a gateway would, whoever is primary. Returns the reply's kind, `writes` and data."""
         data = b"" if write is None else block_of(write)
         kind, length = (CLIENT_READ, BLOCK) if write is None else (CLIENT_WRITE, 0)
         with contextlib.suppress(ConnectionError, struct.error):
-            with socket.create_connection((self.hosts[server], PORT), PATIENCE_S) as connection:
+            with self.dial(server, secret) as connection:
                 connection.sendall(
-                    FRAME.pack(kind, volume, 0, length, 0, 0, writes, len(data)) + data
+                    FRAME.pack(kind, volume, 0, length, 0, 0, writes, 0, len(data)) + data
                 )
                 reply = connection.makefile("rb")
-                kind, *_, writes, size = FRAME.unpack(reply.read(FRAME.size))
+                kind, *_, writes, _, size = FRAME.unpack(reply.read(FRAME.size))
                 return kind, writes, reply.read(size)
         return REFUSED, 0, b""

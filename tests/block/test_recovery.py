@@ -73,6 +73,16 @@ def test_a_daemon_that_has_no_doubt_serves_that_copy(rig):
         eventually(lambda: check_what_is_answered(rig, register), "it serves the old value")
 
 
+def test_equal_copies_in_doubt_are_served_though_one_disk_is_slow(rig):
+    register = drop_a_copy_and_make_the_pod_forget(rig)
+    rig.file(KEPT[0], VOLUME).write_bytes(rig.file(KEPT[1], VOLUME).read_bytes())
+    rig.file(KEPT[0], VOLUME).with_suffix(".slow").write_text(str(2 * TIMEOUT_MS))
+    rig.restart_on_a_bad_disk(KEPT[0])
+    rig.daemons[KEPT[1]].start()
+    register.check()
+    assert "differ" not in rig.log()
+
+
 def test_copies_in_doubt_that_have_one_version_and_differ_wait_for_an_operator(rig):
     register = drop_a_copy_and_make_the_pod_forget(rig)
     rig.daemons[DROPPED].kill()

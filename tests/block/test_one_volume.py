@@ -1,0 +1,279 @@
+"""Faults of disks, gateways and processes, and strangers, each staged on one quiet volume."""
+
+import contextlib
+import socket
+import struct
+import subprocess
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+import nbd
+import pytest
+from local_pod import PATIENCE_S, eventually
+from rig import CLIENT_READ, CLIENT_WRITE, DATA_START, DONE, FRAME, PORT, REFUSED, TIMEOUT_MS
+from rig import Disk, Link, Register, Rig, block_of, number_in
+
+HOMES = [1, 2, 3]
+VOLUME = 0
+FENCE = 2  # As in wire.h.
+PIECE = 256 << 10
+
+
+@pytest.fixture
+def pace():
+    return {}
+
+
+@pytest.fixture
+def rig(make_pod, tmp_path, pace):
+    pod = make_pod(**{"keepalive": True, "timeout_ms": TIMEOUT_MS, "failback_after_ms": 0} | pace)
+    rig = Rig(pod, tmp_path, [HOMES])
+    try:
+        rig.start()
+        rig.mend()
+        yield rig
+    finally:
+        rig.stop()
+
+
+@pytest.fixture
+def register(rig):
+    register = Register(rig, VOLUME)
+    register.write()
+    return register
+
+
+def primary_and_others(rig):
+    primary = eventually(lambda: {rig.primary(VOLUME)} - {-1}, "there is a primary").pop()
+    return primary, *[server for server in HOMES if server != primary]
+
+
+def version_of(rig, server):
+    return struct.unpack_from("QQQ", rig.file(server, VOLUME).read_bytes())
+
+
+def kill_at_once(rig, servers):
+    for act in "pause", "kill":
+        for server in servers:
+            getattr(rig.daemons[server], act)()
+
+
+@pytest.mark.parametrize("disk", ["empty", "old"])
+def test_a_last_copy_whose_disk_has_gone_back_is_not_served_and_wipes_nothing(rig, register, disk):
+    last, *others = primary_and_others(rig)
+    snapshot = rig.file(last, VOLUME).read_bytes()
+    register.write()
+    register.write()
+    kill_at_once(rig, others)
+    register.check()
+    assert rig.candidates(VOLUME) == [last]
+    rig.daemons[last].kill()
+    rig.file(last, VOLUME).write_bytes(snapshot if disk == "old" else b"")
+
+    def refuses_with(words):
+        assert rig.ask(last, VOLUME)[0] != DONE
+        return words in rig.log()
+
+    rig.daemons[last].start()
+    eventually(lambda: refuses_with("waiting for all the homes"), "it waits for the others")
+    for server in others:
+        rig.daemons[server].start()
+    eventually(lambda: refuses_with("--force"), "it asks for an operator")
+    advice = rig.log().split("`tenure ")[1].split("`")[0]
+    rig.pod.cli(*advice.split())
+    rig.mend()
+    register.check()
+
+
+def test_a_last_copy_that_restarts_with_its_own_files_waits_for_no_other(rig, register):
+    last, *others = primary_and_others(rig)
+    kill_at_once(rig, others)
+    register.write()
+    rig.daemons[last].kill()
+    rig.daemons[last].start()
+    register.check()
+
+
+def test_a_copy_keeps_its_version_while_it_is_refilled(rig, register):
+    primary, returning, _ = primary_and_others(rig)
+    rig.daemons[returning].kill()
+    had = version_of(rig, returning)
+    register.write()
+    rig.file(returning, VOLUME).with_suffix(".slow").write_text(str(TIMEOUT_MS // 2))
+    rig.restart_on_a_bad_disk(returning)
+
+    def has_the_write():
+        return number_in(rig.contents(returning, VOLUME)[:DATA_START]) == register.acknowledged
+
+    eventually(has_the_write, "its first piece is refilled")
+    assert version_of(rig, returning) >= had
+
+
+# One epoch for all of it, so that the token stays the same.
+@pytest.mark.parametrize("pace", [{"epoch_ms": 10 * TIMEOUT_MS}])
+def test_a_copy_that_is_left_out_never_has_the_version_of_those_in_sync(rig, register):
+    primary, dropped, _ = primary_and_others(rig)
+    rig.daemons[dropped].kill()
+    register.check()
+    assert dropped not in rig.candidates(VOLUME)
+    assert version_of(rig, dropped) != version_of(rig, primary)
+
+
+def test_a_write_that_only_the_cache_had_is_refilled(rig, register):
+    _, failed, _ = primary_and_others(rig)
+    file = rig.file(failed, VOLUME)
+    on_disk = file.read_bytes()
+    register.write()
+    rig.daemons[failed].kill()
+    file.with_suffix(".on-disk").write_bytes(on_disk)
+    rig.restart_on_a_bad_disk(failed)
+    rig.mend()
+    with contextlib.suppress(FileNotFoundError):  # Its pages leave the cache, if they have not yet.
+        file.write_bytes(file.with_suffix(".on-disk").read_bytes())
+    register.expect(number_in(rig.contents(failed, VOLUME)[:DATA_START]))
+
+
+def test_a_copy_with_a_slow_disk_is_refilled_in_the_end(rig, register):
+    _, slow, _ = primary_and_others(rig)
+    rig.file(slow, VOLUME).with_suffix(".slow").write_text(str(3 * TIMEOUT_MS // 2))
+    rig.restart_on_a_bad_disk(slow)
+    rig.mend()
+    register.check()
+
+
+def test_callers_do_not_pile_up_behind_a_disk_that_hangs(rig, register):
+    _, hung, _ = primary_and_others(rig)
+    rig.restart_on_a_bad_disk(hung)
+    rig.mend()
+    rig.file(hung, VOLUME).with_suffix(".hangs").touch()
+    register.write()
+
+    with rig.dial(hung) as connection:
+        connection.sendall(FRAME.pack(FENCE, VOLUME, 0, 0, 0, 0, 0, 0, 0))
+        assert FRAME.unpack(connection.makefile("rb").read(FRAME.size))[0] == REFUSED
+
+
+@pytest.mark.parametrize("pace", [{"durability": "disk"}])
+def test_a_copy_is_dropped_though_the_pod_takes_seconds_to_decide(rig, register):
+    _, dead, _ = primary_and_others(rig)
+    rig.pod.cli("fault", "slow-disk", "--pick", "all", "--by-ms", 500)
+    rig.daemons[dead].kill()
+    register.write()
+    register.check()
+
+
+def test_a_volume_goes_on_when_only_the_processes_of_its_homes_die(rig, register):
+    for act in "pause", "kill":
+        for server in HOMES:
+            getattr(rig.pod.processes[server], act)()
+    eventually(lambda: rig.primary(VOLUME) == -1, "the volume has no primary")
+    register.write()
+    register.check()
+
+
+def test_a_daemon_serves_its_copy_while_its_process_is_down(rig, register):
+    kill_at_once(rig, HOMES)
+    rig.pod.processes[HOMES[-1]].kill()
+    for server in HOMES:
+        rig.daemons[server].start()
+    register.check()
+
+
+class Trap(Link):
+    """It holds the write of one number, or its answer, until it is opened. The answer is lost."""
+
+    def __init__(self, host, number, holds_answer, sprung, opened):
+        self._bait, self._holds_answer = bytes(block_of(number)), holds_answer
+        self._sprung, self._opened, self._answers_from = sprung, opened, None
+        super().__init__(host)
+
+    def _carry(self, source, sink):
+        with contextlib.suppress(OSError):
+            while data := source.recv(1 << 18):
+                if self._bait in data and not self._opened.is_set():
+                    self._answers_from = sink if self._holds_answer else None
+                    if not self._holds_answer:
+                        self._hold()
+                if source is self._answers_from:
+                    self._hold()
+                    break
+                sink.sendall(data)
+        with contextlib.suppress(OSError):
+            sink.shutdown(socket.SHUT_RDWR)
+
+    def _hold(self):
+        self._sprung.set()
+        self._opened.wait()
+
+
+def gateway_behind_traps(rig, number, holds_answer):
+    sprung, opened = threading.Event(), threading.Event()
+    traps = [Trap(host, number, holds_answer, sprung, opened) for host in rig.hosts]
+    return rig.start_gateway(daemons=[trap.address for trap in traps])[VOLUME], sprung, opened
+
+
+def test_a_dead_clients_write_does_not_undo_its_successors(rig, register):
+    number = int.from_bytes([77] * 8, "little")
+    uri, sprung, opened = gateway_behind_traps(rig, number, holds_answer=False)
+    Disk(uri).read()
+    with subprocess.Popen(["qemu-io", "-f", "raw", "-c", "write -P 77 0 4k", uri]) as client:
+        assert sprung.wait(PATIENCE_S)
+        client.kill()
+    register.write()
+    opened.set()
+    register.expect(Disk(uri).read())  # It waits until the gateway is done with that write.
+
+
+@pytest.mark.parametrize("overwritten", [False, True])
+def test_a_write_whose_answer_was_lost_is_not_done_again(rig, register, overwritten):
+    number = register.next_number()
+    uri, sprung, opened = gateway_behind_traps(rig, number, holds_answer=True)
+    disk = Disk(uri)
+    disk.read()
+    with ThreadPoolExecutor() as pool:
+        write = pool.submit(disk.write, number)
+        assert sprung.wait(PATIENCE_S)
+        register.acknowledged = number
+        if overwritten:
+            register.write()
+        opened.set()
+    register.check()
+    with pytest.raises(nbd.Error) if overwritten else contextlib.nullcontext():
+        write.result()
+
+
+def test_a_stranger_is_told_nothing_and_soon_loses_its_connection(rig, register):
+    primary, *_ = primary_and_others(rig)
+    assert rig.ask(primary, VOLUME, secret="a guess") == (REFUSED, 0, b"")
+    read = FRAME.pack(CLIENT_READ, VOLUME, 0, DATA_START, 0, 0, 0, 0, 0)
+    for words in read, b"":
+        with socket.create_connection((rig.hosts[primary], PORT), PATIENCE_S) as stranger:
+            stranger.sendall(words)
+            assert len(stranger.makefile("rb").read(DATA_START)) <= 64  # The handshake's.
+    register.check()
+
+
+def test_a_secret_of_its_own_takes_the_place_of_the_pods_token(make_pod, tmp_path):
+    (tmp_path / "secret").write_text("sesame")
+    rig = Rig(make_pod(keepalive=True, timeout_ms=TIMEOUT_MS), tmp_path, [HOMES])
+    rig.config["secret_file"] = "secret"
+    try:
+        rig.start()
+        eventually(
+            lambda: any(rig.ask(server, VOLUME, secret="sesame")[0] == DONE for server in HOMES),
+            "it lets the holder in",
+        )
+        assert all(rig.ask(server, VOLUME)[0] == REFUSED for server in HOMES)
+    finally:
+        rig.stop()
+
+
+def test_a_daemon_reads_no_request_while_a_reply_is_unsent(rig, register):
+    primary, *_ = primary_and_others(rig)
+    reads = FRAME.pack(CLIENT_READ, VOLUME, 0, PIECE, 0, 0, 0, 0, 0) * 1000
+    write = FRAME.pack(CLIENT_WRITE, VOLUME, 0, 0, 0, 0, 1, 0, DATA_START) + block_of(99)
+    with rig.dial(primary) as greedy:
+        greedy.sendall(reads + write)
+        reader = Disk(rig.other_uris[VOLUME])
+        for _ in range(2000):
+            register.expect(reader.read())
