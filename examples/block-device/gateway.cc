@@ -111,6 +111,7 @@ class Export {
         [&] { return primary() != named || std::chrono::steady_clock::now() > deadline; });
     // Or a late reply would be taken for that of the next request.
     if (!reply) connection_ = {};
+    guess_ = std::ranges::find(volume_.homes, server) - volume_.homes.begin();
     if (!reply || reply->header.kind == Kind::kRefused) ++guess_;
     return reply;
   }
@@ -126,8 +127,8 @@ class Export {
   std::mutex mutex_;
   int32_t server_ = -1;
   Connection connection_;
-  size_t guess_ = 0;
-  Version version_;                      // The newest that a primary has told of.
+  size_t guess_ = 0;  // Among the homes: the last that served, or the next to try.
+  Version version_;   // The newest that a primary has told of.
   std::atomic<bool> is_writer_ = false;  // The last write was this gateway's, as far as it knows.
 };
 

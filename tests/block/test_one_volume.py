@@ -270,10 +270,12 @@ def test_a_secret_of_its_own_takes_the_place_of_the_pods_token(make_pod, tmp_pat
 
 def test_a_daemon_reads_no_request_while_a_reply_is_unsent(rig, register):
     primary, *_ = primary_and_others(rig)
-    reads = FRAME.pack(CLIENT_READ, VOLUME, 0, PIECE, 0, 0, 0, 0, 0) * 1000
+    reads = FRAME.pack(CLIENT_READ, VOLUME, 0, PIECE, 0, 0, 0, 0, 0) * 200
     write = FRAME.pack(CLIENT_WRITE, VOLUME, 0, 0, 0, 0, 1, 0, DATA_START) + block_of(99)
     with rig.dial(primary) as greedy:
         greedy.sendall(reads + write)
         reader = Disk(rig.other_uris[VOLUME])
-        for _ in range(2000):
+        for _ in range(5000):
             register.expect(reader.read())
+        greedy.makefile("rb").read(200 * (FRAME.size + PIECE) + FRAME.size)
+    assert reader.read() == 99
