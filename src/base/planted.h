@@ -35,6 +35,9 @@ enum class Bug {
   kSetAnyVersion,          // A request to do so is taken however late it comes.
   kSetDespitePromise,      // A candidate is dropped though a value decided at once names it.
   kAtOnceIgnoresSet,       // A value is decided at once for a server that has been dropped.
+  kSetDespitePassedOver,   // Or though such a value, passed over by a failover, has yet to settle.
+  kGoByOldMap,             // A leader goes by its own map, though its group's log names a newer.
+  kAtOnceIgnoresMap,       // A value is decided at once for a server that the map leaves out.
   kForgetSets,             // A checkpoint leaves the shards' candidates out.
   kClientsValuesGoHome,    // Going home moves shards that clients placed.
   kGoHomeAtOnce,           // Shards go home to a server that has only just come back.

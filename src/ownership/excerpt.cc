@@ -47,7 +47,8 @@ class Sieve {
                           [&](std::vector<NewSet>& sets) { sets.clear(); },
                           [&](std::vector<Early>& earlies) { sift(earlies); },
                           [&](Failovers& failovers) { sift(failovers.moves); },
-                          [&](Growth& growth) { growth.shards = shards(); }},
+                          [&](Refusals& refusals) { refusals.proposals.clear(); },
+                          [](MapVersion&) {}, [&](Growth& growth) { growth.shards = shards(); }},
                change);
   }
 

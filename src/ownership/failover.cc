@@ -109,7 +109,8 @@ class Attempt {
       for (const auto& [index, value] : proposals) {
         if (winners[index].primary == kNoPrimary &&
             life_of(lives_, value.primary) == Life::kAlive &&
-            is_among(input_.candidates(index), value.primary)) {
+            is_among(input_.candidates(index), value.primary) &&
+            !table_.is_refused(epoch, {index, value})) {
           winners[index] = value;
         }
       }

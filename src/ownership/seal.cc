@@ -15,12 +15,17 @@ Life life_as_primary(const SealInput& input, uint32_t index, int32_t primary) {
   return is_checked && !is_among(input.candidates(index), primary) ? Life::kDead : life;
 }
 
-void for_each_winner(const SealInput& input, std::span<uint8_t> decided, auto take) {
+void for_each_winner(const Table& table, const SealInput& input, std::span<uint8_t> decided,
+                     auto take) {
   for (const auto proposals : input.proposals) {
     for (const auto& [index, value] : proposals) {
       TENURE_CHECK(index < decided.size());
-      if (decided[index] || life_as_primary(input, index, value.primary) >= Life::kDrained)
+      if (decided[index] || index >= input.known_shards ||
+          life_of(input.lives, value.primary) >= Life::kDrained ||
+          !is_among(input.candidates(index), value.primary) ||
+          table.is_refused(input.epoch, {index, value})) {
         continue;
+      }
       take(Assignment{index, value});
       decided[index] = true;
     }
@@ -80,7 +85,8 @@ Seal make_seal(const Table& table, const SealInput& input) {
   const std::vector<Value> with_early = any_early ? next : std::vector<Value>();
   const std::span<const Value> unchanged = with_early.empty() ? table.values() : with_early;
   const std::vector<uint8_t> was_decided = decided;
-  for_each_winner(input, decided, [&](Assignment winner) { next[winner.index] = winner.value; });
+  for_each_winner(table, input, decided,
+                  [&](Assignment winner) { next[winner.index] = winner.value; });
 
   Seal seal{.epoch = input.epoch, .untagged = untagged_winners(input, next, decided)};
   for (const auto& [index, value] : input.moves_home) {
@@ -95,13 +101,14 @@ Seal make_seal(const Table& table, const SealInput& input) {
     const auto primary = static_cast<uint32_t>(next[index].primary);
     if (may_skip && !decided[index] && primary < lives.size() && lives[primary] < Life::kDrained)
       continue;
-    const Life life = decided[index] || index >= input.known_shards
-                          ? Life::kAlive
-                          : life_as_primary(input, index, next[index].primary);
+    const Life life =
+        decided[index] ? Life::kAlive : life_as_primary(input, index, next[index].primary);
     const bool dawdles =
         planted(Bug::kLateFailover) && index % 25 == 0 && input.epoch.value % 5 != 1;
     const bool stays_vacant = !input.fills_vacancies && next[index].primary == kNoPrimary;
-    if (life >= Life::kDrained && !dawdles && !stays_vacant) {
+    if (index >= input.known_shards) {
+      if (life == Life::kDead) next[index] = {};
+    } else if (life >= Life::kDrained && !dawdles && !stays_vacant) {
       if (!placer) placer.emplace(lives, next, input.turn, table.settled() == Epoch(0));
       const int32_t heir = placer->place(input.candidates(index));
       if (life == Life::kDead || input.lives[heir] == Life::kAlive) next[index] = {heir, 0};
@@ -119,7 +126,8 @@ Early choose_proposals(const Table& table, const SealInput& input) {
   TENURE_CHECK(input.epoch > table.settled());
   Early early{input.epoch};
   std::vector<uint8_t> decided(table.values().size());
-  for_each_winner(input, decided, [&](Assignment winner) { early.values.push_back(winner); });
+  for_each_winner(table, input, decided,
+                  [&](Assignment winner) { early.values.push_back(winner); });
   return early;
 }
 

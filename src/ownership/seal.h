@@ -12,12 +12,12 @@ struct SealInput {
   std::span<const Life> lives;  // By server.
   CandidatesOf candidates;
   uint32_t turn = 0;  // As for a Placer.
-  // Whether candidates may have changed since a primary was proposed or decided.
+  // Whether candidates may have changed since a primary was decided.
   bool check_candidates = false;
   std::span<const uint32_t> incarnations;  // By server. 0, or left out: unknown.
   std::span<const Assignment> moves_home;
   bool fills_vacancies = true;  // Otherwise only a proposal gives a primary to a shard with none.
-  // Shards from this index on stay as they are, since the leader cannot know their candidates.
+  // Shards from this index on may lose their primaries, but are given to no other.
   uint32_t known_shards = UINT32_MAX;
 };
 

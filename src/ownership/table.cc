@@ -51,6 +51,10 @@ std::optional<Value> Table::early_value(Epoch epoch, uint32_t index) const {
     const auto value = values->second.find(index);
     if (value != values->second.end()) return value->second;
   }
+  return failover_value(epoch, index);
+}
+
+std::optional<Value> Table::failover_value(Epoch epoch, uint32_t index) const {
   if (index >= last_failover_.size() || last_failover_[index].epoch < epoch) return std::nullopt;
   for (const Early& failover : failovers_) {
     if (failover.epoch != epoch) continue;
@@ -92,9 +96,10 @@ bool Table::is_new_incarnation(ServerId server, std::span<const uint32_t> incarn
 
 std::vector<Value> Table::values_ahead(uint32_t index) const {
   std::vector<Value> ahead;
-  for (auto next = early_.upper_bound(in_force(index).epoch); next != early_.end(); ++next) {
-    const auto value = next->second.find(index);
-    if (value != next->second.end()) ahead.push_back(value->second);
+  for (const auto& [epoch, values] : early_) {
+    if (planted(Bug::kSetDespitePassedOver) && epoch <= in_force(index).epoch) continue;
+    const auto value = values.find(index);
+    if (value != values.end() && !failover_value(epoch, index)) ahead.push_back(value->second);
   }
   return ahead;
 }
@@ -117,6 +122,8 @@ bool Table::can_follow(const Change& change) const {
       },
       [&](const Failovers& failovers) { return fits(failovers); },
       [&](const std::vector<Early>& earlies) { return fits(earlies); },
+      [&](MapVersion map) { return map.version > map_version_; },
+      [&](const Refusals& refusals) { return fits(refusals.proposals); },
       [&](Growth growth) {
         return growth.shards >= values_.size() && growth.shards <= kMaxShardsPerGroup;
       }};
@@ -134,6 +141,8 @@ void Table::apply(const Change& change) {
                         [&](const std::vector<Early>& earlies) { decide_early(earlies); },
                         [&](const Failovers& failovers) { fail_over(failovers); },
                         [&](const std::vector<NewSet>& sets) { change_sets(sets); },
+                        [&](MapVersion map) { map_version_ = map.version; },
+                        [&](const Refusals& refusals) { refuse(refusals); },
                         [&](Growth growth) { grow(growth.shards); }},
              change);
 }
@@ -173,6 +182,7 @@ void Table::settle(const Seal& seal) {
   for (const uint32_t index : seal.untagged) untagged_[index] = true;
   settled_ = seal.epoch;
   is_decision_ = true;
+  forget_settled_refusals();
   TENURE_CHECK(early_.empty() || early_.begin()->first > settled_);
 }
 
@@ -235,6 +245,17 @@ void Table::change_sets(const std::vector<NewSet>& sets) {
   }
 }
 
+void Table::refuse(const Refusals& refusals) {
+  for (const auto& [epoch, proposals] : refusals.proposals) {
+    for (const Assignment proposal : proposals) refusals_.insert(refusal_of(epoch, proposal));
+  }
+}
+
+void Table::forget_settled_refusals() {
+  const auto is_open = [&](const Refusal& refusal) { return std::get<Epoch>(refusal) > settled_; };
+  refusals_.erase(refusals_.begin(), std::ranges::find_if(refusals_, is_open));
+}
+
 void Table::write_off(Epoch through) {
   const Epoch known = last_loss_ && !is_decision_ ? last_loss_->known_through : settled_;
   settled_ = std::max(settled_, through);
@@ -246,6 +267,7 @@ void Table::write_off(Epoch through) {
   early_.clear();
   failovers_.clear();
   set_since_loss_.clear();
+  forget_settled_refusals();
 }
 
 Bytes Table::snapshot(bool in_first_format) const {
@@ -267,6 +289,12 @@ Bytes Table::snapshot(bool in_first_format) const {
   }
   if (!planted(Bug::kForgetSets)) snapshot.sets = sets_;
   if (!in_first_format) snapshot.set_since_loss = set_since_loss_;
+  snapshot.map_version = map_version_;
+  std::vector<Early>& refused = snapshot.refusals.proposals;
+  for (const auto& [epoch, index, primary, tag] : refusals_) {
+    if (refused.empty() || refused.back().epoch != epoch) refused.push_back({epoch});
+    refused.back().values.push_back({index, {primary, tag}});
+  }
   return encode(snapshot);
 }
 
@@ -285,7 +313,7 @@ bool Table::restore(Snapshot snapshot) {
   values_ = std::move(snapshot.values);
   last_loss_ = snapshot.last_loss;
   if (values_.size() < shards || !fits(snapshot.earlies) || !fits(snapshot.failovers) ||
-      !are_shards(snapshot.untagged)) {
+      !are_shards(snapshot.untagged) || !fits(snapshot.refusals.proposals)) {
     *this = Table(shards);
     return false;
   }
@@ -296,6 +324,8 @@ bool Table::restore(Snapshot snapshot) {
   for (const uint32_t index : snapshot.untagged) untagged_[index] = true;
   decide_early(snapshot.earlies);
   fail_over(snapshot.failovers);
+  map_version_ = snapshot.map_version;
+  refuse(snapshot.refusals);
   TENURE_CHECK(tenures_began_.size() == values_.size() && untagged_.size() == values_.size());
   return true;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
 
 #include <map>
 #include <span>
@@ -55,8 +56,21 @@ struct Failovers {
   TENURE_FIELDS(moves, incarnations)
 };
 
-// What one record of a group's log says.
-using Change = std::variant<Seal, std::vector<Early>, Growth, Failovers, std::vector<NewSet>>;
+// The records that follow may rest on this version of the pod map.
+struct MapVersion {
+  uint64_t version = 0;
+  TENURE_FIELDS(version)
+};
+
+// From now on no proposal of these values wins.
+struct Refusals {
+  std::vector<Early> proposals;
+  TENURE_FIELDS(proposals)
+};
+
+// What one record of a group's log says. The last two are of format 2.
+using Change = std::variant<Seal, std::vector<Early>, Growth, Failovers, std::vector<NewSet>,
+                            MapVersion, Refusals>;
 
 // A shard whose value differs from that of the epoch before.
 struct Move {
@@ -88,8 +102,10 @@ struct Snapshot {
   std::vector<CandidateSet> sets;    // By index. Empty until a shard has one.
   // By index: whether the set has been changed since the last loss. Empty until one has.
   std::vector<uint8_t> set_since_loss;
+  uint64_t map_version = 0;
+  Refusals refusals;  // For epochs that have not settled.
   TENURE_FIELDS(settled, is_decision, values, earlies, last_loss, failovers, tenures_began,
-                untagged, sets, set_since_loss)
+                untagged, sets, set_since_loss, map_version, refusals)
 };
 
 // The values of one group's shards: in its last settled epoch, in every epoch since the table was
@@ -145,7 +161,8 @@ class Table {
   Epoch tenure_began(uint32_t index) const { return tenures_began_[index]; }
   // Whether a client chose its value in the last settled epoch. Otherwise the pod did.
   bool is_clients(uint32_t index) const { return values_[index].tag != 0 || untagged_[index]; }
-  // Those that were decided at once, and have yet to come into force.
+  // Those that were decided at once, and have neither settled nor been put in force. One that a
+  // failover has passed over is among them, since its seal will still name its primary.
   std::vector<Value> values_ahead(uint32_t index) const;
 
   bool has_sets() const { return !sets_.empty(); }
@@ -158,6 +175,15 @@ class Table {
   bool is_in_doubt(uint32_t index) const {
     return last_loss_ && (index >= set_since_loss_.size() || !set_since_loss_[index]);
   }
+
+  // The newest of the pod map on which any record may rest.
+  uint64_t map_version() const { return map_version_; }
+
+  // Of an instance that has not settled.
+  bool is_refused(Epoch epoch, Assignment proposal) const {
+    return !refusals_.empty() && refusals_.contains(refusal_of(epoch, proposal));
+  }
+  size_t refusal_count() const { return refusals_.size(); }
 
   bool can_follow(const Change& change) const;
   // Empty unless the bytes are a change that can follow this state.
@@ -186,15 +212,24 @@ class Table {
     uint32_t undo;
   };
 
+  using Refusal = std::tuple<Epoch, uint32_t, int32_t, uint32_t>;
+
+  static Refusal refusal_of(Epoch epoch, Assignment proposal) {
+    return {epoch, proposal.index, proposal.value.primary, proposal.value.tag};
+  }
+
   void grow(size_t shards);
   void settle(const Seal& seal);
   void set(Epoch epoch, uint32_t index, Value value);
   uint32_t first_undo_after(Epoch epoch) const;
   Value undo_from(uint32_t first, uint32_t index) const;
+  std::optional<Value> failover_value(Epoch epoch, uint32_t index) const;
   void decide_early(const std::vector<Early>& earlies);
   void fail_over(const Failovers& failovers);
   void record(std::span<const ServerIncarnation> incarnations);
   void change_sets(const std::vector<NewSet>& sets);
+  void refuse(const Refusals& refusals);
+  void forget_settled_refusals();
   bool are_shards(std::span<const uint32_t> indexes) const;
   bool fits(const Failovers& failovers) const;
   bool fits(Epoch epoch, std::span<const Assignment> assignments) const;
@@ -209,6 +244,8 @@ class Table {
   std::vector<bool> untagged_;
   std::vector<CandidateSet> sets_;
   std::vector<uint8_t> set_since_loss_;
+  uint64_t map_version_ = 0;
+  absl::btree_set<Refusal> refusals_;
 
   std::map<Epoch, absl::btree_map<uint32_t, Value>> early_;
   std::vector<Early> failovers_;

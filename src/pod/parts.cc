@@ -188,6 +188,7 @@ Instant Node::Parts::advance(CellState& cell_state) {
   const Instant due = cell_state.advance();
   for (const auto& group_state : cell_state.group_states()) {
     if (const auto claim = group_state->claim()) routes.note_claim(group_state->group(), *claim);
+    map_cache.seek(group_state->logged_map(), cell_state.cell());
   }
   if (cell_state.note_claims()) {
     membership.issue();

@@ -165,6 +165,48 @@ TEST_F(Sets, AServerThatIsPromisedTheShardStays) {
   EXPECT_EQ(ask(0, 1, 0, list_of({0, 2})), std::nullopt);
 }
 
+TEST_F(Sets, AServerWhoseValueWasPassedOverStaysUntilThatHasSettled) {
+  apply(std::vector<Early>{{Epoch(2), {{0, {2, 7}}}}});
+  apply(Failovers{{{Epoch(3), {{0, {1, 0}}}}}});
+  EXPECT_EQ(ask(1, 3, 0, list_of({1})), SetVerdict::kRefused);
+  seal();
+  EXPECT_EQ(ask(1, 3, 0, list_of({1})), std::nullopt);
+}
+
+TEST_F(Sets, AValueThatWasPutInForceBindsItsPrimaryNoLonger) {
+  apply(std::vector<Early>{{Epoch(2), {{0, {2, 7}}}}});
+  apply(Failovers{{{Epoch(2), {{0, {2, 7}}}}}});
+  EXPECT_EQ(ask(2, 2, 0, list_of({1})), std::nullopt);
+}
+
+TEST_F(Group, ARefusedProposalWinsNeitherInASealNorInAFailover) {
+  const std::vector<Assignment> proposals{{0, {2, 7}}, {0, {3, 8}}};
+  apply(Refusals{{{Epoch(2), {proposals[0]}}}});
+  lives[0] = Life::kDead;
+  const Failovers failovers = make_failovers(
+      table,
+      {lives, incarnations, candidates,
+       [&](Epoch) { return std::vector<std::span<const Assignment>>{proposals}; }, Epoch(9)});
+  EXPECT_EQ(failovers.moves.at(0).values.at(0), proposals[1]);
+  seal(proposals);
+  EXPECT_EQ(table.values()[0], proposals[1].value);
+  EXPECT_EQ(table.refusal_count(), 0);
+}
+
+TEST_F(Group, ACheckpointIsOfFormat1UntilARecordOfFormat2HasBeenWritten) {
+  const Bytes first = table.snapshot();
+  const auto old = decode<Snapshot>(first).value();
+  Bytes expected;
+  std::apply(
+      [&, number = 0](const auto&... field) mutable {
+        ((number++ < 9 ? put(expected, field) : void()), ...);
+      },
+      old.fields());
+  EXPECT_EQ(first, expected);
+  apply(MapVersion{4});
+  EXPECT_EQ(table.map_version(), 4);
+}
+
 TEST(OldFormats, ReadAsTheyDid) {
   // Epoch 5 of two shards, without and with an empty list of failovers; then a seal of each age.
   const Bytes oldest("\x05\x01\x02\x02\x00\x04\x07\x00\x00", 9);

@@ -63,6 +63,7 @@ constexpr Planting kPlantings[] = {
     {"SetInOldTenure", Bug::kSetInOldTenure},
     {"SetAnyVersion", Bug::kSetAnyVersion},
     {"SetDespitePromise", Bug::kSetDespitePromise},
+    {"SetDespitePassedOver", Bug::kSetDespitePassedOver},
     {"AtOnceIgnoresSet", Bug::kAtOnceIgnoresSet},
     {"ForgetSets", Bug::kForgetSets},
     {"ClientsValuesGoHome", Bug::kClientsValuesGoHome, Kind::kLasting, 3},

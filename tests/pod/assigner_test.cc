@@ -27,10 +27,33 @@ class AssignerTest : public PassingTime {
   Assigner assigner{context, membership, eligibility, group, table, effort};
 };
 
-TEST_F(AssignerTest, PlacesNoShardThatItsMapHasYetToHearOf) {
-  seal(Epoch(1));
-  table.apply(ownership::Change(ownership::Growth{known + 2}));
-  table.apply(ownership::Change(ownership::Seal{.epoch = Epoch(2), .changes = {{known, {5, 0}}}}));
+// In either format.
+class AssignerWithAnOldMap : public AssignerTest, public testing::WithParamInterface<uint32_t> {
+ protected:
+  // An earlier leader has added two shards by a newer map, and given the first to server 5.
+  AssignerWithAnOldMap() {
+    PodMap map = layout.map();
+    map.format = GetParam();
+    layout = layout.with(std::move(map)).value();
+    seal(Epoch(1));
+    if (GetParam() >= 2) table.apply(ownership::Change(ownership::MapVersion{1}));
+    table.apply(ownership::Change(ownership::Growth{known + 2}));
+    table.apply(ownership::Change(ownership::Seal{Epoch(2), {{known, {5, 0}}}}));
+  }
+};
+
+INSTANTIATE_TEST_SUITE_P(Format, AssignerWithAnOldMap, testing::Values(1, 2));
+
+TEST_P(AssignerWithAnOldMap, TakesAShardFromAPrimaryThatItsSetLeavesOut) {
+  table.apply(ownership::Change(std::vector<ownership::NewSet>{{known, {ServerId(3)}}}));
+  EXPECT_TRUE(assigner.has_dropped_primary());
+  seal(Epoch(3));
+  EXPECT_NE(table.values()[known].primary, 5);
+}
+
+TEST_P(AssignerWithAnOldMap, PlacesNoShardThatItsMapHasYetToHearOfHoweverLongThatTakes) {
+  pass(tuning.patience * 3);
+  for (ServerId id; id.value < layout.servers(); ++id) membership.take({id, {clock.time(), 7}});
   seal(Epoch(3));
   EXPECT_NE(table.values()[0].primary, ownership::kNoPrimary);
   EXPECT_EQ(table.values()[known].primary, 5);

@@ -16,7 +16,7 @@ class PassingTime : public testing::Test {
     clock.begin_step(now);
   }
 
-  const Layout layout = Layout::make(shape_of(48)).value();
+  Layout layout = Layout::make(shape_of(48)).value();
   const Pace pace{Tuning{.heartbeat = 10ms, .timeout = 50ms}};
   const ServerId self{0};
   Now now{Instant(1h), WallTime(2h)};

@@ -7,16 +7,6 @@ namespace {
 
 class LostMap : public PodMap {
  protected:
-  // Spoils both buffers of a space, past a notice's head.
-  void spoil(memory::Space space, const std::vector<ServerId>& memories) {
-    for (const ServerId id : memories) {
-      for (const auto buffer : {memory::Region::kBuffer0, memory::Region::kBuffer1}) {
-        if (pod().memory(id).store().size(space, buffer) > 0) {
-          pod().memory(id).rot({space, buffer, 25});
-        }
-      }
-    }
-  }
   // These processes start afresh, and find no notice of any change.
   void forget_map(const std::vector<ServerId>& servers) {
     spoil(pod::kNoticeSpace, servers);

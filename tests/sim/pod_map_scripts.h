@@ -96,6 +96,17 @@ class PodMap : public testing::Test {
     pod().processes[7].start();
   }
 
+  // Spoils both buffers of a space, past a notice's head.
+  void spoil(memory::Space space, const std::vector<ServerId>& memories) {
+    for (const ServerId id : memories) {
+      for (const auto buffer : {memory::Region::kBuffer0, memory::Region::kBuffer1}) {
+        if (pod().memory(id).store().size(space, buffer) > 0) {
+          pod().memory(id).rot({space, buffer, 25});
+        }
+      }
+    }
+  }
+
   size_t moved_since(const pod::PodMap& before) {
     size_t moved = 0;
     for (size_t i = 0; i < before.groups.size(); ++i) moved += before.groups[i] != map().groups[i];

@@ -62,6 +62,68 @@ TEST_F(Refusals, ALateCopyOfAQueryDoesNotMakeARefusedProposalWin) {
   EXPECT_EQ(decided_.tag, 78);
 }
 
+TEST_F(Refusals, AFarProposalStaysRefusedWhenItsEpochIsNearAndUnderAnotherLeader) {
+  const Epoch epoch = harness().epoch() + pod::kMaxTicksAhead + 3;
+  ASSERT_EQ(await(propose(5, epoch, true)), Outcome::kRefused);
+  pod().processes[0].crash();
+  run_for(harness().plan.shape.epoch * 6);
+  for (const bool at_once : {true, false}) {
+    EXPECT_EQ(await(propose(1, epoch, at_once)), Outcome::kRefused);
+  }
+  EXPECT_EQ(await(propose(1, epoch, true, {4, 78})), Outcome::kDecided);
+  EXPECT_EQ(decided_.tag, 78);
+}
+
+TEST_F(Refusals, AnOutsiderStaysRefusedThoughItIsMadeACandidate) {
+  Plan plan = calm_plan(1, 8, 5, 16);
+  plan.shape.candidates = 2;
+  start(plan);
+  ServerId outsider;
+  while (harness().layout.candidates().allows(kShard, outsider)) ++outsider;
+  const ownership::Value value{static_cast<int32_t>(outsider.value), 1};
+  const Epoch epoch = harness().epoch() + 20;
+  ASSERT_EQ(await(propose(1, epoch, false, value)), Outcome::kRefused);
+  set_candidates({outsider});
+  EXPECT_EQ(await(propose(2, epoch, true, value)), Outcome::kRefused);
+}
+
+TEST_F(Refusals, InFormat1WhatCannotBeRecordedIsNotRefusedUntilAnUpgrade) {
+  Plan plan = calm_plan(1, 8, 5, 16);
+  plan.shape.format = 1;
+  start(plan);
+  EXPECT_EQ(await(propose(1, harness().epoch() + 100, false)), Outcome::kUnavailable);
+  EXPECT_EQ(repeat_while_it_is_no_candidate(), Outcome::kDecided);
+  set_candidates(ids(0, 1));
+  EXPECT_EQ(await(propose(1, harness().epoch() + 5, true, {3, 78})), Outcome::kRefused);
+  EXPECT_FALSE(harness().tally().contains("records of refusals"));
+  ASSERT_EQ(decide(0, pod::Upgrade{}).verdict, kDecided);
+  run_for(300ms);
+  EXPECT_EQ(await(propose(1, harness().epoch() + 100, false, {1, 79})), Outcome::kRefused);
+}
+
+TEST_F(Refusals, AnEntryAtOnceThatASetLeavesOutWaitsForTheTickAndCostsTheOthersNothing) {
+  const pod::SetCandidatesCall set{.entries = {{.shard = kShard, .servers = {ServerId(1)}}}};
+  simulation_->auditor.sets.asked(std::nullopt, set.entries[0]);
+  pod().processes[1].call(
+      [&](pod::Node& node) { ASSERT_TRUE(node.set_candidates(set, [](auto) {})); });
+  run_for(100ms);
+
+  const uint32_t other = kShard + harness().layout.groups();
+  for (const Duration time_given : {harness().plan.tuning.patience / 2, Duration(1min)}) {
+    const Epoch epoch = harness().epoch() + 40;
+    std::vector<Outcome> outcomes;
+    pod().processes[2].call([&](pod::Node& node) {
+      pod::ProposeCall call{epoch, {kShard, other}, {3, 3}, {7, 7}, true};
+      call.deadline = pod().processes[2].clocks().instant + time_given;
+      ASSERT_TRUE(node.propose(call, [&](const pod::Answers& got) { outcomes = got.outcomes; }));
+    });
+    ASSERT_TRUE(run_until([&] { return !outcomes.empty(); }));
+    EXPECT_THAT(outcomes,
+                testing::ElementsAre(time_given < 1min ? Outcome::kUnavailable : Outcome::kRefused,
+                                     Outcome::kDecided));
+  }
+}
+
 TEST_F(Refusals, WhatNoLeaderCanHoldIsRefusedInTimeToProposeSomethingElse) {
   Plan plan = calm_plan(1, 8, 5, 16);
   plan.shape.candidates = 2;

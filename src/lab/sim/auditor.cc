@@ -78,10 +78,19 @@ void Auditor::interpret(GroupId group, const Proposal& decided) {
     audit.given_at.resize(growth->shards);
     return audit.values.resize(growth->shards);
   }
+  if (const auto* map = std::get_if<ownership::MapVersion>(&*change)) {
+    audit.map_version = map->version;
+    return;
+  }
+  if (std::holds_alternative<ownership::Refusals>(*change)) {
+    return harness_.count("records of refusals");
+  }
   for (const auto& [epoch, values] : std::get<std::vector<ownership::Early>>(*change)) {
     if (epoch <= audit.settled) harness_.fail("agreement", "epoch {} was decided again", epoch);
-    for (const auto& [index, value] : values)
-      audit.early.insert({{epoch, index}, {value, &decided, true}});
+    for (const auto& [index, value] : values) {
+      if (!audit.early.insert({{epoch, index}, {value, &decided, true}}).second) continue;
+      check_given({epoch, harness_.layout.shard_at(group, index)}, value);
+    }
   }
 }
 
@@ -103,24 +112,40 @@ void Auditor::fail_over(GroupId group, const ownership::Early& failover, const P
       unsettled += before->in_force_by != nullptr;
       harness_.count(before->in_force_by ? "second failovers" : "values passed over by a failover");
     }
+    const auto last = audit.decision(audit.last_failover(index).value_or(audit.settled), index);
+    const bool stays = last && last->value.primary == value.primary;
     Decision& decision = audit.early.insert({{failover.epoch, index}, {value, &by}}).first->second;
     if (decision.value != value || std::exchange(decision.in_force_by, &by)) {
       harness_.fail("agreement", "{} was decided again by a failover", instance);
     } else if (unsettled > 2 || value.primary == ownership::kNoPrimary) {
       harness_.fail("failover", "{} is unsettled failover {}, to {}", instance, unsettled, value);
     }
-    check_given(instance, value);
+    stays ? check_named(instance, value) : check_given(instance, value);
     if (decision.at_once) harness_.count("values decided at once and put in force");
     audit.given_at.at(index) = harness_.now();
   }
 }
 
-// No tenure begins for a server that the shard's set leaves out.
-void Auditor::check_given(Instance instance, Value value) {
+// No value names a server that the shard's set leaves out, by the log up to that record.
+void Auditor::check_named(Instance instance, Value value) {
   if (value.primary == ownership::kNoPrimary || sets.set_of(instance.shard).version == 0) return;
   harness_.count("tenures checked against a set");
   if (sets.allows(instance.shard, ServerId(value.primary))) return;
   harness_.fail("candidates", "{} went to {}, which had been dropped", instance, value);
+}
+
+// Nor does a shard go to a server that only maps older than the log's would allow.
+void Auditor::check_given(Instance instance, Value value) {
+  check_named(instance, value);
+  if (value.primary == ownership::kNoPrimary || sets.set_of(instance.shard).version > 0) return;
+  const uint64_t logged = audits_[harness_.layout.group_of_shard(instance.shard).value].map_version;
+  const auto allows = [&](const pod::Layout& layout) {
+    return layout.map().version >= logged &&
+           layout.candidates().allows(instance.shard, ServerId(value.primary));
+  };
+  if (allows(harness_.layout) || std::ranges::any_of(harness_.earlier_layouts, allows)) return;
+  harness_.fail("candidates", "{} went to {}, which is no candidate since pod map {}", instance,
+                value, logged);
 }
 
 void Auditor::settle(GroupId group, const ownership::Seal& seal, const Proposal& by) {
@@ -139,23 +164,30 @@ void Auditor::settle(GroupId group, const ownership::Seal& seal, const Proposal&
   if (audit.settled == audit.lost_through) std::ranges::fill(audit.given_at, harness_.now());
   const auto set = [&](uint32_t index, Value value, bool was_in_force) {
     const bool moves = std::exchange(audit.values.at(index), value).primary != value.primary;
-    if (!moves || was_in_force) return;
-    audit.given_at[index] = harness_.now();
-    const auto next = audit.early.find({audit.settled + 1, index});
-    const bool was_passed_over = next != audit.early.end() && audit.last_failover(index);
-    if (!was_passed_over)
-      check_given({audit.settled, harness_.layout.shard_at(group, index)}, value);
+    if (moves && !was_in_force) audit.given_at[index] = harness_.now();
+    return moves;
   };
   while (audit.settled < seal.epoch) {
     const Epoch epoch = ++audit.settled;
     if (epoch == seal.epoch) {
-      for (const auto& [index, value] : seal.changes) set(index, value, false);
+      for (const auto& [index, value] : seal.changes) {
+        if (!set(index, value, false)) continue;
+        check_given({epoch, harness_.layout.shard_at(group, index)}, value);
+      }
     }
     for (auto early = audit.early.lower_bound({epoch, 0});
          early != audit.early.end() && early->first.first == epoch; ++early) {
       set(early->first.second, early->second.value, early->second.in_force_by != nullptr);
     }
-    if (epoch < seal.epoch) {
+    // Only a tenure that a failover began may have been dropped before its epoch settles.
+    for (uint32_t index = 0; index < audit.values.size() && sets.has_any(); ++index) {
+      const auto early = audit.early.find({epoch, index});
+      if (early != audit.early.end() && early->second.in_force_by) continue;
+      check_named({epoch, harness_.layout.shard_at(group, index)}, audit.values[index]);
+    }
+    const bool has_early =
+        audit.early.lower_bound({epoch, 0}) != audit.early.lower_bound({epoch + 1, 0});
+    if (epoch < seal.epoch && !has_early) {
       const auto next = audit.early.lower_bound({epoch + 1, 0});
       audit.settled =
           std::min(seal.epoch, next == audit.early.end() ? seal.epoch : next->first.first) - 1;
@@ -181,7 +213,7 @@ void Auditor::check_checkpoint(GroupId group, const consensus::Entry& entry, con
     return kept.epoch == decided->epoch && kept.values == decided->values;
   };
   if (table.settled() != audit.settled || !std::ranges::equal(table.values(), audit.values) ||
-      table.early_count() != early ||
+      table.early_count() != early || table.map_version() != audit.map_version ||
       !std::ranges::equal(table.failovers(), failovers_after(group, audit.settled), is_same)) {
     harness_.fail("agreement", "a checkpoint of group {} differs from the log before it", group);
   }
@@ -207,6 +239,7 @@ void Auditor::write_off(Audit& audit, const ownership::Table& restart) {
                   restart.settled());
   }
   audit.settled = audit.lost_through = restart.settled();
+  audit.map_version = restart.map_version();
   audit.values.assign(restart.values().begin(), restart.values().end());
 }
 

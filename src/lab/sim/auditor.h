@@ -75,6 +75,7 @@ class Auditor {
     std::map<std::pair<Epoch, uint32_t>, Decision> early;  // By epoch and index.
     Epoch lost_through;
     std::deque<ownership::Early> failovers;
+    uint64_t map_version = 0;
     std::vector<Instant> given_at;  // By index: when its primary's tenure was put in force.
 
     // Null, unless it has settled.
@@ -85,6 +86,7 @@ class Auditor {
   };
 
   void interpret(GroupId group, const Proposal& decided);
+  void check_named(Instance instance, ownership::Value value);
   void check_given(Instance instance, ownership::Value value);
   void check_sets(GroupId group, const ownership::Table& checkpoint, bool is_restart);
   void settle(GroupId group, const ownership::Seal& seal, const Proposal& by);

@@ -22,6 +22,7 @@ class SetOracle {
   // A recovery may go back to any that the shard has had.
   void go_back(uint32_t shard, const ownership::CandidateSet& set);
 
+  bool has_any() const { return !shards_.empty(); }
   // Version 0 if it has none.
   ownership::CandidateSet set_of(uint32_t shard) const;
   // The last record that gave it this one, if any did.

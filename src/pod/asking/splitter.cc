@@ -29,7 +29,7 @@ void fill_in(Answers& answers, std::span<const uint32_t> entries, const Values& 
   for (const uint32_t i : values.undecided) {
     if (i < entries.size()) answers.outcomes[entries[i]] = if_undecided;
   }
-  for (const uint32_t i : values.by_set) {
+  for (const uint32_t i : values.marked) {
     if (i >= entries.size()) continue;
     answers.outcomes[entries[i]] = Outcome::kRefused;
     answers.primaries[entries[i]] = ownership::kNoPrimary;
@@ -60,15 +60,8 @@ Accepted Splitter::propose(CallId id, const ProposeCall& call, std::function<voi
     }
   }
 
-  const auto withhold = [&](uint32_t entry) -> std::optional<Withheld> {
-    const uint32_t shard = call.shards[entry];
-    const ownership::Value value{call.primaries[entry], call.tags[entry]};
-    const RefusalReason reason =
-        refusal_reason(layout, shard, ServerId(value.primary), call.at_once);
-    if (reason == RefusalReason::kNone) return std::nullopt;
-    return Withheld{entry, layout.index_of_shard(shard), value, reason,
-                    call.at_once && layout.is_serving(ServerId(value.primary))};
-  };
+  Withhold withhold;
+  if (layout.map().format < 2) withhold = [&](uint32_t entry) { return doubt(call, entry); };
   const auto request = [&](const Part& part) {
     ProposeRequest propose{call.epoch, call.at_once};
     propose.proposals.reserve(part.entries.size());
@@ -78,10 +71,10 @@ Accepted Splitter::propose(CallId id, const ProposeCall& call, std::function<voi
     }
     return propose;
   };
-  return begin(id,
-               {call.epoch, call.shards, !call.at_once, call.deadline, from_proposals_,
-                Outcome::kRefused, withhold, request},
-               std::move(done));
+  return begin(
+      id,
+      {call.epoch, call.shards, !call.at_once, call.deadline, from_proposals_, withhold, request},
+      std::move(done));
 }
 
 Accepted Splitter::read(CallId id, const ReadCall& call, std::function<void(Answers)> done) {
@@ -93,15 +86,7 @@ Accepted Splitter::read(CallId id, const ReadCall& call, std::function<void(Answ
     }
     return read;
   };
-  return begin(id,
-               {call.epoch,
-                call.shards,
-                false,
-                call.deadline,
-                from_reads_,
-                Outcome::kUndecided,
-                {},
-                request},
+  return begin(id, {call.epoch, call.shards, false, call.deadline, from_reads_, {}, request},
                std::move(done));
 }
 
@@ -133,12 +118,14 @@ Accepted Splitter::begin(CallId id, const Batch& batch, std::function<void(Answe
     }
     if (part.entries.empty()) continue;
     Request request = batch.request(part);
-    const GroupId group = part.group;
-    auto take = taker(*answers, batch.backoffs, batch.if_undecided, std::move(part));
     if (auto* propose = std::get_if<ProposeRequest>(&request)) {
-      send(id, group, std::move(*propose), not_before, std::move(take));
+      send(id, std::move(part), std::move(*propose), not_before, *answers);
     } else {
-      ask(id, group, std::move(request), not_before, std::move(take));
+      const GroupId group = part.group;
+      ask(id, group, std::move(request), not_before,
+          [this, answers = answers.get(), part = std::move(part)](Reply& reply) {
+            take_reply(reply, part, Outcome::kUndecided, from_reads_, *answers);
+          });
     }
   }
   if (calls_.at(id).unanswered == 0) finish(id);
@@ -156,49 +143,40 @@ Accepted Splitter::check_shards(std::span<const uint32_t> shards) const {
   return {};
 }
 
-std::function<void(Reply&)> Splitter::taker(Answers& answers, Backoffs& backoffs,
-                                            Outcome if_undecided, Part part) {
-  return [&answers, &backoffs, if_undecided, part = std::move(part)](Reply& reply) {
-    if (const auto* values = std::get_if<Values>(&reply)) {
-      fill_in(answers, part.entries, *values, if_undecided);
-    } else if (const auto* unavailable = std::get_if<Unavailable>(&reply)) {
-      fill_in(answers, part.entries, unavailable->early, Outcome::kUnavailable);
-    } else if (const auto* busy = std::get_if<Busy>(&reply)) {
-      backoffs.grant(part.group, busy->retry_after);
-      answers.overloaded = true;
-    }
-  };
-}
-
-void Splitter::send(CallId id, GroupId group, ProposeRequest propose, Instant not_before,
-                    std::function<void(Reply&)> take) {
-  if (propose.epoch <= context_.current_epoch() + kMaxTicksAhead) {
-    pass_on(id, group, std::move(propose), not_before, std::move(take));
-  } else {
-    pass_on_unless_too_far(id, group, std::move(propose), std::move(take));
+void Splitter::take_reply(const Reply& reply, const Part& part, Outcome if_undecided,
+                          Backoffs& backoffs, Answers& answers) {
+  if (const auto* values = std::get_if<Values>(&reply)) {
+    fill_in(answers, part.entries, *values, if_undecided);
+  } else if (const auto* unavailable = std::get_if<Unavailable>(&reply)) {
+    fill_in(answers, part.entries, unavailable->early, Outcome::kUnavailable);
+  } else if (const auto* busy = std::get_if<Busy>(&reply)) {
+    backoffs.grant(part.group, busy->retry_after);
+    answers.overloaded = true;
   }
 }
 
-// A copy of the query may reach the leader later, when the epoch is near, and win. So a proposal
-// that has been sent is never refused.
-void Splitter::pass_on(CallId id, GroupId group, ProposeRequest propose, Instant not_before,
-                       std::function<void(Reply&)> take) {
-  ask(id, group, std::move(propose), not_before, [take = std::move(take)](Reply& reply) {
-    const auto* values = std::get_if<Values>(&reply);
-    if (values && !values->undecided.empty()) reply = Unavailable{};
-    take(reply);
-  });
-}
-
-void Splitter::pass_on_unless_too_far(CallId id, GroupId group, ProposeRequest propose,
-                                      std::function<void(Reply&)> take) {
-  ReadRequest read{propose.epoch};
-  for (const auto& proposal : propose.proposals) read.indexes.push_back(proposal.index);
-  ask(id, group, std::move(read), kLongAgo,
-      [=, this, propose = std::move(propose), take = std::move(take)](Reply& reply) {
+// What the leader can neither decide at once nor refuse is proposed again, for the tick.
+void Splitter::send(CallId id, Part part, ProposeRequest propose, Instant not_before,
+                    Answers& answers) {
+  propose.map_version = context_.layout.map().version;
+  const GroupId group = part.group;
+  ProposeRequest at_once = propose.at_once ? propose : ProposeRequest();
+  ask(id, group, std::move(propose), not_before,
+      [this, id, &answers, part = std::move(part), at_once = std::move(at_once)](Reply& reply) {
+        take_reply(reply, part, Outcome::kUnavailable, from_proposals_, answers);
         const auto* values = std::get_if<Values>(&reply);
-        if (!values || values->too_far) return take(reply);
-        pass_on(id, group, propose, kLongAgo, take);
+        if (!values) return;
+        Part rest{part.group};
+        ProposeRequest again{at_once.epoch};
+        for (const uint32_t i : values->undecided) {
+          if (i >= at_once.proposals.size() || std::ranges::binary_search(values->marked, i))
+            continue;
+          rest.entries.push_back(part.entries[i]);
+          again.proposals.push_back(at_once.proposals[i]);
+        }
+        if (rest.entries.empty()) return;
+        const Instant tick = await_tick(calls_.at(id), again.epoch);
+        send(id, std::move(rest), std::move(again), tick, answers);
       });
 }
 
@@ -229,75 +207,6 @@ std::vector<Splitter::Part> Splitter::split(std::span<const uint32_t> shards,
   }
   for (const Part& part : parts) part_of_group_[part.group.value] = kNoPart;
   return parts;
-}
-
-void Splitter::look_up(CallId id, GroupId group, Epoch epoch, std::vector<Withheld> withheld,
-                       Answers& answers) {
-  ReadRequest read{.epoch = epoch, .about_sets = true};
-  for (const Withheld& one : withheld) read.indexes.push_back(one.index);
-  ask(id, group, std::move(read), kLongAgo,
-      [=, this, &answers, withheld = std::move(withheld)](Reply& reply) {
-        auto [open, with_sets] = judge(withheld, reply, answers);
-        send_after_all(id, group, epoch, with_sets, answers);
-        if (!open.empty()) await_decision(id, group, epoch, std::move(open), answers);
-      });
-}
-
-// For a shard that has a set in its log, a reason that rests on the pod map counts for nothing.
-void Splitter::send_after_all(CallId id, GroupId group, Epoch epoch,
-                              std::span<const Withheld> withheld, Answers& answers) {
-  for (const bool at_once : {false, true}) {
-    Part part{group};
-    ProposeRequest propose{epoch, at_once};
-    for (const Withheld& one : withheld) {
-      if (one.may_go_at_once != at_once) continue;
-      part.entries.push_back(one.entry);
-      propose.proposals.push_back({one.index, one.value});
-    }
-    if (part.entries.empty()) continue;
-    send(id, group, std::move(propose), at_once ? kLongAgo : await_tick(calls_.at(id), epoch),
-         taker(answers, from_proposals_, Outcome::kRefused, std::move(part)));
-  }
-}
-
-// A proposal of no primary is passed over, and is answered with the decision like any other.
-void Splitter::await_decision(CallId id, GroupId group, Epoch epoch, std::vector<Withheld> withheld,
-                              Answers& answers) {
-  ProposeRequest abstain{epoch};
-  for (const Withheld& one : withheld) {
-    abstain.proposals.push_back({one.index, {ownership::kNoPrimary, 0}});
-  }
-  ask(id, group, std::move(abstain), await_tick(calls_.at(id), epoch),
-      [this, &answers, withheld = std::move(withheld)](Reply& reply) {
-        for (const Withheld& too_far : judge(withheld, reply, answers).open) {
-          answers.outcomes[too_far.entry] = Outcome::kRefused;
-        }
-      });
-}
-
-Splitter::Unjudged Splitter::judge(std::span<const Withheld> withheld, const Reply& reply,
-                                   Answers& answers) const {
-  answers.overloaded |= std::holds_alternative<Busy>(reply);
-  const auto* values = std::get_if<Values>(&reply);
-  if (!values || values->values.size() != withheld.size()) return {};
-  Unjudged rest;
-  for (uint32_t i = 0; i < withheld.size(); ++i) {
-    const auto& [entry, index, proposed, reason, may_go_at_once] = withheld[i];
-    if (std::ranges::binary_search(values->by_set, i)) {
-      rest.with_sets.push_back(withheld[i]);
-    } else if (!std::ranges::binary_search(values->undecided, i)) {
-      const ownership::Value decided = values->values[i];
-      answers.outcomes[entry] = outcome_of(reason, proposed, decided);
-      if (answers.outcomes[entry] == Outcome::kRefused) continue;
-      answers.primaries[entry] = decided.primary;
-      answers.tags[entry] = decided.tag;
-    } else if (cannot_be_pending(reason, context_.layout, *values)) {
-      answers.outcomes[entry] = Outcome::kRefused;
-    } else {
-      rest.open.push_back(withheld[i]);
-    }
-  }
-  return rest;
 }
 
 Accepted Splitter::rebalance(CallId id, RebalanceCall call, std::function<void(Imbalance)> done) {

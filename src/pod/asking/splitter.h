@@ -1,7 +1,6 @@
 #pragma once
 
 #include "pod/asking/backoffs.h"
-#include "pod/asking/refusal.h"
 #include "pod/asking/rejection.h"
 #include "pod/asking/router.h"
 #include "pod/core/admission.h"
@@ -47,12 +46,12 @@ class Splitter {
     std::optional<Epoch> awaits;     // A tick that has not come.
     Instant delayed_until = kNever;  // How far slow disks may put the deadline off.
   };
-  // A proposal that is not passed on.
+  // A proposal that is not passed on, in a pod of format 1.
   struct Withheld {
     uint32_t entry;
     uint32_t index;
     ownership::Value value;
-    RefusalReason reason;
+    bool is_candidate;
     bool may_go_at_once;
   };
   using Withhold = std::function<std::optional<Withheld>(uint32_t entry)>;
@@ -72,7 +71,6 @@ class Splitter {
     bool awaits_tick;
     Instant deadline;
     Backoffs& backoffs;
-    Outcome if_undecided;
     Withhold withhold;
     std::function<Request(const Part&)> request;
   };
@@ -86,22 +84,21 @@ class Splitter {
                         std::function<void(std::vector<Answer>)> done);
   Accepted check_shards(std::span<const uint32_t> shards) const;
   std::vector<Part> split(std::span<const uint32_t> shards, const Withhold& withhold);
-  std::function<void(Reply&)> taker(Answers& answers, Backoffs& backoffs, Outcome if_undecided,
-                                    Part part);
-  void send(CallId id, GroupId group, ProposeRequest propose, Instant not_before,
-            std::function<void(Reply&)> take);
+  static void take_reply(const Reply& reply, const Part& part, Outcome if_undecided,
+                         Backoffs& backoffs, Answers& answers);
+  void send(CallId id, Part part, ProposeRequest propose, Instant not_before, Answers& answers);
+
+  // In splitter_format_1.cc.
+  std::optional<Withheld> doubt(const ProposeCall& call, uint32_t entry) const;
   void send_after_all(CallId id, GroupId group, Epoch epoch, std::span<const Withheld> withheld,
                       Answers& answers);
-  void pass_on(CallId id, GroupId group, ProposeRequest propose, Instant not_before,
-               std::function<void(Reply&)> take);
-  void pass_on_unless_too_far(CallId id, GroupId group, ProposeRequest propose,
-                              std::function<void(Reply&)> take);
   void look_up(CallId id, GroupId group, Epoch epoch, std::vector<Withheld> withheld,
                Answers& answers);
   void await_decision(CallId id, GroupId group, Epoch epoch, std::vector<Withheld> withheld,
                       Answers& answers);
   // Answers those that it can, and returns the rest.
-  Unjudged judge(std::span<const Withheld> withheld, const Reply& reply, Answers& answers) const;
+  static Unjudged judge(std::span<const Withheld> withheld, const Reply& reply, Answers& answers);
+
   // Gives the call time until that tick. Returns when an answer is first to be expected.
   Instant await_tick(Call& call, Epoch epoch);
   template <typename T>

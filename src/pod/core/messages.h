@@ -28,7 +28,8 @@ struct ProposeRequest {
   Epoch epoch;
   bool at_once = false;
   std::vector<ownership::Assignment> proposals;
-  TENURE_FIELDS(epoch, at_once, proposals)
+  uint64_t map_version = 0;  // Of the process that took the call.
+  TENURE_FIELDS(epoch, at_once, proposals, map_version)
 };
 
 struct ReadRequest {
@@ -133,7 +134,8 @@ struct Delayed {
   TENURE_FIELDS()
 };
 
-// One value for each entry of the request. A proposal is left undecided only if it is too far off.
+// One value for each entry of the request. A proposal is left undecided only if it is refused, or
+// is at once and has to wait for the tick.
 struct Values {
   TENURE_MESSAGE
   // An entry of an early read whose value is a failover's.
@@ -146,13 +148,14 @@ struct Values {
   Epoch epoch;
   std::vector<ownership::Value> values;
   std::vector<uint32_t> undecided;  // The entries whose value means nothing.
-  uint64_t map_version = 0;         // Of the leader, if any are undecided.
-  bool too_far = false;             // The leader would take no proposal for that epoch yet.
+  // Only release 0.2.0 reads these two: the leader's, and whether it would refuse that epoch.
+  uint64_t map_version = 0;
+  bool too_far = false;
   std::vector<Later> later;
   // Rising entries. Of a read about sets: those whose shards have one. Of a proposal: those that
-  // have lost, and whose servers the shard's set leaves out.
-  std::vector<uint32_t> by_set;
-  TENURE_FIELDS(epoch, values, undecided, map_version, too_far, later, by_set)
+  // are refused.
+  std::vector<uint32_t> marked;
+  TENURE_FIELDS(epoch, values, undecided, map_version, too_far, later, marked)
 };
 
 struct Unavailable {

@@ -4,6 +4,7 @@
 
 #include "base/overloaded.h"
 #include "base/planted.h"
+#include "pod/leading/candidacy.h"
 
 namespace tenure::pod {
 namespace {
@@ -167,21 +168,12 @@ Values values_in_force(const ownership::Table& table, const ReadRequest& read) {
   return answer;
 }
 
-void note_sets(const ownership::Table& table, const Request& request, Values& values) {
-  if (!table.has_sets()) return;
-  const auto* read = std::get_if<ReadRequest>(&request);
-  for (uint32_t entry = 0; read && read->about_sets && entry < read->indexes.size(); ++entry) {
-    if (table.set_of(read->indexes[entry]).version > 0) values.by_set.push_back(entry);
+std::vector<uint32_t> entries_with_sets(const ownership::Table& table, const ReadRequest& read) {
+  std::vector<uint32_t> entries;
+  for (uint32_t entry = 0; entry < read.indexes.size(); ++entry) {
+    if (table.set_of(read.indexes[entry]).version > 0) entries.push_back(entry);
   }
-  const auto* propose = std::get_if<ProposeRequest>(&request);
-  if (!propose || !values.undecided.empty()) return;
-  for (uint32_t entry = 0; entry < propose->proposals.size(); ++entry) {
-    const auto& [index, value] = propose->proposals[entry];
-    if (value.primary != ownership::kNoPrimary && value != values.values[entry] &&
-        is_left_out(table, index, value.primary)) {
-      values.by_set.push_back(entry);
-    }
-  }
+  return entries;
 }
 
 CandidateSets sets_of(const Layout& layout, GroupId group, const ownership::Table& table,
@@ -189,7 +181,12 @@ CandidateSets sets_of(const Layout& layout, GroupId group, const ownership::Tabl
   CandidateSets sets;
   sets.reserve(get.indexes.size());
   const Epoch lost_through = table.last_loss() ? table.last_loss()->lost_through : Epoch(0);
+  const uint32_t known = Candidacy(layout, group, table).known_shards();
   for (const uint32_t index : get.indexes) {
+    if (index >= known && table.set_of(index).version == 0) {
+      sets.emplace_back();
+      continue;
+    }
     const auto list =
         candidates_of(table, index, layout.candidates(), layout.shard_at(group, index));
     sets.emplace_back(

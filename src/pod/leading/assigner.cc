@@ -33,10 +33,12 @@ bool Assigner::awaits_servers() const {
 }
 
 // A seal cannot note the incarnation of a server that this process has never heard of. If it gave
-// that server a shard, the first news of it would look like a restart.
+// that server a shard, the first news of it would look like a restart. A map that is missing is
+// usually in the notices, and without it the seal could place no shard.
 bool Assigner::awaits_news() const {
-  return context_.tuning.fails_over_early && context_.now() < awaits_news_until_ &&
-         membership_.has_unknown_servers();
+  if (context_.now() >= awaits_news_until_) return false;
+  return candidacy_.is_behind() ||
+         (context_.tuning.fails_over_early && membership_.has_unknown_servers());
 }
 
 ownership::Seal Assigner::seal(Epoch epoch, Proposals proposals) {
@@ -45,24 +47,15 @@ ownership::Seal Assigner::seal(Epoch epoch, Proposals proposals) {
   ownership::SealInput input = input_for(epoch, std::move(proposals), servers.lives);
   input.incarnations = servers.incarnations;
   input.moves_home = moves_home;
-  input.known_shards = known_shards();
   input.fills_vacancies = servers.fills_vacancies;
   sealed_by_map_ = context_.layout.map().version;
   effort_ += table_.values().size();
   return make_seal(table_, input);
 }
 
-// A map that still lacks a shard after so long has been restarted, and has forgotten it.
-uint32_t Assigner::known_shards() const {
-  if (context_.now() - began_ > context_.tuning.patience) return UINT32_MAX;
-  return std::max(context_.layout.shards_in(group_), grown_to_);
-}
-
 bool Assigner::has_dropped_primary() const {
   if (!table_.has_sets()) return false;
-  const auto values = table_.values();
-  const uint32_t known = known_shards();
-  for (uint32_t index = 0; index < std::min<size_t>(values.size(), known); ++index) {
+  for (uint32_t index = 0; index < table_.values().size(); ++index) {
     const int32_t primary = table_.in_force(index).value.primary;
     if (primary != ownership::kNoPrimary && is_left_out(table_, index, primary)) return true;
   }
@@ -122,19 +115,12 @@ ownership::SealInput Assigner::input_for(Epoch epoch, Proposals proposals,
           .lives = lives,
           .candidates = candidates(),
           .turn = group_.value,
-          .check_candidates = is_new_map || layout.candidates().any_chosen() || table_.has_sets()};
+          .check_candidates = is_new_map || layout.candidates().any_chosen() || table_.has_sets(),
+          .known_shards = candidacy_.known_shards()};
 }
 
 ownership::CandidatesOf Assigner::candidates() const {
-  return [this, &layout = context_.layout](uint32_t index) {
-    const uint32_t shard = layout.shard_at(group_, index);
-    // An earlier leader added it by a newer map, which may name its candidates. Until that map
-    // comes it can only stay where it is, or nowhere.
-    if (index >= known_shards() && table_.set_of(index).version == 0) {
-      return ownership::Candidates::List{ServerId(table_.in_force(index).value.primary)};
-    }
-    return candidates_of(table_, index, layout.candidates(), shard);
-  };
+  return [this](uint32_t index) { return candidacy_.of(index); };
 }
 
 }  // namespace tenure::pod

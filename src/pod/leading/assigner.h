@@ -2,6 +2,7 @@
 
 #include "ownership/failover.h"
 #include "pod/core/eligibility.h"
+#include "pod/leading/candidacy.h"
 #include "pod/leading/failback.h"
 
 namespace tenure::pod {
@@ -17,9 +18,9 @@ class Assigner {
 
   // Whether the first epoch of a new pod should wait for more servers to start.
   bool awaits_servers() const;
-  // Whether a seal should wait, because this process has only just started.
+  // Whether a seal should wait, because this process has only just started, or lacks a map.
   bool awaits_news() const;
-  ownership::Growth grow(uint32_t shards) { return {grown_to_ = shards}; }
+  bool is_behind() const { return candidacy_.is_behind(); }
   ownership::Seal seal(Epoch epoch, Proposals proposals);
   // Whether some shard's set leaves out the primary that is in force.
   bool has_dropped_primary() const;
@@ -48,8 +49,6 @@ class Assigner {
   ownership::SealInput input_for(Epoch epoch, Proposals proposals,
                                  std::span<const Life> lives) const;
   ownership::CandidatesOf candidates() const;
-  // Shards from this index on were added by a map that has yet to come.
-  uint32_t known_shards() const;
 
   const Context& context_;
   const Membership& membership_;
@@ -58,10 +57,9 @@ class Assigner {
   const ownership::Table& table_;
   uint64_t& effort_;
   const Instant awaits_news_until_;
+  const Candidacy candidacy_{context_.layout, group_, table_};
   Failback failback_{context_, group_, table_, candidates(), effort_};
-  const Instant began_ = context_.now();
   uint64_t sealed_by_map_ = 0;
-  uint32_t grown_to_ = 0;  // By this leader.
   std::optional<Circumstances> checked_under_;
   uint64_t returns_checked_ = 0;
   Instant next_look_at_returns_ = kLongAgo;

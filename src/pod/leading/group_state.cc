@@ -188,6 +188,12 @@ GroupStatus GroupState::status_as_leader() const {
   status.log_ahead = term()->request_queue.log_ahead();
   status.map_version = term()->request_queue.map_version();
   status.shards_failed_over = term()->request_queue.shards_failed_over();
+  if (status.trouble.empty() && logged_map() > context_.layout.map().version) {
+    status.trouble = fmt::format(
+        "its leader lacks version {} of the pod map, and so moves no shard. Bring back the map's "
+        "memories, or make a change with --restart-map",
+        logged_map());
+  }
   status.needs_old_members = term()->leader.needs_old_members();
   return status;
 }

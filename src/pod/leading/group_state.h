@@ -23,6 +23,9 @@ class GroupState : public consensus::Environment {
   // Whether a record is waiting for memories that do not answer.
   bool is_stalled() const;
 
+  // The version of the pod map that its log names. 0 unless it has a ballot.
+  uint64_t logged_map() const { return term() ? term()->ledger.table().map_version() : 0; }
+
   // Follows the context's layout.
   void rearrange();
   // Once a beat: keeps ways open to the cell that the group is moving to, if it is moving.

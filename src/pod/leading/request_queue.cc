@@ -28,6 +28,11 @@ std::pair<uint64_t, uint64_t> key_of(const Incoming& incoming) {
   return {incoming.query.id.value, uint64_t{via ? via->value + 1 : 0} << 32 | to.value};
 }
 
+bool is_at_once(const Incoming& incoming) {
+  const auto* propose = std::get_if<ProposeRequest>(&incoming.query.request);
+  return propose && propose->at_once;
+}
+
 bool is_about_sets(const Request& request) {
   return std::holds_alternative<GetSetsRequest>(request) ||
          std::holds_alternative<ChangeSetsRequest>(request);
@@ -73,10 +78,6 @@ void RequestQueue::take(Incoming incoming) {
   unsorted_.push_back(std::move(incoming));
 }
 
-bool RequestQueue::is_too_far(Epoch epoch) const {
-  return epoch > std::max(ticks_.furthest(), table_.settled());
-}
-
 Duration RequestQueue::admit(const Incoming& incoming) {
   // Watchers keep their place when proposals flood in.
   if (weight_held_ > kMostWeightHeld * (is_watch(incoming) ? 2 : 1)) return context_.tuning.timeout;
@@ -84,7 +85,7 @@ Duration RequestQueue::admit(const Incoming& incoming) {
   if (is_watch(incoming) || is_about_sets(incoming.query.request)) return Duration::zero();
   const auto* propose = std::get_if<ProposeRequest>(&incoming.query.request);
   const size_t weight = weight_of(incoming);
-  if (!propose || propose->epoch <= table_.settled() || is_too_far(propose->epoch)) {
+  if (!propose || propose->epoch <= table_.settled() || referee_.is_too_far(propose->epoch)) {
     return admission_.admit_reads(weight);
   }
   return propose->at_once ? admission_.admit_at_once(weight)
@@ -100,6 +101,7 @@ Instant RequestQueue::advance() {
   if (watchers_.empty()) answer_some(sealed_);
   note_progress();
   note_failovers();
+  note_map();
   if (leader_.idle()) {
     shards_failed_over_ += std::exchange(shards_failing_over_, 0);
     for (Incoming& incoming : std::exchange(in_record_, {})) sort(std::move(incoming));
@@ -117,7 +119,8 @@ Instant RequestQueue::advance() {
   const bool recalling = history_.advance();
   const bool all_answered =
       watchers_.empty() && sealed_.empty() && readers_.empty() && whole_tables_.empty();
-  return recalling || more_confirmed || !all_answered ? context_.now() : due;
+  const bool awaits_sorting = leader_.idle() && !in_record_.empty();
+  return recalling || more_confirmed || !all_answered || awaits_sorting ? context_.now() : due;
 }
 
 void RequestQueue::note_progress() {
@@ -144,6 +147,17 @@ void RequestQueue::note_failovers() {
   if (std::exchange(failovers_noted_, failovers) == failovers) return;
   if (auto held = awaiting_seal_.extract(table_.settled() + 1)) {
     for (Incoming& incoming : held.mapped()) await_seal(std::move(incoming));
+  }
+}
+
+// Proposals at once may have been waiting for this map.
+void RequestQueue::note_map() {
+  const uint64_t version = context_.layout.map().version;
+  if (std::exchange(map_noted_, version) == version) return;
+  for (auto& [epoch, held] : awaiting_seal_) {
+    const auto at_once = std::ranges::stable_partition(held, std::not_fn(is_at_once));
+    std::ranges::move(at_once, std::back_inserter(unsorted_));
+    held.erase(at_once.begin(), at_once.end());
   }
 }
 
@@ -207,30 +221,50 @@ void RequestQueue::sort(Incoming incoming) {
   const auto* change = std::get_if<ChangeSetsRequest>(&request);
   if (change && !verdicts_on(table_, *change)) {
     changing_sets_.push_back(std::move(incoming));
-  } else if (epoch == Epoch(0) || std::holds_alternative<ReadRequest>(request) ||
-             (propose && is_too_far(epoch))) {
+  } else if (propose) {
+    sort_proposal(std::move(incoming));
+  } else if (epoch == Epoch(0) || std::holds_alternative<ReadRequest>(request)) {
     await_confirmation(std::move(incoming));
   } else if (epoch > ticks_.current() + kMaxTicksAhead) {
     respond(incoming, Unavailable{});
-  } else if (!propose || !propose->at_once) {
-    await_seal(std::move(incoming));
   } else {
-    sort_at_once(std::move(incoming));
+    await_seal(std::move(incoming));
   }
 }
 
-// A proposal for a server that has been dropped is not refused yet, since a repeat of it might
-// win. It waits for the seal like any other.
-void RequestQueue::sort_at_once(Incoming incoming) {
-  const auto& proposals = std::get<ProposeRequest>(incoming.query.request).proposals;
-  Values values = early_values(table_, incoming.query.request);
-  if (values.undecided.empty()) return respond(incoming, std::move(values));
-  const bool has_any_to_decide = std::ranges::any_of(
-      values.undecided, [&](uint32_t entry) { return may_decide_at_once(proposals[entry]); });
-  has_any_to_decide ? at_once_.push_back(std::move(incoming)) : await_seal(std::move(incoming));
+// One whose refusal cannot be recorded waits for the decision, if that is near enough.
+void RequestQueue::sort_proposal(Incoming incoming) {
+  const auto& propose = std::get<ProposeRequest>(incoming.query.request);
+  const auto refusals = referee_.refusals_in(propose);
+  if (refusals && refusals->empty()) {
+    respond(incoming, early_values(table_, incoming.query.request));
+  } else if (refusals && referee_.has_room_for_refusals(refusals->size())) {
+    refusing_.push_back(std::move(incoming));
+  } else if (propose.epoch > ticks_.current() + kMaxTicksAhead ||
+             referee_.is_too_far(propose.epoch)) {
+    respond(incoming, Unavailable{.early = early_values(table_, incoming.query.request)});
+  } else {
+    propose.at_once ? sort_at_once(std::move(incoming)) : await_seal(std::move(incoming));
+  }
 }
 
-// "Newest", "undecided" and "refused" are true only if no other leader has gone further.
+// Entries that cannot be decided now are answered as undecided, and come again for the tick.
+void RequestQueue::sort_at_once(Incoming incoming) {
+  const auto& propose = std::get<ProposeRequest>(incoming.query.request);
+  Values values = early_values(table_, incoming.query.request);
+  const bool has_any_to_decide = std::ranges::any_of(values.undecided, [&](uint32_t entry) {
+    return referee_.may_decide_at_once(propose, propose.proposals[entry]);
+  });
+  if (has_any_to_decide) {
+    at_once_.push_back(std::move(incoming));
+  } else if (!values.undecided.empty() && referee_.lacks_map_for(propose)) {
+    await_seal(std::move(incoming));
+  } else {
+    respond(incoming, std::move(values));
+  }
+}
+
+// "Newest", "undecided" and a set's verdicts are true only if no other leader has gone further.
 void RequestQueue::await_confirmation(Incoming incoming) {
   if (planted(Bug::kSkipConfirm)) return answer_confirmed(std::move(incoming));
   awaiting_confirmation_.emplace_back(leader_.request_read_index(), std::move(incoming));
@@ -247,18 +281,16 @@ void RequestQueue::answer_confirmed(Incoming incoming) {
     watch->epoch = table_.settled() + (table_.is_decision() ? 0 : 1);
     sort(std::move(incoming));
   } else if (const auto* rebalance = std::get_if<RebalanceRequest>(&request)) {
-    respond(incoming, assigner_.rebalance(rebalance->confirmed));
+    respond(incoming, assigner_.is_behind() ? Reply(Unavailable{})
+                                            : assigner_.rebalance(rebalance->confirmed));
   } else if (const auto* get = std::get_if<GetSetsRequest>(&request)) {
     respond(incoming, sets_of(context_.layout, group_, table_, *get));
   } else if (const auto* change = std::get_if<ChangeSetsRequest>(&request)) {
     auto verdicts = verdicts_on(table_, *change);
     verdicts ? respond(incoming, *std::move(verdicts)) : sort(std::move(incoming));
-  } else if (std::holds_alternative<ProposeRequest>(request) && !is_too_far(epoch)) {
-    sort(std::move(incoming));
   } else if (epoch > table_.settled() || table_.settled() == Epoch(0)) {
     Values values = early_values(table_, request);
     values.map_version = context_.layout.map().version;
-    values.too_far = is_too_far(epoch);
     respond(incoming, std::move(values));
   } else if (epoch != Epoch(0)) {
     history_.answer(std::move(incoming));
@@ -272,8 +304,12 @@ void RequestQueue::answer_confirmed(Incoming incoming) {
 }
 
 void RequestQueue::respond(const Incoming& incoming, Reply reply) {
-  if (auto* values = std::get_if<Values>(&reply))
-    note_sets(table_, incoming.query.request, *values);
+  if (auto* values = std::get_if<Values>(&reply)) {
+    const auto* read = std::get_if<ReadRequest>(&incoming.query.request);
+    const auto* propose = std::get_if<ProposeRequest>(&incoming.query.request);
+    if (read && read->about_sets) values->marked = entries_with_sets(table_, *read);
+    if (propose) values->marked = referee_.refused(*propose, *values);
+  }
   const bool was_held = held_.erase(key_of(incoming)) == 1;
   weight_held_ -= weight_of(incoming);
   // Each request is answered once.
@@ -283,28 +319,38 @@ void RequestQueue::respond(const Incoming& incoming, Reply reply) {
 }
 
 Instant RequestQueue::write_next_record() {
-  shards_ = std::max(shards_, context_.layout.shards_in(group_));
-  if (table_.values().size() < shards_) {
-    append(assigner_.grow(shards_));
-    return kNever;
-  }
+  if (follow_map()) return kNever;
   if (context_.now() < opens_at_ && ticks_.current() > table_.settled()) return opens_at_;
   const Epoch epoch = due_epoch();
   if (epoch > table_.settled()) {
     // Where a record takes longer than an epoch a seal is always due, yet members must change too,
     // and only a failover deals with a restart.
     const bool gives_way = ++seals_in_a_row_ % kSealsPerHousekeeping == 0;
-    if (!gives_way || !(leader_.keep_house(true) || fail_over() || change_sets()))
+    if (!gives_way || !(leader_.keep_house(true) || fail_over() || change_sets() || refuse()))
       move_towards(epoch);
   } else {
     seals_in_a_row_ = 0;
-    if (!fail_over() && !leader_.keep_house(is_bad_moment()) && !change_sets() &&
-        !at_once_.empty()) {
-      decide_early(table_.settled());
+    if (!fail_over() && !leader_.keep_house(is_bad_moment()) && !change_sets()) {
+      // These two take turns, so that no stream of either starves the other.
+      const bool refuses = (at_once_.empty() || !refused_last_) && refuse();
+      if (!refuses && !at_once_.empty()) decide_early(table_.settled());
+      refused_last_ = refuses;
     }
   }
   if (!leader_.idle()) return kNever;
   return epoch < ticks_.current() ? kNever : ticks_.next();
+}
+
+// The map's version goes first, so that no later leader can take an older one for the newest.
+bool RequestQueue::follow_map() {
+  const PodMap& map = context_.layout.map();
+  shards_ = std::max(shards_, context_.layout.shards_in(group_));
+  if (map.format >= 2 && map.version > table_.map_version()) {
+    append(ownership::MapVersion{map.version});
+  } else if (table_.values().size() < shards_) {
+    append(ownership::Growth{shards_});
+  }
+  return !leader_.idle();
 }
 
 // Whoever reads the record asks the same, and could never lead this group again.
@@ -361,7 +407,9 @@ void RequestQueue::decide_early(Epoch next_seal) {
       count += propose.proposals.size();
       auto& values =
           earlies.emplace_back(ownership::Early{propose.epoch, propose.proposals}).values;
-      std::erase_if(values, [&](const auto& proposal) { return !may_decide_at_once(proposal); });
+      std::erase_if(values, [&](const auto& proposal) {
+        return !referee_.may_decide_at_once(propose, proposal);
+      });
       in_record_.push_back(std::move(incoming));
     }
   }
@@ -374,11 +422,6 @@ void RequestQueue::decide_early(Epoch next_seal) {
     earlies.push_back(std::move(early));
   }
   append(std::move(earlies));
-}
-
-bool RequestQueue::may_decide_at_once(const ownership::Assignment& proposal) const {
-  return !is_left_out(table_, proposal.index, proposal.value.primary) ||
-         planted(Bug::kAtOnceIgnoresSet);
 }
 
 void RequestQueue::seal(Epoch epoch) {
@@ -424,6 +467,25 @@ bool RequestQueue::change_sets() {
   if (sets.empty()) return false;
   append(std::move(sets));
   return true;
+}
+
+// All are sorted again once no record is in flight, and by then the log has judged them.
+bool RequestQueue::refuse() {
+  ownership::Refusals record;
+  size_t count = 0;
+  for (Incoming& incoming : std::exchange(refusing_, {})) {
+    const auto& propose = std::get<ProposeRequest>(incoming.query.request);
+    auto refusals = propose.epoch > table_.settled() ? referee_.refusals_in(propose) : std::nullopt;
+    if (refusals && !refusals->empty() &&
+        referee_.has_room_for_refusals(count + refusals->size())) {
+      count += refusals->size();
+      record.proposals.push_back({propose.epoch, *std::move(refusals)});
+    }
+    in_record_.push_back(std::move(incoming));
+  }
+  effort_ += count;
+  if (count > 0) append(std::move(record));
+  return count > 0;
 }
 
 Assigner::Proposals RequestQueue::proposals_for(Epoch epoch) const {

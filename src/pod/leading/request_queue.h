@@ -9,6 +9,7 @@
 #include "pod/core/failover_cache.h"
 #include "pod/leading/assigner.h"
 #include "pod/leading/history_reader.h"
+#include "pod/leading/referee.h"
 #include "pod/leading/services.h"
 #include "pod/leading/ticks.h"
 
@@ -16,8 +17,8 @@ namespace tenure::pod {
 
 // A leader's requests from clients. It holds each until it can be answered, and decides which
 // record the group writes next: a seal that is due, then failovers, housekeeping, changes of
-// candidates and proposals at once. Whatever it still holds when the leader falls is asked again of
-// the next.
+// candidates, proposals at once and refusals. Whatever it still holds when the leader falls is
+// asked again of the next.
 class RequestQueue {
  public:
   RequestQueue(const Context& context, const LeaderServices& services, GroupId group,
@@ -35,10 +36,10 @@ class RequestQueue {
   uint64_t shards_failed_over() const { return shards_failed_over_; }
 
  private:
-  bool is_too_far(Epoch epoch) const;
   Duration admit(const Incoming& incoming);
   void note_progress();
   void note_failovers();
+  void note_map();
   void await_seal(Incoming incoming);
   void answer_with_failovers(Incoming incoming);
   std::deque<Incoming>& queue_for(const Incoming& incoming);
@@ -46,6 +47,7 @@ class RequestQueue {
   // Returns whether more are confirmed.
   bool answer_some_confirmed();
   void sort(Incoming incoming);
+  void sort_proposal(Incoming incoming);
   void sort_at_once(Incoming incoming);
   void await_confirmation(Incoming incoming);
   void answer_confirmed(Incoming incoming);
@@ -59,11 +61,12 @@ class RequestQueue {
   // The first epoch from this one on for which it holds a proposal.
   Epoch first_proposed(Epoch from, Epoch at_most) const;
   void decide_early(Epoch next_seal);
-  bool may_decide_at_once(const ownership::Assignment& proposal) const;
   void seal(Epoch epoch);
   // These return whether there was need of a record.
+  bool follow_map();
   bool fail_over();
   bool change_sets();
+  bool refuse();
   Assigner::Proposals proposals_for(Epoch epoch) const;
 
   const Context& context_;
@@ -78,6 +81,8 @@ class RequestQueue {
   // Until then, proposals that the last leader held are on their way here.
   Instant opens_at_;
   Ticks ticks_{context_.layout, context_.clock, leader_, table_};
+  const Referee referee_{context_.layout, group_, table_, ticks_};
+  uint64_t map_noted_ = context_.layout.map().version;
   Epoch settled_;
   Duration settle_time_{};
   uint64_t settled_by_map_ = 0;
@@ -88,6 +93,7 @@ class RequestQueue {
   uint64_t shards_failed_over_ = 0;
   Instant failed_over_at_ = kLongAgo;
   uint64_t seals_in_a_row_ = 0;
+  bool refused_last_ = false;
   // The most that any map has given the group. A restart of the map may forget some, and requests
   // for those may be held here.
   uint32_t shards_ = 0;
@@ -102,6 +108,7 @@ class RequestQueue {
   std::deque<Incoming> whole_tables_;  // And watchers that are behind.
   std::vector<Incoming> at_once_;
   std::deque<Incoming> changing_sets_;
+  std::vector<Incoming> refusing_;
   std::vector<Incoming> in_record_;
   std::deque<std::pair<uint64_t, Incoming>> awaiting_confirmation_;
   HistoryReader history_;

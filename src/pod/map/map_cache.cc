@@ -31,16 +31,22 @@ void MapCache::offer(PodMap map) {
 
 void MapCache::hear_of(uint64_t heard, ServerId from) {
   const Instant now = context_.now();
-  if (heard <= version() || now < ask_after_) return;
-  // If asking has not helped, messages may be cut, or the other may be a server yet unknown.
-  if (now - ask_after_ < context_.tuning.timeout && now >= reread_after_) {
-    reread_after_ = now + context_.pace.beat;
-    for (auto& [memory, notice] : notices_) notice.version.reset();
-  }
+  if (heard <= version()) return;
+  if (wanted_ <= version()) reread_after_ = now + context_.pace.beat;
+  wanted_ = std::max(wanted_, heard);
+  if (now < ask_after_) return;
   ask_after_ = now + context_.pace.beat - context_.pace.retry;
   if (from.value < context_.layout.servers()) {
     batcher_.send({from}, encode(Item(MapNews{version()})));
   }
+}
+
+void MapCache::seek(uint64_t logged, CellId cell) {
+  if (logged <= std::max(version(), sought_)) return;
+  sought_ = logged;
+  wanted_ = std::max(wanted_, logged);
+  reread_after_ = kLongAgo;
+  tend_notices(cell, false);
 }
 
 void MapCache::take(const Path& from, const MapNews& news) {
@@ -55,6 +61,11 @@ void MapCache::take(const Path& from, const MapNews& news) {
 
 void MapCache::tend_notices(CellId cell, bool responsible) {
   if (context_.now() >= stop_at_) return observer_.on_map_forgotten();
+  // If asking has not helped, the other may be dead, or cut off, or a server yet unknown.
+  if (wanted_ > version() && context_.now() >= reread_after_) {
+    reread_after_ = context_.now() + context_.pace.beat - context_.pace.retry;
+    for (auto& [memory, notice] : notices_) notice.version.reset();
+  }
   responsible |= bequest_ || context_.now() - adopted_at_ > context_.tuning.timeout * 2;
   for (const ServerId memory : context_.layout.servers_in(cell)) {
     Notice& notice = notices_[memory];

@@ -20,6 +20,8 @@ class MapCache {
   std::optional<Layout> take_newer() { return std::exchange(newer_, std::nullopt); }
 
   void hear_of(uint64_t version, ServerId from);
+  // A group of this cell cannot do without that version, so the notices there are read at once.
+  void seek(uint64_t version, CellId cell);
   void take(const Path& from, const MapNews& news);
   // Once a beat for each cell where this process has a place. If it is `responsible` for the cell,
   // or whoever is has not done so in time, it also brings the notices there up to date.
@@ -60,6 +62,8 @@ class MapCache {
   // At first it reads the notices. A peer could give it the very map that it has just stopped to
   // forget.
   Instant ask_after_ = context_.now() + context_.tuning.timeout;
+  uint64_t wanted_ = 0;  // The highest version that is known to exist.
+  uint64_t sought_ = 0;
   Instant reread_after_ = kLongAgo;
   Lifetime lifetime_;
 };

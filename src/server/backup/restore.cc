@@ -149,6 +149,11 @@ Result<Restoration> prepare_restore(const Contents& contents, Epoch after) {
   restoration.plan.lineage = epoch_bump->lineage;
   restoration.plan.genesis = epoch_bump->genesis;
   restoration.plan.format = restoration.past.map.format = pod::kNewestFormat;
+  // No leader would go by a map that is older than its log's, and no other will come.
+  for (const Contents::Group& group : contents.groups) {
+    uint64_t& version = restoration.past.map.version;
+    version = std::max(version, group.table.map_version());
+  }
   move_addresses(restoration.past.map, restoration.plan);
   restoration.past.last_record = [&contents, through = epoch_bump->lost_through](const LogId& log) {
     return record_of_loss(log, contents.groups[log.group.value], through);

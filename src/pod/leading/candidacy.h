@@ -1,0 +1,30 @@
+#pragma once
+
+#include "ownership/table.h"
+#include "pod/layout.h"
+
+namespace tenure::pod {
+
+// Who may be the primaries of one group's shards, as far as its leader can know: by their sets, or
+// else by the pod map. A leader whose map is older than the log's gives no shard to anybody new.
+class Candidacy {
+ public:
+  Candidacy(const Layout& layout, GroupId group, const ownership::Table& table)
+      : layout_(layout), group_(group), table_(table) {}
+
+  // Whether an earlier leader went by a map that this one lacks.
+  bool is_behind() const;
+  // For shards from this index on it cannot know the candidates, nor which of them are drained.
+  uint32_t known_shards() const;
+  // For those, there is at most the primary that is in force.
+  ownership::Candidates::List of(uint32_t index) const;
+  // Whether the shard has the candidates that it was born with.
+  bool is_as_born(uint32_t index) const;
+
+ private:
+  const Layout& layout_;
+  GroupId group_;
+  const ownership::Table& table_;
+};
+
+}  // namespace tenure::pod

@@ -1,0 +1,85 @@
+#include "pod/leading/referee.h"
+
+#include "base/planted.h"
+#include "ownership/placer.h"
+#include "ownership/set_request.h"
+
+namespace tenure::pod {
+namespace {
+
+using ownership::Assignment;
+
+// Each stays in the checkpoints until its epoch has settled.
+constexpr size_t kMostRefusals = 1 << 16;
+
+}  // namespace
+
+bool Referee::is_too_far(Epoch epoch) const {
+  return epoch > std::max(ticks_.furthest(), table_.settled());
+}
+
+bool Referee::lacks_map_for(const ProposeRequest& request) const {
+  return candidacy_.is_behind() || request.map_version > layout_.map().version;
+}
+
+bool Referee::may_decide_at_once(const ProposeRequest& request, Assignment proposal) const {
+  if (lacks_map_for(request) || table_.is_refused(request.epoch, proposal)) return false;
+  const ServerId server(proposal.value.primary);
+  const bool is_serving = server.value < layout_.servers() && layout_.is_serving(server);
+  if (is_left_out(table_, proposal.index, proposal.value.primary)) {
+    return planted(Bug::kAtOnceIgnoresSet);
+  }
+  return (is_serving && !is_outsider(request, proposal)) || planted(Bug::kAtOnceIgnoresMap);
+}
+
+// Where somebody has set the candidates, the server may have been one when an earlier try came, and
+// may be one again at the tick.
+std::optional<std::vector<Assignment>> Referee::refusals_in(const ProposeRequest& request) const {
+  const bool is_far = is_too_far(request.epoch);
+  std::vector<Assignment> refusals;
+  for (const Assignment proposal : request.proposals) {
+    if (can_never_win(request.epoch, proposal)) continue;
+    if (!is_far && !is_outsider(request, proposal)) return std::nullopt;
+    if (table_.early_value(request.epoch, proposal.index) || planted(Bug::kRefuseWhilePending)) {
+      continue;
+    }
+    if (!is_far && !candidacy_.is_as_born(proposal.index)) return std::nullopt;
+    refusals.push_back(proposal);
+  }
+  return refusals;
+}
+
+bool Referee::has_room_for_refusals(size_t count) const {
+  return layout_.map().format >= 2 && table_.refusal_count() + count <= kMostRefusals;
+}
+
+std::vector<uint32_t> Referee::refused(const ProposeRequest& request, const Values& answer) const {
+  std::vector<uint32_t> entries;
+  for (uint32_t entry = 0; entry < request.proposals.size(); ++entry) {
+    const Assignment proposal = request.proposals[entry];
+    const bool is_refused =
+        std::ranges::binary_search(answer.undecided, entry)
+            ? can_never_win(request.epoch, proposal) ||
+                  (planted(Bug::kRefuseWhilePending) && is_outsider(request, proposal))
+            : answer.values[entry] != proposal.value && is_outsider(request, proposal);
+    if (is_refused) entries.push_back(entry);
+  }
+  return entries;
+}
+
+bool Referee::is_outsider(const ProposeRequest& request, Assignment proposal) const {
+  const int32_t primary = proposal.value.primary;
+  if (primary == ownership::kNoPrimary) return false;
+  if (lacks_map_for(request) || proposal.index >= candidacy_.known_shards()) {
+    return is_left_out(table_, proposal.index, primary);
+  }
+  return !ownership::is_among(candidacy_.of(proposal.index), primary);
+}
+
+// Epochs beyond the pod's century have no ticks of their own, and so never come near.
+bool Referee::can_never_win(Epoch epoch, Assignment proposal) const {
+  return table_.is_refused(epoch, proposal) ||
+         (layout_.tick_of(epoch) == layout_.tick_of(epoch - 1) && is_too_far(epoch));
+}
+
+}  // namespace tenure::pod

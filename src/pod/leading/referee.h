@@ -1,0 +1,43 @@
+#pragma once
+
+#include "pod/core/messages.h"
+#include "pod/leading/candidacy.h"
+#include "pod/leading/ticks.h"
+
+namespace tenure::pod {
+
+// Judges clients' proposals for one group's leader. REFUSED promises that a value never wins, and
+// callers repeat their calls, so another try of it may be anywhere on its way. It is therefore said
+// only once the log holds another value for the instance, or the refusal itself.
+class Referee {
+ public:
+  Referee(const Layout& layout, GroupId group, const ownership::Table& table, const Ticks& ticks)
+      : layout_(layout), table_(table), ticks_(ticks), candidacy_(layout, group, table) {}
+
+  bool is_too_far(Epoch epoch) const;
+  // Whether the log, or the process that took the call, knows of a newer map than this one's.
+  bool lacks_map_for(const ProposeRequest& request) const;
+  // Of an instance that is undecided.
+  bool may_decide_at_once(const ProposeRequest& request, ownership::Assignment proposal) const;
+
+  // Empty unless every entry is to be refused without waiting for the tick. Then it yields those
+  // for which the log must say so first.
+  std::optional<std::vector<ownership::Assignment>> refusals_in(
+      const ProposeRequest& request) const;
+  // Whether so many more may go into the log.
+  bool has_room_for_refusals(size_t count) const;
+  // The entries of an answer that are refused, rising.
+  std::vector<uint32_t> refused(const ProposeRequest& request, const Values& answer) const;
+
+ private:
+  // Whether its server is known not to be a candidate.
+  bool is_outsider(const ProposeRequest& request, ownership::Assignment proposal) const;
+  bool can_never_win(Epoch epoch, ownership::Assignment proposal) const;
+
+  const Layout& layout_;
+  const ownership::Table& table_;
+  const Ticks& ticks_;
+  const Candidacy candidacy_;
+};
+
+}  // namespace tenure::pod

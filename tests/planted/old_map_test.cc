@@ -1,0 +1,28 @@
+// Random changes seldom leave a process behind for long, so scripts set these scenes.
+
+#include "base/planted.h"
+#include "sim/old_map_scripts.h"
+
+namespace tenure::sim {
+namespace {
+
+class PlantedOldMap : public OldMap {
+ protected:
+  std::string failed_check() { return harness().failure() ? harness().failure()->check : ""; }
+  void TearDown() override { planted_bug = Bug::kNone; }
+};
+
+TEST_F(PlantedOldMap, GoByOldMapIsCaught) {
+  planted_bug = Bug::kGoByOldMap;
+  lead_with_a_map_that_cannot_be_found();
+  EXPECT_EQ(failed_check(), "candidates");
+}
+
+TEST_F(PlantedOldMap, AtOnceIgnoresMapIsCaught) {
+  planted_bug = Bug::kAtOnceIgnoresMap;
+  propose_at_once_after(pod::Reshard{.candidates = {{kShard, ids(0, 2)}}});
+  EXPECT_EQ(failed_check(), "candidates");
+}
+
+}  // namespace
+}  // namespace tenure::sim

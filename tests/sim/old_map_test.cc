@@ -1,0 +1,56 @@
+// A process with an old map can be slow, and never wrong.
+
+#include "sim/old_map_scripts.h"
+
+namespace tenure::sim {
+namespace {
+
+using pod::Outcome;
+
+TEST_F(OldMap, ALeaderThatLacksTheLogsMapSealsOnAndGivesNothingAwayUntilTheMapIsRestarted) {
+  lead_with_a_map_that_cannot_be_found();
+  const pod::Node& late = pod().processes[kLate].node();
+  ASSERT_LT(late.layout().map().version, map().version);
+  EXPECT_GE(simulation_->auditor.settled(harness().layout.group_of_shard(kShard)) + 1,
+            harness().epoch());
+  EXPECT_EQ(primary(), ownership::kNoPrimary);
+  EXPECT_THAT(late.led_groups(false).at(0).trouble, testing::HasSubstr("--restart-map"));
+
+  ASSERT_EQ(decide(kLate, pod::Drain{}).verdict, kDecided);
+  EXPECT_TRUE(run_until([&] { return primary() == kLate; }));
+}
+
+TEST_F(OldMap, ALoneLeaderReadsTheNoticesBeforeItMovesAShard) {
+  set_candidates({ServerId(1), ServerId(kLate)});
+  const Wire::CutId cut = cut_off();
+  set_candidates(ids(1, 2));
+  run_for(1s);
+  for (Process& process : pod().processes) {
+    if (process.id() != ServerId(kLate)) process.crash();
+  }
+  pod().wire.heal(cut);
+  run_for(harness().plan.tuning.timeout * 2);
+  EXPECT_EQ(pod().processes[kLate].node().layout().map(), map());
+  run_for(1s);
+  EXPECT_EQ(primary(), ownership::kNoPrimary);
+}
+
+TEST_F(OldMap, AValueAtOnceGivesNothingToADrainedServer) {
+  EXPECT_EQ(propose_at_once_after(pod::Drain{ids(3, 3)}), Outcome::kDecided);
+  EXPECT_NE(decided_.primary, kValue.primary);
+}
+
+TEST_F(OldMap, AValueAtOnceGivesNothingToAFormerCandidate) {
+  EXPECT_EQ(propose_at_once_after(pod::Reshard{.candidates = {{kShard, ids(0, 2)}}}),
+            Outcome::kRefused);
+}
+
+TEST_F(OldMap, ANewCandidateIsNotRefused) {
+  set_candidates(ids(0, 1));
+  EXPECT_EQ(propose_at_once_after(pod::Reshard{.candidates = {{kShard, ids(0, 3)}}}),
+            Outcome::kDecided);
+  EXPECT_EQ(decided_, kValue);
+}
+
+}  // namespace
+}  // namespace tenure::sim
