@@ -37,7 +37,8 @@ inline constexpr char kBusyMessage[] =
 // Why a call was turned away whole. Nothing has changed.
 struct Rejection {
   // A watch that is kForgotten cannot resume, and has to begin again.
-  enum class Kind { kInvalid, kOverloaded, kForgotten };
+  // A call that is kBeyondMap names what this process's map lacks, and a newer one may have.
+  enum class Kind { kInvalid, kOverloaded, kForgotten, kBeyondMap };
   Kind kind;
   std::string message;
   Duration retry_after{};  // Not zero: calls like it will be refused for about this long.

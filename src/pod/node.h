@@ -55,6 +55,9 @@ class Node {
   // Done once the change is decided. It is carried out whether or not the call is cancelled.
   Accepted change(ChangeCall call, Done<Changed> done);
   Accepted watch(WatchCall call, WatchSink sink);
+  // Yields what to tell the caller. A rejection that is kBeyondMap becomes kInvalid only once this
+  // process has confirmed that its map is the newest. Any other is yielded at once.
+  void confirm(Rejection rejection, Done<Rejection> done);
   // From this server's storage daemon. Once its `ttl` has passed and all that had arrived by then
   // has been handed over, whoever reads the daemon's calls says so.
   tl::expected<void, Rejection> keep_alive(const KeepAliveCall& call);

@@ -137,6 +137,7 @@ void Node::Parts::beat() {
                              : cell_state.leads_any_group() || cell_state.group_states().empty();
     map_cache.tend_notices(cell_state.cell(), is_in_charge);
   });
+  map_check.beat();
   reconciler.beat(leads_own_cell());
 }
 

@@ -5,6 +5,7 @@
 #include "pod/asking/watches.h"
 #include "pod/leading/rescue.h"
 #include "pod/liveness/gossip.h"
+#include "pod/map/map_check.h"
 #include "pod/map/reconciler.h"
 #include "pod/node.h"
 
@@ -82,6 +83,7 @@ struct Node::Parts {
 
   MapCache map_cache{context, memories, observer, batcher};
   MapLog map_log{context, relays, map_cache};
+  MapCheck map_check{context, map_log};
   Reconciler reconciler{context, membership, call_ids, ring, splitter, map_log};
 
  private:

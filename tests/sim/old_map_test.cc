@@ -52,5 +52,44 @@ TEST_F(OldMap, ANewCandidateIsNotRefused) {
   EXPECT_EQ(decided_, kValue);
 }
 
+class BeyondTheMap : public OldMap {
+ protected:
+  using enum pod::Rejection::Kind;
+
+  // Of a read of the first shard that the pod was not formatted with. Empty: it was taken.
+  std::optional<pod::Rejection::Kind> rejection_at(uint32_t via) {
+    std::optional<pod::Rejection::Kind> kind;
+    bool is_over = false;
+    pod().processes[via].call([&](pod::Node& node) {
+      const auto accepted = node.read({.shards = {16}}, [&](auto) { is_over = true; });
+      if (accepted) return;
+      node.confirm(accepted.error(), [&](const pod::Rejection& why) {
+        kind = why.kind;
+        is_over = true;
+      });
+    });
+    EXPECT_TRUE(run_until([&] { return is_over; }));
+    return kind;
+  }
+};
+
+TEST_F(BeyondTheMap, IsMalformedByTheNewestMapEvenWithMemoriesDown) {
+  EXPECT_EQ(rejection_at(kLate), kInvalid);
+  ASSERT_EQ(decide(0, pod::Drain{ids(3, 3)}).verdict, kDecided);
+  for (const ServerId id : ids(0, 1)) pod().memory(id).die(Death::kKilled);
+  run_for(300ms);
+  EXPECT_EQ(rejection_at(kLate), kInvalid);
+}
+
+TEST_F(BeyondTheMap, IsNotMalformedAtAProcessThatHasMissedAChange) {
+  const Wire::CutId cut = cut_off();
+  ASSERT_EQ(decide(0, pod::Reshard{.shards = 20}).verdict, kDecided);
+  EXPECT_EQ(rejection_at(kLate), kBeyondMap);
+  pod().wire.heal(cut);
+  EXPECT_EQ(rejection_at(kLate), kBeyondMap);
+  run_for(300ms);
+  EXPECT_EQ(rejection_at(kLate), std::nullopt);
+}
+
 }  // namespace
 }  // namespace tenure::sim

@@ -56,7 +56,7 @@ Accepted Splitter::propose(CallId id, const ProposeCall& call, std::function<voi
   if (call.epoch == Epoch(0)) return invalid("there is no epoch 0: the first is 1");
   for (const int32_t primary : call.primaries) {
     if (static_cast<uint32_t>(primary) >= layout.servers()) {
-      return invalid("there is no server {}: the last is {}", primary, layout.servers() - 1);
+      return unknown_server(layout, primary);
     }
   }
 
@@ -136,9 +136,8 @@ Accepted Splitter::check_shards(std::span<const uint32_t> shards) const {
   if (shards.size() > kMaxCallEntries) {
     return invalid("a call has at most {} entries, not {}", kMaxCallEntries, shards.size());
   }
-  const uint32_t last = context_.layout.shape().shards - 1;
-  if (!shards.empty() && std::ranges::max(shards) > last) {
-    return invalid("there is no shard {}: the last is {}", std::ranges::max(shards), last);
+  if (!shards.empty() && std::ranges::max(shards) >= context_.layout.shape().shards) {
+    return unknown_shard(context_.layout, std::ranges::max(shards));
   }
   return {};
 }
@@ -288,7 +287,7 @@ Accepted Splitter::vouch(CallId id, const VouchCall& call,
   if (call.memories.size() > layout.servers()) return invalid("a vouch names each memory once");
   for (const consensus::Member& member : call.memories) {
     if (member.memory.value >= layout.servers()) {
-      return invalid("there is no server {}: the last is {}", member.memory, layout.servers() - 1);
+      return unknown_server(layout, member.memory.value);
     }
   }
   const auto unheard = std::make_shared<std::vector<GroupId>>();

@@ -13,7 +13,7 @@ Accepted check_list(const Layout& layout, const SetCandidatesCall::Entry& entry,
   }
   for (const ServerId server : servers) {
     if (server.value >= layout.servers()) {
-      return invalid("there is no server {}: the last is {}", server, layout.servers() - 1);
+      return unknown_server(layout, server.value);
     }
     if (std::ranges::count(servers, server) > 1) {
       return invalid("the candidates of shard {} name server {} twice", entry.shard, server);
@@ -68,7 +68,7 @@ Accepted Splitter::set_candidates(CallId id, const SetCandidatesCall& call,
                                   std::function<void(SetAnswers)> done) {
   const Layout& layout = context_.layout;
   if (call.primary && call.primary->value >= layout.servers()) {
-    return invalid("there is no server {}: the last is {}", *call.primary, layout.servers() - 1);
+    return unknown_server(layout, call.primary->value);
   }
   std::vector<uint32_t> shards;
   shards.reserve(call.entries.size());

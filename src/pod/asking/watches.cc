@@ -32,7 +32,7 @@ Accepted Watches::begin(CallId id, const WatchCall& call, WatchSink sink) {
   const Layout& layout = context_.layout;
   if (call.primary && (*call.primary < ownership::kNoPrimary ||
                        *call.primary >= static_cast<int32_t>(layout.servers()))) {
-    return invalid("there is no server {}: the last is {}", *call.primary, layout.servers() - 1);
+    return unknown_server(layout, *call.primary);
   }
   if (!call.resume_after.empty() && call.resume_after.size() != call.groups.size()) {
     return invalid("resume_after must have one entry for each of groups");

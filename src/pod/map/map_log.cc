@@ -15,6 +15,11 @@ constexpr double kRivalsSpread = 7;
 
 }  // namespace
 
+uint64_t version_after(const consensus::Record& record) {
+  ByteView entry = record.entry;
+  return record.mark + (consensus::pop_entry(entry).kind == consensus::EntryKind::kChange);
+}
+
 MapLog::MapLog(const Context& context, Relays& relays, MapCache& map_cache)
     : context_(context),
       relays_(relays),
@@ -64,6 +69,11 @@ size_t MapLog::map_replicas_in_reach() const {
   return std::ranges::count_if(settings_.cell, [&](const consensus::Site& site) {
     return contact(site.memory) != Contact::kSilent;
   });
+}
+
+bool MapLog::is_time_for_pre_vote(Instant wanted_since) const {
+  return map_replicas_in_reach() == context_.layout.map().map_replicas.size() ||
+         now() - wanted_since >= Relays::time_to_reach(context_.tuning);
 }
 
 std::unique_ptr<consensus::PreVote> MapLog::pre_vote() {

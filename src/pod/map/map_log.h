@@ -8,6 +8,9 @@
 
 namespace tenure::pod {
 
+// Of the map, once that record of its log is decided.
+uint64_t version_after(const consensus::Record& record);
+
 // The pod map's log: the consensus of any group, over memories from across the pod, which are
 // reached through relays. It has no standing leader. Whoever has something to decide takes it over,
 // decides that, mends its memories if they need it, and lets go.
@@ -32,6 +35,8 @@ class MapLog : consensus::Environment, consensus::Machine {
   // Keeps ways to the map replicas open for a few beats.
   void want_map_replicas();
   size_t map_replicas_in_reach() const;
+  // Whether all that are up should be in reach by now.
+  bool is_time_for_pre_vote(Instant wanted_since) const;
   // Of those in reach.
   std::unique_ptr<consensus::PreVote> pre_vote();
   // Follows the context's layout.

@@ -13,11 +13,6 @@ using consensus::Record;
 
 constexpr int kMostDoublings = 3;
 
-uint64_t version_after(const Record& record) {
-  ByteView entry = record.entry;
-  return record.mark + (consensus::pop_entry(entry).kind == consensus::EntryKind::kChange);
-}
-
 const Finding* finding_in(const PreVote& pre_vote, ServerId memory) {
   const std::vector<const Finding*> findings = pre_vote.findings();
   const auto found = std::ranges::find(findings, memory, &Finding::memory);
@@ -42,10 +37,7 @@ void MapReplicaWatch::beat(bool is_reconciler) {
   if (now < pre_vote_at_) return;
   if (!calling_since_) calling_since_ = now;
   log_.want_map_replicas();
-  if (!pre_vote_ && (log_.map_replicas_in_reach() == context_.layout.map().map_replicas.size() ||
-                     now - *calling_since_ >= Relays::time_to_reach(context_.tuning))) {
-    pre_vote_ = log_.pre_vote();
-  }
+  if (!pre_vote_ && log_.is_time_for_pre_vote(*calling_since_)) pre_vote_ = log_.pre_vote();
   if (!pre_vote_ || !pre_vote_->finished()) return;
   calling_since_.reset();
   judge(*std::exchange(pre_vote_, nullptr));

@@ -25,7 +25,11 @@ Backend::Handle Backend::start(Budget& places, size_t entries, Done<T> done, Sta
       call->over = sizeof...(answer) > 0;
       done(Reply<T>(std::move(answer)...));
     });
-    if (!accepted) return done(tl::unexpected(accepted.error()));
+    if (!accepted) {
+      return node.confirm(accepted.error(), [call, done](pod::Rejection why) {
+        done(tl::unexpected(std::move(why)));
+      });
+    }
     call->id = *accepted;
   });
   return call;

@@ -218,6 +218,7 @@ void serve_read_log(Api& api, Rpc& rpc) {
 void refuse(Rpc& rpc, const pod::Rejection& rejection) {
   using Kind = pod::Rejection::Kind;
   if (rejection.kind == Kind::kForgotten) return rpc.finish(grpc::DATA_LOSS, rejection.message);
+  if (rejection.kind == Kind::kBeyondMap) return rpc.finish(grpc::UNAVAILABLE, rejection.message);
   const bool invalid = rejection.kind == Kind::kInvalid;
   if (rejection.retry_after > 0ns) rpc.push_back(rejection.retry_after);
   rpc.finish(invalid ? grpc::INVALID_ARGUMENT : grpc::RESOURCE_EXHAUSTED, rejection.message);

@@ -47,6 +47,7 @@ Response as_json(const google::protobuf::Message& message) {
 }
 
 Response as_error(const pod::Rejection& rejection) {
+  if (rejection.kind == pod::Rejection::Kind::kBeyondMap) return {503, rejection.message + "\n"};
   return {rejection.kind == pod::Rejection::Kind::kInvalid ? 400U : 429U, rejection.message + "\n"};
 }
 
