@@ -51,10 +51,6 @@ std::optional<Value> Table::early_value(Epoch epoch, uint32_t index) const {
     const auto value = values->second.find(index);
     if (value != values->second.end()) return value->second;
   }
-  return failover_value(epoch, index);
-}
-
-std::optional<Value> Table::failover_value(Epoch epoch, uint32_t index) const {
   if (index >= last_failover_.size() || last_failover_[index].epoch < epoch) return std::nullopt;
   for (const Early& failover : failovers_) {
     if (failover.epoch != epoch) continue;
@@ -96,10 +92,11 @@ bool Table::is_new_incarnation(ServerId server, std::span<const uint32_t> incarn
 
 std::vector<Value> Table::values_ahead(uint32_t index) const {
   std::vector<Value> ahead;
+  const Epoch present = in_force(index).epoch;
   for (const auto& [epoch, values] : early_) {
-    if (planted(Bug::kSetDespitePassedOver) && epoch <= in_force(index).epoch) continue;
+    if (epoch == present || (epoch < present && planted(Bug::kSetDespitePassedOver))) continue;
     const auto value = values.find(index);
-    if (value != values.end() && !failover_value(epoch, index)) ahead.push_back(value->second);
+    if (value != values.end()) ahead.push_back(value->second);
   }
   return ahead;
 }

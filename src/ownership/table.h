@@ -161,8 +161,8 @@ class Table {
   Epoch tenure_began(uint32_t index) const { return tenures_began_[index]; }
   // Whether a client chose its value in the last settled epoch. Otherwise the pod did.
   bool is_clients(uint32_t index) const { return values_[index].tag != 0 || untagged_[index]; }
-  // Those that were decided at once, and have neither settled nor been put in force. One that a
-  // failover has passed over is among them, since its seal will still name its primary.
+  // Those that were decided at once, and have yet to settle, but for the one in force. Those that a
+  // failover has passed over are among them, since their seals will still name their primaries.
   std::vector<Value> values_ahead(uint32_t index) const;
 
   bool has_sets() const { return !sets_.empty(); }
@@ -223,7 +223,6 @@ class Table {
   void set(Epoch epoch, uint32_t index, Value value);
   uint32_t first_undo_after(Epoch epoch) const;
   Value undo_from(uint32_t first, uint32_t index) const;
-  std::optional<Value> failover_value(Epoch epoch, uint32_t index) const;
   void decide_early(const std::vector<Early>& earlies);
   void fail_over(const Failovers& failovers);
   void record(std::span<const ServerIncarnation> incarnations);

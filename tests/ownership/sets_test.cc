@@ -173,7 +173,7 @@ TEST_F(Sets, AServerWhoseValueWasPassedOverStaysUntilThatHasSettled) {
   EXPECT_EQ(ask(1, 3, 0, list_of({1})), std::nullopt);
 }
 
-TEST_F(Sets, AValueThatWasPutInForceBindsItsPrimaryNoLonger) {
+TEST_F(Sets, TheValueThatIsInForceDoesNotBindItsPrimary) {
   apply(std::vector<Early>{{Epoch(2), {{0, {2, 7}}}}});
   apply(Failovers{{{Epoch(2), {{0, {2, 7}}}}}});
   EXPECT_EQ(ask(2, 2, 0, list_of({1})), std::nullopt);
