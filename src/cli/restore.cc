@@ -17,7 +17,7 @@ struct Flags {
   std::string out;
   std::vector<std::string> addresses;
   bool allow_plaintext = false;
-  uint64_t after_epoch = 0;
+  std::optional<uint64_t> after_epoch;
 };
 
 std::vector<ServerId> present_servers(const pod::PodMap& map) {
@@ -77,9 +77,8 @@ Result<PodId> format(const Flags& flags, Restoration& restoration) {
 Result<> restore(const Flags& flags, const Contents& contents) {
   const auto addresses = new_addresses(flags, contents.map);
   if (!addresses) return tl::unexpected(addresses.error());
-  auto restoration = server::check_vacant(flags.out.empty() ? flags.dir : flags.out).and_then([&] {
-    return backup::prepare_restore(contents, Epoch(flags.after_epoch));
-  });
+  auto restoration = backup::prepare_restore(
+      contents, flags.after_epoch ? std::optional(Epoch(*flags.after_epoch)) : std::nullopt);
   if (!restoration) return tl::unexpected(restoration.error());
   for (const auto& [id, address] : *addresses)
     restoration->plan.servers[id.value].address = address;
@@ -118,7 +117,11 @@ Command::Run define(CLI::App& command) {
       ->required();
   CLI::Option* out = command.add_option(
       "--out", flags->out, "Write a folder for each real machine here, as `tenure init` does");
-  command.add_option("--dir", flags->dir, "Make a pod on this machine, here")->excludes(out);
+  CLI::Option* dir =
+      command.add_option("--dir", flags->dir, "Make a pod on this machine, here")->excludes(out);
+  for (CLI::Option* option : {out, dir}) {
+    option->check([](const std::string& name) { return name.empty() ? "the name is empty" : ""; });
+  }
   command
       .add_option("--addresses", flags->addresses,
                   "Of the new machines, by server id, with commas. Default: the original's")
@@ -136,7 +139,8 @@ Command::Run define(CLI::App& command) {
       "The restored pod has a new id and new secrets, and numbers its epochs over a year ahead of\n"
       "the original's. So it never decides one again, even if the original is still running, and\n"
       "storage that fences by epoch prefers its primaries. Restores are counted in a file beside\n"
-      "the backup, and each goes a year further.");
+      "the backup, and each goes a year further. A copy in another folder needs --after-epoch, which\n"
+      "may be 0 if no storage has followed a restore of this pod.");
   return [flags] { return run(*flags); };
 }
 

@@ -1,40 +1,34 @@
 #include "server/backup/restore.h"
 
-#include <charconv>
-
 #include "base/clock.h"
 #include "fabric/disk/log_files.h"
+#include "server/backup/restore_count.h"
 
 namespace tenure::backup {
 namespace {
 
 using consensus::LogId;
 
-// Under a lock, so that two restores at once get different counts.
-Result<EpochBump> count_restore(const Contents& contents, Epoch after) {
-  const server::PodFile& pod = contents.pod;
-  const server::Path folder = std::filesystem::absolute(contents.path).parent_path();
-  const std::string name = server::to_text(pod.lineage ? pod.lineage->pod : pod.id) + ".restores";
-  const auto file = disk::File::open(folder / name, O_RDWR | O_CREAT);
-  if (!file) return fail("{}; restores are counted beside the backup", file.error());
-  const auto text = file->lock().and_then([&] { return file->read(0, 32); });
-  if (!text) return tl::unexpected(text.error());
-
-  Rivals rivals{.epoch = after, .clock_is_right = after != Epoch(0)};
+Result<EpochBump> plan_for(const Contents& contents, const RestoreCount& count,
+                           std::optional<Epoch> after) {
+  // Backups of the first format were taken without a count, so its absence says nothing.
+  const bool is_elsewhere = count.origin() == RestoreCount::Origin::kCopy ||
+                            (count.origin() == RestoreCount::Origin::kUnknown &&
+                             contents.map.format >= 2);
+  if (is_elsewhere && !after) {
+    return fail(
+        "{} is not in the folder that it was saved to, where restores are counted. So it might "
+        "number its epochs behind those of an earlier restore. Give the highest epoch that storage "
+        "has seen as --after-epoch, or 0 if no storage has followed a restore of this pod",
+        contents.path.string());
+  }
+  Rivals rivals{count.restores(), after.value_or(Epoch(0))};
+  rivals.clock_is_right = rivals.epoch != Epoch(0);
   // If the original's clocks were ever ahead, its log has gone further than any clock shows now.
   for (const Contents::Group& group : contents.groups) {
     rivals.epoch = std::max(rivals.epoch, group.table.settled());
   }
-  const char* end = text->data() + text->size();
-  if (!text->empty() && std::from_chars(text->data(), end, rivals.restores).ec != std::errc()) {
-    return fail("{} must hold the number of restores so far", file->path().string());
-  }
-  auto epoch_bump = plan_epoch_bump(pod, contents.taken_at, wall_now(), rivals);
-  if (!epoch_bump) return epoch_bump;
-  TENURE_DISK_TRY(file->write(0, fmt::format("{}\n", epoch_bump->lineage.restores)));
-  TENURE_DISK_TRY(file->sync_data());
-  TENURE_DISK_TRY(disk::sync_directory(folder));
-  return epoch_bump;
+  return plan_epoch_bump(contents.pod, contents.taken_at, wall_now(), rivals);
 }
 
 // As after a recovery, a checkpoint writes off what is unknown and starts a branch, so that history
@@ -68,7 +62,7 @@ Bytes rebind(const Stretch& stretch, PodId pod) {
 class LogCopier {
  public:
   LogCopier(const Contents& contents, const pod::Layout& layout, std::span<const disk::Site> sites)
-      : contents_(contents), layout_(layout), sites_(sites) {}
+      : contents_(contents), layout_(layout), sites_(sites), synced_(sites.size()) {}
 
   Result<> operator()(const Opening&) { return {}; }
   Result<> operator()(const Base&) { return changed(); }
@@ -87,12 +81,15 @@ class LogCopier {
     const Bytes entries = rebind(stretch, layout_.shape().pod);
     const memory::Address to{memory::Space(stretch.group.value), memory::Region::kLog,
                              stretch.position.value};
-    for (disk::LogWriter& writer : writers_) {
+    for (auto& [memory, writer] : writers_) {
       TENURE_DISK_TRY(writer.write(disk::Change::of_write(to, entries)));
     }
     end_ = stretch.position + entries.size();
     return {};
   }
+
+  // By server.
+  const std::vector<Bytes>& synced_logs() const { return synced_; }
 
  private:
   Result<> begin_group(GroupId group) {
@@ -100,15 +97,19 @@ class LogCopier {
     for (const ServerId memory : layout_.first_memories(group)) {
       auto writer = disk::LogWriter::open(sites_[memory.value]);
       if (!writer) return tl::unexpected(writer.error());
-      writers_.push_back(*std::move(writer));
+      writers_.emplace(memory, *std::move(writer));
     }
     return {};
   }
 
   Result<> end_group() {
     if (group_ && end_ != contents_.groups[group_->value].end) return changed();
-    for (disk::LogWriter& writer : writers_) TENURE_DISK_TRY(writer.stamp());
-    for (disk::LogWriter& writer : writers_) TENURE_DISK_TRY(writer.sync());
+    for (auto& [memory, writer] : writers_) TENURE_DISK_TRY(writer.stamp());
+    for (auto& [memory, writer] : writers_) {
+      Result<Bytes> all_its_logs = writer.sync();
+      if (!all_its_logs) return tl::unexpected(all_its_logs.error());
+      synced_[memory.value] = *std::move(all_its_logs);
+    }
     writers_.clear();
     return {};
   }
@@ -122,7 +123,8 @@ class LogCopier {
   std::span<const disk::Site> sites_;
   std::optional<GroupId> group_;
   consensus::Position end_;
-  std::vector<disk::LogWriter> writers_;
+  std::map<ServerId, disk::LogWriter> writers_;
+  std::vector<Bytes> synced_;
 };
 
 // Every server goes into pod.toml, so the map keeps no address.
@@ -141,8 +143,10 @@ void move_addresses(pod::PodMap& map, server::PodFile& plan) {
 
 }  // namespace
 
-Result<Restoration> prepare_restore(const Contents& contents, Epoch after) {
-  const Result<EpochBump> epoch_bump = count_restore(contents, after);
+Result<Restoration> prepare_restore(const Contents& contents, std::optional<Epoch> after) {
+  const auto count = RestoreCount::lock(contents.path, contents.pod);
+  if (!count) return tl::unexpected(count.error());
+  const Result<EpochBump> epoch_bump = plan_for(contents, **count, after);
   if (!epoch_bump) return tl::unexpected(epoch_bump.error());
 
   Restoration restoration{contents.pod, {contents.map}, epoch_bump->lost_through};
@@ -158,10 +162,13 @@ Result<Restoration> prepare_restore(const Contents& contents, Epoch after) {
   restoration.past.last_record = [&contents, through = epoch_bump->lost_through](const LogId& log) {
     return record_of_loss(log, contents.groups[log.group.value], through);
   };
-  restoration.past.write_logs = [&contents](const pod::Layout& layout,
-                                            std::span<const disk::Site> sites) {
+  restoration.past.write_logs = [&contents, count = *count, restores = epoch_bump->lineage.restores](
+                                    const pod::Layout& layout, std::span<const disk::Site> sites) {
     LogCopier copier(contents, layout, sites);
-    return read_parts(contents.path, [&](Part& part) { return std::visit(copier, part); });
+    // Counted after all that is likely to fail or to be broken off, and before it can be started.
+    return read_parts(contents.path, [&](Part& part) { return std::visit(copier, part); })
+        .and_then([&] { return count->set(restores); })
+        .map([&] { return copier.synced_logs(); });
   };
   return restoration;
 }

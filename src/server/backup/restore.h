@@ -15,8 +15,8 @@ struct Restoration {
   Epoch lost_through;
 };
 
-// Counts the restore in a file beside the backup, where the next will find it. `after`, if not 0,
-// is an epoch that some pod of the lineage has reached.
-Result<Restoration> prepare_restore(const Contents& contents, Epoch after);
+// Writing its logs counts the restore beside the backup, and until it is gone other restores from
+// there wait. `after` is an operator's word for the highest epoch that storage has seen.
+Result<Restoration> prepare_restore(const Contents& contents, std::optional<Epoch> after);
 
 }  // namespace tenure::backup

@@ -11,6 +11,14 @@ namespace {
 
 constexpr size_t kMaxFileBytes = 16 << 20;
 
+Result<> sync_name_of(const Path& path) {
+  const Path parent = path.has_parent_path() ? path.parent_path() : ".";
+  const Descriptor folder(::open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  // Some folders may be written and not read, and some file systems sync none.
+  if (folder ? ::fsync(folder.get()) == 0 || errno == EINVAL : errno == EACCES) return {};
+  return fail("cannot sync {}: {}", parent.string(), last_error());
+}
+
 }  // namespace
 
 Result<std::string> read_file(const Path& file, Readers readers) {
@@ -34,7 +42,7 @@ Result<std::string> read_file(const Path& file, Readers readers) {
               kMaxFileBytes >> 20);
 }
 
-Result<> write_file(const Path& file, std::string_view text, Readers readers, Sync sync) {
+Result<> write_file(const Path& file, std::string_view text, Readers readers) {
   if (auto made = make_folder(file.parent_path()); !made) return made;
   std::string draft = file.string() + ".XXXXXX";
   const Descriptor out(::mkostemp(draft.data(), O_CLOEXEC));
@@ -44,8 +52,8 @@ Result<> write_file(const Path& file, std::string_view text, Readers readers, Sy
     ok = count > 0;
     if (ok) text.remove_prefix(count);
   }
-  ok = ok && (sync == Sync::kNever || ::fdatasync(out.get()) == 0);
-  if (ok && ::rename(draft.c_str(), file.c_str()) == 0) return {};
+  ok = ok && ::fsync(out.get()) == 0;
+  if (ok && ::rename(draft.c_str(), file.c_str()) == 0) return sync_name_of(file);
   const std::string why = last_error();
   ::unlink(draft.c_str());
   return fail("cannot write {}: {}", file.string(), why);
@@ -53,9 +61,11 @@ Result<> write_file(const Path& file, std::string_view text, Readers readers, Sy
 
 Result<> make_folder(const Path& folder) {
   std::error_code error;
-  if (!folder.empty()) std::filesystem::create_directories(folder, error);
+  if (!folder.has_relative_path() || std::filesystem::is_directory(folder, error)) return {};
+  if (auto made = make_folder(folder.parent_path()); !made) return made;
+  std::filesystem::create_directory(folder, error);
   if (error) return fail("cannot make {}: {}", folder.string(), error.message());
-  return {};
+  return sync_name_of(folder);
 }
 
 Result<> make_private_folder(const Path& folder) {

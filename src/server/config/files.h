@@ -11,17 +11,15 @@ namespace tenure::server {
 using Path = std::filesystem::path;
 
 enum class Readers { kAnyone, kOwner };
-// kFirst: a power cut leaves the old contents or the new.
-enum class Sync { kNever, kFirst };
 
 // Reads a small file whole. With kOwner, refuses one that others could have read.
 Result<std::string> read_file(const Path& file, Readers readers = Readers::kAnyone);
 
-// Replaces the file in one step, so that no reader sees half of it. Makes its folder if need be.
-Result<> write_file(const Path& file, std::string_view text, Readers readers = Readers::kAnyone,
-                    Sync sync = Sync::kNever);
+// Replaces the file in one step, so that neither a reader nor a power cut finds half of it, and
+// waits until it is on disk. Makes its folder if need be.
+Result<> write_file(const Path& file, std::string_view text, Readers readers = Readers::kAnyone);
 
-// Makes the folder and those above it, if need be.
+// Makes the folder and those above it, if need be, so that they outlast a power cut.
 Result<> make_folder(const Path& folder);
 // Likewise, and shuts other users out. Refuses one that another user made, as any can in /dev/shm.
 Result<> make_private_folder(const Path& folder);

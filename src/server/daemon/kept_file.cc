@@ -63,7 +63,7 @@ void KeptFile::write_until_stopped() {
     std::string contents = *std::exchange(unwritten_, std::nullopt);
     lock.unlock();
     const Result<> written =
-        write_file(file_, seal_of(contents, seed_) + contents, Readers::kAnyone, Sync::kFirst);
+        write_file(file_, seal_of(contents, seed_) + contents);
     lock.lock();
     if (written) continue;
     spdlog::warn("event=file_not_kept detail=\"{}\"", written.error());

@@ -46,6 +46,31 @@ void mark_lines(std::istream&& lines, std::vector<bool>& taken) {
   for (PortRun run; lines >> run.first >> run.count;) mark(run, taken);
 }
 
+// False if it is illegible. Leaves `text` at the further runs.
+bool read_claim(std::istream& text, Claim& claim, pid_t& maker) {
+  return static_cast<bool>(text >> claim.ports.first >> claim.ports.count >> claim.temporary >>
+                           maker >> claim.dir);
+}
+
+// Whether the pod whose folder in RAM this is lies in `dir`. Empty if that cannot be read now.
+std::optional<bool> lies_in(const Path& folder, const Path& dir) {
+  if (const auto pod_toml = read_file(dir / "pod.toml")) {
+    return pod_toml->find(folder.filename()) != std::string::npos;
+  }
+  std::error_code error;
+  return fs::exists(dir / "pod.toml", error) || error ? std::nullopt : std::optional(false);
+}
+
+// A memory host locks its witness, wherever its pod has been moved to.
+bool has_running_host(const Path& folder) {
+  std::error_code ignored;
+  return std::ranges::any_of(fs::directory_iterator(folder, ignored), [](const auto& entry) {
+    if (entry.path().extension() != ".witness") return false;
+    const Descriptor witness(::open(entry.path().c_str(), O_RDONLY | O_CLOEXEC));
+    return witness && ::flock(witness.get(), LOCK_SH | LOCK_NB) != 0;
+  });
+}
+
 // Removes the claims of pods that are gone, and marks the ports of the rest.
 void sweep(std::vector<bool>& taken) {
   std::error_code ignored;
@@ -54,14 +79,11 @@ void sweep(std::vector<bool>& taken) {
     Claim claim;
     pid_t maker = 0;
     std::ifstream text(folder / "claim");
-    const bool legible = static_cast<bool>(text >> claim.ports.first >> claim.ports.count >>
-                                           claim.temporary >> maker >> claim.dir);
+    const bool legible = read_claim(text, claim, maker);
     if (!legible || ::kill(maker, 0) != 0) {
-      const auto pod_toml = read_file(claim.dir / "pod.toml");
-      const bool stands =
-          legible && pod_toml && pod_toml->find(folder.filename()) != std::string::npos;
-      if (stands && claim.temporary) fs::remove_all(claim.dir, ignored);
-      if (!stands || claim.temporary) {
+      const std::optional<bool> stands = legible ? lies_in(folder, claim.dir) : false;
+      if (stands == true && claim.temporary) fs::remove_all(claim.dir, ignored);
+      if (claim.temporary || (stands == false && !has_running_host(folder))) {
         fs::remove_all(folder, ignored);
         continue;
       }
@@ -134,10 +156,16 @@ Result<uint16_t> stake_more(PodId pod, uint32_t ports) {
   });
 }
 
-void give_up_claim(PodId pod) {
+void give_up_claim(PodId pod, const Path& dir) {
   const auto lock = lock_root();
+  const Path folder = ram_dir_of(pod);
+  Claim claim;
+  pid_t maker = 0;
+  std::ifstream text(folder / "claim");
+  const bool stands_elsewhere =
+      read_claim(text, claim, maker) && claim.dir != dir && lies_in(folder, claim.dir) != false;
   std::error_code ignored;
-  if (lock) fs::remove_all(ram_dir_of(pod), ignored);
+  if (lock && !stands_elsewhere && !has_running_host(folder)) fs::remove_all(folder, ignored);
 }
 
 bool port_is_free(uint16_t port) {

@@ -30,7 +30,8 @@ Path ram_dir_of(PodId pod);
 Result<uint16_t> stake(Claim claim);
 // Adds another run of ports to a pod's claim, for servers that join it, and returns the first.
 Result<uint16_t> stake_more(PodId pod, uint32_t ports);
-void give_up_claim(PodId pod);
+// For a pod whose directory has been removed. If that was only a copy, the claim stays.
+void give_up_claim(PodId pod, const Path& dir);
 
 // Whether a program could listen there on loopback now.
 bool port_is_free(uint16_t port);

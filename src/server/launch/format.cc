@@ -8,6 +8,7 @@
 #include "pod/core/pace.h"
 #include "pod/format.h"
 #include "server/launch/certificates.h"
+#include "server/launch/new_folder.h"
 #include "server/launch/pod_json.h"
 
 namespace tenure::server {
@@ -107,27 +108,13 @@ Result<pod::Layout> settle_plan(PodFile& pod, const Past* past) {
       });
 }
 
-Result<> check_vacant(const Path& dir) {
-  std::error_code error;
-  if (!fs::exists(dir, error) || (fs::is_directory(dir, error) && fs::is_empty(dir, error))) {
-    return {};
-  }
-  return fail("{} is not empty, and a new pod needs an empty or absent directory", dir.string());
-}
-
-void vacate(const Path& dir, bool existed) {
-  std::error_code ignored;
-  for (const auto& entry : fs::directory_iterator(dir, ignored)) fs::remove_all(entry, ignored);
-  if (!existed) fs::remove(dir, ignored);
-}
-
 Result<> format_servers(const pod::Layout& layout, const ServerFile& common,
                         const std::vector<Path>& folders, bool with_witnesses, const Past* past) {
   std::vector<Incarnation> incarnations(layout.servers());
   for (Incarnation& incarnation : incarnations) incarnation = Incarnation(random_id());
   const Bytes map = past ? encode(past->map) : Bytes();
   std::vector<disk::Site> sites(folders.size());
-  const auto format_server = [&](size_t i) {
+  const auto write_settings = [&](size_t i) {
     ServerFile server = common;
     server.id = ServerId(i);
     const auto cell = layout.servers_in(layout.cell_of(server.id));
@@ -137,14 +124,17 @@ Result<> format_servers(const pod::Layout& layout, const ServerFile& common,
                 with_witnesses ? server.witness() : Path()};
     return write_file(folders[i] / "server.toml", server.to_toml())
         .and_then([&] { return past ? write_file(folders[i] / server.map_file, map) : Result<>(); })
-        .and_then([&] {
-          return disk::format(sites[i], incarnations[i],
-                              pod::format_memory(layout, server.id, incarnations,
-                                                 past ? past->last_record : nullptr));
-        });
+        .and_then([&] { return make_folder(sites[i].dir); });
   };
-  return for_each_in_parallel(folders.size(), format_server).and_then([&] {
-    return past ? past->write_logs(layout, sites) : Result<>();
+  TENURE_DISK_TRY(for_each_in_parallel(folders.size(), write_settings));
+  // The journals come last and name the logs, so that a start notices one that is cut short.
+  const auto logs = past ? past->write_logs(layout, sites) : std::vector<Bytes>(sites.size());
+  if (!logs) return tl::unexpected(logs.error());
+  return for_each_in_parallel(folders.size(), [&](size_t i) {
+    return disk::format(
+        sites[i], incarnations[i],
+        pod::format_memory(layout, ServerId(i), incarnations, past ? past->last_record : nullptr),
+        (*logs)[i]);
   });
 }
 
@@ -161,12 +151,10 @@ Result<PodFile> init_pod(PodFile plan, const Path& out, const Past* past) {
         past ? "this pod without TLS needs --allow-plaintext, if the network is trusted"
              : "[pod] needs tls = true or, if the network is trusted, allow_plaintext = true");
   }
-  if (auto vacant = check_vacant(out); !vacant) return tl::unexpected(vacant.error());
-
-  std::error_code ignored;
-  const bool existed = fs::exists(out, ignored);
-  if (auto written = write_pod(plan, *layout, fs::absolute(out), past); !written) {
-    vacate(out, existed);
+  const auto folder = NewFolder::take(out);
+  if (!folder) return tl::unexpected(folder.error());
+  if (auto written = write_pod(plan, *layout, folder->path(), past); !written) {
+    folder->vacate();
     return tl::unexpected(written.error());
   }
   return plan;

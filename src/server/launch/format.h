@@ -11,17 +11,14 @@ namespace tenure::server {
 struct Past {
   pod::PodMap map;
   pod::LastRecord last_record;
-  // Into memories that have just been formatted, which are listed by server.
-  std::function<Result<>(const pod::Layout&, std::span<const disk::Site>)> write_logs;
+  // Into the memories' empty folders, which are listed by server. Yields for each what its journal
+  // must say of those logs.
+  std::function<Result<std::vector<Bytes>>(const pod::Layout&, std::span<const disk::Site>)>
+      write_logs;
 };
 
 // Gives a plan its id, and a pace if it has none. Fails if it makes no pod.
 Result<pod::Layout> settle_plan(PodFile& pod, const Past* past);
-
-// Fails unless `dir` is empty or absent.
-Result<> check_vacant(const Path& dir);
-// Undoes whatever was done to a vacant directory since it was found so.
-void vacate(const Path& dir, bool existed);
 
 // Writes each server's server.toml into `folders[id]`, from `common` with the id and the cell
 // filled in, and formats its memory. Memories that will run on this machine get their witnesses.

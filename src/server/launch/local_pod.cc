@@ -1,8 +1,5 @@
 // A local pod's files: making them, and reading them back.
 
-#include <fcntl.h>
-#include <sys/file.h>
-
 #include "base/clock.h"
 #include "base/cores.h"
 #include "fabric/faults.h"
@@ -13,6 +10,7 @@
 #include "server/launch/daemons.h"
 #include "server/launch/format.h"
 #include "server/launch/local_pod_state.h"
+#include "server/launch/new_folder.h"
 #include "server/launch/pod_json.h"
 
 namespace tenure::server {
@@ -107,14 +105,11 @@ Result<> write_files(PodFile& pod, const pod::Layout& layout, const Path& dir, c
       });
 }
 
-Result<Path> make_directory(const Path& wanted) {
+Result<Path> make_temporary_directory() {
   std::error_code error;
-  std::string name = wanted;
-  if (wanted.empty()) {
-    name = fs::temp_directory_path(error) / "tenure-XXXXXX";
-    if (::mkdtemp(name.data()) == nullptr) return fail("cannot make {}: {}", name, last_error());
-  }
-  return make_folder(name).map([&] { return fs::weakly_canonical(fs::absolute(name), error); });
+  std::string name = fs::temp_directory_path(error) / "tenure-XXXXXX";
+  if (::mkdtemp(name.data()) == nullptr) return fail("cannot make {}: {}", name, last_error());
+  return name;
 }
 
 Result<Program> describe(const Path& dir, const ServerFile& server, Half half) {
@@ -158,21 +153,17 @@ Result<LocalPod> LocalPod::format(const Path& wanted, PodFile pod, const Past* p
   if (!layout) return tl::unexpected(layout.error());
   if (auto free = check_chosen_ports(pod, first_port); !free) return tl::unexpected(free.error());
 
-  std::error_code ignored;
-  const bool existed = fs::exists(wanted, ignored);
-  const auto dir = make_directory(wanted);
-  if (!dir) return tl::unexpected(dir.error());
-  // Of two that would make a pod in one place, the second finds it taken.
-  const Descriptor lock(::open(dir->c_str(), O_RDONLY | O_CLOEXEC));
-  ::flock(lock.get(), LOCK_EX);
-  if (auto vacant = check_vacant(*dir); !vacant) return tl::unexpected(vacant.error());
+  const auto folder =
+      (wanted.empty() ? make_temporary_directory() : wanted).and_then(NewFolder::take);
+  if (!folder) return tl::unexpected(folder.error());
+  const Path& dir = folder->path();
 
-  auto made = assign_ports(pod, *dir, first_port, lifetime == Lifetime::kTemporary)
-                  .and_then([&] { return write_files(pod, *layout, *dir, past); })
-                  .and_then([&] { return open(*dir, lifetime); });
+  auto made = assign_ports(pod, dir, first_port, lifetime == Lifetime::kTemporary)
+                  .and_then([&] { return write_files(pod, *layout, dir, past); })
+                  .and_then([&] { return open(dir, lifetime); });
   if (!made) {
-    give_up_claim(pod.id);
-    vacate(*dir, existed);
+    folder->vacate();
+    give_up_claim(pod.id, dir);
   }
   return made;
 }

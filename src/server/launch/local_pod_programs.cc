@@ -206,9 +206,18 @@ void LocalPod::find_programs() {
 }
 
 Result<> LocalPod::stop() {
+  std::vector<Path> logs_of_hosts;
+  for (const LocalServer& server : servers()) {
+    if (pid(server.id, Half::kMemory)) logs_of_hosts.push_back(server.memory.log);
+  }
   // One that is just starting or just dying shows no command line, so ours are ended directly too.
   const size_t killed = end_daemons_under(dir(), SIGTERM) + end_all(state_->programs, SIGTERM);
   end_stand_ins(*this);
+  // Only its parent could learn a program's exit code.
+  for (const Path& log : logs_of_hosts) {
+    const std::string line = last_line_of(log);
+    if (line.find("not clean") != std::string::npos) return fail("{} ends: {}", log.string(), line);
+  }
   if (killed == 0) return {};
   return fail("{} programs did not stop within {} s and were killed", killed, kStopPatience / 1s);
 }
@@ -220,7 +229,7 @@ void LocalPod::destroy() {
   for (Running& program : state_->programs) program.await_end(kStopPatience);
   std::error_code ignored;
   std::filesystem::remove_all(dir(), ignored);
-  give_up_claim(state_->pod.id);
+  give_up_claim(state_->pod.id, dir());
   state_->lifetime = Lifetime::kDetached;
 }
 

@@ -1,0 +1,66 @@
+#include "server/backup/restore_count.h"
+
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <sstream>
+
+namespace tenure::backup {
+namespace {
+
+server::Path count_beside(const server::Path& backup, const server::PodFile& pod) {
+  return std::filesystem::absolute(backup).replace_filename(
+      server::to_text(pod.lineage ? pod.lineage->pod : pod.id) + ".restores");
+}
+
+// What a file keeps when it is moved or written to, and its copy does not get.
+std::string identity_of(const disk::File& file) {
+  struct statx status {};
+  ::statx(file.descriptor().get(), "", AT_EMPTY_PATH, STATX_INO | STATX_BTIME, &status);
+  return fmt::format("{}-{}.{}", status.stx_ino, status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
+}
+
+}  // namespace
+
+Result<> RestoreCount::begin(const server::Path& backup, const server::PodFile& pod) {
+  std::error_code ignored;
+  if (exists(count_beside(backup, pod), ignored)) return {};
+  return lock(backup, pod).and_then([](const std::shared_ptr<RestoreCount>& count) {
+    count->made_as_ = identity_of(count->file_);
+    return count->set(count->restores_);
+  });
+}
+
+Result<std::shared_ptr<RestoreCount>> RestoreCount::lock(const server::Path& backup,
+                                                         const server::PodFile& pod) {
+  auto file = disk::File::open(count_beside(backup, pod), O_RDWR | O_CREAT);
+  if (!file) return fail("{}; restores are counted beside the backup", file.error());
+  if (::flock(file->descriptor().get(), LOCK_EX) != 0) return file->error("lock");
+  const Result<Bytes> text = file->read(0, 256);
+  if (!text) return tl::unexpected(text.error());
+
+  auto count = std::make_shared<RestoreCount>();
+  std::istringstream words(*text);
+  if (!text->empty() && !(words >> count->restores_)) {
+    return fail("{} must begin with the number of restores so far", file->path().string());
+  }
+  words >> count->made_as_;
+  count->file_ = *std::move(file);
+  return count;
+}
+
+RestoreCount::Origin RestoreCount::origin() const {
+  if (made_as_.empty()) return Origin::kUnknown;
+  return made_as_ == identity_of(file_) ? Origin::kOriginal : Origin::kCopy;
+}
+
+Result<> RestoreCount::set(uint32_t restores) {
+  const std::string text = fmt::format("{}\n{}\n", restores, made_as_);
+  TENURE_DISK_TRY(file_.write(0, text));
+  TENURE_DISK_TRY(file_.resize(text.size()));
+  TENURE_DISK_TRY(file_.sync_data());
+  restores_ = restores;
+  return disk::sync_directory(file_.path().parent_path());
+}
+
+}  // namespace tenure::backup

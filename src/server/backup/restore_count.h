@@ -1,0 +1,30 @@
+// How often a pod's lineage has been restored, in a file beside its backups. A copy of that file
+// misses the restores that come after it, so the file says which one is the original.
+#pragma once
+
+#include "fabric/disk/file.h"
+#include "server/config/pod_file.h"
+
+namespace tenure::backup {
+
+class RestoreCount {
+ public:
+  enum class Origin { kOriginal, kCopy, kUnknown };
+
+  // Begins an original count beside a backup that has just been taken, unless there is a count.
+  static Result<> begin(const server::Path& backup, const server::PodFile& pod);
+  // Waits for any other that holds it, so that two restores at once get different counts.
+  static Result<std::shared_ptr<RestoreCount>> lock(const server::Path& backup,
+                                                    const server::PodFile& pod);
+
+  uint32_t restores() const { return restores_; }
+  Origin origin() const;
+  Result<> set(uint32_t restores);
+
+ private:
+  disk::File file_;
+  uint32_t restores_ = 0;
+  std::string made_as_;  // The identity that the file had when a backup made it.
+};
+
+}  // namespace tenure::backup
