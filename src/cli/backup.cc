@@ -5,11 +5,16 @@
 #include "cli/remote/output.h"
 #include "cli/target.h"
 #include "server/backup/file.h"
+#include "server/backup/restore_count.h"
 
 namespace tenure::cli::backup_command {
 namespace {
 
+using consensus::Position;
+
 constexpr Duration kRetryEvery = 100ms;
+// A leader that only reads may be about to hear a memory, or to give way to one that writes.
+constexpr int kTriesAtTheEnd = 10;
 // Ctrl-C and --wait are looked at between calls.
 constexpr Duration kCallPatience = 5s;
 
@@ -17,14 +22,8 @@ struct Flags {
   std::string file;
   std::string since;
   double wait_s = 30;
+  uint64_t accept_lost = 0;
 };
-
-// A recovery may have taken back the end of what was saved.
-bool goes_on_from(const backup::LogEnd& saved, std::vector<consensus::Fork> forks) {
-  std::erase_if(forks,
-                [&](const consensus::Fork& fork) { return fork.position >= saved.position; });
-  return forks == saved.forks;
-}
 
 class Backup {
  public:
@@ -32,32 +31,28 @@ class Backup {
          const Interrupt& interrupt)
       : client_(client), writer_(writer), flags_(flags), interrupt_(interrupt) {}
 
-  Result<> copy_log(GroupId group, const backup::LogEnd& saved) {
-    std::optional<pod::LogPiece> first;
-    for (consensus::Position from = saved.position;;) {
-      auto piece = read_piece(group, from);
-      if (!piece) return tl::unexpected(piece.error());
-      if (!first) {
-        if (!goes_on_from(saved, piece->forks)) {
-          return fail("group {} has been recovered since {}; take a full backup", group,
-                      flags_.since);
-        }
-        unsure_groups += piece->may_end_early;
-        if (from >= piece->end) return {};
-        first = pod::LogPiece{.end = piece->end, .forks = piece->forks};
-      }
-      if (piece->forks != first->forks || piece->next <= from) {
-        return fail("group {} was recovered during the backup; run it again", group);
-      }
-      const consensus::Position position = std::exchange(from, piece->next);
-      if (piece->entries.empty()) {
-        lost_bytes += from - position;
-        continue;
-      }
-      TENURE_DISK_TRY(writer_.append(
-          backup::Stretch{group, position, std::move(piece->forks), std::move(piece->entries)}));
-      if (from >= first->end) return {};
+  // All that the base lacks: its gaps, which the pod may have filled since, and the rest of the log.
+  Result<> copy_log(GroupId group) {
+    log_ = {group};
+    Position from;
+    for (const backup::Run& run : writer_.inventory().logs.runs_of(group)) {
+      TENURE_DISK_TRY(check_against_log(run));
+      while (from < run.from) TENURE_DISK_TRY(copy_piece(from, run.from));
+      from = run.to;
     }
+    for (int tries = 0; !log_.end || from < *log_.end;) {
+      const Position before = from;
+      TENURE_DISK_TRY(copy_piece(from, Position(UINT64_MAX)));
+      if (from != before || (log_.end && from >= *log_.end)) continue;
+      if (log_.end) return recovered_meanwhile();
+      if (++tries == kTriesAtTheEnd) break;
+      std::this_thread::sleep_for(kRetryEvery);
+    }
+    if (writer_.inventory().logs.runs_of(group).empty()) {
+      return fail("group {} has no history that can be read; see `tenure doctor`", group);
+    }
+    unsure_groups += !log_.end;
+    return {};
   }
 
   // After the logs, so that it has every shard that they have.
@@ -69,18 +64,111 @@ class Backup {
     if (!pod) return fail("{}", pod.error().error_message());
     if (pod->pod_id() != pod_id) return fail("another pod has begun to answer; run it again");
     const bool is_newest = newest && newest->verdict() == v1::ChangeResponse::DECIDED;
-    if (!is_newest) {
-      complain(Exit::kOk, "the pod map's log does not answer; saving the map that one server has");
-    }
     auto map = decode<pod::PodMap>(is_newest ? newest->map() : pod->map());
     if (!map) return fail("the pod's map is unreadable; use the release that the pod runs");
+    map_may_be_old = !is_newest && !is_known_to_all(map->version);
     return writer_.append(backup::Closing{*std::move(map), WallTime(pod->now_unix_ns() * 1ns)});
   }
 
+  // Why it is not whole, each with the next step.
+  std::vector<std::string> flaws() const {
+    std::vector<std::string> flaws;
+    if (const uint64_t bytes = lost_bytes - given_up_bytes; bytes > flags_.accept_lost) {
+      flaws.push_back(fmt::format(
+          "The pod lacks {0} bytes of its history. Keep the older backups, and see `tenure "
+          "doctor`. If that history is gone for good, add --accept-lost {0} from now on.",
+          bytes));
+    }
+    if (unsure_groups > 0) {
+      flaws.push_back(fmt::format(
+          "The disks of {} groups are full, and it may lack the last record of each. Make room, or "
+          "bring back the memories that are down, and run it again.",
+          unsure_groups));
+    }
+    if (map_may_be_old) {
+      flaws.emplace_back(
+          "The pod map's log does not answer, so it has the map of one server, which may be old. "
+          "See `tenure doctor`, and run it again.");
+    }
+    return flaws;
+  }
+
   uint64_t lost_bytes = 0;
+  uint64_t given_up_bytes = 0;  // Of those: before a recovery or a restore.
   uint32_t unsure_groups = 0;
+  bool map_may_be_old = false;
 
  private:
+  // What the pieces of the log that is being copied have shown.
+  struct Log {
+    GroupId group;
+    std::optional<std::vector<consensus::Fork>> forks;
+    std::optional<Position> end;  // The first that a leader was sure of.
+  };
+
+  // A recovery may have taken back the end of what was saved. And on full disks, release 0.2.0
+  // saved a checkpoint that could still lose.
+  Result<> check_against_log(const backup::Run& run) {
+    const auto piece = next_piece(run.last);
+    if (!piece) return tl::unexpected(piece.error());
+    if (!run.lies_on(piece->forks)) {
+      return fail("group {} has been recovered since {}; take a full backup", log_.group,
+                  flags_.since);
+    }
+    const bool differs = piece->entries.empty()
+                             ? log_.end && piece->end < run.to
+                             : consensus::checksum_in(piece->entries) != run.last_checksum;
+    if (!differs) return {};
+    return fail("{} has a record of group {} that the pod does not; take a full backup",
+                flags_.since, log_.group);
+  }
+
+  // Moves `from` on, as far as `limit`, unless the log ends there.
+  Result<> copy_piece(Position& from, Position limit) {
+    auto piece = next_piece(from);
+    if (!piece) return tl::unexpected(piece.error());
+    if (piece->next <= from) return limit == Position(UINT64_MAX) ? Result<>() : ends_too_soon();
+    const Position position = std::exchange(from, std::min(piece->next, limit));
+    if (piece->entries.empty()) {
+      lost_bytes += from - position;
+      if (!piece->forks.empty() && from <= piece->forks.back().position) {
+        given_up_bytes += from - position;
+      }
+      return {};
+    }
+    piece->entries.resize(from - position);
+    return writer_.append(
+        backup::Stretch{log_.group, position, std::move(piece->forks), std::move(piece->entries)});
+  }
+
+  Result<pod::LogPiece> next_piece(Position from) {
+    auto piece = read_piece(log_.group, from);
+    if (!piece) return piece;
+    if (!log_.forks) log_.forks = piece->forks;
+    if (piece->forks != log_.forks) return recovered_meanwhile();
+    if (!log_.end && !piece->may_end_early) log_.end = piece->end;
+    return piece;
+  }
+
+  tl::unexpected<std::string> recovered_meanwhile() const {
+    return fail("group {} was recovered during the backup; run it again", log_.group);
+  }
+
+  Result<> ends_too_soon() const {
+    return fail("group {} has less than {}; take a full backup", log_.group, flags_.since);
+  }
+
+  // Processes tell each other of every new map, so one that hears them all is not behind.
+  bool is_known_to_all(uint64_t version) {
+    const auto status = client_.status();
+    const auto is_heard = [](const v1::StatusResponse::Server& server) {
+      return server.process_up() || server.standing() == v1::STANDING_REMOVED;
+    };
+    const auto is_ahead = [&](const auto& any) { return any.map_version() > version; };
+    return status && !is_ahead(*status) && std::ranges::all_of(status->servers(), is_heard) &&
+           std::ranges::none_of(status->groups(), is_ahead);
+  }
+
   Result<pod::LogPiece> read_piece(GroupId group, consensus::Position from) {
     v1::ReadLogRequest request;
     request.set_group(group.value);
@@ -104,59 +192,69 @@ class Backup {
   backup::Writer& writer_;
   const Flags& flags_;
   const Interrupt& interrupt_;
+  Log log_;
 };
 
 Exit run(const Flags& flags, Target target) {
   const auto pod = target.client.describe();
   if (!pod) return complain(pod.error());
+  const auto settings = server::PodFile::parse(pod->pod_toml(), "the pod's pod.toml");
+  if (!settings) return complain(Exit::kFailed, settings.error());
   backup::Base base;
+  backup::Inventory of_base;
   if (!flags.since.empty()) {
-    auto read = backup::read_base(flags.since, flags.file, pod->pod_id());
+    auto read = backup::read_base(flags.since, flags.file, settings->id);
     if (!read) return complain(Exit::kBadInput, read.error());
-    base = *std::move(read);
+    std::tie(base, of_base) = *std::move(read);
   }
-  base.ends.resize(pod->groups());
   const Interrupt interrupt;
-  const auto writer = backup::Writer::open(flags.file);
+  const auto writer = backup::Writer::open(flags.file, std::move(of_base));
   if (!writer) return complain(Exit::kBadInput, writer.error());
 
   Backup backup(target.client, **writer, flags, interrupt);
   Result<> done = (*writer)->append(backup::Opening{pod->pod_toml()});
   if (done && !flags.since.empty()) done = (*writer)->append(base);
   for (GroupId group; done && group.value < pod->groups(); ++group) {
-    done = backup.copy_log(group, base.ends[group.value]);
+    done = backup.copy_log(group);
   }
-  done = done.and_then([&] { return backup.copy_map(pod->pod_id()); }).and_then([&] {
+  const auto kept = done.and_then([&] { return backup.copy_map(pod->pod_id()); }).and_then([&] {
     return (*writer)->finish();
   });
-  if (!done) return complain(Exit::kFailed, "no backup was made: " + done.error());
+  if (!kept) return complain(Exit::kFailed, "no backup was made: " + kept.error());
+  // Without it, a restore asks for --after-epoch.
+  static_cast<void>(backup::RestoreCount::begin(flags.file, *settings));
 
+  const std::vector<std::string> flaws = backup.flaws();
   if (target.json) {
     print_json({{"pod_id", pod->pod_id()},
                 {"file", flags.file},
                 {"bytes", (*writer)->bytes()},
+                {"whole", flaws.empty()},
                 {"lost_bytes", backup.lost_bytes},
-                {"groups_with_full_disks", backup.unsure_groups}});
-    return Exit::kOk;
+                {"groups_with_full_disks", backup.unsure_groups},
+                {"kept_as", kept->value_or("").string()}});
+  } else {
+    fmt::print("Saved pod {} to {}: {} groups, {:.1f} MB.\n", pod->pod_id(), flags.file,
+               pod->groups(), (*writer)->bytes() / 1e6);
+    if (!flags.since.empty())
+      fmt::print("It goes on from {}, which must stay beside it.\n", base.name);
+    if (*kept) {
+      fmt::print("The file of that name may hold what this one lacks, and is kept as {}.\n",
+                 (*kept)->string());
+    }
+    if (backup.lost_bytes > 0) {
+      fmt::print("The pod has lost {} bytes of its history, which the backup lacks too.\n",
+                 backup.lost_bytes);
+    }
   }
-  fmt::print("Saved pod {} to {}: {} groups, {:.1f} MB.\n", pod->pod_id(), flags.file,
-             pod->groups(), (*writer)->bytes() / 1e6);
-  if (!flags.since.empty())
-    fmt::print("It goes on from {}, which must stay beside it.\n", base.name);
-  if (backup.unsure_groups > 0) {
-    fmt::print("The disks of {} groups are full, so it may lack the last record of each.\n",
-               backup.unsure_groups);
-  }
-  if (backup.lost_bytes > 0) {
-    fmt::print("The pod has lost {} bytes of its history, which the backup lacks too.\n",
-               backup.lost_bytes);
-  }
-  return Exit::kOk;
+  if (flaws.empty()) return Exit::kOk;
+  return complain(Exit::kFailed, fmt::format("the backup can be restored, but is not whole. {}",
+                                             fmt::join(flaws, " ")));
 }
 
 Command::Run define(CLI::App& command) {
   const auto flags = std::make_shared<Flags>();
-  command.add_option("FILE", flags->file, "Replaced only once the backup is whole")->required();
+  command.add_option("FILE", flags->file, "One that holds more than the new backup is kept beside it")->required();
   command
       .add_option("--since", flags->since, "Save only what this backup, in the same folder, lacks")
       ->type_name("FILE");
@@ -164,9 +262,14 @@ Command::Run define(CLI::App& command) {
       ->check(CLI::Range(0.0, 1e7).description(""))
       ->type_name("SECONDS")
       ->capture_default_str();
+  command
+      .add_option("--accept-lost", flags->accept_lost,
+                  "Succeed though the pod has lost this much of its history")
+      ->type_name("BYTES");
   command.footer(
       "The pod keeps running. The file has every epoch that had settled when the command began,\n"
-      "the pod's settings and its map, and no secret. It needs an admin token.");
+      "the pod's settings and its map, and no secret. It needs an admin token.\n"
+      "If it may lack any of that, it is saved all the same, and the command exits with 1.");
   return on_pod(command, [flags](Target target) { return run(*flags, target); });
 }
 

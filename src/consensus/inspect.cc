@@ -19,14 +19,16 @@ constexpr uint32_t kLongestHeadBytes = 1 << 20;
 class Inspection : public std::enable_shared_from_this<Inspection> {
  public:
   Inspection(const Settings& settings, ServerId memory, ReadFunction read,
-             std::function<void(std::optional<Finding>)> done)
-      : settings_(settings), read_(std::move(read)), done_(std::move(done)) {
+             std::function<void(std::optional<Finding>)> done, Records which)
+      : settings_(settings), read_(std::move(read)), done_(std::move(done)), which_(which) {
     finding_.memory = memory;
   }
 
   void start() {
-    read(Region::kInfo, memory::kInfoBytes);
+    if (which_ == Records::kAll) read(Region::kInfo, memory::kInfoBytes);
     for (const Region region : {Region::kBuffer0, Region::kBuffer1}) read(region, kFirstReadBytes);
+    // Afterwards, so that it covers all that the buffers have shown.
+    if (which_ == Records::kAcknowledged) read(Region::kInfo, memory::kInfoBytes);
   }
 
  private:
@@ -67,10 +69,21 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
     }
   }
 
+  // False if that leaves it unknown what the memory has acknowledged.
+  bool drop_unsynced() {
+    const auto& unsynced = finding_.info.unsynced;
+    if (!unsynced) return false;
+    const size_t dropped = std::erase_if(buffers_, [&](const Buffer& buffer) {
+      const memory::Buffer name{settings_.address(buffer.region).space, buffer.region};
+      return std::ranges::count(*unsynced, name) > 0;
+    });
+    return dropped < 2;
+  }
+
   // Only the newer record matters, so the rest of the older is read only if that one is torn.
   void conclude() {
     TENURE_CHECK(awaited_ == 0 && buffers_.size() <= 2);
-    if (failed_) return done_(std::nullopt);
+    if (failed_ || (which_ == Records::kAcknowledged && !drop_unsynced())) return done_(std::nullopt);
     std::sort(buffers_.begin(), buffers_.end(), [](const Buffer& a, const Buffer& b) {
       return outranks(b.head.accepted, a.head.accepted);
     });
@@ -95,6 +108,7 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
   const Settings& settings_;
   ReadFunction read_;
   std::function<void(std::optional<Finding>)> done_;
+  Records which_;
   Finding finding_;
   std::vector<Buffer> buffers_;
   std::optional<Incarnation> incarnation_;
@@ -114,8 +128,8 @@ Region other_buffer(Region buffer) {
 }
 
 void inspect(const Settings& settings, ServerId memory, ReadFunction read,
-             std::function<void(std::optional<Finding>)> done) {
-  std::make_shared<Inspection>(settings, memory, std::move(read), std::move(done))->start();
+             std::function<void(std::optional<Finding>)> done, Records which) {
+  std::make_shared<Inspection>(settings, memory, std::move(read), std::move(done), which)->start();
 }
 
 }  // namespace tenure::consensus

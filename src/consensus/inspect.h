@@ -25,8 +25,11 @@ memory::Region other_buffer(memory::Region buffer);
 
 using ReadFunction = std::function<void(memory::Address, uint32_t length, OnAnswer)>;
 
+// kAcknowledged leaves out a record that still waits for its sync.
+enum class Records { kAll, kAcknowledged };
+
 // Reads a memory's two buffers. Yields nothing if any read fails.
 void inspect(const Settings& settings, ServerId memory, ReadFunction read,
-             std::function<void(std::optional<Finding>)> done);
+             std::function<void(std::optional<Finding>)> done, Records which = Records::kAll);
 
 }  // namespace tenure::consensus

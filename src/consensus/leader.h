@@ -38,6 +38,11 @@ class Leader {
   bool is_read_only() const;
   static constexpr std::string_view kReadOnly =
       "too many of its disks are full or failing, so only old epochs can be read";
+  // How far its log is known to be decided. A reader's tail may have a checkpoint beyond that.
+  Position decided_end() const;
+  // For one that is read-only: asks the memories afresh what may have been reported beyond that
+  // end. Yields the one decided entry, or no bytes; or nothing, if they cannot show it.
+  void find_rest(std::function<void(std::optional<Bytes>)> done);
 
   // Set while too few of its members work to make a quorum. A member that gives no grant or takes
   // no write is absent, whatever it answers to a read.
@@ -91,6 +96,7 @@ class Leader {
   bool may_read() const;
   void begin_reading();
   void load_for_reading(Bytes tail);
+  std::optional<Bytes> rest_shown_by(Findings findings) const;
   Reachability reachability() const;
 
   void propose(EntryKind kind, ByteView payload, Members after);

@@ -2,6 +2,9 @@
 //
 // It needs no permission for that: a sound entry in any log is decided, and so is all before the
 // newest record that the pre-vote found. That record itself may or may not be, so it is left out.
+// Only a backup, which must lack nothing, goes on to ask whether it is.
+
+#include <deque>
 
 #include "base/check.h"
 #include "base/planted.h"
@@ -73,6 +76,55 @@ void Leader::load_for_reading(Bytes tail) {
   if (!replay(log_.tail) || log_.index.empty()) return end_at_unreadable_log();
   phase_ = Phase::kReading;
   environment_.note(Event::kRefusing, kReadOnly);
+}
+
+Position Leader::decided_end() const {
+  // Every member is formatted with the first record.
+  const bool ends_in_doubt = phase_ == Phase::kReading && log_.newest.position != Position(0);
+  return ends_in_doubt ? log_.newest.position : log_.tail_end();
+}
+
+void Leader::find_rest(std::function<void(std::optional<Bytes>)> done) {
+  struct Round {
+    size_t awaited = 1;
+    std::deque<Finding> kept;
+    std::vector<const Finding*> findings;
+  };
+  const auto round = std::make_shared<Round>();
+  const auto take = [this, round, done = std::move(done)](std::optional<Finding> finding) {
+    if (finding) round->findings.push_back(&round->kept.emplace_back(*std::move(finding)));
+    if (--round->awaited == 0) done(rest_shown_by(round->findings));
+  };
+  for (const Site& site : environment_.settings().cell) {
+    if (environment_.contact(site.memory) == Contact::kSilent) continue;
+    ++round->awaited;
+    const auto read = [this, memory = site.memory](auto from, uint32_t length, OnAnswer answered) {
+      environment_.post(memory, memory::Read{from, length}, lifetime_.watch(), std::move(answered));
+    };
+    inspect(environment_.settings(), site.memory, read, take, Records::kAcknowledged);
+  }
+  take(std::nullopt);
+}
+
+std::optional<Bytes> Leader::rest_shown_by(Findings findings) const {
+  const Verdict verdict = judge(environment_.settings(), findings, plan_.trust);
+  if (!verdict.may_lead() || verdict.newest->record.forks != log_.id.forks) return std::nullopt;
+  const Record& newest = verdict.newest->record;
+  const Position end = decided_end();
+  if (newest.position < end) return Bytes();
+  if (newest.position > end) return std::nullopt;
+  if (is_shown_decided(newest, findings)) return newest.entry;
+
+  const auto never_acknowledged = [&](const Member& member) {
+    return std::ranges::any_of(findings, [&](const Finding* finding) {
+      return finding->memory == member.memory && finding->info.incarnation == member.incarnation &&
+             !finding->torn && (!finding->newest || finding->newest->record.position < end);
+    });
+  };
+  ByteView entry = newest.entry;
+  const bool tells_nothing = pop_entry(entry).kind != EntryKind::kChange;
+  if (tells_nothing || majority(newest.before, never_acknowledged)) return Bytes();
+  return std::nullopt;
 }
 
 Leader::Reachability Leader::reachability() const {

@@ -213,7 +213,13 @@ Turn Host::access(Job& job, Place place, Connection& connection) {
   if (connection.broken) {
     job.complete(Status::kFlushed);
   } else if (read == nullptr) {
+    const Address to = std::get<Write>(job.verb()).to;
+    const Mark before = store_.written();
     turn = regions_.write(job, std::get<Write>(job.verb()), place);
+    if (store_.durability() == Durability::kDisk && to.region < Region::kLog &&
+        store_.written() != before) {
+      buffers_written_[{to.space, to.region}] = store_.written();
+    }
   } else if (read->from.region == Region::kInfo) {
     read_info(job, *read);
   } else {
@@ -236,11 +242,26 @@ void Host::read_info(Job& job, const Read& read) const {
   HostInfo for_sender = info();
   for_sender.oldest_unanswered = oldest_unanswered(job.from.server);
   for_sender.exited_process = exited_process_();
+  for_sender.unsynced = unsynced_buffers();
   Bytes whole = encode(for_sender);
+  if (whole.size() > kInfoBytes) {
+    for_sender.unsynced.reset();
+    whole = encode(for_sender);
+  }
   TENURE_CHECK(whole.size() <= kInfoBytes);
   whole.resize(kInfoBytes);
   job.data = whole.substr(read.from.offset, read.length);
   job.complete(Status::kOk);
+}
+
+std::optional<std::vector<Buffer>> Host::unsynced_buffers() const {
+  const Mark synced = store_.synced();
+  if (store_.durability() == Durability::kDisk && synced < found_written_) return std::nullopt;
+  std::vector<Buffer> buffers;
+  for (const auto& [buffer, written] : buffers_written_) {
+    if (synced < written) buffers.push_back(buffer);
+  }
+  return buffers;
 }
 
 std::optional<OpId> Host::oldest_unanswered(ServerId accessor) const {

@@ -3,6 +3,7 @@
 #include <array>
 #include <deque>
 #include <functional>
+#include <map>
 
 #include "memory/counters.h"
 #include "memory/job.h"
@@ -98,6 +99,7 @@ class Host {
   Turn reconnect(Job& job, Connection& connection, Instant now);
   Turn change_permission(Job& job, const Grant& grant, Instant now);
   std::optional<OpId> oldest_unanswered(ServerId accessor) const;
+  std::optional<std::vector<Buffer>> unsynced_buffers() const;
   Instant next_due(Instant now) const;
 
   void finish(Job job);
@@ -124,6 +126,8 @@ class Host {
   std::deque<Held> held_;
   uint64_t held_bytes_ = 0;
   Mark sync_asked_;
+  Mark found_written_ = store_.written();  // An earlier life's writes, to whichever buffers.
+  std::map<Buffer, Mark> buffers_written_;
 };
 
 }  // namespace tenure::memory

@@ -195,6 +195,13 @@ struct DiskState {
   TENURE_FIELDS(sync_time, free_bytes, history_bytes, growth_bytes_per_day, archived_bytes, archive)
 };
 
+struct Buffer {
+  Space space;
+  Region region{};
+  friend auto operator<=>(const Buffer&, const Buffer&) = default;
+  TENURE_FIELDS(space, region)
+};
+
 struct HostInfo {
   Incarnation incarnation;
   // Earlier incarnations whose every acknowledged write this one holds, unless its disk was rolled
@@ -212,8 +219,11 @@ struct HostInfo {
   // The incarnation of this server's process, if the kernel says that it has ended. Otherwise 0.
   uint32_t exited_process = 0;
   std::string program_version;
+  // Those that can be read, but must be synced before their last write is acknowledged. Absent if
+  // the host cannot say.
+  std::optional<std::vector<Buffer>> unsynced;
   TENURE_FIELDS(incarnation, forebears, origin, disk_failing, remote_accessors, time, disk,
-                oldest_unanswered, exited_process, program_version)
+                oldest_unanswered, exited_process, program_version, unsynced)
 };
 
 // Zeros may follow the encoding.

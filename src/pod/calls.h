@@ -337,7 +337,8 @@ struct LogPiece {
   consensus::Position next;
   consensus::Position end;  // Beyond every record that had been reported when the call began.
   std::vector<consensus::Fork> forks;
-  bool may_end_early = false;  // Full disks kept its leader from making sure of `end`.
+  // Full disks kept its leader from making sure of `end`. It tries harder when asked from there.
+  bool may_end_early = false;
   TENURE_FIELDS(entries, next, end, forks, may_end_early)
 };
 

@@ -1,7 +1,9 @@
 """`tenure backup` and `tenure restore`, on real pods."""
 
 import json
+import os
 import re
+import resource
 import shutil
 import signal
 import subprocess
@@ -11,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 import grpc
 import pytest
 import tenure_pb2 as pb
-from local_pod import SLOW_TO_SUSPECT, TENURE, LocalPod, eventually, outcomes_of, tenure, values_of
+from local_pod import LOG_START, SLOW_TO_SUSPECT, TENURE, LocalPod, eventually, outcomes_of, tenure, values_of
 from traffic import HOT_SHARDS, traffic
 
 UNAVAILABLE = {pb.OUTCOME_UNAVAILABLE}
@@ -46,6 +48,24 @@ def churn(pod, moves):
     """Enough for several checkpoints. Returns each epoch's values."""
     epochs = [pod.move(pod.shards, primary=i % 2)[0] for i in range(moves)]
     return {epoch: pod.decided(epoch) for epoch in epochs}
+
+
+def stretches_in(file):
+    """The group, start and end of each, by docs/formats.md. The pod must have had no fork."""
+    found, rest = [], file.read_bytes()[16:]
+    while rest:
+        size = int.from_bytes(rest[8:12], "little")
+        part, rest = iter(rest[12 : 12 + size]), rest[12 + size :]
+        if varint(part) == 1:
+            group, start, forks, length = (varint(part) for _ in range(4))
+            assert forks == 0
+            found.append((group, start, start + length))
+    return found
+
+
+def varint(bytes):
+    byte = next(bytes)
+    return byte if byte < 128 else byte - 128 + (varint(bytes) << 7)
 
 
 def candidates(pod, via=0):
@@ -105,6 +125,53 @@ def test_each_restore_is_clear_of_all_before_it(pod, restore, file):
     third = restore(pod, "--after-epoch", second.epoch_now())
     assert set(third.decided(epoch)) == {value} and set(third.decided(moved)) == {moved_value}
     assert outcomes_of(third.read(second.epoch_now() + 100_000)) == UNAVAILABLE
+
+
+def test_a_restore_that_fails_is_not_counted(pod, file, tmp_path):
+    pod.cli("backup", file)
+    addresses = ",".join(f"192.0.2.{n}" for n in range(1, 6))
+    refused = tenure("restore", file, "--out", tmp_path / "a", "--addresses", addresses, check=False)
+    assert "--allow-plaintext" in refused.stderr
+    tenure("restore", file, "--out", tmp_path / "b")
+    (count,) = file.parent.glob("*.restores")
+    assert count.read_text().split()[0] == "1"
+
+
+@pytest.mark.parametrize("copied", ["*.backup", "*.*"])
+def test_a_copy_of_a_backup_is_not_restored_behind_those_that_it_missed(pod, tmp_path, copied):
+    here, there, again = tmp_path / "here", tmp_path / "there", LocalPod(tmp_path / "again")
+    here.mkdir(), there.mkdir()
+    pod.cli("backup", here / "pod.backup")
+    for original in here.glob(copied):
+        shutil.copy2(original, there)
+    for out in "drill", "real":
+        said = tenure("restore", here / "pod.backup", "--out", tmp_path / out).stdout
+    seen = int(re.search(r"goes on at epoch (\d+)", said)[1])
+
+    command = "restore", there / "pod.backup", "--dir", again.dir
+    assert "--after-epoch" in tenure(*command, check=False).stderr and not again.dir.exists()
+    tenure(*command, "--after-epoch", seen)
+    try:
+        again.up()
+        assert again.move([0], primary=1)[0] > seen
+    finally:
+        again.destroy()
+
+
+def test_logs_that_are_cut_short_after_a_restore_are_noticed(pod, file, tmp_path):
+    pod.move(pod.shards, primary=1)
+    pod.cli("backup", file)
+    again = LocalPod(tmp_path / "again")
+    tenure("restore", file, "--dir", again.dir)
+    log = again.dir / "servers/0/memory/log-0"
+    os.truncate(log, log.stat().st_size - 1)
+    try:
+        again.up()
+        found = [(again.dir / f"servers/{id}/memory.log").read_text() for id in (0, 1)]
+        assert "found=damaged" in found[0] and "found=damaged" not in found[1]
+        again.becomes_whole()
+    finally:
+        again.destroy()
 
 
 def test_a_backup_outlasts_the_death_of_its_server_and_of_leaders(make_pod, restore, file):
@@ -177,7 +244,11 @@ def test_history_that_the_pod_had_lost_stays_lost_and_the_rest_is_kept(make_pod,
     pod = make_pod(shards=10000)
     history = churn(pod, 12)
     pod.rot_everywhere(group=0, position=40_000)
-    assert json.loads(pod.cli("backup", file, "--json").stdout)["lost_bytes"] > 0
+    flawed = pod.cli("backup", file, "--json", check=False)
+    lost_bytes = json.loads(flawed.stdout)["lost_bytes"]
+    assert flawed.returncode == 1 and lost_bytes > 0
+    assert f"--accept-lost {lost_bytes}" in flawed.stderr
+    pod.cli("backup", file, "--accept-lost", lost_bytes)
 
     again = restore(pod)
     pod.restart_processes()
@@ -185,6 +256,7 @@ def test_history_that_the_pod_had_lost_stays_lost_and_the_rest_is_kept(make_pod,
     assert outcomes == [outcomes_of(pod.read(epoch, [0])) for epoch in history]
     assert UNAVAILABLE in outcomes and outcomes[-1] == {pb.OUTCOME_DECIDED}
     again.becomes_whole()
+    again.cli("backup", file.with_name("of-the-restored"))
 
 
 def test_a_pod_is_restored_onto_other_machines(pod, file, tmp_path):
@@ -222,10 +294,9 @@ def test_incremental_backups_restore_as_one_and_need_their_bases(make_pod, resto
     history |= churn(pod, 1)
     pod.restart_processes()
     pod.cli("backup", second, "--since", full)
-    # The restart fails shards over a varying number of times, so the base's size is no yardstick.
-    whole = file.with_name("whole")
-    pod.cli("backup", whole)
-    assert whole.stat().st_size - second.stat().st_size > 0.9 * full.stat().st_size
+    ends = {group: end for group, _, end in stretches_in(full)}
+    starts = {group: start for group, start, _ in reversed(stretches_in(second))}
+    assert starts == ends
     history |= churn(pod, 4)
     pod.cli("backup", file, "--since", second)
     again = restore(pod)
@@ -248,16 +319,80 @@ def test_incremental_backups_restore_as_one_and_need_their_bases(make_pod, resto
     assert "needs its base" in refusal(tenure("restore", file, check=False))
 
 
-def test_no_backup_goes_on_from_history_that_a_recovery_took_back(pod, file):
-    base = file.with_name("base")
+def test_an_incremental_backup_fetches_what_its_base_had_to_leave_out(make_pod, restore, file):
+    pod = make_pod(shards=10000)
+    history = churn(pod, 12)
+    pod.down()
+    sound = {log: log.read_bytes() for log in pod.dir.glob("servers/*/memory/log-0")}
+    pod.up()
+    pod.rot_everywhere(group=0, position=40_000)
+    full, second = file.with_name("full"), file.with_name("second")
+    for flags in [full], [second, "--since", full]:
+        flawed = pod.cli("backup", *flags, "--json", check=False)
+        assert flawed.returncode == 1 and json.loads(flawed.stdout)["lost_bytes"] > 0
+
+    pod.down()
+    for log, contents in sound.items():
+        with open(log, "r+b") as rotten:
+            rotten.seek(LOG_START + 40_000)
+            rotten.write(contents[LOG_START + 40_000 :][:3])
+    pod.up()
+    pod.cli("backup", file, "--since", second)
+    again = restore(pod)
+    assert {epoch: again.decided(epoch) for epoch in history} == history
+
+
+def test_no_backup_goes_on_from_a_chain_that_is_damaged(pod, file):
+    full, second = file.with_name("full"), file.with_name("second")
+    pod.cli("backup", full)
+    pod.cli("backup", second, "--since", full)
+    sound = full.read_bytes()
+    full.write_bytes(sound[:-1] + bytes([sound[-1] ^ 1]))
+    assert "take a full backup" in pod.cli("backup", file, "--since", second, check=False).stderr
+    pod.cli("backup", file)
+
+
+def test_a_backup_replaces_only_what_it_holds_itself(make_pod, file):
+    pod, other = make_pod(), make_pod()
+    kept = lambda: {older.read_bytes() for older in file.parent.glob("*.kept-*")}  # noqa: E731
+    file.write_bytes(b"no backup")
+    other.cli("backup", file)
+    of_other = file.read_bytes()
+    for _ in range(2):
+        pod.cli("backup", file)
+        pod.cli("backup", file.with_name("next"), "--since", file)
+        assert kept() == {b"no backup", of_other}
+    assert pod.cli("backup", "", check=False).returncode == 2
+
+
+def test_a_backup_whose_map_may_be_old_is_not_whole(make_pod, file):
+    pod = make_pod()
+    pod.settles()
+    for memory in pod.memories:
+        resource.prlimit(memory.pid, resource.RLIMIT_FSIZE, (4096, resource.RLIM_INFINITY))
+    eventually(lambda: all(s.disk_failing for s in pod.status().servers), "all are full")
+    pod.processes[4].kill()
+    eventually(lambda: not pod.status().servers[4].process_up, "it is missed")
+    flawed = pod.cli("backup", file, "--timeout", 3, check=False)
+    assert flawed.returncode == 1 and "which may be old" in flawed.stderr
+    assert "sound backup" in tenure("restore", file).stdout
+    pod.restart_dead()
+    eventually(lambda: pod.status().servers[4].process_up, "it is back")
+    pod.cli("backup", file, "--timeout", 3)
+
+
+def test_no_backup_goes_on_from_history_that_a_recovery_took_back(pod, restore, file):
+    base, first = file.with_name("base"), file.with_name("first")
     pod.move(pod.shards, primary=1)
+    pod.cli("backup", first)
     pod.down()
     copies = {m.dir: m.dir.with_name("copy") for m in pod.memories}
     for original, copy in copies.items():
         shutil.copytree(original, copy)
     pod.up()
-    churn(pod, 2)
+    history = churn(pod, 2)
     pod.cli("backup", base)
+    pod.cli("backup", file.with_name("second"), "--since", first)
 
     pod.kill_everything()
     for original, copy in copies.items():
@@ -268,6 +403,15 @@ def test_no_backup_goes_on_from_history_that_a_recovery_took_back(pod, file):
     pod.cli("recover", "--confirm")
     failed = pod.cli("backup", file, "--since", base, check=False)
     assert failed.returncode == 1 and "take a full backup" in failed.stderr and not file.exists()
+
+    # Nor does a full one replace that history, or the base of a chain that has it.
+    taken_back = base.read_bytes()
+    for name in base, first, base, first:
+        pod.cli("backup", name)
+    assert [older.read_bytes() for older in file.parent.glob("base.kept-*")] == [taken_back]
+    file.with_name("second").rename(file)
+    again = restore(pod)
+    assert {epoch: again.decided(epoch) for epoch in history} == history
 
 
 def test_a_backup_that_fails_leaves_the_last_one_alone(pod, file):

@@ -1,10 +1,11 @@
 """Disks that are slow, or that all fill up together."""
 
+import re
 import resource
 import signal
 
 import pytest
-from local_pod import eventually
+from local_pod import eventually, tenure
 
 
 def test_slow_disks_are_named_and_stop_neither_epochs_nor_a_takeover(make_pod):
@@ -30,6 +31,7 @@ def test_full_disks_are_read_backed_up_and_replaced_in_turn(make_pod, tmp_path, 
     first = pod.decided(1)
     pod.move(pod.shards, primary=1)
     eventually(lambda: pod.status().servers[0].history_bytes_per_day, "its growth is known")
+    reported = min(pod.read(shards=pod.groups).epochs)
     for memory in pod.memories:
         resource.prlimit(memory.pid, resource.RLIMIT_FSIZE, (4096, resource.RLIM_INFINITY))
     eventually(
@@ -39,7 +41,9 @@ def test_full_disks_are_read_backed_up_and_replaced_in_turn(make_pod, tmp_path, 
     eventually(lambda: all(s.disk_failing for s in pod.status().servers), "all are full")
     for _ in range(2):
         assert pod.decided(1) == first
-        assert "may lack the last record" in pod.cli("backup", tmp_path / "backup").stdout
+        pod.cli("backup", tmp_path / "backup")
+        through = re.search(r"through epoch (\d+)", tenure("restore", tmp_path / "backup").stdout)
+        assert int(through[1]) >= reported
         pod.restart_processes()
 
     for id, memory in enumerate(pod.memories):

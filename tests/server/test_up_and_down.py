@@ -3,6 +3,7 @@
 import json
 import os
 import re
+import resource
 import shutil
 import signal
 import socket
@@ -192,6 +193,32 @@ def test_programs_die_with_a_killed_up_and_the_next_pod_sweeps_up(spawn, tmp_pat
     eventually(lambda: not daemons_under(directory), "its programs are gone")
     make_pod()
     assert not any(path.exists() for path in [directory, *ram_dirs])
+
+
+def test_witnesses_outlast_a_copy_that_is_destroyed_and_a_move(pod, make_pod, tmp_path):
+    ram_dir, copy, moved = ram_dir_of(pod.dir), tmp_path / "copy", tmp_path / "moved"
+    pod.down()
+    shutil.copytree(pod.dir, copy)
+    tenure("down", "--dir", copy, "--destroy")
+    assert len(list(ram_dir.glob("*.witness"))) == 5
+
+    pod.up()
+    pod.dir.rename(moved)
+    try:
+        make_pod()
+        assert len(list(ram_dir.glob("*.witness"))) == 5
+    finally:
+        moved.rename(pod.dir)
+
+
+def test_down_tells_of_a_stop_that_was_not_clean(pod):
+    pod.settles()
+    resource.prlimit(pod.memories[0].pid, resource.RLIMIT_FSIZE, (LOG_ROOM, LOG_ROOM))
+    eventually(lambda: pod.status().servers[0].disk_failing, "its disk fails")
+    stopped = pod.cli("down", check=False)
+    for program in pod.programs():
+        program.release()
+    assert stopped.returncode == 1 and "not clean" in stopped.stderr
 
 
 def test_a_pod_resumes_in_another_place_after_a_reboot(pod, tmp_path):

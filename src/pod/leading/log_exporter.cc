@@ -25,6 +25,7 @@ void LogExporter::advance() {
 }
 
 std::optional<Reply> LogExporter::copy(Job& job) {
+  if (job.finding_rest && !job.rest) return std::nullopt;
   // A deposed leader's log would lack decisions that have been reported.
   if (!job.read_index) job.read_index = leader_.request_read_index();
   const bool confirmed = leader_.is_confirmed(*job.read_index);
@@ -33,16 +34,31 @@ std::optional<Reply> LogExporter::copy(Job& job) {
   const consensus::Log& log = leader_.log();
   const consensus::Position from = std::get<LogRequest>(job.incoming.query.request).from;
   LogPiece piece{.next = from,
-                 .end = log.tail_start + log.tail.size(),
+                 .end = leader_.decided_end(),
                  .forks = log.id.forks,
                  .may_end_early = !confirmed};
   if (from < log.tail_start) return copy_from_memories(job, std::move(piece));
-  if (from >= piece.end) return piece;
+  if (from >= piece.end) return confirmed ? piece : copy_rest(job, std::move(piece));
 
   const ByteView rest = log.slice({from, piece.end});
   const ByteView some = rest.substr(0, std::max(kPieceBytes, consensus::claimed_entry_size(rest)));
   piece.entries = some.substr(0, consensus::sound_prefix(log.id, from, some));
   piece.next = from + piece.entries.size();
+  return piece;
+}
+
+std::optional<Reply> LogExporter::copy_rest(Job& job, LogPiece piece) {
+  if (!std::exchange(job.finding_rest, true)) {
+    job.rest_from = piece.end;
+    leader_.find_rest([&job](std::optional<Bytes> rest) { job.rest.emplace(std::move(rest)); });
+  }
+  if (!job.rest) return std::nullopt;
+  const std::optional<Bytes>& rest = *job.rest;
+  if (!rest || job.rest_from != piece.end) return piece;
+  if (piece.next == piece.end) piece.entries = *rest;
+  piece.next = piece.next + piece.entries.size();
+  piece.end = piece.end + rest->size();
+  piece.may_end_early = false;
   return piece;
 }
 

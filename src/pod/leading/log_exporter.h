@@ -24,11 +24,15 @@ class LogExporter {
     std::optional<uint64_t> read_index;
     bool fetching = false;
     std::optional<consensus::Fetched> fetched;
+    bool finding_rest = false;
+    consensus::Position rest_from;
+    std::optional<std::optional<Bytes>> rest;  // As Leader::find_rest yields it.
   };
 
   // Empty while it waits for the memories.
   std::optional<Reply> copy(Job& job);
   std::optional<Reply> copy_from_memories(Job& job, LogPiece piece);
+  std::optional<Reply> copy_rest(Job& job, LogPiece piece);
 
   consensus::Environment& environment_;
   Batcher& batcher_;

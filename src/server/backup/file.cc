@@ -1,11 +1,13 @@
 #include "server/backup/file.h"
 
+#include <sys/file.h>
 #include <unistd.h>
 
 #include <deque>
 
 #include "fabric/disk/label.h"
 #include "server/config/pod_file.h"
+#include "server/config/secrets.h"
 
 namespace tenure::backup {
 namespace {
@@ -88,9 +90,20 @@ struct Source {
   }
 
   // Beyond every group, once it is at its end.
-  uint64_t group() const {
+  std::pair<uint64_t, consensus::Position> place() const {
     const auto* stretch = std::get_if<Stretch>(&part);
-    return stretch ? stretch->group.value : UINT64_MAX;
+    if (!stretch) return {UINT64_MAX, {}};
+    return {stretch->group.value, stretch->position};
+  }
+
+  // Reads the rest of this one file.
+  Result<Inventory> take_inventory() {
+    Inventory inventory;
+    inventory.add(opening);
+    for (inventory.add(part); std::holds_alternative<Stretch>(part); inventory.add(part)) {
+      TENURE_DISK_TRY(advance());
+    }
+    return inventory;
   }
 
   tl::unexpected<std::string> damaged() const {
@@ -111,6 +124,11 @@ struct Source {
   Part part;
 };
 
+// Where a file goes that a new backup takes the name of, but does not replace.
+server::Path kept_name(const server::Path& path, uint64_t checksum) {
+  return fmt::format("{}.kept-{:016x}", path.string(), checksum);
+}
+
 // A full backup, and then each incremental one that goes on from it.
 using Chain = std::deque<Source>;
 
@@ -128,12 +146,80 @@ Result<Chain> open_chain(const server::Path& path) {
     chain.push_front(*std::move(source));
     if (!chain[0].base) return chain;
     next.replace_filename(server::Path(chain[0].base->name).filename());
+    std::error_code ignored;
+    const server::Path kept = kept_name(next, chain[0].base->checksum);
+    if (exists(kept, ignored)) next = kept;
   }
+}
+
+Result<> visit_chain(Chain& chain, const std::function<Result<>(Part&)>& visit) {
+  Part opening = chain.back().opening;
+  TENURE_DISK_TRY(visit(opening));
+  for (;;) {
+    Source& source = *std::ranges::min_element(chain, {}, &Source::place);
+    if (!std::holds_alternative<Stretch>(source.part)) break;
+    TENURE_DISK_TRY(visit(source.part));
+    TENURE_DISK_TRY(source.advance());
+  }
+  for (size_t i = 1; i < chain.size(); ++i) {
+    if (chain[i - 1].sum != chain[i].base->checksum) return chain[i - 1].is_not_base_of(chain[i]);
+  }
+  return visit(chain.back().part);
+}
+
+// Whether `ours` holds all that the backups in a folder do which go on from the one with this
+// checksum.
+bool includes_successors(const Inventory& ours, const server::Path& folder, uint64_t checksum) {
+  std::multimap<uint64_t, server::Path> by_base;
+  std::error_code error;
+  for (const auto& entry : std::filesystem::directory_iterator(folder, error)) {
+    if (entry.path().extension() == ".partial") continue;
+    const Result<Source> source = Source::open(entry);
+    if (source && source->base) by_base.emplace(source->base->checksum, entry);
+  }
+  for (std::vector<uint64_t> bases{checksum}; !bases.empty();) {
+    const auto successor = by_base.extract(bases.back());
+    if (!successor) {
+      bases.pop_back();
+      continue;
+    }
+    Result<Source> source = Source::open(successor.mapped());
+    const Result<Inventory> theirs = source.and_then(&Source::take_inventory);
+    if (!theirs || !ours.includes(*theirs)) return false;
+    bases.push_back(source->sum);
+  }
+  return !error;
+}
+
+// The name under which the file at `path` must be kept, if `ours` cannot take its place.
+std::optional<server::Path> name_to_keep(const server::Path& path, const Inventory& ours) {
+  std::error_code error;
+  if (file_size(path, error) == 0 || error == std::errc::no_such_file_or_directory) return {};
+  Result<Source> old = Source::open(path);
+  const Result<Inventory> theirs = old.and_then(&Source::take_inventory);
+  // What cannot be read now may be sound, or may be no backup at all.
+  if (!theirs) return kept_name(path, server::random_id());
+  if (ours.includes(*theirs) && includes_successors(ours, path.parent_path(), old->sum)) return {};
+  return kept_name(path, old->sum);
 }
 
 }  // namespace
 
-Result<std::unique_ptr<Writer>> Writer::open(server::Path path) {
+void Inventory::add(const Part& part) {
+  if (const auto* opening = std::get_if<Opening>(&part)) {
+    const auto file = server::PodFile::parse(opening->pod_toml, "pod.toml");
+    pod = file ? std::optional(file->id) : std::nullopt;
+  }
+  if (const auto* stretch = std::get_if<Stretch>(&part)) logs.add(*stretch);
+  if (const auto* closing = std::get_if<Closing>(&part)) map_version = closing->map.version;
+}
+
+bool Inventory::includes(const Inventory& other) const {
+  return pod && pod == other.pod && map_version >= other.map_version && logs.includes(other.logs);
+}
+
+Result<std::unique_ptr<Writer>> Writer::open(server::Path path, Inventory of_base) {
+  if (path.empty()) return fail("the file's name is empty; name the file to write");
   path = std::filesystem::absolute(path);
   std::error_code ignored;
   if (exists(path, ignored) && !is_regular_file(path, ignored)) {
@@ -144,6 +230,7 @@ Result<std::unique_ptr<Writer>> Writer::open(server::Path path) {
   if (!file) return tl::unexpected(file.error());
   std::unique_ptr<Writer> writer(new Writer(std::move(path), *std::move(file)));
   writer->bytes_ = kHeadBytes;
+  writer->inventory_ = std::move(of_base);
   return writer->file_.write(0, make_head()).map([&] { return std::move(writer); });
 }
 
@@ -153,6 +240,7 @@ Writer::~Writer() {
 }
 
 Result<> Writer::append(const Part& part) {
+  inventory_.add(part);
   const Bytes body = encode(part);
   checksum_ = checksum(body, checksum_);
   Bytes frame;
@@ -162,37 +250,34 @@ Result<> Writer::append(const Part& part) {
   return file_.write(std::exchange(bytes_, bytes_ + frame.size()), frame);
 }
 
-Result<> Writer::finish() {
-  return file_.sync_data().and_then([&] { return file_.rename(path_); }).and_then([&] {
-    return disk::sync_directory(path_.parent_path());
-  });
+Result<std::optional<server::Path>> Writer::finish() {
+  TENURE_DISK_TRY(file_.sync_data());
+  // So that of two backups at once, each judges the file that it does replace.
+  const Result<disk::File> folder = disk::File::open(path_.parent_path(), O_RDONLY | O_DIRECTORY);
+  if (!folder) return tl::unexpected(folder.error());
+  ::flock(folder->descriptor().get(), LOCK_EX);
+
+  const std::optional<server::Path> kept = name_to_keep(path_, inventory_);
+  if (kept) {
+    if (::rename(path_.c_str(), kept->c_str()) != 0) {
+      return fail("cannot rename {}, which must be kept: {}", path_.string(), last_error());
+    }
+    TENURE_DISK_TRY(disk::sync_directory(folder->path()));
+  }
+  TENURE_DISK_TRY(file_.rename(path_));
+  return disk::sync_directory(folder->path()).map([&] { return kept; });
 }
 
 Result<> read_parts(const server::Path& path, const std::function<Result<>(Part&)>& visit) {
-  Result<Chain> chain = open_chain(path);
-  if (!chain) return tl::unexpected(chain.error());
-  Part opening = chain->back().opening;
-  TENURE_DISK_TRY(visit(opening));
-  for (;;) {
-    // Of the files that are at the lowest group, the oldest.
-    Source& source = *std::ranges::min_element(*chain, {}, &Source::group);
-    if (!std::holds_alternative<Stretch>(source.part)) break;
-    TENURE_DISK_TRY(visit(source.part));
-    TENURE_DISK_TRY(source.advance());
-  }
-  for (size_t i = 1; i < chain->size(); ++i) {
-    const Source& base = (*chain)[i - 1];
-    if (base.sum != (*chain)[i].base->checksum) return base.is_not_base_of((*chain)[i]);
-  }
-  return visit(chain->back().part);
+  return open_chain(path).and_then([&](Chain chain) { return visit_chain(chain, visit); });
 }
 
-Result<Base> read_base(const server::Path& base, const server::Path& path,
-                       std::string_view pod_id) {
+Result<std::pair<Base, Inventory>> read_base(const server::Path& base, const server::Path& path,
+                                             PodId pod) {
   Result<Chain> chain = open_chain(base);
   if (!chain) return tl::unexpected(chain.error());
   std::error_code ignored;
-  if (!equivalent(absolute(base).parent_path(), absolute(path).parent_path(), ignored)) {
+  if (!equivalent(absolute(base).parent_path(), absolute(path, ignored).parent_path(), ignored)) {
     return fail("an incremental backup must lie in the same folder as {}", base.string());
   }
   for (const Source& source : *chain) {
@@ -202,21 +287,23 @@ Result<Base> read_base(const server::Path& base, const server::Path& path,
   if (chain->size() == kLongestChain) {
     return fail("{} ends a chain of {} backups; take a full one", base.string(), kLongestChain);
   }
-  Source& source = chain->back();
-  const auto pod = server::PodFile::parse(source.opening.pod_toml, base);
-  if (!pod) return tl::unexpected(pod.error());
-  if (server::to_text(pod->id) != pod_id) {
+  Inventory inventory;
+  inventory.add(chain->back().opening);
+  if (inventory.pod != pod) {
     return fail("{} is a backup of another pod; take a full one", base.string());
   }
+  const Result<> read = visit_chain(*chain, [&](Part& part) {
+    inventory.add(part);
+    return Result<>();
+  });
+  if (!read) return fail("{}, or take a full backup", read.error());
 
-  std::vector<LogEnd> ends = source.base ? source.base->ends : std::vector<LogEnd>();
-  while (const auto* stretch = std::get_if<Stretch>(&source.part)) {
-    if (stretch->group.value == ends.size()) ends.emplace_back();
-    if (stretch->group.value >= ends.size()) return source.damaged();
-    ends[stretch->group.value] = {stretch->position + stretch->entries.size(), stretch->forks};
-    TENURE_DISK_TRY(source.advance());
+  Base next{base.filename(), chain->back().file.size(), chain->back().sum};
+  for (GroupId group;; ++group) {
+    const std::vector<Run> runs = inventory.logs.runs_of(group);
+    if (runs.empty()) return std::pair(std::move(next), std::move(inventory));
+    next.ends.push_back({runs.back().to, runs.back().forks});
   }
-  return Base{base.filename(), source.file.size(), source.sum, std::move(ends)};
 }
 
 }  // namespace tenure::backup

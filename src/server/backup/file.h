@@ -5,6 +5,7 @@
 #include "fabric/disk/file.h"
 #include "pod/calls.h"
 #include "pod/pod_map.h"
+#include "server/backup/holdings.h"
 #include "server/config/files.h"
 
 namespace tenure::backup {
@@ -42,7 +43,8 @@ struct LogEnd {
   TENURE_FIELDS(position, forks)
 };
 
-// Comes second in an incremental backup, whose stretches go on from those of its base.
+// Comes second in an incremental backup, whose stretches go on from those of its base, or fill
+// its gaps.
 struct Base {
   std::string name;  // Of a file in the same folder, which may be incremental too.
   uint64_t bytes = 0;
@@ -53,14 +55,29 @@ struct Base {
 
 using Part = std::variant<Opening, Stretch, Closing, Base>;
 
-// The file appears under its name only once it is whole and on disk.
+// What some backups hold, and whose they are.
+struct Inventory {
+  void add(const Part& part);
+  // Whether the other has nothing that this one lacks.
+  bool includes(const Inventory& other) const;
+
+  std::optional<PodId> pod;
+  Holdings logs;
+  uint64_t map_version = 0;
+};
+
+// The file appears under its name only once it is complete and on disk.
 class Writer {
  public:
-  static Result<std::unique_ptr<Writer>> open(server::Path path);
+  static Result<std::unique_ptr<Writer>> open(server::Path path, Inventory of_base = {});
   ~Writer();
 
   Result<> append(const Part& part);
-  Result<> finish();
+  // A file that has its name is replaced only if this backup is known to hold all that it does, and
+  // all that those do which go on from it. Otherwise that file gets another name, which is yielded.
+  Result<std::optional<server::Path>> finish();
+  // With its bases.
+  const Inventory& inventory() const { return inventory_; }
   uint64_t bytes() const { return bytes_; }
 
  private:
@@ -68,6 +85,7 @@ class Writer {
 
   server::Path path_;
   disk::File file_;
+  Inventory inventory_;
   uint64_t bytes_ = 0;
   uint64_t checksum_ = 0;
 };
@@ -76,8 +94,9 @@ class Writer {
 // An incremental backup and its bases are read as the one full backup that they come to.
 Result<> read_parts(const server::Path& path, const std::function<Result<>(Part&)>& visit);
 
-// What lets a backup at `path` go on from the one at `base`, which must be of this pod. It reads
-// all of that file, but only the start of those before it.
-Result<Base> read_base(const server::Path& base, const server::Path& path, std::string_view pod_id);
+// What lets a backup at `path` go on from the one at `base`, which must be of this pod. It checks
+// the whole chain, since the new backup is worth nothing without it.
+Result<std::pair<Base, Inventory>> read_base(const server::Path& base, const server::Path& path,
+                                             PodId pod);
 
 }  // namespace tenure::backup

@@ -3,6 +3,7 @@
 #include <sys/file.h>
 #include <sys/stat.h>
 
+#include <fstream>
 #include <sstream>
 
 namespace tenure::backup {
@@ -23,8 +24,10 @@ std::string identity_of(const disk::File& file) {
 }  // namespace
 
 Result<> RestoreCount::begin(const server::Path& backup, const server::PodFile& pod) {
-  std::error_code ignored;
-  if (exists(count_beside(backup, pod), ignored)) return {};
+  // Without the lock, which a restore holds for hours.
+  std::string restores;
+  std::string made_as;
+  if (std::ifstream(count_beside(backup, pod)) >> restores >> made_as) return {};
   return lock(backup, pod).and_then([](const std::shared_ptr<RestoreCount>& count) {
     count->made_as_ = identity_of(count->file_);
     return count->set(count->restores_);

@@ -4,6 +4,7 @@
 #include <future>
 
 #include "base/clock.h"
+#include "fabric/disk/file.h"
 #include "fabric/disk/file_store.h"
 #include "pod/core/pace.h"
 #include "pod/format.h"

@@ -115,7 +115,7 @@ void vouch(ScriptedPod& pod, Command& command) {
 void read_log(ScriptedPod& pod, Command& command) {
   LogCall call{GroupId(std::stoul(command.word()))};
   Bytes log;
-  for (std::optional<LogPiece> piece; !piece || piece->next < piece->end;) {
+  for (std::optional<LogPiece> piece; !piece || piece->next < piece->end || piece->may_end_early;) {
     pod.call(command, [&](Node& node, const ScriptedPod::Say& say) {
       return node.read_log(call, [&piece, say](std::optional<LogPiece> answer) {
         piece = std::move(answer);
@@ -123,6 +123,10 @@ void read_log(ScriptedPod& pod, Command& command) {
       });
     });
     if (!piece) return;
+    if (piece->may_end_early && piece->next == call.from) {
+      pod.transcript().list("it may lack what follows byte(s) {}", call.from.value);
+      break;
+    }
     log += piece->entries;
     call.from = piece->next;
   }
