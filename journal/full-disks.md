@@ -17,7 +17,7 @@ A reader holds no permission, and ends when a memory comes or goes or a disk has
 so without a memory majority reads are still refused.
 
 It leaves out the newest record. Seen on a majority, that may still be unsynced, or its leader may be answering "undecided". So the last epoch that
-was reported can be unavailable until there is room, and a backup says that it may lack it. `kReadNewestRecord` is the planted bug.
+was reported can be unavailable until there is room. A backup [asks the memories for it](bug-backup-on-full-disks-lacks-the-last-epoch.md). `kReadNewestRecord` is the planted bug.
 
 ## Stopping
 

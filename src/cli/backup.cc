@@ -31,7 +31,8 @@ class Backup {
          const Interrupt& interrupt)
       : client_(client), writer_(writer), flags_(flags), interrupt_(interrupt) {}
 
-  // All that the base lacks: its gaps, which the pod may have filled since, and the rest of the log.
+  // All that the base lacks: its gaps, which the pod may have filled since, and the rest of the
+  // log.
   Result<> copy_log(GroupId group) {
     log_ = {group};
     Position from;
@@ -57,17 +58,13 @@ class Backup {
 
   // After the logs, so that it has every shard that they have.
   Result<> copy_map(const std::string& pod_id) {
-    v1::ChangeRequest no_change;
-    no_change.mutable_shards();
-    const auto newest = client_.change(no_change);
-    const auto pod = client_.describe();
-    if (!pod) return fail("{}", pod.error().error_message());
-    if (pod->pod_id() != pod_id) return fail("another pod has begun to answer; run it again");
-    const bool is_newest = newest && newest->verdict() == v1::ChangeResponse::DECIDED;
-    auto map = decode<pod::PodMap>(is_newest ? newest->map() : pod->map());
-    if (!map) return fail("the pod's map is unreadable; use the release that the pod runs");
-    map_may_be_old = !is_newest && !is_known_to_all(map->version);
-    return writer_.append(backup::Closing{*std::move(map), WallTime(pod->now_unix_ns() * 1ns)});
+    const auto give_up = clock_now() + flags_.wait_s * 1s;
+    for (;; std::this_thread::sleep_for(kRetryEvery)) {
+      if (interrupt_.came()) return fail("interrupted");
+      const Result<backup::Closing> closing = read_map(pod_id);
+      if (!closing) return tl::unexpected(closing.error());
+      if (!map_may_be_old || clock_now() >= give_up) return writer_.append(*closing);
+    }
   }
 
   // Why it is not whole, each with the next step.
@@ -156,6 +153,20 @@ class Backup {
 
   Result<> ends_too_soon() const {
     return fail("group {} has less than {}; take a full backup", log_.group, flags_.since);
+  }
+
+  Result<backup::Closing> read_map(const std::string& pod_id) {
+    v1::ChangeRequest no_change;
+    no_change.mutable_shards();
+    const auto newest = client_.change(no_change);
+    const auto pod = client_.describe();
+    if (!pod) return fail("{}", pod.error().error_message());
+    if (pod->pod_id() != pod_id) return fail("another pod has begun to answer; run it again");
+    const bool is_newest = newest && newest->verdict() == v1::ChangeResponse::DECIDED;
+    auto map = decode<pod::PodMap>(is_newest ? newest->map() : pod->map());
+    if (!map) return fail("the pod's map is unreadable; use the release that the pod runs");
+    map_may_be_old = !is_newest && !is_known_to_all(map->version);
+    return backup::Closing{*std::move(map), WallTime(pod->now_unix_ns() * 1ns)};
   }
 
   // Processes tell each other of every new map, so one that hears them all is not behind.
@@ -254,7 +265,9 @@ Exit run(const Flags& flags, Target target) {
 
 Command::Run define(CLI::App& command) {
   const auto flags = std::make_shared<Flags>();
-  command.add_option("FILE", flags->file, "One that holds more than the new backup is kept beside it")->required();
+  command
+      .add_option("FILE", flags->file, "One that holds more than the new backup is kept beside it")
+      ->required();
   command
       .add_option("--since", flags->since, "Save only what this backup, in the same folder, lacks")
       ->type_name("FILE");

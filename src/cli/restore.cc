@@ -139,7 +139,8 @@ Command::Run define(CLI::App& command) {
       "The restored pod has a new id and new secrets, and numbers its epochs over a year ahead of\n"
       "the original's. So it never decides one again, even if the original is still running, and\n"
       "storage that fences by epoch prefers its primaries. Restores are counted in a file beside\n"
-      "the backup, and each goes a year further. A copy in another folder needs --after-epoch, which\n"
+      "the backup, and each goes a year further. A copy in another folder needs --after-epoch, "
+      "which\n"
       "may be 0 if no storage has followed a restore of this pod.");
   return [flags] { return run(*flags); };
 }

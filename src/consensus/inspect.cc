@@ -83,7 +83,8 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
   // Only the newer record matters, so the rest of the older is read only if that one is torn.
   void conclude() {
     TENURE_CHECK(awaited_ == 0 && buffers_.size() <= 2);
-    if (failed_ || (which_ == Records::kAcknowledged && !drop_unsynced())) return done_(std::nullopt);
+    if (failed_ || (which_ == Records::kAcknowledged && !drop_unsynced()))
+      return done_(std::nullopt);
     std::sort(buffers_.begin(), buffers_.end(), [](const Buffer& a, const Buffer& b) {
       return outranks(b.head.accepted, a.head.accepted);
     });

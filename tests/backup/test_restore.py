@@ -13,7 +13,16 @@ from concurrent.futures import ThreadPoolExecutor
 import grpc
 import pytest
 import tenure_pb2 as pb
-from local_pod import LOG_START, SLOW_TO_SUSPECT, TENURE, LocalPod, eventually, outcomes_of, tenure, values_of
+from local_pod import (
+    LOG_START,
+    SLOW_TO_SUSPECT,
+    TENURE,
+    LocalPod,
+    eventually,
+    outcomes_of,
+    tenure,
+    values_of,
+)
 from traffic import HOT_SHARDS, traffic
 
 UNAVAILABLE = {pb.OUTCOME_UNAVAILABLE}
@@ -130,7 +139,9 @@ def test_each_restore_is_clear_of_all_before_it(pod, restore, file):
 def test_a_restore_that_fails_is_not_counted(pod, file, tmp_path):
     pod.cli("backup", file)
     addresses = ",".join(f"192.0.2.{n}" for n in range(1, 6))
-    refused = tenure("restore", file, "--out", tmp_path / "a", "--addresses", addresses, check=False)
+    refused = tenure(
+        "restore", file, "--out", tmp_path / "a", "--addresses", addresses, check=False
+    )
     assert "--allow-plaintext" in refused.stderr
     tenure("restore", file, "--out", tmp_path / "b")
     (count,) = file.parent.glob("*.restores")
@@ -373,7 +384,7 @@ def test_a_backup_whose_map_may_be_old_is_not_whole(make_pod, file):
     eventually(lambda: all(s.disk_failing for s in pod.status().servers), "all are full")
     pod.processes[4].kill()
     eventually(lambda: not pod.status().servers[4].process_up, "it is missed")
-    flawed = pod.cli("backup", file, "--timeout", 3, check=False)
+    flawed = pod.cli("backup", file, "--timeout", 3, "--wait", 0, check=False)
     assert flawed.returncode == 1 and "which may be old" in flawed.stderr
     assert "sound backup" in tenure("restore", file).stdout
     pod.restart_dead()

@@ -51,6 +51,8 @@ def test_init_never_formats_twice(tmp_path):
     assert daemon("tenure-server", tmp_path / "server-4/server.toml", "--check").returncode == 0
     before = snapshot(tmp_path)
     assert tenure(*command, check=False).returncode == 2
+    for out in tmp_path / "absent/..", "":
+        assert tenure(*command[:-1], out, check=False).returncode == 2
     assert snapshot(tmp_path) == before
 
 

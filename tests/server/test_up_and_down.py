@@ -212,9 +212,10 @@ def test_witnesses_outlast_a_copy_that_is_destroyed_and_a_move(pod, make_pod, tm
 
 
 def test_down_tells_of_a_stop_that_was_not_clean(pod):
-    pod.settles()
-    resource.prlimit(pod.memories[0].pid, resource.RLIMIT_FSIZE, (LOG_ROOM, LOG_ROOM))
+    pod.move(pod.shards, primary=1)
+    resource.prlimit(pod.memories[0].pid, resource.RLIMIT_FSIZE, (4096, resource.RLIM_INFINITY))
     eventually(lambda: pod.status().servers[0].disk_failing, "its disk fails")
+    (pod.memories[0].dir / "reserve").unlink()
     stopped = pod.cli("down", check=False)
     for program in pod.programs():
         program.release()

@@ -108,6 +108,58 @@ TEST_P(FullDisks, AreNotBlamedIfMostMemoriesDieDuringATakeover) {
   for (Memory& memory : dead) memory.start(Back::kIntact);
 }
 
+// Group 0's log as a backup gets it. Empty if no leader is sure of its end.
+std::optional<Bytes> exported_log(Simulation& simulation) {
+  Bytes log;
+  for (;;) {
+    std::optional<pod::LogPiece> piece;
+    simulation.pod.processes.back().call([&](pod::Node& node) {
+      ASSERT_TRUE(node.read_log({GroupId(0), consensus::Position(log.size())},
+                                [&](std::optional<pod::LogPiece> answer) { piece = answer; }));
+    });
+    simulation.harness.scheduler.run_for(10ms);
+    if (!piece) simulation.harness.scheduler.run_for(2s);
+    if (!piece || (piece->may_end_early && piece->entries.empty())) return std::nullopt;
+    log += piece->entries;
+    if (!piece->may_end_early && piece->next >= piece->end) return log;
+  }
+}
+
+Epoch last_seal_in(ByteView log) {
+  Epoch last;
+  while (!log.empty()) {
+    const consensus::Entry entry = consensus::pop_entry(log);
+    if (entry.kind != consensus::EntryKind::kChange) continue;
+    const auto change = decode<ownership::Change>(entry.payload).value();
+    if (const auto* seal = std::get_if<ownership::Seal>(&change)) last = seal->epoch;
+  }
+  return last;
+}
+
+// The disks fill at any moment: when a checkpoint is due, or while a seal waits for its sync.
+TEST_P(FullDisks, LetABackupHaveAllThatWasReportedAndNothingThatMayLose) {
+  for (int moment = 0; moment < 60; ++moment) {
+    SCOPED_TRACE(moment);
+    Simulation filling(plan());
+    auto& memories = filling.pod.memories;
+    auto& scheduler = filling.harness.scheduler;
+    for (Memory& memory : memories) memory.slow_disk(4ms);
+    scheduler.run_for(500ms + moment * 3ms);
+    for (Memory& memory : memories | std::views::take(3)) memory.set_disk(Access::kFailed);
+    scheduler.run_for(100ms);
+    filling.pod.processes.front().crash();
+    scheduler.run_for(1s);
+    const std::optional<Bytes> saved = exported_log(filling);
+    ASSERT_TRUE(saved);
+    EXPECT_EQ(last_seal_in(*saved), filling.auditor.settled(GroupId(0)));
+
+    for (Memory& memory : memories | std::views::drop(3)) memory.die(Death::kKilled);
+    for (Memory& memory : memories | std::views::take(3)) memory.set_disk(Access::kDone);
+    scheduler.run_for(1s);
+    EXPECT_TRUE(exported_log(filling).value_or("").starts_with(*saved));
+  }
+}
+
 INSTANTIATE_TEST_SUITE_P(Synced, FullDisks, testing::Bool(), testing::PrintToStringParamName());
 
 }  // namespace

@@ -12,9 +12,9 @@ using consensus::LogId;
 Result<EpochBump> plan_for(const Contents& contents, const RestoreCount& count,
                            std::optional<Epoch> after) {
   // Backups of the first format were taken without a count, so its absence says nothing.
-  const bool is_elsewhere = count.origin() == RestoreCount::Origin::kCopy ||
-                            (count.origin() == RestoreCount::Origin::kUnknown &&
-                             contents.map.format >= 2);
+  const bool is_elsewhere =
+      count.origin() == RestoreCount::Origin::kCopy ||
+      (count.origin() == RestoreCount::Origin::kUnknown && contents.map.format >= 2);
   if (is_elsewhere && !after) {
     return fail(
         "{} is not in the folder that it was saved to, where restores are counted. So it might "
@@ -162,7 +162,8 @@ Result<Restoration> prepare_restore(const Contents& contents, std::optional<Epoc
   restoration.past.last_record = [&contents, through = epoch_bump->lost_through](const LogId& log) {
     return record_of_loss(log, contents.groups[log.group.value], through);
   };
-  restoration.past.write_logs = [&contents, count = *count, restores = epoch_bump->lineage.restores](
+  restoration.past.write_logs = [&contents, count = *count,
+                                 restores = epoch_bump->lineage.restores](
                                     const pod::Layout& layout, std::span<const disk::Site> sites) {
     LogCopier copier(contents, layout, sites);
     // Counted after all that is likely to fail or to be broken off, and before it can be started.

@@ -11,8 +11,8 @@ class RestoreCount {
  public:
   enum class Origin { kOriginal, kCopy, kUnknown };
 
-  // For a backup that has just been taken: makes the count beside it an original, if it is absent or
-  // of unknown origin.
+  // For a backup that has just been taken: makes the count beside it an original, if it is absent
+  // or of unknown origin.
   static Result<> begin(const server::Path& backup, const server::PodFile& pod);
   // Waits for any other that holds it, so that two restores at once get different counts.
   static Result<std::shared_ptr<RestoreCount>> lock(const server::Path& backup,

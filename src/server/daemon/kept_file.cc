@@ -62,8 +62,7 @@ void KeptFile::write_until_stopped() {
   for (changed_.wait(lock, has_news); !stopping_; changed_.wait(lock, has_news)) {
     std::string contents = *std::exchange(unwritten_, std::nullopt);
     lock.unlock();
-    const Result<> written =
-        write_file(file_, seal_of(contents, seed_) + contents);
+    const Result<> written = write_file(file_, seal_of(contents, seed_) + contents);
     lock.lock();
     if (written) continue;
     spdlog::warn("event=file_not_kept detail=\"{}\"", written.error());

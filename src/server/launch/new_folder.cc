@@ -32,7 +32,8 @@ void NewFolder::vacate() const {
       R"(servers|server-\d+|(ca|tls)\.(pem|key)|pod\.(toml|json)|secrets\.toml|admin\.token)");
   std::error_code ignored;
   for (const auto& entry : fs::directory_iterator(path_, ignored)) {
-    if (std::regex_match(entry.path().filename().string(), of_a_pod)) fs::remove_all(entry, ignored);
+    if (std::regex_match(entry.path().filename().string(), of_a_pod))
+      fs::remove_all(entry, ignored);
   }
   if (!existed_) fs::remove(path_, ignored);
 }

@@ -15,7 +15,8 @@ class NewFolder {
 
   // Absolute, and through no link.
   const Path& path() const { return path_; }
-  // After a failure: removes a pod's files, and the folder if that was made for them and has no more.
+  // After a failure: removes a pod's files, and the folder if that was made for them and has no
+  // more.
   void vacate() const;
 
  private:
