@@ -170,17 +170,23 @@ def test_a_copy_of_a_backup_is_not_restored_behind_those_that_it_missed(pod, tmp
 
 
 def test_logs_that_are_cut_short_after_a_restore_are_noticed(pod, file, tmp_path):
-    pod.move(pod.shards, primary=1)
+    epoch, value = pod.move(pod.shards, primary=1)
     pod.cli("backup", file)
     again = LocalPod(tmp_path / "again")
     tenure("restore", file, "--dir", again.dir)
     log = again.dir / "servers/0/memory/log-0"
     os.truncate(log, log.stat().st_size - 1)
     try:
-        again.up()
-        found = [(again.dir / f"servers/{id}/memory.log").read_text() for id in (0, 1)]
-        assert "found=damaged" in found[0] and "found=damaged" not in found[1]
+        # The first record of a restored pod needs all of its members.
+        with subprocess.Popen([TENURE, "up", "--dir", again.dir, "--detach"]) as up:
+            eventually(lambda: (again.dir / "pod.json").exists(), "its programs have started")
+            assert "found=damaged" in (again.dir / "servers/0/memory.log").read_text()
+            again.attach()
+            eventually(lambda: all(g.needs_recovery for g in again.status().groups), "they refuse")
+            again.cli("recover", "--confirm")
+            up.wait()
         again.becomes_whole()
+        assert set(again.decided(epoch)) == {value}
     finally:
         again.destroy()
 
