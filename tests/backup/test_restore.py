@@ -173,6 +173,7 @@ def test_logs_that_are_cut_short_after_a_restore_are_noticed(pod, file, tmp_path
     epoch, value = pod.move(pod.shards, primary=1)
     pod.cli("backup", file)
     again = LocalPod(tmp_path / "again")
+    again.ledger = pod.ledger
     tenure("restore", file, "--dir", again.dir)
     log = again.dir / "servers/0/memory/log-0"
     os.truncate(log, log.stat().st_size - 1)
