@@ -39,7 +39,7 @@ std::string read_secret(const path& folder, const json& all) {
   if (all.contains("secret_file")) return text_of(folder / all["secret_file"]);
   const json pod = json::parse(text_of(folder / all.at("pod")));
   const json token = pod.value("write_token", pod.at("token"));
-  if (!token.is_string() || token == "") {
+  if (!token.is_string() || token.get<std::string>().empty()) {
     throw std::runtime_error("the pod has no token to serve as a secret: give `secret_file`");
   }
   return token;
