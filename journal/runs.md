@@ -33,3 +33,8 @@ A watch that runs on is not touched, and so neither is any failover to it.
 
 In a quarter of the simulator's storms, one server's storage starts up to 12 times, and the old runs read on. No two may be told of one epoch of a group.
 The three ways above, and the resumed watch, are planted bugs, and each is caught.
+
+## Since then
+
+The order of runs [outlasts the process](bug-woken-old-run-ends-the-new-one.md), a new run [ends the last one's tenures](bug-two-runs-act-as-one-primary.md), and
+[every table hears of that](bug-table-keeps-a-token-that-the-pod-refuses.md).

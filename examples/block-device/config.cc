@@ -29,6 +29,7 @@ tenure::client::Options read_pod(const path& file) {
   tenure::client::Options options;
   for (const json& server : pod.at("servers")) options.servers.push_back(server.at("grpc"));
   if (pod.at("token").is_string()) options.token = pod["token"];
+  options.pod_id = pod.value("pod_id", "");
   if (const json authority = pod.value("ca_file", json()); authority.is_string()) {
     options.tls = {.authority_pem = text_of(file.parent_path() / authority)};
   }

@@ -48,6 +48,8 @@ enum class Bug {
   kBeginAtNewest,          // A daemon's new run is sent the epoch that its last run may have had,
   kBeginAtFailover,        // or one in which that was sent a failover.
   kOldRunWatchesOn,        // A daemon's old run goes on hearing what the new one does.
+  kOldRunKeepsTenure,      // Or it can go on changing its shards' candidates.
+  kForgetRuns,             // A process that restarts takes any run for the newest.
   kAnyRunResumes,          // A run resumes its watch at a process that has not seen it begin.
   kUnsharedWatches,        // Each watch asks the leaders for itself.
   kUnrationedWatches,      // A process asks at once for every old table that its watches want.

@@ -57,6 +57,7 @@ Result<Context> complete_from_dir(Context context) {
       if (value.empty() && pod.contains(key) && !pod[key].is_null()) value = pod[key];
     };
     fill(context.token, "token");
+    fill(context.pod_id, "pod_id");
     if (context.ca_file.empty()) {
       fill(context.ca_file, "ca_file");
       if (!context.ca_file.empty()) context.ca_file = file.parent_path() / context.ca_file;
@@ -142,7 +143,8 @@ void add_context_flags(CLI::App& command, Context& context) {
 Result<client::Options> options_for(const Context& given) {
   const Result<Context> context = given.dir.empty() ? given : complete_from_dir(given);
   if (!context) return tl::unexpected(context.error());
-  client::Options options{.servers = context->servers, .token = context->token};
+  client::Options options{
+      .servers = context->servers, .token = context->token, .pod_id = context->pod_id};
   if (context->ca_file.empty() && !context->cert_file.empty()) {
     return fail("--cert-file needs a pod with TLS, and its --ca-file");
   }

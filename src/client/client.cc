@@ -127,6 +127,8 @@ Reply<uint64_t> Client::coming_epoch(Timeout timeout) {
 
 std::optional<WallTime> Client::pod_time() const { return session_->pod_time(); }
 
+uint64_t Client::epoch_ahead(uint32_t group) const { return session_->epoch_ahead(group); }
+
 const Options& Client::options() const { return session_->options(); }
 
 Watch Client::watch(v1::WatchRequest request, Watcher watcher) {

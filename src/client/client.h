@@ -76,6 +76,9 @@ class Client {
   // The time by the clocks that make epochs tick, which may not be this machine's. It costs no
   // call. Empty until a server has told it.
   std::optional<WallTime> pod_time() const;
+  // While the log of a group that it watches is ahead of that time: about how far it has settled.
+  // Otherwise 0.
+  uint64_t epoch_ahead(uint32_t group) const;
   const Options& options() const;
 
   Watch watch(v1::WatchRequest request, Watcher watcher);

@@ -19,7 +19,7 @@ constexpr Duration kTimeToLeave = 1s;
 
 }  // namespace
 
-class KeepAlive::Caller {
+class KeepAlive::Caller : public std::enable_shared_from_this<Caller> {
  public:
   Caller(Options pod, KeepAliveOptions options)
       : pod_(std::move(pod)), options_(std::move(options)) {
@@ -27,20 +27,32 @@ class KeepAlive::Caller {
     request_.set_life(uint64_t{rng()} << 32 | rng());
     request_.set_server(options_.server);
     request_.set_ttl_ms(options_.ttl / 1ms);
-    thread_ = std::thread([this] { run(); });
+  }
+  Caller(const Caller&) = delete;
+  Caller& operator=(const Caller&) = delete;
+  // Only its own thread can be the last to let go while that runs.
+  ~Caller() {
+    if (thread_.joinable()) thread_.detach();
+  }
+
+  void start() {
+    const std::lock_guard lock(mutex_);
+    thread_ = std::thread([self = shared_from_this()] { self->run(); });
+    thread_id_ = thread_.get_id();
   }
 
   void leave() {
-    if (!thread_.joinable()) return;
     std::unique_lock lock(mutex_);
     is_leaving_ = true;
+    if (std::this_thread::get_id() == thread_id_ || !thread_.joinable()) return;
+    std::thread thread = std::move(thread_);
     changed_.notify_all();
     if (!changed_.wait_for(lock, kTimeToLeave, [&] { return is_over_; })) {
       is_over_ = true;
       if (context_) context_->TryCancel();
     }
     lock.unlock();
-    thread_.join();
+    thread.join();
   }
 
   grpc::Status status() const {
@@ -61,9 +73,12 @@ class KeepAlive::Caller {
       lock.unlock();
       // A channel that has failed would wait before it connects again.
       const auto stub = v1::Tenure::NewStub(open_channel(options_.address, credentials, pod_));
-      const auto stream = stub->KeepAlive(context_.get());
-      converse(*stream);
-      const grpc::Status ended = stream->Finish();
+      grpc::Status ended = check_pod(*stub);
+      if (ended.ok()) {
+        const auto stream = stub->KeepAlive(context_.get());
+        converse(*stream);
+        ended = stream->Finish();
+      }
       lock.lock();
       status_ = ended.ok() ? grpc::Status(grpc::CANCELLED, "this daemon has left") : ended;
       is_over_ |= ended.ok() || is_last_try || ended.error_code() == grpc::INVALID_ARGUMENT;
@@ -71,6 +86,20 @@ class KeepAlive::Caller {
                         [&] { return is_leaving_ || is_over_; });
     }
     changed_.notify_all();
+  }
+
+  // A call at another pod's server would end the run of that server's daemon.
+  grpc::Status check_pod(v1::Tenure::Stub& stub) const {
+    if (pod_.pod_id.empty()) return grpc::Status::OK;
+    grpc::ClientContext context;
+    authorize(context, pod_);
+    context.set_deadline(wall_now() + kTimeToLeave);
+    v1::PingResponse pod;
+    const grpc::Status status = stub.Ping(&context, {}, &pod);
+    if (status.ok() && pod.pod_id() == pod_.pod_id) return status;
+    if (status.ok()) return {grpc::INVALID_ARGUMENT, "that address belongs to another pod"};
+    const bool is_silent = status.error_code() == grpc::DEADLINE_EXCEEDED;
+    return is_silent ? grpc::Status(grpc::UNAVAILABLE, "the process is silent") : status;
   }
 
   // Until the stream breaks, or the daemon has left.
@@ -110,6 +139,7 @@ class KeepAlive::Caller {
   bool is_leaving_ = false;
   bool is_over_ = false;
   std::thread thread_;
+  std::thread::id thread_id_;
 };
 
 Result<std::unique_ptr<KeepAlive>> KeepAlive::start(const Options& pod, KeepAliveOptions options) {
@@ -121,14 +151,17 @@ Result<std::unique_ptr<KeepAlive>> KeepAlive::start(const Options& pod, KeepAliv
     }
     options.address = pod.servers[options.server];
   }
-  Options own{.servers = {options.address}, .token = pod.token, .tls = pod.tls};
+  Options own{
+      .servers = {options.address}, .token = pod.token, .tls = pod.tls, .pod_id = pod.pod_id};
   return check(own).map([&] {
     return std::unique_ptr<KeepAlive>(
-        new KeepAlive(std::make_unique<Caller>(std::move(own), std::move(options))));
+        new KeepAlive(std::make_shared<Caller>(std::move(own), std::move(options))));
   });
 }
 
-KeepAlive::KeepAlive(std::unique_ptr<Caller> caller) : caller_(std::move(caller)) {}
+KeepAlive::KeepAlive(std::shared_ptr<Caller> caller) : caller_(std::move(caller)) {
+  caller_->start();
+}
 
 KeepAlive::~KeepAlive() { leave(); }
 

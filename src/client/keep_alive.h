@@ -27,11 +27,13 @@ class KeepAlive {
  public:
   // Fails only on bad options. It does not wait for the process. The token must allow writes.
   static Result<std::unique_ptr<KeepAlive>> start(const Options& pod, KeepAliveOptions options);
+  KeepAlive(const KeepAlive&) = delete;
+  KeepAlive& operator=(const KeepAlive&) = delete;
   // Leaves.
   ~KeepAlive();
 
   // Fails the server's shards over now, and calls no more. It waits for `is_healthy`, and up to a
-  // second for the process.
+  // second for the process. From `is_healthy`, which may also drop this, it waits for nothing.
   void leave();
   // From any thread. OK if the last request was answered. It tries again after any error but
   // INVALID_ARGUMENT, which says that this is the wrong server, or that a newer run has called.
@@ -39,8 +41,8 @@ class KeepAlive {
 
  private:
   class Caller;
-  explicit KeepAlive(std::unique_ptr<Caller> caller);
-  std::unique_ptr<Caller> caller_;
+  explicit KeepAlive(std::shared_ptr<Caller> caller);
+  std::shared_ptr<Caller> caller_;
 };
 
 }  // namespace tenure::client

@@ -26,6 +26,8 @@ struct Options {
   std::optional<size_t> preferred;
   std::string token;
   std::optional<Tls> tls;
+  // As in pod.json. Servers of any other pod are shunned. Empty: that of the first to answer.
+  std::string pod_id;
 
   // How long a call may take in all, over however many servers, unless it says otherwise.
   Duration call_timeout = 30s;

@@ -30,7 +30,8 @@ OwnerTable::Shards OwnerTable::apply(const v1::Settled& settled) {
   Shards news;
   for_each_entry(settled, [&](uint32_t shard, Entry& entry, Entry value) {
     if (epoch <= entry.said) return;
-    const bool goes_on = entry.token != 0 && entry.primary == value.primary && !after_gap;
+    const bool goes_on = entry.token != 0 && entry.primary == value.primary && !after_gap &&
+                         !std::ranges::binary_search(settled.renewed(), shard);
     entry = {value.primary, value.tag, epoch, entry.token};
     if (!goes_on && begin_tenure(entry, epoch)) news.push_back(shard);
   });

@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <atomic>
 #include <random>
 
 #include "base/clock.h"
@@ -24,6 +25,13 @@ Reply<std::unique_ptr<Primaries>> Primaries::follow(Client& client, TableOptions
   });
 }
 
+struct Primaries::Listener {
+  explicit Listener(decltype(TableOptions::on_tenure) on_tenure) : call(std::move(on_tenure)) {}
+
+  decltype(TableOptions::on_tenure) call;
+  std::atomic<bool> is_gone = false;
+};
+
 template <typename Message>
 void Primaries::apply(const Message& message) {
   std::unique_lock lock(mutex_);
@@ -31,21 +39,25 @@ void Primaries::apply(const Message& message) {
   if (std::is_same_v<Message, v1::Settled>) heard_at_[message.group()] = clock_now();
   lock.unlock();
   changed_.notify_all();
-  if (!options_.on_tenure) return;
-  // Only this thread changes the table.
-  for (const uint32_t shard : news) options_.on_tenure(shard, owner_table_->owner(shard));
+  if (!on_tenure_) return;
+  // Only this thread changes the table. A callback may destroy it, and must outlive that itself.
+  const std::shared_ptr<Listener> listener = on_tenure_;
+  for (const uint32_t shard : news) {
+    listener->call(shard, owner_table_->owner(shard));
+    if (listener->is_gone) return;
+  }
 }
 
 Primaries::Primaries(Client& client, const v1::PingResponse& pod, TableOptions options)
     : client_(client),
       pod_(pod),
-      options_(std::move(options)),
-      owner_table_(std::make_unique<OwnerTable>(pod.groups(), options_.primary)),
+      owner_table_(std::make_unique<OwnerTable>(pod.groups(), options.primary)),
       heard_at_(pod.groups(), kLongAgo) {
+  if (options.on_tenure) on_tenure_ = std::make_shared<Listener>(std::move(options.on_tenure));
   v1::WatchRequest request;
-  request.set_early(options_.early);
-  if (options_.primary) request.set_primary(*options_.primary);
-  if (options_.exclusive) {
+  request.set_early(options.early);
+  if (options.primary) request.set_primary(*options.primary);
+  if (options.exclusive) {
     std::random_device device;
     request.set_life(std::uniform_int_distribution<uint64_t>()(device));
   }
@@ -67,7 +79,9 @@ Primaries::Primaries(Client& client, const v1::PingResponse& pod, TableOptions o
                                              }});
 }
 
-Primaries::~Primaries() = default;
+Primaries::~Primaries() {
+  if (on_tenure_) on_tenure_->is_gone = true;
+}
 
 Reply<Owner> Primaries::owner(uint32_t shard) const {
   const std::lock_guard lock(mutex_);
@@ -86,7 +100,10 @@ grpc::Status Primaries::currency(uint32_t group) const {
   const uint64_t settled = owner_table_->settled(group);
   // Epochs that keep coming may still be old ones, out of a backlog.
   const WallTime tick(Duration(pod_.genesis_unix_ns()) + epoch_length * settled);
-  const bool behind = client_.pod_time().value_or(tick) - tick > limit;
+  // A log that is ahead of time goes at half pace, and no clock shows how far it has come.
+  const uint64_t lacked = std::max(client_.epoch_ahead(group), settled) - settled;
+  const bool behind = client_.pod_time().value_or(tick) - tick > limit ||
+                      lacked > static_cast<uint64_t>(limit / (2 * epoch_length));
   if (heard_at_[group] >= clock_now() - limit && !behind) return grpc::Status::OK;
   if (!stalled_.ok()) return stalled_;
   if (settled == 0) return {grpc::UNAVAILABLE, "the table has not filled yet"};

@@ -19,7 +19,7 @@ struct TableOptions {
   // False: a failover shows only once its epoch has settled.
   bool early = true;
   // Runs on the client's thread when a shard's tenure begins, and so for every shard at first.
-  // Empty: `primary` has lost the shard.
+  // Empty: `primary` has lost the shard. It may drop the table, and is then not called again.
   std::function<void(uint32_t shard, std::optional<Owner>)> on_tenure;
   // For the program that acts as `primary`. No other such table ever has the same token for a
   // shard: this one fills only at a later tick, and ends the last with INVALID_ARGUMENT. The client
@@ -51,6 +51,8 @@ class Primaries {
   Reply<void> wait_for(uint64_t epoch, Duration timeout) const;
 
  private:
+  struct Listener;
+
   Primaries(Client& client, const v1::PingResponse& pod, TableOptions options);
   template <typename Message>
   void apply(const Message& message);
@@ -58,7 +60,7 @@ class Primaries {
 
   const Client& client_;
   const v1::PingResponse pod_;
-  const TableOptions options_;
+  std::shared_ptr<Listener> on_tenure_;
 
   mutable std::mutex mutex_;
   mutable std::condition_variable changed_;

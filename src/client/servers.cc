@@ -47,6 +47,27 @@ std::optional<WallTime> Servers::pod_time() const {
   return WallTime(clock_now().time_since_epoch() + ahead);
 }
 
+// No ping is heard while the client's thread is in callbacks, and the log goes on meanwhile.
+uint64_t Servers::epoch_ahead(uint32_t group) const {
+  const std::lock_guard lock(ahead_mutex_);
+  const auto found = ahead_.find(group);
+  const Instant now = clock_now();
+  if (found == ahead_.end() || now >= found->second.ticks_at) return 0;
+  return found->second.epoch + (now - found->second.heard_at) / found->second.pace;
+}
+
+void Servers::note_ahead(const v1::PingResponse& pod) {
+  const Duration epoch_length = std::max(pod.epoch_ms(), 1U) * 1ms;
+  const Instant now = clock_now();
+  for (const auto& one : pod.ahead()) {
+    const Duration lead = Duration(pod.genesis_unix_ns() - pod.memories_time_unix_ns()) +
+                          epoch_length * static_cast<int64_t>(one.second);
+    const std::lock_guard lock(ahead_mutex_);
+    Ahead& known = ahead_[one.first];
+    if (one.second > known.epoch) known = {one.second, now, now + lead, 2 * epoch_length};
+  }
+}
+
 Duration Servers::pod_timeout() const {
   if (!knows_pod() || (*pod_)->timeout_ms() == 0) return kGuessedPodTimeout;
   return std::chrono::milliseconds((*pod_)->timeout_ms());
@@ -106,6 +127,7 @@ void Servers::learn(const v1::PingResponse& pod) {
   if (pod.memories_time_unix_ns() != 0) {
     pod_time_ahead_ = Duration(pod.memories_time_unix_ns()) - clock_now().time_since_epoch();
   }
+  note_ahead(pod);
   if (pod.servers().empty() || pod.map_version() < next_map_version_) return;
   next_map_version_ = pod.map_version() + 1;
 
@@ -128,7 +150,8 @@ void Servers::learn(const v1::PingResponse& pod) {
 
 std::optional<std::string> Servers::why_unusable(const Reply<v1::PingResponse>& reply) const {
   if (reply) {
-    if (knows_pod() && reply->pod_id() != (*pod_)->pod_id()) return "it belongs to another pod";
+    const std::string& own = knows_pod() ? (*pod_)->pod_id() : options_.pod_id;
+    if (!own.empty() && reply->pod_id() != own) return "it belongs to another pod";
     return std::nullopt;
   }
   if (reply.error().error_code() == grpc::DEADLINE_EXCEEDED) return "it is silent";

@@ -5,7 +5,9 @@
 
 #include <atomic>
 #include <deque>
+#include <map>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <random>
 #include <span>
@@ -52,8 +54,9 @@ class Servers {
   // How a server last turned a ping away, as for a token that was retired, if none has taken one
   // since.
   const grpc::Status& rejection() const { return rejection_; }
-  // From any thread.
+  // These two from any thread.
   std::optional<WallTime> pod_time() const;
+  uint64_t epoch_ahead(uint32_t group) const;
   // The silence after which the pod counts a process as dead, or a guess until that is known.
   Duration pod_timeout() const;
   void add_recent_load(size_t entries) { recent_load_.add(entries, clock_now()); }
@@ -102,11 +105,19 @@ class Servers {
     bool wanted = true;
   };
   struct Stream;
+  // How far a group's log was ahead of time, when that was last heard to rise.
+  struct Ahead {
+    uint64_t epoch = 0;
+    Instant heard_at;
+    Instant ticks_at;
+    Duration pace{};
+  };
 
   bool knows_pod() const { return pod_ && *pod_; }
   // Why a server that answered a ping like this is of no use.
   std::optional<std::string> why_unusable(const Reply<v1::PingResponse>& reply) const;
   void learn(const v1::PingResponse& pod);
+  void note_ahead(const v1::PingResponse& pod);
   Connection& connection(size_t server);
   void keep_connected(size_t server);
   Attempt begin(const std::shared_ptr<Rpc>& rpc, Instant deadline) const;
@@ -127,6 +138,8 @@ class Servers {
   grpc::Status rejection_;
   uint64_t next_map_version_ = 0;
   std::atomic<Duration> pod_time_ahead_{};  // Of the monotonic clock. 0: not known.
+  mutable std::mutex ahead_mutex_;
+  std::map<uint32_t, Ahead> ahead_;  // By group.
   // gRPC decodes a response as the loop takes its completion, so all streams can share one, which
   // then stays in the cache.
   v1::WatchResponse watched_;

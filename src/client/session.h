@@ -21,6 +21,7 @@ class Session {
   bool on_own_thread() const { return loop_.is_current(); }
   const Options& options() const { return options_; }
   std::optional<WallTime> pod_time() const { return servers_.pod_time(); }
+  uint64_t epoch_ahead(uint32_t group) const { return servers_.epoch_ahead(group); }
 
   template <typename Request, typename Response>
   void call(Method<Request, Response> method, Request request, std::optional<Duration> timeout,

@@ -34,6 +34,12 @@ std::vector<Move> Table::moves_in(Epoch epoch) const {
   return moves;
 }
 
+std::span<const uint32_t> Table::renewals_in(Epoch epoch) const {
+  TENURE_CHECK(knows(epoch));
+  const auto found = renewals_.find(epoch);
+  return found == renewals_.end() ? std::span<const uint32_t>() : found->second;
+}
+
 uint32_t Table::first_undo_after(Epoch epoch) const {
   const auto start = std::ranges::upper_bound(starts_, epoch, {}, &Start::epoch);
   return start == starts_.end() ? undo_.size() : start->undo;
@@ -111,7 +117,7 @@ bool Table::can_follow(const Change& change) const {
   const Overloaded follows{
       [&](const Seal& seal) {
         return fits(seal.epoch, seal.changes) && are_of_servers(seal.incarnations) &&
-               are_shards(seal.untagged);
+               are_shards(seal.untagged) && std::ranges::is_sorted(seal.new_runs);
       },
       [&](const std::vector<NewSet>& sets) {
         return std::ranges::all_of(sets,
@@ -173,14 +179,36 @@ void Table::settle(const Seal& seal) {
     untagged_[index] = value.tag == 0 && at_once != early_.end() && at_once->second.contains(index);
   });
   early_.erase(early_.begin(), early_.upper_bound(seal.epoch));
-  std::erase_if(failovers_, [&](const Early& failover) { return failover.epoch <= seal.epoch; });
   record(seal.incarnations);
   for (const Assignment& change : seal.changes) set(seal.epoch, change.index, change.value);
   for (const uint32_t index : seal.untagged) untagged_[index] = true;
+  note_renewals(seal);
+  std::erase_if(failovers_, [&](const Early& failover) { return failover.epoch <= seal.epoch; });
   settled_ = seal.epoch;
   is_decision_ = true;
   forget_settled_refusals();
   TENURE_CHECK(early_.empty() || early_.begin()->first > settled_);
+}
+
+// A tenure that begins with the same primary need not show in any value.
+void Table::note_renewals(const Seal& seal) {
+  const auto note = [&](Epoch epoch, uint32_t index, int32_t primary) {
+    if (undo_from(first_undo_after(epoch - 1), index).primary == primary)
+      renewals_[epoch].push_back(index);
+  };
+  for (const auto& [epoch, values] : failovers_) {
+    if (epoch > seal.epoch) continue;
+    for (const auto& [index, value] : values) note(epoch, index, value.primary);
+  }
+  for (uint32_t index = 0; !seal.new_runs.empty() && index < values_.size(); ++index) {
+    const int32_t primary = values_[index].primary;
+    if (!std::ranges::binary_search(seal.new_runs, ServerId(primary))) continue;
+    if (tenures_began_[index] >= seal.epoch) continue;
+    tenures_began_[index] = seal.epoch;
+    note(seal.epoch, index, primary);
+  }
+  for (auto next = renewals_.upper_bound(settled_); next != renewals_.end(); ++next)
+    std::ranges::sort(next->second);
 }
 
 void Table::set(Epoch epoch, uint32_t index, Value value) {

@@ -23,13 +23,16 @@ struct ServerIncarnation {
 // Settles every epoch up to this one. Those before it are unchanged, but for values decided early.
 struct Seal {
   static constexpr size_t kFirstFields = 2;
+  static constexpr size_t kFormat1Fields = 4;
 
   Epoch epoch;
   std::vector<Assignment> changes;
   std::vector<ServerIncarnation> incarnations;
   // The shards whose values in this epoch are a client's, though no tag shows it.
   std::vector<uint32_t> untagged;
-  TENURE_FIELDS(epoch, changes, incarnations, untagged)
+  // Servers whose storage has a new run, rising. What they hold in this epoch is given them anew.
+  std::vector<ServerId> new_runs;
+  TENURE_FIELDS(epoch, changes, incarnations, untagged, new_runs)
 };
 
 // Values decided ahead of their epoch's seal: at once, or by a leader that is too late for one.
@@ -127,10 +130,15 @@ class Table {
   bool is_decision() const { return is_decision_; }
   std::span<const Value> values() const { return values_; }
 
-  // Whether it has settled this epoch since it was restored. The next two need that.
+  // Whether it has settled this epoch since it was restored. The next four need that.
   bool knows(Epoch epoch) const { return epoch > restored_at_ && epoch <= settled_; }
   Value value_in(Epoch epoch, uint32_t index) const;
   std::vector<Move> moves_in(Epoch epoch) const;
+  bool has_moved_in(Epoch epoch, uint32_t index) const {
+    return undo_from(first_undo_after(epoch - 1), index) != value_in(epoch, index);
+  }
+  // The shards that were given anew to the primary that they had in the epoch before, rising.
+  std::span<const uint32_t> renewals_in(Epoch epoch) const;
 
   // Of an instance that has not settled: whatever was decided, whether or not it is in force.
   std::optional<Value> early_value(Epoch epoch, uint32_t index) const;
@@ -221,6 +229,7 @@ class Table {
   void grow(size_t shards);
   void settle(const Seal& seal);
   void set(Epoch epoch, uint32_t index, Value value);
+  void note_renewals(const Seal& seal);
   uint32_t first_undo_after(Epoch epoch) const;
   Value undo_from(uint32_t first, uint32_t index) const;
   void decide_early(const std::vector<Early>& earlies);
@@ -255,6 +264,7 @@ class Table {
   std::vector<Undo> undo_{1};  // Number 0 stands for none.
   std::vector<Start> starts_;  // Of each epoch that has moves.
   std::vector<uint32_t> last_undo_;
+  std::map<Epoch, std::vector<uint32_t>> renewals_;
 };
 
 template <typename Visit>

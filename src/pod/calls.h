@@ -47,6 +47,14 @@ struct Rejection {
 inline constexpr Duration kLeastTtl = 10ms;
 inline constexpr Duration kMostTtl = 60s;
 
+// A run of a server's storage, as one of its two calls has shown it.
+struct DaemonRun {
+  enum class Call : uint8_t { kWatch, kKeepAlive };
+  Call call{};
+  uint64_t life = 0;
+  TENURE_FIELDS(call, life)
+};
+
 struct KeepAliveCall {
   Duration ttl{};
   ServerId server;
@@ -163,7 +171,10 @@ struct Settled {
   std::vector<GroupId> unchanged;
   // In the changes of an epoch that no filter has been applied to: who had each shard before.
   std::vector<int32_t> previous;
-  TENURE_FIELDS(group, epoch, shards, primaries, tags, previous)
+  // Those of `shards` that stay with their primary, in a new tenure. They rise.
+  std::vector<uint32_t> renewed;
+  Epoch ahead;  // Not 0: the group's newest settled epoch, whose tick has yet to come.
+  TENURE_FIELDS(group, epoch, shards, primaries, tags, previous, renewed, ahead)
 };
 
 // These shards' instances of `epoch` are decided and in force, ahead of its tick.
@@ -298,6 +309,8 @@ struct Readiness {
   bool ready = false;                // It reaches enough of its cell's memories to lead.
   std::vector<GroupId> near_groups;  // Those of its cell whose leaders it hears.
   WallTime time;                     // By the memory hosts' clocks.
+  // Groups whose logs are ahead of that time, and the newest epoch that watches here have met.
+  std::vector<std::pair<GroupId, Epoch>> ahead;
 };
 
 struct RecoverCall {

@@ -1,5 +1,6 @@
 #include "pod/node.h"
 
+#include "base/planted.h"
 #include "pod/parts.h"
 
 namespace tenure::pod {
@@ -107,6 +108,10 @@ tl::expected<void, Rejection> Node::keep_alive(const KeepAliveCall& call) {
 
 void Node::note_daemon_silence() { parts_->daemons.note_silence(); }
 
+void Node::recall_runs(std::vector<DaemonRun> runs) {
+  if (!planted(Bug::kForgetRuns)) parts_->runs.recall(std::move(runs));
+}
+
 void Node::resume(CallId watch) { parts_->watches.resume(watch); }
 
 void Node::cancel(CallId call) {
@@ -119,7 +124,8 @@ bool Node::ready() const { return parts_->home.fitness() != Fitness::kUnfit; }
 const Layout& Node::layout() const { return parts_->layout; }
 
 Readiness Node::readiness() const {
-  Readiness readiness{.ready = ready(), .time = parts_->clock.time()};
+  Readiness readiness{
+      .ready = ready(), .time = parts_->clock.time(), .ahead = parts_->watches.ahead()};
   for (const GroupId group : layout().groups_in(parts_->context.home)) {
     if (parts_->routes.claim_on(group)) readiness.near_groups.push_back(group);
   }

@@ -62,6 +62,8 @@ class Node {
   // has been handed over, whoever reads the daemon's calls says so.
   tl::expected<void, Rejection> keep_alive(const KeepAliveCall& call);
   void note_daemon_silence();
+  // What the observer of this server's last process was last told. Before any call of a daemon.
+  void recall_runs(std::vector<DaemonRun> runs);
   void resume(CallId watch);
   void cancel(CallId call);
 

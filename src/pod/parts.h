@@ -56,7 +56,8 @@ struct Node::Parts {
   const Context context;
   Membership membership{layout, context.pace, clock, context.self, context.incarnation};
   Routes routes{layout, membership};
-  DaemonMonitor daemons{layout, tuning, clock, membership, context.self};
+  DaemonRuns runs{std::bind_front(&Observer::on_runs, &observer)};
+  DaemonMonitor daemons{layout, tuning, clock, membership, context.self, runs};
   Eligibility eligibility{layout, tuning, membership, daemons};
   Admission admission{layout, tuning, clock};
   CallIds call_ids;
@@ -79,7 +80,7 @@ struct Node::Parts {
   Splitter splitter{context, membership, admission, router};
   Subscriptions subscriptions{context, membership, batcher, ring};
   FanoutCache fanout_cache{context, batcher, router, subscriptions};
-  Watches watches{context, router, subscriptions};
+  Watches watches{context, router, subscriptions, runs};
 
   MapCache map_cache{context, memories, observer, batcher};
   MapLog map_log{context, relays, map_cache};

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <string_view>
+#include <vector>
 
 #include "base/event.h"
 #include "memory/verbs.h"
@@ -11,6 +12,7 @@
 namespace tenure::pod {
 
 class Layout;
+struct DaemonRun;
 
 // A jumbo frame. Only the view of a large pod needs more than an ordinary one.
 inline constexpr size_t kMaxSignalBytes = 8900;
@@ -40,6 +42,8 @@ class Observer {
   virtual void on_verdict(const Report& verdict) = 0;
   // It has found its own storage daemon dead, or one of its verdicts has been undone.
   virtual void on_death_news(const Death&) {}
+  // A run of its storage daemon has begun. These are for Node::recall_runs, at the next start.
+  virtual void on_runs(const std::vector<DaemonRun>&) {}
   // The process goes by a newer map from now on, and may send to the servers that it adds.
   virtual void on_map(const Layout& layout) = 0;
   // The map was restarted from one that lacks servers which this process knows of. It cannot forget

@@ -52,11 +52,28 @@ Result<pod::Layout> first_layout(const Config& config, const KeptFile& kept_map)
       });
 }
 
+// Keeps the order of the storage daemon's runs for the next start. They end with the machine, so
+// the file is in RAM.
+class RunKeeper : public EventLog {
+ public:
+  explicit RunKeeper(const Config& config)
+      : file_(config.server.daemon_runs(), config.pod.id.value) {}
+
+  void on_runs(const std::vector<pod::DaemonRun>& runs) override { file_.keep(encode(runs)); }
+  void recall_runs(fabric::ProcessDriver& driver) const {
+    auto runs = decode<std::vector<pod::DaemonRun>>(file_.read().value_or(""));
+    if (runs) driver.submit([runs = *std::move(runs)](pod::Node& node) { node.recall_runs(runs); });
+  }
+
+ private:
+  KeptFile file_;
+};
+
 // Passes each new pod map on to the fabric, to the other threads and to the next start.
-class MapFollower : public EventLog {
+class MapFollower : public RunKeeper {
  public:
   MapFollower(const Config& config, const pod::Layout& layout, KeptFile& kept_map)
-      : current(layout), config_(config), kept_map_(kept_map) {}
+      : RunKeeper(config), current(layout), config_(config), kept_map_(kept_map) {}
 
   void on_map(const pod::Layout& layout) override {
     spdlog::info("event=pod_map version={}", layout.map().version);
@@ -154,6 +171,7 @@ Result<> serve(const Config& config) {
       open_patiently([&] { return fabric::ProcessDriver::open(fabric, *layout, tuning, events); });
   if (!driver) return tl::unexpected(driver.error());
   events.driver = driver->get();
+  events.recall_runs(**driver);
   Backend backend(config, keys, events.current, tuning, **driver);
   const auto http = open_patiently([&] { return HttpServer::listen(config, keys); });
   if (!http) return tl::unexpected(http.error());

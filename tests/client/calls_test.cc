@@ -205,6 +205,18 @@ TEST(Client, NeverMovesToAnotherPod) {
   EXPECT_EQ(client->read(read_of({0}), 300ms).error().error_code(), grpc::DEADLINE_EXCEEDED);
 }
 
+TEST(Client, ShunsAnotherPodThatAnswersFirstIfItKnowsItsOwn) {
+  FakePod pod(2);
+  pod.change([](State& state) { state.servers[0].pod_id = "theirs"; });
+  pod.kill(1);
+  Options options = pod.options();
+  options.pod_id = "ours";
+  const auto client = Client::open(options).value();
+  EXPECT_FALSE(client->ping(300ms));
+  pod.restart(1);
+  EXPECT_EQ(client->ping().value().pod_id(), "ours");
+}
+
 TEST(Client, UsesAServerThatIsNotReadyIfThereIsNoOther) {
   FakePod pod(2);
   pod.change([](State& state) { state.servers[1].ready = false; });

@@ -26,6 +26,7 @@ class FakePod::Service final : public v1::Tenure::Service {
     response->set_epoch_ms(20);
     response->set_shards(pod_.state_.shards_in_pings);
     response->set_groups(kGroups);
+    response->mutable_ahead()->insert(pod_.state_.ahead.begin(), pod_.state_.ahead.end());
     response->mutable_near_groups()->Add(me_.near_groups.begin(), me_.near_groups.end());
     response->set_memories_time_unix_ns(pod_.state_.time.count());
     if (request->has_servers_from_map() && pod_.state_.map_version >= request->servers_from_map()) {

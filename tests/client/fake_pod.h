@@ -46,8 +46,9 @@ class FakePod {
     std::string token;
     std::vector<Server> servers;
     uint64_t lost_through = 0;
-    Duration time{};                  // Since genesis. 0: it is not told.
-    std::vector<std::string> listed;  // What pings say of the servers.
+    Duration time{};                     // Since genesis. 0: it is not told.
+    std::map<uint32_t, uint64_t> ahead;  // As in a ping.
+    std::vector<std::string> listed;     // What pings say of the servers.
     uint64_t map_version = 0;
     std::vector<v1::Failover> failovers;  // Every early watch is sent them all.
 

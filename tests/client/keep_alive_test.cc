@@ -79,6 +79,31 @@ TEST_F(KeepAliveTest, ItStopsWhenItIsToldThatItIsWrong) {
   EXPECT_EQ(requests().size(), 1);
 }
 
+TEST_F(KeepAliveTest, ItMayBeDestroyedFromIsHealthy) {
+  std::mutex mutex;
+  std::unique_ptr<KeepAlive> daemon;
+  const auto is_healthy = [&] {
+    const std::lock_guard lock(mutex);
+    daemon.reset();
+    return false;
+  };
+  std::unique_lock lock(mutex);
+  daemon = start({.server = 1, .ttl = 20ms, .is_healthy = is_healthy});
+  lock.unlock();
+  ASSERT_TRUE(pod.wait_until([](auto& state) { return !state.servers[1].keep_alives.empty(); }));
+  EXPECT_TRUE(requests().front().leaving());
+}
+
+TEST_F(KeepAliveTest, ItNeverCallsForAServerOfAnotherPod) {
+  Options options = pod.options();
+  options.pod_id = "another";
+  const auto daemon = KeepAlive::start(options, {.server = 1}).value();
+  const auto has_called = [&] { return !requests().empty(); };
+  while (daemon->status().error_code() != grpc::INVALID_ARGUMENT && !has_called())
+    std::this_thread::sleep_for(1ms);
+  EXPECT_FALSE(has_called());
+}
+
 TEST_F(KeepAliveTest, BadOptionsAreRefused) {
   EXPECT_FALSE(KeepAlive::start(pod.options(), {.server = 2}));
   EXPECT_FALSE(KeepAlive::start(pod.options(), {.ttl = 9ms}));

@@ -33,6 +33,18 @@ TEST(OwnerTable, ATenureKeepsItsTokenAsEpochsPassAndTagsChange) {
   EXPECT_EQ(table.owner(0), (Owner{.primary = kP, .tag = 9, .epoch = 5, .token = 3}));
 }
 
+TEST(OwnerTable, ARenewalBeginsOneTenureWhetherOrNotItsFailoverCame) {
+  for (const bool has_failover : {false, true}) {
+    OwnerTable table(1, kP);
+    table.apply(settled(3, kP));
+    v1::Settled renewal = settled(4, kP);
+    renewal.add_renewed(0);
+    const size_t told_early = has_failover ? table.apply(failover(4, kP)).size() : 0;
+    EXPECT_EQ(told_early + table.apply(renewal).size(), 1);
+    EXPECT_EQ(table.owner(0), (Owner{.primary = kP, .epoch = 4, .token = 4}));
+  }
+}
+
 TEST(OwnerTable, TheHighestEpochWinsInWhateverOrderAndHoweverOftenItIsTold) {
   enum Step { kToQ, kBackToP, kSettle };
   for (const std::optional<int32_t> filter : {std::optional<int32_t>(), std::optional(kP)}) {

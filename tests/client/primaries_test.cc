@@ -111,6 +111,34 @@ TEST_F(PrimariesTest, IsNotCurrentWhileTheEpochsThatComeAreOld) {
   EXPECT_TRUE(comes_to(grpc::OK));
 }
 
+TEST_F(PrimariesTest, IsNotCurrentWhileItLagsBehindALogThatIsAheadOfTime) {
+  follow();
+  pod_.change([](State& state) { state.ahead[1] = 1'000'000; });
+  EXPECT_TRUE(comes_to(grpc::UNAVAILABLE, 1));
+  EXPECT_EQ(code(0), grpc::OK);
+}
+
+TEST_F(PrimariesTest, MayBeDestroyedByItsOwnCallback) {
+  client_ = Client::open(pod_.options()).value();
+  std::mutex mutex;
+  int calls = 0;
+  const auto on_tenure = [&](uint32_t, std::optional<Owner>) {
+    const std::lock_guard lock(mutex);
+    ++calls;
+    table_.reset();
+  };
+  ASSERT_TRUE(client_->ping());
+  std::unique_lock lock(mutex);
+  table_ = Primaries::follow(*client_, {.on_tenure = on_tenure}).value();
+  lock.unlock();
+  EXPECT_TRUE(eventually([&] {
+    const std::lock_guard held(mutex);
+    return calls > 0;
+  }));
+  client_.reset();
+  EXPECT_EQ(calls, 1);
+}
+
 TEST_F(PrimariesTest, BeginsANewTenureAtAFailoverThatCameWhileItChangedServers) {
   const auto on_tenure = [this](uint32_t shard, std::optional<Owner> owner) {
     if (shard == 5) told_token_ = owner ? owner->token : 0;

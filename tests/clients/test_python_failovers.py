@@ -1,6 +1,7 @@
 """The Python client against servers that send just what the test says, in the order that it says."""
 
 import itertools
+import json
 import threading
 from concurrent.futures import ThreadPoolExecutor
 
@@ -25,6 +26,8 @@ class FakeServer(tenure_pb2_grpc.TenureServicer):
         self.holds_proposals = False
         self.proposed = threading.Event()
         self.time_s = 0
+        self.pod_id = "ours"
+        self.ahead = {}
         self.timeout_ms = 200
         self._server = grpc.server(ThreadPoolExecutor(16), options=[("grpc.so_reuseport", 0)])
         tenure_pb2_grpc.add_TenureServicer_to_server(self, self._server)
@@ -36,7 +39,8 @@ class FakeServer(tenure_pb2_grpc.TenureServicer):
 
     def Ping(self, request, context):
         shape = {"timeout_ms": self.timeout_ms, "epoch_ms": 10, "shards": 1, "groups": 1}
-        return pb.PingResponse(pod_id="ours", memories_time_unix_ns=self.time_s * 10**9, **shape)
+        shape |= {"pod_id": self.pod_id, "ahead": self.ahead}
+        return pb.PingResponse(memories_time_unix_ns=self.time_s * 10**9, **shape)
 
     def Propose(self, request, context):
         self.proposed.set()
@@ -176,6 +180,48 @@ def test_a_table_that_is_far_behind_the_pods_time_is_not_current(servers, client
         eventually(lambda: (client.pod_time() or 0) >= 7200, "it knows the time")
         with pytest.raises(tenure.Stalled, match="after epoch 7"):
             table.owner(0)
+
+
+def test_a_table_that_lags_behind_a_log_that_is_ahead_of_time_is_not_current(servers, client):
+    for server in servers:
+        server.ahead = {0: 1_000_000}
+    with tenure.Primaries(client, stale_after=3600) as table:
+        table.wait_for(7)
+        with pytest.raises(tenure.Stalled, match="after epoch 7"):
+            table.owner(0)
+
+
+def test_a_renewal_begins_a_tenure_though_its_failover_never_came():
+    table = OwnerTable(P)
+    table.apply(news(Settled, 7, P))
+    assert table.apply(Settled(0, 8, {0: Value(P)}, renewed=frozenset([0]))) == [0]
+    assert table.owner(0).token == 8
+
+
+def test_a_table_may_be_closed_by_its_own_callback(client):
+    made, closed = threading.Event(), threading.Event()
+
+    def on_tenure(*_):
+        made.wait()
+        table.close()
+        closed.set()
+
+    table = tenure.Primaries(client, on_tenure=on_tenure)
+    made.set()
+    with pytest.raises(tenure.Error, match="closed"):
+        table.join()
+    assert closed.is_set()
+
+
+def test_a_client_keeps_to_the_pod_that_its_file_names(servers, tmp_path):
+    servers[0].pod_id = "theirs"
+    pod = {"pod_id": "ours", "token": None, "servers": [{"grpc": servers[0].address}]}
+    (tmp_path / "pod.json").write_text(json.dumps(pod))
+    with tenure.Client.for_dir(tmp_path, timeout=0.5) as client:
+        with pytest.raises(tenure.Error):
+            client.ping()
+        with client.keep_alive(0) as alive:
+            eventually(lambda: "another pod" in str(alive.error), "the daemon is told")
 
 
 def test_a_refusal_does_not_speak_for_a_try_that_was_never_answered(servers, client):

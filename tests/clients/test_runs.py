@@ -66,6 +66,30 @@ def test_a_run_begins_again_when_its_process_has_restarted(pod, start_run):
     eventually(has_new_tokens, "its tokens are new")
 
 
+def watch_with(pod, life):
+    return pod.call("Watch", pb.WatchRequest(primary=SERVER, life=life), SERVER)
+
+
+def test_an_old_run_stays_old_when_its_process_has_restarted(pod):
+    for life in (1, 2):
+        next(watch_with(pod, life))
+    pod.restart_processes()
+    pod.decided(pod.epoch_now() + 1)
+    with pytest.raises(grpc.RpcError, match="a newer run"):
+        next(watch_with(pod, 1))
+    assert next(watch_with(pod, 2)).settled
+
+
+def test_a_watch_that_missed_a_new_tenure_is_sent_it_as_a_failover_too(pod, start_run):
+    pod.decided(1)
+    shard, token = next(iter(tokens_of(pod, start_run()).items()))
+    group = shard % len(pod.status().groups)
+    request = pb.WatchRequest(groups=[group], resume_after=[token - 1], early=True)
+    response = next(pod.call("Watch", request))
+    assert shard in response.settled[0].renewed
+    assert response.failovers[0].epoch == token and shard in response.failovers[0].shards
+
+
 @pytest.mark.parametrize(
     "fields, code",
     [

@@ -57,6 +57,8 @@ constexpr Planting kPlantings[] = {
     {"BeginAtNewest", Bug::kBeginAtNewest},
     {"BeginAtFailover", Bug::kBeginAtFailover},
     {"OldRunWatchesOn", Bug::kOldRunWatchesOn},
+    {"OldRunKeepsTenure", Bug::kOldRunKeepsTenure},
+    {"ForgetRuns", Bug::kForgetRuns},
     {"AnyRunResumes", Bug::kAnyRunResumes},
     {"ForgetFailovers", Bug::kForgetFailovers},
     {"SetWithoutTenure", Bug::kSetWithoutTenure},

@@ -18,7 +18,8 @@ class AssignerTest : public PassingTime {
   const Tuning tuning{};
   const Context context{layout, tuning, clock, self, 1};
   Membership membership{layout, pace, clock, self, 1};
-  const DaemonMonitor daemons{layout, tuning, clock, membership, self};
+  DaemonRuns runs;
+  const DaemonMonitor daemons{layout, tuning, clock, membership, self, runs};
   Eligibility eligibility{layout, tuning, membership, daemons};
   const GroupId group{0};
   const uint32_t known = layout.shards_in(group);

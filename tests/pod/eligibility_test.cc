@@ -25,7 +25,8 @@ class EligibilityTest : public PassingTime {
   const ServerId p{1};
   const Tuning tuning;
   Membership membership{layout, pace, clock, self, 1};
-  DaemonMonitor daemons{layout, tuning, clock, membership, self};
+  DaemonRuns runs;
+  DaemonMonitor daemons{layout, tuning, clock, membership, self, runs};
   Eligibility eligibility{layout, tuning, membership, daemons};
 };
 

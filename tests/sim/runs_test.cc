@@ -11,7 +11,7 @@ TEST_P(Runs, ANewRunHasEveryGroupAtTheNextTick) {
   Simulation simulation(lasting_plan(1, GetParam()));
   Harness& harness = simulation.harness;
   simulation.start_stopwatch();
-  RunWatchers runs(simulation.pod, ServerId(1));
+  RunWatchers runs(simulation.pod, simulation.auditor, ServerId(1));
   for (int run = 0; run < 3; ++run) {
     const Epoch last = harness.epoch() + 1;
     harness.run_until(last, harness.plan.shape.epoch / 2);
@@ -24,6 +24,53 @@ TEST_P(Runs, ANewRunHasEveryGroupAtTheNextTick) {
     }
   }
   EXPECT_FALSE(harness.failure()) << harness.failure()->detail;
+}
+
+TEST_P(Runs, AWatchThatWasAwayHearsOfTheTenuresThatANewRunBegan) {
+  Simulation simulation(lasting_plan(1, GetParam()));
+  Harness& harness = simulation.harness;
+  simulation.start_stopwatch();
+  const Epoch last = harness.epoch() + 1;
+  harness.run_until(last, harness.plan.shape.epoch / 2);
+  const std::vector<ownership::Value> values = simulation.auditor.values_in_force(GroupId(0));
+  const int32_t primary = values[0].primary;
+  RunWatchers runs(simulation.pod, simulation.auditor, ServerId(primary));
+  runs.start_run();
+  harness.run_until(last + 2, harness.plan.shape.epoch / 2);
+
+  size_t renewed = 0;
+  const auto take = [&](const pod::SharedEpochs& epochs) {
+    for (const pod::SharedSettled& settled : epochs) renewed += settled->renewed.size();
+    return true;
+  };
+  simulation.pod.process(ServerId(9)).call([&](pod::Node& node) {
+    const pod::WatchCall call{.groups = {GroupId(0)}, .primary = primary, .resume_after = {last}};
+    EXPECT_TRUE(node.watch(call, {take}));
+  });
+  harness.run_until(last + 4, 0ms);
+  EXPECT_EQ(renewed, std::ranges::count(values, primary, &ownership::Value::primary));
+}
+
+TEST_P(Runs, AProcessSaysHowFarTheLogsOfItsWatchesAreAheadOfTime) {
+  Simulation simulation(lasting_plan(1, GetParam()));
+  Harness& harness = simulation.harness;
+  simulation.start_stopwatch();
+  const Epoch last = harness.epoch();
+  for (const Duration skew : {Duration(5min), Duration(0s)}) {
+    for (const ServerId id : simulation.pod.servers()) simulation.pod.skew(id, skew);
+    harness.scheduler.run_for(1s);
+  }
+
+  // It is so slow that it never gets beyond its first answer.
+  Process& process = simulation.pod.process(ServerId(9));
+  process.call([&](pod::Node& node) {
+    const pod::WatchCall call{.from_epoch = last + 20, .groups = {GroupId(0)}, .primary = 9};
+    EXPECT_TRUE(node.watch(call, {[](const pod::SharedEpochs&) { return false; }}));
+  });
+  harness.scheduler.run_for(500ms);
+  const auto ahead = process.node().readiness().ahead;
+  ASSERT_EQ(ahead.size(), 1);
+  EXPECT_GT(ahead[0].second, last + 5min / harness.plan.shape.epoch);
 }
 
 // The larger has fan-out caches.

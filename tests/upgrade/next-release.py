@@ -50,6 +50,6 @@ struct Seal {""",
 )
 change(
     "src/ownership/table.h",
-    "  TENURE_FIELDS(epoch, changes, incarnations, untagged)",
-    "  Novelty novelty;\n  TENURE_FIELDS(epoch, changes, incarnations, untagged, novelty)",
+    "  TENURE_FIELDS(epoch, changes, incarnations, untagged, new_runs)",
+    "  Novelty novelty;\n  TENURE_FIELDS(epoch, changes, incarnations, untagged, new_runs, novelty)",
 )

@@ -37,11 +37,13 @@ class Client:
         key_pem: bytes | None = None,
         timeout: float = 30.0,
         learn_servers: bool = True,
+        pod_id: str | None = None,
     ) -> None:
         """`servers` are "host:port". List them all: any one may be the only one alive at the start.
 
         With `learn_servers` it learns of the pod's other servers, also of those that come later.
         With `ca_pem` it uses TLS. A certificate that the pod gives a role needs no token.
+        With `pod_id` it shuns servers of any other pod. Otherwise the first to answer decides.
         """
         if isinstance(servers, str) or not servers:
             raise ValueError('servers must be a list such as ["host:7100"]')
@@ -55,7 +57,7 @@ class Client:
             if ca_pem is not None
             else None
         )
-        self._link = Link(servers, token, tls, learn_servers)
+        self._link = Link(servers, token, tls, learn_servers, pod_id)
         self._hedged_requests = HedgedRequests(self._link)
 
     @classmethod
@@ -66,7 +68,7 @@ class Client:
         servers = [server["grpc"] for server in pod["servers"]]
         admin = Path(directory, "admin.token")
         token = admin.read_text().strip() if admin.exists() else pod["token"]
-        return cls(servers, token=token, ca_pem=ca_pem, timeout=timeout)
+        return cls(servers, token=token, ca_pem=ca_pem, timeout=timeout, pod_id=pod.get("pod_id"))
 
     def close(self) -> None:
         """Calls and watches in progress raise Error, with CANCELLED."""
@@ -167,6 +169,10 @@ class Client:
     def pod_time(self) -> float | None:
         """Unix time by the clocks that make epochs tick. None until a server has told it."""
         return self._link.pod_time()
+
+    def epoch_ahead(self, group: int) -> int:
+        """The newest settled epoch that a server has told of while the log was ahead of that, or 0."""
+        return self._link.epochs_ahead.get(group, 0)
 
     def change(self, request: pb.ChangeRequest) -> pb.ChangeResponse:
         """Changes the pod's servers or shards, with an admin token. Look at the verdict.

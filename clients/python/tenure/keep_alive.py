@@ -48,6 +48,8 @@ class KeepAlive:
     def leave(self) -> None:
         """Fails the server's shards over now, and calls no more. It waits up to a second."""
         self._leaving.set()
+        if threading.current_thread() is self._thread:
+            return
         self._thread.join(_TIME_TO_LEAVE_S)
         while self._thread.is_alive() and self._stream is not None and self._stream.cancel():
             self._thread.join(_MOST_BETWEEN_CONNECTS_S)  # It may have one more try.
@@ -64,6 +66,10 @@ class KeepAlive:
             try:
                 # A channel that has failed would wait before it connects again.
                 with self._link.open_channel(self._address) as channel:
+                    if self._is_another_pod(channel):
+                        why = "that address belongs to another pod"
+                        self.error = Error(grpc.StatusCode.INVALID_ARGUMENT, why)
+                        return
                     self._converse(channel)
                 self.error = Error(grpc.StatusCode.CANCELLED, "this daemon has left")
                 return
@@ -72,6 +78,16 @@ class KeepAlive:
                 if is_last_try or error.code() == grpc.StatusCode.INVALID_ARGUMENT:
                     return
             self._leaving.wait(min(self._period_s, _MOST_BETWEEN_CONNECTS_S))
+
+    def _is_another_pod(self, channel: grpc.Channel) -> bool:
+        """A call there would end the run of that server's daemon."""
+        if not self._link.pod_id:
+            return False
+        ping = channel.unary_unary(
+            "/tenure.v1.Tenure/Ping", pb.PingRequest.SerializeToString, pb.PingResponse.FromString
+        )
+        pod: pb.PingResponse = ping(pb.PingRequest(), _TIME_TO_LEAVE_S, self._link.metadata)
+        return pod.pod_id != self._link.pod_id
 
     def _converse(self, channel: grpc.Channel) -> None:
         requests: queue.SimpleQueue[pb.KeepAliveRequest | None] = queue.SimpleQueue()

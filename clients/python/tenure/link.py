@@ -89,7 +89,10 @@ class Link:
         token: str | None,
         tls: grpc.ChannelCredentials | None,
         learns: bool,
+        pod_id: str | None = None,
     ) -> None:
+        self.pod_id = pod_id  # None until a server has answered, unless the caller knew it.
+        self.epochs_ahead: dict[int, int] = {}  # By group, as in a ping.
         self._learns = learns
         self._given = random.sample(list(addresses), len(addresses))
         self._addresses = self._given  # And those that the pod has told of.
@@ -281,17 +284,26 @@ class Link:
                 if self._pod is None and error.code() == grpc.StatusCode.UNAUTHENTICATED:
                     self._fail(Error(error.code(), error.details()))
                 continue
-            self._pod = self._pod or pod
-            if pod.pod_id == self._pod.pod_id:
+            self.pod_id = self.pod_id or pod.pod_id
+            if pod.pod_id != self.pod_id:
+                self._trouble = f"{address} belongs to another pod"
                 with self._changed:
-                    self._answering.add(address)
-                self._learn(pod)
-                yield address
+                    self._answering.discard(address)
+                    if self._stay and address == self._address:
+                        self._stay.end()
+                continue
+            self._pod = self._pod or pod
+            with self._changed:
+                self._answering.add(address)
+            self._learn(pod)
+            yield address
 
     def _learn(self, pod: pb.PingResponse) -> None:
         self._rejection = None
         if pod.memories_time_unix_ns:
             self._pod_time_ahead_s = pod.memories_time_unix_ns / 1e9 - time.monotonic()
+        for group, epoch in pod.ahead.items():
+            self.epochs_ahead[group] = max(self.epochs_ahead.get(group, 0), epoch)
         if self._learns and pod.servers and pod.map_version >= self._next_map_version:
             self._next_map_version = pod.map_version + 1
             # The caller's own addresses stay, whatever the pod says: they may lead through a proxy.

@@ -42,7 +42,8 @@ class OwnerTable:
             old = self._entries.get(shard, _UNKNOWN)
             if epoch <= old.said:
                 continue
-            goes_on = old.token and old.value.primary == value.primary and not after_gap
+            is_anew = after_gap or shard in settled.renewed
+            goes_on = old.token and old.value.primary == value.primary and not is_anew
             token = old.token if goes_on else self._token(value, epoch)
             self._entries[shard] = _Entry(value, epoch, token)
             if token != old.token:

@@ -36,7 +36,8 @@ class Primaries:
 
         With `primary` it has only that server's shards. Without `early` a failover shows only once
         its epoch has settled. `on_tenure` runs on the table's thread when a shard's tenure begins,
-        and so for every shard at first; and with None when `primary` has lost one.
+        and so for every shard at first; and with None when `primary` has lost one. It may close
+        the table, and is then not called again.
 
         `exclusive` is for the program that acts as `primary`. No other such table ever has the same
         token for a shard: this one fills only at a later tick, and ends the last. The client must
@@ -105,7 +106,8 @@ class Primaries:
 
     def close(self) -> None:
         self._fail(Error(grpc.StatusCode.CANCELLED, "the table was closed"))
-        self._thread.join()
+        if threading.current_thread() is not self._thread:
+            self._thread.join()
 
     def __enter__(self) -> "Primaries":
         return self
@@ -118,6 +120,9 @@ class Primaries:
         # Epochs that keep coming may still be old ones, out of a backlog.
         tick_s = self._pod.genesis_unix_ns / 1e9 + settled * self._pod.epoch_ms / 1000
         behind_s = now_s - tick_s if settled and now_s else 0.0
+        # A log that is ahead of time goes at half pace, and no clock shows how far it has come.
+        lacked = self._client.epoch_ahead(group) - settled if settled else 0
+        behind_s = max(behind_s, 2 * lacked * self._pod.epoch_ms / 1000)
         return max(behind_s, time.monotonic() - self._heard_at[group]) <= self._longest_wait_s
 
     def _fail(self, error: Error) -> None:
@@ -171,4 +176,6 @@ class Primaries:
             self._changed.notify_all()
         if self._on_tenure:
             for shard in changed:
+                if self._failure:
+                    return
                 self._on_tenure(shard, group.owner(shard))

@@ -35,6 +35,7 @@ class Settled(NamedTuple):
     group: int
     epoch: int
     values: dict[int, Value]
+    renewed: frozenset[int] = frozenset()  # Those that stay with their primary, in a new tenure.
 
 
 class Failover(NamedTuple):

@@ -110,7 +110,8 @@ class Watch:
                     self._heard_at[settled.group] = self._now()
                     if settled.epoch > self._last[settled.group] and not self._closed:
                         self._last[settled.group] = settled.epoch
-                        yield Settled(settled.group, settled.epoch, _values_of(settled))
+                        renewed = frozenset(settled.renewed)
+                        yield Settled(settled.group, settled.epoch, _values_of(settled), renewed)
                 for failover in response.failovers:
                     if not self._closed:
                         yield Failover(failover.group, failover.epoch, _values_of(failover))

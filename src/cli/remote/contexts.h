@@ -17,6 +17,7 @@ struct Context {
   std::string ca_file;  // Not empty: use TLS, and trust this authority.
   std::string cert_file;
   std::string key_file;
+  std::string pod_id;  // From the pod.json in `dir`.
 };
 
 // A person's named contexts. They hold tokens, so only that person can read the file.

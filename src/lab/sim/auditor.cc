@@ -161,6 +161,7 @@ void Auditor::settle(GroupId group, const ownership::Seal& seal, const Proposal&
                   in_ms(early_by));
   }
 
+  for (const ServerId server : seal.new_runs) audit.new_runs.emplace(seal.epoch, server);
   if (audit.settled == audit.lost_through) std::ranges::fill(audit.given_at, harness_.now());
   const auto set = [&](uint32_t index, Value value, bool was_in_force) {
     const bool moves = std::exchange(audit.values.at(index), value).primary != value.primary;
@@ -286,7 +287,8 @@ bool Auditor::is_in_tenure(uint32_t shard, ServerId primary, Epoch epoch) const 
   for (Epoch next = epoch; next <= in_force; ++next) {
     const auto decision = audit.decision(next, index);
     if (!decision || ServerId(decision->value.primary) != primary) return false;
-    if (next > epoch && decision->in_force_by) return false;
+    if (next > epoch && (decision->in_force_by || audit.new_runs.contains({next, primary})))
+      return false;
   }
   return true;
 }

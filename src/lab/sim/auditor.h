@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "lab/sim/answer_checker.h"
 #include "lab/sim/log_oracle.h"
 #include "lab/sim/set_oracle.h"
@@ -73,6 +75,7 @@ class Auditor {
     Epoch settled;
     std::map<Epoch, SettledEpochs> epochs;                 // By the last.
     std::map<std::pair<Epoch, uint32_t>, Decision> early;  // By epoch and index.
+    std::set<std::pair<Epoch, ServerId>> new_runs;
     Epoch lost_through;
     std::deque<ownership::Early> failovers;
     uint64_t map_version = 0;

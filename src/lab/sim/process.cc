@@ -51,6 +51,7 @@ void Process::start() {
   node_ = std::make_unique<pod::Node>(pod::first_layout(first_layout_, kept_map_, id_),
                                       harness_.plan.tuning, id_, harness_.rng.next(), clocks(),
                                       static_cast<Network&>(*this), static_cast<Observer&>(*this));
+  node_->recall_runs(kept_runs_);
   wake_after(harness_.now());
 }
 
@@ -233,6 +234,12 @@ void Process::carry(Traffic traffic, ServerId to, Bytes message) {
 
 void Process::on_verdict(const pod::Report& verdict) {
   harness_.note("p{} finds p{} {}", id_, verdict.server, name(verdict.health));
+}
+
+bool Process::keeps_runs() const { return mix(harness_.plan.seed) % 2 == 0; }
+
+void Process::on_runs(const std::vector<pod::DaemonRun>& runs) {
+  if (keeps_runs()) kept_runs_ = runs;
 }
 
 void Process::on_map(const pod::Layout& layout) {

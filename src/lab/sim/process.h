@@ -35,6 +35,9 @@ class Process : pod::Network, pod::Observer {
   }
   // Otherwise its disk is emptied at every start.
   void keep_disk() { keeps_disk_ = true; }
+  // Whether the order of its daemon's runs outlasts it. Otherwise its RAM is emptied at every
+  // start.
+  bool keeps_runs() const;
   void empty_disk() { kept_map_.reset(); }
   void put_on_disk(pod::PodMap map) { kept_map_ = std::move(map); }
   void start();
@@ -83,6 +86,7 @@ class Process : pod::Network, pod::Observer {
   void signal(ServerId process, Bytes message) override;
   void on_event(Event event, GroupId group, std::string_view detail) override;
   void on_verdict(const pod::Report& verdict) override;
+  void on_runs(const std::vector<pod::DaemonRun>& runs) override;
   void on_map(const pod::Layout& layout) override;
   void on_map_forgotten() override;
 
@@ -103,6 +107,7 @@ class Process : pod::Network, pod::Observer {
   pod::Layout first_layout_;             // All that its configuration says.
   std::optional<pod::PodMap> kept_map_;  // On its disk.
   bool keeps_disk_;
+  std::vector<pod::DaemonRun> kept_runs_;
   std::unique_ptr<pod::Node> node_;
   bool running_ = false;
   bool stepping_ = false;

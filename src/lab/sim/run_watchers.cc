@@ -3,7 +3,6 @@
 namespace tenure::sim {
 namespace {
 
-// Fewer than a process remembers.
 constexpr size_t kMostRuns = 12;
 
 }  // namespace
@@ -40,7 +39,8 @@ void RunWatchers::open(Run& run) {
   pod::WatchSink sink;
   sink.settled = [this, &run](const pod::SharedEpochs& batch) {
     for (const pod::SharedSettled& settled : batch) {
-      run.reached.at(settled->group.value) = settled->epoch;
+      const Epoch before = std::exchange(run.reached.at(settled->group.value), settled->epoch);
+      if (before == Epoch(0)) check_tenures(*settled);
       told(run, settled->group, settled->epoch);
     }
     return true;
@@ -53,10 +53,27 @@ void RunWatchers::open(Run& run) {
   sink.superseded = [&run](const pod::Rejection&) { run.has_stopped = true; };
   process_.call([this, &run, call = std::move(call), sink = std::move(sink)](pod::Node& node) {
     const auto accepted = node.watch(call, sink);
-    if (accepted) return;
+    if (accepted) return check_order(run);
     if (accepted.error().kind == pod::Rejection::Kind::kForgotten) return begin_again(run);
     run.has_stopped = true;
   });
+}
+
+void RunWatchers::check_order(Run& run) {
+  if (run.place == 0) run.place = ++runs_begun_;
+  if (run.place == runs_begun_ || !process_.keeps_runs()) return;
+  harness_.fail("fencing", "run {} of server {} was served after a newer had begun", run.life,
+                process_.id());
+}
+
+void RunWatchers::check_tenures(const pod::Settled& first) {
+  for (const uint32_t shard : first.shards) {
+    if (harness_.layout.map().format < 2) return;
+    if (!auditor_.is_in_tenure(shard, process_.id(), first.epoch - 1)) continue;
+    harness_.fail("fencing",
+                  "a run of server {} began in epoch {}, and shard {} has its old tenure",
+                  process_.id(), first.epoch, shard);
+  }
 }
 
 void RunWatchers::begin_again(Run& run) {

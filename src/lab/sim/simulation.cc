@@ -146,7 +146,7 @@ void Simulation::run_storm() {
   primaries.start();
   if (harness.plan.load.server_watchers) start_server_watchers();
   if (harness.plan.load.runs) {
-    run_watchers_.emplace(pod, harness.rng.among(pod.servers())).start_runs_at_random();
+    run_watchers_.emplace(pod, auditor, harness.rng.among(pod.servers())).start_runs_at_random();
   }
   for (uint32_t i = 0; i < harness.plan.load.watchers; ++i) {
     watchers_.emplace_back(pod, clients, Watcher::Behaviour::kRandom);

@@ -60,6 +60,8 @@ bool CacheEntry::take(GroupId group, Reply& reply) {
       shards_[to.value.primary].push_back(to);
       if (from != to.value.primary) shards_[from].push_back(to);
     }
+    renewed_.insert(answer->renewed.begin(), answer->renewed.end());
+    if (answer->ahead != Epoch(0)) ahead_.push_back({group, answer->ahead});
     entries_ += answer->handovers.size();
   } else {
     return false;
@@ -95,6 +97,8 @@ void CacheEntry::take(Delivery& delivery) {
     entries_ += delivery.shards[i].size();
   }
   newest_.insert(newest_.end(), delivery.newest.begin(), delivery.newest.end());
+  renewed_.insert(delivery.renewed.begin(), delivery.renewed.end());
+  ahead_.insert(ahead_.end(), delivery.ahead.begin(), delivery.ahead.end());
   lost_ |= delivery.lost;
   known_ |= delivery.groups;
   news_ = true;
@@ -116,9 +120,14 @@ Delivery CacheEntry::fill(const Subscription& subscription) const {
     std::vector<ShardValue>& shards = delivery.shards.emplace_back();
     shards.reserve(std::min(shards_of(primary).size(), kEnoughEntriesInDelivery));
     std::ranges::copy_if(shards_of(primary), std::back_inserter(shards), is_delivered);
+    for (const ShardValue& one : shards) {
+      if (renewed_.contains(one.shard)) delivery.renewed.push_back(one.shard);
+    }
   }
-  std::ranges::copy_if(newest_, std::back_inserter(delivery.newest),
-                       [&](Newest one) { return delivery.groups.has(one.group); });
+  std::ranges::sort(delivery.renewed);
+  const auto is_of_groups = [&](Newest one) { return delivery.groups.has(one.group); };
+  std::ranges::copy_if(newest_, std::back_inserter(delivery.newest), is_of_groups);
+  std::ranges::copy_if(ahead_, std::back_inserter(delivery.ahead), is_of_groups);
   return delivery;
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <unordered_map>
 
 #include "pod/asking/router.h"
@@ -51,6 +53,8 @@ class CacheEntry {
   GroupSet known_;
   GroupSet lost_;
   std::unordered_map<int32_t, std::vector<ShardValue>> shards_;  // By primary.
+  absl::flat_hash_set<uint32_t> renewed_;
+  std::vector<Newest> ahead_;
   std::vector<Newest> newest_;
   FailoverCache failovers_{context_.layout.groups()};
   size_t entries_ = 0;

@@ -14,6 +14,10 @@ void list_in(Settled& settled, uint32_t shard, ownership::Value value) {
   settled.tags.push_back(value.tag);
 }
 
+void note_if_renewed(Settled& settled, uint32_t shard, std::span<const uint32_t> renewed) {
+  if (std::ranges::binary_search(renewed, shard)) settled.renewed.push_back(shard);
+}
+
 bool has_even_columns(const Settled& settled) {
   const size_t size = settled.shards.size();
   return settled.primaries.size() == size && settled.tags.size() == size &&
@@ -26,12 +30,14 @@ absl::flat_hash_map<int32_t, SharedSettled> sort_by_primary(const Settled& all) 
   for (size_t i = 0; i < all.shards.size(); ++i) {
     const ownership::Value value{all.primaries[i], all.tags[i]};
     list_in(parts[value.primary], all.shards[i], value);
+    note_if_renewed(parts[value.primary], all.shards[i], all.renewed);
     if (!all.previous.empty() && all.previous[i] != value.primary) {
       list_in(parts[all.previous[i]], all.shards[i], value);
     }
   }
   absl::flat_hash_map<int32_t, SharedSettled> shared;
   for (auto& [primary, part] : parts) {
+    std::ranges::sort(part.renewed);
     part.group = all.group;
     part.epoch = all.epoch;
     shared.emplace(primary, std::make_shared<Settled>(std::move(part)));
@@ -64,9 +70,12 @@ size_t Feed::add(const Layout& layout, Delivery& delivery) {
   std::map<GroupId, Settled> epochs;
   for (const auto& [shard, value] : delivery.shards.front()) {
     const GroupId group = layout.group_of_shard(shard);
-    list_in(epochs.try_emplace(group, Settled{group, key.topic.epoch}).first->second, shard, value);
+    Settled& settled = epochs.try_emplace(group, Settled{group, key.topic.epoch}).first->second;
+    list_in(settled, shard, value);
+    note_if_renewed(settled, shard, delivery.renewed);
   }
   for (auto& [group, settled] : epochs) {
+    std::ranges::sort(settled.renewed);
     listings_[group] = {{std::make_shared<Settled>(std::move(settled))}};
   }
   return delivery.shards.front().size();

@@ -73,6 +73,7 @@ size_t Feeds::want(const Held& held, const GroupSet& groups) {
   if (!source.subscription) {
     source.subscription =
         subscriptions_.place({}, key.topic, {*key.primary}, [this, &source](Delivery& delivery) {
+          for (const auto& [group, epoch] : delivery.ahead) note_ahead(group, epoch);
           keep(source, delivery.groups, source.feed.add(context_.layout, delivery));
         });
   }
@@ -104,12 +105,17 @@ void Feeds::enqueue(Weak weak, GroupId group) {
 void Feeds::ask_leader(Source& source, GroupId group, bool rationed) {
   using Form = WatchRequest::Form;
   const auto& [topic, primary, from_fanout_cache] = source.feed.key;
-  const WatchRequest request{topic.epoch, topic.whole, primary,
-                             topic.is_newest() ? Form::kEpochOnly : Form::kSettled,
-                             source.feed.failovers.next_of(group)};
+  WatchRequest request{topic.epoch, topic.whole, primary,
+                       topic.is_newest() ? Form::kEpochOnly : Form::kSettled,
+                       source.feed.failovers.next_of(group)};
+  if (topic.is_newest() && primary == static_cast<int32_t>(context_.self.value))
+    request.incarnation = context_.incarnation;
+  // A new run is answered at a seal.
+  const Topic awaited =
+      topic == Topic::first_untold() ? Topic{context_.current_epoch() + 1} : topic;
   const auto on_reply = [this, &source, group](Reply& reply) { return take(source, group, reply); };
   TENURE_CHECK(!source.queries.contains(group));
-  source.queries[group] = {router_.ask(group, request, tick_of(topic), on_reply), rationed};
+  source.queries[group] = {router_.ask(group, request, tick_of(awaited), on_reply), rationed};
   rations_[group.value].open += rationed ? 1 : 0;
 }
 
@@ -133,6 +139,7 @@ bool Feeds::take(Source& source, GroupId group, Reply& reply) {
   } else if (newest && feed.key.topic.is_newest()) {
     feed.add_newest(group, newest->epoch);
   } else if (epochs && !feed.key.topic.is_newest()) {
+    if (!epochs->empty()) note_ahead(group, epochs->back().ahead);
     entries = feed.add(group, std::move(*epochs));
   }
   if (feed.known().has(group)) {
@@ -170,6 +177,18 @@ void Feeds::keep(Source& source, const GroupSet& groups, size_t entries) {
   // Long enough for every watch that begins while this epoch is the newest.
   const Instant until = context_.now() + context_.layout.shape().epoch + context_.tuning.timeout;
   kept_.push_back({source.shared_from_this(), groups, entries, until});
+}
+
+void Feeds::note_ahead(GroupId group, Epoch epoch) {
+  if (epoch == Epoch(0) || group.value >= context_.layout.groups()) return;
+  ahead_[group] = std::max(ahead_[group], epoch);
+}
+
+std::vector<std::pair<GroupId, Epoch>> Feeds::ahead() const {
+  std::vector<std::pair<GroupId, Epoch>> still;
+  std::ranges::copy_if(ahead_, std::back_inserter(still),
+                       [&](const auto& one) { return one.second > context_.current_epoch(); });
+  return still;
 }
 
 std::vector<CallId> Feeds::take_woken() { return std::exchange(woken_, {}); }

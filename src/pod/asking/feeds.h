@@ -31,6 +31,8 @@ class Feeds {
   Instant advance();
   // Asks for what has queued, as far as the rations allow.
   void ask_queued();
+  // As in Readiness.
+  std::vector<std::pair<GroupId, Epoch>> ahead() const;
 
  private:
   using Weak = std::weak_ptr<Source>;
@@ -52,6 +54,7 @@ class Feeds {
   bool take(Source& source, GroupId group, Reply& reply);
   void end_query(Source& source, GroupId group);
   void keep(Source& source, const GroupSet& groups, size_t entries);
+  void note_ahead(GroupId group, Epoch epoch);
   void forget_old();
 
   const Context& context_;
@@ -61,6 +64,7 @@ class Feeds {
   std::vector<Ration> rations_;  // By group.
   GroupSet may_ask_;             // Those whose ration may have both room and a queue.
   std::multimap<Instant, std::pair<Weak, GroupId>> refused_;  // By when to ask again.
+  std::map<GroupId, Epoch> ahead_;
   std::vector<CallId> woken_;
   size_t entries_kept_ = 0;
   std::deque<Kept> kept_;  // The oldest first.

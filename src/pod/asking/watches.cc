@@ -55,11 +55,11 @@ Accepted Watches::begin(CallId id, const WatchCall& call, WatchSink sink) {
     if (!listed.has(group)) watch.idle[first].add(group);
     listed.add(group);
   }
+  watch.topics = watch.idle.size();
+  if (topics_ + watch.topics > kMostTopics) return overloaded("watches");
   if (call.life) {
     if (Accepted admitted = admit_run(call, watch.idle); !admitted) return admitted;
   }
-  watch.topics = watch.idle.size();
-  if (topics_ + watch.topics > kMostTopics) return overloaded("watches");
   topics_ += watch.topics;
   ++filters_[call.primary];
   watches_.emplace(id, std::move(watch));
@@ -75,20 +75,25 @@ Accepted Watches::admit_run(const WatchCall& call, Needs& first) {
         "no from_epoch",
         context_.self);
   }
-  const DaemonRuns::Age age = runs_.meet(*call.life);
-  if (age == DaemonRuns::Age::kOld) return invalid(kOldRunMessage);
-  if (age == DaemonRuns::Age::kNew) end_last_run();
-
   const Topic newest{Epoch(0), true};
+  bool resumes = false;
+  bool has_begun = true;  // In every group that it resumes, if it is the current run.
   for (const auto& [topic, groups] : first) {
-    // Before this process restarted, another run may have been told of the epochs that follow.
-    if (topic == newest || (groups - begun_by_run_).empty() || planted(Bug::kAnyRunResumes)) {
-      continue;
-    }
+    if (topic == newest || planted(Bug::kAnyRunResumes)) continue;
+    resumes = true;
+    has_begun &= (groups - begun_by_run_).empty();
+  }
+  const DaemonRuns::Age age =
+      resumes ? runs_.meet_again(*call.life, std::ranges::max(call.resume_after))
+              : runs_.meet({DaemonRun::Call::kWatch, *call.life});
+  if (age == DaemonRuns::Age::kOld) return invalid(kOldRunMessage);
+  // Before this process restarted, another run may have been told of the epochs that follow.
+  if (resumes && (age == DaemonRuns::Age::kNew || !has_begun)) {
     return tl::unexpected(
         Rejection{Rejection::Kind::kForgotten,
                   "this process has not seen that run begin; watch from epoch 0"});
   }
+  if (age == DaemonRuns::Age::kNew) end_last_run();
   if (auto beginning = first.extract(newest)) {
     begun_by_run_ |= beginning.mapped();
     first[planted(Bug::kBeginAtNewest) ? newest : Topic::first_untold()] = beginning.mapped();
@@ -195,6 +200,9 @@ Feed::Key Watches::key_for(const Watch& watch, Topic topic) const {
       topic.is_newest() || topic.epoch >= current ||
       current - topic.epoch <= most_epochs_behind_for_fanout_cache(context_.layout);
   const bool is_large = context_.layout.cells() > context_.tuning.most_cells_without_fanout_cache;
+  // Leaders must know that it is the server's own. In a large pod only a new run is worth that.
+  const bool is_own = watch.primary == static_cast<int32_t>(context_.self.value);
+  if (topic.is_newest() && is_own && (watch.has_life || !is_large)) return {topic, watch.primary};
   if (watch.primary && is_large && is_recent && filters_.size() <= kMostFiltersForFanoutCache) {
     return {topic, watch.primary, true};
   }

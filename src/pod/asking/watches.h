@@ -15,11 +15,12 @@ namespace tenure::pod {
 // fan-out cache, since every server may have such a watch.
 //
 // A watch with a life is of the program that acts as this server. A new run ends the watches of
-// the last, and only then asks how far anyone can have been told. So they share no token.
+// the last, and only then asks how far anyone can have been told. So they share no token. The
+// seal with which it begins ends the last run's tenures.
 class Watches {
  public:
-  Watches(const Context& context, Router& router, Subscriptions& subscriptions)
-      : context_(context), feeds_(context, router, subscriptions) {}
+  Watches(const Context& context, Router& router, Subscriptions& subscriptions, DaemonRuns& runs)
+      : context_(context), feeds_(context, router, subscriptions), runs_(runs) {}
 
   Accepted begin(CallId id, const WatchCall& call, WatchSink sink);
   void resume(CallId id);
@@ -28,6 +29,7 @@ class Watches {
   void begin_step() { effort_in_step_ = 0; }
   // Hands watchers what has arrived. Returns when to call again.
   Instant deliver();
+  auto ahead() const { return feeds_.ahead(); }
 
  private:
   struct Cursor {
@@ -59,12 +61,12 @@ class Watches {
 
   const Context& context_;
   Feeds feeds_;
+  DaemonRuns& runs_;
   std::map<CallId, Watch> watches_;
   std::map<std::optional<int32_t>, size_t> filters_;  // How many watches have each.
   size_t topics_ = 0;
   std::deque<CallId> turns_;
   size_t effort_in_step_ = 0;
-  DaemonRuns runs_;
   GroupSet begun_by_run_;  // By the current one.
 };
 

@@ -17,8 +17,13 @@ namespace tenure::pod {
 class DaemonMonitor {
  public:
   DaemonMonitor(const Layout& layout, const Tuning& tuning, const Clock& clock,
-                const Membership& membership, ServerId self)
-      : layout_(layout), tuning_(tuning), clock_(clock), membership_(membership), self_(self) {}
+                const Membership& membership, ServerId self, DaemonRuns& runs)
+      : layout_(layout),
+        tuning_(tuning),
+        clock_(clock),
+        membership_(membership),
+        self_(self),
+        runs_(runs) {}
 
   tl::expected<void, Rejection> take(const KeepAliveCall& call);
   // The last call's time is over, and no other is waiting to be read. Silence is counted only up to
@@ -50,9 +55,9 @@ class DaemonMonitor {
   const Clock& clock_;
   const Membership& membership_;
   const ServerId self_;
+  DaemonRuns& runs_;
 
   DaemonSign own_;
-  DaemonRuns runs_;
   Instant heard_ = kLongAgo;
   Instant suspect_at_ = kNever;
   Duration ttl_{};

@@ -1,29 +1,39 @@
 #pragma once
 
-#include <algorithm>
-#include <cstdint>
-#include <deque>
+#include <map>
+
+#include "pod/calls.h"
 
 namespace tenure::pod {
 
-// The latest runs of this server's storage daemon, each known by a random number, its life. A run
-// that hung may wake after its successor has started, and must not be taken for a new one.
+// The runs of this server's storage daemon, in the order in which they began. Each is known by a
+// random number, its life, which may differ between its watch and its KeepAlive. A run that hung
+// may wake after its successor has started, and must not be taken for a new one. So the list
+// outlasts the process: `keep` is given it for the next.
 class DaemonRuns {
  public:
   enum class Age { kNew, kCurrent, kOld };
 
+  using Keep = std::function<void(const std::vector<DaemonRun>&)>;
+
+  explicit DaemonRuns(Keep keep = [](const auto&) {}) : keep_(std::move(keep)) {}
+  void recall(std::vector<DaemonRun> runs) { runs_ = std::move(runs); }
+
   // One that is new is the current one from now on.
-  Age meet(uint64_t life) {
-    if (std::ranges::count(lives_, life)) return life == lives_.back() ? Age::kCurrent : Age::kOld;
-    if (lives_.size() == kRemembered) lives_.pop_front();
-    lives_.push_back(life);
-    return Age::kNew;
-  }
+  Age meet(DaemonRun run);
+  // For a watch that resumes after this epoch. One that is not on the list began before the list
+  // was lost. It is new unless a run with later epochs has been met, but it has yet to begin.
+  Age meet_again(uint64_t life, Epoch reached);
 
  private:
-  static constexpr size_t kRemembered = 16;
+  Age age_on_list(DaemonRun run) const;
+  // Whether no watch that is missing from the list has come further.
+  bool is_furthest(Epoch reached);
 
-  std::deque<uint64_t> lives_;  // The newest last.
+  Keep keep_;
+  std::vector<DaemonRun> runs_;         // The newest last.
+  std::map<uint64_t, Epoch> returned_;  // How far each had come that is missing from the list.
+  Epoch furthest_;
 };
 
 inline constexpr char kOldRunMessage[] =

@@ -69,7 +69,10 @@ struct WatchRequest {
   std::optional<int32_t> primary;
   Form form = Form::kSettled;
   uint32_t next_failover = 0;  // It has those with lower numbers.
-  TENURE_FIELDS(epoch, whole, primary, form, next_failover)
+  // Not 0, and with epoch 0: it comes from `primary`'s own process, which has this incarnation.
+  // Unless it is `whole`, a new run of that server's storage begins with the answer.
+  uint32_t incarnation = 0;
+  TENURE_FIELDS(epoch, whole, primary, form, next_failover, incarnation)
 };
 
 struct RebalanceRequest {

@@ -57,7 +57,9 @@ struct Handovers {
   TENURE_MESSAGE
   Epoch epoch;
   std::vector<Handover> handovers;
-  TENURE_FIELDS(epoch, handovers)
+  std::vector<uint32_t> renewed;  // These two are as in a Settled.
+  Epoch ahead;
+  TENURE_FIELDS(epoch, handovers, renewed, ahead)
 };
 
 using SubscriptionId = Strong<struct SubscriptionTag, uint64_t>;
@@ -92,8 +94,10 @@ struct Delivery {
   std::vector<std::vector<ShardValue>> shards;
   std::vector<Newest> newest;  // If that is the topic.
   std::vector<Failover>
-      failovers;  // Of any of the subscription's groups, and for all its primaries.
-  TENURE_FIELDS(id, groups, lost, shards, newest, failovers)
+      failovers;                  // Of any of the subscription's groups, and for all its primaries.
+  std::vector<uint32_t> renewed;  // These two are as in a Settled.
+  std::vector<Newest> ahead;
+  TENURE_FIELDS(id, groups, lost, shards, newest, failovers, renewed, ahead)
 };
 
 }  // namespace tenure::pod

@@ -25,6 +25,27 @@ void for_each_index(const Request& request, Visit visit) {
   }
 }
 
+// Those of the epoch, and one that changes nothing for each renewal that has none.
+std::vector<ownership::Move> news_in(const ownership::Table& table, Epoch epoch) {
+  std::vector<ownership::Move> moves = table.moves_in(epoch);
+  for (const uint32_t index : table.renewals_in(epoch)) {
+    const ownership::Value value = table.value_in(epoch, index);
+    if (!table.has_moved_in(epoch, index)) moves.push_back({index, value, value});
+  }
+  return moves;
+}
+
+std::vector<uint32_t> renewed_shards(const Layout& layout, GroupId group,
+                                     const ownership::Table& table, Epoch epoch,
+                                     std::optional<int32_t> primary = {}) {
+  std::vector<uint32_t> shards;
+  for (const uint32_t index : table.renewals_in(epoch)) {
+    if (!primary || primary == table.value_in(epoch, index).primary)
+      shards.push_back(layout.shard_at(group, index));
+  }
+  return shards;
+}
+
 std::vector<Settled> settled_epochs(const Layout& layout, GroupId group,
                                     const ownership::Table& table, const WatchRequest& watch,
                                     uint64_t& effort) {
@@ -54,7 +75,8 @@ std::vector<Settled> settled_epochs(const Layout& layout, GroupId group,
         add({index, value, value});
       }
     } else {
-      const std::vector<ownership::Move> moves = table.moves_in(epoch);
+      const std::vector<ownership::Move> moves = news_in(table, epoch);
+      epochs.back().renewed = renewed_shards(layout, group, table, epoch, watch.primary);
       make_room(moves.size());
       std::ranges::for_each(moves, add);
       if (!watch.primary) {
@@ -78,7 +100,8 @@ Handovers handovers_in(const Layout& layout, GroupId group, const ownership::Tab
       answer.handovers.push_back({{layout.shard_at(group, index), value}, value.primary});
     }
   } else {
-    for (const auto& [index, from, to] : table.moves_in(watch.epoch)) {
+    answer.renewed = renewed_shards(layout, group, table, watch.epoch);
+    for (const auto& [index, from, to] : news_in(table, watch.epoch)) {
       answer.handovers.push_back({{layout.shard_at(group, index), to}, from.primary});
     }
   }
@@ -239,6 +262,12 @@ void count_primaries(const ownership::Table& table, GroupStatus& status) {
   for (ServerId server; server.value < counts.size(); ++server) {
     if (counts[server.value] > 0) status.holdings.push_back({server, counts[server.value]});
   }
+}
+
+void note_ahead(Epoch settled, Reply& reply) {
+  if (auto* handovers = std::get_if<Handovers>(&reply)) handovers->ahead = settled;
+  auto* epochs = std::get_if<std::vector<Settled>>(&reply);
+  if (epochs && !epochs->empty()) epochs->back().ahead = settled;
 }
 
 bool lacks_failovers(const ownership::Table& table, const WatchRequest& watch) {

@@ -47,6 +47,9 @@ std::optional<SetAnswers> verdicts_on(const ownership::Table& table,
 Reply watched_epochs(const Layout& layout, GroupId group, const ownership::Table& table,
                      const WatchRequest& watch, uint64_t& effort);
 
+// Tells a watch how far the log is ahead of time, since no clock can.
+void note_ahead(Epoch settled, Reply& reply);
+
 // Whether a watch of an epoch that has not settled has yet to be shown some failover.
 bool lacks_failovers(const ownership::Table& table, const WatchRequest& watch);
 // One of the table's failovers, for every watch.

@@ -81,6 +81,30 @@ ownership::Failovers Assigner::failovers(std::function<Proposals(Epoch)> proposa
                                  .fills_vacancies = servers.fills_vacancies});
 }
 
+std::optional<Epoch> Assigner::first_epoch_for(const WatchRequest& watch) {
+  const int32_t primary = watch.primary.value_or(ownership::kNoPrimary);
+  const ServerId server(primary);
+  if (watch.incarnation == 0 || server.value >= context_.layout.servers() ||
+      !context_.tuning.fails_over_early || !table_.is_decision()) {
+    return std::nullopt;
+  }
+  const bool has_restarted = membership_.incarnation_of(server) != watch.incarnation ||
+                             table_.is_new_incarnation(server, eligibility_.view().incarnations);
+  if (!has_restarted && table_.failovers().empty()) return std::nullopt;
+  effort_ += table_.values().size() / kShardsScannedPerEffort;
+  const auto holds = [&](ownership::Value value) { return value.primary == primary; };
+  if (has_restarted && std::ranges::any_of(table_.values_in_force(), holds))
+    return table_.furthest_in_force() + 1;
+  // A failover has ended one of its tenures, and the watch would be told of that tenure first.
+  for (const auto& [epoch, moves] : table_.failovers()) {
+    for (const auto& [index, value] : moves) {
+      if (holds(table_.values()[index]) || (holds(value) && table_.in_force(index).epoch > epoch))
+        return table_.furthest_in_force();
+    }
+  }
+  return std::nullopt;
+}
+
 // A failover is a condition and not an event: a seal or a new map can bring one about, as a verdict
 // can. A record of failovers leaves none undone, and one of values decided at once makes none due.
 bool Assigner::is_time_to_look() {

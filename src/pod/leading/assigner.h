@@ -2,6 +2,7 @@
 
 #include "ownership/failover.h"
 #include "pod/core/eligibility.h"
+#include "pod/core/messages.h"
 #include "pod/leading/candidacy.h"
 #include "pod/leading/failback.h"
 
@@ -28,6 +29,9 @@ class Assigner {
   ownership::Early winners(Epoch epoch, Proposals proposals) const;
   // Has no moves if none is due. None goes beyond `furthest`.
   ownership::Failovers failovers(std::function<Proposals(Epoch)> proposals, Epoch furthest);
+  // For a watch that begins. Empty unless it is at its server's own process, and the newest epoch
+  // would give it tokens from before a restart.
+  std::optional<Epoch> first_epoch_for(const WatchRequest& watch);
   Imbalance rebalance(bool confirmed) {
     return failback_.rebalance(eligibility_.view().lives, confirmed);
   }

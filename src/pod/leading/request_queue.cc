@@ -1,5 +1,7 @@
 #include "pod/leading/request_queue.h"
 
+#include <set>
+
 #include "base/check.h"
 #include "base/planted.h"
 #include "pod/leading/answers.h"
@@ -276,8 +278,13 @@ void RequestQueue::answer_confirmed(Incoming incoming) {
   if (auto* watch = std::get_if<WatchRequest>(&request); watch && !watch->whole) {
     const Epoch told =
         planted(Bug::kBeginAtFailover) ? table_.settled() : table_.furthest_in_force();
-    respond(incoming, Handovers{told + 1});
+    if (!watch->primary || watch->incarnation == 0 || context_.layout.map().format < 2)
+      return respond(incoming, Handovers{told + 1});
+    watch->epoch = told + 1;
+    new_runs_.push_back(std::move(incoming));
   } else if (watch) {
+    if (const auto first = assigner_.first_epoch_for(*watch))
+      return respond(incoming, Handovers{*first});
     watch->epoch = table_.settled() + (table_.is_decision() ? 0 : 1);
     sort(std::move(incoming));
   } else if (const auto* rebalance = std::get_if<RebalanceRequest>(&request)) {
@@ -310,6 +317,8 @@ void RequestQueue::respond(const Incoming& incoming, Reply reply) {
     if (read && read->about_sets) values->marked = entries_with_sets(table_, *read);
     if (propose) values->marked = referee_.refused(*propose, *values);
   }
+  if (table_.is_decision() && table_.settled() > context_.current_epoch())
+    note_ahead(table_.settled(), reply);
   const bool was_held = held_.erase(key_of(incoming)) == 1;
   weight_held_ -= weight_of(incoming);
   // Each request is answered once.
@@ -430,7 +439,24 @@ void RequestQueue::seal(Epoch epoch) {
   if (epoch > table_.settled() + 1 && assigner_.has_dropped_primary()) epoch = table_.settled() + 1;
   TENURE_CHECK(epoch <= ticks_.current());
   ownership::Seal seal = assigner_.seal(epoch, proposals_for(epoch));
+  seal.new_runs = begin_runs(epoch);
   append(std::move(seal));
+}
+
+// A run begins with the seal that ends the tenures of the last, so the two never act together.
+std::vector<ServerId> RequestQueue::begin_runs(Epoch epoch) {
+  std::set<ServerId> servers;
+  for (Incoming& incoming : std::exchange(new_runs_, {})) {
+    auto& watch = std::get<WatchRequest>(incoming.query.request);
+    if (watch.epoch > epoch) {
+      new_runs_.push_back(std::move(incoming));
+      continue;
+    }
+    if (*watch.primary >= 0 && !planted(Bug::kOldRunKeepsTenure)) servers.emplace(*watch.primary);
+    watch = {.epoch = epoch, .whole = true, .form = WatchRequest::Form::kEpochOnly};
+    awaiting_seal_[epoch].push_back(std::move(incoming));
+  }
+  return {servers.begin(), servers.end()};
 }
 
 bool RequestQueue::fail_over() {

@@ -62,6 +62,7 @@ class RequestQueue {
   Epoch first_proposed(Epoch from, Epoch at_most) const;
   void decide_early(Epoch next_seal);
   void seal(Epoch epoch);
+  std::vector<ServerId> begin_runs(Epoch epoch);
   // These return whether there was need of a record.
   bool follow_map();
   bool fail_over();
@@ -106,6 +107,7 @@ class RequestQueue {
   std::deque<Incoming> sealed_;        // Proposals that waited for the seal.
   std::deque<Incoming> readers_;       // And proposals that came after it.
   std::deque<Incoming> whole_tables_;  // And watchers that are behind.
+  std::vector<Incoming> new_runs_;     // Watches, each with the first epoch that it may begin at.
   std::vector<Incoming> at_once_;
   std::deque<Incoming> changing_sets_;
   std::vector<Incoming> refusing_;

@@ -281,6 +281,7 @@ void append(std::string& response, const pod::Settled& settled) {
   out.set_group(settled.group.value);
   out.set_epoch(settled.epoch.value);
   fill_columns(out, settled);
+  fill(out.mutable_renewed(), settled.renewed);
   append_field(response, v1::WatchResponse::kSettledFieldNumber, out);
 }
 
@@ -301,6 +302,9 @@ v1::PingResponse ping_response(const v1::PingRequest& request, const pod::Readin
   out.set_ready(readiness.ready);
   if (readiness.ready) out.set_memories_time_unix_ns(readiness.time.time_since_epoch().count());
   for (const GroupId group : readiness.near_groups) out.add_near_groups(group.value);
+  for (const auto& [group, epoch] : readiness.ahead) {
+    if (readiness.ready) (*out.mutable_ahead())[group.value] = epoch.value;
+  }
   out.set_pod_id(to_text(shape.pod));
   out.set_timeout_ms(backend.tuning.timeout / 1ms);
   out.set_epoch_ms(shape.epoch / 1ms);

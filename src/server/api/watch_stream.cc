@@ -26,6 +26,19 @@ size_t weight_of(const pod::Settled& settled) {
 
 size_t weight_of(const pod::Failover& failover) { return failover.shards.size() + 8; }
 
+// For a watcher that takes only a Failover for a new tenure. If it was behind it has missed that,
+// and a new run's tenures begin with none.
+pod::SharedFailover renewals_as_failover(const pod::Settled& settled) {
+  pod::Failover failover{settled.group, settled.epoch};
+  for (size_t i = 0; i < settled.shards.size(); ++i) {
+    if (!std::ranges::binary_search(settled.renewed, settled.shards[i])) continue;
+    failover.shards.push_back(settled.shards[i]);
+    failover.primaries.push_back(settled.primaries[i]);
+    failover.tags.push_back(settled.tags[i]);
+  }
+  return std::make_shared<pod::Failover>(std::move(failover));
+}
+
 // The Rpc owns it. It lives on the loop's thread; the Node's thread shares only `backlog_weight_`.
 class WatchStream : public std::enable_shared_from_this<WatchStream> {
  public:
@@ -35,6 +48,7 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
     if (request.keepalive_ms() != 0) {
       keepalive_ = std::clamp<Duration>(request.keepalive_ms() * 1ms, kLeastKeepalive, 1min);
     }
+    is_early_ = request.early();
     handle_ = api_.backend.watch(to_call(request), sink(), handoff(&WatchStream::on_accepted));
     rpc_.on_end([self = shared_from_this()](bool) { self->let_go(); });
   }
@@ -98,6 +112,12 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
     const bool has_company = api_.backend.open_watches() > 1;
     for (const auto& news : batch) {
       backlog_.push_back({api_.encodings.of(news, has_company), weight_of(*news)});
+      if constexpr (std::is_same_v<Batch, pod::SharedEpochs>) {
+        if (!is_early_ || news->renewed.empty()) continue;
+        const pod::SharedFailover failover = renewals_as_failover(*news);
+        *backlog_weight_ += weight_of(*failover);
+        backlog_.push_back({api_.encodings.of(failover, false), weight_of(*failover)});
+      }
     }
     paused_ |= full;
     send();
@@ -184,6 +204,7 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
   std::optional<Duration> keepalive_;
   std::optional<std::string> loss_;
   Instant last_write_;
+  bool is_early_ = false;
   bool paused_ = false;
   bool guarded_ = false;
   bool cancelled_ = false;

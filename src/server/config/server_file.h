@@ -22,7 +22,7 @@ struct ServerFile {
   Path archive_dir;                // Where closed history goes. Empty: it stays in `memory_dir`.
   uint64_t archive_keep_mib = 64;  // Of the end of each log, which stays all the same.
   Path process_dir;  // It may be emptied at any time. Unless the file says otherwise, "process".
-  // In RAM, so that a power cut empties it. It holds the memory's witness and both daemons' gauges.
+  // In RAM, so that a power cut empties it. It holds the witness, the gauges and the daemon's runs.
   Path ram_dir;
   Path fault_control;  // Empty, except for a local pod.
   // Only for a server that was added or replaced: where it is, and the pod map as it then was.
@@ -35,6 +35,7 @@ struct ServerFile {
   Path newest_map() const { return process_dir / "map"; }
   Path witness() const { return ram_dir / fmt::format("memory-{}.witness", id); }
   Path process_lock() const { return ram_dir / fmt::format("process-{}.life", id); }
+  Path daemon_runs() const { return ram_dir / fmt::format("process-{}.runs", id); }
   Path memory_gauges() const { return ram_dir / fmt::format("memory-{}.gauges", id); }
   Path process_gauges() const { return ram_dir / fmt::format("process-{}.gauges", id); }
 };

@@ -61,12 +61,18 @@ class Watcher {
     pass(settled.group, settled.epoch);
     for (const GroupId group : settled.unchanged) pass(group, settled.epoch);
     list(fmt::format("settled epoch {}", settled.epoch), settled);
+    for (const uint32_t shard : settled.renewed)
+      transcript_.list(fmt::format("{}: epoch {} renews shard(s) {{}}", name_, settled.epoch),
+                       shard);
   }
   void take(const Failover& failover) {
     list(fmt::format("failover into epoch {}", failover.epoch), failover);
   }
   void lose(GroupId group, Epoch epoch) {
     transcript_.say(fmt::format("{} ends: group {} has lost epoch {}", name_, group, epoch));
+  }
+  void end(const Rejection& why) {
+    transcript_.say(fmt::format("{} ends: {}", name_, why.message));
   }
   void summarise() {
     if (!std::exchange(has_moved_, false)) return;
@@ -100,6 +106,7 @@ void watch(ScriptedPod& pod, Command& command) {
   call.fold = true;
   call.early = command.flag("early");
   if (const auto primary = command.option("primary")) call.primary = std::stoi(*primary);
+  if (const auto life = command.option("life")) call.life = std::stoul(*life);
   if (const auto groups = command.option("groups")) {
     for (const uint32_t group : numbers_in(*groups)) call.groups.emplace_back(group);
   }
@@ -114,7 +121,8 @@ void watch(ScriptedPod& pod, Command& command) {
   pod.summaries.emplace_back([watcher] { watcher->summarise(); });
   pod.begin_call(command, [&](Node& node, const Say&) {
     const auto lose = [watcher](GroupId group, Epoch epoch) { watcher->lose(group, epoch); };
-    Node::Accepted accepted = node.watch(call, {take, lose, take});
+    const auto end = [watcher](const Rejection& why) { watcher->end(why); };
+    Node::Accepted accepted = node.watch(call, {take, lose, take, end});
     if (accepted) pod.watches[watcher->name()] = {&node, *accepted};
     return accepted;
   });

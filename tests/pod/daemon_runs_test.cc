@@ -1,0 +1,47 @@
+#include "pod/core/daemon_runs.h"
+
+#include <gtest/gtest.h>
+
+namespace tenure::pod {
+namespace {
+
+using Age = DaemonRuns::Age;
+
+DaemonRun watching(uint64_t life) { return {DaemonRun::Call::kWatch, life}; }
+DaemonRun calling(uint64_t life) { return {DaemonRun::Call::kKeepAlive, life}; }
+
+TEST(DaemonRuns, AnOldRunStaysOldThroughAThousandMoreAndARestartOfTheProcess) {
+  std::vector<DaemonRun> kept;
+  DaemonRuns runs([&](const auto& all) { kept = all; });
+  for (uint64_t life = 1; life <= 1000; ++life) EXPECT_EQ(runs.meet(calling(life)), Age::kNew);
+  EXPECT_EQ(runs.meet(calling(1)), Age::kOld);
+
+  DaemonRuns restarted;
+  restarted.recall(kept);
+  EXPECT_EQ(restarted.meet(calling(999)), Age::kOld);
+  EXPECT_EQ(restarted.meet(calling(1000)), Age::kCurrent);
+}
+
+TEST(DaemonRuns, ARunMayHaveALifeForEachCallOrOneForBoth) {
+  DaemonRuns runs;
+  EXPECT_EQ(runs.meet(watching(1)), Age::kNew);
+  EXPECT_EQ(runs.meet(calling(2)), Age::kNew);
+  EXPECT_EQ(runs.meet(watching(1)), Age::kCurrent);
+  EXPECT_EQ(runs.meet(watching(3)), Age::kNew);
+  EXPECT_EQ(runs.meet(calling(3)), Age::kNew);
+  EXPECT_EQ(runs.meet(calling(2)), Age::kOld);
+  EXPECT_EQ(runs.meet(watching(3)), Age::kCurrent);
+}
+
+TEST(DaemonRuns, WithoutTheListTheEpochsThatRunsHadPutThemInOrder) {
+  DaemonRuns runs;
+  EXPECT_EQ(runs.meet_again(1, Epoch(10)), Age::kNew);
+  EXPECT_EQ(runs.meet_again(2, Epoch(20)), Age::kNew);
+  EXPECT_EQ(runs.meet(watching(2)), Age::kNew);
+  EXPECT_EQ(runs.meet(watching(1)), Age::kOld);
+  EXPECT_EQ(runs.meet(watching(3)), Age::kNew);
+  EXPECT_EQ(runs.meet_again(4, Epoch(30)), Age::kOld);
+}
+
+}  // namespace
+}  // namespace tenure::pod
