@@ -18,6 +18,7 @@ struct Flags {
   std::string groups;
   bool confirmed = false;
   bool without_vouch = false;
+  bool without_unreadable = false;
   std::optional<uint64_t> after_epoch;
 };
 
@@ -53,6 +54,7 @@ v1::RecoverRequest draft_request(const v1::StatusResponse& pod, const Flags& fla
   }
   v1::RecoverRequest request;
   request.set_without_vouch(flags.without_vouch);
+  request.set_without_unreadable(flags.without_unreadable);
   request.set_after_epoch(newest);
   request.set_clocks_are_right(flags.after_epoch.has_value());
   return request;
@@ -63,6 +65,7 @@ grpc::Status ask(client::Client& client, const std::vector<uint32_t>& groups,
                  v1::RecoverRequest request, Recoveries& recoveries) {
   for (const uint32_t group : groups) {
     request.set_group(group);
+    if (request.confirmed()) request.set_preview(recoveries.at(group).preview());
     const auto reply = client.recover(request);
     if (!reply) return reply.error();
     recoveries[group] = *reply;
@@ -98,6 +101,10 @@ void print(const Recoveries& recoveries, uint32_t groups_in_pod, bool json) {
       fmt::print("group {}: can resume on a vouch, with nothing lost\n", group);
     } else {
       fmt::print("group {}: cannot be recovered now\n", group);
+    }
+    if (recovery.possible() && !recovery.unreadable().empty()) {
+      fmt::print("  Memory {} may hold more, in parts that cannot be read now\n",
+                 fmt::join(recovery.unreadable(), ", "));
     }
     if (!recovery.detail().empty()) fmt::print("  {}\n", recovery.detail());
   }
@@ -197,6 +204,8 @@ Command::Run define(CLI::App& command) {
   command.add_flag("--confirm", flags->confirmed, "Give up the epochs in doubt, without asking");
   command.add_flag("--without-vouch", flags->without_vouch,
                    "Even where `tenure vouch` could keep them");
+  command.add_flag("--without-unreadable", flags->without_unreadable,
+                   "Even where a disk that cannot be read now may hold more");
   command.add_option(
       "--after-epoch", flags->after_epoch,
       "The clocks are right but were ahead, and no client has seen a later epoch settled");

@@ -11,9 +11,10 @@ namespace {
 constexpr size_t kCachedPieces = 3;
 constexpr size_t kCachedIndexes = 64;
 constexpr int kMostReads = 8;
+constexpr size_t kMostSearches = 4;
 
 template <typename T, typename Matches>
-const T* touch(std::list<T>& cache, Matches matches) {
+T* touch(std::list<T>& cache, Matches matches) {
   const auto found = std::find_if(cache.begin(), cache.end(), matches);
   if (found == cache.end()) return nullptr;
   cache.splice(cache.begin(), cache, found);
@@ -27,48 +28,98 @@ Archive::Segment Archive::segment_reaching(uint64_t mark) {
   if (log_.index.back().mark < mark) return {State::kFound, log_.tail};
   const Bracket bracket =
       narrow([&](const CheckpointRef& checkpoint_ref) { return checkpoint_ref.mark < mark; });
-  if (bracket.state != State::kFound) return {bracket.state};
+  // If the next checkpoint is lost, the read ends there.
+  if (bracket.state != State::kFound && bracket.state != State::kLost) return {bracket.state};
+  if (bracket.range.empty()) return {State::kLost};
   const Piece* piece = read(bracket.range, bracket.range.size());
   return piece ? Segment{piece->state, piece->entries} : Segment{};
 }
 
-std::optional<Position> Archive::checkpoint_after(Position position) {
-  const Bracket bracket = narrow(
+Archive::Bracket Archive::checkpoints_around(Position position) {
+  return narrow(
       [&](const CheckpointRef& checkpoint_ref) { return checkpoint_ref.position <= position; });
-  if (bracket.state == State::kPending) return std::nullopt;
-  return bracket.range.to;
 }
 
 template <typename IsBefore>
 Archive::Bracket Archive::narrow(IsBefore is_before) {
-  Range range{Position(0), log_.tail_start};
-  State state = State::kLost;
-  for (const Index* index = &log_.index; index; index = index_at(range.to, state)) {
+  CachedIndex* cached = nullptr;
+  for (const Index* index = &log_.index;; index = &cached->index) {
     const auto upper = std::partition_point(index->begin(), index->end(), is_before);
-    if (upper == index->end()) break;
-    if (upper == index->begin()) return {State::kLost, {Position(0), upper->position}};
-    const bool finer = index == &log_.index || upper->position < range.to;
-    range = {upper[-1].position, upper->position};
-    if (upper[-1].number + 1 == upper->number) return {State::kFound, range};
-    if (!finer) break;
+    if (upper == index->end()) return {State::kLost, {log_.tail_start, log_.tail_start}};
+    const bool is_first = upper == index->begin();
+    const Range range{is_first ? upper->position : upper[-1].position, upper->position};
+    if (!is_first && upper[-1].number + 1 == upper->number) return {State::kFound, range};
+    if (cached && upper + 1 == index->end() && cached->state == State::kUnavailable) {
+      // It is told of once: the next to ask may fare better.
+      cached->good_until = kLongAgo;
+      return {State::kUnavailable, range, cached->is_out_of_reach};
+    }
+    if (is_first || (cached && upper + 1 == index->end())) return {State::kLost, range};
+    cached = index_at(CheckpointRef(*upper));
+    if (!cached) return {State::kPending};
   }
-  return {state, range};
 }
 
-const Index* Archive::index_at(Position checkpoint, State& state) {
-  const auto is_it = [&](const Index& index) { return index.back().position == checkpoint; };
-  if (const Index* cached = touch(indexes_, is_it)) return cached;
+// Null while it is being read.
+Archive::CachedIndex* Archive::index_at(const CheckpointRef& checkpoint) {
+  indexes_.remove_if([&](const CachedIndex& cached) {
+    return cached.state != State::kFound &&
+           (environment_.now() > cached.good_until || cached.reach != reach_of(environment_));
+  });
+  const auto is_it = [&](const CachedIndex& cached) {
+    return cached.index.back().position == checkpoint.position;
+  };
+  if (CachedIndex* cached = touch(indexes_, is_it)) return cached;
+  if (std::ranges::count(searching_before_, checkpoint.position)) return nullptr;
 
-  const Piece* piece = read({checkpoint, log_.tail_start}, 1);
-  if (!piece || piece->entries.empty()) {
-    state = piece ? piece->state : State::kPending;
-    return nullptr;
-  }
+  const Piece* piece = read({checkpoint.position, log_.tail_start}, 1);
+  if (!piece) return nullptr;
   ByteView entries = piece->entries;
-  auto parsed = parse_checkpoint(pop_entry(entries));
-  if (!parsed || !is_it(parsed->index)) return nullptr;
+  auto parsed = entries.empty() ? std::nullopt : parse_checkpoint(pop_entry(entries));
+  if (parsed && parsed->index.back().position == checkpoint.position) {
+    return &cache({std::move(parsed->index)});
+  }
+  if (searching_before_.size() < kMostSearches) search_before(checkpoint);
+  return touch(indexes_, is_it);
+}
+
+Archive::CachedIndex& Archive::cache(CachedIndex index) {
   if (indexes_.size() == kCachedIndexes) indexes_.pop_back();
-  return &indexes_.emplace_front(std::move(parsed->index));
+  return indexes_.emplace_front(std::move(index));
+}
+
+void Archive::search_before(const CheckpointRef& checkpoint) {
+  std::vector<Extent> extents;
+  for (const ServerId memory : log_.sources(environment_.settings(), checkpoint.position)) {
+    extents.push_back({memory, checkpoint.position});
+  }
+  searching_before_.push_back(checkpoint.position);
+  search_back(environment_, {log_.id, std::move(extents)}, lifetime_.watch(),
+              [this, checkpoint](const Searched& searched) {
+                std::erase(searching_before_, checkpoint.position);
+                cache(stand_in_for(checkpoint, searched));
+              });
+}
+
+Archive::CachedIndex Archive::stand_in_for(const CheckpointRef& checkpoint,
+                                           const Searched& searched) const {
+  ByteView entry = searched.checkpoint;
+  const auto parsed = entry.empty() ? std::nullopt : parse_checkpoint(pop_entry(entry));
+  Index index = parsed ? parsed->index : Index();
+  const bool is_neighbour = parsed && index.back().number + 1 == checkpoint.number;
+  index.push_back(checkpoint);
+  if (is_neighbour) return {std::move(index)};
+
+  Fetched shortfall;
+  for (const Extent& unread : searched.unread) shortfall.silent.push_back(unread.memory);
+  const bool is_lost = log_.is_lost(shortfall);
+  const Settings& settings = environment_.settings();
+  return {.index = std::move(index),
+          .state = is_lost ? State::kLost : State::kUnavailable,
+          .is_out_of_reach = shortfall.is_out_of_reach(environment_),
+          .reach = reach_of(environment_),
+          .good_until = environment_.now() + settings.takeover_limit +
+                        (is_lost ? settings.replace_after : 0s)};
 }
 
 const Archive::Piece* Archive::collect(Position from, uint64_t enough_bytes) {

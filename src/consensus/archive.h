@@ -3,6 +3,7 @@
 #include <list>
 
 #include "consensus/log.h"
+#include "consensus/search.h"
 
 namespace tenure::consensus {
 
@@ -22,14 +23,27 @@ class Archive {
 
   // The segment in which the state machine reaches this mark.
   Segment segment_reaching(uint64_t mark);
-  // The first checkpoint after this position that can be found. The position is before the tail.
-  std::optional<Position> checkpoint_after(Position position);
 
- private:
-  // Two checkpoints with what is sought between them; neighbours, if the state is kFound.
+  // Two checkpoints with what is sought between them. They are neighbours if the state is kFound.
+  // Otherwise those in between are lost, or could not be read just now.
   struct Bracket {
     State state;
     Range range;
+    // If it is kUnavailable: no nearer ones will be found until some memory comes back.
+    bool is_out_of_reach = false;
+  };
+  // Around this position, which is before the tail.
+  Bracket checkpoints_around(Position position);
+
+ private:
+  // The index of the checkpoint with which it ends. If that cannot be read, it is the index of the
+  // last one before it that can, and `state` says what became of any in between.
+  struct CachedIndex {
+    Index index;
+    State state = State::kFound;
+    bool is_out_of_reach = false;
+    std::vector<Incarnation> reach;  // What was lost is looked for again when this changes,
+    Instant good_until = kNever;     // and once in a while besides.
   };
   struct Piece {
     Range range;
@@ -39,14 +53,18 @@ class Archive {
 
   template <typename IsBefore>
   Bracket narrow(IsBefore is_before);
-  const Index* index_at(Position checkpoint, State& state);
+  CachedIndex* index_at(const CheckpointRef& checkpoint);
+  CachedIndex& cache(CachedIndex index);
+  void search_before(const CheckpointRef& checkpoint);
+  CachedIndex stand_in_for(const CheckpointRef& checkpoint, const Searched& searched) const;
   const Piece* collect(Position from, uint64_t enough_bytes);
   const Piece* read(Range range, uint64_t enough_bytes);
 
   Environment& environment_;
   const Log& log_;
   std::list<Piece> pieces_;  // Both with the most recently used first.
-  std::list<Index> indexes_;
+  std::list<CachedIndex> indexes_;
+  std::vector<Position> searching_before_;
   int reads_ = 0;  // In flight.
   Instant overdue_at_ = kLongAgo;
   // A read that failed is told of once, and soon: the next to ask may fare better.

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "memory/verbs.h"
+
 namespace tenure::consensus {
 namespace {
 
@@ -43,6 +45,17 @@ std::optional<Checkpoint> parse_checkpoint(const Entry& entry) {
     return std::nullopt;
   }
   return Checkpoint{std::move(index), in.rest()};
+}
+
+bool looks_like_checkpoint(Position position, ByteView bytes) {
+  if (bytes.size() <= kEntryHeaderBytes) return false;
+  const auto kind = static_cast<EntryKind>(bytes[kEntryHeaderBytes - 1]);
+  if (kind != EntryKind::kCheckpoint || claimed_entry_size(bytes) > memory::kMaxOpBytes) {
+    return false;
+  }
+  const auto checkpoint =
+      parse_checkpoint({kind, bytes.substr(kEntryHeaderBytes, kMostBytesToKnowCheckpoint)});
+  return checkpoint && checkpoint->index.back().position == position;
 }
 
 Record first_record(const LogId& log, const Members& members) {

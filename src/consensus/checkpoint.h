@@ -31,6 +31,11 @@ struct Checkpoint {
 Bytes make_checkpoint(const Checkpoint& checkpoint);
 std::optional<Checkpoint> parse_checkpoint(const Entry& entry);
 
+// Whether a checkpoint may start with these bytes: its index ends with its own position. Only its
+// checksum can say that one does.
+inline constexpr size_t kMostBytesToKnowCheckpoint = 8 << 10;
+bool looks_like_checkpoint(Position position, ByteView bytes);
+
 // The record that a memory is formatted with: a checkpoint of the empty state.
 Record first_record(const LogId& log, const Members& members);
 

@@ -104,7 +104,7 @@ bool Leader::keep_house(bool bad_moment) {
     move_ = plan_move(environment_, tracker_, members_);
     track_members();
     if (Members next = admit(tracker_, members_, move_); next != members_) {
-      const Bytes payload = encode(next);
+      const Bytes payload = make_members(next, log_.id.forks);
       propose(EntryKind::kMembers, payload, std::move(next));
       return true;
     }
@@ -112,7 +112,7 @@ bool Leader::keep_house(bool bad_moment) {
   // While a change of members is the newest record, a takeover needs both sets, and while a fork
   // is, it needs every member. End that soon.
   if (log_.newest.before != log_.newest.after || log_.newest.starts_branch()) {
-    propose(EntryKind::kMembers, encode(members_), members_);
+    propose(EntryKind::kMembers, make_members(members_, log_.id.forks), members_);
     return true;
   }
   const uint64_t checkpoint_size = claimed_entry_size(log_.tail);
@@ -204,20 +204,6 @@ void Leader::decide() {
   }
 }
 
-bool Leader::replay(ByteView entries) {
-  while (!entries.empty()) {
-    const Entry entry = pop_entry(entries);
-    if (entry.kind == EntryKind::kCheckpoint) {
-      auto checkpoint = parse_checkpoint(entry);
-      if (!checkpoint || !machine_.restore(checkpoint->state)) return false;
-      log_.index = std::move(checkpoint->index);
-    } else if (entry.kind == EntryKind::kChange && !machine_.apply(entry.payload)) {
-      return false;
-    }
-  }
-  return true;
-}
-
 void Leader::track_members() {
   std::vector<ServerId> memories = memories_of(log_.newest);
   if (move_) memories.push_back(move_->to);
@@ -251,7 +237,7 @@ void Leader::end(std::string reason, Ballot outbid_by) {
 }
 
 void Leader::end_at_unreadable_log() {
-  end("the log makes no sense to this version. Run the version that wrote it");
+  end(std::string(kMakesNoSense));
   ending_->log = Ending::Log::kUnreadable;
 }
 

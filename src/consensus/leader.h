@@ -83,8 +83,7 @@ class Leader {
   bool has_missed_a_memory() const;
   void adopt(const Verdict& verdict);
   void load(Fetched fetched);
-  void salvage();
-  void fork();
+  void fork(Remains remains);
 
   // In holdup.cc.
   const Record* record_at_stake() const;
@@ -107,7 +106,7 @@ class Leader {
   void ask_to_confirm();
   void count_votes();
   void decide();
-  bool replay(ByteView entries);
+  bool replay(ByteView entries) { return consensus::replay(entries, machine_, log_.index); }
   void track_members();
   bool has_majority_in_reach() const;
   void end(std::string reason, Ballot outbid_by = {});

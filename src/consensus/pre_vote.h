@@ -1,7 +1,6 @@
 #pragma once
 
-#include "consensus/fetch.h"
-#include "consensus/quorum.h"
+#include "consensus/salvage.h"
 
 namespace tenure::consensus {
 
@@ -18,6 +17,7 @@ struct TakeoverPlan {
   std::optional<Record> newest;
   std::vector<Member> heard;
   Trust trust;
+  Consent consent;  // To a recovery.
 };
 
 // A restart of the log gives decisions up, so it is refused where a vouch could keep them, unless

@@ -106,6 +106,28 @@ Entry pop_entry(ByteView& entries) {
   return entry;
 }
 
+Bytes make_members(const Members& members, const std::vector<Fork>& forks) {
+  return forks.empty() ? encode(members) : encode(members) + encode(forks);
+}
+
+std::vector<Fork> forks_named_at(PodId pod, GroupId group, Position position, ByteView bytes) {
+  if (bytes.size() < kEntryHeaderBytes ||
+      static_cast<EntryKind>(bytes[kFrameHeaderBytes]) != EntryKind::kMembers) {
+    return {};
+  }
+  const uint64_t size = claimed_entry_size(bytes);
+  if (size < kEntryHeaderBytes || size > bytes.size()) return {};
+  Reader in(bytes.substr(kEntryHeaderBytes, size - kEntryHeaderBytes));
+  Members members;
+  LogId log{pod, group};
+  get(in, members);
+  get(in, log.forks);
+  if (!in.ok() || !in.rest().empty() || sound_frame_size(bytes, seed_at(log, position)) == 0) {
+    return {};
+  }
+  return std::move(log.forks);
+}
+
 bool outranks(const Accepted& a, const Accepted& b) {
   // Positions on two branches say nothing of each other. Nor need the younger branch win: its
   // recovery may have been interrupted, and the old log may have gone on since.

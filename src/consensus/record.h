@@ -79,6 +79,12 @@ uint64_t sound_prefix(const LogId& log, Position position, ByteView bytes);
 // Takes the first entry off bytes that are known to be sound.
 Entry pop_entry(ByteView& entries);
 
+// The payload of a change of members. It names the forks, so that a log can be read though every
+// buffer is lost.
+Bytes make_members(const Members& members, const std::vector<Fork>& forks);
+// The forks, if these bytes start with such an entry that is sound on the branch that it names.
+std::vector<Fork> forks_named_at(PodId pod, GroupId group, Position position, ByteView bytes);
+
 // What a ballot proposes for one position.
 struct Record {
   Position position;

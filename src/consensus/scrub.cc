@@ -167,11 +167,17 @@ void Scrub::forget_loss_in(Range sound) {
   if (lost_ >= sound.from && lost_ < sound.to) lost_.reset();
 }
 
-std::optional<Position> Scrub::end_of_segment(Position position, const Log& log,
-                                              Archive& archive) const {
+std::optional<Position> Scrub::end_of_segment(Position position, const Log& log, Archive& archive) {
   if (position >= log.tail_start) return replica_.accepted();
-  const auto end = archive.checkpoint_after(position);
-  return end ? std::min(end, replica_.accepted()) : end;
+  if (environment_.now() < fill_after_) return std::nullopt;
+  const Archive::Bracket bracket = archive.checkpoints_around(position);
+  if (bracket.state == Archive::State::kPending) return std::nullopt;
+  // What lies beyond checkpoints that only failed to be read may well be sound.
+  if (bracket.state == Archive::State::kUnavailable && !bracket.is_out_of_reach) {
+    fill_after_ = environment_.now() + environment_.settings().retry_after;
+    return std::nullopt;
+  }
+  return std::min(std::optional(bracket.range.to), replica_.accepted());
 }
 
 }  // namespace tenure::consensus

@@ -32,7 +32,7 @@ class Scrub {
   void fill(const Log& log);
   void write(Position position, Bytes entries);
   void forget_loss_in(Range sound);
-  std::optional<Position> end_of_segment(Position position, const Log& log, Archive& archive) const;
+  std::optional<Position> end_of_segment(Position position, const Log& log, Archive& archive);
 
   Environment& environment_;
   Replica& replica_;

@@ -10,7 +10,6 @@
 namespace tenure::consensus {
 namespace {
 
-constexpr uint64_t kSalvageBytes = 1 << 20;
 constexpr int kRetriesBeforeFork = 4;
 
 }  // namespace
@@ -88,12 +87,11 @@ void Leader::load(Fetched fetched) {
   const bool complete = complete_tail(log_.tail, log_.newest, tracker_.findings());
   const bool lost = !complete && log_.is_lost(fetched);
   if (plan_.recovery && had_quorum_ && !lost) return end("it needs no recovery after all");
-  if (plan_.recovery && log_.tail.empty() && log_.newest.checkpoint != log_.newest.position) {
-    log_.tail_start = Position(0);
-    return salvage();
+  if (plan_.recovery) {
+    return salvage(environment_, tracker_.findings(), lifetime_.watch(),
+                   [this](Remains remains) { fork(std::move(remains)); });
   }
   if (!replay(log_.tail)) return end_at_unreadable_log();
-  if (plan_.recovery) return fork();
   if (!complete) {
     end("the log since the last checkpoint could not be read");
     ending_->log = Ending::Log::kNotLoaded;
@@ -109,38 +107,19 @@ void Leader::load(Fetched fetched) {
   if (planted(Bug::kReportFromNeighbour)) decide();
 }
 
-// The last checkpoint is lost, and with it the index of the others. Rather than give up all
-// history, read the log from its start, as far as it goes.
-void Leader::salvage() {
-  const Range rest{log_.tail_end(), log_.newest.position};
-  FetchRequest request{rest, log_.sources(environment_.settings(), rest.from), kSalvageBytes};
-  fetch(environment_, log_.id, std::move(request), lifetime_.watch(), [this](Fetched fetched) {
-    if (ending_) return;
-    if (fetched.entries.empty()) {
-      return replay(log_.tail) ? fork() : end_at_unreadable_log();
-    }
-    started_ = environment_.now();
-    for (ByteView entries = fetched.entries; !entries.empty();) {
-      const ByteView entry = entries.substr(0, claimed_entry_size(entries));
-      log_.append(entry);
-      entries.remove_prefix(entry.size());
-    }
-    salvage();
-  });
-}
-
-// Unless the disks show that the newest record won, it may have lost, and the new branch starts in
-// its place. A checkpoint, though, holds only decided state either way.
-void Leader::fork() {
+void Leader::fork(Remains remains) {
+  if (ending_) return;
   // Only an operator may give decisions up.
   TENURE_CHECK(plan_.recovery && phase_ == Phase::kLoading);
-  const Record& newest = log_.newest;
-  const bool is_checkpoint = newest.position == newest.checkpoint;
-  const bool is_kept =
-      !is_checkpoint && log_.tail_end() == newest.position &&
-      (is_shown_decided(newest, tracker_.findings()) || planted(Bug::kForkKeepsLoser));
-  if ((is_checkpoint || is_kept) && !replay(newest.entry)) return end_at_unreadable_log();
-  if (is_kept) log_.append(newest.entry);
+  if (std::string bar = remains.bar(plan_.consent); !bar.empty()) return end(std::move(bar));
+  if (const auto& forks = remains.log.id.forks; !forks.empty() && forks.back().ballot >= ballot()) {
+    return end("a fork has a ballot as high", forks.back().ballot);
+  }
+  if (!replay(remains.entries())) return end_at_unreadable_log();
+  started_ = environment_.now();
+  log_.id = std::move(remains.log.id);
+  log_.tail_start = remains.log.tail_start;
+  log_.tail = std::move(remains.log.tail);
   const Position position = log_.tail_end();
   std::erase_if(log_.id.forks, [&](const Fork& fork) { return fork.position >= position; });
   log_.id.forks.push_back({position, ballot()});

@@ -243,6 +243,7 @@ void Host::read_info(Job& job, const Read& read) const {
   for_sender.oldest_unanswered = oldest_unanswered(job.from.server);
   for_sender.exited_process = exited_process_();
   for_sender.unsynced = unsynced_buffers();
+  for_sender.log_bytes = store_.size(read.from.space, Region::kLog);
   Bytes whole = encode(for_sender);
   if (whole.size() > kInfoBytes) {
     for_sender.unsynced.reset();

@@ -40,7 +40,7 @@ enum class Region : uint8_t {
   // start of the region.
   kBoard,  // Slots of kBoardSlotBytes.
   kMail,   // Slots of kMailSlotBytes.
-  kInfo,   // Read-only: kInfoBytes, for parse_info().
+  kInfo,   // Read-only: kInfoBytes, for parse_info(). Only its log_bytes depend on the space.
 };
 inline constexpr uint32_t kBoardSlotBytes = 256;
 inline constexpr uint32_t kMailSlotBytes = 8 << 20;
@@ -222,8 +222,10 @@ struct HostInfo {
   // Those that can be read, but must be synced before their last write is acknowledged. Absent if
   // the host cannot say.
   std::optional<std::vector<Buffer>> unsynced;
+  // Where the log ends, in the space that a read of the info names. Hosts of 0.2.0 do not say.
+  std::optional<uint64_t> log_bytes;
   TENURE_FIELDS(incarnation, forebears, origin, disk_failing, remote_accessors, time, disk,
-                oldest_unanswered, exited_process, program_version, unsynced)
+                oldest_unanswered, exited_process, program_version, unsynced, log_bytes)
 };
 
 // Zeros may follow the encoding.

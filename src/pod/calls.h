@@ -319,8 +319,12 @@ struct RecoverCall {
   bool confirmed = false;      // False: only report what recovery would do.
   bool without_vouch = false;  // The operator cannot say that the heirs' disks are no old copies.
   Epoch after_epoch;           // One that the caller has seen settled, in any group.
-  bool clocks_are_right = false;  // So epochs that settled before their ticks are no bar.
-  TENURE_FIELDS(group, confirmed, without_vouch, after_epoch, clocks_are_right)
+  bool clocks_are_right = false;     // So epochs that settled before their ticks are no bar.
+  Bytes preview;                     // The one that is confirmed, from a Recovery.
+  bool without_unreadable = false;   // What memories that answer cannot read now is given up.
+  std::optional<WallTime> given_at;  // Set by the process that takes the call.
+  TENURE_FIELDS(group, confirmed, without_vouch, after_epoch, clocks_are_right, preview,
+                without_unreadable, given_at)
 };
 
 // An operator's word that these memories hold all that they ever acknowledged.
@@ -336,7 +340,10 @@ struct Recovery {
   Epoch lost_through;
   std::string detail;                    // What each memory holds, or why recovery is not possible.
   std::vector<ServerId> awaiting_vouch;  // As in GroupStatus.
-  TENURE_FIELDS(possible, done, known_through, lost_through, detail, awaiting_vouch)
+  Bytes preview;                         // Names this loss, for a confirmation.
+  std::vector<ServerId> unreadable;      // Memories that answer, failed a read, and may hold more.
+  TENURE_FIELDS(possible, done, known_through, lost_through, detail, awaiting_vouch, preview,
+                unreadable)
 };
 
 struct LogCall {

@@ -190,6 +190,7 @@ class Client:
         """Says what the recovery of a group would give up. If `confirmed`, also does it.
 
         `more` are other fields of RecoverRequest, such as `without_vouch` and `after_epoch`.
+        Give a confirmation the `preview` of the answer that was shown, which binds it to that loss.
         """
         request = pb.RecoverRequest(group=group, confirmed=confirmed, **more)
         return self._call("Recover", request, pb.RecoverResponse)

@@ -61,6 +61,7 @@ class Memory {
   void stall_next_write() { pieces_until_stall_ = harness_.rng.between(1, 6); }
   // Flips a bit behind the host's back: that one, or any in a log.
   void rot(memory::Address at);
+  void set_unreadable(bool unreadable) { disk_.store.set_unreadable(unreadable); }
   void rot() { damage(memory::Region::kLog); }
   // Takes the copy that Back::kOld puts back.
   void copy_disk() { old_disk_ = disk_; }

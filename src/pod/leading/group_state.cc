@@ -67,6 +67,7 @@ void GroupState::set_campaigning(bool wanted) {
   }
   if (wanted == std::holds_alternative<Candidate>(role_)) return;
   campaign_.withdraw();
+  previews_.forget();
   wanted ? role_ = new_candidate() : role_ = Follower();
   wake();
 }
@@ -129,6 +130,10 @@ Instant GroupState::advance() {
   if (now() < due_) return due_;
   due_ = kNever;
   if (auto* candidate = std::get_if<Candidate>(&role_)) campaign(*candidate);
+  if (is_refusing()) {
+    if (auto confirmed = previews_.advance(*campaign_.refusal()))
+      begin_recovery(*std::move(confirmed));
+  }
   if (term()) serve();
   return due_;
 }
@@ -147,6 +152,7 @@ void GroupState::serve() {
   leader.advance();
   campaign_.follow(leader);
   if (leader.leading()) {
+    previews_.forget();
     due_ = term()->request_queue.advance();
     term()->log_exporter.advance();
     if (auto recoverer = std::exchange(term()->recoverer, std::nullopt))
@@ -223,15 +229,22 @@ void GroupState::recover(Incoming incoming) {
     return services_.batcher.respond(
         incoming, recall_recovery(context_, term()->ledger.table(), call.confirmed));
   }
-  if (!term()) {
-    if (!campaign_.refusal()) return;
-    const Recovery recovery = weigh_recovery(context_, services_, *campaign_.refusal(), call);
-    if (!call.confirmed || !recovery.possible) return services_.batcher.respond(incoming, recovery);
-    begin_term(campaign_.begin_recovery(ballot_above_all(context_), vouch_in(call)));
-    term()->recover_after = call.after_epoch;
+  if (term()) {
+    term()->recoverer = std::move(incoming);
+  } else if (campaign_.refusal()) {
+    previews_.take(std::move(incoming), *campaign_.refusal());
     wake();
   }
-  term()->recoverer = std::move(incoming);
+}
+
+void GroupState::begin_recovery(Previews::Confirmation confirmation) {
+  const RecoverCall& call = std::get<RecoverRequest>(confirmation.incoming.query.request).call;
+  consensus::TakeoverPlan plan =
+      campaign_.begin_recovery(ballot_above_all(context_), vouch_in(call));
+  plan.consent = std::move(confirmation.consent);
+  begin_term(std::move(plan));
+  term()->recover_after = call.after_epoch;
+  term()->recoverer = std::move(confirmation.incoming);
 }
 
 void GroupState::note(Event event, std::string_view detail) {

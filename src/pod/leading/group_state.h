@@ -5,6 +5,7 @@
 #include "consensus/campaign.h"
 #include "ownership/ledger.h"
 #include "pod/leading/log_exporter.h"
+#include "pod/leading/previews.h"
 #include "pod/leading/request_queue.h"
 #include "pod/leading/services.h"
 
@@ -78,6 +79,7 @@ class GroupState : public consensus::Environment {
   GroupStatus status_as_leader() const;
   GroupStatus status_by_pre_vote() const;
   void recover(Incoming incoming);
+  void begin_recovery(Previews::Confirmation confirmation);
   bool is_far(ServerId memory) const {
     return goal_ && std::ranges::count(context_.layout.servers_in(*goal_), memory);
   }
@@ -107,6 +109,7 @@ class GroupState : public consensus::Environment {
   uint64_t effort_ = 0;
   Random random_ = context_.random_for(settings_.group.value);
   consensus::Campaign campaign_{*this, random_};
+  Previews previews_{context_, services_, *this};
   Instant trust_alarm_until_ = kLongAgo;
   std::variant<Follower, Candidate, Leading> role_;
 };

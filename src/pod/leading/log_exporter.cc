@@ -78,9 +78,10 @@ std::optional<Reply> LogExporter::copy_from_memories(Job& job, LogPiece piece) {
     return piece;
   }
   if (!log.is_lost(*job.fetched)) return Unavailable{};
-  const auto resumes_at = leader_.archive().checkpoint_after(from);
-  if (!resumes_at) return std::nullopt;
-  piece.next = *resumes_at;
+  const consensus::Archive::Bracket bracket = leader_.archive().checkpoints_around(from);
+  if (bracket.state == consensus::Archive::State::kPending) return std::nullopt;
+  if (bracket.state == consensus::Archive::State::kUnavailable) return Unavailable{};
+  piece.next = bracket.range.to;
   return piece;
 }
 

@@ -208,6 +208,8 @@ v1::RecoverResponse to_message(const pod::Recovery& recovery) {
   out.set_lost_through(recovery.lost_through.value);
   out.set_detail(recovery.detail);
   fill(out.mutable_awaiting_vouch(), recovery.awaiting_vouch);
+  out.set_preview(recovery.preview);
+  fill(out.mutable_unreadable(), recovery.unreadable);
   return out;
 }
 

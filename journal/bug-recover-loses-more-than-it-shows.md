@@ -1,0 +1,13 @@
+# A recovery lost more than it showed
+
+**Showed.** With two rotten bytes on the survivor, the preview said "known through 34" and the recovery kept 2. Nine sound segments were written over.
+
+**Cause.** The preview reported the newest record's mark and read no log. The recovery read from the start of the log, and stopped at the first hole.
+
+**Fix.** Both call `consensus::salvage`, which searches the logs backwards for the last sound checkpoint and reads on from there. The confirmation
+names the preview, and is refused if less would be kept.
+
+**Test.** `Holes.ARecoveryReadsPastThem`, `Holes.ARecoveryKeepsNoLessThanItsPreview`, `Preview.ShowsWhatTheRecoveryThenKeeps`,
+`Preview.IsNoConsentToAGreaterLoss`.
+
+**Cost.** A preview reads the last segment, and a confirmation reads it twice. `Recover` has new fields.

@@ -1,0 +1,207 @@
+#include "consensus/salvage.h"
+
+#include <fmt/format.h>
+
+#include <memory>
+
+#include "base/planted.h"
+#include "consensus/search.h"
+
+namespace tenure::consensus {
+namespace {
+
+class Salvage : public std::enable_shared_from_this<Salvage> {
+ public:
+  Salvage(Environment& environment, Findings findings, Lifetime::Watch caller,
+          std::function<void(Remains)> done)
+      : environment_(environment), caller_(std::move(caller)), done_(std::move(done)) {
+    for (const Finding* finding : findings) findings_.push_back(*finding);
+  }
+
+  // A memory that gives no grant, as on a full disk, can still be read.
+  void start() {
+    for (const Site& site : environment_.settings().cell) {
+      const ServerId memory = site.memory;
+      const Contact contact = environment_.contact(memory);
+      if (contact == Contact::kSilent || std::ranges::count(findings_, memory, &Finding::memory)) {
+        continue;
+      }
+      contact == Contact::kStuck ? stuck_.push_back(memory) : look_at(memory);
+    }
+    if (awaited_ == 0) search();
+  }
+
+ private:
+  void look_at(ServerId memory) {
+    ++awaited_;
+    const auto read = [this, memory](memory::Address from, uint32_t length, OnAnswer done) {
+      environment_.post(memory, memory::Read{from, length}, caller_, std::move(done));
+    };
+    inspect(environment_.settings(), memory, read,
+            [this, memory, self = shared_from_this()](std::optional<Finding> finding) {
+              if (finding) {
+                findings_.push_back(*std::move(finding));
+              } else {
+                unread_.push_back({memory, kEndOfAnyLog});
+              }
+              if (--awaited_ == 0) search();
+            });
+  }
+
+  void search() {
+    const Settings& settings = environment_.settings();
+    for (const Finding& finding : findings_) pointers_.push_back(&finding);
+    const Accepted* accepted = newest_in(pointers_);
+    const Record newest = accepted ? accepted->record : Record();
+    // A spare that hangs is as good as silent, or it would bar every recovery.
+    for (const ServerId member : memories_of(newest)) {
+      if (std::ranges::count(stuck_, member)) unread_.push_back({member, kEndOfAnyLog});
+    }
+    SearchRequest request{.log = {settings.pod, settings.group, newest.forks},
+                          .follows_forks_above = accepted ? accepted->ballot : Ballot()};
+    for (const Finding& finding : findings_) {
+      const Position end(finding.info.log_bytes.value_or(newest.position.value));
+      request.extents.push_back({finding.memory, end});
+    }
+    search_back(environment_, std::move(request), caller_,
+                [this, self = shared_from_this()](Searched searched) {
+                  std::ranges::copy(searched.unread, std::back_inserter(unread_));
+                  log().id = std::move(searched.log);
+                  log().tail_start = searched.position;
+                  log().tail = std::move(searched.checkpoint);
+                  log().tail.empty() ? take_from_buffers() : read_on();
+                });
+  }
+
+  void read_on() {
+    FetchRequest request{{log().tail_end(), log().tail_end()}};
+    for (const Finding& finding : findings_) {
+      if (finding.newest) request.candidates.push_back(finding.newest->record);
+      if (end_of(finding) <= request.range.from) continue;
+      request.range.to = std::max(request.range.to, end_of(finding));
+      request.sources.push_back(finding.memory);
+    }
+    if (request.sources.empty()) return take_from_buffers();
+    fetch(environment_, log().id, std::move(request), caller_,
+          [this, self = shared_from_this()](Fetched fetched) {
+            for (ByteView entries = fetched.entries; !entries.empty();) {
+              const ByteView entry = entries.substr(0, claimed_entry_size(entries));
+              log().append(entry);
+              entries.remove_prefix(entry.size());
+            }
+            for (const Finding& finding : findings_) {
+              if (fetched.heard_all({finding.memory})) continue;
+              unread_.push_back({finding.memory, std::min(end_of(finding), log().tail_end() + 1)});
+            }
+            take_from_buffers();
+          });
+  }
+
+  // Where no log goes on, a buffer may. Unless the disks show that its record won, it may have
+  // lost, and the new branch starts in its place.
+  void take_from_buffers() {
+    const Record* checkpoint = nullptr;
+    for (const Finding& finding : findings_) {
+      if (!finding.newest) continue;
+      const Record& record = finding.newest->record;
+      if (record.position < log().tail_end() ||
+          sound_prefix(log().id, record.position, record.entry) == 0) {
+        continue;
+      }
+      if (record.position == record.checkpoint) {
+        if (!checkpoint || checkpoint->position < record.position) checkpoint = &record;
+      } else if (record.position == log().tail_end() && !log().tail.empty() && has_won(record)) {
+        log().append(record.entry);
+        return read_on();
+      }
+    }
+    if (!checkpoint) return conclude();
+    log().tail_start = checkpoint->position;
+    if (is_named(*checkpoint)) {
+      log().tail = checkpoint->entry;
+      return read_on();
+    }
+    log().tail.clear();
+    remains_.checkpoint = checkpoint->entry;
+    conclude();
+  }
+
+  bool is_named(const Record& record) const {
+    return std::ranges::any_of(findings_, [&](const Finding& finding) {
+      return finding.newest && finding.newest->record.names(record);
+    });
+  }
+
+  bool has_won(const Record& record) const {
+    return is_named(record) || is_shown_decided(record, pointers_) || planted(Bug::kForkKeepsLoser);
+  }
+
+  void conclude() {
+    for (const Site& site : environment_.settings().cell) {
+      const auto may_hold_more = [&](const Extent& unread) {
+        return unread.memory == site.memory && unread.end > log().tail_end();
+      };
+      if (std::ranges::any_of(unread_, may_hold_more)) remains_.unreadable.push_back(site.memory);
+    }
+    remains_.preview = preview_of(log().id.group, pointers_);
+    remains_.preview.kept = log().tail_end();
+    done_(std::move(remains_));
+  }
+
+  static constexpr Position kEndOfAnyLog{memory::kMaxLogBytes};
+  static Position end_of(const Finding& finding) {
+    return Position(finding.info.log_bytes.value_or(kEndOfAnyLog.value));
+  }
+  Log& log() { return remains_.log; }
+
+  Environment& environment_;
+  Lifetime::Watch caller_;
+  std::function<void(Remains)> done_;
+  std::vector<Finding> findings_;
+  std::vector<const Finding*> pointers_;  // To those, once all are in.
+  int awaited_ = 0;
+  std::vector<ServerId> stuck_;
+  std::vector<Extent> unread_;
+  Remains remains_;
+};
+
+}  // namespace
+
+// A later loss has a later record, or else has emptied the memories that would hold one.
+bool Preview::covers(const Preview& other) const {
+  const auto has_changed = [&](const Member& now) {
+    const auto then = std::ranges::find(heard, now.memory, &Member::memory);
+    return then != heard.end() && *then != now;
+  };
+  return group == other.group && newest == other.newest && kept <= other.kept &&
+         std::ranges::none_of(other.heard, has_changed);
+}
+
+Preview preview_of(GroupId group, Findings findings) {
+  const Accepted* newest = newest_in(findings);
+  Preview preview{group, newest ? checksum_in(newest->record.entry) : 0};
+  for (const Finding* finding : findings) {
+    preview.heard.push_back({finding->memory, finding->info.incarnation});
+  }
+  return preview;
+}
+
+std::string Remains::bar(const Consent& consent) const {
+  if (!unreadable.empty() && !consent.without_unreadable) {
+    return fmt::format(
+        "the log of memory {} cannot be read now, and may hold more. Try again once its disk and "
+        "its archive work, or have been replaced",
+        fmt::join(unreadable, ", "));
+  }
+  if (consent.shown && !consent.shown->covers(preview)) {
+    return "the loss is no longer the one that was shown. Look at it again, and confirm that";
+  }
+  return {};
+}
+
+void salvage(Environment& environment, Findings findings, Lifetime::Watch caller,
+             std::function<void(Remains)> done) {
+  std::make_shared<Salvage>(environment, findings, std::move(caller), std::move(done))->start();
+}
+
+}  // namespace tenure::consensus

@@ -1,0 +1,50 @@
+// What a recovery keeps. Its preview and the recovery itself both find that out here.
+//
+// The buffers say only where the log has been: a sound entry in any log is decided, also beyond the
+// newest record and beyond a hole. So the new branch goes on from the last sound checkpoint of any
+// memory, and from all that can be read after it.
+#pragma once
+
+#include "consensus/log.h"
+
+namespace tenure::consensus {
+
+// A loss as it was shown to an operator, who can consent to that one and no other.
+struct Preview {
+  GroupId group;
+  uint64_t newest = 0;  // The checksum of the newest record's entry, which names its branch too.
+  Members heard;        // The memories that answered, as they were then.
+  Position kept;        // Where the new branch would start.
+  TENURE_FIELDS(group, newest, heard, kept)
+
+  // Whether the other is the same loss, and gives up no more.
+  bool covers(const Preview& other) const;
+};
+
+// Of a loss whose log has not been read, so that it keeps nothing.
+Preview preview_of(GroupId group, Findings findings);
+
+struct Consent {
+  std::optional<Preview> shown;  // The pod map's log has none: it needs no history.
+  bool without_unreadable = false;
+};
+
+struct Remains {
+  Log log;  // Its id and its tail. The new branch starts at the tail's end.
+  // In place of a tail: a checkpoint from a buffer. It may have lost, so it goes into no log, but
+  // it holds only decided state either way.
+  Bytes checkpoint;
+  std::vector<ServerId> unreadable;  // They answer, failed a read, and may hold more.
+  Preview preview;
+
+  ByteView entries() const { return checkpoint.empty() ? log.tail : checkpoint; }
+  // Why no branch may start from this. Empty if one may.
+  std::string bar(const Consent& consent) const;
+};
+
+// Reads the memories of these findings, and any other that answers. It needs no permission. May
+// call back at once.
+void salvage(Environment& environment, Findings findings, Lifetime::Watch caller,
+             std::function<void(Remains)> done);
+
+}  // namespace tenure::consensus

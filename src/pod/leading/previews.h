@@ -1,0 +1,56 @@
+#pragma once
+
+#include <deque>
+
+#include "consensus/pre_vote.h"
+#include "pod/core/context.h"
+#include "pod/leading/services.h"
+
+namespace tenure::pod {
+
+// The calls to recover one group, while it refuses. It reads the disks as the recovery would, shows
+// what that would keep, and lets a confirmation pass only for what its caller can have seen.
+class Previews {
+ public:
+  struct Confirmation {
+    Incoming incoming;
+    consensus::Consent consent;
+  };
+
+  Previews(const Context& context, const LeaderServices& services,
+           consensus::Environment& environment)
+      : context_(context), services_(services), environment_(environment) {}
+
+  void take(Incoming incoming, const consensus::PreVote& refusal);
+  // Answers whom it can, but for a confirmation that is to be acted on.
+  std::optional<Confirmation> advance(const consensus::PreVote& refusal);
+  // The group has a leader again, so the next refusal is another loss.
+  void forget();
+
+ private:
+  struct Waiting {
+    Incoming incoming;
+    Instant since;
+  };
+  struct Reading {
+    Instant began;
+    std::optional<consensus::Remains> remains;
+    std::optional<Epoch> known_through;  // Empty if the remains make no sense.
+    Instant good_until = kLongAgo;       // For calls to come. Those that wait get it in any case.
+    Lifetime lifetime;
+  };
+
+  void read(const consensus::PreVote& refusal);
+  bool is_current(const consensus::PreVote& refusal) const;
+  Recovery weigh(const RecoverCall& call, const consensus::PreVote& refusal) const;
+  std::string bar_to_confirming(const RecoverCall& call, const consensus::PreVote& refusal) const;
+
+  const Context& context_;
+  const LeaderServices& services_;
+  consensus::Environment& environment_;
+  std::deque<Waiting> waiting_;
+  std::optional<Reading> reading_;
+  Epoch last_shown_;  // As known_through, to anyone.
+};
+
+}  // namespace tenure::pod

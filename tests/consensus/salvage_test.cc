@@ -1,0 +1,219 @@
+// What is kept of a log that has holes: by a recovery, and by a reader of old history.
+
+#include <gmock/gmock.h>
+
+#include "consensus/cell.h"
+
+namespace tenure::consensus {
+namespace {
+
+using memory::Region;
+using testing::HasSubstr;
+
+class Holes : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_TRUE(a.take_over()); }
+
+  // Ends with two words after the last checkpoint, of which the second is only in the buffers.
+  void write_checkpoints(size_t count) {
+    while (checkpoints.size() < count) {
+      // Only a change of twice a checkpoint's size earns the next. The machine need not keep it.
+      ASSERT_TRUE(a.append(Bytes(4096, '.')));
+      a.machine.words.back() = std::to_string(a.machine.words.size());
+      ASSERT_TRUE(a.leader->keep_house());
+      cell.run();
+      checkpoints.push_back(a.leader->log().tail_start);
+    }
+    ASSERT_TRUE(a.append("logged"));
+    ASSERT_TRUE(a.append("perhaps the last"));
+    kept = a.machine.words;
+    kept.back() = "(lost)";
+  }
+  void rot(Position at, std::initializer_list<uint32_t> memories = {0, 1, 2}) {
+    for (const uint32_t id : memories) cell.store(id).flip({kSpace, Region::kLog, at.value + 2});
+  }
+  void lose_all_but_memory_2() {
+    a.leader.reset();
+    cell.wipe(0);
+    cell.wipe(1);
+  }
+  // As a host that finds no journal: its logs are all that it has.
+  void lose_journal(uint32_t id) {
+    const Bytes log(cell.store(id).view(kSpace, Region::kLog));
+    cell.wipe(id);
+    cell.store(id).write({kSpace, Region::kLog}, log);
+  }
+  Archive::Segment segment(Process& process, uint64_t number) {
+    for (;; cell.run()) {
+      const Archive::Segment found = process.leader->archive().segment_reaching(number + 1);
+      if (found.state != Archive::State::kPending) return found;
+    }
+  }
+  bool has_segment(Process& process, uint64_t number) {
+    const ByteView entries = segment(process, number).entries;
+    return entries.size() == checkpoints[number + 1] - checkpoints[number] &&
+           sound_prefix({kPod}, checkpoints[number], entries) == entries.size();
+  }
+
+  Cell cell;
+  Process& a = cell.process(0);
+  Process& b = cell.process(1);
+  std::vector<Position> checkpoints{Position(0)};
+  std::vector<Bytes> kept;  // By a recovery from one sound disk.
+};
+
+TEST_F(Holes, ALostCheckpointHidesNoSegmentBeforeIt) {
+  write_checkpoints(300);
+  rot(checkpoints[256]);
+  rot(checkpoints[16]);
+  for (const uint64_t number : {0, 7, 15, 17, 100, 240, 255, 257}) {
+    EXPECT_TRUE(has_segment(a, number)) << number;
+  }
+  EXPECT_EQ(segment(a, 16).state, Archive::State::kLost);
+  EXPECT_EQ(segment(a, 256).state, Archive::State::kLost);
+}
+
+TEST_F(Holes, NorDoSeveralInARow) {
+  write_checkpoints(40);
+  for (const uint64_t number : {3, 14, 15, 16}) rot(checkpoints[number]);
+  for (const uint64_t number : {2, 4, 13}) EXPECT_TRUE(has_segment(a, number)) << number;
+  for (const uint64_t number : {3, 14, 15}) {
+    EXPECT_EQ(segment(a, number).state, Archive::State::kLost) << number;
+  }
+}
+
+TEST_F(Holes, NorDoesOneThatOnlyADeadMemoryHas) {
+  write_checkpoints(40);
+  rot(checkpoints[15], {0, 1});
+  rot(checkpoints[16], {0, 1});
+  cell.stop(2);
+  EXPECT_TRUE(has_segment(a, 7));
+  EXPECT_EQ(segment(a, 15).state, Archive::State::kUnavailable);
+  cell.restart(2);
+  EXPECT_TRUE(has_segment(a, 15));
+}
+
+TEST_F(Holes, AMemoryThatIsFilledGoesWithoutNoMoreThanWhatIsLost) {
+  write_checkpoints(40);
+  rot(checkpoints[2]);
+  rot(checkpoints[16]);
+  cell.wipe(2);
+  a.keep_house();
+  const ByteView log = cell.store(2).view(kSpace, Region::kLog);
+  EXPECT_EQ(sound_prefix({kPod}, checkpoints[3], log.substr(checkpoints[3].value)),
+            checkpoints[16] - checkpoints[3]);
+}
+
+TEST_F(Holes, ARecoveryReadsPastThem) {
+  write_checkpoints(40);
+  const Position last = checkpoints.back();
+  lose_all_but_memory_2();
+  rot(checkpoints[1], {2});
+  rot(last, {2});
+  ASSERT_TRUE(b.recover());
+  EXPECT_EQ(b.leader->log().id.forks.back().position, last);
+  b.keep_house();
+  for (const uint64_t number : {0, 2, 20, 38}) EXPECT_TRUE(has_segment(b, number)) << number;
+}
+
+TEST_F(Holes, ARecoveryReadsPastTheNewestRecord) {
+  write_checkpoints(3);
+  const Bytes buffer0(cell.store(2).view(kSpace, Region::kBuffer0));
+  const Bytes buffer1(cell.store(2).view(kSpace, Region::kBuffer1));
+  write_checkpoints(6);
+  lose_all_but_memory_2();
+  cell.store(2).write({kSpace, Region::kBuffer0}, buffer0);
+  cell.store(2).write({kSpace, Region::kBuffer1}, buffer1);
+  ASSERT_TRUE(b.recover());
+  EXPECT_EQ(b.machine.words, kept);
+}
+
+TEST_F(Holes, ARecoveryNeedsNoRecordNorTheStartOfTheLog) {
+  write_checkpoints(40);
+  lose_all_but_memory_2();
+  cell.store(2).write({kSpace, Region::kLog}, Bytes(checkpoints[35].value, '\0'));
+  lose_journal(2);
+  ASSERT_TRUE(b.recover());
+  EXPECT_EQ(b.machine.words, kept);
+}
+
+TEST_F(Holes, ARecoveryFindsTheBranchOfAnEarlierOneWithoutAnyRecord) {
+  write_checkpoints(3);
+  lose_all_but_memory_2();
+  ASSERT_TRUE(a.recover());
+  a.keep_house();
+  write_checkpoints(6);
+  lose_all_but_memory_2();
+  lose_journal(2);
+  ASSERT_FALSE(b.take_over());
+  ASSERT_TRUE(b.lead(b.pre_vote->plan_to_recover(make_ballot(100, {}), Vouch::kDeclined)));
+  EXPECT_EQ(b.machine.words, kept);
+  EXPECT_THAT(b.leader->log().id.forks, testing::SizeIs(2));
+}
+
+TEST_F(Holes, ARecoveryWaitsForADiskThatCannotBeReadNow) {
+  write_checkpoints(3);
+  lose_all_but_memory_2();
+  cell.store(2).set_unreadable(true);
+  ASSERT_FALSE(b.recover());
+  EXPECT_THAT(b.leader->ending()->reason, HasSubstr("memory 2 cannot be read now"));
+  cell.store(2).set_unreadable(false);
+  ASSERT_TRUE(b.recover());
+  EXPECT_EQ(b.machine.words, kept);
+}
+
+TEST_F(Holes, ButNotForOneThatCanHoldNoMoreThanAnother) {
+  write_checkpoints(3);
+  a.leader.reset();
+  cell.wipe(0);
+  lose_journal(1);
+  cell.store(2).set_unreadable(true);
+  ASSERT_TRUE(b.recover());
+  EXPECT_EQ(b.machine.words, kept);
+}
+
+// From here on the tests need what a consent says.
+
+TEST_F(Holes, AnOperatorMayGiveUpJustWhatStaysUnreadable) {
+  write_checkpoints(6);
+  lose_all_but_memory_2();
+  cell.store(2).fail_reads_of(kSpace, checkpoints.back().value + 2);
+  ASSERT_FALSE(b.recover());
+  TakeoverPlan plan = b.pre_vote->plan_to_recover(b.leader->ballot(), Vouch::kDeclined);
+  plan.consent.without_unreadable = true;
+  ASSERT_TRUE(b.lead(plan));
+  EXPECT_EQ(b.leader->log().id.forks.back().position, checkpoints.back());
+  EXPECT_TRUE(b.append("more"));
+}
+
+TEST_F(Holes, ARecoveryKeepsNoLessThanItsPreview) {
+  write_checkpoints(6);
+  lose_all_but_memory_2();
+  ASSERT_FALSE(b.take_over());
+  TakeoverPlan plan = b.pre_vote->plan_to_recover({}, Vouch::kDeclined);
+  const Lifetime caller;
+  salvage(b, b.pre_vote->findings(), caller.watch(),
+          [&](const Remains& remains) { plan.consent.shown = remains.preview; });
+  cell.run();
+  rot(checkpoints.back(), {2});
+  ASSERT_FALSE(b.lead(plan));
+  EXPECT_THAT(b.leader->ending()->reason, HasSubstr("no longer the one that was shown"));
+}
+
+TEST_F(Holes, CheckpointsThatCannotBeReadNowAreNotCalledLost) {
+  write_checkpoints(40);
+  const auto around = [&](Position position) {
+    for (;; cell.run()) {
+      const Archive::Bracket bracket = a.leader->archive().checkpoints_around(position);
+      if (bracket.state != Archive::State::kPending) return bracket;
+    }
+  };
+  for (const uint32_t id : {0, 1, 2}) cell.store(id).set_unreadable(true);
+  EXPECT_EQ(around(checkpoints[2]).state, Archive::State::kUnavailable);
+  cell.pass(1ms);
+  for (const uint32_t id : {0, 1, 2}) cell.store(id).set_unreadable(false);
+  EXPECT_EQ(around(checkpoints[2]).range.to, checkpoints[3]);
+}
+
+}  // namespace
+}  // namespace tenure::consensus

@@ -1,0 +1,137 @@
+// A recovery does only what its operator can have seen.
+
+#include "sim/scripts.h"
+
+namespace tenure::sim {
+namespace {
+
+using testing::IsSubstring;
+
+class Preview : public testing::Test {
+ protected:
+  static Plan plan() {
+    Plan plan = calm_plan(1, 3, 3, 1);
+    plan.shape.epoch = 50ms;
+    plan.tuning.checkpoint_bytes = 200;
+    return plan;
+  }
+  Preview() { scheduler.run_for(3005ms); }
+  void TearDown() override {
+    EXPECT_FALSE(harness.failure())
+        << harness.failure()->check << ": " << harness.failure()->detail;
+  }
+
+  void wipe(std::initializer_list<uint32_t> ids) {
+    for (const uint32_t id : ids) pod.memories[id].die(Death::kKilled);
+    for (const uint32_t id : ids) pod.memories[id].start(Back::kEmpty);
+    scheduler.run_for(500ms);
+  }
+  void rot_end_of_log() {
+    const uint64_t size = pod.memories[2].store().size({}, memory::Region::kLog);
+    for (uint64_t at = size - 200; at < size; ++at)
+      pod.memories[2].rot({{}, memory::Region::kLog, at});
+  }
+  void begin(pod::RecoverCall call) {
+    answer = {};
+    pod.processes.back().call([this, call](pod::Node& node) {
+      std::ignore = node.recover(call, [this](auto given) { answer = given; });
+    });
+  }
+  pod::Recovery ask(pod::RecoverCall call = {}) {
+    begin(std::move(call));
+    scheduler.run_for(500ms);
+    return answer;
+  }
+
+  Simulation simulation{plan()};
+  Harness& harness = simulation.harness;
+  Scheduler& scheduler = harness.scheduler;
+  Pod& pod = simulation.pod;
+  pod::Recovery answer;
+};
+
+TEST_F(Preview, ShowsWhatTheRecoveryThenKeeps) {
+  wipe({0, 1});
+  const Epoch before = ask().known_through;
+  rot_end_of_log();
+  const pod::Recovery shown = ask();
+  ASSERT_TRUE(shown.possible) << shown.detail;
+  const pod::Recovery done = ask({.confirmed = true});
+  ASSERT_TRUE(done.done) << done.detail;
+  EXPECT_LT(done.known_through, before);
+  EXPECT_EQ(done.known_through, shown.known_through);
+}
+
+TEST_F(Preview, BindsAConfirmationThatDoesNotNameIt) {
+  wipe({0, 1});
+  ASSERT_TRUE(ask().possible);
+  rot_end_of_log();
+  EXPECT_FALSE(ask({.confirmed = true}).done);
+  EXPECT_PRED_FORMAT2(IsSubstring, "less can be read now", answer.detail);
+  ASSERT_TRUE(ask().possible);
+  EXPECT_TRUE(ask({.confirmed = true}).done) << answer.detail;
+}
+
+TEST_F(Preview, AConfirmationThatLayInAFrozenProcessIsNoConsent) {
+  wipe({0, 1});
+  const auto cut = pod.wire.cut({.picked = {false, false, true}});
+  begin({.confirmed = true});
+  scheduler.run_for(1ms);
+  pod.processes.back().pause();
+  pod.wire.heal(cut);
+  scheduler.run_for(1s);
+  pod.processes.front().call(
+      [](pod::Node& node) { std::ignore = node.recover({.confirmed = true}, [](auto) {}); });
+  scheduler.run_for(5s);
+  const Epoch lost_through = simulation.auditor.lost_through(GroupId(0));
+  ASSERT_GT(lost_through, Epoch(0));
+  wipe({0, 1});
+  pod.processes.back().resume();
+  scheduler.run_for(5s);
+  EXPECT_EQ(simulation.auditor.lost_through(GroupId(0)), lost_through);
+  EXPECT_TRUE(ask({.confirmed = true}).done) << answer.detail;
+}
+
+// From here on the tests need the preview's name.
+
+TEST_F(Preview, IsNoConsentToALaterLoss) {
+  // With no record left, only the incarnations tell one loss from the next.
+  for (const auto& lost : {std::initializer_list<uint32_t>{0, 1}, {0, 1, 2}}) {
+    wipe(lost);
+    const pod::RecoverCall confirmation{.confirmed = true, .preview = ask().preview};
+    ASSERT_TRUE(ask(confirmation).done) << answer.detail;
+    scheduler.run_for(5s);
+    wipe(lost);
+    EXPECT_FALSE(ask(confirmation).done);
+    EXPECT_PRED_FORMAT2(IsSubstring, "no longer the one that was shown", answer.detail);
+    ASSERT_TRUE(ask({.confirmed = true, .preview = ask().preview}).done) << answer.detail;
+    scheduler.run_for(5s);
+  }
+}
+
+TEST_F(Preview, IsNoConsentToAGreaterLoss) {
+  wipe({0, 1});
+  const Bytes preview = ask().preview;
+  rot_end_of_log();
+  ASSERT_TRUE(ask().possible);
+  EXPECT_FALSE(ask({.confirmed = true, .preview = preview}).done);
+  EXPECT_FALSE(ask({.confirmed = true, .preview = "nonsense"}).done);
+}
+
+TEST_F(Preview, NamesADiskThatCannotBeReadAndAWayOn) {
+  wipe({0, 1});
+  pod.memories[2].set_unreadable(true);
+  EXPECT_FALSE(ask({.confirmed = true}).done);
+  EXPECT_FALSE(ask().possible);
+  EXPECT_EQ(answer.unreadable, std::vector{ServerId(2)});
+  EXPECT_PRED_FORMAT2(IsSubstring, "--without-unreadable", answer.detail);
+
+  const pod::Recovery shown = ask({.without_unreadable = true});
+  ASSERT_TRUE(ask({.confirmed = true, .preview = shown.preview, .without_unreadable = true}).done);
+  EXPECT_EQ(answer.known_through, shown.known_through);
+  scheduler.run_for(5s);
+  EXPECT_GT(simulation.auditor.settled(GroupId(0)), shown.lost_through + 10);
+}
+
+}  // namespace
+}  // namespace tenure::sim
