@@ -257,7 +257,7 @@ Result<std::optional<server::Path>> Writer::finish() {
   if (!folder) return tl::unexpected(folder.error());
   ::flock(folder->descriptor().get(), LOCK_EX);
 
-  const std::optional<server::Path> kept = name_to_keep(path_, inventory_);
+  std::optional<server::Path> kept = name_to_keep(path_, inventory_);
   if (kept) {
     if (::rename(path_.c_str(), kept->c_str()) != 0) {
       return fail("cannot rename {}, which must be kept: {}", path_.string(), last_error());

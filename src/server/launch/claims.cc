@@ -4,6 +4,7 @@
 #include <netinet/in.h>
 #include <sys/file.h>
 
+#include <algorithm>
 #include <csignal>
 #include <fstream>
 #include <random>
