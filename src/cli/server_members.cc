@@ -20,6 +20,25 @@ Result<pod::PodMap> map_in(const v1::ChangeResponse& response) {
   return fail("the pod's map makes no sense to this version of `tenure`");
 }
 
+// A newcomer gets copies of these files. Old ones would let in again whoever has been shut out
+// since.
+Result<> check_keys(Changing& changing, const server::Config& like) {
+  const auto pod = changing.target.client.describe();
+  changing.bad_input = pod.has_value();
+  if (!pod) return fail("{}", pod.error().error_message());
+  // A server of 0.2.0 does not say, so its files must be taken on trust.
+  if (pod->keys_digest().empty()) return {};
+  const bool trusts_clients = like.pod.options.tls && !like.server.tls_client_ca.empty();
+  const auto authorities =
+      trusts_clients ? server::read_file(like.server.tls_client_ca) : Result<std::string>();
+  if (!authorities) return tl::unexpected(authorities.error());
+  if (pod->keys_digest() == like.secrets.digest(*authorities)) return {};
+  return fail(
+      "the pod lets callers in by other tokens, names or authorities than those beside {}. Copy "
+      "secrets.toml and ca.pem there from a server that has been reloaded since they last changed",
+      like.file.string());
+}
+
 // All that can be found wrong before the pod is asked. Yields who signs the newcomers'
 // certificates, if their key is at hand.
 Result<std::optional<Authority>> prepare(Changing& changing, const Folders& folders) {
@@ -36,6 +55,7 @@ Result<std::optional<Authority>> prepare(Changing& changing, const Folders& fold
     if (!read) return tl::unexpected(read.error());
     authority = *read;
   }
+  if (auto same = check_keys(changing, *config); !same) return tl::unexpected(same.error());
   changing.bad_input = false;
   return authority;
 }

@@ -82,7 +82,21 @@ Exit run(int argc, char** argv) {
   return runs.at(app.get_subcommands().front())();
 }
 
+// The libraries throw where a disk is full or a path is bad. And output that is lost is no success.
+Exit run_to_the_end(int argc, char** argv) {
+  try {
+    const Exit exit = run(argc, argv);
+    if (std::fflush(stdout) == 0 && !std::ferror(stdout)) return exit;
+    std::fputs("tenure: its output could not be written; make room for it\n", stderr);
+  } catch (const std::system_error& error) {
+    std::fprintf(stderr, "tenure: %s\n", error.what());
+  }
+  return Exit::kFailed;
+}
+
 }  // namespace
 }  // namespace tenure::cli
 
-int main(int argc, char** argv) { return static_cast<int>(tenure::cli::run(argc, argv)); }
+int main(int argc, char** argv) {
+  return static_cast<int>(tenure::cli::run_to_the_end(argc, argv));
+}

@@ -53,6 +53,8 @@ struct Config {
 
   // False forces TCP between programs on one machine too.
   bool rings = true;
+  // Where those programs meet. Nobody else must be able to enter it: see docs/fabric.md.
+  std::filesystem::path rings_folder;
   Spin spin = Spin::kAuto;
 
   // This program's own, created if missing; best in RAM-backed storage. Empty: they die with it.

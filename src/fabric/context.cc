@@ -5,6 +5,7 @@
 #include <sys/eventfd.h>
 
 #include "base/clock.h"
+#include "pod/settings.h"
 
 namespace tenure::fabric {
 namespace {
@@ -44,7 +45,7 @@ Result<std::unique_ptr<Context>> Context::open(const Config& config, Half half) 
 
   auto faults = Faults::open(config.faults_file);
   if (!faults) return tl::unexpected(faults.error());
-  auto gauges = GaugeFile::keep(config.gauges_file);
+  auto gauges = GaugeFile::keep(config.gauges_file, size_t{servers} * pod::kMaxGroupsPerServer);
   if (!gauges) return tl::unexpected(gauges.error());
 
   // A process may have three for each link, to and from every server, and some for its clients.

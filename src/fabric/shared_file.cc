@@ -13,7 +13,8 @@ Result<Mapping> map_whole(const Descriptor& file, size_t bytes) {
   return Mapping::of(file, bytes);
 }
 
-Result<Mapping> map_whole(const std::filesystem::path& path, size_t bytes, IfMissing if_missing) {
+Result<Mapping> map_whole(const std::filesystem::path& path, size_t bytes, IfMissing if_missing,
+                          size_t unused) {
   const bool create = if_missing == IfMissing::kCreate;
   const Descriptor file(
       open(path.c_str(), O_RDWR | O_CLOEXEC | O_NOFOLLOW | (create ? O_CREAT : 0), 0600));
@@ -22,9 +23,12 @@ Result<Mapping> map_whole(const std::filesystem::path& path, size_t bytes, IfMis
       ftruncate(file.get(), static_cast<off_t>(bytes)) != 0) {
     return fail("cannot grow {}: {}", path.string(), last_error());
   }
-  return map_whole(file, bytes).map_error([&](const std::string& why) {
-    return fmt::format("cannot use {}: {}", path.string(), why);
-  });
+  Result<Mapping> mapping = map_whole(file, bytes);
+  if (!mapping) return fail("cannot use {}: {}", path.string(), mapping.error());
+  if (fallocate(file.get(), 0, 0, static_cast<off_t>(bytes - unused)) != 0 && errno != EOPNOTSUPP) {
+    return fail("there is no room for {}: {}", path.string(), last_error());
+  }
+  return mapping;
 }
 
 }  // namespace tenure::fabric

@@ -11,6 +11,9 @@ enum class IfMissing { kFail, kCreate };
 
 // These fail if the file has another size.
 Result<Mapping> map_whole(const Descriptor& file, size_t bytes);
-Result<Mapping> map_whole(const std::filesystem::path& path, size_t bytes, IfMissing if_missing);
+// This also fails unless there is room for all but the last `unused` bytes, since to touch a page
+// for which there is none would kill the program.
+Result<Mapping> map_whole(const std::filesystem::path& path, size_t bytes, IfMissing if_missing,
+                          size_t unused = 0);
 
 }  // namespace tenure::fabric

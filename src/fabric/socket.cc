@@ -89,14 +89,17 @@ SocketAddress SocketAddress::at_port(uint16_t port) const {
   return address;
 }
 
-SocketAddress SocketAddress::of_rings(PodId pod, const Endpoint& endpoint) {
-  const std::string name =
-      fmt::format("tenure/{:016x}/{}", checksum(endpoint.host, pod.value), endpoint.port);
-  SocketAddress address;
+std::optional<SocketAddress> SocketAddress::of_rings(const Config& config,
+                                                     const Endpoint& endpoint) {
+  const auto host = static_cast<uint32_t>(checksum(endpoint.host, config.pod.value));
+  const std::string path =
+      config.rings_folder / fmt::format("{:08x}-{}.rings", host, endpoint.port);
+  SocketAddress address{.size = sizeof(sockaddr_un)};
   auto& local = reinterpret_cast<sockaddr_un&>(address.storage);
+  if (!config.rings || config.rings_folder.empty() || path.size() >= sizeof local.sun_path)
+    return {};
   local.sun_family = AF_UNIX;
-  name.copy(local.sun_path + 1, name.size());
-  address.size = offsetof(sockaddr_un, sun_path) + 1 + name.size();
+  path.copy(local.sun_path, path.size());
   return address;
 }
 
@@ -120,6 +123,10 @@ std::string SocketAddress::text() const {
 }
 
 Result<Descriptor> listen_on(const SocketAddress& address) {
+  // A socket's file outlives its program.
+  if (address.is_unix() && !start_connecting(address) && errno == ECONNREFUSED) {
+    unlink(reinterpret_cast<const sockaddr_un&>(address.storage).sun_path);
+  }
   Descriptor socket = open_socket(address, SOCK_STREAM);
   if (socket) set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
   if (!socket || bind(socket.get(), address.get(), address.size) != 0 ||

@@ -3,6 +3,7 @@
 
 #include <sys/socket.h>
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -18,8 +19,9 @@ struct SocketAddress {
   enum class Lookup { kNever, kMayBlock };
   // Prefers IPv4 where a name has both kinds.
   static Result<SocketAddress> resolve(const Endpoint& endpoint, Lookup lookup);
-  // Where the program at this endpoint offers rings: an abstract name, which dies with its socket.
-  static SocketAddress of_rings(PodId pod, const Endpoint& endpoint);
+  // Where the program at this endpoint offers rings. Nowhere, if they are not wanted, or their
+  // folder's path is too long for a socket.
+  static std::optional<SocketAddress> of_rings(const Config& config, const Endpoint& endpoint);
 
   const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage); }
   sockaddr* get() { return reinterpret_cast<sockaddr*>(&storage); }

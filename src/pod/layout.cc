@@ -12,8 +12,6 @@
 namespace tenure::pod {
 namespace {
 
-constexpr uint32_t kMaxGroupsPerServer = 4;
-
 Result<> validate(const Shape& shape) {
   const size_t servers = shape.racks.size();
   const size_t racks = std::set(shape.racks.begin(), shape.racks.end()).size();

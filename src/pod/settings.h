@@ -10,6 +10,8 @@
 
 namespace tenure::pod {
 
+inline constexpr uint32_t kMaxGroupsPerServer = 4;
+
 // What a pod is when it is formatted. The pod map may add to its servers and shards.
 struct Shape {
   PodId pod;

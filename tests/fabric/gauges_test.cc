@@ -1,4 +1,5 @@
 #include <gmock/gmock.h>
+#include <sys/stat.h>
 
 #include <fstream>
 
@@ -43,6 +44,25 @@ TEST(GaugeFile, CarriesOnUnlessItIsDamaged) {
   std::ofstream(path) << "damaged";
   EXPECT_FALSE(GaugeFile::open(path));
   EXPECT_EQ(GaugeFile::keep(path).value()->starts.get(), 1);
+}
+
+// A file in RAM gets a page only when that is touched, and then it is too late to say no.
+TEST(GaugeFile, HasRoomFromTheStartForAllThatItsProgramTouches) {
+  const Rig rig(1, Carrier::kTcp);
+  const auto path = rig.config_of(kA, Half::kProcess).gauges_file;
+  const auto blocks_of = [&] {
+    struct stat status {};
+    return stat(path.c_str(), &status) == 0 ? status.st_blocks : -1;
+  };
+  const GaugeFile gauges = GaugeFile::keep(path, /*most_groups=*/4000).value();
+  const auto blocks = blocks_of();
+  gauges->commit.record(1ms);
+  gauges->ballots[3999].set(1);
+  EXPECT_EQ(blocks_of(), blocks);
+}
+
+TEST(GaugeFile, IsPrivateWhereNoFileCanBeHad) {
+  EXPECT_EQ(GaugeFile::keep("/dev/null/gauges").value()->starts.get(), 1);
 }
 
 }  // namespace

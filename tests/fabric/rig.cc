@@ -66,6 +66,7 @@ Rig::Rig(uint32_t servers, Carrier carrier)
   config = {.pod = PodId(random_number()),
             .secret = Bytes(32, 's'),
             .rings = carrier == Carrier::kRings,
+            .rings_folder = dir_,
             .faults_file = dir_ / "faults"};
   // An address of its own keeps this run apart from any other.
   const pid_t pid = getpid();

@@ -41,7 +41,7 @@ class StrangersTest : public CarrierTest {
     const Endpoint& endpoint = rig.config.servers[kB.value].memory;
     Descriptor socket =
         start_connecting(GetParam() == Carrier::kRings
-                             ? SocketAddress::of_rings(rig.config.pod, endpoint)
+                             ? *SocketAddress::of_rings(rig.config, endpoint)
                              : *SocketAddress::resolve(endpoint, SocketAddress::Lookup::kNever));
     await(socket, POLLOUT);
     return socket;

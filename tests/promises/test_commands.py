@@ -4,9 +4,10 @@ import json
 import os
 import re
 import stat
+import subprocess
 from pathlib import Path
 
-from local_pod import eventually, tenure
+from local_pod import TENURE, eventually, tenure
 
 
 def as_json(pod, *arguments, **options):
@@ -163,3 +164,18 @@ def test_recover_acts_only_on_the_words_that_it_asks_for(make_pod):
     given_up = re.findall(r"to (\d+) are unavailable for ever", agreed.stdout)
     assert len(given_up) == len(pod.groups)
     pod.decided(max(map(int, given_up)) + 1)
+
+
+def test_output_that_cannot_be_written_is_a_failure_and_no_crash(pod):
+    for command in ["status"], ["status", "--json"], ["read", f"0-{len(pod.shards) - 1}", "--json"]:
+        with open("/dev/full", "w") as full:
+            done = subprocess.run(
+                [TENURE, *command, "--dir", pod.dir], stdout=full, stderr=subprocess.PIPE
+            )
+        assert done.returncode == 1 and done.stderr, command
+
+
+def test_a_file_whose_keys_nest_without_end_is_bad_input(tmp_path):
+    (tmp_path / "deep.toml").write_text(".".join("a" * 200_000) + " = 1")
+    for command in ["init", "--out", tmp_path / "pod"], ["bench"]:
+        assert tenure(*command, tmp_path / "deep.toml", check=False).returncode == 2

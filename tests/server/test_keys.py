@@ -6,6 +6,7 @@ import shlex
 import shutil
 import ssl
 import subprocess
+import time
 
 import grpc
 import pytest
@@ -223,6 +224,53 @@ def test_a_server_that_is_added_is_trusted_by_clients_as_they_are(machines, tmp_
     newcomer.start_both()
     read = "read", 7, "--server", address, "--ca-file", trusted, "--token", machines.json["token"]
     eventually(lambda: tenure(*read, check=False).returncode == 0, "the newcomer answers")
+
+
+def test_a_server_is_not_added_with_keys_that_have_been_retired(machines, tmp_path):
+    stale, old = (
+        shutil.copytree(
+            machines[0].dir, tmp_path / "stale", ignore=shutil.ignore_patterns("ram", "memory")
+        ),
+        machines.json["read_token"],
+    )
+    for machine in machines:
+        machine.edit("secrets.toml", old, NEW_TOKEN)
+        assert machine.reload() == "event=reloaded"
+    address = f"127.0.0.9:{machines.ports[3]}"
+    flags = "--dir", machines.dir, "--like", stale / "server.toml", "--out", tmp_path / "new"
+    for change in ("add", f"{address}@3"), ("replace", 2, "--address", address):
+        refused = tenure("server", *change, *flags, check=False)
+        assert refused.returncode == 2 and "Copy secrets.toml" in refused.stderr
+    assert address not in tenure("server", "list", "--dir", machines.dir).stdout
+
+    shutil.copy(machines[0].dir / "secrets.toml", stale)
+    tenure("server", "add", f"{address}@3", *flags)
+    machines.receive(tmp_path / "new/server-3").start_both()
+    ping = lambda token: code_of(channel_to(address, machines.dir / "ca.pem"), "Ping", token=token)
+    eventually(lambda: ping(NEW_TOKEN) == StatusCode.OK, "the newcomer answers")
+    assert ping(old) == StatusCode.UNAUTHENTICATED
+
+
+def test_a_connection_ends_when_its_certificate_does(machines, tmp_path):
+    give_role(machines[0], "read", "brief")
+    machines[0].reload()
+    stem = certify(machines, "brief", tmp_path)
+    (tmp_path / "index").touch()
+    (tmp_path / "ca.conf").write_text(
+        "[ca]\ndefault_ca = own\n[own]\ndatabase = index\nnew_certs_dir = .\nrand_serial = yes\n"
+        "default_md = sha256\npolicy = names\n[names]\ncommonName = supplied\n"
+    )
+    end = time.strftime("%Y%m%d%H%M%SZ", time.gmtime(time.time() + 15))
+    for command in (
+        f"req -new -key {stem}.key -subj /CN=brief -out request",
+        f"ca -batch -notext -config ca.conf -cert {machines.dir}/ca.pem -keyfile {machines.dir}/ca.key"
+        f" -enddate {end} -in request -out {stem}.pem",
+    ):
+        subprocess.run(["openssl", *command.split()], cwd=tmp_path, check=True)
+    lasting = watch_on(channel(machines), machines.json["token"])
+    assert is_cut_off(watch_on(channel(machines, client=stem)))
+    assert time.strftime("%Y%m%d%H%M%SZ", time.gmtime()) > end
+    assert goes_on(lasting, machines)
 
 
 def test_bad_requests_for_certificates_change_nothing(formatted, tmp_path):

@@ -76,6 +76,29 @@ def test_hostile_requests_from_a_client_with_a_token(pod):
     assert peak_mib(pod.processes[0].pid) < 200
 
 
+def test_fields_are_counted_before_a_request_is_parsed(pod):
+    channel, token = channel_to(pod.json["servers"][0]["grpc"]), pod.json["token"]
+    unknown, entry = b"\x7a\x00", b"\x12\x00"
+    assert code_of(channel, "Ping", unknown * 1000, token) == StatusCode.OK
+    assert code_of(channel, "Ping", unknown * 8 * MIB, token) == StatusCode.RESOURCE_EXHAUSTED
+    for method in "Read", "Watch", "SetCandidates", "Vouch", "Change":
+        for field in unknown, entry:
+            assert code_of(channel, method, field * 8 * MIB, token) != StatusCode.OK
+    assert peak_mib(pod.processes[0].pid) < 200
+
+
+def test_only_the_daemons_own_user_reaches_their_unix_sockets(pod):
+    rows = [line.split() for line in Path("/proc/net/unix").read_text().splitlines()]
+    listening = {f"socket:[{row[6]}]": row[7] for row in rows if row[3] == "00010000"}
+    for program in pod.processes[0], pod.memories[0]:
+        names = []
+        for descriptor in Path(f"/proc/{program.pid}/fd").iterdir():
+            with contextlib.suppress(FileNotFoundError, KeyError):
+                names.append(listening[str(descriptor.readlink())])
+        assert [Path(name).parent for name in names] == [pod.ram_dir()]
+    assert pod.ram_dir().stat().st_mode & 0o077 == 0
+
+
 def test_a_stranger_cannot_make_a_process_buffer_an_endless_request(pod):
     channel = channel_to(pod.json["servers"][0]["grpc"])
     for path in "/grpc.health.v1.Health/Check", "/tenure.v1.Tenure/Read":

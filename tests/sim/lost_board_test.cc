@@ -96,5 +96,17 @@ TEST(Boards, OnTheOtherMemoriesAreOnlyVisitedByARescuer) {
   EXPECT_LT(boards, kBeats / 4);
 }
 
+TEST(Boards, MayHoldABeatThatSeemsDecadesOld) {
+  Simulation simulation(calm_plan(1, 5, 5, 5));
+  simulation.harness.scheduler.run_for(1s);
+  Process& process = simulation.pod.process(ServerId(3));
+  process.crash();
+  process.skew(24h * 365 * 30);
+  process.start();
+  simulation.harness.scheduler.run_for(2s);
+  simulation.examine();
+  EXPECT_FALSE(simulation.harness.failure());
+}
+
 }  // namespace
 }  // namespace tenure::sim

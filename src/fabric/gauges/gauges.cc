@@ -1,30 +1,38 @@
 #include "fabric/gauges/gauges.h"
 
+#include <spdlog/spdlog.h>
+
 namespace tenure::fabric {
 namespace {
 
 constexpr uint64_t kVersion = 1;
 
+Result<Mapping> map_gauges(const std::filesystem::path& path, IfMissing if_missing, size_t groups) {
+  constexpr size_t kBallots = std::tuple_size_v<decltype(Gauges::ballots)>;
+  return map_whole(path, sizeof(Gauges), if_missing,
+                   (kBallots - std::min(groups, kBallots)) * sizeof(Counter));
+}
+
+// Measurements are not worth refusing to start for.
+Result<Mapping> map_own_gauges(const std::filesystem::path& path, size_t groups) {
+  if (path.empty()) return Mapping::anonymous(sizeof(Gauges));
+  std::error_code ignored;  // The mapping reports what matters.
+  if (!GaugeFile::open(path)) std::filesystem::remove(path, ignored);
+  std::filesystem::create_directories(path.parent_path(), ignored);
+  Result<Mapping> memory = map_gauges(path, IfMissing::kCreate, groups);
+  if (memory) return memory;
+  spdlog::warn("{}; until it is restarted, no other program sees its gauges", memory.error());
+  std::filesystem::remove(path, ignored);
+  return Mapping::anonymous(sizeof(Gauges));
+}
+
 }  // namespace
 
-Result<GaugeFile> GaugeFile::keep(const std::filesystem::path& path) {
-  if (path.empty()) {
-    return Mapping::anonymous(sizeof(Gauges)).map([](Mapping memory) {
-      return GaugeFile(std::move(memory));
-    });
-  }
-
-  Result<GaugeFile> file = open(path);
-  if (!file) {
-    // Old measurements are not worth refusing to start for. If this fails, so does the mapping.
-    std::error_code ignored;
-    std::filesystem::remove(path, ignored);
-    std::filesystem::create_directories(path.parent_path(), ignored);
-    auto memory = map_whole(path, sizeof(Gauges), IfMissing::kCreate);
-    if (!memory) return fail("{}; name another gauges file, or none", memory.error());
-    file = GaugeFile(std::move(*memory));
-  }
-  Gauges& gauges = **file;
+Result<GaugeFile> GaugeFile::keep(const std::filesystem::path& path, size_t most_groups) {
+  Result<Mapping> memory = map_own_gauges(path, most_groups);
+  if (!memory) return tl::unexpected(memory.error());
+  GaugeFile file(std::move(*memory));
+  Gauges& gauges = *file;
   gauges.version.set(kVersion);
   gauges.starts.add();
   gauges.links.set(0);
@@ -34,7 +42,7 @@ Result<GaugeFile> GaugeFile::keep(const std::filesystem::path& path) {
 }
 
 Result<GaugeFile> GaugeFile::open(const std::filesystem::path& path) {
-  auto memory = map_whole(path, sizeof(Gauges), IfMissing::kFail);
+  auto memory = map_gauges(path, IfMissing::kFail, 0);
   if (!memory) return tl::unexpected(memory.error());
   GaugeFile file(std::move(*memory));
   if (file->version.get() != kVersion) {

@@ -54,8 +54,8 @@ struct Gauges {
 class GaugeFile {
  public:
   // For the program itself. It carries on from the file, unless that is missing or not valid. With
-  // an empty path the gauges are private.
-  static Result<GaugeFile> keep(const std::filesystem::path& path);
+  // an empty path, or if no file can be had, the gauges are private.
+  static Result<GaugeFile> keep(const std::filesystem::path& path, size_t most_groups = 0);
   // For onlookers, who see every change from then on.
   static Result<GaugeFile> open(const std::filesystem::path& path);
 

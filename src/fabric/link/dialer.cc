@@ -103,10 +103,10 @@ void Dialer::dial(Attempt& attempt, Instant now) {
 
   SocketAddress address = *found;
   Descriptor socket;
-  if (config.rings && context_.on_this_machine(address)) {
-    const auto rings = SocketAddress::of_rings(config.pod, endpoint);
-    socket = start_connecting(rings);
-    if (socket) address = rings;
+  if (const auto rings = SocketAddress::of_rings(config, endpoint);
+      rings && context_.on_this_machine(address)) {
+    socket = start_connecting(*rings);
+    if (socket) address = *rings;
   }
   if (!socket) socket = start_connecting(address);
   if (!socket) return give_up(now + kRedialPause);

@@ -28,14 +28,13 @@ Listener::Port::Port(Listener& listener, Carrier carrier)
       pause(listener.context_.loop, [&listener, this] { listener.resume(*this); }) {}
 
 Result<> Listener::listen() {
-  // Rings first, or a neighbour that dials just now would settle for TCP. But if both are taken,
-  // the port is the one that an operator can do something about.
-  const Config& config = context_.config;
-  const Result<> rings =
-      config.rings ? listen_at(SocketAddress::of_rings(config.pod, context_.endpoint()), unix_)
-                   : Result<>();
+  // Rings first, or a neighbour that dials just now would settle for TCP. They are only a quicker
+  // way, so a program can do without them.
+  const auto address = SocketAddress::of_rings(context_.config, context_.endpoint());
+  const Result<> rings = address ? listen_at(*address, unix_) : Result<>();
   const Result<> tcp = listen_at(context_.listen_address, tcp_);
-  return tcp ? rings : tcp;
+  if (tcp && !rings) context_.complain(rings.error());
+  return tcp;
 }
 
 Result<> Listener::listen_at(const SocketAddress& address, Port& port) {

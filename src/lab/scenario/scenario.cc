@@ -214,12 +214,9 @@ Result<Scenario> read(const std::filesystem::path& file, std::span<const std::st
 
 Result<Scenario> parse(std::string_view text, std::string_view file_name,
                        std::span<const std::string> overrides) {
-  toml::table root;
-  try {
-    root = toml::parse(text, file_name);
-  } catch (const toml::parse_error& error) {
-    return fail("{}:{}: {}", file_name, error.source().begin.line, error.description());
-  }
+  Result<toml::table> table = server::parse_table(text, file_name);
+  if (!table) return tl::unexpected(table.error());
+  toml::table& root = *table;
   for (const std::string& assignment : overrides) {
     if (auto applied = apply_override(root, assignment); !applied) {
       return tl::unexpected(applied.error());

@@ -238,7 +238,7 @@ void FaultInjector::skew(ServerId id) {
 
 // The clocks of any processes, and of as many memory hosts as cannot be a group's majority.
 void FaultInjector::skew_wildly(Aim aim) {
-  const Duration by = rng_.clock_error();
+  const Duration by = rng_.clock_error() * harness_.plan.storm.clock_errors_times;
   const std::vector<ServerId> servers =
       rng_.chance(0.3) ? pod_.servers() : with_company(aim.process);
   harness_.note("the clocks of processes {} are off by {:.3f} s", fmt::join(servers, ","),

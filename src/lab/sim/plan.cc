@@ -165,6 +165,8 @@ Plan draw_plan(uint64_t seed, std::optional<uint32_t> servers) {
 Plan with_wild_clocks(Plan plan) {
   plan.kind = Kind::kClocks;
   plan.storm.wild_clocks = true;
+  // Up to 57 years, as when a clock has lost its battery.
+  if (Rng(mix(plan.seed) + 7).chance(0.25)) plan.storm.clock_errors_times = 50'000;
   plan.storm.faults.insert(plan.storm.faults.end(), 1 + plan.storm.faults.size() / 3, Fault::kSkew);
   return plan;
 }

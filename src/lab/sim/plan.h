@@ -137,7 +137,8 @@ struct Storm {
   uint32_t changes = 0;  // Of the pod, by an operator.
   // Once the pod has come to rest, a cut begins that never heals. Only if nothing is left dead.
   bool lasting_cut = false;
-  bool wild_clocks = false;  // A skew is of many clocks, and by hours.
+  bool wild_clocks = false;    // A skew is of many clocks, and by hours.
+  int clock_errors_times = 1;  // Or by that many times as much.
   // By server: how long each sync of its memory takes for as long as the storm lasts.
   std::map<ServerId, Duration> slow_disks;
 };

@@ -195,10 +195,13 @@ bool Board::is_undated(const Beat& beat, const View& view) const {
 }
 
 void Board::take(Beat beat, Instant heard, bool undated) {
-  Presence& presence = presences_[beat.process];
+  const auto [entry, is_first] = presences_.try_emplace(beat.process);
+  Presence& presence = entry->second;
   const Sign& known = presence.beat.sign;
   const bool is_same_run = beat.sign.incarnation == known.incarnation;
-  if (is_same_run ? beat.sign.stamp <= known.stamp : heard <= presence.heard) return;
+  const bool is_newer = is_same_run ? beat.sign.stamp > known.stamp : heard > presence.heard;
+  // However old the first is, a presence always has a beat.
+  if (!is_newer && !is_first) return;
   if (is_same_run && presence.heard > began_) {
     // Beats that came while this process was not reading are no stall of their writer's.
     const Duration missed_for = read_at_ - presence.heard + context_.pace.beat;

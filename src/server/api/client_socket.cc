@@ -89,6 +89,16 @@ std::string ClientSocket::certified_name() const {
   return name.find('\0') == name.npos ? name : "";
 }
 
+std::optional<std::chrono::sys_seconds> ClientSocket::expiry() const {
+  const STACK_OF(X509)* chain = tls_ ? SSL_get0_verified_chain(tls_.get()) : nullptr;
+  std::optional<std::chrono::sys_seconds> first;
+  for (int i = 0; i < sk_X509_num(chain); ++i) {
+    const auto end = expiry_of(sk_X509_value(chain, i));
+    first = std::min(end, first.value_or(end));
+  }
+  return first;
+}
+
 bool ClientSocket::tls_may_go_on(int result) const {
   const int error = SSL_get_error(tls_.get(), result);
   return error == SSL_ERROR_WANT_READ || error == SSL_ERROR_WANT_WRITE;

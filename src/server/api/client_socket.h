@@ -23,6 +23,8 @@ class ClientSocket {
   int descriptor() const { return socket_.get(); }
   // Once bytes have been read: the one common name of the client's certificate, or nothing.
   std::string certified_name() const;
+  // Of that certificate or of any that vouches for it, whichever ends first.
+  std::optional<std::chrono::sys_seconds> expiry() const;
 
   // These yield how many bytes they moved, or nothing if the connection is over. The room is a
   // multiple of kRecordBytes, so nothing stays where the poller cannot see it. Bytes that were not

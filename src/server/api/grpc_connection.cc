@@ -107,7 +107,7 @@ bool GrpcConnection::receive() {
   if (!trusted_) paid_until_ += *size * kStrangerTimePerByte;
   if (*size > kBytesInTurn - ClientSocket::kRecordBytes) listener_.loop.note_unread_input();
   if (!session_) {
-    peer_.certify(socket_.certified_name());
+    peer_.certify(socket_.certified_name(), socket_.expiry());
     session_.emplace(static_cast<Http2Session::Owner&>(*this), listener_.buffers);
   }
   return session_->receive({room.data(), *size});

@@ -81,7 +81,7 @@ void GrpcListener::admit(Descriptor socket, const fabric::SocketAddress& address
       *this, ++last_id_, ClientSocket(std::move(socket), keys_.get()->grpc), address);
   if (!connection->start()) return;
   strangers_.emplace(last_id_, connection);
-  if (!std::exchange(sweeping_, true)) close_silent();
+  if (!std::exchange(sweeping_, true)) sweep();
 }
 
 void GrpcListener::close(uint64_t id) {
@@ -100,12 +100,18 @@ void GrpcListener::close_revoked(const Keys& old) {
   }
 }
 
-void GrpcListener::close_silent() {
-  std::erase_if(strangers_, [](const auto& entry) {
-    return entry.second->has_been_silent_for(kGreetingPatience);
+// A certificate is judged only in the handshake, so its connection must end when it does.
+void GrpcListener::sweep() {
+  const WallTime time = wall_now();
+  const auto has_expired = [&](const auto& entry) {
+    return entry.second->peer().has_expired_at(time);
+  };
+  std::erase_if(strangers_, [&](const auto& entry) {
+    return has_expired(entry) || entry.second->has_been_silent_for(kGreetingPatience);
   });
-  sweeping_ = !strangers_.empty();
-  if (sweeping_) loop.at(clock_now() + kGreetingPatience / 4, [this] { close_silent(); });
+  std::erase_if(clients_, has_expired);
+  sweeping_ = !strangers_.empty() || !clients_.empty();
+  if (sweeping_) loop.at(clock_now() + kGreetingPatience / 4, [this] { sweep(); });
 }
 
 }  // namespace tenure::server

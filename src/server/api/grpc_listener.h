@@ -39,7 +39,7 @@ class GrpcListener {
   void on_ready();
   void admit(Descriptor socket, const fabric::SocketAddress& address);
   void watch_listening();
-  void close_silent();
+  void sweep();
 
   const CurrentKeys& keys_;
   Descriptor listening_;

@@ -54,13 +54,7 @@ Result<std::string> trust_clients(SSL_CTX* tls, const Path& authorities) {
   });
 }
 
-std::chrono::sys_seconds expiry_of(const X509* certificate) {
-  std::tm end{};
-  ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &end);
-  return std::chrono::sys_seconds(std::chrono::seconds(timegm(&end)));
-}
-
-std::chrono::sys_seconds expiry_of(SSL_CTX* tls) {
+std::chrono::sys_seconds first_expiry_in(SSL_CTX* tls) {
   auto expiry = expiry_of(SSL_CTX_get0_certificate(tls));
   STACK_OF(X509)* chain = nullptr;
   SSL_CTX_get0_chain_certs(tls, &chain);
@@ -84,16 +78,22 @@ Result<Keys> with_tls(Keys keys, const ServerFile& server) {
     *context = *std::move(made);
   }
   SSL_CTX_set_alpn_select_cb(keys.grpc.get(), choose_http2, nullptr);
-  keys.expiry = expiry_of(keys.grpc.get());
+  keys.expiry = first_expiry_in(keys.grpc.get());
   if (server.tls_client_ca.empty()) return keys;
   return trust_clients(keys.grpc.get(), server.tls_client_ca).map([&](std::string pem) {
     keys.client_authorities = std::move(pem);
-    keys.expiry = expiry_of(keys.grpc.get());
+    keys.expiry = first_expiry_in(keys.grpc.get());
     return std::move(keys);
   });
 }
 
 }  // namespace
+
+std::chrono::sys_seconds expiry_of(const X509* certificate) {
+  std::tm end{};
+  ASN1_TIME_to_tm(X509_get0_notAfter(certificate), &end);
+  return std::chrono::sys_seconds(std::chrono::seconds(timegm(&end)));
+}
 
 Result<Keys> Keys::read(const Config& config) {
   const auto server = ServerFile::read(config.file);

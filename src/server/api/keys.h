@@ -13,6 +13,8 @@ namespace tenure::server {
 
 using TlsContext = std::shared_ptr<SSL_CTX>;
 
+std::chrono::sys_seconds expiry_of(const X509* certificate);
+
 struct Keys {
   Secrets secrets;
   // Both are null if the pod has no TLS.

@@ -196,6 +196,8 @@ v1::DescribeResponse describe_response(const Backend& backend) {
   out.set_pod_toml(backend.config.pod.to_toml());
   out.set_map(encode(layout->map()));
   out.set_groups(layout->groups());
+  const auto keys = backend.keys.get();
+  out.set_keys_digest(keys->secrets.digest(keys->client_authorities));
   out.set_now_unix_ns(wall_now().time_since_epoch() / 1ns);
   return out;
 }

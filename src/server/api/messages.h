@@ -6,9 +6,6 @@
 
 namespace tenure::server {
 
-// The API promises 65,536. This many lets one request cover a pod of the usual size.
-inline constexpr size_t kMaxRequestEntries = 1 << 18;
-
 pod::ProposeCall to_call(const v1::ProposeRequest& request);
 pod::ReadCall to_call(const v1::ReadRequest& request);
 pod::KeepAliveCall to_call(const v1::KeepAliveRequest& request);

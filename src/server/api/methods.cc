@@ -106,27 +106,19 @@ void log_call(const Rpc& rpc, const google::protobuf::Message& request) {
 
 void serve_propose(Api& api, Rpc& rpc) {
   if (refuse_if_behind(api, rpc)) return;
-  rpc.read<v1::ProposeRequest>([&](const v1::ProposeRequest& request) {
-    if (refuse_if_too_long(
-            rpc, {request.shards_size(), request.primaries_size(), request.tags_size()})) {
-      return;
-    }
-    ask_for_answers(api, rpc, to_call(request));
-  });
+  rpc.read<v1::ProposeRequest>(
+      [&](const v1::ProposeRequest& request) { ask_for_answers(api, rpc, to_call(request)); });
 }
 
 void serve_read(Api& api, Rpc& rpc) {
   if (refuse_if_behind(api, rpc)) return;
-  rpc.read<v1::ReadRequest>([&](const v1::ReadRequest& request) {
-    if (refuse_if_too_long(rpc, {request.shards_size()})) return;
-    ask_for_answers(api, rpc, to_call(request));
-  });
+  rpc.read<v1::ReadRequest>(
+      [&](const v1::ReadRequest& request) { ask_for_answers(api, rpc, to_call(request)); });
 }
 
 void serve_candidates(Api& api, Rpc& rpc) {
   if (refuse_if_behind(api, rpc)) return;
   rpc.read<v1::GetCandidatesRequest>([&](const v1::GetCandidatesRequest& request) {
-    if (refuse_if_too_long(rpc, {request.shards_size()})) return;
     pod::GetCandidatesCall call = to_call(request);
     call.deadline = node_deadline(rpc);
     const auto respond = request.partial() ? answer<pod::CandidateSets> : answer_all_or_none;
@@ -145,7 +137,6 @@ void serve_set_candidates(Api& api, Rpc& rpc) {
       }
       log_call(rpc, request);
     }
-    if (refuse_if_too_long(rpc, {request.entries_size()})) return;
     pod::SetCandidatesCall call = to_call(request);
     call.deadline = node_deadline(rpc);
     cancel_with(api, rpc, api.backend.ask(std::move(call), reply_to<pod::SetAnswers>(api, rpc)));
@@ -180,7 +171,6 @@ void serve_recover(Api& api, Rpc& rpc) {
 void serve_vouch(Api& api, Rpc& rpc) {
   rpc.read<v1::VouchRequest>([&](const v1::VouchRequest& request) {
     log_call(rpc, request);
-    if (refuse_if_too_long(rpc, {request.memories_size()})) return;
     cancel_with(api, rpc,
                 api.backend.ask(to_call(request), reply_to<std::vector<GroupId>>(api, rpc)));
   });
@@ -189,7 +179,6 @@ void serve_vouch(Api& api, Rpc& rpc) {
 void serve_change(Api& api, Rpc& rpc) {
   rpc.read<v1::ChangeRequest>([&](const v1::ChangeRequest& request) {
     log_call(rpc, request);
-    if (refuse_if_too_long(rpc, {request.shards().candidates_size()})) return;
     auto call = to_call(request, api.backend);
     if (!call) return rpc.finish(grpc::INVALID_ARGUMENT, call.error());
     cancel_with(api, rpc, api.backend.ask(*std::move(call), reply_to<pod::Changed>(api, rpc)));
@@ -223,15 +212,6 @@ void refuse(Rpc& rpc, const pod::Rejection& rejection) {
   const bool invalid = rejection.kind == Kind::kInvalid;
   if (rejection.retry_after > 0ns) rpc.push_back(rejection.retry_after);
   rpc.finish(invalid ? grpc::INVALID_ARGUMENT : grpc::RESOURCE_EXHAUSTED, rejection.message);
-}
-
-bool refuse_if_too_long(Rpc& rpc, std::initializer_list<int> column_sizes) {
-  const size_t entries = std::max(column_sizes);
-  if (entries <= kMaxRequestEntries) return false;
-  rpc.finish(grpc::INVALID_ARGUMENT,
-             fmt::format("a request has at most {} entries, not {}; split it", kMaxRequestEntries,
-                         entries));
-  return true;
 }
 
 void ask_ready(Api& api, Rpc& rpc, std::function<void(Rpc&, const pod::Readiness&)> then) {

@@ -39,8 +39,6 @@ void serve_health_watch(Api& api, Rpc& rpc);
 void serve_reflection(Api& api, Rpc& rpc);
 
 void refuse(Rpc& rpc, const pod::Rejection& rejection);
-// Ends the call, and returns true, if a column of its request is too long.
-bool refuse_if_too_long(Rpc& rpc, std::initializer_list<int> column_sizes);
 
 // Asks the Node's thread whether it is ready, and runs `then` back on the loop, if the call lasts.
 void ask_ready(Api& api, Rpc& rpc, std::function<void(Rpc&, const pod::Readiness&)> then);

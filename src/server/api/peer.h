@@ -13,7 +13,13 @@ class Peer {
   explicit Peer(const fabric::SocketAddress& address) : address_(address) {}
 
   // The handshake showed a good certificate with this name.
-  void certify(std::string name) { name_ = std::move(name); }
+  void certify(std::string name, std::optional<std::chrono::sys_seconds> expiry) {
+    name_ = std::move(name);
+    expiry_ = expiry;
+  }
+  bool has_expired_at(WallTime time) const {
+    return expiry_ && *expiry_ < std::chrono::floor<std::chrono::seconds>(time);
+  }
 
   // The stronger of the roles that a call's "authorization" header and the certificate give.
   std::optional<Role> prove(const Secrets& secrets, std::string_view authorization);
@@ -26,6 +32,7 @@ class Peer {
  private:
   fabric::SocketAddress address_;
   std::string name_;
+  std::optional<std::chrono::sys_seconds> expiry_;
   std::optional<Role> role_of_name_;
   std::map<std::string, Role, std::less<>> roles_of_tokens_;  // Only the pod's own get in here.
 };

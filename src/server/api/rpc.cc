@@ -9,13 +9,15 @@
 #include "base/check.h"
 #include "base/clock.h"
 #include "server/api/http2_session.h"
+#include "server/api/request_size.h"
 
 namespace tenure::server {
 namespace {
 
 // Each message follows a flag that says whether it is compressed, and its length.
 constexpr size_t kPrefixBytes = 5;
-constexpr size_t kMaxStrangerBytes = 64 << 10;
+// For a stranger, and for a method that takes no lists.
+constexpr size_t kMaxSmallRequestBytes = 64 << 10;
 // As HTTP/2 counts them.
 constexpr size_t kBytesOfField = 32;
 // Clients take only a few KiB of trailers.
@@ -103,6 +105,7 @@ void Rpc::take_turn(const Handler& handler) {
 
 void Rpc::read_into(Message& request, grpc::StatusCode if_none, RpcLoop::Task then) {
   request_ = &request;
+  takes_bulk_ = carries_bulk(*request.GetDescriptor());
   if_none_ = if_none;
   on_read_ = std::move(then);
   if (consumed_ < incoming_.size() || requests_over_) stir();
@@ -111,9 +114,10 @@ void Rpc::read_into(Message& request, grpc::StatusCode if_none, RpcLoop::Task th
 void Rpc::deliver_request() {
   if (finished_) return;
   const std::string_view rest = std::string_view(incoming_).substr(consumed_);
-  const size_t most = role_ ? kMaxRequestBytes : kMaxStrangerBytes;
+  const size_t most_waiting = role_ ? kMaxRequestBytes : kMaxSmallRequestBytes;
+  const size_t most = takes_bulk_ ? most_waiting : kMaxSmallRequestBytes;
   const size_t size = rest.size() < kPrefixBytes ? 0 : size_in(rest);
-  if (size > most || rest.size() > kPrefixBytes + most) {
+  if (size > most || rest.size() > kPrefixBytes + most_waiting) {
     return finish(grpc::RESOURCE_EXHAUSTED, fmt::format("a request has at most {} bytes", most));
   }
   if (!on_read_) return;
@@ -123,9 +127,17 @@ void Rpc::deliver_request() {
     return finish(if_none_, if_none_ == grpc::OK ? "" : "the call carries no request");
   }
   if (rest.front() != 0) return finish(grpc::UNIMPLEMENTED, "a request must not be compressed");
-  if (!request_->ParseFromArray(rest.data() + kPrefixBytes, static_cast<int>(size))) {
+  const std::string_view body = rest.substr(kPrefixBytes, size);
+  const RequestSize measured = measure(*request_->GetDescriptor(), body);
+  if (measured == RequestSize::kTooManyEntries) {
+    return finish(grpc::INVALID_ARGUMENT,
+                  fmt::format("a request has at most {} entries; split it", kMaxRequestEntries));
+  }
+  if (measured == RequestSize::kMalformed ||
+      !request_->ParseFromArray(body.data(), static_cast<int>(size))) {
     return finish(grpc::INVALID_ARGUMENT, "the request is not a " + request_->GetTypeName());
   }
+  request_->DiscardUnknownFields();
   consumed_ += kPrefixBytes + size;
   if (consumed_ == incoming_.size()) {
     std::string().swap(incoming_);

@@ -1,6 +1,6 @@
 #pragma once
 
-#include <google/protobuf/message_lite.h>
+#include <google/protobuf/message.h>
 #include <grpcpp/support/status_code_enum.h>
 
 #include <optional>
@@ -24,7 +24,7 @@ using CallCounts = std::array<fabric::Counter, grpc::UNAUTHENTICATED + 1>;
 // What it is given to run is run in its connection's next turn, and never from inside nghttp2.
 class Rpc : public std::enable_shared_from_this<Rpc> {
  public:
-  using Message = google::protobuf::MessageLite;
+  using Message = google::protobuf::Message;
   using Handler = std::function<void(Rpc&)>;
 
   // Room for a request with too many entries to be told so.
@@ -51,7 +51,7 @@ class Rpc : public std::enable_shared_from_this<Rpc> {
   void set_caller(std::string pairs) { caller_ = std::move(pairs); }
 
   // Runs `then` with the next request. If there is none, ends the call with `if_none`; if it does
-  // not parse, with INVALID_ARGUMENT.
+  // not parse or has too many entries, with INVALID_ARGUMENT.
   template <typename Request, typename Then>
   void read(Then then, grpc::StatusCode if_none = grpc::INVALID_ARGUMENT) {
     auto request = std::make_unique<Request>();
@@ -125,6 +125,7 @@ class Rpc : public std::enable_shared_from_this<Rpc> {
   size_t counted_ = 0;   // Its capacity, as Buffers knows it.
   bool requests_over_ = false;
   Message* request_ = nullptr;
+  bool takes_bulk_ = false;
   grpc::StatusCode if_none_ = grpc::OK;
   RpcLoop::Task on_read_;
 

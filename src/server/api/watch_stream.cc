@@ -214,7 +214,6 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
 
 void serve_watch(Api& api, Rpc& rpc) {
   rpc.read<v1::WatchRequest>([&](const v1::WatchRequest& request) {
-    if (refuse_if_too_long(rpc, {request.groups_size(), request.resume_after_size()})) return;
     // It ends the watches of other runs.
     if (request.has_life() && rpc.role() < Role::kWrite) {
       return rpc.finish(grpc::PERMISSION_DENIED, "`life` needs the pod's write token");

@@ -43,6 +43,12 @@ std::optional<Role> strongest(const Secrets::ByRole& lists, Matches matches) {
   return found;
 }
 
+std::string sha256_of(std::string_view text) {
+  std::array<uint8_t, crypto_hash_sha256_BYTES> hash{};
+  crypto_hash_sha256(hash.data(), reinterpret_cast<const uint8_t*>(text.data()), text.size());
+  return fmt::format("{:02x}", fmt::join(hash, ""));
+}
+
 }  // namespace
 
 Secrets Secrets::generate() {
@@ -104,6 +110,15 @@ std::optional<Role> Secrets::role_of_name(const std::string& name) const {
   });
 }
 
+std::string Secrets::digest(std::string_view client_authorities) const {
+  std::string text = fmt::format("{:02x}", fmt::join(pod_key, ""));
+  for (ByRole lists : {tokens, names}) {
+    for (std::vector<std::string>& list : lists) std::ranges::sort(list);
+    text += lines_of(lists);
+  }
+  return sha256_of(text.append(client_authorities));
+}
+
 std::string Secrets::token(Role role) const {
   const auto& all = tokens[static_cast<size_t>(role)];
   return all.empty() ? "" : all.front();
@@ -116,11 +131,7 @@ std::string_view token_in(std::string_view authorization) {
   return is_bearer ? authorization.substr(sizeof kScheme - 1) : "";
 }
 
-std::string fingerprint_of(std::string_view token) {
-  std::array<uint8_t, crypto_hash_sha256_BYTES> hash{};
-  crypto_hash_sha256(hash.data(), reinterpret_cast<const uint8_t*>(token.data()), token.size());
-  return fmt::format("{:02x}", fmt::join(hash.begin(), hash.begin() + 4, ""));
-}
+std::string fingerprint_of(std::string_view token) { return sha256_of(token).substr(0, 8); }
 
 uint64_t random_id() {
   return std::max<uint64_t>(std::bit_cast<uint64_t>(random_bytes<sizeof(uint64_t)>()), 1);

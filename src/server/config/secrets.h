@@ -31,6 +31,8 @@ struct Secrets {
   std::optional<Role> role_of_name(const std::string& name) const;
   // The first token of the role, or nothing.
   std::string token(Role role) const;
+  // The same for servers that let the same callers in, given the authorities that they trust.
+  std::string digest(std::string_view client_authorities) const;
 };
 
 // The token of an "authorization" header, or nothing.

@@ -12,16 +12,25 @@ Result<> read_toml(const Path& file, Readers readers, const std::function<void(S
   });
 }
 
-Result<> parse_toml(std::string_view text, const Path& file,
-                    const std::function<void(Section&)>& read) {
-  toml::table table;
+Result<toml::table> parse_table(std::string_view text, const Path& file) {
+  // Each may nest a table, and the library walks those by recursion. This is 12 for each server.
+  constexpr ptrdiff_t kMostDots = 50'000;
+  if (std::ranges::count(text, '.') > kMostDots) {
+    return fail("{} has over {} dots; check that it is the right file", file.string(), kMostDots);
+  }
   try {
-    table = toml::parse(text);
+    return toml::parse(text, file.string());
   } catch (const toml::parse_error& error) {
     return fail("{}:{}: {}", file.string(), error.source().begin.line, error.description());
   }
+}
+
+Result<> parse_toml(std::string_view text, const Path& file,
+                    const std::function<void(Section&)>& read) {
+  Result<toml::table> table = parse_table(text, file);
+  if (!table) return tl::unexpected(table.error());
   std::optional<std::string> error;
-  Section root(table, file.native(), error);
+  Section root(*table, file.native(), error);
   uint32_t version = kConfigVersion;
   root.get("version", version, 1, UINT32_MAX);
   if (version != kConfigVersion) {

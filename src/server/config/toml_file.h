@@ -11,6 +11,8 @@ namespace tenure::server {
 // Of every configuration file. It rises when an older program would misread one.
 inline constexpr uint32_t kConfigVersion = 1;
 
+Result<toml::table> parse_table(std::string_view text, const Path& file);
+
 // Parses a configuration file, checks its `version` if it has one, and has `read` take the other
 // keys. A key that it leaves is an error.
 Result<> read_toml(const Path& file, Readers readers, const std::function<void(Section&)>& read);

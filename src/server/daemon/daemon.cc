@@ -85,6 +85,7 @@ fabric::Config fabric_config(const Config& config, Half half) {
       .memory_cost = options.memory_us * 1us,
       .message_cost = options.message_us * 1us,
       .rings = options.transport == Transport::kAuto,
+      .rings_folder = config.server.ram_dir,
       .gauges_file = is_process ? config.server.process_gauges() : config.server.memory_gauges(),
       .exit_file = config.server.process_lock(),
       .faults_file = config.server.fault_control,
