@@ -36,6 +36,10 @@ Command::Run Changing::define(CLI::App& command,
       ->capture_default_str();
   command.add_flag("--restart-map", flags->restart_map,
                    "If the pod map's log has lost its majority, go on from the newest map known");
+  command
+      .add_flag("--map-is-newest", flags->map_is_newest,
+                "Your word that no server which is off or cut off has a newer pod map")
+      ->needs("--restart-map");
   return on_named_pod(command, [flags, run = std::move(run)](Target target) {
     Changing changing(target, *flags);
     const Result<std::string> done = run(changing);
@@ -48,6 +52,7 @@ Command::Run Changing::define(CLI::App& command,
 
 Result<v1::ChangeResponse> Changing::decide(v1::ChangeRequest request) {
   request.set_restart_map(flags_.restart_map);
+  request.set_map_is_newest(flags_.map_is_newest);
   const auto response = target.client.change(request);
   if (!response) {
     bad_input = response.error().error_code() == grpc::INVALID_ARGUMENT;

@@ -13,6 +13,7 @@ class Changing {
   struct Flags {
     double wait_s = 600;
     bool restart_map = false;
+    bool map_is_newest = false;
   };
 
   // Declares the flags of all of them, and returns a command that runs `run`, which says what it

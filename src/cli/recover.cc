@@ -46,16 +46,11 @@ client::Reply<Needs> find_needs(client::Client& client) {
   }
 }
 
-// If the clocks were once ahead, the groups that still run show how far the lost one may have come.
-v1::RecoverRequest draft_request(const v1::StatusResponse& pod, const Flags& flags) {
-  uint64_t newest = flags.after_epoch.value_or(0);
-  for (const auto& group : pod.groups()) {
-    if (group.sealed()) newest = std::max(newest, group.settled_epoch());
-  }
+v1::RecoverRequest draft_request(const Flags& flags) {
   v1::RecoverRequest request;
   request.set_without_vouch(flags.without_vouch);
   request.set_without_unreadable(flags.without_unreadable);
-  request.set_after_epoch(newest);
+  request.set_after_epoch(flags.after_epoch.value_or(0));
   request.set_clocks_are_right(flags.after_epoch.has_value());
   return request;
 }
@@ -142,7 +137,7 @@ Exit offer_vouch(const Recoveries& recoveries, const std::vector<uint32_t>& heir
 Exit recover(const std::vector<uint32_t>& groups, const Flags& flags, Target target) {
   const auto pod = target.client.status();
   if (!pod) return complain(pod.error());
-  v1::RecoverRequest request = draft_request(*pod, flags);
+  v1::RecoverRequest request = draft_request(flags);
   Recoveries recoveries;
   grpc::Status status = ask(target.client, groups, request, recoveries);
   if (!status.ok()) return complain(status);

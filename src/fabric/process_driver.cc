@@ -120,6 +120,8 @@ class ProcessDriver::Parts final : private pod::Observer {
   void on_runs(const std::vector<pod::DaemonRun>& runs) override { observer_.on_runs(runs); }
   void on_map(const pod::Layout& layout) override { observer_.on_map(layout); }
   void on_map_forgotten() override { observer_.on_map_forgotten(); }
+  void on_left_out_of_map() override { observer_.on_left_out_of_map(); }
+  void on_map_remembered(uint64_t version) override { observer_.on_map_remembered(version); }
 
   void publish_ballots() {
     auto& ballots = context->gauges->ballots;

@@ -255,10 +255,12 @@ struct GroupStatus {
   // These two take a pass over the shards, so they are counted only on request.
   std::vector<Holding> holdings;
   uint32_t shards_without_primary = 0;
+  // The newest epoch that its log shows to have ticked. Empty until its memories have been read.
+  std::optional<Epoch> shown_settled;
   TENURE_FIELDS(id, leader, ballot, memories, voting, whole, filled, settled_epoch, settle_time,
                 trouble, needs_recovery, map_version, needs_old_members, sealed, log_ahead,
                 awaiting_vouch, resumed_on_trust, shards_failed_over, stranded, holdings,
-                shards_without_primary)
+                shards_without_primary, shown_settled)
 };
 
 struct ServerStatus {
@@ -323,8 +325,11 @@ struct RecoverCall {
   Bytes preview;                     // The one that is confirmed, from a Recovery.
   bool without_unreadable = false;   // What memories that answer cannot read now is given up.
   std::optional<WallTime> given_at;  // Set by the process that takes the call.
+  // So are these: the map that it checked, and why that may be an old one.
+  std::optional<uint64_t> map_version;
+  std::string doubt_about_map;
   TENURE_FIELDS(group, confirmed, without_vouch, after_epoch, clocks_are_right, preview,
-                without_unreadable, given_at)
+                without_unreadable, given_at, map_version, doubt_about_map)
 };
 
 // An operator's word that these memories hold all that they ever acknowledged.
@@ -399,7 +404,8 @@ using Change = std::variant<Drain, Add, Remove, Replace, Reshard, Upgrade>;
 
 struct ChangeCall {
   Change change;
-  bool restart_map = false;  // If the map's log has lost a majority of its votes.
+  bool restart_map = false;    // If the map's log has lost a majority of its votes.
+  bool map_is_newest = false;  // The operator's word, for a restart where no check can show that.
 };
 
 struct Changed {

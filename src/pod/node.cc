@@ -65,7 +65,7 @@ Node::Accepted Node::status(Done<PodStatus> done) {
 
 Node::Accepted Node::recover(RecoverCall call, Done<Recovery> done) {
   return parts_->accept(
-      [&](CallId id) { return parts_->splitter.recover(id, call, std::move(done)); });
+      [&](CallId id) { return parts_->recovery_gate.recover(id, call, std::move(done)); });
 }
 
 Node::Accepted Node::vouch(VouchCall call, Done<std::vector<GroupId>> done) {
@@ -117,6 +117,7 @@ void Node::resume(CallId watch) { parts_->watches.resume(watch); }
 void Node::cancel(CallId call) {
   parts_->splitter.cancel(call);
   parts_->watches.cancel(call);
+  parts_->recovery_gate.cancel(call);
 }
 
 bool Node::ready() const { return parts_->home.fitness() != Fitness::kUnfit; }

@@ -61,6 +61,7 @@ void Node::Parts::deliver(const Path& from, Item item) {
                         [&](Delivery& delivery) { subscriptions.on_delivery(std::move(delivery)); },
                         [&](RelayedOp& relayed_op) { relays.take(from, std::move(relayed_op)); },
                         [&](RelayedOpDone& done) { relays.take(std::move(done)); },
+                        [&](RollCall& roll_call) { roll_caller.take(from, roll_call); },
                         [&](MapNews& news) { map_cache.take(from, news); }, [](Forwarded&) {}},
              item);
 }
@@ -138,6 +139,7 @@ void Node::Parts::beat() {
     map_cache.tend_notices(cell_state.cell(), is_in_charge);
   });
   map_check.beat();
+  roll_caller.beat();
   reconciler.beat(leads_own_cell());
 }
 
@@ -167,11 +169,14 @@ void Node::Parts::follow_map() {
   membership.rearrange();
   prober.rearrange();
   map_log.rearrange();
+  roll_caller.rearrange();
   for_each_cell_state([](CellState& cell_state) { cell_state.rearrange(); });
 }
 
 Instant Node::Parts::advance() {
   follow_map();
+  roll_caller.advance();
+  recovery_gate.advance();
   prober.advance();
   review();
   // Verdicts leave first, since this process's own failovers will take a while.

@@ -7,6 +7,7 @@
 #include "pod/liveness/gossip.h"
 #include "pod/map/map_check.h"
 #include "pod/map/reconciler.h"
+#include "pod/map/recovery_gate.h"
 #include "pod/node.h"
 
 namespace tenure::pod {
@@ -85,7 +86,9 @@ struct Node::Parts {
   MapCache map_cache{context, memories, observer, batcher};
   MapLog map_log{context, relays, map_cache};
   MapCheck map_check{context, map_log};
-  Reconciler reconciler{context, membership, call_ids, ring, splitter, map_log};
+  RollCaller roll_caller{context, map_check, map_cache, batcher, observer};
+  Reconciler reconciler{context, membership, call_ids, ring, splitter, map_log, roll_caller};
+  RecoveryGate recovery_gate{context, call_ids, splitter, roll_caller};
 
  private:
   void deliver(const Path& from, Item item);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -27,7 +28,7 @@ struct Shape {
   uint32_t format = kNewestFormat;  // Of records, until an upgrade raises it in the pod map.
 };
 
-// How a pod paces itself. Only `rollbacks` bears on safety.
+// How a pod paces itself. Only `rollbacks` and `remembered_map` bear on safety.
 struct Tuning {
   Duration heartbeat = 10ms;
   // Silence after which a process counts as dead.
@@ -61,6 +62,8 @@ struct Tuning {
   size_t first_quota = 360'000;
   // Of this process, for Status. It rides in every beat, so it must be short.
   std::string_view program_version;
+  // What the last run of this process was last told by Observer::on_map_remembered.
+  std::optional<uint64_t> remembered_map;
 };
 
 // How many cells a pod of this many servers is formatted with.

@@ -49,6 +49,10 @@ class Observer {
   // The map was restarted from one that lacks servers which this process knows of. It cannot forget
   // them, so it stays behind until it is started afresh.
   virtual void on_map_forgotten() = 0;
+  // Likewise, and its own server is among them. What it knows may be the last copy, and must stay.
+  virtual void on_left_out_of_map() { on_map_forgotten(); }
+  // It has forgotten no map up to this one. See RollCaller, and Tuning::remembered_map.
+  virtual void on_map_remembered(uint64_t /*version*/) {}
 };
 
 }  // namespace tenure::pod

@@ -72,8 +72,9 @@ class RunKeeper : public EventLog {
 // Passes each new pod map on to the fabric, to the other threads and to the next start.
 class MapFollower : public RunKeeper {
  public:
-  MapFollower(const Config& config, const pod::Layout& layout, KeptFile& kept_map)
-      : RunKeeper(config), current(layout), config_(config), kept_map_(kept_map) {}
+  MapFollower(const Config& config, const pod::Layout& layout, KeptFile& kept_map,
+              KeptFile& remembered)
+      : RunKeeper(config), current(layout), config_(config), kept_map_(kept_map), remembered_(remembered) {}
 
   void on_map(const pod::Layout& layout) override {
     spdlog::info("event=pod_map version={}", layout.map().version);
@@ -97,10 +98,20 @@ class MapFollower : public RunKeeper {
   void on_map_forgotten() override {
     spdlog::warn(
         "event=map_forgotten detail=\"the pod map was restarted without some servers; start this "
-        "process again, unless it is one of them\"");
+        "process again\"");
     kept_map_.discard();
+    remembered_.discard();
     driver->stop();
   }
+
+  void on_left_out_of_map() override {
+    spdlog::error(
+        "event=left_out_of_map detail=\"the pod map was restarted without this server. Its disks "
+        "keep the earlier map, and its groups; see docs/pod-map.md before you erase them\"");
+    driver->stop();
+  }
+
+  void on_map_remembered(uint64_t version) override { remembered_.keep(encode(version)); }
 
   CurrentLayout current;
   fabric::ProcessDriver* driver = nullptr;  // Set before it runs.
@@ -108,6 +119,7 @@ class MapFollower : public RunKeeper {
  private:
   const Config& config_;
   KeptFile& kept_map_;
+  KeptFile& remembered_;
 };
 
 // Takes new keys at each SIGHUP. It has a thread to itself, since a disk may keep it waiting.
@@ -160,13 +172,15 @@ Result<> serve(const Config& config) {
   if (!layout) return tl::unexpected(layout.error());
   pod::Tuning tuning = config.pod.tuning();
   tuning.program_version = program_version();
+  KeptFile remembered(config.server.remembered_map(), config.pod.id.value);
+  tuning.remembered_map = decode<uint64_t>(remembered.read().value_or(""));
 
   fabric::Config fabric = fabric_config(config, Half::kProcess);
   fabric.servers.resize(layout->servers());
   for (ServerId id; id.value < layout->servers(); ++id) {
     fabric.servers[id.value] = endpoints_at(address_of(id, layout->map(), config.pod));
   }
-  MapFollower events(config, *layout, kept_map);
+  MapFollower events(config, *layout, kept_map, remembered);
   const auto driver =
       open_patiently([&] { return fabric::ProcessDriver::open(fabric, *layout, tuning, events); });
   if (!driver) return tl::unexpected(driver.error());

@@ -141,6 +141,40 @@ TEST_F(Loss, WhereNoDiskShowsThatTheLogWasAheadTheCallerCanSaySo) {
   expect_it_to_settle_within(30s);
 }
 
+// Memory 0 misses a leap of the clocks, and is then all that is left of group 0.
+TEST(Recovery, HeedsWhatOtherGroupsThatRefuseHaveSettled) {
+  Simulation simulation(calm_plan(1, 5, 3, 5));
+  Scheduler& scheduler = simulation.harness.scheduler;
+  Pod& pod = simulation.pod;
+  scheduler.run_for(1s);
+  const auto members = simulation.harness.layout.first_memories(GroupId(0));
+  ASSERT_TRUE(std::ranges::count(members, ServerId(0)) &&
+              !std::ranges::count(members, ServerId(4)));
+  pod.memories[0].die(Death::kKilled);
+  for (const ServerId id : pod.servers()) pod.skew(id, 5min);
+  scheduler.run_for(3s);
+  for (Process& process : pod.processes) process.crash();
+  for (const ServerId id : pod.servers()) pod.skew(id, 0s);
+  for (const uint32_t id : {1, 2, 3}) {
+    pod.memories[id].die(Death::kKilled);
+    pod.memories[id].start(Back::kEmpty);
+  }
+  pod.memories[0].start(Back::kIntact);
+  for (Process& process : pod.processes) process.start();
+  scheduler.run_for(1s);
+
+  pod::Recovery recovery;
+  for (const bool clocks_are_right : {false, true}) {
+    pod.processes[0].call([&](pod::Node& node) {
+      std::ignore = node.recover({.confirmed = true, .clocks_are_right = clocks_are_right},
+                                 [&](auto answer) { recovery = answer; });
+    });
+    scheduler.run_for(1s);
+    EXPECT_EQ(recovery.done, clocks_are_right) << recovery.detail;
+  }
+  EXPECT_FALSE(simulation.harness.failure());
+}
+
 // Every process of a cell stands for a group that has had no leader for a while.
 TEST(Recovery, IsFollowedByNoOtherTakeover) {
   for (uint64_t seed = 1; seed <= 10; ++seed) {

@@ -211,7 +211,10 @@ TEST(Recovery, IsRefusedByACellThatHearsNoOtherAndSoMayHaveAnOldMap) {
   const pod::Recovery refused = recover();
   EXPECT_FALSE(refused.possible);
   EXPECT_NE(refused.detail.find("may have moved"), std::string::npos) << refused.detail;
+  // That one may have been down when a group moved.
   pod.processes.back().start();
+  EXPECT_FALSE(recover().possible);
+  for (Process& process : pod.processes) process.start();
   EXPECT_TRUE(recover().done);
 }
 
@@ -274,11 +277,12 @@ TEST(Recovery, WritesOffEnoughThoughItsProcessIsAloneAndBehind) {
   for (Memory& memory : simulation.pod.memories) memory.start(Back::kEmpty);
   simulation.pod.skew(ServerId(0), -2s);
   simulation.pod.processes.front().start();
-  simulation.harness.scheduler.run_for(500ms);
+  simulation.human.change(simulation.pod.processes.front(), pod::Drain{});  // Restarts the map.
+  simulation.harness.scheduler.run_for(1500ms);
   simulation.pod.recover(GroupId(0));
   simulation.harness.scheduler.run_for(500ms);
   EXPECT_FALSE(simulation.harness.failure()) << simulation.harness.failure()->detail;
-  EXPECT_GE(simulation.auditor.lost_through(GroupId(0)), Epoch(300 + pod::kMaxTicksAhead));
+  EXPECT_GE(simulation.auditor.lost_through(GroupId(0)), Epoch(450 + pod::kMaxTicksAhead));
 }
 
 TEST(Status, ShowsWhatThePreVoteFoundDuringATakeover) {
@@ -319,7 +323,8 @@ TEST(Recovery, IsReportedByTheNextLeaderToo) {
   for (const uint32_t id : {0, 1, 2}) pod.memories[id].die(Death::kKilled);
   pod.processes[0].crash();
   for (const uint32_t id : {0, 1, 2}) pod.memories[id].start(Back::kEmpty);
-  scheduler.run_for(500ms);
+  simulation.human.change(pod.processes.back(), pod::Drain{});  // Restarts the map.
+  scheduler.run_for(1500ms);
   const pod::Recovery foreseen = recover(false);
   const pod::Recovery first = recover(true);
   ASSERT_TRUE(first.done) << first.detail;

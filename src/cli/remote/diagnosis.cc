@@ -212,7 +212,8 @@ Finding describe_map_log(const v1::StatusResponse& status) {
   }
   if (log.needs_restart()) {
     return say("has lost too many votes, so the pod cannot be changed",
-               "Epochs go on. Make the next change with --restart-map.");
+               "Epochs go on. Start every server that is off, and then make the next change with "
+               "--restart-map.");
   }
   if (!log.has_quorum()) {
     return say("has no quorum, so the pod cannot be changed",

@@ -16,7 +16,7 @@ void Operator::change(Process& via, pod::Change change, Done done) {
     }
     if (done) done(changed);
   };
-  via.call([call = pod::ChangeCall{std::move(change), true}, answered](pod::Node& node) {
+  via.call([call = pod::ChangeCall{std::move(change), true, true}, answered](pod::Node& node) {
     std::ignore = node.change(call, answered);
   });
 }
@@ -113,6 +113,15 @@ std::string unfinished_in(const pod::PodMap& map) {
 
 }  // namespace
 
+// The map's log may have lost its votes, and only an operator restarts it.
+void Operator::nudge() {
+  if (harness_.now() < nudge_after_ || auditor_.recoverability().can_resume()) return;
+  nudge_after_ = harness_.now() + harness_.plan.tuning.patience * 2;
+  bring_back_machines();
+  cut_wait_short();
+  change(pod_.any_process(), pod::Drain{});
+}
+
 std::string Operator::complaint(bool changes_must_finish) {
   const pod::PodMap& map = harness_.layout.map();
   std::string complaint;
@@ -126,14 +135,7 @@ std::string Operator::complaint(bool changes_must_finish) {
     complaint = "a change is not finished:" + unfinished_in(map);
   if (complaint.empty() && auditor_.newest_version() > map.version)
     complaint = "a decided map is unknown";
-  // The map's log may have lost its votes, and only an operator restarts it.
-  if (!complaint.empty() && harness_.now() >= nudge_after_ &&
-      !auditor_.recoverability().can_resume()) {
-    nudge_after_ = harness_.now() + harness_.plan.tuning.patience * 2;
-    bring_back_machines();
-    cut_wait_short();
-    change(pod_.any_process(), pod::Drain{});
-  }
+  if (!complaint.empty() || pod_.is_map_in_doubt) nudge();
   return complaint.empty() && open_calls_.use_count() > 1 ? "a change is unanswered" : complaint;
 }
 

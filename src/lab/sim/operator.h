@@ -19,6 +19,8 @@ class Operator {
 
   // Why the pod has not come to rest under one map. Empty if it has.
   std::string complaint(bool changes_must_finish = true);
+  // Does what it takes for the map's log to resume, if it cannot by itself.
+  void nudge();
 
  private:
   void bring_back_machines();

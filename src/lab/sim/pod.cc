@@ -58,6 +58,7 @@ void Pod::recover(GroupId group, bool without_vouch) {
         node.recover({group, true, without_vouch}, [this, group](const pod::Recovery& recovery) {
           harness.note("recovery of g{}: {}: {}", group, recovery.done ? "done" : "not done",
                        recovery.detail);
+          is_map_in_doubt = recovery.detail.find("--restart-map") != std::string::npos;
           if (recovery.done) harness.count("recovered by an operator");
         });
   });

@@ -48,9 +48,11 @@ void Process::start() {
   exited_ = 0;
   ++life_;
   uptime_at_genesis_ = harness_.rng.across(1ms, 1000h);
-  node_ = std::make_unique<pod::Node>(pod::first_layout(first_layout_, kept_map_, id_),
-                                      harness_.plan.tuning, id_, harness_.rng.next(), clocks(),
-                                      static_cast<Network&>(*this), static_cast<Observer&>(*this));
+  pod::Tuning tuning = harness_.plan.tuning;
+  tuning.remembered_map = remembered_map_;
+  node_ = std::make_unique<pod::Node>(pod::first_layout(first_layout_, kept_map_, id_), tuning, id_,
+                                      harness_.rng.next(), clocks(), static_cast<Network&>(*this),
+                                      static_cast<Observer&>(*this));
   node_->recall_runs(kept_runs_);
   wake_after(harness_.now());
 }

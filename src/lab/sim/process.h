@@ -38,7 +38,10 @@ class Process : pod::Network, pod::Observer {
   // Whether the order of its daemon's runs outlasts it. Otherwise its RAM is emptied at every
   // start.
   bool keeps_runs() const;
-  void empty_disk() { kept_map_.reset(); }
+  void empty_disk() {
+    kept_map_.reset();
+    remembered_map_.reset();
+  }
   void put_on_disk(pod::PodMap map) { kept_map_ = std::move(map); }
   void start();
   // In the middle of a step too: then the rest of the step's effects never leave.
@@ -89,6 +92,7 @@ class Process : pod::Network, pod::Observer {
   void on_runs(const std::vector<pod::DaemonRun>& runs) override;
   void on_map(const pod::Layout& layout) override;
   void on_map_forgotten() override;
+  void on_map_remembered(uint64_t version) override { remembered_map_ = version; }
 
   void carry(Traffic traffic, ServerId to, Bytes message);
   bool should_hold(ServerId memory, const memory::Request& request);
@@ -104,8 +108,9 @@ class Process : pod::Network, pod::Observer {
   Pod& pod_;
   Harness& harness_;
   ServerId id_;
-  pod::Layout first_layout_;             // All that its configuration says.
-  std::optional<pod::PodMap> kept_map_;  // On its disk.
+  pod::Layout first_layout_;                    // All that its configuration says.
+  std::optional<pod::PodMap> kept_map_;         // On its disk.
+  std::optional<uint64_t> remembered_map_ = 0;  // As if the pod had run for a while.
   bool keeps_disk_;
   std::vector<pod::DaemonRun> kept_runs_;
   std::unique_ptr<pod::Node> node_;

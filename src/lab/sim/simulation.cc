@@ -168,7 +168,11 @@ void Simulation::examine() {
   clients.stop_load();
   primaries.stop();
   LivenessChecker liveness_checker(pod, auditor, clients, server_watchers_);
-  if (harness.plan.storm.changes > 0) liveness_checker.expect([this] { return human.complaint(); });
+  liveness_checker.expect([this] {
+    if (harness.plan.storm.changes > 0) return human.complaint();
+    if (pod.is_map_in_doubt) human.nudge();
+    return std::string();
+  });
   liveness_checker.examine();
   if (harness.plan.storm.changes > 0 && !harness.failure()) examine_lone_survivor(liveness_checker);
   if (harness.plan.storm.changes > 0 && !harness.failure())

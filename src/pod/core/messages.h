@@ -239,8 +239,17 @@ struct MapNews {
   TENURE_FIELDS(version, map)
 };
 
+// Without a version it asks for one. See RollCaller.
+struct RollCall {
+  TENURE_MESSAGE
+  uint64_t id = 0;
+  std::optional<uint64_t> version;  // Of the map that its sender goes by.
+  bool remembers = false;
+  TENURE_FIELDS(id, version, remembers)
+};
+
 using Item = std::variant<Signal, Query, Response, Forwarded, Referral, RelayedOp, RelayedOpDone,
-                          MapNews, Subscription, Delivery>;
+                          MapNews, Subscription, Delivery, RollCall>;
 
 static_assert([]<typename... Cases>(std::type_identity<std::variant<Cases...>>) {
   return (Message<Cases> && ...);

@@ -189,6 +189,7 @@ GroupStatus GroupState::status_as_leader() const {
   status.whole = std::move(health.whole);
   status.filled = std::move(health.filled);
   status.settled_epoch = term()->ledger.table().settled();
+  status.shown_settled = newest_settled(term()->ledger.table());
   status.settle_time = term()->request_queue.settle_time();
   status.sealed = term()->ledger.table().is_decision();
   status.log_ahead = term()->request_queue.log_ahead();
@@ -212,6 +213,7 @@ GroupStatus GroupState::status_by_pre_vote() const {
     status.awaiting_vouch = refusal->awaiting_vouch();
   }
   const consensus::PreVote* pre_vote = term() ? campaign_.last_pre_vote() : campaign_.refusal();
+  if (pre_vote) status.shown_settled = newest_settled(context_, pre_vote->findings());
   if (const consensus::Record* newest = pre_vote ? pre_vote->newest() : nullptr) {
     status.memories = memories_of(*newest);
     status.voting = voters_of(*newest, pre_vote->findings());
@@ -239,8 +241,9 @@ void GroupState::recover(Incoming incoming) {
 
 void GroupState::begin_recovery(Previews::Confirmation confirmation) {
   const RecoverCall& call = std::get<RecoverRequest>(confirmation.incoming.query.request).call;
+  const Epoch ticked = latest_sign(context_, *campaign_.refusal(), call.after_epoch);
   consensus::TakeoverPlan plan =
-      campaign_.begin_recovery(ballot_above_all(context_), vouch_in(call));
+      campaign_.begin_recovery(ballot_above_all(context_, ticked), vouch_in(call));
   plan.consent = std::move(confirmation.consent);
   begin_term(std::move(plan));
   term()->recover_after = call.after_epoch;

@@ -28,6 +28,7 @@ consensus::Settings settings_for(const Context& context, GroupId group) {
     add(layout.map().map_replicas, false);
     return settings;
   }
+  settings.servers = layout.servers();
   const auto [home, goal] = layout.map().groups[group.value];
   if (home != goal) add(layout.servers_in(home), true);
   add(layout.servers_in(goal), false);

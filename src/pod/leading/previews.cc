@@ -27,7 +27,7 @@ std::optional<Epoch> known_through(const consensus::Remains& remains, uint32_t f
 }  // namespace
 
 void Previews::take(Incoming incoming, const consensus::PreVote& refusal) {
-  const Recovery recovery = weigh_recovery(context_, services_, refusal, call_in(incoming));
+  const Recovery recovery = weigh_recovery(context_, refusal, call_in(incoming));
   if (!recovery.possible) return services_.batcher.respond(incoming, recovery);
   const auto is_same = [&](const Waiting& old) {
     return old.incoming.query.id == incoming.query.id;
@@ -94,7 +94,7 @@ Recovery Previews::weigh(const RecoverCall& call, const consensus::PreVote& refu
   // The logs may show that more has settled than any record does.
   RecoverCall informed = call;
   informed.after_epoch = std::max(call.after_epoch, *reading_->known_through);
-  Recovery recovery = weigh_recovery(context_, services_, refusal, informed);
+  Recovery recovery = weigh_recovery(context_, refusal, informed);
   recovery.known_through = *reading_->known_through;
   recovery.unreadable = remains.unreadable;
   if (!recovery.possible) return recovery;

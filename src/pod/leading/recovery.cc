@@ -18,28 +18,26 @@ Epoch horizon(const Context& context, Epoch ticked = {}) {
   return std::max(context.current_epoch(), ticked) + kTicksAtRisk;
 }
 
+std::optional<Epoch> epoch_sealed_by(const consensus::Record& record) {
+  ByteView bytes = record.entry;
+  const consensus::Entry entry = consensus::pop_entry(bytes);
+  if (entry.kind != consensus::EntryKind::kChange) return std::nullopt;
+  const auto change = decode<ownership::Change>(entry.payload);
+  const auto* seal = change ? std::get_if<ownership::Seal>(&*change) : nullptr;
+  return seal ? std::optional(seal->epoch) : std::nullopt;
+}
+
 // A record's mark is from before its own entry. That is usually one epoch short, but a seal leaps
 // as far as the clocks have, and so the epochs that it passes over count too.
 Epoch mark_with_leap(const consensus::Record& record) {
-  ByteView bytes = record.entry;
-  const consensus::Entry entry = consensus::pop_entry(bytes);
-  if (entry.kind != consensus::EntryKind::kChange) return Epoch(record.mark);
-  const auto change = decode<ownership::Change>(entry.payload);
-  const auto* seal = change ? std::get_if<ownership::Seal>(&*change) : nullptr;
-  return seal && seal->epoch > Epoch(record.mark) ? seal->epoch - 1 : Epoch(record.mark);
+  const std::optional<Epoch> sealed = epoch_sealed_by(record);
+  return sealed > Epoch(record.mark) ? *sealed - 1 : Epoch(record.mark);
 }
 
-// The newest epoch that the memories or the caller show to have settled. A mark that an earlier
-// recovery could have left, by writing off epochs that are still to come, shows nothing.
-Epoch newest_settled(const Context& context, consensus::Findings findings, Epoch after_epoch) {
-  Epoch newest = after_epoch;
-  for (const consensus::Finding* finding : findings) {
-    if (!finding->newest) continue;
-    const consensus::Record& record = finding->newest->record;
-    const Epoch mark = mark_with_leap(record);
-    if (record.forks.empty() || mark > horizon(context)) newest = std::max(newest, mark);
-  }
-  return newest;
+// Whether its mark may be what the last recovery wrote off. No seal follows that before its time.
+bool may_be_written_off(const consensus::Record& record) {
+  return !record.forks.empty() && record.checkpoint == record.forks.back().position &&
+         !epoch_sealed_by(record);
 }
 
 // The clocks are the best sign of how far the lost records went, so they must not seem wrong.
@@ -75,42 +73,44 @@ std::string doubt_about_clock(const Context& context, consensus::Findings findin
       now, settled);
 }
 
-// Their signals would have told of a newer map, or the notices in their memories, whether this
-// process reads them or a neighbour that leads there.
-bool hears_other_cells(const Context& context, const LeaderServices& services) {
-  const Layout& layout = context.layout;
-  const auto is_heard = [&](ServerId process) {
-    return services.membership.health_of(process) == Health::kAlive &&
-           context.now() - services.membership.heard(process) < context.tuning.timeout;
-  };
-  for (ServerId id; id.value < layout.servers(); ++id) {
-    if (layout.cell_of(id) == context.home) continue;
-    if (is_heard(id) || services.memories.contact(id) != Contact::kSilent) return true;
+std::string doubt_about_map(const Context& context, const RecoverCall& call) {
+  if (!call.map_version) return "the server that was asked runs an older release. Ask another";
+  if (!call.doubt_about_map.empty()) {
+    return call.doubt_about_map +
+           ". If the map's log is lost, first run `tenure server undrain ID --restart-map`";
   }
-  bool any_abroad = false;
-  for (GroupId group; group.value < layout.groups(); ++group) {
-    if (layout.cell_of(group) == context.home) continue;
-    if (const auto leader = services.routes.leader_of(group); leader && is_heard(*leader))
-      return true;
-    any_abroad = true;
-  }
-  return !any_abroad;
+  if (call.map_version == context.layout.map().version) return {};
+  return "a new pod map is getting round. Try again in a moment";
 }
 
-std::string bar_to_recovery(const Context& context, const LeaderServices& services,
-                            const consensus::PreVote& refusal, const RecoverCall& call) {
+std::string bar_to_recovery(const Context& context, const consensus::PreVote& refusal,
+                            const RecoverCall& call) {
   std::string bar = doubt_about_clock(context, refusal.findings(), call);
   if (bar.empty()) bar = refusal.bar_to_recovery(vouch_in(call));
-  if (!bar.empty() || hears_other_cells(context, services)) return bar;
-  return "nothing outside this cell answers, so the group may have moved without its knowing. "
-         "Start or reconnect another cell";
+  return bar.empty() ? doubt_about_map(context, call) : bar;
 }
 
 }  // namespace
 
-Ballot ballot_above_all(const Context& context) {
-  const Duration age = std::max(context.clock.time() - context.layout.shape().genesis, 0ns);
-  return consensus::make_ballot(age / 1ms, context.self);
+Epoch newest_settled(const Context& context, consensus::Findings findings, Epoch after_epoch) {
+  Epoch newest = after_epoch;
+  for (const consensus::Finding* finding : findings) {
+    if (!finding->newest) continue;
+    const consensus::Record& record = finding->newest->record;
+    const Epoch mark = mark_with_leap(record);
+    if (!may_be_written_off(record) || mark > horizon(context)) newest = std::max(newest, mark);
+  }
+  return newest;
+}
+
+Epoch newest_settled(const ownership::Table& table) {
+  const auto& loss = table.last_loss();
+  return loss && loss->lost_through == table.settled() ? loss->known_through : table.settled();
+}
+
+consensus::Ballot ballot_above_all(const Context& context, Epoch ticked) {
+  const WallTime latest = std::max(context.clock.time(), context.layout.tick_of(ticked));
+  return consensus::make_ballot((latest - context.layout.shape().genesis) / 1ms, context.self);
 }
 
 Epoch latest_sign(const Context& context, const consensus::PreVote& pre_vote, Epoch after_epoch) {
@@ -123,10 +123,7 @@ Epoch latest_sign(const Context& context, const consensus::PreVote& pre_vote, Ep
 }
 
 Epoch last_epoch_at_risk(const Context& context, const ownership::Table& table, Epoch ticked) {
-  // The tick of an epoch that was written off need not have come.
-  const auto& loss = table.last_loss();
-  const bool just_lost = loss && loss->lost_through == table.settled();
-  return horizon(context, std::max(ticked, just_lost ? loss->known_through : table.settled()));
+  return horizon(context, std::max(ticked, newest_settled(table)));
 }
 
 bool was_ahead_of_time(const Layout& layout, const ownership::Loss& loss, WallTime now) {
@@ -134,9 +131,9 @@ bool was_ahead_of_time(const Layout& layout, const ownership::Loss& loss, WallTi
          loss.lost_through > layout.epoch_at(now + kMostAhead) + kTicksAtRisk;
 }
 
-Recovery weigh_recovery(const Context& context, const LeaderServices& services,
-                        const consensus::PreVote& refusal, const RecoverCall& call) {
-  const std::string bar = bar_to_recovery(context, services, refusal, call);
+Recovery weigh_recovery(const Context& context, const consensus::PreVote& refusal,
+                        const RecoverCall& call) {
+  const std::string bar = bar_to_recovery(context, refusal, call);
   const consensus::Record* newest = refusal.newest();
   return {.possible = bar.empty(),
           .known_through = Epoch(newest ? newest->mark : 0),

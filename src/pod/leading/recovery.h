@@ -5,13 +5,18 @@
 #include "ownership/table.h"
 #include "pod/calls.h"
 #include "pod/core/context.h"
-#include "pod/leading/services.h"
 
 namespace tenure::pod {
 
 // For a log that is restarted: the memories that knew the highest ballots may be the ones that were
 // lost. No log goes through a round in every millisecond, so this is above them all the same.
-Ballot ballot_above_all(const Context& context);
+// An earlier restart went by clocks that may have been ahead, but then its epochs were too.
+consensus::Ballot ballot_above_all(const Context& context, Epoch ticked = {});
+
+// The newest epoch that the memories or the caller, or a table, show to have settled. Epochs that a
+// recovery wrote off show nothing, since their ticks need not have come.
+Epoch newest_settled(const Context& context, consensus::Findings findings, Epoch after_epoch = {});
+Epoch newest_settled(const ownership::Table& table);
 
 // The newest epoch that has ticked by any clock that the pre-vote heard, or has settled by any
 // record that it found, or by the caller's word. A recovery hears several machines, so one clock
@@ -27,8 +32,8 @@ inline consensus::Vouch vouch_in(const RecoverCall& call) {
   return call.without_vouch ? consensus::Vouch::kDeclined : consensus::Vouch::kOffer;
 }
 // Whether a group that refuses may be recovered, and at what cost.
-Recovery weigh_recovery(const Context& context, const LeaderServices& services,
-                        const consensus::PreVote& refusal, const RecoverCall& call);
+Recovery weigh_recovery(const Context& context, const consensus::PreVote& refusal,
+                        const RecoverCall& call);
 // For a group that has a leader. A confirmation may come again, and to a later leader than the one
 // that acted on it.
 Recovery recall_recovery(const Context& context, const ownership::Table& table, bool confirmed);

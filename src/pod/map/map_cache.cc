@@ -18,6 +18,10 @@ bool extends(const PodMap& newer, const PodMap& older) {
 
 void MapCache::offer(PodMap map) {
   if (map.version <= version()) return;
+  if (context_.self.value >= map.servers.size()) {
+    is_left_out_ = true;
+    return;
+  }
   if (bequest_ || !extends(map, context_.layout.map())) {
     bequest_ = std::move(map);
     stop_at_ = std::min(stop_at_, context_.now() + context_.tuning.timeout * 2);
@@ -60,6 +64,7 @@ void MapCache::take(const Path& from, const MapNews& news) {
 }
 
 void MapCache::tend_notices(CellId cell, bool responsible) {
+  if (is_left_out_) return observer_.on_left_out_of_map();
   if (context_.now() >= stop_at_) return observer_.on_map_forgotten();
   // If asking has not helped, the other may be dead, or cut off, or a server yet unknown.
   if (wanted_ > version() && context_.now() >= reread_after_) {

@@ -57,6 +57,8 @@ class MapCache {
   // the notices, or it would find the old one there when it starts again.
   std::optional<PodMap> bequest_;
   Instant stop_at_ = kNever;
+  // A map has forgotten this very server, whose notices may then be the last to know better.
+  bool is_left_out_ = false;
   std::map<ServerId, Notice> notices_;
   Instant adopted_at_ = context_.now();
   // At first it reads the notices. A peer could give it the very map that it has just stopped to

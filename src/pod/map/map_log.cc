@@ -88,8 +88,12 @@ void MapLog::campaign() {
   std::optional<consensus::TakeoverPlan> plan = campaign_.advance();
   if (const consensus::PreVote* refusal = campaign_.refusal()) {
     read_decided_maps(*refusal);
-    if (may_restart(*refusal))
-      plan = campaign_.begin_recovery(ballot_above_all(context_), consensus::Vouch::kDeclined);
+    if (may_restart(*refusal)) {
+      // The last restart made a version of its ballot, whatever the clocks have done since.
+      const auto last = consensus::make_ballot(context_.layout.map().version, context_.self);
+      plan = campaign_.begin_recovery(std::max(ballot_above_all(context_), last),
+                                      consensus::Vouch::kDeclined);
+    }
     campaign_.withdraw();
   }
   if (!plan) return;
@@ -106,7 +110,7 @@ bool MapLog::may_restart(const consensus::PreVote& refusal) {
                    : "the pod map's log refuses: " + refusal.trouble();
     return false;
   }
-  if (!proposal.may_restart) {
+  if (!proposal.bar_to_restart) {
     const std::vector<ServerId> heirs = refusal.awaiting_vouch();
     const std::string first = heirs.empty()
                                   ? ""
@@ -119,7 +123,13 @@ bool MapLog::may_restart(const consensus::PreVote& refusal) {
     return false;
   }
   // By then it has heard of any newer map that a process or a notice still has.
-  return deadline - now() < context_.tuning.patience * 3;
+  if (deadline - now() >= context_.tuning.patience * 3) return false;
+  const std::optional<std::string> bar = proposal.bar_to_restart();
+  if (bar && !bar->empty()) {
+    conclude(Verdict::kUnavailable,
+             *bar + ". Only if none that stays off can have a newer map, add --map-is-newest");
+  }
+  return bar && bar->empty();
 }
 
 // The log may have moved to memories that only a newer map names, and be the last to have that map.

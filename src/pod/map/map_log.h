@@ -21,8 +21,9 @@ class MapLog : consensus::Environment, consensus::Machine {
     // again after its first answer has been decided.
     std::function<Result<PodMap>(const Layout&, std::span<const ServerId> memories)> amend;
     std::function<void(Changed)> done;
-    // If the log has lost a majority of its votes, it starts again from the newest map known.
-    bool may_restart = false;
+    // If this is given and the log has lost a majority of its votes, it starts again from the
+    // newest map known, once this yields "" as RollCaller::doubt does.
+    std::function<std::optional<std::string>()> bar_to_restart;
   };
 
   MapLog(const Context& context, Relays& relays, MapCache& map_cache);

@@ -53,7 +53,14 @@ void Reconciler::begin(const PendingChange& pending, PodStatus status) {
                          const Layout& layout, auto) {
     return begin_change(layout, change, status);
   };
-  log_.propose({amend, pending.done, pending.call.restart_map});
+  MapLog::MapProposal proposal{amend, pending.done};
+  if (pending.call.restart_map) {
+    proposal.bar_to_restart = [this, has_word = pending.call.map_is_newest,
+                               since = context_.now()] {
+      return has_word ? std::string() : roll_caller_.doubt(since);
+    };
+  }
+  log_.propose(std::move(proposal));
 }
 
 void Reconciler::beat(bool leads_cell) {

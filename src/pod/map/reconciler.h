@@ -3,6 +3,7 @@
 #include "pod/asking/splitter.h"
 #include "pod/calls.h"
 #include "pod/core/membership.h"
+#include "pod/map/roll_caller.h"
 #include "pod/map/map_replica_watch.h"
 
 namespace tenure::pod {
@@ -14,13 +15,14 @@ namespace tenure::pod {
 class Reconciler {
  public:
   Reconciler(const Context& context, const Membership& membership, CallIds& call_ids,
-             const Ring& ring, Splitter& splitter, MapLog& log)
+             const Ring& ring, Splitter& splitter, MapLog& log, RollCaller& roll_caller)
       : context_(context),
         membership_(membership),
         call_ids_(call_ids),
         ring_(ring),
         splitter_(splitter),
-        log_(log) {}
+        log_(log),
+        roll_caller_(roll_caller) {}
 
   Accepted change(ChangeCall call, std::function<void(Changed)> done);
   void beat(bool leads_cell);
@@ -44,6 +46,7 @@ class Reconciler {
   const Ring& ring_;
   Splitter& splitter_;
   MapLog& log_;
+  RollCaller& roll_caller_;
   std::vector<PendingChange> to_look_at_;
   size_t looking_ = 0;  // Those, and the ones whose status has been asked for.
   bool busy_ = false;

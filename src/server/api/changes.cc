@@ -96,7 +96,7 @@ Result<pod::Change> to_change(const Request& request, const Backend& backend) {
 
 Result<pod::ChangeCall> to_call(const Request& request, const Backend& backend) {
   return to_change(request, backend).map([&](pod::Change change) {
-    return pod::ChangeCall{std::move(change), request.restart_map()};
+    return pod::ChangeCall{std::move(change), request.restart_map(), request.map_is_newest()};
   });
 }
 

@@ -1,0 +1,59 @@
+#include "pod/map/recovery_gate.h"
+
+namespace tenure::pod {
+namespace {
+
+constexpr size_t kMostRecoveriesWaiting = 4096;
+
+}  // namespace
+
+Accepted RecoveryGate::recover(CallId id, RecoverCall call, std::function<void(Recovery)> done) {
+  // The splitter has the words for a group that is not there.
+  if (call.group.value >= context_.layout.groups()) return splitter_.recover(id, call, done);
+  if (waiting_.size() >= kMostRecoveriesWaiting) return overloaded("recoveries");
+  Waiting waiting{std::move(call), std::move(done), context_.now()};
+  waiting.has_heard_groups = context_.now() < shown_until_;
+  if (waiting.has_heard_groups) waiting.ask_at = kNever;
+  waiting_.emplace(id, std::move(waiting));
+  return {};
+}
+
+void RecoveryGate::advance() {
+  if (waiting_.empty() && context_.now() >= shown_until_) shown_ = {};
+  for (auto next = waiting_.begin(); next != waiting_.end();) {
+    const auto at = next++;
+    auto& [id, waiting] = *at;
+    if (context_.now() >= waiting.ask_at) ask_groups(id, waiting);
+    std::optional<std::string> doubt = roll_caller_.doubt(waiting.since);
+    if (!doubt || !waiting.has_heard_groups) continue;
+    waiting.call.after_epoch = std::max(waiting.call.after_epoch, shown_);
+    waiting.call.map_version = context_.layout.map().version;
+    waiting.call.doubt_about_map = *std::move(doubt);
+    if (splitter_.recover(id, waiting.call, waiting.done)) waiting_.erase(at);
+  }
+}
+
+// A group whose memories nobody has read yet, as just after a start, is given a while.
+void RecoveryGate::ask_groups(CallId id, Waiting& waiting) {
+  const auto heard = [this, id](const PodStatus& status) {
+    const auto found = waiting_.find(id);
+    if (found == waiting_.end()) return;
+    bool all_have_shown = true;
+    for (const GroupStatus& group : status.groups) {
+      shown_ = std::max(shown_, group.shown_settled.value_or(Epoch(0)));
+      all_have_shown &= group.shown_settled.has_value();
+    }
+    const Instant now = context_.now();
+    Waiting& asker = found->second;
+    const bool gives_up = !all_have_shown && now - asker.since >= context_.tuning.timeout * 4;
+    if (gives_up) shown_until_ = now + context_.tuning.patience;
+    asker.has_heard_groups = all_have_shown || gives_up;
+    if (!asker.has_heard_groups) asker.ask_at = now + context_.pace.beat;
+  };
+  waiting.ask_at = kNever;
+  if (!splitter_.status(call_ids_.next(), heard)) {
+    waiting.ask_at = context_.now() + context_.pace.beat;
+  }
+}
+
+}  // namespace tenure::pod

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "pod/asking/splitter.h"
+#include "pod/map/roll_caller.h"
+
+namespace tenure::pod {
+
+// A group's own memories cannot tell whether it still lies there, nor how far the pod's epochs had
+// come. So the process that is asked for a recovery first finds that out, and passes it on.
+class RecoveryGate {
+ public:
+  RecoveryGate(const Context& context, CallIds& call_ids, Splitter& splitter, RollCaller& roll_caller)
+      : context_(context), call_ids_(call_ids), splitter_(splitter), roll_caller_(roll_caller) {}
+
+  Accepted recover(CallId id, RecoverCall call, std::function<void(Recovery)> done);
+  void cancel(CallId id) { waiting_.erase(id); }
+  void advance();
+
+ private:
+  struct Waiting {
+    RecoverCall call;
+    std::function<void(Recovery)> done;
+    Instant since;
+    Instant ask_at = kLongAgo;  // For the status of the groups. Never, while that is on its way.
+    bool has_heard_groups = false;
+  };
+
+  void ask_groups(CallId id, Waiting& waiting);
+
+  const Context& context_;
+  CallIds& call_ids_;
+  Splitter& splitter_;
+  RollCaller& roll_caller_;
+  std::map<CallId, Waiting> waiting_;
+  // An operator asks about one group after another, and each need not wait again for the silent.
+  Epoch shown_;
+  Instant shown_until_ = kLongAgo;
+};
+
+}  // namespace tenure::pod

@@ -1,0 +1,107 @@
+#include "pod/map/roll_caller.h"
+
+#include <fmt/format.h>
+
+namespace tenure::pod {
+namespace {
+
+// All of a new pod's processes ask, and so they take turns.
+constexpr Duration kSpreadPerServer = 20ms;
+constexpr Duration kLongestPause = 1min;
+constexpr size_t kMostServersNamed = 16;
+
+}  // namespace
+
+RollCaller::RollCaller(const Context& context, MapCheck& map_check, MapCache& map_cache, Batcher& batcher,
+                   Observer& observer)
+    : context_(context),
+      map_check_(map_check),
+      map_cache_(map_cache),
+      batcher_(batcher),
+      observer_(observer),
+      remembers_(context.tuning.remembered_map == context.layout.map().version) {
+  put_off_own_check();
+}
+
+std::optional<std::string> RollCaller::doubt(Instant since) {
+  if (last_ && since <= last_->first) return last_->second;
+  if (!check_ || !check_->calls_roll) begin(/*calls_roll=*/true);
+  return std::nullopt;
+}
+
+void RollCaller::begin(bool calls_roll) {
+  check_ = Check{.began = context_.now(), .id = random_.next(), .calls_roll = calls_roll};
+  for (ServerId id; id.value < context_.layout.servers(); ++id) {
+    if (!context_.layout.is_removed(id)) check_->unsure.insert(id);
+  }
+  call_roll();
+  map_check_.confirm([this, id = check_->id](bool is_newest) {
+    if (check_ && check_->id == id) check_->log_confirms = is_newest;
+  });
+}
+
+void RollCaller::call_roll() {
+  if (!check_->calls_roll) return;
+  for (const ServerId id : check_->unsure) batcher_.send({id}, encode(Item(RollCall{check_->id})));
+}
+
+void RollCaller::take(const Path& from, const RollCall& roll_call) {
+  const uint64_t version = context_.layout.map().version;
+  if (!roll_call.version) {
+    return batcher_.send(from, encode(Item(RollCall{roll_call.id, version, remembers_})));
+  }
+  map_cache_.hear_of(*roll_call.version, from.to);
+  if (check_ && check_->id == roll_call.id && roll_call.remembers && roll_call.version <= version) {
+    check_->unsure.erase(from.to);
+  }
+}
+
+void RollCaller::beat() {
+  if (check_) {
+    call_roll();
+  } else if (!remembers_ && context_.now() >= own_check_at_) {
+    begin(/*calls_roll=*/false);
+  }
+}
+
+void RollCaller::advance() {
+  if (!check_) return;
+  if (check_->unsure.empty() || check_->log_confirms == true) return end({});
+  if (!check_->log_confirms || context_.now() - check_->began < context_.tuning.timeout) return;
+
+  const std::set<ServerId>& unsure = check_->unsure;
+  const auto last = std::next(unsure.begin(), std::min(unsure.size(), kMostServersNamed));
+  end(fmt::format(
+      "the pod map (version {}, of {} servers) may be an old one, so groups may have moved "
+      "unseen. Its log has no quorum to confirm it, and these servers are down, cut off or "
+      "reinstalled: {}{}. Start every server that is off, also any that was added later",
+      context_.layout.map().version, context_.layout.servers(),
+      fmt::join(unsure.begin(), last, ", "), last == unsure.end() ? "" : " and more"));
+}
+
+void RollCaller::end(std::string doubt) {
+  if (doubt.empty() && !std::exchange(remembers_, true)) {
+    observer_.on_map_remembered(context_.layout.map().version);
+  }
+  // A doubt takes long to find, and an operator asks about one group after another.
+  const Instant until = doubt.empty() ? check_->began : context_.now() + context_.tuning.timeout;
+  if (check_->calls_roll) last_ = {until, std::move(doubt)};
+  check_.reset();
+  pause_ = std::clamp<Duration>(pause_ * 2, context_.tuning.timeout, kLongestPause);
+  put_off_own_check();
+}
+
+void RollCaller::rearrange() {
+  if (remembers_) observer_.on_map_remembered(context_.layout.map().version);
+  check_.reset();
+  last_.reset();
+  pause_ = {};
+  put_off_own_check();
+}
+
+void RollCaller::put_off_own_check() {
+  const auto spread = kSpreadPerServer * context_.layout.servers() * random_.fraction();
+  own_check_at_ = context_.now() + pause_ + std::chrono::duration_cast<Duration>(spread);
+}
+
+}  // namespace tenure::pod

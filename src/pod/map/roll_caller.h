@@ -1,0 +1,59 @@
+#pragma once
+
+#include <set>
+
+#include "pod/map/map_check.h"
+
+namespace tenure::pod {
+
+// Whether this process's map is the newest. A fork looks for a log only where the map says that it
+// lies, so under an old map it would start a second history beside one that has moved away.
+//
+// Either a quorum of the map's log shows that it is, or a roll call does. A newer map began with a
+// server that this one names, so there is none if each of those goes by this map, and *remembers*:
+// it has forgotten no map since its own was last shown to be the newest. A machine that has been
+// reinstalled does not remember, and no other can tell it what it once knew.
+class RollCaller {
+ public:
+  RollCaller(const Context& context, MapCheck& map_check, MapCache& map_cache, Batcher& batcher,
+           Observer& observer);
+
+  // Why the map may be old, or "" if it is not. Nothing until a check has ended, which this sees
+  // to. Only one that began no earlier than `since` can yield "".
+  std::optional<std::string> doubt(Instant since);
+
+  void take(const Path& from, const RollCall& roll_call);
+  void beat();
+  void advance();
+  // The context's layout has changed.
+  void rearrange();
+
+ private:
+  struct Check {
+    Instant began;
+    uint64_t id = 0;
+    std::set<ServerId> unsure;  // Those that have not answered that they remember this map.
+    bool calls_roll = false;
+    std::optional<bool> log_confirms;  // Empty while it is being asked.
+  };
+
+  void begin(bool calls_roll);
+  void call_roll();
+  void end(std::string doubt);
+  void put_off_own_check();
+
+  const Context& context_;
+  MapCheck& map_check_;
+  MapCache& map_cache_;
+  Batcher& batcher_;
+  Observer& observer_;
+  Random random_ = context_.random_for(kNoticeSpace.value);
+  bool remembers_;
+  // A process that does not remember asks the log by itself, so that it does when it is needed.
+  Instant own_check_at_;
+  Duration pause_{};
+  std::optional<Check> check_;
+  std::optional<std::pair<Instant, std::string>> last_;  // For those who ask until then.
+};
+
+}  // namespace tenure::pod

@@ -1,0 +1,127 @@
+// A recovery, or a restart of the map, where the pod is larger than those who are asked can know.
+
+#include "sim/pod_map_scripts.h"
+
+namespace tenure::sim {
+namespace {
+
+using testing::HasSubstr;
+
+class Reinstalled : public PodMap {
+ protected:
+  // A pod of eight grows by a cell, which gets groups. Then all of it loses power.
+  void grow_and_stop() {
+    start(calm_plan(1, 8, 5, 8));
+    ASSERT_EQ(decide(0, newcomers(5)).verdict, kDecided);
+    finish_on_time();
+    run_for(500ms);
+    moved_ = harness().layout.groups_in(CellId(1)).front();
+    stop(ids(0, 12));
+  }
+  void stop(const std::vector<ServerId>& servers) {
+    for (const ServerId id : servers) pod().process(id).crash();
+    for (const ServerId id : servers) pod().memory(id).die(Death::kKilled);
+  }
+  void reinstall(const std::vector<ServerId>& servers) {
+    for (const ServerId id : servers) {
+      pod().memory(id).start(Back::kEmpty);
+      pod().process(id).empty_disk();
+      pod().process(id).start();
+    }
+    run_for(1s);
+  }
+  void switch_on(const std::vector<ServerId>& servers) {
+    for (const ServerId id : servers) {
+      pod().memory(id).start(Back::kIntact);
+      pod().process(id).start();
+    }
+  }
+
+  template <typename Answer, typename Ask>
+  Answer await(Ask ask) {
+    const auto answer = std::make_shared<std::optional<Answer>>();
+    pod().processes[0].call([&](pod::Node& node) {
+      std::ignore = ask(node, [answer](Answer given) { *answer = std::move(given); });
+    });
+    EXPECT_TRUE(run_until([&] { return answer->has_value(); }));
+    return answer->value_or(Answer{});
+  }
+  pod::Recovery recover(GroupId group) {
+    return await<pod::Recovery>([&](pod::Node& node, auto done) {
+      return node.recover({group, true}, done);
+    });
+  }
+  pod::Changed restart_map(bool map_is_newest) {
+    return await<pod::Changed>([&](pod::Node& node, auto done) {
+      return node.change({pod::Drain{}, true, map_is_newest}, done);
+    });
+  }
+
+  GroupId moved_;
+};
+
+TEST_F(Reinstalled, ServersForkNoGroupThatMayHaveMoved) {
+  grow_and_stop();
+  reinstall(ids(0, 7));
+  const pod::Recovery refused = recover(moved_);
+  EXPECT_FALSE(refused.possible);
+  EXPECT_THAT(refused.detail, HasSubstr("Start every server that is off"));
+}
+
+TEST_F(Reinstalled, ServersLearnNothingFromOneThatMissedTheChange) {
+  start(calm_plan(1, 8, 5, 8));
+  stop(ids(7, 7));
+  ASSERT_EQ(decide(0, newcomers(5)).verdict, kDecided);
+  ASSERT_TRUE(run_until([&] { return !harness().layout.groups_in(CellId(1)).empty(); }));
+  const GroupId moved = harness().layout.groups_in(CellId(1)).front();
+  stop(ids(0, 6));
+  stop(ids(8, 12));
+  switch_on(ids(7, 7));
+  reinstall(ids(0, 6));
+  EXPECT_FALSE(recover(moved).possible);
+}
+
+TEST_F(Reinstalled, ServersRestartNoMapThatWouldBuryThoseWhichAreOff) {
+  grow_and_stop();
+  reinstall(ids(0, 7));
+  const pod::Changed refused = restart_map(false);
+  EXPECT_EQ(refused.verdict, kUnavailable);
+  EXPECT_THAT(refused.reason, HasSubstr("Start every server that is off"));
+
+  switch_on(ids(8, 12));
+  ASSERT_TRUE(run_until([&] { return pod().processes[0].node().layout().servers() == 13; }));
+  ASSERT_EQ(restart_map(true).verdict, kDecided);
+  EXPECT_EQ(map().servers.size(), 13);
+  run_for(500ms);
+  EXPECT_FALSE(recover(moved_).possible);
+  EXPECT_TRUE(recover(harness().layout.groups_in(CellId(0)).front()).done);
+}
+
+TEST_F(Reinstalled, APodThatNeverGrewGoesOnOnTheOperatorsWord) {
+  start(calm_plan(1, 5, 5, 1));
+  stop(ids(0, 4));
+  reinstall(ids(0, 4));
+  EXPECT_THAT(recover(GroupId(0)).detail, HasSubstr("--restart-map"));
+  EXPECT_THAT(restart_map(false).reason, HasSubstr("--map-is-newest"));
+  ASSERT_EQ(restart_map(true).verdict, kDecided);
+  run_for(500ms);
+  EXPECT_TRUE(recover(GroupId(0)).done);
+  simulation_->examine();
+}
+
+TEST_F(Reinstalled, ServersRememberOnceTheMapsLogHasConfirmedTheirMap) {
+  start(calm_plan(1, 5, 5, 1));
+  for (const ServerId id : ids(0, 4)) {
+    stop({id});
+    reinstall({id});
+    run_for(2s);
+  }
+  stop(ids(0, 4));
+  for (const ServerId id : ids(0, 4)) pod().memory(id).start(Back::kEmpty);
+  for (const ServerId id : ids(0, 4)) pod().process(id).start();
+  run_for(500ms);
+  EXPECT_TRUE(recover(GroupId(0)).done);
+}
+
+}  // namespace
+}  // namespace tenure::sim
