@@ -52,6 +52,9 @@ inline find_newest(among) {
 }
 #define quorum(voters) (most(voters, before[newest]) && most(voters, after[newest]))
 
+/* Runs that fail this all end in one state, which costs less than a blocked state for each. */
+#define require(holds) if :: (holds) :: else -> goto over fi
+
 /* Any subset. */
 inline pick(set) {
   set = 0;
@@ -73,7 +76,7 @@ active proctype story() {
   :: atomic {
        last < POSITIONS ->
        pick(some);
-       count(some) == MEMBERS && count(some & members) >= MEMBERS - 1;
+       require(count(some) == MEMBERS && count(some & members) >= MEMBERS - 1);
        last++;
        before[last] = members;
        after[last] = some;
@@ -95,7 +98,7 @@ active proctype story() {
   do
   :: atomic {
        select(some : 0 .. 4);
-       has(holding, some);
+       require(has(holding, some));
        holding = holding & ~(1 << some);
        position[some] = 0;
        printf("memory %d loses its disk\n", some);
@@ -107,10 +110,10 @@ active proctype story() {
   /* The recovery is allowed if no answers from the silent could make a quorum. */
   atomic {
     pick(answered);
-    (answered & ~CELL) == 0 && count(answered) >= MEMBERS &&
-      (!guard(few_are_silent) || 2 * count(CELL & ~answered) < MEMBERS);
+    require((answered & ~CELL) == 0 && count(answered) >= MEMBERS &&
+            (!guard(few_are_silent) || 2 * count(CELL & ~answered) < MEMBERS));
     d_step { find_newest(answered) };
-    (answered & holding) == 0 || !quorum(holding | ~answered);
+    require((answered & holding) == 0 || !quorum(holding | ~answered));
     named = ((answered & holding) -> (before[newest] | after[newest]) & answered : 0);
 
     if
@@ -118,10 +121,11 @@ active proctype story() {
     :: else ->
        /* The new members are the best that the records found can suggest. */
        pick(some);
-       count(some) == MEMBERS && (some & ~answered) == 0 &&
-         ((named & ~some) == 0 || (some & ~named) == 0);
+       require(count(some) == MEMBERS && (some & ~answered) == 0 &&
+               ((named & ~some) == 0 || (some & ~named) == 0));
        pick(forked);
-       (forked & ~some) == 0 && (guard(fork_needs_all) -> forked == some : most(forked, some))
+       require((forked & ~some) == 0 &&
+               (guard(fork_needs_all) -> forked == some : most(forked, some)))
     fi;
     printf("memories %d answer, and the fork is decided on %d\n", answered, forked);
     claim(fork_with_a_hidden_member, named == 0 || (members & answered & holding & ~named) == 0);
@@ -134,6 +138,13 @@ active proctype story() {
               (some & holding & ~forked) == 0 ||
               !quorum(some & holding & (guard(no_vote_across_branches) -> ~forked : ALL)))
       }
+    };
+over:
+    skip;
+    d_step {
+      for (i : 0 .. SERVERS - 1) { position[i] = 0 };
+      for (i : 0 .. POSITIONS) { before[i] = 0; after[i] = 0 };
+      holding = 0; forked = 0; newest = 0; last = 0; members = 0; some = 0; answered = 0; named = 0
     }
   }
 }

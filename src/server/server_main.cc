@@ -74,7 +74,11 @@ class MapFollower : public RunKeeper {
  public:
   MapFollower(const Config& config, const pod::Layout& layout, KeptFile& kept_map,
               KeptFile& remembered)
-      : RunKeeper(config), current(layout), config_(config), kept_map_(kept_map), remembered_(remembered) {}
+      : RunKeeper(config),
+        current(layout),
+        config_(config),
+        kept_map_(kept_map),
+        remembered_(remembered) {}
 
   void on_map(const pod::Layout& layout) override {
     spdlog::info("event=pod_map version={}", layout.map().version);

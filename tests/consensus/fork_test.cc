@@ -42,5 +42,16 @@ TEST(Fork, ThatADeathLeftUnfinishedIsReplacedByAnother) {
   EXPECT_TRUE(b.append("x"));
 }
 
+TEST(Fork, WaitsForNoMemberOfACellThatTheGroupHasLeft) {
+  Cell cell(5, 3);
+  Process& a = cell.process(0);
+  a.unreachable = {0, 1};
+  ASSERT_FALSE(a.take_over());
+  Settings settings = a.settings();
+  settings.cell.erase(settings.cell.begin(), settings.cell.begin() + 2);
+  settings.servers = 5;
+  EXPECT_EQ(bar_to_recovery(settings, a.pre_vote->findings(), {}), "");
+}
+
 }  // namespace
 }  // namespace tenure::consensus

@@ -273,7 +273,6 @@ Accepted Splitter::status(CallId id, std::function<void(PodStatus)> done,
 }
 
 Accepted Splitter::recover(CallId id, RecoverCall call, std::function<void(Recovery)> done) {
-  call.given_at = context_.clock.time();
   return ask_one<Recovery>(
       id, call.group, RecoverRequest{call},
       [done = std::move(done)](std::optional<Recovery> recovery) {

@@ -3,8 +3,8 @@
 #include "pod/asking/splitter.h"
 #include "pod/calls.h"
 #include "pod/core/membership.h"
-#include "pod/map/roll_caller.h"
 #include "pod/map/map_replica_watch.h"
+#include "pod/map/roll_caller.h"
 
 namespace tenure::pod {
 

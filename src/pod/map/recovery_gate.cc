@@ -11,6 +11,7 @@ Accepted RecoveryGate::recover(CallId id, RecoverCall call, std::function<void(R
   // The splitter has the words for a group that is not there.
   if (call.group.value >= context_.layout.groups()) return splitter_.recover(id, call, done);
   if (waiting_.size() >= kMostRecoveriesWaiting) return overloaded("recoveries");
+  call.given_at = context_.clock.time();
   Waiting waiting{std::move(call), std::move(done), context_.now()};
   waiting.has_heard_groups = context_.now() < shown_until_;
   if (waiting.has_heard_groups) waiting.ask_at = kNever;

@@ -9,7 +9,8 @@ namespace tenure::pod {
 // come. So the process that is asked for a recovery first finds that out, and passes it on.
 class RecoveryGate {
  public:
-  RecoveryGate(const Context& context, CallIds& call_ids, Splitter& splitter, RollCaller& roll_caller)
+  RecoveryGate(const Context& context, CallIds& call_ids, Splitter& splitter,
+               RollCaller& roll_caller)
       : context_(context), call_ids_(call_ids), splitter_(splitter), roll_caller_(roll_caller) {}
 
   Accepted recover(CallId id, RecoverCall call, std::function<void(Recovery)> done);

@@ -12,8 +12,8 @@ constexpr size_t kMostServersNamed = 16;
 
 }  // namespace
 
-RollCaller::RollCaller(const Context& context, MapCheck& map_check, MapCache& map_cache, Batcher& batcher,
-                   Observer& observer)
+RollCaller::RollCaller(const Context& context, MapCheck& map_check, MapCache& map_cache,
+                       Batcher& batcher, Observer& observer)
     : context_(context),
       map_check_(map_check),
       map_cache_(map_cache),

@@ -16,7 +16,7 @@ namespace tenure::pod {
 class RollCaller {
  public:
   RollCaller(const Context& context, MapCheck& map_check, MapCache& map_cache, Batcher& batcher,
-           Observer& observer);
+             Observer& observer);
 
   // Why the map may be old, or "" if it is not. Nothing until a check has ended, which this sees
   // to. Only one that began no earlier than `since` can yield "".

@@ -1,0 +1,11 @@
+# A pod accepted more rollbacks than it could allow for
+
+**Showed.** With 3 replicas and `rollbacks = 2`, two old copies resumed at once and decided an instance again.
+
+**Cause.** All members together are a quorum, which is right only while a minority is rolled back. Nothing checked the setting.
+
+**Fix.** It is refused, in a plan, on the command line and in an edited `pod.toml`.
+
+**Test.** `ConfigTest.AMistakeInAPlanIsNamedWithItsLine` and `ConfigTest.ThePaceMayBeEditedButNotTheShape`.
+
+**Cost.** A pod that has such a setting must lower it before it upgrades.
