@@ -169,15 +169,20 @@ class Backup {
     return backup::Closing{*std::move(map), WallTime(pod->now_unix_ns() * 1ns)};
   }
 
-  // Processes tell each other of every new map, so one that hears them all is not behind.
+  // Processes tell each other of every new map. So one is not behind if it hears them all, or a
+  // working leader of every group, and none has a newer.
   bool is_known_to_all(uint64_t version) {
     const auto status = client_.status();
     const auto is_heard = [](const v1::StatusResponse::Server& server) {
       return server.process_up() || server.standing() == v1::STANDING_REMOVED;
     };
     const auto is_ahead = [&](const auto& any) { return any.map_version() > version; };
-    return status && !is_ahead(*status) && std::ranges::all_of(status->servers(), is_heard) &&
-           std::ranges::none_of(status->groups(), is_ahead);
+    const auto is_led = [](const v1::StatusResponse::Group& group) {
+      return group.leader() >= 0 && group.trouble().empty();
+    };
+    return status && !is_ahead(*status) && std::ranges::none_of(status->groups(), is_ahead) &&
+           (std::ranges::all_of(status->servers(), is_heard) ||
+            std::ranges::all_of(status->groups(), is_led));
   }
 
   Result<pod::LogPiece> read_piece(GroupId group, consensus::Position from) {

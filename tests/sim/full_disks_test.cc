@@ -138,14 +138,15 @@ Epoch last_seal_in(ByteView log) {
 
 // The disks fill at any moment: when a checkpoint is due, or while a seal waits for its sync.
 TEST_P(FullDisks, LetABackupHaveAllThatWasReportedAndNothingThatMayLose) {
-  for (int moment = 0; moment < 60; ++moment) {
+  for (int moment = 0; moment < 240; ++moment) {
+    const int full = moment % 2 == 0 ? 3 : 5;
     SCOPED_TRACE(moment);
     Simulation filling(plan());
     auto& memories = filling.pod.memories;
     auto& scheduler = filling.harness.scheduler;
     for (Memory& memory : memories) memory.slow_disk(4ms);
-    scheduler.run_for(500ms + moment * 3ms);
-    for (Memory& memory : memories | std::views::take(3)) memory.set_disk(Access::kFailed);
+    scheduler.run_for(500ms + moment * 1500us);
+    for (Memory& memory : memories | std::views::take(full)) memory.set_disk(Access::kFailed);
     scheduler.run_for(100ms);
     filling.pod.processes.front().crash();
     scheduler.run_for(1s);
@@ -154,7 +155,7 @@ TEST_P(FullDisks, LetABackupHaveAllThatWasReportedAndNothingThatMayLose) {
     EXPECT_EQ(last_seal_in(*saved), filling.auditor.settled(GroupId(0)));
 
     for (Memory& memory : memories | std::views::drop(3)) memory.die(Death::kKilled);
-    for (Memory& memory : memories | std::views::take(3)) memory.set_disk(Access::kDone);
+    for (Memory& memory : memories | std::views::take(full)) memory.set_disk(Access::kDone);
     scheduler.run_for(1s);
     EXPECT_TRUE(exported_log(filling).value_or("").starts_with(*saved));
   }
