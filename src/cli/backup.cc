@@ -178,7 +178,7 @@ class Backup {
     };
     const auto is_ahead = [&](const auto& any) { return any.map_version() > version; };
     const auto is_led = [](const v1::StatusResponse::Group& group) {
-      return group.leader() >= 0 && group.trouble().empty();
+      return group.leader() >= 0 && 2 * group.voting_size() > group.memories_size();
     };
     return status && !is_ahead(*status) && std::ranges::none_of(status->groups(), is_ahead) &&
            (std::ranges::all_of(status->servers(), is_heard) ||
