@@ -2,6 +2,7 @@
 #include <tenure/client.h>
 #include <tenure/primaries.h>
 
+#include <charconv>
 #include <cstdlib>
 #include <fstream>
 #include <iostream>
@@ -15,6 +16,10 @@ int complain(const std::string& message) {
 
 int main(int argc, char** argv) {
   if (argc < 3) return complain("give a shard, and then the addresses of the pod's servers");
+  uint32_t shard = 0;
+  const std::string_view text = argv[1];
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), shard);
+  if (error != std::errc() || end != text.end()) return complain("a shard is a number, such as 7");
   tenure::client::Options options{.servers = {argv + 2, argv + argc}};
   if (const char* token = std::getenv("TENURE_TOKEN")) options.token = token;
   if (const char* file = std::getenv("TENURE_CA_FILE")) {
@@ -33,7 +38,7 @@ int main(int argc, char** argv) {
   }
 
   // From here on, each question is answered from memory.
-  const auto owner = (*table)->owner(std::atoi(argv[1]));
+  const auto owner = (*table)->owner(shard);
   if (!owner) return complain(owner.error().error_message());
   std::cout << "server " << owner->primary << " in epoch " << owner->epoch << "\n";
 }

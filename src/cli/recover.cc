@@ -78,7 +78,9 @@ void print_doubt(const Recoveries& recoveries, uint32_t groups_in_pod) {
       "\nChanges of candidates are lost with those epochs. That puts in doubt every shard whose\n"
       "number, modulo {}, is among {}: a copy that was dropped may be named again. Where "
       "primaries\n"
-      "keep the candidates, they must compare all copies of those shards before they serve.\n",
+      "keep the candidates, they must compare all copies of those shards before they serve.\n"
+      "The pod refuses their changes until they have, or `tenure shards --force` names the "
+      "copies.\n",
       groups_in_pod, ranges(groups));
 }
 

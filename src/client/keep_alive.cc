@@ -95,7 +95,7 @@ class KeepAlive::Caller : public std::enable_shared_from_this<Caller> {
     authorize(context, pod_);
     context.set_deadline(wall_now() + kTimeToLeave);
     v1::PingResponse pod;
-    const grpc::Status status = stub.Ping(&context, {}, &pod);
+    grpc::Status status = stub.Ping(&context, {}, &pod);
     if (status.ok() && pod.pod_id() == pod_.pod_id) return status;
     if (status.ok()) return {grpc::INVALID_ARGUMENT, "that address belongs to another pod"};
     const bool is_silent = status.error_code() == grpc::DEADLINE_EXCEEDED;

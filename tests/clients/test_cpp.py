@@ -23,3 +23,5 @@ def test_a_project_builds_with_find_package_and_asks_a_pod(make_pod, tmp_path):
     words = subprocess.check_output(command, env=env, text=True, timeout=120).split()
     primary, epoch = int(words[1]), int(words[-1])
     assert pod.decided(epoch, [7], via=1) == [(primary, 0)]
+    command[1] = "abc"
+    assert subprocess.run(command, env=env, timeout=120, check=False).returncode == 1

@@ -130,7 +130,8 @@ def test_a_backup_has_the_sets(make_pod, tmp_path):
         verdicts = pb.SetCandidatesResponse
         for shard in (7, 8):
             eventually(lambda s=shard: confirms(s) == verdicts.REFUSED, "the set is in doubt")
-        assert confirms(7, lost_through=listed.lost_through) == verdicts.DECIDED
+        known = {"lost_through": listed.lost_through}
+        eventually(lambda: confirms(7, **known) == verdicts.DECIDED, "it knows of the loss")
         restored.cli("shards", f"8={primary}", "--force")
         eventually(lambda: confirms(8) == verdicts.DECIDED, "an operator has ended the doubt")
     finally:
