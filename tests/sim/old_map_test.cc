@@ -21,18 +21,24 @@ TEST_F(OldMap, ALeaderThatLacksTheLogsMapSealsOnAndGivesNothingAwayUntilTheMapIs
 }
 
 TEST_F(OldMap, ALoneLeaderReadsTheNoticesBeforeItMovesAShard) {
+  Plan plan = calm_plan(1, 8, 5, 16);
+  plan.tuning.heartbeat = 50ms;
+  plan.tuning.timeout = 300ms;
+  start(plan);
   set_candidates({ServerId(1), ServerId(kLate)});
+  pod().processes[kLate].pause();
   const Wire::CutId cut = cut_off();
   set_candidates(ids(1, 2));
   run_for(1s);
   for (Process& process : pod().processes) {
     if (process.id() != ServerId(kLate)) process.crash();
   }
+  run_for(100ms);
   pod().wire.heal(cut);
-  run_for(harness().plan.tuning.timeout * 2);
-  EXPECT_EQ(pod().processes[kLate].node().layout().map(), map());
-  run_for(1s);
+  pod().processes[kLate].resume();
+  EXPECT_TRUE(run_until([&] { return primary() != 1; }));
   EXPECT_EQ(primary(), ownership::kNoPrimary);
+  EXPECT_EQ(pod().processes[kLate].node().layout().map(), map());
 }
 
 TEST_F(OldMap, AValueAtOnceGivesNothingToADrainedServer) {
