@@ -28,6 +28,23 @@ class AssignerTest : public PassingTime {
   Assigner assigner{context, membership, eligibility, group, table, effort};
 };
 
+TEST_F(AssignerTest, ALateSealPassesOverNoEpochOfAPrimaryThatTheMapHasDropped) {
+  seal(Epoch(1));
+  const int32_t first = table.values()[0].primary;
+  table.apply(ownership::Change(std::vector<ownership::Early>{{Epoch(4), {{0, {first + 1, 7}}}}}));
+  EXPECT_EQ(assigner.next_seal(Epoch(9)), Epoch(9));
+
+  PodMap map = layout.map();
+  map.candidates = map.candidates.with(std::vector<ownership::Choice>{{0, {ServerId(first)}}});
+  layout = layout.with(std::move(map)).value();
+  EXPECT_EQ(assigner.next_seal(Epoch(9)), Epoch(5));
+  seal(Epoch(4));
+  EXPECT_EQ(assigner.next_seal(Epoch(9)), Epoch(5));
+  seal(Epoch(5));
+  EXPECT_EQ(table.values()[0].primary, first);
+  EXPECT_EQ(assigner.next_seal(Epoch(9)), Epoch(9));
+}
+
 // In either format.
 class AssignerWithAnOldMap : public AssignerTest, public testing::WithParamInterface<uint32_t> {
  protected:
@@ -47,7 +64,7 @@ INSTANTIATE_TEST_SUITE_P(Format, AssignerWithAnOldMap, testing::Values(1, 2));
 
 TEST_P(AssignerWithAnOldMap, TakesAShardFromAPrimaryThatItsSetLeavesOut) {
   table.apply(ownership::Change(std::vector<ownership::NewSet>{{known, {ServerId(3)}}}));
-  EXPECT_TRUE(assigner.has_dropped_primary());
+  EXPECT_EQ(assigner.next_seal(Epoch(9)), Epoch(3));
   seal(Epoch(3));
   EXPECT_NE(table.values()[known].primary, 5);
 }

@@ -53,13 +53,24 @@ ownership::Seal Assigner::seal(Epoch epoch, Proposals proposals) {
   return make_seal(table_, input);
 }
 
-bool Assigner::has_dropped_primary() const {
-  if (!table_.has_sets()) return false;
+// The epochs that a late seal passes over keep their primaries, and one that was dropped must not.
+// A value decided at once stands though the map has dropped its server since, but for one epoch.
+Epoch Assigner::next_seal(Epoch due) const {
+  if (due == table_.settled() + 1) return due;
+  if (!table_.has_sets() && !context_.layout.candidates().any_chosen()) return due;
+  const auto is_dropped = [&](uint32_t index, ownership::Value value) {
+    return value.primary != ownership::kNoPrimary &&
+           !ownership::is_among(candidacy_.of(index), value.primary);
+  };
   for (uint32_t index = 0; index < table_.values().size(); ++index) {
-    const int32_t primary = table_.in_force(index).value.primary;
-    if (primary != ownership::kNoPrimary && is_left_out(table_, index, primary)) return true;
+    if (is_dropped(index, table_.in_force(index).value)) return table_.settled() + 1;
   }
-  return false;
+  table_.for_each_early(due, [&](Epoch epoch, uint32_t index, ownership::Value value) {
+    if (epoch > table_.in_force(index).epoch && is_dropped(index, value)) {
+      due = std::min(due, epoch + 1);
+    }
+  });
+  return due;
 }
 
 ownership::Early Assigner::winners(Epoch epoch, Proposals proposals) const {

@@ -23,8 +23,8 @@ class Assigner {
   bool awaits_news() const;
   bool is_behind() const { return candidacy_.is_behind(); }
   ownership::Seal seal(Epoch epoch, Proposals proposals);
-  // Whether some shard's set leaves out the primary that is in force.
-  bool has_dropped_primary() const;
+  // The newest epoch, up to the one that is due, that one seal may reach.
+  Epoch next_seal(Epoch due) const;
   // The proposals that would win in a seal of that epoch.
   ownership::Early winners(Epoch epoch, Proposals proposals) const;
   // Has no moves if none is due. None goes beyond `furthest`.

@@ -434,9 +434,7 @@ void RequestQueue::decide_early(Epoch next_seal) {
 }
 
 void RequestQueue::seal(Epoch epoch) {
-  // The epochs that a late seal passes over keep their primaries, and one that was dropped must
-  // not.
-  if (epoch > table_.settled() + 1 && assigner_.has_dropped_primary()) epoch = table_.settled() + 1;
+  epoch = assigner_.next_seal(epoch);
   TENURE_CHECK(epoch <= ticks_.current());
   ownership::Seal seal = assigner_.seal(epoch, proposals_for(epoch));
   seal.new_runs = begin_runs(epoch);
