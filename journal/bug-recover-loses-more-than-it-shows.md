@@ -6,8 +6,10 @@
 
 **Fix.** Both call `consensus::salvage`, which searches the logs backwards for the last sound checkpoint and reads on from there. The confirmation
 names the preview, and is refused if less would be kept.
+A last checkpoint that is damaged is rebuilt from the entries before it.
 
-**Test.** `Holes.ARecoveryReadsPastThem`, `Holes.ARecoveryKeepsNoLessThanItsPreview`, `Preview.ShowsWhatTheRecoveryThenKeeps`,
+**Test.** `Holes.ARecoveryReadsPastThem`, `LostCheckpoint.*`,
+`Holes.ARecoveryKeepsNoLessThanItsPreview`, `Preview.ShowsWhatTheRecoveryThenKeeps`,
 `Preview.IsNoConsentToAGreaterLoss`.
 
 **Cost.** A preview reads the last segment, and a confirmation reads it twice. `Recover` has new fields.

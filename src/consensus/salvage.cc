@@ -12,9 +12,12 @@ namespace {
 
 class Salvage : public std::enable_shared_from_this<Salvage> {
  public:
-  Salvage(Environment& environment, Findings findings, Lifetime::Watch caller,
+  Salvage(Environment& environment, Machine& machine, Findings findings, Lifetime::Watch caller,
           std::function<void(Remains)> done)
-      : environment_(environment), caller_(std::move(caller)), done_(std::move(done)) {
+      : environment_(environment),
+        machine_(machine),
+        caller_(std::move(caller)),
+        done_(std::move(done)) {
     for (const Finding* finding : findings) findings_.push_back(*finding);
   }
 
@@ -74,27 +77,40 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
   }
 
   void read_on() {
-    FetchRequest request{{log().tail_end(), log().tail_end()}};
+    read_from(log().tail_end(), {}, [this](ByteView entries) {
+      append(entries);
+      take_from_buffers();
+    });
+  }
+
+  // `maybe` is taken where a log's damaged bytes show that it lay there.
+  template <typename Then>
+  void read_from(Position from, std::vector<Record> maybe, Then then) {
+    FetchRequest request{.range = {from, from}, .candidates = std::move(maybe)};
     for (const Finding& finding : findings_) {
       if (finding.newest) request.candidates.push_back(finding.newest->record);
-      if (end_of(finding) <= request.range.from) continue;
+      if (end_of(finding) <= from) continue;
       request.range.to = std::max(request.range.to, end_of(finding));
       request.sources.push_back(finding.memory);
     }
-    if (request.sources.empty()) return take_from_buffers();
+    if (request.sources.empty()) return then(ByteView());
     fetch(environment_, log().id, std::move(request), caller_,
-          [this, self = shared_from_this()](Fetched fetched) {
-            for (ByteView entries = fetched.entries; !entries.empty();) {
-              const ByteView entry = entries.substr(0, claimed_entry_size(entries));
-              log().append(entry);
-              entries.remove_prefix(entry.size());
+          [this, from, then, self = shared_from_this()](const Fetched& fetched) {
+            for (const ServerId memory : fetched.silent) {
+              unread_.push_back(
+                  {memory, std::min(end_of(*std::ranges::find(findings_, memory, &Finding::memory)),
+                                    from + fetched.entries.size() + 1)});
             }
-            for (const Finding& finding : findings_) {
-              if (fetched.heard_all({finding.memory})) continue;
-              unread_.push_back({finding.memory, std::min(end_of(finding), log().tail_end() + 1)});
-            }
-            take_from_buffers();
+            then(fetched.entries);
           });
+  }
+
+  void append(ByteView entries) {
+    while (!entries.empty()) {
+      const ByteView entry = entries.substr(0, claimed_entry_size(entries));
+      log().append(entry);
+      entries.remove_prefix(entry.size());
+    }
   }
 
   // Where no log goes on, a buffer may. Unless the disks show that its record won, it may have
@@ -115,7 +131,7 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
         return read_on();
       }
     }
-    if (!checkpoint) return conclude();
+    if (!checkpoint) return rebuild_checkpoint();
     log().tail_start = checkpoint->position;
     if (is_named(*checkpoint)) {
       log().tail = checkpoint->entry;
@@ -124,6 +140,45 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
     log().tail.clear();
     remains_.checkpoint = checkpoint->entry;
     conclude();
+  }
+
+  // A checkpoint says nothing that the entries before it do not, so a hole that has taken only a
+  // checkpoint can be filled. Either its damaged bytes show that it was that one, or a record says
+  // that one lay there and the log goes on just where this one ends.
+  void rebuild_checkpoint() {
+    const Position position = log().tail_end();
+    const auto goes_further = [&](const Finding& finding) { return end_of(finding) > position; };
+    Index index;
+    if (log().tail.empty() || std::ranges::none_of(findings_, goes_further) ||
+        !replay(log().tail, machine_, index)) {
+      return conclude();
+    }
+    const Bytes state = machine_.snapshot();
+    const Bytes payload = make_checkpoint({extend_index(index, machine_.mark(), position), state});
+    const Record rebuilt{.position = position,
+                         .entry = make_entry(log().id, position, EntryKind::kCheckpoint, payload)};
+    read_from(position, {rebuilt}, [this, rebuilt](ByteView entries) {
+      if (entries.empty()) return read_beyond(rebuilt);
+      append(entries);
+      take_from_buffers();
+    });
+  }
+
+  void read_beyond(const Record& rebuilt) {
+    const auto names_it = [&](const Finding& finding) {
+      return finding.newest && finding.newest->record.forks == log().id.forks &&
+             finding.newest->record.checkpoint == rebuilt.position;
+    };
+    // The checkpoint with which a branch starts follows from nothing before it.
+    const bool starts_branch =
+        std::ranges::count(log().id.forks, rebuilt.position, &Fork::position);
+    if (starts_branch || std::ranges::none_of(findings_, names_it)) return conclude();
+    read_from(rebuilt.end(), {}, [this, rebuilt](ByteView entries) {
+      if (entries.empty()) return conclude();
+      append(rebuilt.entry);
+      append(entries);
+      take_from_buffers();
+    });
   }
 
   bool is_named(const Record& record) const {
@@ -155,6 +210,7 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
   Log& log() { return remains_.log; }
 
   Environment& environment_;
+  Machine& machine_;
   Lifetime::Watch caller_;
   std::function<void(Remains)> done_;
   std::vector<Finding> findings_;
@@ -199,9 +255,10 @@ std::string Remains::bar(const Consent& consent) const {
   return {};
 }
 
-void salvage(Environment& environment, Findings findings, Lifetime::Watch caller,
+void salvage(Environment& environment, Machine& machine, Findings findings, Lifetime::Watch caller,
              std::function<void(Remains)> done) {
-  std::make_shared<Salvage>(environment, findings, std::move(caller), std::move(done))->start();
+  std::make_shared<Salvage>(environment, machine, findings, std::move(caller), std::move(done))
+      ->start();
 }
 
 }  // namespace tenure::consensus

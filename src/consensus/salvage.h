@@ -42,9 +42,9 @@ struct Remains {
   std::string bar(const Consent& consent) const;
 };
 
-// Reads the memories of these findings, and any other that answers. It needs no permission. May
-// call back at once.
-void salvage(Environment& environment, Findings findings, Lifetime::Watch caller,
+// Reads the memories of these findings, and any other that answers. It needs no permission. The
+// machine is for its workings, and is left in any state. May call back at once.
+void salvage(Environment& environment, Machine& machine, Findings findings, Lifetime::Watch caller,
              std::function<void(Remains)> done);
 
 }  // namespace tenure::consensus

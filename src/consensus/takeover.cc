@@ -88,7 +88,7 @@ void Leader::load(Fetched fetched) {
   const bool lost = !complete && log_.is_lost(fetched);
   if (plan_.recovery && had_quorum_ && !lost) return end("it needs no recovery after all");
   if (plan_.recovery) {
-    return salvage(environment_, tracker_.findings(), lifetime_.watch(),
+    return salvage(environment_, machine_, tracker_.findings(), lifetime_.watch(),
                    [this](Remains remains) { fork(std::move(remains)); });
   }
   if (!replay(log_.tail)) return end_at_unreadable_log();

@@ -116,6 +116,38 @@ TEST_F(Holes, ARecoveryReadsPastThem) {
   for (const uint64_t number : {0, 2, 20, 38}) EXPECT_TRUE(has_segment(b, number)) << number;
 }
 
+class LostCheckpoint : public Holes {
+ protected:
+  void SetUp() override {
+    Holes::SetUp();
+    for (int word = 0; word < 40; ++word) {
+      ASSERT_TRUE(a.append("word " + std::to_string(word)));
+      a.leader->keep_house();
+      cell.run();
+    }
+    write_checkpoints(0);
+    position = a.leader->log().tail_start;
+    size = claimed_entry_size(a.leader->log().tail);
+    lose_all_but_memory_2();
+  }
+
+  Position position;
+  uint64_t size = 0;
+};
+
+TEST_F(LostCheckpoint, IsRebuiltWhereItsRemnantShowsIt) {
+  rot(position + size / 2, {2});
+  lose_journal(2);
+  ASSERT_TRUE(b.recover());
+  EXPECT_EQ(b.machine.words, kept);
+}
+
+TEST_F(LostCheckpoint, IsRebuiltWhereARecordNamesIt) {
+  cell.store(2).write({kSpace, Region::kLog, position.value}, Bytes(size, '\0'));
+  ASSERT_TRUE(b.recover());
+  EXPECT_EQ(b.machine.words, kept);
+}
+
 TEST_F(Holes, ARecoveryReadsPastTheNewestRecord) {
   write_checkpoints(3);
   const Bytes buffer0(cell.store(2).view(kSpace, Region::kBuffer0));
@@ -172,8 +204,6 @@ TEST_F(Holes, ButNotForOneThatCanHoldNoMoreThanAnother) {
   EXPECT_EQ(b.machine.words, kept);
 }
 
-// From here on the tests need what a consent says.
-
 TEST_F(Holes, AnOperatorMayGiveUpJustWhatStaysUnreadable) {
   write_checkpoints(6);
   lose_all_but_memory_2();
@@ -192,7 +222,7 @@ TEST_F(Holes, ARecoveryKeepsNoLessThanItsPreview) {
   ASSERT_FALSE(b.take_over());
   TakeoverPlan plan = b.pre_vote->plan_to_recover({}, Vouch::kDeclined);
   const Lifetime caller;
-  salvage(b, b.pre_vote->findings(), caller.watch(),
+  salvage(b, b.machine, b.pre_vote->findings(), caller.watch(),
           [&](const Remains& remains) { plan.consent.shown = remains.preview; });
   cell.run();
   rot(checkpoints.back(), {2});

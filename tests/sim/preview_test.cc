@@ -95,8 +95,6 @@ TEST_F(Preview, AConfirmationThatLayInAFrozenProcessIsNoConsent) {
   EXPECT_TRUE(ask({.confirmed = true}).done) << answer.detail;
 }
 
-// From here on the tests need the preview's name.
-
 TEST_F(Preview, IsNoConsentToALaterLoss) {
   // With no record left, only the incarnations tell one loss from the next.
   for (const auto& lost : {std::initializer_list<uint32_t>{0, 1}, {0, 1, 2}}) {

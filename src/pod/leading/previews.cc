@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "ownership/ledger.h"
 #include "pod/leading/recovery.h"
 
 namespace tenure::pod {
@@ -16,8 +15,7 @@ const RecoverCall& call_in(const Incoming& incoming) {
   return std::get<RecoverRequest>(incoming.query.request).call;
 }
 
-std::optional<Epoch> known_through(const consensus::Remains& remains, uint32_t first_shards) {
-  ownership::Ledger ledger(first_shards, [] { return Epoch(); });
+std::optional<Epoch> known_through(const consensus::Remains& remains, ownership::Ledger& ledger) {
   consensus::Index index;
   if (!consensus::replay(remains.entries(), ledger, index)) return std::nullopt;
   ledger.write_off();
@@ -39,7 +37,7 @@ void Previews::take(Incoming incoming, const consensus::PreVote& refusal) {
 }
 
 bool Previews::is_current(const consensus::PreVote& refusal) const {
-  if (!reading_ || !reading_->remains) return reading_.has_value();
+  if (!reading_ || !reading_->remains) return reading_ != nullptr;
   const consensus::Preview now = preview_of(environment_.settings().group, refusal.findings());
   const consensus::Preview& then = reading_->remains->preview;
   return context_.now() < reading_->good_until && now.covers(then) &&
@@ -47,12 +45,11 @@ bool Previews::is_current(const consensus::PreVote& refusal) const {
 }
 
 void Previews::read(const consensus::PreVote& refusal) {
-  reading_.emplace().began = context_.now();
-  salvage(environment_, refusal.findings(), reading_->lifetime.watch(),
+  const GroupId group = environment_.settings().group;
+  reading_ = std::make_unique<Reading>(context_.now(), context_.layout.first_shards_in(group));
+  salvage(environment_, reading_->ledger, refusal.findings(), reading_->lifetime.watch(),
           [this](consensus::Remains remains) {
-            const GroupId group = environment_.settings().group;
-            reading_->known_through =
-                known_through(remains, context_.layout.first_shards_in(group));
+            reading_->known_through = known_through(remains, reading_->ledger);
             reading_->remains = std::move(remains);
             if (context_.now() - reading_->began > context_.tuning.patience) {
               reading_->good_until = context_.now() + kSlowReadingLasts;
@@ -76,7 +73,6 @@ std::optional<Previews::Confirmation> Previews::advance(const consensus::PreVote
                                 {reading_->remains->preview, call.without_unreadable}};
       waiting_.clear();
       reading_.reset();
-      last_shown_ = recovery.known_through;
       return confirmation;
     }
     if (recovery.possible) last_shown_ = recovery.known_through;

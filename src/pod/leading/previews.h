@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "consensus/pre_vote.h"
+#include "ownership/ledger.h"
 #include "pod/core/context.h"
 #include "pod/leading/services.h"
 
@@ -33,7 +34,11 @@ class Previews {
     Instant since;
   };
   struct Reading {
+    Reading(Instant now, uint32_t first_shards)
+        : began(now), ledger(first_shards, [] { return Epoch(); }) {}
+
     Instant began;
+    ownership::Ledger ledger;
     std::optional<consensus::Remains> remains;
     std::optional<Epoch> known_through;  // Empty if the remains make no sense.
     Instant good_until = kLongAgo;       // For calls to come. Those that wait get it in any case.
@@ -49,7 +54,7 @@ class Previews {
   const LeaderServices& services_;
   consensus::Environment& environment_;
   std::deque<Waiting> waiting_;
-  std::optional<Reading> reading_;
+  std::unique_ptr<Reading> reading_;
   Epoch last_shown_;  // As known_through, to anyone.
 };
 
