@@ -131,7 +131,10 @@ Health assess(const Environment& environment, const ProgressTracker& tracker,
         health.filled.push_back(member.memory);
         continue;
       }
-      trouble = "lacks old history, which is being copied";
+      const bool is_away =
+          environment.last_info(member.memory).disk.archive == memory::ArchiveState::kUnreachable;
+      trouble = is_away ? "cannot reach the old history in its archive"
+                        : "lacks old history, which is being copied";
     }
     troubles.push_back(fmt::format("memory {} {}", member.memory, trouble));
   }

@@ -28,7 +28,12 @@ class Replica {
   Range gap() const { return gap_; }
   // It has all that the memories in reach can give; and nor is one that is away waited for.
   bool has_all_in_reach() const { return accepted_ && gap_.empty(); }
-  bool whole() const { return has_all_in_reach() && !awaits_member_; }
+  bool lacks_nothing_known() const { return has_all_in_reach() && !awaits_member_; }
+  // And all that its host has found to be gone has been taken into account.
+  bool whole() const { return lacks_nothing_known() && inventory_ == latest_inventory(); }
+  // As in HostInfo.
+  uint64_t latest_inventory() const { return environment_.last_info(finding_->memory).inventory; }
+  void account_for(uint64_t inventory) { inventory_ = inventory; }
   // It lags, and the last search for the entries that it needs found none.
   bool starved() const { return fetch_after_ != kLongAgo; }
 
@@ -69,6 +74,7 @@ class Replica {
   ScrubProgress scrubbed_;
   bool awaits_member_ = false;  // One that is away may have some of that.
   bool unsaved_ = false;        // The entry of its own record lies in its gap.
+  uint64_t inventory_ = 0;
   std::optional<Position> accepted_;
   size_t writes_in_flight_ = 0;
   Instant moved_at_;

@@ -18,6 +18,8 @@ constexpr uint64_t kHurryBytes = 16 << 20;
 constexpr double kShareOfRoundAimedAt = 0.75;
 // However late a round is, it must leave the network to the seals.
 constexpr int kMostSpeedUp = 64;
+// A host that cannot tell what it has lost has an archive that is away, and that takes its time.
+constexpr int kRetriesBetweenAsks = 64;
 
 // A process takes over many groups at one tick. If all their scrubs kept step from then on, they
 // would fill its network link with megabytes at once, again and again, and just at a tick.
@@ -49,13 +51,24 @@ void Scrub::advance(const Log& log, Archive& archive) {
     state_ = State::kIdle;
   } else if (state_ == State::kFoundLoss || state_ == State::kFoundOutOfReach) {
     if (const auto end = end_of_segment(replica_.gap().from, log, archive)) give_up_until(*end);
+  } else if (state_ == State::kToldOfLoss || state_ == State::kPlacedLoss) {
+    make_gap_of_loss(log, archive);
   }
   if (state_ != State::kIdle) return;
 
   look_again_if_possible(log);
+  // Files that were gone may also have come back.
+  if (replica_.gap().empty() && inventory_ != replica_.latest_inventory()) {
+    inventory_ = replica_.latest_inventory();
+    loss_ = {};
+    ask_after_ = kLongAgo;
+    replica_.look_again();
+  }
   const Instant now = environment_.now();
   if (!replica_.gap().empty()) {
     if (now >= fill_after_) fill(log);
+  } else if (inventory_ != 0 && now >= ask_after_) {
+    ask_for_loss();
   } else if (is_check_due()) {
     check(log);
   }
@@ -81,6 +94,49 @@ void Scrub::look_again_if_possible(const Log& log) {
   }
   given_up_with_.reset();
   replica_.look_again();
+}
+
+void Scrub::ask_for_loss() {
+  state_ = State::kBusy;
+  const auto from = environment_.settings().address(memory::Region::kLosses, loss_.to.value);
+  environment_.post(memory_, memory::Read{from, memory::kLossBytes}, lifetime_.watch(),
+                    [this](Answer& answer) { take_loss(answer); });
+}
+
+void Scrub::take_loss(const Answer& answer) {
+  state_ = State::kIdle;
+  if (!answer.ok()) {
+    ask_after_ = environment_.now() + environment_.settings().retry_after * kRetriesBetweenAsks;
+    return;
+  }
+  Reader in(answer.data);
+  const Range loss{std::max(loss_.to, Position(in.fixed<uint64_t>())),
+                   std::min(*replica_.accepted(), Position(in.fixed<uint64_t>()))};
+  if (loss.empty()) {
+    replica_.account_for(inventory_);
+    ask_after_ = kNever;
+  } else {
+    loss_ = loss;
+    state_ = State::kToldOfLoss;
+  }
+}
+
+// A host knows only bytes, and a gap is of whole entries.
+void Scrub::make_gap_of_loss(const Log& log, Archive& archive) {
+  if (state_ == State::kToldOfLoss) {
+    const Archive::Bracket around =
+        loss_.from < log.tail_start ? archive.checkpoints_around(loss_.from)
+                                    : Archive::Bracket{Archive::State::kFound, {log.tail_start}};
+    if (around.state == Archive::State::kPending) return;
+    loss_.from = around.range.from <= loss_.from ? around.range.from : Position(0);
+    state_ = State::kPlacedLoss;
+  }
+  const auto end = end_of_segment(loss_.to - 1, log, archive);
+  if (!end) return;
+  loss_.to = std::max(loss_.to, *end);
+  replica_.widen_gap({loss_.from, *end});
+  mending_ = true;
+  state_ = State::kIdle;
 }
 
 // What is left of the log is spread over what is left of the round, so lost time is made up for.
@@ -153,7 +209,7 @@ void Scrub::write(Position position, Bytes entries) {
     state_ = State::kIdle;
     forget_loss_in({position, end});
     replica_.shrink_gap(end);
-    if (!replica_.whole()) return;
+    if (!replica_.lacks_nothing_known()) return;
     environment_.note(mending_ ? Event::kHistoryMended : Event::kMemoryWhole,
                       fmt::format("memory {}", memory_));
     if (std::exchange(mending_, false)) {

@@ -6,7 +6,8 @@
 namespace tenure::consensus {
 
 // Makes one memory whole and keeps it so: fills its gap at full speed, and otherwise reads its log
-// round and round, as slowly as Settings::scrub_round allows. Damage that it finds becomes a gap.
+// round and round, as slowly as Settings::scrub_round allows. Damage that it finds becomes a gap,
+// and so do sectors that cannot be read, and what the host says that it has lost.
 class Scrub {
  public:
   // A memory that has just come back is the likeliest to be damaged, so it is checked at once.
@@ -17,7 +18,15 @@ class Scrub {
   std::optional<Position> lost() const { return lost_; }
 
  private:
-  enum class State { kIdle, kBusy, kFoundDamage, kFoundLoss, kFoundOutOfReach };
+  enum class State {
+    kIdle,
+    kBusy,
+    kFoundDamage,
+    kFoundLoss,
+    kFoundOutOfReach,
+    kToldOfLoss,
+    kPlacedLoss
+  };
   // While these stay the same, there is no more to find, nor to conclude.
   struct Reachability {
     std::vector<Incarnation> reach;
@@ -27,6 +36,9 @@ class Scrub {
 
   void give_up_until(Position end);
   void look_again_if_possible(const Log& log);
+  void ask_for_loss();
+  void take_loss(const Answer& answer);
+  void make_gap_of_loss(const Log& log, Archive& archive);
   bool is_check_due();
   void check(const Log& log);
   void fill(const Log& log);
@@ -45,6 +57,9 @@ class Scrub {
   Instant fill_after_ = kLongAgo;
   std::optional<Position> lost_;
   std::optional<Reachability> given_up_with_;
+  uint64_t inventory_ = 0;  // Whose losses it is going through.
+  Range loss_;              // The last of those.
+  Instant ask_after_ = kLongAgo;
   bool mending_ = false;
   Lifetime lifetime_;
 };

@@ -45,7 +45,8 @@ HostInfo Host::info() const {
           .remote_accessors = places_.remote_accessors(),
           .time = wall_clock_(),
           .disk = store_.disk(),
-          .program_version = program_version_};
+          .program_version = program_version_,
+          .inventory = store_.inventory()};
 }
 
 void Host::receive(Sender from, Request request, Instant now) {
@@ -222,6 +223,8 @@ Turn Host::access(Job& job, Place place, Connection& connection) {
     }
   } else if (read->from.region == Region::kInfo) {
     read_info(job, *read);
+  } else if (read->from.region == Region::kLosses && !read->guard) {
+    read_loss(job, *read);
   } else {
     turn = regions_.read(job, *read);
   }
@@ -263,6 +266,19 @@ std::optional<std::vector<Buffer>> Host::unsynced_buffers() const {
     if (synced < written) buffers.push_back(buffer);
   }
   return buffers;
+}
+
+void Host::read_loss(Job& job, const Read& read) const {
+  if (read.length == 0) return job.complete(Status::kOk);
+  if (read.length != kLossBytes || read.from.offset > kMaxLogBytes ||
+      job.reply_bytes + read.length > kMaxReplyBytes) {
+    return job.complete(Status::kInvalid);
+  }
+  const std::optional<Loss> loss = store_.next_loss(read.from.space, read.from.offset);
+  if (!loss) return job.complete(Status::kUnreachable);
+  put_fixed(job.data, loss->from);
+  put_fixed(job.data, loss->to);
+  job.complete(Status::kOk);
 }
 
 std::optional<OpId> Host::oldest_unanswered(ServerId accessor) const {

@@ -96,6 +96,7 @@ class Host {
   Turn take_turn(Job& job, Place place, Connection& connection, Instant now);
   Turn access(Job& job, Place place, Connection& connection);
   void read_info(Job& job, const Read& read) const;
+  void read_loss(Job& job, const Read& read) const;
   Turn reconnect(Job& job, Connection& connection, Instant now);
   Turn change_permission(Job& job, const Grant& grant, Instant now);
   std::optional<OpId> oldest_unanswered(ServerId accessor) const;

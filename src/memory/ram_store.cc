@@ -3,6 +3,14 @@
 #include "base/check.h"
 
 namespace tenure::memory {
+namespace {
+
+auto bytes_within(const std::set<std::pair<Space, uint64_t>>& bytes, Address at, uint64_t length) {
+  return std::pair(bytes.lower_bound({at.space, at.offset}),
+                   bytes.lower_bound({at.space, at.offset + length}));
+}
+
+}  // namespace
 
 std::optional<Key> RamStore::highest_key(Space space) const {
   const auto found = spaces_.find(space);
@@ -25,7 +33,7 @@ std::vector<Space> RamStore::list_spaces() const {
 Access RamStore::read(Address from, std::span<char> into) {
   if (from.region == Region::kLog) {
     if (health_ == Access::kBusy) return Access::kBusy;
-    const auto [first, last] = bad_bytes_in(from, into.size());
+    const auto [first, last] = bytes_within(bad_bytes_, from, into.size());
     if (unreadable_ || first != last) return Access::kUnreadable;
   }
   const size_t copied = view(from.space, from.region).copy(into.data(), into.size(), from.offset);
@@ -42,8 +50,10 @@ Access RamStore::write(Address to, ByteView piece) {
         .size_before = region.size()});
   overwrite(region, to.offset, piece);
   if (to.region == Region::kLog) {
-    const auto [first, last] = bad_bytes_in(to, piece.size());
-    bad_bytes_.erase(first, last);
+    for (auto* bytes : {&bad_bytes_, &lost_bytes_}) {
+      const auto [first, last] = bytes_within(*bytes, to, piece.size());
+      bytes->erase(first, last);
+    }
   }
   return Access::kDone;
 }
@@ -78,6 +88,18 @@ void RamStore::cut_power(Random& random) {
 }
 
 void RamStore::flip(Address at) { bytes_of(at).at(at.offset) ^= 1; }
+
+void RamStore::lose(Space space, uint64_t offset) {
+  flip({space, Region::kLog, offset});
+  lost_bytes_.emplace(space, offset);
+  ++inventory_;
+}
+
+std::optional<Loss> RamStore::next_loss(Space space, uint64_t from) const {
+  if (in_doubt_) return std::nullopt;
+  const auto [first, last] = bytes_within(lost_bytes_, {space, Region::kLog, from}, kMaxLogBytes);
+  return first == last ? Loss{} : Loss{first->second, first->second + 1};
+}
 
 Bytes& RamStore::bytes_of(Address at) {
   return spaces_[at.space].regions.at(static_cast<size_t>(at.region));

@@ -26,6 +26,8 @@ class RamStore final : public Store {
   Access read(Address from, std::span<char> into) override;
   Access write(Address to, ByteView piece) override;
   Access raise_key(Space space, Key key) override;
+  uint64_t inventory() const override { return inventory_; }
+  std::optional<Loss> next_loss(Space space, uint64_t from) const override;
   Durability durability() const override { return durability_; }
   Mark written() const override { return written_; }
   Mark synced() const override { return written_ - unsynced_.size(); }
@@ -56,8 +58,15 @@ class RamStore final : public Store {
   void fail_reads_of(Space space, uint64_t offset) { bad_bytes_.emplace(space, offset); }
   // Returns whether it was still failing.
   bool end_failure_of(Space space, uint64_t offset) { return bad_bytes_.erase({space, offset}); }
+  // Flips a byte of a log, and tells of that loss until the byte is written.
+  void lose(Space space, uint64_t offset);
   // Whether every read of a log fails.
   void set_unreadable(bool unreadable) { unreadable_ = unreadable; }
+  // Whether it cannot tell what it has lost, as when an archive is away.
+  void set_in_doubt(bool in_doubt) {
+    in_doubt_ = in_doubt;
+    ++inventory_;
+  }
 
  private:
   struct Contents {
@@ -73,16 +82,15 @@ class RamStore final : public Store {
   };
 
   Bytes& bytes_of(Address at);
-  auto bad_bytes_in(Address at, uint64_t length) const {
-    return std::pair(bad_bytes_.lower_bound({at.space, at.offset}),
-                     bad_bytes_.lower_bound({at.space, at.offset + length}));
-  }
   void note(Change change);
 
   Durability durability_;
   Access health_ = Access::kDone;
   bool unreadable_ = false;
+  bool in_doubt_ = false;
+  uint64_t inventory_ = 0;
   std::set<std::pair<Space, uint64_t>> bad_bytes_;
+  std::set<std::pair<Space, uint64_t>> lost_bytes_;
   Duration sync_time_{};
   std::map<Space, Contents> spaces_;
   std::deque<Change> unsynced_;

@@ -41,10 +41,21 @@ enum class Region : uint8_t {
   kBoard,  // Slots of kBoardSlotBytes.
   kMail,   // Slots of kMailSlotBytes.
   kInfo,   // Read-only: kInfoBytes, for parse_info(). Only its log_bytes depend on the space.
+
+  // Read-only and without a guard. Yields kLossBytes: the first Loss of the space's log from the
+  // offset on, as two fixed numbers. kUnreachable while the host cannot tell.
+  kLosses,
 };
 inline constexpr uint32_t kBoardSlotBytes = 256;
 inline constexpr uint32_t kMailSlotBytes = 8 << 20;
 inline constexpr uint32_t kInfoBytes = 512;
+inline constexpr uint32_t kLossBytes = 16;
+
+// Bytes of a log that the host was given and knows to be gone. Empty: there are none.
+struct Loss {
+  uint64_t from = 0;
+  uint64_t to = 0;
+};
 
 struct Address {
   Space space;
@@ -224,8 +235,10 @@ struct HostInfo {
   std::optional<std::vector<Buffer>> unsynced;
   // Where the log ends, in the space that a read of the info names. Hosts of 0.2.0 do not say.
   std::optional<uint64_t> log_bytes;
+  // Changes whenever a read of kLosses may yield something new. While it is 0 there are none.
+  uint64_t inventory = 0;
   TENURE_FIELDS(incarnation, forebears, origin, disk_failing, remote_accessors, time, disk,
-                oldest_unanswered, exited_process, program_version, unsynced, log_bytes)
+                oldest_unanswered, exited_process, program_version, unsynced, log_bytes, inventory)
 };
 
 // Zeros may follow the encoding.

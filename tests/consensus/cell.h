@@ -101,6 +101,8 @@ class Cell {
 
   Process& process(uint32_t id) { return processes_[id]; }
   memory::RamStore& store(uint32_t id) { return memories_[id].store; }
+  // Lets every process know what that memory's host now says of itself.
+  void refresh_info(uint32_t id) { memories_[id].info = memories_[id].host->info(); }
   void run();
   void pass(Duration time) { now_ += time; }
 

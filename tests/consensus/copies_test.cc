@@ -104,6 +104,33 @@ TEST_F(Copies, WhatNoDiskCanReadNowIsNeitherLostNorWhole) {
   EXPECT_EQ(a.events.count(Event::kHistoryLost), 0);
 }
 
+TEST_F(Copies, WhatAHostHasLostIsMendedBeforeItCountsAsWhole) {
+  const uint64_t size = log_of(1).size();
+  for (const uint64_t offset : {uint64_t{0}, size / 2, size - 1})
+    cell.store(1).lose(kSpace, offset);
+  cell.refresh_info(1);
+  EXPECT_THAT(a.leader->health().filled, ElementsAre(ServerId(0), ServerId(2)));
+  cell.run();  // No time passes, so no check is due.
+  EXPECT_EQ(log_of(1), log_of(0));
+  EXPECT_THAT(a.leader->health().whole, SizeIs(3));
+}
+
+TEST_F(Copies, AMemoryThatCannotTellWhatItHasVotesButIsNotWhole) {
+  cell.store(1).set_in_doubt(true);
+  cell.refresh_info(1);
+  a.leader.reset();
+  Process& b = cell.process(1);
+  ASSERT_TRUE(b.take_over());
+  b.keep_house();
+  EXPECT_THAT(b.leader->health().voting, SizeIs(3));
+  EXPECT_THAT(b.leader->health().filled, ElementsAre(ServerId(0), ServerId(2)));
+
+  cell.store(1).set_in_doubt(false);
+  cell.refresh_info(1);
+  cell.run();
+  EXPECT_THAT(b.leader->health().whole, SizeIs(3));
+}
+
 class LastCopy : public Copies, public testing::WithParamInterface<uint64_t> {};
 
 TEST_P(LastCopy, InTheBufferOfAMemoryThatLagsIsSaved) {

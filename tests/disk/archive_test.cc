@@ -250,6 +250,70 @@ TEST_F(Archived, WhatItHasLostReadsAsZerosUntilItIsWrittenAgain) {
   EXPECT_TRUE(matches_model());
 }
 
+TEST_F(Archived, FilesThatItLacksAreToldOfWithoutARead) {
+  const auto next_loss = [&](uint64_t from) {
+    std::optional<memory::Loss> loss;
+    write_until([&] { return (loss = store->next_loss(kSpace, from)).has_value(); });
+    return std::pair(loss->from, loss->to);
+  };
+  const std::pair<uint64_t, uint64_t> none;
+  open();
+  move_all();
+  EXPECT_EQ(next_loss(0), none);
+  stop();
+  fs::remove(chunk_path(site, {kSpace, 0}));
+  open();
+  EXPECT_EQ(next_loss(0), std::pair(uint64_t{0}, kChunk));
+  EXPECT_EQ(next_loss(kChunk), none);
+
+  const uint64_t inventory = store->inventory();
+  fs::rename(site.archive, scratch / "away");
+  write_until([&] { return !store->next_loss(kSpace, 0); });
+  EXPECT_NE(store->inventory(), inventory);
+  fs::remove(scratch / "away" /
+             chunk_path(site, {kSpace, 2 * kChunk}).lexically_relative(site.archive));
+  fs::rename(scratch / "away", site.archive);
+  EXPECT_EQ(next_loss(kChunk), std::pair(2 * kChunk, 3 * kChunk));
+
+  write(0, kChunk);
+  write(2 * kChunk, kChunk);
+  EXPECT_EQ(next_loss(0), none);
+}
+
+TEST_F(Archived, ASectorOfItThatStaysBadIsALossAndHoldsUpNothingElse) {
+  site.bad_after = 0s;
+  open();
+  move_all();
+  BadDisk::spoil_page(chunk_path(site, {kSpace, kChunk}), 2 * kPageBytes);
+  const Address spoilt{kSpace, Region::kLog, kChunk};
+  write_until([&] { return read(spoilt, 100) == Bytes(100, '\0'); });
+  write_until([&] { return store->next_loss(kSpace, 0).has_value(); });
+  EXPECT_EQ(store->next_loss(kSpace, 0)->from, kChunk);
+  EXPECT_EQ(store->next_loss(kSpace, 0)->to, kChunk + kArchiveBlockBytes);
+}
+
+TEST_F(Archived, OneThatFailsEveryReadHasLostNothing) {
+  site.bad_after = 0s;
+  open();
+  move_all();
+  BadDisk::fail_reads_of(site.archive);
+  write_until([&] {
+    EXPECT_EQ(read({kSpace, Region::kLog, 0}, 10), "the read failed");
+    return BadDisk::failed_reads() >= 4;
+  });
+  BadDisk::mend();
+  write_until([&] { return store->next_loss(kSpace, 0).has_value(); });
+  EXPECT_EQ(store->next_loss(kSpace, 0)->to, 0);
+}
+
+TEST_F(Archived, AChunkWithABadSectorHoldsUpNoOther) {
+  restart();  // So that the journal no longer has its bytes.
+  stop();
+  BadDisk::spoil_page(log(), kLogStart);
+  open();
+  write_until([&] { return store->disk().archived_bytes == kClosedBytes - kChunk; });
+}
+
 TEST_F(Archived, AHalfFilledChunkOfANewDiskReplacesNoFile) {
   open();
   move_all();

@@ -41,6 +41,7 @@ Rig::Rig() {
 Rig::~Rig() {
   stop();
   before_sync = nullptr;
+  BadDisk::mend();
   munmap(progress, sizeof(Progress));
   fs::remove_all(scratch);
   fs::remove("/dev/shm" / scratch.filename());
@@ -102,7 +103,7 @@ Bytes Rig::read(Address from, uint64_t length) {
     const std::span piece =
         std::span(bytes).subspan(done, std::min<uint64_t>(length - done, 65536));
     const Access access = store->read({from.space, from.region, from.offset + done}, piece);
-    if (access == Access::kFailed || access == Access::kUnreachable) return "the read failed";
+    if (access == Access::kUnreadable || access == Access::kUnreachable) return "the read failed";
     if (access == Access::kDone) done += piece.size();
   }
   return bytes;

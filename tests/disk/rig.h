@@ -27,6 +27,16 @@ void flip(const fs::path& path, uint64_t offset);
 // while no store is open.
 inline std::function<bool(const fs::path&)> before_sync;
 
+// A disk that fails reads as Linux shows it: a bad page fails until all of it is written.
+struct BadDisk {
+  // Every read of a file whose path contains this fails. Empty: none.
+  static void fail_reads_of(std::string part_of_path);
+  static void spoil_page(const fs::path& path, uint64_t offset);
+  static size_t bad_pages();
+  static uint64_t failed_reads();
+  static void mend();
+};
+
 // A formatted memory, and a fixed series of changes to make to it and to a model in RAM.
 class Rig : public testing::Test {
  protected:

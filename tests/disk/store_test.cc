@@ -111,7 +111,7 @@ TEST_F(Files, AReadOfHistoryWritesNoTimeOfAccess) {
   open(Durability::kDisk);
   work(200);
   restart();
-  const fs::path log = log_path(site.dir, list_logs(site.dir).at(0));
+  const fs::path log = log_path(site.dir, list_logs(site.dir)->at(0));
   const timespec long_ago[] = {{.tv_sec = 1}, {.tv_nsec = UTIME_OMIT}};
   ASSERT_EQ(::utimensat(AT_FDCWD, log.c_str(), long_ago, 0), 0);
   EXPECT_TRUE(matches_model());

@@ -1,5 +1,7 @@
 // Ext4 syncs more than it is asked to, so a power cut on it cannot show every sync to be there.
 // These tests watch the calls themselves.
+#include <thread>
+
 #include "disk/rig.h"
 #include "fabric/disk/journal.h"
 
@@ -78,6 +80,53 @@ TEST_F(Syncs, WhatAFailedOneDroppedIsWrittenAgain) {
     fs::remove(site.witness);
     EXPECT_EQ(restart(), Origin::kUnwitnessed);
     EXPECT_TRUE(matches_model());
+  }
+}
+
+TEST_F(Syncs, WhatAFailedOneDroppedIsWrittenAgainThoughTheJournalCannotBeRead) {
+  const auto healthy = std::make_shared<std::atomic<bool>>(true);
+  before_sync = [=, this](const fs::path& path) {
+    if (path != log() || *healthy) return true;
+    const uint64_t size = fs::file_size(path);
+    fs::resize_file(path, kLabelBytes);
+    fs::resize_file(path, size);
+    *healthy = true;
+    return false;
+  };
+  open();
+  store->write({kSpace, Region::kLog}, "first entry");
+  BadDisk::fail_reads_of(journal());
+  *healthy = false;
+  const Bytes piece(1 << 16, 'x');
+  work(100);
+  while (!*healthy) {
+    if (store->write({Space(5), Region::kBuffer1}, piece) != Access::kDone)
+      std::this_thread::yield();
+  }
+  await([&] { return !store->failing(); });
+  EXPECT_TRUE(store->stop());
+  BadDisk::mend();
+  EXPECT_EQ(restart(), Origin::kKept);
+  EXPECT_TRUE(matches_model());
+}
+
+// The kernel goes on showing the pages that it could not write, so only a reboot shows the loss.
+TEST_F(Syncs, AStopAfterAFailedOneIsCleanOnlyIfTheJournalIsWrittenAnew) {
+  for (const bool has_room : {true, false}) {
+    stop();
+    const auto is_open = std::make_shared<std::atomic<bool>>(false);
+    const auto failed = std::make_shared<std::atomic<bool>>(false);
+    const auto is_anew = std::make_shared<std::atomic<bool>>(false);
+    before_sync = [=, this](const fs::path& path) {
+      if (path == journal() && *is_open) return failed->exchange(true);
+      if (path.filename() != "journal.new" || !*failed) return true;
+      return *is_anew = has_room;
+    };
+    open();
+    *is_open = true;
+    work(100);
+    EXPECT_EQ(store->stop().has_value(), has_room);
+    EXPECT_EQ(*is_anew, has_room);
   }
 }
 

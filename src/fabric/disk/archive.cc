@@ -8,6 +8,8 @@
 
 #include "base/clock.h"
 #include "base/priority.h"
+#include "fabric/disk/bad_sectors.h"
+#include "fabric/disk/inventory.h"
 #include "fabric/disk/log_files.h"
 
 namespace tenure::disk {
@@ -23,9 +25,13 @@ constexpr Duration kCachedFor = 30s;
 constexpr Duration kProbePause = 1s;
 // A copy that takes longer is reported.
 constexpr Duration kLongestCopy = 60s;
+// Between two listings of the files. A long one earns this many times its length.
+constexpr Duration kListingPause = 5s;
+constexpr int kPausePerListing = 100;
 
-// A chunk with a hole, or with a block that the archive has lost, stays where it is until the scrub
-// has filled it. Otherwise its zeros could take the place of an earlier incarnation's good file.
+// A chunk with a hole, a bad sector or a block that the archive has lost stays where it is until
+// the scrub has filled it. Otherwise its zeros could take the place of an earlier incarnation's
+// good file.
 Result<Archive::Outcome> copy_chunk(const Site& site, LogOffset chunk, const Ranges& archived) {
   const Result<File> log = File::open(log_path(site.dir, chunk.space), O_RDONLY);
   if (!log) return tl::unexpected(log.error());
@@ -39,15 +45,13 @@ Result<Archive::Outcome> copy_chunk(const Site& site, LogOffset chunk, const Ran
     if (seek(local.lower(), SEEK_HOLE) < local.upper()) return skipped;
   }
   Result<Bytes> bytes = log->read(kLogStart + chunk.offset, kArchiveChunkBytes);
-  if (!bytes) return tl::unexpected(bytes.error());
-  if (bytes->size() < kArchiveChunkBytes) return skipped;
+  if (!bytes || bytes->size() < kArchiveChunkBytes) return skipped;
 
   for (uint64_t at = chunk.offset; at < end; at += kArchiveBlockBytes) {
     const Ranges parts = archived & Range(at, at + kArchiveBlockBytes);
     if (parts.empty()) continue;
     const auto block = read_block(site, {chunk.space, at});
-    if (!block) return tl::unexpected(block.error());
-    if (!*block) return skipped;
+    if (!block || !*block) return skipped;
     for (const Range& part : parts) {
       (*block)->copy(bytes->data() + (part.lower() - chunk.offset), length(part),
                      part.lower() - at);
@@ -88,23 +92,19 @@ struct Archive::Shared {
   void read_next(Lock& lock) {
     std::shared_ptr<Block> wanted;
     std::optional<LogOffset> at = unreadable;
-    if (queue.empty() || clock_now() >= probe_at) {
-      probe_at = clock_now() + kProbePause;
-    } else {
+    if (!queue.empty() && clock_now() < probe_at) {
       std::tie(at, wanted) = std::move(queue.front());
       queue.pop_front();
     }
-    const bool may_create = !in_use;
-    reading_since = clock_now();
-    lock.unlock();
-    auto block = at ? read_block(site, *at)
-                    : find_archive(site, may_create).map([] { return std::optional<Bytes>(); });
-    lock.lock();
-    reading_since = kNever;
+    auto block = read_or_find(lock, at);
+    // Counted from its end, or a slow probe would leave no time for reads.
+    if (!wanted) probe_at = clock_now() + kProbePause;
+    if (at && block && !*block) inventory.note_loss(*at);
     if (wanted) wanted->loaded = true;
     if (wanted && block) wanted->bytes = std::move(*block).value_or(Bytes(kArchiveBlockBytes, 0));
     if (!block || at == unreadable) {
       unreadable = block ? std::nullopt : at;
+      unreadable_since = unreadable ? std::min(unreadable_since, clock_now()) : kNever;
       read_trouble = block ? "" : block.error();
     }
     report(lock);
@@ -116,7 +116,42 @@ struct Archive::Shared {
     changed.wait_for(lock, kProbePause, [&] { return stopping || !queue.empty(); });
   }
 
+  Result<std::optional<Bytes>> read_or_find(Lock& lock, std::optional<LogOffset> at) {
+    const bool may_create = !in_use;
+    const bool is_damaged = at && inventory.is_damaged(*at);
+    const bool has_lasted =
+        at && at == unreadable && unreadable_since <= clock_now() - site.bad_after;
+    reading_since = clock_now();
+    lock.unlock();
+    auto block = at ? read_block(site, *at)
+                    : find_archive(site, may_create).map([] { return std::optional<Bytes>(); });
+    if (!block && (is_damaged || has_lasted) && check_storage(archive_folder(site))) {
+      block = read_block(site, *at).value_or(std::nullopt);
+    }
+    lock.lock();
+    reading_since = kNever;
+    return block;
+  }
+
+  void list_files(Lock& lock) {
+    const uint64_t version = inventory.version();
+    const Instant began = clock_now();
+    lock.unlock();
+    Result<Holdings> listed = list_chunks(site);
+    lock.lock();
+    list_at = clock_now() + std::max(kListingPause, (clock_now() - began) * kPausePerListing);
+    if (listed) {
+      inventory.take_listing(std::move(*listed), version);
+    } else if (!inventory.is_in_doubt()) {
+      inventory.doubt();
+    }
+  }
+
   void copy_next(Lock& lock) {
+    if (state().first != ArchiveState::kUnreachable &&
+        (inventory.is_in_doubt() || clock_now() >= list_at)) {
+      list_files(lock);
+    }
     // It also wakes to report the other thread, should that be stuck.
     changed.wait_for(lock, kProbePause, [&] { return stopping || copy; });
     if (copy && !stopping) {
@@ -130,6 +165,7 @@ struct Archive::Shared {
       if (!result || result->copied) write_trouble = result ? "" : result.error();
       if (outcome->copied) {
         in_use = true;
+        inventory.note_copy(chunk);
         cache.erase(cache.lower_bound(chunk),
                     cache.lower_bound({chunk.space, chunk.offset + kArchiveChunkBytes}));
       }
@@ -139,6 +175,8 @@ struct Archive::Shared {
 
   void report(Lock& lock) {
     if (std::exchange(reported, state().first) == state().first) return;
+    // Storage that comes back may be an older copy of itself.
+    if (reported == ArchiveState::kUnreachable) inventory.doubt();
     lock.unlock();
     {
       const std::lock_guard guard(wake_mutex);
@@ -201,12 +239,16 @@ struct Archive::Shared {
   Instant reading_since = kNever;
   Instant probe_at = kLongAgo;
   std::optional<LogOffset> unreadable;
+  Instant unreadable_since = kNever;
   std::string read_trouble;
 
   std::optional<Copy> copy;
   std::optional<Outcome> outcome;
   Instant copying_since = kNever;
   std::string write_trouble;
+
+  Inventory inventory;
+  Instant list_at = kLongAgo;
 };
 
 Archive::Archive(const Site& site, bool in_use, std::function<void()> wake)
@@ -259,6 +301,16 @@ void Archive::begin_copy(LogOffset chunk, Ranges archived) {
 std::optional<Archive::Outcome> Archive::take_outcome() {
   const std::lock_guard lock(shared_->mutex);
   return std::exchange(shared_->outcome, std::nullopt);
+}
+
+uint64_t Archive::inventory() const {
+  const std::lock_guard lock(shared_->mutex);
+  return shared_->inventory.version();
+}
+
+std::optional<Ranges> Archive::lacking(memory::Space space, const Ranges& wanted) const {
+  const std::lock_guard lock(shared_->mutex);
+  return shared_->inventory.lacking(space, wanted);
 }
 
 ArchiveState Archive::state() const {

@@ -38,6 +38,10 @@ class Archive {
   // Yields it once, when the copy has ended.
   std::optional<Outcome> take_outcome();
 
+  // As in Inventory. The files are listed at a start, after any trouble, and now and then.
+  uint64_t inventory() const;
+  std::optional<Ranges> lacking(memory::Space space, const Ranges& wanted) const;
+
   memory::ArchiveState state() const;
   // Why it is not working. Empty if it is.
   std::string trouble() const;

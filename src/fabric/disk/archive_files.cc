@@ -3,8 +3,11 @@
 #include <sys/stat.h>
 #include <zstd.h>
 
+#include <charconv>
+
 #include "base/check.h"
 #include "fabric/disk/label.h"
+#include "fabric/disk/log_files.h"
 
 namespace tenure::disk {
 namespace {
@@ -42,8 +45,6 @@ Bytes pack(const Site& site, LogOffset chunk, ByteView bytes) {
 }
 
 Result<std::optional<Bytes>> unpack(const Site& site, const File& file, LogOffset block) {
-  // read_label() takes a read that fails for damage.
-  TENURE_DISK_TRY(file.read(0, kLabelBytes));
   const auto label = read_label<ChunkLabel>(site, kChunkMagic, file);
   if (!label) return tl::unexpected(label.error());
   if (!*label || (*label)->space != block.space) return std::nullopt;
@@ -96,6 +97,29 @@ Result<> find_archive(const Site& site, bool may_create) {
   if (may_create) TENURE_DISK_TRY(make_one_directory(archive_folder(site)));
   TENURE_DISK_TRY(File::open(archive_folder(site), O_RDONLY | O_DIRECTORY));
   return {};
+}
+
+Result<Holdings> list_chunks(const Site& site) {
+  TENURE_DISK_TRY(find_archive(site, false));
+  const Result<std::vector<memory::Space>> spaces = list_logs(archive_folder(site));
+  if (!spaces) return tl::unexpected(spaces.error());
+  Holdings holdings;
+  for (const memory::Space space : *spaces) {
+    const std::filesystem::path dir = log_path(archive_folder(site), space);
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry(dir, error), end; entry != end;
+         entry.increment(error)) {
+      const std::string name = entry->path().filename();
+      uint64_t offset = 0;
+      std::from_chars(name.data(), name.data() + name.size(), offset);
+      if (chunk_path(site, {space, offset}).filename() != name) continue;
+      holdings[space] += Range(offset, offset + kArchiveChunkBytes);
+    }
+    if (error) return fail("cannot list {}: {}", dir.string(), error.message());
+  }
+  // It may have been unmounted meanwhile.
+  TENURE_DISK_TRY(find_archive(site, false));
+  return holdings;
 }
 
 Result<std::optional<Bytes>> read_block(const Site& site, LogOffset block) {

@@ -2,9 +2,10 @@
 // apart. docs/memory-host.md gives the bytes. Every call may wait for the archive, even for ever.
 #pragma once
 
+#include <map>
 #include <optional>
 
-#include "fabric/disk/change.h"
+#include "fabric/disk/image.h"
 #include "fabric/disk/site.h"
 
 namespace tenure::disk {
@@ -25,6 +26,10 @@ std::filesystem::path chunk_path(const Site& site, LogOffset chunk);
 // Fails unless the folder is there. It is created only if nothing has been archived yet: otherwise
 // a missing mount would look like an archive that has lost everything.
 Result<> find_archive(const Site& site, bool may_create);
+
+// What the files that are there cover of each log, going by their names.
+using Holdings = std::map<memory::Space, Ranges>;
+Result<Holdings> list_chunks(const Site& site);
 
 // Empty if the archive has lost or damaged it. An error means that there is no telling.
 Result<std::optional<Bytes>> read_block(const Site& site, LogOffset block);

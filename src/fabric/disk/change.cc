@@ -148,13 +148,13 @@ std::optional<uint64_t> ChangeReader::claimed_bytes() {
   return sizeof(Head) + head->length();
 }
 
-// What cannot be read counts as missing.
 ByteView ChangeReader::look_ahead(uint64_t length) {
-  if (offset_ >= end_) return {};
+  if (offset_ >= end_ || !outcome_) return {};
   if (offset_ + length > window_offset_ + window_.size()) {
     window_offset_ = offset_;
     const uint64_t wanted = std::min(std::max(length, kWindowBytes), end_ - offset_);
-    window_ = file_.read(offset_, wanted).value_or(Bytes());
+    window_.clear();
+    outcome_ = file_.read(offset_, wanted).map([&](Bytes bytes) { window_ = std::move(bytes); });
   }
   return ByteView(window_).substr(offset_ - window_offset_, length);
 }

@@ -68,6 +68,8 @@ class ChangeReader {
   std::optional<Change> next();
   // Passes over a change that is not sound, if its length can be believed.
   bool skip();
+  // Fails if it was a read that stopped it, and not what the file holds.
+  Result<> outcome() const { return outcome_; }
 
  private:
   ByteView look_ahead(uint64_t length);
@@ -78,6 +80,7 @@ class ChangeReader {
   uint64_t end_;
   uint64_t window_offset_;
   Bytes window_;
+  Result<> outcome_;
 };
 
 }  // namespace tenure::disk

@@ -54,11 +54,17 @@ Result<Bytes> File::read(uint64_t offset, uint64_t length) const {
   Bytes bytes(length, '\0');
   uint64_t done = 0;
   while (done < length) {
-    const ssize_t count =
-        ::pread(descriptor_.get(), bytes.data() + done, length - done, offset + done);
+    const uint64_t at = offset + done;
+    const uint64_t wanted =
+        skips_bad_sectors_ ? std::min(length - done, page_of(at) + kPageBytes - at) : length - done;
+    const ssize_t count = ::pread(descriptor_.get(), bytes.data() + done, wanted, at);
     if (count == 0) break;
-    if (count < 0 && errno != EINTR) return error("read");
-    if (count > 0) done += count;
+    if (count > 0) {
+      done += count;
+    } else if (errno != EINTR) {
+      if (!skips_bad_sectors_) return error("read");
+      done += wanted;
+    }
   }
   bytes.resize(done);
   return bytes;

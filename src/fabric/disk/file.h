@@ -18,6 +18,10 @@
 
 namespace tenure::disk {
 
+// The kernel reads and writes no less at a time, so a bad sector spoils this much.
+inline constexpr uint64_t kPageBytes = 4096;
+constexpr uint64_t page_of(uint64_t offset) { return offset - offset % kPageBytes; }
+
 // An open file or directory. Its errors name its path.
 class File {
  public:
@@ -33,6 +37,8 @@ class File {
 
   // Yields fewer bytes where the file ends.
   Result<Bytes> read(uint64_t offset, uint64_t length) const;
+  // From now on, a page that cannot be read is zeros, and no error.
+  void skip_bad_sectors() { skips_bad_sectors_ = true; }
   Result<> write(uint64_t offset, ByteView bytes) const;
   Result<> resize(uint64_t size) const;
   Result<> sync_data() const;
@@ -49,6 +55,7 @@ class File {
  private:
   Descriptor descriptor_;
   std::filesystem::path path_;
+  bool skips_bad_sectors_ = false;
 };
 
 // Makes the names in a directory survive a power cut.

@@ -36,7 +36,7 @@ class WitnessedStore final : public FileStore {
         kept_(identity_ == findings.evidence.files.identity),
         witness_(std::move(witness)),
         image_(findings.image),
-        logs_(site.dir),
+        logs_(site),
         flusher_(site, durability, identity_, std::move(findings), *witness_),
         thread_(flusher_, *witness_, durability, wake) {
     // The first move may be known only to the witness.
@@ -46,7 +46,6 @@ class WitnessedStore final : public FileStore {
     if (in_use || !site_.archive.empty()) archive_.emplace(site_, in_use, std::move(wake));
     if (!site_.archive.empty()) mover_.emplace(site_, image_, *archive_);
     for (const Change& change : unsaved.changes) apply(change);
-    if (!flusher_.logs_current()) keep_unreplayed();
   }
 
   const memory::Identity& identity() const override { return identity_; }
@@ -80,6 +79,17 @@ class WitnessedStore final : public FileStore {
     if (from.region == Region::kLog) return read_log(from, into);
     buffer(*image_.find(from.space), from.region).copy(into.data(), into.size(), from.offset);
     return Access::kDone;
+  }
+
+  uint64_t inventory() const override { return archive_ ? archive_->inventory() : 0; }
+
+  std::optional<memory::Loss> next_loss(Space space, uint64_t from) const override {
+    const Ranges archived = archived_in({space, Region::kLog, from}, memory::kMaxLogBytes - from);
+    if (archived.empty()) return memory::Loss{};
+    const std::optional<Ranges> lost = archive_->lacking(space, archived);
+    if (!lost) return std::nullopt;
+    return lost->empty() ? memory::Loss{}
+                         : memory::Loss{lost->begin()->lower(), lost->begin()->upper()};
   }
 
   Access write(Address to, ByteView piece) override {
@@ -125,7 +135,6 @@ class WitnessedStore final : public FileStore {
 
   Access make(Change change) {
     if (failing()) return Access::kFailed;
-    unreplayed_.reset();
     const Access access = witness_->append(change);
     if (access == Access::kDone) apply(change);
     if (witness_->take_lap_ended() || access == Access::kBusy) thread_.hurry();
@@ -161,13 +170,9 @@ class WitnessedStore final : public FileStore {
   }
 
   Access read_local(Address from, std::span<char> into) {
-    if (flusher_.logs_current()) {
-      unreplayed_.reset();
-    } else if (!unreplayed_) {
-      return Access::kFailed;
-    }
     // First, so that a write which is saved during the read is still laid over it.
     forget_saved();
+    const std::shared_ptr<const Flusher::Writes> in_doubt = flusher_.in_doubt();
     if (const Access access = logs_.read(from, into); access != Access::kDone) return access;
     const auto lay_over = [&](Address to, ByteView data) {
       const uint64_t begin = std::max(from.offset, to.offset);
@@ -175,21 +180,11 @@ class WitnessedStore final : public FileStore {
       if (to.space != from.space || begin >= end) return;
       data.copy(into.data() + (begin - from.offset), end - begin, begin - to.offset);
     };
-    if (unreplayed_) {
-      for (const memory::Write& write : *unreplayed_) lay_over(write.to, write.data);
+    if (in_doubt) {
+      for (const memory::Write& write : *in_doubt) lay_over(write.to, write.data);
     }
     for (const Change& change : unsaved_log_writes_) lay_over(change.address(), change.data);
     return Access::kDone;
-  }
-
-  // A host that starts on a full disk cannot bring its logs' files up to the journal.
-  void keep_unreplayed() {
-    std::vector<memory::Write> writes;
-    const auto read = Journal::read(site_, [&](const Change& change) {
-      if (change.kind == Change::Kind::kLog)
-        writes.push_back({change.address(), Bytes(change.data)});
-    });
-    if (read) unreplayed_ = std::move(writes);
   }
 
   const File lock_;
@@ -201,7 +196,6 @@ class WitnessedStore final : public FileStore {
   Image image_;
   LogReader logs_;
   std::deque<Change> unsaved_log_writes_;  // Their data lies in the witness.
-  std::optional<std::vector<memory::Write>> unreplayed_;
   Flusher flusher_;
   FlusherThread thread_;
   std::optional<Archive> archive_;
@@ -216,7 +210,7 @@ Result<std::unique_ptr<FileStore>> FileStore::open(const Site& site, memory::Dur
   TENURE_DISK_TRY(check_apart(site));
   Result<File> lock = lock_directory(site.dir);
   if (!lock) return tl::unexpected(lock.error());
-  Result<Findings> findings = inspect(site, [](const Change&) {});
+  Result<Findings> findings = inspect_patiently(site);
   if (!findings) return tl::unexpected(findings.error());
   Result<std::unique_ptr<Witness>> witness = Witness::open(site);
   if (!witness) return tl::unexpected(witness.error());

@@ -29,7 +29,8 @@ class FileStore : public memory::Store {
 
   // Files that are missing, old or damaged, or a full disk, are no error: identity() and failing()
   // tell of those. Files of another memory or format version, or in use, are, and stay untouched.
-  // From here on the program ignores SIGXFSZ.
+  // So do those on a disk that cannot be read, which it first waits for. From here on the program
+  // ignores SIGXFSZ.
   static Result<std::unique_ptr<FileStore>> open(const Site& site, memory::Durability durability,
                                                  Wake wake);
 

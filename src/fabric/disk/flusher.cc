@@ -12,6 +12,8 @@ constexpr uint64_t kMaxBatchBytes = 1 << 20;
 constexpr uint64_t kJournalSlackBytes = 4 << 20;
 // Freeing room takes a new journal, so it is done for many chunks at once.
 constexpr Duration kFreePause = 2s;
+// A failure that is long over may be told only now: once by the journal, and once by the logs.
+constexpr int kTriesToStop = 4;
 
 }  // namespace
 
@@ -24,7 +26,10 @@ Flusher::Flusher(Site site, memory::Durability durability, memory::Identity iden
       image_(std::move(findings.image)),
       witnessed_(identity_ == findings.evidence.files.identity),
       // A new incarnation has acknowledged nothing, so none of it can be missing.
-      complete_(!witnessed_ || findings.evidence.files.complete) {}
+      complete_(!witnessed_ || findings.evidence.files.complete),
+      found_logs_(std::move(findings.logs)),
+      unsynced_(std::move(findings.log_writes)),
+      in_doubt_(std::make_shared<const Writes>(unsynced_)) {}
 
 Result<> Flusher::save() { return noting_failure(in_order_ ? save_batch() : put_in_order()); }
 
@@ -35,14 +40,26 @@ Result<> Flusher::compact() {
 }
 
 Result<> Flusher::stop() {
-  if (!save() || !save_all() || !journal_->set_complete(true)) return stop_in_reserve();
-  witness_.shrink();
-  return {};
+  for (int tries = 0; tries < kTriesToStop; ++tries) {
+    if (!noting_failure(complete())) continue;
+    witness_.shrink();
+    return {};
+  }
+  return stop_in_reserve();
+}
+
+Result<> Flusher::complete() {
+  TENURE_DISK_TRY(save());
+  TENURE_DISK_TRY(save_all());
+  return journal_->set_complete(true);
 }
 
 Result<> Flusher::stop_in_reserve() {
   // Then nothing has been acknowledged that was not synced first.
   if (!witnessed_ || (durability_ == memory::Durability::kDisk && complete_)) return {};
+  if (journal_ && journal_->has_failed_sync()) {
+    return fail("{} could be neither synced nor written anew", Journal::path(site_).string());
+  }
   // What failed may have left the file other than this thread believes.
   const Result<Journal::Reading> reading = Journal::read(site_, [](const Change&) {});
   if (!reading) return tl::unexpected(reading.error());
@@ -53,9 +70,7 @@ Result<> Flusher::stop_in_reserve() {
   }
   const Result<Witness::Batch> rest = witness_.unsaved(2 * Witness::kHalfBytes);
   if (!rest) return tl::unexpected(rest.error());
-  TENURE_DISK_TRY(File::open(Journal::path(site_), O_RDONLY).and_then([&](const File& journal) {
-    return journal.sync_data(*site_.syncs);
-  }));
+  TENURE_DISK_TRY(Journal::sync_and_verify(site_));
   if (head.complete && rest->changes.empty()) return {};
   Bytes changes;
   for (const Change& change : rest->changes) changes += change.encoded;
@@ -87,7 +102,7 @@ Result<> Flusher::noting_failure(Result<> result) {
 // After a failed sync the kernel may have dropped the pages, and report success the next time. So
 // nothing is retried: all that was not known to be synced is written again.
 Result<> Flusher::put_in_order() {
-  if (!logs_current()) TENURE_DISK_TRY(replay_logs());
+  if (in_doubt()) TENURE_DISK_TRY(replay_logs());
   TENURE_DISK_TRY(rewrite());
   // Only now may the old witness go, or files that it showed to be old would be trusted again.
   if (!witnessed_) TENURE_DISK_TRY(witness_.start(identity_.incarnation));
@@ -98,28 +113,37 @@ Result<> Flusher::put_in_order() {
 }
 
 Result<> Flusher::replay_logs() {
-  Result<LogWriter> logs = LogWriter::open(site_);
-  if (!logs) return tl::unexpected(logs.error());
-  logs_ = std::move(*logs);
+  if (!logs_) {
+    Result<LogWriter> logs = LogWriter::open(site_, found_logs_);
+    if (!logs) return tl::unexpected(logs.error());
+    logs_ = std::move(*logs);
+  }
   must_free_ = true;
+  for (const memory::Write& write : unsynced_) {
+    TENURE_DISK_TRY(logs_->write(Change::of_write(write.to, write.data)));
+  }
+  return logs_->flush();
+}
 
-  Result<> written;
-  TENURE_DISK_TRY(Journal::read(site_, [&](const Change& change) {
-    const bool wanted = change.kind == Change::Kind::kLog && image_.find(change.space) != nullptr;
-    if (written && wanted) written = logs_->write(change);
-  }));
-  if (written) written = logs_->flush();
-  logs_current_ = written.has_value();
-  return written;
+std::shared_ptr<const Flusher::Writes> Flusher::in_doubt() const {
+  const std::lock_guard lock(mutex_);
+  return in_doubt_;
+}
+
+void Flusher::set_in_doubt(std::shared_ptr<const Writes> writes) {
+  const std::lock_guard lock(mutex_);
+  in_doubt_.swap(writes);
 }
 
 Result<> Flusher::rewrite() {
   TENURE_DISK_TRY(logs_->stamp());
   Result<Bytes> changes = logs_->sync();
   if (!changes) {
-    logs_current_ = false;
+    if (!in_doubt()) set_in_doubt(std::make_shared<const Writes>(unsynced_));
     return tl::unexpected(changes.error());
   }
+  unsynced_.clear();
+  set_in_doubt(nullptr);
   *changes += image_.snapshot();
   const memory::Mark mark = witness_.saved();
   Result<Journal> journal = Journal::create(site_, identity_, mark, complete_, *changes);
@@ -162,7 +186,11 @@ Result<> Flusher::save_batch() {
   }
   TENURE_DISK_TRY(logs_->flush());
   TENURE_DISK_TRY(journal_->append(encoded, batch->end));
-  for (const Change& change : batch->changes) image_.apply(change);
+  for (const Change& change : batch->changes) {
+    image_.apply(change);
+    if (change.kind == Change::Kind::kLog)
+      unsynced_.push_back({change.address(), Bytes(change.data)});
+  }
   witness_.set_saved(batch->end);
   if (journal_->head().complete) synced_.store(batch->end.value, std::memory_order_release);
   return {};

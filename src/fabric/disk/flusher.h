@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <mutex>
 
 #include "fabric/disk/growth.h"
 #include "fabric/disk/inspection.h"
@@ -10,9 +11,11 @@
 namespace tenure::disk {
 
 // Moves changes from the witness to the files. Every call may wait for the disk. It keeps an image
-// of its own, so that it shares nothing but the witness with the host's thread.
+// of its own, and the logs' unsynced writes, so that it can write all again without a read.
 class Flusher {
  public:
+  using Writes = std::vector<memory::Write>;
+
   // The witness must have been resumed if the identity is that of the files.
   Flusher(Site site, memory::Durability durability, memory::Identity identity, Findings findings,
           Witness& witness);
@@ -33,8 +36,8 @@ class Flusher {
   memory::Mark logs_synced() const {
     return memory::Mark(logs_synced_.load(std::memory_order_acquire));
   }
-  // Whether the logs' files hold every change before Witness::saved().
-  bool logs_current() const { return logs_current_.load(std::memory_order_acquire); }
+  // Changes before Witness::saved() that the logs' files may lack. Null if there are none.
+  std::shared_ptr<const Writes> in_doubt() const;
 
  private:
   Result<> put_in_order();
@@ -43,7 +46,9 @@ class Flusher {
   void free_archived();
   Result<> save_batch();
   Result<> save_all();
+  Result<> complete();
   Result<> stop_in_reserve();
+  void set_in_doubt(std::shared_ptr<const Writes> writes);
   Result<> noting_failure(Result<> result);
 
   Site site_;
@@ -55,14 +60,17 @@ class Flusher {
   bool complete_;   // What the journal says.
   Growth growth_;
   bool in_order_ = false;
+  LogStates found_logs_;
   std::optional<LogWriter> logs_;
+  Writes unsynced_;  // Saved, and synced at most in the journal.
   std::optional<Journal> journal_;
   uint64_t compact_at_bytes_ = 0;
   bool must_free_ = true;  // Whether the logs' files may still hold what is archived.
   Instant free_after_ = kLongAgo;
   std::atomic<uint64_t> synced_ = 0;
   std::atomic<uint64_t> logs_synced_ = 0;
-  std::atomic<bool> logs_current_ = false;
+  mutable std::mutex mutex_;  // For the next.
+  std::shared_ptr<const Writes> in_doubt_;
 };
 
 }  // namespace tenure::disk

@@ -1,33 +1,52 @@
 #include "fabric/disk/inspection.h"
 
 #include <algorithm>
+#include <thread>
 
-#include "fabric/disk/log_files.h"
+#include "base/clock.h"
+#include "fabric/disk/bad_sectors.h"
 #include "fabric/disk/witness.h"
 
 namespace tenure::disk {
 namespace {
 
 using memory::Condition;
-using Logs = std::map<memory::Space, LogState>;
+
+constexpr Duration kReadAgainAfter = 250ms;
 
 // A log may be ahead of the journal, but never behind it.
-Condition compare(const Change& log_synced, const Logs& logs) {
+Condition compare(const Change& log_synced, const LogStates& logs) {
   const auto found = logs.find(log_synced.space);
   if (found == logs.end() || found->second.stamp == 0) return Condition::kDamaged;
   if (found->second.stamp < log_synced.number()) return Condition::kMixed;
   return found->second.size < log_synced.offset ? Condition::kDamaged : Condition::kSound;
 }
 
+Result<> keep_journal(const Site& site) {
+  const std::filesystem::path journal = Journal::path(site);
+  const std::filesystem::path kept =
+      fmt::format("{}.unreadable-{}", journal.string(), std::time(nullptr));
+  std::error_code error;
+  std::filesystem::create_hard_link(journal, kept, error);
+  if (!error || error == std::errc::file_exists || error == std::errc::no_such_file_or_directory) {
+    return {};
+  }
+  return fail("cannot keep {} as {}; move it away yourself", journal.string(), kept.string());
+}
+
 }  // namespace
 
 Result<Findings> inspect(const Site& site, const OnChange& on_change) {
   Findings findings;
-  const Logs logs = scan_logs(site);
+  TENURE_DISK_TRY(scan_logs(site).map([&](LogStates all) { findings.logs = std::move(all); }));
+  const LogStates& logs = findings.logs;
   Condition of_logs = Condition::kSound;
   const Result<Journal::Reading> journal = Journal::read(site, [&](const Change& change) {
     if (change.kind == Change::Kind::kLogSynced) of_logs = std::max(of_logs, compare(change, logs));
     findings.image.apply(change);
+    if (change.kind == Change::Kind::kLog && findings.image.find(change.space) != nullptr) {
+      findings.log_writes.push_back({change.address(), Bytes(change.data)});
+    }
     on_change(change);
   });
   if (!journal) return tl::unexpected(journal.error());
@@ -48,6 +67,33 @@ Result<Findings> inspect(const Site& site, const OnChange& on_change) {
     files.mark = witness_state->reached;
     if (witness_state->damaged) files.condition = Condition::kDamaged;
   }
+  return findings;
+}
+
+Result<Findings> inspect_patiently(const Site& site) {
+  const auto ignore = [](const Change&) {};
+  Result<Findings> findings = inspect(site, ignore);
+  if (findings) return findings;
+  Site skipping = site;
+  skipping.skips_bad_sectors = true;
+  // No wait will help if it is not a read that fails.
+  TENURE_DISK_TRY(inspect(skipping, ignore));
+
+  for (const Instant end = clock_now() + site.bad_after; !findings && clock_now() < end;) {
+    std::this_thread::sleep_for(kReadAgainAfter);
+    findings = inspect(site, ignore);
+  }
+  if (findings) return findings;
+  if (!check_storage(site.dir)) {
+    return fail(
+        "{}. Its files are untouched: start this host again when the disk works, or give it a new "
+        "disk with `tenure server replace`",
+        findings.error());
+  }
+  findings = inspect(skipping, ignore);
+  if (findings) TENURE_DISK_TRY(keep_journal(site));
+  // The disk must have worked all through that reading.
+  TENURE_DISK_TRY(check_storage(site.dir));
   return findings;
 }
 

@@ -1,5 +1,6 @@
 #include "fabric/disk/journal.h"
 
+#include "fabric/disk/bad_sectors.h"
 #include "fabric/disk/reserve.h"
 
 namespace tenure::disk {
@@ -7,10 +8,10 @@ namespace tenure::disk {
 using memory::Condition;
 
 Result<Journal::Reading> Journal::read(const Site& site, const OnChange& on_change) {
-  std::error_code ignored;
-  if (!std::filesystem::exists(path(site), ignored)) return Reading{};
-  const Result<File> file = File::open(path(site), O_RDONLY);
-  if (!file) return tl::unexpected(file.error());
+  const Result<std::optional<File>> opened = open_to_read(site, path(site));
+  if (!opened) return tl::unexpected(opened.error());
+  const std::optional<File>& file = *opened;
+  if (!file) return Reading{};
   const Result<std::optional<Head>> label = read_label<Head>(site, kJournalMagic, *file);
   TENURE_DISK_TRY(label);
 
@@ -25,13 +26,14 @@ Result<Journal::Reading> Journal::read(const Site& site, const OnChange& on_chan
       on_change(*change);
     }
   } while (reader.skip());
+  TENURE_DISK_TRY(reader.outcome());
 
   if (!*label || head.identity.incarnation == Incarnation{}) {
     return Reading{Condition::kDamaged, head};
   }
   if (sound_end == head.end) {
     Reading reading{digest == head.digest ? Condition::kSound : Condition::kDamaged, head};
-    read_reserve(site, reading, on_change);
+    TENURE_DISK_TRY(read_reserve(site, reading, on_change));
     return reading;
   }
   return Reading{sound_end < head.synced_end ? Condition::kDamaged : Condition::kTorn, head};
@@ -73,10 +75,28 @@ Result<> Journal::write_label() {
 // With a single sync, the label could reach the disk before the changes that it counts. Then damage
 // to the last changes that were acknowledged would look like a write that a power cut had torn.
 Result<> Journal::commit() {
-  if (head_.synced_end < head_.end) TENURE_DISK_TRY(file_.sync_data(*site_.syncs));
+  if (head_.synced_end < head_.end) TENURE_DISK_TRY(sync());
   head_.synced_end = head_.end;
   TENURE_DISK_TRY(write_label());
-  return file_.sync_data(*site_.syncs);
+  return sync();
+}
+
+Result<> Journal::sync() {
+  Result<> synced = file_.sync_data(*site_.syncs);
+  has_failed_sync_ |= !synced;
+  return synced;
+}
+
+// Linux tells of a failed write-back once, perhaps to an earlier life of this host, and keeps the
+// pages in its cache as if they had been written.
+Result<> Journal::sync_and_verify(const Site& site) {
+  const Result<File> file = File::open(path(site), O_RDONLY);
+  if (!file) return tl::unexpected(file.error());
+  TENURE_DISK_TRY(file->sync_data(*site.syncs));
+  const Result<Bytes> on_disk = read_past_cache(path(site), file->size());
+  if (!on_disk) return tl::unexpected(on_disk.error());
+  if (on_disk == file->read(0, file->size())) return {};
+  return fail("the disk lacks some of {}", path(site).string());
 }
 
 }  // namespace tenure::disk

@@ -33,13 +33,19 @@ class Journal {
   static std::filesystem::path path(const Site& site) { return site.dir / "journal"; }
 
   // Visits every change that is sound, even after one that is not, and then those of the reserve.
+  // A read that fails is an error, and no condition of the file.
   static Result<Reading> read(const Site& site, const OnChange& on_change);
 
   // Takes the place of any journal before it, atomically and durably.
   static Result<Journal> create(const Site& site, memory::Identity identity, memory::Mark mark,
                                 bool complete, ByteView changes);
 
+  // Fails unless the disk itself then has all that read() sees.
+  static Result<> sync_and_verify(const Site& site);
+
   const Head& head() const { return head_; }
+  // Then the disk may lack any part of it, whatever later syncs say.
+  bool has_failed_sync() const { return has_failed_sync_; }
 
   // After an error from either, only create() may be trusted.
   Result<> append(ByteView changes, memory::Mark mark);
@@ -50,10 +56,12 @@ class Journal {
 
   Result<> write_label();
   Result<> commit();
+  Result<> sync();
 
   Site site_;
   File file_;
   Head head_;
+  bool has_failed_sync_ = false;
 };
 
 }  // namespace tenure::disk

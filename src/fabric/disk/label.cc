@@ -23,8 +23,9 @@ Bytes make_label(const Site& site, ByteView magic, ByteView body) {
 }
 
 Result<std::optional<Bytes>> read_label_bytes(const Site& site, ByteView magic, const File& file) {
-  const Bytes label = file.read(0, kLabelBytes).value_or(Bytes());
-  Reader whole(label);
+  const Result<Bytes> label = file.read(0, kLabelBytes);
+  if (!label) return tl::unexpected(label.error());
+  Reader whole(*label);
   const ByteView checked = whole.take(kCheckedBytes);
   if (whole.fixed<uint64_t>() != checksum(checked, 0) || !whole.ok()) return std::nullopt;
 

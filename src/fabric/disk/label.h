@@ -22,8 +22,8 @@ inline constexpr ByteView kWitnessMagic = "tenure:W";
 
 Bytes make_label(const Site& site, ByteView magic, ByteView body);
 
-// The body, or nothing if the label is damaged or cannot be read. A sound label of another memory
-// or another version is an error.
+// The body, or nothing if the label is damaged. A read that fails is an error, and so is a sound
+// label of another memory or another version.
 Result<std::optional<Bytes>> read_label_bytes(const Site& site, ByteView magic, const File& file);
 
 template <typename Body>

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <charconv>
 
+#include "base/clock.h"
+#include "fabric/disk/bad_sectors.h"
 #include "fabric/disk/label.h"
 
 namespace tenure::disk {
@@ -35,7 +37,7 @@ std::filesystem::path log_path(const std::filesystem::path& dir, Space space) {
   return dir / fmt::format("{}{}", kPrefix, space);
 }
 
-std::vector<Space> list_logs(const std::filesystem::path& dir) {
+Result<std::vector<Space>> list_logs(const std::filesystem::path& dir) {
   std::vector<Space> spaces;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(dir, error), end;
@@ -46,31 +48,43 @@ std::vector<Space> list_logs(const std::filesystem::path& dir) {
     std::from_chars(name.data() + kPrefix.size(), name.data() + name.size(), space.value);
     if (log_path(dir, space).filename() == name) spaces.push_back(space);
   }
+  if (error && error != std::errc::no_such_file_or_directory) {
+    return fail("cannot list {}: {}", dir.string(), error.message());
+  }
   std::ranges::sort(spaces);
   return spaces;
 }
 
-std::map<Space, LogState> scan_logs(const Site& site) {
-  std::map<Space, LogState> states;
-  for (const Space space : list_logs(site.dir)) {
-    const Result<File> file = File::open(log_path(site.dir, space), O_RDONLY);
-    if (!file) continue;
-    const auto label = read_label<LogLabel>(site, kLogMagic, *file).value_or(std::nullopt);
-    states[space] = {region_bytes(*file), label && label->space == space ? label->stamp : 0};
+Result<LogStates> scan_logs(const Site& site) {
+  const Result<std::vector<Space>> spaces = list_logs(site.dir);
+  if (!spaces) return tl::unexpected(spaces.error());
+  LogStates states;
+  for (const Space space : *spaces) {
+    const Result<std::optional<File>> file = open_to_read(site, log_path(site.dir, space));
+    if (!file) return tl::unexpected(file.error());
+    if (!*file) continue;
+    const auto label = read_label<LogLabel>(site, kLogMagic, **file);
+    if (!label) return tl::unexpected(label.error());
+    const bool is_sound = *label && (*label)->space == space;
+    states[space] = {region_bytes(**file), is_sound ? (*label)->stamp : 0};
   }
   return states;
 }
 
 Result<LogWriter> LogWriter::open(const Site& site) {
+  return scan_logs(site).and_then([&](const LogStates& scanned) { return open(site, scanned); });
+}
+
+Result<LogWriter> LogWriter::open(const Site& site, const LogStates& scanned) {
   LogWriter writer(site);
-  for (const auto& [space, state] : scan_logs(site)) {
+  for (const auto& [space, state] : scanned) {
     TENURE_DISK_TRY(writer.add(space, state.stamp));
   }
   return writer;
 }
 
 Result<> LogWriter::add(Space space, uint64_t stamp) {
-  Result<File> file = File::open(log_path(site_.dir, space), O_WRONLY | O_CREAT);
+  Result<File> file = File::open(log_path(site_.dir, space), O_RDWR | O_CREAT);
   if (!file) return tl::unexpected(file.error());
   logs_[space] = {.file = std::move(*file), .stamp = stamp};
   names_synced_ = false;
@@ -96,7 +110,25 @@ Result<> LogWriter::flush() {
 }
 
 Result<> LogWriter::flush(Log& log) {
-  return log.file.write(kLogStart + log.gathered_offset, std::exchange(log.gathered, {}));
+  const Bytes bytes = std::exchange(log.gathered, {});
+  if (bytes.empty()) return {};
+  const uint64_t offset = kLogStart + log.gathered_offset;
+  Result<> written = log.file.write(offset, bytes);
+  if (written) {
+    log.failing_since.erase(offset);
+  } else if (const Instant now = clock_now();
+             now - log.failing_since.emplace(offset, now).first->second >= site_.bad_after) {
+    clear_bad_page(log.file, page_of(offset));
+    clear_bad_page(log.file, page_of(offset + bytes.size() - 1));
+  }
+  return written;
+}
+
+// To write part of a page the kernel reads the rest, so only a write of all of it mends a bad one.
+void LogWriter::clear_bad_page(const File& file, uint64_t page) const {
+  if (!file.read(page, kPageBytes) && check_storage(site_.dir) && !file.read(page, kPageBytes)) {
+    std::ignore = file.write(page, Bytes(kPageBytes, '\0'));
+  }
 }
 
 // All are set going before any is waited for, so that one commit of the file system covers them.
@@ -104,8 +136,9 @@ Result<> LogWriter::stamp() {
   TENURE_DISK_TRY(flush());
   for (auto& [space, log] : logs_) {
     if (log.synced) continue;
-    TENURE_DISK_TRY(
-        log.file.write(0, make_label(site_, kLogMagic, encode(LogLabel{space, ++log.stamp}))));
+    Bytes page = make_label(site_, kLogMagic, encode(LogLabel{space, ++log.stamp}));
+    page.resize(kLogStart);
+    TENURE_DISK_TRY(log.file.write(0, page));
     ::sync_file_range(log.file.descriptor().get(), 0, 0, SYNC_FILE_RANGE_WRITE);
   }
   return {};
@@ -113,11 +146,15 @@ Result<> LogWriter::stamp() {
 
 Result<Bytes> LogWriter::sync() {
   Bytes changes;
+  // Each file tells of its own failure once. All are asked, so that one more try can succeed.
+  Result<> all_synced;
   for (auto& [space, log] : logs_) {
-    if (!log.synced) TENURE_DISK_TRY(log.file.sync_data(*site_.syncs));
-    log.synced = true;
+    const Result<> synced = log.synced ? Result<>() : log.file.sync_data(*site_.syncs);
+    log.synced = synced.has_value();
+    if (!synced) all_synced = synced;
     append_change(changes, Change::of_log_synced(space, region_bytes(log.file), log.stamp));
   }
+  TENURE_DISK_TRY(all_synced);
   if (!names_synced_) TENURE_DISK_TRY(sync_directory(site_.dir, *site_.syncs));
   names_synced_ = true;
   return changes;
@@ -136,19 +173,20 @@ Result<> LogWriter::punch(Space space, uint64_t offset, uint64_t length) {
 
 Access LogReader::read(memory::Address from, std::span<char> into) {
   std::ranges::fill(into, '\0');
-  if (!files_.contains(from.space)) {
-    const std::filesystem::path path = log_path(dir_, from.space);
+  if (!logs_.contains(from.space)) {
+    const std::filesystem::path path = log_path(site_.dir, from.space);
     std::error_code error;
-    if (!std::filesystem::exists(path, error)) return error ? Access::kFailed : Access::kDone;
+    if (!std::filesystem::exists(path, error)) return error ? Access::kUnreadable : Access::kDone;
     // To note the time of a read waits for any sync, whatever its flags. Only an owner may skip
     // that.
     Result<File> file = File::open(path, O_RDONLY | O_NOATIME);
     if (!file) file = File::open(path, O_RDONLY);
-    if (!file) return Access::kFailed;
-    files_[from.space] = std::move(*file);
+    if (!file) return Access::kUnreadable;
+    logs_[from.space].file = std::move(*file);
   }
 
-  const int descriptor = files_[from.space].descriptor().get();
+  Log& log = logs_[from.space];
+  const int descriptor = log.file.descriptor().get();
   int flags = misses_in_a_row_ < kMaxMisses ? RWF_NOWAIT : 0;
   for (uint64_t done = 0; done < into.size();) {
     const iovec rest{into.data() + done, into.size() - done};
@@ -157,6 +195,8 @@ Access LogReader::read(memory::Address from, std::span<char> into) {
     if (count == 0) break;
     if (count > 0) {
       done += count;
+      if (page_of(offset) <= log.bad_page && log.bad_page < page_of(offset + count))
+        log.bad_page = 0;
     } else if (errno == EAGAIN) {
       ::posix_fadvise(descriptor, offset, kReadAheadBytes, POSIX_FADV_WILLNEED);
       ++misses_in_a_row_;
@@ -164,11 +204,42 @@ Access LogReader::read(memory::Address from, std::span<char> into) {
     } else if (errno == EOPNOTSUPP && flags != 0) {
       flags = 0;
     } else if (errno != EINTR) {
-      return Access::kFailed;
+      return read_around_bad_pages(log, offset, into.subspan(done));
     }
   }
   misses_in_a_row_ = 0;
   return Access::kDone;
+}
+
+// Even a sector that reads at the second try is told of, so that it is written again.
+Access LogReader::read_around_bad_pages(Log& log, uint64_t offset, std::span<char> into) const {
+  Access access = Access::kUnreadable;
+  while (!into.empty()) {
+    const uint64_t page = page_of(offset);
+    const uint64_t length = std::min<uint64_t>(into.size(), page + kPageBytes - offset);
+    if (const Result<Bytes> bytes = log.file.read(offset, length)) {
+      std::ranges::copy(*bytes, into.begin());
+    } else if (has_stayed_bad(log, page)) {
+      access = Access::kDone;
+    } else {
+      return Access::kUnreadable;
+    }
+    into = into.subspan(length);
+    offset += length;
+  }
+  return access;
+}
+
+// Bad sectors come in patches, so one wait serves for all of a log's. That its label can be read
+// shows that the disk is there.
+bool LogReader::has_stayed_bad(Log& log, uint64_t page) const {
+  const auto fails = [&](uint64_t any) { return !log.file.read(any, kPageBytes); };
+  if (log.bad_page == 0 || (log.bad_page != page && !fails(log.bad_page))) {
+    log.bad_page = page;
+    log.bad_since = clock_now();
+  }
+  return clock_now() - log.bad_since >= site_.bad_after &&
+         read_past_cache(log.file.path(), kLabelBytes) && fails(page);
 }
 
 }  // namespace tenure::disk

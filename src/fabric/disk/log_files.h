@@ -9,11 +9,11 @@
 namespace tenure::disk {
 
 // A page, so that the region can be mapped.
-inline constexpr uint64_t kLogStart = 4096;
+inline constexpr uint64_t kLogStart = kPageBytes;
 
 std::filesystem::path log_path(const std::filesystem::path& dir, memory::Space space);
 // At most kMaxSpaces.
-std::vector<memory::Space> list_logs(const std::filesystem::path& dir);
+Result<std::vector<memory::Space>> list_logs(const std::filesystem::path& dir);
 
 struct LogState {
   uint64_t size = 0;  // Of the region.
@@ -21,13 +21,15 @@ struct LogState {
   // never was, or if its label is damaged.
   uint64_t stamp = 0;
 };
-std::map<memory::Space, LogState> scan_logs(const Site& site);
+using LogStates = std::map<memory::Space, LogState>;
+Result<LogStates> scan_logs(const Site& site);
 
 // Writes the logs. It syncs them only when the journal is about to forget their changes.
 class LogWriter {
  public:
   // Opens the logs that exist.
   static Result<LogWriter> open(const Site& site);
+  static Result<LogWriter> open(const Site& site, const LogStates& scanned);
 
   // Adjacent writes are gathered, until flush().
   Result<> write(const Change& change);
@@ -47,11 +49,13 @@ class LogWriter {
     bool synced = false;
     uint64_t gathered_offset = 0;
     Bytes gathered;
+    std::map<uint64_t, Instant> failing_since;  // Writes, by where they start in the file.
   };
 
   explicit LogWriter(Site site) : site_(std::move(site)) {}
   Result<> add(memory::Space space, uint64_t stamp);
-  static Result<> flush(Log& log);
+  Result<> flush(Log& log);
+  void clear_bad_page(const File& file, uint64_t page) const;
 
   Site site_;
   std::map<memory::Space, Log> logs_;
@@ -61,14 +65,24 @@ class LogWriter {
 // Reads the logs, and does not wait for the disk.
 class LogReader {
  public:
-  explicit LogReader(std::filesystem::path dir) : dir_(std::move(dir)) {}
+  explicit LogReader(Site site) : site_(std::move(site)) {}
 
-  // Zeros where the file has nothing.
+  // Zeros where the file has nothing, and where a sector has stayed bad.
   memory::Access read(memory::Address from, std::span<char> into);
 
  private:
-  std::filesystem::path dir_;
-  std::map<memory::Space, File> files_;
+  struct Log {
+    File file;
+    // The page that has been failing for longest, or 0.
+    uint64_t bad_page = 0;
+    Instant bad_since;
+  };
+
+  memory::Access read_around_bad_pages(Log& log, uint64_t offset, std::span<char> into) const;
+  bool has_stayed_bad(Log& log, uint64_t page) const;
+
+  Site site_;
+  std::map<memory::Space, Log> logs_;
   uint32_t misses_in_a_row_ = 0;
 };
 

@@ -94,7 +94,9 @@ Result<> cut_power(const Site& site, uint64_t seed) {
   if (journal->condition != memory::Condition::kSound) return {};
   Random random(seed);
   TENURE_DISK_TRY(lose_tail(Journal::path(site), journal->head.synced_end, random));
-  for (const Space space : list_logs(site.dir)) {
+  const Result<std::vector<Space>> spaces = list_logs(site.dir);
+  if (!spaces) return tl::unexpected(spaces.error());
+  for (const Space space : *spaces) {
     TENURE_DISK_TRY(lose_tail(log_path(site.dir, space), synced_bytes[space], random));
   }
   return {};
@@ -102,7 +104,7 @@ Result<> cut_power(const Site& site, uint64_t seed) {
 
 uint64_t history_bytes(const std::filesystem::path& dir) {
   uint64_t bytes = 0;
-  for (const Space space : list_logs(dir)) {
+  for (const Space space : list_logs(dir).value_or(std::vector<Space>())) {
     const Result<File> file = File::open(log_path(dir, space), O_RDONLY);
     if (!file || file->size() <= kLogStart) continue;
     bytes += std::min(file->size() - kLogStart, file->allocated_bytes());

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "fabric/disk/bad_sectors.h"
 #include "fabric/disk/witness.h"
 
 namespace tenure::disk {
@@ -34,7 +35,7 @@ std::filesystem::path reserve_path(const Site& site) { return site.dir / "reserv
 Result<> make_reserve(const Site& site, uint64_t history_bytes) {
   const Result<File> file = File::open(reserve_path(site), O_WRONLY | O_CREAT);
   if (!file) return tl::unexpected(file.error());
-  TENURE_DISK_TRY(file->write(0, Bytes(kLabelBytes, '\0')));
+  TENURE_DISK_TRY(file->write(0, Bytes(kPageBytes, '\0')));
   const uint64_t bytes =
       std::clamp(history_bytes / kHistoryPerReserve, kLeastReserveBytes, kMostReserveBytes);
   if (::fallocate(file->descriptor().get(), 0, 0, bytes) != 0) return file->error("make room in");
@@ -66,14 +67,18 @@ Result<> fill_reserve(const Site& site, const Journal::Head& head, ByteView chan
   return sync_directory(site.dir, *site.syncs);
 }
 
-void read_reserve(const Site& site, Journal::Reading& reading, const OnChange& on_change) {
-  const Result<File> file = File::open(reserve_path(site), O_RDONLY);
-  if (!file) return;
-  const auto label = read_label<ReserveLabel>(site, kReserveMagic, *file).value_or(std::nullopt);
+Result<> read_reserve(const Site& site, Journal::Reading& reading, const OnChange& on_change) {
+  const Result<std::optional<File>> opened = open_to_read(site, reserve_path(site));
+  if (!opened) return tl::unexpected(opened.error());
+  const std::optional<File>& file = *opened;
+  if (!file) return {};
+  const auto labelled = read_label<ReserveLabel>(site, kReserveMagic, *file);
+  if (!labelled) return tl::unexpected(labelled.error());
+  const std::optional<ReserveLabel>& label = *labelled;
   Journal::Head& head = reading.head;
   if (!label || label->incarnation != head.identity.incarnation ||
       label->journal_mark != head.mark || label->journal_digest != head.digest) {
-    return;
+    return {};
   }
   uint64_t digest = 0;
   ChangeReader reader(*file, kLabelBytes, label->end);
@@ -84,6 +89,7 @@ void read_reserve(const Site& site, Journal::Reading& reading, const OnChange& o
   if (digest != label->digest) reading.condition = memory::Condition::kDamaged;
   head.mark = label->mark;
   head.complete = true;
+  return reader.outcome();
 }
 
 }  // namespace tenure::disk

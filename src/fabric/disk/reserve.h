@@ -14,6 +14,6 @@ Result<> fill_reserve(const Site& site, const Journal::Head& head, ByteView chan
                       memory::Mark mark);
 
 // If the reserve follows the journal that was read, visits its changes and amends the reading.
-void read_reserve(const Site& site, Journal::Reading& reading, const OnChange& on_change);
+Result<> read_reserve(const Site& site, Journal::Reading& reading, const OnChange& on_change);
 
 }  // namespace tenure::disk

@@ -21,6 +21,10 @@ struct Site {
   std::filesystem::path archive;
   // This much of the end of each log is not closed.
   uint64_t keep_bytes = 0;
+  // How long a sector must fail before it counts as damaged, as bad_sectors.h has it.
+  Duration bad_after = 10s;
+  // Set once a start has come to that: what cannot be read then reads as zeros.
+  bool skips_bad_sectors = false;
 };
 
 }  // namespace tenure::disk

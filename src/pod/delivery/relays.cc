@@ -16,7 +16,8 @@ bool may_relay(const memory::Verb& verb) {
   using memory::Region;
   return std::visit(
       Overloaded{[](const memory::Read& read) {
-                   return read.from.region <= Region::kLog || read.from.region == Region::kInfo;
+                   return read.from.region <= Region::kLog || read.from.region == Region::kInfo ||
+                          read.from.region == Region::kLosses;
                  },
                  [](const memory::Write& write) { return write.to.region <= Region::kLog; },
                  [](const memory::Grant&) { return true; }, [](const auto&) { return false; }},

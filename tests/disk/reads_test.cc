@@ -1,0 +1,233 @@
+// A disk that fails reads: all of them for a while, or those of a sector for good.
+
+#include <sys/stat.h>
+#include <sys/uio.h>
+
+#include <set>
+#include <thread>
+
+#include "disk/rig.h"
+#include "fabric/disk/log_files.h"
+
+namespace tenure::disk {
+namespace {
+
+// By inode, so that a bad page stays with its file whatever that is called.
+using Page = std::pair<ino_t, uint64_t>;
+
+struct Faults {
+  std::mutex mutex;
+  std::atomic<bool> any = false;
+  std::string part_of_path;
+  std::set<Page> pages;
+  uint64_t failed_reads = 0;
+} faults;
+
+Page page_in(int descriptor, uint64_t offset) {
+  struct stat status {};
+  ::fstat(descriptor, &status);
+  return {status.st_ino, page_of(offset)};
+}
+
+// How many of these bytes come before the first that fails, or -1 if that is the first.
+ssize_t readable(int descriptor, size_t length, off_t offset) {
+  if (!faults.any) return length;
+  const std::lock_guard lock(faults.mutex);
+  const std::string path = fs::read_symlink(fmt::format("/proc/self/fd/{}", descriptor));
+  const Page first = page_in(descriptor, offset);
+  const auto bad = faults.pages.lower_bound(first);
+  const bool is_out =
+      !faults.part_of_path.empty() && path.find(faults.part_of_path) != std::string::npos;
+  if (is_out || faults.pages.contains(first)) {
+    ++faults.failed_reads;
+    errno = EIO;
+    return -1;
+  }
+  if (bad == faults.pages.end() || bad->first != first.first) return length;
+  return std::min<uint64_t>(length, bad->second - offset);
+}
+
+bool is_writable(int descriptor, size_t length, uint64_t offset) {
+  if (!faults.any) return true;
+  const std::lock_guard lock(faults.mutex);
+  const uint64_t end = offset + length;
+  for (const uint64_t edge : {offset, end}) {
+    if (edge != page_of(edge) && faults.pages.contains(page_in(descriptor, edge))) return false;
+  }
+  faults.pages.erase(faults.pages.lower_bound(page_in(descriptor, offset)),
+                     faults.pages.lower_bound(page_in(descriptor, end)));
+  return true;
+}
+
+class Reads : public Rig {
+ protected:
+  static constexpr uint64_t kBadOffset = 2 * kPageBytes;
+  static constexpr Address kBad{kSpace, Region::kLog, kBadOffset};
+
+  // The log is in its own file alone, and the journal has other changes.
+  Reads() {
+    open(Durability::kDisk);
+    put({kSpace, Region::kLog}, Bytes(5 * kPageBytes, 'h'));
+    stop();
+    open(Durability::kDisk);
+    put({kSpace, Region::kBuffer1}, Bytes(5 * kPageBytes, 'r'));
+    stop();
+    fs::remove(site.witness);
+  }
+
+  void put(Address to, ByteView data) {
+    ASSERT_EQ(store->write(to, data), Access::kDone);
+    model.write(to, data);
+  }
+  Access try_read(Address from) {
+    Bytes byte(1, '\0');
+    for (;;) {
+      if (const Access access = store->read(from, byte); access != Access::kBusy) return access;
+    }
+  }
+  std::vector<fs::path> kept_journals() const {
+    std::vector<fs::path> paths(fs::directory_iterator(site.dir), {});
+    std::erase_if(paths, [](const fs::path& path) {
+      return !path.filename().string().starts_with("journal.unreadable");
+    });
+    return paths;
+  }
+};
+
+TEST_F(Reads, AStartWaitsForThemAndHasLostNothing) {
+  site.bad_after = 1h;
+  for (const fs::path& victim : {site.dir, journal(), log()}) {
+    BadDisk::fail_reads_of(victim);
+    std::thread mender([] {
+      while (BadDisk::failed_reads() < 2) std::this_thread::yield();
+      BadDisk::mend();
+    });
+    EXPECT_LE(restart(), Origin::kUnwitnessed);
+    mender.join();
+    EXPECT_TRUE(matches_model());
+    stop();
+  }
+}
+
+TEST_F(Reads, AStartThatGivesUpTouchesNothingAndTheNextFindsAll) {
+  site.bad_after = 0s;
+  const Bytes before = read_file(journal());
+  BadDisk::fail_reads_of(site.dir);
+  const auto refused = FileStore::open(site, Durability::kDisk, [] {});
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error(), testing::HasSubstr("start this host again when the disk works"));
+  EXPECT_FALSE(read_offline_regions(site));
+  BadDisk::mend();
+  EXPECT_EQ(read_file(journal()), before);
+  EXPECT_EQ(restart(), Origin::kUnwitnessed);
+  EXPECT_TRUE(matches_model());
+}
+
+TEST_F(Reads, ASectorOfTheJournalThatStaysBadIsDamageAndTheFileIsKept) {
+  site.bad_after = 0s;
+  const Bytes before = read_file(journal());
+  BadDisk::spoil_page(journal(), kBadOffset);
+  EXPECT_EQ(restart(), Origin::kDamaged);
+  EXPECT_EQ(read({kSpace, Region::kBuffer0}, 12), "first record");
+  EXPECT_EQ(restart(), Origin::kKept);
+  ASSERT_EQ(kept_journals().size(), 1);
+  EXPECT_EQ(read_file(kept_journals()[0]), before);
+}
+
+TEST_F(Reads, ALogsLabelThatStaysBadIsDamageAndIsWrittenAgain) {
+  site.bad_after = 0s;
+  BadDisk::spoil_page(log(), 0);
+  EXPECT_EQ(restart(), Origin::kDamaged);
+  EXPECT_FALSE(store->failing());
+  EXPECT_EQ(BadDisk::bad_pages(), 0);
+  EXPECT_TRUE(matches_model());
+}
+
+TEST_F(Reads, ASectorOfALogIsUnreadableAtFirstAndFailsNothingElse) {
+  site.bad_after = 1h;
+  open();
+  BadDisk::spoil_page(log(), kLogStart + kBadOffset);
+  EXPECT_EQ(try_read(kBad), Access::kUnreadable);
+  EXPECT_EQ(try_read({kSpace, Region::kLog}), Access::kDone);
+  EXPECT_FALSE(store->failing());
+}
+
+TEST_F(Reads, ASectorOfALogThatStaysBadIsZerosButADiskThatIsAwayIsNot) {
+  site.bad_after = 0s;
+  open();
+  BadDisk::spoil_page(log(), kLogStart + kBadOffset);
+  EXPECT_EQ(read({kSpace, Region::kLog, kBadOffset - 1}, kPageBytes + 2),
+            "h" + Bytes(kPageBytes, '\0') + "h");
+  BadDisk::fail_reads_of(site.dir);
+  EXPECT_EQ(try_read(kBad), Access::kUnreadable);
+}
+
+TEST_F(Reads, AWriteOfPartOfABadPageLandsInTheEnd) {
+  site.bad_after = 0s;
+  open(Durability::kDisk);
+  BadDisk::spoil_page(log(), kLogStart + kBadOffset);
+  put(kBad, "mended");
+  store->sync();
+  await([&] { return store->synced() == store->written(); });
+  EXPECT_EQ(BadDisk::bad_pages(), 0);
+  EXPECT_EQ(read(kBad, 6), "mended");
+}
+
+}  // namespace
+
+void BadDisk::fail_reads_of(std::string part_of_path) {
+  const std::lock_guard lock(faults.mutex);
+  faults.part_of_path = std::move(part_of_path);
+  faults.any = true;
+}
+
+void BadDisk::spoil_page(const fs::path& path, uint64_t offset) {
+  const std::lock_guard lock(faults.mutex);
+  faults.pages.insert(page_in(File::open(path, O_RDONLY)->descriptor().get(), offset));
+  faults.any = true;
+}
+
+size_t BadDisk::bad_pages() {
+  const std::lock_guard lock(faults.mutex);
+  return faults.pages.size();
+}
+
+uint64_t BadDisk::failed_reads() {
+  const std::lock_guard lock(faults.mutex);
+  return faults.failed_reads;
+}
+
+void BadDisk::mend() {
+  const std::lock_guard lock(faults.mutex);
+  faults.any = false;
+  faults.part_of_path.clear();
+  faults.pages.clear();
+  faults.failed_reads = 0;
+}
+
+extern "C" {
+ssize_t __real_pread(int descriptor, void* into, size_t length, off_t offset);
+ssize_t __real_preadv2(int descriptor, const iovec* into, int count, off_t offset, int flags);
+ssize_t __real_pwrite(int descriptor, const void* from, size_t length, off_t offset);
+
+ssize_t __wrap_pread(int descriptor, void* into, size_t length, off_t offset) {
+  const ssize_t sound = readable(descriptor, length, offset);
+  return sound < 0 ? sound : __real_pread(descriptor, into, sound, offset);
+}
+
+ssize_t __wrap_preadv2(int descriptor, const iovec* into, int /*count*/, off_t offset, int flags) {
+  const ssize_t sound = readable(descriptor, into->iov_len, offset);
+  const iovec part{into->iov_base, static_cast<size_t>(sound)};
+  return sound < 0 ? sound : __real_preadv2(descriptor, &part, 1, offset, flags);
+}
+
+ssize_t __wrap_pwrite(int descriptor, const void* from, size_t length, off_t offset) {
+  if (is_writable(descriptor, length, offset)) {
+    return __real_pwrite(descriptor, from, length, offset);
+  }
+  errno = EIO;
+  return -1;
+}
+}
+
+}  // namespace tenure::disk
