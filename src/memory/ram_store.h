@@ -54,14 +54,15 @@ class RamStore final : public Store {
   void cut_power(Random& random);
   // Flips one bit of a byte that exists, behind the host's back.
   void flip(Address at);
-  // Reads of this byte of a log fail, until it is written or the failure is ended.
+  // Reads of this byte of a log fail until it is written, or else every read of a log does.
   void fail_reads_of(Space space, uint64_t offset) { bad_bytes_.emplace(space, offset); }
-  // Returns whether it was still failing.
-  bool end_failure_of(Space space, uint64_t offset) { return bad_bytes_.erase({space, offset}); }
+  void fail_reads() { unreadable_ = true; }
+  void end_failed_reads() {
+    unreadable_ = false;
+    bad_bytes_.clear();
+  }
   // Flips a byte of a log, and tells of that loss until the byte is written.
   void lose(Space space, uint64_t offset);
-  // Whether every read of a log fails.
-  void set_unreadable(bool unreadable) { unreadable_ = unreadable; }
   // Whether it cannot tell what it has lost, as when an archive is away.
   void set_in_doubt(bool in_doubt) {
     in_doubt_ = in_doubt;

@@ -90,15 +90,15 @@ TEST_F(Copies, TheScrubMendsABadSectorAndGoesOn) {
   cell.store(1).fail_reads_of(kSpace, 100);
   cell.store(1).flip({kSpace, Region::kLog, log_of(1).size() - 50});
   a.keep_house();
-  EXPECT_FALSE(cell.store(1).end_failure_of(kSpace, 100));
+  EXPECT_THAT(fetch_all({ServerId(1)}).unreadable, IsEmpty());
   EXPECT_EQ(log_of(1), log_of(0));
 }
 
 TEST_F(Copies, WhatNoDiskCanReadNowIsNeitherLostNorWhole) {
-  for (const uint32_t id : {0, 1, 2}) cell.store(id).set_unreadable(true);
+  for (const uint32_t id : {0, 1, 2}) cell.store(id).fail_reads();
   a.keep_house();
   EXPECT_THAT(a.leader->health().filled, IsEmpty());
-  for (const uint32_t id : {0, 1, 2}) cell.store(id).set_unreadable(false);
+  for (const uint32_t id : {0, 1, 2}) cell.store(id).end_failed_reads();
   a.keep_house();
   EXPECT_THAT(a.leader->health().whole, SizeIs(3));
   EXPECT_EQ(a.events.count(Event::kHistoryLost), 0);

@@ -261,7 +261,7 @@ TEST_F(Archived, FilesThatItLacksAreToldOfWithoutARead) {
   move_all();
   EXPECT_EQ(next_loss(0), none);
   stop();
-  fs::remove(chunk_path(site, {kSpace, 0}));
+  fs::resize_file(chunk_path(site, {kSpace, 0}), 5000);
   open();
   EXPECT_EQ(next_loss(0), std::pair(uint64_t{0}, kChunk));
   EXPECT_EQ(next_loss(kChunk), none);

@@ -81,6 +81,14 @@ TEST_F(NoRoom, AStopThatIsNotCleanSaysSo) {
   EXPECT_EQ(restart(), Origin::kUnsynced);
 }
 
+// The error of that write-back may have gone to an earlier life of the host.
+TEST_F(NoRoom, AStopDoesNotVouchForAJournalThatOnlyTheCacheHas) {
+  if (!File::open(journal(), O_RDONLY | O_DIRECT)) GTEST_SKIP() << "no reads past the cache here";
+  fill_up();
+  BadDisk::keep_only_in_cache(journal());
+  EXPECT_FALSE(store->stop());
+}
+
 TEST(GrowthOfHistory, IsKnownWithinSecondsAndIgnoresARefill) {
   Growth growth;
   const auto note = [&](int64_t seconds, uint64_t refilled) {

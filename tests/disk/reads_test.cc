@@ -20,6 +20,7 @@ struct Faults {
   std::atomic<bool> any = false;
   std::string part_of_path;
   std::set<Page> pages;
+  std::atomic<ino_t> only_in_cache = 0;
   uint64_t failed_reads = 0;
 } faults;
 
@@ -187,6 +188,10 @@ void BadDisk::spoil_page(const fs::path& path, uint64_t offset) {
   faults.any = true;
 }
 
+void BadDisk::keep_only_in_cache(const fs::path& path) {
+  faults.only_in_cache = page_in(File::open(path, O_RDONLY)->descriptor().get(), 0).first;
+}
+
 size_t BadDisk::bad_pages() {
   const std::lock_guard lock(faults.mutex);
   return faults.pages.size();
@@ -200,6 +205,7 @@ uint64_t BadDisk::failed_reads() {
 void BadDisk::mend() {
   const std::lock_guard lock(faults.mutex);
   faults.any = false;
+  faults.only_in_cache = 0;
   faults.part_of_path.clear();
   faults.pages.clear();
   faults.failed_reads = 0;
@@ -212,7 +218,12 @@ ssize_t __real_pwrite(int descriptor, const void* from, size_t length, off_t off
 
 ssize_t __wrap_pread(int descriptor, void* into, size_t length, off_t offset) {
   const ssize_t sound = readable(descriptor, length, offset);
-  return sound < 0 ? sound : __real_pread(descriptor, into, sound, offset);
+  const ssize_t count = sound < 0 ? sound : __real_pread(descriptor, into, sound, offset);
+  if (count > 0 && faults.only_in_cache != 0 && (::fcntl(descriptor, F_GETFL) & O_DIRECT) != 0 &&
+      page_in(descriptor, 0).first == faults.only_in_cache) {
+    std::memset(into, 0, count);
+  }
+  return count;
 }
 
 ssize_t __wrap_preadv2(int descriptor, const iovec* into, int /*count*/, off_t offset, int flags) {

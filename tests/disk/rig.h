@@ -32,6 +32,8 @@ struct BadDisk {
   // Every read of a file whose path contains this fails. Empty: none.
   static void fail_reads_of(std::string part_of_path);
   static void spoil_page(const fs::path& path, uint64_t offset);
+  // Its write-back has failed: the cache shows it, and the disk has zeros.
+  static void keep_only_in_cache(const fs::path& path);
   static size_t bad_pages();
   static uint64_t failed_reads();
   static void mend();

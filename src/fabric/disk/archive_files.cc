@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 #include <zstd.h>
 
+#include <algorithm>
 #include <charconv>
 
 #include "base/check.h"
@@ -13,6 +14,8 @@ namespace tenure::disk {
 namespace {
 
 constexpr int kCompressionLevel = 3;
+// To open every file of a large archive would take hours. The scrub comes to the older ones.
+constexpr size_t kOpenedPerListing = 64;
 
 struct ChunkLabel {
   struct Block {
@@ -74,6 +77,38 @@ Result<> verify(const Site& site, const File& file, LogOffset chunk, ByteView by
   return {};
 }
 
+// A file that cannot be read now may well be whole.
+bool is_cut_short(const Site& site, LogOffset chunk) {
+  const Result<File> file = File::open(chunk_path(site, chunk), O_RDONLY);
+  if (!file) return false;
+  const auto label = read_label<ChunkLabel>(site, kChunkMagic, *file);
+  return label && (!*label || std::ranges::any_of((*label)->blocks, [&](const auto& block) {
+           return block.from + block.size > file->size();
+         }));
+}
+
+Result<Ranges> list_chunks_of(const Site& site, memory::Space space) {
+  const std::filesystem::path dir = log_path(archive_folder(site), space);
+  std::vector<uint64_t> offsets;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(dir, error), end; entry != end;
+       entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    uint64_t offset = 0;
+    std::from_chars(name.data(), name.data() + name.size(), offset);
+    if (chunk_path(site, {space, offset}).filename() == name) offsets.push_back(offset);
+  }
+  if (error) return fail("cannot list {}: {}", dir.string(), error.message());
+
+  std::ranges::sort(offsets, std::greater());
+  Ranges covered;
+  for (size_t i = 0; i < offsets.size(); ++i) {
+    if (i < kOpenedPerListing && is_cut_short(site, {space, offsets[i]})) continue;
+    covered += Range(offsets[i], offsets[i] + kArchiveChunkBytes);
+  }
+  return covered;
+}
+
 // Never its parents, which may be where the archive is mounted.
 Result<> make_one_directory(const std::filesystem::path& dir) {
   if (::mkdir(dir.c_str(), 0700) != 0 && errno != EEXIST) {
@@ -105,17 +140,9 @@ Result<Holdings> list_chunks(const Site& site) {
   if (!spaces) return tl::unexpected(spaces.error());
   Holdings holdings;
   for (const memory::Space space : *spaces) {
-    const std::filesystem::path dir = log_path(archive_folder(site), space);
-    std::error_code error;
-    for (std::filesystem::directory_iterator entry(dir, error), end; entry != end;
-         entry.increment(error)) {
-      const std::string name = entry->path().filename();
-      uint64_t offset = 0;
-      std::from_chars(name.data(), name.data() + name.size(), offset);
-      if (chunk_path(site, {space, offset}).filename() != name) continue;
-      holdings[space] += Range(offset, offset + kArchiveChunkBytes);
-    }
-    if (error) return fail("cannot list {}: {}", dir.string(), error.message());
+    Result<Ranges> covered = list_chunks_of(site, space);
+    if (!covered) return tl::unexpected(covered.error());
+    holdings[space] = std::move(*covered);
   }
   // It may have been unmounted meanwhile.
   TENURE_DISK_TRY(find_archive(site, false));

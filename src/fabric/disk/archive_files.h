@@ -27,7 +27,8 @@ std::filesystem::path chunk_path(const Site& site, LogOffset chunk);
 // a missing mount would look like an archive that has lost everything.
 Result<> find_archive(const Site& site, bool may_create);
 
-// What the files that are there cover of each log, going by their names.
+// What the files that are there cover of each log, going by their names, and for the newest also by
+// their sizes.
 using Holdings = std::map<memory::Space, Ranges>;
 Result<Holdings> list_chunks(const Site& site);
 

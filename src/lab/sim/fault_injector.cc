@@ -14,6 +14,9 @@ void FaultInjector::strike(Fault fault, Aim aim) {
   harness_.count(fmt::format("fault: {}", name(fault)));
   harness_.note("FAULT {} (p{}, m{})", name(fault), aim.process, aim.memory);
   if (harness_.plan.tuning.keepalive && rng_.chance(0.6)) stop_daemons(aim.process);
+  if (const double chance = harness_.plan.storm.failed_reads; chance > 0 && rng_.chance(chance)) {
+    fail_reads(aim.memory);
+  }
   Memory& memory = pod_.memory(aim.memory);
   switch (fault) {
     case Fault::kKillProcess:
@@ -199,6 +202,21 @@ void FaultInjector::tear_write(ServerId id) {
     pod_.memory(id).die(Death::kKilled);
     revive_memory(id);
   });
+}
+
+// A host takes a sector that has stayed bad for damage, so even then the failure has an end.
+void FaultInjector::fail_reads(ServerId near) {
+  for (const ServerId id : with_company(near)) {
+    Memory& memory = pod_.memory(id);
+    if (rng_.chance(0.4) && may_wipe()) {
+      harness_.count("fault: bad sector");
+      memory.spoil_sector();
+    } else {
+      harness_.count("fault: failed reads");
+      memory.fail_reads();
+    }
+    undo_later([&memory] { memory.end_failed_reads(); });
+  }
 }
 
 void FaultInjector::cut_power(const std::vector<ServerId>& servers) {

@@ -49,6 +49,7 @@ class FaultInjector {
   void revive_memory(ServerId id, Back back);
   void remount_later(ServerId id);
   void tear_write(ServerId id);
+  void fail_reads(ServerId near);
   void cut_power(const std::vector<ServerId>& servers);
   void intervene(GroupId group);
   void skew(ServerId id);

@@ -129,14 +129,32 @@ void Memory::tamper(Back back) {
   }
 }
 
-void Memory::damage(Region region) {
+std::optional<memory::Address> Memory::damage(Region region) {
   std::vector<memory::Space> spaces = disk_.store.list_spaces();
   // Where the pod never changes, damage to the map would be a fault wasted.
   if (harness_.plan.storm.changes == 0) std::erase(spaces, memory::Space(pod::kMapGroup.value));
-  if (spaces.empty()) return;
+  if (spaces.empty()) return std::nullopt;
   const memory::Space space = harness_.rng.among(spaces);
   const uint64_t size = disk_.store.size(space, region);
-  if (size > 0) rot({space, region, harness_.rng.below(size)});
+  if (size == 0) return std::nullopt;
+  const memory::Address at{space, region, harness_.rng.below(size)};
+  rot(at);
+  return at;
+}
+
+void Memory::fail_reads() {
+  harness_.note("m{} cannot read its logs", id_);
+  disk_.store.fail_reads();
+}
+
+void Memory::spoil_sector() {
+  if (const auto at = damage(Region::kLog)) disk_.store.fail_reads_of(at->space, at->offset);
+}
+
+void Memory::end_failed_reads() {
+  harness_.note("the reads of m{} work again", id_);
+  disk_.store.end_failed_reads();
+  if (old_disk_) old_disk_->store.end_failed_reads();
 }
 
 void Memory::rot(memory::Address at) {

@@ -63,6 +63,10 @@ class Memory {
   void rot(memory::Address at);
   void set_unreadable(bool unreadable) { disk_.store.set_unreadable(unreadable); }
   void rot() { damage(memory::Region::kLog); }
+  // Every read of a log fails, or those of a byte that rots, until the third is called.
+  void fail_reads();
+  void spoil_sector();
+  void end_failed_reads();
   // Takes the copy that Back::kOld puts back.
   void copy_disk() { old_disk_ = disk_; }
 
@@ -86,7 +90,7 @@ class Memory {
 
   Disk blank_disk() const;
   void tamper(Back back);
-  void damage(memory::Region region);
+  std::optional<memory::Address> damage(memory::Region region);
   void run_host();
   void receive(ServerId from, uint64_t life, memory::Request request);
   void admit(Arrival arrival);

@@ -158,6 +158,7 @@ Plan draw_plan(uint64_t seed, std::optional<uint32_t> servers) {
   if (storage_rng.chance(0.25) && plan.shape.shards < 1000) {
     plan.tuning.failback_after = storage_rng.across(1ms, 4 * plan.tuning.timeout);
   }
+  plan.storm.failed_reads = Rng(mix(seed) + 100).among({0.0, 0.0, 0.0, 0.0, 0.2, 0.8});
   plan.load.runs = storage_rng.chance(0.25);
   return plan;
 }

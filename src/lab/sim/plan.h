@@ -141,6 +141,8 @@ struct Storm {
   int clock_errors_times = 1;  // Or by that many times as much.
   // By server: how long each sync of its memory takes for as long as the storm lasts.
   std::map<ServerId, Duration> slow_disks;
+  // The chance that a fault is joined by reads that fail: for a while, or of a sector for good.
+  double failed_reads = 0;
 };
 
 struct Incident {
