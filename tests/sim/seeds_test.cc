@@ -65,6 +65,8 @@ TEST(Simulator, ThousandsOfSeedsKeepThePromisesAndMeetEveryFault) {
                                        "candidates: unavailable",
                                        "tenures checked against a set",
                                        "slow syncs",
+                                       "fault: bad sector",
+                                       "fault: failed reads",
                                        "memory back: unmounted",
                                        "epochs watched"};
   for (int fault = 0; fault <= static_cast<int>(Fault::kRecovery); ++fault) {

@@ -1,0 +1,14 @@
+# An archive that had lost files counted as whole
+
+**Showed.** Two of three memories' archive came back from a snapshot. `doctor` was content, and `server replace` erased the last copy.
+
+**Cause.** Nobody compared the archive with the journal, and a host had no way to tell a leader. A memory whose archive was away counted as whole too.
+
+**Fix.** The host [keeps an inventory](../docs/archive.md#when-it-has-lost-files) of its files. Its info says when that has changed, and the memory is
+then not whole until the leader has read its losses and filled them. While the archive is away the host cannot tell, so it is not whole.
+
+**Test.** `Archived.FilesThatItLacksAreToldOfWithoutARead`, `Copies.WhatAHostHasLostIsMendedBeforeItCountsAsWhole`,
+`Copies.AMemoryThatCannotTellWhatItHasVotesButIsNotWhole`.
+
+**Cost.** A new region, and a field at the end of a host's info; a host of 0.2.0 is never asked. While most of a group's archives are away, `server
+replace` is refused.
