@@ -3,6 +3,7 @@
 #include <sys/resource.h>
 
 #include "disk/rig.h"
+#include "fabric/disk/file.h"
 #include "fabric/disk/growth.h"
 
 namespace tenure::disk {
