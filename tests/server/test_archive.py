@@ -101,12 +101,12 @@ class Site:
         with open(machine.dir / "server.toml", "a") as file:
             file.write(f'archive_dir = "{self.archive_dir}"\narchive_keep_mib = {KEEP_MIB}\n')
 
-    def restart(self, machine, meanwhile=lambda: None):
+    def restart(self, machine, meanwhile=lambda: None, but=()):
         machine.memory.terminate()
         assert machine.memory.wait(PATIENCE_S) == 0
         meanwhile()
         machine.memory = machine.start("memory")
-        self.becomes_whole()
+        self.becomes_whole(but)
 
     def restart_all(self):
         """Afterwards nothing comes from a cache."""
@@ -118,11 +118,13 @@ class Site:
             machine.start_both()
         self.machines.await_decisions()
 
-    def becomes_whole(self):
+    def becomes_whole(self, but=()):
+        """Those that cannot reach what they may have archived need only vote."""
         epoch = self.decides()
 
         def whole(group):
-            return group["settled_epoch"] > epoch + 2 and group["whole_memories"] == 3
+            holds_all = len({*group["whole"], *but}) == len(group["voting"]) == 3
+            return group["settled_epoch"] > epoch + 2 and holds_all
 
         eventually(lambda: all(map(whole, self.status()["groups"])), "every memory is whole")
 
@@ -151,6 +153,7 @@ def test_archived_history_is_read_refilled_and_backed_up_after_crashes_in_moves(
     for machine in site.machines:
         site.set_archive(machine)
     cut_short = 0
+    has_archive = [True] * 3
     for turn in range(9):
         machine = site.machines[turn % 3]
         partials = lambda: list(site.archive_dir.glob(f"*-{turn % 3}/*/partial"))  # noqa: E731
@@ -170,7 +173,8 @@ def test_archived_history_is_read_refilled_and_backed_up_after_crashes_in_moves(
         if turn < 6:
             machine.edit("server.toml", "^archive_dir", "#archive_dir")
         machine.memory = machine.start("memory")
-        site.becomes_whole()
+        has_archive[turn % 3] = turn >= 6
+        site.becomes_whole(but={id for id in range(3) if not has_archive[id]})
         if turn < 6:
             machine.edit("server.toml", "^#archive_dir", "archive_dir")
     assert cut_short > 0
@@ -278,8 +282,10 @@ def test_without_their_archives_memories_serve_all_but_old_epochs(site, fault, t
         site.grow(to_mib=KEEP_MIB + 18)
         newest = max(site.history)
         assert site.read(newest) == {site.history[newest]}
-        site.restart(site.machines[0])
+        site.restart(site.machines[0], but={0, 1, 2})
+        assert not any(group["filled"] for group in site.status()["groups"])
     site.await_alarm(False)
+    site.becomes_whole()
     site.await_moves()
     site.reads_the_same()
     assert not any(machine.events("history_lost") for machine in site.machines)
