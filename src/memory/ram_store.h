@@ -56,7 +56,7 @@ class RamStore final : public Store {
   void flip(Address at);
   // Reads of this byte of a log fail until it is written, or else every read of a log does.
   void fail_reads_of(Space space, uint64_t offset) { bad_bytes_.emplace(space, offset); }
-  void fail_reads() { unreadable_ = true; }
+  void set_unreadable(bool unreadable) { unreadable_ = unreadable; }
   void end_failed_reads() {
     unreadable_ = false;
     bad_bytes_.clear();

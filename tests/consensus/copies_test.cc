@@ -95,7 +95,7 @@ TEST_F(Copies, TheScrubMendsABadSectorAndGoesOn) {
 }
 
 TEST_F(Copies, WhatNoDiskCanReadNowIsNeitherLostNorWhole) {
-  for (const uint32_t id : {0, 1, 2}) cell.store(id).fail_reads();
+  for (const uint32_t id : {0, 1, 2}) cell.store(id).set_unreadable(true);
   a.keep_house();
   EXPECT_THAT(a.leader->health().filled, IsEmpty());
   for (const uint32_t id : {0, 1, 2}) cell.store(id).end_failed_reads();

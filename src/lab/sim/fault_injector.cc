@@ -213,7 +213,8 @@ void FaultInjector::fail_reads(ServerId near) {
       memory.spoil_sector();
     } else {
       harness_.count("fault: failed reads");
-      memory.fail_reads();
+      harness_.note("m{} cannot read its logs", id);
+      memory.set_unreadable(true);
     }
     undo_later([&memory] { memory.end_failed_reads(); });
   }

@@ -142,11 +142,6 @@ std::optional<memory::Address> Memory::damage(Region region) {
   return at;
 }
 
-void Memory::fail_reads() {
-  harness_.note("m{} cannot read its logs", id_);
-  disk_.store.fail_reads();
-}
-
 void Memory::spoil_sector() {
   if (const auto at = damage(Region::kLog)) disk_.store.fail_reads_of(at->space, at->offset);
 }

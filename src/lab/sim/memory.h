@@ -63,8 +63,7 @@ class Memory {
   void rot(memory::Address at);
   void set_unreadable(bool unreadable) { disk_.store.set_unreadable(unreadable); }
   void rot() { damage(memory::Region::kLog); }
-  // Every read of a log fails, or those of a byte that rots, until the third is called.
-  void fail_reads();
+  // A byte of a log rots, and reads of it fail until it is written, or the next is called.
   void spoil_sector();
   void end_failed_reads();
   // Takes the copy that Back::kOld puts back.
