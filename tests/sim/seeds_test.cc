@@ -21,6 +21,17 @@ void expect_pass(const Verdict& verdict) {
                                 << verdict.seed;
 }
 
+TEST(Simulator, RecoveriesInTheMiddleOfChangesStartNoSecondHistory) {
+  const Summary summary = sweep({.first_seed = 1, .last_seed = 200, .kind = Kind::kForks});
+  for (const Verdict& verdict : summary.failures) {
+    ADD_FAILURE() << verdict.failure->detail << "\nReplay: tenure sim --kind forks --trace --seeds "
+                  << verdict.seed;
+  }
+  for (const char* what : {"disaster during a move", "disaster during a change of members"}) {
+    EXPECT_TRUE(summary.tally.contains(what)) << what;
+  }
+}
+
 TEST(Simulator, ThousandsOfSeedsKeepThePromisesAndMeetEveryFault) {
   const Summary summary = sweep({.first_seed = 1, .last_seed = 3000});
   for (const Verdict& verdict : summary.failures) expect_pass(verdict);

@@ -190,6 +190,7 @@ void LogOracle::decide(Proposal& proposal) {
   if (!proposals_.decided.empty()) {
     const Record& last = last_decided().record;
     if (branch_of(proposal.record) > branch_of(last)) {
+      check_that_it_meets(proposal, last);
       follow_branch(proposal.record);
     } else if (position != last.end()) {
       return harness_.fail("agreement", "group {} decided a record at {} when its log ended at {}",
@@ -203,6 +204,21 @@ void LogOracle::decide(Proposal& proposal) {
        rival != proposals_.by_position.end(); ++rival) {
     if (rival->first <= position) check_against(proposal, *rival->second);
   }
+}
+
+// The map's own restart goes by an operator's word, which here may be false.
+void LogOracle::check_that_it_meets(const Proposal& fork, const Record& last) {
+  if (group_ == pod::kMapGroup) return;
+  const auto is_left_out = [&](const Member& member) {
+    return pod_.memory(member.memory).incarnation() == member.incarnation &&
+           std::ranges::none_of(fork.acknowledgements,
+                                [&](const auto& given) { return given.by == member; });
+  };
+  const auto has_majority = [&](const Members& members) {
+    return 2 * std::ranges::count_if(members, is_left_out) > std::ssize(members);
+  };
+  if (last.starts_branch() || !has_majority(last.before) || !has_majority(last.after)) return;
+  harness_.fail("recovery", "the fork of group {} misses a quorum of the old branch", group_);
 }
 
 // A restart may build on any branch that the memories still hold, not only on the last.

@@ -37,6 +37,7 @@ class LogOracle {
   Proposal& find_or_add(consensus::Accepted accepted);
   bool can_do_without_restart(std::optional<ServerId> led_by = {}) const;
   void decide(Proposal& proposal);
+  void check_that_it_meets(const Proposal& fork, const consensus::Record& last);
   void follow_branch(const consensus::Record& restart);
   void check_against(const Proposal& decided, const Proposal& rival);
   void check_log_write(const memory::Write& write);

@@ -192,4 +192,13 @@ Plan with_changes(Plan plan) {
   return plan;
 }
 
+Plan with_disasters(Plan plan) {
+  plan = with_changes(std::move(plan));
+  plan.kind = Kind::kForks;
+  plan.storm.disasters = 2;
+  plan.storm.length = std::max(plan.storm.length, plan.tuning.timeout * 40);
+  if (plan.shape.shards < 1000) plan.shape.epoch = 5ms;
+  return plan;
+}
+
 }  // namespace tenure::sim

@@ -98,10 +98,11 @@ enum class Kind : uint8_t {
   kShipped,  // A pod of the real size and pace, which must keep time through a few incidents.
   kLasting,  // A small pod at the real pace, with incidents that last for minutes or for good.
   kDaemons,  // A pod with `keepalive`: mostly a storm, and one seed in 20 is timed.
+  kForks,    // A storm with changes and with disasters. No seed is of this kind by itself.
 };
 
 inline constexpr Kind kKinds[] = {Kind::kRaces, Kind::kClocks, Kind::kShipped, Kind::kLasting,
-                                  Kind::kDaemons};
+                                  Kind::kDaemons, Kind::kForks};
 inline constexpr size_t kKindsOfTrouble = static_cast<size_t>(Trouble::kDaemonsLeave) + 1;
 inline constexpr size_t kKindsOfFault = static_cast<size_t>(Fault::kRecovery) + 1;
 inline constexpr size_t kKindsOfCue = static_cast<size_t>(Cue::kRescue) + 1;
@@ -135,6 +136,7 @@ struct Storm {
   uint32_t processes_left_dead = 0;
   uint32_t memories_left_dead = 0;
   uint32_t changes = 0;  // Of the pod, by an operator.
+  uint32_t disasters = 0;  // At most. See Disasters.
   // Once the pod has come to rest, a cut begins that never heals. Only if nothing is left dead.
   bool lasting_cut = false;
   bool wild_clocks = false;    // A skew is of many clocks, and by hours.
@@ -192,6 +194,8 @@ Plan draw_plan(uint64_t seed, std::optional<uint32_t> servers = {});
 
 // The same, with an operator who changes the pod during the storm.
 Plan with_changes(Plan plan);
+// With changes, and with recoveries in the middle of them.
+Plan with_disasters(Plan plan);
 // The same, with wild clocks among the faults.
 Plan with_wild_clocks(Plan plan);
 

@@ -23,6 +23,7 @@ Simulation::Simulation(Plan plan, Trace trace)
   };
   pod.hooks.acknowledging = [this](ServerId memory, const memory::Write& write) {
     if (write.to.space == pod::kNoticeSpace) return;
+    disasters_.see(write);
     write.to.space.value == pod::kMapGroup.value ? map_auditor.acknowledged(memory, write)
                                                  : auditor.acknowledged(memory, write);
   };
@@ -155,8 +156,10 @@ void Simulation::run_storm() {
   harness.scheduler.run_for(harness.plan.tuning.timeout * harness.rng.between(1, 6) / 2);
   for (const auto& [id, time] : harness.plan.storm.slow_disks) pod.memory(id).slow_disk(time);
   nemesis_.begin_storm();
+  disasters_.begin_storm();
   human.begin_changes();
   harness.scheduler.run_for(harness.plan.storm.length);
+  disasters_.end_storm();
   nemesis_.end_storm();
   for (const auto& [id, time] : harness.plan.storm.slow_disks) pod.memory(id).slow_disk(0ns);
   // Timing is not stable until the last straggler is in.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "lab/sim/incidents.h"
+#include "lab/sim/disasters.h"
 #include "lab/sim/liveness_checker.h"
 #include "lab/sim/nemesis.h"
 #include "lab/sim/operator.h"
@@ -46,6 +47,7 @@ class Simulation {
   void on_event(ServerId process, Event event, GroupId group);
 
   Nemesis nemesis_;
+  Disasters disasters_{pod};
   std::optional<Stopwatch> stopwatch_;
   std::deque<Watcher> watchers_;
   std::deque<Watcher> server_watchers_;

@@ -83,7 +83,7 @@ std::string_view name(Trouble trouble) {
 }
 
 std::string_view name(Kind kind) {
-  return look_up<Kind, std::size(kKinds)>({"races", "clocks", "shipped", "lasting", "daemons"},
+  return look_up<Kind, std::size(kKinds)>({"races", "clocks", "shipped", "lasting", "daemons", "forks"},
                                           kind);
 }
 
