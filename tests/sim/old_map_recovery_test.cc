@@ -81,6 +81,21 @@ TEST_F(Reinstalled, ServersLearnNothingFromOneThatMissedTheChange) {
   EXPECT_FALSE(recover(moved).possible);
 }
 
+// All the others remember, but they were down.
+TEST_F(Reinstalled, NoSilentServerIsExcusedThatMayHaveChangedThePodAlone) {
+  start(calm_plan(1, 8, 5, 8));
+  for (const ServerId id : ids(0, 6)) pod().process(id).crash();
+  run_for(500ms);
+  ASSERT_EQ(decide(7, newcomers(5)).verdict, kDecided);
+  ASSERT_TRUE(run_until([&] { return !harness().layout.groups_in(CellId(1)).empty(); }));
+  const GroupId moved = harness().layout.groups_in(CellId(1)).front();
+  stop(ids(0, 12));
+  for (const ServerId id : ids(0, 7)) pod().memory(id).start(Back::kEmpty);
+  for (const ServerId id : ids(0, 6)) pod().process(id).start();
+  run_for(1s);
+  EXPECT_THAT(recover(moved).detail, HasSubstr("reinstalled: 7."));
+}
+
 TEST_F(Reinstalled, ServersRestartNoMapThatWouldBuryThoseWhichAreOff) {
   grow_and_stop();
   reinstall(ids(0, 7));

@@ -74,9 +74,6 @@ TEST_F(Preview, BindsAConfirmationThatDoesNotNameIt) {
 
 TEST_F(Preview, AConfirmationThatLayInAFrozenProcessIsNoConsent) {
   wipe({0, 1});
-  // A frozen process answers no roll call, so the map needs its log back.
-  simulation.human.change(pod.processes.front(), pod::Drain{});
-  scheduler.run_for(2s);
   const auto cut = pod.wire.cut({.picked = {false, false, true}});
   begin({.confirmed = true});
   scheduler.run_for(1ms);

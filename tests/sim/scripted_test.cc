@@ -323,8 +323,7 @@ TEST(Recovery, IsReportedByTheNextLeaderToo) {
   for (const uint32_t id : {0, 1, 2}) pod.memories[id].die(Death::kKilled);
   pod.processes[0].crash();
   for (const uint32_t id : {0, 1, 2}) pod.memories[id].start(Back::kEmpty);
-  simulation.human.change(pod.processes.back(), pod::Drain{});  // Restarts the map.
-  scheduler.run_for(1500ms);
+  scheduler.run_for(500ms);
   const pod::Recovery foreseen = recover(false);
   const pod::Recovery first = recover(true);
   ASSERT_TRUE(first.done) << first.detail;

@@ -101,8 +101,8 @@ enum class Kind : uint8_t {
   kForks,    // A storm with changes and with disasters. No seed is of this kind by itself.
 };
 
-inline constexpr Kind kKinds[] = {Kind::kRaces, Kind::kClocks, Kind::kShipped, Kind::kLasting,
-                                  Kind::kDaemons, Kind::kForks};
+inline constexpr Kind kKinds[] = {Kind::kRaces,   Kind::kClocks,  Kind::kShipped,
+                                  Kind::kLasting, Kind::kDaemons, Kind::kForks};
 inline constexpr size_t kKindsOfTrouble = static_cast<size_t>(Trouble::kDaemonsLeave) + 1;
 inline constexpr size_t kKindsOfFault = static_cast<size_t>(Fault::kRecovery) + 1;
 inline constexpr size_t kKindsOfCue = static_cast<size_t>(Cue::kRescue) + 1;
@@ -135,7 +135,7 @@ struct Storm {
   uint32_t most_wipes = 0;  // Faults that cost a memory some of its contents.
   uint32_t processes_left_dead = 0;
   uint32_t memories_left_dead = 0;
-  uint32_t changes = 0;  // Of the pod, by an operator.
+  uint32_t changes = 0;    // Of the pod, by an operator.
   uint32_t disasters = 0;  // At most. See Disasters.
   // Once the pod has come to rest, a cut begins that never heals. Only if nothing is left dead.
   bool lasting_cut = false;

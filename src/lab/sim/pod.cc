@@ -55,11 +55,17 @@ void Pod::recover(GroupId group, bool without_vouch) {
   if (without_vouch) suspicion.note_declined(group);
   any_process().call([this, group, without_vouch](pod::Node& node) {
     std::ignore =
-        node.recover({group, true, without_vouch}, [this, group](const pod::Recovery& recovery) {
+        node.recover({group, true, without_vouch}, [=, this](const pod::Recovery& recovery) {
           harness.note("recovery of g{}: {}: {}", group, recovery.done ? "done" : "not done",
                        recovery.detail);
           is_map_in_doubt = recovery.detail.find("--restart-map") != std::string::npos;
           if (recovery.done) harness.count("recovered by an operator");
+          if (recovery.detail.find("Look at the loss again") == std::string::npos) return;
+          harness.scheduler.after(0ns, [=, this] {
+            any_process().call([=](pod::Node& other) {
+              std::ignore = other.recover({group, false, without_vouch}, [](auto) {});
+            });
+          });
         });
   });
 }

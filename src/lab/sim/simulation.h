@@ -1,7 +1,7 @@
 #pragma once
 
-#include "lab/sim/incidents.h"
 #include "lab/sim/disasters.h"
+#include "lab/sim/incidents.h"
 #include "lab/sim/liveness_checker.h"
 #include "lab/sim/nemesis.h"
 #include "lab/sim/operator.h"

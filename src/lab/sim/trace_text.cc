@@ -83,8 +83,8 @@ std::string_view name(Trouble trouble) {
 }
 
 std::string_view name(Kind kind) {
-  return look_up<Kind, std::size(kKinds)>({"races", "clocks", "shipped", "lasting", "daemons", "forks"},
-                                          kind);
+  return look_up<Kind, std::size(kKinds)>(
+      {"races", "clocks", "shipped", "lasting", "daemons", "forks"}, kind);
 }
 
 std::string_view name(const pod::Change& change) {

@@ -19,6 +19,7 @@ class MapCache {
   // What this process should go by from now on, if that has changed.
   std::optional<Layout> take_newer() { return std::exchange(newer_, std::nullopt); }
 
+  bool has_heard_of_newer() const { return wanted_ > version(); }
   void hear_of(uint64_t version, ServerId from);
   // A group of this cell cannot do without that version, so the notices there are read at once.
   void seek(uint64_t version, CellId cell);

@@ -12,9 +12,10 @@ constexpr size_t kMostServersNamed = 16;
 
 }  // namespace
 
-RollCaller::RollCaller(const Context& context, MapCheck& map_check, MapCache& map_cache,
-                       Batcher& batcher, Observer& observer)
+RollCaller::RollCaller(const Context& context, const Membership& membership, MapCheck& map_check,
+                       MapCache& map_cache, Batcher& batcher, Observer& observer)
     : context_(context),
+      membership_(membership),
       map_check_(map_check),
       map_cache_(map_cache),
       batcher_(batcher),
@@ -51,8 +52,11 @@ void RollCaller::take(const Path& from, const RollCall& roll_call) {
     return batcher_.send(from, encode(Item(RollCall{roll_call.id, version, remembers_})));
   }
   map_cache_.hear_of(*roll_call.version, from.to);
-  if (check_ && check_->id == roll_call.id && roll_call.remembers && roll_call.version <= version) {
+  if (!check_ || check_->id != roll_call.id) return;
+  if (roll_call.remembers && roll_call.version <= version) {
     check_->unsure.erase(from.to);
+  } else {
+    check_->has_forgetful = true;
   }
 }
 
@@ -68,6 +72,7 @@ void RollCaller::advance() {
   if (!check_) return;
   if (check_->unsure.empty() || check_->log_confirms == true) return end({});
   if (!check_->log_confirms || context_.now() - check_->began < context_.tuning.timeout) return;
+  if (are_the_silent_excused()) return end({});
 
   const std::set<ServerId>& unsure = check_->unsure;
   const auto last = std::next(unsure.begin(), std::min(unsure.size(), kMostServersNamed));
@@ -77,6 +82,15 @@ void RollCaller::advance() {
       "reinstalled: {}{}. Start every server that is off, also any that was added later",
       context_.layout.map().version, context_.layout.servers(),
       fmt::join(unsure.begin(), last, ", "), last == unsure.end() ? "" : " and more"));
+}
+
+bool RollCaller::are_the_silent_excused() const {
+  const auto was_heard = [&](ServerId id) {
+    return membership_.incarnation_of(id) != 0 && membership_.heard(id) > started_;
+  };
+  return check_->calls_roll && !check_->has_forgetful && !map_cache_.has_heard_of_newer() &&
+         check_->unsure.size() < consensus::majority_of(context_.layout.shape().replicas) &&
+         std::ranges::all_of(check_->unsure, was_heard);
 }
 
 void RollCaller::end(std::string doubt) {

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "pod/core/membership.h"
 #include "pod/map/map_check.h"
 
 namespace tenure::pod {
@@ -12,11 +13,12 @@ namespace tenure::pod {
 // Either a quorum of the map's log shows that it is, or a roll call does. A newer map began with a
 // server that this one names, so there is none if each of those goes by this map, and *remembers*:
 // it has forgotten no map since its own was last shown to be the newest. A machine that has been
-// reinstalled does not remember, and no other can tell it what it once knew.
+// reinstalled does not remember, and no other can tell it what it once knew. A few may be
+// silent, if this very run has heard them: a process tells of its map with every sign of life.
 class RollCaller {
  public:
-  RollCaller(const Context& context, MapCheck& map_check, MapCache& map_cache, Batcher& batcher,
-             Observer& observer);
+  RollCaller(const Context& context, const Membership& membership, MapCheck& map_check,
+             MapCache& map_cache, Batcher& batcher, Observer& observer);
 
   // Why the map may be old, or "" if it is not. Nothing until a check has ended, which this sees
   // to. Only one that began no earlier than `since` can yield "".
@@ -32,22 +34,26 @@ class RollCaller {
   struct Check {
     Instant began;
     uint64_t id = 0;
-    std::set<ServerId> unsure;  // Those that have not answered that they remember this map.
+    std::set<ServerId> unsure;   // Those that have not answered that they remember this map.
+    bool has_forgetful = false;  // One has answered otherwise.
     bool calls_roll = false;
     std::optional<bool> log_confirms;  // Empty while it is being asked.
   };
 
   void begin(bool calls_roll);
   void call_roll();
+  bool are_the_silent_excused() const;
   void end(std::string doubt);
   void put_off_own_check();
 
   const Context& context_;
+  const Membership& membership_;
   MapCheck& map_check_;
   MapCache& map_cache_;
   Batcher& batcher_;
   Observer& observer_;
   Random random_ = context_.random_for(kNoticeSpace.value);
+  const Instant started_ = context_.now();
   bool remembers_;
   // A process that does not remember asks the log by itself, so that it does when it is needed.
   Instant own_check_at_;
