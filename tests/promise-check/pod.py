@@ -1,0 +1,192 @@
+"""A local pod and the harm that can be done to it, through `tenure`, pod.json, signals and files."""
+import json
+import os
+import shutil
+import signal
+import subprocess
+from contextlib import suppress
+from pathlib import Path
+from time import monotonic as now, sleep
+
+HALVES = "memory", "process"
+
+
+class CannotTell(Exception):
+    """The run itself went wrong."""
+
+
+def ids(servers):
+    return ",".join(map(str, sorted(servers)))
+
+
+def states(pid):
+    with suppress(OSError):
+        return {
+            path.read_text().rpartition(")")[2].split()[0]
+            for path in Path(f"/proc/{pid}/task").glob("*/stat")
+        }
+    return {"?"}  # A thread ended meanwhile.
+
+
+class Pod:
+    """A program is (half, server). It is signalled only while its pid still has its command line."""
+
+    def __init__(self, programs, work):
+        self.tenure, self.work, self.dir = programs / "tenure", work, work / "pod"
+        self.pids, self.children, self.switches = {}, [], []
+        self.down, self.removed = {}, set()  # down: by program, "kill" or "pause".
+        self.entries, self.servers = {}, []
+
+    def spawn(self, command, *words):
+        return subprocess.Popen(
+            [self.tenure, *command.split(), "--dir", self.dir, *map(str, words)],
+            text=True,
+            stdin=subprocess.DEVNULL,
+            stdout=subprocess.PIPE,
+            stderr=subprocess.STDOUT,
+        )
+
+    def run(self, command, *words):
+        child = self.spawn(command, *words)
+        if (output := child.communicate()[0]) and child.returncode:
+            raise CannotTell(f"tenure {command} {' '.join(map(str, words))}: {output[-600:]}")
+        self.adopt()
+
+    def adopt(self):
+        """Learns of servers, and of the programs that `tenure` has started."""
+        self.description = json.loads((self.dir / "pod.json").read_text())
+        self.entries = self.entries | {entry["id"]: entry for entry in self.description["servers"]}
+        self.servers = sorted(set(self.entries) - self.removed)
+        for program in ((half, server) for half in HALVES for server in self.servers):
+            if self.is_running(program, pid := self.entry(program)["pid"]):
+                self.pids[program] = pid
+
+    def entry(self, program):
+        return self.entries[program[1]][program[0]]
+
+    def is_running(self, program, pid=None):
+        with suppress(OSError):
+            words = (
+                Path(f"/proc/{pid or self.pids.get(program)}/cmdline").read_text().split("\0")[:-1]
+            )
+            return bool(words) and words == self.entry(program)["command"]
+        return False
+
+    def live(self):
+        return [server for server in self.servers if ("process", server) not in self.down]
+
+    def crashed(self):
+        return [
+            (half, s)
+            for half in HALVES
+            for s in self.servers
+            if (half, s) not in self.down and not self.is_running((half, s))
+        ]
+
+    def strike(self, how, programs):
+        """Returns once all of them have died or stopped, since the rules rely on that time."""
+        programs = [program for program in programs if self.down.get(program) != "kill"]
+        self.down.update(dict.fromkeys(programs, how))
+        pids = [self.pids[program] for program in programs if self.is_running(program)]
+        for pid in pids:
+            os.kill(pid, signal.SIGKILL if how == "kill" else signal.SIGSTOP)
+        for pid in pids:
+            while not states(pid) <= ({"Z"} if how == "kill" else {"T", "Z"}):
+                sleep(0.001)
+
+    def revive(self, programs):
+        for program in programs:
+            if self.down.get(program) == "pause" and self.is_running(program):
+                os.kill(self.pids[program], signal.SIGCONT)
+            elif self.down.get(program) == "kill":
+                with open(self.dir / f"servers/{program[1]}/{program[0]}.log", "ab") as log:
+                    child = subprocess.Popen(
+                        self.entry(program)["command"],
+                        stdin=subprocess.DEVNULL,
+                        stdout=log,
+                        stderr=log,
+                    )
+                self.children.append(child)
+                self.pids[program] = child.pid
+                while child.poll() is None and not self.is_running(
+                    program
+                ):  # Its command line shows a moment after the exec.
+                    sleep(0.0005)
+            self.down.pop(program, None)
+        self.children = [child for child in self.children if child.poll() is None]
+
+    def switch(self, *words):
+        """Begins a `tenure fault` that lasts until `unswitch`. (`tenure fault undo` would undo all.)"""
+        child = self.spawn("fault", *words, "--for-ms", 900000)
+        if "done" not in (line := child.stdout.readline()):
+            child.kill()
+            raise CannotTell(f"tenure fault {words}: {line}{child.communicate()[0]}")
+        self.switches.append(child)
+        return child
+
+    def unswitch(self, child):
+        child.send_signal(signal.SIGINT)
+        child.communicate()
+        self.switches.remove(child)
+
+    def folder(self, program):
+        return Path(self.entry(program)["dir"])
+
+    def witness(self, server):
+        return Path(
+            f"/dev/shm/tenure-{os.getuid()}/{self.description['pod_id']}/memory-{server}.witness"
+        )
+
+    def save_copy(self, server):
+        shutil.rmtree(copy := self.work / f"copy-{server}", ignore_errors=True)
+        subprocess.run(
+            ["cp", "-aT", self.folder(("memory", server)), copy], stderr=subprocess.DEVNULL
+        )
+
+    def damage(self, program, back, rng):
+        """Leaves the disk of a dead program empty, old (as at `save_copy`) or corrupt."""
+        for file in sorted(self.folder(program).glob("*")):
+            if back != "corrupt":
+                file.unlink()
+            elif data := bytearray(file.read_bytes()):
+                for _ in range(rng.randint(0, 6)):
+                    data[rng.randrange(len(data))] ^= rng.randint(1, 255)
+                file.write_bytes(data)
+        if back == "old":
+            shutil.copytree(
+                self.work / f"copy-{program[1]}", self.folder(program), dirs_exist_ok=True
+            )
+
+    def swap_machine(self, server):
+        """Exchanges a dead memory's disk and RAM with those of a machine that is blank at first."""
+        folder, witness = self.folder(("memory", server)), self.witness(server)
+        for path in folder, witness:
+            other = Path(f"{path}.other")
+            if other.exists():
+                shutil.rmtree(path) if path == folder else path.unlink(missing_ok=True)
+                other.rename(path)
+            else:
+                path.rename(other)
+        folder.mkdir(mode=0o700, exist_ok=True)
+
+    def stop(self):
+        for child in list(self.switches):
+            self.unswitch(child)
+        if (self.dir / "pod.json").exists():
+            self.removed = set()
+            self.adopt()
+            self.down.clear()
+            self.strike("kill", list(self.pids))
+            self.spawn("down").communicate()
+            shutil.rmtree(self.witness(0).parent, ignore_errors=True)
+        for child in self.children:
+            child.kill()
+            child.wait()
+
+
+def until(lack, seconds, pause=0.1):
+    """Calls `lack` until it finds nothing lacking or the time is up. Returns what it last found."""
+    deadline = now() + seconds
+    while (found := lack()) and now() < deadline:
+        sleep(pause)
+    return found or None

@@ -1,0 +1,157 @@
+"""What a run leaves behind: plain data, with no protobuf in it. Times are seconds on the monotonic clock."""
+from dataclasses import dataclass, field
+from math import inf
+
+DECIDED, UNDECIDED, UNAVAILABLE, REFUSED = 1, 2, 3, 4  # Outcome
+SET_DECIDED, SET_DEPOSED = 1, 2  # SetCandidatesResponse.Verdict
+NOBODY = -1
+HOT, TAGGED, NARROWED, UNTOUCHED = range(4)  # What clients do to a shard: see Record.kind.
+
+
+@dataclass(slots=True)
+class Call:
+    """`asked` and `rows` have one entry for each of `shards`:
+
+    Read           asked: nothing                            rows: (outcome, epoch, (primary, tag))
+    Propose        asked: (primary, tag)                     rows: the same
+    GetCandidates  asked: nothing                            rows: (version, servers), or None if unavailable
+    SetCandidates  asked: (primary, epoch, version, servers) rows: (verdict, version)
+    """
+
+    method: str
+    server: int | None  # None: the shipped library chose.
+    start: float
+    shards: tuple
+    epoch: int = 0
+    flag: bool = False  # `early` or `at_once`
+    asked: tuple = ()
+    deadline: float | None = None
+    end: float = inf
+    rows: list | None = None
+    error: str | None = None
+    pushback: bool = False  # The pod said that it is overloaded.
+
+
+@dataclass(slots=True)
+class Stream:
+    server: int | None  # None: a watch of a shipped library, whichever servers it used.
+    start: float
+    groups: tuple
+    from_epoch: int = 0
+    resume_after: dict = field(default_factory=dict)
+    primary: int | None = None
+    early: bool = False
+    life: int | None = None
+    news: list = field(default_factory=list)  # (time, is a Failover, group, epoch, {shard: value})
+    last: dict = field(default_factory=dict)  # By group, the newest Settled.
+    end: float = inf
+    ending: str | None = None
+
+
+@dataclass(slots=True)
+class Look:
+    """One answer of a `Primaries` table."""
+
+    table: str
+    time: float
+    shard: int
+    value: tuple
+    epoch: int
+    token: int
+
+
+@dataclass(slots=True)
+class Harm:
+    how: str  # kill, pause, cut, slow-disk, drain, stall (of the whole machine), ...
+    what: str  # process, memory, daemon or server
+    servers: frozenset
+    begin: float
+    undone: float = inf  # For a kill or a pause, just before the program ran again.
+    over: float = inf  # When the pod had recovered from it.
+
+
+@dataclass(slots=True)
+class Window:
+    """A time for which `servers` and `groups` were known to be in one state."""
+
+    label: str
+    begin: float
+    groups: frozenset
+    servers: frozenset = frozenset()
+    end: float = inf
+
+
+@dataclass(slots=True)
+class Demand:
+    """Each shard of `seen` had to settle an epoch above `floor`, with a live primary if it had a live candidate."""
+
+    label: str
+    begin: float
+    floor: dict  # By group.
+    alive: frozenset
+    seen: dict  # By shard, the last (epoch, primary, candidates) that was read, or None.
+    end: float = inf
+    is_split: bool = False  # Both paths are cut somewhere, so a leader may rightly take a live candidate for dead.
+    chosen: set = field(
+        default_factory=set
+    )  # Shards whose values a client had decided at once. Those stand, dead or alive.
+
+    def is_met(self, shard, groups):
+        epoch, primary, candidates = self.seen[shard] or (0, NOBODY, ())
+        orphan = primary == NOBODY and (
+            self.is_split or not self.alive.intersection(candidates or self.alive)
+        )
+        return epoch > self.floor[shard % groups] and (
+            primary in self.alive or orphan or shard in self.chosen
+        )
+
+
+@dataclass(slots=True)
+class Wait:
+    """The run waited for something that `rule` promises. `lack` says what never came."""
+
+    rule: str
+    label: str
+    begin: float
+    end: float
+    lack: str | None
+
+
+@dataclass
+class Record:
+    groups: int
+    shards: int  # At the start.
+    genesis: float
+    epoch_s: float
+    early_failover: bool = True
+    failback: bool = False
+    servers: int = 3  # At the start.
+    candidates: dict = field(
+        default_factory=dict
+    )  # By shard, those of the pod map. Empty: any server.
+    calls: list = field(default_factory=list)
+    streams: list = field(default_factory=list)
+    looks: list = field(default_factory=list)
+    comings: list = field(default_factory=list)  # (start, end, what coming_epoch() gave)
+    accessors: list = field(default_factory=list)  # The most that a Status showed for one memory.
+    harms: list = field(default_factory=list)
+    steady: list = field(
+        default_factory=list
+    )  # Windows in which `servers` owe answers for `groups`.
+    starved: list = field(default_factory=list)  # Windows in which `groups` had no memory majority.
+    drained: list = field(default_factory=list)  # Windows in which `servers` were drained.
+    added: list = field(default_factory=list)  # (time before the change, first new shard, total)
+    demands: list = field(default_factory=list)
+    waits: list = field(default_factory=list)
+    read_back: Window | None = None
+    end: float = inf
+
+    def tick(self, epoch):
+        return self.genesis + epoch * self.epoch_s
+
+    def epoch_at(self, time):
+        return max(1, int((time - self.genesis) / self.epoch_s))
+
+    def kind(self, shard):
+        """HOT: rivals propose all the time. TAGGED: only between faults. NARROWED: its primaries set its candidates."""
+        return shard // self.groups % 4 if shard < self.shards else UNTOUCHED

@@ -1,0 +1,1042 @@
+"""The rules. Each reads only the record, and yields a line for each breach. The numbers are those of docs/promises-of-0.2.0.md.
+
+A breach that a listed limit explains is still a breach: its line begins with the limit's number."""
+from bisect import bisect_left, bisect_right
+from collections import Counter, defaultdict
+from itertools import accumulate
+from math import inf
+from record import (
+    DECIDED,
+    HOT,
+    NARROWED,
+    NOBODY,
+    REFUSED,
+    SET_DECIDED,
+    SET_DEPOSED,
+    TAGGED,
+    UNAVAILABLE,
+    UNDECIDED,
+    UNTOUCHED,
+    Call,
+    Stream,
+    Window,
+)
+
+CLOCK_SLACK_S = 0.005  # How early a seal may seem.
+CALL_BOUND_S = (
+    10  # How long a call with no deadline may stay open once it is due, while nothing excuses it.
+)
+TABLE_LAG_S = 2 + 1  # `stale_after`, and a second for the library's idea of the time.
+RULES = {}
+
+
+def rule(promises):
+    return lambda function: RULES.setdefault(function.__name__, (function, promises.split()))[0]
+
+
+class Peaks:
+    """By key, the highest number that anyone had been told before a given time."""
+
+    def __init__(self, reports):
+        by_key = defaultdict(list)
+        for key, time, number in reports:
+            by_key[key].append((time, number))
+        self.times, self.peaks = defaultdict(list), defaultdict(lambda: [0])
+        for key, pairs in by_key.items():
+            pairs.sort()
+            self.times[key], self.peaks[key] = [t for t, _ in pairs], list(
+                accumulate((n for _, n in pairs), max, initial=0)
+            )
+
+    def before(self, key, time):
+        return self.peaks[key][bisect_left(self.times[key], time)]
+
+    def reached(self, key, number):
+        index = bisect_left(self.peaks[key], number) - 1
+        return self.times[key][index] if 0 <= index < len(self.times[key]) else inf
+
+
+class Evidence:
+    """Indexes of a record. `checked` counts the cases that each rule has looked at."""
+
+    def __init__(self, record):
+        self.r, self.checked = record, Counter()
+        self.value, self.told, self.clashes = (
+            {},
+            {},
+            [],
+        )  # By (shard, epoch): what was said first, and the earliest time.
+        self.failovers, self.proposals = defaultdict(dict), defaultdict(
+            list
+        )  # [shard][epoch]: when. [shard, epoch, value]: calls.
+        self.answered = [
+            c for c in record.calls if c.rows is not None and c.method in ("Read", "Propose")
+        ]
+        seals, in_force = [], []
+        for call in record.calls:
+            for shard, value in zip(call.shards, call.asked) if call.method == "Propose" else ():
+                self.proposals[shard, call.epoch, value].append(call)
+        for call, shard, outcome, epoch, value in self.entries():
+            if outcome == DECIDED:
+                self.note(shard, epoch, value, call.end, call)
+                if not call.epoch:
+                    in_force.append((shard, call.end, epoch)) if call.flag else seals.append(
+                        (shard % record.groups, call.end, epoch)
+                    )
+        for stream in record.streams:
+            for time, is_failover, group, epoch, values in stream.news:
+                for shard, value in values.items():
+                    self.note(shard, epoch, value, time, stream)
+                    if is_failover:
+                        self.failovers[shard][epoch] = min(
+                            time, self.failovers[shard].get(epoch, inf)
+                        )
+                        in_force.append((shard, time, epoch))
+                if not is_failover:
+                    seals.append((group, time, epoch))
+        self.seals, self.settled, self.early = seals, Peaks(seals), Peaks(in_force)
+        self.changes = defaultdict(
+            set
+        )  # By (group, epoch): shards whose value is known to differ from the epoch before.
+        for (shard, epoch), value in self.value.items():
+            if self.value.get((shard, epoch - 1), value) != value:
+                self.changes[shard % record.groups, epoch].add(shard)
+        self.sets = [
+            (c, shard, entry, row)
+            for c in record.calls
+            if c.method == "SetCandidates"
+            for shard, entry, row in zip(
+                c.shards, c.asked, c.rows or [(None, None)] * len(c.shards)
+            )
+        ]
+        self.listings = [
+            (c, shard, *row)
+            for c in record.calls
+            if c.method == "GetCandidates"
+            for shard, row in zip(c.shards, c.rows or ())
+            if row
+        ]
+        self.last_read = max((call.epoch for call in record.calls), default=0)
+        self.harms = defaultdict(list)
+        for harm in record.harms:
+            for server in [None] if harm.how == "stall" else harm.servers:
+                self.harms[server].append(harm)
+
+    def note(self, shard, epoch, value, time, source):
+        self.checked["one_value"] += 1
+        if self.value.setdefault((shard, epoch), value) != value:
+            self.clashes.append(
+                f"shard {shard} epoch {epoch} is {self.value[shard, epoch]}, but {value} in {self.name(source)}"
+            )
+        self.told[shard, epoch] = min(time, self.told.get((shard, epoch), inf))
+
+    def entries(self):
+        return (
+            (call, shard, outcome, call.epoch or epoch, value)
+            for call in self.answered
+            for shard, (outcome, epoch, value) in zip(call.shards, call.rows)
+        )
+
+    def each(self, name, cases):
+        for case in cases:
+            self.checked[name] += 1
+            yield case
+
+    def at(self, time):
+        return f"{time - self.r.genesis:.3f} s"
+
+    def name(self, x):
+        where = "the library" if x.server is None else f"server {x.server}"
+        what = (
+            f"Watch(primary {x.primary}, life {x.life})"
+            if isinstance(x, Stream)
+            else f"{x.method}(epoch {x.epoch}{', early or at once' * x.flag}, {len(x.shards)} shards)"
+        )
+        return f"{what} at {where} from {self.at(x.start)} to {self.at(x.end)}"
+
+    def primary(self, shard, epoch):
+        return self.value.get((shard, epoch), (None,))[0]
+
+    def first_told(self, shard, epoch):
+        return min(
+            self.told.get((shard, epoch), inf), self.settled.reached(shard % self.r.groups, epoch)
+        )
+
+    def in_force(self, shard, time):
+        return max(self.early.before(shard, time), self.settled.before(shard % self.r.groups, time))
+
+    def harmed(self, server, begin, end, test=lambda harm: True):
+        """The faults of a server, and stalls of the machine, from which the pod had not recovered in this time."""
+        return [
+            h
+            for h in self.harms[server] + self.harms[None]
+            if h.begin <= end and begin <= h.over and test(h)
+        ]
+
+    def anywhere(self, how, begin, end):
+        return [
+            h for h in self.r.harms if h.how.startswith(how) and h.begin <= end and begin <= h.over
+        ]
+
+    def steady(self, begin, end):
+        """The window that holds this time, if the machine did not stall in it."""
+        index = bisect_right(self.r.steady, begin, key=lambda w: w.begin) - 1
+        return (
+            index >= 0
+            and end <= self.r.steady[index].end
+            and not self.harmed(None, begin - 1, end)
+            and self.r.steady[index]
+        )
+
+    def failed_waits(self, name):
+        return (
+            f"in '{w.label}', from {self.at(w.begin)} to {self.at(w.end)}: {w.lack}"
+            for w in self.each(name, (w for w in self.r.waits if w.rule == name))
+            if w.lack
+        )
+
+
+def total_shards(ev):
+    return max([ev.r.shards] + [total for _, _, total in ev.r.added])
+
+
+def costs_shards(harm):
+    return harm.what != "memory" and harm.how not in ("skew", "cut messages", "cut memory")
+
+
+# Values.
+
+
+@rule("B1 B5 B8 B13 B14 D5 D12 D35 D59 D65 D80")
+def one_value(ev):
+    return ev.clashes
+
+
+@rule("B2 D11")
+def proposed(ev):
+    for (shard, epoch), value in ev.each("proposed", ev.value.items()):
+        before, allowed = ev.value.get((shard, epoch - 1)), ev.r.candidates.get(shard)
+        if value == before:
+            continue
+        if allowed and ev.r.kind(shard) != NARROWED and value[0] not in allowed | {NOBODY}:
+            yield f"shard {shard} epoch {epoch} is {value}, which is none of its candidates {sorted(allowed)}"
+        elif (
+            value[1]
+            and (before or epoch == 1)
+            and not any(
+                c.start < ev.told[shard, epoch] for c in ev.proposals.get((shard, epoch, value), ())
+            )
+        ):
+            yield f"shard {shard} epoch {epoch} is {value}, which nobody had proposed for it"
+
+
+@rule("B4 B5 B8 B14 D14 D58 D60 D65 D66 D67 D69 D77 D100")
+def kept(ev):
+    """In the end, new processes read all that was ever told. (`one_value` compares it.)"""
+    yield from ev.failed_waits("kept")
+    if back := ev.r.read_back:
+        read = {
+            (shard, epoch)
+            for call, shard, outcome, epoch, _ in ev.entries()
+            if call.start >= back.begin and outcome == DECIDED
+        }
+        owed = {
+            key for key, time in ev.told.items() if time < back.begin and key[1] <= ev.last_read
+        }
+        owed.update(
+            (s, e)
+            for s in range(ev.r.shards)
+            for e in range(1, min(ev.last_read, ev.settled.before(s % ev.r.groups, back.begin)) + 1)
+        )
+        yield from (
+            f"shard {s} epoch {e} could not be read back"
+            for s, e in ev.each("kept", owed)
+            if (s, e) not in read
+        )
+
+
+@rule("B5 B13 D2 D35")
+def never_undecided(ev):
+    for call, shard, outcome, epoch, _ in ev.entries():
+        if outcome == UNDECIDED:
+            ev.checked["never_undecided"] += 1
+            if (told := ev.first_told(shard, max(1, call.epoch))) < call.start:
+                yield f"shard {shard} is UNDECIDED in {ev.name(call)}, though it was told at {ev.at(told)}"
+
+
+@rule("D3 D80")
+def newest_is_fresh(ev):
+    for call, shard, outcome, epoch, _ in ev.each(
+        "newest_is_fresh", (e for e in ev.entries() if not e[0].epoch and e[2] == DECIDED)
+    ):
+        if epoch < (floor := ev.settled.before(shard % ev.r.groups, call.start)):
+            yield f"shard {shard} is at epoch {epoch} in {ev.name(call)}, after {floor} had settled"
+
+
+@rule("D4")
+def early_is_fresh(ev):
+    for call, shard, outcome, epoch, _ in ev.each(
+        "early_is_fresh",
+        (e for e in ev.entries() if not e[0].epoch and e[0].flag and e[2] == DECIDED),
+    ):
+        if epoch < (floor := ev.early.before(shard, call.start)):
+            yield f"shard {shard} is at epoch {epoch} in {ev.name(call)}, after {floor} was told to be in force"
+
+
+@rule("B3 B7 D59")
+def no_guess(ev):
+    """Without a majority nothing can be decided, nor confirmed to be the newest or undecided."""
+    for window in ev.r.starved:
+        for call in (
+            call for call in ev.answered if window.begin < call.start and call.end < window.end
+        ):
+            for shard, asked, (outcome, epoch, value) in zip(
+                call.shards, call.asked or [None] * len(call.shards), call.rows
+            ):
+                if shard % ev.r.groups in window.groups:
+                    ev.checked["no_guess"] += 1
+                    is_new = (
+                        outcome == DECIDED
+                        and value == asked
+                        and min(c.start for c in ev.proposals[shard, call.epoch, value])
+                        > window.begin
+                    )
+                    if is_new or outcome == UNDECIDED or outcome == DECIDED and not call.epoch:
+                        yield f"shard {shard} has outcome {outcome} in {ev.name(call)}, with no majority in '{window.label}'"
+        for group, time, epoch in ev.seals:
+            if (
+                group in window.groups
+                and time < window.end
+                and ev.r.tick(epoch) > window.begin + CLOCK_SLACK_S
+            ):
+                yield f"group {group} settled epoch {epoch} by {ev.at(time)}, with no majority in '{window.label}'"
+
+
+@rule("D12 D13 D74")
+def not_before_the_tick(ev):
+    for group, time, epoch in ev.each("not_before_the_tick", ev.seals):
+        if time < ev.r.tick(epoch) - CLOCK_SLACK_S and not ev.anywhere("ahead", time, time):
+            yield f"group {group} had settled epoch {epoch} at {ev.at(time)}, {ev.r.tick(epoch) - time:.3f} s before its tick"
+
+
+# Calls.
+
+
+@rule("D15 D32")
+def well_formed(ev):
+    for call in ev.each("well_formed", ev.answered):
+        allowed = DECIDED, UNAVAILABLE, UNDECIDED if call.method == "Read" else REFUSED
+        if len(call.rows) != len(call.shards) or any(
+            outcome not in allowed or outcome == DECIDED and not 0 < epoch == (call.epoch or epoch)
+            for outcome, epoch, _ in call.rows
+        ):
+            yield f"wrong entries, outcomes or epochs in {ev.name(call)}"
+    for stream in ev.r.streams:
+        for time, is_failover, group, epoch, values in stream.news:
+            if (
+                is_failover
+                and not (stream.early and ev.r.early_failover)
+                or group not in stream.groups
+                or any(shard % ev.r.groups != group for shard in values)
+            ):
+                yield f"news of group {group} epoch {epoch} that was not asked for, in {ev.name(stream)}"
+
+
+@rule("D1 D15 D21 D80")
+def good_requests_are_taken(ev):
+    """These clients send nothing malformed. They name a server or a shard only once the command that adds it has returned."""
+    for x in ev.each("good_requests_are_taken", ev.r.calls + ev.r.streams):
+        if (
+            x.error == "INVALID_ARGUMENT"
+            if isinstance(x, Call)
+            else x.ending == "INVALID_ARGUMENT" and not x.life
+        ):
+            yield f"{ev.name(x)} was called malformed"
+
+
+@rule("D16")
+def deadline_brings_answers(ev):
+    for call in (
+        call
+        for call in ev.r.calls
+        if call.server is not None and (call.deadline or 0) >= 0.5 and call.end < inf
+    ):
+        if (
+            (window := ev.steady(call.start, call.end))
+            and call.server in window.servers
+            and not ev.harmed(call.server, call.start, call.end, costs_shards)
+        ):
+            ev.checked["deadline_brings_answers"] += 1
+            if call.error == "DEADLINE_EXCEEDED":
+                yield f"{ev.name(call)} ran out of time with no answers, in '{window.label}'"
+
+
+@rule("D5 D6")
+def refused_never_wins(ev):
+    """A try that the client begins later than the refused one is a new proposal, unless its win was told before the refusal was."""
+    for call in (call for call in ev.answered if call.method == "Propose"):
+        for shard, value, row in zip(call.shards, call.asked, call.rows):
+            if row[0] == REFUSED:
+                ev.checked["refused_never_wins"] += 1
+                tries = ev.proposals[shard, call.epoch, value]
+                if ev.value.get((shard, call.epoch)) == value and all(
+                    other.start < call.end for other in tries
+                ):
+                    told = ev.told[shard, call.epoch]
+                    if (
+                        len(tries) == 1
+                        or told < call.end
+                        or all(other.start <= call.start for other in tries)
+                    ):
+                        on_its_way = told > call.start and any(
+                            o is not call and (o.end > call.start or o.error) for o in tries
+                        )
+                        yield f"{'L19: ' * on_its_way}shard {shard} epoch {call.epoch} is {value}, which was REFUSED in {ev.name(call)}"
+
+
+@rule("D7")
+def refusal_has_cause(ev):
+    versions, asked = Peaks(
+        (shard, c.end, version) for c, shard, version, _ in decided_sets(ev)
+    ), defaultdict(list)
+    for call, shard, (_, _, version, servers), _ in ev.sets:
+        asked[shard].append((version + 1, call.start, servers))
+    for call in (call for call in ev.answered if call.method == "Propose"):
+        for shard, (server, _), row in zip(call.shards, call.asked, call.rows):
+            if row[0] == REFUSED:
+                ev.checked["refusal_has_cause"] += 1
+                first = versions.before(shard, call.start)
+                lists = [ev.r.candidates.get(shard)] * (not first) + [
+                    servers for v, t, servers in asked[shard] if v >= first and t < call.end
+                ]
+                if not (
+                    call.epoch - ev.r.epoch_at(call.start - CLOCK_SLACK_S) > 64
+                    or any(one and server not in one for one in lists)
+                    or ev.harmed(
+                        server,
+                        call.start,
+                        call.end,
+                        lambda harm: harm.how in ("drain", "add", "remove"),
+                    )
+                ):
+                    yield f"shard {shard} for server {server} was REFUSED in {ev.name(call)}, {call.epoch - ev.r.epoch_at(call.start)} ticks ahead"
+
+
+@rule("B5 D1 D8 D75 D77")
+def answered(ev):
+    """A live server that is given time does not call a group UNAVAILABLE in a steady time, nor while every memory and link is well."""
+    troubles = [
+        h
+        for h in ev.r.harms
+        if h.what != "daemon"
+        and h.how not in ("skew", "add", "remove", "drain", "kill", "pause")
+        or h.what == "memory"
+    ]
+    for call in ev.r.calls:
+        if (
+            call.server is not None
+            and (call.deadline or inf) >= 10
+            and not call.pushback
+            and call.end < inf
+        ):
+            if not ((window := ev.steady(call.start, call.end)) and call.server in window.servers):
+                stopped = any(
+                    h.how == "pause" and h.begin < call.end and call.start < h.undone
+                    for h in ev.harms[call.server]
+                )
+                is_well = not stopped and not any(
+                    h.begin < call.end and call.start < h.over for h in troubles
+                )
+                window = is_well and Window(
+                    "a time with no fault but of other processes", 0, range(ev.r.groups)
+                )
+            if window and call.error != "CANCELLED":
+                ev.checked["answered"] += 1
+                lacking = [
+                    s
+                    for s, row in zip(call.shards, call.rows or ())
+                    if s % ev.r.groups in window.groups
+                    and (not row or call.method in ("Read", "Propose") and row[0] == UNAVAILABLE)
+                ]
+                if lacking or call.error not in (
+                    None,
+                    "UNAVAILABLE",
+                    "RESOURCE_EXHAUSTED",
+                ):  # A connection may be down.
+                    groups = sorted({shard % ev.r.groups for shard in lacking})
+                    at_once = call.method == "Propose" and call.flag
+                    yield f"{'at once: ' * at_once}{call.error or f'groups {groups[:8]} are UNAVAILABLE'} in {ev.name(call)}, in '{window.label}'"
+
+
+@rule("D9 D62")
+def calls_return(ev):
+    for call in ev.each("calls_return", (call for call in ev.r.calls if call.deadline is None)):
+        due, end = max(call.start, ev.r.tick(call.epoch) if call.method == "Propose" else 0), min(
+            call.end, ev.r.end
+        )
+        if end - due > CALL_BOUND_S:
+            excuses = [
+                h
+                for h in ev.r.harms
+                if h.how in ("slow-disk", "stall")
+                or call.server in h.servers
+                and h.what != "memory"
+                and h.how in ("kill", "pause", "hold", "power", "slow", "remove")
+            ]
+            for harm in sorted(excuses, key=lambda harm: harm.begin):
+                if harm.begin - due <= CALL_BOUND_S:
+                    due = max(due, harm.undone)
+            if end - due > CALL_BOUND_S:
+                yield f"{'L1: ' * bool(ev.anywhere('slow-disk', call.start - 60, end))}{ev.name(call)} stayed open for {end - due:.1f} s with no excuse"
+
+
+@rule("D10")
+def has_its_turn(ev):
+    """A proposal for a live candidate that is sent half a second before the tick, in a steady time, is not passed over for the old value."""
+    for call in ev.answered:
+        if (
+            call.method == "Propose"
+            and call.deadline is None
+            and 0.5 < ev.r.tick(call.epoch) - call.start < 60 * ev.r.epoch_s
+        ):
+            if (
+                window := ev.steady(call.start, max(call.end, ev.r.tick(call.epoch)))
+            ) and call.server in window.servers:
+                for shard, (server, _), (outcome, _, value) in zip(
+                    call.shards, call.asked, call.rows
+                ):
+                    if (
+                        outcome == DECIDED
+                        and ev.r.kind(shard) == HOT
+                        and not ev.harmed(server, call.start, call.end, costs_shards)
+                    ):
+                        ev.checked["has_its_turn"] += 1
+                        if (
+                            value == ev.value.get((shard, call.epoch - 1))
+                            and (shard, call.epoch, value) not in ev.proposals
+                            and server in (ev.r.candidates.get(shard) or {server})
+                            and call.epoch not in ev.failovers[shard]
+                        ):
+                            fell = any(
+                                h.what == "process" and call.start < h.over and h.begin < call.end
+                                for h in ev.r.harms
+                            )
+                            yield f"{'L20: ' * fell}shard {shard} kept {value} though {ev.name(call)} named server {server}, in '{window.label}'"
+
+
+# Progress.
+
+
+@rule("B6 B10 D10 D25 D26 D31 D36 D62 D63 D66 D67 D69 D74 D75 D76 D79 D81")
+def progress(ev):
+    yield from ev.failed_waits("progress")
+    for demand in ev.each("progress", (demand for demand in ev.r.demands if demand.end < inf)):
+        if unmet := [shard for shard in demand.seen if not demand.is_met(shard, ev.r.groups)]:
+            yield (
+                f"in '{demand.label}', from {ev.at(demand.begin)} to {ev.at(demand.end)}, {len(unmet)} shards of groups "
+                f"{sorted({s % ev.r.groups for s in unmet})[:12]} were not served: shard {unmet[0]} had (epoch, primary, candidates) "
+                f"{demand.seen[unmet[0]]}, needed an epoch above {demand.floor[unmet[0] % ev.r.groups]}; alive {sorted(demand.alive)}"
+            )
+
+
+@rule("D60 D61 D101")
+def heals(ev):
+    return ev.failed_waits("heals")
+
+
+@rule("D78 D84")
+def changes_finish(ev):
+    return ev.failed_waits("changes_finish")
+
+
+@rule("B8 D71 D99")
+def no_crash(ev):
+    return ev.failed_waits("no_crash")
+
+
+@rule("B11 D70")
+def few_accessors(ev):
+    return (
+        f"a memory had {count} remote accessors"
+        for count in ev.each("few_accessors", ev.r.accessors)
+        if count > 8
+    )
+
+
+# Watches.
+
+
+def settleds(stream):
+    """Each Settled, with the epoch of its group that the watcher had before it, or 0."""
+    last = dict(stream.resume_after)
+    for _, is_failover, group, epoch, values in stream.news:
+        if not is_failover:
+            yield group, epoch, values, last.get(group, 0)
+            last[group] = epoch
+
+
+@rule("D14 D17 D48")
+def watch_order(ev):
+    for stream in ev.r.streams:
+        for group, epoch, _, last in ev.each("watch_order", settleds(stream)):
+            if epoch != (due := last + 1 if last else stream.from_epoch or epoch):
+                yield f"group {group} has epoch {epoch} in place of {due} in {ev.name(stream)}"
+            elif (
+                not last
+                and not stream.from_epoch
+                and epoch < (floor := ev.settled.before(group, stream.start))
+            ):
+                yield f"group {group} begins at epoch {epoch}, not the newest, {floor}, in {ev.name(stream)}"
+
+
+@rule("D18 D19")
+def watch_complete(ev):
+    total = total_shards(ev)
+    for stream in ev.r.streams:
+        for group, epoch, values, last in ev.each("watch_complete", settleds(stream)):
+            for shard in ev.changes[group, epoch] if last else range(group, total, ev.r.groups):
+                named = ev.primary(shard, epoch), ev.primary(shard, epoch - 1) if last else None
+                is_new = shard >= ev.r.shards and NOBODY in (
+                    stream.primary,
+                    None if last else named[0],
+                )  # It may not have existed.
+                if (
+                    shard not in values
+                    and named[0] is not None
+                    and not is_new
+                    and (stream.primary is None or stream.primary in named)
+                ):
+                    yield f"shard {shard}, {ev.value[shard, epoch]}, is left out of epoch {epoch} in {ev.name(stream)}"
+
+
+@rule("D19 D20")
+def filter_adds_nothing(ev):
+    for stream in (stream for stream in ev.r.streams if stream.primary is not None):
+        last = dict(stream.resume_after)
+        for _, is_failover, group, epoch, values in ev.each("filter_adds_nothing", stream.news):
+            first = min(epoch - 1, last.get(group) or epoch - 70) if is_failover else epoch - 1
+            for shard in values:
+                if not {stream.primary, None} & {
+                    ev.primary(shard, e) for e in range(max(1, first), epoch + 1)
+                }:
+                    yield f"shard {shard} of epoch {epoch} is no business of {ev.name(stream)}"
+            last[group] = last.get(group) if is_failover else epoch
+
+
+@rule("D20")
+def failover_reaches(ev):
+    """A Failover is owed to a watch that is up to date if it came a second before its tick. So this needs long epochs."""
+    for stream in (
+        stream
+        for stream in ev.r.streams
+        if stream.early and stream.server is not None and stream.life is None
+    ):
+        heard = {
+            (shard, epoch)
+            for _, is_failover, _, epoch, values in stream.news
+            if is_failover
+            for shard in values
+        }
+        for group, epoch, _, last in settleds(stream):
+            for shard in ev.changes[group, epoch] if last else ():
+                since, tick = max(stream.start, ev.failovers[shard].get(epoch, inf)), ev.r.tick(
+                    epoch
+                )
+                if (
+                    tick - since > 1
+                    and stream.primary
+                    in (None, ev.primary(shard, epoch), ev.primary(shard, epoch - 1))
+                    and not ev.harmed(stream.server, since, tick, lambda h: h.how != "skew")
+                    and not ev.anywhere("ahead", since, tick)
+                ):
+                    ev.checked["failover_reaches"] += 1
+                    if (shard, epoch) not in heard:
+                        yield f"the Failover of shard {shard} for epoch {epoch}, known at {ev.at(since)}, never came in {ev.name(stream)}"
+
+
+@rule("D21")
+def watch_keeps_up(ev):
+    yield from ev.failed_waits("watch_keeps_up")
+    for stream in ev.r.streams:
+        if stream.ending not in (
+            None,
+            "CANCELLED",
+            "UNAVAILABLE",
+            "RESOURCE_EXHAUSTED",
+            "INVALID_ARGUMENT",
+            stream.life and "DATA_LOSS",
+        ):
+            yield f"{ev.name(stream)} ended with {stream.ending}"
+
+
+@rule("D23")
+def runs_share_nothing(ev):
+    first = {}
+    for stream in (stream for stream in ev.r.streams if stream.life):
+        for _, _, group, epoch, _ in ev.each("runs_share_nothing", stream.news):
+            if (
+                other := first.setdefault((stream.server, group, epoch), stream)
+            ).life != stream.life:
+                yield f"group {group} epoch {epoch} is in {ev.name(other)} and in {ev.name(stream)}"
+
+
+@rule("D24 D37")
+def old_runs_end(ev):
+    yield from ev.failed_waits("old_runs_end")
+    began = {}  # By (server, life): when the first watch that had news began, and when it had it.
+    for stream in sorted(
+        (stream for stream in ev.r.streams if stream.life and stream.news),
+        key=lambda stream: stream.start,
+    ):
+        ev.checked["old_runs_end"] += 1
+        _, own = began.setdefault((stream.server, stream.life), (stream.start, stream.news[0][0]))
+        if newer := [
+            time
+            for (server, _), (start, time) in began.items()
+            if server == stream.server and own < start and time < stream.start
+        ]:
+            restarted = ev.harmed(
+                stream.server,
+                own,
+                stream.end,
+                lambda harm: harm.how in ("kill", "power") and harm.what != "memory",
+            )
+            yield f"{'L23: ' * bool(restarted)}{ev.name(stream)} was served, though a newer run had begun at {ev.at(newer[0])}"
+
+
+# Failover.
+
+
+@rule("D27")
+def two_hops(ev):
+    for shard, times in ev.failovers.items():
+        epochs = sorted(times)
+        for hops in zip(ev.each("two_hops", epochs), epochs[1:], epochs[2:]):
+            if (last := max(times[e] for e in hops)) < ev.r.tick(
+                hops[0]
+            ) - CLOCK_SLACK_S and not ev.anywhere("ahead", last, last):
+                yield f"shard {shard} had failovers {hops} by {ev.at(last)}, before the first one's tick"
+
+
+@rule("D10 D25 D36")
+def names_the_living(ev):
+    """No seal or failover gives a shard to a process that has been dead for two seconds, and no seal leaves it with one in a steady time."""
+    for (shard, epoch), value in ev.value.items():
+        if (
+            ev.r.kind(shard) != NARROWED
+            and (window := ev.steady(ev.r.tick(epoch - 2), ev.r.tick(epoch + 1)))
+            and shard % ev.r.groups in window.groups
+        ):
+            if (
+                ev.r.kind(shard) == UNTOUCHED
+                and value[0] not in window.servers | {NOBODY}
+                and ev.first_told(shard, epoch) > window.begin
+            ):
+                yield f"shard {shard} has {value} in epoch {epoch}, though only {sorted(window.servers)} lived in '{window.label}'"
+    for (group, epoch), shards in list(ev.changes.items()):
+        for shard in ev.each("names_the_living", shards):
+            value, time = ev.value[shard, epoch], ev.first_told(shard, epoch)
+            if not any(call.flag for call in ev.proposals.get((shard, epoch, value), ())):
+                since = min(ev.r.tick(epoch - 1), ev.settled.reached(group, epoch - 1), time) - 2
+                if any(
+                    h.how in ("kill", "pause")
+                    and h.what == "process"
+                    and h.begin < since
+                    and time < h.undone
+                    for h in ev.harms[value[0]]
+                ) and any(
+                    not any(
+                        h.how in ("kill", "pause", "power")
+                        and h.what != "memory"
+                        and h.begin < time
+                        and since < h.undone
+                        for h in ev.harms[server]
+                    )
+                    for server in range(ev.r.servers)
+                ):  # Some process must have run for long enough to find that out.
+                    yield f"shard {shard} went to {value} in epoch {epoch}, at {ev.at(time)}, though that process had long been dead"
+
+
+@rule("D28 D37")
+def restart_renews(ev):
+    """A client's value does not outlast a restart of its server, since a new tenure has tag 0."""
+    for harm in ev.r.harms if ev.r.early_failover else ():
+        if harm.how in ("kill", "power", "restart") and harm.what != "memory" and harm.over < inf:
+            for shard in (s for s in range(ev.r.shards) if ev.r.kind(s) == TAGGED):
+                old = ev.value.get((shard, ev.settled.before(shard % ev.r.groups, harm.begin)))
+                if old and old[1] and old[0] in harm.servers:
+                    ev.checked["restart_renews"] += 1
+                    if (
+                        ev.value.get(
+                            (shard, epoch := ev.settled.before(shard % ev.r.groups, harm.over) + 2)
+                        )
+                        == old
+                    ):
+                        yield f"shard {shard} still has {old} in epoch {epoch}, though its {harm.what} restarted after {ev.at(harm.begin)}"
+
+
+def taken_from_the_healthy(ev, name):
+    """(shard, epoch, old value, time) for each move that the pod made though the primary had had no fault."""
+    for (group, epoch), shards in list(ev.changes.items()):
+        for shard in shards:
+            value, old = ev.value[shard, epoch], ev.value[shard, epoch - 1]
+            if ev.r.kind(shard) != NARROWED and not value[1] and old[0] != NOBODY:
+                ev.checked[name] += 1
+                time = ev.first_told(shard, epoch)
+                # A failover may pass over values that were decided at once. Then the loser is whoever was in force.
+                first = min(
+                    epoch - 1,
+                    ev.settled.before(group, time - ev.r.epoch_s)
+                    if (shard, epoch - 1, old) in ev.proposals
+                    else epoch,
+                )
+                if not any(
+                    ev.harmed(ev.primary(shard, e), min(time, ev.r.tick(e)) - 2, time, costs_shards)
+                    or ev.primary(shard, e) == NOBODY
+                    for e in range(first, epoch)
+                ):
+                    yield shard, epoch, old, time
+
+
+@rule("D30")
+def healthy_keep_shards(ev):
+    for shard, epoch, (server, tag), time in taken_from_the_healthy(ev, "healthy_keep_shards"):
+        if tag or not ev.r.failback or epoch in ev.failovers[shard]:
+            faults = sorted(
+                {f"{h.how} {h.what}" for h in ev.r.harms if h.begin < time < h.over + 1}
+            )
+            yield f"server {server} lost shard {shard} in epoch {epoch}, at {ev.at(time)}, with no fault of its own, amid {faults}"
+
+
+@rule("D47")
+def home_by_64ths(ev):
+    moves = (
+        Counter(
+            (shard % ev.r.groups, epoch)
+            for shard, epoch, _, _ in taken_from_the_healthy(ev, "home_by_64ths")
+        )
+        if ev.r.failback
+        else {}
+    )
+    most = -(-total_shards(ev) // (64 * ev.r.groups))
+    return (
+        f"{count} shards of group {group} went home in epoch {epoch}"
+        for (group, epoch), count in moves.items()
+        if count > most
+    )
+
+
+@rule("D82")
+def drained_gain_nothing(ev):
+    """But for a shard that has no other candidate, or a value that was proposed before."""
+    for window in ev.r.drained:
+        for (group, epoch), shards in list(ev.changes.items()):
+            for shard in (
+                shards
+                if window.begin < ev.r.tick(epoch - 2)
+                and ev.settled.reached(group, epoch) < window.end
+                else ()
+            ):
+                ev.checked["drained_gain_nothing"] += 1
+                value = ev.value[shard, epoch]
+                if (
+                    value[0] in window.servers
+                    and value[0] != ev.primary(shard, epoch - 1)
+                    and ev.r.kind(shard) != NARROWED
+                    and len(ev.r.candidates.get(shard, ())) != 1
+                    and all(
+                        c.start > window.begin for c in ev.proposals.get((shard, epoch, value), ())
+                    )
+                ):
+                    yield f"shard {shard} went to {value} in epoch {epoch}, while that server was drained"
+
+
+@rule("D81")
+def added_shards(ev):
+    for time, first, total in ev.r.added:
+        for shard in range(first, total):
+            for epoch in ev.each(
+                "added_shards", range(1, ev.settled.before(shard % ev.r.groups, time) + 1)
+            ):
+                if ev.primary(shard, epoch) not in (None, NOBODY):
+                    yield f"shard {shard} has {ev.value[shard, epoch]} in epoch {epoch}, before it was added"
+
+
+# Sets of candidates.
+
+
+def decided_sets(ev):
+    """(call, shard, version, servers) for each time that anyone was told of a set."""
+    return ev.listings + [
+        (c, shard, entry[2] + 1, entry[3])
+        for c, shard, entry, row in ev.sets
+        if row[0] == SET_DECIDED
+    ]
+
+
+@rule("D41")
+def sets_in_order(ev):
+    told, lists = decided_sets(ev), {}
+    versions, asked = Peaks((shard, c.end, version) for c, shard, version, _ in told), defaultdict(
+        lambda: inf
+    )
+    for call, shard, entry, _ in ev.sets:
+        asked[shard, entry[2] + 1, entry[3]] = min(call.start, asked[shard, entry[2] + 1, entry[3]])
+    for call, shard, version, servers in ev.each("sets_in_order", told):
+        if lists.setdefault((shard, version), servers) != servers:
+            yield f"shard {shard} has two sets of version {version}: {lists[shard, version]}, and {servers} in {ev.name(call)}"
+        elif version and asked[shard, version, servers] > call.end:
+            yield f"nobody had asked for version {version} of shard {shard} to be {servers}, as in {ev.name(call)}"
+        elif call.method == "GetCandidates" and version < versions.before(shard, call.start):
+            yield f"shard {shard} has version {version} in {ev.name(call)}, after {versions.before(shard, call.start)} was told"
+
+
+@rule("D42 D45")
+def only_primaries_set(ev):
+    """DECIDED says that the caller's tenure lasted at some time after its first try began."""
+    began = {}
+    for call, shard, entry, _ in ev.sets:
+        began.setdefault((shard, entry), call.start)
+    for call, shard, entry, _ in ev.each(
+        "only_primaries_set", (s for s in ev.sets if s[3][0] == SET_DECIDED)
+    ):
+        (primary, token, version, _), start = entry, began[shard, entry]
+        epochs = range(token, max(token, ev.in_force(shard, start)) + 1)
+        if ended := [
+            e
+            for e in epochs
+            if ev.primary(shard, e) not in (None, primary)
+            or e > token
+            and ev.failovers[shard].get(e, inf) < start
+        ]:
+            rival = any(s == shard and e[2:] == entry[2:] and e != entry for s, e in began)
+            yield (
+                f"server {primary} with token {token} was told DECIDED for version {version + 1} of shard {shard} in {ev.name(call)}, "
+                f"though its tenure had ended in epoch {ended[0]}{'; a rival had asked for the same' * rival}"
+            )
+
+
+def read_after(ev):
+    """A function from (shard, time) to the epoch in force, by the first early read that began later."""
+    reads = defaultdict(list)
+    for call, shard, outcome, epoch, _ in ev.entries():
+        if not call.epoch and call.flag and outcome == DECIDED and ev.r.kind(shard) == NARROWED:
+            reads[shard].append((call.start, epoch))
+    for pairs in reads.values():
+        pairs.sort()
+    return lambda shard, time: (
+        reads[shard][bisect_left(reads[shard], (time,)) :][:1] or [(0, inf)]
+    )[0][1]
+
+
+@rule("D43 D44")
+def dropped_gain_nothing(ev):
+    """Each epoch after the one that was in force once a set was reported goes by that set, or by a later one."""
+    epoch_after, known, asked = read_after(ev), {}, defaultdict(list)
+    for call, shard, version, servers in decided_sets(ev):
+        if version and call.end < known.get((shard, version), (inf,))[0]:
+            known[shard, version] = call.end, servers
+    binding = Peaks(
+        (shard, epoch_after(shard, time), version) for (shard, version), (time, _) in known.items()
+    )
+    for call, shard, (_, _, version, servers), _ in ev.sets:
+        if known.get((shard, version + 1), (0, servers))[1] == servers:
+            asked[shard].append((version + 1, call.start, servers))
+    for (shard, epoch), (primary, _) in ev.value.items():
+        if shard in asked and primary != NOBODY and (version := binding.before(shard, epoch)):
+            ev.checked["dropped_gain_nothing"] += 1
+            time = max(ev.first_told(shard, epoch), ev.settled.reached(shard % ev.r.groups, epoch))
+            if primary not in known[shard, version][1] and not any(
+                v > version and t < time and primary in s for v, t, s in asked[shard]
+            ):
+                yield f"shard {shard} has server {primary} in epoch {epoch}, outside version {version} of its set, {known[shard, version][1]}"
+
+
+@rule("D45")
+def deposed_has_cause(ev):
+    epoch_after = read_after(ev)
+    for call, shard, (primary, token, _, _), _ in ev.each(
+        "deposed_has_cause", (s for s in ev.sets if s[3][0] == SET_DEPOSED)
+    ):
+        if (last := epoch_after(shard, call.end)) < inf and not ev.harmed(
+            primary, ev.r.tick(token) - 2, call.end, lambda h: h.what != "memory"
+        ):
+            if all(
+                ev.primary(shard, e) == primary and (e == token or e not in ev.failovers[shard])
+                for e in range(token, max(token, last) + 1)
+            ):
+                yield f"server {primary} was DEPOSED in {ev.name(call)}, though it held shard {shard} from epoch {token} through {last}"
+
+
+# The shipped library.
+
+
+@rule("D48 D49 D50")
+def library_is_served(ev):
+    return ev.failed_waits("library_is_served")
+
+
+@rule("D51")
+def table_is_true(ev):
+    for look in ev.each("table_is_true", ev.r.looks):
+        if ev.value.get((look.shard, look.epoch), look.value) != look.value:
+            yield f"table '{look.table}' at {ev.at(look.time)} gives {look.value} for shard {look.shard} epoch {look.epoch}, which is {ev.value[look.shard, look.epoch]}"
+
+
+def tenures(ev, looks):
+    """The last look at each tenure."""
+    return {(look.table, look.shard, look.token): look for look in looks}.values()
+
+
+@rule("D29 D52")
+def table_tokens(ev):
+    for look in ev.each("table_tokens", tenures(ev, ev.r.looks)):
+        if others := [
+            e
+            for e in range(look.token, look.epoch)
+            if ev.primary(look.shard, e) not in (None, look.value[0])
+        ]:
+            yield f"table '{look.table}' at {ev.at(look.time)} gives server {look.value[0]} token {look.token} for shard {look.shard}, which another held in epoch {others[0]}"
+
+
+@rule("D28 D29 D52")
+def table_hears_every_tenure(ev):
+    for look in ev.each("table_hears_every_tenure", tenures(ev, ev.r.looks)):
+        if missed := [
+            e
+            for e, time in ev.failovers[look.shard].items()
+            if look.token < e < look.epoch - 1 and time < look.time - 1
+        ]:
+            yield f"L21: table '{look.table}' at {ev.at(look.time)} still has token {look.token} for shard {look.shard}, after a Failover in epoch {missed[0]}"
+
+
+@rule("D53")
+def table_is_current(ev):
+    for look in ev.each("table_is_current", ev.r.looks):
+        if (lag := look.time - ev.r.tick(look.epoch + 2)) > TABLE_LAG_S:
+            yield f"table '{look.table}' at {ev.at(look.time)} answers for shard {look.shard} with epoch {look.epoch}, {lag:.1f} s beyond two epochs old"
+
+
+@rule("D54")
+def coming_epoch_is_open(ev):
+    for start, end, epoch in ev.each("coming_epoch_is_open", ev.r.comings):
+        newest = max(
+            ev.settled.before(group, start - 1) for group in range(ev.r.groups)
+        )  # Status may lag.
+        if epoch <= max(newest, ev.r.epoch_at(start - CLOCK_SLACK_S) * bool(ev.steady(start, end))):
+            yield f"coming_epoch() gave {epoch} at {ev.at(start)}, in epoch {ev.r.epoch_at(start)}, a second after {newest} had settled"
+        elif (
+            epoch
+            > max(
+                ev.r.epoch_at(end),
+                *(ev.settled.before(group, end + 1) for group in range(ev.r.groups)),
+            )
+            + 64
+        ):
+            yield f"coming_epoch() gave {epoch} at {ev.at(start)}, in epoch {ev.r.epoch_at(start)}: too far ahead for a proposal"
+
+
+def judge(record):
+    """By rule, its breaches; and how many cases each looked at."""
+    ev = Evidence(record)
+    return {name: list(function(ev)) for name, (function, _) in RULES.items()}, ev.checked
