@@ -6,6 +6,7 @@ import threading
 import traceback
 from concurrent.futures import Future, wait, FIRST_COMPLETED
 from contextlib import suppress
+from pathlib import Path
 from time import monotonic as now, sleep, time
 import grpc
 import tenure
@@ -31,7 +32,17 @@ MOST_OPEN_CALLS = 400
 DAEMON_TTL_S = 1.5
 
 
-def request_of(call):
+def authority(description):
+    return Path(description["ca_file"]).read_bytes() if description.get("ca_file") else None
+
+
+def connect(description, address):
+    if pem := authority(description):
+        return grpc.secure_channel(address, grpc.ssl_channel_credentials(pem), OPTIONS)
+    return grpc.insecure_channel(address, OPTIONS)
+
+
+def request_of(call, lost_through):
     if call.method == "Read":
         return pb.ReadRequest(epoch=call.epoch, shards=call.shards, early=call.flag)
     if call.method == "Propose":
@@ -47,7 +58,13 @@ def request_of(call):
     return pb.SetCandidatesRequest(
         primary=call.asked[0][0],
         entries=[
-            dict(shard=shard, epoch=epoch, version=version, servers=servers)
+            dict(
+                shard=shard,
+                epoch=epoch,
+                version=version,
+                servers=servers,
+                **({"lost_through": lost_through} if lost_through else {}),
+            )
             for shard, (_, epoch, version, servers) in zip(call.shards, call.asked)
         ],
     )
@@ -62,7 +79,7 @@ def rows_of(method, reply):
 
 
 class Clients:
-    def __init__(self, pod, args):
+    def __init__(self, pod, args, daemons=True):
         self.pod, self.args, self.rng = pod, args, random.Random(f"clients {args.seed}")
         self.metadata = [("authorization", f"Bearer {pod.description['token']}")]
         self.channels, self.open, self.watching, self.threads, self.errors = {}, {}, {}, [], []
@@ -77,6 +94,10 @@ class Clients:
             {},
             set(),
         )
+        self.doubts, self.keeps_sets = (
+            {},
+            True,
+        )  # doubts: by group, the `lost_through` of GetCandidates.
         status = next(filter(None, (self.status(s) for s in pod.servers * 20)))
         self.record = Record(
             len(status.groups),
@@ -93,13 +114,18 @@ class Clients:
         self.of_kind = [
             [s for s in range(self.total) if self.record.kind(s) == kind] for kind in range(4)
         ]
-        self.library = tenure.Client(
+        self.library = self.new_library()
+        for server in pod.servers if args.keepalive and daemons else ():
+            self.new_daemon(server)
+
+    def new_library(self):
+        pod = self.pod
+        return tenure.Client(
             [pod.entries[s]["grpc"] for s in pod.servers],
             token=pod.description["token"],
+            ca_pem=authority(pod.description),
             timeout=10,
         )
-        for server in pod.servers if args.keepalive else ():
-            self.new_daemon(server)
 
     def start(self):
         record, rng = self.record, self.rng
@@ -159,8 +185,19 @@ class Clients:
 
     def channel(self, server, fresh=False):
         if fresh or server not in self.channels:
-            self.channels[server] = grpc.insecure_channel(self.pod.entries[server]["grpc"], OPTIONS)
+            self.channels[server] = connect(self.pod.description, self.pod.entries[server]["grpc"])
         return self.channels[server]
+
+    def rpc(self, method, server):
+        return self.channel(server).unary_unary(
+            f"/tenure.v1.Tenure/{method}",
+            None,
+            method in REPLIES and REPLIES[method].FromString or None,
+        )
+
+    def unrecorded(self, method, server, request):
+        with suppress(grpc.RpcError):
+            return self.rpc(method, server)(request.SerializeToString(), 5, self.metadata)
 
     def send(
         self,
@@ -182,20 +219,20 @@ class Clients:
             call.deadline = 1
         self.record.calls.append(call)
         self.note_at_once(call)
-        rpc = self.channel(server).unary_unary(
-            f"/tenure.v1.Tenure/{method}", None, REPLIES[method].FromString
+        request = request_of(
+            call, call.shards and self.doubts.get(call.shards[0] % self.record.groups)
         )
-        self.open[id(call)] = rpc = rpc.future(
-            request_of(call).SerializeToString(),
-            call.deadline,
-            self.metadata,
-            wait_for_ready=wait_for_ready,
+        self.open[id(call)] = rpc = self.rpc(method, server).future(
+            request.SerializeToString(), call.deadline, self.metadata, wait_for_ready=wait_for_ready
         )
 
         def finish(rpc):
             end = now()
             if rpc.code() == grpc.StatusCode.OK:
                 call.rows = rows_of(method, rpc.result())
+                for shard, listed in zip(call.shards, getattr(rpc.result(), "candidates", ())):
+                    group = shard % self.record.groups
+                    self.doubts[group] = max(self.doubts.get(group, 0), listed.lost_through)
             else:
                 call.error = rpc.code().name
             call.pushback = "grpc-retry-pushback-ms" in dict(rpc.trailing_metadata() or ())
@@ -314,7 +351,8 @@ class Clients:
         )
         ((outcome, epoch, (primary, _)),) = read.result().rows or [(0, 0, (0, 0))]
         if (
-            outcome != DECIDED
+            not self.keeps_sets
+            or outcome != DECIDED
             or primary == NOBODY
             or not (listing := (listed.result().rows or [None])[0])
         ):
@@ -364,9 +402,12 @@ class Clients:
                     version,
                     tuple(self.rng.sample(self.founders, min(16, len(self.founders)))),
                 )
-                if self.stopping.wait(0.003) or self.ask(
-                    "SetCandidates", server, [shard], asked=[entry], deadline=1
-                ) != [(SET_DECIDED, version + 1)]:
+                if (
+                    self.stopping.wait(0.003)
+                    or not self.keeps_sets
+                    or self.ask("SetCandidates", server, [shard], asked=[entry], deadline=1)
+                    != [(SET_DECIDED, version + 1)]
+                ):
                     break
 
     def survey(self):
@@ -447,6 +488,8 @@ class Clients:
         stream = Stream(server, now(), groups, 0, dict(state.setdefault("last", {})), primary, True)
         self.stream(stream, rng.choice([0.3, 2, 8, 40]))
         state["last"].update(stream.last)
+        if stream.ending == "DATA_LOSS":
+            state["last"] = {}
 
     def be_storage(self, server, runs):
         """Runs of a server's storage, each with its `life`. An old one only hung, and may wake. Each does as the libraries do."""

@@ -27,6 +27,8 @@ class Stage:
     def __init__(self, pod, clients, args):
         self.pod, self.clients, self.record, self.args = pod, clients, clients.record, args
         self.rng, self.label, self.switched = random.Random(f"nemesis {args.seed}"), "start", []
+        self.backups = []  # When each began, and its file.
+        self.ballast = None  # Shards of one group, which lengthen its log.
         self.all_groups, self.is_cut, self.is_split, self.is_rotten = (
             frozenset(range(self.record.groups)),
             False,
@@ -36,6 +38,11 @@ class Stage:
 
     def play(self, names):
         self.recover()
+        if self.args.archive:
+            for server in self.pod.servers:
+                self.pod.give_archive(server)
+            self.strike("kill", "memory", self.pod.servers)
+            self.recover()
         names = [name for name in names if ACTS[name][1](self)]
         deadline = now() + self.args.seconds
         while names and now() < deadline:
@@ -46,6 +53,8 @@ class Stage:
                     self.backdrop()
                     ACTS[self.label][0](self)
                     self.recover()
+            if self.args.once:
+                return
 
     # What the pod looks like.
 
@@ -340,6 +349,7 @@ class Stage:
 
     def heal(self):
         self.unsteady()
+        self.pod.mend_disks()
         for switched in list(self.switched):
             self.unswitch(switched)
         self.revive("server", self.pod.servers)
@@ -442,6 +452,21 @@ class Stage:
             self.describe()
             raise Stuck
 
+    def add_shards(self, count, candidates=()):
+        """For an act of its own use. It may change the order of their candidates."""
+        shards = range(self.clients.total, self.clients.total + count)
+        self.record.added.append((now(), shards.start, shards.stop))
+        self.record.candidates.update(dict.fromkeys(shards, frozenset(candidates)))
+        self.record.unlisted.update(shards)
+        self.command(
+            "shards",
+            f"--total={shards.stop}",
+            *[f"{shard}={','.join(map(str, candidates))}" for shard in shards if candidates],
+        )
+        self.clients.total = shards.stop
+        self.recover()
+        return shards
+
     def dismiss(self, guests):
         self.pod.strike(
             "kill", [(half, server) for server in guests for half in ("process", "memory")]
@@ -488,7 +513,10 @@ class Stage:
                     deadline=10,
                     wait_for_ready=True,
                 )
-                if rows and all(row[0] != UNAVAILABLE for row in rows):
+                if rows and all(
+                    row[0] != UNAVAILABLE or self.record.is_given_up(shard, epoch)
+                    for shard, row in enumerate(rows)
+                ):
                     return
                 sleep(0.2)
 
@@ -708,7 +736,8 @@ def cut_power(s, absent):
     s.strike("kill", "server", absent)
     for server in absent:
         s.pod.witness(server).unlink()
-    s.fault("power", "server", [server for server in s.pod.servers if server not in absent], 300)
+    if rest := [server for server in s.pod.servers if server not in absent]:
+        s.fault("power", "server", rest, 300)
 
 
 @act(on_disk)

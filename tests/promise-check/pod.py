@@ -1,6 +1,7 @@
 """A local pod and the harm that can be done to it, through `tenure`, pod.json, signals and files."""
 import json
 import os
+import resource
 import shutil
 import signal
 import subprocess
@@ -35,7 +36,7 @@ class Pod:
         self.tenure, self.work, self.dir = programs / "tenure", work, work / "pod"
         self.pids, self.children, self.switches = {}, [], []
         self.down, self.removed = {}, set()  # down: by program, "kill" or "pause".
-        self.entries, self.servers = {}, []
+        self.entries, self.servers, self.spoiled = {}, [], set()
 
     def spawn(self, command, *words):
         return subprocess.Popen(
@@ -129,6 +130,40 @@ class Pod:
         child.communicate()
         self.switches.remove(child)
 
+    def signal(self, program, number):
+        if self.is_running(program):
+            os.kill(self.pids[program], number)
+
+    def limit_files(self, server, size):
+        if self.is_running(program := ("memory", server)):
+            resource.prlimit(
+                self.pids[program], resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY)
+            )
+
+    def spoil(self, servers, fault):
+        """A limit on the size of files stands in for a full disk. For the other faults see disk_faults.c."""
+        for server in servers:
+            self.spoiled.add((server, fault))
+            self.limit_files(server, 1) if fault == "full" else (
+                self.dir / f"servers/{server}/{fault}"
+            ).touch()
+
+    def mend_disks(self):
+        while self.spoiled:
+            server, fault = self.spoiled.pop()
+            self.limit_files(server, resource.RLIM_INFINITY) if fault == "full" else (
+                self.dir / f"servers/{server}/{fault}"
+            ).unlink()
+
+    def give_archive(self, server):
+        """From its memory host's next start."""
+        (archive := self.dir / f"servers/{server}/archive").mkdir(exist_ok=True)
+        if "archive_dir" not in (text := (file := archive.with_name("server.toml")).read_text()):
+            file.write_text(f'{text}archive_dir = "{archive}"\narchive_keep_mib = 1\n')
+
+    def chunks(self, server):
+        return sorted(self.dir.glob(f"servers/{server}/archive/*/*/0*"))
+
     def folder(self, program):
         return Path(self.entry(program)["dir"])
 
@@ -170,6 +205,7 @@ class Pod:
         folder.mkdir(mode=0o700, exist_ok=True)
 
     def stop(self):
+        self.mend_disks()
         for child in list(self.switches):
             self.unswitch(child)
         if (self.dir / "pod.json").exists():

@@ -117,6 +117,28 @@ class Wait:
     lack: str | None
 
 
+@dataclass(slots=True)
+class Loss:
+    """What `tenure recover` said of a group: it gave up the epochs after `known_through`, up to `lost_through`."""
+
+    group: int
+    begin: float  # When the disks were lost.
+    floor: int  # It had settled this epoch two seconds before, and all its memories were whole.
+    shown: int  # The preview's `known_through`.
+    known_through: int
+    lost_through: int
+    end: float = inf
+
+
+@dataclass(slots=True)
+class Restore:
+    """The calls that a pod answered which was made from a backup."""
+
+    begin: float  # Of the backup.
+    calls: list
+    doubts: dict  # By group, the `lost_through` of GetCandidates.
+
+
 @dataclass
 class Record:
     groups: int
@@ -143,6 +165,11 @@ class Record:
     added: list = field(default_factory=list)  # (time before the change, first new shard, total)
     demands: list = field(default_factory=list)
     waits: list = field(default_factory=list)
+    losses: list = field(default_factory=list)
+    restores: list = field(default_factory=list)
+    unlisted: set = field(
+        default_factory=set
+    )  # Shards that an act added, and whose candidates it changes outside the record.
     read_back: Window | None = None
     end: float = inf
 
@@ -151,6 +178,15 @@ class Record:
 
     def epoch_at(self, time):
         return max(1, int((time - self.genesis) / self.epoch_s))
+
+    def is_given_up(self, shard, epoch, time=inf):
+        """Whether a recovery said so, of disks that were lost before this time."""
+        return any(
+            loss.group == shard % self.groups
+            and loss.known_through < epoch <= loss.lost_through
+            and loss.begin < time
+            for loss in self.losses
+        )
 
     def kind(self, shard):
         """HOT: rivals propose all the time. TAGGED: only between faults. NARROWED: its primaries set its candidates."""

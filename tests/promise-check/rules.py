@@ -1,6 +1,7 @@
 """The rules. Each reads only the record, and yields a line for each breach. The numbers are those of docs/promises-of-0.2.0.md.
 
 A breach that a listed limit explains is still a breach: its line begins with the limit's number."""
+import re
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from itertools import accumulate
@@ -28,6 +29,11 @@ CALL_BOUND_S = (
 )
 TABLE_LAG_S = 2 + 1  # `stale_after`, and a second for the library's idea of the time.
 RULES = {}
+# These rules assume that programs get their turn on a processor. All others hold on any machine.
+TIMED = set(
+    """deadline_brings_answers answered calls_return has_its_turn progress heals changes_finish failover_reaches watch_keeps_up
+    names_the_living healthy_keep_shards home_by_64ths library_is_served bad_disks_hide_nothing backups_succeed""".split()
+)
 
 
 def rule(promises):
@@ -99,7 +105,9 @@ class Evidence:
             set
         )  # By (group, epoch): shards whose value is known to differ from the epoch before.
         for (shard, epoch), value in self.value.items():
-            if self.value.get((shard, epoch - 1), value) != value:
+            if self.value.get((shard, epoch - 1), value) != value and not self.follows_a_loss(
+                shard, epoch
+            ):
                 self.changes[shard % record.groups, epoch].add(shard)
         self.sets = [
             (c, shard, entry, row)
@@ -114,7 +122,7 @@ class Evidence:
             for c in record.calls
             if c.method == "GetCandidates"
             for shard, row in zip(c.shards, c.rows or ())
-            if row
+            if row and shard not in record.unlisted
         ]
         self.last_read = max((call.epoch for call in record.calls), default=0)
         self.harms = defaultdict(list)
@@ -129,6 +137,17 @@ class Evidence:
                 f"shard {shard} epoch {epoch} is {self.value[shard, epoch]}, but {value} in {self.name(source)}"
             )
         self.told[shard, epoch] = min(time, self.told.get((shard, epoch), inf))
+
+    def follows_a_loss(self, shard, epoch):
+        """The first epoch after a recovery goes on from the last that was kept, and not from the one before it."""
+        return next(
+            (
+                loss
+                for loss in self.r.losses
+                if (loss.group, loss.lost_through + 1) == (shard % self.r.groups, epoch)
+            ),
+            None,
+        )
 
     def entries(self):
         return (
@@ -216,6 +235,12 @@ def one_value(ev):
 def proposed(ev):
     for (shard, epoch), value in ev.each("proposed", ev.value.items()):
         before, allowed = ev.value.get((shard, epoch - 1)), ev.r.candidates.get(shard)
+        if loss := ev.follows_a_loss(shard, epoch):
+            before = (
+                value
+                if any(ev.value.get((shard, e)) == value for e in range(loss.known_through, epoch))
+                else before
+            )
         if value == before:
             continue
         if allowed and ev.r.kind(shard) != NARROWED and value[0] not in allowed | {NOBODY}:
@@ -251,7 +276,7 @@ def kept(ev):
         yield from (
             f"shard {s} epoch {e} could not be read back"
             for s, e in ev.each("kept", owed)
-            if (s, e) not in read
+            if (s, e) not in read and not ev.r.is_given_up(s, e)
         )
 
 
@@ -396,21 +421,23 @@ def refused_never_wins(ev):
 
 @rule("D7")
 def refusal_has_cause(ev):
+    """A refusal holds for every try of that value (D6). So "too far" is judged by the first try."""
     versions, asked = Peaks(
         (shard, c.end, version) for c, shard, version, _ in decided_sets(ev)
     ), defaultdict(list)
     for call, shard, (_, _, version, servers), _ in ev.sets:
         asked[shard].append((version + 1, call.start, servers))
     for call in (call for call in ev.answered if call.method == "Propose"):
-        for shard, (server, _), row in zip(call.shards, call.asked, call.rows):
+        for shard, (server, tag), row in zip(call.shards, call.asked, call.rows):
             if row[0] == REFUSED:
+                began = min(one.start for one in ev.proposals[shard, call.epoch, (server, tag)])
                 ev.checked["refusal_has_cause"] += 1
                 first = versions.before(shard, call.start)
                 lists = [ev.r.candidates.get(shard)] * (not first) + [
                     servers for v, t, servers in asked[shard] if v >= first and t < call.end
                 ]
                 if not (
-                    call.epoch - ev.r.epoch_at(call.start - CLOCK_SLACK_S) > 64
+                    call.epoch - ev.r.epoch_at(began - CLOCK_SLACK_S) > 64
                     or any(one and server not in one for one in lists)
                     or ev.harmed(
                         server,
@@ -457,6 +484,7 @@ def answered(ev):
                     for s, row in zip(call.shards, call.rows or ())
                     if s % ev.r.groups in window.groups
                     and (not row or call.method in ("Read", "Propose") and row[0] == UNAVAILABLE)
+                    and not ev.r.is_given_up(s, call.epoch, call.end)
                 ]
                 if lacking or call.error not in (
                     None,
@@ -654,6 +682,23 @@ def failover_reaches(ev):
                         yield f"the Failover of shard {shard} for epoch {epoch}, known at {ev.at(since)}, never came in {ev.name(stream)}"
 
 
+def reaches_a_loss(ev, stream):
+    """Whether a group that it follows had yet to pass epochs that were given up."""
+    for loss in (
+        loss for loss in ev.r.losses if loss.group in stream.groups and loss.begin < stream.end
+    ):
+        last = stream.last.get(loss.group) or stream.resume_after.get(loss.group)
+        if (
+            last <= loss.lost_through
+            if last
+            else stream.from_epoch <= loss.lost_through
+            if stream.from_epoch
+            else stream.start < loss.end
+        ):
+            return True
+    return False
+
+
 @rule("D21")
 def watch_keeps_up(ev):
     yield from ev.failed_waits("watch_keeps_up")
@@ -666,7 +711,8 @@ def watch_keeps_up(ev):
             "INVALID_ARGUMENT",
             stream.life and "DATA_LOSS",
         ):
-            yield f"{ev.name(stream)} ended with {stream.ending}"
+            if not (re.search("DATA_LOSS|lost", stream.ending) and reaches_a_loss(ev, stream)):
+                yield f"{ev.name(stream)} ended with {stream.ending}"
 
 
 @rule("D23")
@@ -772,7 +818,13 @@ def restart_renews(ev):
                         )
                         == old
                     ):
-                        yield f"shard {shard} still has {old} in epoch {epoch}, though its {harm.what} restarted after {ev.at(harm.begin)}"
+                        spans_a_loss = any(
+                            l.group == shard % ev.r.groups
+                            and harm.begin < ev.r.tick(l.lost_through + 1)
+                            and l.begin < harm.over
+                            for l in ev.r.losses
+                        )
+                        yield f"{'loss: ' * spans_a_loss}shard {shard} still has {old} in epoch {epoch}, though its {harm.what} restarted after {ev.at(harm.begin)}"
 
 
 def taken_from_the_healthy(ev, name):
@@ -1034,6 +1086,91 @@ def coming_epoch_is_open(ev):
             + 64
         ):
             yield f"coming_epoch() gave {epoch} at {ev.at(start)}, in epoch {ev.r.epoch_at(start)}: too far ahead for a proposal"
+
+
+# Disks, recoveries and backups.
+
+
+@rule("D64 D65 D89 D90")
+def bad_disks_hide_nothing(ev):
+    return ev.failed_waits("bad_disks_hide_nothing")
+
+
+@rule("D68")
+def recovery_keeps(ev):
+    """What it gives up may read as UNAVAILABLE, and nothing else may: see `kept`. No value changes: see `one_value`."""
+    yield from ev.failed_waits("recovery_keeps")
+    for loss in ev.each("recovery_keeps", ev.r.losses):
+        if loss.known_through < max(loss.floor, loss.shown):
+            yield f"group {loss.group} is known through {loss.known_through}, though its survivors had {loss.floor}, and the preview showed {loss.shown}"
+        told = [
+            epoch
+            for (shard, epoch), time in ev.told.items()
+            if shard % ev.r.groups == loss.group and time < loss.begin
+        ]
+        if max(told, default=0) > loss.lost_through:
+            yield f"group {loss.group} goes on after epoch {loss.lost_through}, though it had decided a value for {max(told)}"
+
+
+@rule("D46")
+def doubt_is_told(ev):
+    yield from ev.failed_waits("doubt_is_told")
+    for restore in ev.each("doubt_is_told", ev.r.restores):
+        if sure := [group for group in range(ev.r.groups) if not restore.doubts.get(group)]:
+            yield f"the restored pod does not say that the sets of groups {sure[:8]} are in doubt"
+
+
+@rule("D86 D87")
+def backups_succeed(ev):
+    return ev.failed_waits("backups_succeed")
+
+
+@rule("D46 D86 D87 D88")
+def restored(ev):
+    """A restored pod has all that had settled when the backup began, decides none of it again, and goes on beyond the original."""
+    told = decided_sets(ev)
+    versions, lists = Peaks((shard, c.end, v) for c, shard, v, _ in told), {
+        (shard, v): servers for _, shard, v, servers in told if v
+    }
+    newest = max(epoch for _, epoch in ev.value) if ev.value else 0
+    for restore in ev.r.restores:
+        read = set()
+        for call in restore.calls:
+            for shard, row in ev.each("restored", zip(call.shards, call.rows or ())):
+                if call.method == "GetCandidates":
+                    if row and (
+                        row[0] < versions.before(shard, restore.begin)
+                        or lists.get((shard, row[0]), row[1]) != row[1]
+                    ):
+                        yield f"the restored pod has the set {row} for shard {shard}, after version {versions.before(shard, restore.begin)} was told"
+                elif not call.epoch:
+                    if row[0] == DECIDED and row[1] <= newest:
+                        yield f"the restored pod is at epoch {row[1]} with shard {shard}, and the original has decided {newest}"
+                elif (
+                    row[0] == UNDECIDED
+                    or row[0] == DECIDED
+                    and ev.value.get((shard, call.epoch), row[2]) != row[2]
+                ):
+                    yield f"the restored pod gives {row} for shard {shard} epoch {call.epoch}, which is {ev.value.get((shard, call.epoch))}"
+                elif row[0] == DECIDED:
+                    read.add((shard, call.epoch))
+        for shard in range(ev.r.shards):
+            for epoch in range(1, ev.settled.before(shard % ev.r.groups, restore.begin) + 1):
+                if (shard, epoch) not in read and not ev.r.is_given_up(shard, epoch, restore.begin):
+                    yield f"the restored pod lacks shard {shard} epoch {epoch}, which had settled before the backup began"
+
+
+# Callers.
+
+
+@rule("D5 D78")
+def changes_happen_once(ev):
+    return ev.failed_waits("changes_happen_once")
+
+
+@rule("D92 D93")
+def roles_hold(ev):
+    return ev.failed_waits("roles_hold")
 
 
 def judge(record):

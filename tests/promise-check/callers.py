@@ -1,0 +1,137 @@
+"""Acts in which callers are late, too many, or not allowed."""
+import signal
+import subprocess
+import sys
+from contextlib import suppress
+from pathlib import Path
+from time import monotonic as now, sleep
+import grpc
+import tenure
+from clients import pb
+from nemeses import act
+from record import Wait
+
+
+@act()
+def late_changes(s):
+    """A try of a Change lies in a stalled process, is repeated elsewhere, and is followed by another change. Then the process wakes."""
+    first = s.rng.sample(s.clients.founders, 3)
+    (shard,), second = s.add_shards(1, first), [first[0], first[2], first[1]]
+
+    def request(servers):
+        return pb.ChangeRequest(shards={"candidates": [{"shard": shard, "servers": servers}]})
+
+    def change(client, servers):
+        def lack():
+            with suppress(tenure.Error):
+                return (
+                    answer := client.change(request(servers))
+                ).verdict != answer.DECIDED and f"a Change is not decided: {answer.reason}"
+            return "a Change fails"
+
+        return s.wait("changes_finish", lack)
+
+    for is_raw in False, True:
+        with s.clients.new_library() as client:
+            stalled, call = client.ping().server, None
+            if is_raw:
+                s.clients.status(stalled)
+                call = s.clients.rpc("Change", stalled).future(
+                    request(second).SerializeToString(), None, s.clients.metadata
+                )
+                sleep(s.rng.choice([0, 0.0005, 0.002]))
+            s.strike("pause", "process", [stalled])
+            if call:
+                call.cancel()
+            is_staged = change(client, second) and change(client, first)
+        s.revive("process", [stalled])
+        sleep(2.5)
+        rows = [
+            row
+            for server in s.some(3, 3)
+            for row in s.clients.ask("GetCandidates", server, [shard])
+            if row
+        ]
+        if is_staged:
+            undone = any(list(servers) != first for _, servers in rows)
+            lack = f"a late try {'that was cancelled' if is_raw else 'of the library'} made {second} the candidates of shard {shard}, after {first} was decided"
+            s.record.waits.append(
+                Wait("changes_happen_once", s.label, now(), now(), lack if undone else None)
+            )
+
+
+@act()
+def flood(s):
+    """Readers and strangers ask far too much of a leader and of another process, and epochs must go on."""
+    s.harm("flood", "server", ())
+    kinds = s.rng.sample(["reads", "statuses", "watches", "strangers"], 2)
+    print(f"{'':12}{' and '.join(kinds)}", flush=True)
+    targets = s.group().leader, s.rng.choice(s.pod.servers)
+    children = [
+        subprocess.Popen(
+            [
+                sys.executable,
+                "-B",
+                Path(__file__).with_name("flood.py"),
+                s.pod.work,
+                str(server),
+                kind,
+                str(s.clients.current()),
+                "6",
+            ]
+        )
+        for server, kind in zip(targets, kinds)
+    ]
+    try:
+        sleep(2)
+        s.demand(steady=False)
+    finally:
+        for child in children:
+            with suppress(subprocess.TimeoutExpired):
+                child.wait(8)
+            child.kill()
+            child.wait()
+
+
+@act()
+def keys(s):
+    """Every process reloads its keys, which moves no shard. Each call then needs its role, as before."""
+    for server in s.pod.servers:
+        s.pod.signal(("process", server), signal.SIGHUP)
+    s.linger()
+    tokens = [None, s.pod.description["read_token"], s.pod.description["write_token"]]
+    needs = {
+        "Read": 1,
+        "GetCandidates": 1,
+        "Status": 1,
+        "Propose": 2,
+        "SetCandidates": 2,
+        "Change": 3,
+        "Recover": 3,
+        "Vouch": 3,
+        "Rebalance": 3,
+        "Describe": 3,
+        "ReadLog": 3,
+    }
+    for method, role in needs.items():
+        for token in ["admin-" + "0" * 32, *tokens[:role]]:
+            try:
+                s.clients.rpc(method, s.rng.choice(s.pod.servers))(
+                    b"",
+                    10,
+                    [("authorization", f"Bearer {token}")] * bool(token),
+                    wait_for_ready=True,
+                )
+                code = "OK"
+            except grpc.RpcError as error:
+                code = error.code().name
+            is_refused = code in ("UNAUTHENTICATED", "PERMISSION_DENIED")
+            s.record.waits.append(
+                Wait(
+                    "roles_hold",
+                    s.label,
+                    now(),
+                    now(),
+                    None if is_refused else f"{method} with token {str(token)[:5]} gives {code}",
+                )
+            )

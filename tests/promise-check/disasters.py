@@ -1,0 +1,244 @@
+"""Acts in which more is lost than the promises cover, and what an operator does about it: recoveries, backups and restores."""
+import json
+from concurrent.futures import ThreadPoolExecutor
+from time import monotonic as now, sleep
+from clients import Clients
+from disks import spoil
+from nemeses import Stuck, act
+from pod import Pod, ids, until
+from record import DECIDED, Loss, Restore, Wait, Window
+
+
+def tenure_recover(s, groups, *flags, meanwhile=lambda: None):
+    """By group, what the command said."""
+    child = s.pod.spawn("recover", ids(groups), "--json", *flags)
+    meanwhile()
+    s.complaint = child.communicate()[0]
+    rows = [
+        row for line in s.complaint.splitlines() if line.startswith("[") for row in json.loads(line)
+    ]
+    return {row["group"]: row for row in rows}
+
+
+def doubt_of(s, group):
+    """The `lost_through` that GetCandidates gives, if the group answers."""
+    rows = s.clients.ask("GetCandidates", s.rng.choice(s.pod.live()), [group], deadline=1)
+    return s.clients.doubts.get(group, 0) if rows and rows[0] else None
+
+
+@act()
+def recovery(s):
+    """Most of a group's disks are lost. The operator looks, and confirms, while a survivor fails its reads or processes die."""
+    s.clients.keeps_sets = (
+        False  # A recovery may take back the last changes of a set, so none is that young.
+    )
+    floor = list(s.clients.newest)
+    victims = s.rng.sample(list(s.group().memories), s.minority + 1)
+    for server in victims:
+        s.pod.save_copy(server)
+    sleep(2)
+    if not s.wait("heals", s.health_lack):
+        raise Stuck
+    hit = {g.id for g in s.status.groups if set(victims) <= set(g.memories)}
+    survivors = sorted({m for g in hit for m in s.status.groups[g].memories} - set(victims))
+    before, begin = {g: s.clients.doubts.get(g, 0) for g in hit}, now()
+    s.strike("kill", s.rng.choice(["memory", "server"]), victims)
+    for server in victims:
+        s.pod.damage(("memory", server), s.rng.choice(["empty", "empty", "old"]), s.rng)
+    s.revive("server", victims)
+    s.record.starved.append(Window(s.label, now(), frozenset(hit)))
+    losses = {}
+
+    def look():
+        for group, row in tenure_recover(s, hit).items():
+            if row["possible"]:
+                known = int(row["known_through"])
+                losses[group] = Loss(
+                    group, begin, floor[group], known, known, int(row["lost_through"])
+                )
+        return sorted(hit - set(losses)) and s.complaint[-400:]
+
+    if not s.wait("recovery_keeps", lambda: hit and look(), "no recovery is offered: "):
+        raise Stuck
+    s.linger()  # The groups must go on refusing, since a preview changes nothing.
+    s.unsteady()
+    s.record.losses += losses.values()
+    owed, twist = set(hit), s.rng.choice(["nothing", "reads fail", "processes die"])
+    print(f"{'':12}{ids(victims)} are lost to groups {ids(hit)}; meanwhile {twist}", flush=True)
+
+    def confirm(meanwhile=lambda: None):
+        for group, row in (
+            tenure_recover(s, owed, "--confirm", meanwhile=meanwhile) if owed else {}
+        ).items():
+            loss = losses[group]
+            if row["done"]:
+                loss.known_through, loss.lost_through, loss.end = (
+                    int(row["known_through"]),
+                    int(row["lost_through"]),
+                    now(),
+                )
+                owed.remove(group)
+            elif (doubt := doubt_of(s, group)) not in (
+                None,
+                before[group],
+            ):  # It was done, and the answer was lost.
+                loss.lost_through, loss.end = doubt, now()
+                owed.remove(group)
+        return owed and s.complaint[-400:]
+
+    def kill_processes():
+        s.linger(0.02, 0.3)
+        s.strike("kill", "process", s.some(len(s.pod.servers) // 2, len(s.pod.servers) - 1))
+
+    if twist == "reads fail":
+        spoil(s, s.rng.choice([survivors, survivors[:1]]), ["fail-read"])
+        confirm()
+        s.pod.mend_disks()
+    elif twist == "processes die":
+        confirm(kill_processes)
+        s.revive("process", s.pod.servers)
+    if not s.wait("recovery_keeps", confirm, "the recovery is not done: "):
+        raise Stuck
+    s.demand(steady=False)
+    s.wait(
+        "doubt_is_told",
+        lambda: [g for g in hit if doubt_of(s, g) != losses[g].lost_through],
+        "GetCandidates lacks the loss of groups ",
+    )
+    s.clients.keeps_sets = True
+
+    def map_lack():
+        if s.health_lack() and s.status.map_log.needs_restart:
+            s.pod.spawn("server undrain", s.clients.founders[0], "--restart-map").communicate()
+        return s.health_lack()
+
+    if not s.wait("heals", map_lack):
+        raise Stuck
+
+
+def back_up(s, meanwhile=lambda: None):
+    """The first backup is full, and so is one after a recovery. The others go on from the last."""
+    file = s.pod.work / f"backups/{len(s.backups)}.backup"
+    file.parent.mkdir(exist_ok=True)
+    is_full = not s.backups or any(loss.end > s.backups[-1][0] for loss in s.record.losses)
+    words, tries = [file, *([] if is_full else ["--since", s.backups[-1][1]])], []
+
+    def lack():
+        tries.append(now())
+        child = s.pod.spawn("backup", *words)
+        if len(tries) == 1:
+            meanwhile()
+        output = child.communicate()[0]
+        return (
+            child.returncode and f"`tenure backup` exits with {child.returncode}: {output[-300:]}"
+        )
+
+    if s.wait("backups_succeed", lack):
+        s.backups.append((tries[-1], file))
+
+
+@act()
+def backups(s):
+    """Two, as most processes and a minority of the memories stop or fail."""
+
+    def strike():
+        s.linger(0, 0.05)
+        s.strike(s.rng.choice(["kill", "pause"]), "process", s.some(1, len(s.pod.servers) - 1))
+        if s.rng.random() < 0.5:
+            s.strike(s.rng.choice(["kill", "pause"]), "memory", s.minorities())
+        else:
+            spoil(s, s.minorities(), ["fail-read"])
+
+    back_up(s, strike)
+    s.linger()
+    back_up(s)
+
+
+def restore(s):
+    """Makes a pod of the last backup, beside the original, and records what it says of the past."""
+    (begin, file), record = s.backups[-1], s.record
+    s.label, pod, clients = "restore", Pod(s.pod.tenure.parent, s.pod.work / "restored"), None
+    pod.work.mkdir()
+    try:
+        for child in (
+            pod.spawn(*words)
+            for words in (
+                ["restore", file],
+                ["up", "--detach"] + ["--stand-ins"] * s.args.keepalive,
+            )
+        ):
+            output = child.communicate()[0]
+            record.waits.append(
+                Wait(
+                    "backups_succeed",
+                    s.label,
+                    now(),
+                    now(),
+                    child.returncode and output[-400:] or None,
+                )
+            )
+            if child.returncode:
+                return
+        pod.adopt()
+        clients = Clients(pod, s.args, daemons=False)
+        shards, last, deadline = (
+            range(clients.total),
+            record.epoch_at(begin) + 80,
+            now() + 2 * s.args.patience,
+        )
+
+        def ask(method, *args, is_due=lambda shard: True):
+            def lack():
+                rows = clients.ask(
+                    method, clients.server(), shards, *args, deadline=10, wait_for_ready=True
+                )
+                return not rows or any(
+                    is_due(shard) and (not row or method == "Read" and row[0] != DECIDED)
+                    for shard, row in zip(shards, rows)
+                )
+
+            until(lack, deadline - now(), 0.2)
+
+        settled = [
+            max(
+                (
+                    e
+                    for stream in record.streams
+                    for time, early, g, e, _ in stream.news
+                    if g == group and not early and time < begin
+                ),
+                default=0,
+            )
+            for group in range(record.groups)
+        ]
+
+        def read(epoch):
+            ask(
+                "Read",
+                epoch,
+                is_due=lambda shard: epoch <= settled[shard % record.groups]
+                and not record.is_given_up(shard, epoch),
+            )
+
+        ask("Read", 0)
+        ask("GetCandidates")
+        for epoch in last - 90, last - 75, last:
+            clients.ask(
+                "Propose", clients.server(), shards, max(1, epoch), True, [(0, 1)] * len(shards)
+            )
+        with ThreadPoolExecutor(4) as pool:
+            list(pool.map(read, range(1, last + 1)))
+        record.restores.append(Restore(begin, clients.record.calls, dict(clients.doubts)))
+        record.waits.append(
+            Wait(
+                "no_crash",
+                s.label,
+                now(),
+                now(),
+                pod.crashed() and f"ended by themselves: {pod.crashed()}" or None,
+            )
+        )
+    finally:
+        if clients:
+            clients.close()
+        pod.stop()
