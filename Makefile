@@ -34,7 +34,7 @@ test-rdma:
 	@tools/on-soft-roce build/tests/rdma/check-card
 	@echo "With a planted bug:"; tools/on-soft-roce build/tests/rdma/check-card --never-revoke; [ $$? = 1 ]
 
-# Builds two other releases, and runs pods of them and this one: docs/upgrades.md.
+# Builds three other releases, and runs pods of them and this one: docs/upgrades.md.
 test-upgrade: test-packages build
 	@cmake --build --preset release --target python_stubs >/dev/null
 	@tests/upgrade/run

@@ -38,6 +38,10 @@ TEST(Starved, ProcessesThatAreLateAskLittleMoreOfTheirMemoriesAndStarvedOnesLess
   }
 }
 
+TEST(DISABLED_Brake, ProcessesThatAreLateAskLessOfTheirMemories) {
+  EXPECT_LT(memory_requests_in_5_s(30ms), memory_requests_in_5_s(50us) * 9 / 10);
+}
+
 TEST(Starved, ACellThatIsLeftWithTwoLeadersGoesBackToOne) {
   Simulation simulation(small_crowd(50us));
   Scheduler& scheduler = simulation.harness.scheduler;

@@ -12,6 +12,7 @@ from traffic import traffic
 THIS = TENURE.parent
 NEXT = THIS.parent / "upgrade/next/build/bin"
 FIRST = THIS.parent / "upgrade/first/build/bin"
+LAST = THIS.parent / "upgrade/last/build/bin"
 
 
 def run_as(program, release):
@@ -97,3 +98,35 @@ def test_a_pod_of_the_first_release_keeps_its_history_through_a_stop_and_a_start
         pod.move(pod.shards, 1)
     finally:
         pod.destroy()
+
+
+@pytest.mark.skipif(not LAST.exists(), reason="the repository has no history to build 0.2.0 from")
+def test_a_pod_of_the_last_release_rolls_under_load_and_its_backup_restores(tmp_path):
+    pod, restored = LocalPod(tmp_path / "pod"), LocalPod(tmp_path / "restored")
+    flags = ["--servers=10", "--racks=5", "--shards=200", "--durability=disk", "--epoch-ms=1000"]
+    subprocess.run([LAST / "tenure", "up", "--dir", pod.dir, "--detach", *flags], check=True)
+    try:
+        pod.attach()
+        pod.move(pod.shards[::3], 1)
+        history = {epoch: pod.decided(epoch) for epoch in range(1, pod.epoch_now())}
+        subprocess.run([LAST / "tenure", "backup", tmp_path / "old", "--dir", pod.dir], check=True)
+        with traffic(pod):
+            for release in THIS, LAST, THIS:
+                for server in pod.servers:
+                    restart_as(pod, server, release)
+                    if server == 4:  # Both releases read what either writes to the pod map.
+                        tenure("server", "drain", 9, "--dir", pod.dir)
+                        tenure("server", "undrain", 9, "--dir", pod.dir)
+            assert "format 2" in pod.cli("upgrade").stdout
+            restart_as(pod, 0, THIS)
+        assert {epoch: pod.decided(epoch) for epoch in history} == history
+        pod.read_back()
+
+        pod.cli("backup", tmp_path / "new", "--since", tmp_path / "old")
+        tenure("restore", tmp_path / "new", "--dir", restored.dir, "--after-epoch", pod.epoch_now())
+        tenure("up", "--dir", restored.dir, "--detach")
+        restored.attach()
+        assert {epoch: restored.decided(epoch) for epoch in history} == history
+    finally:
+        pod.destroy()
+        restored.destroy()
