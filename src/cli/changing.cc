@@ -5,6 +5,7 @@
 #include "base/clock.h"
 #include "cli/remote/output.h"
 #include "cli/remote/text.h"
+#include "server/config/pod_file.h"
 
 namespace tenure::cli {
 namespace {
@@ -12,6 +13,7 @@ namespace {
 constexpr Duration kLookEvery = 50ms;
 
 std::string what_is_in_flux(const v1::StatusResponse& status) {
+  if (std::string held = what_holds_removals(status); !held.empty()) return held;
   for (const auto& group : status.groups()) {
     if (group.cell() == group.goal_cell()) continue;
     return fmt::format("group {} is moving to cell {}. {}", group.id(), group.goal_cell(),
@@ -26,6 +28,17 @@ std::string what_is_in_flux(const v1::StatusResponse& status) {
 }
 
 }  // namespace
+
+std::string what_holds_removals(const v1::StatusResponse& status) {
+  for (const auto& group : status.groups()) {
+    if (!group.has_stranded_shard()) continue;
+    return fmt::format(
+        "servers that are leaving have the last live copy in sync of shard {0}. They stay until it "
+        "has another, or `tenure shards {0}=SERVERS --force` gives that up",
+        group.stranded_shard());
+  }
+  return {};
+}
 
 Command::Run Changing::define(CLI::App& command,
                               std::function<Result<std::string>(Changing&)> run) {
@@ -66,6 +79,17 @@ Result<v1::ChangeResponse> Changing::decide(v1::ChangeRequest request) {
   }
   version_ = response->map_version();
   return *response;
+}
+
+Result<> Changing::check_pod(PodId id, std::string_view files) {
+  const auto pod = target.client.ping();
+  if (!pod) return fail("{}", pod.error().error_message());
+  bad_input = pod->pod_id() != server::to_text(id);
+  if (!bad_input) return {};
+  return fail(
+      "nothing has changed: {} is of pod {}, and the pod that answers is {}. Say which "
+      "pod you mean, and give its own files",
+      files, server::to_text(id), pod->pod_id());
 }
 
 Result<Changing::Status> Changing::status() {

@@ -1,9 +1,13 @@
 // What the commands that change a pod have in common.
 #pragma once
 
+#include "base/ids.h"
 #include "cli/target.h"
 
 namespace tenure::cli {
+
+// Empty if no shard does.
+std::string what_holds_removals(const v1::StatusResponse& status);
 
 // One run of such a command. Each step yields an error that is fit to print.
 class Changing {
@@ -21,6 +25,8 @@ class Changing {
   static Command::Run define(CLI::App& command, std::function<Result<std::string>(Changing&)> run);
 
   Result<v1::ChangeResponse> decide(v1::ChangeRequest request);
+  // That these files, which have this id, are of the pod that is to be changed.
+  Result<> check_pod(PodId id, std::string_view files);
   Result<Status> status();
   // Waits until `lacking` is empty for a status in which this version of the map is in force.
   Result<Status> await(uint64_t version, const std::function<std::string(const Status&)>& lacking);

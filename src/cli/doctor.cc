@@ -1,6 +1,8 @@
 #include <algorithm>
 #include <map>
+#include <thread>
 
+#include "base/clock.h"
 #include "cli/remote/diagnosis.h"
 #include "cli/remote/output.h"
 #include "cli/remote/text.h"
@@ -105,8 +107,21 @@ void print_for_person(const v1::StatusResponse& status, const std::vector<Findin
   print_stall(status);
 }
 
+// All is not well until the map's log has been looked at, which takes a new reconciler a moment.
+client::Reply<v1::StatusResponse> whole_status(client::Client& client) {
+  constexpr Duration kLookEvery = 100ms;
+  const Instant give_up = clock_now() + client.options().call_timeout;
+  for (;; std::this_thread::sleep_for(kLookEvery)) {
+    auto status = client.status();
+    if (!status || status->has_map_log() || !diagnose(*status).empty()) return status;
+    if (clock_now() < give_up) continue;
+    status->mutable_map_log()->set_trouble("nobody has looked at it yet; ask again");
+    return status;
+  }
+}
+
 Exit run(Target target) {
-  const auto status = target.client.status();
+  const auto status = whole_status(target.client);
   if (!status) return complain(status.error());
   const std::vector<Finding> findings = diagnose(*status);
   target.json ? print_json(report_on(*status, findings)) : print_for_person(*status, findings);

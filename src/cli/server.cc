@@ -22,6 +22,8 @@ Exit list(Target target) {
                     standing_text(server.standing())});
   }
   fmt::print("pod map {}\n\n{}", status->map_version(), table(rows));
+  if (const std::string held = what_holds_removals(*status); !held.empty())
+    fmt::print("{}\n", held);
   for (const auto& group : status->groups()) {
     if (group.cell() == group.goal_cell()) continue;
     fmt::print("group {} is moving from cell {} to cell {}, and is now on memories {}\n",
@@ -63,12 +65,12 @@ Command::Run define_add(CLI::App& command) {
 }
 
 Command::Run define_replace(CLI::App& command) {
-  const auto id = std::make_shared<uint32_t>();
-  const auto address = std::make_shared<std::string>();
-  command.add_option("SERVER", *id, "Its id")->required();
-  command.add_option("--address", *address, "Of the new machine, if it differs");
+  const auto wanted = std::make_shared<Replacement>();
+  command.add_option("SERVER", wanted->id, "Its id")->required();
+  command.add_option("--address", wanted->address, "Of the new machine, if it differs");
+  command.add_flag("--force", wanted->force, "Even if it may have a shard's last copy in sync");
   return Changing::define(command, [=, folders = add_folder_flags(command)](Changing& changing) {
-    return replace(changing, *id, *address, *folders);
+    return replace(changing, *wanted, *folders);
   });
 }
 
@@ -87,7 +89,8 @@ Command::Run define(CLI::App& command) {
   command.require_subcommand(1);
   command.footer(
       "A change goes on by itself once it is decided, and is safe to repeat. One that would\n"
-      "cost a group its majority is refused. All but `list` need an admin token.");
+      "cost a log its majority, or a shard its last copy in sync, is refused. All but `list`\n"
+      "need an admin token.");
   return [&command, runs] { return runs.at(command.get_subcommands().front())(); };
 }
 

@@ -20,11 +20,20 @@ struct Newcomers {
   std::vector<std::string> places;  // For any other: each ADDRESS@RACK.
 };
 
+struct Replacement {
+  uint32_t id = 0;
+  std::string address;
+  bool force = false;
+};
+
+// Takes a server that is about to be blank out of every set of copies in sync. Unless forced, it
+// fails at a set that has no other, and at a group that does not answer.
+Result<> drop_from_sets(Changing& changing, const Replacement& replacement);
+
 Result<std::string> drain(Changing& changing, const Ids& ids);
 Result<std::string> undrain(Changing& changing, const Ids& ids);
 Result<std::string> add(Changing& changing, const Newcomers& newcomers, const Folders& folders);
 Result<std::string> remove(Changing& changing, const Ids& ids);
-Result<std::string> replace(Changing& changing, uint32_t id, const std::string& address,
-                            const Folders& folders);
+Result<std::string> replace(Changing& changing, const Replacement& wanted, const Folders& folders);
 
 }  // namespace tenure::cli

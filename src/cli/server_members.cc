@@ -57,7 +57,14 @@ Result<std::optional<Authority>> prepare(Changing& changing, const Folders& fold
   }
   if (auto same = check_keys(changing, *config); !same) return tl::unexpected(same.error());
   changing.bad_input = false;
-  return authority;
+  return changing.check_pod(config->pod.id, folders.like).map([&] { return authority; });
+}
+
+Result<LocalPod> open_local_pod(Changing& changing) {
+  const std::string& dir = changing.target.dir;
+  return LocalPod::open(dir).and_then([&](LocalPod pod) {
+    return changing.check_pod(pod.layout().shape().pod, dir).map([&] { return std::move(pod); });
+  });
 }
 
 Result<std::string> write_folders(const pod::PodMap& map, const Ids& ids, const Folders& folders,
@@ -119,7 +126,7 @@ Result<v1::ChangeRequest> local_newcomers(const LocalPod& pod, const Status& sta
 }
 
 Result<std::string> add_locally(Changing& changing, uint32_t count) {
-  auto pod = LocalPod::open(changing.target.dir);
+  auto pod = open_local_pod(changing);
   if (!pod) return tl::unexpected(pod.error());
   const auto before = changing.status();
   if (!before) return tl::unexpected(before.error());
@@ -136,9 +143,10 @@ Result<std::string> add_locally(Changing& changing, uint32_t count) {
       });
 }
 
-Result<std::string> replace_locally(Changing& changing, uint32_t id,
+Result<std::string> replace_locally(Changing& changing, const Replacement& wanted,
                                     const v1::ChangeRequest& request) {
-  auto pod = LocalPod::open(changing.target.dir);
+  const uint32_t id = wanted.id;
+  auto pod = open_local_pod(changing);
   if (!pod) return tl::unexpected(pod.error());
   const auto map = changing.decide(request).and_then(map_in);
   if (!map) return tl::unexpected(map.error());
@@ -160,7 +168,15 @@ Result<std::string> replace_locally(Changing& changing, uint32_t id,
   // A group may have lost another memory during the drain, so the pod is asked again.
   return (serving ? drain(changing, {id}) : "")
       .and_then([&](const auto&) { return changing.decide(request); })
-      .and_then([&](const auto&) { return pod->replace(ServerId(id)); })
+      .and_then([&](const auto&) { return drop_from_sets(changing, wanted); })
+      .map_error([&](const std::string& error) {
+        return serving ? fmt::format(
+                             "{}. It may be drained by now: `tenure server undrain {}` "
+                             "undoes that",
+                             error, id)
+                       : error;
+      })
+      .and_then([&] { return pod->replace(ServerId(id)); })
       .and_then([&] { return changing.await(0, lacking); })
       .and_then([&](const Status&) { return serving ? undrain(changing, {id}) : ""; })
       .map([&](const auto&) {
@@ -200,6 +216,9 @@ Result<std::string> add(Changing& changing, const Newcomers& newcomers, const Fo
 Result<std::string> remove(Changing& changing, const Ids& ids) {
   v1::ChangeRequest request;
   request.mutable_remove()->mutable_servers()->Add(ids.begin(), ids.end());
+  if (LocalPod::is_in(changing.target.dir)) {
+    if (const auto pod = open_local_pod(changing); !pod) return tl::unexpected(pod.error());
+  }
   const auto before = changing.status();
   if (!before) return tl::unexpected(before.error());
   const auto after = changing.decide(request).and_then(
@@ -219,18 +238,21 @@ Result<std::string> remove(Changing& changing, const Ids& ids) {
   });
 }
 
-Result<std::string> replace(Changing& changing, uint32_t id, const std::string& address,
-                            const Folders& folders) {
+Result<std::string> replace(Changing& changing, const Replacement& wanted, const Folders& folders) {
   v1::ChangeRequest request;
-  request.mutable_replace()->set_server(id);
-  request.mutable_replace()->set_address(address);
-  if (LocalPod::is_in(changing.target.dir) && address.empty()) {
-    return replace_locally(changing, id, request);
+  request.mutable_replace()->set_server(wanted.id);
+  request.mutable_replace()->set_address(wanted.address);
+  request.mutable_replace()->set_force(wanted.force);
+  if (LocalPod::is_in(changing.target.dir) && wanted.address.empty()) {
+    return replace_locally(changing, wanted, request);
   }
   const auto authority = prepare(changing, folders);
   if (!authority) return tl::unexpected(authority.error());
-  return changing.decide(request).and_then(map_in).and_then(
-      [&](const pod::PodMap& map) { return write_folders(map, {id}, folders, *authority); });
+  return changing.decide(request).and_then(map_in).and_then([&](const pod::PodMap& map) {
+    return drop_from_sets(changing, wanted).and_then([&] {
+      return write_folders(map, {wanted.id}, folders, *authority);
+    });
+  });
 }
 
 }  // namespace tenure::cli

@@ -49,7 +49,6 @@ Result<> add_choice(Request& request, const std::string& text) {
 
 Result<> add_choices_from(Request& request, const std::string& file) {
   std::ifstream in(file);
-  if (!in) return fail("cannot read {}", file);
   std::string line;
   for (size_t number = 1; std::getline(in, line); ++number) {
     line.resize(std::min(line.size(), line.find('#')));
@@ -58,6 +57,7 @@ Result<> add_choices_from(Request& request, const std::string& file) {
       return fail("{}:{}: {}", file, number, added.error());
     }
   }
+  if (!in.eof()) return fail("cannot read {}", file);
   return {};
 }
 
@@ -103,24 +103,16 @@ Result<v1::SetCandidatesRequest> overruling(const Request& request, bool force,
   return overrule;
 }
 
-Result<> overrule_primaries(const Flags& flags, const Request& request, client::Client& client) {
-  const auto overrule = overruling(request, flags.force, client);
-  if (!overrule) return tl::unexpected(overrule.error());
-  if (overrule->entries().empty()) return {};
-  if (!flags.force) {
-    return fail(
-        "nothing has changed: the candidates of {} of those shards, such as {}, are the copies "
-        "that "
-        "their primaries know to be in sync. With --force a copy that is out of date may take over",
-        overrule->entries_size(), overrule->entries(0).shard());
-  }
-  const auto answers = client.set_candidates(*overrule);
-  if (!answers) return fail("{}", answers.error().error_message());
+Result<> overrule_primaries(const v1::SetCandidatesRequest& overrule, client::Client& client) {
+  if (overrule.entries().empty()) return {};
+  constexpr std::string_view kPartly =
+      "The pod map has changed, and other sets may have. It is safe to repeat";
+  const auto answers = client.set_candidates(overrule);
+  if (!answers) return fail("{}. {}", answers.error().error_message(), kPartly);
   for (int i = 0; i < answers->verdicts_size(); ++i) {
     if (answers->verdicts(i) == v1::SetCandidatesResponse::DECIDED) continue;
-    return fail("shard {} was answered {}. Others may have changed, and it is safe to repeat",
-                overrule->entries(i).shard(),
-                v1::SetCandidatesResponse::Verdict_Name(answers->verdicts(i)));
+    return fail("shard {} was answered {}. {}", overrule.entries(i).shard(),
+                v1::SetCandidatesResponse::Verdict_Name(answers->verdicts(i)), kPartly);
   }
   return {};
 }
@@ -129,8 +121,20 @@ Result<std::string> run(const Flags& flags, Changing& changing) {
   const auto request = request_for(flags);
   changing.bad_input = !request;
   if (!request) return tl::unexpected(request.error());
-  return overrule_primaries(flags, request->shards(), changing.target.client)
-      .and_then([&] { return changing.decide(*request); })
+  const auto overrule = overruling(request->shards(), flags.force, changing.target.client);
+  if (!overrule) return tl::unexpected(overrule.error());
+  if (!overrule->entries().empty() && !flags.force) {
+    return fail(
+        "nothing has changed: the candidates of {} of those shards, such as {}, are the copies "
+        "that their primaries know to be in sync. With --force a copy that is out of date may take "
+        "over",
+        overrule->entries_size(), overrule->entries(0).shard());
+  }
+  // The pod judges the whole input as it decides the map, so no set is touched before that.
+  return changing.decide(*request)
+      .and_then([&](const v1::ChangeResponse& decided) {
+        return overrule_primaries(*overrule, changing.target.client).map([&] { return decided; });
+      })
       .and_then([&](const v1::ChangeResponse& decided) {
         return changing.await(decided.map_version(), [](const auto&) { return ""; });
       })

@@ -26,21 +26,36 @@ const char* title_of(Section section) {
   return "";
 }
 
-// CLI11 would read -1 as the greatest number, 010 as 8, and an empty word as 0.
-void insist_on_decimals(CLI::App& command) {
-  const auto rewrite = [](std::string& text) -> std::string {
-    uint64_t number = 0;
-    const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
-    if (error != std::errc() || end != text.data() + text.size()) {
-      return fmt::format("'{}' is not a whole number from 0 up, or is too large", text);
-    }
-    text = std::to_string(number);
-    return "";
-  };
-  for (CLI::Option* option : command.get_options()) {
-    if (option->get_type_name().starts_with("UINT")) option->transform(CLI::Validator(rewrite, ""));
+template <typename Number>
+std::string rewrite_as_decimal(std::string& text) {
+  Number number = 0;
+  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
+  if (error != std::errc() || end != text.data() + text.size()) {
+    return fmt::format("'{}' is not a whole number{}, or is too large", text,
+                       std::is_signed_v<Number> ? "" : " from 0 up");
   }
-  for (CLI::App* subcommand : command.get_subcommands({})) insist_on_decimals(*subcommand);
+  text = std::to_string(number);
+  return "";
+}
+
+std::string refuse_if_empty(const std::string& text) {
+  return text.empty() ? "it is empty, as from a variable that is not set" : "";
+}
+
+// CLI11 would read -1 as the greatest number, 010 as 8, and an empty word as 0. An empty word for
+// anything else would pass for an option that was left out, and so might choose another pod.
+void insist_on_plain_words(CLI::App& command) {
+  for (CLI::Option* option : command.get_options()) {
+    const std::string type = option->get_type_name();
+    if (type.starts_with("UINT")) {
+      option->transform(CLI::Validator(rewrite_as_decimal<uint64_t>, ""));
+    } else if (type.starts_with("INT")) {
+      option->transform(CLI::Validator(rewrite_as_decimal<int64_t>, ""));
+    } else if (option->get_expected_min() > 0 && !option->check_lname("token")) {
+      option->check(CLI::Validator(refuse_if_empty, ""));
+    }
+  }
+  for (CLI::App* subcommand : command.get_subcommands({})) insist_on_plain_words(*subcommand);
 }
 
 Exit run(int argc, char** argv) {
@@ -62,7 +77,7 @@ Exit run(int argc, char** argv) {
     runs[flags] = command->define(*flags);
   }
 
-  insist_on_decimals(app);
+  insist_on_plain_words(app);
 
   if (argc > 1 && argv[1][0] != '-' && std::ranges::none_of(runs, [&](const auto& each) {
         return each.first->get_name() == argv[1];

@@ -14,6 +14,14 @@ grpc::Status closed() { return {grpc::CANCELLED, "the client was closed"}; }
 
 }  // namespace
 
+// Or it may be what overtook this one, and then the change must not be made again.
+void Calls::withdraw_refusals(v1::ChangeResponse& response) {
+  response.set_overtaken(false);
+  if (response.verdict() == v1::ChangeResponse::REFUSED) {
+    response.set_verdict(v1::ChangeResponse::UNAVAILABLE);
+  }
+}
+
 void Calls::withdraw_refusals(v1::Answers& answers) {
   std::ranges::replace(*answers.mutable_outcomes(), v1::OUTCOME_REFUSED, v1::OUTCOME_UNAVAILABLE);
 }

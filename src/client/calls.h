@@ -34,6 +34,7 @@ class Calls {
 
   // An earlier try may lie in a paused process, and be taken once the refusal's cause has passed.
   static void withdraw_refusals(v1::Answers& answers);
+  static void withdraw_refusals(v1::ChangeResponse& response);
   void add(uint64_t id, Call call);
   void on_error(uint64_t id, size_t server, const grpc::Status& status);
   void fail(uint64_t id, grpc::Status status);
@@ -58,7 +59,7 @@ void Calls::start(Method<Request, Response> method, std::shared_ptr<const Reques
       if (!reply) return on_error(id, server, reply.error());
       link_.heard_from(server);
       calls_.erase(id);
-      if constexpr (std::is_same_v<Response, v1::Answers>) {
+      if constexpr (requires { withdraw_refusals(*reply); }) {
         if (is_repeat) withdraw_refusals(*reply);
       }
       (*finish)(std::move(reply));

@@ -5,6 +5,7 @@
 #include <random>
 
 #include "base/check.h"
+#include "base/clock.h"
 #include "client/channel.h"
 #include "client/session.h"
 
@@ -96,7 +97,19 @@ Reply<v1::VouchResponse> Client::vouch(const v1::VouchRequest& request, Timeout 
 }
 
 Reply<v1::ChangeResponse> Client::change(const v1::ChangeRequest& request, Timeout timeout) {
-  return call_and_wait(*session_, &Stub::AsyncChange, request, timeout);
+  if (request.has_made_on_map())
+    return call_and_wait(*session_, &Stub::AsyncChange, request, timeout);
+  const Instant deadline = clock_now() + timeout.value_or(options().call_timeout);
+  v1::PingRequest which_map;
+  which_map.set_servers_from_map(0);
+  const auto pod = call_and_wait(*session_, &Stub::AsyncPing, which_map, timeout);
+  if (!pod) return tl::unexpected(pod.error());
+  v1::ChangeRequest dated = request;
+  for (dated.set_made_on_map(pod->map_version());;) {
+    auto reply = call_and_wait(*session_, &Stub::AsyncChange, dated, deadline - clock_now());
+    if (!reply || !reply->overtaken()) return reply;
+    dated.set_made_on_map(reply->map_version());
+  }
 }
 
 Reply<v1::RebalanceResponse> Client::rebalance(const v1::RebalanceRequest& request,

@@ -250,17 +250,19 @@ struct GroupStatus {
   // It lately went on after a power cut without one of its memories. See consensus::Trust.
   bool resumed_on_trust = false;
   uint64_t shards_failed_over = 0;  // Ahead of their ticks, by this leader since it took over.
-  // A shard that would have no candidate left without the servers that were said to be leaving.
+  // A shard that would have no live copy in sync without the servers that are to go.
   std::optional<uint32_t> stranded;
   // These two take a pass over the shards, so they are counted only on request.
   std::vector<Holding> holdings;
   uint32_t shards_without_primary = 0;
   // The newest epoch that its log shows to have ticked. Empty until its memories have been read.
   std::optional<Epoch> shown_settled;
+  // Shards whose lists in the pod map would lose every server, but which have sets instead.
+  std::vector<uint32_t> outranked;
   TENURE_FIELDS(id, leader, ballot, memories, voting, whole, filled, settled_epoch, settle_time,
                 trouble, needs_recovery, map_version, needs_old_members, sealed, log_ahead,
                 awaiting_vouch, resumed_on_trust, shards_failed_over, stranded, holdings,
-                shards_without_primary, shown_settled)
+                shards_without_primary, shown_settled, outranked)
 };
 
 struct ServerStatus {
@@ -295,8 +297,11 @@ struct MapStatus {
   bool needs_restart = false;    // Nor will it have one again, until an operator restarts the log.
   std::string trouble;           // Empty if all is well.
   std::vector<ServerId> awaiting_vouch;  // It would resume if an operator vouched for these.
+  // `voting`, with the incarnations that were seen. Whoever asked uses them up.
+  consensus::Members voters;
   friend bool operator==(const MapStatus&, const MapStatus&) = default;
-  TENURE_FIELDS(memories, voting, spares, has_quorum, needs_restart, trouble, awaiting_vouch)
+  TENURE_FIELDS(memories, voting, spares, has_quorum, needs_restart, trouble, awaiting_vouch,
+                voters)
 };
 
 struct PodStatus {
@@ -388,6 +393,7 @@ struct Remove {
 struct Replace {
   ServerId server;
   std::string address;  // Empty: the same.
+  bool force = false;   // Even if it may have a shard's last copy in sync.
 };
 
 struct Reshard {
@@ -403,9 +409,17 @@ struct Upgrade {
 using Change = std::variant<Drain, Add, Remove, Replace, Reshard, Upgrade>;
 
 struct ChangeCall {
+  struct Arrival {
+    Instant at;
+    uint64_t map_version = 0;  // That this process had then.
+  };
+
   Change change;
   bool restart_map = false;    // If the map's log has lost a majority of its votes.
   bool map_is_newest = false;  // The operator's word, for a restart where no check can show that.
+  std::optional<uint64_t> made_on;  // A version of the map from before the call's first try.
+  std::optional<Arrival> arrival;   // Of this try. Empty: just now.
+  Instant deadline = kNever;
 };
 
 struct Changed {
@@ -416,6 +430,8 @@ struct Changed {
   // If decided: a map in which the change has begun.
   uint64_t map_version = 0;
   Bytes map;  // An encoded PodMap.
+  // If unavailable: this try did nothing, since its subject had been changed by `map_version`.
+  bool overtaken = false;
 };
 
 }  // namespace tenure::pod

@@ -93,8 +93,8 @@ Result<Layout> Layout::with(PodMap map) const {
   if (map.candidates.shards.size() > ownership::Choices::kMostShards) {
     return fail("candidates can be set for at most {} shards", ownership::Choices::kMostShards);
   }
-  if (map.groups.size() != groups() || map.shards < first_shards_ ||
-      map.servers.size() < first_servers_ || !is_sound(map)) {
+  if (!map.may_belong_to(shape_.pod) || map.groups.size() != groups() ||
+      map.shards < first_shards_ || map.servers.size() < first_servers_ || !is_sound(map)) {
     return fail("that is no map of this pod");
   }
   std::set<CellId> cells;

@@ -83,7 +83,7 @@ Node::Accepted Node::read_log(LogCall call, Done<std::optional<LogPiece>> done) 
 
 Node::Accepted Node::change(ChangeCall call, Done<Changed> done) {
   return parts_->accept(
-      [&](CallId) { return parts_->reconciler.change(std::move(call), std::move(done)); });
+      [&](CallId id) { return parts_->reconciler.change(id, std::move(call), std::move(done)); });
 }
 
 Node::Accepted Node::watch(WatchCall call, WatchSink sink) {
@@ -118,6 +118,7 @@ void Node::cancel(CallId call) {
   parts_->splitter.cancel(call);
   parts_->watches.cancel(call);
   parts_->recovery_gate.cancel(call);
+  parts_->reconciler.cancel(call);
 }
 
 bool Node::ready() const { return parts_->home.fitness() != Fitness::kUnfit; }

@@ -52,7 +52,7 @@ class Node {
   Accepted vouch(VouchCall call, Done<std::vector<GroupId>> done);
   // Yields nothing if the group is unavailable.
   Accepted read_log(LogCall call, Done<std::optional<LogPiece>> done);
-  // Done once the change is decided. It is carried out whether or not the call is cancelled.
+  // Done once the change is decided. From then on it is carried out, though the call be cancelled.
   Accepted change(ChangeCall call, Done<Changed> done);
   Accepted watch(WatchCall call, WatchSink sink);
   // Yields what to tell the caller. A rejection that is kBeyondMap becomes kInvalid only once this

@@ -8,6 +8,14 @@ bool PodMap::has(Standing standing) const {
   return std::ranges::count(servers, standing, &Server::standing) > 0;
 }
 
+std::vector<ServerId> PodMap::leaving() const {
+  std::vector<ServerId> ids;
+  for (ServerId id; id.value < servers.size(); ++id) {
+    if (standing_of(id) == Standing::kLeaving) ids.push_back(id);
+  }
+  return ids;
+}
+
 bool PodMap::is_moving() const {
   return std::ranges::any_of(groups, [](const Group& group) { return group.home != group.goal; });
 }

@@ -29,6 +29,17 @@ enum class Standing : uint8_t {
   kRemoved,  // Its id is never used again.
 };
 
+// Whose map it is, and when its parts were last changed: see pod/map/stamps.h. A map of format 1
+// has none, and nor has the one that a pod begins with.
+struct MapStamps {
+  PodId pod;
+  WallTime changed_at;               // By an operator, the last time.
+  std::vector<uint64_t> changed_in;  // Versions of the map.
+  friend bool operator==(const MapStamps&, const MapStamps&) = default;
+
+  bool empty() const { return changed_in.empty(); }
+};
+
 struct PodMap {
   static constexpr size_t kFirstFields = 6;
 
@@ -54,12 +65,15 @@ struct PodMap {
   std::vector<ServerId> map_replicas;  // The memories that the map's own log may use.
   ownership::Choices candidates;
   uint32_t format = 1;  // Of records: the newest that may be written. It never falls.
+  MapStamps stamps;
   friend bool operator==(const PodMap&, const PodMap&) = default;
-  TENURE_FIELDS(version, shards, servers, groups, map_replicas, candidates, format)
+  TENURE_FIELDS(version, shards, servers, groups, map_replicas, candidates, format, stamps)
 
+  bool may_belong_to(PodId pod) const { return stamps.empty() || stamps.pod == pod; }
   Standing standing_of(ServerId server) const { return servers[server.value].standing; }
   bool stays(ServerId server) const { return standing_of(server) < Standing::kLeaving; }
   bool has(Standing standing) const;
+  std::vector<ServerId> leaving() const;
   bool is_moving() const;
   // Whether a change has begun and is not finished.
   bool is_in_flux() const {
@@ -72,3 +86,20 @@ struct PodMap {
 };
 
 }  // namespace tenure::pod
+
+// Stamps that are empty take no bytes, so that a map of format 1 stays one.
+template <>
+struct tenure::Codec<tenure::pod::MapStamps> {
+  static void put(Bytes& out, const pod::MapStamps& stamps) {
+    if (stamps.empty()) return;
+    tenure::put(out, stamps.pod);
+    tenure::put(out, stamps.changed_at);
+    tenure::put(out, stamps.changed_in);
+  }
+  static void get(Reader& in, pod::MapStamps& stamps) {
+    tenure::get(in, stamps.pod);
+    tenure::get(in, stamps.changed_at);
+    tenure::get(in, stamps.changed_in);
+    if (stamps.empty()) in.fail();
+  }
+};

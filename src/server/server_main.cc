@@ -164,7 +164,9 @@ struct Reloader {
 };
 
 Result<> check(const Config& config) {
-  return Keys::read(config).map([](const Keys&) {});
+  return Keys::read(config)
+      .and_then([&](const Keys&) { return CurrentLayout::from(config); })
+      .map([](const pod::Layout&) {});
 }
 
 Result<> serve(const Config& config) {

@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "pod/map/first_layout.h"
+#include "pod/map/stamps.h"
 #include "pod/shapes.h"
 
 namespace tenure::pod {
@@ -41,6 +42,11 @@ class ChangesTest : public testing::Test {
   }
   Standing standing_after_carrying_on(std::vector<ServerId> map_memories = {}) const {
     return carry_on(layout, status, map_memories).standing_of(first);
+  }
+  GroupStatus& far_group() {
+    return *std::ranges::find_if(status.groups, [&](const GroupStatus& group) {
+      return layout.cell_of(group.id) != layout.cell_of(first);
+    });
   }
 
   const ServerId first{0};
@@ -86,6 +92,79 @@ TEST_F(ChangesTest, ARemovalMustLeaveEveryShardACandidate) {
   EXPECT_THAT(refusal_of(Remove{{first}}), HasSubstr("shard 5 would have no candidate"));
   status.groups[3].stranded = 3;
   EXPECT_THAT(refusal_of(Remove{{first}}), HasSubstr("shard 3 would have no copy in sync"));
+}
+
+TEST_F(ChangesTest, AListThatASetOutranksIsNoBarToARemoval) {
+  begin(Reshard{0, {{5, {first}}}});
+  status.groups[5].outranked = {5};
+  EXPECT_EQ(refusal_of(Remove{{first}}), "");
+}
+
+TEST_F(ChangesTest, TheLastStepOfARemovalAsksEveryGroupForLastCopies) {
+  begin(Remove{{first}});
+  move_off(first);
+  for (GroupStatus& group : status.groups) group.map_version = layout.map().version;
+  ASSERT_EQ(standing_after_carrying_on(), Standing::kRemoved);
+  const GroupStatus content = far_group();
+  far_group().stranded = 3;
+  EXPECT_EQ(standing_after_carrying_on(), Standing::kLeaving);
+  far_group() = content;
+  far_group().map_version = 0;
+  EXPECT_EQ(standing_after_carrying_on(), Standing::kLeaving);
+  far_group() = {.id = content.id};
+  EXPECT_EQ(standing_after_carrying_on(), Standing::kLeaving);
+}
+
+TEST_F(ChangesTest, AnUnheardGroupMayHaveALastCopy) {
+  far_group().filled.clear();
+  EXPECT_THAT(refusal_of(Remove{{first}}), HasSubstr("cannot say whether a shard would lose"));
+  EXPECT_THAT(refusal_of(Replace{first}), HasSubstr("cannot say whether a shard would lose"));
+  EXPECT_EQ(refusal_of(Replace{.server = first, .force = true}), "");
+}
+
+TEST_F(ChangesTest, AReplacementTakesALastCopyOnlyByForce) {
+  status.groups[3].stranded = 3;
+  for (const bool is_up : {true, false}) {
+    status.servers[first.value].memory_up = is_up;
+    EXPECT_THAT(refusal_of(Replace{first}), HasSubstr("shard 3 would have no copy in sync"));
+    EXPECT_EQ(refusal_of(Replace{.server = first, .force = true}), "");
+  }
+}
+
+TEST_F(ChangesTest, AnAdditionThatFillsThePodCanBeRepeated) {
+  Add add;
+  for (uint32_t id = layout.servers(); id < kMaxServers; ++id) {
+    add.newcomers.push_back({RackId(0), std::to_string(id)});
+  }
+  begin(add);
+  EXPECT_EQ(refusal_of(add), "");
+  EXPECT_THAT(refusal_of(Add{{{RackId(0), "one more"}}}), HasSubstr("at most"));
+}
+
+TEST_F(ChangesTest, StampsTellWhatHasChangedAndWhoseMapItIs) {
+  PodMap map = layout.map();
+  map.format = 2;
+  stamp_change(map, layout.shape().pod, Drain{{first}}, WallTime(1s));
+  ++map.version;
+  EXPECT_EQ(decode<PodMap>(encode(map)), map);
+  EXPECT_TRUE(is_overtaken(map, Replace{first}, 0));
+  EXPECT_FALSE(is_overtaken(map, Replace{first}, 1));
+  EXPECT_FALSE(is_overtaken(map, Drain{{ServerId(1)}}, 0));
+  EXPECT_FALSE(is_overtaken(map, Reshard{0, {{0, {first}}}}, 0));
+
+  EXPECT_TRUE(layout.with(map));
+  ++map.stamps.pod;
+  EXPECT_FALSE(layout.with(map));
+}
+
+TEST_F(ChangesTest, AMapOfTheFirstFormatHasNoStampsSoEveryChangeOvertakes) {
+  PodMap map = layout.map();
+  map.format = 1;
+  stamp_change(map, layout.shape().pod, Drain{{first}}, WallTime(1s));
+  ++map.version;
+  EXPECT_EQ(encode(map).back(), 1) << "it ends with its format";
+  EXPECT_TRUE(is_overtaken(map, Drain{{ServerId(1)}}, 0));
+  EXPECT_FALSE(is_overtaken(map, Drain{{ServerId(1)}}, 1));
 }
 
 TEST_F(ChangesTest, NewcomersServeOnlyOnceAllOfThemRun) {

@@ -179,7 +179,17 @@ class Client:
 
         It returns once the change is decided. status() shows how far the pod has carried it out.
         """
-        return self._call("Change", request, pb.ChangeResponse)
+        if request.HasField("made_on_map"):
+            return self._call("Change", request, pb.ChangeResponse)
+        deadline = time.monotonic() + self._timeout
+        pod = self._call("Ping", pb.PingRequest(servers_from_map=0), pb.PingResponse)
+        dated = pb.ChangeRequest(made_on_map=pod.map_version)
+        dated.MergeFrom(request)
+        while True:
+            answer = self._call("Change", dated, pb.ChangeResponse)
+            if not answer.overtaken or time.monotonic() >= deadline:
+                return answer
+            dated.made_on_map = answer.map_version
 
     def rebalance(self, *, confirmed: bool = False) -> pb.RebalanceResponse:
         """Says which shards the pod would send home. If `confirmed`, they also begin to move."""
@@ -242,6 +252,8 @@ class Client:
                     answer: _Response = future.result()
                 if is_repeat and isinstance(answer, pb.Answers):
                     _withdraw_refusals(answer)
+                if is_repeat and isinstance(answer, pb.ChangeResponse):
+                    _allow_for_earlier_try(answer)
                 return answer
             except grpc.FutureCancelledError:
                 pass
@@ -258,6 +270,13 @@ def _withdraw_refusals(answers: pb.Answers) -> None:
     for place, outcome in enumerate(answers.outcomes):
         if outcome == pb.OUTCOME_REFUSED:
             answers.outcomes[place] = pb.OUTCOME_UNAVAILABLE
+
+
+def _allow_for_earlier_try(answer: pb.ChangeResponse) -> None:
+    """It may yet be taken. Or it may be what overtook this one, and must not be made again."""
+    answer.overtaken = False
+    if answer.verdict == pb.ChangeResponse.REFUSED:
+        answer.verdict = pb.ChangeResponse.UNAVAILABLE
 
 
 def _answers(shards: Sequence[int], answers: pb.Answers) -> list[Answer]:

@@ -210,6 +210,9 @@ Finding describe_map_log(const v1::StatusResponse& status) {
                           "are no old copies, `tenure vouch {}` loses nothing.",
                           heirs_in(status)));
   }
+  if (log.memories().empty() && !log.needs_restart()) {
+    return say("is in an unknown state", "Epochs go on. Take no memory away until it is known.");
+  }
   if (log.needs_restart()) {
     return say("has lost too many votes, so the pod cannot be changed",
                "Epochs go on. Start every server that is off, and then make the next change with "

@@ -135,6 +135,10 @@ std::string Operator::complaint(bool changes_must_finish) {
     complaint = "a change is not finished:" + unfinished_in(map);
   if (complaint.empty() && auditor_.newest_version() > map.version)
     complaint = "a decided map is unknown";
+  if (!complaint.empty() && harness_.now() >= overrule_after_) {
+    overrule_after_ = harness_.now() + harness_.plan.tuning.timeout;
+    sets_.give_up_last_copies();
+  }
   if (!complaint.empty() || pod_.is_map_in_doubt) nudge();
   return complaint.empty() && open_calls_.use_count() > 1 ? "a change is unanswered" : complaint;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "lab/sim/map_auditor.h"
+#include "lab/sim/set_changer.h"
 
 namespace tenure::sim {
 
@@ -9,8 +10,8 @@ class Operator {
  public:
   using Done = std::function<void(const pod::Changed&)>;
 
-  Operator(Pod& pod, const MapAuditor& auditor)
-      : pod_(pod), auditor_(auditor), harness_(pod.harness), rng_(pod.harness.rng) {}
+  Operator(Pod& pod, const MapAuditor& auditor, SetChanger& sets)
+      : pod_(pod), auditor_(auditor), sets_(sets), harness_(pod.harness), rng_(pod.harness.rng) {}
 
   // `done` never runs if the process dies first.
   void change(Process& via, pod::Change change, Done done = {});
@@ -30,11 +31,13 @@ class Operator {
 
   Pod& pod_;
   const MapAuditor& auditor_;
+  SetChanger& sets_;
   Harness& harness_;
   Rng& rng_;
   std::shared_ptr<char> open_calls_ = std::make_shared<char>();  // Counted by its copies.
   uint32_t addresses_given_ = 0;
   Instant nudge_after_ = kLongAgo;
+  Instant overrule_after_ = kLongAgo;
 };
 
 }  // namespace tenure::sim

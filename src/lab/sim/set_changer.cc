@@ -81,6 +81,24 @@ void SetChanger::set(Process& via, std::optional<ServerId> primary, Entry entry,
   });
 }
 
+void SetChanger::give_up_last_copies() {
+  const pod::PodMap& map = harness_.layout.map();
+  const std::vector<ServerId> leaving = map.leaving();
+  const auto is_other_copy = [&](ServerId id) {
+    return id.value < map.servers.size() && map.stays(id) && pod_.process(id).running();
+  };
+  for (uint32_t shard = 0; shard < map.shards; ++shard) {
+    const ownership::CandidateSet held = auditor_.sets.set_of(shard);
+    const bool may_be_in_doubt = told_of(shard).lost_through != Epoch(0);
+    if (std::ranges::find_first_of(held.servers, leaving) == held.servers.end() ||
+        (std::ranges::any_of(held.servers, is_other_copy) && !may_be_in_doubt)) {
+      continue;
+    }
+    harness_.count("last copies given up");
+    set(pod_.any_process(), std::nullopt, {shard, Epoch(0), held.version, {}});
+  }
+}
+
 SetChanger::Told SetChanger::told_of(uint32_t shard) {
   const Epoch lost_through = auditor_.lost_through(harness_.layout.group_of_shard(shard));
   Told& told = told_[shard];

@@ -23,7 +23,7 @@ class Simulation {
   MapAuditor map_auditor{pod};
   Clients clients;
   SetChanger primaries{pod, auditor, clients};
-  Operator human{pod, map_auditor};
+  Operator human{pod, map_auditor, primaries};
 
   // Every server follows its own shards from now on, and must be on time in the examination.
   const std::deque<Watcher>& start_server_watchers();

@@ -37,6 +37,19 @@ void fill_in(Answers& answers, std::span<const uint32_t> entries, const Values& 
   }
 }
 
+// The map's log is looked at only now and then, and a memory may have been emptied since.
+void strike_lost_votes(PodStatus& pod) {
+  if (!pod.map) return;
+  for (const auto& [memory, incarnation] : std::exchange(pod.map->voters, {})) {
+    if (memory.value >= pod.servers.size()) continue;
+    const ServerStatus& server = pod.servers[memory.value];
+    if (!server.memory_up || server.incarnation == incarnation) continue;
+    std::erase(pod.map->voting, memory);
+    pod.map->trouble += fmt::format("{}memory {} has not been seen to vote since it restarted",
+                                    pod.map->trouble.empty() ? "" : ", ", memory);
+  }
+}
+
 }  // namespace
 
 Splitter::Splitter(const Context& context, const Membership& membership, const Admission& admission,
@@ -239,6 +252,7 @@ Accepted Splitter::status(CallId id, std::function<void(PodStatus)> done,
   const auto pod = std::make_shared<PodStatus>();
   Accepted accepted = open(id, context_.now() + context_.tuning.timeout * 4, 0,
                            [this, pod, done = std::move(done)] {
+                             strike_lost_votes(*pod);
                              pod->time = context_.clock.time();
                              pod->verdicts = membership_.verdicts().newest();
                              done(std::move(*pod));

@@ -83,7 +83,7 @@ struct RebalanceRequest {
 
 struct StatusRequest {
   TENURE_MESSAGE
-  std::vector<ServerId> leaving;  // Servers that an operator wants to remove.
+  std::vector<ServerId> leaving;  // Servers that are to be removed or replaced.
   bool counts_primaries = false;
   TENURE_FIELDS(leaving, counts_primaries)
 };

@@ -5,6 +5,7 @@
 #include "base/overloaded.h"
 #include "base/planted.h"
 #include "pod/leading/candidacy.h"
+#include "pod/leading/last_copies.h"
 
 namespace tenure::pod {
 namespace {
@@ -218,29 +219,19 @@ CandidateSets sets_of(const Layout& layout, GroupId group, const ownership::Tabl
   return sets;
 }
 
-std::optional<uint32_t> stranded_shard(const Layout& layout, GroupId group,
-                                       const ownership::Table& table,
-                                       std::span<const ServerId> leaving) {
-  if (leaving.empty()) return std::nullopt;
-  const auto stays = [&](ServerId id) {
-    return !std::ranges::count(leaving, id) &&
-           (id.value >= layout.servers() || layout.map().stays(id));
-  };
-  for (uint32_t index = 0; index < table.values().size(); ++index) {
-    const ownership::ServerList& servers = table.set_of(index).servers;
-    if (!servers.empty() && std::ranges::none_of(servers, stays))
-      return layout.shard_at(group, index);
-  }
-  return std::nullopt;
+std::optional<ownership::SetVerdict> verdict_on(const Layout& layout, const ownership::Table& table,
+                                                const ChangeSetsRequest& change, size_t place) {
+  const ownership::SetRequest& request = change.requests[place];
+  const auto verdict = verdict_on(table, change.primary, request, change.known_loss(place));
+  return verdict ? verdict : verdict_by_map(layout, table, request);
 }
 
-std::optional<SetAnswers> verdicts_on(const ownership::Table& table,
+std::optional<SetAnswers> verdicts_on(const Layout& layout, const ownership::Table& table,
                                       const ChangeSetsRequest& change) {
   SetAnswers answers;
   answers.reserve(change.requests.size());
   for (const ownership::SetRequest& request : change.requests) {
-    const auto verdict =
-        verdict_on(table, change.primary, request, change.known_loss(answers.size()));
+    const auto verdict = verdict_on(layout, table, change, answers.size());
     if (!verdict) return std::nullopt;
     answers.push_back({*verdict, table.set_of(request.index).version});
   }

@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "pod/leading/answers.h"
+#include "pod/leading/last_copies.h"
 #include "pod/leading/log_settings.h"
 #include "pod/leading/recovery.h"
 
@@ -101,8 +102,8 @@ void GroupState::take(Incoming incoming) {
   if (const auto* asked = std::get_if<StatusRequest>(&request)) {
     GroupStatus answer = status(asked->counts_primaries);
     if (term() && term()->leader.leading()) {
-      answer.stranded =
-          stranded_shard(context_.layout, group(), term()->ledger.table(), asked->leaving);
+      look_for_last_copies(context_.layout, term()->ledger.table(),
+                           services_.eligibility.view().lives, asked->leaving, answer);
     }
     return services_.batcher.respond(incoming, std::move(answer));
   }

@@ -221,7 +221,7 @@ void RequestQueue::sort(Incoming incoming) {
 
   const auto* propose = std::get_if<ProposeRequest>(&request);
   const auto* change = std::get_if<ChangeSetsRequest>(&request);
-  if (change && !verdicts_on(table_, *change)) {
+  if (change && !verdicts_on(context_.layout, table_, *change)) {
     changing_sets_.push_back(std::move(incoming));
   } else if (propose) {
     sort_proposal(std::move(incoming));
@@ -293,7 +293,7 @@ void RequestQueue::answer_confirmed(Incoming incoming) {
   } else if (const auto* get = std::get_if<GetSetsRequest>(&request)) {
     respond(incoming, sets_of(context_.layout, group_, table_, *get));
   } else if (const auto* change = std::get_if<ChangeSetsRequest>(&request)) {
-    auto verdicts = verdicts_on(table_, *change);
+    auto verdicts = verdicts_on(context_.layout, table_, *change);
     verdicts ? respond(incoming, *std::move(verdicts)) : sort(std::move(incoming));
   } else if (epoch > table_.settled() || table_.settled() == Epoch(0)) {
     Values values = early_values(table_, request);
@@ -480,7 +480,7 @@ bool RequestQueue::change_sets() {
     for (size_t place = 0; place < change.requests.size(); ++place) {
       const ownership::SetRequest& request = change.requests[place];
       if (sets.size() == before + kEnoughSetsInRecord) break;
-      if (verdict_on(table_, change.primary, request, change.known_loss(place))) continue;
+      if (verdict_on(context_.layout, table_, change, place)) continue;
       has_any_open = true;
       if (taken.insert(request.index).second) sets.push_back({request.index, request.servers});
     }

@@ -1,6 +1,7 @@
 #include "pod/map/changes.h"
 
 #include <algorithm>
+#include <set>
 
 #include "consensus/quorum.h"
 
@@ -81,15 +82,15 @@ CellId cell_for(const PodMap& map, RackId rack) {
 }
 
 Result<> make(PodMap& map, const Layout&, const Add& add, const PodStatus&) {
-  if (map.servers.size() + add.newcomers.size() > kMaxServers) {
-    return fail("a pod has at most {} servers, and removed ones count", kMaxServers);
-  }
   for (const auto& [rack, address] : add.newcomers) {
     if (address.empty() || address.size() > kLongestAddress) return fail("give each an address");
     const auto is_there = [&address = address](const PodMap::Server& server) {
       return server.address == address && server.standing != Standing::kRemoved;
     };
     if (std::ranges::any_of(map.servers, is_there)) continue;
+    if (map.servers.size() >= kMaxServers) {
+      return fail("a pod has at most {} servers, and removed ones count", kMaxServers);
+    }
     map.servers.push_back({rack, cell_for(map, rack), Standing::kJoining, address});
   }
   return {};
@@ -116,6 +117,44 @@ Result<> check_way_out(const PodMap& map, const Layout& layout, const GroupStatu
       group.id, sound, goal, layout.shape().replicas);
 }
 
+// Only its leader knows a group's sets, so a group that has none is a no.
+Result<> check_last_copies(const PodStatus& status, std::string_view otherwise) {
+  for (const GroupStatus& group : status.groups) {
+    if (group.stranded) {
+      return fail(
+          "shard {} would have no copy in sync left that is up and beyond doubt; bring one back, "
+          "or "
+          "let its primary set another first. {}",
+          *group.stranded, otherwise);
+    }
+    if (!is_led(group)) {
+      return fail(
+          "group {} cannot say whether a shard would lose its last copy in sync: {}. `tenure "
+          "doctor` "
+          "says how to resume it. {}",
+          group.id, group.trouble, otherwise);
+    }
+  }
+  return {};
+}
+
+Result<> check_lists(const PodMap& map, const Layout& layout, const PodStatus& status) {
+  std::set<uint32_t> outranked;
+  for (const GroupStatus& group : status.groups) {
+    outranked.insert(group.outranked.begin(), group.outranked.end());
+  }
+  for (uint32_t shard = 0; shard < map.shards; ++shard) {
+    const auto candidates = layout.candidates().of(shard);
+    if (candidates.empty() || outranked.contains(shard) ||
+        std::ranges::any_of(candidates, [&](ServerId id) { return map.stays(id); })) {
+      continue;
+    }
+    return fail("shard {} would have no candidate left; give it others with `tenure shards`",
+                shard);
+  }
+  return {};
+}
+
 Result<> make(PodMap& map, const Layout& layout, const Remove& remove, const PodStatus& status) {
   if (auto known = check_members(map, remove.servers, Standing::kRemoved); !known) return known;
   if (std::ranges::none_of(remove.servers, [&](ServerId id) { return map.stays(id); })) return {};
@@ -140,22 +179,21 @@ Result<> make(PodMap& map, const Layout& layout, const Remove& remove, const Pod
   for (const GroupStatus& group : status.groups) {
     if (auto open = check_way_out(map, layout, group, status); !open) return open;
   }
-  for (const GroupStatus& group : status.groups) {
-    if (!group.stranded) continue;
-    return fail("shard {} would have no copy in sync left; its primary must add another first",
-                *group.stranded);
-  }
-  for (uint32_t shard = 0; shard < map.shards; ++shard) {
-    const auto candidates = layout.candidates().of(shard);
-    if (candidates.empty() ||
-        std::ranges::any_of(candidates, [&](ServerId id) { return map.stays(id); })) {
-      continue;
-    }
-    return fail("shard {} would have no candidate left; give it others with `tenure shards`",
-                shard);
-  }
-  map.choose_map_replicas();
-  return {};
+  return check_last_copies(status, "Only `tenure shards --force` gives up a last copy")
+      .and_then([&] { return check_lists(map, layout, status); })
+      .map([&] { map.choose_map_replicas(); });
+}
+
+// One that is gone already cannot make matters worse.
+Result<> check_majority(ServerId emptied, const PodStatus& status, size_t members,
+                        std::span<const ServerId> filled, std::string_view log,
+                        std::string_view trouble) {
+  if (emptied.value >= status.servers.size() || !status.servers[emptied.value].memory_up) return {};
+  const size_t needed = consensus::majority_of(members);
+  const size_t others = filled.size() - std::ranges::count(filled, emptied);
+  if (others >= needed) return {};
+  return fail("without memory {}, {} would have {} whole memories, and a majority is {}: {}",
+              emptied, log, others, needed, trouble);
 }
 
 Result<> make(PodMap& map, const Layout& layout, const Replace& replace, const PodStatus& status) {
@@ -163,19 +201,17 @@ Result<> make(PodMap& map, const Layout& layout, const Replace& replace, const P
     return known;
   }
   if (replace.address.size() > kLongestAddress) return fail("that address is too long");
-  const size_t needed = consensus::majority_of(layout.shape().replicas);
   for (const GroupStatus& group : status.groups) {
     const auto [home, goal] = map.groups[group.id.value];
     const CellId cell = layout.cell_of(replace.server);
-    // One that is gone already cannot make matters worse.
-    const bool is_gone = replace.server.value >= status.servers.size() ||
-                         !status.servers[replace.server.value].memory_up;
-    if ((cell != home && cell != goal) || is_gone) continue;
-    const size_t others = group.filled.size() - std::ranges::count(group.filled, replace.server);
-    if (others >= needed) continue;
-    return fail(
-        "without memory {}, group {} would have {} whole memories, and a majority is {}: {}",
-        replace.server, group.id, others, needed, group.trouble);
+    if (cell != home && cell != goal) continue;
+    auto spared = check_majority(replace.server, status, layout.shape().replicas, group.filled,
+                                 fmt::format("group {}", group.id), group.trouble);
+    if (!spared) return spared;
+  }
+  if (!replace.force) {
+    auto spared = check_last_copies(status, "With --force, what only this server has is given up");
+    if (!spared) return spared;
   }
   if (!replace.address.empty()) map.servers[replace.server.value].address = replace.address;
   return {};
@@ -246,6 +282,21 @@ bool needs_status(const Change& change) {
   return std::holds_alternative<Remove>(change) || std::holds_alternative<Replace>(change);
 }
 
+std::vector<ServerId> servers_given_up(const Change& change) {
+  if (const auto* remove = std::get_if<Remove>(&change)) return remove->servers;
+  if (const auto* replace = std::get_if<Replace>(&change)) return {replace->server};
+  return {};
+}
+
+Result<> check_map_log(const Change& change, const PodStatus& status,
+                       const consensus::Health& map_log) {
+  const auto* replace = std::get_if<Replace>(&change);
+  if (!replace || !std::ranges::count(map_log.memories, replace->server)) return {};
+  return check_majority(replace->server, status, map_log.memories.size(), map_log.filled,
+                        "the pod map's log",
+                        map_log.trouble + ". Bring back or replace those first");
+}
+
 Result<PodMap> begin_change(const Layout& layout, const Change& change, const PodStatus& status) {
   PodMap map = layout.map();
   return std::visit([&](const auto& any) { return make(map, layout, any, status); }, change)
@@ -259,10 +310,13 @@ PodMap carry_on(const Layout& layout, const PodStatus& status,
 
   std::vector<bool> needed(map.servers.size());
   for (const ServerId id : map_memories) needed[id.value] = true;
+  bool may_have_last_copy = false;
   for (const GroupStatus& report : status.groups) {
     PodMap::Group& group = map.groups[report.id.value];
-    // A leader with an older map could yet choose a memory that is leaving.
+    // A leader with an older map could yet choose a memory that is leaving, or take a set that
+    // relies on one.
     const bool is_current = is_led(report) && report.map_version >= map.version;
+    may_have_last_copy |= !is_current || report.stranded;
     const auto has_arrived = [&](ServerId id) {
       return id.value < needed.size() && map.stays(id) && layout.cell_of(id) == group.goal;
     };
@@ -275,7 +329,8 @@ PodMap carry_on(const Layout& layout, const PodStatus& status,
     for (const ServerId id : layout.servers_in(group.goal)) needed[id.value] = true;
   }
   for (ServerId id; id.value < map.servers.size(); ++id) {
-    if (map.standing_of(id) != Standing::kLeaving || needed[id.value]) continue;
+    if (map.standing_of(id) != Standing::kLeaving || needed[id.value] || may_have_last_copy)
+      continue;
     map.servers[id.value].standing = Standing::kRemoved;
     std::erase(map.map_replicas, id);
   }

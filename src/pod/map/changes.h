@@ -2,6 +2,7 @@
 // nothing.
 #pragma once
 
+#include "consensus/membership.h"
 #include "pod/calls.h"
 #include "pod/layout.h"
 
@@ -12,13 +13,18 @@ inline bool is_led(const GroupStatus& group) { return !group.filled.empty(); }
 
 // Whether the change can be judged only with the pod's status at hand.
 bool needs_status(const Change& change);
+// Those whose copies of shards it would take away. The status must have been asked about them.
+std::vector<ServerId> servers_given_up(const Change& change);
+// Whether the map's own log can spare the memory that the change would empty.
+Result<> check_map_log(const Change& change, const PodStatus& status,
+                       const consensus::Health& map_log);
 
 // The map with the change begun, under the same version; or why it is refused.
 Result<PodMap> begin_change(const Layout& layout, const Change& change, const PodStatus& status);
 
 // The map with every step taken that the status allows. Servers that have come up are given their
-// share of groups, groups whose memories have all moved go home, and servers that no log needs any
-// more are removed. `map_memories` are those of the map's own log.
+// share of groups, groups whose memories have all moved go home, and servers that no log and no
+// shard needs any more are removed. `map_memories` are those of the map's own log.
 PodMap carry_on(const Layout& layout, const PodStatus& status,
                 std::span<const ServerId> map_memories);
 

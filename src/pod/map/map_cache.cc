@@ -17,7 +17,7 @@ bool extends(const PodMap& newer, const PodMap& older) {
 }  // namespace
 
 void MapCache::offer(PodMap map) {
-  if (map.version <= version()) return;
+  if (map.version <= version() || !map.may_belong_to(context_.layout.shape().pod)) return;
   if (context_.self.value >= map.servers.size()) {
     is_left_out_ = true;
     return;

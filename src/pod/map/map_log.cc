@@ -4,6 +4,7 @@
 #include "consensus/tail.h"
 #include "pod/leading/log_settings.h"
 #include "pod/leading/recovery.h"
+#include "pod/map/stamps.h"
 
 namespace tenure::pod {
 namespace {
@@ -47,8 +48,10 @@ void MapLog::vouch_for(const consensus::Members& heirs) {
 }
 
 void MapLog::advance() {
-  while (!proposals_.empty() && proposals_.front().second <= now()) {
-    conclude(Verdict::kUnavailable, trouble_);
+  while (!proposals_.empty()) {
+    const auto& [proposal, deadline] = proposals_.front();
+    if (now() < deadline && !(proposal.is_abandoned && proposal.is_abandoned())) break;
+    conclude(Verdict::kUnavailable, trouble_.empty() ? "it was not decided in time" : trouble_);
   }
   if (proposals_.empty() && !(leader_ && now() < mend_until_ && needs_mending())) {
     campaign_.withdraw();
@@ -184,22 +187,28 @@ void MapLog::consider() {
   if (!read_index_) read_index_ = leader_->request_read_index();
   if (!leader_->is_confirmed(*read_index_)) return;
 
-  const consensus::Health health = leader_->health();
-  Result<PodMap> map = proposals_.front().first.amend(newest(), health.memories);
+  if (appended_ == newest().map()) return conclude(Verdict::kDecided);
+  Result<PodMap> map = proposals_.front().first.amend(newest(), leader_->health());
   if (map && *map == newest().map()) return conclude(Verdict::kDecided);
   const auto next = map.and_then([&](PodMap& amended) {
+    stamp_pod(amended, settings_.pod);
     ++amended.version;
     return newest().with(std::move(amended));
   });
-  if (!next) return conclude(Verdict::kRefused, next.error());
-
-  leader_->append(encode(next->map()));
+  if (!next) {
+    // A refusal says that nothing has changed, so what was appended must be known to have lost.
+    const bool has_lost = !appended_ || appended_->version == newest().map().version;
+    return conclude(has_lost ? Verdict::kRefused : Verdict::kUnavailable, next.error());
+  }
+  appended_ = next->map();
+  leader_->append(encode(*appended_));
 }
 
 void MapLog::conclude(Verdict verdict, std::string detail) {
   TENURE_CHECK(!proposals_.empty());
   const MapProposal proposal = std::move(proposals_.front().first);
   proposals_.pop_front();
+  appended_.reset();
   read_index_.reset();
   const PodMap& map = newest().map();
   proposal.done(verdict == Verdict::kDecided ? Changed{verdict, {}, map.version, encode(map)}
@@ -234,6 +243,7 @@ bool MapLog::apply(ByteView change) {
 
 void MapLog::write_off() {
   PodMap map = newest().map();
+  stamp_pod(map, settings_.pod);
   // Above any that was lost, for the same reason as the ballot is.
   map.version = std::max(map.version + 1, consensus::round_of(leader_->ballot()));
   Result<Layout> restarted = context_.layout.with(std::move(map));

@@ -17,18 +17,19 @@ uint64_t version_after(const consensus::Record& record);
 class MapLog : consensus::Environment, consensus::Machine {
  public:
   struct MapProposal {
-    // What to make of the newest map, given the memories that this log now has. It may be asked
-    // again after its first answer has been decided.
-    std::function<Result<PodMap>(const Layout&, std::span<const ServerId> memories)> amend;
+    // What to make of the newest map, given this log's own health. It may be asked again after its
+    // first answer has been decided.
+    std::function<Result<PodMap>(const Layout&, const consensus::Health&)> amend;
     std::function<void(Changed)> done;
     // If this is given and the log has lost a majority of its votes, it starts again from the
     // newest map known, once this yields "" as RollCaller::doubt does.
     std::function<std::optional<std::string>()> bar_to_restart;
+    // Optional. Once this is true, the proposal is given up as unavailable.
+    std::function<bool()> is_abandoned;
   };
 
   MapLog(const Context& context, Relays& relays, MapCache& map_cache);
 
-  size_t waiting() const { return proposals_.size(); }
   bool is_busy() const { return !proposals_.empty() || leader_; }
   void propose(MapProposal proposal);
   void vouch_for(const consensus::Members& heirs);
@@ -79,6 +80,7 @@ class MapLog : consensus::Environment, consensus::Machine {
   consensus::Settings settings_;
 
   std::deque<std::pair<MapProposal, Instant>> proposals_;  // With their deadlines.
+  std::optional<PodMap> appended_;                         // For the first of them.
   std::optional<uint64_t> read_index_;
   Instant mend_until_ = kLongAgo;
   std::string trouble_;

@@ -114,6 +114,7 @@ MapStatus MapReplicaWatch::assess(const PreVote& pre_vote) const {
           fmt::format("memory {} lost its {}", member.memory, is_heir ? "witness" : "vote"));
     } else {
       status.voting.push_back(member.memory);
+      status.voters.push_back({member.memory, finding->info.incarnation});
     }
   }
   if (troubles.empty() && !status.has_quorum)

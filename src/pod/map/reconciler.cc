@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "pod/map/changes.h"
+#include "pod/map/stamps.h"
 
 #include "pod/record_format.h"
 
@@ -12,50 +13,62 @@ constexpr size_t kMostChangesWaiting = 64;
 
 }  // namespace
 
-Accepted Reconciler::change(ChangeCall call, std::function<void(Changed)> done) {
-  if (log_.waiting() + looking_ >= kMostChangesWaiting) return overloaded("changes");
+Accepted Reconciler::change(CallId id, ChangeCall call, std::function<void(Changed)> done) {
+  if (pending_.size() >= kMostChangesWaiting) return overloaded("changes");
   if (auto* upgrade = std::get_if<Upgrade>(&call.change)) {
-    for (ServerId id; id.value < context_.layout.servers(); ++id) {
-      const Report& report = membership_.report_of(id);
+    for (ServerId server; server.value < context_.layout.servers(); ++server) {
+      const Report& report = membership_.report_of(server);
       const bool is_alike =
           report.health == Health::kAlive && report.sign.newest_format == kNewestFormat;
-      if (!is_alike && !context_.layout.is_removed(id)) upgrade->unlike.push_back(id);
+      if (!is_alike && !context_.layout.is_removed(server)) upgrade->unlike.push_back(server);
     }
   }
-  PendingChange pending{std::move(call), std::move(done),
-                        context_.now() + context_.tuning.patience};
-  if (needs_status(pending.call.change)) {
-    ++looking_;
-    to_look_at_.push_back(std::move(pending));
-  } else {
-    begin(pending, {});
-  }
+  const Clock& clock = context_.clock;
+  if (!call.arrival) call.arrival = {clock.monotonic(), context_.layout.map().version};
+  const WallTime arrived_at = clock.time() - (clock.monotonic() - call.arrival->at);
+  const auto pending = std::make_shared<PendingChange>(PendingChange{
+      id, std::move(call), std::move(done), context_.now() + context_.tuning.patience, arrived_at});
+  pending_[id] = pending;
+  needs_status(pending->call.change) ? to_look_at_.push_back(pending) : begin(pending, {});
   return {};
 }
 
-// A group that is just changing its leader is no reason to refuse, so it is given a while.
-void Reconciler::look_at(const PendingChange& pending) {
-  const auto seen = [this, pending](PodStatus status) {
-    if (context_.now() < pending.judge_by && !std::ranges::all_of(status.groups, is_led)) {
-      return to_look_at_.push_back(pending);
-    }
-    TENURE_CHECK(looking_ > 0);
-    --looking_;
-    begin(pending, std::move(status));
-  };
-  const auto* remove = std::get_if<Remove>(&pending.call.change);
-  const StatusRequest asked = remove ? StatusRequest{remove->servers} : StatusRequest{};
-  if (!splitter_.status(call_ids_.next(), seen, asked)) to_look_at_.push_back(pending);
+void Reconciler::cancel(CallId id) {
+  if (const auto found = pending_.find(id); found != pending_.end()) {
+    found->second->is_cancelled = true;
+  }
 }
 
-void Reconciler::begin(const PendingChange& pending, PodStatus status) {
-  const auto amend = [change = pending.call.change, status = std::move(status)](
-                         const Layout& layout, auto) {
-    return begin_change(layout, change, status);
+// A group that is just changing its leader is no reason to refuse, so it is given a while. So is
+// one that has yet to hear of the servers that are leaving already.
+void Reconciler::look_at(const Pending& pending) {
+  const PodMap& map = context_.layout.map();
+  pending->leaving = map.leaving();
+  const uint64_t version = pending->leaving.empty() ? 0 : map.version;
+  const auto seen = [this, pending, version](PodStatus status) {
+    const bool all_can_tell = std::ranges::all_of(status.groups, [&](const GroupStatus& group) {
+      return is_led(group) && group.map_version >= version;
+    });
+    if (context_.now() < pending->judge_by && !all_can_tell) return to_look_at_.push_back(pending);
+    begin(pending, std::move(status));
   };
-  MapLog::MapProposal proposal{amend, pending.done};
-  if (pending.call.restart_map) {
-    proposal.bar_to_restart = [this, has_word = pending.call.map_is_newest,
+  if (!splitter_.status(call_ids_.next(), seen, {servers_given_up(pending->call.change)})) {
+    to_look_at_.push_back(pending);
+  }
+}
+
+void Reconciler::begin(const Pending& pending, PodStatus status) {
+  MapLog::MapProposal proposal;
+  proposal.amend = [this, pending, status = std::move(status)](const Layout& newest, auto& health) {
+    return judge(*pending, newest, status, health);
+  };
+  proposal.done = [this, pending](Changed changed) { conclude(pending, std::move(changed)); };
+  // The caller's clock has gone on through any pause of this process.
+  proposal.is_abandoned = [this, pending] {
+    return pending->is_cancelled || context_.clock.monotonic() >= pending->call.deadline;
+  };
+  if (pending->call.restart_map) {
+    proposal.bar_to_restart = [this, has_word = pending->call.map_is_newest,
                                since = context_.now()] {
       return has_word ? std::string() : roll_caller_.doubt(since);
     };
@@ -63,8 +76,62 @@ void Reconciler::begin(const PendingChange& pending, PodStatus status) {
   log_.propose(std::move(proposal));
 }
 
+Result<PodMap> Reconciler::judge(PendingChange& pending, const Layout& newest,
+                                 const PodStatus& status, const consensus::Health& map_log) const {
+  using enum PendingChange::Hitch;
+  const Change& change = pending.call.change;
+  pending.hitch = kNone;
+  pending.judged_on = newest.map().version;
+  Result<PodMap> map = begin_change(newest, change, status);
+  if (!map) return map;
+  // A leader that has just taken the log over does not know yet which memories are filled.
+  if (auto spared = check_map_log(change, status, map_log); !spared) {
+    pending.hitch = kTooSoon;
+    return tl::unexpected(spared.error());
+  }
+  if (*map == newest.map()) return map;
+  if (is_late(pending, newest.map())) {
+    pending.hitch = kOvertaken;
+    return fail(
+        "what it changes has been changed by another call since this one was made, so this try "
+        "did nothing. Repeat it if it is still wanted");
+  }
+  if (needs_status(change) && !std::ranges::includes(pending.leaving, newest.map().leaving())) {
+    pending.hitch = kTooSoon;
+    return fail("another removal has just begun; repeat this change");
+  }
+  stamp_change(*map, newest.shape().pod, change, context_.clock.time());
+  return map;
+}
+
+// A process may lack the map of a change that its caller has just made elsewhere. So for a short
+// while, a change that is older than the call's arrival is no bar.
+bool Reconciler::is_late(const PendingChange& pending, const PodMap& newest) const {
+  const ChangeCall& call = pending.call;
+  if (call.made_on) return is_overtaken(newest, call.change, *call.made_on);
+  const bool is_young = context_.clock.monotonic() - call.arrival->at < context_.tuning.patience;
+  return is_overtaken(newest, call.change, call.arrival->map_version) &&
+         !(is_young && is_unchanged_since(newest, pending.arrived_at));
+}
+
+void Reconciler::conclude(const Pending& pending, Changed changed) {
+  using enum PendingChange::Hitch;
+  const auto hitch = changed.verdict == Changed::Verdict::kRefused ? pending->hitch : kNone;
+  if (hitch == kTooSoon && context_.now() < pending->judge_by) {
+    return to_look_at_.push_back(pending);
+  }
+  // An earlier try may be the very change that has overtaken it, so it is no refusal.
+  if (hitch == kOvertaken) {
+    changed.verdict = Changed::Verdict::kUnavailable;
+    changed.map_version = pending->judged_on;
+    changed.overtaken = true;
+  }
+  pending_.erase(pending->id);
+  pending->done(std::move(changed));
+}
+
 void Reconciler::beat(bool leads_cell) {
-  for (const PendingChange& pending : std::exchange(to_look_at_, {})) look_at(pending);
+  for (const Pending& pending : std::exchange(to_look_at_, {})) look_at(pending);
   const bool is_first = leads_cell && ring_.proxy_for(CellId(0)) == context_.self;
   map_replica_watch_.beat(is_first);
   if (!leads_cell || busy_ || context_.now() < look_after_) return;
@@ -73,7 +140,7 @@ void Reconciler::beat(bool leads_cell) {
   if (lost_spares.empty() && !(context_.layout.is_in_flux() && is_in_charge())) return;
   busy_ = true;
   const auto seen = [=, this](PodStatus status) { carry_on_with(std::move(status), lost_spares); };
-  if (!splitter_.status(call_ids_.next(), seen)) busy_ = false;
+  if (!splitter_.status(call_ids_.next(), seen, {context_.layout.map().leaving()})) busy_ = false;
 }
 
 // Two who both think so cost time and nothing else.
@@ -93,10 +160,10 @@ void Reconciler::carry_on_with(PodStatus status, std::vector<ServerId> lost_spar
   };
   const auto amend = [status = std::move(status), lost_spares = std::move(lost_spares),
                       is_in_charge = is_in_charge(), seen = context_.layout.map().version](
-                         const Layout& newest, std::span<const ServerId> memories) {
+                         const Layout& newest, const consensus::Health& health) {
     if (newest.map().version != seen) return newest.map();
-    PodMap map = is_in_charge ? carry_on(newest, status, memories) : newest.map();
-    replace_map_replicas(map, lost_spares, status, memories);
+    PodMap map = is_in_charge ? carry_on(newest, status, health.memories) : newest.map();
+    replace_map_replicas(map, lost_spares, status, health.memories);
     return map;
   };
   if (amend(context_.layout, {}) == context_.layout.map()) return rest();

@@ -24,19 +24,32 @@ class Reconciler {
         log_(log),
         roll_caller_(roll_caller) {}
 
-  Accepted change(ChangeCall call, std::function<void(Changed)> done);
+  Accepted change(CallId id, ChangeCall call, std::function<void(Changed)> done);
+  void cancel(CallId id);
   void beat(bool leads_cell);
   const std::optional<MapStatus>& map_status() const { return map_replica_watch_.status(); }
 
  private:
   struct PendingChange {
+    CallId id;
     ChangeCall call;
     std::function<void(Changed)> done;
     Instant judge_by;
+    WallTime arrived_at;
+    bool is_cancelled = false;
+    std::vector<ServerId> leaving;  // When the status was asked for.
+    // Why it was last refused, if not for its own sake.
+    enum class Hitch { kNone, kOvertaken, kTooSoon } hitch{};
+    uint64_t judged_on = 0;
   };
+  using Pending = std::shared_ptr<PendingChange>;
 
-  void look_at(const PendingChange& pending);
-  void begin(const PendingChange& pending, PodStatus status);
+  void look_at(const Pending& pending);
+  void begin(const Pending& pending, PodStatus status);
+  Result<PodMap> judge(PendingChange& pending, const Layout& newest, const PodStatus& status,
+                       const consensus::Health& map_log) const;
+  bool is_late(const PendingChange& pending, const PodMap& newest) const;
+  void conclude(const Pending& pending, Changed changed);
   bool is_in_charge() const;
   void carry_on_with(PodStatus status, std::vector<ServerId> lost_spares);
 
@@ -47,8 +60,8 @@ class Reconciler {
   Splitter& splitter_;
   MapLog& log_;
   RollCaller& roll_caller_;
-  std::vector<PendingChange> to_look_at_;
-  size_t looking_ = 0;  // Those, and the ones whose status has been asked for.
+  std::map<CallId, Pending> pending_;
+  std::vector<Pending> to_look_at_;
   bool busy_ = false;
   Instant look_after_ = kLongAgo;
   MapReplicaWatch map_replica_watch_{context_, log_};

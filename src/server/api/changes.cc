@@ -1,5 +1,6 @@
 #include "server/api/changes.h"
 
+#include <map>
 #include <set>
 
 namespace tenure::server {
@@ -50,15 +51,20 @@ Result<pod::Change> to_change(const Request::Add& request, const Backend& backen
 
 Result<pod::Change> to_change(const Request::Replace& request, const Backend& backend) {
   const ServerId id(request.server());
-  if (request.address().empty()) return pod::Replace{id};
+  if (request.address().empty()) return pod::Replace{.server = id, .force = request.force()};
   return check_address(request.address(), id, backend).map([&](const std::string& address) {
-    return pod::Change(pod::Replace{id, address});
+    return pod::Change(pod::Replace{id, address, request.force()});
   });
 }
 
 Result<pod::Change> to_change(const Request::Shards& request) {
   pod::Reshard reshard{request.total()};
+  std::map<uint32_t, const Request::Choice*> first_choices;
   for (const Request::Choice& choice : request.candidates()) {
+    const Request::Choice* first = first_choices.emplace(choice.shard(), &choice).first->second;
+    if (!std::ranges::equal(first->servers(), choice.servers())) {
+      return fail("shard {} is given two lists of candidates", choice.shard());
+    }
     std::set<uint32_t> named;
     for (const uint32_t server : choice.servers()) {
       if (named.insert(server).second) continue;
@@ -96,7 +102,9 @@ Result<pod::Change> to_change(const Request& request, const Backend& backend) {
 
 Result<pod::ChangeCall> to_call(const Request& request, const Backend& backend) {
   return to_change(request, backend).map([&](pod::Change change) {
-    return pod::ChangeCall{std::move(change), request.restart_map(), request.map_is_newest()};
+    pod::ChangeCall call{std::move(change), request.restart_map(), request.map_is_newest()};
+    if (request.has_made_on_map()) call.made_on = request.made_on_map();
+    return call;
   });
 }
 
@@ -106,6 +114,7 @@ v1::ChangeResponse to_message(const pod::Changed& changed) {
   out.set_reason(changed.reason);
   out.set_map_version(changed.map_version);
   out.set_map(changed.map);
+  out.set_overtaken(changed.overtaken);
   return out;
 }
 

@@ -178,9 +178,13 @@ void serve_vouch(Api& api, Rpc& rpc) {
 
 void serve_change(Api& api, Rpc& rpc) {
   rpc.read<v1::ChangeRequest>([&](const v1::ChangeRequest& request) {
+    // Before the log, which may keep this thread waiting while the map goes on.
+    const pod::ChangeCall::Arrival arrival{clock_now(), api.backend.layout()->map().version};
     log_call(rpc, request);
     auto call = to_call(request, api.backend);
     if (!call) return rpc.finish(grpc::INVALID_ARGUMENT, call.error());
+    call->arrival = arrival;
+    call->deadline = node_deadline(rpc);
     cancel_with(api, rpc, api.backend.ask(*std::move(call), reply_to<pod::Changed>(api, rpc)));
   });
 }

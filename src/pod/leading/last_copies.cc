@@ -1,0 +1,65 @@
+#include "pod/leading/last_copies.h"
+
+#include <algorithm>
+
+namespace tenure::pod {
+namespace {
+
+// One that this map lacks has been added since.
+bool stays_in(const Layout& layout, ServerId server) {
+  return server.value >= layout.servers() || layout.map().stays(server);
+}
+
+}  // namespace
+
+void look_for_last_copies(const Layout& layout, const ownership::Table& table,
+                          std::span<const Life> lives, std::vector<ServerId> going,
+                          GroupStatus& status) {
+  if (going.empty()) going = layout.map().leaving();
+  if (going.empty()) return;
+  std::ranges::sort(going);
+  const auto goes = [&](ServerId id) { return std::ranges::binary_search(going, id); };
+  const auto stays = [&](ServerId id) { return !goes(id) && stays_in(layout, id); };
+  // One that is down may be gone for good.
+  const auto is_other_copy = [&](ServerId id) {
+    return stays(id) && id.value < lives.size() && lives[id.value] != Life::kDead;
+  };
+  for (uint32_t index = 0; index < table.values().size(); ++index) {
+    const ownership::CandidateSet& set = table.set_of(index);
+    if (set.version == 0) continue;
+    const uint32_t shard = layout.shard_at(status.id, index);
+    // In a set that is in doubt, the others may have been dropped.
+    if (!status.stranded && std::ranges::any_of(set.servers, goes) &&
+        (table.is_in_doubt(index) || std::ranges::none_of(set.servers, is_other_copy))) {
+      status.stranded = shard;
+    }
+    const auto listed = layout.candidates().of(shard);
+    if (!listed.empty() && std::ranges::none_of(listed, stays)) status.outranked.push_back(shard);
+  }
+}
+
+std::optional<ownership::SetVerdict> verdict_by_map(const Layout& layout,
+                                                    const ownership::Table& table,
+                                                    const ownership::SetRequest& request) {
+  // An earlier leader may have made its report by the map that this one lacks.
+  if (layout.map().version < table.map_version()) return ownership::SetVerdict::kUnavailable;
+  const ownership::ServerList& before = table.set_of(request.index).servers;
+  const auto has_one_that_stays = [&](const ownership::ServerList& servers) {
+    return servers.empty() ||
+           std::ranges::any_of(servers, [&](ServerId id) { return stays_in(layout, id); });
+  };
+  const auto is_removed_and_new = [&](ServerId id) {
+    return id.value < layout.servers() && layout.is_removed(id) && !std::ranges::count(before, id);
+  };
+  // A set that has only leavers already is holding their removal up, and may shrink meanwhile.
+  const bool adds_none = std::ranges::all_of(
+      request.servers, [&](ServerId id) { return std::ranges::count(before, id) > 0; });
+  const bool strands_it =
+      !has_one_that_stays(request.servers) && (has_one_that_stays(before) || !adds_none);
+  if (strands_it || std::ranges::any_of(request.servers, is_removed_and_new)) {
+    return ownership::SetVerdict::kRefused;
+  }
+  return std::nullopt;
+}
+
+}  // namespace tenure::pod

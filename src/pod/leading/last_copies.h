@@ -1,0 +1,24 @@
+// A server leaves the pod only if every shard that it has in sync has another copy. A leader
+// reports a shard that lacks one, and takes no set that would make its report untrue. See
+// docs/candidates.md.
+#pragma once
+
+#include "ownership/set_request.h"
+#include "pod/calls.h"
+#include "pod/core/eligibility.h"
+
+namespace tenure::pod {
+
+// Fills in `stranded` and `outranked`, for the case that these servers go. With none named, that is
+// those which are leaving.
+void look_for_last_copies(const Layout& layout, const ownership::Table& table,
+                          std::span<const Life> lives, std::vector<ServerId> going,
+                          GroupStatus& status);
+
+// Refuses a set that would gain a server that is removed, or lose the last one that stays. Empty if
+// the map has nothing against it.
+std::optional<ownership::SetVerdict> verdict_by_map(const Layout& layout,
+                                                    const ownership::Table& table,
+                                                    const ownership::SetRequest& request);
+
+}  // namespace tenure::pod

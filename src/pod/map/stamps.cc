@@ -1,0 +1,72 @@
+#include "pod/map/stamps.h"
+
+#include <algorithm>
+#include <bitset>
+
+namespace tenure::pod {
+namespace {
+
+// The first half are for servers and addresses, and the second for shards.
+constexpr size_t kStamps = 128;
+constexpr size_t kStampsOfAKind = kStamps / 2;
+
+// The number of shards and the format only rise, so no try can undo them.
+struct Subjects {
+  explicit Subjects(const Change& change) { std::visit(*this, change); }
+
+  void operator()(ServerId server) { stamps.set(server.value % kStampsOfAKind); }
+  void operator()(const Drain& drain) {
+    for (const ServerId server : drain.servers) (*this)(server);
+  }
+  void operator()(const Remove& remove) {
+    for (const ServerId server : remove.servers) (*this)(server);
+  }
+  void operator()(const Replace& replace) { (*this)(replace.server); }
+  void operator()(const Add& add) {
+    for (const Add::Newcomer& one : add.newcomers) {
+      stamps.set(checksum(one.address, 0) % kStampsOfAKind);
+    }
+  }
+  void operator()(const Reshard& reshard) {
+    for (const ownership::Choice& choice : reshard.candidates) {
+      stamps.set(kStampsOfAKind + choice.shard % kStampsOfAKind);
+    }
+  }
+  void operator()(const Upgrade&) {}
+
+  std::bitset<kStamps> stamps;
+};
+
+bool has_stamps(const PodMap& map) { return map.stamps.changed_in.size() == kStamps; }
+
+}  // namespace
+
+void stamp_pod(PodMap& map, PodId pod) {
+  if (map.format < 2 || has_stamps(map)) return;
+  map.stamps = {.pod = pod, .changed_in = std::vector(kStamps, map.version)};
+}
+
+void stamp_change(PodMap& map, PodId pod, const Change& change, WallTime now) {
+  stamp_pod(map, pod);
+  if (!has_stamps(map)) return;
+  map.stamps.changed_at = now;
+  const Subjects subjects(change);
+  for (size_t i = 0; i < kStamps; ++i) {
+    if (subjects.stamps[i]) map.stamps.changed_in[i] = map.version + 1;
+  }
+}
+
+bool is_overtaken(const PodMap& newest, const Change& change, uint64_t made_on) {
+  const Subjects subjects(change);
+  for (size_t i = 0; i < kStamps; ++i) {
+    const uint64_t changed_in = has_stamps(newest) ? newest.stamps.changed_in[i] : newest.version;
+    if (subjects.stamps[i] && changed_in > made_on) return true;
+  }
+  return false;
+}
+
+bool is_unchanged_since(const PodMap& newest, WallTime time) {
+  return has_stamps(newest) && newest.stamps.changed_at < time;
+}
+
+}  // namespace tenure::pod

@@ -1,0 +1,22 @@
+// Keeps a try of a change that was held up from undoing a later change. As in optimistic
+// concurrency control, a call names the map that it was made on, and the newest map tells whether
+// any of its subjects has been changed since.
+#pragma once
+
+#include "pod/calls.h"
+#include "pod/pod_map.h"
+
+namespace tenure::pod {
+
+// These two are for a map that is about to be given the next version. In format 1 they do nothing.
+void stamp_pod(PodMap& map, PodId pod);
+void stamp_change(PodMap& map, PodId pod, const Change& change, WallTime now);
+
+// Whether a subject of the change has been changed since this version. Subjects share their stamps,
+// and a map may have none, so it errs towards yes.
+bool is_overtaken(const PodMap& newest, const Change& change, uint64_t made_on);
+
+// Whether every change that an operator has made to this map is older than that.
+bool is_unchanged_since(const PodMap& newest, WallTime time);
+
+}  // namespace tenure::pod

@@ -1,0 +1,76 @@
+"""A change gives up no last copy, and one that is refused or misdirected changes nothing."""
+
+import shutil
+import subprocess
+
+import tenure_pb2 as pb
+from local_pod import SLOW_TO_SUSPECT, TENURE, eventually, tenure
+from test_changes import follow_programs, server
+from test_going_home import candidates
+
+
+def keep(pod, shard, servers):
+    entry = dict(shard=shard, servers=servers)
+    answer = pod.call("SetCandidates", pb.SetCandidatesRequest(force=True, entries=[entry]))
+    assert answer.verdicts == [pb.SetCandidatesResponse.DECIDED]
+
+
+def test_a_replacement_takes_a_last_copy_only_by_force_and_leaves_the_other_sets(make_pod):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    pod.decided(1)
+    keep(pod, 7, [3])
+    keep(pod, 8, [3, 1])
+
+    def is_refused():
+        done = server(pod, "replace", 3, check=False)
+        assert done.returncode == 1
+        return "shard 7 would have no copy in sync" in done.stderr and "--force" in done.stderr
+
+    eventually(is_refused, "the last copy's server may not be replaced")
+    assert pod.memories[3].running() and candidates(pod, 8) == [3, 1]
+    eventually(lambda: not server(pod, "replace", 3, "--force", check=False).returncode, "it is")
+    follow_programs(pod)
+    assert (candidates(pod, 7), candidates(pod, 8)) == ([3], [1])
+    assert pod.settles([7, 8]) == [(3, 0), (1, 0)]
+
+
+def test_a_command_that_is_refused_has_changed_nothing(make_pod, tmp_path):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    pod.decided(1)
+    keep(pod, 7, [3, 1])
+    before = pod.status().map_version
+    for words, code, error in (
+        (["shards", "--force", "7=2", "8000=1"], 1, "there is no shard 8000"),
+        (["shards", "--force", "7=2", "--total", 10], 1, "none can be taken away"),
+        (["shards", "1=1", "1=2"], 2, "two lists"),
+        (["shards", "--total", 310, "--file", tmp_path], 2, "cannot read"),
+        (["shards", "--total", 310, "--file", ""], 2, "empty"),
+        (["propose", 9, ""], 2, "not a whole number"),
+        (["propose", 9, "0x1"], 2, "not a whole number"),
+    ):
+        done = pod.cli(*words, check=False)
+        assert done.returncode == code and error in done.stderr, words
+    assert server(pod, "replace", 2, "--address", "", check=False).returncode == 2
+    assert "empty" in tenure("server", "drain", 2, "--dir", "", check=False).stderr
+    assert candidates(pod, 7) == [3, 1] and pod.status().map_version == before
+
+
+def test_one_pods_files_and_map_are_of_no_use_in_another(make_pod, tmp_path):
+    ours, theirs = make_pod(**SLOW_TO_SUSPECT), make_pod(**SLOW_TO_SUSPECT)
+    like = theirs.memories[0].command[-1]
+    for words in ["add", "127.0.0.2:7100@0"], ["replace", 2, "--address", "127.0.0.2:7100"]:
+        done = server(ours, *words, "--like", like, "--out", tmp_path / "new", check=False)
+        assert done.returncode == 2 and theirs.status().pod_id in done.stderr
+    elsewhere = "--server", ours.json["servers"][0]["grpc"], "--token", ours.json["token"]
+    done = server(theirs, "replace", 2, *elsewhere, check=False)
+    assert done.returncode == 2 and theirs.memories[2].running()
+    assert ours.status().map_version == 0 and not (tmp_path / "new").exists()
+
+    folders = [pod.dir / "servers/server-5" for pod in (ours, theirs)]
+    for pod in ours, theirs:
+        like = pod.memories[0].command[-1]
+        server(pod, "add", "127.0.0.2:7100@0", "--like", like, "--out", pod.dir / "servers")
+    shutil.copy(folders[0] / "map", folders[1] / "map")
+    check = [TENURE.with_name("tenure-server"), "--config", folders[1] / "server.toml", "--check"]
+    done = subprocess.run(check, capture_output=True, text=True)
+    assert done.returncode != 0 and "not this server's" in done.stderr

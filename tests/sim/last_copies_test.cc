@@ -1,0 +1,134 @@
+// A server that is removed or replaced takes nothing with it that the pod cannot spare.
+
+#include "sim/pod_map_scripts.h"
+#include "sim/scripts.h"
+
+namespace tenure::sim {
+namespace {
+
+using ownership::SetVerdict;
+using testing::HasSubstr;
+
+class LastCopies : public PodMap {
+ protected:
+  static constexpr uint32_t kShard = 0;
+
+  void SetUp() override {
+    Plan plan = calm_plan(1, 16, 5, 16);
+    plan.tuning.replace_after = 60s;
+    start(plan);
+    x_ = harness().layout.servers_in(CellId(0)).back();
+    y_ = harness().layout.servers_in(CellId(1))[4];
+    z_ = harness().layout.servers_in(CellId(1))[5];
+  }
+
+  SetVerdict set(ownership::ServerList servers) {
+    const uint64_t version = simulation_->auditor.sets.set_of(kShard).version;
+    const auto verdict = std::make_shared<std::optional<SetVerdict>>();
+    simulation_->primaries.set(pod().processes[0], std::nullopt,
+                               {kShard, Epoch(0), version, std::move(servers)},
+                               [verdict](pod::SetAnswer answer) { *verdict = answer.verdict; });
+    EXPECT_TRUE(run_until([&] { return verdict->has_value(); }));
+    return verdict->value_or(SetVerdict::kUnavailable);
+  }
+  bool is_removed(ServerId id) { return harness().layout.is_removed(id); }
+  void begin_removal_of_x() {
+    ASSERT_EQ(decide(0, pod::Remove{{x_}}).verdict, kDecided);
+    ASSERT_TRUE(run_until([&] {
+      return std::ranges::all_of(pod().processes, [&](const Process& process) {
+        return !process.node().layout().map().stays(x_);
+      });
+    }));
+    ASSERT_FALSE(is_removed(x_));
+  }
+
+  ServerId x_, y_, z_;
+};
+
+TEST_F(LastCopies, NoSetComesToRelyOnAServerThatIsLeaving) {
+  ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
+  begin_removal_of_x();
+  EXPECT_EQ(set({x_}), SetVerdict::kRefused);
+  EXPECT_EQ(set({x_, z_}), SetVerdict::kDecided);
+  ASSERT_TRUE(run_until([&] { return is_removed(x_); }));
+  run_for(200ms);
+  EXPECT_EQ(set({x_, y_}), SetVerdict::kDecided) << "it may linger";
+  EXPECT_EQ(set({y_}), SetVerdict::kDecided);
+  EXPECT_EQ(set({y_, x_}), SetVerdict::kRefused) << "but not return";
+}
+
+TEST_F(LastCopies, ARemovalWaitsWhileTheOtherCopyIsDown) {
+  ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
+  begin_removal_of_x();
+  pod().process(y_).crash();
+  run_for(5s);
+  EXPECT_FALSE(is_removed(x_));
+  EXPECT_EQ(status_of(*simulation_, 1s).groups.at(0).stranded, kShard);
+  pod().process(y_).start();
+  EXPECT_TRUE(run_until([&] { return is_removed(x_); }));
+}
+
+TEST_F(LastCopies, OfTwoRemovalsAtOnceOneIsRefused) {
+  ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
+  const auto first = ask(0, pod::Remove{{x_}});
+  const auto second = ask(0, pod::Remove{{y_}});
+  ASSERT_TRUE(run_until([&] { return *first && *second; }));
+  EXPECT_EQ((*first)->verdict, kDecided);
+  EXPECT_THAT((*second)->reason, HasSubstr("no copy in sync"));
+}
+
+TEST_F(LastCopies, AListThatASetOutranksHoldsNobodyBack) {
+  ASSERT_EQ(decide(0, pod::Reshard{0, {{kShard, {x_}}}}).verdict, kDecided);
+  ASSERT_EQ(set({y_}), SetVerdict::kDecided);
+  ASSERT_EQ(decide(0, pod::Remove{{x_}}).verdict, kDecided);
+  EXPECT_TRUE(run_until([&] { return is_removed(x_); }));
+}
+
+TEST_F(LastCopies, AReplacementLeavesTheMapsLogItsMajority) {
+  run_for(2s);
+  const std::vector<ServerId> members = status_of(*simulation_, 200ms).map.value().memories;
+  const ServerId victim = members.back();
+  std::vector<ServerId> dead;
+  for (const ServerId id : map().map_replicas) {
+    const bool is_far = harness().layout.cell_of(id) != harness().layout.cell_of(victim);
+    if (is_far && std::ranges::count(members, id) && dead.size() < 2) dead.push_back(id);
+  }
+  ASSERT_EQ(dead.size(), 2);
+  for (const ServerId id : dead) pod().memory(id).die(Death::kKilled);
+  run_for(500ms);
+  // Unless the log has mended itself meanwhile.
+  const pod::Changed first = decide(0, pod::Replace{victim});
+  if (first.verdict != kDecided) {
+    EXPECT_THAT(first.reason, HasSubstr("the pod map's log would have 2 whole memories"));
+    for (const ServerId id : dead) pod().memory(id).start(Back::kEmpty);
+    run_for(3s);
+    EXPECT_EQ(decide(0, pod::Replace{victim}).verdict, kDecided);
+  }
+  run_for(1s);
+  EXPECT_EQ(decide(0, pod::Drain{{x_}}).verdict, kDecided);
+  EXPECT_FALSE(harness().map_was_restarted);
+}
+
+TEST_F(LastCopies, AnEmptiedMemoryOfTheMapsLogShowsNoVoteUntilItHasOne) {
+  run_for(2s);
+  const ServerId emptied = status_of(*simulation_, 50ms).map.value().memories.back();
+  pod::PodStatus status = status_of(*simulation_, 50ms);
+  const Incarnation old = status.servers[emptied.value].incarnation;
+  pod().memory(emptied).die(Death::kKilled);
+  pod().memory(emptied).start(Back::kEmpty);
+  ASSERT_TRUE(run_until([&] {
+    status = status_of(*simulation_, 50ms);
+    const pod::ServerStatus& server = status.servers.at(emptied.value);
+    return server.memory_up && server.incarnation != old;
+  }));
+  const pod::MapStatus soon = status.map.value();
+  EXPECT_EQ(soon.voting.size(), 4);
+  EXPECT_NE(soon.trouble, "");
+  run_for(5s);
+  const pod::MapStatus later = status_of(*simulation_, 50ms).map.value();
+  EXPECT_EQ(later.voting.size(), 5);
+  EXPECT_EQ(later.trouble, "");
+}
+
+}  // namespace
+}  // namespace tenure::sim

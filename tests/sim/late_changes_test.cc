@@ -1,0 +1,103 @@
+// A try of a change lies in a process that has stalled, while its caller goes on elsewhere.
+
+#include "sim/pod_map_scripts.h"
+
+namespace tenure::sim {
+namespace {
+
+class LateChanges : public PodMap {
+ protected:
+  static constexpr ServerId kServer{3};
+  static constexpr uint32_t kStalled = 7;
+
+  void SetUp() override { start(calm_plan(1, 8, 5, 8)); }
+
+  Process& stalled() { return pod().processes[kStalled]; }
+  void hand_over(pod::ChangeCall call) {
+    answer_.reset();
+    stalled().call([this, call = std::move(call)](pod::Node& node) {
+      call_ = node.change(call, [this](pod::Changed changed) { answer_ = changed; }).value();
+    });
+  }
+  void stall_with(pod::ChangeCall call) {
+    hand_over(std::move(call));
+    while (!call_) run_for(1us);
+    stalled().pause();
+    run_for(200ms);
+  }
+  pod::Changed wake() {
+    stalled().resume();
+    return answer();
+  }
+  pod::Changed answer() {
+    EXPECT_TRUE(run_until([&] { return answer_.has_value(); }));
+    run_for(500ms);
+    return answer_.value_or(pod::Changed{});
+  }
+  void drain_and_undrain() {
+    ASSERT_EQ(decide(0, pod::Drain{{kServer}}).verdict, kDecided);
+    ASSERT_EQ(decide(0, pod::Drain{{kServer}, false}).verdict, kDecided);
+  }
+  bool is_drained() { return map().standing_of(kServer) == pod::Standing::kDrained; }
+
+  std::optional<pod::CallId> call_;
+  std::optional<pod::Changed> answer_;
+};
+
+TEST_F(LateChanges, UndoNoLaterChangeOfAServer) {
+  stall_with({pod::Drain{{kServer}}});
+  drain_and_undrain();
+  const pod::Changed late = wake();
+  EXPECT_FALSE(is_drained());
+  EXPECT_EQ(late.verdict, kUnavailable);
+  EXPECT_TRUE(late.overtaken);
+  EXPECT_EQ(decide(kStalled, pod::Drain{{kServer}}).verdict, kDecided) << "as it advises";
+}
+
+TEST_F(LateChanges, UndoNoLaterChangeOfAShardThoughTheyWereNeverRepeated) {
+  stall_with({pod::Reshard{0, {{5, {ServerId(1)}}}}});
+  ASSERT_EQ(decide(0, pod::Reshard{0, {{5, {ServerId(2)}}}}).verdict, kDecided);
+  wake();
+  EXPECT_THAT(map().candidates.servers, testing::ElementsAre(ServerId(2)));
+}
+
+TEST_F(LateChanges, AreKnownByTheMapThatTheyNameHoweverLateTheyArrive) {
+  const uint64_t made_on = map().version;
+  drain_and_undrain();
+  run_for(500ms);
+  hand_over({.change = pod::Drain{{kServer}}, .made_on = made_on});
+  EXPECT_TRUE(answer().overtaken);
+  EXPECT_FALSE(is_drained());
+}
+
+TEST_F(LateChanges, DoNothingAfterTheirDeadline) {
+  stall_with({.change = pod::Drain{{kServer}}, .deadline = stalled().clocks().instant + 100ms});
+  EXPECT_EQ(wake().verdict, kUnavailable);
+  EXPECT_FALSE(is_drained());
+}
+
+TEST_F(LateChanges, DoNothingOnceCancelled) {
+  stall_with({pod::Drain{{kServer}}});
+  stalled().call([this](pod::Node& node) { node.cancel(*call_); });
+  wake();
+  EXPECT_FALSE(is_drained());
+}
+
+TEST_F(LateChanges, AreNotHinderedByChangesOfOtherThings) {
+  stall_with({pod::Drain{{kServer}}});
+  ASSERT_EQ(decide(0, pod::Drain{{ServerId(4)}}).verdict, kDecided);
+  EXPECT_EQ(wake().verdict, kDecided);
+  EXPECT_TRUE(is_drained());
+}
+
+TEST_F(LateChanges, AreToldFromOnesThatComeToAProcessWithAnOldMap) {
+  const uint64_t old_version = map().version;
+  ASSERT_EQ(decide(0, pod::Drain{{kServer}}).verdict, kDecided);
+  ASSERT_EQ(stalled().node().layout().map().version, old_version);
+  hand_over({pod::Drain{{kServer}, false}});
+  EXPECT_EQ(answer().verdict, kDecided);
+  EXPECT_FALSE(is_drained());
+}
+
+}  // namespace
+}  // namespace tenure::sim
