@@ -76,7 +76,7 @@ class Pod:
             if not (map_may_be_lost and "the pod map's log has lost too much" in str(error)):
                 raise
             print("            with --restart-map", flush=True)
-            self.run(*command, "--restart-map")
+            self.run(*command, "--restart-map", "--map-is-newest")
         self._adopt()
         return range(first, first + count)
 

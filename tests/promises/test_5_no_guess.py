@@ -5,7 +5,7 @@ import json
 import grpc
 import pytest
 import tenure_pb2 as pb
-from local_pod import eventually, outcomes_of
+from local_pod import eventually, outcomes_of, tenure
 from program import Program
 from traffic import traffic
 
@@ -76,6 +76,14 @@ def test_a_majority_that_forgets_stops_the_pod_until_an_operator_gives_epochs_up
     needs_recovery(pod)
     assert pod.status().groups[0].trouble in pod.cli("status").stdout
     assert "tenure recover" in pod.cli("doctor", check=False).stdout
+
+    # No process remembers, so the pod may have grown while those two memories were down.
+    assert "--restart-map" in pod.cli("recover", "--confirm", check=False).stdout
+    restart = "server", "undrain", "--dir", pod.dir, 0, "--restart-map", "--wait", 0
+    assert "--map-is-newest" in tenure(*restart, check=False).stderr
+    assert "decided" in tenure(*restart, "--map-is-newest", check=False).stderr
+    needs_recovery(pod)
+    eventually(lambda: pod.status().map_log.has_quorum, "the map's log is back")
 
     preview = pod.cli("recover", "--json", check=False)
     assert preview.returncode == 1
