@@ -6,9 +6,9 @@ group was forked with nobody asked.
 **Cause.** A confirmation named a group and nothing else, and its deadline was on a clock that leaves pauses out.
 
 **Fix.** A preview has a name: the newest record, the incarnations of the memories, and how much is kept. A confirmation repeats it. One without a
-name is stamped when it is taken, is good for four seconds by the memories' clocks, and must keep as much as the last preview showed
+name is stamped when it is taken, is good for two seconds (or ten timeouts) by the memories' clocks, unless the log has gone on since, and must keep as much as the last preview showed
 (`pod/leading/previews.cc`).
 
-**Test.** `Preview.IsNoConsentToALaterLoss`, `Preview.AConfirmationThatLayInAFrozenProcessIsNoConsent`, `Preview.BindsAConfirmationThatDoesNotNameIt`.
+**Test.** `Preview.IsNoConsentToALaterLoss`, `FrozenConfirmation.*`, `Preview.BindsAConfirmationThatDoesNotNameIt`.
 
-**Cost.** A confirmation without a name is refused through a server whose time is four seconds off that of the group's memories.
+**Cost.** A confirmation without a name is refused through a server whose time is two seconds (or ten timeouts) off that of the group's memories.

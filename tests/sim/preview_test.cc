@@ -72,25 +72,36 @@ TEST_F(Preview, BindsAConfirmationThatDoesNotNameIt) {
   EXPECT_TRUE(ask({.confirmed = true}).done) << answer.detail;
 }
 
-TEST_F(Preview, AConfirmationThatLayInAFrozenProcessIsNoConsent) {
-  wipe({0, 1});
-  const auto cut = pod.wire.cut({.picked = {false, false, true}});
-  begin({.confirmed = true});
-  scheduler.run_for(1ms);
-  pod.processes.back().pause();
-  pod.wire.heal(cut);
-  scheduler.run_for(1s);
-  pod.processes.front().call(
-      [](pod::Node& node) { std::ignore = node.recover({.confirmed = true}, [](auto) {}); });
-  scheduler.run_for(5s);
-  const Epoch lost_through = simulation.auditor.lost_through(GroupId(0));
-  ASSERT_GT(lost_through, Epoch(0));
-  wipe({0, 1});
-  pod.processes.back().resume();
-  scheduler.run_for(5s);
-  EXPECT_EQ(simulation.auditor.lost_through(GroupId(0)), lost_through);
-  EXPECT_TRUE(ask({.confirmed = true}).done) << answer.detail;
-}
+class FrozenConfirmation : public Preview {
+ protected:
+  // The group is recovered through another process, and loses these disks a while later.
+  void expect_no_consent(Duration later, std::initializer_list<uint32_t> lost) {
+    wipe({0, 1});
+    const auto cut = pod.wire.cut({.picked = {false, false, true}});
+    begin({.confirmed = true});
+    scheduler.run_for(1ms);
+    pod.processes.back().pause();
+    pod.wire.heal(cut);
+    const auto lost_through = [&] { return simulation.auditor.lost_through(GroupId(0)); };
+    for (int tries = 0; tries < 100 && lost_through() == Epoch(0); ++tries) {
+      pod.processes.front().call(
+          [](pod::Node& node) { std::ignore = node.recover({.confirmed = true}, [](auto) {}); });
+      scheduler.run_for(100ms);
+    }
+    const Epoch first_loss = lost_through();
+    ASSERT_GT(first_loss, Epoch(0));
+    scheduler.run_for(later);
+    wipe(lost);
+    pod.processes.back().resume();
+    scheduler.run_for(5s);
+    EXPECT_EQ(lost_through(), first_loss);
+    EXPECT_TRUE(ask({.confirmed = true}).done) << answer.detail;
+  }
+};
+
+TEST_F(FrozenConfirmation, IsNoConsentToALaterLoss) { expect_no_consent(5s, {0, 1}); }
+TEST_F(FrozenConfirmation, NorToOneThatLeavesNoRecord) { expect_no_consent(5s, {0, 1, 2}); }
+TEST_F(FrozenConfirmation, NorToOneThatFollowsAtOnce) { expect_no_consent(0s, {0, 1}); }
 
 TEST_F(Preview, IsNoConsentToALaterLoss) {
   // With no record left, only the incarnations tell one loss from the next.

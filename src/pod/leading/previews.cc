@@ -116,17 +116,32 @@ std::string Previews::bar_to_confirming(const RecoverCall& call,
   // The hosts' clocks, since this process may just have woken with the time at which it froze.
   const auto findings = refusal.findings();
   const auto finds_it_old = [&](const consensus::Finding* finding) {
-    return std::chrono::abs(finding->info.time - *call.given_at) > context_.tuning.patience * 4;
+    return std::chrono::abs(finding->info.time - *call.given_at) > context_.tuning.patience * 2;
   };
   if (call.given_at && 2 * std::ranges::count_if(findings, finds_it_old) > std::ssize(findings)) {
     return "the confirmation names no preview, and by the memories' clocks it was not given just "
            "now. Look at the loss again, and confirm that preview";
+  }
+  if (call.given_at && has_gone_on_since(*call.given_at)) {
+    return "the confirmation names no preview, and is older than this loss. Look at the loss "
+           "again, and confirm that";
   }
   if (*reading_->known_through >= last_shown_) return {};
   return fmt::format(
       "it was shown as known through epoch {}, and less can be read now. Look at the loss again, "
       "and confirm that",
       last_shown_);
+}
+
+// A fork's ballot says when it was made. A log that is ahead of time says nothing.
+bool Previews::has_gone_on_since(WallTime time) const {
+  WallTime last = context_.layout.tick_of(*reading_->known_through);
+  for (const consensus::Fork& fork : reading_->remains->log.id.forks) {
+    const WallTime made = context_.layout.shape().genesis +
+                          1ms * static_cast<int64_t>(consensus::round_of(fork.ballot));
+    last = std::max(last, made);
+  }
+  return time < last && last <= context_.clock.time();
 }
 
 void Previews::forget() {

@@ -49,6 +49,7 @@ class Previews {
   bool is_current(const consensus::PreVote& refusal) const;
   Recovery weigh(const RecoverCall& call, const consensus::PreVote& refusal) const;
   std::string bar_to_confirming(const RecoverCall& call, const consensus::PreVote& refusal) const;
+  bool has_gone_on_since(WallTime time) const;
 
   const Context& context_;
   const LeaderServices& services_;
