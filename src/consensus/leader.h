@@ -82,6 +82,7 @@ class Leader {
   void take();
   bool has_missed_a_memory() const;
   void adopt(const Verdict& verdict);
+  void fetch_tail();
   void load(Fetched fetched);
   void fork(Remains remains);
 

@@ -19,6 +19,14 @@ FetchRequest request_for_tail(const Settings& settings, const Record& record, Fi
   for (const Site& site : settings.cell) {
     if (!std::ranges::count(request.sources, site.memory)) request.sources.push_back(site.memory);
   }
+  const std::vector<ServerId> members = memories_of(record);
+  for (const Finding* finding : findings) {
+    if (!finding->newest || !std::ranges::count(members, finding->memory)) continue;
+    const Record& lagging = finding->newest->record;
+    if (lagging.position >= record.checkpoint && lagging.end() <= record.position) {
+      request.candidates.push_back(lagging);
+    }
+  }
   return request;
 }
 

@@ -76,8 +76,19 @@ void Leader::adopt(const Verdict& verdict) {
                                   explain(settings, findings), settings.rollbacks);
   }
   adopted_from_ = holders_of(log_.newest, findings);
-  fetch(environment_, log_.id, request_for_tail(settings, log_.newest, findings), lifetime_.watch(),
-        [this](Fetched fetched) { load(std::move(fetched)); });
+  fetch_tail();
+}
+
+void Leader::fetch_tail() {
+  const auto findings = tracker_.findings();
+  const FetchRequest request = request_for_tail(environment_.settings(), log_.newest, findings);
+  fetch(environment_, log_.id, request, lifetime_.watch(),
+        [this, bytes = request.range.size(), heard = findings.size()](Fetched fetched) {
+          // A memory that has answered since may have the missing entry in a buffer.
+          const bool may_find_more =
+              !ending_ && fetched.entries.size() < bytes && tracker_.findings().size() > heard;
+          may_find_more ? fetch_tail() : load(std::move(fetched));
+        });
 }
 
 void Leader::load(Fetched fetched) {

@@ -147,6 +147,19 @@ TEST_P(LastCopy, InTheBufferOfAMemoryThatHasLostItsVoteIsSaved) {
   expect_the_copy_everywhere();
 }
 
+TEST_P(LastCopy, InTheBufferOfAMemoryThatLagsLetsATakeoverLoadTheLog) {
+  ASSERT_TRUE(a.append("the last copy"));
+  record = a.leader->log().newest;
+  cell.stop(2);
+  for (const char* word : {"two", "more"}) ASSERT_TRUE(a.append(word));
+  for (const uint32_t id : {0, 1}) {
+    cell.store(id).flip({kSpace, Region::kLog, record.position.value + GetParam()});
+  }
+  cell.restart(2);
+  ASSERT_TRUE(a.take_over());
+  expect_the_copy_everywhere();
+}
+
 // In the checksum, the size and the payload.
 INSTANTIATE_TEST_SUITE_P(All, LastCopy, testing::Values(3, 9, 20));
 
