@@ -15,8 +15,9 @@ std::string_view look_up(const std::array<std::string_view, kSize>& names, Enum 
 }
 
 std::string_view name(memory::Status status) {
-  return look_up<memory::Status, 7>(
-      {"ok", "REFUSED", "NOT ATTACHED", "NO PLACE", "DISK FAILED", "INVALID", "FLUSHED"}, status);
+  return look_up<memory::Status, 10>({"ok", "REFUSED", "NOT ATTACHED", "NO PLACE", "DISK FAILED",
+                                      "INVALID", "FLUSHED", "NOT YET", "UNREACHABLE", "UNREADABLE"},
+                                     status);
 }
 
 std::string access(std::string_view verb, const memory::Address& address, size_t length,
