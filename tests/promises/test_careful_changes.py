@@ -74,3 +74,22 @@ def test_one_pods_files_and_map_are_of_no_use_in_another(make_pod, tmp_path):
     check = [TENURE.with_name("tenure-server"), "--config", folders[1] / "server.toml", "--check"]
     done = subprocess.run(check, capture_output=True, text=True)
     assert done.returncode != 0 and "not this server's" in done.stderr
+
+
+def test_a_try_that_names_an_old_map_undoes_nothing_and_the_library_names_one(make_pod):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    made_on = pod.status().map_version
+    server(pod, "drain", 2)
+    server(pod, "undrain", 2)
+
+    def has_logged_the_map():
+        return any(
+            "made_on_map" in log.read_text() for log in pod.dir.glob("servers/*/process.log")
+        )
+
+    eventually(has_logged_the_map, "the commands' calls are logged")
+    late = pod.call("Change", pb.ChangeRequest(drain={"servers": [2]}, made_on_map=made_on))
+    assert late.verdict == pb.ChangeResponse.UNAVAILABLE and late.overtaken
+    assert pod.status().servers[2].standing == pb.STANDING_SERVING
+    again = pb.ChangeRequest(drain={"servers": [2]}, made_on_map=late.map_version)
+    assert pod.call("Change", again).verdict == pb.ChangeResponse.DECIDED
