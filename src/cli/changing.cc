@@ -83,8 +83,8 @@ Result<v1::ChangeResponse> Changing::decide(v1::ChangeRequest request) {
 
 Result<> Changing::check_pod(PodId id, std::string_view files) {
   const auto pod = target.client.ping();
+  bad_input = pod && pod->pod_id() != server::to_text(id);
   if (!pod) return fail("{}", pod.error().error_message());
-  bad_input = pod->pod_id() != server::to_text(id);
   if (!bad_input) return {};
   return fail(
       "nothing has changed: {} is of pod {}, and the pod that answers is {}. Say which "

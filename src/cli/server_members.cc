@@ -55,9 +55,12 @@ Result<std::optional<Authority>> prepare(Changing& changing, const Folders& fold
     if (!read) return tl::unexpected(read.error());
     authority = *read;
   }
-  if (auto same = check_keys(changing, *config); !same) return tl::unexpected(same.error());
+  const auto same = changing.check_pod(config->pod.id, folders.like).and_then([&] {
+    return check_keys(changing, *config);
+  });
+  if (!same) return tl::unexpected(same.error());
   changing.bad_input = false;
-  return changing.check_pod(config->pod.id, folders.like).map([&] { return authority; });
+  return authority;
 }
 
 Result<LocalPod> open_local_pod(Changing& changing) {

@@ -93,13 +93,22 @@ void ask_for_answers(Api& api, Rpc& rpc, Call call) {
 }
 
 // As it arrives, whatever comes of it.
-void log_call(const Rpc& rpc, const google::protobuf::Message& request) {
+void log_call(const Rpc& rpc, const google::protobuf::Message& request,
+              std::string_view more = {}) {
   constexpr size_t kMaxLoggedBytes = 2 << 10;
   const size_t size = request.ByteSizeLong();
-  spdlog::info(
-      "event=admin_call method={} {} request={:?}",
-      rpc.method().substr(rpc.method().rfind('/') + 1), rpc.caller(),
-      size <= kMaxLoggedBytes ? request.ShortDebugString() : fmt::format("{} bytes", size));
+  spdlog::info("event=admin_call method={} {} request={:?}{}",
+               rpc.method().substr(rpc.method().rfind('/') + 1), rpc.caller(),
+               size <= kMaxLoggedBytes ? request.ShortDebugString() : fmt::format("{} bytes", size),
+               more);
+}
+
+// The map that a library names is no part of what the operator asked for.
+void log_change(const Rpc& rpc, v1::ChangeRequest request) {
+  const std::string made_on =
+      request.has_made_on_map() ? fmt::format(" made_on_map={}", request.made_on_map()) : "";
+  request.clear_made_on_map();
+  log_call(rpc, request, made_on);
 }
 
 }  // namespace
@@ -180,7 +189,7 @@ void serve_change(Api& api, Rpc& rpc) {
   rpc.read<v1::ChangeRequest>([&](const v1::ChangeRequest& request) {
     // Before the log, which may keep this thread waiting while the map goes on.
     const pod::ChangeCall::Arrival arrival{clock_now(), api.backend.layout()->map().version};
-    log_call(rpc, request);
+    log_change(rpc, request);
     auto call = to_call(request, api.backend);
     if (!call) return rpc.finish(grpc::INVALID_ARGUMENT, call.error());
     call->arrival = arrival;
