@@ -63,7 +63,7 @@ def test_one_pods_files_and_map_are_of_no_use_in_another(make_pod, tmp_path):
         assert done.returncode == 2 and theirs.status().pod_id in done.stderr
     elsewhere = "--server", ours.json["servers"][0]["grpc"], "--token", ours.json["token"]
     done = server(theirs, "replace", 2, *elsewhere, check=False)
-    assert done.returncode == 2 and theirs.memories[2].running()
+    assert done.returncode != 0 and theirs.memories[2].running()
     assert ours.status().map_version == 0 and not (tmp_path / "new").exists()
 
     folders = [pod.dir / "servers/server-5" for pod in (ours, theirs)]

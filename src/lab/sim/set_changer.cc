@@ -87,6 +87,9 @@ void SetChanger::give_up_last_copies() {
   const auto is_other_copy = [&](ServerId id) {
     return id.value < map.servers.size() && map.stays(id) && pod_.process(id).running();
   };
+  const std::vector<ServerId> servers = pod_.servers();
+  const auto heir = std::ranges::find_if(servers, is_other_copy);
+  if (heir == servers.end()) return;
   for (uint32_t shard = 0; shard < map.shards; ++shard) {
     const ownership::CandidateSet held = auditor_.sets.set_of(shard);
     const bool may_be_in_doubt = told_of(shard).lost_through != Epoch(0);
@@ -95,7 +98,7 @@ void SetChanger::give_up_last_copies() {
       continue;
     }
     harness_.count("last copies given up");
-    set(pod_.any_process(), std::nullopt, {shard, Epoch(0), held.version, {}});
+    set(pod_.any_process(), std::nullopt, {shard, Epoch(0), held.version, {*heir}});
   }
 }
 
