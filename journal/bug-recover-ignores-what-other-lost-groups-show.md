@@ -6,6 +6,6 @@
 
 **Fix.** Every group reports the newest epoch that its log shows, and the process that takes `Recover` passes on the highest. A mark is taken for written off only if no seal or checkpoint has followed the fork, so a restored pod is no longer blind to 68 ticks.
 
-**Test.** `Recovery.HeedsWhatOtherGroupsThatRefuseHaveSettled`.
+**Test.** `Recovery.HeedsWhatOtherGroupsThatRefuseHaveSettled` and `Loss.ALogIsSeenToBeALittleAheadThoughItHasAFork`.
 
 **Cost.** Each `Recover` first asks for the status of all groups.

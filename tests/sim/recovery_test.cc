@@ -128,6 +128,23 @@ TEST_F(Loss, ALogIsSeenToBeAheadThoughOnlyItsLastRecordLeapt) {
   EXPECT_GE(done.lost_through, reached + pod::kMaxTicksAhead);
 }
 
+// As in a pod that was restored.
+TEST_F(Loss, ALogIsSeenToBeALittleAheadThoughItHasAFork) {
+  wipe({0, 1});
+  ASSERT_TRUE(recover().done);
+  expect_it_to_settle_within(20s);
+  set_all_clocks_off_by(10s);
+  set_all_clocks_off_by(0s);
+  wipe({0, 1});
+  ASSERT_LT(settled(), harness.epoch() + pod::kMaxTicksAhead);
+  // Only the buffers are left to show it.
+  for (uint64_t at = 0; at < pod.memories[2].store().size({}, memory::Region::kLog); at += 8) {
+    pod.memories[2].rot({{}, memory::Region::kLog, at});
+  }
+  const pod::Recovery refused = recover({});
+  EXPECT_NE(refused.detail.find("--after-epoch"), std::string::npos) << refused.detail;
+}
+
 TEST_F(Loss, WhereNoDiskShowsThatTheLogWasAheadTheCallerCanSaySo) {
   set_all_clocks_off_by(5min);
   set_all_clocks_off_by(0s);
