@@ -7,6 +7,17 @@ namespace {
 
 class LostMap : public PodMap {
  protected:
+  // A restart keeps all that the logs show, so they must go with the buffers.
+  void ruin_map_log(const std::vector<ServerId>& memories) {
+    const memory::Space space(pod::kMapGroup.value);
+    spoil(space, memories);
+    for (const ServerId id : memories) {
+      Memory& memory = pod().memory(id);
+      for (uint64_t at = 0; at < memory.store().size(space, memory::Region::kLog); at += 8) {
+        memory.rot({space, memory::Region::kLog, at});
+      }
+    }
+  }
   // These processes start afresh, and find no notice of any change.
   void forget_map(const std::vector<ServerId>& servers) {
     spoil(pod::kNoticeSpace, servers);
@@ -95,7 +106,7 @@ TEST_F(LostMap, AProcessWithServersThatARestartHasForgottenStartsAfresh) {
   pod().processes[5].crash();
   forget_map(ids(0, 3));
   spoil(pod::kNoticeSpace, ids(4, 5));
-  spoil(memory::Space(pod::kMapGroup.value), ids(0, 5));
+  ruin_map_log(ids(0, 5));
   ASSERT_EQ(decide(0, pod::Drain{}).verdict, kDecided);
   ASSERT_EQ(map().servers.size(), 5);
   pod().processes[4].resume();
@@ -114,7 +125,7 @@ TEST_F(LostMap, ARestartGetsRoundThoughEveryProcessHasServersThatItHasForgotten)
   pod().memories[4].die(Death::kKilled);
   forget_map(ids(0, 3));
   spoil(pod::kNoticeSpace, ids(5, 5));
-  spoil(memory::Space(pod::kMapGroup.value), ids(0, 5));
+  ruin_map_log(ids(0, 5));
   pod().hooks.acknowledging = [&, checks = pod().hooks.acknowledging](ServerId memory,
                                                                       const memory::Write& write) {
     checks(memory, write);
