@@ -1,7 +1,6 @@
 #include "server/config/toml_file.h"
 
 #include <algorithm>
-
 #include <sstream>
 
 #include "server/config/option_keys.h"
