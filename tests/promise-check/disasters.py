@@ -14,6 +14,8 @@ def tenure_recover(s, groups, *flags, meanwhile=lambda: None):
     child = s.pod.spawn("recover", ids(groups), "--json", *flags)
     meanwhile()
     s.complaint = child.communicate()[0]
+    for switched in list(s.switched) if "Set the clocks right" in s.complaint else ():
+        s.unswitch(switched)  # The operator does as the refusal says.
     rows = [
         row for line in s.complaint.splitlines() if line.startswith("[") for row in json.loads(line)
     ]
@@ -28,12 +30,14 @@ def doubt_of(s, group):
 
 @act()
 def recovery(s):
-    """Most of a group's disks are lost. The operator looks, and confirms, while a survivor fails its reads or processes die."""
+    """Most of a group's disks are lost, perhaps with decisions that the survivors missed. One memory may be away until it is over.
+    The operator looks, and confirms, while survivors fail their reads or processes die."""
     s.clients.keeps_sets = (
         False  # A recovery may take back the last changes of a set, so none is that young.
     )
     floor = list(s.clients.newest)
-    victims = s.rng.sample(list(s.group().memories), s.minority + 1)
+    members = s.rng.sample(list(s.group().memories), s.status.replicas)
+    victims, spared = members[: s.minority + 1], members[s.minority + 1 :]
     for server in victims:
         s.pod.save_copy(server)
     sleep(2)
@@ -42,10 +46,14 @@ def recovery(s):
     hit = {g.id for g in s.status.groups if set(victims) <= set(g.memories)}
     survivors = sorted({m for g in hit for m in s.status.groups[g].memories} - set(victims))
     before, begin = {g: s.clients.doubts.get(g, 0) for g in hit}, now()
+    s.strike("kill", "memory", laggards := s.rng.choice([[], spared[:1], spared, spared]))
+    s.linger(0.3, 1)
     s.strike("kill", s.rng.choice(["memory", "server"]), victims)
+    s.strike("kill", "memory", away := s.rng.choice([[], victims[:1], spared[1:2]]))
+    print(f"{'':12}[{ids(laggards)}] lag, and [{ids(away)}] stay away", flush=True)
     for server in victims:
         s.pod.damage(("memory", server), s.rng.choice(["empty", "empty", "old"]), s.rng)
-    s.revive("server", victims)
+    s.revive("server", sorted(set(members) - set(away)))
     s.record.starved.append(Window(s.label, now(), frozenset(hit)))
     losses = {}
 
@@ -58,6 +66,8 @@ def recovery(s):
                 )
         return sorted(hit - set(losses)) and s.complaint[-400:]
 
+    if hit and until(look, 5):  # It may rightly wait for the memory that is away.
+        s.revive("server", away)
     if not s.wait("recovery_keeps", lambda: hit and look(), "no recovery is offered: "):
         raise Stuck
     s.linger()  # The groups must go on refusing, since a preview changes nothing.
@@ -99,6 +109,8 @@ def recovery(s):
         s.revive("process", s.pod.servers)
     if not s.wait("recovery_keeps", confirm, "the recovery is not done: "):
         raise Stuck
+    s.linger(0, 1)
+    s.revive("server", s.pod.servers)
     s.demand(steady=False)
     s.wait(
         "doubt_is_told",
@@ -179,6 +191,7 @@ def restore(s):
             )
             if child.returncode:
                 return
+        pod.removed = set(s.pod.removed)
         pod.adopt()
         clients = Clients(pod, s.args, daemons=False)
         shards, last, deadline = (

@@ -913,7 +913,9 @@ def replace_server(s):
     s.harm("drain", "server", [server])
     for harm in s.record.harms[-3:-1]:
         harm.undone = now()  # The command starts the new machine.
+    s.record.replaced.append(window := Window(s.label, now(), s.all_groups, frozenset([server])))
     s.command("server replace", server)
+    window.end = now()
     del s.pod.down["process", server], s.pod.down["memory", server]
 
 

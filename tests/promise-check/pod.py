@@ -59,7 +59,7 @@ class Pod:
         self.entries = self.entries | {entry["id"]: entry for entry in self.description["servers"]}
         self.servers = sorted(set(self.entries) - self.removed)
         for program in ((half, server) for half in HALVES for server in self.servers):
-            if self.is_running(program, pid := self.entry(program)["pid"]):
+            if (pid := self.entry(program)["pid"]) and self.is_running(program, pid):
                 self.pids[program] = pid
 
     def entry(self, program):

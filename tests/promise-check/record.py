@@ -162,6 +162,9 @@ class Record:
     )  # Windows in which `servers` owe answers for `groups`.
     starved: list = field(default_factory=list)  # Windows in which `groups` had no memory majority.
     drained: list = field(default_factory=list)  # Windows in which `servers` were drained.
+    replaced: list = field(
+        default_factory=list
+    )  # Windows in which `tenure server replace` ran for `servers`.
     added: list = field(default_factory=list)  # (time before the change, first new shard, total)
     demands: list = field(default_factory=list)
     waits: list = field(default_factory=list)

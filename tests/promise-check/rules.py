@@ -427,6 +427,8 @@ def refusal_has_cause(ev):
     ), defaultdict(list)
     for call, shard, (_, _, version, servers), _ in ev.sets:
         asked[shard].append((version + 1, call.start, servers))
+    for shard, *change in asked_by_replace(ev):
+        asked[shard].append(change)
     for call in (call for call in ev.answered if call.method == "Propose"):
         for shard, (server, tag), row in zip(call.shards, call.asked, call.rows):
             if row[0] == REFUSED:
@@ -926,6 +928,21 @@ def decided_sets(ev):
     ]
 
 
+def asked_by_replace(ev):
+    """(shard, version, time, servers): `tenure server replace` asks that each set of its time go on without the server."""
+    versions = Peaks((shard, c.end, version) for c, shard, version, _ in decided_sets(ev))
+    for window in ev.r.replaced:
+        for call, shard, (_, _, version, servers), _ in ev.sets:
+            if (
+                call.start < window.end
+                and version + 1 >= versions.before(shard, window.begin)
+                and window.servers & set(servers)
+            ):
+                yield shard, version + 2, window.begin, tuple(
+                    server for server in servers if server not in window.servers
+                )
+
+
 @rule("D41")
 def sets_in_order(ev):
     told, lists = decided_sets(ev), {}
@@ -934,6 +951,8 @@ def sets_in_order(ev):
     )
     for call, shard, entry, _ in ev.sets:
         asked[shard, entry[2] + 1, entry[3]] = min(call.start, asked[shard, entry[2] + 1, entry[3]])
+    for shard, version, time, servers in asked_by_replace(ev):
+        asked[shard, version, servers] = min(time, asked[shard, version, servers])
     for call, shard, version, servers in ev.each("sets_in_order", told):
         if lists.setdefault((shard, version), servers) != servers:
             yield f"shard {shard} has two sets of version {version}: {lists[shard, version]}, and {servers} in {ev.name(call)}"
