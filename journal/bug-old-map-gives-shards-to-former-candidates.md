@@ -8,4 +8,4 @@
 
 **Test.** `OldMap.ALeaderThatLacksTheLogsMap…`, `OldMap.ALoneLeaderReadsTheNotices…` and `AssignerWithAnOldMap.*`. The simulator's auditor holds every shard that is given against the maps from the log's version on, and catches the planted `kGoByOldMap`.
 
-**Cost.** Format 2: one small record in each group for each map. While a leader is behind, a shard whose primary dies has none, even if it has a set, and proposals lose. If the map is lost everywhere that lasts until `--restart-map`, which the group's status says. In format 1 only added shards are guarded, now without a time limit.
+**Cost.** Format 2: one small record in each group for each map. While a leader is behind, a shard whose primary dies has none, unless [its set leaves no choice](bug-log-names-a-map-that-no-notice-has.md), and proposals lose. If the map is lost everywhere that lasts until `--restart-map`, which the group's status says. In format 1 only added shards are guarded, now without a time limit.

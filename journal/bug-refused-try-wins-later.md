@@ -8,4 +8,4 @@
 
 **Test.** `Refusals.AFarProposalStaysRefused…`, `Refusals.InFormat1…` and `Group.ARefusedProposalWinsNeitherInASealNorInAFailover`.
 
-**Cost.** Format 2, and a record for each batch of refusals. A value that was refused cannot be proposed again for that instance, except with another tag. Beyond 65,536 unsettled refusals in a group, and in format 1, a far proposal is `UNAVAILABLE` and a near one waits for the tick. Epochs beyond the pod's century need no record.
+**Cost.** Format 2, and a record for each batch of refusals. A value that was refused cannot be proposed again for that instance, except with another tag. Beyond [a limit](bug-lasting-refusals-fill-a-group.md), and in format 1, a far proposal is `UNAVAILABLE` and a near one waits for the tick. Epochs beyond the pod's century need no record.

@@ -26,8 +26,10 @@ std::string why_refused(client::Client& client, uint32_t shard, int32_t primary)
                          shard, ranges({servers.begin(), servers.end()}));
     }
   }
-  return fmt::format("refused: the primary must be a candidate, and the epoch within {} ticks",
-                     pod::kMaxTicksAhead);
+  return fmt::format(
+      "refused: the primary must be a candidate, and the epoch within {} ticks. A proposal that "
+      "was refused before stays so: give it another --tag",
+      pod::kMaxTicksAhead);
 }
 
 Exit judge(const v1::ProposeRequest& request, const v1::Answers& answers, client::Client& client) {

@@ -106,9 +106,7 @@ Seal make_seal(const Table& table, const SealInput& input) {
     const bool dawdles =
         planted(Bug::kLateFailover) && index % 25 == 0 && input.epoch.value % 5 != 1;
     const bool stays_vacant = !input.fills_vacancies && next[index].primary == kNoPrimary;
-    if (index >= input.known_shards) {
-      if (life == Life::kDead) next[index] = {};
-    } else if (life >= Life::kDrained && !dawdles && !stays_vacant) {
+    if (life >= Life::kDrained && !dawdles && !stays_vacant) {
       if (!placer) placer.emplace(lives, next, input.turn, table.settled() == Epoch(0));
       const int32_t heir = placer->place(input.candidates(index));
       if (life == Life::kDead || input.lives[heir] == Life::kAlive) next[index] = {heir, 0};

@@ -17,7 +17,7 @@ struct SealInput {
   std::span<const uint32_t> incarnations;  // By server. 0, or left out: unknown.
   std::span<const Assignment> moves_home;
   bool fills_vacancies = true;  // Otherwise only a proposal gives a primary to a shard with none.
-  // Shards from this index on may lose their primaries, but are given to no other.
+  // Shards from this index on are given to no proposal.
   uint32_t known_shards = UINT32_MAX;
 };
 

@@ -131,13 +131,7 @@ void Node::Parts::beat() {
   router.beat();
   splitter.beat();
   relays.beat();
-  for_each_cell_state([&](CellState& cell_state) {
-    // A cell without groups may hold the only notice that it has some by now.
-    const bool is_in_charge =
-        &cell_state == &home ? home.leads_cell()
-                             : cell_state.leads_any_group() || cell_state.group_states().empty();
-    map_cache.tend_notices(cell_state.cell(), is_in_charge);
-  });
+  tend_notices();
   map_check.beat();
   roll_caller.beat();
   reconciler.beat(leads_own_cell());
@@ -151,6 +145,16 @@ void Node::Parts::clear_stale_routes() {
     const GroupState* group_state = cell_state ? cell_state->group_state(group) : nullptr;
     if (!group_state || group_state->claim() != ballot) routes.clear(group);
   }
+}
+
+void Node::Parts::tend_notices() {
+  for_each_cell_state([&](CellState& cell_state) {
+    // A cell without groups may hold the only notice that it has some by now.
+    const bool is_in_charge =
+        &cell_state == &home ? home.leads_cell()
+                             : cell_state.leads_any_group() || cell_state.group_states().empty();
+    map_cache.tend_notices(cell_state.cell(), is_in_charge);
+  });
 }
 
 void Node::Parts::follow_map() {
@@ -171,6 +175,7 @@ void Node::Parts::follow_map() {
   map_log.rearrange();
   roll_caller.rearrange();
   for_each_cell_state([](CellState& cell_state) { cell_state.rearrange(); });
+  tend_notices();
 }
 
 Instant Node::Parts::advance() {

@@ -70,8 +70,9 @@ struct Node::Parts {
   Gossip gossip{context, membership, routes, network, prober, ring};
   Relays relays{context, routes, memories, batcher, ring};
 
-  const LeaderServices services{membership, daemons, routes, eligibility, admission,
-                                memories,   batcher, relays, observer};
+  const LeaderServices services{
+      membership, daemons, routes, eligibility, admission,
+      memories,   batcher, relays, observer,    [this] { return map_cache.notices_posted_by(); }};
   CellState home{context, services, prober, context.home};
   Rescue rescue{context, membership, routes, prober, [this](CellId cell) {
                   return std::make_unique<CellState>(context, services, prober, cell);
@@ -98,6 +99,7 @@ struct Node::Parts {
   void take(const CellState::Review& review);
   void beat();
   void clear_stale_routes();
+  void tend_notices();
   void follow_map();
   Instant advance();
   Instant advance(CellState& cell_state);

@@ -69,6 +69,22 @@ TEST_P(AssignerWithAnOldMap, TakesAShardFromAPrimaryThatItsSetLeavesOut) {
   EXPECT_NE(table.values()[known].primary, 5);
 }
 
+// Of two, the missing map may have drained one. A log of format 1 says nothing of that.
+TEST_P(AssignerWithAnOldMap, GivesAShardToTheOnlyServerLeftInItsSet) {
+  table.apply(ownership::Change(std::vector<ownership::NewSet>{
+      {known, {ServerId(3)}}, {known + 1, {ServerId(3), ServerId(4)}}}));
+  seal(Epoch(3));
+  EXPECT_EQ(table.values()[known].primary, 3);
+  EXPECT_EQ(table.values()[known + 1].primary, GetParam() == 1 ? 3 : ownership::kNoPrimary);
+}
+
+TEST_P(AssignerWithAnOldMap, LetsAValueAtOnceStandThroughALateSeal) {
+  table.apply(ownership::Change(std::vector<ownership::NewSet>{{known + 1, {}}}));
+  table.apply(ownership::Change(std::vector<ownership::Early>{{Epoch(4), {{known, {6, 7}}}}}));
+  while (table.settled() < Epoch(9)) seal(assigner.next_seal(Epoch(9)));
+  EXPECT_EQ(table.values()[known].primary, 6);
+}
+
 TEST_P(AssignerWithAnOldMap, PlacesNoShardThatItsMapHasYetToHearOfHoweverLongThatTakes) {
   pass(tuning.patience * 3);
   for (ServerId id; id.value < layout.servers(); ++id) membership.take({id, {clock.time(), 7}});

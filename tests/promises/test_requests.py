@@ -2,7 +2,7 @@
 
 import grpc
 import tenure_pb2 as pb
-from local_pod import outcomes_of, values_of
+from local_pod import eventually, outcomes_of, values_of
 
 
 def code_of(pod, name, request):
@@ -60,3 +60,15 @@ def test_empty_requests_repeated_shards_and_the_last_epoch(pod):
 
     assert outcomes_of(pod.read(2**64 - 1)) == {pb.OUTCOME_UNDECIDED}
     assert outcomes_of(pod.propose(2**64 - 1, {0: (1, 1)})) == {pb.OUTCOME_REFUSED}
+
+
+def test_an_unknown_shard_is_not_called_malformed_by_a_map_that_may_be_old(pod):
+    request = pb.ReadRequest(shards=[len(pod.shards)])
+    for memory in pod.memories:
+        memory.kill()
+    assert code_of(pod, "Read", request) == grpc.StatusCode.UNAVAILABLE
+    pod.restart_dead()
+    eventually(
+        lambda: code_of(pod, "Read", request) == grpc.StatusCode.INVALID_ARGUMENT,
+        "it knows that its map is the newest",
+    )

@@ -58,6 +58,27 @@ TEST_F(OldMap, ANewCandidateIsNotRefused) {
   EXPECT_EQ(decided_, kValue);
 }
 
+// The map's own memories are in other cells, and the group must do without them.
+TEST_F(OldMap, AMapIsInTheNoticesBeforeALogNamesIt) {
+  for (Duration later = 0ms; later < 300us; later += 20us) {
+    start(calm_plan(1, 24, 5, 24));
+    const Wire::CutId cut = cut_off();
+    const auto answer = ask(0, pod::Drain{ids(3, 3)});
+    while (!*answer) run_for(10us);
+    run_for(later);
+    for (Process& process : pod().processes) {
+      if (process.id() != ServerId(kLate)) process.crash();
+    }
+    for (const ServerId id : ids(8, 23)) pod().memory(id).die(Death::kKilled);
+    pod().wire.heal(cut);
+    run_for(1s);
+    const GroupId group = harness().layout.groups_in(CellId(0)).front();
+    for (const ownership::Value value : simulation_->auditor.values_in_force(group)) {
+      ASSERT_EQ(value.primary, kLate) << in_us(later);
+    }
+  }
+}
+
 class BeyondTheMap : public OldMap {
  protected:
   using enum pod::Rejection::Kind;

@@ -74,6 +74,39 @@ TEST_F(Refusals, AFarProposalStaysRefusedWhenItsEpochIsNearAndUnderAnotherLeader
   EXPECT_EQ(decided_.tag, 78);
 }
 
+// What it knows of its memories' clocks is as old as its pause, and by that the epoch is far.
+TEST_F(Refusals, ALeaderThatHasJustWokenRefusesNoTimelyProposal) {
+  for (Duration later = 0ms; later < 10ms; later += 700us) {
+    start(calm_plan(1, 8, 5, 16));
+    for (const ServerId id : ids(1, 7)) pod().processes[id.value].crash();
+    run_for(500ms + later);
+    pod().processes[0].pause();
+    run_for(harness().plan.shape.epoch * 100);
+    const Answer answer = propose(0, harness().epoch() + 2, false, {0, 77});
+    pod().processes[0].resume();
+    ASSERT_NE(await(answer), Outcome::kRefused) << in_us(later);
+  }
+}
+
+TEST_F(Refusals, AFloodOfThemThatWouldLastForYearsLeavesRoomForOthers) {
+  const Epoch distant = harness().epoch() + 1'000'000'000;
+  constexpr uint32_t kEntries = 1 << 12;
+  std::vector<Outcome> outcomes;
+  for (uint32_t round = 0; round < 20; ++round) {
+    outcomes.clear();
+    pod().processes[2].call([&](pod::Node& node) {
+      pod::ProposeCall call{distant + round, std::vector(kEntries, kShard),
+                            std::vector(kEntries, 3)};
+      while (call.tags.size() < kEntries) call.tags.push_back(call.tags.size());
+      ASSERT_TRUE(node.propose(call, [&](const pod::Answers& got) { outcomes = got.outcomes; }));
+    });
+    ASSERT_TRUE(run_until([&] { return !outcomes.empty(); }));
+    EXPECT_TRUE(round > 0 || outcomes.back() == Outcome::kRefused);
+  }
+  EXPECT_THAT(outcomes, testing::Each(Outcome::kUnavailable));
+  EXPECT_EQ(await(propose(1, harness().epoch() + 100, false)), Outcome::kRefused);
+}
+
 TEST_F(Refusals, AnOutsiderStaysRefusedThoughItIsMadeACandidate) {
   Plan plan = calm_plan(1, 8, 5, 16);
   plan.shape.candidates = 2;

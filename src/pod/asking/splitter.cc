@@ -171,6 +171,7 @@ void Splitter::take_reply(const Reply& reply, const Part& part, Outcome if_undec
 void Splitter::send(CallId id, Part part, ProposeRequest propose, Instant not_before,
                     Answers& answers) {
   propose.map_version = context_.layout.map().version;
+  propose.is_far = propose.epoch > context_.current_epoch() + kMaxTicksAhead;
   const GroupId group = part.group;
   ProposeRequest at_once = propose.at_once ? propose : ProposeRequest();
   ask(id, group, std::move(propose), not_before,

@@ -28,8 +28,10 @@ struct ProposeRequest {
   Epoch epoch;
   bool at_once = false;
   std::vector<ownership::Assignment> proposals;
-  uint64_t map_version = 0;  // Of the process that took the call.
-  TENURE_FIELDS(epoch, at_once, proposals, map_version)
+  // These two are by the map and the clock of the process that took the call.
+  uint64_t map_version = 0;
+  bool is_far = false;
+  TENURE_FIELDS(epoch, at_once, proposals, map_version, is_far)
 };
 
 struct ReadRequest {

@@ -55,9 +55,12 @@ ownership::Seal Assigner::seal(Epoch epoch, Proposals proposals) {
 
 // The epochs that a late seal passes over keep their primaries, and one that was dropped must not.
 // A value decided at once stands though the map has dropped its server since, but for one epoch.
+// Where the map is missing it must first come into force, to count as the shard's candidate.
 Epoch Assigner::next_seal(Epoch due) const {
   if (due == table_.settled() + 1) return due;
-  if (!table_.has_sets() && !context_.layout.candidates().any_chosen()) return due;
+  const uint32_t known = candidacy_.known_shards();
+  const bool has_lists = table_.has_sets() || context_.layout.candidates().any_chosen();
+  if (!has_lists && known >= table_.values().size()) return due;
   const auto is_dropped = [&](uint32_t index, ownership::Value value) {
     return value.primary != ownership::kNoPrimary &&
            !ownership::is_among(candidacy_.of(index), value.primary);
@@ -67,7 +70,7 @@ Epoch Assigner::next_seal(Epoch due) const {
   }
   table_.for_each_early(due, [&](Epoch epoch, uint32_t index, ownership::Value value) {
     if (epoch > table_.in_force(index).epoch && is_dropped(index, value)) {
-      due = std::min(due, epoch + 1);
+      due = std::min(due, index < known ? epoch + 1 : epoch);
     }
   });
   return due;
@@ -155,7 +158,9 @@ ownership::SealInput Assigner::input_for(Epoch epoch, Proposals proposals,
 }
 
 ownership::CandidatesOf Assigner::candidates() const {
-  return [this](uint32_t index) { return candidacy_.of(index); };
+  return [this, &lives = eligibility_.view().lives](uint32_t index) {
+    return candidacy_.of(index, lives);
+  };
 }
 
 }  // namespace tenure::pod

@@ -1,12 +1,13 @@
 #pragma once
 
+#include "ownership/placer.h"
 #include "ownership/table.h"
 #include "pod/layout.h"
 
 namespace tenure::pod {
 
 // Who may be the primaries of one group's shards, as far as its leader can know: by their sets, or
-// else by the pod map. A leader whose map is older than the log's gives no shard to anybody new.
+// else by the pod map. A leader whose map is older than the log's makes no choice between servers.
 class Candidacy {
  public:
   Candidacy(const Layout& layout, GroupId group, const ownership::Table& table)
@@ -16,8 +17,10 @@ class Candidacy {
   bool is_behind() const;
   // For shards from this index on it cannot know the candidates, nor which of them are drained.
   uint32_t known_shards() const;
-  // For those, there is at most the primary that is in force.
+  // For those, there is at most the primary that is in force, or in format 1 the set.
   ownership::Candidates::List of(uint32_t index) const;
+  // The same, or the only server of its set that is not dead.
+  ownership::Candidates::List of(uint32_t index, std::span<const ownership::Life> lives) const;
   // Whether the shard has the candidates that it was born with.
   bool is_as_born(uint32_t index) const;
 

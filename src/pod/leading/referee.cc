@@ -11,6 +11,9 @@ using ownership::Assignment;
 
 // Each stays in the checkpoints until its epoch has settled.
 constexpr size_t kMostRefusals = 1 << 16;
+// That may be years away, if a client's clock is wrong. Such refusals leave room for the others.
+constexpr uint64_t kTicksOfLastingRefusal = 1 << 14;
+constexpr size_t kMostLastingRefusals = kMostRefusals / 4;
 
 }  // namespace
 
@@ -35,7 +38,8 @@ bool Referee::may_decide_at_once(const ProposeRequest& request, Assignment propo
 // Where somebody has set the candidates, the server may have been one when an earlier try came, and
 // may be one again at the tick.
 std::optional<std::vector<Assignment>> Referee::refusals_in(const ProposeRequest& request) const {
-  const bool is_far = is_too_far(request.epoch);
+  // After a pause or an outage, the leader's idea of the time may be as old as its last seal.
+  const bool is_far = request.is_far && is_too_far(request.epoch);
   std::vector<Assignment> refusals;
   for (const Assignment proposal : request.proposals) {
     if (can_never_win(request.epoch, proposal)) continue;
@@ -49,8 +53,10 @@ std::optional<std::vector<Assignment>> Referee::refusals_in(const ProposeRequest
   return refusals;
 }
 
-bool Referee::has_room_for_refusals(size_t count) const {
-  return layout_.map().format >= 2 && table_.refusal_count() + count <= kMostRefusals;
+bool Referee::has_room_for_refusals(Epoch epoch, size_t count) const {
+  const bool lasts = epoch > table_.settled() + kTicksOfLastingRefusal;
+  return layout_.map().format >= 2 &&
+         table_.refusal_count() + count <= (lasts ? kMostLastingRefusals : kMostRefusals);
 }
 
 std::vector<uint32_t> Referee::refused(const ProposeRequest& request, const Values& answer) const {

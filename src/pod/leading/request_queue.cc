@@ -62,6 +62,7 @@ RequestQueue::RequestQueue(const Context& context, const LeaderServices& service
       admission_(services.admission),
       batcher_(services.batcher),
       observer_(services.observer),
+      notices_posted_by_(services.notices_posted_by),
       group_(group),
       leader_(leader),
       table_(ledger.table()),
@@ -240,7 +241,7 @@ void RequestQueue::sort_proposal(Incoming incoming) {
   const auto refusals = referee_.refusals_in(propose);
   if (refusals && refusals->empty()) {
     respond(incoming, early_values(table_, incoming.query.request));
-  } else if (refusals && referee_.has_room_for_refusals(refusals->size())) {
+  } else if (refusals && referee_.has_room_for_refusals(propose.epoch, refusals->size())) {
     refusing_.push_back(std::move(incoming));
   } else if (propose.epoch > ticks_.current() + kMaxTicksAhead ||
              referee_.is_too_far(propose.epoch)) {
@@ -328,7 +329,7 @@ void RequestQueue::respond(const Incoming& incoming, Reply reply) {
 }
 
 Instant RequestQueue::write_next_record() {
-  if (follow_map()) return kNever;
+  if (const auto due = follow_map()) return *due;
   if (context_.now() < opens_at_ && ticks_.current() > table_.settled()) return opens_at_;
   const Epoch epoch = due_epoch();
   if (epoch > table_.settled()) {
@@ -350,16 +351,18 @@ Instant RequestQueue::write_next_record() {
   return epoch < ticks_.current() ? kNever : ticks_.next();
 }
 
-// The map's version goes first, so that no later leader can take an older one for the newest.
-bool RequestQueue::follow_map() {
+// The map's version goes first, so that no later leader can take an older one for the newest. It
+// follows the notices, so that a leader who finds the version finds the map.
+std::optional<Instant> RequestQueue::follow_map() {
   const PodMap& map = context_.layout.map();
   shards_ = std::max(shards_, context_.layout.shards_in(group_));
   if (map.format >= 2 && map.version > table_.map_version()) {
+    if (const Instant due = notices_posted_by_(); due > context_.now()) return due;
     append(ownership::MapVersion{map.version});
   } else if (table_.values().size() < shards_) {
     append(ownership::Growth{shards_});
   }
-  return !leader_.idle();
+  return leader_.idle() ? std::nullopt : std::optional(kNever);
 }
 
 // Whoever reads the record asks the same, and could never lead this group again.
@@ -501,7 +504,7 @@ bool RequestQueue::refuse() {
     const auto& propose = std::get<ProposeRequest>(incoming.query.request);
     auto refusals = propose.epoch > table_.settled() ? referee_.refusals_in(propose) : std::nullopt;
     if (refusals && !refusals->empty() &&
-        referee_.has_room_for_refusals(count + refusals->size())) {
+        referee_.has_room_for_refusals(propose.epoch, count + refusals->size())) {
       count += refusals->size();
       record.proposals.push_back({propose.epoch, *std::move(refusals)});
     }

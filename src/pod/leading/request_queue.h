@@ -64,7 +64,8 @@ class RequestQueue {
   void seal(Epoch epoch);
   std::vector<ServerId> begin_runs(Epoch epoch);
   // These return whether there was need of a record.
-  bool follow_map();
+  // Empty once the log has all that this process's map asks of it. Otherwise, when to look again.
+  std::optional<Instant> follow_map();
   bool fail_over();
   bool change_sets();
   bool refuse();
@@ -74,6 +75,7 @@ class RequestQueue {
   Admission& admission_;
   Batcher& batcher_;
   Observer& observer_;
+  const std::function<Instant()> notices_posted_by_;
   GroupId group_;
   consensus::Leader& leader_;
   const ownership::Table& table_;

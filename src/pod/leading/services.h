@@ -17,6 +17,7 @@ struct LeaderServices {
   Batcher& batcher;
   Relays& relays;
   Observer& observer;
+  std::function<Instant()> notices_posted_by;  // As in MapCache.
 };
 
 }  // namespace tenure::pod

@@ -27,6 +27,9 @@ class MapCache {
   // Once a beat for each cell where this process has a place. If it is `responsible` for the cell,
   // or whoever is has not done so in time, it also brings the notices there up to date.
   void tend_notices(CellId cell, bool responsible);
+  // By when the writes that put a new map in those notices will be on their way, unless a memory is
+  // slow. What is posted after them reaches each memory after them.
+  Instant notices_posted_by() const;
 
  private:
   struct Head {
@@ -39,6 +42,7 @@ class MapCache {
     Incarnation incarnation;
     std::optional<uint64_t> version;  // Empty until it has been read.
     Instant busy_until = kLongAgo;
+    bool may_be_written = false;  // Once the read that is under way has been answered.
   };
 
   void read_heads(ServerId memory, bool responsible);
