@@ -8,4 +8,4 @@
 
 **Test.** `test_a_backup_replaces_only_what_it_holds_itself`, `test_no_backup_goes_on_from_history_that_a_recovery_took_back`, `test_a_backup_whose_map_may_be_old_is_not_whole`.
 
-**Cost.** The old file is read once before it is replaced. A pod that has lost history for good, with no recovery, needs `--accept-lost`.
+**Cost.** The old file is read once before it is replaced. A pod that has lost history for good needs `--accept-lost`.

@@ -28,7 +28,11 @@ using tenure::client::Primaries;
 
 constexpr auto kTendPause = 100ms;
 constexpr int kMostConnections = 1000;  // Each has a thread.
+// A handshake ends after this long, or once this many newer connections have come. So strangers
+// cannot hold all the places.
 constexpr auto kLongestHandshake = 2s;
+constexpr uint64_t kMostHandshakes = kMostConnections / 2;
+constexpr int kHandshakeLookMs = 100;  // Seldom, or their threads would take all the cores.
 
 // With no destructors, since other threads may be at work.
 [[noreturn]] void exit_with(const std::string& why) {
@@ -95,16 +99,16 @@ class Daemon {
         for (;; std::this_thread::sleep_for(kTendPause)) primary.tend();
       }).detach();
     }
-    exit_when_table_ends();
+    exit_when_superseded(**alive);
   }
 
  private:
   [[noreturn]] void accept_connections() {
-    for (uint64_t id = 1;; ++id) {
+    while (true) {
       room_.acquire();
       const int socket = accept4(listener_, nullptr, nullptr, SOCK_CLOEXEC);
       if (socket < 0) std::this_thread::sleep_for(kTendPause);
-      std::thread([this, socket, id] {
+      std::thread([this, socket, id = ++connections_] {
         converse(Connection::accepted(socket, config_.key_of(server_)), id);
         room_.release();
       }).detach();
@@ -113,20 +117,27 @@ class Daemon {
 
   void converse(Connection connection, uint64_t id) {
     const auto deadline = std::chrono::steady_clock::now() + kLongestHandshake;
-    auto request = connection.receive(
-        [&] { return connection.trusted() || std::chrono::steady_clock::now() > deadline; });
-    if (!connection.trusted()) return;
+    auto request = connection.try_receive();
+    for (; !connection.trusted(); request = connection.try_receive()) {
+      const bool is_late = std::chrono::steady_clock::now() > deadline;
+      if (is_late || connection.broken() || connections_ - id >= kMostHandshakes) return;
+      Connection::wait({&connection}, kHandshakeLookMs);
+    }
     if (!request) request = connection.receive();
     for (; request; request = connection.receive()) connection.send(serve(*request, id));
   }
 
-  // Otherwise it would go on saying that it is alive, and be given volumes that it never hears of.
-  [[noreturn]] void exit_when_table_ends() const {
-    grpc::Status why;
-    do {
-      why = table_->wait_for(UINT64_MAX, 1h).error();
-    } while (why.error_code() == grpc::DEADLINE_EXCEEDED);
-    exit_with("its table has ended: " + why.error_message());
+  // Otherwise it would be given volumes that it never hears of, or never be given one again.
+  [[noreturn]] void exit_when_superseded(const KeepAlive& alive) const {
+    while (true) {
+      const grpc::Status table = table_->wait_for(UINT64_MAX, kTendPause).error();
+      if (table.error_code() != grpc::DEADLINE_EXCEEDED) {
+        exit_with("its table has ended: " + table.error_message());
+      }
+      if (const grpc::Status call = alive.status(); call.error_code() == grpc::INVALID_ARGUMENT) {
+        exit_with("the pod refuses its KeepAlive: " + call.error_message());
+      }
+    }
   }
 
   Message serve(const Message& request, uint64_t connection) {
@@ -152,6 +163,7 @@ class Daemon {
   std::map<uint32_t, Copy> copies_;
   std::map<uint32_t, Primary> primaries_;
   std::atomic<bool> has_primaries_ = false;
+  std::atomic<uint64_t> connections_ = 0;  // That it has accepted so far.
   std::counting_semaphore<> room_{kMostConnections};
 };
 

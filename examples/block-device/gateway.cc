@@ -98,9 +98,12 @@ class Export {
   }
 
   std::optional<Message> try_primary(const Message& request) {
-    // While the pod names nobody, the last primary may still be obeyed. It is one of the homes.
+    // While the pod names nobody, the last primary may still be obeyed. And a table that is behind,
+    // or has ended, may never show the next. Either is one of the homes.
     const int32_t named = primary();
-    const int32_t server = named >= 0 ? named : volume_.homes[guess_ % volume_.homes.size()];
+    const bool is_news = std::exchange(named_, named) != named;
+    const bool is_known = named >= 0 && (is_news || table_.owner(volume_.id));
+    const int32_t server = is_known ? named : volume_.homes[guess_ % volume_.homes.size()];
     if (server >= std::ssize(config_.daemons)) return std::nullopt;
     if (std::exchange(server_, server) != server || connection_.broken()) {
       connection_ = Connection::dial(config_.daemons[server], config_.key_of(server));
@@ -125,6 +128,7 @@ class Export {
   const Volume& volume_;
   const Primaries& table_;
   std::mutex mutex_;
+  int32_t named_ = -1;  // By the table, at the last try.
   int32_t server_ = -1;
   Connection connection_;
   size_t guess_ = 0;  // Among the homes: the last that served, or the next to try.

@@ -107,9 +107,12 @@ bool Primary::take_over(Clock::duration patience) {
   if (!is_sure && newest.set < listed.version() && copies_.size() < volume_.homes.size()) {
     return give_up("the copies in sync may have old or empty files: waiting for all the homes");
   }
-  // A member lacks at most the one write that was in flight, unless its disk has gone back.
+  // A member lacks at most the one write that was in flight, unless its disk has gone back. And it
+  // has a version if any copy has.
   const auto is_recent_member = [&](const Peer& copy) {
-    return copy.in_sync && copy.reply.header.version.writes + 1 >= rank(*best).second.writes;
+    const Version has = copy.reply.header.version;
+    const Version most = best->reply.header.version;
+    return copy.in_sync && has.writes + 1 >= most.writes && (has != Version{} || has == most);
   };
   if (std::ranges::none_of(copies_, is_recent_member)) {
     return give_up(fmt::format(

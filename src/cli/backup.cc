@@ -70,11 +70,11 @@ class Backup {
   // Why it is not whole, each with the next step.
   std::vector<std::string> flaws() const {
     std::vector<std::string> flaws;
-    if (const uint64_t bytes = lost_bytes - given_up_bytes; bytes > flags_.accept_lost) {
+    if (lost_bytes > flags_.accept_lost) {
       flaws.push_back(fmt::format(
           "The pod lacks {0} bytes of its history. Keep the older backups, and see `tenure "
           "doctor`. If that history is gone for good, add --accept-lost {0} from now on.",
-          bytes));
+          lost_bytes));
     }
     if (unsure_groups > 0) {
       flaws.push_back(fmt::format(
@@ -91,7 +91,6 @@ class Backup {
   }
 
   uint64_t lost_bytes = 0;
-  uint64_t given_up_bytes = 0;  // Of those: before a recovery or a restore.
   uint32_t unsure_groups = 0;
   bool map_may_be_old = false;
 
@@ -128,9 +127,6 @@ class Backup {
     const Position position = std::exchange(from, std::min(piece->next, limit));
     if (piece->entries.empty()) {
       lost_bytes += from - position;
-      if (!piece->forks.empty() && from <= piece->forks.back().position) {
-        given_up_bytes += from - position;
-      }
       return {};
     }
     piece->entries.resize(from - position);

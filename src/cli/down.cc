@@ -44,6 +44,9 @@ Exit down(const Flags& flags) {
   if (flags.destroy) {
     pod->destroy();
     fmt::print("Destroyed the pod in {}.\n", flags.dir);
+    if (std::error_code ignored; std::filesystem::exists(flags.dir, ignored)) {
+      fmt::print("Other files are left in that directory.\n");
+    }
     return Exit::kOk;
   }
   const std::vector<pid_t> pids = running_programs(*pod);
@@ -56,7 +59,7 @@ Exit down(const Flags& flags) {
 Command::Run define(CLI::App& command) {
   auto flags = std::make_shared<Flags>();
   command.add_option("--dir", flags->dir, "The pod's directory")->required();
-  command.add_flag("--destroy", flags->destroy, "Also delete the directory, with all its history");
+  command.add_flag("--destroy", flags->destroy, "Also delete its files, with all its history");
   return [flags] { return down(*flags); };
 }
 

@@ -169,6 +169,18 @@ def test_a_copy_of_a_backup_is_not_restored_behind_those_that_it_missed(pod, tmp
         again.destroy()
 
 
+def test_backups_that_were_saved_to_two_folders_are_restored_in_order(pod, tmp_path):
+    def first_epoch(day, out, *flags):
+        said = tenure("restore", tmp_path / day / "backup", "--out", tmp_path / out, *flags).stdout
+        return int(re.search(r"goes on at epoch (\d+)", said)[1])
+
+    for day in "monday", "tuesday":
+        (tmp_path / day).mkdir()
+        pod.cli("backup", tmp_path / day / "backup")
+    first, second = first_epoch("monday", "drill"), first_epoch("monday", "real")
+    assert first_epoch("tuesday", "later") - second > 0.99 * (second - first)
+
+
 def test_logs_that_are_cut_short_after_a_restore_are_noticed(pod, file, tmp_path):
     epoch, value = pod.move(pod.shards, primary=1)
     pod.cli("backup", file)
@@ -181,7 +193,8 @@ def test_logs_that_are_cut_short_after_a_restore_are_noticed(pod, file, tmp_path
         # The first record of a restored pod needs all of its members.
         with subprocess.Popen([TENURE, "up", "--dir", again.dir, "--detach"]) as up:
             eventually(lambda: (again.dir / "pod.json").exists(), "its programs have started")
-            assert "found=damaged" in (again.dir / "servers/0/memory.log").read_text()
+            said = again.dir / "servers/0/memory.log"
+            eventually(lambda: "found=damaged" in said.read_text(), "its host tells of the damage")
             again.attach()
             eventually(lambda: all(g.needs_recovery for g in again.status().groups), "they refuse")
             again.cli("recover", "--confirm")
@@ -274,7 +287,18 @@ def test_history_that_the_pod_had_lost_stays_lost_and_the_rest_is_kept(make_pod,
     assert outcomes == [outcomes_of(pod.read(epoch, [0])) for epoch in history]
     assert UNAVAILABLE in outcomes and outcomes[-1] == {pb.OUTCOME_DECIDED}
     again.becomes_whole()
-    again.cli("backup", file.with_name("of-the-restored"))
+    again.cli("backup", file.with_name("of-the-restored"), "--accept-lost", lost_bytes)
+
+
+def test_history_that_is_lost_after_a_restore_is_not_taken_for_given_up(make_pod, restore, file):
+    pod = make_pod(shards=10000)
+    churn(pod, 12)
+    pod.cli("backup", file)
+    again = restore(pod)
+    again.becomes_whole()
+    again.rot_everywhere(group=0, position=40_000)
+    flawed = again.cli("backup", file.with_name("next"), check=False)
+    assert flawed.returncode == 1 and "--accept-lost" in flawed.stderr
 
 
 def test_a_pod_is_restored_onto_other_machines(pod, file, tmp_path):
@@ -385,12 +409,14 @@ def test_a_backup_replaces_only_what_it_holds_itself(make_pod, file):
 
 def test_a_backup_whose_map_may_be_old_is_not_whole(make_pod, file):
     pod = make_pod()
-    pod.settles()
+    pod.decided(1)
+    pod.move(pod.shards, primary=1)
     for memory in pod.memories:
         resource.prlimit(memory.pid, resource.RLIMIT_FSIZE, (4096, resource.RLIM_INFINITY))
     eventually(lambda: all(s.disk_failing for s in pod.status().servers), "all are full")
     pod.processes[4].kill()
     eventually(lambda: not pod.status().servers[4].process_up, "it is missed")
+    pod.decided(1)  # Every group has a leader again.
     flawed = pod.cli("backup", file, "--timeout", 3, "--wait", 0, check=False)
     assert flawed.returncode == 1 and "which may be old" in flawed.stderr
     assert "sound backup" in tenure("restore", file).stdout

@@ -1,6 +1,10 @@
 """Faults of disks, gateways and processes, and strangers, each staged on one quiet volume."""
 
+import collections
 import contextlib
+import json
+import resource
+import signal
 import socket
 import struct
 import subprocess
@@ -9,6 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import nbd
 import pytest
+import tenure_pb2 as pb
 from local_pod import PATIENCE_S, eventually
 from rig import CLIENT_READ, CLIENT_WRITE, DATA_START, DONE, FRAME, PORT, REFUSED, TIMEOUT_MS
 from rig import Disk, Link, Register, Rig, block_of, number_in
@@ -81,6 +86,26 @@ def test_a_last_copy_whose_disk_has_gone_back_is_not_served_and_wipes_nothing(ri
     eventually(lambda: refuses_with("--force"), "it asks for an operator")
     advice = rig.log().split("`tenure ")[1].split("`")[0]
     rig.pod.cli(*advice.split())
+    rig.mend()
+    register.check()
+
+
+def test_a_last_copy_whose_disk_is_not_mounted_yet_keeps_what_it_alone_had(rig, register):
+    last, *others = primary_and_others(rig)
+    kill_at_once(rig, others)
+    register.write()
+    rig.daemons[last].kill()
+    file = rig.file(last, VOLUME)
+    disk = file.rename(file.with_name("unmounted"))
+    for server in HOMES:
+        rig.daemons[server].start()
+
+    def is_served():
+        return any(rig.ask(server, VOLUME)[0] == DONE for server in HOMES)
+
+    eventually(lambda: "--force" in rig.log() or is_served(), "it asks for an operator")
+    rig.daemons[last].kill()
+    disk.rename(file)
     rig.mend()
     register.check()
 
@@ -179,6 +204,31 @@ def test_a_daemon_serves_its_copy_while_its_process_is_down(rig, register):
     register.check()
 
 
+def test_a_gateway_whose_table_has_ended_finds_the_next_primary(rig, register):
+    pod = json.loads((rig.pod.dir / "pod.json").read_text())
+    (rig.folder / "reader.json").write_text(json.dumps(pod | {"token": pod["read_token"]}))
+    disk = Disk(rig.start_gateway(pod="reader.json")[VOLUME])
+    register.expect(disk.read())
+    secrets = rig.pod.dir / "secrets.toml"
+    secrets.write_text(secrets.read_text().replace(pod["read_token"], pod["read_token"][::-1]))
+    for process in rig.pod.processes:
+        process.signal(signal.SIGHUP)
+    logs = list(rig.pod.dir.glob("servers/*/server.log"))
+    eventually(lambda: all("reloaded" in log.read_text() for log in logs), "its token is retired")
+    rig.daemons[primary_and_others(rig)[0]].kill()
+    register.write()
+    register.expect(disk.read())
+
+
+def test_a_daemon_exits_when_the_pod_takes_its_word_no_more(rig):
+    daemon = rig.daemons[HOMES[0]]
+    newer_run = pb.KeepAliveRequest(server=HOMES[0], ttl_ms=TIMEOUT_MS, life=1)
+    next(rig.pod.call("KeepAlive", iter([newer_run]), via=HOMES[0]))
+    eventually(lambda: not daemon.running(), "it exits")
+    daemon.release()
+    rig.mend()
+
+
 class Trap(Link):
     """It holds the write of one number, or its answer, until it is opened. The answer is lost."""
 
@@ -251,6 +301,36 @@ def test_a_stranger_is_told_nothing_and_soon_loses_its_connection(rig, register)
             stranger.sendall(words)
             assert len(stranger.makefile("rb").read(DATA_START)) <= 64  # The handshake's.
     register.check()
+
+
+def test_strangers_who_say_nothing_make_room_for_newcomers(rig, register):
+    _, flooded, _ = primary_and_others(rig)
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    strangers, is_over = collections.deque(), threading.Event()
+
+    def flood():
+        while not is_over.wait(0.01):
+            for _ in range(20):
+                strangers.append(socket.socket())
+                strangers[-1].setblocking(False)
+                strangers[-1].connect_ex((rig.hosts[flooded], PORT))
+            while len(strangers) > 8000:
+                strangers.popleft().close()
+
+    rig.daemons[flooded].kill()
+    rig.cut(flooded)
+    register.write()
+    rig.daemons[flooded].start()
+    with ThreadPoolExecutor() as pool, contextlib.ExitStack() as at_the_end:
+        at_the_end.callback(is_over.set)
+        flooding = pool.submit(flood)
+        eventually(lambda: len(strangers) > 3000 or flooding.done(), "the flood is at its height")
+        for link in rig.links.values():
+            link.works.set()
+        eventually(lambda: flooded in rig.candidates(VOLUME), "its copy is back in sync")
+    flooding.result()
+    for stranger in strangers:
+        stranger.close()
 
 
 def test_a_secret_of_its_own_takes_the_place_of_the_pods_token(make_pod, tmp_path):

@@ -15,6 +15,7 @@ import tenure_pb2_grpc
 from grpc import StatusCode
 from harness import bearer, channel_to, code_of, get, split_address
 from local_pod import PATIENCE_S, eventually, tenure
+from machines import plan_for
 
 NEW_TOKEN = "a-new-token-for-readers"
 
@@ -224,6 +225,27 @@ def test_a_server_that_is_added_is_trusted_by_clients_as_they_are(machines, tmp_
     newcomer.start_both()
     read = "read", 7, "--server", address, "--ca-file", trusted, "--token", machines.json["token"]
     eventually(lambda: tenure(*read, check=False).returncode == 0, "the newcomer answers")
+
+
+@pytest.mark.parametrize("lacks", [None, "secrets.toml"])
+def test_a_server_that_is_added_is_not_written_over_another_pods(machines, tmp_path, lacks):
+    (tmp_path / "plan.toml").write_text(plan_for("abcde"))
+    tenure("init", tmp_path / "plan.toml", "--out", tmp_path / "other")
+    theirs = tmp_path / "other/server-3"
+    if lacks:
+        (theirs / lacks).unlink()
+    before = (theirs / "pod.toml").read_text()
+
+    address, like = f"127.0.0.9:{machines.ports[3]}", machines[0].dir / "server.toml"
+    add = "server", "add", f"{address}@3", "--dir", machines.dir, "--like", like
+    assert "another --out" in tenure(*add, "--out", theirs.parent, check=False).stderr
+    assert (theirs / "pod.toml").read_text() == before
+    tenure(*add, "--out", tmp_path / "new")
+    machines.receive(tmp_path / "new/server-3").start_both()
+    ping = lambda: code_of(
+        channel_to(address, machines.dir / "ca.pem"), "Ping", token=machines.json["token"]
+    )
+    eventually(lambda: ping() == StatusCode.OK, "the newcomer answers")
 
 
 def test_a_server_is_not_added_with_keys_that_have_been_retired(machines, tmp_path):

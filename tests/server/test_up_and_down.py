@@ -211,6 +211,14 @@ def test_witnesses_outlast_a_copy_that_is_destroyed_and_a_move(pod, make_pod, tm
         moved.rename(pod.dir)
 
 
+def test_destroying_a_pod_leaves_what_others_have_put_in_its_folder(pod):
+    pod.cli("backup", pod.dir / "pod.backup")
+    for program in pod.programs():
+        program.release()
+    assert "are left" in tenure("down", "--dir", pod.dir, "--destroy").stdout
+    assert {file.suffix for file in pod.dir.iterdir()} == {".backup", ".restores"}
+
+
 def test_down_tells_of_a_stop_that_was_not_clean(pod):
     pod.move(pod.shards, primary=1)
     resource.prlimit(pod.memories[0].pid, resource.RLIMIT_FSIZE, (4096, resource.RLIM_INFINITY))

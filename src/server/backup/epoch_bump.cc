@@ -36,7 +36,8 @@ Result<EpochBump> plan_epoch_bump(const server::PodFile& original, WallTime take
   }
   return fail(
       "each restore skips a year of epochs, and this one would pass {} years in all. Check "
-      "--after-epoch; restores that were only drills can be taken out of the .restores file",
+      "--after-epoch; restores that were only drills can be taken out of the .restores files, "
+      "beside the backup and in ~/.local/state/tenure",
       kMostAge / kYear);
 }
 

@@ -10,7 +10,7 @@ namespace {
 using consensus::LogId;
 
 Result<EpochBump> plan_for(const Contents& contents, const RestoreCount& count,
-                           std::optional<Epoch> after) {
+                           const RestoreCount* users, std::optional<Epoch> after) {
   // Backups of the first format were taken without a count, so its absence says nothing.
   const bool is_elsewhere =
       count.origin() == RestoreCount::Origin::kCopy ||
@@ -23,6 +23,7 @@ Result<EpochBump> plan_for(const Contents& contents, const RestoreCount& count,
         contents.path.string());
   }
   Rivals rivals{count.restores(), after.value_or(Epoch(0))};
+  if (users && !after) rivals.restores = std::max(rivals.restores, users->restores());
   rivals.clock_is_right = rivals.epoch != Epoch(0);
   // If the original's clocks were ever ahead, its log has gone further than any clock shows now.
   for (const Contents::Group& group : contents.groups) {
@@ -146,7 +147,8 @@ void move_addresses(pod::PodMap& map, server::PodFile& plan) {
 Result<Restoration> prepare_restore(const Contents& contents, std::optional<Epoch> after) {
   const auto count = RestoreCount::lock(contents.path, contents.pod);
   if (!count) return tl::unexpected(count.error());
-  const Result<EpochBump> epoch_bump = plan_for(contents, **count, after);
+  const auto users = RestoreCount::lock_users(contents.path, contents.pod);
+  const Result<EpochBump> epoch_bump = plan_for(contents, **count, users.get(), after);
   if (!epoch_bump) return tl::unexpected(epoch_bump.error());
 
   Restoration restoration{contents.pod, {contents.map}, epoch_bump->lost_through};
@@ -162,14 +164,18 @@ Result<Restoration> prepare_restore(const Contents& contents, std::optional<Epoc
   restoration.past.last_record = [&contents, through = epoch_bump->lost_through](const LogId& log) {
     return record_of_loss(log, contents.groups[log.group.value], through);
   };
-  restoration.past.write_logs = [&contents, count = *count,
+  restoration.past.write_logs = [&contents, count = *count, users,
                                  restores = epoch_bump->lineage.restores](
                                     const pod::Layout& layout, std::span<const disk::Site> sites) {
     LogCopier copier(contents, layout, sites);
     // Counted after all that is likely to fail or to be broken off, and before it can be started.
     return read_parts(contents.path, [&](Part& part) { return std::visit(copier, part); })
         .and_then([&] { return count->set(restores); })
-        .map([&] { return copier.synced_logs(); });
+        .map([&] {
+          // A full home must not stop a restore.
+          if (users) static_cast<void>(users->set(std::max(restores, users->restores())));
+          return copier.synced_logs();
+        });
   };
   return restoration;
 }

@@ -14,6 +14,13 @@ server::Path count_beside(const server::Path& backup, const server::PodFile& pod
       server::to_text(pod.lineage ? pod.lineage->pod : pod.id) + ".restores");
 }
 
+server::Path users_folder() {
+  const char* state = std::getenv("XDG_STATE_HOME");
+  const char* home = std::getenv("HOME");
+  if (state && *state) return server::Path(state) / "tenure";
+  return home && *home ? server::Path(home) / ".local/state/tenure" : server::Path();
+}
+
 // What a file keeps when it is moved or written to, and its copy does not get.
 std::string identity_of(const disk::File& file) {
   struct statx status {};
@@ -50,6 +57,17 @@ Result<std::shared_ptr<RestoreCount>> RestoreCount::lock(const server::Path& bac
   words >> count->made_as_;
   count->file_ = *std::move(file);
   return count;
+}
+
+std::shared_ptr<RestoreCount> RestoreCount::lock_users(const server::Path& backup,
+                                                       const server::PodFile& pod) {
+  const server::Path folder = users_folder();
+  std::error_code ignored;
+  if (folder.empty() || !server::make_folder(folder) ||
+      equivalent(folder, absolute(backup).parent_path(), ignored)) {
+    return nullptr;
+  }
+  return lock(folder / "any", pod).value_or(nullptr);
 }
 
 RestoreCount::Origin RestoreCount::origin() const {

@@ -1,5 +1,6 @@
 // How often a pod's lineage has been restored, in a file beside its backups. A copy of that file
-// misses the restores that come after it, so the file says which one is the original.
+// misses the restores that come after it, so the file says which one is the original. Backups may
+// lie in several folders, so the user's home has a count too.
 #pragma once
 
 #include "fabric/disk/file.h"
@@ -17,6 +18,9 @@ class RestoreCount {
   // Waits for any other that holds it, so that two restores at once get different counts.
   static Result<std::shared_ptr<RestoreCount>> lock(const server::Path& backup,
                                                     const server::PodFile& pod);
+  // Null if there is no home to write to, or if that is where the backup lies.
+  static std::shared_ptr<RestoreCount> lock_users(const server::Path& backup,
+                                                  const server::PodFile& pod);
 
   uint32_t restores() const { return restores_; }
   Origin origin() const;

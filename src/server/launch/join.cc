@@ -8,10 +8,13 @@ Result<> write_joining_server(const Path& pattern, const pod::PodMap& map, Serve
                               const Path& folder, const std::optional<Authority>& authority) {
   const auto config = Config::load(pattern);
   if (!config) return tl::unexpected(config.error());
-  const auto there = Config::load(folder / "server.toml");
-  if (there && there->pod.id != config->pod.id) {
-    return fail("{} holds a server of another pod; run this again with another --out",
-                folder.string());
+  std::error_code error;
+  if (fs::exists(folder / "server.toml", error) || error) {
+    const auto there = Config::load(folder / "server.toml");
+    if (!there || there->pod.id != config->pod.id) {
+      return fail("{} may hold a server of another pod; run this again with another --out",
+                  folder.string());
+    }
   }
   const Path own_folder = fs::absolute(pattern).parent_path().lexically_normal();
 

@@ -123,7 +123,8 @@ class LocalPod {
   // Stops every program of the pod cleanly, whoever started it, paused ones too. Fails if one had
   // to be killed.
   Result<> stop();
-  // Kills every program, and removes the directory and all that the pod kept in RAM.
+  // Kills every program, and removes the pod's files and all that it kept in RAM. The directory
+  // goes too, if it is temporary or has nothing else.
   void destroy();
 
  private:

@@ -11,6 +11,7 @@
 #include "fabric/faults.h"
 #include "server/launch/daemons.h"
 #include "server/launch/local_pod_state.h"
+#include "server/launch/new_folder.h"
 #include "tenure.grpc.pb.h"
 
 namespace tenure::server {
@@ -228,7 +229,9 @@ void LocalPod::destroy() {
   end_stand_ins(*this);
   for (Running& program : state_->programs) program.await_end(kStopPatience);
   std::error_code ignored;
-  std::filesystem::remove_all(dir(), ignored);
+  if (state_->lifetime == Lifetime::kTemporary) std::filesystem::remove_all(dir(), ignored);
+  remove_files_of_pod(dir());
+  std::filesystem::remove(dir(), ignored);
   give_up_claim(state_->pod.id, dir());
   state_->lifetime = Lifetime::kDetached;
 }

@@ -28,14 +28,20 @@ Result<NewFolder> NewFolder::take(const Path& wanted) {
 
 void NewFolder::vacate() const {
   // A restore takes hours, in which anybody may put something else there.
-  const std::regex of_a_pod(
-      R"(servers|server-\d+|(ca|tls)\.(pem|key)|pod\.(toml|json)|secrets\.toml|admin\.token)");
+  remove_files_of_pod(path_);
   std::error_code ignored;
-  for (const auto& entry : fs::directory_iterator(path_, ignored)) {
+  if (!existed_) fs::remove(path_, ignored);
+}
+
+void remove_files_of_pod(const Path& folder) {
+  const std::regex of_a_pod(
+      R"(servers|(server|old-disks)-\d+|(ca|tls)\.(pem|key)|pod\.(toml|json)|secrets\.toml|)"
+      R"(admin\.token)");
+  std::error_code ignored;
+  for (const auto& entry : fs::directory_iterator(folder, ignored)) {
     if (std::regex_match(entry.path().filename().string(), of_a_pod))
       fs::remove_all(entry, ignored);
   }
-  if (!existed_) fs::remove(path_, ignored);
 }
 
 }  // namespace tenure::server

@@ -25,4 +25,7 @@ class NewFolder {
   Descriptor lock_;
 };
 
+// Leaves whatever else is there.
+void remove_files_of_pod(const Path& folder);
+
 }  // namespace tenure::server
