@@ -6,9 +6,9 @@
 
 **Fix.** Both call `consensus::salvage`, which searches the logs backwards for the last sound checkpoint and reads on from there. The confirmation
 names the preview, and is refused if less would be kept.
-A last checkpoint that is damaged is rebuilt from the entries before it.
+A last checkpoint that is damaged is rebuilt from the entries before it, and the very first from nothing.
 
-**Test.** `Holes.ARecoveryReadsPastThem`, `LostCheckpoint.*`,
+**Test.** `Holes.ARecoveryReadsPastThem`, `LostCheckpoint.*`, `Holes.TheFirstCheckpointIsRebuiltToo`,
 `Holes.ARecoveryKeepsNoLessThanItsPreview`, `Preview.ShowsWhatTheRecoveryThenKeeps`,
 `Preview.IsNoConsentToAGreaterLoss`.
 

@@ -110,8 +110,9 @@ bool Leader::keep_house(bool bad_moment) {
     }
   }
   // While a change of members is the newest record, a takeover needs both sets, and while a fork
-  // is, it needs every member. End that soon.
-  if (log_.newest.before != log_.newest.after || log_.newest.starts_branch()) {
+  // is, it needs every member. End that soon. And each segment of a recovered log names its forks.
+  const bool starts_segment = log_.newest.position == log_.newest.checkpoint;
+  if (log_.newest.before != log_.newest.after || (starts_segment && !log_.id.forks.empty())) {
     propose(EntryKind::kMembers, make_members(members_, log_.id.forks), members_);
     return true;
   }

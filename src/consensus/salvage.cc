@@ -10,6 +10,9 @@
 namespace tenure::consensus {
 namespace {
 
+// A log names its forks in each segment, and hardly any segment is longer.
+constexpr uint64_t kMostBytesInDoubt = uint64_t{2} * memory::kMaxOpBytes;
+
 class Salvage : public std::enable_shared_from_this<Salvage> {
  public:
   Salvage(Environment& environment, Machine& machine, Findings findings, Lifetime::Watch caller,
@@ -57,15 +60,18 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
     const Accepted* accepted = newest_in(pointers_);
     const Record newest = accepted ? accepted->record : Record();
     // A spare that hangs is as good as silent, or it would bar every recovery.
-    for (const ServerId member : memories_of(newest)) {
-      if (std::ranges::count(stuck_, member)) unread_.push_back({member, kEndOfAnyLog});
+    for (const ServerId memory : stuck_) {
+      const bool is_spare = accepted && !std::ranges::count(memories_of(newest), memory);
+      if (!is_spare) unread_.push_back({memory, kEndOfAnyLog});
     }
-    SearchRequest request{.log = {settings.pod, settings.group, newest.forks},
-                          .follows_forks_above = accepted ? accepted->ballot : Ballot()};
+    // The branches that any record shows have been weighed already.
+    Ballot highest;
+    std::vector<Extent> extents;
     for (const Finding& finding : findings_) {
-      const Position end(finding.info.log_bytes.value_or(newest.position.value));
-      request.extents.push_back({finding.memory, end});
+      if (finding.newest) highest = std::max(highest, finding.newest->ballot);
+      extents.push_back(extent_of(finding, newest));
     }
+    SearchRequest request{{settings.pod, settings.group, newest.forks}, extents, highest};
     search_back(environment_, std::move(request), caller_,
                 [this, self = shared_from_this()](Searched searched) {
                   std::ranges::copy(searched.unread, std::back_inserter(unread_));
@@ -74,6 +80,14 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
                   log().tail = std::move(searched.checkpoint);
                   log().tail.empty() ? take_from_buffers() : read_on();
                 });
+  }
+
+  // What lies beyond a memory's own record may be of a later branch, however short that is.
+  static Extent extent_of(const Finding& finding, const Record& newest) {
+    const Position end(finding.info.log_bytes.value_or(newest.position.value));
+    const Position own = finding.newest ? finding.newest->record.position : Position(0);
+    const Position lowest(end.value - std::min(end.value, kMostBytesInDoubt));
+    return {finding.memory, end, std::max(own, lowest)};
   }
 
   void read_on() {
@@ -148,20 +162,25 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
   void rebuild_checkpoint() {
     const Position position = log().tail_end();
     const auto goes_further = [&](const Finding& finding) { return end_of(finding) > position; };
-    Index index;
-    if (log().tail.empty() || std::ranges::none_of(findings_, goes_further) ||
-        !replay(log().tail, machine_, index)) {
-      return conclude();
-    }
-    const Bytes state = machine_.snapshot();
-    const Bytes payload = make_checkpoint({extend_index(index, machine_.mark(), position), state});
-    const Record rebuilt{.position = position,
-                         .entry = make_entry(log().id, position, EntryKind::kCheckpoint, payload)};
-    read_from(position, {rebuilt}, [this, rebuilt](ByteView entries) {
+    if (std::ranges::none_of(findings_, goes_further)) return conclude();
+    const std::optional<Record> rebuilt = next_checkpoint();
+    if (!rebuilt) return conclude();
+    read_from(position, {*rebuilt}, [this, rebuilt = *rebuilt](ByteView entries) {
       if (entries.empty()) return read_beyond(rebuilt);
       append(entries);
       take_from_buffers();
     });
+  }
+
+  std::optional<Record> next_checkpoint() {
+    if (log().tail.empty()) return first_record(log().id, {});
+    Index index;
+    if (!replay(log().tail, machine_, index)) return std::nullopt;
+    const Position position = log().tail_end();
+    const Bytes state = machine_.snapshot();
+    const Bytes payload = make_checkpoint({extend_index(index, machine_.mark(), position), state});
+    return Record{.position = position,
+                  .entry = make_entry(log().id, position, EntryKind::kCheckpoint, payload)};
   }
 
   void read_beyond(const Record& rebuilt) {
@@ -172,7 +191,8 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
     // The checkpoint with which a branch starts follows from nothing before it.
     const bool starts_branch =
         std::ranges::count(log().id.forks, rebuilt.position, &Fork::position);
-    if (starts_branch || std::ranges::none_of(findings_, names_it)) return conclude();
+    const bool lay_there = log().tail.empty() || std::ranges::any_of(findings_, names_it);
+    if (starts_branch || !lay_there) return conclude();
     read_from(rebuilt.end(), {}, [this, rebuilt](ByteView entries) {
       if (entries.empty()) return conclude();
       append(rebuilt.entry);
@@ -199,6 +219,7 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
       if (std::ranges::any_of(unread_, may_hold_more)) remains_.unreadable.push_back(site.memory);
     }
     remains_.preview = preview_of(log().id.group, pointers_);
+    if (!log().id.forks.empty()) remains_.preview.branch = log().id.forks.back().ballot;
     remains_.preview.kept = log().tail_end();
     done_(std::move(remains_));
   }
@@ -229,7 +250,8 @@ bool Preview::covers(const Preview& other) const {
     const auto then = std::ranges::find(heard, now.memory, &Member::memory);
     return then != heard.end() && *then != now;
   };
-  return group == other.group && newest == other.newest && kept <= other.kept &&
+  return group == other.group && newest == other.newest &&
+         std::tie(branch, kept) <= std::tie(other.branch, other.kept) &&
          std::ranges::none_of(other.heard, has_changed);
 }
 

@@ -14,8 +14,9 @@ struct Preview {
   GroupId group;
   uint64_t newest = 0;  // The checksum of the newest record's entry, which names its branch too.
   Members heard;        // The memories that answered, as they were then.
+  Ballot branch;        // That of the last fork of the log that is kept.
   Position kept;        // Where the new branch would start.
-  TENURE_FIELDS(group, newest, heard, kept)
+  TENURE_FIELDS(group, newest, heard, branch, kept)
 
   // Whether the other is the same loss, and gives up no more.
   bool covers(const Preview& other) const;

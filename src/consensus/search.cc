@@ -24,16 +24,20 @@ class Search : public std::enable_shared_from_this<Search> {
         request_(std::move(request)),
         caller_(std::move(caller)),
         done_(std::move(done)) {
-    for (const Extent& extent : request_.extents) cursors_.push_back({extent.memory, extent.end});
+    for (const Extent& extent : request_.extents) {
+      cursors_.push_back({extent.memory, extent.end, extent.in_doubt_from});
+    }
   }
 
   // The logs keep abreast, so none is read much further back than what another has.
   void go_on() {
-    const auto cursor = std::ranges::max_element(cursors_, {}, &Cursor::at);
-    if (cursor == cursors_.end() || cursor->at <= floor()) return conclude();
+    const auto cursor = std::ranges::max_element(cursors_, {}, [&](const Cursor& any) {
+      return any.at > floor_of(any) ? any.at : Position(0);
+    });
+    if (cursor == cursors_.end() || cursor->at <= floor_of(*cursor)) return conclude();
     if (environment_.contact(cursor->memory) == Contact::kSilent) return give_up(*cursor);
-    const Position from =
-        std::max(floor(), Position((cursor->at.value - 1) / cursor->window * cursor->window));
+    const Position aligned((cursor->at.value - 1) / cursor->window * cursor->window);
+    const Position from = std::max(floor_of(*cursor), aligned);
     const memory::Read read{environment_.settings().address(memory::Region::kLog, from.value),
                             static_cast<uint32_t>(cursor->at - from)};
     environment_.post(cursor->memory, read, caller_,
@@ -47,6 +51,7 @@ class Search : public std::enable_shared_from_this<Search> {
   struct Cursor {
     ServerId memory;
     Position at;  // All from here on has been looked at.
+    Position in_doubt_from;
     Bytes after;  // The bytes that start there, for a checkpoint that lies across two reads.
     uint64_t window = kFirstWindowBytes;
     int bad_pages = 0;  // In a row.
@@ -56,6 +61,10 @@ class Search : public std::enable_shared_from_this<Search> {
 
   Position floor() const {
     return found_.checkpoint.empty() ? Position(0) : found_.position + found_.checkpoint.size();
+  }
+  Position floor_of(const Cursor& cursor) const {
+    const bool has_doubt = cursor.in_doubt_from < cursor.at;
+    return has_doubt ? std::min(floor(), cursor.in_doubt_from) : floor();
   }
 
   void take(Cursor& cursor, Position from, Bytes bytes) {
@@ -71,7 +80,7 @@ class Search : public std::enable_shared_from_this<Search> {
       if (names_later_branch(from + offset, rest)) {
         return search_back(environment_, request_, caller_, std::move(done_));
       }
-      if (looks_like_checkpoint(from + offset, rest)) {
+      if (from + offset >= floor() && looks_like_checkpoint(from + offset, rest)) {
         candidates_.push_back({from + offset, from + offset + claimed_entry_size(rest)});
       }
     }

@@ -9,6 +9,8 @@ namespace tenure::consensus {
 struct Extent {
   ServerId memory;
   Position end;
+  // From here on it may be of any branch, so it is searched for forks even below a checkpoint.
+  Position in_doubt_from = end;
 };
 
 struct SearchRequest {

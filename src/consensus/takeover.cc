@@ -48,9 +48,10 @@ void Leader::take() {
   end("too few memories gave their permission");
 }
 
+// One that hangs would miss the next request too.
 bool Leader::has_missed_a_memory() const {
   return std::any_of(tracker_.begin(), tracker_.end(), [&](const ReplicaProgress& progress) {
-    return !progress.replica && environment_.contact(progress.memory) != Contact::kSilent &&
+    return !progress.replica && environment_.contact(progress.memory) < Contact::kStuck &&
            !environment_.last_info(progress.memory).disk_failing;
   });
 }
@@ -131,6 +132,8 @@ void Leader::fork(Remains remains) {
   log_.id = std::move(remains.log.id);
   log_.tail_start = remains.log.tail_start;
   log_.tail = std::move(remains.log.tail);
+  // The fork would name a record that ends where it starts, though another may have won there.
+  if (!log_.tail.ends_with(log_.newest.entry)) log_.newest = {};
   const Position position = log_.tail_end();
   std::erase_if(log_.id.forks, [&](const Fork& fork) { return fork.position >= position; });
   log_.id.forks.push_back({position, ballot()});

@@ -333,8 +333,9 @@ struct RecoverCall {
   // So are these: the map that it checked, and why that may be an old one.
   std::optional<uint64_t> map_version;
   std::string doubt_about_map;
+  Epoch last_shown;  // And the known_through of the last preview that it passed on.
   TENURE_FIELDS(group, confirmed, without_vouch, after_epoch, clocks_are_right, preview,
-                without_unreadable, given_at, map_version, doubt_about_map)
+                without_unreadable, given_at, map_version, doubt_about_map, last_shown)
 };
 
 // An operator's word that these memories hold all that they ever acknowledged.

@@ -76,7 +76,7 @@ bool Process::step() {
   Answer answer;
   if (flushing.erase(posted.memory.value)) {
     answer.status = memory::Status::kFlushed;
-  } else if (contact(posted.memory) != Contact::kSilent && !losing.erase(posted.memory.value)) {
+  } else if (contact(posted.memory) < Contact::kStuck && !losing.erase(posted.memory.value)) {
     answer = cell_.perform(settings_.self, posted.memory, std::move(posted.verb));
   }
   if (!posted.caller.expired()) posted.done(answer);
@@ -96,6 +96,7 @@ Contact Process::contact(ServerId memory) const {
   if (!cell_.memories_[memory.value].host || unreachable.contains(memory.value)) {
     return Contact::kSilent;
   }
+  if (stuck.contains(memory.value)) return Contact::kStuck;
   return delayed.contains(memory.value) ? Contact::kLate : Contact::kPrompt;
 }
 

@@ -61,6 +61,8 @@ class Process : public Environment {
   std::set<uint32_t> flushing;
   // It knows that it cannot reach these.
   std::set<uint32_t> unreachable;
+  // These answer its heartbeats, and all else times out.
+  std::set<uint32_t> stuck;
 
   std::unique_ptr<PreVote> pre_vote;
   Random random{1};

@@ -12,6 +12,7 @@ using testing::HasSubstr;
 
 class Holes : public testing::Test {
  protected:
+  explicit Holes(uint32_t memories = 3) : cell(memories) {}
   void SetUp() override { ASSERT_TRUE(a.take_over()); }
 
   // Ends with two words after the last checkpoint, of which the second is only in the buffers.
@@ -23,6 +24,7 @@ class Holes : public testing::Test {
       ASSERT_TRUE(a.leader->keep_house());
       cell.run();
       checkpoints.push_back(a.leader->log().tail_start);
+      if (a.leader->keep_house()) cell.run();
     }
     ASSERT_TRUE(a.append("logged"));
     ASSERT_TRUE(a.append("perhaps the last"));
@@ -42,6 +44,24 @@ class Holes : public testing::Test {
     const Bytes log(cell.store(id).view(kSpace, Region::kLog));
     cell.wipe(id);
     cell.store(id).write({kSpace, Region::kLog}, log);
+  }
+  // Under a ballot above this round, as a clock gives it.
+  bool recover_at(Process& process, uint64_t round, Consent consent = {}) {
+    a.leader.reset();
+    b.leader.reset();
+    process.take_over();
+    TakeoverPlan plan = process.pre_vote->plan_to_recover(make_ballot(round, {}), Vouch::kDeclined);
+    plan.consent = std::move(consent);
+    return process.lead(plan);
+  }
+  Preview preview() {
+    b.take_over();
+    Preview shown;
+    const Lifetime caller;
+    salvage(b, b.machine, b.pre_vote->findings(), caller.watch(),
+            [&](const Remains& remains) { shown = remains.preview; });
+    cell.run();
+    return shown;
   }
   Archive::Segment segment(Process& process, uint64_t number) {
     for (;; cell.run()) {
@@ -181,6 +201,165 @@ TEST_F(Holes, ARecoveryFindsTheBranchOfAnEarlierOneWithoutAnyRecord) {
   ASSERT_TRUE(b.lead(b.pre_vote->plan_to_recover(make_ballot(100, {}), Vouch::kDeclined)));
   EXPECT_EQ(b.machine.words, kept);
   EXPECT_THAT(b.leader->log().id.forks, testing::SizeIs(2));
+}
+
+TEST_F(Holes, AlsoIfTheStartOfThatBranchIsLost) {
+  write_checkpoints(3);
+  lose_all_but_memory_2();
+  ASSERT_TRUE(a.recover());
+  a.keep_house();
+  write_checkpoints(6);
+  lose_all_but_memory_2();
+  cell.store(2).write({kSpace, Region::kLog}, Bytes(checkpoints[4].value, '\0'));
+  lose_journal(2);
+  ASSERT_TRUE(recover_at(b, 100));
+  EXPECT_EQ(b.machine.words, kept);
+}
+
+// Without housekeeping no change of members names the forks, as none of 0.2.0 does.
+class DISABLED_UnnamedFork : public Holes {};
+
+TEST_F(DISABLED_UnnamedFork, IsFoundWithoutAnyRecord) {
+  lose_all_but_memory_2();
+  ASSERT_TRUE(a.recover());
+  write_checkpoints(0);
+  lose_all_but_memory_2();
+  lose_journal(2);
+  ASSERT_TRUE(recover_at(b, 100));
+  EXPECT_EQ(b.machine.words, kept);
+}
+
+TEST_F(Holes, TheFirstCheckpointIsRebuiltToo) {
+  write_checkpoints(0);
+  lose_all_but_memory_2();
+  rot(Position(0), {2});
+  ASSERT_TRUE(b.recover());
+  EXPECT_EQ(b.machine.words, kept);
+}
+
+TEST_F(Holes, AForkDoesNotNameARecordThatLost) {
+  ASSERT_TRUE(a.append("first"));
+  a.unreachable = {0, 1};
+  a.leader->append("loser!");
+  a.leader->flush();
+  cell.run();
+  a.leader.reset();
+  b.unreachable = {2};
+  ASSERT_TRUE(b.take_over());
+  ASSERT_TRUE(b.append("winner"));
+  ASSERT_TRUE(b.append("perhaps the last"));
+  b.leader.reset();
+  b.unreachable = {};
+  cell.wipe(0);
+  lose_journal(1);
+  ASSERT_TRUE(recover_at(b, 100));
+  ASSERT_THAT(b.machine.words, testing::ElementsAre("first", "winner", "(lost)"));
+  const Record* loser = b.pre_vote->newest();
+  ASSERT_THAT(loser->entry, testing::EndsWith("loser!"));
+  EXPECT_FALSE(b.leader->log().newest.names(*loser));
+}
+
+TEST_F(Holes, ASlowTakeoverIsNotGivenUpForAHostThatHangs) {
+  a.leader.reset();
+  ASSERT_TRUE(b.take_over());
+  TakeoverPlan plan = *b.pre_vote->plan(b.leader->ballot());
+  b.stuck = {0};
+  b.delayed = {1, 2};
+  ASSERT_FALSE(b.lead(std::move(plan)));
+  cell.pass(b.settings().takeover_limit * 2);
+  cell.run();
+  b.delayed = {};
+  cell.run();
+  EXPECT_TRUE(b.leader->leading());
+}
+
+class WithSpare : public Holes {
+ protected:
+  WithSpare() : Holes(4) {}
+};
+
+TEST_F(WithSpare, OneThatHangsBarsNoRecovery) {
+  write_checkpoints(3);
+  lose_all_but_memory_2();
+  b.stuck = {3};
+  ASSERT_TRUE(b.recover());
+  EXPECT_EQ(b.machine.words, kept);
+}
+
+TEST_F(WithSpare, AHostThatHangsMayBeTheLastMember) {
+  write_checkpoints(3);
+  lose_all_but_memory_2();
+  b.stuck = {2};
+  ASSERT_FALSE(b.recover());
+  EXPECT_THAT(b.leader->ending()->reason, HasSubstr("memory 2 cannot be read now"));
+  EXPECT_TRUE(recover_at(b, 100, {.without_unreadable = true}));
+}
+
+// Memory 2 is off with the longest log, while the others start a branch from an older one.
+class DeadBranch : public WithSpare {
+ protected:
+  void SetUp() override {
+    WithSpare::SetUp();
+    write_checkpoints(2);
+    const auto go_back = cell.copy_disk(1);
+    write_checkpoints(40);
+    a.leader.reset();
+    cell.stop(2);
+    cell.wipe(0);
+    go_back();
+    ASSERT_TRUE(recover_at(a, 100));
+    a.keep_house();
+    write_checkpoints(42);
+  }
+};
+
+TEST_F(DeadBranch, StaysDeadThoughOnlyItHasARecord) {
+  a.leader.reset();
+  for (const uint32_t id : {0, 3}) cell.wipe(id);
+  lose_journal(1);
+  cell.restart(2);
+  ASSERT_TRUE(recover_at(b, 200));
+  EXPECT_EQ(b.machine.words, kept);
+}
+
+TEST_F(DeadBranch, StaysDeadThoughItSticksOutFromUnderTheOther) {
+  const Bytes live(cell.store(1).view(kSpace, Region::kLog));
+  cell.store(2).write({kSpace, Region::kLog}, live);
+  a.leader.reset();
+  for (const uint32_t id : {0, 1, 3}) cell.wipe(id);
+  lose_journal(2);
+  ASSERT_TRUE(recover_at(b, 200));
+  EXPECT_EQ(b.machine.words, kept);
+}
+
+TEST_F(DeadBranch, IsNotWhatThePreviewOfTheOtherShowed) {
+  a.leader.reset();
+  for (const uint32_t id : {0, 3}) cell.wipe(id);
+  for (const uint32_t id : {1, 2}) lose_journal(id);
+  b.unreachable = {2};
+  const Preview shown = preview();
+  b.unreachable = {1};
+  ASSERT_FALSE(recover_at(b, 200, {shown}));
+  EXPECT_THAT(b.leader->ending()->reason, HasSubstr("no longer the one that was shown"));
+}
+
+TEST_F(WithSpare, ABranchThatALowerBallotHasReplacedStaysDead) {
+  lose_all_but_memory_2();
+  ASSERT_TRUE(recover_at(a, 100));
+  a.keep_house();
+  write_checkpoints(3);
+  a.leader.reset();
+  cell.stop(2);
+  for (const uint32_t id : {0, 1, 3}) cell.wipe(id);
+  ASSERT_TRUE(recover_at(a, 50));
+  a.keep_house();
+  ASSERT_TRUE(a.append("live"));
+  const Position damaged = a.leader->log().tail_end();
+  write_checkpoints(0);
+  rot(damaged + 4, {0, 1, 3});
+  cell.restart(2);
+  ASSERT_TRUE(recover_at(b, 200));
+  EXPECT_THAT(b.machine.words, testing::ElementsAre("(lost)", "live", "(lost)"));
 }
 
 TEST_F(Holes, ARecoveryWaitsForADiskThatCannotBeReadNow) {

@@ -15,7 +15,9 @@ class Preview : public testing::Test {
     plan.tuning.checkpoint_bytes = 200;
     return plan;
   }
-  Preview() { scheduler.run_for(3005ms); }
+  explicit Preview(Plan given = plan()) : simulation(std::move(given)) {
+    scheduler.run_for(3005ms);
+  }
   void TearDown() override {
     EXPECT_FALSE(harness.failure())
         << harness.failure()->check << ": " << harness.failure()->detail;
@@ -43,7 +45,7 @@ class Preview : public testing::Test {
     return answer;
   }
 
-  Simulation simulation{plan()};
+  Simulation simulation;
   Harness& harness = simulation.harness;
   Scheduler& scheduler = harness.scheduler;
   Pod& pod = simulation.pod;
@@ -69,6 +71,32 @@ TEST_F(Preview, BindsAConfirmationThatDoesNotNameIt) {
   EXPECT_FALSE(ask({.confirmed = true}).done);
   EXPECT_PRED_FORMAT2(IsSubstring, "less can be read now", answer.detail);
   ASSERT_TRUE(ask().possible);
+  EXPECT_TRUE(ask({.confirmed = true}).done) << answer.detail;
+}
+
+TEST_F(Preview, AlsoIfTheProcessThatReadTheDisksHasDied) {
+  wipe({0, 1});
+  ASSERT_TRUE(ask().possible);
+  for (const uint32_t id : {0, 1}) pod.processes[id].crash();
+  rot_end_of_log();
+  scheduler.run_for(2s);
+  for (const uint32_t id : {0, 1}) pod.processes[id].start();
+  scheduler.run_for(2s);
+  EXPECT_FALSE(ask({.confirmed = true}).done);
+  EXPECT_PRED_FORMAT2(IsSubstring, "less can be read now", answer.detail);
+  ASSERT_TRUE(ask().possible);
+  EXPECT_TRUE(ask({.confirmed = true}).done) << answer.detail;
+}
+
+TEST_F(Preview, AConfirmationThatWaitedForAFrozenProcessIsOld) {
+  pod.processes.back().pause();
+  begin({.confirmed = true});
+  scheduler.run_for(5s);
+  wipe({0, 1});
+  pod.processes.back().resume();
+  scheduler.run_for(5s);
+  EXPECT_EQ(simulation.auditor.lost_through(GroupId(0)), Epoch(0));
+  EXPECT_PRED_FORMAT2(IsSubstring, "names no preview", answer.detail);
   EXPECT_TRUE(ask({.confirmed = true}).done) << answer.detail;
 }
 
@@ -139,6 +167,32 @@ TEST_F(Preview, NamesADiskThatCannotBeReadAndAWayOn) {
   ASSERT_TRUE(ask({.confirmed = true, .preview = shown.preview, .without_unreadable = true}).done);
   EXPECT_EQ(answer.known_through, shown.known_through);
   scheduler.run_for(5s);
+  EXPECT_GT(simulation.auditor.settled(GroupId(0)), shown.lost_through + 10);
+}
+
+class SlowPreview : public Preview {
+ protected:
+  static Plan slow_plan() {
+    Plan slow = plan();
+    slow.conditions.memory_delay = 8ms;
+    slow.tuning.patience = 150ms;
+    return slow;
+  }
+  SlowPreview() : Preview(slow_plan()) {}
+};
+
+TEST_F(SlowPreview, AnswersALaterCallAndTheRecoveryOutlastsItsOwn) {
+  const Epoch settled = simulation.auditor.settled(GroupId(0));
+  wipe({0, 1});
+  pod.memories[2].lengthen_log({{}, memory::Region::kLog, 64 << 20});
+  scheduler.run_for(500ms);
+  EXPECT_PRED_FORMAT2(IsSubstring, "still being read", ask().detail);
+  scheduler.run_for(1min);
+  const pod::Recovery shown = ask();
+  ASSERT_TRUE(shown.possible) << shown.detail;
+  EXPECT_GE(shown.known_through + 2, settled);
+  ask({.confirmed = true, .preview = shown.preview});
+  scheduler.run_for(10s);
   EXPECT_GT(simulation.auditor.settled(GroupId(0)), shown.lost_through + 10);
 }
 

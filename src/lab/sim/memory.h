@@ -62,6 +62,8 @@ class Memory {
   // Flips a bit behind the host's back: that one, or any in a log.
   void rot(memory::Address at);
   void set_unreadable(bool unreadable) { disk_.store.set_unreadable(unreadable); }
+  // Its log now ends with a hole, which reaches that far.
+  void lengthen_log(memory::Address to) { disk_.store.write(to, Bytes(1, '\0')); }
   void rot() { damage(memory::Region::kLog); }
   // A byte of a log rots, and reads of it fail until it is written, or the next is called.
   void spoil_sector();

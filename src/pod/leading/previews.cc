@@ -46,7 +46,8 @@ bool Previews::is_current(const consensus::PreVote& refusal) const {
 
 void Previews::read(const consensus::PreVote& refusal) {
   const GroupId group = environment_.settings().group;
-  reading_ = std::make_unique<Reading>(context_.now(), context_.layout.first_shards_in(group));
+  reading_ = std::make_unique<Reading>(context_.now(), context_.layout.first_shards_in(group),
+                                       context_.layout.map().format);
   salvage(environment_, reading_->ledger, refusal.findings(), reading_->lifetime.watch(),
           [this](consensus::Remains remains) {
             reading_->known_through = known_through(remains, reading_->ledger);
@@ -126,11 +127,12 @@ std::string Previews::bar_to_confirming(const RecoverCall& call,
     return "the confirmation names no preview, and is older than this loss. Look at the loss "
            "again, and confirm that";
   }
-  if (*reading_->known_through >= last_shown_) return {};
+  const Epoch shown = last_shown_.value_or(call.last_shown);
+  if (*reading_->known_through >= shown) return {};
   return fmt::format(
       "it was shown as known through epoch {}, and less can be read now. Look at the loss again, "
       "and confirm that",
-      last_shown_);
+      shown);
 }
 
 // A fork's ballot says when it was made. A log that is ahead of time says nothing.
@@ -146,7 +148,7 @@ bool Previews::has_gone_on_since(WallTime time) const {
 
 void Previews::forget() {
   waiting_.clear();
-  last_shown_ = {};
+  last_shown_.reset();
 }
 
 }  // namespace tenure::pod

@@ -34,8 +34,10 @@ class Previews {
     Instant since;
   };
   struct Reading {
-    Reading(Instant now, uint32_t first_shards)
-        : began(now), ledger(first_shards, [] { return Epoch(); }) {}
+    Reading(Instant now, uint32_t first_shards, uint32_t format)
+        : began(now),
+          ledger(
+              first_shards, [] { return Epoch(); }, [format] { return format; }) {}
 
     Instant began;
     ownership::Ledger ledger;
@@ -56,7 +58,7 @@ class Previews {
   consensus::Environment& environment_;
   std::deque<Waiting> waiting_;
   std::unique_ptr<Reading> reading_;
-  Epoch last_shown_;  // As known_through, to anyone.
+  std::optional<Epoch> last_shown_;  // As known_through, to anyone.
 };
 
 }  // namespace tenure::pod

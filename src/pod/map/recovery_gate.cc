@@ -11,15 +11,35 @@ Accepted RecoveryGate::recover(CallId id, RecoverCall call, std::function<void(R
   // The splitter has the words for a group that is not there.
   if (call.group.value >= context_.layout.groups()) return splitter_.recover(id, call, done);
   if (waiting_.size() >= kMostRecoveriesWaiting) return overloaded("recoveries");
-  call.given_at = context_.clock.time();
-  Waiting waiting{std::move(call), std::move(done), context_.now()};
+  call.given_at = earliest_arrival();
+  call.last_shown = previews_[call.group];
+  auto noted = [this, group = call.group, done = std::move(done)](Recovery recovery) {
+    if (recovery.possible) previews_[group] = recovery.done ? Epoch() : recovery.known_through;
+    done(std::move(recovery));
+  };
+  Waiting waiting{std::move(call), std::move(noted), context_.now()};
   waiting.has_heard_groups = context_.now() < shown_until_;
   if (waiting.has_heard_groups) waiting.ask_at = kNever;
   waiting_.emplace(id, std::move(waiting));
   return {};
 }
 
+// A call may have lain unread in its socket for as long as the process was frozen.
+WallTime RecoveryGate::earliest_arrival() {
+  note_step();
+  const Clock& clock = context_.clock;
+  return clock.time() - (clock.now() < thawing_until_ ? clock.monotonic() - frozen_at_ : 0ns);
+}
+
+void RecoveryGate::note_step() {
+  const Instant last = std::exchange(stepped_at_, context_.clock.monotonic());
+  if (stepped_at_ - last <= context_.tuning.patience) return;
+  if (context_.now() >= thawing_until_) frozen_at_ = last;
+  thawing_until_ = context_.now() + context_.tuning.patience;
+}
+
 void RecoveryGate::advance() {
+  note_step();
   if (waiting_.empty() && context_.now() >= shown_until_) shown_ = {};
   for (auto next = waiting_.begin(); next != waiting_.end();) {
     const auto at = next++;

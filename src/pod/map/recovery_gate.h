@@ -27,6 +27,8 @@ class RecoveryGate {
   };
 
   void ask_groups(CallId id, Waiting& waiting);
+  WallTime earliest_arrival();
+  void note_step();
 
   const Context& context_;
   CallIds& call_ids_;
@@ -36,6 +38,11 @@ class RecoveryGate {
   // An operator asks about one group after another, and each need not wait again for the silent.
   Epoch shown_;
   Instant shown_until_ = kLongAgo;
+  // The known_through of each group's last preview. The process that read the disks may die.
+  std::map<GroupId, Epoch> previews_;
+  Instant stepped_at_ = context_.clock.monotonic();
+  Instant frozen_at_;  // Both are on the monotonic clock.
+  Instant thawing_until_ = kLongAgo;
 };
 
 }  // namespace tenure::pod
