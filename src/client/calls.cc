@@ -49,7 +49,7 @@ Instant Calls::poll(Instant now) {
   for (const auto& [id, call] : calls_) {
     if (call.deadline <= now) expired.push_back(id);
   }
-  for (const uint64_t id : expired) fail(id, timed_out());
+  for (const uint64_t id : expired) fail(id, timed_out(id));
   return expire_at_ = now + kExpireEvery;
 }
 
@@ -57,9 +57,12 @@ void Calls::on_error(uint64_t id, size_t server, const grpc::Status& status) {
   // A server may cancel a call at its deadline just before gRPC does so here.
   const bool expired = clock_now() >= calls_.at(id).deadline - 1ms;
   if (status.error_code() == grpc::DEADLINE_EXCEEDED || (expired && is_transport_error(status))) {
-    return fail(id, timed_out());
+    return fail(id, timed_out(id));
   }
-  if (is_transport_error(status)) return link_.leave(server);
+  if (is_transport_error(status)) {
+    calls_.at(id).last_error = status.error_message();
+    return link_.leave(server);
+  }
   link_.heard_from(server);
   fail(id, status);
 }
@@ -68,9 +71,11 @@ void Calls::fail(uint64_t id, grpc::Status status) {
   calls_.extract(id).mapped().fail(std::move(status));
 }
 
-grpc::Status Calls::timed_out() const {
-  if (link_.server()) return {grpc::DEADLINE_EXCEEDED, "no answer came in time"};
-  return {grpc::DEADLINE_EXCEEDED, link_.trouble().error_message()};
+grpc::Status Calls::timed_out(uint64_t id) const {
+  std::string why = link_.server() ? "no answer came in time" : link_.trouble().error_message();
+  const std::string& last = calls_.at(id).last_error;
+  if (!last.empty()) why += ". The last try ended with: " + last;
+  return {grpc::DEADLINE_EXCEEDED, why};
 }
 
 }  // namespace tenure::client

@@ -30,6 +30,7 @@ class Calls {
     std::function<Attempt(size_t server)> send;
     std::function<void(grpc::Status)> fail;
     Attempt attempt;
+    std::string last_error;  // Of a try that was given up for another server.
   };
 
   // An earlier try may lie in a paused process, and be taken once the refusal's cause has passed.
@@ -38,7 +39,7 @@ class Calls {
   void add(uint64_t id, Call call);
   void on_error(uint64_t id, size_t server, const grpc::Status& status);
   void fail(uint64_t id, grpc::Status status);
-  grpc::Status timed_out() const;
+  grpc::Status timed_out(uint64_t id) const;
 
   Servers& servers_;
   Link& link_;

@@ -67,6 +67,11 @@ def test_an_unknown_shard_is_not_called_malformed_by_a_map_that_may_be_old(pod):
     for memory in pod.memories:
         memory.kill()
     assert code_of(pod, "Read", request) == grpc.StatusCode.UNAVAILABLE
+    eventually(
+        lambda: "there is no shard"
+        in pod.cli("read", *request.shards, "--timeout", 2, check=False).stderr,
+        "the command tells why it has no answer",
+    )
     pod.restart_dead()
     eventually(
         lambda: code_of(pod, "Read", request) == grpc.StatusCode.INVALID_ARGUMENT,
