@@ -174,7 +174,7 @@ class SlowPreview : public Preview {
  protected:
   static Plan slow_plan() {
     Plan slow = plan();
-    slow.conditions.memory_delay = 8ms;
+    slow.conditions.memory_delay = 16ms;
     slow.tuning.patience = 150ms;
     return slow;
   }
@@ -184,10 +184,11 @@ class SlowPreview : public Preview {
 TEST_F(SlowPreview, AnswersALaterCallAndTheRecoveryOutlastsItsOwn) {
   const Epoch settled = simulation.auditor.settled(GroupId(0));
   wipe({0, 1});
-  pod.memories[2].lengthen_log({{}, memory::Region::kLog, 64 << 20});
+  pod.memories[2].lengthen_log({{}, memory::Region::kLog, 24 << 20});
   scheduler.run_for(500ms);
-  EXPECT_PRED_FORMAT2(IsSubstring, "still being read", ask().detail);
-  scheduler.run_for(1min);
+  begin({});
+  scheduler.run_for(20s);
+  EXPECT_PRED_FORMAT2(IsSubstring, "still being read", answer.detail);
   const pod::Recovery shown = ask();
   ASSERT_TRUE(shown.possible) << shown.detail;
   EXPECT_GE(shown.known_through + 2, settled);
