@@ -436,8 +436,9 @@ class Clients:
         (timer := threading.Timer(0 if self.stopping.is_set() else seconds, rpc.cancel)).start()
         try:
             for response in rpc:
-                for is_failover, news in [(False, s) for s in response.settled] + [
-                    (True, f) for f in response.failovers
+                # A response has no order between the two, so its Failovers cannot be judged by its Settleds.
+                for is_failover, news in [(True, f) for f in response.failovers] + [
+                    (False, s) for s in response.settled
                 ]:
                     self.hear(
                         stream,

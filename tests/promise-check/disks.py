@@ -81,7 +81,7 @@ def all_disks_fail(s):
 def full_disks(s):
     """All of them. New processes must still read history."""
     through = min(s.clients.newest)
-    s.demand()
+    s.demand(steady=False)
     spoil(s, s.pod.servers, ["full"])
     s.linger()
     restart_processes(s)

@@ -435,11 +435,14 @@ class Stage:
         ]
 
     def command(self, command, *words):
-        """An operator's change, repeated as is safe. It must finish."""
+        """An operator's change, repeated as is safe. It must finish, with --force if it would take a last copy in sync (D83)."""
+        force, outputs = set(), []
 
         def lack():
-            child = self.pod.spawn(command, *words, f"--wait={self.args.patience:.0f}")
+            child = self.pod.spawn(command, *words, *force, f"--wait={self.args.patience:.0f}")
             output = child.communicate()[0]
+            outputs.append(output)
+            force.update(["--force"] * (command == "server replace" and "copy in sync" in output))
             return (
                 child.returncode
                 and f"`tenure {command}` exits with {child.returncode}: {output[-300:]}"
@@ -451,6 +454,7 @@ class Stage:
         if found:
             self.describe()
             raise Stuck
+        return "".join(outputs)
 
     def add_shards(self, count, candidates=()):
         """For an act of its own use. It may change the order of their candidates."""
@@ -914,7 +918,10 @@ def replace_server(s):
     for harm in s.record.harms[-3:-1]:
         harm.undone = now()  # The command starts the new machine.
     s.record.replaced.append(window := Window(s.label, now(), s.all_groups, frozenset([server])))
-    s.command("server replace", server)
+    if "It may be drained by now" in s.command(
+        "server replace", server
+    ):  # A try was refused after its drain, and said so.
+        s.command("server undrain", server)
     window.end = now()
     del s.pod.down["process", server], s.pod.down["memory", server]
 
