@@ -4,8 +4,9 @@
 
 **Cause.** A replacement looked at memories, and never at sets.
 
-**Fix.** It asks as a removal does, unless it has `--force`. Before it blanks the server or writes its folder, the command takes it out of every other set, each at the version that it read.
+**Fix.** It asks as a removal does, unless it has `--force`. Before it answers, the process takes the server out of every other set, each at the version that was judged.
+At first only the command did that, so after a program's own `Change` the blank machine passed for a copy, and the real one could be removed.
 
-**Test.** `ChangesTest.AReplacementTakesALastCopyOnlyByForce`, `test_a_replacement_takes_a_last_copy_only_by_force_and_leaves_the_other_sets`.
+**Test.** `LastCopies.ABlankMachinePassesForNoCopy`, `ChangesTest.AReplacementTakesALastCopyOnlyByForce`, `test_a_replacement_takes_a_last_copy_only_by_force_and_leaves_the_other_sets`.
 
-**Cost.** While any group has no leader, a replacement needs `--force`.
+**Cost.** While any group has no leader, a replacement needs `--force`. A leader of 0.2.0 leaves the server in its sets.

@@ -82,7 +82,7 @@ Command::Run define(CLI::App& command) {
   };
   sub("list", "Show each server's standing, and the groups that are moving", on_pod, list);
   sub("drain", "Move primaries and leadership off servers, for maintenance", define_for_ids, drain);
-  sub("undrain", "Let drained servers gain primaries again", define_for_ids, undrain);
+  sub("undrain", "Let drained or leaving servers gain primaries again", define_for_ids, undrain);
   sub("add", "Add servers, and give them their share of the groups", define_add);
   sub("remove", "Move all history off servers, and take them out for good", define_for_ids, remove);
   sub("replace", "Put a blank machine in a server's place", define_replace);

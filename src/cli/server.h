@@ -26,10 +26,6 @@ struct Replacement {
   bool force = false;
 };
 
-// Takes a server that is about to be blank out of every set of copies in sync. Unless forced, it
-// fails at a set that has no other, and at a group that does not answer.
-Result<> drop_from_sets(Changing& changing, const Replacement& replacement);
-
 Result<std::string> drain(Changing& changing, const Ids& ids);
 Result<std::string> undrain(Changing& changing, const Ids& ids);
 Result<std::string> add(Changing& changing, const Newcomers& newcomers, const Folders& folders);

@@ -168,10 +168,10 @@ Result<std::string> replace_locally(Changing& changing, const Replacement& wante
     }
     return {};
   };
-  // A group may have lost another memory during the drain, so the pod is asked again.
+  // During the drain a group may have lost a memory, or a set have gained the server. So the pod is
+  // asked again.
   return (serving ? drain(changing, {id}) : "")
       .and_then([&](const auto&) { return changing.decide(request); })
-      .and_then([&](const auto&) { return drop_from_sets(changing, wanted); })
       .map_error([&](const std::string& error) {
         return serving ? fmt::format(
                              "{}. It may be drained by now: `tenure server undrain {}` "
@@ -179,7 +179,7 @@ Result<std::string> replace_locally(Changing& changing, const Replacement& wante
                              error, id)
                        : error;
       })
-      .and_then([&] { return pod->replace(ServerId(id)); })
+      .and_then([&](const auto&) { return pod->replace(ServerId(id)); })
       .and_then([&] { return changing.await(0, lacking); })
       .and_then([&](const Status&) { return serving ? undrain(changing, {id}) : ""; })
       .map([&](const auto&) {
@@ -227,6 +227,10 @@ Result<std::string> remove(Changing& changing, const Ids& ids) {
   const auto after = changing.decide(request).and_then(
       [&](const auto& decided) { return changing.await_rest(decided.map_version()); });
   if (!after) return tl::unexpected(after.error());
+  for (const uint32_t id : ids) {
+    if (after->servers(id).standing() == v1::STANDING_REMOVED) continue;
+    return fail("server {} stays: somebody has undrained it, which calls its removal off", id);
+  }
 
   const std::string done =
       fmt::format("Removed {}. {}", name_all("server", ids), moves_between(*before, *after));
@@ -251,11 +255,8 @@ Result<std::string> replace(Changing& changing, const Replacement& wanted, const
   }
   const auto authority = prepare(changing, folders);
   if (!authority) return tl::unexpected(authority.error());
-  return changing.decide(request).and_then(map_in).and_then([&](const pod::PodMap& map) {
-    return drop_from_sets(changing, wanted).and_then([&] {
-      return write_folders(map, {wanted.id}, folders, *authority);
-    });
-  });
+  return changing.decide(request).and_then(map_in).and_then(
+      [&](const pod::PodMap& map) { return write_folders(map, {wanted.id}, folders, *authority); });
 }
 
 }  // namespace tenure::cli

@@ -226,6 +226,15 @@ struct Holding {
   TENURE_FIELDS(server, shards)
 };
 
+// What is to take the place of this version of a shard's set.
+struct ShrunkSet {
+  TENURE_MESSAGE
+  uint32_t shard = 0;
+  uint64_t version = 0;
+  ownership::ServerList servers;
+  TENURE_FIELDS(shard, version, servers)
+};
+
 struct GroupStatus {
   TENURE_MESSAGE
   GroupId id;
@@ -259,10 +268,11 @@ struct GroupStatus {
   std::optional<Epoch> shown_settled;
   // Shards whose lists in the pod map would lose every server, but which have sets instead.
   std::vector<uint32_t> outranked;
+  std::vector<ShrunkSet> shrunk;  // On request: the sets that can do without the servers that go.
   TENURE_FIELDS(id, leader, ballot, memories, voting, whole, filled, settled_epoch, settle_time,
                 trouble, needs_recovery, map_version, needs_old_members, sealed, log_ahead,
                 awaiting_vouch, resumed_on_trust, shards_failed_over, stranded, holdings,
-                shards_without_primary, shown_settled, outranked)
+                shards_without_primary, shown_settled, outranked, shrunk)
 };
 
 struct ServerStatus {

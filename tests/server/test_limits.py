@@ -87,6 +87,14 @@ def test_fields_are_counted_before_a_request_is_parsed(pod):
     assert peak_mib(pod.processes[0].pid) < 200
 
 
+def test_a_change_names_no_more_servers_than_a_pod_can_have(pod):
+    channel, token = channel_to(pod.json["servers"][0]["grpc"]), pod.json["token"]
+    many = {"servers": range(1_000_000)}
+    for change in {"remove": many}, {"drain": many}, {"shards": {"candidates": [many]}}:
+        request = pb.ChangeRequest(**change).SerializeToString()
+        assert code_of(channel, "Change", request, token) == StatusCode.INVALID_ARGUMENT
+
+
 def test_only_the_daemons_own_user_reaches_their_unix_sockets(pod):
     rows = [line.split() for line in Path("/proc/net/unix").read_text().splitlines()]
     listening = {f"socket:[{row[6]}]": row[7] for row in rows if row[3] == "00010000"}

@@ -68,6 +68,30 @@ TEST_F(LastCopies, ARemovalWaitsWhileTheOtherCopyIsDown) {
   EXPECT_TRUE(run_until([&] { return is_removed(x_); }));
 }
 
+// A primary brings a new copy up to date only after it has dropped the one that is gone.
+TEST_F(LastCopies, ARemovalThatWaitsCanBeCalledOffAndBegunAgain) {
+  ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
+  begin_removal_of_x();
+  pod().process(y_).crash();
+  run_for(2s);
+  ASSERT_EQ(set({x_}), SetVerdict::kRefused);
+  ASSERT_EQ(decide(0, pod::Drain{{x_}, false}).verdict, kDecided);
+  run_for(1s);
+  EXPECT_EQ(set({x_}), SetVerdict::kDecided);
+  EXPECT_EQ(set({x_, z_}), SetVerdict::kDecided);
+  ASSERT_EQ(decide(0, pod::Remove{{x_}}).verdict, kDecided);
+  ASSERT_TRUE(run_until([&] { return is_removed(x_); }));
+  EXPECT_EQ(decide(0, pod::Drain{{x_}, false}).verdict, kRefused);
+}
+
+TEST_F(LastCopies, ABlankMachinePassesForNoCopy) {
+  ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
+  ASSERT_EQ(decide(0, pod::Replace{x_}).verdict, kDecided);
+  EXPECT_THAT(simulation_->auditor.sets.set_of(kShard).servers, testing::ElementsAre(y_));
+  run_for(2s);
+  EXPECT_THAT(decide(0, pod::Remove{{y_}}).reason, HasSubstr("no copy in sync"));
+}
+
 TEST_F(LastCopies, OfTwoRemovalsAtOnceOneIsRefused) {
   ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
   const auto first = ask(0, pod::Remove{{x_}});

@@ -70,6 +70,18 @@ TEST_F(LateChanges, AreKnownByTheMapThatTheyNameHoweverLateTheyArrive) {
   EXPECT_FALSE(is_drained());
 }
 
+TEST_F(LateChanges, UndoNothingThoughTheyLayUnreadAndNameNoMap) {
+  stalled().pause();
+  run_for(200ms);
+  drain_and_undrain();
+  stalled().resume();
+  run_for(1ms);
+  hand_over({pod::Drain{{kServer}}});
+  EXPECT_TRUE(answer().overtaken);
+  EXPECT_FALSE(is_drained());
+  EXPECT_EQ(decide(kStalled, pod::Drain{{kServer}}).verdict, kDecided) << "as it advises";
+}
+
 TEST_F(LateChanges, DoNothingAfterTheirDeadline) {
   stall_with({.change = pod::Drain{{kServer}}, .deadline = stalled().clocks().instant + 100ms});
   EXPECT_EQ(wake().verdict, kUnavailable);

@@ -87,7 +87,8 @@ struct StatusRequest {
   TENURE_MESSAGE
   std::vector<ServerId> leaving;  // Servers that are to be removed or replaced.
   bool counts_primaries = false;
-  TENURE_FIELDS(leaving, counts_primaries)
+  bool lists_sets = false;  // As they would be without those servers.
+  TENURE_FIELDS(leaving, counts_primaries, lists_sets)
 };
 
 struct RecoverRequest {

@@ -104,6 +104,10 @@ void GroupState::take(Incoming incoming) {
     if (term() && term()->leader.leading()) {
       look_for_last_copies(context_.layout, term()->ledger.table(),
                            services_.eligibility.view().lives, asked->leaving, answer);
+      if (asked->lists_sets) {
+        answer.shrunk =
+            sets_without(context_.layout, group(), term()->ledger.table(), asked->leaving);
+      }
     }
     return services_.batcher.respond(incoming, std::move(answer));
   }

@@ -38,6 +38,24 @@ void look_for_last_copies(const Layout& layout, const ownership::Table& table,
   }
 }
 
+std::vector<ShrunkSet> sets_without(const Layout& layout, GroupId group,
+                                    const ownership::Table& table,
+                                    std::span<const ServerId> going) {
+  std::vector<ShrunkSet> sets;
+  for (uint32_t index = 0; index < table.values().size(); ++index) {
+    const ownership::CandidateSet& set = table.set_of(index);
+    ownership::ServerList others;
+    for (const ServerId id : set.servers) {
+      if (!std::ranges::count(going, id)) others.push_back(id);
+    }
+    if (others.size() < set.servers.size() && !table.is_in_doubt(index) &&
+        std::ranges::any_of(others, [&](ServerId id) { return stays_in(layout, id); })) {
+      sets.push_back({layout.shard_at(group, index), set.version, std::move(others)});
+    }
+  }
+  return sets;
+}
+
 std::optional<ownership::SetVerdict> verdict_by_map(const Layout& layout,
                                                     const ownership::Table& table,
                                                     const ownership::SetRequest& request) {

@@ -15,6 +15,11 @@ void look_for_last_copies(const Layout& layout, const ownership::Table& table,
                           std::span<const Life> lives, std::vector<ServerId> going,
                           GroupStatus& status);
 
+// The sets that have these servers, without them. It leaves out any that would have no copy left,
+// and any that is in doubt, since a change would end that.
+std::vector<ShrunkSet> sets_without(const Layout& layout, GroupId group,
+                                    const ownership::Table& table, std::span<const ServerId> going);
+
 // Refuses a set that would gain a server that is removed, or lose the last one that stays. Empty if
 // the map has nothing against it.
 std::optional<ownership::SetVerdict> verdict_by_map(const Layout& layout,

@@ -59,8 +59,12 @@ Result<> check_members(const PodMap& map, std::span<const ServerId> servers, Sta
   return {};
 }
 
+// Undraining also calls a removal off, which is the way out for one that waits for a last copy.
 Result<> make(PodMap& map, const Layout&, const Drain& drain, const PodStatus&) {
-  return check_members(map, drain.servers, Standing::kDrained).map([&] {
+  std::vector<ServerId> members = drain.servers;
+  const std::vector<ServerId> leaving = drain.drained ? std::vector<ServerId>() : map.leaving();
+  std::erase_if(members, [&](ServerId id) { return std::ranges::binary_search(leaving, id); });
+  return check_members(map, members, Standing::kDrained).map([&] {
     for (const ServerId id : drain.servers) {
       map.servers[id.value].standing = drain.drained ? Standing::kDrained : Standing::kServing;
     }

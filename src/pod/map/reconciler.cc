@@ -24,6 +24,10 @@ Accepted Reconciler::change(CallId id, ChangeCall call, std::function<void(Chang
     }
   }
   const Clock& clock = context_.clock;
+  note_stall();
+  if (context_.now() < backlog_until_ && !(call.arrival && call.arrival->at < before_stall_.at)) {
+    call.arrival = before_stall_;
+  }
   if (!call.arrival) call.arrival = {clock.monotonic(), context_.layout.map().version};
   const WallTime arrived_at = clock.time() - (clock.monotonic() - call.arrival->at);
   const auto pending = std::make_shared<PendingChange>(PendingChange{
@@ -52,21 +56,24 @@ void Reconciler::look_at(const Pending& pending) {
     if (context_.now() < pending->judge_by && !all_can_tell) return to_look_at_.push_back(pending);
     begin(pending, std::move(status));
   };
-  if (!splitter_.status(call_ids_.next(), seen, {servers_given_up(pending->call.change)})) {
-    to_look_at_.push_back(pending);
-  }
+  const StatusRequest request{.leaving = servers_given_up(pending->call.change),
+                              .lists_sets = std::holds_alternative<Replace>(pending->call.change)};
+  if (!splitter_.status(call_ids_.next(), seen, request)) to_look_at_.push_back(pending);
 }
 
 void Reconciler::begin(const Pending& pending, PodStatus status) {
+  pending->drop.entries.clear();
+  for (GroupStatus& group : status.groups) {
+    for (auto& [shard, version, servers] : std::exchange(group.shrunk, {})) {
+      pending->drop.entries.push_back({shard, Epoch(0), version, std::move(servers)});
+    }
+  }
   MapLog::MapProposal proposal;
   proposal.amend = [this, pending, status = std::move(status)](const Layout& newest, auto& health) {
     return judge(*pending, newest, status, health);
   };
   proposal.done = [this, pending](Changed changed) { conclude(pending, std::move(changed)); };
-  // The caller's clock has gone on through any pause of this process.
-  proposal.is_abandoned = [this, pending] {
-    return pending->is_cancelled || context_.clock.monotonic() >= pending->call.deadline;
-  };
+  proposal.is_abandoned = [this, pending] { return is_abandoned(*pending); };
   if (pending->call.restart_map) {
     proposal.bar_to_restart = [this, has_word = pending->call.map_is_newest,
                                since = context_.now()] {
@@ -74,6 +81,11 @@ void Reconciler::begin(const Pending& pending, PodStatus status) {
     };
   }
   log_.propose(std::move(proposal));
+}
+
+// The caller's clock has gone on through any pause of this process.
+bool Reconciler::is_abandoned(const PendingChange& pending) const {
+  return pending.is_cancelled || context_.clock.monotonic() >= pending.call.deadline;
 }
 
 Result<PodMap> Reconciler::judge(PendingChange& pending, const Layout& newest,
@@ -126,11 +138,48 @@ void Reconciler::conclude(const Pending& pending, Changed changed) {
     changed.map_version = pending->judged_on;
     changed.overtaken = true;
   }
+  if (changed.verdict == Changed::Verdict::kDecided && !pending->drop.entries.empty()) {
+    return drop_from_sets(pending, std::move(changed));
+  }
+  if (changed.verdict == Changed::Verdict::kRefused && pending->has_begun) {
+    changed.verdict = Changed::Verdict::kUnavailable;
+  }
   pending_.erase(pending->id);
   pending->done(std::move(changed));
 }
 
+// A blank machine must not pass for a copy in sync, so a replacement is not decided before this.
+// Each set is changed at the version that was judged. If it has another, all is judged again.
+void Reconciler::drop_from_sets(const Pending& pending, Changed decided) {
+  pending->has_begun = true;
+  const auto try_again = [this, pending] {
+    if (context_.now() < pending->judge_by) return to_look_at_.push_back(pending);
+    conclude(pending, {Changed::Verdict::kUnavailable,
+                       "the server is still in some set of copies in sync, so no blank machine may "
+                       "take its place yet. Drain it, and try again"});
+  };
+  const auto answered = [=, this, decided = std::move(decided)](const SetAnswers& answers) {
+    const auto dropped =
+        std::ranges::count(answers, ownership::SetVerdict::kDecided, &SetAnswer::verdict);
+    dropped == std::ssize(answers) ? conclude(pending, decided) : try_again();
+  };
+  const SetCandidatesCall drop = std::exchange(pending->drop, {});
+  if (is_abandoned(*pending) || !splitter_.set_candidates(call_ids_.next(), drop, answered)) {
+    try_again();
+  }
+}
+
+// What is read just after a stall may have lain in a socket for all of it.
+void Reconciler::note_stall() {
+  const ChangeCall::Arrival now{context_.clock.monotonic(), context_.layout.map().version};
+  const ChangeCall::Arrival last = std::exchange(last_awake_, now);
+  if (now.at - last.at < context_.tuning.timeout || context_.now() < backlog_until_) return;
+  before_stall_ = last;
+  backlog_until_ = context_.now() + context_.tuning.timeout;
+}
+
 void Reconciler::beat(bool leads_cell) {
+  note_stall();
   for (const Pending& pending : std::exchange(to_look_at_, {})) look_at(pending);
   const bool is_first = leads_cell && ring_.proxy_for(CellId(0)) == context_.self;
   map_replica_watch_.beat(is_first);

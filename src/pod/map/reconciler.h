@@ -41,15 +41,20 @@ class Reconciler {
     // Why it was last refused, if not for its own sake.
     enum class Hitch { kNone, kOvertaken, kTooSoon } hitch{};
     uint64_t judged_on = 0;
+    SetCandidatesCall drop;  // Takes a server that is replaced out of the sets, as of that status.
+    bool has_begun = false;  // So it can no longer be said that nothing has changed.
   };
   using Pending = std::shared_ptr<PendingChange>;
 
   void look_at(const Pending& pending);
   void begin(const Pending& pending, PodStatus status);
+  bool is_abandoned(const PendingChange& pending) const;
   Result<PodMap> judge(PendingChange& pending, const Layout& newest, const PodStatus& status,
                        const consensus::Health& map_log) const;
   bool is_late(const PendingChange& pending, const PodMap& newest) const;
   void conclude(const Pending& pending, Changed changed);
+  void drop_from_sets(const Pending& pending, Changed decided);
+  void note_stall();
   bool is_in_charge() const;
   void carry_on_with(PodStatus status, std::vector<ServerId> lost_spares);
 
@@ -62,6 +67,9 @@ class Reconciler {
   RollCaller& roll_caller_;
   std::map<CallId, Pending> pending_;
   std::vector<Pending> to_look_at_;
+  ChangeCall::Arrival last_awake_{context_.clock.monotonic()};
+  ChangeCall::Arrival before_stall_;
+  Instant backlog_until_ = kLongAgo;
   bool busy_ = false;
   Instant look_after_ = kLongAgo;
   MapReplicaWatch map_replica_watch_{context_, log_};

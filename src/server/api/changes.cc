@@ -34,7 +34,6 @@ Result<std::string> check_address(const std::string& text, std::optional<ServerI
 }
 
 Result<pod::Change> to_change(const Request::Add& request, const Backend& backend) {
-  if (request.newcomers_size() > int{kMaxServers}) return fail("that is too many servers");
   pod::Add add;
   for (const Request::Newcomer& newcomer : request.newcomers()) {
     const auto address = check_address(newcomer.address(), std::nullopt, backend);
@@ -98,9 +97,20 @@ Result<pod::Change> to_change(const Request& request, const Backend& backend) {
   return fail("say what to change: drain, undrain, add, remove, replace, shards or finish_upgrade");
 }
 
+int longest_list_in(const Request& request) {
+  int longest = std::max({request.drain().servers_size(), request.undrain().servers_size(),
+                          request.remove().servers_size(), request.add().newcomers_size()});
+  for (const Request::Choice& choice : request.shards().candidates()) {
+    longest = std::max(longest, choice.servers_size());
+  }
+  return longest;
+}
+
 }  // namespace
 
 Result<pod::ChangeCall> to_call(const Request& request, const Backend& backend) {
+  // The servers of a removal are sent to every group's leader.
+  if (longest_list_in(request) > int{kMaxServers}) return fail("that is too many servers");
   return to_change(request, backend).map([&](pod::Change change) {
     pod::ChangeCall call{std::move(change), request.restart_map(), request.map_is_newest()};
     if (request.has_made_on_map()) call.made_on = request.made_on_map();

@@ -1,0 +1,11 @@
+# A removal could stop a volume for good
+
+**Showed.** The set was {X, Y}, X was leaving, and Y died. X could not drop Y, and the block device refills a third copy only after that. Nothing but giving up X's writes would have helped.
+
+**Cause.** [A set must keep a server that stays](bug-removal-takes-the-last-copy-in-sync.md), and a removal could not be called off.
+
+**Fix.** To undrain a server that is leaving calls its removal off. `server remove` and `server list` say so while it waits.
+
+**Test.** `LastCopies.ARemovalThatWaitsCanBeCalledOffAndBegunAgain`.
+
+**Cost.** The volume still waits until Y is back, or an operator acts.
