@@ -108,6 +108,28 @@ def test_it_changes_the_pod_and_its_table_follows(pod, client):
     assert not client.recover(0).possible
 
 
+def test_a_change_that_was_overtaken_is_made_again_only_if_it_had_one_try(client, monkeypatch):
+    def drain(is_repeat):
+        sent = []
+
+        def call(name, request, response):
+            if name == "Ping":
+                return response(map_version=3)
+            sent.append(request.made_on_map)
+            if request.made_on_map == 5:
+                return response(verdict=ChangeResponse.DECIDED)
+            answer = response(verdict=ChangeResponse.UNAVAILABLE, overtaken=True, map_version=5)
+            if is_repeat:
+                tenure.client._allow_for_earlier_try(answer)
+            return answer
+
+        monkeypatch.setattr(client, "_call", call)
+        return client.change(tenure.ChangeRequest(drain={"servers": [2]})).verdict, sent
+
+    assert drain(is_repeat=False) == (ChangeResponse.DECIDED, [3, 5])
+    assert drain(is_repeat=True) == (ChangeResponse.UNAVAILABLE, [3])
+
+
 def test_a_server_that_is_cut_off_gets_a_hedged_request_and_is_left(pod, client):
     lonely = client.ping().server
     pod.cli("fault", "cut", f"--pick=ids:{lonely}", "--what=server")

@@ -6,6 +6,8 @@ namespace tenure::sim {
 
 void Operator::change(Process& via, pod::Change change, Done done) {
   harness_.note("the operator asks p{} to {}", via.id(), name(change));
+  if (const auto* asked = std::get_if<pod::Replace>(&change))
+    sets_.expect_replacement(asked->server);
   const auto answered = [this, change, done, counted = open_calls_](const pod::Changed& changed) {
     const std::string outcome = fmt::format("{}: {}", name(change), name(changed.verdict));
     harness_.note("{} {}", outcome, changed.reason);

@@ -21,6 +21,7 @@ class SetChanger {
   // Neither `done` runs if the process dies first, nor the first if the group is unavailable.
   void get(Process& via, uint32_t shard, std::function<void(const pod::CandidatesAnswer&)> done);
   void set(Process& via, std::optional<ServerId> primary, Entry entry, Done done = {});
+  void expect_replacement(ServerId server) { auditor_.sets.asked_to_replace(server); }
   // As an operator does for the shards that hold a removal up.
   void give_up_last_copies();
 

@@ -18,7 +18,13 @@ void SetOracle::decided(uint32_t shard, const ownership::ServerList& servers, co
     return entry.servers == servers && entry.version == known.set.version &&
            (!primary || is_in_tenure(*primary, entry.epoch));
   };
-  if (std::ranges::none_of(known.requests, is_entitled)) {
+  const auto is_all_that_went = [&](ServerId server) {
+    ownership::ServerList rest = known.set.servers;
+    rest.erase(std::remove(rest.begin(), rest.end(), server), rest.end());
+    return !rest.empty() && rest != known.set.servers && rest == servers;
+  };
+  if (std::ranges::none_of(known.requests, is_entitled) &&
+      std::ranges::none_of(replaced_, is_all_that_went)) {
     harness_.fail("candidates",
                   "shard {} was given {} after version {}, which its primary did not ask", shard,
                   fmt::join(servers, ","), known.set.version);

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "lab/sim/harness.h"
 #include "lab/sim/proposals.h"
 #include "pod/calls.h"
@@ -16,6 +18,8 @@ class SetOracle {
   explicit SetOracle(Harness& harness) : harness_(harness) {}
 
   void asked(std::optional<ServerId> primary, const Entry& entry);
+  // That entitles the pod to take this server, and no other, out of any set that has more.
+  void asked_to_replace(ServerId server) { replaced_.insert(server); }
   // Fails the run unless some request was entitled to it at this point of the log.
   void decided(uint32_t shard, const ownership::ServerList& servers, const Proposal& by,
                const IsInTenure& is_in_tenure);
@@ -40,6 +44,7 @@ class SetOracle {
 
   Harness& harness_;
   std::map<uint32_t, Shard> shards_;
+  std::set<ServerId> replaced_;
 };
 
 }  // namespace tenure::sim
