@@ -36,7 +36,9 @@ void KeptFile::keep(std::string contents) {
   if (stopping_) return;
   unwritten_ = std::move(contents);
   changed_.notify_one();
-  if (!writer_.joinable()) writer_ = std::thread([this] { write_until_stopped(); });
+  if (std::exchange(is_writing_, true)) return;
+  if (writer_.joinable()) writer_.join();
+  writer_ = std::thread([this] { write_all(); });
 }
 
 void KeptFile::discard() {
@@ -56,10 +58,10 @@ void KeptFile::stop() {
   if (writer_.joinable()) writer_.join();
 }
 
-void KeptFile::write_until_stopped() {
+void KeptFile::write_all() {
   std::unique_lock lock(mutex_);
   const auto has_news = [&] { return stopping_ || unwritten_; };
-  for (changed_.wait(lock, has_news); !stopping_; changed_.wait(lock, has_news)) {
+  while (unwritten_ && !stopping_) {
     std::string contents = *std::exchange(unwritten_, std::nullopt);
     lock.unlock();
     const Result<> written = write_file(file_, seal_of(contents, seed_) + contents);
@@ -69,6 +71,7 @@ void KeptFile::write_until_stopped() {
     if (!changed_.wait_for(lock, kPauseAfterFailedWrite, has_news))
       unwritten_ = std::move(contents);
   }
+  is_writing_ = false;
 }
 
 }  // namespace tenure::server

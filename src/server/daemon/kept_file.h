@@ -24,7 +24,7 @@ class KeptFile {
   void discard();
 
  private:
-  void write_until_stopped();
+  void write_all();
   void stop();
 
   const Path file_;
@@ -33,7 +33,8 @@ class KeptFile {
   std::condition_variable changed_;
   std::optional<std::string> unwritten_;
   bool stopping_ = false;
-  std::thread writer_;  // From the first keep() on.
+  bool is_writing_ = false;
+  std::thread writer_;  // It ends whenever all is written.
 };
 
 }  // namespace tenure::server
