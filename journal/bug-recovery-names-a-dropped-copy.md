@@ -7,6 +7,10 @@
 **Fix.** A set is in doubt from a loss until its next change, and a primary can make that change only by repeating `lost_through`. An operator's `--force` does it too.
 The verdict is `REFUSED`, which clients already know. X may still be named, since some server has to compare the copies.
 
+**Open.** If the set has gone back to X alone, X needs no change, and a data path that ignores `lost_through` serves old data (`tests/defects/recovery-names-a-copy-that-needs-no-other`).
+The pod cannot know which shards that concerns: the records that say so are the lost ones, and may include a shard's first set. So the only sound rule is to name nobody for any shard of the group.
+That would leave every restored pod without primaries, sets or no sets, and a data path without the token that it needs to fence and compare its copies. It was not built.
+
 **Test.** `Sets.AfterALossOnlyAPrimaryThatKnowsOfItChangesASet`. `test_a_backup_has_the_sets` follows both ways out on a restored pod.
 
 **Cost.** A data path that does not repeat `lost_through` stops after a loss, until an operator names the copies. After a loss, a checkpoint of format 2 has a byte more for each shard.

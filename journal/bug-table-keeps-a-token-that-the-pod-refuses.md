@@ -5,7 +5,7 @@
 **Cause.** `Settled` listed only values that differ, and a `Failover` was sent only until its tick.
 
 **Fix.** A table notes each tenure that begins with the same primary. `Settled` lists those shards, and marks them as `renewed`, also through fan-out caches. Both libraries begin a tenure there. An `early` watch is sent
-a `Failover` of them too, so older clients need no change.
+a `Failover` of them too, so older clients need no change. A pod with `failover = "tick"` promises to send none, and does not.
 
 **Test.** `tests/pod/scripts/runs.txt`, `Runs.AWatchThatWasAwayHearsOfTheTenuresThatANewRunBegan`, `OwnerTable.ARenewalBeginsOneTenureWhetherOrNotItsFailoverCame`, and their Python twins.
 

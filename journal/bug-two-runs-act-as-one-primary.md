@@ -11,4 +11,5 @@ watch, does nothing with `failover = "tick"`, and resets clients' tags.
 **Test.** `tests/pod/scripts/runs.txt` has both. The simulator checks (b) at each run's first epoch, and catches `OldRunKeepsTenure`.
 
 **Cost.** Seals of format 2 have a further field, and (b) waits for `tenure upgrade`. A watch under (a) may wait for a tick or two. A new run asks every leader itself. In a pod with fan-out caches that would be too dear for every
-watch, so there (a) still takes a `life`.
+watch. There, at a process that is younger than the pod, the first watch of its own shards begins with the first epoch that nobody has been told of, which the caches can ask for, and so always waits for a tick
+(`Runs.AfterARestartAServersOwnWatchGetsNoOldTokenThoughItNamesNoLife`).

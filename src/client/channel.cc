@@ -98,7 +98,8 @@ std::shared_ptr<grpc::Channel> open_channel(
   return grpc::CreateCustomChannel(address, credentials, channel_arguments(options));
 }
 
-void authorize(grpc::ClientContext& context, const Options& options) {
+void authorize(grpc::ClientContext& context, const Options& options, const std::string& pod_id) {
+  if (!pod_id.empty()) context.AddMetadata("tenure-pod", pod_id);
   if (!options.token.empty()) context.AddMetadata("authorization", "Bearer " + options.token);
 }
 

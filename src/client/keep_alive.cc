@@ -2,11 +2,11 @@
 
 #include <condition_variable>
 #include <mutex>
-#include <random>
 #include <thread>
 
 #include "base/clock.h"
 #include "client/channel.h"
+#include "client/life.h"
 #include "tenure.grpc.pb.h"
 
 namespace tenure::client {
@@ -23,8 +23,7 @@ class KeepAlive::Caller : public std::enable_shared_from_this<Caller> {
  public:
   Caller(Options pod, KeepAliveOptions options)
       : pod_(std::move(pod)), options_(std::move(options)) {
-    std::random_device rng;
-    request_.set_life(uint64_t{rng()} << 32 | rng());
+    request_.set_life(life_->number);
     request_.set_server(options_.server);
     request_.set_ttl_ms(options_.ttl / 1ms);
   }
@@ -44,6 +43,7 @@ class KeepAlive::Caller : public std::enable_shared_from_this<Caller> {
   void leave() {
     std::unique_lock lock(mutex_);
     is_leaving_ = true;
+    life_.reset();
     if (std::this_thread::get_id() == thread_id_ || !thread_.joinable()) return;
     std::thread thread = std::move(thread_);
     changed_.notify_all();
@@ -69,7 +69,7 @@ class KeepAlive::Caller : public std::enable_shared_from_this<Caller> {
     while (!is_over_) {
       const bool is_last_try = is_leaving_;
       context_ = std::make_unique<grpc::ClientContext>();
-      authorize(*context_, pod_);
+      authorize(*context_, pod_, pod_.pod_id);
       lock.unlock();
       // A channel that has failed would wait before it connects again.
       const auto stub = v1::Tenure::NewStub(open_channel(options_.address, credentials, pod_));
@@ -88,11 +88,11 @@ class KeepAlive::Caller : public std::enable_shared_from_this<Caller> {
     changed_.notify_all();
   }
 
-  // A call at another pod's server would end the run of that server's daemon.
+  // A call at another pod's server would end the run of that server's daemon, if it is of 0.2.0.
   grpc::Status check_pod(v1::Tenure::Stub& stub) const {
     if (pod_.pod_id.empty()) return grpc::Status::OK;
     grpc::ClientContext context;
-    authorize(context, pod_);
+    authorize(context, pod_, {});
     context.set_deadline(wall_now() + kTimeToLeave);
     v1::PingResponse pod;
     grpc::Status status = stub.Ping(&context, {}, &pod);
@@ -115,6 +115,7 @@ class KeepAlive::Caller : public std::enable_shared_from_this<Caller> {
       }
       v1::KeepAliveResponse response;
       if (!stream.Write(request_) || !stream.Read(&response)) return;
+      if (request_.first_stamp() == 0) request_.set_first_stamp(response.stamp());
       set_status(grpc::Status::OK);
       if (request_.leaving()) break;
     }
@@ -130,6 +131,8 @@ class KeepAlive::Caller : public std::enable_shared_from_this<Caller> {
 
   const Options pod_;
   const KeepAliveOptions options_;
+  // Until it leaves.
+  std::shared_ptr<const Life> life_ = Life::take(options_.server, Life::User::kKeepAlive);
   v1::KeepAliveRequest request_;
 
   mutable std::mutex mutex_;

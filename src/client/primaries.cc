@@ -4,9 +4,9 @@
 
 #include <algorithm>
 #include <atomic>
-#include <random>
 
 #include "base/clock.h"
+#include "client/life.h"
 #include "client/owner_table.h"
 #include "client/progress.h"
 
@@ -58,8 +58,8 @@ Primaries::Primaries(Client& client, const v1::PingResponse& pod, TableOptions o
   request.set_early(options.early);
   if (options.primary) request.set_primary(*options.primary);
   if (options.exclusive) {
-    std::random_device device;
-    request.set_life(std::uniform_int_distribution<uint64_t>()(device));
+    life_ = Life::take(*options.primary, Life::User::kTable);
+    request.set_life(life_->number);
   }
   const auto note_in = [this](grpc::Status& noted) {
     return [this, &noted](grpc::Status status) {

@@ -12,6 +12,7 @@
 namespace tenure::client {
 
 class OwnerTable;
+struct Life;
 
 struct TableOptions {
   // Set: only the shards that this server holds.
@@ -61,6 +62,7 @@ class Primaries {
   const Client& client_;
   const v1::PingResponse pod_;
   std::shared_ptr<Listener> on_tenure_;
+  std::shared_ptr<const Life> life_;
 
   mutable std::mutex mutex_;
   mutable std::condition_variable changed_;

@@ -150,8 +150,7 @@ void Servers::learn(const v1::PingResponse& pod) {
 
 std::optional<std::string> Servers::why_unusable(const Reply<v1::PingResponse>& reply) const {
   if (reply) {
-    const std::string& own = knows_pod() ? (*pod_)->pod_id() : options_.pod_id;
-    if (!own.empty() && reply->pod_id() != own) return "it belongs to another pod";
+    if (!pod_id().empty() && reply->pod_id() != pod_id()) return "it belongs to another pod";
     return std::nullopt;
   }
   if (reply.error().error_code() == grpc::DEADLINE_EXCEEDED) return "it is silent";
@@ -197,7 +196,7 @@ Servers::Connection& Servers::connection(size_t server) {
 }
 
 Attempt Servers::begin(const std::shared_ptr<Rpc>& rpc, Instant deadline) const {
-  authorize(rpc->context, options_);
+  authorize(rpc->context, options_, pod_id());
   if (deadline != kNever) {
     rpc->context.set_deadline(wall_now() + (deadline - clock_now()));
   }

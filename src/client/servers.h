@@ -114,6 +114,7 @@ class Servers {
   };
 
   bool knows_pod() const { return pod_ && *pod_; }
+  const std::string& pod_id() const { return knows_pod() ? (*pod_)->pod_id() : options_.pod_id; }
   // Why a server that answered a ping like this is of no use.
   std::optional<std::string> why_unusable(const Reply<v1::PingResponse>& reply) const;
   void learn(const v1::PingResponse& pod);

@@ -52,6 +52,7 @@ struct DaemonRun {
   enum class Call : uint8_t { kWatch, kKeepAlive };
   Call call{};
   uint64_t life = 0;
+  friend auto operator<=>(const DaemonRun&, const DaemonRun&) = default;
   TENURE_FIELDS(call, life)
 };
 
@@ -60,6 +61,7 @@ struct KeepAliveCall {
   ServerId server;
   uint64_t life = 0;
   bool leaving = false;
+  uint64_t first_stamp = 0;  // When the run was first answered, by this machine's clock. 0: never.
 };
 
 struct ProposeCall {

@@ -94,9 +94,11 @@ class FakePod::Service final : public v1::Tenure::Service {
   grpc::Status KeepAlive(
       grpc::ServerContext* context,
       grpc::ServerReaderWriter<v1::KeepAliveResponse, v1::KeepAliveRequest>* stream) override {
-    for (v1::KeepAliveRequest request; stream->Read(&request); stream->Write({})) {
+    v1::KeepAliveResponse response;
+    for (v1::KeepAliveRequest request; stream->Read(&request); stream->Write(response)) {
       Lock lock(pod_.mutex_);
       me_.keep_alives.push_back(request);
+      response.set_stamp(me_.keep_alives.size());
       if (auto status = await(lock, *context, [] { return true; }); !status.ok()) return status;
       if (request.server() != id_) return {grpc::INVALID_ARGUMENT, "another server"};
     }

@@ -5,6 +5,7 @@
 #include <atomic>
 #include <thread>
 
+#include "client/life.h"
 #include "fake_pod.h"
 
 namespace tenure::client {
@@ -47,11 +48,22 @@ TEST_F(KeepAliveTest, ARunHasOneLifeThroughARestartOfTheProcessAndEndsByLeaving)
   const auto first_run = requests();
   for (const auto& request : first_run) {
     EXPECT_EQ(request.life(), first_run[0].life());
+    EXPECT_EQ(request.first_stamp(), &request == &first_run.front() ? 0 : 1);
     EXPECT_EQ(request.ttl_ms(), 20);
     EXPECT_EQ(request.leaving(), &request == &first_run.back());
   }
   start().reset();
   EXPECT_NE(requests().back().life(), first_run[0].life());
+}
+
+TEST_F(KeepAliveTest, OnlyTheFirstAfterAnExclusiveTableSharesItsLife) {
+  const auto tables = Life::take(1, Life::User::kTable);
+  for (const bool is_first : {true, false}) {
+    const auto daemon = start();
+    ASSERT_TRUE(gets_more(1));
+    daemon->leave();
+    EXPECT_EQ(requests().back().life() == tables->number, is_first);
+  }
 }
 
 TEST_F(KeepAliveTest, NothingIsSentWhileTheDaemonIsNotHealthy) {

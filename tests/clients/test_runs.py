@@ -80,6 +80,64 @@ def test_an_old_run_stays_old_when_its_process_has_restarted(pod):
     assert next(watch_with(pod, 2)).settled
 
 
+def test_a_run_that_hung_between_its_table_and_its_keep_alive_stays_old(pod, start_run):
+    start_run()
+    next(watch_with(pod, 2))
+    successor = pb.KeepAliveRequest(server=SERVER, ttl_ms=1000, life=3)
+    next(pod.call("KeepAlive", iter([successor]), SERVER))
+    address = pod.json["servers"][SERVER]["grpc"]
+    with own_client(pod) as client, client.keep_alive(SERVER, address=address) as woken:
+        eventually(lambda: not woken.error or "a newer run" in str(woken.error), "it is answered")
+        assert woken.error
+    next(pod.call("KeepAlive", iter([successor]), SERVER))
+
+
+@pytest.mark.parametrize("old_is_back_first", [True, False])
+def test_keep_alives_stay_in_order_when_the_list_of_runs_is_lost(pod, old_is_back_first):
+    def call(request):
+        response = next(pod.call("KeepAlive", iter([request]), SERVER))
+        request.first_stamp = request.first_stamp or response.stamp
+
+    old, new = (pb.KeepAliveRequest(server=SERVER, ttl_ms=1000, life=life) for life in (1, 2))
+    call(old)
+    call(new)
+    pod.processes[SERVER].kill()
+    (pod.ram_dir() / f"process-{SERVER}.runs").write_text("damaged")
+    pod.processes[SERVER].start()
+    if old_is_back_first:
+        call(old)
+    call(new)
+    with pytest.raises(grpc.RpcError, match="a newer run"):
+        call(old)
+    call(new)
+
+
+def test_a_new_run_is_no_failover_in_a_pod_that_has_none(make_pod):
+    pod = make_pod(failover="tick", **SLOW_TO_SUSPECT)
+    onlooker = pod.call("Watch", pb.WatchRequest(groups=[0], early=True))
+    primary = next(onlooker).settled[0].primaries[0]
+    next(pod.call("Watch", pb.WatchRequest(groups=[0], primary=primary, life=1), primary))
+    renewal = next(r for r in onlooker if any(settled.renewed for settled in r.settled))
+    assert not renewal.failovers and not next(onlooker).failovers
+
+
+def test_a_call_that_is_meant_for_another_pod_is_not_taken(pod):
+    address = pod.json["servers"][SERVER]["grpc"]
+    with grpc.insecure_channel(address) as channel:
+        status = channel.unary_unary("/tenure.v1.Tenure/Status")
+        token = ("authorization", f"Bearer {pod.json['token']}")
+        status(b"", PATIENCE_S, [token, ("tenure-pod", pod.json["pod_id"])])
+        with pytest.raises(grpc.RpcError, match="another pod") as refusal:
+            status(b"", PATIENCE_S, [token, ("tenure-pod", "0" * 16)])
+    assert refusal.value.code() == grpc.StatusCode.UNAVAILABLE
+
+    # Nor does that server's refusal of the token end the client.
+    stranger = tenure.Client([address], token="theirs", pod_id="0" * 16, timeout=0.5)
+    with stranger, pytest.raises(tenure.Error) as ended:
+        stranger.ping()
+    assert ended.value.code == grpc.StatusCode.DEADLINE_EXCEEDED
+
+
 def test_a_watch_that_missed_a_new_tenure_is_sent_it_as_a_failover_too(pod, start_run):
     pod.decided(1)
     shard, token = next(iter(tokens_of(pod, start_run()).items()))

@@ -35,12 +35,29 @@ TEST(DaemonRuns, ARunMayHaveALifeForEachCallOrOneForBoth) {
 
 TEST(DaemonRuns, WithoutTheListTheEpochsThatRunsHadPutThemInOrder) {
   DaemonRuns runs;
-  EXPECT_EQ(runs.meet_again(1, Epoch(10)), Age::kNew);
-  EXPECT_EQ(runs.meet_again(2, Epoch(20)), Age::kNew);
+  EXPECT_EQ(runs.meet_again(watching(1), 10), Age::kNew);
+  EXPECT_EQ(runs.meet_again(watching(2), 20), Age::kNew);
   EXPECT_EQ(runs.meet(watching(2)), Age::kNew);
   EXPECT_EQ(runs.meet(watching(1)), Age::kOld);
   EXPECT_EQ(runs.meet(watching(3)), Age::kNew);
-  EXPECT_EQ(runs.meet_again(4, Epoch(30)), Age::kOld);
+  EXPECT_EQ(runs.meet_again(watching(4), 30), Age::kOld);
+}
+
+TEST(DaemonRuns, ARunThatHungBetweenItsTwoCallsIsOldInBoth) {
+  for (const auto& [first, second] :
+       {std::pair(&watching, &calling), std::pair(&calling, &watching)}) {
+    DaemonRuns runs;
+    for (const DaemonRun run : {first(1), first(2), second(2)}) runs.meet(run);
+    EXPECT_EQ(runs.meet(second(1)), Age::kOld);
+    EXPECT_EQ(runs.meet(second(2)), Age::kCurrent);
+  }
+}
+
+TEST(DaemonRuns, AListThatHasOnlyTheNewerOfTwoRunsDoesNotMakeTheOlderNew) {
+  DaemonRuns runs;
+  runs.recall({watching(2)});
+  EXPECT_EQ(runs.meet_again(watching(2), 20), Age::kCurrent);
+  EXPECT_EQ(runs.meet_again(watching(1), 10), Age::kOld);
 }
 
 }  // namespace

@@ -51,6 +51,34 @@ TEST_P(Runs, AWatchThatWasAwayHearsOfTheTenuresThatANewRunBegan) {
   EXPECT_EQ(renewed, std::ranges::count(values, primary, &ownership::Value::primary));
 }
 
+TEST_P(Runs, AfterARestartAServersOwnWatchGetsNoOldTokenThoughItNamesNoLife) {
+  Simulation simulation(lasting_plan(1, GetParam()));
+  Harness& harness = simulation.harness;
+  simulation.start_stopwatch();
+  const Epoch last = harness.epoch() + 1;
+  harness.run_until(last, harness.plan.shape.epoch / 4);
+  const int32_t primary = simulation.auditor.values_in_force(GroupId(0)).back().primary;
+  Process& process = simulation.pod.process(ServerId(primary));
+  process.crash();
+  process.start();
+
+  const auto first_epoch_of_a_watch = [&] {
+    const auto first = std::make_shared<Epoch>();
+    const auto take = [first](const pod::SharedEpochs& epochs) {
+      *first = epochs.front()->epoch;
+      return false;
+    };
+    process.call([&](pod::Node& node) {
+      EXPECT_TRUE(node.watch({.groups = {GroupId(0)}, .primary = primary}, {take}));
+    });
+    harness.run_until(harness.epoch() + 4, harness.plan.shape.epoch / 4);
+    return *first;
+  };
+  EXPECT_GT(first_epoch_of_a_watch(), last);
+  const Epoch newest = harness.epoch();
+  EXPECT_EQ(first_epoch_of_a_watch(), newest) << "only the first waits";
+}
+
 TEST_P(Runs, AProcessSaysHowFarTheLogsOfItsWatchesAreAheadOfTime) {
   Simulation simulation(lasting_plan(1, GetParam()));
   Harness& harness = simulation.harness;

@@ -1,7 +1,6 @@
 """A storage daemon's calls to its own server's process."""
 
 import queue
-import secrets
 import threading
 import time
 from collections.abc import Callable
@@ -10,6 +9,7 @@ from typing import Any
 import grpc
 
 from . import tenure_pb2 as pb
+from .life import drop_life, take_life
 from .link import Link
 from .values import Error
 
@@ -37,7 +37,8 @@ class KeepAlive:
         self.error: Error | None = Error(grpc.StatusCode.UNAVAILABLE, "it has not answered yet")
         self._link = link
         self._address = address
-        self._fields = {"ttl_ms": round(ttl * 1000), "server": server, "life": secrets.randbits(64)}
+        life = take_life(server, KeepAlive)
+        self._fields = {"ttl_ms": round(ttl * 1000), "server": server, "life": life}
         self._period_s = ttl / _REQUESTS_PER_TTL
         self._is_healthy = is_healthy
         self._leaving = threading.Event()
@@ -47,6 +48,7 @@ class KeepAlive:
 
     def leave(self) -> None:
         """Fails the server's shards over now, and calls no more. It waits up to a second."""
+        drop_life(self._fields["life"])
         self._leaving.set()
         if threading.current_thread() is self._thread:
             return
@@ -80,19 +82,21 @@ class KeepAlive:
             self._leaving.wait(min(self._period_s, _MOST_BETWEEN_CONNECTS_S))
 
     def _is_another_pod(self, channel: grpc.Channel) -> bool:
-        """A call there would end the run of that server's daemon."""
+        """A call there would end the run of that server's daemon, if it is of 0.2.0."""
         if not self._link.pod_id:
             return False
         ping = channel.unary_unary(
             "/tenure.v1.Tenure/Ping", pb.PingRequest.SerializeToString, pb.PingResponse.FromString
         )
-        pod: pb.PingResponse = ping(pb.PingRequest(), _TIME_TO_LEAVE_S, self._link.metadata)
+        pod: pb.PingResponse = ping(pb.PingRequest(), _TIME_TO_LEAVE_S, self._link.authorization)
         return pod.pod_id != self._link.pod_id
 
     def _converse(self, channel: grpc.Channel) -> None:
         requests: queue.SimpleQueue[pb.KeepAliveRequest | None] = queue.SimpleQueue()
         self._stream = channel.stream_stream(
-            "/tenure.v1.Tenure/KeepAlive", pb.KeepAliveRequest.SerializeToString
+            "/tenure.v1.Tenure/KeepAlive",
+            pb.KeepAliveRequest.SerializeToString,
+            pb.KeepAliveResponse.FromString,
         )(iter(requests.get, None), metadata=self._link.metadata)
         try:
             due = time.monotonic()
@@ -102,7 +106,8 @@ class KeepAlive:
                 due = time.monotonic() + self._period_s
                 if leaving or self._check_health():
                     requests.put(pb.KeepAliveRequest(**self._fields, leaving=leaving))
-                    next(self._stream)
+                    stamp = next(self._stream).stamp
+                    self._fields["first_stamp"] = self._fields.get("first_stamp") or stamp
                     self.error = None
         finally:
             requests.put(None)

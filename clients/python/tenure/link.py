@@ -99,7 +99,7 @@ class Link:
         self._next_map_version = 0
         self._pod_time_ahead_s: float | None = None  # Of the monotonic clock.
         self._rejection: Error | None = None  # Of a ping, if no server has taken one since.
-        self.metadata = [("authorization", f"Bearer {token}")] if token else []
+        self.authorization = [("authorization", f"Bearer {token}")] if token else []
         self._credentials = tls
         self._channels: dict[str, grpc.Channel] = {}
         self._pings: dict[str, grpc.Future] = {}
@@ -115,6 +115,11 @@ class Link:
         self._failure: Error | None = None
         self._thread = threading.Thread(target=self._run, name="tenure-link", daemon=True)
         self._thread.start()
+
+    @property
+    def metadata(self) -> list[tuple[str, str]]:
+        """For a call, which servers of any other pod then refuse."""
+        return self.authorization + ([("tenure-pod", self.pod_id)] if self.pod_id else [])
 
     def stay(self, timeout: float) -> tuple[Stay, pb.PingResponse]:
         """Waits for a server. Returns it, and what the pod has said of itself."""

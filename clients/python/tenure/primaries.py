@@ -1,6 +1,5 @@
 """Who owns this shard, and under which epoch? Answered with no round trip."""
 
-import secrets
 import threading
 import time
 from collections.abc import Callable
@@ -8,6 +7,7 @@ from collections.abc import Callable
 import grpc
 
 from .client import Client
+from .life import drop_life, take_life
 from .owner_table import OwnerTable
 from .values import Error, Failover, Owner, Settled, Stalled
 from .watch import Watch
@@ -45,9 +45,9 @@ class Primaries:
         """
         if exclusive and (primary is None or not client.keeps_to_one_server):
             raise ValueError("exclusive needs primary, and a client that keeps to its process")
-        life = secrets.randbits(64) if exclusive else None
         self._client = client
         self._pod = client.ping()
+        self._life = take_life(primary, Primaries) if exclusive and primary is not None else None
         self._on_tenure = on_tenure
         # A pod whose log is ahead of its clocks goes at half pace.
         self._longest_wait_s = stale_after + 2 * self._pod.epoch_ms / 1000
@@ -57,7 +57,7 @@ class Primaries:
         self._failure: Error | None = None
         self._changed = threading.Condition()
         self._open: Callable[[], Watch] = lambda: client.watch(
-            primary=primary, early=early, patience=self._longest_wait_s, life=life
+            primary=primary, early=early, patience=self._longest_wait_s, life=self._life
         )
         self._watch = self._open()
         self._thread = threading.Thread(target=self._run, name="tenure-primaries", daemon=True)
@@ -105,6 +105,7 @@ class Primaries:
         raise self._failure
 
     def close(self) -> None:
+        drop_life(self._life)
         self._fail(Error(grpc.StatusCode.CANCELLED, "the table was closed"))
         if threading.current_thread() is not self._thread:
             self._thread.join()

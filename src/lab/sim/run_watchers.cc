@@ -33,7 +33,7 @@ void RunWatchers::open(Run& run) {
   pod::WatchCall call{.primary = static_cast<int32_t>(process_.id().value),
                       .resume_after = run.reached,
                       .early = true,
-                      .life = run.life};
+                      .life = ~run.life};  // Unlike any that the server's KeepAlive has.
   for (GroupId group; group.value < run.reached.size(); ++group) call.groups.push_back(group);
 
   pod::WatchSink sink;

@@ -20,6 +20,8 @@ constexpr size_t kMostFiltersForFanoutCache = 4 * kCellSize;
 // Likewise than a request for each. After a mass fault, the watches of the dead move in.
 constexpr size_t kMostFiltersForLeaders = 8;
 
+constexpr Topic kNewest{Epoch(0), true};
+
 // A fan-out cache fetches one epoch at a time, and for every primary. Leaders are better at
 // catching up. The shorter the epochs, the less a watch gains on them with each round.
 uint64_t most_epochs_behind_for_fanout_cache(const Layout& layout) {
@@ -59,6 +61,8 @@ Accepted Watches::begin(CallId id, const WatchCall& call, WatchSink sink) {
   if (topics_ + watch.topics > kMostTopics) return overloaded("watches");
   if (call.life) {
     if (Accepted admitted = admit_run(call, watch.idle); !admitted) return admitted;
+  } else if (is_own(watch) && is_large() && context_.tuning.fails_over_early) {
+    begin_after_restart(watch);
   }
   topics_ += watch.topics;
   ++filters_[call.primary];
@@ -75,17 +79,16 @@ Accepted Watches::admit_run(const WatchCall& call, Needs& first) {
         "no from_epoch",
         context_.self);
   }
-  const Topic newest{Epoch(0), true};
   bool resumes = false;
   bool has_begun = true;  // In every group that it resumes, if it is the current run.
   for (const auto& [topic, groups] : first) {
-    if (topic == newest || planted(Bug::kAnyRunResumes)) continue;
+    if (topic == kNewest || planted(Bug::kAnyRunResumes)) continue;
     resumes = true;
     has_begun &= (groups - begun_by_run_).empty();
   }
+  const DaemonRun run{DaemonRun::Call::kWatch, *call.life};
   const DaemonRuns::Age age =
-      resumes ? runs_.meet_again(*call.life, std::ranges::max(call.resume_after))
-              : runs_.meet({DaemonRun::Call::kWatch, *call.life});
+      resumes ? runs_.meet_again(run, std::ranges::max(call.resume_after).value) : runs_.meet(run);
   if (age == DaemonRuns::Age::kOld) return invalid(kOldRunMessage);
   // Before this process restarted, another run may have been told of the epochs that follow.
   if (resumes && (age == DaemonRuns::Age::kNew || !has_begun)) {
@@ -94,11 +97,32 @@ Accepted Watches::admit_run(const WatchCall& call, Needs& first) {
                   "this process has not seen that run begin; watch from epoch 0"});
   }
   if (age == DaemonRuns::Age::kNew) end_last_run();
-  if (auto beginning = first.extract(newest)) {
+  if (auto beginning = first.extract(kNewest)) {
     begun_by_run_ |= beginning.mapped();
-    first[planted(Bug::kBeginAtNewest) ? newest : Topic::first_untold()] = beginning.mapped();
+    first[planted(Bug::kBeginAtNewest) ? kNewest : Topic::first_untold()] = beginning.mapped();
   }
   return {};
+}
+
+// A fan-out cache cannot ask leaders about one server's restart. But an epoch that nobody had been
+// told of when this process asked is no token from before it started, and nor is any later one.
+void Watches::begin_after_restart(Watch& watch) const {
+  const auto newest = watch.idle.find(kNewest);
+  const Instant first_tick = context_.clock.instant_of(context_.layout.tick_of(Epoch(1)));
+  if (newest == watch.idle.end() || started_at_ < first_tick) return;
+  watch.awaits_untold = newest->second - past_restart_;
+  if (watch.awaits_untold.empty()) return;
+  watch.idle[Topic::first_untold()] = watch.awaits_untold;
+  newest->second = newest->second & past_restart_;
+  if (newest->second.empty()) watch.idle.erase(newest);
+}
+
+bool Watches::is_own(const Watch& watch) const {
+  return watch.primary == static_cast<int32_t>(context_.self.value);
+}
+
+bool Watches::is_large() const {
+  return context_.layout.cells() > context_.tuning.most_cells_without_fanout_cache;
 }
 
 void Watches::end_last_run() {
@@ -148,7 +172,9 @@ void Watches::take_turn(CallId id, Watch& watch) {
     if (watch.early) {
       feed.read_failovers(cursor.groups, cursor.failovers, reading, kMostWatchEffortInStep);
     }
-    cursor.groups = cursor.groups - feed.read(cursor.groups, reading, kMostWatchEffortInStep);
+    const GroupSet read = feed.read(cursor.groups, reading, kMostWatchEffortInStep);
+    cursor.groups = cursor.groups - read;
+    if (key.topic.whole && !key.topic.is_newest()) past_restart_ |= read & watch.awaits_untold;
     if (const GroupSet gone = cursor.groups & feed.lost(); !gone.empty()) {
       lost = {gone.list().front(), key.topic.epoch};
     }
@@ -199,11 +225,10 @@ Feed::Key Watches::key_for(const Watch& watch, Topic topic) const {
   const bool is_recent =
       topic.is_newest() || topic.epoch >= current ||
       current - topic.epoch <= most_epochs_behind_for_fanout_cache(context_.layout);
-  const bool is_large = context_.layout.cells() > context_.tuning.most_cells_without_fanout_cache;
   // Leaders must know that it is the server's own. In a large pod only a new run is worth that.
-  const bool is_own = watch.primary == static_cast<int32_t>(context_.self.value);
-  if (topic.is_newest() && is_own && (watch.has_life || !is_large)) return {topic, watch.primary};
-  if (watch.primary && is_large && is_recent && filters_.size() <= kMostFiltersForFanoutCache) {
+  if (topic.is_newest() && is_own(watch) && (watch.has_life || !is_large()))
+    return {topic, watch.primary};
+  if (watch.primary && is_large() && is_recent && filters_.size() <= kMostFiltersForFanoutCache) {
     return {topic, watch.primary, true};
   }
   const bool are_few =

@@ -44,7 +44,8 @@ class Watches {
     bool fold = false;
     bool early = false;
     bool has_life = false;
-    size_t topics = 0;  // With which it began.
+    size_t topics = 0;       // With which it began.
+    GroupSet awaits_untold;  // See begin_after_restart().
     Needs idle;
     std::map<Feed::Key, Cursor> cursors;
     bool paused = false;
@@ -52,6 +53,9 @@ class Watches {
   };
 
   Accepted admit_run(const WatchCall& call, Needs& first);
+  void begin_after_restart(Watch& watch) const;
+  bool is_own(const Watch& watch) const;
+  bool is_large() const;
   void end_last_run();
   void wake(CallId id);
   bool are_sinks_behind() const;
@@ -60,6 +64,7 @@ class Watches {
   Feed::Key key_for(const Watch& watch, Topic topic) const;
 
   const Context& context_;
+  const Instant started_at_ = context_.now();
   Feeds feeds_;
   DaemonRuns& runs_;
   std::map<CallId, Watch> watches_;
@@ -68,6 +73,7 @@ class Watches {
   std::deque<CallId> turns_;
   size_t effort_in_step_ = 0;
   GroupSet begun_by_run_;  // By the current one.
+  GroupSet past_restart_;  // Their newest epochs are no tokens from before this process started.
 };
 
 }  // namespace tenure::pod

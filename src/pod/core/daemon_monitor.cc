@@ -25,7 +25,9 @@ tl::expected<void, Rejection> DaemonMonitor::take(const KeepAliveCall& call) {
     return refuse_keep_alive(fmt::format("ttl_ms must be from {} to {}, not {}", kLeastTtl / 1ms,
                                          kMostTtl / 1ms, call.ttl / 1ms));
   }
-  const DaemonRuns::Age age = runs_.meet({DaemonRun::Call::kKeepAlive, call.life});
+  const DaemonRun run{DaemonRun::Call::kKeepAlive, call.life};
+  if (call.first_stamp != 0) runs_.meet_again(run, call.first_stamp);
+  const DaemonRuns::Age age = runs_.meet(run);
   // Otherwise a run that was only hung would take turns with its successor, a death each time.
   if (age == DaemonRuns::Age::kOld) return refuse_keep_alive(kOldRunMessage);
   own_.runs += age == DaemonRuns::Age::kNew && !planted(Bug::kIgnoreDaemonRestart);

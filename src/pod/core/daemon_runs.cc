@@ -5,33 +5,44 @@
 namespace tenure::pod {
 namespace {
 
+using Call = DaemonRun::Call;
+
 // Hours of a daemon that restarts every second.
 constexpr size_t kMostRunsRemembered = 1 << 15;
-constexpr size_t kMostReturnsRemembered = 64;
-// A run that has never been told of any epoch is newer than all that have.
-constexpr Epoch kBeyondAllEpochs(UINT64_MAX);
+constexpr size_t kMostMarksRemembered = 128;
+// A run that has never been served is newer than all that have.
+constexpr uint64_t kBeyondAllMarks = UINT64_MAX;
 
 }  // namespace
 
 DaemonRuns::Age DaemonRuns::meet(DaemonRun run) {
-  if (const Age age = age_on_list(run); age != Age::kNew) return age;
-  if (run.call == DaemonRun::Call::kWatch) {
-    const auto returned = returned_.find(run.life);
-    if (!is_furthest(returned == returned_.end() ? kBeyondAllEpochs : returned->second))
-      return Age::kOld;
-  }
+  if (const Age age = age_of(run); age != Age::kNew) return age;
+  if (!marks_.contains(run)) latest_[run.call] = kBeyondAllMarks;
   if (runs_.size() >= kMostRunsRemembered) runs_.erase(runs_.begin());
   runs_.push_back(run);
   keep_(runs_);
   return Age::kNew;
 }
 
-// No two runs are told of one epoch, so the epochs that they have had put them in order too.
-DaemonRuns::Age DaemonRuns::meet_again(uint64_t life, Epoch reached) {
-  const Age age = age_on_list({DaemonRun::Call::kWatch, life});
-  if (age != Age::kNew) return age;
-  if (returned_.size() < kMostReturnsRemembered) returned_.emplace(life, reached);
-  return is_furthest(reached) ? Age::kNew : Age::kOld;
+// No two runs are served at one time, so their marks put them in order too.
+DaemonRuns::Age DaemonRuns::meet_again(DaemonRun run, uint64_t mark) {
+  if (age_on_list(run) == Age::kOld) return Age::kOld;
+  // What a run does after it has come back says nothing of those that have yet to.
+  if (!marks_.contains(run)) {
+    if (marks_.size() == kMostMarksRemembered) marks_.erase(marks_.begin());
+    marks_.emplace(run, mark);
+    latest_[run.call] = std::max(latest_[run.call], mark);
+  }
+  return age_of(run);
+}
+
+DaemonRuns::Age DaemonRuns::age_of(DaemonRun run) const {
+  if (const Age age = age_on_list(run); age != Age::kNew) return age;
+  // It hung between its two calls, and was replaced.
+  const Call other = run.call == Call::kWatch ? Call::kKeepAlive : Call::kWatch;
+  if (age_on_list({other, run.life}) == Age::kOld) return Age::kOld;
+  const auto mark = marks_.find(run);
+  return mark != marks_.end() && mark->second < latest_.at(run.call) ? Age::kOld : Age::kNew;
 }
 
 DaemonRuns::Age DaemonRuns::age_on_list(DaemonRun run) const {
@@ -42,11 +53,6 @@ DaemonRuns::Age DaemonRuns::age_on_list(DaemonRun run) const {
     age = Age::kOld;
   }
   return Age::kNew;
-}
-
-bool DaemonRuns::is_furthest(Epoch reached) {
-  furthest_ = std::max(furthest_, reached);
-  return reached == furthest_;
 }
 
 }  // namespace tenure::pod

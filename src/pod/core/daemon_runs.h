@@ -21,19 +21,19 @@ class DaemonRuns {
 
   // One that is new is the current one from now on.
   Age meet(DaemonRun run);
-  // For a watch that resumes after this epoch. One that is not on the list began before the list
-  // was lost. It is new unless a run with later epochs has been met, but it has yet to begin.
-  Age meet_again(uint64_t life, Epoch reached);
+  // For a run that has been served before. `mark` says when: the epoch after which its watch
+  // resumes, or its KeepAlive's first stamp. One that is not on the list began before the list was
+  // lost. It is new unless a run with a later mark has been met, but it has yet to begin.
+  Age meet_again(DaemonRun run, uint64_t mark);
 
  private:
   Age age_on_list(DaemonRun run) const;
-  // Whether no watch that is missing from the list has come further.
-  bool is_furthest(Epoch reached);
+  Age age_of(DaemonRun run) const;
 
   Keep keep_;
-  std::vector<DaemonRun> runs_;         // The newest last.
-  std::map<uint64_t, Epoch> returned_;  // How far each had come that is missing from the list.
-  Epoch furthest_;
+  std::vector<DaemonRun> runs_;                 // The newest last.
+  std::map<DaemonRun, uint64_t> marks_;         // With which runs have come back.
+  std::map<DaemonRun::Call, uint64_t> latest_;  // Of those, and of runs that have begun here.
 };
 
 inline constexpr char kOldRunMessage[] =

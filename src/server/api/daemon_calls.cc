@@ -24,7 +24,9 @@ void DaemonCalls::pass_on(Rpc& rpc, const pod::KeepAliveCall& call) {
       const auto rpc = weak.lock();
       if (!rpc) return;
       if (!reply) return refuse(*rpc, reply.error());
-      rpc->write(v1::KeepAliveResponse(), [this, &rpc = *rpc] { serve(rpc); });
+      v1::KeepAliveResponse response;
+      response.set_stamp(clock_now().time_since_epoch() / 1us);
+      rpc->write(response, [this, &rpc = *rpc] { serve(rpc); });
     });
   });
 }

@@ -60,6 +60,10 @@ void GrpcServer::admit(Rpc& rpc) {
   if (method == methods_.end()) return rpc.finish(grpc::UNIMPLEMENTED, "no such method");
   rpc.count_in(method->counts);
 
+  // Before the token is judged, or the caller would give up instead of trying its other servers.
+  if (!rpc.pod_meant().empty() && rpc.pod_meant() != to_text(api_.backend.config.pod.id)) {
+    return rpc.finish(grpc::UNAVAILABLE, "that address belongs to another pod");
+  }
   if (method->needs && !role) {
     return rpc.finish(grpc::UNAUTHENTICATED,
                       "send the metadata \"authorization: Bearer TOKEN\" with a token of this pod");

@@ -161,7 +161,8 @@ pod::ReadCall to_call(const v1::ReadRequest& request) {
 }
 
 pod::KeepAliveCall to_call(const v1::KeepAliveRequest& request) {
-  return {request.ttl_ms() * 1ms, ServerId(request.server()), request.life(), request.leaving()};
+  return {request.ttl_ms() * 1ms, ServerId(request.server()), request.life(), request.leaving(),
+          request.first_stamp()};
 }
 
 pod::WatchCall to_call(const v1::WatchRequest& request) {

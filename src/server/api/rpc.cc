@@ -69,6 +69,7 @@ bool Rpc::take_header(std::string_view name, std::string_view value) {
   if (header_bytes_ > Http2Session::kMaxHeaderBytes) return false;
   if (name == ":path") method_ = value;
   if (name == "authorization") authorization_ = value;
+  if (name == "tenure-pod") pod_meant_ = value;
   if (name == "grpc-timeout") deadline_ = deadline_in(value);
   if (name == "content-type") is_grpc_ = value.starts_with("application/grpc");
   return true;
@@ -95,6 +96,7 @@ void Rpc::take_turn(const Handler& handler) {
   if (!std::exchange(handled_, true)) {
     is_grpc_ ? handler(*this) : finish(grpc::INVALID_ARGUMENT, "only gRPC is served here");
     authorization_ = std::string();
+    pod_meant_ = std::string();
   }
   if (on_write_ && outgoing_.empty()) {
     RpcLoop::Task then = std::exchange(on_write_, nullptr);

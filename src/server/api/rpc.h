@@ -38,6 +38,8 @@ class Rpc : public std::enable_shared_from_this<Rpc> {
 
   const std::string& method() const { return method_; }
   std::string_view authorization() const { return authorization_; }
+  // The id of the pod that the caller means, or empty.
+  const std::string& pod_meant() const { return pod_meant_; }
   // When the client will give up, or kNever.
   Instant deadline() const { return deadline_; }
   // Until the call has ended.
@@ -114,6 +116,7 @@ class Rpc : public std::enable_shared_from_this<Rpc> {
 
   std::string method_;
   std::string authorization_;
+  std::string pod_meant_;
   std::string caller_;
   Instant deadline_ = kNever;
   size_t header_bytes_ = 0;

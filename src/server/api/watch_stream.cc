@@ -48,7 +48,7 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
     if (request.keepalive_ms() != 0) {
       keepalive_ = std::clamp<Duration>(request.keepalive_ms() * 1ms, kLeastKeepalive, 1min);
     }
-    is_early_ = request.early();
+    is_early_ = request.early() && api_.backend.tuning.fails_over_early;
     handle_ = api_.backend.watch(to_call(request), sink(), handoff(&WatchStream::on_accepted));
     rpc_.on_end([self = shared_from_this()](bool) { self->let_go(); });
   }
