@@ -76,4 +76,28 @@ std::string Leader::explain_holdup() const {
                      kVouchResumes);
 }
 
+// Only an operator can tell a disk that hangs from a slow one, which may hold the most.
+std::string Leader::explain_stalled_fork() const {
+  const bool forks = plan_.recovery || (plan_.newest && plan_.newest->starts_branch());
+  if (!forks || leading() ||
+      environment_.now() - started_ < environment_.settings().takeover_limit / 2) {
+    return {};
+  }
+  std::vector<ServerId> late;
+  bool has_any_worked = false;
+  for (const ReplicaProgress& progress : tracker_) {
+    const Replica* replica = progress.replica.get();
+    if (!replica) continue;
+    const bool has_worked =
+        replica->finding() && (phase_ != Phase::kRewriting || replica->accepted());
+    has_any_worked |= has_worked;
+    if (!has_worked) late.push_back(progress.memory);
+  }
+  if (late.empty() || !has_any_worked) return {};
+  return fmt::format(
+      "its recovery waits for the disk of memory {}. If that hangs, stop its memory host, and run "
+      "`tenure recover` again",
+      fmt::join(late, ", "));
+}
+
 }  // namespace tenure::consensus

@@ -52,6 +52,8 @@ class Leader {
   // The heirs that would end the holdup, if an operator vouched for them. Empty if they would not.
   std::vector<ServerId> awaiting_vouch() const;
   std::string explain_holdup() const;
+  // What to do, if a fork has long waited for some of its memories and not for all. Otherwise "".
+  std::string explain_stalled_fork() const;
   void give_way(std::string reason) { end(std::move(reason)); }
 
   bool idle() const { return leading() && !in_flight_; }

@@ -75,10 +75,19 @@ class Pod:
         except RuntimeError as error:
             if not (map_may_be_lost and "the pod map's log has lost too much" in str(error)):
                 raise
-            print("            with --restart-map", flush=True)
-            self.run(*command, "--restart-map", "--map-is-newest")
+            self._restart_map(*command)
         self._adopt()
         return range(first, first + count)
+
+    def _restart_map(self, *command: str) -> None:
+        """Gives its word about the map only if it is asked to."""
+        print("            with --restart-map", flush=True)
+        try:
+            self.run(*command, "--restart-map")
+        except RuntimeError as error:
+            if "add --map-is-newest" not in str(error):
+                raise
+            self.run(*command, "--restart-map", "--map-is-newest")
 
     def remove(self, guests: range, wait_s: int) -> None:
         self.run("server remove", f"{guests[0]}-{guests[-1]}", f"--wait={wait_s}")

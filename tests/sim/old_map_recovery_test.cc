@@ -96,6 +96,58 @@ TEST_F(Reinstalled, NoSilentServerIsExcusedThatMayHaveChangedThePodAlone) {
   EXPECT_THAT(recover(moved).detail, HasSubstr("reinstalled: 7."));
 }
 
+TEST_F(Reinstalled, NoSilentServerIsExcusedByAProcessThatHasBeenAway) {
+  start(calm_plan(1, 8, 5, 8));
+  Cut cut{.picked = std::vector<bool>(13), .memory = false};
+  for (const ServerId id : ids(0, 6)) cut.picked[id.value] = true;
+  const auto away = pod().wire.cut(cut);
+  for (const ServerId id : ids(0, 6)) pod().process(id).pause();
+  run_for(2s);
+  ASSERT_EQ(decide(7, newcomers(5)).verdict, kDecided);
+  ASSERT_TRUE(run_until([&] { return !harness().layout.groups_in(CellId(1)).empty(); }));
+  const GroupId moved = harness().layout.groups_in(CellId(1)).front();
+  stop(ids(7, 12));
+  for (const ServerId id : ids(0, 6)) pod().memory(id).die(Death::kKilled);
+  for (const ServerId id : ids(0, 7)) pod().memory(id).start(Back::kEmpty);
+  pod().wire.heal(away);
+  for (const ServerId id : ids(0, 6)) pod().process(id).resume();
+  run_for(1s);
+  EXPECT_THAT(recover(moved).detail, HasSubstr("reinstalled: 7."));
+}
+
+TEST_F(Reinstalled, AServerThatAPowerCutHasKilledIsExcusedByTheOthersDisks) {
+  Plan plan = calm_plan(1, 8, 5, 1);
+  plan.sync_writes = false;
+  start(plan);
+  for (const ServerId id : ids(0, 7)) pod().process(id).crash();
+  for (const ServerId id : ids(0, 7)) pod().memory(id).die(Death::kPowerCut);
+  switch_on(ids(0, 1));
+  switch_on(ids(3, 7));
+  run_for(1s);
+  const pod::Recovery recovery = recover(GroupId(0));
+  EXPECT_TRUE(recovery.done) << recovery.detail;
+}
+
+TEST_F(Reinstalled, DisksThatOnlyLostPowerExcuseNobodyIfTheyShowAChange) {
+  Plan plan = calm_plan(1, 8, 5, 8);
+  plan.sync_writes = false;
+  start(plan);
+  for (const ServerId id : ids(0, 6)) pod().process(id).crash();
+  run_for(500ms);
+  ASSERT_EQ(decide(7, newcomers(5)).verdict, kDecided);
+  ASSERT_TRUE(run_until([&] { return !harness().layout.groups_in(CellId(1)).empty(); }));
+  const GroupId moved = harness().layout.groups_in(CellId(1)).front();
+  run_for(2s);
+  stop(ids(8, 12));
+  pod().process(ServerId(7)).crash();
+  for (const ServerId id : ids(0, 7)) pod().memory(id).die(Death::kPowerCut);
+  switch_on(ids(0, 6));
+  run_for(1s);
+  pod().recover(moved);
+  run_for(2s);
+  EXPECT_EQ(simulation_->auditor.lost_through(moved), Epoch());
+}
+
 TEST_F(Reinstalled, ServersRestartNoMapThatWouldBuryThoseWhichAreOff) {
   grow_and_stop();
   reinstall(ids(0, 7));

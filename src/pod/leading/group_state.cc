@@ -182,6 +182,10 @@ GroupStatus GroupState::status(bool counts_primaries) const {
     if (term()->leader.is_read_only()) status.trouble = consensus::Leader::kReadOnly;
     status.awaiting_vouch = term()->leader.awaiting_vouch();
     if (!status.awaiting_vouch.empty()) status.trouble = term()->leader.explain_holdup();
+    if (std::string stalled = term()->leader.explain_stalled_fork(); !stalled.empty()) {
+      status.needs_recovery = true;
+      status.trouble = std::move(stalled);
+    }
   }
   return status;
 }
@@ -237,6 +241,9 @@ void GroupState::recover(Incoming incoming) {
         incoming, recall_recovery(context_, term()->ledger.table(), call.confirmed));
   }
   if (term()) {
+    if (auto stalled = term()->leader.explain_stalled_fork(); !stalled.empty() && !call.confirmed) {
+      return services_.batcher.respond(incoming, Recovery{.detail = std::move(stalled)});
+    }
     term()->recoverer = std::move(incoming);
   } else if (campaign_.refusal()) {
     previews_.take(std::move(incoming), *campaign_.refusal());

@@ -13,6 +13,9 @@ class MapCheck {
   // Yields true only if no map newer than the present one had been decided by now. The caller
   // limits how many are waiting.
   void confirm(std::function<void(bool)> done);
+  // As the last pre-vote found it, if most members had their files, though these may lack their
+  // last writes. Otherwise a version above all.
+  uint64_t newest_in_files() const { return newest_in_files_; }
   void beat();
 
  private:
@@ -27,6 +30,7 @@ class MapCheck {
   std::vector<Waiter> next_;
   std::vector<Waiter> present_;  // They came before the pre-vote began.
   std::unique_ptr<consensus::PreVote> pre_vote_;
+  uint64_t newest_in_files_ = UINT64_MAX;
 };
 
 }  // namespace tenure::pod

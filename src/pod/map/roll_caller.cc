@@ -37,7 +37,9 @@ void RollCaller::begin(bool calls_roll) {
   }
   call_roll();
   map_check_.confirm([this, id = check_->id](bool is_newest) {
-    if (check_ && check_->id == id) check_->log_confirms = is_newest;
+    if (!check_ || check_->id != id) return;
+    check_->log_confirms = is_newest;
+    check_->files_agree = map_check_.newest_in_files() <= context_.layout.map().version;
   });
 }
 
@@ -60,7 +62,21 @@ void RollCaller::take(const Path& from, const RollCall& roll_call) {
   }
 }
 
+void RollCaller::note_company() {
+  const Instant now = context_.now();
+  const Instant at = context_.clock.monotonic();
+  const Duration longest_gap = std::max(context_.tuning.patience, context_.tuning.timeout);
+  if (at - in_touch_until_ > longest_gap) in_touch_since_ = now;
+  const auto is_company = [&](ServerId id) {
+    return id != context_.self && membership_.heard(id) + context_.tuning.timeout > now;
+  };
+  for (ServerId id; id.value < context_.layout.servers() && in_touch_until_ < at; ++id) {
+    if (is_company(id)) in_touch_until_ = at;
+  }
+}
+
 void RollCaller::beat() {
+  note_company();
   if (check_) {
     call_roll();
   } else if (!remembers_ && context_.now() >= own_check_at_) {
@@ -86,11 +102,11 @@ void RollCaller::advance() {
 
 bool RollCaller::are_the_silent_excused() const {
   const auto was_heard = [&](ServerId id) {
-    return membership_.incarnation_of(id) != 0 && membership_.heard(id) > started_;
+    return membership_.incarnation_of(id) != 0 && membership_.heard(id) > in_touch_since_;
   };
   return check_->calls_roll && !check_->has_forgetful && !map_cache_.has_heard_of_newer() &&
          check_->unsure.size() < consensus::majority_of(context_.layout.shape().replicas) &&
-         std::ranges::all_of(check_->unsure, was_heard);
+         (check_->files_agree || std::ranges::all_of(check_->unsure, was_heard));
 }
 
 void RollCaller::end(std::string doubt) {

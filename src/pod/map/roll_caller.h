@@ -13,8 +13,10 @@ namespace tenure::pod {
 // Either a quorum of the map's log shows that it is, or a roll call does. A newer map began with a
 // server that this one names, so there is none if each of those goes by this map, and *remembers*:
 // it has forgotten no map since its own was last shown to be the newest. A machine that has been
-// reinstalled does not remember, and no other can tell it what it once knew. A few may be
-// silent, if this very run has heard them: a process tells of its map with every sign of life.
+// reinstalled does not remember, and no other can tell it what it once knew.
+//
+// A few may be silent, if a change of theirs would have left a trace: in the signs of life that
+// this process has been there to hear, or in the files that most of the map's memories still have.
 class RollCaller {
  public:
   RollCaller(const Context& context, const Membership& membership, MapCheck& map_check,
@@ -38,10 +40,12 @@ class RollCaller {
     bool has_forgetful = false;  // One has answered otherwise.
     bool calls_roll = false;
     std::optional<bool> log_confirms;  // Empty while it is being asked.
+    bool files_agree = false;
   };
 
   void begin(bool calls_roll);
   void call_roll();
+  void note_company();
   bool are_the_silent_excused() const;
   void end(std::string doubt);
   void put_off_own_check();
@@ -53,7 +57,9 @@ class RollCaller {
   Batcher& batcher_;
   Observer& observer_;
   Random random_ = context_.random_for(kNoticeSpace.value);
-  const Instant started_ = context_.now();
+  // For so long it has neither stood still nor been cut off from all the others.
+  Instant in_touch_since_ = context_.now();
+  Instant in_touch_until_ = context_.clock.monotonic();  // That clock runs during a pause.
   bool remembers_;
   // A process that does not remember asks the log by itself, so that it does when it is needed.
   Instant own_check_at_;

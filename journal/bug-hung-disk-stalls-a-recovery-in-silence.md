@@ -1,0 +1,9 @@
+# One hung disk stalled a recovery, and nothing said so
+
+**Showed.** A spare's disk hung in its syncs, before or after its grant. The recovery never ended, and status said that the group had a leader and needed none.
+
+**Cause.** A fork needs every memory that answers, and this one answered reads.
+
+**Fix.** Status and the preview name the memory, and say to stop its host and recover again. The pod does not leave it out by itself: a disk that is only slow may hold the most.
+
+**Test.** `BadSpareInRecovery.*`.

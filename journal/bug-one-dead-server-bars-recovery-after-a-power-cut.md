@@ -1,0 +1,9 @@
+# After a power cut, one dead server made a recovery wait for the operator's word
+
+**Showed.** With `durability = "memory"` all lost power, and one server stayed dead. `tenure recover` was refused until the map was restarted with `--map-is-newest`.
+
+**Cause.** A roll call excused only servers that the asker had heard in its run, and all runs were new.
+
+**Fix.** It also excuses a few if most of the map's memories have their files, and those show no newer map.
+
+**Test.** `Reinstalled.AServerThatAPowerCutHasKilledIsExcusedByTheOthersDisks`.

@@ -1,0 +1,93 @@
+// A fork needs every memory that answers, also a spare whose disk fails.
+
+#include <gmock/gmock.h>
+
+#include "sim/scripts.h"
+
+namespace tenure::sim {
+namespace {
+
+using testing::HasSubstr;
+
+class BadSpareInRecovery : public testing::Test {
+ protected:
+  static Plan plan() {
+    Plan plan = calm_plan(1, /*servers=*/8, /*replicas=*/5, /*shards=*/1);
+    plan.sync_writes = true;
+    return plan;
+  }
+
+  BadSpareInRecovery() {
+    scheduler.run_for(1s);
+    const std::vector<ServerId> members = simulation.harness.layout.first_memories(GroupId(0));
+    while (std::ranges::count(members, spare)) ++spare;
+    for (const ServerId id : std::span(members).first(3)) pod.memory(id).die(Death::kKilled);
+    for (const ServerId id : std::span(members).first(3)) pod.memory(id).start(Back::kEmpty);
+    scheduler.run_for(1s);
+  }
+
+  // That is after the spare has given its grant.
+  void at_first_write(const std::function<void()>& fault) {
+    pod.hooks.posting = [fault, is_dealt = false, checks = pod.hooks.posting](
+                            ServerId from, ServerId to, const memory::Request& request) mutable {
+      const auto writes_group = [](const memory::Op& op) {
+        const auto* write = std::get_if<memory::Write>(&op.verb);
+        return write && write->to.space == memory::Space(0);
+      };
+      if (std::ranges::any_of(request.ops, writes_group) && !std::exchange(is_dealt, true)) fault();
+      checks(from, to, request);
+    };
+  }
+
+  void recover() {
+    pod.recover(GroupId(0));
+    scheduler.run_for(6s);
+  }
+
+  void follow_advice() {
+    const std::string advice = fmt::format("memory {}. If that hangs, stop", spare);
+    const pod::GroupStatus stalled = status_of(simulation, 1s).groups.at(0);
+    EXPECT_TRUE(stalled.needs_recovery);
+    EXPECT_THAT(stalled.trouble, HasSubstr(advice));
+    pod::Recovery preview;
+    pod.processes.back().call([&](pod::Node& node) {
+      std::ignore = node.recover({}, [&](pod::Recovery answer) { preview = std::move(answer); });
+    });
+    scheduler.run_for(5s);
+    EXPECT_THAT(preview.detail, HasSubstr(advice));
+    pod.memory(spare).die(Death::kKilled);
+    scheduler.run_for(1s);
+    recover();
+  }
+
+  void TearDown() override {
+    EXPECT_GE(simulation.auditor.settled(GroupId(0)) + 2, simulation.harness.epoch());
+    if (const auto& failure = simulation.harness.failure()) FAIL() << failure->detail;
+  }
+
+  Simulation simulation{plan()};
+  Scheduler& scheduler = simulation.harness.scheduler;
+  Pod& pod = simulation.pod;
+  ServerId spare;
+};
+
+TEST_F(BadSpareInRecovery, IsDoneWithoutIfItFills) {
+  at_first_write([&] { pod.memory(spare).set_disk(memory::Access::kFailed); });
+  recover();
+  recover();
+}
+
+TEST_F(BadSpareInRecovery, IsNamedIfItHangsBeforeItsGrant) {
+  pod.memory(spare).slow_disk(1h);
+  recover();
+  follow_advice();
+}
+
+TEST_F(BadSpareInRecovery, IsNamedIfItHangsAfterItsGrant) {
+  at_first_write([&] { pod.memory(spare).slow_disk(1h); });
+  recover();
+  follow_advice();
+}
+
+}  // namespace
+}  // namespace tenure::sim
