@@ -4,6 +4,6 @@
 
 **Cause.** A roll call excused only servers that the asker had heard in its run, and all runs were new.
 
-**Fix.** It also excuses a few if most of the map's memories have their files, and those show no newer map.
+**Fix.** It also excuses a few if most of the map's memories have their files, and those show no newer map. A check that had to wait for the silent serves for one more timeout, or each group would wait again.
 
-**Test.** `Reinstalled.AServerThatAPowerCutHasKilledIsExcusedByTheOthersDisks`.
+**Test.** `Reinstalled.AServerThatAPowerCutHasKilledIsExcusedByTheOthersDisks` and `Reinstalled.OneGroupAfterAnotherWaitsOnlyOnceForASilentServer`.

@@ -4,8 +4,8 @@
 
 **Cause.** All members together are a quorum, which is right only while a minority is rolled back. Nothing checked the setting.
 
-**Fix.** It is refused, in a plan, on the command line and in an edited `pod.toml`.
+**Fix.** It is refused, in a plan, on the command line and in an edited `pod.toml`. A backup's copy cannot be edited, and at first that barred its restore; it is now lowered as it is read.
 
-**Test.** `ConfigTest.AMistakeInAPlanIsNamedWithItsLine` and `ConfigTest.ThePaceMayBeEditedButNotTheShape`.
+**Test.** `ConfigTest.AMistakeInAPlanIsNamedWithItsLine`, `ConfigTest.ABackupWithMoreRollbacksThanCanBeHonouredIsStillRead` and `ConfigTest.ThePaceMayBeEditedButNotTheShape`.
 
 **Cost.** A pod that has such a setting must lower it before it upgrades.

@@ -147,6 +147,14 @@ TEST_F(ConfigTest, AMistakeInAPlanIsNamedWithItsLine) {
   }
 }
 
+TEST_F(ConfigTest, ABackupWithMoreRollbacksThanCanBeHonouredIsStillRead) {
+  auto pod = PodFile::read(init() / "pod.toml");
+  pod->options.rollbacks = 2;
+  const auto saved = PodFile::parse(pod->to_toml(), "backup");
+  ASSERT_TRUE(saved) << saved.error();
+  EXPECT_EQ(saved->options.rollbacks, 1);
+}
+
 TEST_F(ConfigTest, ThePaceMayBeEditedButNotTheShape) {
   const Path pod = init("timeout_ms = 90") / "pod.toml";
   EXPECT_EQ(error_after(pod, "timeout_ms = 90", "timeout_ms = 200"), "accepted");

@@ -128,6 +128,18 @@ TEST_F(Reinstalled, AServerThatAPowerCutHasKilledIsExcusedByTheOthersDisks) {
   EXPECT_TRUE(recovery.done) << recovery.detail;
 }
 
+TEST_F(Reinstalled, OneGroupAfterAnotherWaitsOnlyOnceForASilentServer) {
+  start(calm_plan(1, 8, 5, 8));
+  stop(ids(7, 7));
+  for (const ServerId id : ids(0, 6)) pod().memory(id).die(Death::kKilled);
+  for (const ServerId id : ids(0, 6)) pod().memory(id).start(Back::kEmpty);
+  run_for(1s);
+  ASSERT_TRUE(recover(GroupId(0)).done);
+  const Instant asked = harness().now();
+  ASSERT_TRUE(recover(GroupId(1)).done);
+  EXPECT_LT(harness().now() - asked, harness().plan.tuning.timeout);
+}
+
 TEST_F(Reinstalled, DisksThatOnlyLostPowerExcuseNobodyIfTheyShowAChange) {
   Plan plan = calm_plan(1, 8, 5, 8);
   plan.sync_writes = false;

@@ -25,7 +25,8 @@ RollCaller::RollCaller(const Context& context, const Membership& membership, Map
 }
 
 std::optional<std::string> RollCaller::doubt(Instant since) {
-  if (last_ && since <= last_->first) return last_->second;
+  const bool is_recent = context_.clock.monotonic() < last_is_recent_until_;
+  if (last_ && (since <= last_->first || is_recent)) return last_->second;
   if (!check_ || !check_->calls_roll) begin(/*calls_roll=*/true);
   return std::nullopt;
 }
@@ -113,9 +114,13 @@ void RollCaller::end(std::string doubt) {
   if (doubt.empty() && !std::exchange(remembers_, true)) {
     observer_.on_map_remembered(context_.layout.map().version);
   }
-  // A doubt takes long to find, and an operator asks about one group after another.
-  const Instant until = doubt.empty() ? check_->began : context_.now() + context_.tuning.timeout;
-  if (check_->calls_roll) last_ = {until, std::move(doubt)};
+  if (check_->calls_roll) {
+    last_ = {check_->began, std::move(doubt)};
+    // It takes long to wait for the silent, and an operator asks about one group after another.
+    const Duration timeout = context_.tuning.timeout;
+    const bool was_slow = context_.now() - check_->began >= timeout;
+    last_is_recent_until_ = was_slow ? context_.clock.monotonic() + timeout : kLongAgo;
+  }
   check_.reset();
   pause_ = std::clamp<Duration>(pause_ * 2, context_.tuning.timeout, kLongestPause);
   put_off_own_check();

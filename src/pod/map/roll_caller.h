@@ -23,7 +23,7 @@ class RollCaller {
              MapCache& map_cache, Batcher& batcher, Observer& observer);
 
   // Why the map may be old, or "" if it is not. Nothing until a check has ended, which this sees
-  // to. Only one that began no earlier than `since` can yield "".
+  // to. It began no earlier than `since`, or it took long and has only just ended.
   std::optional<std::string> doubt(Instant since);
 
   void take(const Path& from, const RollCall& roll_call);
@@ -65,7 +65,8 @@ class RollCaller {
   Instant own_check_at_;
   Duration pause_{};
   std::optional<Check> check_;
-  std::optional<std::pair<Instant, std::string>> last_;  // For those who ask until then.
+  std::optional<std::pair<Instant, std::string>> last_;  // When it began, and its doubt.
+  Instant last_is_recent_until_ = kLongAgo;              // On the monotonic clock.
 };
 
 }  // namespace tenure::pod

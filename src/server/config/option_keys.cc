@@ -6,6 +6,8 @@
 
 namespace tenure::server {
 
+uint32_t most_rollbacks(const PodOptions& options) { return std::max(options.replicas / 2, 1U); }
+
 Result<> check_ranges(const PodOptions& options) {
   Result<> result;
   for_each_option(
@@ -20,8 +22,7 @@ Result<> check_ranges(const PodOptions& options) {
   if (result && options.timeout_ms != 0 && options.heartbeat_ms >= options.timeout_ms) {
     return fail("timeout_ms must be longer than heartbeat_ms; by 50 ms or more works well");
   }
-  // A majority of old copies looks like a sound group, however many disks are waited for.
-  const uint32_t most = std::max(options.replicas / 2, 1U);
+  const uint32_t most = most_rollbacks(options);
   if (result && options.rollbacks > most) {
     return fail("rollbacks must be at most {}, a minority of {} replicas, not {}; lower it", most,
                 options.replicas, options.rollbacks);

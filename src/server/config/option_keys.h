@@ -83,6 +83,8 @@ std::string to_toml(Value value) {
 
 // Checks each option by itself. Whether they make a pod together is for pod::Layout to say.
 Result<> check_ranges(const PodOptions& options);
+// A majority of old copies looks like a sound group, however many disks are waited for.
+uint32_t most_rollbacks(const PodOptions& options);
 
 // Fails, naming each difference, unless a pod that has `actual` is what `wanted` asks for.
 Result<> check_same(const PodOptions& wanted, const PodOptions& actual);

@@ -63,7 +63,7 @@ void read_servers(Section& root, PodFile& pod) {
   pod.options.racks = racks.size();
 }
 
-void read_settings(Section& root, Section& section, PodFile& pod) {
+void read_settings(Section& root, Section& section, PodFile& pod, bool is_editable = true) {
   read_servers(root, pod);
   for (const char* key : kCountedKeys) {
     if (section.has(key)) section.reject(key, "follows from the list of servers; leave it out");
@@ -74,6 +74,9 @@ void read_settings(Section& root, Section& section, PodFile& pod) {
   read_options(section, "pod", pod.options);
   Section fabric = root.table("fabric");
   read_options(fabric, "fabric", pod.options);
+  // Earlier releases took any number.
+  if (!is_editable)
+    pod.options.rollbacks = std::min(pod.options.rollbacks, most_rollbacks(pod.options));
   if (auto valid = check_ranges(pod.options); !valid) {
     // The message begins with the key that is at fault.
     section.reject(valid.error().substr(0, valid.error().find(' ')), valid.error());
@@ -122,6 +125,20 @@ void read_formatted(Section& root, PodFile& pod) {
   }
 }
 
+Result<PodFile> parse_formatted(std::string_view text, const Path& file, bool is_editable) {
+  PodFile pod;
+  const auto read = [&](Section& root) {
+    Section section = root.table("pod");
+    read_settings(root, section, pod, is_editable);
+    read_lineage(root, pod);
+    read_formatted(root, pod);
+    // The memory host needs it, and cannot choose.
+    if (pod.options.timeout_ms == 0)
+      section.reject("timeout_ms", "must be given in a formatted pod");
+  };
+  return parse_toml(text, file, read).map([&] { return std::move(pod); });
+}
+
 }  // namespace
 
 Result<PodFile> PodFile::read_plan(const Path& file) {
@@ -143,21 +160,12 @@ Result<PodFile> PodFile::read_plan(const Path& file) {
 }
 
 Result<PodFile> PodFile::read(const Path& file) {
-  return read_file(file).and_then([&](const std::string& text) { return parse(text, file); });
+  return read_file(file).and_then(
+      [&](const std::string& text) { return parse_formatted(text, file, /*is_editable=*/true); });
 }
 
 Result<PodFile> PodFile::parse(std::string_view text, const Path& file) {
-  PodFile pod;
-  const auto read = [&](Section& root) {
-    Section section = root.table("pod");
-    read_settings(root, section, pod);
-    read_lineage(root, pod);
-    read_formatted(root, pod);
-    // The memory host needs it, and cannot choose.
-    if (pod.options.timeout_ms == 0)
-      section.reject("timeout_ms", "must be given in a formatted pod");
-  };
-  return parse_toml(text, file, read).map([&] { return std::move(pod); });
+  return parse_formatted(text, file, /*is_editable=*/false);
 }
 
 std::string PodFile::to_toml() const {

@@ -40,6 +40,7 @@ struct PodFile {
   static Result<PodFile> read_plan(const Path& file);
   // Refuses a file in which the pod's shape was edited after formatting.
   static Result<PodFile> read(const Path& file);
+  // For a backup's copy. Nobody can edit that, so a `rollbacks` that is too high is lowered.
   static Result<PodFile> parse(std::string_view text, const Path& file);
 
   std::string to_toml() const;
