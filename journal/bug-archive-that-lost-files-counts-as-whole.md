@@ -6,9 +6,11 @@
 
 **Fix.** The host [keeps an inventory](../docs/archive.md#when-it-has-lost-files) of its files. Its info says when that has changed, and the memory is
 then not whole until the leader has read its losses and filled them. While the archive is away the host cannot tell, so it is not whole.
+After a start or an absence every file is measured, and the inventory's number is one that no earlier life of the host has had.
 
-**Test.** `Archived.FilesThatItLacksAreToldOfWithoutARead`, `Copies.WhatAHostHasLostIsMendedBeforeItCountsAsWhole`,
+**Test.** `Archived.FilesThatItLacksAreToldOfWithoutARead`, `Archived.AFileThatIsCutShortIsFoundHoweverOld`,
+`Archived.TheInventoryOfAHostThatHasRestartedIsANewOne`, `Copies.WhatAHostHasLostIsMendedBeforeItCountsAsWhole`,
 `Copies.AMemoryThatCannotTellWhatItHasVotesButIsNotWhole`.
 
 **Cost.** A new region, and a field at the end of a host's info; a host of 0.2.0 is never asked. While most of a group's archives are away, `server
-replace` is refused.
+replace` is refused. A memory is whole after a start only once its host has opened every archived file.

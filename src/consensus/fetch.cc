@@ -45,6 +45,11 @@ class Fetch : public std::enable_shared_from_this<Fetch> {
  private:
   Range rest() const { return {request_.range.from + fetched_.entries.size(), request_.range.to}; }
 
+  bool comes_next(const Record& record) const {
+    return record.position == rest().from && record.end() <= rest().to &&
+           sound_prefix(log_, record.position, record.entry) > 0;
+  }
+
   void read(uint64_t length) {
     const auto from = environment_.settings().address(memory::Region::kLog, rest().from.value);
     environment_.post(
@@ -60,9 +65,7 @@ class Fetch : public std::enable_shared_from_this<Fetch> {
       return keep(bytes.substr(0, sound));
     }
     const auto shown = std::ranges::find_if(request_.candidates, [&](const Record& record) {
-      return record.position == rest().from && record.end() <= rest().to &&
-             is_remnant_of(record.entry, bytes) &&
-             sound_prefix(log_, record.position, record.entry) > 0;
+      return comes_next(record) && is_remnant_of(record.entry, bytes);
     });
     if (shown != request_.candidates.end()) return keep(shown->entry);
     const uint64_t claimed = claimed_entry_size(bytes);
@@ -97,9 +100,15 @@ class Fetch : public std::enable_shared_from_this<Fetch> {
     // The promptest again, if it has not failed at this entry: the next in turn may be dead.
     const auto untried = std::ranges::find_if(
         request_.sources, [&](ServerId source) { return !std::ranges::count(failed_, source); });
-    if (untried == request_.sources.end()) return done_(std::move(fetched_));
+    if (untried == request_.sources.end()) return take_winner();
     source_ = *untried;
     go_on();
+  }
+
+  void take_winner() {
+    const auto winner = std::ranges::find_if(
+        request_.winners, [&](const Record& record) { return comes_next(record); });
+    winner == request_.winners.end() ? done_(std::move(fetched_)) : keep(winner->entry);
   }
 
   // One lost request, or a host that has just restarted, is no reason to fall short.

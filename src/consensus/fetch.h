@@ -15,6 +15,12 @@ struct FetchRequest {
   // Records from buffers, which may have won or lost. One is taken where a log's copy is damaged,
   // but still shows that it was of that entry.
   std::vector<Record> candidates;
+  // Those that are known to have won. One is taken where no log gives its entry.
+  std::vector<Record> winners;
+
+  void offer(const Record& record, bool has_won) {
+    (has_won ? winners : candidates).push_back(record);
+  }
 };
 
 struct Fetched {

@@ -137,6 +137,7 @@ void Leader::propose(EntryKind kind, ByteView payload, Members after) {
                  .forks = log_.id.forks,
                  .entry = make_entry(log_.id, position, kind, payload),
                  .follows = log_.newest.end() == position ? checksum_in(log_.newest.entry) : 0};
+  log_.ballots.note(ballot(), position);
   in_flight_ = true;
   environment_.note(Event::kRecordPosted, {});
 }

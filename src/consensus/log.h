@@ -15,6 +15,7 @@ struct Log {
   Bytes tail;                  // The last checkpoint, and every decided entry after it.
   Index index;                 // That checkpoint's.
   std::vector<ServerId> gone;  // Members that have been of no use for so long that they must go.
+  BallotProgress ballots;      // This leader's own, and those that its takeover found.
 
   Position tail_end() const { return tail_start + tail.size(); }
   ByteView slice(Range range) const {

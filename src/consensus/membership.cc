@@ -54,6 +54,13 @@ std::string_view ailment(const Environment& environment, const ProgressTracker& 
   return {};
 }
 
+std::string_view shortfall(const memory::HostInfo& info, const Replica& replica) {
+  if (replica.fails_reads()) return "cannot read its log";
+  return info.disk.archive == memory::ArchiveState::kUnreachable
+             ? "cannot reach the old history in its archive"
+             : "lacks old history, which is being copied";
+}
+
 }  // namespace
 
 std::optional<Move> plan_move(const Environment& environment, const ProgressTracker& tracker,
@@ -131,10 +138,7 @@ Health assess(const Environment& environment, const ProgressTracker& tracker,
         health.filled.push_back(member.memory);
         continue;
       }
-      const bool is_away =
-          environment.last_info(member.memory).disk.archive == memory::ArchiveState::kUnreachable;
-      trouble = is_away ? "cannot reach the old history in its archive"
-                        : "lacks old history, which is being copied";
+      trouble = shortfall(environment.last_info(member.memory), *tracker.voter(member));
     }
     troubles.push_back(fmt::format("memory {} {}", member.memory, trouble));
   }

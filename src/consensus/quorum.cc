@@ -158,8 +158,26 @@ const Accepted* newest_in(Findings findings) {
   return has_replaced_it ? rival : newest;
 }
 
+BallotProgress::BallotProgress(Findings findings) {
+  for (const Finding* finding : findings) {
+    if (finding->newest) note(finding->newest->ballot, finding->newest->record.position);
+  }
+}
+
+void BallotProgress::note(Ballot ballot, Position position) {
+  furthest_[ballot] = std::max(furthest_[ballot], position);
+}
+
+bool BallotProgress::went_beyond(const Accepted& accepted) const {
+  const auto found = furthest_.find(accepted.ballot);
+  return found != furthest_.end() && found->second > accepted.record.position;
+}
+
 bool is_shown_decided(const Record& record, Findings findings) {
+  const BallotProgress ballots(findings);
   return std::ranges::any_of(findings, [&](const Finding* one) {
+    if (!one->newest) return false;
+    if (ballots.went_beyond(*one->newest) && one->newest->record.entry == record.entry) return true;
     const auto holds = [&](const Member& member) {
       const Finding* finding = finding_of(findings, member.memory);
       if (!finding || !finding->newest) return false;
@@ -167,7 +185,7 @@ bool is_shown_decided(const Record& record, Findings findings) {
       return held.written_for == member.incarnation && held.ballot == one->newest->ballot &&
              held.record.position == record.position && held.record.entry == record.entry;
     };
-    return one->newest && majority(record.before, holds) && majority(record.after, holds);
+    return majority(record.before, holds) && majority(record.after, holds);
   });
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <map>
 #include <span>
 #include <string>
 
@@ -28,7 +29,21 @@ const Accepted* newest_in(Findings findings);
 // The members after this record that have answered as themselves.
 std::vector<ServerId> voters_of(const Record& record, Findings findings);
 
-// Whether majorities of its members hold this record under one ballot, and so it was decided.
+// How far each ballot is seen to have got. A leader goes beyond a record only once that is decided.
+class BallotProgress {
+ public:
+  BallotProgress() = default;
+  explicit BallotProgress(Findings findings);
+
+  void note(Ballot ballot, Position position);
+  bool went_beyond(const Accepted& accepted) const;
+
+ private:
+  std::map<Ballot, Position> furthest_;
+};
+
+// Whether this record was decided: majorities of its members hold it under one ballot, or a ballot
+// under which it is held went beyond it.
 bool is_shown_decided(const Record& record, Findings findings);
 
 // The members before or after the newest record that have not answered as themselves.

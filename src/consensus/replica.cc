@@ -90,7 +90,9 @@ FetchRequest Replica::request_from(Position from, const Log& log, uint64_t enoug
   FetchRequest request{
       {from, log.tail_start}, log.sources(environment_.settings(), from), enough_bytes};
   const std::optional<Accepted>& own = finding_->newest;
-  if (own && own->record.position == from) request.candidates.push_back(own->record);
+  if (own && own->record.position == from) {
+    request.offer(own->record, log.ballots.went_beyond(*own));
+  }
   return request;
 }
 

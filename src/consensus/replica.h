@@ -29,8 +29,13 @@ class Replica {
   // It has all that the memories in reach can give; and nor is one that is away waited for.
   bool has_all_in_reach() const { return accepted_ && gap_.empty(); }
   bool lacks_nothing_known() const { return has_all_in_reach() && !awaits_member_; }
-  // And all that its host has found to be gone has been taken into account.
-  bool whole() const { return lacks_nothing_known() && inventory_ == latest_inventory(); }
+  // And it can read that, and all that its host has found to be gone has been taken into account.
+  bool whole() const {
+    return lacks_nothing_known() && !fails_reads_ && inventory_ == latest_inventory();
+  }
+  // Whether the scrub's last read of its log failed. To write those bytes again proves nothing.
+  bool fails_reads() const { return fails_reads_; }
+  void set_fails_reads(bool fails) { fails_reads_ = fails; }
   // As in HostInfo.
   uint64_t latest_inventory() const { return environment_.last_info(finding_->memory).inventory; }
   void account_for(uint64_t inventory) { inventory_ = inventory; }
@@ -74,6 +79,7 @@ class Replica {
   ScrubProgress scrubbed_;
   bool awaits_member_ = false;  // One that is away may have some of that.
   bool unsaved_ = false;        // The entry of its own record lies in its gap.
+  bool fails_reads_ = false;
   uint64_t inventory_ = 0;
   std::optional<Position> accepted_;
   size_t writes_in_flight_ = 0;

@@ -20,6 +20,8 @@ constexpr double kShareOfRoundAimedAt = 0.75;
 constexpr int kMostSpeedUp = 64;
 // A host that cannot tell what it has lost has an archive that is away, and that takes its time.
 constexpr int kRetriesBetweenAsks = 64;
+// A memory whose last read failed is not whole, so the next does not wait for its turn.
+constexpr int kRetriesBeforeNextRead = 16;
 
 // A process takes over many groups at one tick. If all their scrubs kept step from then on, they
 // would fill its network link with megabytes at once, again and again, and just at a tick.
@@ -151,8 +153,9 @@ bool Scrub::is_check_due() {
       Range{progress_.checked, *replica_.accepted()}.size() / kCheckBytes + 1;
   const double longest = in_seconds(settings.scrub_pause);
   const double pause = std::clamp(seconds_left / steps_left, longest / kMostSpeedUp, longest);
-  return hurry_bytes_ > 0 ||
-         in_seconds(environment_.now() - checked_at_) >= pause * share_of_pause_;
+  const Duration waited = environment_.now() - checked_at_;
+  return hurry_bytes_ > 0 || in_seconds(waited) >= pause * share_of_pause_ ||
+         (replica_.fails_reads() && waited >= settings.retry_after * kRetriesBeforeNextRead);
 }
 
 void Scrub::check(const Log& log) {
@@ -169,9 +172,11 @@ void Scrub::check(const Log& log) {
           progress_.checked = range.from + fetched.entries.size();
           forget_loss_in({range.from, progress_.checked});
           hurry_bytes_ -= std::min<uint64_t>(hurry_bytes_, fetched.entries.size());
+          const bool has_answered = !range.empty() && fetched.silent == fetched.unreadable;
+          if (has_answered) replica_.set_fails_reads(!fetched.unreadable.empty());
           if (progress_.checked >= range.to) {
             progress_ = {};
-          } else if (fetched.silent != fetched.unreadable) {
+          } else if (!has_answered) {
             hurry_bytes_ = 0;
           } else if (fetched.entries.size() < kCheckBytes) {
             state_ = State::kFoundDamage;

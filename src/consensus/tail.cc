@@ -24,7 +24,7 @@ FetchRequest request_for_tail(const Settings& settings, const Record& record, Fi
     if (!finding->newest || !std::ranges::count(members, finding->memory)) continue;
     const Record& lagging = finding->newest->record;
     if (lagging.position >= record.checkpoint && lagging.end() <= record.position) {
-      request.candidates.push_back(lagging);
+      request.offer(lagging, is_shown_decided(lagging, findings));
     }
   }
   return request;

@@ -96,6 +96,7 @@ void Leader::load(Fetched fetched) {
   if (ending_) return;
   TENURE_CHECK(phase_ == Phase::kLoading);
   log_.tail = std::move(fetched.entries);
+  log_.ballots = BallotProgress(tracker_.findings());
   const bool complete = complete_tail(log_.tail, log_.newest, tracker_.findings());
   const bool lost = !complete && log_.is_lost(fetched);
   if (plan_.recovery && had_quorum_ && !lost) return end("it needs no recovery after all");

@@ -271,10 +271,12 @@ struct GroupStatus {
   // Shards whose lists in the pod map would lose every server, but which have sets instead.
   std::vector<uint32_t> outranked;
   std::vector<ShrunkSet> shrunk;  // On request: the sets that can do without the servers that go.
+  // It comes from a leader that has finished its takeover, and has memories that vote.
+  bool led = false;
   TENURE_FIELDS(id, leader, ballot, memories, voting, whole, filled, settled_epoch, settle_time,
                 trouble, needs_recovery, map_version, needs_old_members, sealed, log_ahead,
                 awaiting_vouch, resumed_on_trust, shards_failed_over, stranded, holdings,
-                shards_without_primary, shown_settled, outranked, shrunk)
+                shards_without_primary, shown_settled, outranked, shrunk, led)
 };
 
 struct ServerStatus {

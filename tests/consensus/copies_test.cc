@@ -104,6 +104,18 @@ TEST_F(Copies, WhatNoDiskCanReadNowIsNeitherLostNorWhole) {
   EXPECT_EQ(a.events.count(Event::kHistoryLost), 0);
 }
 
+TEST_F(Copies, AMemoryThatTakesWritesAndGivesNoReadIsNeverWhole) {
+  cell.store(1).set_unreadable(true);
+  for (int round = 0; round < 3; ++round) {
+    a.keep_house();
+    EXPECT_THAT(a.leader->health().filled, ElementsAre(ServerId(0), ServerId(2)));
+    EXPECT_THAT(a.leader->health().trouble, HasSubstr("memory 1 cannot read its log"));
+  }
+  cell.store(1).end_failed_reads();
+  a.keep_house();
+  EXPECT_THAT(a.leader->health().whole, SizeIs(3));
+}
+
 TEST_F(Copies, WhatAHostHasLostIsMendedBeforeItCountsAsWhole) {
   const uint64_t size = log_of(1).size();
   for (const uint64_t offset : {uint64_t{0}, size / 2, size - 1})
@@ -162,6 +174,56 @@ TEST_P(LastCopy, InTheBufferOfAMemoryThatLagsLetsATakeoverLoadTheLog) {
 
 // In the checksum, the size and the payload.
 INSTANTIATE_TEST_SUITE_P(All, LastCopy, testing::Values(3, 9, 20));
+
+// Nothing is left of the entry in any log. The ballot of a later record shows that it won.
+class WipedEntry : public Copies {
+ protected:
+  void SetUp() override {
+    Copies::SetUp();
+    ASSERT_TRUE(a.append("the last copy"));
+    record = a.leader->log().newest;
+    cell.stop(2);
+  }
+  void wipe_it() {
+    for (const uint32_t id : {0, 1}) {
+      cell.store(id).write({kSpace, Region::kLog, record.position.value},
+                           Bytes(record.entry.size(), '\0'));
+    }
+  }
+};
+
+TEST_F(WipedEntry, IsSavedFromABufferByTheLeaderThatProposedIt) {
+  append_many(60);
+  wipe_it();
+  cell.restart(2);
+  expect_the_copy_everywhere();
+}
+
+TEST_F(WipedEntry, IsSavedFromABufferByTheNextLeader) {
+  append_many(60);
+  wipe_it();
+  ASSERT_TRUE(a.take_over());
+  append_many(3);
+  cell.restart(2);
+  expect_the_copy_everywhere();
+}
+
+TEST_F(WipedEntry, IsSavedFromTheBufferOfAMemoryThatHasLostItsVote) {
+  append_many(60);
+  wipe_it();
+  const memory::RamStore disk = cell.store(2);
+  cell.wipe(2);
+  cell.store(2) = disk;
+  expect_the_copy_everywhere();
+}
+
+TEST_F(WipedEntry, LetsATakeoverLoadTheLog) {
+  for (const char* word : {"two", "more"}) ASSERT_TRUE(a.append(word));
+  wipe_it();
+  cell.restart(2);
+  ASSERT_TRUE(a.take_over());
+  expect_the_copy_everywhere();
+}
 
 TEST_F(Copies, ALoserInABufferDoesNotStandInForAWinnerThatHasRotted) {
   a.delayed = {0, 1};

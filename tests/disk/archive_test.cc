@@ -306,6 +306,46 @@ TEST_F(Archived, OneThatFailsEveryReadHasLostNothing) {
   EXPECT_EQ(store->next_loss(kSpace, 0)->to, 0);
 }
 
+// As storage does whose cache still works.
+TEST_F(Archived, OneThatKeepsAProbeAndGivesNoChunkHasLostNothing) {
+  site.bad_after = 0s;
+  open();
+  move_all();
+  BadDisk::fail_reads_of(log_path(archive_folder(site), kSpace));
+  write_until([&] {
+    EXPECT_EQ(read({kSpace, Region::kLog, 0}, 10), "the read failed");
+    return HasFailure() || BadDisk::failed_reads() >= 100;
+  });
+}
+
+TEST_F(Archived, TheInventoryOfAHostThatHasRestartedIsANewOne) {
+  const auto settled_inventory = [&] {
+    write_until([&] { return store->next_loss(kSpace, 0).has_value(); });
+    return store->inventory();
+  };
+  open();
+  move_all();
+  restart();
+  const uint64_t before = settled_inventory();
+  fs::remove(chunk_path(site, {kSpace, 0}));
+  ASSERT_EQ(restart(), Origin::kKept);
+  EXPECT_NE(settled_inventory(), before);
+}
+
+TEST_F(Archived, AFileThatIsCutShortIsFoundHoweverOld) {
+  open();
+  move_all();
+  stop();
+  for (uint64_t chunk = 3; chunk < 100; ++chunk) {
+    fs::create_hard_link(chunk_path(site, {kSpace, kChunk}),
+                         chunk_path(site, {kSpace, chunk * kChunk}));
+  }
+  fs::resize_file(chunk_path(site, {kSpace, 0}), 5000);
+  open();
+  write_until([&] { return store->next_loss(kSpace, 0).has_value(); });
+  EXPECT_EQ(store->next_loss(kSpace, 0)->to, kChunk);
+}
+
 TEST_F(Archived, AChunkWithABadSectorHoldsUpNoOther) {
   restart();  // So that the journal no longer has its bytes.
   stop();

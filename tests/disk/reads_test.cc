@@ -19,6 +19,8 @@ struct Faults {
   std::mutex mutex;
   std::atomic<bool> any = false;
   std::string part_of_path;
+  uint64_t one_in = 1;
+  uint64_t reads_of_path = 0;
   std::set<Page> pages;
   std::atomic<ino_t> only_in_cache = 0;
   uint64_t failed_reads = 0;
@@ -37,8 +39,9 @@ ssize_t readable(int descriptor, size_t length, off_t offset) {
   const std::string path = fs::read_symlink(fmt::format("/proc/self/fd/{}", descriptor));
   const Page first = page_in(descriptor, offset);
   const auto bad = faults.pages.lower_bound(first);
-  const bool is_out =
-      !faults.part_of_path.empty() && path.find(faults.part_of_path) != std::string::npos;
+  const bool is_out = !faults.part_of_path.empty() &&
+                      path.find(faults.part_of_path) != std::string::npos &&
+                      ++faults.reads_of_path % faults.one_in == 0;
   if (is_out || faults.pages.contains(first)) {
     ++faults.failed_reads;
     errno = EIO;
@@ -124,6 +127,55 @@ TEST_F(Reads, AStartThatGivesUpTouchesNothingAndTheNextFindsAll) {
   EXPECT_TRUE(matches_model());
 }
 
+// As storage does whose cache still works: it keeps a new file, and gives back no old one.
+TEST_F(Reads, AFileOfWhichNothingCanBeReadIsAwayAndNotDamaged) {
+  site.bad_after = 0s;
+  const Bytes before = read_file(journal());
+  for (const fs::path& victim : {journal(), log()}) {
+    BadDisk::fail_reads_of(victim);
+    const auto refused = FileStore::open(site, Durability::kDisk, [] {});
+    ASSERT_FALSE(refused);
+    EXPECT_THAT(refused.error(), testing::HasSubstr("start this host again when the disk works"));
+    BadDisk::mend();
+  }
+  EXPECT_EQ(read_file(journal()), before);
+  EXPECT_EQ(restart(), Origin::kUnwitnessed);
+  EXPECT_TRUE(matches_model());
+}
+
+TEST_F(Reads, ThoseThatFailNowAndThenAreNoDamage) {
+  site.bad_after = 0s;
+  BadDisk::fail_reads_of(journal(), 2);
+  EXPECT_EQ(restart(), Origin::kUnwitnessed);
+  EXPECT_TRUE(matches_model());
+}
+
+TEST_F(Reads, AFileThatStaysAwayCanBeMovedAside) {
+  site.bad_after = 0s;
+  BadDisk::fail_reads_of(journal());
+  ASSERT_FALSE(FileStore::open(site, Durability::kDisk, [] {}));
+  fs::rename(journal(), scratch / "aside");
+  BadDisk::mend();
+  EXPECT_EQ(restart(), Origin::kDamaged);
+  EXPECT_EQ(read(kBad, 1), "h");
+}
+
+TEST_F(Reads, AWriteClearsNoPageOfALogThatIsAway) {
+  site.bad_after = 0s;
+  open(Durability::kDisk);
+  BadDisk::spoil_page(log(), kLogStart + kBadOffset);
+  BadDisk::fail_reads_of(log());
+  put(kBad, "new");
+  store->sync();
+  await([&] { return store->failing(); });
+  // Until it has been tried again a few times, or has landed.
+  const uint64_t failed = BadDisk::failed_reads();
+  while (store->failing() && BadDisk::failed_reads() < 3 * failed + 3) std::this_thread::yield();
+  BadDisk::mend();
+  await([&] { return store->synced() == store->written(); });
+  EXPECT_TRUE(matches_model());
+}
+
 TEST_F(Reads, ASectorOfTheJournalThatStaysBadIsDamageAndTheFileIsKept) {
   site.bad_after = 0s;
   const Bytes before = read_file(journal());
@@ -163,6 +215,15 @@ TEST_F(Reads, ASectorOfALogThatStaysBadIsZerosButADiskThatIsAwayIsNot) {
   EXPECT_EQ(try_read(kBad), Access::kUnreadable);
 }
 
+TEST_F(Reads, ALogThatGivesOnlyWhatWasWrittenLastIsAway) {
+  site.bad_after = 0s;
+  open();
+  for (uint64_t page = 0; page < 4; ++page) {
+    BadDisk::spoil_page(log(), kLogStart + page * kPageBytes);
+  }
+  EXPECT_EQ(try_read(kBad), Access::kUnreadable);
+}
+
 TEST_F(Reads, AWriteOfPartOfABadPageLandsInTheEnd) {
   site.bad_after = 0s;
   open(Durability::kDisk);
@@ -176,8 +237,10 @@ TEST_F(Reads, AWriteOfPartOfABadPageLandsInTheEnd) {
 
 }  // namespace
 
-void BadDisk::fail_reads_of(std::string part_of_path) {
+void BadDisk::fail_reads_of(std::string part_of_path, uint64_t one_in) {
   const std::lock_guard lock(faults.mutex);
+  faults.one_in = one_in;
+  faults.reads_of_path = 0;
   faults.part_of_path = std::move(part_of_path);
   faults.any = true;
 }

@@ -29,8 +29,8 @@ inline std::function<bool(const fs::path&)> before_sync;
 
 // A disk that fails reads as Linux shows it: a bad page fails until all of it is written.
 struct BadDisk {
-  // Every read of a file whose path contains this fails. Empty: none.
-  static void fail_reads_of(std::string part_of_path);
+  // Reads of a file whose path contains this fail, all or `one_in` so many. Empty: none.
+  static void fail_reads_of(std::string part_of_path, uint64_t one_in = 1);
   static void spoil_page(const fs::path& path, uint64_t offset);
   // Its write-back has failed: the cache shows it, and the disk has zeros.
   static void keep_only_in_cache(const fs::path& path);

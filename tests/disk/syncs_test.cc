@@ -110,6 +110,24 @@ TEST_F(Syncs, WhatAFailedOneDroppedIsWrittenAgainThoughTheJournalCannotBeRead) {
   EXPECT_TRUE(matches_model());
 }
 
+TEST_F(Syncs, ReadsGoOnWhileTheyFail) {
+  const auto healthy = std::make_shared<std::atomic<bool>>(true);
+  before_sync = [=, this](const fs::path& path) { return path != log() || *healthy; };
+  open();
+  *healthy = false;
+  ASSERT_EQ(store->write({kSpace, Region::kLog}, "first entry"), Access::kDone);
+  const Bytes piece(1 << 16, 'x');
+  while (!store->failing()) {
+    if (store->write({Space(5), Region::kBuffer1}, piece) != Access::kDone) {
+      std::this_thread::yield();
+    }
+  }
+  // As if the kernel had dropped its pages.
+  fs::resize_file(log(), kLabelBytes);
+  EXPECT_EQ(read({kSpace, Region::kLog}, 11), "first entry");
+  *healthy = true;
+}
+
 // The kernel goes on showing the pages that it could not write, so only a reboot shows the loss.
 TEST_F(Syncs, AStopAfterAFailedOneIsCleanOnlyIfTheJournalIsWrittenAnew) {
   for (const bool has_room : {true, false}) {

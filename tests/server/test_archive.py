@@ -291,6 +291,29 @@ def test_without_their_archives_memories_serve_all_but_old_epochs(site, fault, t
     assert not any(machine.events("history_lost") for machine in site.machines)
 
 
+def test_while_the_archives_are_away_only_the_replacement_of_a_live_memory_waits(site, tmp_path):
+    def replace(id, out):
+        folders = "--like", site.machines[1].dir / "server.toml", "--out", tmp_path / out
+        return tenure("server", "replace", id, "--dir", site.dir, *folders, check=False)
+
+    site.archive_all()
+    with unmounted(site.mount):
+        site.restart_all()
+        site.await_alarm(True)
+        site.becomes_whole(but={0, 1, 2})
+        assert "cannot reach the old history in its archive" in replace(0, "refused").stderr
+        eventually(lambda: site.cli("vouch", 0, "--confirm", check=False).returncode == 0, "led")
+
+        dead = site.machines[2]
+        dead.memory.kill()
+        dead.memory.wait()
+        eventually(lambda: replace(2, "dead").returncode == 0, "a dead memory may be replaced")
+        dead.memory = dead.start("memory")
+    site.becomes_whole()
+    eventually(lambda: replace(0, "live").returncode == 0, "so may a live one now")
+    site.reads_the_same()
+
+
 def test_a_memory_that_lacks_archived_history_votes_while_the_archives_are_away(site):
     site.archive_all()
     late, dying, last = site.machines

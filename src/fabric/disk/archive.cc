@@ -8,7 +8,6 @@
 
 #include "base/clock.h"
 #include "base/priority.h"
-#include "fabric/disk/bad_sectors.h"
 #include "fabric/disk/inventory.h"
 #include "fabric/disk/log_files.h"
 
@@ -125,7 +124,7 @@ struct Archive::Shared {
     lock.unlock();
     auto block = at ? read_block(site, *at)
                     : find_archive(site, may_create).map([] { return std::optional<Bytes>(); });
-    if (!block && (is_damaged || has_lasted) && check_storage(archive_folder(site))) {
+    if (!block && (is_damaged || has_lasted) && is_seen_to_work(site)) {
       block = read_block(site, *at).value_or(std::nullopt);
     }
     lock.lock();
@@ -136,8 +135,9 @@ struct Archive::Shared {
   void list_files(Lock& lock) {
     const uint64_t version = inventory.version();
     const Instant began = clock_now();
+    Holdings known = inventory.is_in_doubt() ? Holdings() : inventory.files();
     lock.unlock();
-    Result<Holdings> listed = list_chunks(site);
+    Result<Holdings> listed = list_chunks(site, std::move(known));
     lock.lock();
     list_at = clock_now() + std::max(kListingPause, (clock_now() - began) * kPausePerListing);
     if (listed) {

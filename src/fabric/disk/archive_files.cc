@@ -7,6 +7,7 @@
 #include <charconv>
 
 #include "base/check.h"
+#include "fabric/disk/bad_sectors.h"
 #include "fabric/disk/label.h"
 #include "fabric/disk/log_files.h"
 
@@ -14,8 +15,9 @@ namespace tenure::disk {
 namespace {
 
 constexpr int kCompressionLevel = 3;
-// To open every file of a large archive would take hours. The scrub comes to the older ones.
+// To open every file of a large archive takes long, so most listings leave the older ones alone.
 constexpr size_t kOpenedPerListing = 64;
+constexpr int kMostSampledFiles = 16;
 
 struct ChunkLabel {
   struct Block {
@@ -87,7 +89,7 @@ bool is_cut_short(const Site& site, LogOffset chunk) {
          }));
 }
 
-Result<Ranges> list_chunks_of(const Site& site, memory::Space space) {
+Result<Ranges> list_chunks_of(const Site& site, memory::Space space, const Ranges& found_before) {
   const std::filesystem::path dir = log_path(archive_folder(site), space);
   std::vector<uint64_t> offsets;
   std::error_code error;
@@ -103,7 +105,8 @@ Result<Ranges> list_chunks_of(const Site& site, memory::Space space) {
   std::ranges::sort(offsets, std::greater());
   Ranges covered;
   for (size_t i = 0; i < offsets.size(); ++i) {
-    if (i < kOpenedPerListing && is_cut_short(site, {space, offsets[i]})) continue;
+    const bool is_trusted = i >= kOpenedPerListing && contains(found_before, offsets[i]);
+    if (!is_trusted && is_cut_short(site, {space, offsets[i]})) continue;
     covered += Range(offsets[i], offsets[i] + kArchiveChunkBytes);
   }
   return covered;
@@ -134,13 +137,26 @@ Result<> find_archive(const Site& site, bool may_create) {
   return {};
 }
 
-Result<Holdings> list_chunks(const Site& site) {
+bool is_seen_to_work(const Site& site) {
+  if (!check_storage(archive_folder(site))) return false;
+  std::error_code error;
+  int samples = 0;
+  for (std::filesystem::recursive_directory_iterator entry(archive_folder(site), error), end;
+       entry != end && samples < kMostSampledFiles; entry.increment(error)) {
+    if (entry.depth() == 0) continue;
+    if (is_mostly_readable(entry->path())) return true;
+    ++samples;
+  }
+  return false;
+}
+
+Result<Holdings> list_chunks(const Site& site, Holdings found_before) {
   TENURE_DISK_TRY(find_archive(site, false));
   const Result<std::vector<memory::Space>> spaces = list_logs(archive_folder(site));
   if (!spaces) return tl::unexpected(spaces.error());
   Holdings holdings;
   for (const memory::Space space : *spaces) {
-    Result<Ranges> covered = list_chunks_of(site, space);
+    Result<Ranges> covered = list_chunks_of(site, space, found_before[space]);
     if (!covered) return tl::unexpected(covered.error());
     holdings[space] = std::move(*covered);
   }

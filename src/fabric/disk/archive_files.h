@@ -27,10 +27,13 @@ std::filesystem::path chunk_path(const Site& site, LogOffset chunk);
 // a missing mount would look like an archive that has lost everything.
 Result<> find_archive(const Site& site, bool may_create);
 
-// What the files that are there cover of each log, going by their names, and for the newest also by
-// their sizes.
+// Whether it keeps a probe, and gives back something that it was given earlier.
+bool is_seen_to_work(const Site& site);
+
+// What the files that are there cover of each log, going by their names and sizes. Of those that
+// were `found_before`, only the newest are measured again.
 using Holdings = std::map<memory::Space, Ranges>;
-Result<Holdings> list_chunks(const Site& site);
+Result<Holdings> list_chunks(const Site& site, Holdings found_before);
 
 // Empty if the archive has lost or damaged it. An error means that there is no telling.
 Result<std::optional<Bytes>> read_block(const Site& site, LogOffset block);

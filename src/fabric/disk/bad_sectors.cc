@@ -18,17 +18,34 @@ Result<std::optional<File>> open_to_read(const Site& site, const std::filesystem
   return std::move(*file);
 }
 
-Result<Bytes> read_past_cache(const std::filesystem::path& path, uint64_t length) {
+Result<Bytes> read_past_cache(const std::filesystem::path& path, uint64_t length, uint64_t page) {
   const Result<File> file = File::open(path, O_RDONLY);
   if (!file) return tl::unexpected(file.error());
   const int descriptor = file->descriptor().get();
-  if (::fcntl(descriptor, F_SETFL, O_DIRECT) != 0) return file->read(0, length);
+  if (::fcntl(descriptor, F_SETFL, O_DIRECT) != 0) return file->read(page, length);
   // Such a read must be of whole pages, into whole pages.
   const Result<Mapping> pages = Mapping::anonymous(page_of(length + kPageBytes - 1));
   if (!pages) return tl::unexpected(pages.error());
-  const ssize_t count = ::pread(descriptor, pages->bytes().data(), pages->bytes().size(), 0);
+  const ssize_t count = ::pread(descriptor, pages->bytes().data(), pages->bytes().size(), page);
   if (count < 0) return file->error("read");
   return Bytes(pages->bytes().data(), std::min<uint64_t>(count, length));
+}
+
+bool is_mostly_readable(const std::filesystem::path& path) {
+  constexpr uint64_t kMostSamples = 8;
+  const Result<File> file = File::open(path, O_RDONLY);
+  if (!file) return false;
+  const uint64_t pages = (file->size() + kPageBytes - 1) / kPageBytes;
+  const uint64_t samples = std::min(pages, kMostSamples);
+  uint64_t failures = 0;
+  for (uint64_t i = 0; i < samples; ++i) {
+    // A hole is read without the disk.
+    const off_t data =
+        ::lseek(file->descriptor().get(), pages * i / samples * kPageBytes, SEEK_DATA);
+    failures += data >= 0 && !read_past_cache(path, kPageBytes, page_of(data));
+    if (2 * failures > samples) return false;
+  }
+  return true;
 }
 
 Result<> check_storage(const std::filesystem::path& dir) {

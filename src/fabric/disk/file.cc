@@ -14,6 +14,8 @@ namespace {
 
 constexpr Duration kLockPause = 2ms;
 constexpr int kLockAttempts = 500;
+// A path that flaps fails a read now and then, and a bad sector each time.
+constexpr int kTriesBeforeSkip = 16;
 
 struct stat status_of(const Descriptor& file) {
   struct stat status {};
@@ -53,7 +55,7 @@ uint64_t File::allocated_bytes() const { return status_of(descriptor_).st_blocks
 Result<Bytes> File::read(uint64_t offset, uint64_t length) const {
   Bytes bytes(length, '\0');
   uint64_t done = 0;
-  while (done < length) {
+  for (int failures = 0; done < length;) {
     const uint64_t at = offset + done;
     const uint64_t wanted =
         skips_bad_sectors_ ? std::min(length - done, page_of(at) + kPageBytes - at) : length - done;
@@ -61,9 +63,10 @@ Result<Bytes> File::read(uint64_t offset, uint64_t length) const {
     if (count == 0) break;
     if (count > 0) {
       done += count;
+      failures = 0;
     } else if (errno != EINTR) {
       if (!skips_bad_sectors_) return error("read");
-      done += wanted;
+      if (++failures % kTriesBeforeSkip == 0) done += wanted;
     }
   }
   bytes.resize(done);

@@ -37,7 +37,7 @@ class File {
 
   // Yields fewer bytes where the file ends.
   Result<Bytes> read(uint64_t offset, uint64_t length) const;
-  // From now on, a page that cannot be read is zeros, and no error.
+  // From now on, a page that fails many tries is zeros, and no error.
   void skip_bad_sectors() { skips_bad_sectors_ = true; }
   Result<> write(uint64_t offset, ByteView bytes) const;
   Result<> resize(uint64_t size) const;

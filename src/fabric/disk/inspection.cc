@@ -5,6 +5,7 @@
 
 #include "base/clock.h"
 #include "fabric/disk/bad_sectors.h"
+#include "fabric/disk/reserve.h"
 #include "fabric/disk/witness.h"
 
 namespace tenure::disk {
@@ -20,6 +21,22 @@ Condition compare(const Change& log_synced, const LogStates& logs) {
   if (found == logs.end() || found->second.stamp == 0) return Condition::kDamaged;
   if (found->second.stamp < log_synced.number()) return Condition::kMixed;
   return found->second.size < log_synced.offset ? Condition::kDamaged : Condition::kSound;
+}
+
+Result<> check_only_sectors_fail(const Site& site) {
+  TENURE_DISK_TRY(check_storage(site.dir));
+  const Result<std::vector<memory::Space>> spaces = list_logs(site.dir);
+  if (!spaces) return tl::unexpected(spaces.error());
+  std::vector paths{Journal::path(site), reserve_path(site)};
+  for (const memory::Space space : *spaces) paths.push_back(log_path(site.dir, space));
+  for (const std::filesystem::path& path : paths) {
+    std::error_code absent;
+    if (std::filesystem::file_size(path, absent) > kPageBytes && !absent &&
+        !is_mostly_readable(path)) {
+      return fail("most of {} cannot be read", path.string());
+    }
+  }
+  return {};
 }
 
 Result<> keep_journal(const Site& site) {
@@ -84,16 +101,16 @@ Result<Findings> inspect_patiently(const Site& site) {
     findings = inspect(site, ignore);
   }
   if (findings) return findings;
-  if (!check_storage(site.dir)) {
+  if (!check_only_sectors_fail(site)) {
     return fail(
-        "{}. Its files are untouched: start this host again when the disk works, or give it a new "
-        "disk with `tenure server replace`",
+        "{}. Its files are untouched: start this host again when the disk works. If one file is "
+        "gone for good, move it out of the folder; if the disk is, use `tenure server replace`",
         findings.error());
   }
   findings = inspect(skipping, ignore);
   if (findings) TENURE_DISK_TRY(keep_journal(site));
   // The disk must have worked all through that reading.
-  TENURE_DISK_TRY(check_storage(site.dir));
+  TENURE_DISK_TRY(check_only_sectors_fail(site));
   return findings;
 }
 

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/clock.h"
 #include "fabric/disk/archive_files.h"
 
 namespace tenure::disk {
@@ -14,6 +15,7 @@ class Inventory {
   // Those of these bytes that are not there. Empty while there is no telling.
   std::optional<Ranges> lacking(memory::Space space, const Ranges& wanted) const;
   bool is_damaged(LogOffset block) const;
+  const Holdings& files() const { return files_; }
 
   // Whether it waits for a listing.
   bool is_in_doubt() const { return in_doubt_; }
@@ -25,7 +27,8 @@ class Inventory {
   void note_loss(LogOffset block);
 
  private:
-  uint64_t version_ = 1;
+  // Beyond those of the host's earlier lives, which a leader may remember.
+  uint64_t version_ = (clock_now() - Instant()) / 1ns;
   bool in_doubt_ = true;
   Holdings files_;
   Holdings damaged_;  // Within those.

@@ -126,7 +126,8 @@ Result<> LogWriter::flush(Log& log) {
 
 // To write part of a page the kernel reads the rest, so only a write of all of it mends a bad one.
 void LogWriter::clear_bad_page(const File& file, uint64_t page) const {
-  if (!file.read(page, kPageBytes) && check_storage(site_.dir) && !file.read(page, kPageBytes)) {
+  if (!file.read(page, kPageBytes) && check_storage(site_.dir) && is_mostly_readable(file.path()) &&
+      !file.read(page, kPageBytes)) {
     std::ignore = file.write(page, Bytes(kPageBytes, '\0'));
   }
 }
@@ -230,16 +231,15 @@ Access LogReader::read_around_bad_pages(Log& log, uint64_t offset, std::span<cha
   return access;
 }
 
-// Bad sectors come in patches, so one wait serves for all of a log's. That its label can be read
-// shows that the disk is there.
+// Bad sectors come in patches, so one wait serves for all of a log's.
 bool LogReader::has_stayed_bad(Log& log, uint64_t page) const {
   const auto fails = [&](uint64_t any) { return !log.file.read(any, kPageBytes); };
   if (log.bad_page == 0 || (log.bad_page != page && !fails(log.bad_page))) {
     log.bad_page = page;
     log.bad_since = clock_now();
   }
-  return clock_now() - log.bad_since >= site_.bad_after &&
-         read_past_cache(log.file.path(), kLabelBytes) && fails(page);
+  return clock_now() - log.bad_since >= site_.bad_after && is_mostly_readable(log.file.path()) &&
+         fails(page);
 }
 
 }  // namespace tenure::disk

@@ -28,9 +28,9 @@ struct ReserveLabel {
   TENURE_FIELDS(incarnation, journal_mark, journal_digest, mark, end, digest)
 };
 
-std::filesystem::path reserve_path(const Site& site) { return site.dir / "reserve"; }
-
 }  // namespace
+
+std::filesystem::path reserve_path(const Site& site) { return site.dir / "reserve"; }
 
 Result<> make_reserve(const Site& site, uint64_t history_bytes) {
   const Result<File> file = File::open(reserve_path(site), O_WRONLY | O_CREAT);

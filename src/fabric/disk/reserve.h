@@ -6,6 +6,8 @@
 
 namespace tenure::disk {
 
+std::filesystem::path reserve_path(const Site& site);
+
 // Empties the reserve, and makes it large enough for a memory with this much history.
 Result<> make_reserve(const Site& site, uint64_t history_bytes);
 

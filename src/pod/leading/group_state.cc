@@ -195,6 +195,7 @@ GroupStatus GroupState::status_as_leader() const {
   GroupStatus status{.id = group(), .trouble = std::move(health.trouble)};
   status.memories = std::move(health.memories);
   status.voting = std::move(health.voting);
+  status.led = !status.voting.empty();
   status.whole = std::move(health.whole);
   status.filled = std::move(health.filled);
   status.settled_epoch = term()->ledger.table().settled();

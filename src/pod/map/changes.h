@@ -8,8 +8,8 @@
 
 namespace tenure::pod {
 
-// Only a leader that has finished its takeover knows which memories are filled.
-inline bool is_led(const GroupStatus& group) { return !group.filled.empty(); }
+// A leader of 0.2.0 shows it only by knowing which memories are filled.
+inline bool is_led(const GroupStatus& group) { return group.led || !group.filled.empty(); }
 
 // Whether the change can be judged only with the pod's status at hand.
 bool needs_status(const Change& change);

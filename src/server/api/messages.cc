@@ -96,6 +96,7 @@ void describe(v1::StatusResponse::Group& out, const pod::GroupStatus& group,
   fill(out.mutable_voting(), group.voting);
   fill(out.mutable_whole(), group.whole);
   fill(out.mutable_filled(), group.filled);
+  out.set_led(group.led);
   out.set_whole_memories(group.whole.size());
   out.set_settled_epoch(group.settled_epoch.value);
   out.set_settle_us(std::max(group.settle_time, Duration::zero()) / 1us);
