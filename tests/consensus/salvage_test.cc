@@ -16,10 +16,10 @@ class Holes : public testing::Test {
   void SetUp() override { ASSERT_TRUE(a.take_over()); }
 
   // Ends with two words after the last checkpoint, of which the second is only in the buffers.
-  void write_checkpoints(size_t count) {
+  void write_checkpoints(size_t count, size_t bytes_each = 4096) {
     while (checkpoints.size() < count) {
       // Only a change of twice a checkpoint's size earns the next. The machine need not keep it.
-      ASSERT_TRUE(a.append(Bytes(4096, '.')));
+      ASSERT_TRUE(a.append(Bytes(bytes_each, '.')));
       a.machine.words.back() = std::to_string(a.machine.words.size());
       ASSERT_TRUE(a.leader->keep_house());
       cell.run();
@@ -229,6 +229,19 @@ TEST_F(DISABLED_UnnamedFork, IsFoundWithoutAnyRecord) {
   EXPECT_EQ(b.machine.words, kept);
 }
 
+class DISABLED_HoleInLastSegment : public Holes {};
+
+TEST_F(DISABLED_HoleInLastSegment, CostsNoEntryAfterIt) {
+  ASSERT_TRUE(a.append("before"));
+  const Position hole = a.leader->log().tail_end();
+  for (const char* word : {"damaged", "after"}) ASSERT_TRUE(a.append(word));
+  write_checkpoints(0);
+  lose_all_but_memory_2();
+  rot(hole, {2});
+  ASSERT_TRUE(b.recover());
+  EXPECT_THAT(b.machine.words, testing::IsSupersetOf({"before", "after", "logged"}));
+}
+
 TEST_F(Holes, TheFirstCheckpointIsRebuiltToo) {
   write_checkpoints(0);
   lose_all_but_memory_2();
@@ -295,14 +308,34 @@ TEST_F(WithSpare, AHostThatHangsMayBeTheLastMember) {
   EXPECT_TRUE(recover_at(b, 100, {.without_unreadable = true}));
 }
 
+// The only record that can be read is from before memory 3 took the place of memory 2.
+class DISABLED_HungMember : public WithSpare {};
+
+TEST_F(DISABLED_HungMember, IsNotTakenForASpareOnAnOldRecord) {
+  write_checkpoints(3);
+  const auto go_back = cell.copy_disk(2);
+  cell.stop(2);
+  ASSERT_TRUE(a.append("missed"));
+  a.keep_house();
+  cell.pass(a.settings().replace_after * 2);
+  a.keep_house();
+  ASSERT_THAT(a.leader->log().newest.after, testing::Contains(cell.member(3)));
+  write_checkpoints(6);
+  lose_all_but_memory_2();
+  go_back();
+  b.stuck = {3};
+  EXPECT_FALSE(b.recover()) << b.machine.words.size() << " words are kept of " << kept.size();
+}
+
 // Memory 2 is off with the longest log, while the others start a branch from an older one.
 class DeadBranch : public WithSpare {
  protected:
+  explicit DeadBranch(size_t segment_bytes = 4096) : segment_bytes_(segment_bytes) {}
   void SetUp() override {
     WithSpare::SetUp();
     write_checkpoints(2);
     const auto go_back = cell.copy_disk(1);
-    write_checkpoints(40);
+    write_checkpoints(40, segment_bytes_);
     a.leader.reset();
     cell.stop(2);
     cell.wipe(0);
@@ -311,6 +344,17 @@ class DeadBranch : public WithSpare {
     a.keep_house();
     write_checkpoints(42);
   }
+  // The only disk left has the live branch written over the start of the dead one, and no journal.
+  void leave_both_in_one_log() {
+    const Bytes live(cell.store(1).view(kSpace, Region::kLog));
+    cell.store(2).write({kSpace, Region::kLog}, live);
+    a.leader.reset();
+    for (const uint32_t id : {0, 1, 3}) cell.wipe(id);
+    lose_journal(2);
+  }
+
+ private:
+  size_t segment_bytes_;
 };
 
 TEST_F(DeadBranch, StaysDeadThoughOnlyItHasARecord) {
@@ -323,11 +367,18 @@ TEST_F(DeadBranch, StaysDeadThoughOnlyItHasARecord) {
 }
 
 TEST_F(DeadBranch, StaysDeadThoughItSticksOutFromUnderTheOther) {
-  const Bytes live(cell.store(1).view(kSpace, Region::kLog));
-  cell.store(2).write({kSpace, Region::kLog}, live);
-  a.leader.reset();
-  for (const uint32_t id : {0, 1, 3}) cell.wipe(id);
-  lose_journal(2);
+  leave_both_in_one_log();
+  ASSERT_TRUE(recover_at(b, 200));
+  EXPECT_EQ(b.machine.words, kept);
+}
+
+class DISABLED_LongDeadBranch : public DeadBranch {
+ protected:
+  DISABLED_LongDeadBranch() : DeadBranch(2 << 20) {}
+};
+
+TEST_F(DISABLED_LongDeadBranch, StaysDeadHoweverFarItSticksOut) {
+  leave_both_in_one_log();
   ASSERT_TRUE(recover_at(b, 200));
   EXPECT_EQ(b.machine.words, kept);
 }

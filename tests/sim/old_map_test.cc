@@ -20,6 +20,20 @@ TEST_F(OldMap, ALeaderThatLacksTheLogsMapSealsOnAndGivesNothingAwayUntilTheMapIs
   EXPECT_TRUE(run_until([&] { return primary() == kLate; }));
 }
 
+class DISABLED_LostMap : public OldMap {};
+
+TEST_F(DISABLED_LostMap, LeavesNoShardWithoutAPrimary) {
+  lead_with_a_map_that_cannot_be_found();
+  run_for(30s);
+  const pod::Layout& layout = harness().layout;
+  const auto values = simulation_->auditor.values_in_force(layout.group_of_shard(kShard));
+  // Every map lets the survivor have the other shards.
+  for (uint32_t index = 0; index < values.size(); ++index) {
+    if (index == layout.index_of_shard(kShard)) continue;
+    EXPECT_EQ(values[index].primary, kLate) << index;
+  }
+}
+
 TEST_F(OldMap, ALoneLeaderReadsTheNoticesBeforeItMovesAShard) {
   Plan plan = calm_plan(1, 8, 5, 16);
   plan.tuning.heartbeat = 50ms;

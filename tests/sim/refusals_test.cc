@@ -74,6 +74,30 @@ TEST_F(Refusals, AFarProposalStaysRefusedWhenItsEpochIsNearAndUnderAnotherLeader
   EXPECT_EQ(decided_.tag, 78);
 }
 
+class DISABLED_LostRefusal : public Refusals {};
+
+TEST_F(DISABLED_LostRefusal, StillHoldsAfterARecovery) {
+  start(calm_plan(1, 5, 5, 16));
+  const Epoch epoch = harness().epoch() + 4 * pod::kMaxTicksAhead;
+  for (const ServerId id : ids(3, 4)) pod().memory(id).die(Death::kKilled);
+  ASSERT_EQ(await(propose(1, epoch, true)), Outcome::kRefused);
+  for (const ServerId id : ids(0, 2)) pod().memory(id).die(Death::kKilled);
+  for (const ServerId id : ids(0, 2)) pod().memory(id).start(Back::kEmpty);
+  for (const ServerId id : ids(3, 4)) pod().memory(id).start(Back::kIntact);
+  run_for(1s);
+  pod::Recovery recovery;
+  pod().processes[1].call([&](pod::Node& node) {
+    const GroupId group = harness().layout.group_of_shard(kShard);
+    ASSERT_TRUE(node.recover({group, true}, [&](const pod::Recovery& got) { recovery = got; }));
+  });
+  run_for(3s);
+  ASSERT_TRUE(recovery.done) << recovery.detail;
+  ASSERT_LT(harness().epoch() + 10, epoch);
+  run_for(harness().layout.tick_of(epoch - 10) - harness().wall());
+  await(propose(1, epoch, true));
+  EXPECT_NE(decided_, kValue);
+}
+
 // What it knows of its memories' clocks is as old as its pause, and by that the epoch is far.
 TEST_F(Refusals, ALeaderThatHasJustWokenRefusesNoTimelyProposal) {
   for (Duration later = 0ms; later < 10ms; later += 700us) {
