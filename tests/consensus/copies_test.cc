@@ -208,6 +208,19 @@ TEST_F(WipedEntry, IsSavedFromABufferByTheNextLeader) {
   expect_the_copy_everywhere();
 }
 
+using DISABLED_WipedEntryOfLongAgo = WipedEntry;
+
+TEST_F(DISABLED_WipedEntryOfLongAgo, IsSavedFromABufferAfterTwoChangesOfLeader) {
+  append_many(60);
+  wipe_it();
+  for (int change = 0; change < 2; ++change) {
+    ASSERT_TRUE(a.take_over());
+    append_many(3);
+  }
+  cell.restart(2);
+  expect_the_copy_everywhere();
+}
+
 TEST_F(WipedEntry, IsSavedFromTheBufferOfAMemoryThatHasLostItsVote) {
   append_many(60);
   wipe_it();
