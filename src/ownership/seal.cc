@@ -109,7 +109,7 @@ Seal make_seal(const Table& table, const SealInput& input) {
     if (life >= Life::kDrained && !dawdles && !stays_vacant) {
       if (!placer) placer.emplace(lives, next, input.turn, table.settled() == Epoch(0));
       const int32_t heir = placer->place(input.candidates(index));
-      if (life == Life::kDead || input.lives[heir] == Life::kAlive) next[index] = {heir, 0};
+      if (life == Life::kDead || life_of(lives, heir) == Life::kAlive) next[index] = {heir, 0};
     }
     if (next[index] == unchanged[index]) continue;
     // An instance has one value.
