@@ -436,6 +436,11 @@ class Clients:
         (timer := threading.Timer(0 if self.stopping.is_set() else seconds, rpc.cancel)).start()
         try:
             for response in rpc:
+                self.record.renewed.update(
+                    (shard, s.epoch)
+                    for s in response.settled
+                    for shard in getattr(s, "renewed", ())
+                )
                 # A response has no order between the two, so its Failovers cannot be judged by its Settleds.
                 for is_failover, news in [(True, f) for f in response.failovers] + [
                     (False, s) for s in response.settled

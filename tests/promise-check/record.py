@@ -165,6 +165,9 @@ class Record:
     replaced: list = field(
         default_factory=list
     )  # Windows in which `tenure server replace` ran for `servers`.
+    renewed: set = field(
+        default_factory=set
+    )  # (shard, epoch) for each new tenure that a Settled named.
     added: list = field(default_factory=list)  # (time before the change, first new shard, total)
     demands: list = field(default_factory=list)
     waits: list = field(default_factory=list)

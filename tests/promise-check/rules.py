@@ -1033,7 +1033,8 @@ def deposed_has_cause(ev):
             primary, ev.r.tick(token) - 2, call.end, lambda h: h.what != "memory"
         ):
             if all(
-                ev.primary(shard, e) == primary and (e == token or e not in ev.failovers[shard])
+                ev.primary(shard, e) == primary
+                and (e == token or e not in ev.failovers[shard] and (shard, e) not in ev.r.renewed)
                 for e in range(token, max(token, last) + 1)
             ):
                 yield f"server {primary} was DEPOSED in {ev.name(call)}, though it held shard {shard} from epoch {token} through {last}"
