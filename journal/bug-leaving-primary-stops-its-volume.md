@@ -8,4 +8,4 @@
 
 **Test.** `LastCopies.ARemovalThatWaitsCanBeCalledOffAndBegunAgain`.
 
-**Cost.** The volume still waits until Y is back, or an operator acts.
+**Cost.** The volume still waits until Y is back, or an operator acts. That is open: `tests/defects/leaving-primary-cannot-drop-its-dead-peer`.

@@ -2,6 +2,7 @@
 
 import json
 import os
+import pwd
 import re
 import resource
 import shutil
@@ -9,6 +10,7 @@ import signal
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import grpc
 import pytest
@@ -179,6 +181,21 @@ def test_backups_that_were_saved_to_two_folders_are_restored_in_order(pod, tmp_p
         pod.cli("backup", tmp_path / day / "backup")
     first, second = first_epoch("monday", "drill"), first_epoch("monday", "real")
     assert first_epoch("tuesday", "later") - second > 0.99 * (second - first)
+
+
+def test_a_restore_with_no_home_in_its_environment_is_counted_for_its_user(pod, file, tmp_path):
+    home = Path(pwd.getpwuid(os.geteuid()).pw_dir)
+    if not os.access(home, os.W_OK):
+        pytest.skip("this user has no home to write to")
+    pod.cli("backup", file)
+    (beside,) = file.parent.glob("*.restores")
+    count = home / ".local/state/tenure" / beside.name
+    bare = {k: v for k, v in os.environ.items() if k not in ("HOME", "XDG_STATE_HOME")}
+    try:
+        tenure("restore", file, "--out", tmp_path / "out", env=bare)
+        assert count.read_text().split() == ["1"]
+    finally:
+        count.unlink(missing_ok=True)
 
 
 def test_logs_that_are_cut_short_after_a_restore_are_noticed(pod, file, tmp_path):

@@ -221,6 +221,15 @@ def test_destroying_a_pod_leaves_what_others_have_put_in_its_folder(pod):
     assert {file.suffix for file in pod.dir.iterdir()} == {".backup", ".restores"}
 
 
+def test_a_destroyed_pod_with_stand_ins_and_tls_leaves_no_folder(tmp_path):
+    pod = tmp_path / "pod"
+    try:
+        tenure("up", "--dir", pod, "--detach", "--servers", 5, "--keepalive", "--stand-ins", "--tls")
+    finally:
+        tenure("down", "--dir", pod, "--destroy")
+    assert not pod.exists()
+
+
 def test_down_tells_of_a_stop_that_was_not_clean(pod):
     pod.move(pod.shards, primary=1)
     resource.prlimit(pod.memories[0].pid, resource.RLIMIT_FSIZE, (4096, resource.RLIM_INFINITY))

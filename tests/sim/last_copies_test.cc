@@ -22,11 +22,13 @@ class LastCopies : public PodMap {
     z_ = harness().layout.servers_in(CellId(1))[5];
   }
 
-  SetVerdict set(ownership::ServerList servers) {
+  // By an operator, unless a primary is given.
+  SetVerdict set(ownership::ServerList servers, std::optional<ServerId> primary = {}) {
     const uint64_t version = simulation_->auditor.sets.set_of(kShard).version;
+    const Epoch epoch = primary ? simulation_->auditor.settled(GroupId(0)) : Epoch(0);
     const auto verdict = std::make_shared<std::optional<SetVerdict>>();
-    simulation_->primaries.set(pod().processes[0], std::nullopt,
-                               {kShard, Epoch(0), version, std::move(servers)},
+    simulation_->primaries.set(pod().processes[0], primary,
+                               {kShard, epoch, version, std::move(servers)},
                                [verdict](pod::SetAnswer answer) { *verdict = answer.verdict; });
     EXPECT_TRUE(run_until([&] { return verdict->has_value(); }));
     return verdict->value_or(SetVerdict::kUnavailable);
@@ -152,6 +154,38 @@ TEST_F(LastCopies, AnEmptiedMemoryOfTheMapsLogShowsNoVoteUntilItHasOne) {
   const pod::MapStatus later = status_of(*simulation_, 50ms).map.value();
   EXPECT_EQ(later.voting.size(), 5);
   EXPECT_EQ(later.trouble, "");
+}
+
+// A known issue: see tests/defects/replaced-server-returns-to-its-set.
+class DISABLED_ReplacedServer : public LastCopies {};
+
+TEST_F(DISABLED_ReplacedServer, IsInNoSetOnceItsMachineIsBlank) {
+  ASSERT_EQ(set({y_, x_}), SetVerdict::kDecided);
+  // The simulator's operator would swap the machines at once.
+  simulation_->primaries.expect_replacement(x_);
+  pod().processes[0].call([&](pod::Node& node) {
+    ASSERT_TRUE(node.change({pod::Replace{x_}},
+                            [](const pod::Changed& changed) { EXPECT_EQ(changed.verdict, kDecided); }));
+  });
+  run_for(2s);
+  ASSERT_THAT(simulation_->auditor.sets.set_of(kShard).servers, testing::ElementsAre(y_));
+  set({y_, x_}, y_);
+  pod().replace(x_);
+  run_for(2s);
+  EXPECT_THAT(simulation_->auditor.sets.set_of(kShard).servers, testing::ElementsAre(y_));
+}
+
+// A known issue: see tests/defects/leaving-primary-cannot-drop-its-dead-peer.
+class DISABLED_LeavingPrimary : public LastCopies {};
+
+TEST_F(DISABLED_LeavingPrimary, DropsItsLastPeerWhenThatDies) {
+  ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
+  begin_removal_of_x();
+  pod().process(y_).crash();
+  run_for(2s);
+  EXPECT_EQ(set({x_}, x_), SetVerdict::kDecided);
+  run_for(2s);
+  EXPECT_FALSE(is_removed(x_));
 }
 
 }  // namespace

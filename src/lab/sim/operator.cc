@@ -13,6 +13,9 @@ void Operator::change(Process& via, pod::Change change, Done done) {
     harness_.note("{} {}", outcome, changed.reason);
     harness_.count(outcome);
     const auto* replace = std::get_if<pod::Replace>(&change);
+    if (replace && changed.verdict != pod::Changed::Verdict::kUnavailable) {
+      sets_.replacement_ended(replace->server);
+    }
     if (replace && changed.verdict == pod::Changed::Verdict::kDecided) {
       harness_.scheduler.after(0ns, [this, id = replace->server] { pod_.replace(id); });
     }

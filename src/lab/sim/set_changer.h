@@ -22,6 +22,7 @@ class SetChanger {
   void get(Process& via, uint32_t shard, std::function<void(const pod::CandidatesAnswer&)> done);
   void set(Process& via, std::optional<ServerId> primary, Entry entry, Done done = {});
   void expect_replacement(ServerId server) { auditor_.sets.asked_to_replace(server); }
+  void replacement_ended(ServerId server) { auditor_.sets.replacement_ended(server); }
   // As an operator does for the shards that hold a removal up.
   void give_up_last_copies();
 

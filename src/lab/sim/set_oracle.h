@@ -18,8 +18,10 @@ class SetOracle {
   explicit SetOracle(Harness& harness) : harness_(harness) {}
 
   void asked(std::optional<ServerId> primary, const Entry& entry);
-  // That entitles the pod to take this server, and no other, out of any set that has more.
+  // That entitles the pod to take this server, and no other, out of any set that has more, until the
+  // call is decided or refused.
   void asked_to_replace(ServerId server) { replaced_.insert(server); }
+  void replacement_ended(ServerId server) { replaced_.erase(replaced_.find(server)); }
   // Fails the run unless some request was entitled to it at this point of the log.
   void decided(uint32_t shard, const ownership::ServerList& servers, const Proposal& by,
                const IsInTenure& is_in_tenure);
@@ -44,7 +46,7 @@ class SetOracle {
 
   Harness& harness_;
   std::map<uint32_t, Shard> shards_;
-  std::set<ServerId> replaced_;
+  std::multiset<ServerId> replaced_;
 };
 
 }  // namespace tenure::sim

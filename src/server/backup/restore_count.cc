@@ -1,7 +1,9 @@
 #include "server/backup/restore_count.h"
 
+#include <pwd.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <fstream>
 #include <sstream>
@@ -18,7 +20,12 @@ server::Path users_folder() {
   const char* state = std::getenv("XDG_STATE_HOME");
   const char* home = std::getenv("HOME");
   if (state && *state) return server::Path(state) / "tenure";
-  return home && *home ? server::Path(home) / ".local/state/tenure" : server::Path();
+  // A system service is started without it.
+  if (!home || !*home) {
+    const passwd* user = ::getpwuid(::geteuid());
+    home = user ? user->pw_dir : "";
+  }
+  return *home ? server::Path(home) / ".local/state/tenure" : server::Path();
 }
 
 // What a file keeps when it is moved or written to, and its copy does not get.
