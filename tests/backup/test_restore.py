@@ -214,6 +214,7 @@ def test_logs_that_are_cut_short_after_a_restore_are_noticed(pod, file, tmp_path
             eventually(lambda: "found=damaged" in said.read_text(), "its host tells of the damage")
             again.attach()
             eventually(lambda: all(g.needs_recovery for g in again.status().groups), "they refuse")
+            assert "found=damaged" not in (again.dir / "servers/1/memory.log").read_text()
             again.cli("recover", "--confirm")
             up.wait()
         again.becomes_whole()

@@ -224,7 +224,9 @@ def test_destroying_a_pod_leaves_what_others_have_put_in_its_folder(pod):
 def test_a_destroyed_pod_with_stand_ins_and_tls_leaves_no_folder(tmp_path):
     pod = tmp_path / "pod"
     try:
-        tenure("up", "--dir", pod, "--detach", "--servers", 5, "--keepalive", "--stand-ins", "--tls")
+        tenure(
+            "up", "--dir", pod, "--detach", "--servers", 5, "--keepalive", "--stand-ins", "--tls"
+        )
     finally:
         tenure("down", "--dir", pod, "--destroy")
     assert not pod.exists()

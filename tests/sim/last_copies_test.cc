@@ -164,8 +164,9 @@ TEST_F(DISABLED_ReplacedServer, IsInNoSetOnceItsMachineIsBlank) {
   // The simulator's operator would swap the machines at once.
   simulation_->primaries.expect_replacement(x_);
   pod().processes[0].call([&](pod::Node& node) {
-    ASSERT_TRUE(node.change({pod::Replace{x_}},
-                            [](const pod::Changed& changed) { EXPECT_EQ(changed.verdict, kDecided); }));
+    ASSERT_TRUE(node.change({pod::Replace{x_}}, [](const pod::Changed& changed) {
+      EXPECT_EQ(changed.verdict, kDecided);
+    }));
   });
   run_for(2s);
   ASSERT_THAT(simulation_->auditor.sets.set_of(kShard).servers, testing::ElementsAre(y_));

@@ -18,8 +18,8 @@ class SetOracle {
   explicit SetOracle(Harness& harness) : harness_(harness) {}
 
   void asked(std::optional<ServerId> primary, const Entry& entry);
-  // That entitles the pod to take this server, and no other, out of any set that has more, until the
-  // call is decided or refused.
+  // That entitles the pod to take this server, and no other, out of any set that has more, until
+  // the call is decided or refused.
   void asked_to_replace(ServerId server) { replaced_.insert(server); }
   void replacement_ended(ServerId server) { replaced_.erase(replaced_.find(server)); }
   // Fails the run unless some request was entitled to it at this point of the log.
