@@ -7,3 +7,6 @@
 **Fix.** Another fork may replace one that is unfinished, on the conditions of the first.
 
 **Test.** `Fork.ThatADeathLeftUnfinishedIsReplacedByAnother`.
+
+The simulator's oracle then called such a second fork needless where the missing memory was paused or hung, and not dead (`--kind forks`, seeds 64 and 900624).
+No process can tell those apart, so it now allows that, and only while the newest record is a fork.

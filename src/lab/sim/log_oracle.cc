@@ -114,7 +114,7 @@ void LogOracle::ballot_begun(ServerId process) {
   const Members& members = last_decided().record.after;
   const auto parted = std::ranges::count_if(
       members, [&](const Member& member) { return pod_.wire.is_parted(process, member.memory); });
-  if (!can_do_without_restart() ||
+  if (!can_do_without_restart() || recoverability().is_fork_held_up(process) ||
       (2 * parted < std::ssize(members) && !can_do_without_restart(process))) {
     began_stuck_.insert(process);
   }

@@ -161,6 +161,7 @@ void Memory::rot(memory::Address at) {
 }
 
 void Memory::run_host() {
+  is_hung_ = false;
   harness_.on_fault();
   disk_.condition = memory::Condition::kSound;
   disk_.complete = harness_.plan.sync_writes;
@@ -197,7 +198,7 @@ void Memory::resume() {
 }
 
 void Memory::set_hung(bool hung) {
-  if (running()) host_->set_hung(hung);
+  if (running()) host_->set_hung(is_hung_ = hung);
   harness_.scheduler.after(0ns, [this] { advance(); });
 }
 

@@ -31,6 +31,7 @@ class Memory {
   ServerId id() const { return id_; }
   bool running() const { return host_ != nullptr; }
   bool live() const { return running() && pauses_ == 0; }
+  bool gives_grants() const { return live() && !is_hung_; }
   const memory::RamStore& store() const { return disk_.store; }
   Incarnation incarnation() const { return disk_.identity.incarnation; }
   // Whether one of its incarnations may stand in for an earlier one, as far as anyone could tell.
@@ -116,6 +117,7 @@ class Memory {
 
   std::unique_ptr<memory::Host> host_;
   uint32_t pauses_ = 0;
+  bool is_hung_ = false;
   std::vector<Arrival> unread_;
   Instant busy_until_{};
   Instant next_advance_ = kNever;

@@ -37,6 +37,18 @@ bool Recoverability::can_resume(std::optional<ServerId> led_by, Doubt doubt) con
          can_load(newest->record, newest_of);
 }
 
+bool Recoverability::is_fork_held_up(ServerId process) const {
+  std::optional<consensus::Accepted> newest;
+  for (const ServerId id : stored_log_.memories()) {
+    auto held = stored_log_.newest_in(pod_.memory(id));
+    if (held && (!newest || outranks(*held, *newest))) newest = std::move(held);
+  }
+  return newest && newest->record.starts_branch() &&
+         std::ranges::any_of(memories_of(newest->record), [&](ServerId id) {
+           return !pod_.memory(id).gives_grants() || pod_.wire.is_parted(process, id);
+         });
+}
+
 // A buffer will do only for the entry that the record names: nothing else shows that one won.
 bool Recoverability::can_load(const Record& record, const Newest& newest_of) const {
   const auto is_in_buffer = [&](const Record& entry) {

@@ -19,6 +19,9 @@ class Recoverability {
     kNone,
   };
 
+  // Whether the newest record is a fork, which needs all its memories, and one of them is of no use
+  // to this process now. Nothing tells that from a death.
+  bool is_fork_held_up(ServerId process) const;
   // Whether the memories that are running have all that a takeover needs; or, given a
   // process, those of them that it is not cut off from.
   bool can_resume(std::optional<ServerId> led_by = {}, Doubt doubt = Doubt::kAsNow) const;
