@@ -68,3 +68,10 @@ def test_every_signal_that_the_runbook_names_is_given(pattern):
     source = "".join(file.read_text() for file in (ROOT / "src/server").rglob("*.*"))
     given = set(re.findall(r'"(?:event=)?(\w+)', source))
     assert dangling([ROOT / "docs/runbook.md"], pattern, lambda _, name: name in given) == []
+
+
+def test_the_known_issues_are_those_that_have_a_proof():
+    issues = (ROOT / "README.md").read_text().split("## Known issues")[1].split("\n## ")[0]
+    named = re.findall(r"`([a-z0-9]+(?:-[a-z0-9]+){2,})`", issues)
+    proofs = [file.name for file in (ROOT / "tests/defects").iterdir() if not file.suffix]
+    assert sorted(named) == sorted(proofs)
