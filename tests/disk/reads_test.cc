@@ -215,6 +215,21 @@ TEST_F(Reads, ASectorOfALogThatStaysBadIsZerosButADiskThatIsAwayIsNot) {
   EXPECT_EQ(try_read(kBad), Access::kUnreadable);
 }
 
+// As where the old part of a log has gone to the archive.
+TEST_F(Reads, OneSectorThatStaysBadJustAfterAHoleIsZerosToo) {
+  constexpr Address kAfterHole{kSpace, Region::kLog, 1024 * kPageBytes};
+  site.bad_after = 0s;
+  open(Durability::kDisk);
+  put(kAfterHole, Bytes(5 * kPageBytes, 'h'));
+  stop();
+  fs::remove(site.witness);
+  open();
+  BadDisk::spoil_page(log(), kLogStart + kAfterHole.offset);
+  EXPECT_EQ(try_read(kAfterHole), Access::kDone);
+  BadDisk::fail_reads_of(log());
+  EXPECT_EQ(try_read(kAfterHole), Access::kUnreadable);
+}
+
 TEST_F(Reads, ALogThatGivesOnlyWhatWasWrittenLastIsAway) {
   site.bad_after = 0s;
   open();

@@ -37,15 +37,18 @@ bool is_mostly_readable(const std::filesystem::path& path) {
   if (!file) return false;
   const uint64_t pages = (file->size() + kPageBytes - 1) / kPageBytes;
   const uint64_t samples = std::min(pages, kMostSamples);
+  uint64_t taken = 0;
   uint64_t failures = 0;
-  for (uint64_t i = 0; i < samples; ++i) {
-    // A hole is read without the disk.
-    const off_t data =
-        ::lseek(file->descriptor().get(), pages * i / samples * kPageBytes, SEEK_DATA);
-    failures += data >= 0 && !read_past_cache(path, kPageBytes, page_of(data));
+  for (uint64_t next = 0; taken < samples; ++taken) {
+    // A hole is read without the disk. The samples that are left are spread over what follows it.
+    const off_t data = ::lseek(file->descriptor().get(), next * kPageBytes, SEEK_DATA);
+    if (data < 0) break;
+    failures += !read_past_cache(path, kPageBytes, page_of(data));
     if (2 * failures > samples) return false;
+    const uint64_t page = data / kPageBytes;
+    next = page + std::max<uint64_t>((pages - std::min(page, pages)) / (samples - taken), 1);
   }
-  return true;
+  return failures <= 1 || 2 * failures <= taken;
 }
 
 Result<> check_storage(const std::filesystem::path& dir) {
