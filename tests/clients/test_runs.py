@@ -1,6 +1,8 @@
 """Two runs of the program that acts as a server never share a token, on real pods."""
 
 import contextlib
+import subprocess
+import sys
 
 import grpc
 import pytest
@@ -110,6 +112,19 @@ def test_keep_alives_stay_in_order_when_the_list_of_runs_is_lost(pod, old_is_bac
     with pytest.raises(grpc.RpcError, match="a newer run"):
         call(old)
     call(new)
+
+
+def test_a_forked_worker_does_not_take_the_life_of_its_parent():
+    """Or each worker in turn would, and the pod would take them all for one run."""
+    program = """
+import os, runpy, sys
+take_life = runpy.run_path(sys.argv[1])["take_life"]
+parents = take_life(0, int)
+if os.fork() == 0:
+    os._exit(take_life(0, str) == parents)
+sys.exit(os.wait()[1] != 0 or take_life(0, str) != parents)
+"""
+    subprocess.run([sys.executable, "-c", program, tenure.life.__file__], check=True)
 
 
 def test_a_new_run_is_no_failover_in_a_pod_that_has_none(make_pod):

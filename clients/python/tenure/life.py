@@ -1,10 +1,12 @@
 """The random number by which a server's process knows one run of its storage."""
 
+import os
 import secrets
 import threading
 
 _lock = threading.Lock()
 _unshared: dict[int, tuple[int, type]] = {}  # By server: its last life, and who has that.
+os.register_at_fork(after_in_child=_unshared.clear)  # Each child is a run of its own.
 
 
 def take_life(server: int, user: type) -> int:
