@@ -88,7 +88,7 @@ Proposal& LogOracle::find_or_add(consensus::Accepted accepted) {
   if (added.record.starts_branch() && branch_of(added.record) == added.ballot &&
       added.ballot > last_decided().ballot) {
     if (can_do_without_restart()) {
-      began_stuck_.contains(consensus::proposer_of(added.ballot))
+      was_needed_by(consensus::proposer_of(added.ballot))
           ? harness_.count("excused: a recovery that was needed when it began")
           : harness_.fail("recovery", "group {} was restarted without need", group_);
     }
@@ -110,14 +110,24 @@ void LogOracle::ballot_begun(ServerId process) {
   std::erase_if(first_record_at_,
                 [&](const auto& entry) { return consensus::proposer_of(entry.first) == process; });
   began_stuck_.erase(process);
+  began_in_touch_.erase(process);
   // A memory that it cannot reach is as good as dead, but a majority of them may be deciding.
   const Members& members = last_decided().record.after;
   const auto parted = std::ranges::count_if(
       members, [&](const Member& member) { return pod_.wire.is_parted(process, member.memory); });
-  if (!can_do_without_restart() || recoverability().is_fork_held_up(process) ||
-      (2 * parted < std::ssize(members) && !can_do_without_restart(process))) {
+  const bool is_in_touch = 2 * parted < std::ssize(members);
+  if (is_in_touch) began_in_touch_.insert(process);
+  if (!can_do_without_restart() || (is_in_touch && (recoverability().is_fork_held_up(process) ||
+                                                    !can_do_without_restart(process)))) {
     began_stuck_.insert(process);
   }
+}
+
+// A memory may be cut off before the process has noticed that it is back. No record follows a fork
+// that is held up, so to replace it loses nothing.
+bool LogOracle::was_needed_by(ServerId process) const {
+  return began_stuck_.contains(process) ||
+         (began_in_touch_.contains(process) && recoverability().is_fork_held_up(process));
 }
 
 // The heart of Paxos: a higher ballot has heard of every decision, and proposes nothing against it.

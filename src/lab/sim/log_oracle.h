@@ -36,6 +36,7 @@ class LogOracle {
  private:
   Proposal& find_or_add(consensus::Accepted accepted);
   bool can_do_without_restart(std::optional<ServerId> led_by = {}) const;
+  bool was_needed_by(ServerId process) const;
   void decide(Proposal& proposal);
   void check_that_it_meets(const Proposal& fork, const consensus::Record& last);
   void follow_branch(const consensus::Record& restart);
@@ -51,6 +52,8 @@ class LogOracle {
   std::vector<Proposal*> ever_decided_;
   std::map<consensus::Ballot, Instant> first_record_at_;
   std::set<ServerId> began_stuck_;  // Processes whose last ballot began when it could not resume.
+  // Processes that could reach most members when their last ballot began.
+  std::set<ServerId> began_in_touch_;
 };
 
 }  // namespace tenure::sim
