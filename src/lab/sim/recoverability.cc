@@ -1,5 +1,7 @@
 #include "lab/sim/recoverability.h"
 
+#include "consensus/quorum.h"
+
 namespace tenure::sim {
 
 using consensus::Member;
