@@ -127,7 +127,8 @@ bool Leader::keep_house(bool bad_moment) {
 void Leader::propose(EntryKind kind, ByteView payload, Members after) {
   // A record shows that the one before it was decided, so there is one at a time.
   TENURE_CHECK(!in_flight_);
-  TENURE_CHECK(!members_.empty() && after.size() == environment_.settings().replicas);
+  // Only a fork, which goes to every memory that answers, changes the number of members.
+  TENURE_CHECK(!members_.empty() && (after.size() == members_.size() || !leading()));
   const Position position = log_.tail_end();
   log_.newest = {.position = position,
                  .checkpoint = kind == EntryKind::kCheckpoint ? position : log_.tail_start,

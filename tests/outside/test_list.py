@@ -13,6 +13,7 @@ def test_every_check_in_the_list_of_promises_exists():
     known = {*re.findall(r"def (\w+)\(", source), *re.findall(r"add_test\(NAME (\S+)", source)}
     for suite, name in re.findall(r"TEST\w*\((\w+),\s*(\w+)", source):
         known |= {f"{suite}.{name}", f"{suite}.*"}
+    known |= {file.name for file in (TESTS / "defects").iterdir()}
     rows = re.findall(r"^\|.*\|(.*)\|$", (TESTS.parent / "docs/promises.md").read_text(), re.M)
     named = {name for checks in rows for name in re.findall(r"`([^`]+)`", checks)}
     assert len(named) > 100
