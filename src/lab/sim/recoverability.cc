@@ -42,6 +42,7 @@ bool Recoverability::can_resume(std::optional<ServerId> led_by, Doubt doubt) con
 bool Recoverability::is_fork_held_up(ServerId process) const {
   std::optional<consensus::Accepted> newest;
   for (const ServerId id : stored_log_.memories()) {
+    if (!pod_.memory(id).running() || pod_.wire.is_parted(process, id)) continue;
     auto held = stored_log_.newest_in(pod_.memory(id));
     if (held && (!newest || outranks(*held, *newest))) newest = std::move(held);
   }
