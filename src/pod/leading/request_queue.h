@@ -53,6 +53,7 @@ class RequestQueue {
   void answer_confirmed(Incoming incoming);
   void respond(const Incoming& incoming, Reply reply);
 
+  // In request_queue_records.cc.
   Instant write_next_record();
   void append(const ownership::Change& change);
   Epoch due_epoch() const;

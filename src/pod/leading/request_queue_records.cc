@@ -1,0 +1,223 @@
+// Which record a leader writes next, and what of its requests goes into it.
+
+#include <set>
+
+#include "base/check.h"
+#include "base/planted.h"
+#include "pod/leading/answers.h"
+#include "pod/leading/request_queue.h"
+
+namespace tenure::pod {
+namespace {
+
+// So that a checkpoint always fits in one write.
+constexpr size_t kMostEarlyValues = 1 << 20;
+constexpr size_t kEnoughSetsInRecord = 1 << 14;
+// To choose a shard's new primary and apply that takes as long as to list this many entries.
+constexpr uint64_t kEffortOfMove = 8;
+constexpr uint64_t kSealsPerHousekeeping = 4;
+// Housekeeping stays out of this share of an epoch after a seal or a failover.
+constexpr double kBusyShareOfEpoch = 0.25;
+
+}  // namespace
+
+Instant RequestQueue::write_next_record() {
+  if (const auto due = follow_map()) return *due;
+  if (context_.now() < opens_at_ && ticks_.current() > table_.settled()) return opens_at_;
+  const Epoch epoch = due_epoch();
+  if (epoch > table_.settled()) {
+    // Where a record takes longer than an epoch a seal is always due, yet members must change too,
+    // and only a failover deals with a restart.
+    const bool gives_way = ++seals_in_a_row_ % kSealsPerHousekeeping == 0;
+    if (!gives_way || !(leader_.keep_house(true) || fail_over() || change_sets() || refuse()))
+      move_towards(epoch);
+  } else {
+    seals_in_a_row_ = 0;
+    if (!fail_over() && !leader_.keep_house(is_bad_moment()) && !change_sets()) {
+      // These two take turns, so that no stream of either starves the other.
+      const bool refuses = (at_once_.empty() || !refused_last_) && refuse();
+      if (!refuses && !at_once_.empty()) decide_early(table_.settled());
+      refused_last_ = refuses;
+    }
+  }
+  if (!leader_.idle()) return kNever;
+  return epoch < ticks_.current() ? kNever : ticks_.next();
+}
+
+// The map's version goes first, so that no later leader can take an older one for the newest. It
+// follows the notices, so that a leader who finds the version finds the map.
+std::optional<Instant> RequestQueue::follow_map() {
+  const PodMap& map = context_.layout.map();
+  shards_ = std::max(shards_, context_.layout.shards_in(group_));
+  if (map.format >= 2 && map.version > table_.map_version()) {
+    if (const Instant due = notices_posted_by_(); due > context_.now()) return due;
+    append(ownership::MapVersion{map.version});
+  } else if (table_.values().size() < shards_) {
+    append(ownership::Growth{shards_});
+  }
+  return leader_.idle() ? std::nullopt : std::optional(kNever);
+}
+
+// Whoever reads the record asks the same, and could never lead this group again.
+void RequestQueue::append(const ownership::Change& change) {
+  TENURE_CHECK(table_.can_follow(change));
+  leader_.append(encode(change));
+}
+
+// The newest that may be sealed now.
+Epoch RequestQueue::due_epoch() const {
+  if (table_.settled() != Epoch(0)) {
+    return assigner_.awaits_news() ? table_.settled() : ticks_.current();
+  }
+  return assigner_.awaits_servers() ? Epoch(0) : std::min(ticks_.current(), Epoch(1));
+}
+
+// Proposals at once go before a seal, and so do those for epochs that it would pass over. They get
+// one record between them, so that no stream of either can starve the seal (journal/late-seals.md).
+void RequestQueue::move_towards(Epoch epoch) {
+  if (const auto waited = std::exchange(seal_waiting_, std::nullopt)) {
+    seal(first_proposed(*waited, epoch));
+  } else if (at_once_.empty() && first_proposed(table_.settled() + 1, epoch) == epoch) {
+    seal(epoch);
+  } else {
+    seal_waiting_ = epoch;
+    decide_early(epoch);
+  }
+}
+
+Epoch RequestQueue::first_proposed(Epoch from, Epoch at_most) const {
+  for (auto held = awaiting_seal_.lower_bound(from);
+       held != awaiting_seal_.end() && held->first < at_most; ++held) {
+    if (!std::ranges::all_of(held->second, is_watch)) return held->first;
+  }
+  return at_most;
+}
+
+bool RequestQueue::is_bad_moment() const {
+  // Just after a seal or a failover, other groups are likely to be at theirs, and clients waiting.
+  return context_.now() - std::max(ticks_.settled_at(), failed_over_at_) <
+         context_.layout.shape().epoch * kBusyShareOfEpoch;
+}
+
+void RequestQueue::decide_early(Epoch next_seal) {
+  std::vector<ownership::Early> earlies;
+  size_t count = table_.early_count();
+  for (Incoming& incoming : std::exchange(at_once_, {})) {
+    const auto& propose = std::get<ProposeRequest>(incoming.query.request);
+    if (propose.epoch <= table_.settled()) {
+      history_.answer(std::move(incoming));
+    } else if (count + propose.proposals.size() > kMostEarlyValues) {
+      respond(incoming, Unavailable{});
+    } else {
+      count += propose.proposals.size();
+      auto& values =
+          earlies.emplace_back(ownership::Early{propose.epoch, propose.proposals}).values;
+      std::erase_if(values, [&](const auto& proposal) {
+        return !referee_.may_decide_at_once(propose, proposal);
+      });
+      in_record_.push_back(std::move(incoming));
+    }
+  }
+  for (Epoch epoch = first_proposed(table_.settled() + 1, next_seal); epoch < next_seal;
+       epoch = first_proposed(epoch + 1, next_seal)) {
+    ownership::Early early = assigner_.winners(epoch, proposals_for(epoch));
+    count += early.values.size();
+    if (count > kMostEarlyValues) break;
+    effort_ += early.values.size();
+    earlies.push_back(std::move(early));
+  }
+  append(std::move(earlies));
+}
+
+void RequestQueue::seal(Epoch epoch) {
+  epoch = assigner_.next_seal(epoch);
+  TENURE_CHECK(epoch <= ticks_.current());
+  ownership::Seal seal = assigner_.seal(epoch, proposals_for(epoch));
+  seal.new_runs = begin_runs(epoch);
+  append(std::move(seal));
+}
+
+// A run begins with the seal that ends the tenures of the last, so the two never act together.
+std::vector<ServerId> RequestQueue::begin_runs(Epoch epoch) {
+  std::set<ServerId> servers;
+  for (Incoming& incoming : std::exchange(new_runs_, {})) {
+    auto& watch = std::get<WatchRequest>(incoming.query.request);
+    if (watch.epoch > epoch) {
+      new_runs_.push_back(std::move(incoming));
+      continue;
+    }
+    if (*watch.primary >= 0 && !planted(Bug::kOldRunKeepsTenure)) servers.emplace(*watch.primary);
+    watch = {.epoch = epoch, .whole = true, .form = WatchRequest::Form::kEpochOnly};
+    awaiting_seal_[epoch].push_back(std::move(incoming));
+  }
+  return {servers.begin(), servers.end()};
+}
+
+bool RequestQueue::fail_over() {
+  ownership::Failovers failovers =
+      assigner_.failovers(std::bind_front(&RequestQueue::proposals_for, this), ticks_.furthest());
+  if (failovers.moves.empty()) return false;
+  for (const ownership::Early& moves : failovers.moves) shards_failing_over_ += moves.values.size();
+  effort_ += shards_failing_over_ * kEffortOfMove;
+  failed_over_at_ = context_.now();
+  append(std::move(failovers));
+  return true;
+}
+
+// Requests are judged while no record is in flight, so by all that the log holds before this one.
+bool RequestQueue::change_sets() {
+  std::vector<ownership::NewSet> sets;
+  absl::flat_hash_set<uint32_t> taken;
+  for (; !changing_sets_.empty() && sets.size() < kEnoughSetsInRecord; changing_sets_.pop_front()) {
+    Incoming& incoming = changing_sets_.front();
+    const auto& change = std::get<ChangeSetsRequest>(incoming.query.request);
+    const size_t before = sets.size();
+    bool has_any_open = false;
+    for (size_t place = 0; place < change.requests.size(); ++place) {
+      const ownership::SetRequest& request = change.requests[place];
+      if (sets.size() == before + kEnoughSetsInRecord) break;
+      if (verdict_on(context_.layout, table_, change, place)) continue;
+      has_any_open = true;
+      if (taken.insert(request.index).second) sets.push_back({request.index, request.servers});
+    }
+    effort_ += change.requests.size();
+    has_any_open ? in_record_.push_back(std::move(incoming))
+                 : await_confirmation(std::move(incoming));
+  }
+  if (sets.empty()) return false;
+  append(std::move(sets));
+  return true;
+}
+
+// All are sorted again once no record is in flight, and by then the log has judged them.
+bool RequestQueue::refuse() {
+  ownership::Refusals record;
+  size_t count = 0;
+  for (Incoming& incoming : std::exchange(refusing_, {})) {
+    const auto& propose = std::get<ProposeRequest>(incoming.query.request);
+    auto refusals = propose.epoch > table_.settled() ? referee_.refusals_in(propose) : std::nullopt;
+    if (refusals && !refusals->empty() &&
+        referee_.has_room_for_refusals(propose.epoch, count + refusals->size())) {
+      count += refusals->size();
+      record.proposals.push_back({propose.epoch, *std::move(refusals)});
+    }
+    in_record_.push_back(std::move(incoming));
+  }
+  effort_ += count;
+  if (count > 0) append(std::move(record));
+  return count > 0;
+}
+
+Assigner::Proposals RequestQueue::proposals_for(Epoch epoch) const {
+  Assigner::Proposals proposals;
+  const auto held = awaiting_seal_.find(epoch);
+  if (held == awaiting_seal_.end()) return proposals;
+  for (const Incoming& incoming : held->second) {
+    if (const auto* propose = std::get_if<ProposeRequest>(&incoming.query.request)) {
+      proposals.emplace_back(propose->proposals);
+    }
+  }
+  return proposals;
+}
+
+}  // namespace tenure::pod
