@@ -18,10 +18,10 @@ enum class Access : uint8_t {
   kDone,
   kBusy,    // It would have to wait for the disk. Ask again shortly, with the same arguments.
   kFailed,  // The disk is full or failing.
-  // Only for a read of history that has been archived. As the Status of the same name.
+  // Only for a read of a log. As the Status of the same name.
   kNotYet,
   kUnreachable,
-  kUnreadable,  // Only for a read of a log. Likewise.
+  kUnreadable,
 };
 
 // Where a host keeps its spaces: their buffers, logs and highest keys. No call blocks. The host has

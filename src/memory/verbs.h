@@ -139,7 +139,7 @@ enum class Status : uint8_t {
   kDiskFailed,   // The disk is full or failing. Part of a write may have landed.
   kInvalid,      // No such region, out of bounds, or a write without the guard that it needs.
   kFlushed,      // A read or write that was not tried, because its connection is broken.
-  // A read of history that has been archived. It never waits, since its connection would wait too.
+  // A read of history that is archived, or slow to come from the disk. Its connection must go on.
   kNotYet,       // The host is fetching it. Ask again shortly.
   kUnreachable,  // The archive is missing, failing or very slow. Ask another memory.
   // The disk cannot read some of these bytes of a log now. A sector that stays bad reads as zeros

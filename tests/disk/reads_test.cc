@@ -24,6 +24,10 @@ struct Faults {
   std::set<Page> pages;
   std::atomic<ino_t> only_in_cache = 0;
   uint64_t failed_reads = 0;
+  // A file system that cannot say what is cached. Reads get their bytes, and then may not return.
+  std::atomic<bool> always_waits = false;
+  std::atomic<bool> stuck = false;
+  std::atomic<int> stuck_reads = 0;
 } faults;
 
 Page page_in(int descriptor, uint64_t offset) {
@@ -49,6 +53,12 @@ ssize_t readable(int descriptor, size_t length, off_t offset) {
   }
   if (bad == faults.pages.end() || bad->first != first.first) return length;
   return std::min<uint64_t>(length, bad->second - offset);
+}
+
+ssize_t once_unstuck(ssize_t count) {
+  if (faults.stuck) ++faults.stuck_reads;
+  faults.stuck.wait(true);
+  return count;
 }
 
 bool is_writable(int descriptor, size_t length, uint64_t offset) {
@@ -86,7 +96,8 @@ class Reads : public Rig {
   Access try_read(Address from) {
     Bytes byte(1, '\0');
     for (;;) {
-      if (const Access access = store->read(from, byte); access != Access::kBusy) return access;
+      const Access access = store->read(from, byte);
+      if (access != Access::kBusy && access != Access::kNotYet) return access;
     }
   }
   std::vector<fs::path> kept_journals() const {
@@ -250,6 +261,45 @@ TEST_F(Reads, AWriteOfPartOfABadPageLandsInTheEnd) {
   EXPECT_EQ(read(kBad, 6), "mended");
 }
 
+class StuckReads : public Reads {
+ protected:
+  StuckReads() {
+    open(Durability::kDisk);
+    faults.stuck_reads = 0;
+    faults.always_waits = faults.stuck = true;
+  }
+  ~StuckReads() override {
+    unstick();
+    faults.always_waits = false;
+  }
+
+  static void unstick() {
+    faults.stuck = false;
+    faults.stuck.notify_all();
+  }
+};
+
+TEST_F(StuckReads, HoldUpNothingElseAndNoStop) {
+  EXPECT_EQ(try_read(kBad), Access::kUnreadable);
+  put({kSpace, Region::kBuffer0}, "goes on");
+  await_sync();
+  EXPECT_EQ(read({kSpace, Region::kBuffer0}, 7), "goes on");
+  stop();
+  unstick();
+  EXPECT_EQ(restart(), Origin::kKept);
+}
+
+TEST_F(StuckReads, MissNoWriteThatWasSavedMeanwhile) {
+  Bytes byte(1, '\0');
+  ASSERT_NE(store->read(kBad, byte), Access::kDone);
+  while (faults.stuck_reads == 0) std::this_thread::yield();
+  put(kBad, "n");
+  await_sync();
+  unstick();
+  while (store->read(kBad, byte) != Access::kDone) std::this_thread::yield();
+  EXPECT_EQ(byte, "n");
+}
+
 }  // namespace
 
 void BadDisk::fail_reads_of(std::string part_of_path, uint64_t one_in) {
@@ -301,13 +351,17 @@ ssize_t __wrap_pread(int descriptor, void* into, size_t length, off_t offset) {
       page_in(descriptor, 0).first == faults.only_in_cache) {
     std::memset(into, 0, count);
   }
-  return count;
+  return once_unstuck(count);
 }
 
 ssize_t __wrap_preadv2(int descriptor, const iovec* into, int /*count*/, off_t offset, int flags) {
+  if (faults.always_waits && flags != 0) {
+    errno = EOPNOTSUPP;
+    return -1;
+  }
   const ssize_t sound = readable(descriptor, into->iov_len, offset);
   const iovec part{into->iov_base, static_cast<size_t>(sound)};
-  return sound < 0 ? sound : __real_preadv2(descriptor, &part, 1, offset, flags);
+  return sound < 0 ? sound : once_unstuck(__real_preadv2(descriptor, &part, 1, offset, flags));
 }
 
 ssize_t __wrap_pwrite(int descriptor, const void* from, size_t length, off_t offset) {

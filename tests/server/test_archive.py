@@ -6,6 +6,7 @@ import json
 import os
 import shutil
 import signal
+import subprocess
 import time
 
 import pytest
@@ -113,7 +114,7 @@ class Site:
         for machine in self.machines:
             for program in machine.memory, machine.process:
                 program.kill()
-                program.wait()
+                program.wait(PATIENCE_S)
         for machine in self.machines:
             machine.start_both()
         self.machines.await_decisions()
@@ -242,14 +243,15 @@ def unmounted(mount):
 
 @contextlib.contextmanager
 def hung(mount):
-    """Each machine has a mount of its own. On a shared one, Linux would make one host's look-up wait
-    for another's, where not even SIGKILL ends it."""
-    with contextlib.ExitStack() as mounts:
-        folders = list(mount.glob("tenure/*"))
-        assert len(folders) == 3
-        for folder in folders:
-            mounts.enter_context(never_answering(folder))
+    """Another program is first to wait for each path. Linux makes later look-ups wait for that one,
+    where not even SIGKILL ends them."""
+    folders = list(mount.glob("tenure/*"))
+    assert len(folders) == 3
+    with never_answering(mount / "tenure"):
+        others = [subprocess.Popen(["test", "-e", folder]) for folder in folders]
         yield
+    for other in others:
+        other.wait()
 
 
 @contextlib.contextmanager

@@ -8,6 +8,7 @@
 
 #include "base/clock.h"
 #include "base/priority.h"
+#include "fabric/disk/apart.h"
 #include "fabric/disk/inventory.h"
 #include "fabric/disk/log_files.h"
 
@@ -87,6 +88,16 @@ struct Archive::Shared {
     changed.notify_all();
   }
 
+  // All that touches the archive goes through here.
+  template <typename Work>
+  static std::invoke_result_t<Work> visit(Lock& lock, Work work) {
+    std::invoke_result_t<Work> result;
+    lock.unlock();
+    run_apart([&] { result = work(); });
+    lock.lock();
+    return result;
+  }
+
   // Between reads it probes: it tries what last failed, or else looks for the archive.
   void read_next(Lock& lock) {
     std::shared_ptr<Block> wanted;
@@ -121,13 +132,12 @@ struct Archive::Shared {
     const bool has_lasted =
         at && at == unreadable && unreadable_since <= clock_now() - site.bad_after;
     reading_since = clock_now();
-    lock.unlock();
-    auto block = at ? read_block(site, *at)
-                    : find_archive(site, may_create).map([] { return std::optional<Bytes>(); });
-    if (!block && (is_damaged || has_lasted) && is_seen_to_work(site)) {
-      block = read_block(site, *at).value_or(std::nullopt);
-    }
-    lock.lock();
+    auto block = visit(lock, [&] {
+      auto first = at ? read_block(site, *at)
+                      : find_archive(site, may_create).map([] { return std::optional<Bytes>(); });
+      if (first || !(is_damaged || has_lasted) || !is_seen_to_work(site)) return first;
+      return decltype(first)(read_block(site, *at).value_or(std::nullopt));
+    });
     reading_since = kNever;
     return block;
   }
@@ -136,9 +146,7 @@ struct Archive::Shared {
     const uint64_t version = inventory.version();
     const Instant began = clock_now();
     Holdings known = inventory.is_in_doubt() ? Holdings() : inventory.files();
-    lock.unlock();
-    Result<Holdings> listed = list_chunks(site, std::move(known));
-    lock.lock();
+    Result<Holdings> listed = visit(lock, [&] { return list_chunks(site, std::move(known)); });
     list_at = clock_now() + std::max(kListingPause, (clock_now() - began) * kPausePerListing);
     if (listed) {
       inventory.take_listing(std::move(*listed), version);
@@ -155,11 +163,11 @@ struct Archive::Shared {
     // It also wakes to report the other thread, should that be stuck.
     changed.wait_for(lock, kProbePause, [&] { return stopping || copy; });
     if (copy && !stopping) {
-      const auto [chunk, archived] = *std::exchange(copy, std::nullopt);
+      const Copy begun = *std::exchange(copy, std::nullopt);
+      const LogOffset chunk = begun.chunk;
       copying_since = clock_now();
-      lock.unlock();
-      const Result<Outcome> result = copy_chunk(site, chunk, archived);
-      lock.lock();
+      const Result<Outcome> result =
+          visit(lock, [&] { return copy_chunk(site, chunk, begun.archived); });
       copying_since = kNever;
       outcome = result.value_or(Outcome{.next = memory::kMaxLogBytes});
       if (!result || result->copied) write_trouble = result ? "" : result.error();

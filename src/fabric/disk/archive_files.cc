@@ -1,5 +1,6 @@
 #include "fabric/disk/archive_files.h"
 
+#include <sys/file.h>
 #include <sys/stat.h>
 #include <zstd.h>
 
@@ -182,6 +183,10 @@ Result<> write_chunk(const Site& site, LogOffset chunk, ByteView bytes) {
   TENURE_CHECK(bytes.size() == kArchiveChunkBytes && chunk.offset % kArchiveChunkBytes == 0);
   const std::filesystem::path path = chunk_path(site, chunk);
   TENURE_DISK_TRY(make_one_directory(path.parent_path()));
+  // A host that was killed may have left a call in storage that hung, which must land first.
+  const Result<File> folder = File::open(path.parent_path(), O_RDONLY | O_DIRECTORY);
+  if (!folder) return tl::unexpected(folder.error());
+  ::flock(folder->descriptor().get(), LOCK_EX);
   Result<File> file = File::open(path.parent_path() / "partial", O_RDWR | O_CREAT | O_TRUNC);
   if (!file) return tl::unexpected(file.error());
   TENURE_DISK_TRY(file->write(0, pack(site, chunk, bytes)));

@@ -8,6 +8,7 @@
 #include "base/clock.h"
 #include "fabric/disk/flusher_thread.h"
 #include "fabric/disk/mover.h"
+#include "fabric/disk/read_thread.h"
 
 namespace tenure::disk {
 namespace {
@@ -152,6 +153,7 @@ class WitnessedStore final : public FileStore {
   void forget_saved() {
     const memory::Mark saved = witness_->saved();
     while (!unsaved_log_writes_.empty() && unsaved_log_writes_.front().mark < saved) {
+      logs_.forget(unsaved_log_writes_.front().address(), unsaved_log_writes_.front().data.size());
       unsaved_log_writes_.pop_front();
     }
   }
@@ -173,6 +175,7 @@ class WitnessedStore final : public FileStore {
     // First, so that a write which is saved during the read is still laid over it.
     forget_saved();
     const std::shared_ptr<const Flusher::Writes> in_doubt = flusher_.in_doubt();
+    if (std::exchange(in_doubt_, in_doubt) != in_doubt) logs_.forget_all();
     if (const Access access = logs_.read(from, into); access != Access::kDone) return access;
     const auto lay_over = [&](Address to, ByteView data) {
       const uint64_t begin = std::max(from.offset, to.offset);
@@ -194,8 +197,9 @@ class WitnessedStore final : public FileStore {
   const bool kept_;
   const std::unique_ptr<Witness> witness_;
   Image image_;
-  LogReader logs_;
-  std::deque<Change> unsaved_log_writes_;  // Their data lies in the witness.
+  ReadThread logs_;
+  std::shared_ptr<const Flusher::Writes> in_doubt_;  // As of the last read.
+  std::deque<Change> unsaved_log_writes_;            // Their data lies in the witness.
   Flusher flusher_;
   FlusherThread thread_;
   std::optional<Archive> archive_;

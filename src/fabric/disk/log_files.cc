@@ -18,8 +18,6 @@ using memory::Space;
 constexpr std::string_view kPrefix = "log-";
 constexpr uint64_t kMaxGatheredBytes = 256 << 10;
 constexpr uint64_t kReadAheadBytes = 1 << 20;
-// After this many, a read waits for the disk: the kernel may never finish reading ahead.
-constexpr uint32_t kMaxMisses = 5000;
 
 struct LogLabel {
   Space space;
@@ -172,9 +170,20 @@ Result<> LogWriter::punch(Space space, uint64_t offset, uint64_t length) {
   return {};
 }
 
+void LogReader::Log::note_sound(uint64_t offset, uint64_t length) {
+  const uint64_t page = bad_page;
+  if (page_of(offset) <= page && page < page_of(offset + length)) bad_page = 0;
+}
+
+LogReader::Log* LogReader::find(Space space) {
+  const std::lock_guard lock(mutex_);
+  const auto found = logs_.find(space);
+  return found == logs_.end() ? nullptr : &found->second;
+}
+
 Access LogReader::read(memory::Address from, std::span<char> into) {
   std::ranges::fill(into, '\0');
-  if (!logs_.contains(from.space)) {
+  if (!find(from.space)) {
     const std::filesystem::path path = log_path(site_.dir, from.space);
     std::error_code error;
     if (!std::filesystem::exists(path, error)) return error ? Access::kUnreadable : Access::kDone;
@@ -183,33 +192,34 @@ Access LogReader::read(memory::Address from, std::span<char> into) {
     Result<File> file = File::open(path, O_RDONLY | O_NOATIME);
     if (!file) file = File::open(path, O_RDONLY);
     if (!file) return Access::kUnreadable;
+    const std::lock_guard lock(mutex_);
     logs_[from.space].file = std::move(*file);
   }
 
-  Log& log = logs_[from.space];
-  const int descriptor = log.file.descriptor().get();
-  int flags = misses_in_a_row_ < kMaxMisses ? RWF_NOWAIT : 0;
-  for (uint64_t done = 0; done < into.size();) {
-    const iovec rest{into.data() + done, into.size() - done};
-    const uint64_t offset = kLogStart + from.offset + done;
-    const ssize_t count = ::preadv2(descriptor, &rest, 1, offset, flags);
-    if (count == 0) break;
-    if (count > 0) {
-      done += count;
-      if (page_of(offset) <= log.bad_page && log.bad_page < page_of(offset + count))
-        log.bad_page = 0;
-    } else if (errno == EAGAIN) {
-      ::posix_fadvise(descriptor, offset, kReadAheadBytes, POSIX_FADV_WILLNEED);
-      ++misses_in_a_row_;
-      return Access::kBusy;
-    } else if (errno == EOPNOTSUPP && flags != 0) {
-      flags = 0;
-    } else if (errno != EINTR) {
-      return read_around_bad_pages(log, offset, into.subspan(done));
-    }
-  }
-  misses_in_a_row_ = 0;
+  Log& log = *find(from.space);
+  const uint64_t offset = kLogStart + from.offset;
+  ::posix_fadvise(log.file.descriptor().get(), offset, kReadAheadBytes, POSIX_FADV_WILLNEED);
+  const Result<Bytes> bytes = log.file.read(offset, into.size());
+  if (!bytes) return read_around_bad_pages(log, offset, into);
+  std::ranges::copy(*bytes, into.begin());
+  log.note_sound(offset, bytes->size());
   return Access::kDone;
+}
+
+bool LogReader::read_cached(memory::Address from, std::span<char> into) {
+  Log* log = find(from.space);
+  if (!log) return false;
+  for (uint64_t offset = kLogStart + from.offset; !into.empty();) {
+    const iovec rest{into.data(), into.size()};
+    const ssize_t count = ::preadv2(log->file.descriptor().get(), &rest, 1, offset, RWF_NOWAIT);
+    if (count < 0) return false;
+    if (count == 0) break;
+    log->note_sound(offset, count);
+    into = into.subspan(count);
+    offset += count;
+  }
+  std::ranges::fill(into, '\0');
+  return true;
 }
 
 // Even a sector that reads at the second try is told of, so that it is written again.

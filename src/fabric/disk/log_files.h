@@ -1,7 +1,9 @@
 // Each space's log is a sparse file: a label, and from kLogStart the bytes of the region.
 #pragma once
 
+#include <atomic>
 #include <map>
+#include <mutex>
 
 #include "fabric/disk/change.h"
 #include "fabric/disk/site.h"
@@ -62,28 +64,34 @@ class LogWriter {
   bool names_synced_ = false;
 };
 
-// Reads the logs, and does not wait for the disk.
+// Reads the logs. One thread may call each method.
 class LogReader {
  public:
   explicit LogReader(Site site) : site_(std::move(site)) {}
 
-  // Zeros where the file has nothing, and where a sector has stayed bad.
+  // Zeros where the file has nothing, and where a sector has stayed bad. It waits for the disk.
   memory::Access read(memory::Address from, std::span<char> into);
+  // Returns whether it could do without the disk.
+  bool read_cached(memory::Address from, std::span<char> into);
 
  private:
   struct Log {
     File file;
     // The page that has been failing for longest, or 0.
-    uint64_t bad_page = 0;
+    std::atomic<uint64_t> bad_page = 0;
     Instant bad_since;
+
+    void note_sound(uint64_t offset, uint64_t length);
   };
 
+  // Null until read() has opened it.
+  Log* find(memory::Space space);
   memory::Access read_around_bad_pages(Log& log, uint64_t offset, std::span<char> into) const;
   bool has_stayed_bad(Log& log, uint64_t page) const;
 
   Site site_;
+  std::mutex mutex_;  // For the map, but not for what is in it.
   std::map<memory::Space, Log> logs_;
-  uint32_t misses_in_a_row_ = 0;
 };
 
 }  // namespace tenure::disk

@@ -91,7 +91,10 @@ Result<std::unique_ptr<Witness>> Witness::open(const Site& site) {
   }
   if (::fallocate(file->descriptor().get(), 0, 0, kHalvesOffset) != 0)
     return file->error("make room in");
-  Result<Mapping> mapping = Mapping::of(file->descriptor(), kFileBytes);
+  // A mapping of the locked descriptor would keep the lock for as long as run_apart() hangs.
+  const Result<File> unlocked = File::open(site.witness, O_RDWR | O_NOFOLLOW);
+  if (!unlocked) return tl::unexpected(unlocked.error());
+  Result<Mapping> mapping = Mapping::of(unlocked->descriptor(), kFileBytes);
   if (!mapping) return tl::unexpected(mapping.error());
   return std::unique_ptr<Witness>(new Witness(site, std::move(*file), std::move(*mapping)));
 }
