@@ -32,7 +32,7 @@ change(
 
 change("src/pod/record_format.h", "kNewestFormat = 2", "kNewestFormat = 3")
 change(
-    "src/pod/leading/request_queue.cc",
+    "src/pod/leading/request_queue_records.cc",
     "  append(std::move(seal));",
     "  seal.novelty.is_there = context_.layout.map().format >= 3;\n" "  append(std::move(seal));",
 )
