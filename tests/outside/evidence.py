@@ -59,6 +59,7 @@ class Evidence:
         for at, shard, epoch, _ in sorted(s for w in record.watches for s in failovers_of(w)):
             self.failovers[shard].setdefault(epoch, at)
         self._suspects = set(self._servers_in_trouble())
+        self._overdue = set(self._overdue_epochs())
 
         # When a group's epoch was first seen to decide what must wait for its tick.
         self.seals: dict[tuple[int, int], float] = {}
@@ -106,11 +107,14 @@ class Evidence:
         """No watcher need have heard of one, so any sign that its last primary was dead will do."""
         if epoch in self.failovers.get(shard, ()) or shard in self.shape.narrowed:
             return True
+        group = shard % self.shape.groups
         while True:
             epoch -= 1
             before = self.value(shard, epoch)
             primaries = [before[0]] if before else self.shape.candidates[shard]
             if any(p == NO_PRIMARY or (p, epoch + 1) in self._suspects for p in primaries):
+                return True
+            if any((p, group, epoch + 1) in self._overdue for p in primaries):
                 return True
             if not self.is_at_once(shard, epoch):  # A failover may have passed over that.
                 return False
@@ -135,6 +139,18 @@ class Evidence:
             by_the_pod = tag == 0 and shard not in self.shape.narrowed
             if before and (announced or (by_the_pod and primary != before[0])):
                 yield from product([before[0]], range(epoch - MOST_HOPS, epoch + MOST_HOPS + 1))
+
+    def _overdue_epochs(self) -> Iterator[tuple[int, int, int]]:
+        """A harmed server, a group that was behind, and each epoch that it had yet to settle."""
+        reports = [(at, g, epoch) for w in self.record.watches for at, g, epoch, _ in w.settled]
+        for harm in self.record.harms:
+            newest: dict[int, int] = defaultdict(int)
+            for at, group, epoch in reports:
+                if at < harm.start:
+                    newest[group] = max(newest[group], epoch)
+            for group, epoch in newest.items():
+                epochs = range(epoch + 1, int(harm.start / self.shape.epoch_s))
+                yield from product(harm.servers, [group], epochs)
 
     def _proposals(self) -> Iterator[Proposal]:
         for call in self.record.calls:

@@ -394,6 +394,18 @@ def test_a_harmed_server_may_lose_a_shard_by_a_failover_that_no_watcher_heard_of
     assert check(record) == {}
 
 
+@pytest.mark.parametrize(
+    "harmed, settled_at, broken", [(1, 9.5, set()), (2, 9.5, {"proposed"}), (1, 8.5, {"proposed"})]
+)
+def test_a_group_that_is_behind_renews_a_restarted_server_in_an_epoch_long_due(
+    harmed, settled_at, broken
+):
+    record = honest()
+    record.harms = [Harm(9.0, {harmed}, 9.1)]
+    record.watches[0].settled.append(Settled(settled_at, 0, 4, {0: (1, 0)}))
+    assert set(check(record)) == broken
+
+
 def test_a_server_that_hears_of_neither_hop_is_fenced_out():
     """No pod can do this without also breaking the rule for filters."""
     record = honest()
