@@ -1,6 +1,7 @@
 #include "lab/bench/pod/reshard.h"
 
 #include <algorithm>
+#include <future>
 
 #include "client/client.h"
 #include "lab/bench/sleep.h"
@@ -52,9 +53,18 @@ std::vector<uint32_t> set_as_primaries(client::Client& client, const Reshard& re
     entry.set_epoch(values->epochs(i));
     for (const uint16_t server : reshard.candidates.at(shards[i])) entry.add_servers(server);
   }
+  // Real primaries do not wait for each other.
+  using Reply = client::Reply<v1::SetCandidatesResponse>;
+  std::map<int32_t, std::future<Reply>> replies;
   for (auto& [primary, request] : requests) {
     request.set_primary(primary);
-    const auto answers = client.set_candidates(request);
+    const auto reply = std::make_shared<std::promise<Reply>>();
+    replies[primary] = reply->get_future();
+    client.set_candidates(request,
+                          [reply](Reply answers) { reply->set_value(std::move(answers)); });
+  }
+  for (const auto& [primary, request] : requests) {
+    const Reply answers = replies[primary].get();
     for (int i = 0; i < request.entries_size(); ++i) {
       if (answers && answers->verdicts(i) == v1::SetCandidatesResponse::DECIDED) continue;
       left.push_back(request.entries(i).shard());
