@@ -86,6 +86,11 @@ def test_memories_forget_tear_and_stop(run):
     assert 0 < report["shards_left_out"] < report["shards"]
 
 
+def test_a_fault_that_waits_for_repairs_takes_no_second_copy(run):
+    report = run("one-after-another")
+    assert len(report["faults"]) == 2
+
+
 def test_links_are_cut_servers_slow_and_clocks_wrong(run):
     report = run("links")
     assert report["shards_left_out"] == 0 and report["failover_ms"] is None

@@ -155,8 +155,9 @@ class Run {
     const Instant give_up = clock_now() + std::max(kDrainPatience, geometry_.epoch * 4);
     const auto repairing = [&] {
       return repairs_ &&
-             !std::ranges::all_of(repair_times(fault_log(), repairs_->mended(), clock_now()),
-                                  &Elapsed::finished);
+             (faults_->owes_a_fault() ||
+              !std::ranges::all_of(repair_times(fault_log(), repairs_->mended(), clock_now()),
+                                   &Elapsed::finished));
     };
     const Result<bool> paid = await(give_up, [&] {
       return callers_->figures().in_flight == 0 && complete_through(window_.last()) && !repairing();
@@ -216,6 +217,9 @@ class Run {
 
   Report conclude() {
     if (resharder_) conclude_reshard();
+    if (faults_ && faults_->owes_a_fault()) {
+      report_.errors.emplace_back("a fault waited for repairs until the run was over");
+    }
     if (faults_) faults_->stop();
     FaultLog faults = fault_log();
     const Mended mended = repairs_ ? repairs_->mended() : Mended{};
@@ -317,6 +321,7 @@ class Run {
   }
 
   Result<> pause(Instant at_most_until = kNever) {
+    if (repairs_) faults_->note(repairs_->mended());
     std::this_thread::sleep_until(std::min(clock_now() + kPollPause, at_most_until));
     if (options_.interrupted && options_.interrupted()) return fail("interrupted");
     return {};

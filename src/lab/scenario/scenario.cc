@@ -142,6 +142,7 @@ Fault read_fault(Section& section, const server::PodOptions& pod) {
   section.get("for_ms", lasts, 1ms, 0, kMaxMs);
   section.get("every_ms", fault.every, 1ms, 0, kMaxMs);
   section.get("until_ms", fault.until, 1ms, 0, kMaxMs);
+  section.get("after_repairs", fault.after_repairs);
   if (const auto parsed = parse_pick(pick, pod)) {
     fault.pick = *parsed;
   } else {

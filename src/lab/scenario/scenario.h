@@ -54,6 +54,7 @@ struct Fault {
   std::optional<Duration> lasts;  // Empty: it is never undone.
   Duration every{};               // 0: it does not repeat.
   Duration until{};               // 0: it repeats for as long as the run lasts.
+  bool after_repairs = false;     // It is put off while any memory lacks what it had.
   Back back = Back::kIntact;
   Links links = Links::kBoth;
   bool one_way = false;

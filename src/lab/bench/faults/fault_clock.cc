@@ -2,6 +2,7 @@
 
 #include <sys/prctl.h>
 
+#include <algorithm>
 #include <asio/post.hpp>
 #include <asio/thread_pool.hpp>
 #include <condition_variable>
@@ -31,6 +32,7 @@ class FaultClock::Loop {
     for (const Occurrence& next : schedule(scenario)) {
       const Instant due = start + next.at;
       plan_.emplace(due, [=, this] { strike(next, due); });
+      awaiting_repairs_ += next.fault->after_repairs;
       if (next.fault->back == scenario::Back::kOld && next.fault->lasts) {
         plan_.emplace(due - kCopyAhead, [=, this] { copy_disks(*next.fault); });
       }
@@ -46,6 +48,19 @@ class FaultClock::Loop {
   bool finished() {
     const std::lock_guard lock(mutex_);
     return plan_.empty() && undoings_.empty() && background_jobs_ == 0;
+  }
+
+  bool owes_a_fault() {
+    const std::lock_guard lock(mutex_);
+    return awaiting_repairs_ >
+           std::ranges::count_if(injector_.log().strikes, [](const Strike& one) {
+             return one.fault.after_repairs && (one.undone || !one.fault.lasts);
+           });
+  }
+
+  void note(Mended mended) {
+    const std::lock_guard lock(mutex_);
+    mended_ = std::move(mended);
   }
 
   void hurry() {
@@ -96,10 +111,14 @@ class FaultClock::Loop {
   }
 
   void strike(const Occurrence& occurrence, Instant due) {
-    const size_t number = injector_.strike(*occurrence.fault, occurrence.seed, due);
-    if (const auto lasts = occurrence.fault->lasts) {
-      undoings_.emplace(due + *lasts, [=, this] { injector_.undo(number); });
+    const scenario::Fault& fault = *occurrence.fault;
+    if (fault.after_repairs && mended_ && !still_lacking(injector_.log(), *mended_).empty()) {
+      const Instant later = clock_now() + kIdlePause;
+      plan_.emplace(later, [=, this] { strike(occurrence, later); });
+      return;
     }
+    const size_t number = injector_.strike(fault, occurrence.seed, due);
+    if (fault.lasts) undoings_.emplace(due + *fault.lasts, [=, this] { injector_.undo(number); });
   }
 
   void in_background(std::function<void()> work, std::function<void()> then) {
@@ -143,6 +162,8 @@ class FaultClock::Loop {
   Agenda plan_;
   Agenda undoings_;
   std::vector<std::function<void()>> returns_;
+  std::optional<Mended> mended_;  // Empty if nobody watches repairs.
+  int awaiting_repairs_ = 0;      // Such faults in all, also those that have struck.
   size_t background_jobs_ = 0;
   bool stopping_ = false;
   asio::thread_pool restarters_{kRestarters};
@@ -166,6 +187,8 @@ FaultClock::~FaultClock() { loop_->stop(); }
 
 FaultLog FaultClock::log() { return loop_->log(); }
 bool FaultClock::finished() { return loop_->finished(); }
+bool FaultClock::owes_a_fault() { return loop_->owes_a_fault(); }
+void FaultClock::note(Mended mended) { loop_->note(std::move(mended)); }
 void FaultClock::hurry() { loop_->hurry(); }
 void FaultClock::stop() { loop_->stop(); }
 

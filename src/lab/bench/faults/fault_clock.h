@@ -1,6 +1,7 @@
 #pragma once
 
 #include "lab/bench/faults/injector.h"
+#include "lab/bench/measure/repairs.h"
 
 namespace tenure::bench {
 
@@ -18,6 +19,9 @@ class FaultClock {
   FaultLog log();
   // Whether every fault has struck, and all that are to be undone have been.
   bool finished();
+  // Whether a fault that waits for repairs is yet to strike or to be undone.
+  bool owes_a_fault();
+  void note(Mended mended);
   // Starts no further fault, and undoes now those that were to be undone later.
   void hurry();
   // Leaves everything as it is, once restarts that have begun are over.

@@ -1,0 +1,9 @@
+# Two scenarios assumed a quick machine
+
+**Showed.** On two starved cores `in-sync` failed 6 runs of 10, with no violation: "the primaries could not change their candidates". `memories` failed once, with a group that had rightly stopped.
+
+**Cause.** The bench made one primary's call after another, each of up to a second. And `memories` took a third memory's data on time, though the first was not yet refilled.
+
+**Fix.** The primaries call side by side. A fault with `after_repairs` is put off until every memory is whole, and the run fails if it never strikes. No limit was changed.
+
+**Test.** `test_a_fault_that_waits_for_repairs_takes_no_second_copy`. `in-sync` on two cores beside twelve busy loops failed 1 run of 4 before, and none of 4 after.
