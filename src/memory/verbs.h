@@ -23,8 +23,8 @@ inline constexpr uint32_t kMaxReplyBytes = 2 * kMaxOpBytes;
 inline constexpr uint32_t kMaxOps = 4096;
 // A grant that would make one more space is invalid.
 inline constexpr uint32_t kMaxSpaces = 128;
-// Where a log ends. Common file systems allow a file twice as long.
-inline constexpr uint64_t kMaxLogBytes = uint64_t{8} << 40;
+// No log gets so long, and sums of offsets cannot wrap.
+inline constexpr uint64_t kMaxLogBytes = uint64_t{1} << 60;
 
 // Regions that share one permission, and so one writer. They come into being when first used.
 using Space = Strong<struct SpaceTag, uint32_t>;

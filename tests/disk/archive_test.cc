@@ -311,7 +311,7 @@ TEST_F(Archived, OneThatKeepsAProbeAndGivesNoChunkHasLostNothing) {
   site.bad_after = 0s;
   open();
   move_all();
-  BadDisk::fail_reads_of(log_path(archive_folder(site), kSpace));
+  BadDisk::fail_reads_of(log_path(archive_folder(site), {kSpace}));
   write_until([&] {
     EXPECT_EQ(read({kSpace, Region::kLog, 0}, 10), "the read failed");
     return HasFailure() || BadDisk::failed_reads() >= 100;

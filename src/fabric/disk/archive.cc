@@ -33,18 +33,24 @@ constexpr int kPausePerListing = 100;
 // the scrub has filled it. Otherwise its zeros could take the place of an earlier incarnation's
 // good file.
 Result<Archive::Outcome> copy_chunk(const Site& site, LogOffset chunk, const Ranges& archived) {
-  const Result<File> log = File::open(log_path(site.dir, chunk.space), O_RDONLY);
+  const LogPart part = LogPart::at(chunk.space, chunk.offset);
+  const std::filesystem::path path = log_path(site.dir, part);
+  if (std::error_code error; !std::filesystem::exists(path, error) && !error) {
+    return Archive::Outcome{.next = part.end()};
+  }
+  const Result<File> log = File::open(path, O_RDONLY);
   if (!log) return tl::unexpected(log.error());
   const auto seek = [&](uint64_t offset, int what) -> uint64_t {
-    const off_t found = ::lseek(log->descriptor().get(), kLogStart + offset, what);
-    return found < 0 ? offset : found - kLogStart;
+    const off_t found = ::lseek(log->descriptor().get(), part.in_file(offset), what);
+    if (found < 0) return errno == ENXIO && what == SEEK_DATA ? part.end() : offset;
+    return part.first + (found - kLogStart);
   };
   const uint64_t end = chunk.offset + kArchiveChunkBytes;
   const Archive::Outcome skipped{.next = std::max(end, seek(end, SEEK_DATA))};
   for (const Range& local : Ranges(Range(chunk.offset, end)) - archived) {
     if (seek(local.lower(), SEEK_HOLE) < local.upper()) return skipped;
   }
-  Result<Bytes> bytes = log->read(kLogStart + chunk.offset, kArchiveChunkBytes);
+  Result<Bytes> bytes = log->read(part.in_file(chunk.offset), kArchiveChunkBytes);
   if (!bytes || bytes->size() < kArchiveChunkBytes) return skipped;
 
   for (uint64_t at = chunk.offset; at < end; at += kArchiveBlockBytes) {
@@ -52,9 +58,9 @@ Result<Archive::Outcome> copy_chunk(const Site& site, LogOffset chunk, const Ran
     if (parts.empty()) continue;
     const auto block = read_block(site, {chunk.space, at});
     if (!block || !*block) return skipped;
-    for (const Range& part : parts) {
-      (*block)->copy(bytes->data() + (part.lower() - chunk.offset), length(part),
-                     part.lower() - at);
+    for (const Range& some : parts) {
+      (*block)->copy(bytes->data() + (some.lower() - chunk.offset), length(some),
+                     some.lower() - at);
     }
   }
   TENURE_DISK_TRY(write_chunk(site, chunk, *bytes));

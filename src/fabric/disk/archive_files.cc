@@ -90,8 +90,8 @@ bool is_cut_short(const Site& site, LogOffset chunk) {
          }));
 }
 
-Result<Ranges> list_chunks_of(const Site& site, memory::Space space, const Ranges& found_before) {
-  const std::filesystem::path dir = log_path(archive_folder(site), space);
+Result<Ranges> list_chunks_of(const Site& site, LogPart part, const Ranges& found_before) {
+  const std::filesystem::path dir = log_path(archive_folder(site), part);
   std::vector<uint64_t> offsets;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(dir, error), end; entry != end;
@@ -99,7 +99,7 @@ Result<Ranges> list_chunks_of(const Site& site, memory::Space space, const Range
     const std::string name = entry->path().filename();
     uint64_t offset = 0;
     std::from_chars(name.data(), name.data() + name.size(), offset);
-    if (chunk_path(site, {space, offset}).filename() == name) offsets.push_back(offset);
+    if (chunk_path(site, {part.space, offset}) == entry->path()) offsets.push_back(offset);
   }
   if (error) return fail("cannot list {}: {}", dir.string(), error.message());
 
@@ -107,7 +107,7 @@ Result<Ranges> list_chunks_of(const Site& site, memory::Space space, const Range
   Ranges covered;
   for (size_t i = 0; i < offsets.size(); ++i) {
     const bool is_trusted = i >= kOpenedPerListing && contains(found_before, offsets[i]);
-    if (!is_trusted && is_cut_short(site, {space, offsets[i]})) continue;
+    if (!is_trusted && is_cut_short(site, {part.space, offsets[i]})) continue;
     covered += Range(offsets[i], offsets[i] + kArchiveChunkBytes);
   }
   return covered;
@@ -128,7 +128,8 @@ std::filesystem::path archive_folder(const Site& site) {
 }
 
 std::filesystem::path chunk_path(const Site& site, LogOffset chunk) {
-  return archive_folder(site) / fmt::format("log-{}/{:013}", chunk.space, chunk.offset);
+  return log_path(archive_folder(site), LogPart::at(chunk.space, chunk.offset)) /
+         fmt::format("{:013}", chunk.offset);
 }
 
 Result<> find_archive(const Site& site, bool may_create) {
@@ -153,13 +154,13 @@ bool is_seen_to_work(const Site& site) {
 
 Result<Holdings> list_chunks(const Site& site, Holdings found_before) {
   TENURE_DISK_TRY(find_archive(site, false));
-  const Result<std::vector<memory::Space>> spaces = list_logs(archive_folder(site));
-  if (!spaces) return tl::unexpected(spaces.error());
+  const Result<std::vector<LogPart>> parts = list_logs(archive_folder(site));
+  if (!parts) return tl::unexpected(parts.error());
   Holdings holdings;
-  for (const memory::Space space : *spaces) {
-    Result<Ranges> covered = list_chunks_of(site, space, found_before[space]);
+  for (const LogPart part : *parts) {
+    const Result<Ranges> covered = list_chunks_of(site, part, found_before[part.space]);
     if (!covered) return tl::unexpected(covered.error());
-    holdings[space] = std::move(*covered);
+    holdings[part.space] += *covered;
   }
   // It may have been unmounted meanwhile.
   TENURE_DISK_TRY(find_archive(site, false));

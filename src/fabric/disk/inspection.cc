@@ -17,7 +17,7 @@ constexpr Duration kReadAgainAfter = 250ms;
 
 // A log may be ahead of the journal, but never behind it.
 Condition compare(const Change& log_synced, const LogStates& logs) {
-  const auto found = logs.find(log_synced.space);
+  const auto found = logs.find(LogPart::before(log_synced.space, log_synced.offset));
   if (found == logs.end() || found->second.stamp == 0) return Condition::kDamaged;
   if (found->second.stamp < log_synced.number()) return Condition::kMixed;
   return found->second.size < log_synced.offset ? Condition::kDamaged : Condition::kSound;
@@ -25,10 +25,10 @@ Condition compare(const Change& log_synced, const LogStates& logs) {
 
 Result<> check_only_sectors_fail(const Site& site) {
   TENURE_DISK_TRY(check_storage(site.dir));
-  const Result<std::vector<memory::Space>> spaces = list_logs(site.dir);
-  if (!spaces) return tl::unexpected(spaces.error());
+  const Result<std::vector<LogPart>> parts = list_logs(site.dir);
+  if (!parts) return tl::unexpected(parts.error());
   std::vector paths{Journal::path(site), reserve_path(site)};
-  for (const memory::Space space : *spaces) paths.push_back(log_path(site.dir, space));
+  for (const LogPart part : *parts) paths.push_back(log_path(site.dir, part));
   for (const std::filesystem::path& path : paths) {
     std::error_code absent;
     if (std::filesystem::file_size(path, absent) > kPageBytes && !absent &&
@@ -67,7 +67,7 @@ Result<Findings> inspect(const Site& site, const OnChange& on_change) {
     on_change(change);
   });
   if (!journal) return tl::unexpected(journal.error());
-  for (const auto& [space, log] : logs) findings.image.extend_log(space, log.size);
+  for (const auto& [part, log] : logs) findings.image.extend_log(part.space, log.size);
 
   const Journal::Head& head = journal->head;
   findings.journal_mark = head.mark;

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <charconv>
+#include <set>
 
 #include "base/clock.h"
 #include "fabric/disk/bad_sectors.h"
@@ -25,46 +26,59 @@ struct LogLabel {
   TENURE_FIELDS(space, stamp)
 };
 
-uint64_t region_bytes(const File& file) {
-  return std::clamp(file.size(), kLogStart, kLogStart + memory::kMaxLogBytes) - kLogStart;
+uint64_t end_in_region(LogPart part, const File& file) {
+  const uint64_t bytes = std::clamp(file.size(), kLogStart, kLogStart + kLogPartBytes) - kLogStart;
+  return bytes == 0 ? 0 : part.first + bytes;
+}
+
+std::optional<LogPart> part_named(std::string_view name) {
+  if (!name.starts_with(kPrefix)) return std::nullopt;
+  const char* const end = name.data() + name.size();
+  Space space;
+  uint64_t number = 0;
+  const char* const dot = std::from_chars(name.data() + kPrefix.size(), end, space.value).ptr;
+  if (dot != end) std::from_chars(dot + 1, end, number);
+  const LogPart part{space, number * kLogPartBytes};
+  if (part.first >= memory::kMaxLogBytes || log_path({}, part) != name) return std::nullopt;
+  return part;
 }
 
 }  // namespace
 
-std::filesystem::path log_path(const std::filesystem::path& dir, Space space) {
-  return dir / fmt::format("{}{}", kPrefix, space);
+std::filesystem::path log_path(const std::filesystem::path& dir, LogPart part) {
+  if (part.first == 0) return dir / fmt::format("{}{}", kPrefix, part.space);
+  return dir / fmt::format("{}{}.{}", kPrefix, part.space, part.first / kLogPartBytes);
 }
 
-Result<std::vector<Space>> list_logs(const std::filesystem::path& dir) {
-  std::vector<Space> spaces;
+Result<std::vector<LogPart>> list_logs(const std::filesystem::path& dir) {
+  std::vector<LogPart> parts;
+  std::set<Space> spaces;
   std::error_code error;
-  for (std::filesystem::directory_iterator entry(dir, error), end;
-       entry != end && spaces.size() < memory::kMaxSpaces; entry.increment(error)) {
-    const std::string name = entry->path().filename();
-    if (!name.starts_with(kPrefix)) continue;
-    Space space;
-    std::from_chars(name.data() + kPrefix.size(), name.data() + name.size(), space.value);
-    if (log_path(dir, space).filename() == name) spaces.push_back(space);
+  for (std::filesystem::directory_iterator entry(dir, error), end; entry != end;
+       entry.increment(error)) {
+    const std::optional<LogPart> part = part_named(entry->path().filename().native());
+    if (part && spaces.size() < memory::kMaxSpaces) spaces.insert(part->space);
+    if (part && spaces.contains(part->space)) parts.push_back(*part);
   }
   if (error && error != std::errc::no_such_file_or_directory) {
     return fail("cannot list {}: {}", dir.string(), error.message());
   }
-  std::ranges::sort(spaces);
-  return spaces;
+  std::ranges::sort(parts);
+  return parts;
 }
 
 Result<LogStates> scan_logs(const Site& site) {
-  const Result<std::vector<Space>> spaces = list_logs(site.dir);
-  if (!spaces) return tl::unexpected(spaces.error());
+  const Result<std::vector<LogPart>> parts = list_logs(site.dir);
+  if (!parts) return tl::unexpected(parts.error());
   LogStates states;
-  for (const Space space : *spaces) {
-    const Result<std::optional<File>> file = open_to_read(site, log_path(site.dir, space));
+  for (const LogPart part : *parts) {
+    const Result<std::optional<File>> file = open_to_read(site, log_path(site.dir, part));
     if (!file) return tl::unexpected(file.error());
     if (!*file) continue;
     const auto label = read_label<LogLabel>(site, kLogMagic, **file);
     if (!label) return tl::unexpected(label.error());
-    const bool is_sound = *label && (*label)->space == space;
-    states[space] = {region_bytes(**file), is_sound ? (*label)->stamp : 0};
+    const bool is_sound = *label && (*label)->space == part.space;
+    states[part] = {end_in_region(part, **file), is_sound ? (*label)->stamp : 0};
   }
   return states;
 }
@@ -75,42 +89,50 @@ Result<LogWriter> LogWriter::open(const Site& site) {
 
 Result<LogWriter> LogWriter::open(const Site& site, const LogStates& scanned) {
   LogWriter writer(site);
-  for (const auto& [space, state] : scanned) {
-    TENURE_DISK_TRY(writer.add(space, state.stamp));
+  for (const auto& [part, state] : scanned) {
+    TENURE_DISK_TRY(writer.add(part, state.stamp));
   }
   return writer;
 }
 
-Result<> LogWriter::add(Space space, uint64_t stamp) {
-  Result<File> file = File::open(log_path(site_.dir, space), O_RDWR | O_CREAT);
+Result<> LogWriter::add(LogPart part, uint64_t stamp) {
+  Result<File> file = File::open(log_path(site_.dir, part), O_RDWR | O_CREAT);
   if (!file) return tl::unexpected(file.error());
-  logs_[space] = {.file = std::move(*file), .stamp = stamp};
+  logs_[part] = {.file = std::move(*file), .stamp = stamp};
   names_synced_ = false;
   return {};
 }
 
 Result<> LogWriter::write(const Change& change) {
-  if (!logs_.contains(change.space)) TENURE_DISK_TRY(add(change.space, 0));
-  Log& log = logs_[change.space];
-  if (log.gathered_offset + log.gathered.size() != change.offset ||
+  const LogPart part = LogPart::at(change.space, change.offset);
+  const ByteView data = change.data.substr(0, part.end() - change.offset);
+  TENURE_DISK_TRY(gather(part, part.in_file(change.offset), data));
+  if (data.size() == change.data.size()) return {};
+  return gather({part.space, part.end()}, kLogStart, change.data.substr(data.size()));
+}
+
+Result<> LogWriter::gather(LogPart part, uint64_t offset, ByteView data) {
+  if (!logs_.contains(part)) TENURE_DISK_TRY(add(part, 0));
+  Log& log = logs_[part];
+  if (log.gathered_offset + log.gathered.size() != offset ||
       log.gathered.size() >= kMaxGatheredBytes) {
     TENURE_DISK_TRY(flush(log));
-    log.gathered_offset = change.offset;
+    log.gathered_offset = offset;
   }
-  log.gathered += change.data;
+  log.gathered += data;
   log.synced = false;
   return {};
 }
 
 Result<> LogWriter::flush() {
-  for (auto& [space, log] : logs_) TENURE_DISK_TRY(flush(log));
+  for (auto& [part, log] : logs_) TENURE_DISK_TRY(flush(log));
   return {};
 }
 
 Result<> LogWriter::flush(Log& log) {
   const Bytes bytes = std::exchange(log.gathered, {});
   if (bytes.empty()) return {};
-  const uint64_t offset = kLogStart + log.gathered_offset;
+  const uint64_t offset = log.gathered_offset;
   Result<> written = log.file.write(offset, bytes);
   if (written) {
     log.failing_since.erase(offset);
@@ -133,9 +155,9 @@ void LogWriter::clear_bad_page(const File& file, uint64_t page) const {
 // All are set going before any is waited for, so that one commit of the file system covers them.
 Result<> LogWriter::stamp() {
   TENURE_DISK_TRY(flush());
-  for (auto& [space, log] : logs_) {
+  for (auto& [part, log] : logs_) {
     if (log.synced) continue;
-    Bytes page = make_label(site_, kLogMagic, encode(LogLabel{space, ++log.stamp}));
+    Bytes page = make_label(site_, kLogMagic, encode(LogLabel{part.space, ++log.stamp}));
     page.resize(kLogStart);
     TENURE_DISK_TRY(log.file.write(0, page));
     ::sync_file_range(log.file.descriptor().get(), 0, 0, SYNC_FILE_RANGE_WRITE);
@@ -147,11 +169,14 @@ Result<Bytes> LogWriter::sync() {
   Bytes changes;
   // Each file tells of its own failure once. All are asked, so that one more try can succeed.
   Result<> all_synced;
-  for (auto& [space, log] : logs_) {
+  for (auto& [part, log] : logs_) {
     const Result<> synced = log.synced ? Result<>() : log.file.sync_data(*site_.syncs);
     log.synced = synced.has_value();
     if (!synced) all_synced = synced;
-    append_change(changes, Change::of_log_synced(space, region_bytes(log.file), log.stamp));
+    // The size is all that says which part is meant.
+    const uint64_t size = end_in_region(part, log.file);
+    if (LogPart::before(part.space, size) != part) continue;
+    append_change(changes, Change::of_log_synced(part.space, size, log.stamp));
   }
   TENURE_DISK_TRY(all_synced);
   if (!names_synced_) TENURE_DISK_TRY(sync_directory(site_.dir, *site_.syncs));
@@ -160,12 +185,14 @@ Result<Bytes> LogWriter::sync() {
 }
 
 Result<> LogWriter::punch(Space space, uint64_t offset, uint64_t length) {
-  const auto found = logs_.find(space);
-  if (found == logs_.end()) return {};
-  const File& file = found->second.file;
-  if (::fallocate(file.descriptor().get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
-                  kLogStart + offset, length) != 0) {
-    return file.error("punch a hole in");
+  for (const auto& [part, log] : logs_) {
+    const uint64_t from = std::max(offset, part.first);
+    const uint64_t to = std::min(offset + length, part.end());
+    if (part.space != space || from >= to) continue;
+    if (::fallocate(log.file.descriptor().get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
+                    part.in_file(from), to - from) != 0) {
+      return log.file.error("punch a hole in");
+    }
   }
   return {};
 }
@@ -175,16 +202,24 @@ void LogReader::Log::note_sound(uint64_t offset, uint64_t length) {
   if (page_of(offset) <= page && page < page_of(offset + length)) bad_page = 0;
 }
 
-LogReader::Log* LogReader::find(Space space) {
+LogReader::Log* LogReader::find(LogPart part) {
   const std::lock_guard lock(mutex_);
-  const auto found = logs_.find(space);
+  const auto found = logs_.find(part);
   return found == logs_.end() ? nullptr : &found->second;
 }
 
 Access LogReader::read(memory::Address from, std::span<char> into) {
+  const LogPart part = LogPart::at(from.space, from.offset);
+  const uint64_t length = std::min<uint64_t>(into.size(), part.end() - from.offset);
+  const Access access = read_part(part, part.in_file(from.offset), into.first(length));
+  if (access != Access::kDone || length == into.size()) return access;
+  return read_part({part.space, part.end()}, kLogStart, into.subspan(length));
+}
+
+Access LogReader::read_part(LogPart part, uint64_t offset, std::span<char> into) {
   std::ranges::fill(into, '\0');
-  if (!find(from.space)) {
-    const std::filesystem::path path = log_path(site_.dir, from.space);
+  if (!find(part)) {
+    const std::filesystem::path path = log_path(site_.dir, part);
     std::error_code error;
     if (!std::filesystem::exists(path, error)) return error ? Access::kUnreadable : Access::kDone;
     // To note the time of a read waits for any sync, whatever its flags. Only an owner may skip
@@ -193,11 +228,10 @@ Access LogReader::read(memory::Address from, std::span<char> into) {
     if (!file) file = File::open(path, O_RDONLY);
     if (!file) return Access::kUnreadable;
     const std::lock_guard lock(mutex_);
-    logs_[from.space].file = std::move(*file);
+    logs_[part].file = std::move(*file);
   }
 
-  Log& log = *find(from.space);
-  const uint64_t offset = kLogStart + from.offset;
+  Log& log = *find(part);
   ::posix_fadvise(log.file.descriptor().get(), offset, kReadAheadBytes, POSIX_FADV_WILLNEED);
   const Result<Bytes> bytes = log.file.read(offset, into.size());
   if (!bytes) return read_around_bad_pages(log, offset, into);
@@ -207,9 +241,10 @@ Access LogReader::read(memory::Address from, std::span<char> into) {
 }
 
 bool LogReader::read_cached(memory::Address from, std::span<char> into) {
-  Log* log = find(from.space);
-  if (!log) return false;
-  for (uint64_t offset = kLogStart + from.offset; !into.empty();) {
+  const LogPart part = LogPart::at(from.space, from.offset);
+  Log* log = find(part);
+  if (!log || from.offset + into.size() > part.end()) return false;
+  for (uint64_t offset = part.in_file(from.offset); !into.empty();) {
     const iovec rest{into.data(), into.size()};
     const ssize_t count = ::preadv2(log->file.descriptor().get(), &rest, 1, offset, RWF_NOWAIT);
     if (count < 0) return false;

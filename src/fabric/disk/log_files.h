@@ -1,4 +1,4 @@
-// Each space's log is a sparse file: a label, and from kLogStart the bytes of the region.
+// Each part of a space's log is a sparse file: a label, and from kLogStart the bytes of the region.
 #pragma once
 
 #include <atomic>
@@ -13,17 +13,37 @@ namespace tenure::disk {
 // A page, so that the region can be mapped.
 inline constexpr uint64_t kLogStart = kPageBytes;
 
-std::filesystem::path log_path(const std::filesystem::path& dir, memory::Space space);
-// At most kMaxSpaces.
-Result<std::vector<memory::Space>> list_logs(const std::filesystem::path& dir);
+// Common file systems allow a file twice as long.
+inline constexpr uint64_t kLogPartBytes = uint64_t{8} << 40;
+
+struct LogPart {
+  static LogPart at(memory::Space space, uint64_t offset) {
+    return {space, offset - offset % kLogPartBytes};
+  }
+  // The one with the last byte before this offset.
+  static LogPart before(memory::Space space, uint64_t end) {
+    return at(space, end == 0 ? 0 : end - 1);
+  }
+  uint64_t end() const { return first + kLogPartBytes; }
+  // Where this offset of the log lies in its file.
+  uint64_t in_file(uint64_t offset) const { return kLogStart + (offset - first); }
+  friend auto operator<=>(const LogPart&, const LogPart&) = default;
+
+  memory::Space space;
+  uint64_t first = 0;
+};
+
+std::filesystem::path log_path(const std::filesystem::path& dir, LogPart part);
+// Of at most kMaxSpaces.
+Result<std::vector<LogPart>> list_logs(const std::filesystem::path& dir);
 
 struct LogState {
-  uint64_t size = 0;  // Of the region.
+  uint64_t size = 0;  // Where in the region the file's bytes end. 0 if it has none.
   // Rises each time that the log is synced, which shows up an old copy without reading it. 0 if it
   // never was, or if its label is damaged.
   uint64_t stamp = 0;
 };
-using LogStates = std::map<memory::Space, LogState>;
+using LogStates = std::map<LogPart, LogState>;
 Result<LogStates> scan_logs(const Site& site);
 
 // Writes the logs. It syncs them only when the journal is about to forget their changes.
@@ -49,18 +69,19 @@ class LogWriter {
     File file;
     uint64_t stamp = 0;
     bool synced = false;
-    uint64_t gathered_offset = 0;
+    uint64_t gathered_offset = 0;  // In the file.
     Bytes gathered;
     std::map<uint64_t, Instant> failing_since;  // Writes, by where they start in the file.
   };
 
   explicit LogWriter(Site site) : site_(std::move(site)) {}
-  Result<> add(memory::Space space, uint64_t stamp);
+  Result<> add(LogPart part, uint64_t stamp);
+  Result<> gather(LogPart part, uint64_t offset, ByteView data);
   Result<> flush(Log& log);
   void clear_bad_page(const File& file, uint64_t page) const;
 
   Site site_;
-  std::map<memory::Space, Log> logs_;
+  std::map<LogPart, Log> logs_;
   bool names_synced_ = false;
 };
 
@@ -85,13 +106,14 @@ class LogReader {
   };
 
   // Null until read() has opened it.
-  Log* find(memory::Space space);
+  Log* find(LogPart part);
+  memory::Access read_part(LogPart part, uint64_t offset, std::span<char> into);
   memory::Access read_around_bad_pages(Log& log, uint64_t offset, std::span<char> into) const;
   bool has_stayed_bad(Log& log, uint64_t page) const;
 
   Site site_;
   std::mutex mutex_;  // For the map, but not for what is in it.
-  std::map<memory::Space, Log> logs_;
+  std::map<LogPart, Log> logs_;
 };
 
 }  // namespace tenure::disk

@@ -21,15 +21,18 @@ struct Storage {
   std::deque<Mapping> logs;
 };
 
-// A private view of the log's file, which may be shorter than the log.
+// A private view of the log's files, which may be shorter than the log.
 Result<Mapping> map_log(const Site& site, Space space, uint64_t size) {
   Result<Mapping> mapping = Mapping::anonymous(size);
-  const Result<File> file = File::open(log_path(site.dir, space), O_RDONLY);
-  if (!mapping || !file || file->size() <= kLogStart) return mapping;
-  if (::mmap(mapping->bytes().data(), std::min(size, file->size() - kLogStart),
-             PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_FIXED | MAP_NORESERVE,
-             file->descriptor().get(), kLogStart) == MAP_FAILED) {
-    return file->error("map");
+  for (LogPart part{space}; mapping && part.first < size; part.first = part.end()) {
+    const Result<File> file = File::open(log_path(site.dir, part), O_RDONLY);
+    if (!file || file->size() <= kLogStart) continue;
+    if (::mmap(mapping->bytes().data() + part.first,
+               std::min(size - part.first, file->size() - kLogStart), PROT_READ | PROT_WRITE,
+               MAP_PRIVATE | MAP_FIXED | MAP_NORESERVE, file->descriptor().get(),
+               kLogStart) == MAP_FAILED) {
+      return file->error("map");
+    }
   }
   return mapping;
 }
@@ -81,10 +84,11 @@ Result<OfflineRegions> read_offline_regions(const Site& site) {
 Result<> cut_power(const Site& site, uint64_t seed) {
   const Result<File> lock = lock_directory(site.dir);
   if (!lock) return tl::unexpected(lock.error());
-  std::map<Space, uint64_t> synced_bytes;
+  std::map<LogPart, uint64_t> synced_bytes;
   const Result<Journal::Reading> journal = Journal::read(site, [&](const Change& change) {
     if (change.kind != Change::Kind::kLogSynced) return;
-    synced_bytes[change.space] = kLogStart + change.offset;
+    const LogPart part = LogPart::before(change.space, change.offset);
+    synced_bytes[part] = part.in_file(change.offset);
   });
   if (!journal) return tl::unexpected(journal.error());
 
@@ -94,18 +98,18 @@ Result<> cut_power(const Site& site, uint64_t seed) {
   if (journal->condition != memory::Condition::kSound) return {};
   Random random(seed);
   TENURE_DISK_TRY(lose_tail(Journal::path(site), journal->head.synced_end, random));
-  const Result<std::vector<Space>> spaces = list_logs(site.dir);
-  if (!spaces) return tl::unexpected(spaces.error());
-  for (const Space space : *spaces) {
-    TENURE_DISK_TRY(lose_tail(log_path(site.dir, space), synced_bytes[space], random));
+  const Result<std::vector<LogPart>> parts = list_logs(site.dir);
+  if (!parts) return tl::unexpected(parts.error());
+  for (const LogPart part : *parts) {
+    TENURE_DISK_TRY(lose_tail(log_path(site.dir, part), synced_bytes[part], random));
   }
   return {};
 }
 
 uint64_t history_bytes(const std::filesystem::path& dir) {
   uint64_t bytes = 0;
-  for (const Space space : list_logs(dir).value_or(std::vector<Space>())) {
-    const Result<File> file = File::open(log_path(dir, space), O_RDONLY);
+  for (const LogPart part : list_logs(dir).value_or(std::vector<LogPart>())) {
+    const Result<File> file = File::open(log_path(dir, part), O_RDONLY);
     if (!file || file->size() <= kLogStart) continue;
     bytes += std::min(file->size() - kLogStart, file->allocated_bytes());
   }
