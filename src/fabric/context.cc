@@ -80,8 +80,9 @@ void Context::complain(std::string_view complaint) {
 
 void Context::refuse(const SocketAddress& peer, std::string_view why) {
   gauges->strangers_refused.add();
-  if (clock_now() < next_complaint) return;
-  complain(fmt::format("refused the peer at {}: {}", peer.text(), why));
+  if (clock_now() < next_refusal) return;
+  next_refusal = clock_now() + kComplaintPause;
+  spdlog::warn("refused the peer at {}: {}", peer.text(), why);
 }
 
 }  // namespace tenure::fabric

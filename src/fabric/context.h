@@ -23,9 +23,9 @@ struct Context {
   const Endpoint& endpoint() const { return config.servers[config.self.value].of(half); }
   bool on_this_machine(const SocketAddress& peer) const;
 
-  // Logs a warning, but not often, since a stranger may cause as many as it likes.
+  // Logs a warning, but not often.
   void complain(std::string_view complaint);
-  // Counts a stranger, too.
+  // Likewise, and counts a stranger. It may cause as many as it likes, and hides no complaint.
   void refuse(const SocketAddress& peer, std::string_view why);
 
   Config config;  // Only its list of servers changes.
@@ -42,6 +42,7 @@ struct Context {
   std::set<ServerId>
       closed;  // Of a process: the peers of links that have closed since its last step.
   Instant next_complaint = kLongAgo;
+  Instant next_refusal = kLongAgo;  // That is logged.
 };
 
 Result<> watch_for_input(const Descriptor& socket, Poller::Watch& watch);

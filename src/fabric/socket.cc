@@ -113,6 +113,11 @@ bool SocketAddress::same_host(const SocketAddress& other) const {
   return host_bytes(*this) == host_bytes(other);
 }
 
+uint64_t SocketAddress::source() const {
+  constexpr size_t kNetworkBytes = 8;
+  return std::hash<ByteView>()(host_bytes(*this).substr(0, kNetworkBytes));
+}
+
 std::string SocketAddress::text() const {
   if (is_unix()) return "a Unix socket";
   std::array<char, NI_MAXHOST> host{};

@@ -29,6 +29,8 @@ struct SocketAddress {
   bool is_unix() const { return storage.ss_family == AF_UNIX; }
   bool is_loopback() const;
   bool same_host(const SocketAddress& other) const;
+  // Alike for the addresses that one party may be taken to hold: one of IPv4, or a /64 of IPv6.
+  uint64_t source() const;
   std::string text() const;
 };
 

@@ -116,6 +116,24 @@ TEST_P(StrangersTest, SilentConnectionsArePushedOutAndKeepNobodyOut) {
   EXPECT_EQ(rig.host_gauges(kB)->links.get(), 2);
 }
 
+TEST_P(StrangersTest, ACrowdPushesOutNobodyFromElsewhere) {
+  if (GetParam() == Carrier::kRings) return;  // Only the daemons' user reaches those.
+  const auto resolve = [](const Endpoint& endpoint) {
+    return *SocketAddress::resolve(endpoint, SocketAddress::Lookup::kNever);
+  };
+  const SocketAddress from = resolve({"127.0.0.77", 0});
+  const SocketAddress to = resolve(rig.config.servers[kB.value].memory);
+  const Descriptor slow(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
+  ASSERT_EQ(bind(slow.get(), from.get(), from.size), 0);
+  ASSERT_EQ(connect(slow.get(), to.get(), to.size), 0);
+  std::vector<Descriptor> crowd(2 * Listener::kMaxGreeting);
+  for (Descriptor& socket : crowd) socket = connect_to_host();
+  await(crowd.front(), POLLRDHUP);
+
+  pollfd hung_up{slow.get(), POLLRDHUP, 0};
+  EXPECT_EQ(poll(&hung_up, 1, 0), 0);
+}
+
 TEST(Secret, MustBeLongEnough) {
   const Config config{.servers = {{}}, .secret = "short"};
   EXPECT_THAT(Context::open(config, Half::kMemory).error(), testing::HasSubstr("needs 32"));

@@ -47,6 +47,21 @@ def greet(address, ca_file=None):
     return link
 
 
+def frames_from(link):
+    """Yields the kind, flags and stream of each, until the connection ends."""
+
+    def take(size):
+        taken = b""
+        while len(taken) < size and (more := link.recv(size - len(taken))):
+            taken += more
+        return taken
+
+    with contextlib.suppress(ConnectionError):
+        while len(head := take(9)) == 9:
+            take(int.from_bytes(head[:3], "big"))
+            yield struct.unpack(">BBI", head[3:])
+
+
 def peak_mib(pid):
     status = Path(f"/proc/{pid}/status").read_text()
     return int(status.split("VmHWM:")[1].split()[0]) >> 10

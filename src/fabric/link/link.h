@@ -29,6 +29,7 @@ class Link final : private CarrierOwner {
   bool ended() const { return state_ >= State::kClosed; }
   // Once it has opened.
   ServerId peer() const { return peer_; }
+  const SocketAddress& address() const { return address_; }
 
   // Never blocks. Drops the frame unless the link is open and its backlog has room.
   void send(Frame frame, Instant now);

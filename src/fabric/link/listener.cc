@@ -1,6 +1,7 @@
 #include "fabric/link/listener.h"
 
 #include "base/clock.h"
+#include "fabric/crowd.h"
 
 namespace tenure::fabric {
 namespace {
@@ -74,7 +75,10 @@ void Listener::accept_at(Port& port) {
       if (!would_block() && errno != ECONNABORTED) pause(port);
       return;
     }
-    if (greeting_.size() >= kMaxGreeting + context_.servers()) greeting_.erase(greeting_.begin());
+    if (greeting_.size() >= kMaxGreeting + context_.servers()) {
+      greeting_.erase(first_of_largest_crowd(
+          greeting_, [](const auto& link) { return link->address().source(); }));
+    }
     greeting_.push_back(std::make_unique<Link>(
         context_, handlers_, std::move(socket), address,
         Handshake::as_listener(context_.key, terms, context_.ids_admitted())));

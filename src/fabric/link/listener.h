@@ -7,7 +7,7 @@
 namespace tenure::fabric {
 
 // Takes links from the pod's processes: one from each at most, the newest. Those who have not yet
-// proved themselves are few and cost little, and a newcomer pushes the oldest of them out.
+// proved themselves are few and cost little, and a newcomer pushes out one of the largest crowd.
 class Listener {
  public:
   // Beyond one for each server.

@@ -16,6 +16,16 @@ constexpr size_t kStrangerBytesInTurn = ClientSocket::kRecordBytes;
 constexpr Duration kStrangerTimePerByte = 1us;
 constexpr Duration kStrangerCredit = 250ms;
 constexpr size_t kBytesOfTurn = 512;
+constexpr int kStrangerTimePerWork = 10;
+// Enough for a handshake and a first call.
+constexpr size_t kNewcomerTurns = 12;
+constexpr size_t kNewcomerBytes = Http2Session::kMaxHeaderBytes;
+// By HPACK a call may be 14 bytes, so a stranger's are judged a few at a time.
+constexpr size_t kStrangerBytesInStep = 256;
+constexpr size_t kMaxFruitlessCalls = 64;
+constexpr size_t kMaxStrangerWaitingBytes = 24 << 10;
+// To close with bytes unread resets the connection, and a client might never see its refusals.
+constexpr Duration kTimeToLeave = 1s;
 // A connection that keeps no more than this waiting is not to blame when there are too many.
 constexpr size_t kBlamelessFrames = 64;
 constexpr size_t kMaxQueuedFrames = 4 * Http2Session::kMaxStreams;
@@ -40,6 +50,15 @@ GrpcConnection::~GrpcConnection() {
 
 bool GrpcConnection::has_been_silent_for(Duration length) const {
   return !(session_ && session_->is_greeted()) && clock_now() - opened_at_ > length;
+}
+
+bool GrpcConnection::is_unheard_or_just_heard(Duration length) const {
+  if (!first_turn_at_) return scheduled_;
+  return is_newcomer() && clock_now() - *first_turn_at_ < length;
+}
+
+bool GrpcConnection::is_newcomer() const {
+  return turns_ < kNewcomerTurns && bytes_read_ < kNewcomerBytes && !dismissed_;
 }
 
 void GrpcConnection::on_ready() {
@@ -69,21 +88,46 @@ void GrpcConnection::schedule(Priority priority) {
     const auto self = weak.lock();
     if (!self) return;
     self->scheduled_ = false;
-    self->take_turn(priority);
+    self->trusted_ ? self->take_turn(priority) : self->take_strangers_turn();
   };
-  if (trusted_ || paid_until_ - kStrangerCredit <= clock_now()) {
-    return listener_.loop.defer(std::move(turn), priority);
+  if (trusted_) return listener_.loop.defer(std::move(turn), priority);
+  queue_as_stranger(std::move(turn));
+}
+
+void GrpcConnection::queue_as_stranger(RpcLoop::Task turn) {
+  StrangerTurns& turns = listener_.stranger_turns;
+  const uint64_t source = peer_.source();
+  if (is_newcomer()) {
+    auto timed = [&listener = listener_, since = clock_now(), turn = std::move(turn)]() mutable {
+      listener.note_wait(clock_now() - since);
+      turn();
+    };
+    return turns.add_newcomer(source, opened_at_, std::move(timed));
   }
+  if (paid_until_ - kStrangerCredit <= clock_now()) return turns.add_other(source, std::move(turn));
   watch(std::nullopt);
-  listener_.loop.at(paid_until_, [&loop = listener_.loop, turn = std::move(turn)]() mutable {
-    loop.defer(std::move(turn), Priority::kStranger);
+  listener_.loop.at(paid_until_, [&turns, source, turn = std::move(turn)]() mutable {
+    turns.add_other(source, std::move(turn));
   });
+}
+
+void GrpcConnection::take_strangers_turn() {
+  const Instant began = clock_now();
+  if (turns_++ == 0) first_turn_at_ = began;
+  paid_until_ = std::max(paid_until_, began) + kBytesOfTurn * kStrangerTimePerByte;
+  take_turn(Priority::kStranger);
+  paid_until_ += (clock_now() - began) * kStrangerTimePerWork;
+}
+
+void GrpcConnection::dismiss() {
+  dismissed_ = true;
+  session_->say_goodbye();
+  listener_.loop.at(clock_now() + kTimeToLeave,
+                    [&listener = listener_, id = id_] { listener.close(id); });
 }
 
 void GrpcConnection::take_turn(Priority priority) {
   const auto alive = shared_from_this();
-  if (!trusted_)
-    paid_until_ = std::max(paid_until_, clock_now()) + kBytesOfTurn * kStrangerTimePerByte;
   in_turn_ = true;
   bool goes_on = !std::exchange(readable_, false) || receive();
   const bool was_in_batch = in_batch_;
@@ -104,13 +148,27 @@ bool GrpcConnection::receive() {
   const size_t most = trusted_ ? kBytesInTurn : kStrangerBytesInTurn;
   const std::optional<size_t> size = socket_.read({room.data(), most});
   if (!size || *size == 0) return size.has_value();
-  if (!trusted_) paid_until_ += *size * kStrangerTimePerByte;
   if (*size > kBytesInTurn - ClientSocket::kRecordBytes) listener_.loop.note_unread_input();
   if (!session_) {
     peer_.certify(socket_.certified_name(), socket_.expiry());
     session_.emplace(static_cast<Http2Session::Owner&>(*this), listener_.buffers);
   }
-  return session_->receive({room.data(), *size});
+  const std::string_view bytes(room.data(), *size);
+  return trusted_ ? session_->receive(bytes) : receive_from_stranger(bytes);
+}
+
+bool GrpcConnection::receive_from_stranger(std::string_view bytes) {
+  bytes_read_ += bytes.size();
+  paid_until_ += bytes.size() * kStrangerTimePerByte;
+  while (!bytes.empty() && !dismissed_) {
+    const std::string_view step = bytes.substr(0, kStrangerBytesInStep);
+    bytes.remove_prefix(step.size());
+    if (!session_->receive(step)) return false;
+    session_->run_calls(listener_.handler);
+    if (trusted_) return session_->receive(bytes);
+    if (session_->fruitless_calls() > kMaxFruitlessCalls) dismiss();
+  }
+  return true;
 }
 
 bool GrpcConnection::send() {
@@ -150,7 +208,9 @@ bool GrpcConnection::await_next_turn() {
   const size_t queued = session_->queued_frames();
   listener_.queued_frames += queued - std::exchange(queued_frames_, queued);
   const bool blocked = !unsent_.empty();
-  if (blocked ? !trusted_ : session_->is_over()) return false;
+  if (!trusted_ && (blocked || session_->waiting_bytes() > kMaxStrangerWaitingBytes)) return false;
+  if (dismissed_) return watch(std::nullopt);
+  if (!blocked && session_->is_over()) return false;
   if (queued > kBlamelessFrames && listener_.queued_frames > kMaxQueuedFrames) return false;
   if (!watch(blocked ? Interest::kInputOrRoom : Interest::kInput)) return false;
   if (session_->has_calls_to_run() || (more_to_send_ && !blocked)) {

@@ -10,9 +10,9 @@ class GrpcListener;
 
 // One client's socket and its HTTP/2 session. A turn reads, runs and sends a bounded amount.
 //
-// Until a call on it has proved a role it is a stranger's: it waits in the strangers' queue for
-// each turn, rests when it has moved more bytes than it is allowed, and is closed if it does not
-// read.
+// Until a call on it has proved a role it is a stranger's: it waits in StrangerTurns for each
+// turn, and rests when it has taken more bytes or time than it is allowed. It is closed if it does
+// not read, or after a few calls that came to nothing. For its first few turns it is a newcomer.
 class GrpcConnection : public std::enable_shared_from_this<GrpcConnection>,
                        public WriteBatch::Writer,
                        private Http2Session::Owner {
@@ -27,6 +27,8 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection>,
   bool start() { return watch(fabric::Poller::Interest::kInput); }
   bool has_been_silent_for(Duration length) const;
   Instant opened_at() const { return opened_at_; }
+  // A newcomer that has yet to get its first turn, or had that less than `length` ago.
+  bool is_unheard_or_just_heard(Duration length) const;
   Peer& peer() override { return peer_; }
 
  private:
@@ -37,9 +39,14 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection>,
   void on_written() override;
 
   void schedule(RpcLoop::Priority priority);
+  bool is_newcomer() const;
+  void queue_as_stranger(RpcLoop::Task turn);
+  void take_strangers_turn();
+  void dismiss();
   void take_turn(RpcLoop::Priority priority);
   // These return false if the connection is over.
   bool receive();
+  bool receive_from_stranger(std::string_view bytes);
   bool send();
   bool await_next_turn();
   bool watch(std::optional<fabric::Poller::Interest> interest);
@@ -61,7 +68,13 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection>,
   bool more_to_send_ = false;
   bool in_turn_ = false;
   bool scheduled_ = false;
-  Instant paid_until_;  // When a stranger's budget will have covered all that it has moved.
+
+  // The rest matters only while it is a stranger's.
+  Instant paid_until_;  // When its budget will have covered all that it has cost.
+  std::optional<Instant> first_turn_at_;
+  size_t turns_ = 0;
+  size_t bytes_read_ = 0;
+  bool dismissed_ = false;  // It is read no more, and will soon be closed.
 };
 
 }  // namespace tenure::server

@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 
 #include "base/clock.h"
+#include "fabric/crowd.h"
 #include "fabric/socket.h"
 
 namespace tenure::server {
@@ -17,6 +18,8 @@ constexpr Duration kLeastStay = 250ms;
 constexpr Duration kGreetingPatience = 10s;
 // When accepting fails, descriptors have run out, most likely. Trying again at once would spin.
 constexpr Duration kPauseWhenExhausted = 100ms;
+// The libraries give a connection this long.
+constexpr Duration kNewcomersPatience = 3s;
 
 // The kernel gives out the lowest free number, so a high one means that that many are open.
 bool has_room_for(int descriptor) {
@@ -43,10 +46,10 @@ void GrpcListener::watch_listening() {
   loop.at(clock_now() + kPauseWhenExhausted, [this] { watch_listening(); });
 }
 
-// Newcomers wait behind the strangers who are here, so each of those is heard before it is the
-// oldest, however many arrive together.
+// It takes turns with all strangers together. The kernel's queue knows no sources, so nobody should
+// wait there for long.
 void GrpcListener::on_ready() {
-  constexpr int kAcceptsInTurn = 128;
+  constexpr int kAcceptsInTurn = 16;
   watch_.stop();
   const auto accept = [this] {
     for (int count = 0; count < kAcceptsInTurn; ++count) {
@@ -61,6 +64,7 @@ void GrpcListener::on_ready() {
       } else if (fabric::would_block() || errno == ECONNABORTED) {
         break;
       } else {
+        note_shut_out();
         return loop.at(clock_now() + kPauseWhenExhausted, [this] { watch_listening(); });
       }
     }
@@ -71,8 +75,7 @@ void GrpcListener::on_ready() {
 
 void GrpcListener::admit(Descriptor socket, const fabric::SocketAddress& address) {
   if (strangers_.size() >= kMaxStrangers || !has_room_for(socket.get())) {
-    if (strangers_.empty()) return;
-    close(strangers_.begin()->first);
+    if (!make_room()) return note_shut_out();
     // It takes the number that is now free, or the next newcomer would find room there too.
     socket = Descriptor(::fcntl(socket.get(), F_DUPFD_CLOEXEC, 0));
     if (!socket) return;
@@ -83,6 +86,38 @@ void GrpcListener::admit(Descriptor socket, const fabric::SocketAddress& address
   strangers_.emplace(last_id_, connection);
   if (!std::exchange(sweeping_, true)) sweep();
 }
+
+bool GrpcListener::make_room() {
+  const auto source_of = [](const auto& entry) { return entry.second->peer().source(); };
+  const auto close_newest = [this](Table& table, auto gives_way) {
+    const auto newest = std::find_if(table.rbegin(), table.rend(), gives_way);
+    if (newest == table.rend()) return false;
+    note_shut_out();
+    close(newest->first);
+    return true;
+  };
+  // The newcomer may be the storage daemon, or an operator.
+  if (strangers_.empty()) {
+    return close_newest(
+        clients_, [](const auto& entry) { return entry.second->peer().role() == Role::kRead; });
+  }
+  const auto oldest = fabric::first_of_largest_crowd(strangers_, source_of);
+  // They come faster than they can be heard. If each gave way in its turn, none would ever be.
+  if (oldest->second->is_unheard_or_just_heard(kLeastStay)) {
+    return close_newest(strangers_,
+                        [&](const auto& entry) { return source_of(entry) == source_of(*oldest); });
+  }
+  close(oldest->first);
+  return true;
+}
+
+void GrpcListener::note_wait(Duration length) {
+  if (length > kNewcomersPatience / 2) note_shut_out();
+}
+
+void GrpcListener::note_shut_out() { shut_until_ = clock_now() + kNewcomersPatience; }
+
+bool GrpcListener::shuts_newcomers_out() const { return clock_now() < shut_until_.load(); }
 
 void GrpcListener::close(uint64_t id) {
   // It is out of the table before its calls end.

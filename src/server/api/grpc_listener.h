@@ -1,12 +1,13 @@
 #pragma once
 
 #include "server/api/grpc_connection.h"
+#include "server/api/stranger_turns.h"
 #include "server/config/address.h"
 
 namespace tenure::server {
 
 // Accepts clients' connections, and owns them. It leaves half of the descriptors to HTTP and the
-// fabric. When there is no room the oldest stranger gives way, so strangers lock nobody out.
+// fabric. When there is no room a stranger of the largest crowd gives way, or else a reader.
 class GrpcListener {
  public:
   // The references must outlive it. `handler` gets every call, before its request is
@@ -18,9 +19,14 @@ class GrpcListener {
   // The keys have changed from `old`. Closes the connections that got in by what is now gone.
   void close_revoked(const Keys& old);
 
+  // Whether it has lately failed to hear a newcomer in time. For any thread.
+  bool shuts_newcomers_out() const;
+
   // The rest is for each GrpcConnection.
   void trust(uint64_t id) { clients_.insert(strangers_.extract(id)); }
   void close(uint64_t id);
+  // A newcomer has waited this long for a turn.
+  void note_wait(Duration length);
   bool is_crowded() const { return clients_.size() >= kCrowd; }
 
   RpcLoop& loop;
@@ -28,6 +34,8 @@ class GrpcListener {
   const Rpc::Handler handler;
   size_t queued_frames = 0;  // In all sessions.
   std::string scratch;
+  StrangerTurns stranger_turns{
+      [this](RpcLoop::Task task) { loop.defer(std::move(task), RpcLoop::Priority::kStranger); }};
   WriteBatch writes{loop};  // Used only while it is crowded.
 
  private:
@@ -38,6 +46,9 @@ class GrpcListener {
 
   void on_ready();
   void admit(Descriptor socket, const fabric::SocketAddress& address);
+  // False if nobody gives way.
+  bool make_room();
+  void note_shut_out();
   void watch_listening();
   void sweep();
 
@@ -48,6 +59,7 @@ class GrpcListener {
   Table strangers_;
   Table clients_;
   bool sweeping_ = false;
+  std::atomic<Instant> shut_until_ = kLongAgo;
 };
 
 }  // namespace tenure::server

@@ -73,7 +73,11 @@ void GrpcServer::admit(Rpc& rpc) {
                       fmt::format("this call needs the pod's {} token",
                                   kRoleNames[static_cast<size_t>(*method->needs)]));
   }
-  Budget::Share place = role ? client_calls_.take() : place_for_stranger(rpc);
+  if (!role) {
+    if (rpc.peer().takes_anonymous(rpc.weak_from_this())) return method->serve(api_, rpc);
+    return rpc.finish(grpc::RESOURCE_EXHAUSTED, "too many calls are open; send a token");
+  }
+  Budget::Share place = client_calls_.take();
   if (!place) return rpc.finish(grpc::RESOURCE_EXHAUSTED, "too many calls are open; retry later");
   rpc.hold(std::move(place));
   const bool may_need_admin =
@@ -82,17 +86,6 @@ void GrpcServer::admit(Rpc& rpc) {
     rpc.set_caller(rpc.peer().describe(keys->secrets, rpc.authorization()));
   }
   method->serve(api_, rpc);
-}
-
-// The oldest gives way, so that idle calls cannot lock out a health check.
-Budget::Share GrpcServer::place_for_stranger(Rpc& rpc) {
-  std::erase_if(strangers_, [](const auto& call) { return call.expired(); });
-  if (strangers_.size() == kMaxStrangerCalls) {
-    strangers_.front().lock()->shed();
-    strangers_.pop_front();
-  }
-  strangers_.push_back(rpc.weak_from_this());
-  return stranger_calls_.take();
 }
 
 }  // namespace tenure::server

@@ -3,6 +3,7 @@
 #include <nghttp2/nghttp2.h>
 
 #include "base/check.h"
+#include "base/clock.h"
 
 namespace tenure::server {
 namespace {
@@ -10,6 +11,9 @@ namespace {
 // Fixed windows, in place of probing each connection with pings. Buffers bounds what they let in.
 constexpr int32_t kStreamWindow = 1 << 20;
 constexpr int32_t kConnectionWindow = 16 << 20;
+// Many times what a visit takes. gRPC sends SETTINGS only as it learns how wide its link is.
+constexpr Duration kSweepTimePerStream = 1us;
+constexpr Duration kSweepCredit = 500ms;
 
 std::string_view text_of(const uint8_t* bytes, size_t size) {
   return {reinterpret_cast<const char*>(bytes), size};
@@ -38,6 +42,8 @@ struct Http2Session::Callbacks {
     if (frame->headers.cat != NGHTTP2_HCAT_REQUEST) return 0;
     const int32_t stream = frame->hd.stream_id;
     self(user).calls_[stream] = std::make_shared<Rpc>(self(user), self(user).buffers_, stream);
+    self(user).most_calls_ = std::max(self(user).most_calls_, self(user).calls_.size());
+    ++self(user).fruitless_calls_;
     return 0;
   }
 
@@ -56,8 +62,17 @@ struct Http2Session::Callbacks {
     return 0;
   }
 
-  static int on_frame(nghttp2_session*, const nghttp2_frame* frame, void* user) {
+  static int on_frame(nghttp2_session* session, const nghttp2_frame* frame, void* user) {
     self(user).greeted_ = true;
+    if (frame->hd.type == NGHTTP2_SETTINGS || frame->hd.type == NGHTTP2_GOAWAY) {
+      return self(user).pay_for_sweep() ? 0 : NGHTTP2_ERR_CALLBACK_FAILURE;
+    }
+    if (frame->hd.type == NGHTTP2_HEADERS) {
+      // Streams take turns, or a short answer would wait for the whole of an earlier long one.
+      const nghttp2_extpri in_turns{.urgency = NGHTTP2_EXTPRI_DEFAULT_URGENCY, .inc = 1};
+      nghttp2_session_change_extpri_stream_priority(session, frame->hd.stream_id, &in_turns,
+                                                    /*ignore_client_signal=*/1);
+    }
     Rpc* rpc = self(user).find(frame->hd.stream_id);
     if (rpc == nullptr || (frame->hd.type != NGHTTP2_HEADERS && !is_last(*frame))) return 0;
     rpc->requests_over_ |= is_last(*frame);
@@ -69,6 +84,7 @@ struct Http2Session::Callbacks {
     Rpc* rpc = is_last(*frame) ? self(user).find(frame->hd.stream_id) : nullptr;
     if (rpc == nullptr) return 0;
     rpc->status_sent_ = true;
+    if (rpc->code_ == grpc::OK) --self(user).fruitless_calls_;
     if (rpc->requests_over_) return 0;
     return nghttp2_submit_rst_stream(session, NGHTTP2_FLAG_NONE, rpc->stream_, NGHTTP2_NO_ERROR);
   }
@@ -125,6 +141,8 @@ Http2Session::Http2Session(Owner& owner, Buffers& buffers)
   const nghttp2_settings_entry settings[] = {
       {NGHTTP2_SETTINGS_MAX_CONCURRENT_STREAMS, kMaxStreams},
       {NGHTTP2_SETTINGS_INITIAL_WINDOW_SIZE, kStreamWindow},
+      // gRPC has no use for their tree, which a client can make as deep as it has streams.
+      {NGHTTP2_SETTINGS_NO_RFC7540_PRIORITIES, 1},
       {NGHTTP2_SETTINGS_MAX_HEADER_LIST_SIZE, kMaxHeaderBytes}};
   nghttp2_submit_settings(session_, NGHTTP2_FLAG_NONE, settings, std::size(settings));
   nghttp2_session_set_local_window_size(session_, NGHTTP2_FLAG_NONE, 0, kConnectionWindow);
@@ -139,6 +157,12 @@ Http2Session::~Http2Session() {
 Rpc* Http2Session::find(int32_t stream) const {
   const auto found = calls_.find(stream);
   return found == calls_.end() ? nullptr : found->second.get();
+}
+
+bool Http2Session::pay_for_sweep() {
+  const Instant now = clock_now();
+  sweeps_paid_until_ = std::max(sweeps_paid_until_, now) + most_calls_ * kSweepTimePerStream;
+  return sweeps_paid_until_ - now <= kSweepCredit;
 }
 
 bool Http2Session::receive(std::string_view bytes) {
@@ -172,6 +196,21 @@ bool Http2Session::is_over() const {
 
 size_t Http2Session::queued_frames() const {
   return nghttp2_session_get_outbound_queue_size(session_);
+}
+
+size_t Http2Session::waiting_bytes() const {
+  size_t bytes = 0;
+  for (const auto& [stream, rpc] : calls_) {
+    bytes += rpc->incoming_.size();
+    for (const Buffers::Piece& piece : rpc->outgoing_) bytes += piece->size();
+  }
+  return bytes;
+}
+
+void Http2Session::say_goodbye() {
+  nghttp2_submit_goaway(session_, NGHTTP2_FLAG_NONE,
+                        nghttp2_session_get_last_proc_stream_id(session_), NGHTTP2_NO_ERROR,
+                        nullptr, 0);
 }
 
 void Http2Session::respond(Rpc& rpc) {

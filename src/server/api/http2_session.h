@@ -45,6 +45,12 @@ class Http2Session {
   bool is_greeted() const { return greeted_; }
   // Those that are not data, and so are bounded by no window.
   size_t queued_frames() const;
+  // Of requests and responses. It visits every call.
+  size_t waiting_bytes() const;
+  // Those that have begun, less those that have ended with OK.
+  size_t fruitless_calls() const { return fruitless_calls_; }
+  // Tells the client to make its further calls on another connection.
+  void say_goodbye();
 
   // For its calls. `respond` sends whatever the call now has: headers, messages, its status.
   void respond(Rpc& rpc);
@@ -57,6 +63,8 @@ class Http2Session {
   struct Callbacks;
 
   Rpc* find(int32_t stream) const;
+  // For a frame that makes nghttp2 visit every stream. False if such frames come too fast.
+  bool pay_for_sweep();
 
   Owner& owner_;
   Buffers& buffers_;
@@ -65,6 +73,9 @@ class Http2Session {
   std::vector<std::shared_ptr<Rpc>> stirred_;
   IdleFrames idle_frames_;
   bool greeted_ = false;
+  size_t fruitless_calls_ = 0;
+  size_t most_calls_ = 0;  // At one time. nghttp2's table never shrinks.
+  Instant sweeps_paid_until_ = kLongAgo;
 };
 
 }  // namespace tenure::server

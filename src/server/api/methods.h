@@ -4,6 +4,7 @@
 #include "server/api/backend.h"
 #include "server/api/daemon_calls.h"
 #include "server/api/encodings.h"
+#include "server/api/health_checks.h"
 #include "server/api/rpc.h"
 
 namespace tenure::server {
@@ -13,6 +14,7 @@ struct Api {
   RpcLoop& loop;
   Encodings& encodings;
   DaemonCalls daemon{backend, loop};
+  HealthChecks health{backend, loop};
   // What the Node's thread has posted for all watches, and the loop has yet to take. In entries.
   std::atomic<size_t> posted_for_watches = 0;
 };

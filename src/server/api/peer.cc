@@ -16,7 +16,16 @@ std::optional<Role> Peer::prove(const Secrets& secrets, std::string_view authori
   }
   const std::optional<Role> by_name = secrets.role_of_name(name_);
   role_of_name_ = std::max(role_of_name_, by_name);
+  role_ = std::max({role_, by_token, by_name});
   return std::max(by_token, by_name);
+}
+
+bool Peer::takes_anonymous(std::weak_ptr<void> call) {
+  constexpr size_t kMaxAnonymousCalls = 8;
+  std::erase_if(anonymous_calls_, [](const auto& earlier) { return earlier.expired(); });
+  if (anonymous_calls_.size() == kMaxAnonymousCalls) return false;
+  anonymous_calls_.push_back(std::move(call));
+  return true;
 }
 
 bool Peer::keeps_its_roles(const Secrets& secrets) const {

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <map>
+#include <memory>
+#include <vector>
 
 #include "fabric/socket.h"
 #include "server/config/secrets.h"
@@ -10,7 +12,10 @@ namespace tenure::server {
 // Whoever is at the other end of one connection, and the roles that they have proved on it.
 class Peer {
  public:
-  explicit Peer(const fabric::SocketAddress& address) : address_(address) {}
+  explicit Peer(const fabric::SocketAddress& address)
+      : address_(address), source_(address.source()) {}
+
+  uint64_t source() const { return source_; }
 
   // The handshake showed a good certificate with this name.
   void certify(std::string name, std::optional<std::chrono::sys_seconds> expiry) {
@@ -26,11 +31,19 @@ class Peer {
   // Whether all that has proved a role would still prove as much.
   bool keeps_its_roles(const Secrets& secrets) const;
 
+  // The strongest that it has proved.
+  std::optional<Role> role() const { return role_; }
+  // For a call that proves no role, for as long as it lives. False if the connection has its few.
+  bool takes_anonymous(std::weak_ptr<void> call);
+
   // As pairs for the log. It names a token only by its fingerprint.
   std::string describe(const Secrets& secrets, std::string_view authorization) const;
 
  private:
   fabric::SocketAddress address_;
+  uint64_t source_;
+  std::optional<Role> role_;
+  std::vector<std::weak_ptr<void>> anonymous_calls_;
   std::string name_;
   std::optional<std::chrono::sys_seconds> expiry_;
   std::optional<Role> role_of_name_;

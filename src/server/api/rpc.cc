@@ -18,6 +18,8 @@ namespace {
 constexpr size_t kPrefixBytes = 5;
 // For a stranger, and for a method that takes no lists.
 constexpr size_t kMaxSmallRequestBytes = 64 << 10;
+// Longer than any method's. A refused call keeps its path until the refusal has left.
+constexpr size_t kMaxPathBytes = 128;
 // As HTTP/2 counts them.
 constexpr size_t kBytesOfField = 32;
 // Clients take only a few KiB of trailers.
@@ -67,7 +69,7 @@ std::string percent_encoded(std::string_view text) {
 bool Rpc::take_header(std::string_view name, std::string_view value) {
   header_bytes_ += name.size() + value.size() + kBytesOfField;
   if (header_bytes_ > Http2Session::kMaxHeaderBytes) return false;
-  if (name == ":path") method_ = value;
+  if (name == ":path") method_ = value.substr(0, kMaxPathBytes);
   if (name == "authorization") authorization_ = value;
   if (name == "tenure-pod") pod_meant_ = value;
   if (name == "grpc-timeout") deadline_ = deadline_in(value);

@@ -7,6 +7,9 @@
 #include <boost/beast/http.hpp>
 #include <list>
 
+#include "fabric/crowd.h"
+#include "fabric/socket.h"
+
 namespace tenure::server {
 namespace {
 
@@ -16,6 +19,7 @@ using asio::ip::tcp;
 using Error = boost::system::error_code;
 
 constexpr size_t kMaxConnections = 256;
+constexpr size_t kCrowd = 32;
 constexpr uint32_t kMaxRequestBytes = 8 << 10;
 // For a client to send a request, or to take a response.
 constexpr Duration kClientPatience = 30s;
@@ -28,16 +32,34 @@ constexpr char kContentPolicy[] =
     "default-src 'self'; style-src 'self' 'unsafe-inline'; img-src 'self' data:; connect-src *; "
     "frame-ancestors 'none'";
 
+class Connection;
+using Connections = std::list<std::weak_ptr<Connection>>;  // The oldest first.
+
+uint64_t source_of(const tcp::socket& socket) {
+  fabric::SocketAddress address;
+  Error ignored;
+  const tcp::endpoint peer = socket.remote_endpoint(ignored);
+  std::memcpy(address.get(), peer.data(), peer.size());
+  return address.source();
+}
+
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
-  Connection(tcp::socket socket, SSL_CTX* tls, const HttpServer::Handler& handler)
-      : socket_(std::move(socket)), timer_(socket_.get_executor()), handler_(handler) {
+  Connection(tcp::socket socket, SSL_CTX* tls, const HttpServer::Handler& handler,
+             const Connections& all)
+      : source_(source_of(socket)),
+        socket_(std::move(socket)),
+        timer_(socket_.get_executor()),
+        handler_(handler),
+        all_(all) {
     if (tls == nullptr) return;
     // The context gives this reference up, and the stream takes one of its own.
     SSL_CTX_up_ref(tls);
     asio::ssl::context context(tls);
     secure_.emplace(socket_, context);
   }
+
+  uint64_t source() const { return source_; }
 
   void start() {
     if (!secure_) return read();
@@ -114,8 +136,9 @@ class Connection : public std::enable_shared_from_this<Connection> {
     response_.set("Content-Security-Policy", kContentPolicy);
     response_.set("X-Content-Type-Options", "nosniff");
     if (response.status == 401) response_.set(http::field::www_authenticate, "Bearer");
-    // A body is never read, so nothing can follow one.
-    response_.keep_alive(request.keep_alive() && parser_->is_done());
+    // A body is never read, so nothing can follow one. And one newcomer is accepted for each round
+    // of all who are here, so in a crowd nobody may ask on and on.
+    response_.keep_alive(request.keep_alive() && parser_->is_done() && all_.size() < kCrowd);
     response_.content_length(response.body.size());
     if (request.method() != http::verb::head) response_.body() = std::move(response.body);
 
@@ -127,10 +150,12 @@ class Connection : public std::enable_shared_from_this<Connection> {
     });
   }
 
+  const uint64_t source_;
   tcp::socket socket_;
   std::optional<asio::ssl::stream<tcp::socket&>> secure_;
   asio::steady_timer timer_;
   const HttpServer::Handler& handler_;
+  const Connections& all_;
   boost::beast::flat_buffer buffer_{2 * kMaxRequestBytes};
   std::optional<http::request_parser<http::empty_body>> parser_;
   http::response<http::string_body> response_;
@@ -170,20 +195,22 @@ class BeastServer : public HttpServer {
       }
       socket.set_option(tcp::no_delay(true), error);
       make_room();
-      const auto connection =
-          std::make_shared<Connection>(std::move(socket), keys_.get()->http.get(), handler_);
+      const auto connection = std::make_shared<Connection>(
+          std::move(socket), keys_.get()->http.get(), handler_, connections_);
       connections_.push_back(connection);
       connection->start();
       accept();
     });
   }
 
-  // The oldest gives way, so that idle connections cannot lock out a probe.
+  // Another gives way, so that idle connections cannot lock out a probe.
   void make_room() {
     connections_.remove_if([](const auto& connection) { return connection.expired(); });
     if (connections_.size() < kMaxConnections) return;
-    connections_.front().lock()->close();
-    connections_.pop_front();
+    const auto oldest = fabric::first_of_largest_crowd(
+        connections_, [](const auto& connection) { return connection.lock()->source(); });
+    oldest->lock()->close();
+    connections_.erase(oldest);
   }
 
   const CurrentKeys& keys_;
@@ -191,7 +218,7 @@ class BeastServer : public HttpServer {
   tcp::acceptor acceptor_{io_};
   asio::steady_timer pause_{io_};
   Handler handler_;
-  std::list<std::weak_ptr<Connection>> connections_;
+  Connections connections_;
 };
 
 }  // namespace

@@ -146,7 +146,10 @@ void Routes::count_primaries(const NodeView& view) {
 
 Response Routes::render_live(const Routes&, const NodeView&) { return {200, "ok\n"}; }
 
-Response Routes::render_ready(const Routes&, const NodeView& view) {
+Response Routes::render_ready(const Routes& routes, const NodeView& view) {
+  if (routes.grpc_.shuts_newcomers_out()) {
+    return {503, "new clients are turned away or kept waiting; see who connects with `ss -tn`\n"};
+  }
   return view.ready ? Response{200, "ok\n"}
                     : Response{503, "too few of the cell's memories answer\n"};
 }

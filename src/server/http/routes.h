@@ -35,7 +35,7 @@ class Routes {
   void look(Page& page);
   void count_primaries(const NodeView& view);
   static HttpServer::Response render_live(const Routes&, const NodeView&);
-  static HttpServer::Response render_ready(const Routes&, const NodeView& view);
+  static HttpServer::Response render_ready(const Routes& routes, const NodeView& view);
   static HttpServer::Response render_figures(const Routes& routes, const NodeView& view);
 
   Backend& backend_;

@@ -1,0 +1,170 @@
+"""What those who prove no role can do to others, and frames that cost more than their bytes."""
+
+import contextlib
+import resource
+import socket
+
+import pytest
+from grpc import StatusCode
+from harness import channel_to, code_of, connect, get, metric, split_address
+from http2 import (
+    DATA,
+    END_HEADERS,
+    END_STREAM,
+    GOAWAY,
+    HEADERS,
+    PING,
+    PREFACE,
+    PRIORITY,
+    RESET,
+    SETTINGS,
+    call,
+    frame,
+    frames_from,
+    greet,
+    header_block,
+    window_for_streams,
+)
+from local_pod import PATIENCE_S, eventually
+
+API, CHECK = "/tenure.v1.Tenure/", "/grpc.health.v1.Health/Check"
+REFLECT = "/grpc.reflection.v1.ServerReflection/ServerReflectionInfo"
+ECHO = frame(PING, 0, 0, bytes(8))
+ELSEWHERE = "127.0.0.77"
+
+
+@pytest.fixture
+def server(pod):
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    return pod.json["servers"][0]
+
+
+def openings(count, path, token=None):
+    block = header_block(path, token)
+    return b"".join(frame(HEADERS, END_HEADERS, 2 * n + 1, block) for n in range(count))
+
+
+def is_heard(link, frames):
+    """Whether the process takes all of these, and goes on."""
+    with contextlib.suppress(ConnectionError):
+        link.sendall(frames + ECHO)
+        return any(kind == PING for kind, _, _ in frames_from(link))
+    return False
+
+
+def is_answered(link, stream):
+    ends = (kind for kind, _, on in frames_from(link) if on == stream and kind in (DATA, RESET))
+    return next(ends, None) == DATA
+
+
+def connect_from_elsewhere(address):
+    return socket.create_connection(split_address(address), PATIENCE_S, (ELSEWHERE, 0))
+
+
+def test_a_stranger_gets_a_few_refusals_and_is_then_sent_away(pod, server):
+    with greet(server["grpc"]) as link:
+        link.sendall(b"".join(call(2 * n + 1, API + "Read") for n in range(200)))
+        kinds = [kind for kind, _, _ in frames_from(link)]
+    assert 8 <= kinds.count(HEADERS) < 100 and GOAWAY in kinds
+    channel = channel_to(server["grpc"])
+    assert {code_of(channel, "Ping") for _ in range(200)} == {StatusCode.UNAUTHENTICATED}
+    assert code_of(channel, "Ping", token=pod.json["token"]) == StatusCode.OK
+
+
+def test_a_connection_may_begin_with_many_calls_if_they_prove_a_role(pod, server):
+    with greet(server["grpc"]) as link:
+        assert is_heard(link, openings(1000, API + "Read", pod.json["read_token"]))
+
+
+def test_health_may_be_checked_on_one_connection_for_ever(server):
+    with greet(server["grpc"]) as link:
+        for stream in range(1, 400, 2):
+            link.sendall(call(stream, CHECK))
+            assert is_answered(link, stream)
+
+
+def test_the_calls_of_strangers_end_no_health_check(server):
+    with contextlib.ExitStack() as crowd:
+        checker = crowd.enter_context(greet(server["grpc"]))
+        assert is_heard(checker, openings(1, CHECK))
+        for _ in range(100):
+            assert is_heard(crowd.enter_context(greet(server["grpc"])), openings(20, CHECK))
+        checker.sendall(frame(DATA, END_STREAM, 1, bytes(5)))
+        assert is_answered(checker, 1)
+
+
+def test_a_stranger_leaves_few_bytes_waiting(server):
+    part = b"\0" + (60_000).to_bytes(4, "big") + bytes(15_000)
+    with greet(server["grpc"]) as link, contextlib.suppress(ConnectionError):
+        link.sendall(openings(4, REFLECT) + b"".join(frame(DATA, 0, s, part) for s in (1, 3, 5, 7)))
+        list(frames_from(link))
+
+
+def test_a_crowd_pushes_out_its_own_and_nobody_from_elsewhere(pod, server):
+    resource.prlimit(pod.processes[0].pid, resource.RLIMIT_NOFILE, (1200, 1200))
+    with contextlib.ExitStack() as crowd:
+        client = crowd.enter_context(connect_from_elsewhere(server["grpc"]))
+        for _ in range(700):
+            assert is_heard(crowd.enter_context(greet(server["grpc"])), b"")
+        greeting = PREFACE + frame(SETTINGS, 0, 0)
+        client.sendall(greeting + call(1, API + "Ping", token=pod.json["token"]))
+        assert is_answered(client, 1)
+
+
+def test_a_crowd_at_the_http_port_neither_keeps_nor_pushes_others_out(server):
+    request = b"GET /livez HTTP/1.1\r\n\r\n"
+    with contextlib.ExitStack() as crowd:
+        probe = crowd.enter_context(connect_from_elsewhere(server["http"]))
+        strangers = [crowd.enter_context(connect(server["http"])) for _ in range(300)]
+        strangers[-1].sendall(request)
+        assert b"Connection: close" in strangers[-1].recv(4096)
+        probe.sendall(request)
+        assert b"200 OK" in probe.recv(4096)
+
+
+@pytest.mark.parametrize("role", ["read_token", "token"])
+def test_a_process_with_no_room_is_not_ready_and_readers_give_way(pod, server, role):
+    eventually(lambda: get(server["http"], "/readyz")[0] == 200, "it is ready")
+    resource.prlimit(pod.processes[0].pid, resource.RLIMIT_NOFILE, (300, 300))
+    with contextlib.ExitStack() as crowd:
+
+        def gets_in(token):
+            with contextlib.suppress(ConnectionError):
+                link = crowd.enter_context(greet(server["grpc"]))
+                return is_heard(link, call(1, API + "Ping", token=token))
+            return False
+
+        for _ in range(150):
+            gets_in(pod.json[role])
+        assert gets_in(pod.json["token"]) == (role == "read_token")
+        is_unready = lambda: get(server["http"], "/readyz")[0] == 503
+        eventually(lambda: [gets_in(pod.json[role]), is_unready()][1], "it says so")
+    eventually(lambda: get(server["http"], "/readyz")[0] == 200, "it is ready again")
+
+
+def test_priorities_are_not_looked_at(pod, server):
+    """Whoever keeps their tree must refuse a stream that depends on itself."""
+    circle = frame(PRIORITY, 0, 1, bytes([0, 0, 0, 1, 15]))
+    with greet(server["grpc"]) as link:
+        assert is_heard(link, openings(1, API + "Read", pod.json["read_token"]) + circle)
+
+
+def test_settings_cannot_make_a_process_visit_thousands_of_streams_again_and_again(pod, server):
+    with greet(server["grpc"]) as link:
+        assert is_heard(link, openings(4000, API + "Read", pod.json["read_token"]))
+        assert is_heard(link, window_for_streams(1 << 16) * 10)
+        assert not is_heard(link, window_for_streams(1 << 16) * 900)
+
+
+def test_a_short_answer_does_not_wait_for_the_whole_of_a_long_one(pod, server):
+    token, shards = pod.json["read_token"], b"\x0a\x80\x7d" + bytes(16_000)
+    pod.settles()
+    with greet(server["grpc"]) as link:
+        calls = call(1, API + "GetCandidates", shards, token) + call(3, API + "Ping", b"", token)
+        link.sendall(window_for_streams(0) + calls)
+        for method in "GetCandidates", "Ping":
+            ended = f'tenure_calls_total{{method="{method}",code="OK"}}'
+            eventually(lambda ended=ended: metric(pod, ended), "it has its answer")
+        link.sendall(window_for_streams(1 << 20))
+        streams = (stream for kind, _, stream in frames_from(link) if kind == DATA)
+        assert 3 in (next(streams), next(streams))
