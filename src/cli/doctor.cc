@@ -4,6 +4,7 @@
 
 #include "base/clock.h"
 #include "cli/remote/diagnosis.h"
+#include "cli/remote/key_survey.h"
 #include "cli/remote/output.h"
 #include "cli/remote/text.h"
 #include "cli/target.h"
@@ -120,10 +121,16 @@ client::Reply<v1::StatusResponse> whole_status(client::Client& client) {
   }
 }
 
+std::vector<Finding> examine(const v1::StatusResponse& status, const client::Options& options) {
+  std::vector<Finding> findings = diagnose(status);
+  std::ranges::move(survey_keys(status, options), std::back_inserter(findings));
+  return findings;
+}
+
 Exit run(Target target) {
   const auto status = whole_status(target.client);
   if (!status) return complain(status.error());
-  const std::vector<Finding> findings = diagnose(*status);
+  const std::vector<Finding> findings = examine(*status, target.client.options());
   target.json ? print_json(report_on(*status, findings)) : print_for_person(*status, findings);
   return findings.empty() ? Exit::kOk : Exit::kFailed;
 }
@@ -132,14 +139,14 @@ Exit run_on_all(const std::vector<NamedStatus>& pods, bool json) {
   Json reports = Json::object();
   std::vector<Row> rows = {{"POD", "STATE", "THE WORST"}};
   bool all_are_well = true;
-  for (const auto& [name, status] : pods) {
+  for (const auto& [name, status, options] : pods) {
     if (!status) {
       all_are_well = false;
       reports[name] = {{"healthy", false}, {"error", status.error()}};
       rows.push_back({name, "no answer", status.error()});
       continue;
     }
-    const std::vector<Finding> findings = diagnose(*status);
+    const std::vector<Finding> findings = examine(*status, options);
     all_are_well &= findings.empty();
     reports[name] = report_on(*status, findings);
     const std::string more =

@@ -203,7 +203,7 @@ Exit run_on_all(const std::vector<NamedStatus>& pods, bool json) {
   std::vector<Row> rows = {{"POD", "EPOCH", "SETTLING", "SLOWEST MS", "PROCESSES", "MEMORIES",
                             "DAEMONS", "NO PRIMARY", "VERSION"}};
   std::string errors;
-  for (const auto& [name, status] : pods) {
+  for (const auto& [name, status, options] : pods) {
     objects[name] = status ? to_json(*status) : Json{{"error", status.error()}};
     if (!status) {
       rows.push_back({name, "no answer"});

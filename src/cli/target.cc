@@ -195,10 +195,10 @@ Exit ask_all(const Flags& flags, const Manner& manner) {
     return complain(Exit::kBadInput, "there are no contexts: `tenure context set` adds one");
   }
   const auto ask = [&](const std::pair<const std::string, Context>& named) {
-    return NamedStatus{named.first,
-                       open(named.second, flags, manner).and_then([](const auto& client) {
-                         return client->status().map_error(&grpc::Status::error_message);
-                       })};
+    const auto client = open(named.second, flags, manner);
+    if (!client) return NamedStatus{named.first, tl::unexpected(client.error())};
+    return NamedStatus{named.first, (*client)->status().map_error(&grpc::Status::error_message),
+                       (*client)->options()};
   };
   std::vector<std::future<NamedStatus>> asked;
   for (const auto& named : contexts->named)

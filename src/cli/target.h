@@ -19,6 +19,7 @@ struct Target {
 struct NamedStatus {
   std::string name;
   Result<v1::StatusResponse> status;
+  client::Options options;  // By which it was asked.
 };
 using RunOnAll = std::function<Exit(const std::vector<NamedStatus>&, bool json)>;
 

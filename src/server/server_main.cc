@@ -131,7 +131,7 @@ struct Reloader {
   [[noreturn]] void run() const {
     for (;;) {
       await_hangup();
-      Result<Keys> fresh = Keys::read(config);
+      Result<Keys> fresh = Keys::read_current(config);
       keys.stale = !fresh;
       if (fresh) {
         take(*std::move(fresh));
@@ -147,13 +147,11 @@ struct Reloader {
           "event=pod_key_changed detail=\"the old one is used until a restart, and all servers "
           "must restart together\"");
     }
-    auto old = keys.get();
     keys.set(std::move(fresh));
     // Waiting keeps a storm of signals from filling the other thread's queue.
     std::promise<void> closed;
     const std::future<void> done = closed.get_future();
-    grpc.close_revoked(std::move(old),
-                       [closed = std::move(closed)]() mutable { closed.set_value(); });
+    grpc.close_revoked([closed = std::move(closed)]() mutable { closed.set_value(); });
     done.wait();
     spdlog::info("event=reloaded");
   }
@@ -164,7 +162,7 @@ struct Reloader {
 };
 
 Result<> check(const Config& config) {
-  return Keys::read(config)
+  return Keys::read_current(config)
       .and_then([&](const Keys&) { return CurrentLayout::from(config); })
       .map([](const pod::Layout&) {});
 }
@@ -172,6 +170,9 @@ Result<> check(const Config& config) {
 Result<> serve(const Config& config) {
   Result<Keys> first_keys = Keys::read(config);
   if (!first_keys) return tl::unexpected(first_keys.error());
+  if (!first_keys->usable) {
+    spdlog::error("event=certificate_unusable detail={:?}", first_keys->usable.error());
+  }
   CurrentKeys keys(*std::move(first_keys));
   KeptFile kept_map(config.server.newest_map(), config.pod.id.value);
   const auto layout = first_layout(config, kept_map);

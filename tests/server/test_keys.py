@@ -13,7 +13,8 @@ import pytest
 import tenure_pb2 as pb
 import tenure_pb2_grpc
 from grpc import StatusCode
-from harness import bearer, channel_to, code_of, get, split_address
+from harness import bearer, channel_to, code_of, connect, get, split_address
+from http2 import PREFACE, SETTINGS, frame, frames_from
 from local_pod import PATIENCE_S, eventually, tenure
 from machines import plan_for
 
@@ -131,6 +132,102 @@ def test_a_reload_of_unsound_files_changes_nothing_and_says_so(machines):
     assert machine.reload() == "event=reloaded" and machine.events("pod_key_changed")
     assert "\ntenure_reload_failed 0\n" in page(machines, "/metrics")[1]
     assert code_of(channel(machines), "Status", token=NEW_TOKEN) == StatusCode.OK
+
+
+def findings_of(machines):
+    report = json.loads(tenure("doctor", "--dir", machines.dir, "--json", check=False).stdout)
+    return [finding["what"] for finding in report["findings"]]
+
+
+def await_findings(machines, *beginnings):
+    def are_found():
+        found = findings_of(machines)
+        return len(found) == len(beginnings) and all(map(str.startswith, found, beginnings))
+
+    eventually(are_found, f"doctor finds {beginnings}")
+
+
+def sign_anew(machines, machine, days):
+    (machine.dir / "names").write_text(f"subjectAltName=IP:127.0.0.{2 + machines.index(machine)}")
+    for command in (
+        "req -new -key tls.key -subj /CN=server -out request",
+        f"x509 -req -in request -CA {machines.dir}/ca.pem -CAkey {machines.dir}/ca.key"
+        f" -days {days} -extfile names -out tls.pem",
+    ):
+        subprocess.run(["openssl", *command.split()], cwd=machine.dir, check=True)
+
+
+def test_a_reload_refuses_a_certificate_that_would_shut_clients_out(machines, tmp_path):
+    machine, token = machines[0], machines.json["read_token"]
+    machine.edit("secrets.toml", token, NEW_TOKEN)
+
+    def expect_refusal(words):
+        assert machine.check().returncode == 2
+        assert words in machine.reload()
+        assert code_of(channel(machines), "Ping", token=token) == StatusCode.OK
+
+    sign_anew(machines, machine, -1)
+    expect_refusal("has ended")
+    stem = certify(machines, "client", tmp_path)
+    for end in "pem", "key":
+        shutil.copy(f"{stem}.{end}", machine.dir / f"tls.{end}")
+    expect_refusal("not for a server")
+    await_findings(machines, "server 0: its last reload failed")
+
+    tenure("certificate", "server", "127.0.0.2", "--dir", machines.dir, "--out", machine.dir)
+    assert machine.reload() == "event=reloaded"
+    assert code_of(channel(machines), "Ping", token=NEW_TOKEN) == StatusCode.OK
+
+
+def test_doctor_names_servers_whose_keys_differ_or_end(machines):
+    await_findings(machines)
+    old = machines.json["read_token"]
+    for machine, odd in zip(machines, ("server 0", "server 2", None)):
+        machine.edit("secrets.toml", old, NEW_TOKEN)
+        machine.reload()
+        await_findings(machines, *([f"{odd}: its keys differ from"] if odd else []))
+
+    sign_anew(machines, machines[1], 7)
+    assert machines[1].reload() == "event=reloaded"
+    await_findings(machines, "server 1: its certificate")
+    sign_anew(machines, machines[1], -1)
+    machines[1].process.kill()
+    machines[1].process.wait()
+    machines[1].process = machines[1].start("server")  # Epochs need no certificate.
+    eventually(lambda: machines[1].events("started"), "it has started")
+    await_findings(machines, "server 1: the process is up, but takes no call")
+    tenure("certificate", "server", "127.0.0.3", "--dir", machines.dir, "--out", machines[1].dir)
+    assert machines[1].reload() == "event=reloaded"
+    await_findings(machines)
+
+
+def test_a_change_of_authorities_closes_only_what_a_retired_one_vouched_for(machines, tmp_path):
+    machine, address = machines[0], machines.json["servers"][0]["grpc"]
+    give_role(machine, "read", "*")
+    machine.reload()
+    stem = certify(machines, "old", tmp_path)
+    by_token = watch_on(channel(machines), machines.json["token"])
+    by_name = watch_on(channel(machines, client=stem))
+
+    (machines.dir / "ca.key").unlink()
+    tenure("certificate", "authority", "--dir", machines.dir)
+    shutil.copy(machines.dir / "ca.pem", machine.dir)
+    assert machine.reload() == "event=reloaded"
+    assert goes_on(by_token, machines) and goes_on(by_name, machines)
+
+    context = ssl.create_default_context(cafile=machines.dir / "ca.pem")
+    context.load_cert_chain(f"{stem}.pem", f"{stem}.key")
+    with connect(address) as slow:
+        assert code_of(channel(machines), "Ping") == StatusCode.UNAUTHENTICATED  # It came later.
+        end = "-----END CERTIFICATE-----\n"
+        (machine.dir / "ca.pem").write_text(
+            (machines.dir / "ca.pem").read_text().split(end)[0] + end
+        )
+        assert machine.reload() == "event=reloaded"
+        with context.wrap_socket(slow, server_hostname="127.0.0.2") as link:
+            link.sendall(PREFACE + frame(SETTINGS, 0, 0))
+            assert next(frames_from(link), None) is None
+    assert is_cut_off(by_name) and goes_on(by_token, machines)
 
 
 def test_a_clients_certificate_has_the_role_of_its_name_until_that_is_taken_away(

@@ -1,6 +1,7 @@
 """What those who prove no role can do to others, and frames that cost more than their bytes."""
 
 import contextlib
+import os
 import resource
 import socket
 
@@ -168,3 +169,28 @@ def test_a_short_answer_does_not_wait_for_the_whole_of_a_long_one(pod, server):
         link.sendall(window_for_streams(1 << 20))
         streams = (stream for kind, _, stream in frames_from(link) if kind == DATA)
         assert 3 in (next(streams), next(streams))
+
+
+@pytest.mark.skipif(os.getuid() != 0, reason="only root can make another user's folder")
+def test_another_user_who_takes_the_ram_folder_stops_no_daemon(formatted, tmp_path):
+    taken = tmp_path / "shm/tenure"
+    taken.mkdir(parents=True)
+    taken.parent.chmod(0o1777)
+    os.chown(taken, 65534, 65534)
+    for machine in formatted:
+        machine.edit("server.toml", "ram_dir = .*", f'ram_dir = "{taken}"')
+    first = formatted[0]
+    first.start_both()
+    eventually(lambda: first.process.poll() or first.events("started"), "it has tried")
+    assert first.process.poll() is None
+    for machine in formatted[1:]:
+        machine.start_both()
+    formatted.await_decisions()
+    taken.rmdir()
+    (instead,) = taken.parent.iterdir()
+
+    first.memory.kill()
+    first.memory.wait()
+    first.start("memory")
+    eventually(lambda: "found=kept" in (first.dir / "memory.log").read_text(), "it has its witness")
+    assert list(taken.parent.iterdir()) == [instead]

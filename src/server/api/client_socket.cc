@@ -99,6 +99,16 @@ std::optional<std::chrono::sys_seconds> ClientSocket::expiry() const {
   return first;
 }
 
+// To verify thousands of chains again would hold the thread for seconds.
+bool ClientSocket::keeps_its_authorities(const Keys& keys) const {
+  const STACK_OF(X509)* chain = tls_ ? SSL_get0_verified_chain(tls_.get()) : nullptr;
+  for (int i = 0; i < sk_X509_num(chain); ++i) {
+    const X509* link = sk_X509_value(chain, i);
+    if (has_authority(context_.get(), link) && !has_authority(keys.grpc.get(), link)) return false;
+  }
+  return true;
+}
+
 bool ClientSocket::tls_may_go_on(int result) const {
   const int error = SSL_get_error(tls_.get(), result);
   return error == SSL_ERROR_WANT_READ || error == SSL_ERROR_WANT_WRITE;

@@ -25,6 +25,8 @@ class ClientSocket {
   std::string certified_name() const;
   // Of that certificate or of any that vouches for it, whichever ends first.
   std::optional<std::chrono::sys_seconds> expiry() const;
+  // Whether these keys have every authority that the handshake relied on, if it is over.
+  bool keeps_its_authorities(const Keys& keys) const;
 
   // These yield how many bytes they moved, or nothing if the connection is over. The room is a
   // multiple of kRecordBytes, so nothing stays where the poller cannot see it. Bytes that were not

@@ -57,6 +57,10 @@ bool GrpcConnection::is_unheard_or_just_heard(Duration length) const {
   return is_newcomer() && clock_now() - *first_turn_at_ < length;
 }
 
+bool GrpcConnection::stands_under(const Keys& keys) const {
+  return socket_.keeps_its_authorities(keys) && peer_.keeps_its_roles(keys.secrets);
+}
+
 bool GrpcConnection::is_newcomer() const {
   return turns_ < kNewcomerTurns && bytes_read_ < kNewcomerBytes && !dismissed_;
 }
@@ -150,6 +154,8 @@ bool GrpcConnection::receive() {
   if (!size || *size == 0) return size.has_value();
   if (*size > kBytesInTurn - ClientSocket::kRecordBytes) listener_.loop.note_unread_input();
   if (!session_) {
+    // The handshake went by the keys of the moment at which it was accepted.
+    if (!stands_under(*listener_.keys.get())) return false;
     peer_.certify(socket_.certified_name(), socket_.expiry());
     session_.emplace(static_cast<Http2Session::Owner&>(*this), listener_.buffers);
   }

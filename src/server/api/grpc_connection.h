@@ -29,6 +29,8 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection>,
   Instant opened_at() const { return opened_at_; }
   // A newcomer that has yet to get its first turn, or had that less than `length` ago.
   bool is_unheard_or_just_heard(Duration length) const;
+  // Whether all that it has shown would count for as much under these keys.
+  bool stands_under(const Keys& keys) const;
   Peer& peer() override { return peer_; }
 
  private:

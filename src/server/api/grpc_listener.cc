@@ -81,7 +81,7 @@ void GrpcListener::admit(Descriptor socket, const fabric::SocketAddress& address
     if (!socket) return;
   }
   const auto connection = std::make_shared<GrpcConnection>(
-      *this, ++last_id_, ClientSocket(std::move(socket), keys_.get()->grpc), address);
+      *this, ++last_id_, ClientSocket(std::move(socket), keys.get()->grpc), address);
   if (!connection->start()) return;
   strangers_.emplace(last_id_, connection);
   if (!std::exchange(sweeping_, true)) sweep();
@@ -124,14 +124,10 @@ void GrpcListener::close(uint64_t id) {
   if (!strangers_.extract(id)) clients_.extract(id);
 }
 
-void GrpcListener::close_revoked(const Keys& old) {
-  const auto keys = keys_.get();
-  // A certificate is judged only in the handshake, and some handshakes may be under way.
-  const bool all = keys->client_authorities != old.client_authorities;
+void GrpcListener::close_revoked() {
+  const auto now = keys.get();
   for (Table* table : {&strangers_, &clients_}) {
-    std::erase_if(*table, [&](const auto& entry) {
-      return all || !entry.second->peer().keeps_its_roles(keys->secrets);
-    });
+    std::erase_if(*table, [&](const auto& entry) { return !entry.second->stands_under(*now); });
   }
 }
 

@@ -13,11 +13,11 @@ class GrpcListener {
   // The references must outlive it. `handler` gets every call, before its request is
   // read.
   GrpcListener(RpcLoop& loop, Buffers& buffers, const CurrentKeys& keys, Rpc::Handler handler)
-      : loop(loop), buffers(buffers), handler(std::move(handler)), keys_(keys) {}
+      : loop(loop), buffers(buffers), keys(keys), handler(std::move(handler)) {}
 
   Result<> listen(const Config& config);
-  // The keys have changed from `old`. Closes the connections that got in by what is now gone.
-  void close_revoked(const Keys& old);
+  // The keys have changed. Closes the connections that got in by what is now gone.
+  void close_revoked();
 
   // Whether it has lately failed to hear a newcomer in time. For any thread.
   bool shuts_newcomers_out() const;
@@ -31,6 +31,7 @@ class GrpcListener {
 
   RpcLoop& loop;
   Buffers& buffers;
+  const CurrentKeys& keys;
   const Rpc::Handler handler;
   size_t queued_frames = 0;  // In all sessions.
   std::string scratch;
@@ -52,7 +53,6 @@ class GrpcListener {
   void watch_listening();
   void sweep();
 
-  const CurrentKeys& keys_;
   Descriptor listening_;
   fabric::Poller::Watch watch_{loop.poller(), [this] { on_ready(); }};
   uint64_t last_id_ = 0;

@@ -45,9 +45,9 @@ Result<std::unique_ptr<GrpcServer>> GrpcServer::listen(Backend& backend) {
   return server->listener_.listen(backend.config).map([&] { return std::move(server); });
 }
 
-void GrpcServer::close_revoked(std::shared_ptr<const Keys> old, RpcLoop::Task then) {
-  post([this, old = std::move(old), then = std::move(then)]() mutable {
-    listener_.close_revoked(*old);
+void GrpcServer::close_revoked(RpcLoop::Task then) {
+  post([this, then = std::move(then)]() mutable {
+    listener_.close_revoked();
     then();
   });
 }

@@ -26,8 +26,8 @@ class GrpcServer {
   void post(RpcLoop::Task task) { loop_.post(std::move(task)); }
   // Whether a client that connected now might be turned away, or kept waiting for long.
   bool shuts_newcomers_out() const { return listener_.shuts_newcomers_out(); }
-  // After the keys have changed from `old`. Runs `then` once nobody is served by what is gone.
-  void close_revoked(std::shared_ptr<const Keys> old, RpcLoop::Task then);
+  // After the keys have changed. Runs `then` once nobody is served by what is gone.
+  void close_revoked(RpcLoop::Task then);
 
  private:
   GrpcServer(Backend& backend, fabric::Poller poller, Descriptor doorbell);

@@ -15,17 +15,25 @@ using TlsContext = std::shared_ptr<SSL_CTX>;
 
 std::chrono::sys_seconds expiry_of(const X509* certificate);
 
+// Whether the context has an authority with the name and the key of this certificate.
+bool has_authority(const SSL_CTX* tls, const X509* certificate);
+
 struct Keys {
   Secrets secrets;
   // Both are null if the pod has no TLS.
   TlsContext grpc;
   TlsContext http;
-  std::string client_authorities;  // In PEM. Empty: no client is asked for a certificate.
+  std::string digest;  // Of all that decides who gets in.
   // Of its certificate, the chain or the newest authority of clients, whichever ends first.
   std::optional<std::chrono::sys_seconds> expiry;
+  // Why, when they were read, clients could not have connected by these certificates.
+  Result<> usable;
 
   // From the files that server.toml names now. They are all sound, or this says which is not.
+  // Dates are not judged, since a clock may be wrong and epochs need no certificate.
   static Result<Keys> read(const Config& config);
+  // The same for a reload, which must not shut clients out.
+  static Result<Keys> read_current(const Config& config);
 };
 
 // For any thread.

@@ -199,8 +199,7 @@ v1::DescribeResponse describe_response(const Backend& backend) {
   out.set_pod_toml(backend.config.pod.to_toml());
   out.set_map(encode(layout->map()));
   out.set_groups(layout->groups());
-  const auto keys = backend.keys.get();
-  out.set_keys_digest(keys->secrets.digest(keys->client_authorities));
+  out.set_keys_digest(backend.keys.get()->digest);
   out.set_now_unix_ns(wall_now().time_since_epoch() / 1ns);
   return out;
 }
@@ -318,6 +317,12 @@ v1::PingResponse ping_response(const v1::PingRequest& request, const pod::Readin
   out.set_genesis_unix_ns(shape.genesis.time_since_epoch().count());
   out.set_shards(shape.shards);
   out.set_groups(layout->groups());
+  if (request.keys()) {
+    const auto keys = backend.keys.get();
+    out.set_keys_digest(keys->digest);
+    out.set_reload_failed(backend.keys.stale);
+    if (keys->expiry) out.set_certificate_expiry_unix_s(keys->expiry->time_since_epoch().count());
+  }
   const pod::PodMap& map = layout->map();
   if (!request.has_servers_from_map() || map.version < request.servers_from_map()) return out;
   out.set_map_version(map.version);

@@ -11,6 +11,7 @@
 #include "fabric/socket.h"
 #include "server/config/version.h"
 #include "server/daemon/log.h"
+#include "server/daemon/ram_folder.h"
 
 // jemalloc keeps what one epoch has freed for the next, and gives back by degrees what stays unused
 // for 10 s. These settings keep a thousand small programs small: see journal/flat-memory.md.
@@ -53,12 +54,17 @@ int run_daemon(int argc, char** argv, const char* name, const char* summary, Ste
     return app.exit(error) == 0 ? 0 : kBadInput;
   }
 
-  const Result<> served = Config::load(config_file).and_then([&](const Config& config) {
+  const Result<> served = Config::load(config_file).and_then([&](Config config) -> Result<> {
     if (only_check) return check != nullptr ? check(config) : Result<>();
-    if (auto made = make_private_folder(config.server.ram_dir); !made) return made;
+    const Result<Path> ram_dir = claim_ram_folder(config.server);
+    if (!ram_dir) return tl::unexpected(ram_dir.error());
     // Now, while there is one thread. With more it takes tens of milliseconds.
     fabric::make_room_for_descriptors(1024 + 6 * config.pod.servers.size());
     start_log(name, config.server.id, verbose);
+    if (const Path wanted = std::exchange(config.server.ram_dir, *ram_dir); wanted != *ram_dir) {
+      spdlog::warn("event=ram_dir_taken detail=\"another user made {}, so {} is used\"",
+                   wanted.string(), ram_dir->string());
+    }
     const Result<> result = serve(config);
     if (!stop_log()) std::_Exit(result ? 0 : kBadInput);
     return result;

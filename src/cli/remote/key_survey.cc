@@ -1,0 +1,105 @@
+#include "cli/remote/key_survey.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <future>
+#include <map>
+
+#include "base/clock.h"
+#include "cli/remote/text.h"
+#include "client/channel.h"
+#include "client/reply.h"
+#include "tenure.grpc.pb.h"
+
+namespace tenure::cli {
+namespace {
+
+using Pinged = client::Reply<v1::PingResponse>;
+
+constexpr Duration kPatienceForPing = 5s;
+constexpr std::chrono::days kNoticeOfExpiry{30};
+
+Pinged ping_for_keys(const std::string& address, const client::Options& options,
+                     const std::string& pod_id) {
+  const auto channel = client::open_channel(address, client::credentials_for(options), options);
+  grpc::ClientContext context;
+  client::authorize(context, options, pod_id);
+  context.set_deadline(std::chrono::system_clock::now() +
+                       std::min(kPatienceForPing, options.call_timeout));
+  v1::PingRequest request;
+  request.set_keys(true);
+  v1::PingResponse response;
+  const grpc::Status status = v1::Tenure::NewStub(channel)->Ping(&context, request, &response);
+  if (!status.ok()) return tl::unexpected(status);
+  return response;
+}
+
+struct KeySurvey {
+  void add(uint32_t server, const Pinged& reply) {
+    if (!reply && reply.error().error_code() == grpc::UNAUTHENTICATED) {
+      return refusing.push_back(server);
+    }
+    if (!reply) {
+      if (shut.empty()) why_shut = reply.error().error_message();
+      return shut.push_back(server);
+    }
+    // A server of 0.2.0 does not say.
+    if (!reply->keys_digest().empty()) by_digest[reply->keys_digest()].push_back(server);
+    if (reply->reload_failed()) stale.push_back(server);
+    const std::chrono::sys_seconds end{std::chrono::seconds(reply->certificate_expiry_unix_s())};
+    const auto now = std::chrono::floor<std::chrono::seconds>(wall_now());
+    if (reply->certificate_expiry_unix_s() != 0 && end < now + kNoticeOfExpiry) {
+      expiring.push_back(server);
+    }
+  }
+
+  std::vector<Finding> findings() const {
+    constexpr char kMakeAlike[] =
+        "Give every server the same secrets.toml and ca.pem, and reload each: see docs/keys.md.";
+    std::vector<Finding> found;
+    const auto warn = [&](const std::vector<uint32_t>& servers, std::string_view what,
+                          const char* remedy) {
+      if (servers.empty()) return;
+      found.push_back({Finding::Severity::kWarning,
+                       fmt::format("{}: {}", name_all("server", servers), what), remedy});
+    };
+    warn(shut, fmt::format("the process is up, but takes no call from here ({})", why_shut),
+         "Run `tenure-server --check` there, which judges its certificate. That must name its "
+         "address, and its port must be open to clients.");
+    warn(refusing, "its keys differ: it refuses this token or certificate", kMakeAlike);
+    const auto usual = std::ranges::max_element(
+        by_digest, {}, [](const auto& alike) { return alike.second.size(); });
+    for (const auto& [digest, servers] : by_digest) {
+      if (digest == usual->first) continue;
+      warn(servers,
+           fmt::format("its keys differ from those of {}", name_all("server", usual->second)),
+           kMakeAlike);
+    }
+    warn(stale, "its last reload failed, so it has kept its old keys",
+         "`tenure-server --check` there names the file. Mend it, and reload.");
+    warn(expiring, "its certificate, or its clients' authority, ends within 30 days",
+         "Renew it, and reload: see docs/keys.md.");
+    return found;
+  }
+
+  std::vector<uint32_t> shut, refusing, stale, expiring;
+  std::string why_shut;  // The first of them.
+  std::map<std::string, std::vector<uint32_t>> by_digest;
+};
+
+}  // namespace
+
+std::vector<Finding> survey_keys(const v1::StatusResponse& status, const client::Options& options) {
+  std::map<uint32_t, std::future<Pinged>> asked;
+  for (const auto& server : status.servers()) {
+    if (!server.process_up()) continue;
+    asked[server.id()] =
+        std::async(std::launch::async, ping_for_keys, server.grpc(), options, status.pod_id());
+  }
+  KeySurvey survey;
+  for (auto& [server, reply] : asked) survey.add(server, reply.get());
+  return survey.findings();
+}
+
+}  // namespace tenure::cli
