@@ -5,11 +5,7 @@
 **Cause.** The pod said that the set was in doubt, in `GetCandidates`, and held nobody to it.
 
 **Fix.** A set is in doubt from a loss until its next change, and a primary can make that change only by repeating `lost_through`. An operator's `--force` does it too.
-The verdict is `REFUSED`, which clients already know. X may still be named, since some server has to compare the copies.
-
-**Open.** If the set has gone back to X alone, X needs no change, and a data path that ignores `lost_through` serves old data (`tests/defects/recovery-names-a-copy-that-needs-no-other`).
-The pod cannot know which shards that concerns: the records that say so are the lost ones, and may include a shard's first set. So the only sound rule is to name nobody for any shard of the group.
-That would leave every restored pod without primaries, sets or no sets, and a data path without the token that it needs to fence and compare its copies. It was not built.
+The verdict is `REFUSED`, which clients already know. X is named [only if a client proposes it](bug-recovery-names-a-copy-that-needs-no-other.md).
 
 **Test.** `Sets.AfterALossOnlyAPrimaryThatKnowsOfItChangesASet`. `test_a_backup_has_the_sets` follows both ways out on a restored pod.
 

@@ -20,6 +20,8 @@ constexpr Clock::duration kFirstLongestWait = 2s;
 constexpr Clock::duration kLastLongestWait = 64s;
 // Between two tries to take over in one tenure.
 constexpr auto kRetryPause = 10ms;
+// Between two looks at whether the pod waits for a server that will compare the copies.
+constexpr auto kOfferPause = 1s;
 // Between two pieces of a refill, so that gateways get their turn.
 constexpr auto kRefillPause = 200us;
 // A new primary waits this many times less for a copy, which has no disk to wait for then. If it
@@ -64,6 +66,29 @@ bool Primary::in_charge() {
   // and the pod would then refuse that token for ever.
   token_ = owner.epoch;
   return take_over(is_new ? config_.copy_timeout / kTakeoverHaste : config_.copy_timeout);
+}
+
+// After a loss the pod names nobody by itself, since it cannot know who will allow for that.
+void Primary::offer_to_compare() {
+  if (Clock::now() < offer_at_ || table_.last_known(volume_.id)) return;
+  offer_at_ = Clock::now() + kOfferPause;
+  v1::ReadRequest read;
+  read.add_shards(volume_.id);
+  read.set_early(true);
+  const auto now = pod_.read(read, kOfferPause);
+  if (!now || now->outcomes(0) != v1::OUTCOME_DECIDED || now->primaries(0) >= 0) return;
+  v1::GetCandidatesRequest get;
+  get.add_shards(volume_.id);
+  const auto sets = pod_.candidates(get, kOfferPause);
+  if (!sets || sets->candidates(0).lost_through() == 0) return;
+  const auto epoch = pod_.coming_epoch(kOfferPause);
+  if (!epoch || std::ranges::count(sets->candidates(0).servers(), server_) == 0) return;
+  v1::ProposeRequest offer;
+  offer.set_epoch(*epoch);
+  offer.add_shards(volume_.id);
+  offer.add_primaries(static_cast<int32_t>(server_));
+  offer.add_tags(0);
+  pod_.propose(offer, [](const auto&) {});
 }
 
 bool Primary::take_over(Clock::duration patience) {
@@ -200,7 +225,11 @@ void Primary::tend() {
   std::unique_lock lock(mutex_);
   // A volume in use finds dead copies by itself, and its writes should not wait behind this too.
   const bool is_idle = !std::exchange(asked_lately_, false);
-  if (!in_charge() || (is_idle && !read(0, 0))) return;
+  if (!in_charge()) {
+    lock.unlock();
+    return offer_to_compare();
+  }
+  if (is_idle && !read(0, 0)) return;
   std::vector<uint32_t> missing = volume_.homes;
   std::erase_if(missing, [&](uint32_t server) { return contains(in_sync(), server); });
   const uint64_t token = token_;

@@ -44,6 +44,7 @@ class Primary {
   using RequestFor = std::function<Message(const Peer&)>;
 
   bool in_charge();
+  void offer_to_compare();
   bool take_over(Clock::duration patience);
   bool take_over_in_doubt();
   bool compare_copies();
@@ -78,6 +79,7 @@ class Primary {
   uint64_t candidates_version_ = 0;
   uint64_t lost_through_ = 0;  // The pod's last loss, which take_over() has allowed for.
   Clock::time_point retry_at_;
+  Clock::time_point offer_at_;  // Only tend() uses it.
   // Each grows when it runs short, so that what is merely slow gets through in the end.
   Clock::duration longest_wait_{};     // For the pod, or for the first copy to answer.
   Clock::duration refill_patience_{};  // For the other copies, while any is being refilled.

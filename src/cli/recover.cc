@@ -76,9 +76,9 @@ void print_doubt(const Recoveries& recoveries, uint32_t groups_in_pod) {
   if (groups.empty()) return;
   fmt::print(
       "\nChanges of candidates are lost with those epochs. That puts in doubt every shard whose\n"
-      "number, modulo {}, is among {}: a copy that was dropped may be named again. Where "
-      "primaries\n"
-      "keep the candidates, they must compare all copies of those shards before they serve.\n"
+      "number, modulo {}, is among {}: a copy that was dropped may be a candidate again.\n"
+      "Those that have sets get no primary until their data path proposes one that will compare\n"
+      "all copies, or you name the good ones with `tenure shards SHARD=SERVERS --force`.\n"
       "The pod refuses their changes until they have, or `tenure shards --force` names the "
       "copies.\n",
       groups_in_pod, ranges(groups));

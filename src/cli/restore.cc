@@ -87,8 +87,9 @@ Result<> restore(const Flags& flags, const Contents& contents) {
     fmt::print(
         "\nRestored it as pod {}, which goes on at epoch {}.\n"
         "The epochs between the backup and that one are unavailable for ever.\n"
-        "Candidates are as old as the backup, and so in doubt for every shard. Where primaries\n"
-        "keep them, they must compare all copies before they serve.\n"
+        "Candidates are as old as the backup, and so in doubt for every shard. A shard that has\n"
+        "a set has no primary until its data path proposes one that will compare all copies, or\n"
+        "you name the good ones with `tenure shards SHARD=SERVERS --force`.\n"
         "Stop the original if it still runs, and give clients the new pod.json.\n\n",
         server::to_text(id), restoration->lost_through + 1);
     if (flags.out.empty()) return fmt::print("  tenure up --dir {}\n", flags.dir);

@@ -26,7 +26,8 @@ std::vector<uint32_t> orphans_in(const Table& table, const FailoverInput& input)
   for (uint32_t index = 0; index < orphans.size(); ++index) {
     const auto primary = static_cast<uint32_t>(table.in_force(index).value.primary);
     orphans[found] = index;
-    found += primary < is_gone.size() ? is_gone[primary] : input.fills_vacancies;
+    found += primary < is_gone.size() ? is_gone[primary]
+                                      : input.fills_vacancies && !table.is_withheld(index);
   }
   orphans.resize(found);
   if (planted(Bug::kLateFailover) && table.settled().value % 5 != 0) {

@@ -68,6 +68,16 @@ std::vector<ServerIncarnation> newcomers_to(const Table& table, std::span<const 
   return newcomers;
 }
 
+// The first seal after a loss notes every incarnation, so it does what a failover would have done.
+void renew_restarted(const Table& table, const SealInput& input, std::span<const uint8_t> decided,
+                     std::span<Value> next) {
+  for (uint32_t index = 0; index < next.size(); ++index) {
+    const ServerId primary(next[index].primary);
+    if (!decided[index] && table.is_new_incarnation(primary, input.incarnations))
+      next[index].tag = 0;
+  }
+}
+
 }  // namespace
 
 Seal make_seal(const Table& table, const SealInput& input) {
@@ -92,10 +102,11 @@ Seal make_seal(const Table& table, const SealInput& input) {
   for (const auto& [index, value] : input.moves_home) {
     if (!std::exchange(decided[index], true)) next[index] = value;
   }
+  if (!table.is_decision()) renew_restarted(table, input, decided, next);
   seal.changes.reserve(next.size());
   std::optional<Placer> placer;
   const std::span<const Life> lives = input.lives;
-  const bool may_skip = !input.check_candidates;
+  const bool may_skip = !input.check_candidates && table.is_decision();
   for (uint32_t index = 0; index < next.size(); ++index) {
     // Most shards of most epochs end here.
     const auto primary = static_cast<uint32_t>(next[index].primary);
@@ -105,7 +116,8 @@ Seal make_seal(const Table& table, const SealInput& input) {
         decided[index] ? Life::kAlive : life_as_primary(input, index, next[index].primary);
     const bool dawdles =
         planted(Bug::kLateFailover) && index % 25 == 0 && input.epoch.value % 5 != 1;
-    const bool stays_vacant = !input.fills_vacancies && next[index].primary == kNoPrimary;
+    const bool stays_vacant =
+        next[index].primary == kNoPrimary && (!input.fills_vacancies || table.is_withheld(index));
     if (life >= Life::kDrained && !dawdles && !stays_vacant) {
       if (!placer) placer.emplace(lives, next, input.turn, table.settled() == Epoch(0));
       const int32_t heir = placer->place(input.candidates(index));

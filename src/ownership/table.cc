@@ -288,6 +288,11 @@ void Table::write_off(Epoch through) {
   last_loss_ = {known, settled_};
   is_decision_ = false;
   std::ranges::fill(tenures_began_, settled_ + 1);
+  for (uint32_t index = 0; index < values_.size(); ++index) {
+    if (set_of(index).version == 0) continue;
+    values_[index] = {};
+    untagged_[index] = false;
+  }
   restored_at_ = settled_;
   early_.clear();
   failovers_.clear();

@@ -184,6 +184,15 @@ class Table {
     return last_loss_ && (index >= set_since_loss_.size() || !set_since_loss_[index]);
   }
 
+  // A loss leaves a shard that has a set without a primary, since any of that set may have been
+  // dropped. The pod gives it none until a client has proposed one, or the doubt has ended.
+  bool is_withheld(uint32_t index) const {
+    return is_in_doubt(index) && set_of(index).version > 0 &&
+           values_[index].primary == kNoPrimary &&
+           tenures_began_[index] == last_loss_->lost_through + 1 &&
+           in_force(index).epoch == settled_;
+  }
+
   // The newest of the pod map on which any record may rest.
   uint64_t map_version() const { return map_version_; }
 

@@ -17,7 +17,9 @@ class SealTest : public testing::Test {
 
   void seal(const std::vector<Assignment>& proposals = {}, uint64_t epochs = 1) {
     const auto of = [&](uint32_t) { return candidates; };
-    table.apply(make_seal(table, {table.settled() + epochs, {proposals}, lives, of}));
+    SealInput input{table.settled() + epochs, {proposals}, lives, of};
+    input.incarnations = incarnations;
+    table.apply(make_seal(table, input));
   }
   std::vector<int32_t> primaries() const {
     std::vector<int32_t> primaries;
@@ -27,6 +29,7 @@ class SealTest : public testing::Test {
 
   Table table{4};
   std::vector<Life> lives{4, Life::kAlive};
+  std::vector<uint32_t> incarnations{1, 1, 1, 1};
   Candidates::List candidates{ServerId(0), ServerId(1), ServerId(2)};
 };
 
@@ -90,6 +93,16 @@ TEST_F(SealTest, AValueDecidedForASkippedEpochCarriesOn) {
   table.apply(std::vector<Early>{{Epoch(3), {{0, {1, 10}}}}});
   seal({}, 5);
   EXPECT_EQ(table.values()[0], (Value{1, 10}));
+}
+
+TEST_F(SealTest, AServerThatRestartedDuringALossKeepsNoTagAndIsRenewedOnce) {
+  seal({{0, {1, 10}}, {1, {2, 20}}});
+  table.write_off(Epoch(5));
+  incarnations[1] = 2;
+  seal();
+  EXPECT_EQ(table.values()[0], (Value{1, 0}));
+  EXPECT_EQ(table.values()[1], (Value{2, 20}));
+  EXPECT_FALSE(table.is_new_incarnation(ServerId(1), incarnations));
 }
 
 TEST(Candidates, StandInDifferentRacks) {

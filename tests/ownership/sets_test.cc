@@ -112,7 +112,7 @@ TEST_F(Sets, ARestartEndsATenureAndSoDoesALoss) {
 TEST_F(Sets, AfterALossOnlyAPrimaryThatKnowsOfItChangesASet) {
   set(list_of({0, 1}));
   table.write_off(Epoch(5));
-  seal();
+  seal({{0, {0, 0}}});
   EXPECT_EQ(ask(0, 6, 1, list_of({0})), SetVerdict::kRefused);
   EXPECT_EQ(ask(0, 6, 1, list_of({0}), Epoch(4)), SetVerdict::kRefused);
   EXPECT_EQ(ask(0, 6, 1, list_of({0}), Epoch(5)), std::nullopt);
@@ -122,8 +122,34 @@ TEST_F(Sets, AfterALossOnlyAPrimaryThatKnowsOfItChangesASet) {
   EXPECT_EQ(ask(0, 6, 2, list_of({0})), std::nullopt) << "that change has ended the doubt";
   EXPECT_TRUE(table.is_in_doubt(1)) << "but no other shard's";
   table.write_off(Epoch(9));
-  seal();
+  seal({{0, {0, 0}}});
   EXPECT_EQ(ask(0, 10, 2, list_of({0}), Epoch(5)), SetVerdict::kRefused);
+}
+
+TEST_F(Sets, AfterALossThePodNamesNoneOfASetUntilAnOperatorHasSpoken) {
+  set(list_of({0, 1}));
+  table.write_off(Epoch(5));
+  for (int epoch = 0; epoch < 3; ++epoch) {
+    seal();
+    fail_over();
+    EXPECT_EQ(primary(), kNoPrimary);
+  }
+  EXPECT_EQ(table.values()[1].primary, 1) << "that one has no set";
+  set(list_of({1}));
+  fail_over();
+  EXPECT_EQ(primary(), 1);
+}
+
+TEST_F(Sets, AfterALossAShardThatAClientHasGivenAPrimaryFailsOverAgain) {
+  set(list_of({0, 1}));
+  table.write_off(Epoch(5));
+  seal({{0, {0, 0}}});
+  lives[0] = lives[1] = Life::kDead;
+  seal();
+  lives[1] = Life::kAlive;
+  seal();
+  EXPECT_EQ(primary(), 1);
+  EXPECT_TRUE(table.is_in_doubt(0));
 }
 
 TEST_F(Sets, ACheckpointOfTheFirstFormatKeepsEverySetInDoubt) {

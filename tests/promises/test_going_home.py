@@ -128,6 +128,8 @@ def test_a_backup_has_the_sets(make_pod, tmp_path):
             return restored.call("SetCandidates", request).verdicts[0]
 
         verdicts = pb.SetCandidatesResponse
+        assert restored.decided(listed.lost_through + 3, [7])[0][0] == -1
+        restored.move([7], primary=primary)
         for shard in (7, 8):
             eventually(lambda s=shard: confirms(s) == verdicts.REFUSED, "the set is in doubt")
         known = {"lost_through": listed.lost_through}

@@ -138,6 +138,7 @@ LivenessChecker::Complaint LivenessChecker::complain_of_resumable(GroupId group,
     return "waits for its lost epochs to pass";
   }
   if (!is_on_time(group)) return fmt::format("does not settle on time. {}", status->trouble);
+  end_doubts(group);
   if (Complaint complaint = complain_of_primaries(group); !complaint.empty()) return complaint;
   if (awaits_slow_verdict(group)) return "has a dead primary, and timeouts are stretched";
   if (Complaint complaint = complain_of_strays(group); !complaint.empty()) return complaint;
@@ -155,6 +156,25 @@ LivenessChecker::Complaint LivenessChecker::complain_of_resumable(GroupId group,
     return fmt::format("is late at the watcher of server {}", watcher.via().id());
   }
   return complain_of_memories(group, *status);
+}
+
+// After a loss, shards that have sets wait for an operator, who here confirms each as it is.
+void LivenessChecker::end_doubts(GroupId group) {
+  const Epoch lost = auditor_.lost_through(group);
+  const std::vector<ownership::Value> values = auditor_.values_in_force(group);
+  for (uint32_t index = 0; index < values.size() && lost != Epoch(0); ++index) {
+    const uint32_t shard = harness_.layout.shard_at(group, index);
+    const ownership::CandidateSet set = auditor_.sets.set_of(shard);
+    const bool is_vacant = values[index].primary == ownership::kNoPrimary;
+    if (!is_vacant || set.version == 0 || doubts_ended_[shard] == lost) continue;
+    const pod::SetCandidatesCall call{{}, {{shard, Epoch(0), set.version, set.servers}}};
+    auditor_.sets.asked({}, call.entries[0]);
+    pod_.any_process().call([=, this](pod::Node& node) {
+      std::ignore = node.set_candidates(call, [=, this](const pod::SetAnswers& answers) {
+        if (answers.at(0).verdict == ownership::SetVerdict::kDecided) doubts_ended_[shard] = lost;
+      });
+    });
+  }
 }
 
 LivenessChecker::Complaint LivenessChecker::complain_of_primaries(GroupId group) const {

@@ -31,6 +31,7 @@ class LivenessChecker {
   void extend_deadline();
   Complaint complain();
   Complaint complain_of_resumable(GroupId group, const pod::GroupStatus* status);
+  void end_doubts(GroupId group);
   Complaint complain_of_primaries(GroupId group) const;
   bool awaits_slow_verdict(GroupId group) const;
   Complaint complain_of_strays(GroupId group) const;
@@ -53,6 +54,7 @@ class LivenessChecker {
   Process* asked_ = nullptr;  // For the status. It may be removed before it answers.
   uint64_t asked_life_ = 0;
   std::map<GroupId, Instant> recover_after_;
+  std::map<uint32_t, Epoch> doubts_ended_;  // By shard: that of the loss through this epoch.
   std::map<std::pair<GroupId, Epoch>, std::set<uint64_t>> ballots_after_loss_;
 };
 
