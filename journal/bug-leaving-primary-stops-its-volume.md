@@ -8,4 +8,4 @@
 
 **Test.** `LastCopies.ARemovalThatWaitsCanBeCalledOffAndBegunAgain`.
 
-**Cost.** The volume still waits until Y is back, or an operator acts. That is open: `tests/defects/leaving-primary-cannot-drop-its-dead-peer`.
+**Cost.** The volume still waited until Y was back, or an operator acted. That [has been mended](bug-leaving-primary-cannot-drop-its-dead-peer.md) since.

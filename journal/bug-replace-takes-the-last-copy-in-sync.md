@@ -6,7 +6,7 @@
 
 **Fix.** It asks as a removal does, unless it has `--force`. Before it answers, the process takes the server out of every other set, each at the version that was judged.
 At first only the command did that, so after a program's own `Change` the blank machine passed for a copy, and the real one could be removed.
-**Open:** a primary can add the server again before the machines are swapped (`tests/defects/replaced-server-returns-to-its-set`).
+Nor can a primary [add it again](bug-replaced-server-returns-to-its-set.md).
 
 **Test.** `LastCopies.ABlankMachinePassesForNoCopy`, `ChangesTest.AReplacementTakesALastCopyOnlyByForce`, `test_a_replacement_takes_a_last_copy_only_by_force_and_leaves_the_other_sets`.
 

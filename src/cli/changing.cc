@@ -35,7 +35,7 @@ std::string what_holds_removals(const v1::StatusResponse& status) {
     return fmt::format(
         "servers that are leaving have the last live copy in sync of shard {0}. They stay until it "
         "has another, or `tenure shards {0}=SERVERS --force` gives that up. `tenure server "
-        "undrain` calls their removal off, and lets its primary drop the copies that are gone",
+        "undrain` calls their removal off",
         group.stranded_shard());
   }
   return {};

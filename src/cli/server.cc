@@ -24,6 +24,13 @@ Exit list(Target target) {
   fmt::print("pod map {}\n\n{}", status->map_version(), table(rows));
   if (const std::string held = what_holds_removals(*status); !held.empty())
     fmt::print("{}\n", held);
+  for (const auto& server : status->servers()) {
+    if (!server.awaits_swap()) continue;
+    fmt::print(
+        "server {0} awaits its blank machine, and joins no set of copies in sync until then. If "
+        "none is to come, run `tenure server undrain {0}`\n",
+        server.id());
+  }
   for (const auto& group : status->groups()) {
     if (group.cell() == group.goal_cell()) continue;
     fmt::print("group {} is moving from cell {} to cell {}, and is now on memories {}\n",

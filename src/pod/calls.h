@@ -237,6 +237,14 @@ struct ShrunkSet {
   TENURE_FIELDS(shard, version, servers)
 };
 
+// A server in a shard's set.
+struct Listing {
+  TENURE_MESSAGE
+  ServerId server;
+  uint32_t shard = 0;
+  TENURE_FIELDS(server, shard)
+};
+
 struct GroupStatus {
   TENURE_MESSAGE
   GroupId id;
@@ -273,10 +281,11 @@ struct GroupStatus {
   std::vector<ShrunkSet> shrunk;  // On request: the sets that can do without the servers that go.
   // It comes from a leader that has finished its takeover, and has memories that vote.
   bool led = false;
+  std::optional<Listing> highest_listed;  // On request: the highest id that is in any set.
   TENURE_FIELDS(id, leader, ballot, memories, voting, whole, filled, settled_epoch, settle_time,
                 trouble, needs_recovery, map_version, needs_old_members, sealed, log_ahead,
                 awaiting_vouch, resumed_on_trust, shards_failed_over, stranded, holdings,
-                shards_without_primary, shown_settled, outranked, shrunk, led)
+                shards_without_primary, shown_settled, outranked, shrunk, led, highest_listed)
 };
 
 struct ServerStatus {
@@ -296,9 +305,10 @@ struct ServerStatus {
   std::optional<DaemonSign> daemon;
   std::string process_version;
   std::string memory_version;
+  bool memory_began_blank = false;  // In this incarnation.
   TENURE_FIELDS(id, process_up, memory_up, incarnation, disk_failing, remote_accessors,
                 process_skew, memory_skew, disk, longest_stall, daemon, process_version,
-                memory_version)
+                memory_version, memory_began_blank)
 };
 
 // Of the pod map's own log.

@@ -65,6 +65,7 @@ bool is_sound(const PodMap& map) {
   };
   return servers > 0 && servers <= kMaxServers && map.candidates.is_sound(servers) &&
          std::ranges::all_of(map.map_replicas, is_member) &&
+         std::ranges::all_of(map.swaps, is_member, &PodMap::Swap::server) &&
          std::ranges::all_of(map.servers,
                              [&](const PodMap::Server& server) {
                                return server.cell.value < servers &&

@@ -4,6 +4,10 @@
 
 namespace tenure::pod {
 
+bool PodMap::awaits_swap(ServerId server) const {
+  return std::ranges::count(swaps, server, &Swap::server) > 0;
+}
+
 bool PodMap::has(Standing standing) const {
   return std::ranges::count(servers, standing, &Server::standing) > 0;
 }

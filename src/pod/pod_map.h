@@ -42,6 +42,7 @@ struct MapStamps {
 
 struct PodMap {
   static constexpr size_t kFirstFields = 6;
+  static constexpr size_t kFormat1Fields = 7;
 
   struct Server {
     RackId rack;
@@ -57,6 +58,13 @@ struct PodMap {
     friend bool operator==(const Group&, const Group&) = default;
     TENURE_FIELDS(home, goal)
   };
+  // A server whose replacement is decided, and whose blank machine has yet to be seen.
+  struct Swap {
+    ServerId server;
+    Incarnation old_memory;  // 0: it was down.
+    friend bool operator==(const Swap&, const Swap&) = default;
+    TENURE_FIELDS(server, old_memory)
+  };
 
   uint64_t version = 0;
   uint32_t shards = 0;
@@ -66,12 +74,18 @@ struct PodMap {
   ownership::Choices candidates;
   uint32_t format = 1;  // Of records: the newest that may be written. It never falls.
   MapStamps stamps;
+  std::vector<Swap> swaps;
+  // Some shard has no other live copy than on servers that are leaving. No server is removed by
+  // this map, so meanwhile a set may come to rely on them.
+  bool removals_wait = false;
   friend bool operator==(const PodMap&, const PodMap&) = default;
-  TENURE_FIELDS(version, shards, servers, groups, map_replicas, candidates, format, stamps)
+  TENURE_FIELDS(version, shards, servers, groups, map_replicas, candidates, format, stamps, swaps,
+                removals_wait)
 
   bool may_belong_to(PodId pod) const { return stamps.empty() || stamps.pod == pod; }
   Standing standing_of(ServerId server) const { return servers[server.value].standing; }
   bool stays(ServerId server) const { return standing_of(server) < Standing::kLeaving; }
+  bool awaits_swap(ServerId server) const;
   bool has(Standing standing) const;
   std::vector<ServerId> leaving() const;
   bool is_moving() const;

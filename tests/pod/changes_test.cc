@@ -65,6 +65,37 @@ TEST_F(ChangesTest, EachChangesNothingTheSecondTime) {
   }
 }
 
+TEST_F(ChangesTest, NoNewcomerGetsAnIdThatASetStillHas) {
+  const Add add{{{RackId(0), "new"}}};
+  far_group().highest_listed = {ServerId(12), 7};
+  EXPECT_THAT(refusal_of(add), HasSubstr("tenure shards 7=SERVERS --force"));
+  far_group().highest_listed = {ServerId(11), 7};
+  begin(add);
+  far_group().highest_listed = {ServerId(12), 7};
+  EXPECT_EQ(refusal_of(add), "") << "a repeat adds nobody";
+}
+
+TEST_F(ChangesTest, AMapThatLetsSetsRelyOnLeaversRemovesNobody) {
+  begin(Upgrade{});
+  begin(Remove{{first}});
+  move_off(first);
+  const auto carry_on_once = [&] {
+    for (GroupStatus& group : status.groups) group.map_version = layout.map().version;
+    PodMap map = carry_on(layout, status, {});
+    ++map.version;
+    layout = layout.with(map).value();
+  };
+  far_group().stranded = 7;
+  carry_on_once();
+  EXPECT_TRUE(layout.map().removals_wait);
+  far_group().stranded.reset();
+  carry_on_once();
+  EXPECT_FALSE(layout.map().removals_wait);
+  EXPECT_FALSE(layout.is_removed(first));
+  carry_on_once();
+  EXPECT_TRUE(layout.is_removed(first));
+}
+
 TEST_F(ChangesTest, AServerIsRemovedOnlyOnceNoLogCanNeedItsMemory) {
   begin(Remove{{first}});
   for (GroupStatus& group : status.groups) group.map_version = layout.map().version;

@@ -70,13 +70,12 @@ TEST_F(LastCopies, ARemovalWaitsWhileTheOtherCopyIsDown) {
   EXPECT_TRUE(run_until([&] { return is_removed(x_); }));
 }
 
-// A primary brings a new copy up to date only after it has dropped the one that is gone.
 TEST_F(LastCopies, ARemovalThatWaitsCanBeCalledOffAndBegunAgain) {
   ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
   begin_removal_of_x();
   pod().process(y_).crash();
   run_for(2s);
-  ASSERT_EQ(set({x_}), SetVerdict::kRefused);
+  ASSERT_FALSE(is_removed(x_));
   ASSERT_EQ(decide(0, pod::Drain{{x_}, false}).verdict, kDecided);
   run_for(1s);
   EXPECT_EQ(set({x_}), SetVerdict::kDecided);
@@ -156,30 +155,62 @@ TEST_F(LastCopies, AnEmptiedMemoryOfTheMapsLogShowsNoVoteUntilItHasOne) {
   EXPECT_EQ(later.trouble, "");
 }
 
-// A known issue: see tests/defects/replaced-server-returns-to-its-set.
-class DISABLED_ReplacedServer : public LastCopies {};
-
-TEST_F(DISABLED_ReplacedServer, IsInNoSetOnceItsMachineIsBlank) {
-  ASSERT_EQ(set({y_, x_}), SetVerdict::kDecided);
+class ReplacedServer : public LastCopies {
+ protected:
   // The simulator's operator would swap the machines at once.
-  simulation_->primaries.expect_replacement(x_);
-  pod().processes[0].call([&](pod::Node& node) {
-    ASSERT_TRUE(node.change({pod::Replace{x_}}, [](const pod::Changed& changed) {
-      EXPECT_EQ(changed.verdict, kDecided);
-    }));
-  });
-  run_for(2s);
-  ASSERT_THAT(simulation_->auditor.sets.set_of(kShard).servers, testing::ElementsAre(y_));
-  set({y_, x_}, y_);
+  std::shared_ptr<bool> begin_to_replace_x() {
+    simulation_->primaries.expect_replacement(x_);
+    auto is_decided = std::make_shared<bool>();
+    pod().processes[0].call([=, this](pod::Node& node) {
+      ASSERT_TRUE(node.change({pod::Replace{x_}}, [=](const pod::Changed& changed) {
+        *is_decided = changed.verdict == kDecided;
+      }));
+    });
+    return is_decided;
+  }
+  void replace_x() {
+    ASSERT_EQ(set({y_, x_}), SetVerdict::kDecided);
+    const auto is_decided = begin_to_replace_x();
+    run_for(2s);
+    ASSERT_TRUE(*is_decided);
+    ASSERT_THAT(simulation_->auditor.sets.set_of(kShard).servers, testing::ElementsAre(y_));
+  }
+};
+
+TEST_F(ReplacedServer, IsInNoSetOnceItsMachineIsBlank) {
+  replace_x();
+  EXPECT_EQ(set({y_, x_}, y_), SetVerdict::kRefused);
   pod().replace(x_);
   run_for(2s);
   EXPECT_THAT(simulation_->auditor.sets.set_of(kShard).servers, testing::ElementsAre(y_));
+  EXPECT_EQ(set({y_, x_}, y_), SetVerdict::kDecided) << "the new machine may be added";
 }
 
-// A known issue: see tests/defects/leaving-primary-cannot-drop-its-dead-peer.
-class DISABLED_LeavingPrimary : public LastCopies {};
+TEST_F(ReplacedServer, StaysOutThroughAPowerCutOfTheOldMachineUntilItIsUndrained) {
+  replace_x();
+  pod().memory(x_).die(Death::kPowerCut);
+  pod().memory(x_).start(Back::kIntact);
+  run_for(2s);
+  EXPECT_EQ(set({y_, x_}, y_), SetVerdict::kRefused);
+  ASSERT_EQ(decide(0, pod::Drain{{x_}, false}).verdict, kDecided);
+  run_for(1s);
+  EXPECT_EQ(set({y_, x_}, y_), SetVerdict::kDecided);
+}
 
-TEST_F(DISABLED_LeavingPrimary, DropsItsLastPeerWhenThatDies) {
+TEST_F(ReplacedServer, LeavesASetThatGainedItWhileTheMapWasDecided) {
+  ASSERT_EQ(set({y_}), SetVerdict::kDecided);
+  run_for(1s);
+  const auto is_decided = begin_to_replace_x();
+  // Long enough for the first look at the sets.
+  run_for(harness().plan.tuning.heartbeat * 3 / 2);
+  set({y_, x_}, y_);
+  ASSERT_TRUE(run_until([&] { return *is_decided; }));
+  EXPECT_THAT(simulation_->auditor.sets.set_of(kShard).servers, testing::ElementsAre(y_));
+}
+
+class LeavingPrimary : public LastCopies {};
+
+TEST_F(LeavingPrimary, DropsItsLastPeerWhenThatDies) {
   ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
   begin_removal_of_x();
   pod().process(y_).crash();
@@ -187,6 +218,8 @@ TEST_F(DISABLED_LeavingPrimary, DropsItsLastPeerWhenThatDies) {
   EXPECT_EQ(set({x_}, x_), SetVerdict::kDecided);
   run_for(2s);
   EXPECT_FALSE(is_removed(x_));
+  EXPECT_EQ(set({x_, z_}, x_), SetVerdict::kDecided);
+  EXPECT_TRUE(run_until([&] { return is_removed(x_); }));
 }
 
 }  // namespace

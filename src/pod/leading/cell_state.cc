@@ -253,6 +253,7 @@ std::vector<ServerStatus> CellState::server_statuses() const {
     server.memory_skew =
         clock.hosts().time_of(id, clock.monotonic()).value_or(clock.time()) - clock.time();
     server.incarnation = services_.memories.last_info(id).incarnation;
+    server.memory_began_blank = services_.memories.last_info(id).origin == memory::Origin::kEmpty;
     server.disk_failing = services_.memories.last_info(id).disk_failing;
     server.disk = services_.memories.last_info(id).disk;
     server.memory_version = services_.memories.last_info(id).program_version;

@@ -107,6 +107,7 @@ void GroupState::take(Incoming incoming) {
       if (asked->lists_sets) {
         answer.shrunk =
             sets_without(context_.layout, group(), term()->ledger.table(), asked->leaving);
+        answer.highest_listed = highest_listed(context_.layout, group(), term()->ledger.table());
       }
     }
     return services_.batcher.respond(incoming, std::move(answer));

@@ -56,6 +56,17 @@ std::vector<ShrunkSet> sets_without(const Layout& layout, GroupId group,
   return sets;
 }
 
+std::optional<Listing> highest_listed(const Layout& layout, GroupId group,
+                                      const ownership::Table& table) {
+  std::optional<Listing> highest;
+  for (uint32_t index = 0; index < table.values().size(); ++index) {
+    for (const ServerId id : table.set_of(index).servers) {
+      if (!highest || id > highest->server) highest = {id, layout.shard_at(group, index)};
+    }
+  }
+  return highest;
+}
+
 std::optional<ownership::SetVerdict> verdict_by_map(const Layout& layout,
                                                     const ownership::Table& table,
                                                     const ownership::SetRequest& request) {
@@ -66,15 +77,20 @@ std::optional<ownership::SetVerdict> verdict_by_map(const Layout& layout,
     return servers.empty() ||
            std::ranges::any_of(servers, [&](ServerId id) { return stays_in(layout, id); });
   };
-  const auto is_removed_and_new = [&](ServerId id) {
-    return id.value < layout.servers() && layout.is_removed(id) && !std::ranges::count(before, id);
+  const auto is_gone_and_new = [&](ServerId id) {
+    return id.value < layout.servers() && (layout.is_removed(id) || layout.map().awaits_swap(id)) &&
+           !std::ranges::count(before, id);
   };
-  // A set that has only leavers already is holding their removal up, and may shrink meanwhile.
+  const auto waiting =
+      layout.map().removals_wait ? layout.map().leaving() : std::vector<ServerId>();
+  // While the map or this very set holds the removal up, it may shrink to those who are leaving.
+  const bool is_held_up =
+      !has_one_that_stays(before) ||
+      std::ranges::find_first_of(request.servers, waiting) != request.servers.end();
   const bool adds_none = std::ranges::all_of(
       request.servers, [&](ServerId id) { return std::ranges::count(before, id) > 0; });
-  const bool strands_it =
-      !has_one_that_stays(request.servers) && (has_one_that_stays(before) || !adds_none);
-  if (strands_it || std::ranges::any_of(request.servers, is_removed_and_new)) {
+  const bool strands_it = !has_one_that_stays(request.servers) && !(is_held_up && adds_none);
+  if (strands_it || std::ranges::any_of(request.servers, is_gone_and_new)) {
     return ownership::SetVerdict::kRefused;
   }
   return std::nullopt;

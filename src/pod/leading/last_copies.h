@@ -20,8 +20,11 @@ void look_for_last_copies(const Layout& layout, const ownership::Table& table,
 std::vector<ShrunkSet> sets_without(const Layout& layout, GroupId group,
                                     const ownership::Table& table, std::span<const ServerId> going);
 
-// Refuses a set that would gain a server that is removed, or lose the last one that stays. Empty if
-// the map has nothing against it.
+std::optional<Listing> highest_listed(const Layout& layout, GroupId group,
+                                      const ownership::Table& table);
+
+// Refuses a set that would gain a server that is removed or awaits its swap, or lose the last one
+// that stays while a removal may end. Empty if the map has nothing against it.
 std::optional<ownership::SetVerdict> verdict_by_map(const Layout& layout,
                                                     const ownership::Table& table,
                                                     const ownership::SetRequest& request);

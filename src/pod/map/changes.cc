@@ -59,7 +59,11 @@ Result<> check_members(const PodMap& map, std::span<const ServerId> servers, Sta
   return {};
 }
 
-// Undraining also calls a removal off, which is the way out for one that waits for a last copy.
+void forget_swap(PodMap& map, ServerId id) {
+  std::erase_if(map.swaps, [&](const PodMap::Swap& swap) { return swap.server == id; });
+}
+
+// Undraining also calls a removal or a replacement off.
 Result<> make(PodMap& map, const Layout&, const Drain& drain, const PodStatus&) {
   std::vector<ServerId> members = drain.servers;
   const std::vector<ServerId> leaving = drain.drained ? std::vector<ServerId>() : map.leaving();
@@ -67,7 +71,9 @@ Result<> make(PodMap& map, const Layout&, const Drain& drain, const PodStatus&) 
   return check_members(map, members, Standing::kDrained).map([&] {
     for (const ServerId id : drain.servers) {
       map.servers[id.value].standing = drain.drained ? Standing::kDrained : Standing::kServing;
+      if (!drain.drained) forget_swap(map, id);
     }
+    map.removals_wait &= map.has(Standing::kLeaving);
   });
 }
 
@@ -85,7 +91,20 @@ CellId cell_for(const PodMap& map, RackId rack) {
   return CellId(best - crowds.begin());
 }
 
-Result<> make(PodMap& map, const Layout&, const Add& add, const PodStatus&) {
+// A restart of the map may have forgotten servers, whose ids the groups' logs still have.
+Result<> check_unlisted(ServerId id, const PodStatus& status) {
+  for (const GroupStatus& group : status.groups) {
+    if (!group.highest_listed || group.highest_listed->server < id) continue;
+    return fail(
+        "the set of shard {0} has server {1}, which a restart of the pod map has forgotten, and a "
+        "blank machine would pass for it. Let its primary drop it, or name the good copies with "
+        "`tenure shards {0}=SERVERS --force`",
+        group.highest_listed->shard, group.highest_listed->server);
+  }
+  return {};
+}
+
+Result<> make(PodMap& map, const Layout&, const Add& add, const PodStatus& status) {
   for (const auto& [rack, address] : add.newcomers) {
     if (address.empty() || address.size() > kLongestAddress) return fail("give each an address");
     const auto is_there = [&address = address](const PodMap::Server& server) {
@@ -95,6 +114,7 @@ Result<> make(PodMap& map, const Layout&, const Add& add, const PodStatus&) {
     if (map.servers.size() >= kMaxServers) {
       return fail("a pod has at most {} servers, and removed ones count", kMaxServers);
     }
+    if (auto unused = check_unlisted(ServerId(map.servers.size()), status); !unused) return unused;
     map.servers.push_back({rack, cell_for(map, rack), Standing::kJoining, address});
   }
   return {};
@@ -200,6 +220,15 @@ Result<> check_majority(ServerId emptied, const PodStatus& status, size_t member
               emptied, log, others, needed, trouble);
 }
 
+// Whatever the old machine has been given goes with it, so until then no set may gain the server.
+void await_swap(PodMap& map, ServerId id, const PodStatus& status) {
+  auto swap = std::ranges::find(map.swaps, id, &PodMap::Swap::server);
+  if (swap == map.swaps.end()) swap = map.swaps.insert(swap, {id});
+  if (id.value < status.servers.size() && status.servers[id.value].memory_up) {
+    swap->old_memory = status.servers[id.value].incarnation;
+  }
+}
+
 Result<> make(PodMap& map, const Layout& layout, const Replace& replace, const PodStatus& status) {
   if (auto known = check_members(map, {&replace.server, 1}, Standing::kJoining); !known) {
     return known;
@@ -218,6 +247,7 @@ Result<> make(PodMap& map, const Layout& layout, const Replace& replace, const P
     if (!spared) return spared;
   }
   if (!replace.address.empty()) map.servers[replace.server.value].address = replace.address;
+  if (map.format >= 2) await_swap(map, replace.server, status);
   return {};
 }
 
@@ -283,7 +313,8 @@ void welcome(PodMap& map, const Layout& layout, const PodStatus& status) {
 }  // namespace
 
 bool needs_status(const Change& change) {
-  return std::holds_alternative<Remove>(change) || std::holds_alternative<Replace>(change);
+  return std::holds_alternative<Remove>(change) || std::holds_alternative<Replace>(change) ||
+         std::holds_alternative<Add>(change);
 }
 
 std::vector<ServerId> servers_given_up(const Change& change) {
@@ -314,13 +345,15 @@ PodMap carry_on(const Layout& layout, const PodStatus& status,
 
   std::vector<bool> needed(map.servers.size());
   for (const ServerId id : map_memories) needed[id.value] = true;
-  bool may_have_last_copy = false;
+  bool may_have_last_copy = map.removals_wait;
+  bool is_any_stranded = false;
   for (const GroupStatus& report : status.groups) {
     PodMap::Group& group = map.groups[report.id.value];
     // A leader with an older map could yet choose a memory that is leaving, or take a set that
     // relies on one.
     const bool is_current = is_led(report) && report.map_version >= map.version;
     may_have_last_copy |= !is_current || report.stranded;
+    is_any_stranded |= report.stranded.has_value();
     const auto has_arrived = [&](ServerId id) {
       return id.value < needed.size() && map.stays(id) && layout.cell_of(id) == group.goal;
     };
@@ -337,7 +370,13 @@ PodMap carry_on(const Layout& layout, const PodStatus& status,
       continue;
     map.servers[id.value].standing = Standing::kRemoved;
     std::erase(map.map_replicas, id);
+    forget_swap(map, id);
   }
+  map.removals_wait = is_any_stranded && map.has(Standing::kLeaving) && map.format >= 2;
+  std::erase_if(map.swaps, [&](const PodMap::Swap& swap) {
+    const ServerStatus& now = status.servers[swap.server.value];
+    return now.memory_up && now.memory_began_blank && now.incarnation != swap.old_memory;
+  });
   if (map.has(Standing::kJoining) && !map.is_moving()) welcome(map, layout, status);
   return map;
 }

@@ -44,20 +44,25 @@ void Reconciler::cancel(CallId id) {
 }
 
 // A group that is just changing its leader is no reason to refuse, so it is given a while. So is
-// one that has yet to hear of the servers that are leaving already.
+// one that has yet to hear of the servers that are leaving already, or await their swaps.
 void Reconciler::look_at(const Pending& pending) {
   const PodMap& map = context_.layout.map();
   pending->leaving = map.leaving();
-  const uint64_t version = pending->leaving.empty() ? 0 : map.version;
+  const uint64_t version = pending->leaving.empty() && map.swaps.empty() ? 0 : map.version;
   const auto seen = [this, pending, version](PodStatus status) {
     const bool all_can_tell = std::ranges::all_of(status.groups, [&](const GroupStatus& group) {
       return is_led(group) && group.map_version >= version;
     });
     if (context_.now() < pending->judge_by && !all_can_tell) return to_look_at_.push_back(pending);
+    // One that has no leader is judged as such.
+    const bool is_any_behind = std::ranges::any_of(status.groups, [&](const GroupStatus& group) {
+      return is_led(group) && group.map_version < version;
+    });
+    pending->looked_by = is_any_behind ? 0 : version;
     begin(pending, std::move(status));
   };
   const StatusRequest request{.leaving = servers_given_up(pending->call.change),
-                              .lists_sets = std::holds_alternative<Replace>(pending->call.change)};
+                              .lists_sets = !std::holds_alternative<Remove>(pending->call.change)};
   if (!splitter_.status(call_ids_.next(), seen, request)) to_look_at_.push_back(pending);
 }
 
@@ -101,6 +106,11 @@ Result<PodMap> Reconciler::judge(PendingChange& pending, const Layout& newest,
     pending.hitch = kTooSoon;
     return tl::unexpected(spared.error());
   }
+  if (map->swaps != newest.map().swaps) {
+    pending.awaits_swap_from = newest.map().version + 1;
+  } else if (!map->swaps.empty() && pending.awaits_swap_from == 0) {
+    pending.awaits_swap_from = newest.map().version;
+  }
   if (*map == newest.map()) return map;
   if (is_late(pending, newest.map())) {
     pending.hitch = kOvertaken;
@@ -108,7 +118,8 @@ Result<PodMap> Reconciler::judge(PendingChange& pending, const Layout& newest,
         "what it changes has been changed by another call since this one was made, so this try "
         "did nothing. Repeat it if it is still wanted");
   }
-  if (needs_status(change) && !std::ranges::includes(pending.leaving, newest.map().leaving())) {
+  if (!servers_given_up(change).empty() &&
+      !std::ranges::includes(pending.leaving, newest.map().leaving())) {
     pending.hitch = kTooSoon;
     return fail("another removal has just begun; repeat this change");
   }
@@ -141,6 +152,9 @@ void Reconciler::conclude(const Pending& pending, Changed changed) {
   if (changed.verdict == Changed::Verdict::kDecided && !pending->drop.entries.empty()) {
     return drop_from_sets(pending, std::move(changed));
   }
+  if (changed.verdict == Changed::Verdict::kDecided && may_be_in_a_set(*pending)) {
+    return look_at_sets_again(pending);
+  }
   if (changed.verdict == Changed::Verdict::kRefused && pending->has_begun) {
     changed.verdict = Changed::Verdict::kUnavailable;
   }
@@ -152,21 +166,31 @@ void Reconciler::conclude(const Pending& pending, Changed changed) {
 // Each set is changed at the version that was judged. If it has another, all is judged again.
 void Reconciler::drop_from_sets(const Pending& pending, Changed decided) {
   pending->has_begun = true;
-  const auto try_again = [this, pending] {
-    if (context_.now() < pending->judge_by) return to_look_at_.push_back(pending);
-    conclude(pending, {Changed::Verdict::kUnavailable,
-                       "the server is still in some set of copies in sync, so no blank machine may "
-                       "take its place yet. Drain it, and try again"});
-  };
   const auto answered = [=, this, decided = std::move(decided)](const SetAnswers& answers) {
     const auto dropped =
         std::ranges::count(answers, ownership::SetVerdict::kDecided, &SetAnswer::verdict);
-    dropped == std::ssize(answers) ? conclude(pending, decided) : try_again();
+    dropped == std::ssize(answers) ? conclude(pending, decided) : look_at_sets_again(pending);
   };
   const SetCandidatesCall drop = std::exchange(pending->drop, {});
   if (is_abandoned(*pending) || !splitter_.set_candidates(call_ids_.next(), drop, answered)) {
-    try_again();
+    look_at_sets_again(pending);
   }
+}
+
+// Until a leader has the map that awaits the swap, it lets a set gain the server.
+bool Reconciler::may_be_in_a_set(const PendingChange& pending) const {
+  const auto* replace = std::get_if<Replace>(&pending.call.change);
+  const bool is_waived = replace && replace->force && context_.now() >= pending.judge_by;
+  return replace && !is_waived && pending.looked_by < pending.awaits_swap_from;
+}
+
+void Reconciler::look_at_sets_again(const Pending& pending) {
+  pending->has_begun = true;
+  if (context_.now() < pending->judge_by) return to_look_at_.push_back(pending);
+  conclude(pending,
+           {Changed::Verdict::kUnavailable,
+            "the server may still be in some set of copies in sync, so no blank machine may "
+            "take its place yet. Drain it, and try again"});
 }
 
 // What is read just after a stall may have lain in a socket for all of it.
@@ -186,7 +210,8 @@ void Reconciler::beat(bool leads_cell) {
   if (!leads_cell || busy_ || context_.now() < look_after_) return;
 
   const std::vector<ServerId> lost_spares = map_replica_watch_.take_lost_spares();
-  if (lost_spares.empty() && !(context_.layout.is_in_flux() && is_in_charge())) return;
+  const bool has_work = context_.layout.is_in_flux() || !context_.layout.map().swaps.empty();
+  if (lost_spares.empty() && !(has_work && is_in_charge())) return;
   busy_ = true;
   const auto seen = [=, this](PodStatus status) { carry_on_with(std::move(status), lost_spares); };
   if (!splitter_.status(call_ids_.next(), seen, {context_.layout.map().leaving()})) busy_ = false;

@@ -42,7 +42,9 @@ class Reconciler {
     enum class Hitch { kNone, kOvertaken, kTooSoon } hitch{};
     uint64_t judged_on = 0;
     SetCandidatesCall drop;  // Takes a server that is replaced out of the sets, as of that status.
-    bool has_begun = false;  // So it can no longer be said that nothing has changed.
+    uint64_t looked_by = 0;  // The version of the map by which the groups had to give that status.
+    uint64_t awaits_swap_from = 0;  // One by which no set gains that server. 0: there is none.
+    bool has_begun = false;         // So it can no longer be said that nothing has changed.
   };
   using Pending = std::shared_ptr<PendingChange>;
 
@@ -54,6 +56,8 @@ class Reconciler {
   bool is_late(const PendingChange& pending, const PodMap& newest) const;
   void conclude(const Pending& pending, Changed changed);
   void drop_from_sets(const Pending& pending, Changed decided);
+  bool may_be_in_a_set(const PendingChange& pending) const;
+  void look_at_sets_again(const Pending& pending);
   void note_stall();
   bool is_in_charge() const;
   void carry_on_with(PodStatus status, std::vector<ServerId> lost_spares);

@@ -37,6 +37,7 @@ void describe(v1::StatusResponse::Server& out, const pod::ServerStatus& server,
               const pod::Layout& layout, const PodFile& pod) {
   const Address address = address_of(server.id, layout.map(), pod);
   out.set_standing(static_cast<v1::Standing>(layout.map().standing_of(server.id)));
+  out.set_awaits_swap(layout.map().awaits_swap(server.id));
   out.set_id(server.id.value);
   out.set_rack(layout.rack_of(server.id).value);
   out.set_cell(layout.cell_of(server.id).value);
