@@ -80,6 +80,25 @@ enum class Trouble : uint8_t {
   kDaemonsLeave,
 };
 
+// A fault of a pileup. It is never undone.
+enum class Burden : uint8_t {
+  kProcessesDie,
+  kServersDie,
+  kMemoriesDie,
+  kDisksEmptied,
+  kHostsHang,
+  kDisksFill,
+  kDisksHang,
+  kDisksUnreadable,
+  kDisksSlow,
+  kLinksSlow,
+  kPodGrows,
+  kMessagesCut,
+  kMemoriesCut,
+  kAllCut,
+  kPairsCut,
+};
+
 enum class Victims : uint8_t {
   kOne,
   kLeader,
@@ -99,10 +118,12 @@ enum class Kind : uint8_t {
   kLasting,  // A small pod at the real pace, with incidents that last for minutes or for good.
   kDaemons,  // A pod with `keepalive`: mostly a storm, and one seed in 20 is timed.
   kForks,    // A storm with changes and with disasters. No seed is of this kind by itself.
+  kPileups,  // A small pod at the real pace, with several faults that all stay. Likewise.
 };
 
-inline constexpr Kind kKinds[] = {Kind::kRaces,   Kind::kClocks,  Kind::kShipped,
-                                  Kind::kLasting, Kind::kDaemons, Kind::kForks};
+inline constexpr Kind kKinds[] = {Kind::kRaces,   Kind::kClocks, Kind::kShipped, Kind::kLasting,
+                                  Kind::kDaemons, Kind::kForks,  Kind::kPileups};
+inline constexpr size_t kKindsOfBurden = static_cast<size_t>(Burden::kPairsCut) + 1;
 inline constexpr size_t kKindsOfTrouble = static_cast<size_t>(Trouble::kDaemonsLeave) + 1;
 inline constexpr size_t kKindsOfFault = static_cast<size_t>(Fault::kRecovery) + 1;
 inline constexpr size_t kKindsOfCue = static_cast<size_t>(Cue::kRescue) + 1;
@@ -185,6 +206,7 @@ struct Plan {
   Kind kind = Kind::kRaces;
   Cpu cpu;
   std::vector<Incident> incidents;  // In place of the storm, in a run that is timed.
+  std::vector<Burden> burdens;      // In place of either, in a pileup.
 };
 
 // A pod with no faults and no load, for tests that bring their own.
@@ -209,6 +231,8 @@ Plan draw_shipped_plan(uint64_t seed, std::optional<uint32_t> servers = {});
 // The same pace, with few shards and no cost for work, so that minutes are cheap.
 Plan lasting_plan(uint64_t seed, uint32_t servers);
 Plan draw_lasting_plan(uint64_t seed, std::optional<uint32_t> servers = {});
+// Two to four faults that stay, often in a pod with a history that takes a while to copy.
+Plan draw_pileup_plan(uint64_t seed, std::optional<uint32_t> servers = {});
 // As such a pod with `keepalive`, in which the daemons' incidents mingle with the others.
 Plan draw_timed_daemons_plan(uint64_t seed, std::optional<uint32_t> servers = {});
 

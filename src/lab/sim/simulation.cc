@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "consensus/quorum.h"
+#include "lab/sim/pileup.h"
 
 namespace tenure::sim {
 namespace {
@@ -254,7 +255,9 @@ Verdict run(Plan plan, Trace trace) {
   Harness& harness = simulation.harness;
   try {
     const ThrowOnFailedCheck throwing;
-    if (harness.plan.incidents.empty()) {
+    if (!harness.plan.burdens.empty()) {
+      Pileup(simulation.pod, simulation.auditor, simulation.clients, simulation.human).go_through();
+    } else if (harness.plan.incidents.empty()) {
       simulation.run_storm();
       simulation.examine();
     } else {

@@ -158,6 +158,25 @@ Plan draw_lasting_plan(uint64_t seed, std::optional<uint32_t> servers) {
   return plan;
 }
 
+Plan draw_pileup_plan(uint64_t seed, std::optional<uint32_t> servers) {
+  Rng rng(mix(seed));
+  const uint32_t drawn = rng.among({5, 6, 8, 8, 12, 16, 16, 24});
+  Plan plan = lasting_plan(seed, servers.value_or(drawn));
+  plan.kind = Kind::kPileups;
+  plan.sync_writes = rng.chance(0.7);
+  plan.shape.candidates = rng.among({0, 3});
+  plan.tuning.replace_after = rng.between(1s, 4s);
+  if (rng.chance(0.3)) {
+    plan.shape.shards *= 100;
+    plan.load.moves_per_epoch = plan.shape.shards / 2;
+    plan.conditions.piece_delay = 50us;
+  }
+  for (uint32_t count = rng.between(2, 4); count > 0; --count) {
+    plan.burdens.push_back(static_cast<Burden>(rng.below(kKindsOfBurden)));
+  }
+  return plan;
+}
+
 Plan draw_timed_daemons_plan(uint64_t seed, std::optional<uint32_t> servers) {
   Rng rng(mix(seed));
   const uint32_t drawn = rng.among({5, 8, 16, 48});

@@ -83,9 +83,17 @@ std::string_view name(Trouble trouble) {
                                            trouble);
 }
 
+std::string_view name(Burden burden) {
+  return look_up<Burden, kKindsOfBurden>(
+      {"processes die", "servers die", "memories die", "disks emptied", "hosts hang", "disks fill",
+       "disks hang", "disks unreadable", "disks slow", "links slow", "pod grows", "messages cut",
+       "memories cut", "all links cut", "pairs cut"},
+      burden);
+}
+
 std::string_view name(Kind kind) {
   return look_up<Kind, std::size(kKinds)>(
-      {"races", "clocks", "shipped", "lasting", "daemons", "forks"}, kind);
+      {"races", "clocks", "shipped", "lasting", "daemons", "forks", "pileups"}, kind);
 }
 
 std::string_view name(const pod::Change& change) {
@@ -129,8 +137,8 @@ std::string_view name(ownership::SetVerdict verdict) {
 }
 
 std::string describe(const Plan& plan) {
-  const auto& [seed, shape, tuning, sync_writes, conditions, storm, load, kind, cpu, incidents] =
-      plan;
+  const auto& [seed, shape, tuning, sync_writes, conditions, storm, load, kind, cpu, incidents,
+               burdens] = plan;
   std::string text = fmt::format(
       "seed {}: {} servers, {} replicas, {} shards, {} candidates, epoch {:g} ms, durability {}\n"
       "tuning: heartbeat {:g} ms, timeout {:g} ms, replace after {:g} ms, scrub pause {:g} ms, "
@@ -146,6 +154,7 @@ std::string describe(const Plan& plan) {
   if (cpu.cores > 0) {
     text += fmt::format("machines: {} servers on {} cores\n", cpu.servers, cpu.cores);
   }
+  if (!burdens.empty()) return text + fmt::format("burdens: {}", names(burdens));
   if (!incidents.empty()) {
     std::vector<std::string> each;
     for (const Incident& incident : incidents) each.push_back(describe(incident));

@@ -14,6 +14,7 @@ std::string_view name(Fault fault);
 std::string_view name(Cue cue);
 std::string_view name(Back back);
 std::string_view name(Trouble trouble);
+std::string_view name(Burden burden);
 std::string_view name(Kind kind);
 std::string_view name(const pod::Change& change);
 std::string_view name(pod::Changed::Verdict verdict);
