@@ -20,14 +20,14 @@ ptrdiff_t crowding(const Settings& settings, const Members& members, ServerId me
 }
 
 std::optional<ServerId> best_spare(const Environment& environment, const Members& members,
-                                   ServerId leaving) {
+                                   ServerId leaving, bool may_be_leaving = false) {
   const Settings& settings = environment.settings();
   std::optional<ServerId> best;
   // Each group starts looking elsewhere, so that they do not all pick the same memory.
   for (size_t i = 0; i < settings.cell.size(); ++i) {
     const auto [spare, rack, leaving_too] =
         settings.cell[(settings.group.value + i) % settings.cell.size()];
-    if (leaving_too || std::ranges::count(members, spare, &Member::memory) ||
+    if ((leaving_too && !may_be_leaving) || std::ranges::count(members, spare, &Member::memory) ||
         environment.contact(spare) >= Contact::kStuck ||
         environment.last_info(spare).disk_failing) {
       continue;
@@ -67,12 +67,24 @@ std::optional<Move> plan_move(const Environment& environment, const ProgressTrac
                               const Members& members) {
   const Settings& settings = environment.settings();
   const std::vector<ServerId> overdue = tracker.gone();
+  const auto is_leaving = [&](const Member& member) {
+    const auto site = std::ranges::find(settings.cell, member.memory, &Site::memory);
+    return site == settings.cell.end() || site->leaving;
+  };
+  // A vote comes first, and is better on a memory that is leaving than nowhere. But a group that
+  // has left all of those may have been taken at its word, and never goes back.
+  for (const Member& member : members) {
+    if (!std::ranges::count(overdue, member.memory)) continue;
+    auto to = best_spare(environment, members, member.memory);
+    if (!to)
+      to =
+          best_spare(environment, members, member.memory, std::ranges::any_of(members, is_leaving));
+    if (to) return Move{member.memory, *to};
+  }
   std::optional<Move> for_spread;
   for (const Member& member : members) {
     const ServerId from = member.memory;
-    const auto site = std::ranges::find(settings.cell, from, &Site::memory);
-    const bool gone = !tracker.find(from) || site == settings.cell.end() || site->leaving ||
-                      std::ranges::count(overdue, from) > 0;
+    const bool gone = !tracker.find(from) || is_leaving(member);
     const ptrdiff_t crowd = crowding(settings, members, from, from);
     if (!gone && crowd == 0) continue;
     const auto to = best_spare(environment, members, from);

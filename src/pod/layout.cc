@@ -175,6 +175,12 @@ void Layout::place_groups() {
   }
 }
 
+bool Layout::is_turning_back(GroupId group) const {
+  const auto [home, goal] = map_->groups[group.value];
+  const auto stays = [&](ServerId id) { return map_->stays(id); };
+  return home != goal && std::ranges::count_if(servers_in(goal), stays) < shape_.replicas;
+}
+
 std::vector<ServerId> Layout::first_memories(GroupId group) const {
   if (group == kMapGroup)
     return {map_->map_replicas.begin(), map_->map_replicas.begin() + shape_.replicas};

@@ -35,6 +35,10 @@ class Layout {
   std::span<const ServerId> servers_in(CellId cell) const { return cells_[cell.value].servers; }
   std::span<const GroupId> groups_in(CellId cell) const { return cells_[cell.value].groups; }
 
+  // Whether too few servers stay in the cell that it was moving to. A group lies in two cells at
+  // most, so it gathers at home before it is sent anywhere else.
+  bool is_turning_back(GroupId group) const;
+
   // The memories that hold a group, or the map, when the pod is formatted.
   std::vector<ServerId> first_memories(GroupId group) const;
 

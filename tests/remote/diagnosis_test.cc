@@ -30,6 +30,19 @@ v1::StatusResponse pod(uint32_t down) {
 
 TEST(Diagnosis, FindsNothingInAHealthyPod) { EXPECT_TRUE(diagnose(pod(0)).empty()); }
 
+TEST(Diagnosis, NamesTheServerThatAMoveWaitsFor) {
+  v1::StatusResponse status = pod(0);
+  status.mutable_groups(0)->set_goal_cell(1);
+  for (uint32_t id = 5; id < 10; ++id) {
+    auto& server = *status.add_servers() = status.servers(0);
+    server.set_id(id);
+    server.set_cell(1);
+  }
+  EXPECT_TRUE(diagnose(status).empty());
+  status.mutable_servers(9)->set_memory_up(false);
+  EXPECT_THAT(diagnose(status).at(0).remedy, HasSubstr("`tenure server remove 9`"));
+}
+
 TEST(Diagnosis, NamesAClockThatIsWrong) {
   v1::StatusResponse status = pod(0);
   status.mutable_servers(3)->set_memory_skew_ms(-4000);

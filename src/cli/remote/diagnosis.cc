@@ -273,6 +273,42 @@ void look_at_disks_and_clocks(std::vector<Finding>& findings, const v1::StatusRe
   }
 }
 
+// A move waits for as long as the cell that it is bound for has too few memories that work. That is
+// its old one, if too few servers stay in its goal.
+void look_at_moves(std::vector<Finding>& findings, const v1::StatusResponse& status) {
+  std::map<std::pair<std::vector<uint32_t>, bool>, std::vector<uint32_t>> held_up_by;
+  for (const Group& group : status.groups()) {
+    if (group.cell() == group.goal_cell()) continue;
+    const auto stays_in_goal = [&](const Server& server) {
+      return server.cell() == group.goal_cell() && server.standing() != v1::STANDING_LEAVING;
+    };
+    const bool turns_back =
+        std::ssize(servers_where(status, stays_in_goal)) < group.memories_size();
+    int working = 0;
+    const std::vector<uint32_t> broken = servers_where(status, [&](const Server& server) {
+      if (turns_back ? server.cell() != group.cell() : !stays_in_goal(server)) return false;
+      const bool works = server.memory_up() && !server.disk_failing();
+      working += works;
+      return !works;
+    });
+    if (working >= group.memories_size() || broken.empty()) continue;
+    held_up_by[{broken, turns_back}].push_back(group.id());
+  }
+  for (const auto& [cause, groups] : held_up_by) {
+    const auto& [servers, turns_back] = cause;
+    findings.push_back(
+        {Severity::kWarning,
+         fmt::format("{}: the move waits for {}", name_all("group", groups),
+                     name_all("server", servers)),
+         turns_back
+             ? "Bring that back. Or `tenure server undrain` it, and `tenure server replace` it."
+             : fmt::format(
+                   "Bring that back, or `tenure server replace` it. Or `tenure server remove {}` "
+                   "sends the groups elsewhere.",
+                   ranges(servers))});
+  }
+}
+
 void look_for_absentees(std::vector<Finding>& findings, const v1::StatusResponse& status) {
   const auto warn = std::bind_front(warn_of_servers, std::ref(findings), std::cref(status));
   warn([](const Server& server) { return !server.memory_up(); }, "the memory host is down",
@@ -367,6 +403,7 @@ std::vector<Finding> diagnose(const v1::StatusResponse& status) {
   if (!status.map_log().trouble().empty()) findings.push_back(describe_map_log(status));
   if (const auto mixed = describe_versions(status)) findings.push_back(*mixed);
 
+  look_at_moves(findings, status);
   look_at_disks_and_clocks(findings, status);
   look_for_absentees(findings, status);
   std::ranges::stable_sort(findings, std::greater(), &Finding::severity);

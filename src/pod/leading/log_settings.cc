@@ -19,19 +19,21 @@ consensus::Settings settings_for(const Context& context, GroupId group) {
   for (ServerId id; id.value < layout.servers(); ++id) {
     if (layout.is_removed(id)) settings.removed.push_back(id);
   }
-  const auto add = [&](std::span<const ServerId> memories, bool leaving) {
+  const auto add = [&](std::span<const ServerId> memories, auto is_leaving) {
     for (const ServerId id : memories) {
-      settings.cell.push_back({id, layout.rack_of(id), leaving || !layout.map().stays(id)});
+      settings.cell.push_back({id, layout.rack_of(id), is_leaving(id)});
     }
   };
+  const auto leaves_pod = [&](ServerId id) { return !layout.map().stays(id); };
   if (group == kMapGroup) {
-    add(layout.map().map_replicas, false);
+    add(layout.map().map_replicas, leaves_pod);
     return settings;
   }
   settings.servers = layout.servers();
   const auto [home, goal] = layout.map().groups[group.value];
-  if (home != goal) add(layout.servers_in(home), true);
-  add(layout.servers_in(goal), false);
+  const bool turns_back = layout.is_turning_back(group);
+  if (home != goal) add(layout.servers_in(home), [&](ServerId) { return !turns_back; });
+  add(layout.servers_in(goal), [&](ServerId id) { return turns_back || leaves_pod(id); });
   return settings;
 }
 

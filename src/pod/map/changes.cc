@@ -12,7 +12,7 @@ namespace {
 
 constexpr size_t kLongestAddress = 300;
 
-// The servers that stay in each cell, and the groups that are meant for it.
+// The servers that stay in each cell, and the groups that are meant for it or have yet to leave it.
 struct Load {
   uint32_t servers = 0;
   uint32_t groups = 0;
@@ -25,7 +25,10 @@ std::vector<Load> loads_of(const PodMap& map) {
   for (ServerId id; id.value < map.servers.size(); ++id) {
     loads[map.servers[id.value].cell.value].servers += map.stays(id);
   }
-  for (const PodMap::Group& group : map.groups) ++loads[group.goal.value].groups;
+  for (const auto [home, goal] : map.groups) {
+    ++loads[goal.value].groups;
+    loads[home.value].groups += home != goal;
+  }
   return loads;
 }
 
@@ -45,6 +48,32 @@ void redirect(PodMap::Group& group, CellId goal, std::span<Load> loads) {
   --loads[group.goal.value].groups;
   ++loads[goal.value].groups;
   group.goal = goal;
+}
+
+bool works(ServerId id, const PodStatus& status) {
+  return id.value < status.servers.size() && status.servers[id.value].memory_up &&
+         !status.servers[id.value].disk_failing;
+}
+
+ptrdiff_t working_memories_in(CellId cell, const PodMap& map, const Layout& layout,
+                              const PodStatus& status) {
+  return std::ranges::count_if(layout.servers_in(cell),
+                               [&](ServerId id) { return map.stays(id) && works(id, status); });
+}
+
+// For a group whose goal has too few servers that stay. Returns whether any cell has room.
+bool choose_goal(PodMap::Group& group, const PodMap& map, const Layout& layout,
+                 const PodStatus& status, std::span<Load> loads) {
+  if (loads[group.home.value].servers >= layout.shape().replicas) {
+    group.goal = group.home;
+    return true;
+  }
+  auto goal = idlest_cell(layout, loads, [&](CellId cell) {
+    return working_memories_in(cell, map, layout, status) >= layout.shape().replicas;
+  });
+  if (!goal) goal = idlest_cell(layout, loads, [](CellId) { return true; });
+  if (goal) redirect(group, *goal, loads);
+  return goal.has_value();
 }
 
 Result<> check_members(const PodMap& map, std::span<const ServerId> servers, Standing at_most) {
@@ -130,15 +159,26 @@ Result<> check_way_out(const PodMap& map, const Layout& layout, const GroupStatu
                 group.trouble);
   }
   if (home == goal && std::ranges::none_of(group.memories, leaves)) return {};
-  const auto sound = std::ranges::count_if(layout.servers_in(goal), [&](ServerId id) {
-    return map.stays(id) && id.value < status.servers.size() &&
-           status.servers[id.value].memory_up && !status.servers[id.value].disk_failing;
-  });
+  const auto sound = working_memories_in(goal, map, layout, status);
   if (sound >= layout.shape().replicas) return {};
   return fail(
       "group {} would be left with {} working memories in cell {}, and needs {} to keep a "
       "majority through faults; bring back or replace the others first",
       group.id, sound, goal, layout.shape().replicas);
+}
+
+Result<> check_way_back(const Layout& layout, const GroupStatus& group, const PodStatus& status) {
+  const auto home = layout.servers_in(layout.cell_of(group.id));
+  const auto is_at_home = [&](ServerId id) { return std::ranges::count(home, id) > 0; };
+  const auto working = std::ranges::count_if(home, [&](ServerId id) { return works(id, status); });
+  if (working >= layout.shape().replicas ||
+      (is_led(group) && std::ranges::all_of(group.memories, is_at_home))) {
+    return {};
+  }
+  return fail(
+      "group {} would have to turn back, and cell {} has only {} working memories; bring back "
+      "others there, or let it go on with `tenure server replace`",
+      group.id, layout.cell_of(group.id), working);
 }
 
 // Only its leader knows a group's sets, so a group that has none is a no.
@@ -182,27 +222,37 @@ Result<> check_lists(const PodMap& map, const Layout& layout, const PodStatus& s
 Result<> make(PodMap& map, const Layout& layout, const Remove& remove, const PodStatus& status) {
   if (auto known = check_members(map, remove.servers, Standing::kRemoved); !known) return known;
   if (std::ranges::none_of(remove.servers, [&](ServerId id) { return map.stays(id); })) return {};
-  if (map.is_moving()) return fail("groups are still moving; `tenure server list` shows which");
+  // One that does not work may be just what holds a move up.
+  const auto can_wait = [&](ServerId id) { return map.stays(id) && works(id, status); };
+  if (map.is_moving() && std::ranges::any_of(remove.servers, can_wait)) {
+    return fail(
+        "groups are still moving; `tenure server list` shows which. Until they have arrived, only "
+        "servers whose memories are down can be removed");
+  }
   for (const ServerId id : remove.servers) {
     map.servers[id.value].standing = std::max(map.standing_of(id), Standing::kLeaving);
   }
 
   std::vector<Load> loads = loads_of(map);
+  std::vector<GroupId> turning_back;
   for (GroupId id; id.value < map.groups.size(); ++id) {
     PodMap::Group& group = map.groups[id.value];
     if (loads[group.goal.value].servers >= layout.shape().replicas) continue;
-    const auto goal = idlest_cell(layout, loads, [](CellId) { return true; });
-    if (!goal) {
+    if (group.home != group.goal) turning_back.push_back(id);
+    if (!choose_goal(group, map, layout, status, loads)) {
       return fail(
           "group {} would lose its majority: it needs {} memories in one cell, and no cell that "
           "has as many has room for it; add servers first",
           id, layout.shape().replicas);
     }
-    redirect(group, *goal, loads);
   }
   for (const GroupStatus& group : status.groups) {
     if (auto open = check_way_out(map, layout, group, status); !open) return open;
+    if (!std::ranges::count(turning_back, group.id)) continue;
+    if (auto open = check_way_back(layout, group, status); !open) return open;
   }
+  // They get their new goals only once they are back.
+  for (const GroupId id : turning_back) map.groups[id.value] = layout.map().groups[id.value];
   return check_last_copies(status, "Only `tenure shards --force` gives up a last copy")
       .and_then([&] { return check_lists(map, layout, status); })
       .map([&] { map.choose_map_replicas(); });
@@ -347,6 +397,7 @@ PodMap carry_on(const Layout& layout, const PodStatus& status,
   for (const ServerId id : map_memories) needed[id.value] = true;
   bool may_have_last_copy = map.removals_wait;
   bool is_any_stranded = false;
+  std::vector<Load> loads = loads_of(map);
   for (const GroupStatus& report : status.groups) {
     PodMap::Group& group = map.groups[report.id.value];
     // A leader with an older map could yet choose a memory that is leaving, or take a set that
@@ -357,8 +408,16 @@ PodMap carry_on(const Layout& layout, const PodStatus& status,
     const auto has_arrived = [&](ServerId id) {
       return id.value < needed.size() && map.stays(id) && layout.cell_of(id) == group.goal;
     };
-    if (is_current && !report.needs_old_members &&
-        std::ranges::all_of(report.memories, has_arrived)) {
+    const auto is_back = [&](ServerId id) {
+      return id.value < needed.size() && layout.cell_of(id) == group.home;
+    };
+    const bool is_at_rest = is_current && !report.needs_old_members;
+    if (layout.is_turning_back(report.id)) {
+      for (const ServerId id : layout.servers_in(group.goal)) needed[id.value] = true;
+      if (is_at_rest && std::ranges::all_of(report.memories, is_back)) {
+        choose_goal(group, map, layout, status, loads);
+      }
+    } else if (is_at_rest && std::ranges::all_of(report.memories, has_arrived)) {
       // Its old cell is needed until the new one has had this map, and has taken it over.
       if (std::exchange(group.home, group.goal) == group.goal) continue;
     }
