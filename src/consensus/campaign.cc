@@ -41,14 +41,15 @@ std::optional<TakeoverPlan> Campaign::advance() {
 
 Trust Campaign::trust(const Missing& missing) const {
   const Settings& settings = environment_.settings();
-  const bool wait_is_over = settings.rollbacks == 0 || planted(Bug::kNoWaitForAbsent) ||
-                            absences_.any_as_long_as(settings.heirs_wait, missing);
-  return {wait_is_over ? settings.rollbacks : Trust::kAnyMinority, vouched_};
+  const bool wait_is_over =
+      settings.rollbacks == 0 || planted(Bug::kNoWaitForAbsent) ||
+      environment_.waits().absences.any_as_long_as(settings.heirs_wait, missing);
+  return {wait_is_over ? settings.rollbacks : Trust::kAnyMinority, environment_.waits().vouched};
 }
 
 void Campaign::refuse() {
   TENURE_CHECK(pre_vote_->finished());
-  absences_.note(missing_from(pre_vote_->findings()), environment_.now());
+  environment_.waits().absences.note(missing_from(pre_vote_->findings()), environment_.now());
   last_pre_vote_ = std::move(pre_vote_);
   refusing_ = true;
   trouble_ = last_pre_vote_->trouble();
@@ -66,8 +67,9 @@ TakeoverPlan Campaign::begin_recovery(Ballot floor, Vouch vouch) {
 void Campaign::vouch_for(const Members& heirs) {
   for (const Member& heir : heirs) {
     if (!std::ranges::count(environment_.settings().cell, heir.memory, &Site::memory)) continue;
-    std::erase_if(vouched_, [&](const Member& old) { return old.memory == heir.memory; });
-    vouched_.push_back(heir);
+    std::erase_if(environment_.waits().vouched,
+                  [&](const Member& old) { return old.memory == heir.memory; });
+    environment_.waits().vouched.push_back(heir);
   }
 }
 
@@ -82,7 +84,7 @@ void Campaign::follow(Leader& leader) {
   awaiting_vouch_ = holdup_ ? leader.awaiting_vouch() : std::vector<ServerId>();
   if (leader.leading()) note_success();
   if (!holdup_) return;
-  absences_.note(*holdup_, environment_.now());
+  environment_.waits().absences.note(*holdup_, environment_.now());
   if (!leader.ending() && leader.has_working_quorum(trust(*holdup_))) {
     leader.give_way("another ballot can do without the memories that hold this one up");
   }
@@ -92,7 +94,7 @@ void Campaign::note_success() {
   last_pre_vote_.reset();
   trouble_.clear();
   past_failures_ = {};
-  if (!holdup_) absences_ = {};
+  if (!holdup_) environment_.waits().absences = {};
   has_excluded_ = false;
   rest_if_unreadable_ = 0s;
 }

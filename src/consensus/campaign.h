@@ -1,8 +1,8 @@
 #pragma once
 
 #include "base/random.h"
-#include "consensus/absences.h"
 #include "consensus/leader.h"
+#include "consensus/waits.h"
 
 namespace tenure::consensus {
 
@@ -54,10 +54,8 @@ class Campaign {
 
   Ballot highest_;
   PastFailures past_failures_;
-  Absences absences_;
   std::optional<Missing> holdup_;  // Of the last ballot.
   std::vector<ServerId> awaiting_vouch_;
-  Members vouched_;            // At most one for each memory.
   bool has_excluded_ = false;  // Since it last led.
   Duration rest_if_unreadable_{};
 };

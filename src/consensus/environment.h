@@ -14,6 +14,8 @@
 
 namespace tenure::consensus {
 
+struct Waits;
+
 struct Site {
   ServerId memory;
   RackId rack;
@@ -38,6 +40,8 @@ struct Settings {
   uint32_t rollbacks = 1;
   Duration heirs_wait{};
   uint32_t checkpoint_bytes = 0;
+  // Otherwise nothing before the last checkpoint is ever read, so none of it is checked or filled.
+  bool needs_history = true;
 
   memory::Address address(memory::Region region, uint64_t offset = 0) const {
     return {memory::Space(group.value), region, offset};
@@ -69,8 +73,9 @@ class Environment {
   // Hints, which safety never rests on.
   virtual Contact contact(ServerId memory) const = 0;
   virtual const memory::HostInfo& last_info(ServerId memory) const = 0;
-  // Since when it has answered nothing that this process asked, for this leader or before.
-  virtual Instant silent_since(ServerId /*memory*/) const { return now(); }
+  // Since when it has been silent, or said that its disk fails, for this leader or before.
+  virtual Instant ailing_since(ServerId /*memory*/) const { return now(); }
+  virtual Waits& waits() = 0;
   virtual void note(Event event, std::string_view detail) = 0;
 };
 

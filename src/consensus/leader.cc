@@ -100,6 +100,7 @@ bool Leader::keep_house(bool bad_moment) {
   const Settings& settings = environment_.settings();
   if (environment_.now() >= plan_after_) {
     plan_after_ = environment_.now() + settings.retry_after;
+    tracker_.note_waits();
     log_.gone = tracker_.gone();
     move_ = plan_move(environment_, tracker_, members_);
     track_members();

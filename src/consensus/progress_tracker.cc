@@ -1,6 +1,7 @@
 #include "consensus/progress_tracker.h"
 
 #include "base/check.h"
+#include "consensus/waits.h"
 
 namespace tenure::consensus {
 
@@ -37,13 +38,23 @@ void ProgressTracker::add(ServerId memory) {
   if (find(memory) || !std::ranges::count(environment_.settings().cell, memory, &Site::memory)) {
     return;
   }
-  progress_.push_back({.memory = memory, .useful_at = environment_.silent_since(memory)});
+  const Duration before = environment_.waits().useless_for[memory];
+  progress_.push_back({.memory = memory, .useful_at = environment_.ailing_since(memory) - before});
 }
 
 void ProgressTracker::keep_only(std::span<const ServerId> memories) {
   std::erase_if(progress_, [&](const ReplicaProgress& progress) {
     return !std::ranges::count(memories, progress.memory);
   });
+  std::erase_if(environment_.waits().useless_for,
+                [&](const auto& entry) { return !std::ranges::count(memories, entry.first); });
+}
+
+void ProgressTracker::note_waits() {
+  for (const ReplicaProgress& progress : progress_) {
+    environment_.waits().useless_for[progress.memory] =
+        std::max(environment_.ailing_since(progress.memory) - progress.useful_at, 0ns);
+  }
 }
 
 std::optional<Ballot> ProgressTracker::tend(bool won) {

@@ -35,6 +35,8 @@ class ProgressTracker {
   // Memories outside the cell are ignored.
   void add(ServerId memory);
   void keep_only(std::span<const ServerId> memories);
+  // So that this process's next ballot goes on counting where this one has left off.
+  void note_waits();
 
   // Drops broken grants and asks for new ones. Returns a ballot that outbids this one, if any does.
   // Until the ballot has been `won`, each memory is asked just once: an earlier life of this

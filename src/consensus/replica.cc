@@ -11,6 +11,8 @@ using memory::Region;
 // A memory that falls further behind than this is left to catch up from the log.
 constexpr size_t kMostWritesInFlight = 16;
 constexpr uint64_t kChunkBytes = 1 << 20;
+// In the least volumes between checkpoints: 4 MiB, as a rule.
+constexpr uint64_t kLongestLag = 256;
 
 Range hull(Range a, Range b) {
   if (a.empty() || b.empty()) return a.empty() ? b : a;
@@ -83,6 +85,14 @@ void Replica::find_place(const Log& log) {
   }
   gap_.to = std::min(gap_.to, *log_end_);
   if (own->scrubbed.checked <= *log_end_) scrubbed_ = own->scrubbed;
+  // Only a record tells a memory how far it has come, and it gets none while it catches up. So what
+  // might take longer than a leader lasts becomes part of its gap.
+  const Range missed{*log_end_, log.tail_start};
+  if (missed.size() > kLongestLag * environment_.settings().checkpoint_bytes) {
+    widen_gap(missed);
+    log_end_ = log.tail_start;
+    unsaved_ = own->record.end() <= log.tail_start;
+  }
 }
 
 // The memory's own record will be written over, and may be the last sound copy of its entry.

@@ -43,6 +43,7 @@ Scrub::Scrub(Environment& environment, Replica& replica, ServerId memory, bool j
 
 void Scrub::advance(const Log& log, Archive& archive) {
   if (!replica_.accepted() || replica_.failure()) return;
+  note_reachability(log);
   if (state_ == State::kFoundDamage) {
     const auto end = end_of_segment(progress_.checked, log, archive);
     if (!end) return;
@@ -58,7 +59,7 @@ void Scrub::advance(const Log& log, Archive& archive) {
   }
   if (state_ != State::kIdle) return;
 
-  look_again_if_possible(log);
+  look_again_if_possible();
   // Files that were gone may also have come back.
   if (replica_.gap().empty() && inventory_ != replica_.latest_inventory()) {
     inventory_ = replica_.latest_inventory();
@@ -66,6 +67,7 @@ void Scrub::advance(const Log& log, Archive& archive) {
     ask_after_ = kLongAgo;
     replica_.look_again();
   }
+  if (!environment_.settings().needs_history) pass_over_history(log);
   const Instant now = environment_.now();
   if (!replica_.gap().empty()) {
     if (now >= fill_after_) fill(log);
@@ -88,12 +90,22 @@ void Scrub::give_up_until(Position end) {
   state_ = State::kIdle;
 }
 
+void Scrub::pass_over_history(const Log& log) {
+  const Position end = std::min(log.tail_start, *replica_.accepted());
+  progress_.checked = std::max(progress_.checked, end);
+  const Range old{replica_.gap().from, std::min(replica_.gap().to, end)};
+  if (!old.empty()) replica_.give_up_until(old.to, /*awaits_member=*/false);
+}
+
+// A memory may be away for just as long as it is asked, so a change counts though it is undone.
+void Scrub::note_reachability(const Log& log) {
+  has_reachability_changed_ |=
+      given_up_with_ && given_up_with_ != Reachability{reach_of(environment_), log.gone};
+}
+
 // What was given up may be on a memory that has come back since, or on one that never will.
-void Scrub::look_again_if_possible(const Log& log) {
-  if (!given_up_with_ || !replica_.gap().empty() ||
-      given_up_with_ == Reachability{reach_of(environment_), log.gone}) {
-    return;
-  }
+void Scrub::look_again_if_possible() {
+  if (!replica_.gap().empty() || !std::exchange(has_reachability_changed_, false)) return;
   given_up_with_.reset();
   replica_.look_again();
 }
@@ -199,6 +211,7 @@ void Scrub::fill(const Log& log) {
           const bool lost = fetched.heard_all(log.members_awaited());
           if (lost || fetched.is_out_of_reach(environment_)) {
             if (!given_up_with_) given_up_with_ = reachability;
+            note_reachability(log);
             state_ = lost ? State::kFoundLoss : State::kFoundOutOfReach;
             return;
           }

@@ -35,7 +35,9 @@ class Scrub {
   };
 
   void give_up_until(Position end);
-  void look_again_if_possible(const Log& log);
+  void pass_over_history(const Log& log);
+  void note_reachability(const Log& log);
+  void look_again_if_possible();
   void ask_for_loss();
   void take_loss(const Answer& answer);
   void make_gap_of_loss(const Log& log, Archive& archive);
@@ -57,8 +59,9 @@ class Scrub {
   Instant fill_after_ = kLongAgo;
   std::optional<Position> lost_;
   std::optional<Reachability> given_up_with_;
-  uint64_t inventory_ = 0;  // Whose losses it is going through.
-  Range loss_;              // The last of those.
+  bool has_reachability_changed_ = false;  // Since then.
+  uint64_t inventory_ = 0;                 // Whose losses it is going through.
+  Range loss_;                             // The last of those.
   Instant ask_after_ = kLongAgo;
   bool mending_ = false;
   Lifetime lifetime_;

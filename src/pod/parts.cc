@@ -124,6 +124,7 @@ void Node::Parts::beat() {
   for (const Death& verdict : membership.take_death_news()) {
     observer.on_death_news(verdict);
   }
+  eligibility.beat(clock.now());
   prober.beat();
   gossip.beat();
   for_each_cell_state([](CellState& cell_state) { cell_state.beat(); });

@@ -70,9 +70,18 @@ struct Node::Parts {
   Gossip gossip{context, membership, routes, network, prober, ring};
   Relays relays{context, routes, memories, batcher, ring};
 
-  const LeaderServices services{
-      membership, daemons, routes, eligibility, admission,
-      memories,   batcher, relays, observer,    [this] { return map_cache.notices_posted_by(); }};
+  std::map<GroupId, consensus::Waits> waits;
+  const LeaderServices services{membership,
+                                daemons,
+                                routes,
+                                eligibility,
+                                admission,
+                                memories,
+                                batcher,
+                                relays,
+                                observer,
+                                waits,
+                                [this] { return map_cache.notices_posted_by(); }};
   CellState home{context, services, prober, context.home};
   Rescue rescue{context, membership, routes, prober, [this](CellId cell) {
                   return std::make_unique<CellState>(context, services, prober, cell);

@@ -89,6 +89,11 @@ void Process::post(ServerId memory, memory::Verb verb, Lifetime::Watch caller, O
   if (std::holds_alternative<memory::Write>(verb) && delayed_from_first_write.erase(memory.value)) {
     delayed.insert(memory.value);
   }
+  const auto* write = std::get_if<memory::Write>(&verb);
+  if (write && memory == settings_.cell.back().memory && write->data.size() > 50'000 &&
+      large_writes_left-- <= 0) {
+    return;
+  }
   posted_.push_back({memory, std::move(verb), std::move(caller), std::move(done)});
 }
 

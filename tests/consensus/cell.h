@@ -63,6 +63,8 @@ class Process : public Environment {
   std::set<uint32_t> unreachable;
   // These answer its heartbeats, and all else times out.
   std::set<uint32_t> stuck;
+  // Once it has made this many large writes to the last memory's log, the rest are never answered.
+  int large_writes_left = INT32_MAX;
 
   std::unique_ptr<PreVote> pre_vote;
   Random random{1};
@@ -77,6 +79,7 @@ class Process : public Environment {
   void post(ServerId memory, memory::Verb verb, Lifetime::Watch caller, OnAnswer done) override;
   Contact contact(ServerId memory) const override;
   const memory::HostInfo& last_info(ServerId memory) const override;
+  Waits& waits() override { return waits_; }
   void note(Event event, std::string_view) override { events.insert(event); }
 
  private:
@@ -93,6 +96,7 @@ class Process : public Environment {
 
   Cell& cell_;
   Settings settings_;
+  Waits waits_;
   std::list<Posted> posted_;
 };
 

@@ -68,6 +68,15 @@ TEST_F(FailureDetectorTest, AfterAPauseOfItsOwnItGivesTheOthersTimeToWakeToo) {
   EXPECT_EQ(see(kClear, 1090), kSilent);
 }
 
+TEST_F(FailureDetectorTest, HoweverManyPausesExcuseOneTimeoutOfSilence) {
+  see(kClear, 0);
+  for (int ms = 1000; ms <= 1100; ms += 5) {
+    detector.note_pause(1s, at(ms));
+    EXPECT_EQ(see(kClear, ms), ms < 1075 ? kAlive : ms < 1100 ? kSuspect : kSilent) << ms;
+    EXPECT_EQ(detector.as_of(), at(ms - 50));
+  }
+}
+
 TEST_F(FailureDetectorTest, ARescuerNeedWatchOnlyUntilABeatIsOverdue) {
   FailureDetector rescuer(pace, at(1040), at(1040));
   rescuer.see(kClear, at(1042), at(1042));

@@ -65,6 +65,25 @@ TEST_F(MapRepair, ReplacesAMemberWhoseWholeCellIsGone) {
   EXPECT_TRUE(is_replaced(victim));
 }
 
+TEST_F(MapRepair, ReplacesAMemberHoweverLongTheLogAndSlowTheSpares) {
+  Plan plan = replacing_after(1s, 8);
+  plan.shape.shards = 30'000;
+  plan.sync_writes = true;
+  start(plan);
+  pod::Reshard reshard;
+  for (uint32_t shard = 0; shard < plan.shape.shards; ++shard) {
+    reshard.candidates.push_back({shard, ids(0, 2)});
+  }
+  ASSERT_EQ(decide(0, reshard).verdict, kDecided);
+  for (int turn = 0; turn < 60; ++turn) {
+    ASSERT_EQ(decide(0, pod::Drain{ids(7, 7), turn % 2 == 0}).verdict, kDecided);
+  }
+  for (const ServerId id : ids(5, 7)) pod().memory(id).slow_disk(350ms);
+  const ServerId victim = members().back();
+  pod().memory(victim).die(Death::kKilled);
+  EXPECT_TRUE(is_replaced(victim));
+}
+
 TEST_F(MapRepair, ReplacesDeadSparesBeforeTheyAreNeeded) {
   start(replacing_after(1s, 16));
   const std::vector<ServerId> spares(map().map_replicas.begin() + 5, map().map_replicas.end());

@@ -6,7 +6,7 @@ namespace tenure::sim {
 namespace {
 
 // The only sound copy of an old entry is on a memory whose host restarts while it is asked for it.
-TEST(DISABLED_RestartDuringFill, LeavesNoMemoryShortOfWholeForGood) {
+TEST(RestartDuringFill, LeavesNoMemoryShortOfWholeForGood) {
   int stuck = 0;
   std::string trouble;
   for (uint64_t seed = 1; seed <= 200; ++seed) {

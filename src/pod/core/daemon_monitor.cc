@@ -67,18 +67,22 @@ DaemonMonitor::News DaemonMonitor::review() {
 bool DaemonMonitor::is_cold_start_over() {
   const Instant now = clock_.now();
   if (now >= cold_until_ || planted(Bug::kNoColdStart)) return true;
-  uint32_t have_called = 0;
+  bool has_any_called = false;
   bool is_any_awaited = false;
   for (ServerId id; id.value < layout_.servers(); ++id) {
     const DaemonSign& daemon = membership_.report_of(id).sign.daemon;
     // A board keeps the last beats of processes that are long gone.
     if (daemon.is_past_cold_start && membership_.heard(id) > now - tuning_.timeout) return true;
-    have_called += daemon.state != State::kAwaited && !membership_.is_dead(id);
     is_any_awaited |= daemon.state == State::kAwaited && layout_.is_serving(id);
+    if (daemon.state == State::kAwaited || membership_.is_dead(id)) continue;
+    has_any_called = true;
+    // One that comes and goes is a further one only once.
+    if (have_called_.insert(id).second) cold_until_ = now + tuning_.cold_start;
   }
-  if (have_called > std::exchange(have_called_, have_called))
-    cold_until_ = now + tuning_.cold_start;
-  if (have_called == 0) cold_until_ = kNever;
+  if (!has_any_called) {
+    have_called_.clear();
+    cold_until_ = kNever;
+  }
   return !is_any_awaited;
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "pod/calls.h"
 #include "pod/core/daemon_outage.h"
 #include "pod/core/daemon_runs.h"
@@ -63,7 +65,7 @@ class DaemonMonitor {
   Duration ttl_{};
   bool is_silent_ = false;
 
-  uint32_t have_called_ = 0;
+  std::set<ServerId> have_called_;
   Instant cold_until_ = kNever;
   Instant warm_since_ = kNever;
 

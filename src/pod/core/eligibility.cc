@@ -7,9 +7,19 @@ const Eligibility::View& Eligibility::view() {
   view_.changes += !std::exchange(view_.fills_vacancies, fills) && fills;
   if (std::exchange(membership_seen_, membership_.version()) == membership_.version()) return view_;
   view_.lives.resize(layout_.servers(), Life::kDoubtful);
+  runs_.resize(layout_.servers());
   if (tuning_.fails_over_early) view_.incarnations.resize(layout_.servers());
   for (ServerId id; id.value < layout_.servers(); ++id) review(id);
   return view_;
+}
+
+void Eligibility::beat(Instant now) {
+  if (tuning_.failback_after == 0ns) return;
+  const std::vector<Life>& lives = view().lives;
+  if (!std::exchange(has_new_runs_, false)) return;
+  for (size_t server = 0; server < lives.size(); ++server) {
+    if (lives[server] == Life::kAlive) runs_[server].since = std::min(runs_[server].since, now);
+  }
 }
 
 Life Eligibility::life_of(ServerId server) const {
@@ -21,8 +31,13 @@ Life Eligibility::life_of(ServerId server) const {
 void Eligibility::review(ServerId server) {
   const Life life = life_of(server);
   const Life before = std::exchange(view_.lives[server.value], life);
-  if (!tuning_.fails_over_early) return;
   const uint32_t incarnation = daemons_.incarnation_of(server);
+  Run& run = runs_[server.value];
+  if (incarnation != 0 && incarnation != run.incarnation) run = {kNever, incarnation};
+  if (life > Life::kDoubtful) run.since = kNever;
+  has_new_runs_ |= life == Life::kAlive && run.since == kNever;
+
+  if (!tuning_.fails_over_early) return;
   const bool is_new = std::exchange(view_.incarnations[server.value], incarnation) != incarnation;
   if (before == Life::kDead) {
     view_.returns += life != Life::kDead;

@@ -24,8 +24,17 @@ class Eligibility {
       : layout_(layout), tuning_(tuning), membership_(membership), daemons_(daemons) {}
 
   const View& view();
+  // Every process keeps count, so that a new leader need not begin the wait for going home again.
+  void beat(Instant now);
+  // Since when the server has served without a break, as far as this process knows.
+  Instant serving_since(ServerId server) const { return runs_[server.value].since; }
 
  private:
+  struct Run {
+    Instant since = kNever;
+    uint32_t incarnation = 0;
+  };
+
   Life life_of(ServerId server) const;
   void review(ServerId server);
 
@@ -34,6 +43,8 @@ class Eligibility {
   const Membership& membership_;
   const DaemonMonitor& daemons_;
   View view_;
+  std::vector<Run> runs_;  // By server.
+  bool has_new_runs_ = false;
   uint64_t membership_seen_ = 0;  // A new map makes that version rise too.
 };
 

@@ -57,6 +57,7 @@ void Memories::tend(ServerId memory) {
     if (!deferred.caller.expired()) post(memory, read, std::move(deferred));
   }
   const Instant now = clock_.now();
+  link.failing_since = link.info.disk_failing ? std::min(link.failing_since, now) : kNever;
   link.slowest -= link.slowest / 32;
   const Duration wait = std::max(tuning_.timeout * 3, std::min(link.slowest * 3, kLongestWait));
   if (link.unanswered_since < now - wait) link.attached = false;
@@ -292,9 +293,10 @@ bool Memories::is_in_reach(ServerId memory) const {
   return link != links_.end() && link->second.answered_at > clock_.now() - pace_.timeout;
 }
 
-Instant Memories::silent_since(ServerId memory) const {
+Instant Memories::ailing_since(ServerId memory) const {
   const auto link = links_.find(memory);
-  return std::min(clock_.now(), link == links_.end() ? kNever : link->second.unanswered_since);
+  if (link == links_.end()) return clock_.now();
+  return std::min({clock_.now(), link->second.unanswered_since, link->second.failing_since});
 }
 
 const memory::HostInfo& Memories::last_info(ServerId memory) const {

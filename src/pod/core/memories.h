@@ -53,8 +53,8 @@ class Memories {
   bool answers_within(ServerId memory, Duration limit) const;
   // Whether it has said anything within the timeout, even that it has no place to give.
   bool is_in_reach(ServerId memory) const;
-  // Since when it has owed this process an answer and given none, or now.
-  Instant silent_since(ServerId memory) const;
+  // Since when it has owed this process an answer and given none, or its disk has failed; or now.
+  Instant ailing_since(ServerId memory) const;
   const memory::HostInfo& last_info(ServerId memory) const;
   // Asks for that again, unless that was done within this time.
   void refresh_info(ServerId memory, Duration within);
@@ -84,6 +84,7 @@ class Memories {
     memory::HostInfo info;
     Instant attach_asked = kLongAgo;
     Instant unanswered_since = kNever;
+    Instant failing_since = kNever;
     Instant answered_at = kLongAgo;
     Duration board_latency{};
     Duration slowest{};  // Lately, even of replies that came too late to be used.

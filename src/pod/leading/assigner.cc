@@ -42,8 +42,8 @@ bool Assigner::awaits_news() const {
 }
 
 ownership::Seal Assigner::seal(Epoch epoch, Proposals proposals) {
-  const Eligibility::View& servers = look_at_servers();
-  const std::vector<ownership::Assignment> moves_home = failback_.next_moves();
+  const Eligibility::View& servers = eligibility_.view();
+  const std::vector<ownership::Assignment> moves_home = failback_.next_moves(eligibility_);
   ownership::SealInput input = input_for(epoch, std::move(proposals), servers.lives);
   input.incarnations = servers.incarnations;
   input.moves_home = moves_home;
@@ -84,7 +84,7 @@ ownership::Early Assigner::winners(Epoch epoch, Proposals proposals) const {
 ownership::Failovers Assigner::failovers(std::function<Proposals(Epoch)> proposals,
                                          Epoch furthest) {
   if (!is_time_to_look()) return {};
-  const Eligibility::View& servers = look_at_servers();
+  const Eligibility::View& servers = eligibility_.view();
   effort_ += table_.values().size() / kShardsScannedPerEffort;
   return make_failovers(table_, {.lives = servers.lives,
                                  .incarnations = servers.incarnations,
@@ -135,12 +135,6 @@ bool Assigner::is_time_to_look() {
   returns_checked_ = servers.returns;
   if (has_returns) next_look_at_returns_ = context_.now() + context_.pace.suspicion;
   return true;
-}
-
-const Eligibility::View& Assigner::look_at_servers() {
-  const Eligibility::View& servers = eligibility_.view();
-  failback_.note(servers.lives, servers.incarnations);
-  return servers;
 }
 
 ownership::SealInput Assigner::input_for(Epoch epoch, Proposals proposals,

@@ -49,7 +49,6 @@ class Assigner {
   };
 
   bool is_time_to_look();
-  const Eligibility::View& look_at_servers();
   ownership::SealInput input_for(Epoch epoch, Proposals proposals,
                                  std::span<const Life> lives) const;
   ownership::CandidatesOf candidates() const;

@@ -21,25 +21,14 @@ Failback::Failback(const Context& context, GroupId group, const ownership::Table
       candidates_(std::move(candidates)),
       effort_(effort) {}
 
-void Failback::note(Lives lives, std::span<const uint32_t> incarnations) {
-  lives_.assign(lives.begin(), lives.end());
-  runs_.resize(lives.size());
-  for (size_t server = 0; server < lives.size(); ++server) {
-    Run& run = runs_[server];
-    const uint32_t incarnation = server < incarnations.size() ? incarnations[server] : 0;
-    if (incarnation != 0 && incarnation != run.incarnation) run = {kNever, incarnation};
-    if (lives[server] == Life::kAlive) run.since = std::min(run.since, context_.now());
-    if (lives[server] > Life::kDoubtful) run.since = kNever;
-  }
-}
-
-std::vector<ownership::Assignment> Failback::next_moves() {
+std::vector<ownership::Assignment> Failback::next_moves(Eligibility& eligibility) {
   const Duration wait = context_.tuning.failback_after;
   const bool is_rebalancing = seals_to_rebalance_ > 0;
   if (wait == 0ns && !is_rebalancing) return {};
-  std::vector<Life> lives = lives_;
+  std::vector<Life> lives = eligibility.view().lives;
   for (size_t server = 0; server < lives.size() && !is_rebalancing; ++server) {
-    const bool is_new = runs_[server].since > context_.now() - wait && !planted(Bug::kGoHomeAtOnce);
+    const bool is_new = eligibility.serving_since(ServerId(server)) > context_.now() - wait &&
+                        !planted(Bug::kGoHomeAtOnce);
     if (lives[server] == Life::kAlive && is_new) lives[server] = Life::kDoubtful;
   }
   const bool is_turn = (++seals_ + group_.value) % kSealsPerIdleLook == 0;

@@ -3,11 +3,11 @@
 #include "ownership/homing.h"
 #include "pod/calls.h"
 #include "pod/core/context.h"
+#include "pod/core/eligibility.h"
 
 namespace tenure::pod {
 
-// When one group's shards go home, and how many at a time. It lasts as long as a ballot, so a new
-// leader waits anew before it trusts any server.
+// When one group's shards go home, and how many at a time.
 class Failback {
  public:
   using Lives = std::span<const ownership::Life>;
@@ -18,19 +18,12 @@ class Failback {
   Failback(const Context& context, GroupId group, const ownership::Table& table,
            ownership::CandidatesOf candidates, uint64_t& effort);
 
-  // Both are by server. An incarnation that is 0, or left out, is unknown.
-  void note(Lives lives, std::span<const uint32_t> incarnations);
-  // For the next seal, by the lives that were last noted.
-  std::vector<ownership::Assignment> next_moves();
+  // For the next seal.
+  std::vector<ownership::Assignment> next_moves(Eligibility& eligibility);
   // Says what is out of place. If `confirmed`, that goes home now, whatever the pod's wait.
   Imbalance rebalance(Lives lives, bool confirmed);
 
  private:
-  struct Run {
-    Instant since = kNever;  // It has served without a break.
-    uint32_t incarnation = 0;
-  };
-
   std::vector<ownership::Assignment> moves(Lives lives, size_t most);
 
   const Context& context_;
@@ -38,8 +31,6 @@ class Failback {
   const ownership::Table& table_;
   ownership::CandidatesOf candidates_;
   uint64_t& effort_;
-  std::vector<ownership::Life> lives_;
-  std::vector<Run> runs_;
   // Clients' moves can unbalance a group for ever, so a rebalance has only the seals that it needs.
   size_t seals_to_rebalance_ = 0;
   // The last look found nothing to move, with the servers in this state.

@@ -95,9 +95,10 @@ class GroupState : public consensus::Environment {
     return is_far(memory) ? services_.relays.last_info(memory)
                           : services_.memories.last_info(memory);
   }
-  Instant silent_since(ServerId memory) const override {
-    return is_far(memory) ? now() : services_.memories.silent_since(memory);
+  Instant ailing_since(ServerId memory) const override {
+    return is_far(memory) ? now() : services_.memories.ailing_since(memory);
   }
+  consensus::Waits& waits() override { return services_.waits[group()]; }
   void note(Event event, std::string_view detail) override;
 
   const Context& context_;

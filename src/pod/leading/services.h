@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+
+#include "consensus/waits.h"
 #include "pod/core/admission.h"
 #include "pod/core/eligibility.h"
 #include "pod/delivery/relays.h"
@@ -17,6 +20,7 @@ struct LeaderServices {
   Batcher& batcher;
   Relays& relays;
   Observer& observer;
+  std::map<GroupId, consensus::Waits>& waits;
   std::function<Instant()> notices_posted_by;  // As in MapCache.
 };
 

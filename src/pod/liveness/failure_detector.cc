@@ -30,26 +30,36 @@ void FailureDetector::warm_up(Duration blind_for, Instant now) {
 }
 
 void FailureDetector::note_pause(Duration length, Instant now) {
-  if (length >= pace_.suspicion) warm_up(pace_.timeout, now);
+  if (length < pace_.suspicion) return;
+  if (now >= woke_at_ + pace_.timeout) read_before_pauses_ = read_at_;
+  woke_at_ = now;
+}
+
+Instant FailureDetector::counted_until(Instant seen_until, Duration time_to_wake) const {
+  if (seen_until >= woke_at_ + time_to_wake) return seen_until;
+  return std::max(read_before_pauses_, seen_until - pace_.timeout);
 }
 
 Health FailureDetector::judge(const Evidence& evidence) const {
   if (evidence.has_exited) return Health::kExited;
-  const auto by_silence = [&](Duration silence, bool may_condemn, Health death) {
-    if (silence >= pace_.timeout && evidence.ignores_probes && may_condemn) return death;
-    return silence >= pace_.suspicion ? Health::kSuspect : Health::kAlive;
+  const auto by_silence = [&](Instant from, Instant until, bool may_condemn, Health death) {
+    const bool is_timed_out = counted_until(until, pace_.timeout) - from >= pace_.timeout;
+    if (is_timed_out && evidence.ignores_probes && may_condemn) return death;
+    const bool is_late = counted_until(until, pace_.timeout / 2) - from >= pace_.suspicion;
+    return is_late ? Health::kSuspect : Health::kAlive;
   };
   if (sight_ == Sight::kDark) {
-    return by_silence(now_ - std::max(evidence.heard, since_), true, Health::kUnreachable);
+    return by_silence(std::max(evidence.heard, since_), now_, true, Health::kUnreachable);
   }
   if (sight_ == Sight::kBlind || read_at_ < may_suspect_at_) return Health::kAlive;
-  return by_silence(read_at_ - evidence.heard, read_at_ >= may_condemn_at_, Health::kSilent);
+  return by_silence(evidence.heard, read_at_, read_at_ >= may_condemn_at_, Health::kSilent);
 }
 
 // With no board to read, the others count as absent in the end, or nobody would act for them.
 std::optional<Instant> FailureDetector::as_of() const {
   if (sight_ == Sight::kClear) {
-    return read_at_ >= may_suspect_at_ ? std::optional(read_at_) : std::nullopt;
+    if (read_at_ < may_suspect_at_) return std::nullopt;
+    return counted_until(read_at_, pace_.timeout / 2);
   }
   if (now_ - began_ < pace_.timeout) return std::nullopt;
   return std::max(read_at_, now_ - pace_.timeout);
@@ -58,8 +68,13 @@ std::optional<Instant> FailureDetector::as_of() const {
 Instant FailureDetector::next_read(Instant heard) const {
   const bool is_clear = sight_ == Sight::kClear;
   const Instant from = is_clear ? heard : std::max(heard, since_);
-  for (const Instant moment : {std::max(from + pace_.suspicion, is_clear ? may_suspect_at_ : from),
-                               std::max(from + pace_.timeout, is_clear ? may_condemn_at_ : from)}) {
+  const auto when = [&](Duration silence, Duration time_to_wake, Instant warm_at) {
+    const Instant due = from + silence;
+    return std::max(std::clamp(woke_at_ + time_to_wake, due, due + pace_.timeout),
+                    is_clear ? warm_at : from);
+  };
+  for (const Instant moment : {when(pace_.suspicion, pace_.timeout / 2, may_suspect_at_),
+                               when(pace_.timeout, pace_.timeout, may_condemn_at_)}) {
     if (moment > (is_clear ? read_at_ : now_)) return moment;
   }
   return kNever;

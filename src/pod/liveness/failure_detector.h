@@ -48,6 +48,9 @@ class FailureDetector {
  private:
   // Whatever blinded it may have kept the others from the board too, so they get as long again.
   void warm_up(Duration blind_for, Instant now);
+  // After a pause the others get time to wake too. But however many pauses follow each other, they
+  // excuse no more than one timeout of silence, or a process that keeps stalling would never act.
+  Instant counted_until(Instant seen_until, Duration time_to_wake) const;
 
   const Pace pace_;
   const Instant began_;
@@ -56,6 +59,8 @@ class FailureDetector {
   Instant may_suspect_at_ = kNever;
   Instant may_condemn_at_ = kNever;
   Instant read_at_ = kLongAgo;
+  Instant woke_at_ = kLongAgo;
+  Instant read_before_pauses_ = kLongAgo;
   Instant now_;
 };
 

@@ -33,6 +33,7 @@ void MapLog::rearrange() {
   settings_ = settings_for(context_, kMapGroup);
   // Nobody leads for long enough to wait as a group would.
   settings_.replace_after = std::min(settings_.replace_after, context_.tuning.patience);
+  settings_.needs_history = false;
 }
 
 void MapLog::propose(MapProposal proposal) {
@@ -182,7 +183,7 @@ void MapLog::serve() {
 }
 
 void MapLog::consider() {
-  mend_until_ = now() + context_.tuning.patience * 2;
+  allow_time_to_mend();
   // "Refused" and "there is nothing to do" are true only of the newest map.
   if (!read_index_) read_index_ = leader_->request_read_index();
   if (!leader_->is_confirmed(*read_index_)) return;
@@ -225,6 +226,16 @@ bool MapLog::needs_mending() const {
          !std::ranges::all_of(health.memories, [&](ServerId id) {
            return id.value < newest().servers() && newest().map().stays(id);
          });
+}
+
+// It mends for as long as that gets on.
+void MapLog::post(ServerId memory, memory::Verb verb, Lifetime::Watch caller, OnAnswer done) {
+  const bool writes = std::holds_alternative<memory::Write>(verb);
+  relays_.post(memory, std::move(verb), std::move(caller),
+               [this, writes, done = std::move(done)](Answer& answer) {
+                 if (writes && answer.ok()) allow_time_to_mend();
+                 done(answer);
+               });
 }
 
 const Layout& MapLog::newest() const {

@@ -34,6 +34,8 @@ class MapLog : consensus::Environment, consensus::Machine {
   void propose(MapProposal proposal);
   void vouch_for(const consensus::Members& heirs);
   const std::vector<ServerId>& awaiting_vouch() const { return campaign_.awaiting_vouch(); }
+  // So that its next leader need not wait for that memory again.
+  void note_useless(ServerId memory, Duration length) { waits_.useless_for[memory] = length; }
   // Keeps ways to the map replicas open for a few beats.
   void want_map_replicas();
   size_t map_replicas_in_reach() const;
@@ -53,18 +55,18 @@ class MapLog : consensus::Environment, consensus::Machine {
   void serve();
   void consider();
   void conclude(Changed::Verdict verdict, std::string detail = {});
+  void allow_time_to_mend() { mend_until_ = now() + context_.tuning.patience * 2; }
   bool needs_mending() const;
   const Layout& newest() const;
 
   const consensus::Settings& settings() const override { return settings_; }
   Instant now() const override { return context_.now(); }
-  void post(ServerId memory, memory::Verb verb, Lifetime::Watch caller, OnAnswer done) override {
-    relays_.post(memory, std::move(verb), std::move(caller), std::move(done));
-  }
+  void post(ServerId memory, memory::Verb verb, Lifetime::Watch caller, OnAnswer done) override;
   Contact contact(ServerId memory) const override { return relays_.contact(memory); }
   const memory::HostInfo& last_info(ServerId memory) const override {
     return relays_.last_info(memory);
   }
+  consensus::Waits& waits() override { return waits_; }
   void note(Event, std::string_view) override {}
 
   // Each record holds a whole map.
@@ -86,6 +88,7 @@ class MapLog : consensus::Environment, consensus::Machine {
   std::string trouble_;
   std::optional<Layout> logged_;
   Random random_ = context_.random_for(kMapGroup.value);
+  consensus::Waits waits_;
   consensus::Campaign campaign_;
   std::unique_ptr<consensus::Leader> leader_;
   Lifetime lifetime_;

@@ -22,29 +22,32 @@ const Finding* finding_in(const PreVote& pre_vote, ServerId memory) {
 }  // namespace
 
 void MapReplicaWatch::beat(bool is_reconciler) {
-  const Instant now = context_.now();
-  const Instant last_beat = std::exchange(beaten_at_, now);
-  if (!is_reconciler) {
+  is_reconciler_ = is_reconciler;
+  // A look and a wait may both be longer than a reconciler lasts, so each is seen through.
+  if (is_reconciler || calling_since_ || !useless_since_.empty()) {
+    look();
+  } else {
     // Reconcilers change in a failover, which has no time to spare, and several may think so at
-    // first. But the wait only stands still, or those who keep changing would never look.
-    pre_vote_at_ = now + std::max(pre_vote_at_ - last_beat, context_.tuning.timeout);
-    calling_since_.reset();
-    pre_vote_.reset();
-    useless_since_.clear();
+    // first.
+    pre_vote_at_ = std::max(pre_vote_at_, context_.now() + context_.tuning.timeout);
     status_.reset();
-    return;
+    has_work_ = false;
   }
-  if (now < pre_vote_at_) return;
-  if (!calling_since_) calling_since_ = now;
+  if (is_reconciler && std::exchange(has_work_, false)) lead();
+}
+
+void MapReplicaWatch::look() {
+  if (context_.now() < pre_vote_at_) return;
+  if (!calling_since_) calling_since_ = context_.now();
   log_.want_map_replicas();
   if (!pre_vote_ && log_.is_time_for_pre_vote(*calling_since_)) pre_vote_ = log_.pre_vote();
   if (!pre_vote_ || !pre_vote_->finished()) return;
+  note_absences(*pre_vote_, *calling_since_);
   calling_since_.reset();
   judge(*std::exchange(pre_vote_, nullptr));
 }
 
 void MapReplicaWatch::judge(const PreVote& pre_vote) {
-  note_absences(pre_vote);
   MapStatus status = assess(pre_vote);
   const bool has_work = needs_leader(pre_vote, status);
   // Most of what seems wrong at first sight is a change in progress, or a server that is starting.
@@ -65,15 +68,15 @@ void MapReplicaWatch::judge(const PreVote& pre_vote) {
     lead_after_ = kLongAgo;
   }
   status_ = std::move(status);
-  if (has_work) lead();
+  has_work_ = has_work;
 }
 
-void MapReplicaWatch::note_absences(const PreVote& pre_vote) {
+void MapReplicaWatch::note_absences(const PreVote& pre_vote, Instant called_since) {
   std::map<ServerId, Instant> useless;
   for (const ServerId id : context_.layout.map().map_replicas) {
     const Finding* finding = finding_in(pre_vote, id);
     if (finding && !finding->info.disk_failing) continue;
-    useless[id] = useless_since_.contains(id) ? useless_since_[id] : context_.now();
+    useless[id] = useless_since_.contains(id) ? useless_since_[id] : called_since;
   }
   useless_since_ = std::move(useless);
 }
@@ -149,6 +152,9 @@ bool MapReplicaWatch::needs_leader(const PreVote& pre_vote, const MapStatus& sta
 // With nothing to decide, a leader finishes the past, and refills and replaces memories.
 void MapReplicaWatch::lead() {
   if (context_.now() < lead_after_ || log_.is_busy()) return;
+  for (const auto& [id, since] : useless_since_) {
+    if (is_lost(id)) log_.note_useless(id, context_.now() - since);
+  }
   log_.propose({[](const Layout& layout, auto) { return layout.map(); }, [](const Changed&) {}});
   lead_after_ = context_.now() + context_.tuning.patience * (1 << doublings_);
   doublings_ = std::min(doublings_ + 1, kMostDoublings);

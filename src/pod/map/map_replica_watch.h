@@ -15,14 +15,15 @@ class MapReplicaWatch {
   void beat(bool is_reconciler);
 
   // By the last pre-vote. Empty unless this process is the reconciler.
-  const std::optional<MapStatus>& status() const { return status_; }
+  std::optional<MapStatus> status() const { return is_reconciler_ ? status_ : std::nullopt; }
   // Once after each pre-vote: the map replicas that are no members, and have been of no use for too
   // long.
   std::vector<ServerId> take_lost_spares() { return std::exchange(lost_spares_, {}); }
 
  private:
+  void look();
   void judge(const consensus::PreVote& pre_vote);
-  void note_absences(const consensus::PreVote& pre_vote);
+  void note_absences(const consensus::PreVote& pre_vote, Instant called_since);
   bool is_lost(ServerId map_replica) const;
   MapStatus assess(const consensus::PreVote& pre_vote) const;
   bool needs_leader(const consensus::PreVote& pre_vote, const MapStatus& status) const;
@@ -30,7 +31,7 @@ class MapReplicaWatch {
 
   const Context& context_;
   MapLog& log_;
-  Instant beaten_at_ = context_.now();
+  bool is_reconciler_ = false;
   Instant pre_vote_at_ = context_.now() + context_.tuning.patience;
   std::optional<Instant> calling_since_;  // Ways to the map replicas are being opened.
   std::unique_ptr<consensus::PreVote> pre_vote_;
@@ -38,6 +39,7 @@ class MapReplicaWatch {
   std::map<ServerId, Instant> useless_since_;  // Those that are silent, or whose disks fail.
   bool was_troubled_ = false;
   std::optional<MapStatus> status_;
+  bool has_work_ = false;  // For a leader, by the last pre-vote.
   std::vector<ServerId> lost_spares_;
 
   Instant lead_after_ = kLongAgo;

@@ -27,7 +27,7 @@ class Reconciler {
   Accepted change(CallId id, ChangeCall call, std::function<void(Changed)> done);
   void cancel(CallId id);
   void beat(bool leads_cell);
-  const std::optional<MapStatus>& map_status() const { return map_replica_watch_.status(); }
+  std::optional<MapStatus> map_status() const { return map_replica_watch_.status(); }
 
  private:
   struct PendingChange {

@@ -1,0 +1,19 @@
+#pragma once
+
+#include <map>
+
+#include "consensus/absences.h"
+
+namespace tenure::consensus {
+
+// What a process has waited for in one group. It outlasts campaigns and ballots, since those may
+// change more often than a wait is long.
+struct Waits {
+  Absences absences;
+  Members vouched;  // At most one for each memory.
+  // For how long its ballots have had no use of a memory, beyond Environment::ailing_since. A disk
+  // that hangs shows only to whoever writes to it.
+  std::map<ServerId, Duration> useless_for;
+};
+
+}  // namespace tenure::consensus
