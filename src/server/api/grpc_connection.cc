@@ -46,14 +46,15 @@ GrpcConnection::~GrpcConnection() {
   in_turn_ = true;
   session_.reset();
   listener_.queued_frames -= queued_frames_;
+  listener_.stranger_turns.forget(peer_.source(), id_);
 }
 
 bool GrpcConnection::has_been_silent_for(Duration length) const {
   return !(session_ && session_->is_greeted()) && clock_now() - opened_at_ > length;
 }
 
-bool GrpcConnection::is_unheard_or_just_heard(Duration length) const {
-  if (!first_turn_at_) return scheduled_;
+bool GrpcConnection::is_being_heard(Duration length) const {
+  if (!first_turn_at_) return scheduled_ && clock_now() - opened_at_ < StrangerTurns::kLongestWait;
   return is_newcomer() && clock_now() - *first_turn_at_ < length;
 }
 
@@ -101,13 +102,8 @@ void GrpcConnection::schedule(Priority priority) {
 void GrpcConnection::queue_as_stranger(RpcLoop::Task turn) {
   StrangerTurns& turns = listener_.stranger_turns;
   const uint64_t source = peer_.source();
-  if (is_newcomer()) {
-    auto timed = [&listener = listener_, since = clock_now(), turn = std::move(turn)]() mutable {
-      listener.note_wait(clock_now() - since);
-      turn();
-    };
-    return turns.add_newcomer(source, opened_at_, std::move(timed));
-  }
+  if (turns_ == 0) return turns.add_first(source, id_, clock_now(), std::move(turn));
+  if (is_newcomer()) return turns.add_newcomers(source, std::move(turn));
   if (paid_until_ - kStrangerCredit <= clock_now()) return turns.add_other(source, std::move(turn));
   watch(std::nullopt);
   listener_.loop.at(paid_until_, [&turns, source, turn = std::move(turn)]() mutable {

@@ -27,8 +27,8 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection>,
   bool start() { return watch(fabric::Poller::Interest::kInput); }
   bool has_been_silent_for(Duration length) const;
   Instant opened_at() const { return opened_at_; }
-  // A newcomer that has yet to get its first turn, or had that less than `length` ago.
-  bool is_unheard_or_just_heard(Duration length) const;
+  // A newcomer that will soon get its first turn, or had that less than `length` ago.
+  bool is_being_heard(Duration length) const;
   // Whether all that it has shown would count for as much under these keys.
   bool stands_under(const Keys& keys) const;
   Peer& peer() override { return peer_; }

@@ -103,16 +103,12 @@ bool GrpcListener::make_room() {
   }
   const auto oldest = fabric::first_of_largest_crowd(strangers_, source_of);
   // They come faster than they can be heard. If each gave way in its turn, none would ever be.
-  if (oldest->second->is_unheard_or_just_heard(kLeastStay)) {
+  if (oldest->second->is_being_heard(kLeastStay)) {
     return close_newest(strangers_,
                         [&](const auto& entry) { return source_of(entry) == source_of(*oldest); });
   }
   close(oldest->first);
   return true;
-}
-
-void GrpcListener::note_wait(Duration length) {
-  if (length > kNewcomersPatience / 2) note_shut_out();
 }
 
 void GrpcListener::note_shut_out() { shut_until_ = clock_now() + kNewcomersPatience; }

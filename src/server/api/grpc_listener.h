@@ -25,8 +25,6 @@ class GrpcListener {
   // The rest is for each GrpcConnection.
   void trust(uint64_t id) { clients_.insert(strangers_.extract(id)); }
   void close(uint64_t id);
-  // A newcomer has waited this long for a turn.
-  void note_wait(Duration length);
   bool is_crowded() const { return clients_.size() >= kCrowd; }
 
   RpcLoop& loop;
@@ -36,7 +34,8 @@ class GrpcListener {
   size_t queued_frames = 0;  // In all sessions.
   std::string scratch;
   StrangerTurns stranger_turns{
-      [this](RpcLoop::Task task) { loop.defer(std::move(task), RpcLoop::Priority::kStranger); }};
+      [this](RpcLoop::Task task) { loop.defer(std::move(task), RpcLoop::Priority::kStranger); },
+      [this] { note_shut_out(); }};
   WriteBatch writes{loop};  // Used only while it is crowded.
 
  private:

@@ -48,7 +48,7 @@ bool may_be_taken_by_stranger(const Path& wanted, const Descriptor& secrets) {
 }
 
 Path choose_ram_folder(const ServerFile& server) {
-  const Path wanted = server.ram_dir;
+  const Path& wanted = server.ram_dir;
   if (is_own_folder(wanted)) return wanted;
   // Both daemons must choose alike, and no other user can lock this file.
   const Descriptor secrets(::open(server.secrets_file.c_str(), O_RDONLY | O_CLOEXEC));
@@ -64,8 +64,8 @@ Path choose_ram_folder(const ServerFile& server) {
 }  // namespace
 
 Result<Path> claim_ram_folder(const ServerFile& server) {
-  const Path folder = choose_ram_folder(server);
-  return make_private_folder(folder).map([&] { return folder; });
+  Path folder = choose_ram_folder(server);
+  return make_private_folder(folder).map([&] { return std::move(folder); });
 }
 
 }  // namespace tenure::server
