@@ -19,9 +19,26 @@ ptrdiff_t crowding(const Settings& settings, const Members& members, ServerId me
   });
 }
 
-std::optional<ServerId> best_spare(const Environment& environment, const Members& members,
-                                   ServerId leaving, bool may_be_leaving = false) {
+// Whether what it lacks of the log would have to stay on a disk that is too small for that.
+bool is_too_small(const Environment& environment, const ProgressTracker& tracker, ServerId spare) {
+  const memory::DiskState& disk = environment.last_info(spare).disk;
+  if (disk.free_bytes == 0 || disk.archive == memory::ArchiveState::kWorking) return false;
+  if (const Replica* replica = tracker.replica_of(spare)) {
+    return disk.free_bytes < replica->gap().size();
+  }
+  return std::ranges::any_of(tracker, [&](const ReplicaProgress& other) {
+    return other.replica && other.replica->accepted() > Position(disk.free_bytes);
+  });
+}
+
+std::optional<ServerId> best_spare(const Environment& environment, const ProgressTracker& tracker,
+                                   const Members& members, ServerId leaving,
+                                   bool may_be_leaving = false) {
   const Settings& settings = environment.settings();
+  const auto drawbacks = [&](ServerId spare) {
+    return std::pair(is_too_small(environment, tracker, spare),
+                     crowding(settings, members, spare, leaving));
+  };
   std::optional<ServerId> best;
   // Each group starts looking elsewhere, so that they do not all pick the same memory.
   for (size_t i = 0; i < settings.cell.size(); ++i) {
@@ -32,10 +49,7 @@ std::optional<ServerId> best_spare(const Environment& environment, const Members
         environment.last_info(spare).disk_failing) {
       continue;
     }
-    if (!best ||
-        crowding(settings, members, spare, leaving) < crowding(settings, members, *best, leaving)) {
-      best = spare;
-    }
+    if (!best || drawbacks(spare) < drawbacks(*best)) best = spare;
   }
   return best;
 }
@@ -75,10 +89,10 @@ std::optional<Move> plan_move(const Environment& environment, const ProgressTrac
   // has left all of those may have been taken at its word, and never goes back.
   for (const Member& member : members) {
     if (!std::ranges::count(overdue, member.memory)) continue;
-    auto to = best_spare(environment, members, member.memory);
+    auto to = best_spare(environment, tracker, members, member.memory);
     if (!to)
-      to =
-          best_spare(environment, members, member.memory, std::ranges::any_of(members, is_leaving));
+      to = best_spare(environment, tracker, members, member.memory,
+                      std::ranges::any_of(members, is_leaving));
     if (to) return Move{member.memory, *to};
   }
   std::optional<Move> for_spread;
@@ -87,9 +101,12 @@ std::optional<Move> plan_move(const Environment& environment, const ProgressTrac
     const bool gone = !tracker.find(from) || is_leaving(member);
     const ptrdiff_t crowd = crowding(settings, members, from, from);
     if (!gone && crowd == 0) continue;
-    const auto to = best_spare(environment, members, from);
+    const auto to = best_spare(environment, tracker, members, from);
     if (to && gone) return Move{from, *to};
-    if (to && crowding(settings, members, *to, from) < crowd) for_spread = Move{from, *to};
+    if (to && crowding(settings, members, *to, from) < crowd &&
+        !is_too_small(environment, tracker, *to)) {
+      for_spread = Move{from, *to};
+    }
   }
   return for_spread;
 }
@@ -153,6 +170,13 @@ Health assess(const Environment& environment, const ProgressTracker& tracker,
       trouble = shortfall(environment.last_info(member.memory), *tracker.voter(member));
     }
     troubles.push_back(fmt::format("memory {} {}", member.memory, trouble));
+  }
+  for (const ReplicaProgress& progress : tracker) {
+    if (!progress.scrub || !progress.scrub->waits_for_room()) continue;
+    troubles.push_back(
+        fmt::format("the copy to memory {} waits for room on its disk: make some, unless its "
+                    "archive is catching up",
+                    progress.memory));
   }
 
   health.whole = health.filled;

@@ -36,6 +36,7 @@ Scrub::Scrub(Environment& environment, Replica& replica, ServerId memory, bool j
     : environment_(environment),
       replica_(replica),
       memory_(memory),
+      throttle_(environment, memory),
       progress_(replica.scrubbed()),
       hurry_bytes_(just_back ? kHurryBytes : 0),
       checked_at_(environment.now()),
@@ -70,7 +71,7 @@ void Scrub::advance(const Log& log, Archive& archive) {
   if (!environment_.settings().needs_history) pass_over_history(log);
   const Instant now = environment_.now();
   if (!replica_.gap().empty()) {
-    if (now >= fill_after_) fill(log);
+    if (now >= fill_after_ && throttle_.admits(replica_.gap().size())) fill(log);
   } else if (inventory_ != 0 && now >= ask_after_) {
     ask_for_loss();
   } else if (is_check_due()) {

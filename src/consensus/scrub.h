@@ -2,12 +2,13 @@
 
 #include "consensus/archive.h"
 #include "consensus/replica.h"
+#include "consensus/throttle.h"
 
 namespace tenure::consensus {
 
-// Makes one memory whole and keeps it so: fills its gap at full speed, and otherwise reads its log
-// round and round, as slowly as Settings::scrub_round allows. Damage that it finds becomes a gap,
-// and so do sectors that cannot be read, and what the host says that it has lost.
+// Makes one memory whole and keeps it so: fills its gap as fast as it has room, and otherwise reads
+// its log round and round, as slowly as Settings::scrub_round allows. Damage that it finds becomes
+// a gap, and so do sectors that cannot be read, and what the host says that it has lost.
 class Scrub {
  public:
   // A memory that has just come back is the likeliest to be damaged, so it is checked at once.
@@ -16,6 +17,7 @@ class Scrub {
   void advance(const Log& log, Archive& archive);
   // The latest entry that it could get from no member. Every round tries again.
   std::optional<Position> lost() const { return lost_; }
+  bool waits_for_room() const { return !replica_.gap().empty() && throttle_.is_holding_back(); }
 
  private:
   enum class State {
@@ -51,6 +53,7 @@ class Scrub {
   Environment& environment_;
   Replica& replica_;
   ServerId memory_;
+  Throttle throttle_;
   State state_ = State::kIdle;
   ScrubProgress& progress_;
   uint64_t hurry_bytes_;  // To be checked without a pause.

@@ -46,7 +46,8 @@ HostInfo Host::info() const {
           .time = wall_clock_(),
           .disk = store_.disk(),
           .program_version = program_version_,
-          .inventory = store_.inventory()};
+          .inventory = store_.inventory(),
+          .short_of_room = store_.short_of_room()};
 }
 
 void Host::receive(Sender from, Request request, Instant now) {
@@ -143,6 +144,7 @@ Instant Host::wait_in_line(Duration cost, Instant now) {
 
 Instant Host::advance(Instant now, uint64_t turns) {
   if (dead()) return kNever;
+  store_.tend();
   release_held();
   uint32_t resting = 0;
   while (turns > 0 && (waiting_ & ~resting) != 0) {

@@ -26,6 +26,7 @@ class RamStore final : public Store {
   Access read(Address from, std::span<char> into) override;
   Access write(Address to, ByteView piece) override;
   Access raise_key(Space space, Key key) override;
+  bool short_of_room() const override { return short_of_room_; }
   uint64_t inventory() const override { return inventory_; }
   std::optional<Loss> next_loss(Space space, uint64_t from) const override;
   Durability durability() const override { return durability_; }
@@ -33,7 +34,7 @@ class RamStore final : public Store {
   Mark synced() const override { return written_ - unsynced_.size(); }
   void sync() override { sync_through_ = written_; }
   bool failing() const override { return health_ == Access::kFailed; }
-  DiskState disk() const override { return {.sync_time = sync_time_}; }
+  DiskState disk() const override { return {.sync_time = sync_time_, .free_bytes = free_bytes_}; }
 
   // Valid until the next change.
   ByteView view(Space space, Region region) const;
@@ -50,6 +51,9 @@ class RamStore final : public Store {
   void set_health(Access health) { health_ = health; }
   // Only what disk() says: it is the owner that finishes syncs.
   void set_sync_time(Duration time) { sync_time_ = time; }
+  // Likewise.
+  void set_short_of_room(bool short_of_room) { short_of_room_ = short_of_room; }
+  void set_free_bytes(uint64_t bytes) { free_bytes_ = bytes; }
   // Loses a random part of what was not synced.
   void cut_power(Random& random);
   // Flips one bit of a byte that exists, behind the host's back.
@@ -89,6 +93,8 @@ class RamStore final : public Store {
   Access health_ = Access::kDone;
   bool unreadable_ = false;
   bool in_doubt_ = false;
+  bool short_of_room_ = false;
+  uint64_t free_bytes_ = 0;
   uint64_t inventory_ = 0;
   std::set<std::pair<Space, uint64_t>> bad_bytes_;
   std::set<std::pair<Space, uint64_t>> lost_bytes_;

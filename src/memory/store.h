@@ -43,7 +43,11 @@ class Store {
   virtual Access write(Address to, ByteView piece) = 0;
   virtual Access raise_key(Space space, Key key) = 0;
 
-  // As in HostInfo.
+  // For work of its own that has to be done on the host's thread.
+  virtual void tend() {}
+
+  // Both as in HostInfo.
+  virtual bool short_of_room() const = 0;
   virtual uint64_t inventory() const = 0;
   // The first from this offset of a log on. Nothing if it cannot tell now.
   virtual std::optional<Loss> next_loss(Space space, uint64_t from) const = 0;

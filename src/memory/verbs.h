@@ -237,8 +237,11 @@ struct HostInfo {
   std::optional<uint64_t> log_bytes;
   // Changes whenever a read of kLosses may yield something new. While it is 0 there are none.
   uint64_t inventory = 0;
+  // Its disk has room for new records at most, so copies of old history should wait.
+  bool short_of_room = false;
   TENURE_FIELDS(incarnation, forebears, origin, disk_failing, remote_accessors, time, disk,
-                oldest_unanswered, exited_process, program_version, unsynced, log_bytes, inventory)
+                oldest_unanswered, exited_process, program_version, unsynced, log_bytes, inventory,
+                short_of_room)
 };
 
 // Zeros may follow the encoding.

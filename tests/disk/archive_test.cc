@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/random.h"
+#include "consensus/checkpoint.h"
 #include "disk/rig.h"
 #include "fabric/disk/archive_files.h"
 #include "fabric/disk/log_files.h"
@@ -91,6 +92,25 @@ TEST_F(Archived, AWriteIntoItCountsAtOnceAndIsArchivedInTurn) {
   EXPECT_TRUE(matches_model());
   move_all();
   EXPECT_TRUE(matches_model());
+}
+
+// As after a recovery that went far back.
+TEST_F(Archived, WhatATakeoverWouldReadStaysWhereverTheLogOnceEnded) {
+  const consensus::LogId log{site.pod, GroupId(kSpace.value)};
+  consensus::Record record = consensus::first_record(log, {{site.server, kFormatted}});
+  record.checkpoint = consensus::Position(kChunk / 2);
+  record.position = consensus::Position(kChunk + kChunk / 2);
+  const fs::path archive = std::exchange(site.archive, {});
+  open();
+  store->write({kSpace, Region::kBuffer0}, make_buffer(log, {}, record, kFormatted, {}));
+  site.archive = archive;
+  open();
+  write_until([&] { return fs::exists(chunk_path(site, {kSpace, 2 * kChunk})); });
+  EXPECT_EQ(store->prepare({kSpace, Region::kLog, kChunk / 2}, kChunk), Access::kDone);
+
+  // It goes once the log has gone on.
+  store->write({kSpace, Region::kBuffer0}, "another record");
+  move_all();
 }
 
 TEST_F(Archived, AWriteDuringTheCopyIsNotLost) {

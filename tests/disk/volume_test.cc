@@ -3,6 +3,8 @@
 #include <sys/mount.h>
 #include <sys/resource.h>
 
+#include <thread>
+
 #include "disk/rig.h"
 
 namespace tenure::disk {
@@ -174,6 +176,71 @@ TEST_F(Volume, WhenFullAtTheStartOfANewIncarnationStillStarts) {
   EXPECT_EQ(restart(), Origin::kUnwitnessed);
   make_room();
   expect_recovery();
+}
+
+// It has some 70 MiB, and an archive that is away.
+class SmallVolume : public Volume {
+ protected:
+  void SetUp() override {
+    Volume::SetUp();
+    if (IsSkipped()) return;
+    ASSERT_TRUE(shell("fallocate -l 150M {1}/ballast"));
+    site.archive = scratch / "archive";
+  }
+  bool append() {
+    const Address to{kSpace, Region::kLog, model.size(kSpace, Region::kLog)};
+    const Bytes data(32 << 10, static_cast<char>(1 + to.offset % 251));
+    Access access = Access::kBusy;
+    while (access == Access::kBusy) access = store->write(to, data);
+    return access == Access::kDone && model.write(to, data) == Access::kDone;
+  }
+  // With no write, as on a host whose groups have stopped.
+  void bring_archive_back_until(const std::function<bool()>& condition) {
+    fs::create_directory(site.archive);
+    for (; !condition(); std::this_thread::sleep_for(1ms)) store->tend();
+  }
+  bool has_cleared() const { return !store->failing() && history_bytes(site.dir) < 24 << 20; }
+};
+
+TEST_F(SmallVolume, IsShortOfRoomLongBeforeItIsFullAndUntilTheArchiveHasCaughtUp) {
+  open();
+  const uint64_t at_first = store->disk().free_bytes;
+  while (!store->short_of_room()) ASSERT_TRUE(append());
+  restart();
+  while (!store->short_of_room()) ASSERT_TRUE(append());
+  restart();
+  EXPECT_GT(store->disk().free_bytes, at_first / 3);
+  EXPECT_LT(store->disk().free_bytes, at_first * 2 / 3);
+  bring_archive_back_until([&] { return has_cleared() && !store->short_of_room(); });
+  EXPECT_TRUE(matches_model());
+}
+
+TEST_F(SmallVolume, WhenFullClearsByItselfOnceItsArchiveIsBack) {
+  open();
+  while (append()) continue;
+  ASSERT_TRUE(shell("dd if=/dev/zero bs=4k > {1}/rest; true"));
+  bring_archive_back_until([&] { return has_cleared(); });
+  expect_recovery();
+}
+
+TEST_F(SmallVolume, WhenFullClearsAfterAPowerCutToo) {
+  open(Durability::kDisk);
+  uint64_t acknowledged = 0;
+  while (append()) {
+    if (model.size(kSpace, Region::kLog) % (1 << 20) >= 32 << 10) continue;
+    await_sync();
+    if (store->synced() == store->written()) acknowledged = model.size(kSpace, Region::kLog);
+  }
+  stop();
+  ASSERT_TRUE(shell("dd if=/dev/zero bs=4k > {1}/rest; sync -f {1}"));
+  pull_plug();
+  open(Durability::kDisk);
+  bring_archive_back_until([&] { return has_cleared(); });
+  stop();
+  pull_plug();
+  EXPECT_EQ(restart(), Origin::kUnwitnessed);
+  EXPECT_TRUE(read({kSpace, Region::kLog}, acknowledged) ==
+              model.view(kSpace, Region::kLog).substr(0, acknowledged));
 }
 
 TEST_F(Volume, AWitnessWithoutRoomRefusesAndRaisesNoSignal) {

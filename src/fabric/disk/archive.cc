@@ -185,12 +185,17 @@ struct Archive::Shared {
       }
     }
     report(lock);
+    wake_host(lock);
   }
 
   void report(Lock& lock) {
     if (std::exchange(reported, state().first) == state().first) return;
     // Storage that comes back may be an older copy of itself.
     if (reported == ArchiveState::kUnreachable) inventory.doubt();
+    wake_host(lock);
+  }
+
+  void wake_host(Lock& lock) {
     lock.unlock();
     {
       const std::lock_guard guard(wake_mutex);

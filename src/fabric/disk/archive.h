@@ -22,7 +22,7 @@ class Archive {
   };
 
   // `in_use` says whether anything has been archived. `wake` runs on the archive's own threads,
-  // when trouble() may have changed.
+  // when trouble() may have changed, when a copy has ended, and about once a second.
   Archive(const Site& site, bool in_use, std::function<void()> wake);
   // A thread that is stuck in the archive is left behind.
   ~Archive();

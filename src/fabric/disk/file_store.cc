@@ -95,11 +95,21 @@ class WitnessedStore final : public FileStore {
 
   Access write(Address to, ByteView piece) override {
     const Access access = make(Change::of_write(to, piece));
-    if (mover_ && access == Access::kDone) move_on();
+    if (access == Access::kDone) tend();
     return access;
   }
   Access raise_key(Space space, memory::Key key) override {
     return make(Change::of_key(space, key));
+  }
+
+  // A move is a change like any other, so it has its place among the writes, and a crash before it
+  // is saved leaves the log's own bytes in force. But a full disk does not refuse it.
+  void tend() override {
+    if (!mover_ || !flusher_.has_begun()) return;
+    if (const std::optional<LogOffset> chunk =
+            mover_->advance(flusher_.logs_synced(), clock_now())) {
+      record(Change::of_archived(chunk->space, chunk->offset, kArchiveChunkBytes));
+    }
   }
 
   memory::Durability durability() const override { return durability_; }
@@ -109,9 +119,18 @@ class WitnessedStore final : public FileStore {
   bool failing() const override { return thread_.failing(); }
   memory::DiskState disk() const override {
     memory::DiskState disk = thread_.disk();
+    disk.free_bytes = flusher_.room().free_bytes;
     disk.sync_time = site_.syncs->usual(clock_now());
     if (archive_) disk.archive = archive_->state();
     return disk;
+  }
+  bool short_of_room() const override {
+    const memory::Mark saved = witness_->saved();
+    uint64_t unsaved_bytes = 0;
+    for (const Change& change : unsaved_log_writes_) {
+      if (change.mark >= saved) unsaved_bytes += change.data.size();
+    }
+    return flusher_.room().is_short(unsaved_bytes);
   }
 
  private:
@@ -125,17 +144,9 @@ class WitnessedStore final : public FileStore {
     return entry->archived & Range(from.offset, from.offset + length);
   }
 
-  // A move is a change like any other, so it has its place among the writes, and a crash before it
-  // is saved leaves the log's own bytes in force.
-  void move_on() {
-    if (const std::optional<LogOffset> chunk =
-            mover_->advance(flusher_.logs_synced(), clock_now())) {
-      make(Change::of_archived(chunk->space, chunk->offset, kArchiveChunkBytes));
-    }
-  }
+  Access make(Change change) { return failing() ? Access::kFailed : record(change); }
 
-  Access make(Change change) {
-    if (failing()) return Access::kFailed;
+  Access record(Change change) {
     const Access access = witness_->append(change);
     if (access == Access::kDone) apply(change);
     if (witness_->take_lap_ended() || access == Access::kBusy) thread_.hurry();

@@ -23,8 +23,9 @@ Result<> format(const Site& site, Incarnation incarnation, std::span<const memor
 // One thread uses it, and threads of its own write the files. Destroying it is a clean stop.
 class FileStore : public memory::Store {
  public:
-  // Runs on one of the store's own threads after a sync, and when the disk or the archive begins or
-  // ceases to fail. It should make the host's thread call Host::advance.
+  // Runs on one of the store's own threads after a sync, when there may be history to move, and
+  // when the disk or the archive begins or ceases to fail. It should make the host's thread call
+  // Host::advance.
   using Wake = std::function<void()>;
 
   // Files that are missing, old or damaged, or a full disk, are no error: identity() and failing()

@@ -2,6 +2,7 @@
 
 #include "base/clock.h"
 #include "base/random.h"
+#include "fabric/disk/closed.h"
 #include "fabric/disk/reserve.h"
 
 namespace tenure::disk {
@@ -78,20 +79,29 @@ Result<> Flusher::stop_in_reserve() {
 }
 
 memory::DiskState Flusher::measure(Instant now) {
-  std::error_code error;
-  const uint64_t free_bytes = std::filesystem::space(site_.dir, error).available;
-  if (error) return {};
+  note_room();
   const uint64_t history_bytes = image_.history_bytes();
   // With an archive, the disk fills only with what should have moved and has not.
   uint64_t backlog_bytes = 0;
   for (const auto& [space, entry] : image_.spaces()) {
-    backlog_bytes += length(entry.closed_and_local(site_.keep_bytes));
+    backlog_bytes += length(closed_chunks(site_, space, entry) - entry.archived);
   }
-  return {.free_bytes = free_bytes,
-          .history_bytes = history_bytes,
+  return {.history_bytes = history_bytes,
           .growth_bytes_per_day =
               growth_.note(now, site_.archive.empty() ? history_bytes : backlog_bytes),
           .archived_bytes = image_.archived_bytes()};
+}
+
+Room Flusher::room() const {
+  const std::lock_guard lock(mutex_);
+  return room_;
+}
+
+void Flusher::note_room() {
+  unmeasured_bytes_ = 0;
+  const Room room = measure_room(site_, image_, logs_ ? logs_->held_bytes() : 0);
+  const std::lock_guard lock(mutex_);
+  room_ = room;
 }
 
 Result<> Flusher::noting_failure(Result<> result) {
@@ -102,14 +112,40 @@ Result<> Flusher::noting_failure(Result<> result) {
 // After a failed sync the kernel may have dropped the pages, and report success the next time. So
 // nothing is retried: all that was not known to be synced is written again.
 Result<> Flusher::put_in_order() {
-  if (in_doubt()) TENURE_DISK_TRY(replay_logs());
-  TENURE_DISK_TRY(rewrite());
+  const bool may_free_room = take_moves_ahead() || !has_begun();
+  Result<> started = start_journal();
+  if (!started && may_free_room && !site_.archive.empty()) {
+    ballast_bytes_ = std::max(ballast_bytes_, drop_ballast(site_));
+    started = start_journal();
+    keep_ballast();
+  }
+  TENURE_DISK_TRY(started);
   // Only now may the old witness go, or files that it showed to be old would be trusted again.
   if (!witnessed_) TENURE_DISK_TRY(witness_.start(identity_.incarnation));
   witnessed_ = true;
+  has_begun_.store(true, std::memory_order_release);
   TENURE_DISK_TRY(save_all());
   complete_ = durability_ == memory::Durability::kDisk;
   return journal_->set_complete(complete_);
+}
+
+// A move may wait behind writes that need the very room that it frees. It can pass them, since a
+// chunk is moved only when all earlier writes to it have been saved. Returns whether any is to be
+// freed.
+bool Flusher::take_moves_ahead() {
+  if (!has_begun() || site_.archive.empty()) return false;
+  const Result<Witness::Batch> rest = witness_.unsaved(2 * Witness::kHalfBytes);
+  if (!rest) return false;
+  const uint64_t before = image_.archived_bytes();
+  for (const Change& change : rest->changes) {
+    if (change.kind == Change::Kind::kArchived) image_.apply(change);
+  }
+  return must_free_ |= image_.archived_bytes() > before;
+}
+
+Result<> Flusher::start_journal() {
+  if (in_doubt()) TENURE_DISK_TRY(replay_logs());
+  return rewrite();
 }
 
 Result<> Flusher::replay_logs() {
@@ -159,7 +195,14 @@ Result<> Flusher::rewrite() {
   // A group's memories take the same writes. By chance, they do not all stop to compact at once.
   const uint64_t extra = Random(identity_.incarnation.value ^ mark.value).below(kJournalSlackBytes);
   compact_at_bytes_ = 3 * changes->size() + kJournalSlackBytes + extra;
+  ballast_bytes_ = 3 * changes->size() + 2 * kJournalSlackBytes + 2 * kMaxBatchBytes;
+  keep_ballast();
+  note_room();
   return {};
+}
+
+void Flusher::keep_ballast() const {
+  if (!site_.archive.empty()) make_ballast(site_, ballast_bytes_);
 }
 
 // Only now does a journal that survives a power cut say that these bytes are in the archive.
@@ -191,6 +234,7 @@ Result<> Flusher::save_batch() {
     if (change.kind == Change::Kind::kLog)
       unsynced_.push_back({change.address(), Bytes(change.data)});
   }
+  if ((unmeasured_bytes_ += encoded.size()) >= kMaxBatchBytes) note_room();
   witness_.set_saved(batch->end);
   if (journal_->head().complete) synced_.store(batch->end.value, std::memory_order_release);
   return {};

@@ -6,6 +6,7 @@
 #include "fabric/disk/growth.h"
 #include "fabric/disk/inspection.h"
 #include "fabric/disk/log_files.h"
+#include "fabric/disk/room.h"
 #include "fabric/disk/witness.h"
 
 namespace tenure::disk {
@@ -27,10 +28,13 @@ class Flusher {
   Result<> compact();
   // Saves and syncs everything, and says so in the files. A full disk does not prevent that.
   Result<> stop();
-  // All but the time of a sync.
+  // All but the time of a sync, and the free room.
   memory::DiskState measure(Instant now);
 
-  // These three may be called from any thread.
+  // These may be called from any thread.
+  // Whether the files have ever been in order. From then on the witness can take changes.
+  bool has_begun() const { return has_begun_.load(std::memory_order_acquire); }
+  Room room() const;
   memory::Mark synced() const { return memory::Mark(synced_.load(std::memory_order_acquire)); }
   // Changes before this mark are synced in the logs' own files, and not only in the journal.
   memory::Mark logs_synced() const {
@@ -41,9 +45,13 @@ class Flusher {
 
  private:
   Result<> put_in_order();
+  bool take_moves_ahead();
+  Result<> start_journal();
   Result<> replay_logs();
   Result<> rewrite();
   void free_archived();
+  void keep_ballast() const;
+  void note_room();
   Result<> save_batch();
   Result<> save_all();
   Result<> complete();
@@ -65,11 +73,15 @@ class Flusher {
   Writes unsynced_;  // Saved, and synced at most in the journal.
   std::optional<Journal> journal_;
   uint64_t compact_at_bytes_ = 0;
-  bool must_free_ = true;  // Whether the logs' files may still hold what is archived.
+  uint64_t ballast_bytes_ = 0;  // Enough for the longest journal before the next.
+  bool must_free_ = true;       // Whether the logs' files may still hold what is archived.
   Instant free_after_ = kLongAgo;
+  uint64_t unmeasured_bytes_ = 0;
+  std::atomic<bool> has_begun_ = false;
   std::atomic<uint64_t> synced_ = 0;
   std::atomic<uint64_t> logs_synced_ = 0;
-  mutable std::mutex mutex_;  // For the next.
+  mutable std::mutex mutex_;  // For the next two.
+  Room room_;
   std::shared_ptr<const Writes> in_doubt_;
 };
 

@@ -2,11 +2,6 @@
 
 namespace tenure::disk {
 
-Ranges Image::Entry::closed_and_local(uint64_t keep_bytes) const {
-  const uint64_t end = log_bytes - std::min(log_bytes, keep_bytes);
-  return Ranges(Range(0, end - end % kArchiveChunkBytes)) - archived;
-}
-
 const Image::Entry* Image::find(memory::Space space) const {
   const auto found = spaces_.find(space);
   return found == spaces_.end() ? nullptr : &found->second;

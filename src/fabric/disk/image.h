@@ -22,9 +22,6 @@ class Image {
     uint64_t log_bytes = 0;
     // What is read from the archive, and not from the log's file. A write takes its bytes out.
     Ranges archived;
-
-    // What is not archived yet, of the whole chunks before the last `keep_bytes`.
-    Ranges closed_and_local(uint64_t keep_bytes) const;
   };
 
   const absl::flat_hash_map<memory::Space, Entry>& spaces() const { return spaces_; }

@@ -184,6 +184,12 @@ Result<Bytes> LogWriter::sync() {
   return changes;
 }
 
+uint64_t LogWriter::held_bytes() const {
+  uint64_t bytes = 0;
+  for (const auto& [part, log] : logs_) bytes += log.file.allocated_bytes();
+  return bytes;
+}
+
 Result<> LogWriter::punch(Space space, uint64_t offset, uint64_t length) {
   for (const auto& [part, log] : logs_) {
     const uint64_t from = std::max(offset, part.first);

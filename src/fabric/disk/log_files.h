@@ -61,6 +61,8 @@ class LogWriter {
   // Follows stamp(). Yields a kLogSynced change for each log. After an error, any write since the
   // last sync may be lost.
   Result<Bytes> sync();
+  // What the files take on the disk.
+  uint64_t held_bytes() const;
   // Gives the room of these bytes back to the file system. The file then has zeros there.
   Result<> punch(memory::Space space, uint64_t offset, uint64_t length);
 

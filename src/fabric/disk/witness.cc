@@ -17,6 +17,8 @@ constexpr uint64_t kFileBytes = kHalvesOffset + 2 * Witness::kHalfBytes;
 
 // RAM is taken and given back in such steps. A half always keeps enough for an ordinary lap.
 constexpr uint64_t kStepBytes = 32 << 10;
+// The end of each half is kept for moves to the archive, which a full disk waits for.
+constexpr uint64_t kBytesForMoves = 64 << 10;
 constexpr uint64_t kRestingBytes = 2 * Witness::kLapBytes;
 constexpr uint64_t kMaxReleaseBytes = 1 << 20;
 
@@ -128,6 +130,9 @@ Access Witness::append(Change& change) {
   const Mark mark = written();
   const bool lap_is_over = within_half(mark) >= kLapBytes || !reserve(mark, bytes);
   if (lap_is_over && within_half(mark) > 0 && saved() >= lap_start(mark)) end_lap();
+  if (change.kind != Change::Kind::kArchived && bytes + kBytesForMoves > room_after(written())) {
+    return Access::kBusy;
+  }
   if (!reserve(written(), bytes)) {
     if (saved() < written()) return Access::kBusy;
     // The storage is full. The idle half may hold what this one lacks.

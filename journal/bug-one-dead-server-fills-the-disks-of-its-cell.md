@@ -1,0 +1,9 @@
+# One death filled the disks of all the spares
+
+**Showed.** With archives on hard disks, each spare in turn filled up and lost its vote in all its groups.
+
+**Cause.** As for [a refill](bug-refill-outruns-the-archive-and-fills-disks.md). Nor did the choice of a spare look at its room.
+
+**Fix.** The fill waits for room. A spare with a working archive, or room for the whole log, goes first, and no other is filled just to spread a group over racks.
+
+**Test.** `RoomTest.ARefillWaitsForRoomAndRecordsDoNot`, `RoomTest.ASpareWithRoomForTheLogGoesFirst`.

@@ -1,0 +1,9 @@
+# A recovered group needed its archive for a takeover
+
+**Showed.** After a recovery that went far back, the group had no leader while its archives were away.
+
+**Cause.** What stays on the disk was counted from the highest byte ever written, and a recovery does not lower that. So the new branch's last checkpoint was archived as soon as its chunk was full.
+
+**Fix.** The mover reads the heads of the two buffers' records, and leaves the log alone from their checkpoint to beyond their end. That stores nothing and cuts nothing, and also covers a tail that is longer than `archive_keep_mib`.
+
+**Test.** `Archived.WhatATakeoverWouldReadStaysWhereverTheLogOnceEnded`.
