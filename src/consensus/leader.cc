@@ -11,6 +11,8 @@ namespace {
 // Changes of this many times a checkpoint's size earn the next one. More would save space, and
 // cost time in every takeover and in every read of an old epoch.
 constexpr uint64_t kChangesPerCheckpoint = 2;
+// One write must hold it, and its record's head or the entries that a copy has fetched before it.
+constexpr uint64_t kMostCheckpointBytes = memory::kMaxOpBytes - (1 << 20) - kEntryHeaderBytes;
 
 }  // namespace
 
@@ -121,7 +123,15 @@ bool Leader::keep_house(bool bad_moment) {
   const uint64_t due_after =
       std::max<uint64_t>(settings.checkpoint_bytes, checkpoint_size * kChangesPerCheckpoint);
   if (log_.tail.size() - checkpoint_size < due_after * (bad_moment ? 2 : 1)) return false;
-  propose_checkpoint(members_);
+  // A state is at its largest with much that has yet to settle, so it waits for the next mark.
+  if (too_large_at_ == machine_.mark()) return false;
+  const Bytes payload = next_checkpoint();
+  if (payload.size() > kMostCheckpointBytes) {
+    too_large_at_ = machine_.mark();
+    return false;
+  }
+  too_large_at_.reset();
+  propose(EntryKind::kCheckpoint, payload, members_);
   return true;
 }
 
@@ -144,10 +154,10 @@ void Leader::propose(EntryKind kind, ByteView payload, Members after) {
   environment_.note(Event::kRecordPosted, {});
 }
 
-void Leader::propose_checkpoint(Members after) {
+Bytes Leader::next_checkpoint() const {
   const Bytes state = machine_.snapshot();
   const Index index = extend_index(log_.index, machine_.mark(), log_.tail_end());
-  propose(EntryKind::kCheckpoint, make_checkpoint({index, state}), std::move(after));
+  return make_checkpoint({index, state});
 }
 
 template <typename Holds>

@@ -61,6 +61,8 @@ class Leader {
   // `bad_moment` a checkpoint is put off, unless it is long overdue.
   void append(ByteView change);
   bool keep_house(bool bad_moment = false);
+  // Whether a checkpoint is due that does not fit in one write. The state should then grow no more.
+  bool is_state_too_large() const { return too_large_at_.has_value(); }
 
   // Once a read index is confirmed, no other leader had decided anything when it was drawn.
   uint64_t request_read_index() { return wanted_round_ = round_ + 1; }
@@ -102,7 +104,7 @@ class Leader {
   Reachability reachability() const;
 
   void propose(EntryKind kind, ByteView payload, Members after);
-  void propose_checkpoint(Members after);
+  Bytes next_checkpoint() const;
   template <typename Holds>
   bool is_quorum(const Members& members, Holds holds, Bug trusting) const;
   bool needs_all() const { return in_flight_ && log_.newest.starts_branch(); }
@@ -128,6 +130,7 @@ class Leader {
   bool has_just_changed_members_ = false;
   Position members_alone_from_;  // Records from here on name no others.
   std::optional<Move> move_;
+  std::optional<uint64_t> too_large_at_;  // The mark at which the last checkpoint was tried.
   Instant plan_after_ = kLongAgo;
   std::vector<ServerId> adopted_from_;
   bool had_quorum_ = false;

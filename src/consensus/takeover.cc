@@ -142,7 +142,7 @@ void Leader::fork(Remains remains) {
   phase_ = Phase::kRewriting;
   Members chosen = choose_afresh(environment_.settings(), tracker_.findings());
   if (planted(Bug::kForkOnMembersOnly) || chosen.size() == members_.size()) members_ = chosen;
-  propose_checkpoint(std::move(chosen));
+  propose(EntryKind::kCheckpoint, next_checkpoint(), std::move(chosen));
   track_members();
 }
 

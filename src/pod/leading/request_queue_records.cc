@@ -106,7 +106,8 @@ void RequestQueue::decide_early(Epoch next_seal) {
     const auto& propose = std::get<ProposeRequest>(incoming.query.request);
     if (propose.epoch <= table_.settled()) {
       history_.answer(std::move(incoming));
-    } else if (count + propose.proposals.size() > kMostEarlyValues) {
+    } else if (count + propose.proposals.size() > kMostEarlyValues ||
+               leader_.is_state_too_large()) {
       respond(incoming, Unavailable{});
     } else {
       count += propose.proposals.size();
