@@ -100,6 +100,7 @@ class Leader {
   bool may_read() const;
   void begin_reading();
   void load_for_reading(Bytes tail);
+  void serve_reads();
   std::optional<Bytes> rest_shown_by(Findings findings) const;
   Reachability reachability() const;
 
@@ -135,6 +136,7 @@ class Leader {
   std::vector<ServerId> adopted_from_;
   bool had_quorum_ = false;
   std::optional<Reachability> reading_with_;
+  bool ends_in_doubt_ = false;  // It only reads, and its newest record may have lost.
   std::string taken_on_trust_;  // If the takeover gave up waiting for a member.
 
   uint64_t wanted_round_ = 0;

@@ -1,8 +1,8 @@
 // How a Leader serves history when full disks let it decide nothing.
 //
 // It needs no permission for that: a sound entry in any log is decided, and so is all before the
-// newest record that the pre-vote found. That record itself may or may not be, so it is left out.
-// Only a backup, which must lack nothing, goes on to ask whether it is.
+// newest record that the pre-vote found. That record itself counts only if the memories show that
+// it won. A backup, which must lack nothing, asks them afresh.
 
 #include <deque>
 
@@ -74,14 +74,27 @@ void Leader::load_for_reading(Bytes tail) {
     log_.tail.append(newest.entry);
   }
   if (!replay(log_.tail) || log_.index.empty()) return end_at_unreadable_log();
+  // Every member is formatted with the first record.
+  ends_in_doubt_ = newest.position != Position(0);
+  if (log_.tail_end() > newest.position) return serve_reads();
+  find_rest([this](const std::optional<Bytes>& rest) {
+    if (ending_) return;
+    if (rest && !rest->empty()) {
+      log_.append(*rest);
+      if (!replay(*rest)) return end_at_unreadable_log();
+      ends_in_doubt_ = false;
+    }
+    serve_reads();
+  });
+}
+
+void Leader::serve_reads() {
   phase_ = Phase::kReading;
   environment_.note(Event::kRefusing, kReadOnly);
 }
 
 Position Leader::decided_end() const {
-  // Every member is formatted with the first record.
-  const bool ends_in_doubt = phase_ == Phase::kReading && log_.newest.position != Position(0);
-  return ends_in_doubt ? log_.newest.position : log_.tail_end();
+  return ends_in_doubt_ ? log_.newest.position : log_.tail_end();
 }
 
 void Leader::find_rest(std::function<void(std::optional<Bytes>)> done) {
@@ -96,7 +109,7 @@ void Leader::find_rest(std::function<void(std::optional<Bytes>)> done) {
     if (--round->awaited == 0) done(rest_shown_by(round->findings));
   };
   for (const Site& site : environment_.settings().cell) {
-    if (environment_.contact(site.memory) == Contact::kSilent) continue;
+    if (environment_.contact(site.memory) >= Contact::kStuck) continue;
     ++round->awaited;
     const auto read = [this, memory = site.memory](auto from, uint32_t length, OnAnswer answered) {
       environment_.post(memory, memory::Read{from, length}, lifetime_.watch(), std::move(answered));

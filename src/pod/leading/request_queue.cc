@@ -208,7 +208,9 @@ void RequestQueue::sort(Incoming incoming) {
   }
 
   // Disks may be full for days, and what was held that long would crowd out reads of history.
-  if (leader_.is_read_only()) return respond(incoming, Unavailable{});
+  if (leader_.is_read_only()) {
+    return respond(incoming, Unavailable{.early = early_values(table_, request)});
+  }
 
   const auto* propose = std::get_if<ProposeRequest>(&request);
   const auto* change = std::get_if<ChangeSetsRequest>(&request);

@@ -1,0 +1,9 @@
+# Full disks hid decided values
+
+**Showed.** With all disks full, values that had been decided at once read as UNAVAILABLE. After a restart, so did the last epoch that had been reported.
+
+**Cause.** A leader that could only read refused every epoch that had not settled, without a look at its table. And a new one left the newest record out, even where every memory held it.
+
+**Fix.** It answers with whatever was decided ahead of the seal. A new one first asks the memories, as a backup does, whether majorities have acknowledged the newest record under one ballot, and if so serves that too.
+
+**Test.** The script `decided_on_full_disks`.
