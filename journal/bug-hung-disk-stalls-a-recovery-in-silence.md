@@ -4,6 +4,7 @@
 
 **Cause.** A fork needs every memory that answers, and this one answered reads.
 
-**Fix.** Status and the preview name the memory, and say to stop its host and recover again. The pod does not leave it out by itself: a disk that is only slow may hold the most.
+**Fix.** Status and the preview name the memory, and say to stop its host and recover again. So they do for a disk that fills after its grant.
+One that hangs before its grant is [read, and left out of the fork](bug-hung-hosts-pile-up-unnoticed.md), as a full one is.
 
 **Test.** `BadSpareInRecovery.*`.

@@ -149,7 +149,8 @@ void print_servers(const Status& status) {
   std::vector<Row> rows = {{"SERVER", "RACK", "CELL", "ADDRESS", "PRIMARIES", "PROCESS", "MEMORY",
                             "ACCESSORS", "LEADS", "DAEMON"}};
   for (const Status::Server& server : status.servers()) {
-    const char* memory = server.disk_failing() ? "disk failing" : "up";
+    const char* memory = server.memory_hangs() ? "hangs" : "up";
+    if (server.disk_failing()) memory = "disk failing";
     rows.push_back(
         {std::to_string(server.id()), std::to_string(server.rack()), std::to_string(server.cell()),
          server.grpc(), std::to_string(server.primaries()), server.process_up() ? "up" : "down",

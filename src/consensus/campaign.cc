@@ -49,7 +49,7 @@ Trust Campaign::trust(const Missing& missing) const {
 
 void Campaign::refuse() {
   TENURE_CHECK(pre_vote_->finished());
-  environment_.waits().absences.note(missing_from(pre_vote_->findings()), environment_.now());
+  environment_.waits().absences.note(missing_from(pre_vote_->findings()), environment_.unslowed());
   last_pre_vote_ = std::move(pre_vote_);
   refusing_ = true;
   trouble_ = last_pre_vote_->trouble();
@@ -84,10 +84,25 @@ void Campaign::follow(Leader& leader) {
   awaiting_vouch_ = holdup_ ? leader.awaiting_vouch() : std::vector<ServerId>();
   if (leader.leading()) note_success();
   if (!holdup_) return;
-  environment_.waits().absences.note(*holdup_, environment_.now());
+  held_up_among_ = leader.members_at_stake();
+  environment_.waits().absences.note(*holdup_, environment_.unslowed());
   if (!leader.ending() && leader.has_working_quorum(trust(*holdup_))) {
     leader.give_way("another ballot can do without the memories that hold this one up");
   }
+}
+
+bool Campaign::is_cut_off() const {
+  const auto answers = [&](const Member& member) {
+    return environment_.contact(member.memory) != Contact::kSilent;
+  };
+  const auto works = [&](const Member& member) {
+    return !std::ranges::count(holdup_->absent, member) || !is_absent(environment_, member.memory);
+  };
+  const auto may_work = [&](const Member& member) { return works(member) || !answers(member); };
+  return holdup_ && std::ranges::any_of(held_up_among_, [&](const Members& members) {
+           return majority(members, answers) && !majority(members, works) &&
+                  majority(members, may_work);
+         });
 }
 
 void Campaign::note_success() {

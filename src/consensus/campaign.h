@@ -34,6 +34,9 @@ class Campaign {
   const PreVote* refusal() const { return refusing_ ? last_pre_vote() : nullptr; }
   // As Leader::awaiting_vouch, of its last ballot.
   const std::vector<ServerId>& awaiting_vouch() const { return awaiting_vouch_; }
+  // Whether members that answer and do not work hold up its ballot, or would as they did its last
+  // one, while a process that reaches the silent ones could do without them.
+  bool is_cut_off() const;
   // Why the last pre-vote or ballot came to nothing.
   const std::string& trouble() const { return trouble_; }
 
@@ -55,6 +58,7 @@ class Campaign {
   Ballot highest_;
   PastFailures past_failures_;
   std::optional<Missing> holdup_;  // Of the last ballot.
+  std::array<Members, 2> held_up_among_;
   std::vector<ServerId> awaiting_vouch_;
   bool has_excluded_ = false;  // Since it last led.
   Duration rest_if_unreadable_{};

@@ -59,7 +59,8 @@ struct Answer {
 };
 using OnAnswer = std::function<void(Answer&)>;
 
-// From best to worst. One that is stuck answers heartbeats, but nothing about a group.
+// From best to worst. One that is stuck answers heartbeats, and perhaps more, but gives no grant:
+// its host or its disk hangs.
 enum class Contact { kPrompt, kLate, kStuck, kSilent };
 
 class Environment {
@@ -68,16 +69,29 @@ class Environment {
 
   virtual const Settings& settings() const = 0;
   virtual Instant now() const = 0;
+  // now() may run slow in a process that is short of CPU, which heirs' waits must not.
+  virtual Instant unslowed() const { return now(); }
   // Calls back exactly once, in a later step, unless the caller is gone by then.
   virtual void post(ServerId memory, memory::Verb verb, Lifetime::Watch caller, OnAnswer done) = 0;
   // Hints, which safety never rests on.
   virtual Contact contact(ServerId memory) const = 0;
   virtual const memory::HostInfo& last_info(ServerId memory) const = 0;
-  // Since when it has been silent, or said that its disk fails, for this leader or before.
+  // Since when it has been absent, for this leader or before.
   virtual Instant ailing_since(ServerId /*memory*/) const { return now(); }
   virtual Waits& waits() = 0;
   virtual void note(Event event, std::string_view detail) = 0;
 };
+
+// Why a memory could give no grant now, whatever it answers to a read. Empty if it could.
+inline std::string_view why_absent(const Environment& environment, ServerId memory) {
+  const Contact contact = environment.contact(memory);
+  if (contact == Contact::kSilent) return "does not answer";
+  if (environment.last_info(memory).disk_failing) return "has a full or failing disk";
+  return contact == Contact::kStuck ? "answers only heartbeats: its host or its disk hangs" : "";
+}
+inline bool is_absent(const Environment& environment, ServerId memory) {
+  return !why_absent(environment, memory).empty();
+}
 
 // What the log means. A mark is any measure of its progress that never falls.
 class Machine {

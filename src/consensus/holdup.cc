@@ -26,12 +26,16 @@ const Record* Leader::record_at_stake() const {
 // The member itself or its heir, unless that fails or has long done nothing that it was asked to.
 std::optional<Incarnation> Leader::worker_for(const Member& member) const {
   const memory::HostInfo& info = environment_.last_info(member.memory);
-  if (environment_.contact(member.memory) >= Contact::kStuck || info.disk_failing) return {};
+  const ReplicaProgress* progress = tracker_.find(member.memory);
+  // A host that hangs goes on taking writes under a grant that it has given.
+  const bool serves = progress && progress->replica && progress->replica->finding() &&
+                      environment_.contact(member.memory) == Contact::kStuck && !info.disk_hangs &&
+                      !info.disk_failing;
+  if (is_absent(environment_, member.memory) && !serves) return {};
   if (info.incarnation != member.incarnation &&
       !std::ranges::count(info.forebears, member.incarnation)) {
     return {};
   }
-  const ReplicaProgress* progress = tracker_.find(member.memory);
   const bool is_awaited =
       progress && (!members_.empty() || !progress->replica || !progress->replica->finding());
   const Instant overdue = environment_.now() - environment_.settings().takeover_limit / 2;
@@ -58,6 +62,11 @@ std::optional<Missing> Leader::holdup() const {
   return missing;
 }
 
+std::array<Members, 2> Leader::members_at_stake() const {
+  const Record* record = record_at_stake();
+  return record ? std::array{record->before, record->after} : std::array<Members, 2>();
+}
+
 std::vector<ServerId> Leader::awaiting_vouch() const {
   const std::optional<Missing> missing = holdup();
   if (!missing || !has_working_quorum(plan_.trust.allowing(0))) return {};
@@ -76,7 +85,7 @@ std::string Leader::explain_holdup() const {
                      kVouchResumes);
 }
 
-// Only an operator can tell a disk that hangs from a slow one, which may hold the most.
+// A fork needs every memory that gave its grant, even if that one's disk then fills or hangs.
 std::string Leader::explain_stalled_fork() const {
   const bool forks = plan_.recovery || (plan_.newest && plan_.newest->starts_branch());
   if (!forks || leading() ||
@@ -87,6 +96,8 @@ std::string Leader::explain_stalled_fork() const {
   bool has_any_worked = false;
   for (const ReplicaProgress& progress : tracker_) {
     const Replica* replica = progress.replica.get();
+    const bool is_needed = std::ranges::count(members_, progress.memory, &Member::memory) > 0;
+    if (!replica && is_needed && phase_ == Phase::kRewriting) late.push_back(progress.memory);
     if (!replica) continue;
     const bool has_worked =
         replica->finding() && (phase_ != Phase::kRewriting || replica->accepted());

@@ -47,6 +47,8 @@ class Leader {
   // Set while too few of its members work to make a quorum. A member that gives no grant or takes
   // no write is absent, whatever it answers to a read.
   std::optional<Missing> holdup() const;
+  // The two sets of which it needs quorums.
+  std::array<Members, 2> members_at_stake() const;
   // Whether those that work would be a quorum for a ballot that took this much on trust.
   bool has_working_quorum(const Trust& trust) const;
   // The heirs that would end the holdup, if an operator vouched for them. Empty if they would not.

@@ -45,8 +45,7 @@ std::optional<ServerId> best_spare(const Environment& environment, const Progres
     const auto [spare, rack, leaving_too] =
         settings.cell[(settings.group.value + i) % settings.cell.size()];
     if ((leaving_too && !may_be_leaving) || std::ranges::count(members, spare, &Member::memory) ||
-        environment.contact(spare) >= Contact::kStuck ||
-        environment.last_info(spare).disk_failing) {
+        is_absent(environment, spare)) {
       continue;
     }
     if (!best || drawbacks(spare) < drawbacks(*best)) best = spare;
@@ -56,12 +55,8 @@ std::optional<ServerId> best_spare(const Environment& environment, const Progres
 
 std::string_view ailment(const Environment& environment, const ProgressTracker& tracker,
                          const Member& member) {
-  if (environment.contact(member.memory) == Contact::kSilent) return "does not answer";
+  if (const auto why = why_absent(environment, member.memory); !why.empty()) return why;
   const memory::HostInfo& info = environment.last_info(member.memory);
-  if (info.disk_failing) return "has a full or failing disk";
-  if (environment.contact(member.memory) == Contact::kStuck) {
-    return "answers only heartbeats: its host or its disk hangs";
-  }
   if (!tracker.stands_for(member, info.incarnation)) return "lost its vote and is being refilled";
   const Replica* replica = tracker.voter(member);
   if (!replica || replica->failure() || !replica->accepted()) return "is catching up";

@@ -91,6 +91,10 @@ std::optional<TakeoverPlan> PreVote::plan(Ballot floor) const {
   plan.trust = trust_;
   plan.newest = verdict.newest->record;
   for (const Finding& any : findings_) plan.heard.push_back({any.memory, any.info.incarnation});
+  for (const Finding& any : findings_) {
+    const bool lags = any.newest && plan.newest->names(any.newest->record);
+    if (lags && tail_ == Tail::kLoaded) plan.lagging = any;
+  }
   // It may have reached only a spare that was being filled, and the takeover must find it too.
   const auto finding = std::ranges::find_if(
       findings_, [&](const Finding& any) { return any.newest && &*any.newest == verdict.newest; });

@@ -18,6 +18,8 @@ struct TakeoverPlan {
   std::vector<Member> heard;
   Trust trust;
   Consent consent;  // To a recovery.
+  // It has the record that the newest one names. No log may have that, and it may be no member.
+  std::optional<Finding> lagging;
 };
 
 // A restart of the log gives decisions up, so it is refused where a vouch could keep them, unless

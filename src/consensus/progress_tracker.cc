@@ -27,7 +27,8 @@ std::vector<const Finding*> ProgressTracker::findings() const {
 std::vector<ServerId> ProgressTracker::gone() const {
   std::vector<ServerId> memories;
   for (const ReplicaProgress& progress : progress_) {
-    if (environment_.now() - progress.useful_at > environment_.settings().replace_after) {
+    const Instant since = std::min(progress.useful_at, progress.stuck_since);
+    if (environment_.now() - since > environment_.settings().replace_after) {
       memories.push_back(progress.memory);
     }
   }
@@ -61,6 +62,10 @@ std::optional<Ballot> ProgressTracker::tend(bool won) {
   const Instant now = environment_.now();
   for (ReplicaProgress& progress : progress_) {
     const Incarnation incarnation = environment_.last_info(progress.memory).incarnation;
+    const bool is_stuck = environment_.contact(progress.memory) == Contact::kStuck;
+    progress.stuck_since =
+        is_stuck ? std::min(progress.stuck_since, environment_.ailing_since(progress.memory))
+                 : kNever;
     bool is_due = (won || progress.attempt == 0) && now >= progress.take_after;
     if (progress.replica && progress.replica->failure()) {
       const Answer& failure = *progress.replica->failure();

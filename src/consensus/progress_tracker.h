@@ -15,6 +15,7 @@ struct ReplicaProgress {
   uint64_t attempt = 0;
   Instant take_after = kLongAgo;
   Instant useful_at;  // When it last kept up, having accepted a record under a sound grant.
+  Instant stuck_since = kNever;  // It may keep up all the same, but the next leader would miss it.
 };
 
 // The memories of one ballot, and whose votes they carry.

@@ -32,7 +32,9 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
       if (contact == Contact::kSilent || std::ranges::count(findings_, memory, &Finding::memory)) {
         continue;
       }
-      contact == Contact::kStuck ? stuck_.push_back(memory) : look_at(memory);
+      const bool can_be_read =
+          contact < Contact::kStuck || environment_.last_info(memory).disk_hangs;
+      can_be_read ? look_at(memory) : stuck_.push_back(memory);
     }
     if (awaited_ == 0) search();
   }

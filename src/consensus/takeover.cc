@@ -35,6 +35,7 @@ void Leader::take() {
   const bool patient =
       plan_.recovery && environment_.now() - started_ < settings.retry_after * kRetriesBeforeFork;
   const auto is_awaited = [&](const ReplicaProgress& progress) {
+    if (plan_.recovery && environment_.last_info(progress.memory).disk_hangs) return false;
     return progress.replica ? !progress.replica->finding() : patient;
   };
   if (std::any_of(tracker_.begin(), tracker_.end(), is_awaited)) return;
@@ -51,8 +52,7 @@ void Leader::take() {
 // One that hangs would miss the next request too.
 bool Leader::has_missed_a_memory() const {
   return std::any_of(tracker_.begin(), tracker_.end(), [&](const ReplicaProgress& progress) {
-    return !progress.replica && environment_.contact(progress.memory) < Contact::kStuck &&
-           !environment_.last_info(progress.memory).disk_failing;
+    return !progress.replica && !is_absent(environment_, progress.memory);
   });
 }
 
@@ -97,7 +97,9 @@ void Leader::load(Fetched fetched) {
   TENURE_CHECK(phase_ == Phase::kLoading);
   log_.tail = std::move(fetched.entries);
   log_.ballots = BallotProgress(tracker_.findings());
-  const bool complete = complete_tail(log_.tail, log_.newest, tracker_.findings());
+  std::vector<const Finding*> findings = tracker_.findings();
+  if (plan_.lagging) findings.push_back(&*plan_.lagging);
+  const bool complete = complete_tail(log_.tail, log_.newest, findings);
   const bool lost = !complete && log_.is_lost(fetched);
   if (plan_.recovery && had_quorum_ && !lost) return end("it needs no recovery after all");
   if (plan_.recovery) {

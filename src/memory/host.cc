@@ -20,6 +20,10 @@ Status status_without_place(const Verb& verb) {
   return wants_place(verb, true) ? Status::kNoPlace : Status::kNotAttached;
 }
 
+bool is_only_for_cpu(const Request& request) {
+  return request.ops.size() == 1 && std::holds_alternative<Reconnect>(request.ops.front().verb);
+}
+
 uint32_t index_of(Place place, Lane lane) { return place * kLanes + static_cast<uint32_t>(lane); }
 
 }  // namespace
@@ -47,7 +51,8 @@ HostInfo Host::info() const {
           .disk = store_.disk(),
           .program_version = program_version_,
           .inventory = store_.inventory(),
-          .short_of_room = store_.short_of_room()};
+          .short_of_room = store_.short_of_room(),
+          .disk_hangs = sync_watch_.hangs()};
 }
 
 void Host::receive(Sender from, Request request, Instant now) {
@@ -72,6 +77,8 @@ void Host::route(Job job, Instant now) {
 
   const uint32_t index = index_of(*place, job.request.lane);
   Connection& connection = connections_[index];
+  // A connection that is sound does not wait for the CPU, though the one who asked does.
+  if (hung_ && !connection.broken && is_only_for_cpu(job.request)) return;
   if (connection.bytes >= kMaxQueuedBytes || connection.jobs.size() >= kMaxQueuedRequests) {
     ++counters_.requests_dropped;
     return;
@@ -145,7 +152,7 @@ Instant Host::wait_in_line(Duration cost, Instant now) {
 Instant Host::advance(Instant now, uint64_t turns) {
   if (dead()) return kNever;
   store_.tend();
-  release_held();
+  release_held(now);
   uint32_t resting = 0;
   while (turns > 0 && (waiting_ & ~resting) != 0) {
     const uint32_t ready = waiting_ & ~resting;
@@ -164,7 +171,7 @@ Instant Host::advance(Instant now, uint64_t turns) {
     store_.sync();
   }
   // A store that had begun to fail before these replies were held will not say so again.
-  release_held();
+  release_held(now);
   return next_due(now);
 }
 
@@ -337,17 +344,19 @@ void Host::finish(Job job) {
   held_.push_back({store_.written(), std::move(job)});
 }
 
-void Host::release_held() {
+void Host::release_held(Instant now) {
+  const size_t were_held = held_.size();
   for (; !held_.empty(); held_.pop_front()) {
     auto& [until, job] = held_.front();
     if (store_.synced() < until) {
-      if (!store_.failing()) return;
+      if (!store_.failing()) break;
       regions_.retract(job);
     }
     held_bytes_ -= job.request_bytes + job.reply_bytes;
     reply_to(job);
   }
-  TENURE_CHECK(held_bytes_ == 0);
+  TENURE_CHECK(!held_.empty() || held_bytes_ == 0);
+  sync_watch_.note(now, !held_.empty(), held_.size() < were_held);
 }
 
 void Host::reply_to(Job& job) {

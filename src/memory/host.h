@@ -11,6 +11,7 @@
 #include "memory/places.h"
 #include "memory/regions.h"
 #include "memory/store.h"
+#include "memory/sync_watch.h"
 
 namespace tenure::memory {
 
@@ -104,7 +105,7 @@ class Host {
   Instant next_due(Instant now) const;
 
   void finish(Job job);
-  void release_held();
+  void release_held(Instant now);
   void reply_to(Job& job);
 
   Duration permission_cost_;
@@ -126,6 +127,7 @@ class Host {
   Instant line_free_ = kLongAgo;  // When the last permission change or attach will be over.
   std::deque<Held> held_;
   uint64_t held_bytes_ = 0;
+  SyncWatch sync_watch_;
   Mark sync_asked_;
   Mark found_written_ = store_.written();  // An earlier life's writes, to whichever buffers.
   std::map<Buffer, Mark> buffers_written_;

@@ -117,7 +117,8 @@ struct Attach {
 };
 
 // Change-permission: replaces the request's connection if it is broken, at the cost of an attach.
-// The place, its slots and all grants stay as they are.
+// The place, its slots and all grants stay as they are. Only the host's CPU answers one that
+// travels alone, so that also shows whether the host hangs.
 struct Reconnect {
   TENURE_FIELDS()
 };
@@ -239,9 +240,11 @@ struct HostInfo {
   uint64_t inventory = 0;
   // Its disk has room for new records at most, so copies of old history should wait.
   bool short_of_room = false;
+  // Replies have been waiting for a sync for seconds, and for far longer than they lately did.
+  bool disk_hangs = false;
   TENURE_FIELDS(incarnation, forebears, origin, disk_failing, remote_accessors, time, disk,
                 oldest_unanswered, exited_process, program_version, unsynced, log_bytes, inventory,
-                short_of_room)
+                short_of_room, disk_hangs)
 };
 
 // Zeros may follow the encoding.

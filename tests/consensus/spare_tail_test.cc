@@ -23,7 +23,7 @@ bool campaign(Cell& cell, Process& process, Duration length) {
   return process.leader && process.leader->leading();
 }
 
-TEST(DISABLED_SpareTail, AnEntryThatOnlyASparesBufferHasDoesNotCostABallotForEver) {
+TEST(SpareTail, AnEntryThatOnlyASparesBufferHasDoesNotCostABallotForEver) {
   Cell cell(/*memories=*/4, /*replicas=*/3);
   Process& a = cell.process(0);
   Process& b = cell.process(1);

@@ -104,5 +104,12 @@ TEST_F(HungHost, ServesReadsAndWritesAndChangesNoPermission) {
   EXPECT_THAT(statuses(granted), ElementsAre(kOk));
 }
 
+TEST_F(HungHost, AnswersNoProbeAndKeepsTheConnectionGoing) {
+  host->set_hung(true);
+  const uint64_t probe = post(2, {Reconnect{}});
+  EXPECT_EQ(status(2, Write{kBuffer, "not held up", guard(2, 0)}), kOk);
+  EXPECT_FALSE(answered(probe));
+}
+
 }  // namespace
 }  // namespace tenure::memory

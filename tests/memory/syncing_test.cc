@@ -48,6 +48,24 @@ TEST_F(SyncingDisk, AWriteDuringASyncWaitsForTheNext) {
   EXPECT_TRUE(answered(second));
 }
 
+TEST_F(SyncingDisk, HangsOnlyIfItIsFarSlowerThanItHasBeen) {
+  const auto hangs_after = [&](Duration time) {
+    run();
+    wait(time);
+    run();
+    return host->info().disk_hangs;
+  };
+  EXPECT_FALSE(hangs_after(1h));
+  post(1, {grant(1)});
+  EXPECT_FALSE(hangs_after(1s));
+  EXPECT_TRUE(hangs_after(9s));
+  finish_sync();
+  EXPECT_FALSE(host->info().disk_hangs);
+  post(1, {grant(2)});
+  EXPECT_FALSE(hangs_after(20s));
+  EXPECT_TRUE(hangs_after(1min));
+}
+
 TEST_F(SyncingDisk, HeartbeatsDoNotWaitForASync) {
   const uint64_t granted = post(1, {grant(1)});
   EXPECT_EQ(status(1, Write{kBoard, "beat"}), kOk);

@@ -76,6 +76,20 @@ TEST_P(BadDiskAfterPowerCut, IsWaitedForAndThenDoneWithout) {
   EXPECT_THAT(status.map->voting, testing::SizeIs(4));
 }
 
+// As on a machine that is short of CPU. Timeouts stretch, and no ballot lasts long.
+TEST_P(BadDiskAfterPowerCut, IsDoneWithoutThoughLeadersKeepChanging) {
+  cut_power_and_spoil({4});
+  for (int round = 0; round < 30; ++round) {
+    for (Process& process : pod.processes) {
+      process.pause();
+      run_for(150ms);
+      process.resume();
+      run_for(50ms);
+    }
+  }
+  EXPECT_GE(simulation.auditor.settled(GroupId(0)) + 10, simulation.harness.epoch());
+}
+
 TEST_P(BadDiskAfterPowerCut, LeavesABareMajorityToResumeOnAVouch) {
   cut_power_and_spoil({3, 4});
   run_for(kWait * 2);

@@ -32,7 +32,7 @@ class BadSpareInRecovery : public testing::Test {
                             ServerId from, ServerId to, const memory::Request& request) mutable {
       const auto writes_group = [](const memory::Op& op) {
         const auto* write = std::get_if<memory::Write>(&op.verb);
-        return write && write->to.space == memory::Space(0);
+        return write && write->guard && write->to.space == memory::Space(0);
       };
       if (std::ranges::any_of(request.ops, writes_group) && !std::exchange(is_dealt, true)) fault();
       checks(from, to, request);
@@ -71,16 +71,21 @@ class BadSpareInRecovery : public testing::Test {
   ServerId spare;
 };
 
-TEST_F(BadSpareInRecovery, IsDoneWithoutIfItFills) {
-  at_first_write([&] { pod.memory(spare).set_disk(memory::Access::kFailed); });
+TEST_F(BadSpareInRecovery, IsDoneWithoutIfItFillsBeforeItsGrant) {
+  pod.memory(spare).set_disk(memory::Access::kFailed);
   recover();
   recover();
 }
 
-TEST_F(BadSpareInRecovery, IsNamedIfItHangsBeforeItsGrant) {
-  pod.memory(spare).slow_disk(1h);
+TEST_F(BadSpareInRecovery, IsNamedIfItFillsAfterItsGrant) {
+  at_first_write([&] { pod.memory(spare).set_disk(memory::Access::kFailed); });
   recover();
   follow_advice();
+}
+
+TEST_F(BadSpareInRecovery, IsDoneWithoutIfItHangsBeforeItsGrant) {
+  pod.memory(spare).slow_disk(1h);
+  recover();
 }
 
 TEST_F(BadSpareInRecovery, IsNamedIfItHangsAfterItsGrant) {

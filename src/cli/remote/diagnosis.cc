@@ -115,8 +115,12 @@ Finding describe(const v1::StatusResponse& status, Ailment ailment,
     return has_slow_disk(server) && std::ranges::count(memories, server.id()) > 0;
   });
   const std::string start = fmt::format("Start the memory host of {}", name_all("server", down));
-  const std::string mend =
-      down.empty() ? "Wait: leaders refill memories by themselves." : start + ".";
+  const std::vector<uint32_t> hung = servers_where(status, [&](const Server& server) {
+    return server.memory_hangs() && std::ranges::count(memories, server.id()) > 0;
+  });
+  std::string mend = "Wait: leaders refill memories by themselves.";
+  if (!hung.empty()) mend = fmt::format("Restart the memory host of {}.", name_all("server", hung));
+  if (!down.empty()) mend = start + ".";
   const auto say = [&](std::string_view ailing) {
     const Group& first = *groups.front();
     std::string what = fmt::format("{}: {}", name_all("group", ids), ailing);
@@ -152,7 +156,8 @@ Finding describe(const v1::StatusResponse& status, Ailment ailment,
           "disks one server at a time, as docs/runbook.md says under TenureDiskFilling."};
     case Ailment::kNoMajority:
       return {Severity::kCritical, say("no majority of memories"),
-              down.empty() ? "Check the network between processes and memory hosts." : mend};
+              down.empty() && hung.empty() ? "Check the network between processes and memory hosts."
+                                           : mend};
     case Ailment::kStalled:
       return {Severity::kCritical, say("not settling epochs"),
               "Check the leader's log, and that the servers' clocks agree."};
@@ -313,6 +318,8 @@ void look_for_absentees(std::vector<Finding>& findings, const v1::StatusResponse
   const auto warn = std::bind_front(warn_of_servers, std::ref(findings), std::cref(status));
   warn([](const Server& server) { return !server.memory_up(); }, "the memory host is down",
        "Start it. If its files are gone, start it with none: it is refilled.");
+  warn([](const Server& server) { return server.memory_hangs(); },
+       "the memory host or its disk hangs", "Restart it, and look at its disk with `dmesg`.");
   warn([](const Server& server) { return !server.process_up(); }, "the process is down",
        "Start it. It needs no state, and its shards go to whichever candidates are alive.");
   const auto daemon_is = [](v1::DaemonState state) {

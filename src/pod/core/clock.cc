@@ -8,6 +8,7 @@ namespace {
 constexpr int kMostSlowdown = 16;
 constexpr int kBeatsInAverage = 8;
 constexpr int kBeatsToForgetVerdict = 32;
+constexpr Duration kLongPause = 1s;
 
 }  // namespace
 
@@ -30,6 +31,7 @@ void Clock::begin_step(Now now) {
   const bool was_paused = due_ < now.instant - pace_.beat;
   const Instant awake_until = was_paused ? due_ + pace_.beat : now.instant;
   now_ += slowed(std::max(awake_until - monotonic_, 0ns));
+  unslowed_ += std::min(now.instant, awake_until + kLongPause) - monotonic_;
   if (was_paused) {
     paused_at_ = now_;
     paused_for_ = slowed(now.instant - awake_until);

@@ -33,6 +33,8 @@ class Clock {
   Duration pause() const { return paused_at_ == now_ ? paused_for_ : 0ns; }
   bool is_slowed() const { return rate_ < 1; }
 
+  // For waits that an operator has chosen. It never runs slow, and leaves out only long pauses.
+  Instant unslowed() const { return unslowed_; }
   Instant monotonic() const { return monotonic_; }
   WallTime time() const { return WallTime(monotonic_.time_since_epoch() + offset_); }
   WallTime own_time() const { return own_time_; }
@@ -54,6 +56,7 @@ class Clock {
   Instant monotonic_;
   Instant due_ = kNever;
   Instant now_;
+  Instant unslowed_ = now_;
   Instant paused_at_ = kLongAgo;
   Duration paused_for_{};
   Duration lateness_{};        // A moving average.

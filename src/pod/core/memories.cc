@@ -57,7 +57,8 @@ void Memories::tend(ServerId memory) {
     if (!deferred.caller.expired()) post(memory, read, std::move(deferred));
   }
   const Instant now = clock_.now();
-  link.failing_since = link.info.disk_failing ? std::min(link.failing_since, now) : kNever;
+  const bool fails = link.info.disk_failing || contact_for_groups(memory) == Contact::kStuck;
+  link.failing_since = fails ? std::min(link.failing_since, now) : kNever;
   link.slowest -= link.slowest / 32;
   const Duration wait = std::max(tuning_.timeout * 3, std::min(link.slowest * 3, kLongestWait));
   if (link.unanswered_since < now - wait) link.attached = false;
@@ -68,6 +69,7 @@ void Memories::tend(ServerId memory) {
   const Duration pause =
       link.attached && !overdue ? pace_.beat * kBeatsBetweenInfos : pace_.overdue;
   if (now - link.attach_asked >= pause) attach(memory, link);
+  if (link.attached && now >= link.probe_after) probe(memory, link);
 }
 
 void Memories::refresh_info(ServerId memory, Duration within) {
@@ -82,7 +84,7 @@ void Memories::attach(ServerId memory, Link& link) {
     auto info = answer.ok() ? memory::parse_info(answer.data) : std::nullopt;
     if (!info) return;
     const bool is_new = !std::exchange(link.attached, true);
-    if (is_new ? link.probe_after != kNever : clock_.now() >= link.probe_after) probe(memory, link);
+    if (is_new && link.probe_after != kNever) probe(memory, link);
     exits_heard_ += info->exited_process != link.info.exited_process;
     link.info = std::move(*info);
     note_unanswered(link);
@@ -90,9 +92,10 @@ void Memories::attach(ServerId memory, Link& link) {
 }
 
 // An earlier life of this process may have left the groups' connection broken. And heartbeats do
-// not show whether it is stuck behind a grant that a hung host will not give.
+// not show whether the host hangs, or that connection is stuck.
 void Memories::probe(ServerId memory, Link& link) {
   link.probe_after = kNever;
+  close_requests(memory, kGroupLane);
   post(memory, kGroupLane, memory::Reconnect{}, lifetime_.watch(), [=, this](Answer& answer) {
     const auto found = links_.find(memory);
     if (found == links_.end()) return;
@@ -102,13 +105,18 @@ void Memories::probe(ServerId memory, Link& link) {
         answer.status ? 0 : std::min(probed.probes_unanswered + 1, kProbesUntilStuck);
     if (!answer.status && probed.attached) probe(memory, probed);
   });
+  close_requests(memory, kGroupLane);
 }
 
-void Memories::reconnect(ServerId memory, Link& link, Lane lane) {
-  // It closes the open requests, so that whatever is posted next goes after it.
+// Whatever is posted next goes after them, in another.
+void Memories::close_requests(ServerId memory, Lane lane) {
   for (Outgoing& outgoing : outgoing_) {
     outgoing.closed |= outgoing.memory == memory && outgoing.request.lane == lane;
   }
+}
+
+void Memories::reconnect(ServerId memory, Link& link, Lane lane) {
+  close_requests(memory, lane);
   link.reconnected[lane == kBoardLane] = queue(memory, lane, memory::Reconnect{});
 }
 
@@ -245,7 +253,7 @@ void Memories::complete(ServerId memory, Link& link, const memory::Reply& reply,
   if (node.mapped().lane == kBoardLane) link.board_latency = clock_.now() - posted_at(node.key());
   // A grant is written to the disk, so it is newer word of that than the host's last info.
   if (node.mapped().is_grant && completion.status == memory::Status::kOk)
-    link.info.disk_failing = false;
+    link.info.disk_failing = link.info.disk_hangs = false;
   note_time(memory, reply.time, node.mapped().asked);
   Answer answer{completion.status, reply.incarnation, completion.highest_key,
                 std::move(completion.data)};
@@ -277,7 +285,9 @@ Contact Memories::contact(ServerId memory) const {
 Contact Memories::contact_for_groups(ServerId memory) const {
   const Contact board = contact(memory);
   if (board == Contact::kSilent) return board;
-  return links_.at(memory).probes_unanswered == kProbesUntilStuck ? Contact::kStuck : board;
+  const Link& link = links_.at(memory);
+  const bool hangs = link.probes_unanswered == kProbesUntilStuck || link.info.disk_hangs;
+  return hangs ? Contact::kStuck : board;
 }
 
 bool Memories::answers_within(ServerId memory, Duration limit) const {

@@ -104,6 +104,7 @@ class Memories {
   void post(ServerId memory, memory::Verb verb, Pending pending);
   void attach(ServerId memory, Link& link);
   void probe(ServerId memory, Link& link);
+  void close_requests(ServerId memory, Lane lane);
   void reconnect(ServerId memory, Link& link, Lane lane);
   void complete(ServerId memory, Link& link, const memory::Reply& reply,
                 memory::Completion& completion);

@@ -231,7 +231,8 @@ struct RelayedOpDone {
   Incarnation incarnation;
   memory::Key highest_key;
   Bytes data;
-  TENURE_FIELDS(id, status, incarnation, highest_key, data)
+  bool is_stuck = false;  // The memory is, for the relay.
+  TENURE_FIELDS(id, status, incarnation, highest_key, data, is_stuck)
 };
 
 // Without a map it asks for a newer one.

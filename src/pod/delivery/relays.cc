@@ -124,9 +124,10 @@ void Relays::give_up(const std::function<bool(const Pending&)>& is_hopeless) {
 
 Contact Relays::contact(ServerId memory) const {
   const auto way = ways_.find(memory);
-  if (is_at_hand(memory) || way == ways_.end()) return memories_.contact(memory);
+  if (is_at_hand(memory) || way == ways_.end()) return memories_.contact_for_groups(memory);
   const Duration silence = context_.now() - way->second.answered;
   if (silence > context_.tuning.timeout * 2) return Contact::kSilent;
+  if (way->second.is_stuck) return Contact::kStuck;
   return silence > context_.pace.suspicion ? Contact::kLate : Contact::kPrompt;
 }
 
@@ -138,9 +139,12 @@ const memory::HostInfo& Relays::last_info(ServerId memory) const {
 void Relays::take(const Path& from, RelayedOp relayed_op) {
   if (!may_relay(relayed_op.verb) || relayed_ops_in_hand_.use_count() > kMostRelayedOpsInHand)
     return;
-  auto report = [this, from, id = relayed_op.id, counted = relayed_ops_in_hand_](Answer& answer) {
-    batcher_.send(from, encode(Item(RelayedOpDone{id, answer.status, answer.incarnation,
-                                                  answer.highest_key, std::move(answer.data)})));
+  auto report = [this, from, id = relayed_op.id, memory = relayed_op.memory,
+                 counted = relayed_ops_in_hand_](Answer& answer) {
+    const bool is_stuck = memories_.contact_for_groups(memory) == Contact::kStuck;
+    batcher_.send(
+        from, encode(Item(RelayedOpDone{id, answer.status, answer.incarnation, answer.highest_key,
+                                        std::move(answer.data), is_stuck})));
   };
   if (!is_at_hand(relayed_op.memory)) {
     Answer no_place{memory::Status::kNotAttached};
@@ -153,6 +157,10 @@ void Relays::take(const Path& from, RelayedOp relayed_op) {
 void Relays::take(RelayedOpDone done) {
   const auto node = pending_.extract(done.id);
   if (!node || node.mapped().caller.expired()) return;
+  if (const auto way = ways_.find(node.mapped().memory);
+      way != ways_.end() && done.status == memory::Status::kOk) {
+    way->second.is_stuck = done.is_stuck;
+  }
   Answer answer{done.status, done.incarnation, done.highest_key, std::move(done.data)};
   node.mapped().done(answer);
 }

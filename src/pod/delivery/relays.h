@@ -40,6 +40,7 @@ class Relays {
     std::optional<ServerId> relay;
     Instant answered = kLongAgo;  // By the memory, through that relay.
     memory::HostInfo info;
+    bool is_stuck = false;
   };
   struct Pending {
     ServerId memory;

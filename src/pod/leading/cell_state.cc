@@ -145,30 +145,33 @@ std::optional<Ballot> CellState::consider(size_t slot, std::span<const Contender
     return std::nullopt;
   }
   const Contender& self = ranking.front();
+  // Those further back try in their turn, in case they reach memories that the first does not.
+  const Duration timeout = context_.pace.timeout;
+  const bool is_its_turn =
+      context_.now() - held_at_[slot] >= grace + timeout * static_cast<int>(place);
   if (const Contender* holder = holder_of(ranking)) {
-    held_at_[slot] = context_.now();
+    const bool is_fitter = holder->fitness > self.fitness;
+    if (!is_fitter) held_at_[slot] = context_.now();
     if (holder != &self && group_state.claim() && group_state.claim() < holder->claim) {
       group_state.resign(fmt::format("process {} has a higher ballot", holder->process));
     }
     // A working leader hands over where it disturbs no seal.
-    const bool is_good_time = holder == &self || holder->fitness > self.fitness || is_mid_epoch();
+    const bool is_good_time = holder == &self || is_fitter || is_mid_epoch();
     const bool is_grace_over = holder == &self || context_.now() >= outranked_at_ + grace;
-    group_state.set_campaigning(place == 0 && is_good_time && is_grace_over);
+    group_state.set_campaigning(place == 0 ? is_good_time && is_grace_over
+                                           : is_fitter && is_its_turn);
     // A rescuer leaves a cell to whoever the routes name, and so would never see that beat age.
     if (holder != &self && board_.presences().at(holder->process).is_undated) return std::nullopt;
     return holder->claim;
   }
   // In a pod that is just starting, there is time to wait for whoever comes first in the succession
   // order.
-  const Duration timeout = context_.pace.timeout;
   if (self.order != 0 && context_.layout.is_starting_at(context_.clock.time() + timeout)) {
     held_at_[slot] = context_.now();
     group_state.set_campaigning(false);
     return std::nullopt;
   }
-  // Those further back try in their turn, in case they reach memories that the first does not.
-  const Duration wait = grace + timeout * static_cast<int>(place);
-  group_state.set_campaigning(context_.now() - held_at_[slot] >= wait);
+  group_state.set_campaigning(is_its_turn);
   return std::nullopt;
 }
 
@@ -255,6 +258,7 @@ std::vector<ServerStatus> CellState::server_statuses() const {
     server.incarnation = services_.memories.last_info(id).incarnation;
     server.memory_began_blank = services_.memories.last_info(id).origin == memory::Origin::kEmpty;
     server.disk_failing = services_.memories.last_info(id).disk_failing;
+    server.memory_hangs = services_.memories.contact_for_groups(id) == Contact::kStuck;
     server.disk = services_.memories.last_info(id).disk;
     server.memory_version = services_.memories.last_info(id).program_version;
     server.remote_accessors = services_.memories.last_info(id).remote_accessors;

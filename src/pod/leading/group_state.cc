@@ -53,6 +53,7 @@ std::optional<Ballot> GroupState::claim() const {
 }
 
 bool GroupState::is_stalled() const {
+  if (campaign_.is_cut_off()) return true;
   if (!term() || goal_ || !term()->leader.leading() || term()->leader.idle()) return false;
   const consensus::Members& members = term()->leader.members();
   const size_t answering = std::ranges::count_if(members, [&](const consensus::Member& member) {
@@ -228,7 +229,8 @@ GroupStatus GroupState::status_by_pre_vote() const {
   if (const consensus::Record* newest = pre_vote ? pre_vote->newest() : nullptr) {
     status.memories = memories_of(*newest);
     status.voting = voters_of(*newest, pre_vote->findings());
-    std::erase_if(status.voting, [&](ServerId memory) { return last_info(memory).disk_failing; });
+    std::erase_if(status.voting,
+                  [&](ServerId memory) { return consensus::is_absent(*this, memory); });
     status.settled_epoch = Epoch(newest->mark);
   } else {
     status.memories = context_.layout.first_memories(group());

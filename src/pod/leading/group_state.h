@@ -21,7 +21,7 @@ class GroupState : public consensus::Environment {
   std::optional<Ballot> claim() const;
   bool is_refusing() const { return !term() && campaign_.refusal(); }
   GroupStatus status(bool counts_primaries = false) const;
-  // Whether a record is waiting for memories that do not answer.
+  // Whether a record is waiting for memories that do not answer, or would if it led again.
   bool is_stalled() const;
 
   // The version of the pod map that its log names. 0 unless it has a ballot.
@@ -86,6 +86,7 @@ class GroupState : public consensus::Environment {
 
   const consensus::Settings& settings() const override { return settings_; }
   Instant now() const override { return context_.now(); }
+  Instant unslowed() const override { return context_.clock.unslowed(); }
   void post(ServerId memory, memory::Verb verb, Lifetime::Watch caller, OnAnswer done) override;
   Contact contact(ServerId memory) const override {
     return is_far(memory) ? services_.relays.contact(memory)

@@ -51,8 +51,7 @@ void redirect(PodMap::Group& group, CellId goal, std::span<Load> loads) {
 }
 
 bool works(ServerId id, const PodStatus& status) {
-  return id.value < status.servers.size() && status.servers[id.value].memory_up &&
-         !status.servers[id.value].disk_failing;
+  return id.value < status.servers.size() && status.servers[id.value].memory_works();
 }
 
 ptrdiff_t working_memories_in(CellId cell, const PodMap& map, const Layout& layout,
@@ -445,7 +444,7 @@ void replace_map_replicas(PodMap& map, std::span<const ServerId> lost, const Pod
   if (status.servers.size() != map.servers.size()) return;
   std::vector<ServerId> unfit(lost.begin(), lost.end());
   for (const ServerStatus& server : status.servers) {
-    if (!server.memory_up || server.disk_failing) unfit.push_back(server.id);
+    if (!server.memory_works()) unfit.push_back(server.id);
   }
   for (const ServerId id : lost) {
     if (std::ranges::count(map_memories, id)) continue;

@@ -43,6 +43,9 @@ class MapLog : consensus::Environment, consensus::Machine {
   bool is_time_for_pre_vote(Instant wanted_since) const;
   // Of those in reach.
   std::unique_ptr<consensus::PreVote> pre_vote();
+  std::string_view why_absent(ServerId memory) const {
+    return consensus::why_absent(*this, memory);
+  }
   // Follows the context's layout.
   void rearrange();
   void advance();
@@ -61,6 +64,7 @@ class MapLog : consensus::Environment, consensus::Machine {
 
   const consensus::Settings& settings() const override { return settings_; }
   Instant now() const override { return context_.now(); }
+  Instant unslowed() const override { return context_.clock.unslowed(); }
   void post(ServerId memory, memory::Verb verb, Lifetime::Watch caller, OnAnswer done) override;
   Contact contact(ServerId memory) const override { return relays_.contact(memory); }
   const memory::HostInfo& last_info(ServerId memory) const override {

@@ -71,11 +71,14 @@ void MapReplicaWatch::judge(const PreVote& pre_vote) {
   has_work_ = has_work;
 }
 
+std::string_view MapReplicaWatch::why_useless(const PreVote& pre_vote, ServerId map_replica) const {
+  return finding_in(pre_vote, map_replica) ? log_.why_absent(map_replica) : "does not answer";
+}
+
 void MapReplicaWatch::note_absences(const PreVote& pre_vote, Instant called_since) {
   std::map<ServerId, Instant> useless;
   for (const ServerId id : context_.layout.map().map_replicas) {
-    const Finding* finding = finding_in(pre_vote, id);
-    if (finding && !finding->info.disk_failing) continue;
+    if (why_useless(pre_vote, id).empty()) continue;
     useless[id] = useless_since_.contains(id) ? useless_since_[id] : called_since;
   }
   useless_since_ = std::move(useless);
@@ -107,10 +110,8 @@ MapStatus MapReplicaWatch::assess(const PreVote& pre_vote) const {
   for (const consensus::Member& member : record->after) {
     const Finding* finding = finding_in(pre_vote, member.memory);
     status.memories.push_back(member.memory);
-    if (!finding) {
-      troubles.push_back(fmt::format("memory {} does not answer", member.memory));
-    } else if (finding->info.disk_failing) {
-      troubles.push_back(fmt::format("memory {} has a full or failing disk", member.memory));
+    if (const std::string_view why = why_useless(pre_vote, member.memory); !why.empty()) {
+      troubles.push_back(fmt::format("memory {} {}", member.memory, why));
     } else if (!std::ranges::count(voters, member.memory)) {
       const bool is_heir = finding->newest && finding->descends_from(member.incarnation);
       troubles.push_back(
@@ -120,6 +121,10 @@ MapStatus MapReplicaWatch::assess(const PreVote& pre_vote) const {
       status.voters.push_back({member.memory, finding->info.incarnation});
     }
   }
+  // A pre-vote only reads, so it counts members that would give no grant.
+  status.has_quorum &= consensus::majority(record->after, [&](const consensus::Member& member) {
+    return !useless_since_.contains(member.memory);
+  });
   if (troubles.empty() && !status.has_quorum)
     troubles.emplace_back("too few of its earlier members answer");
   status.trouble = fmt::format("{}", fmt::join(troubles, ", "));

@@ -23,6 +23,7 @@ class MapReplicaWatch {
  private:
   void look();
   void judge(const consensus::PreVote& pre_vote);
+  std::string_view why_useless(const consensus::PreVote& pre_vote, ServerId map_replica) const;
   void note_absences(const consensus::PreVote& pre_vote, Instant called_since);
   bool is_lost(ServerId map_replica) const;
   MapStatus assess(const consensus::PreVote& pre_vote) const;
@@ -36,7 +37,7 @@ class MapReplicaWatch {
   std::optional<Instant> calling_since_;  // Ways to the map replicas are being opened.
   std::unique_ptr<consensus::PreVote> pre_vote_;
 
-  std::map<ServerId, Instant> useless_since_;  // Those that are silent, or whose disks fail.
+  std::map<ServerId, Instant> useless_since_;  // Those that are absent.
   bool was_troubled_ = false;
   std::optional<MapStatus> status_;
   bool has_work_ = false;  // For a leader, by the last pre-vote.

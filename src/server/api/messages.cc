@@ -47,6 +47,7 @@ void describe(v1::StatusResponse::Server& out, const pod::ServerStatus& server,
   out.set_memory_up(server.memory_up);
   out.set_process_skew_ms(server.process_skew / 1ms);
   out.set_memory_skew_ms(server.memory_skew / 1ms);
+  out.set_memory_hangs(server.memory_hangs);
   out.set_disk_failing(server.disk_failing);
   out.set_disk_sync_ms(server.disk.sync_time / 1ms);
   out.set_disk_free_bytes(server.disk.free_bytes);
