@@ -113,13 +113,22 @@ class KeepAlive::Caller : public std::enable_shared_from_this<Caller> {
         set_status({grpc::FAILED_PRECONDITION, "the daemon says that it is not healthy"});
         continue;
       }
+      if (!was_answered_) follow_table();
       v1::KeepAliveResponse response;
       if (!stream.Write(request_) || !stream.Read(&response)) return;
+      was_answered_ = true;
       if (request_.first_stamp() == 0) request_.set_first_stamp(response.stamp());
       set_status(grpc::Status::OK);
       if (request_.leaving()) break;
     }
     stream.WritesDone();
+  }
+
+  void follow_table() {
+    const std::lock_guard lock(mutex_);
+    if (is_leaving_) return;
+    if (auto newer = Life::take_from_new_table(options_.server)) life_ = std::move(newer);
+    request_.set_life(life_->number);
   }
 
   void set_status(grpc::Status status) {
@@ -134,6 +143,7 @@ class KeepAlive::Caller : public std::enable_shared_from_this<Caller> {
   // Until it leaves.
   std::shared_ptr<const Life> life_ = Life::take(options_.server, Life::User::kKeepAlive);
   v1::KeepAliveRequest request_;
+  bool was_answered_ = false;
 
   mutable std::mutex mutex_;
   std::condition_variable changed_;

@@ -1,15 +1,33 @@
 #include "client/life.h"
 
+#include <pthread.h>
+
 #include <map>
 #include <mutex>
 #include <random>
 #include <utility>
 
 namespace tenure::client {
+namespace {
+
+struct Lives {
+  std::mutex mutex;
+  std::map<uint32_t, std::weak_ptr<const Life>> unshared;
+};
+
+// Each forked child is a run of its own, and lacks any thread that had the lock.
+Lives& lives() {
+  static Lives* of_this_program = [] {
+    ::pthread_atfork(nullptr, nullptr, [] { of_this_program = new Lives(); });
+    return new Lives();
+  }();
+  return *of_this_program;
+}
+
+}  // namespace
 
 std::shared_ptr<const Life> Life::take(uint32_t server, User user) {
-  static std::mutex mutex;
-  static std::map<uint32_t, std::weak_ptr<const Life>> unshared;
+  auto& [mutex, unshared] = lives();
   const std::lock_guard lock(mutex);
   std::shared_ptr<const Life> life = std::exchange(unshared[server], {}).lock();
   if (life && life->first_user != user) return life;
@@ -17,6 +35,14 @@ std::shared_ptr<const Life> Life::take(uint32_t server, User user) {
   life = std::make_shared<Life>(Life{std::uniform_int_distribution<uint64_t>()(device), user});
   unshared[server] = life;
   return life;
+}
+
+std::shared_ptr<const Life> Life::take_from_new_table(uint32_t server) {
+  auto& [mutex, unshared] = lives();
+  const std::lock_guard lock(mutex);
+  const std::shared_ptr<const Life> life = unshared[server].lock();
+  if (!life || life->first_user != User::kTable) return nullptr;
+  return std::exchange(unshared[server], {}).lock();
 }
 
 }  // namespace tenure::client

@@ -14,6 +14,9 @@ struct Life {
   // The server's last life in this program, if only the other kind of user has had it and still
   // does. Otherwise a new one.
   static std::shared_ptr<const Life> take(uint32_t server, User user);
+  // For a KeepAlive that has never been answered: the life of a table that the program has made
+  // since, or null. That table has ended the last, whose life the pod would now refuse.
+  static std::shared_ptr<const Life> take_from_new_table(uint32_t server);
 
   uint64_t number = 0;
   User first_user{};

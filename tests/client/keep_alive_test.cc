@@ -66,6 +66,26 @@ TEST_F(KeepAliveTest, OnlyTheFirstAfterAnExclusiveTableSharesItsLife) {
   }
 }
 
+TEST_F(KeepAliveTest, OneThatHasYetToCallGoesWithTheProgramsNewestTable) {
+  std::atomic<bool> is_healthy = false;
+  auto tables = Life::take(1, Life::User::kTable);
+  const auto daemon =
+      start({.server = 1, .ttl = 20ms, .is_healthy = [&] { return is_healthy.load(); }});
+  tables = Life::take(1, Life::User::kTable);
+  is_healthy = true;
+  await_code(*daemon, grpc::OK);
+  const auto later = Life::take(1, Life::User::kTable);
+  ASSERT_TRUE(gets_more(3));
+  for (const auto& request : requests()) EXPECT_EQ(request.life(), tables->number);
+}
+
+TEST(LifeDeathTest, AForkedChildDoesNotTakeItsParents) {
+  const auto parents = Life::take(1, Life::User::kTable);
+  GTEST_FLAG_SET(death_test_style, "fast");
+  EXPECT_EXIT(std::_Exit(Life::take(1, Life::User::kKeepAlive) == parents),
+              testing::ExitedWithCode(0), "");
+}
+
 TEST_F(KeepAliveTest, NothingIsSentWhileTheDaemonIsNotHealthy) {
   std::atomic<bool> is_healthy = false;
   const auto daemon =

@@ -3,6 +3,8 @@
 import contextlib
 import subprocess
 import sys
+import threading
+import time
 
 import grpc
 import pytest
@@ -125,6 +127,37 @@ if os.fork() == 0:
 sys.exit(os.wait()[1] != 0 or take_life(0, str) != parents)
 """
     subprocess.run([sys.executable, "-c", program, tenure.life.__file__], check=True)
+
+
+def test_a_worker_that_is_forked_while_a_life_is_taken_can_take_one():
+    program = """
+import os, sys, importlib.util as util
+spec = util.spec_from_file_location("life", sys.argv[1])
+spec.loader.exec_module(life := util.module_from_spec(spec))
+life._lock.acquire()
+if os.fork() == 0:
+    os._exit(life._lock.locked() or life.take_life(0, str) is None)
+sys.exit(os.wait()[1] != 0)
+"""
+    subprocess.run([sys.executable, "-c", program, tenure.life.__file__], check=True)
+
+
+def test_a_keep_alive_that_has_yet_to_call_outlasts_its_programs_table(pod, start_run):
+    start_run()
+    address, is_healthy = pod.json["servers"][SERVER]["grpc"], threading.Event()
+    with own_client(pod) as client:
+        with client.keep_alive(SERVER, address=address, is_healthy=is_healthy.is_set) as daemon:
+            start_run()
+            is_healthy.set()
+            eventually(lambda: not daemon.error or "newer" in str(daemon.error), "it is answered")
+            assert not daemon.error
+
+
+def test_stamps_go_by_a_clock_that_outlasts_a_reboot(pod):
+    """A daemon on another machine does, and its process then has no list of runs."""
+    before = time.time()
+    request = pb.KeepAliveRequest(server=SERVER, ttl_ms=1000, life=1)
+    assert next(pod.call("KeepAlive", iter([request]), SERVER)).stamp / 1e6 > before - 3600
 
 
 def test_a_new_run_is_no_failover_in_a_pod_that_has_none(make_pod):

@@ -9,7 +9,7 @@ from typing import Any
 import grpc
 
 from . import tenure_pb2 as pb
-from .life import drop_life, take_life
+from .life import drop_life, follow_life, take_life
 from .link import Link
 from .values import Error
 
@@ -105,6 +105,9 @@ class KeepAlive:
                 leaving = self._leaving.wait(due - time.monotonic())
                 due = time.monotonic() + self._period_s
                 if leaving or self._check_health():
+                    if "first_stamp" not in self._fields and not self._leaving.is_set():
+                        server, life = self._fields["server"], self._fields["life"]
+                        self._fields["life"] = follow_life(server, KeepAlive, life)
                     requests.put(pb.KeepAliveRequest(**self._fields, leaving=leaving))
                     stamp = next(self._stream).stamp
                     self._fields["first_stamp"] = self._fields.get("first_stamp") or stamp

@@ -6,7 +6,16 @@ import threading
 
 _lock = threading.Lock()
 _unshared: dict[int, tuple[int, type]] = {}  # By server: its last life, and who has that.
-os.register_at_fork(after_in_child=_unshared.clear)  # Each child is a run of its own.
+
+
+def _begin_anew() -> None:
+    """Each forked child is a run of its own, and lacks any thread that had the lock."""
+    global _lock
+    _lock = threading.Lock()
+    _unshared.clear()
+
+
+os.register_at_fork(after_in_child=_begin_anew)
 
 
 def take_life(server: int, user: type) -> int:
@@ -21,6 +30,17 @@ def take_life(server: int, user: type) -> int:
             life = secrets.randbits(64)
             _unshared[server] = life, user
         return life
+
+
+def follow_life(server: int, user: type, own: int) -> int:
+    """For a user that has never been answered: a life that the other kind has taken since, if any.
+
+    That one has ended its predecessor, whose life the pod would now refuse.
+    """
+    with _lock:
+        if _unshared.get(server, (own, user))[1] is user:
+            return own
+        return _unshared.pop(server)[0]
 
 
 def drop_life(life: int | None) -> None:

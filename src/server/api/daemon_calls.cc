@@ -25,7 +25,9 @@ void DaemonCalls::pass_on(Rpc& rpc, const pod::KeepAliveCall& call) {
       if (!rpc) return;
       if (!reply) return refuse(*rpc, reply.error());
       v1::KeepAliveResponse response;
-      response.set_stamp(clock_now().time_since_epoch() / 1us);
+      // A daemon on another machine outlasts a reboot of this one, and so must the order of stamps.
+      stamp_ = std::max<uint64_t>(stamp_ + 1, wall_now().time_since_epoch() / 1us);
+      response.set_stamp(stamp_);
       rpc->write(response, [this, &rpc = *rpc] { serve(rpc); });
     });
   });

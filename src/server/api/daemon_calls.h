@@ -20,6 +20,7 @@ class DaemonCalls {
   Backend& backend_;
   RpcLoop& loop_;
   size_t unanswered_ = 0;
+  uint64_t stamp_ = 0;         // The last.
   Instant due_ = kNever;       // Of the next request.
   Instant alarm_at_ = kNever;  // The earliest that is set.
 };
