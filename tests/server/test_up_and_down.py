@@ -213,6 +213,24 @@ def test_witnesses_outlast_a_copy_that_is_destroyed_and_a_move(pod, make_pod, tm
         moved.rename(pod.dir)
 
 
+def test_witnesses_of_killed_hosts_outlast_a_move_for_a_day(pod, make_pod, tmp_path):
+    ram_dir, moved = ram_dir_of(pod.dir), tmp_path / "moved"
+    if shutil.disk_usage(ram_dir).free < 0.75 * shutil.disk_usage(ram_dir).total:
+        pytest.skip("RAM is too short to keep them")
+    pod.decided(1)
+    for program in pod.programs():
+        program.kill()
+    pod.dir.rename(moved)
+    try:
+        make_pod()
+        assert len(list(ram_dir.glob("*.witness"))) == 5
+        os.utime(ram_dir / "missed", (0, 0))
+        make_pod()
+        assert not ram_dir.exists()
+    finally:
+        moved.rename(pod.dir)
+
+
 def test_destroying_a_pod_leaves_what_others_have_put_in_its_folder(pod):
     pod.cli("backup", pod.dir / "pod.backup")
     for program in pod.programs():

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <netinet/in.h>
 #include <sys/file.h>
+#include <sys/stat.h>
 
 #include <algorithm>
 #include <csignal>
@@ -25,6 +26,9 @@ constexpr uint32_t kPorts = 1 << 16;
 // A claim's first line is followed by one for each further run, with its first port and its length.
 // This file beside it has the same for servers that may not have joined yet.
 constexpr char kMorePorts[] = "more-ports";
+// This file is as old as the first sweep that missed the pod's directory.
+constexpr char kMissed[] = "missed";
+constexpr auto kLongestMove = std::chrono::hours(24);
 
 Path root() { return fmt::format("/dev/shm/tenure-{}", ::geteuid()); }
 
@@ -72,6 +76,27 @@ bool has_running_host(const Path& folder) {
   });
 }
 
+// A host that stops cleanly leaves one page of its witness.
+bool has_killed_host(const Path& folder) {
+  std::error_code ignored;
+  return std::ranges::any_of(fs::directory_iterator(folder, ignored), [](const auto& entry) {
+    struct stat file {};
+    return entry.path().extension() == ".witness" && ::stat(entry.path().c_str(), &file) == 0 &&
+           file.st_blocks * S_BLKSIZE > ::getpagesize();
+  });
+}
+
+// Nothing tells a directory that was deleted from one that was moved. So witnesses that votes rest
+// on are kept for a while, unless RAM is short.
+bool may_be_wanted_back(const Path& folder) {
+  std::error_code error;
+  const fs::space_info ram = fs::space(folder, error);
+  if (!has_killed_host(folder) || ram.available < ram.capacity / 2) return false;
+  const auto missed_at = fs::last_write_time(folder / kMissed, error);
+  if (error) return write_file(folder / kMissed, "").has_value();
+  return fs::file_time_type::clock::now() - missed_at < kLongestMove;
+}
+
 // Removes the claims of pods that are gone, and marks the ports of the rest.
 void sweep(std::vector<bool>& taken) {
   std::error_code ignored;
@@ -85,10 +110,11 @@ void sweep(std::vector<bool>& taken) {
       const std::optional<bool> stands = legible ? lies_in(folder, claim.dir) : false;
       if (stands == true && claim.temporary) fs::remove_all(claim.dir, ignored);
       if (claim.temporary || (stands == false && !has_running_host(folder))) {
-        fs::remove_all(folder, ignored);
+        if (claim.temporary || !may_be_wanted_back(folder)) fs::remove_all(folder, ignored);
         continue;
       }
     }
+    fs::remove(folder / kMissed, ignored);
     mark(claim.ports, taken);
     mark_lines(std::move(text), taken);
     mark_lines(std::ifstream(folder / kMorePorts), taken);

@@ -1,6 +1,7 @@
 // What local pods hold outside their own directories: a folder in RAM each, for witnesses and
 // gauges, and a run of ports. A claim outlasts `tenure down`, so that the pod resumes with its
-// votes and its addresses. Claims whose pods are gone are swept up whenever another is made.
+// votes and its addresses. Claims whose pods are gone are swept up whenever another is made,
+// but for a day's grace if their memory hosts were killed.
 #pragma once
 
 #include "base/ids.h"
