@@ -4,7 +4,7 @@
 
 **Cause.** The refused one was counted. More generally, a copy knows nothing of the count beside the original, which a drill raises too.
 
-**Fix.** A restore is counted just before it can be started. `tenure backup` makes the count's file, which names its own inode and time of birth. Where that file is absent or a copy, a restore asks for `--after-epoch`. Backups that were saved straight to two folders have two counts, so the user's home has one too, also where `HOME` is not set. **Open:** two restores that share neither a folder nor a home that can be written to know nothing of each other, and no clock can stand in for a count that leaps by a year.
+**Fix.** A restore is counted just before it can be started. `tenure backup` makes the count's file, which names its own inode and time of birth. Where that file is absent or a copy, a restore asks for `--after-epoch`. Backups that were saved straight to two folders have two counts, so the user's home has one too, also where `HOME` is not set. Sites that share nothing are [still open](bug-sites-that-share-nothing-restore-out-of-order.md).
 
 **Test.** `test_a_restore_that_fails_is_not_counted`, `test_a_copy_of_a_backup_is_not_restored_behind_those_that_it_missed`, `test_backups_that_were_saved_to_two_folders_are_restored_in_order`, `test_a_restore_with_no_home_in_its_environment_is_counted_for_its_user`.
 

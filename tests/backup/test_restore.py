@@ -183,6 +183,23 @@ def test_backups_that_were_saved_to_two_folders_are_restored_in_order(pod, tmp_p
     assert first_epoch("tuesday", "later") - second > 0.99 * (second - first)
 
 
+def test_a_second_folder_is_a_copy_to_those_who_share_no_home_with_it(pod, tmp_path, monkeypatch):
+    def restore_at(site, out, *flags):
+        monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / f"home-{site}"))
+        backup = tmp_path / site / "backup"
+        return tenure("restore", backup, "--out", tmp_path / out, *flags, check=False)
+
+    def first_epoch(restored):
+        return int(re.search(r"goes on at epoch (\d+)", restored.stdout)[1])
+
+    for site in "here", "there":
+        (tmp_path / site).mkdir()
+        pod.cli("backup", tmp_path / site / "backup")
+    seen = max(first_epoch(restore_at("here", out)) for out in ("drill", "real"))
+    assert "--after-epoch" in restore_at("there", "later").stderr
+    assert first_epoch(restore_at("there", "later", "--after-epoch", seen)) > seen
+
+
 def test_a_restore_with_no_home_in_its_environment_is_counted_for_its_user(pod, file, tmp_path):
     home = Path(pwd.getpwuid(os.geteuid()).pw_dir)
     if not os.access(home, os.W_OK):

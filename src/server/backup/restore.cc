@@ -17,7 +17,8 @@ Result<EpochBump> plan_for(const Contents& contents, const RestoreCount& count,
       (count.origin() == RestoreCount::Origin::kUnknown && contents.map.format >= 2);
   if (is_elsewhere && !after) {
     return fail(
-        "{} is not in the folder that it was saved to, where restores are counted. So it might "
+        "{} is not in the folder that this pod was first saved to, where restores are counted. So "
+        "it might "
         "number its epochs behind those of an earlier restore. Give the highest epoch that storage "
         "has seen as --after-epoch, or 0 if no storage has followed a restore of this pod",
         contents.path.string());

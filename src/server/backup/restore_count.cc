@@ -35,6 +35,21 @@ std::string identity_of(const disk::File& file) {
   return fmt::format("{}-{}.{}", status.stx_ino, status.stx_btime.tv_sec, status.stx_btime.tv_nsec);
 }
 
+// The user's note that the lineage has been saved to some folder, and to which first.
+server::Path users_note(const server::Path& backup, const server::PodFile& pod) {
+  const server::Path folder = users_folder();
+  if (folder.empty()) return {};
+  return folder / count_beside(backup, pod).filename().replace_extension("first");
+}
+
+// Counts in two folders know nothing of each other, so all but the first go by the user's note, and
+// pass for copies wherever that is not.
+std::string identity_for(const disk::File& count, const server::Path& note) {
+  if (const auto earlier = disk::File::open(note, O_RDONLY)) return identity_of(*earlier);
+  if (!note.empty()) static_cast<void>(server::write_file(note, count.path().string() + "\n"));
+  return identity_of(count);
+}
+
 }  // namespace
 
 Result<> RestoreCount::begin(const server::Path& backup, const server::PodFile& pod) {
@@ -43,7 +58,7 @@ Result<> RestoreCount::begin(const server::Path& backup, const server::PodFile& 
   std::string made_as;
   if (std::ifstream(count_beside(backup, pod)) >> restores >> made_as) return {};
   return lock(backup, pod).and_then([](const std::shared_ptr<RestoreCount>& count) {
-    count->made_as_ = identity_of(count->file_);
+    count->made_as_ = identity_for(count->file_, count->users_note_);
     return count->set(count->restores_);
   });
 }
@@ -63,6 +78,7 @@ Result<std::shared_ptr<RestoreCount>> RestoreCount::lock(const server::Path& bac
   }
   words >> count->made_as_;
   count->file_ = *std::move(file);
+  count->users_note_ = users_note(backup, pod);
   return count;
 }
 
@@ -79,7 +95,9 @@ std::shared_ptr<RestoreCount> RestoreCount::lock_users(const server::Path& backu
 
 RestoreCount::Origin RestoreCount::origin() const {
   if (made_as_.empty()) return Origin::kUnknown;
-  return made_as_ == identity_of(file_) ? Origin::kOriginal : Origin::kCopy;
+  const auto note = disk::File::open(users_note_, O_RDONLY);
+  const bool is_counted_at_home = note && made_as_ == identity_of(*note);
+  return made_as_ == identity_of(file_) || is_counted_at_home ? Origin::kOriginal : Origin::kCopy;
 }
 
 Result<> RestoreCount::set(uint32_t restores) {

@@ -28,8 +28,9 @@ class RestoreCount {
 
  private:
   disk::File file_;
+  server::Path users_note_;
   uint32_t restores_ = 0;
-  std::string made_as_;  // The identity that the file had when a backup made it.
+  std::string made_as_;  // The identity that the file had when a backup made it, or the note's.
 };
 
 }  // namespace tenure::backup
