@@ -64,7 +64,11 @@ bool Candidates::any_of(uint32_t shard, Wanted wanted) const {
 }
 
 Candidates::List Candidates::of(uint32_t shard) const {
-  if (const auto list = chosen(shard)) return List::chosen(*list);
+  const auto list = chosen(shard);
+  return list ? List::chosen(*list) : drawn_for(shard);
+}
+
+Candidates::List Candidates::drawn_for(uint32_t shard) const {
   List list;
   any_of(shard, [&](ServerId server) {
     list.push_back(server);

@@ -55,6 +55,8 @@ class Candidates {
 
   // In order of preference, and each in another rack. Empty: any server.
   List of(uint32_t shard) const;
+  // The same, whatever an operator has chosen.
+  List drawn_for(uint32_t shard) const;
   bool allows(uint32_t shard, ServerId server) const;
 
   void choose(std::shared_ptr<const Choices> choices) { choices_ = std::move(choices); }

@@ -125,7 +125,9 @@ bool Table::can_follow(const Change& change) const {
       },
       [&](const Failovers& failovers) { return fits(failovers); },
       [&](const std::vector<Early>& earlies) { return fits(earlies); },
-      [&](MapVersion map) { return map.version > map_version_; },
+      [&](const MapVersion& map) {
+        return map.version > map_version_ && (!map.extract || map.extract->is_sound());
+      },
       [&](const Refusals& refusals) { return fits(refusals.proposals); },
       [&](Growth growth) {
         return growth.shards >= values_.size() && growth.shards <= kMaxShardsPerGroup;
@@ -144,7 +146,10 @@ void Table::apply(const Change& change) {
                         [&](const std::vector<Early>& earlies) { decide_early(earlies); },
                         [&](const Failovers& failovers) { fail_over(failovers); },
                         [&](const std::vector<NewSet>& sets) { change_sets(sets); },
-                        [&](MapVersion map) { map_version_ = map.version; },
+                        [&](const MapVersion& map) {
+                          map_version_ = map.version;
+                          map_extract_ = map.extract;
+                        },
                         [&](const Refusals& refusals) { refuse(refusals); },
                         [&](Growth growth) { grow(growth.shards); }},
              change);
@@ -320,6 +325,7 @@ Bytes Table::snapshot(bool in_first_format) const {
   if (!planted(Bug::kForgetSets)) snapshot.sets = sets_;
   if (!in_first_format) snapshot.set_since_loss = set_since_loss_;
   snapshot.map_version = map_version_;
+  snapshot.map_extract = map_extract_;
   std::vector<Early>& refused = snapshot.refusals.proposals;
   for (const auto& [epoch, index, primary, tag] : refusals_) {
     if (refused.empty() || refused.back().epoch != epoch) refused.push_back({epoch});
@@ -343,7 +349,8 @@ bool Table::restore(Snapshot snapshot) {
   values_ = std::move(snapshot.values);
   last_loss_ = snapshot.last_loss;
   if (values_.size() < shards || !fits(snapshot.earlies) || !fits(snapshot.failovers) ||
-      !are_shards(snapshot.untagged) || !fits(snapshot.refusals.proposals)) {
+      !are_shards(snapshot.untagged) || !fits(snapshot.refusals.proposals) ||
+      (snapshot.map_extract && !snapshot.map_extract->is_sound())) {
     *this = Table(shards);
     return false;
   }
@@ -355,6 +362,7 @@ bool Table::restore(Snapshot snapshot) {
   decide_early(snapshot.earlies);
   fail_over(snapshot.failovers);
   map_version_ = snapshot.map_version;
+  map_extract_ = std::move(snapshot.map_extract);
   refuse(snapshot.refusals);
   TENURE_CHECK(tenures_began_.size() == values_.size() && untagged_.size() == values_.size());
   return true;

@@ -3,6 +3,7 @@
 #include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 
+#include <algorithm>
 #include <map>
 #include <span>
 #include <vector>
@@ -59,10 +60,24 @@ struct Failovers {
   TENURE_FIELDS(moves, incarnations)
 };
 
+// What a leader needs of the pod map to choose one group's primaries.
+struct MapExtract {
+  std::vector<ServerId> not_serving;  // Rising.
+  Choices lists;                      // Of the group's shards that have no sets.
+  TENURE_FIELDS(not_serving, lists)
+
+  bool is_sound() const {
+    return std::ranges::is_sorted(not_serving) && lists.is_sound(kMaxServers);
+  }
+};
+
 // The records that follow may rest on this version of the pod map.
 struct MapVersion {
+  static constexpr size_t kFirstFields = 1;
+
   uint64_t version = 0;
-  TENURE_FIELDS(version)
+  std::optional<MapExtract> extract;
+  TENURE_FIELDS(version, extract)
 };
 
 // From now on no proposal of these values wins.
@@ -107,8 +122,9 @@ struct Snapshot {
   std::vector<uint8_t> set_since_loss;
   uint64_t map_version = 0;
   Refusals refusals;  // For epochs that have not settled.
+  std::optional<MapExtract> map_extract;
   TENURE_FIELDS(settled, is_decision, values, earlies, last_loss, failovers, tenures_began,
-                untagged, sets, set_since_loss, map_version, refusals)
+                untagged, sets, set_since_loss, map_version, refusals, map_extract)
 };
 
 // The values of one group's shards: in its last settled epoch, in every epoch since the table was
@@ -195,6 +211,7 @@ class Table {
 
   // The newest of the pod map on which any record may rest.
   uint64_t map_version() const { return map_version_; }
+  const std::optional<MapExtract>& map_extract() const { return map_extract_; }
 
   // Of an instance that has not settled.
   bool is_refused(Epoch epoch, Assignment proposal) const {
@@ -262,6 +279,7 @@ class Table {
   std::vector<CandidateSet> sets_;
   std::vector<uint8_t> set_since_loss_;
   uint64_t map_version_ = 0;
+  std::optional<MapExtract> map_extract_;
   absl::btree_set<Refusal> refusals_;
 
   std::map<Epoch, absl::btree_map<uint32_t, Value>> early_;

@@ -45,6 +45,17 @@ TEST_F(AssignerTest, ALateSealPassesOverNoEpochOfAPrimaryThatTheMapHasDropped) {
   EXPECT_EQ(assigner.next_seal(Epoch(9)), Epoch(9));
 }
 
+TEST_F(AssignerTest, ByTheLogsExtractOfANewerMapAVacancyGoesToNoDrainedServer) {
+  seal(Epoch(1));
+  const std::vector<ownership::Choice> lists{{0, {ServerId(3), ServerId(4)}}};
+  const ownership::MapExtract extract{{ServerId(3)}, ownership::Choices().with(lists)};
+  table.apply(ownership::Change(ownership::MapVersion{1, extract}));
+  table.apply(ownership::Change(ownership::Seal{Epoch(2), {{0, {}}}}));
+  ASSERT_TRUE(table.restore(table.snapshot()));
+  seal(Epoch(3));
+  EXPECT_EQ(table.values()[0].primary, 4);
+}
+
 // In either format.
 class AssignerWithAnOldMap : public AssignerTest, public testing::WithParamInterface<uint32_t> {
  protected:

@@ -22,6 +22,9 @@ class OldMap : public Refusals {
     set_candidates({ServerId(1), ServerId(kLate)});
     const Wire::CutId cut = cut_off();
     set_candidates(ids(1, 2));
+    lose_the_map(cut);
+  }
+  void lose_the_map(Wire::CutId cut) {
     run_for(1s);
     for (Process& process : pod().processes) {
       if (process.id() != ServerId(kLate)) process.crash();

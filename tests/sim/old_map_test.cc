@@ -20,9 +20,7 @@ TEST_F(OldMap, ALeaderThatLacksTheLogsMapSealsOnAndGivesNothingAwayUntilTheMapIs
   EXPECT_TRUE(run_until([&] { return primary() == kLate; }));
 }
 
-class DISABLED_LostMap : public OldMap {};
-
-TEST_F(DISABLED_LostMap, LeavesNoShardWithoutAPrimary) {
+TEST_F(OldMap, ALostMapLeavesNoShardWithoutAPrimary) {
   lead_with_a_map_that_cannot_be_found();
   run_for(30s);
   const pod::Layout& layout = harness().layout;
@@ -32,6 +30,14 @@ TEST_F(DISABLED_LostMap, LeavesNoShardWithoutAPrimary) {
     if (index == layout.index_of_shard(kShard)) continue;
     EXPECT_EQ(values[index].primary, kLate) << index;
   }
+}
+
+TEST_F(OldMap, ALostMapsListsStillHold) {
+  set_candidates(ids(1, 2));
+  const Wire::CutId cut = cut_off();
+  set_candidates({ServerId(1), ServerId(3), ServerId(4), ServerId(kLate)});
+  lose_the_map(cut);
+  EXPECT_EQ(primary(), kLate);
 }
 
 TEST_F(OldMap, ALoneLeaderReadsTheNoticesBeforeItMovesAShard) {

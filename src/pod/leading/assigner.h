@@ -22,6 +22,7 @@ class Assigner {
   // Whether a seal should wait, because this process has only just started, or lacks a map.
   bool awaits_news() const;
   bool is_behind() const { return candidacy_.is_behind(); }
+  ownership::MapVersion map_record() const { return candidacy_.map_record(); }
   ownership::Seal seal(Epoch epoch, Proposals proposals);
   // The newest epoch, up to the one that is due, that one seal may reach.
   Epoch next_seal(Epoch due) const;

@@ -4,6 +4,12 @@
 #include "ownership/set_request.h"
 
 namespace tenure::pod {
+namespace {
+
+// So that an extract takes little of a checkpoint.
+constexpr size_t kMostCandidatesInExtract = 1 << 18;
+
+}  // namespace
 
 bool Candidacy::is_behind() const {
   return table_.map_version() > layout_.map().version && !planted(Bug::kGoByOldMap);
@@ -28,6 +34,7 @@ ownership::Candidates::List Candidacy::of(uint32_t index) const {
 ownership::Candidates::List Candidacy::of(uint32_t index,
                                           std::span<const ownership::Life> lives) const {
   if (!is_behind()) return of(index);
+  if (auto heirs = by_extract(index, lives); !heirs.empty()) return heirs;
   ownership::Candidates::List left;
   for (const ServerId server : table_.set_of(index).servers) {
     if (server.value >= lives.size() || lives[server.value] != ownership::Life::kDead) {
@@ -35,6 +42,50 @@ ownership::Candidates::List Candidacy::of(uint32_t index,
     }
   }
   return left.size() == 1 ? left : of(index);
+}
+
+// Empty if the primary in force is not dead, or has no heir. One that is drained is a last resort.
+ownership::Candidates::List Candidacy::by_extract(uint32_t index,
+                                                  std::span<const ownership::Life> lives) const {
+  using ownership::Life;
+  using List = ownership::Candidates::List;
+  const std::optional<ownership::MapExtract>& extract = table_.map_extract();
+  if (!extract || life_of(lives, table_.in_force(index).value.primary) != Life::kDead) return {};
+  const uint32_t shard = layout_.shard_at(group_, index);
+  const ownership::CandidateSet& set = table_.set_of(index);
+  const auto listed = set.version > 0 ? std::span(set.servers) : extract->lists.find(shard);
+  List all = listed ? List::chosen(*listed) : layout_.candidates().drawn_for(shard);
+  if (all.empty()) {
+    all.is_chosen = false;
+    for (ServerId id; id.value < lives.size(); ++id) all.push_back(id);
+  }
+  const auto erase_if = [](List& list, auto is_unfit) {
+    list.erase(std::remove_if(list.begin(), list.end(), is_unfit), list.end());
+  };
+  erase_if(all,
+           [&](ServerId id) { return id.value >= lives.size() || lives[id.value] == Life::kDead; });
+  List serving = all;
+  erase_if(serving,
+           [&](ServerId id) { return std::ranges::binary_search(extract->not_serving, id); });
+  return serving.empty() ? all : serving;
+}
+
+ownership::MapVersion Candidacy::map_record() const {
+  ownership::MapExtract extract;
+  for (ServerId id; id.value < layout_.servers(); ++id) {
+    if (!layout_.is_serving(id)) extract.not_serving.push_back(id);
+  }
+  std::vector<ownership::Choice> lists;
+  for (const uint32_t shard : layout_.map().candidates.shards) {
+    if (layout_.group_of_shard(shard) != group_ ||
+        table_.set_of(layout_.index_of_shard(shard)).version > 0)
+      continue;
+    const std::span<const ServerId> servers = layout_.candidates().chosen(shard).value();
+    lists.push_back({shard, {servers.begin(), servers.end()}});
+  }
+  extract.lists = extract.lists.with(lists);
+  if (extract.lists.servers.size() > kMostCandidatesInExtract) return {layout_.map().version};
+  return {layout_.map().version, std::move(extract)};
 }
 
 bool Candidacy::is_as_born(uint32_t index) const {

@@ -7,7 +7,8 @@
 namespace tenure::pod {
 
 // Who may be the primaries of one group's shards, as far as its leader can know: by their sets, or
-// else by the pod map. A leader whose map is older than the log's makes no choice between servers.
+// else by the pod map. A leader whose map is older than the log's only replaces primaries that are
+// dead, by the log's extract of the newer one.
 class Candidacy {
  public:
   Candidacy(const Layout& layout, GroupId group, const ownership::Table& table)
@@ -19,12 +20,17 @@ class Candidacy {
   uint32_t known_shards() const;
   // For those, there is at most the primary that is in force, or in format 1 the set.
   ownership::Candidates::List of(uint32_t index) const;
-  // The same, or the only server of its set that is not dead.
+  // The same, or else those that the newer map would let succeed a primary that is dead.
   ownership::Candidates::List of(uint32_t index, std::span<const ownership::Life> lives) const;
   // Whether the shard has the candidates that it was born with.
   bool is_as_born(uint32_t index) const;
+  // The record that names this leader's map.
+  ownership::MapVersion map_record() const;
 
  private:
+  ownership::Candidates::List by_extract(uint32_t index,
+                                         std::span<const ownership::Life> lives) const;
+
   const Layout& layout_;
   GroupId group_;
   const ownership::Table& table_;

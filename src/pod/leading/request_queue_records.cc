@@ -51,7 +51,7 @@ std::optional<Instant> RequestQueue::follow_map() {
   shards_ = std::max(shards_, context_.layout.shards_in(group_));
   if (map.format >= 2 && map.version > table_.map_version()) {
     if (const Instant due = notices_posted_by_(); due > context_.now()) return due;
-    append(ownership::MapVersion{map.version});
+    append(assigner_.map_record());
   } else if (table_.values().size() < shards_) {
     append(ownership::Growth{shards_});
   }

@@ -129,7 +129,7 @@ void Reporter::report(GroupId group, const ownership::Change& change) {
           },
           [&](const Failovers& failovers) { report_all("failover into", failovers.moves); },
           [&](const std::vector<Early>& earlies) { report_all("decided ahead for", earlies); },
-          [](MapVersion) {},
+          [](const MapVersion&) {},
           [&](const Refusals& refusals) { report_all("refused for", refusals.proposals); },
           [&](const Growth&) { transcript_.list("record: growth of group(s) {}", group.value); },
           [&](const std::vector<NewSet>& sets) {
