@@ -138,6 +138,9 @@ Exit run(const Flags& flags, Target target) {
   v1::WatchRequest request;
   request.set_from_epoch(flags.from_epoch);
   request.set_early(flags.early);
+  // Whoever counts epochs or reads history gets each of them.
+  request.set_skip_unchanged(flags.from_epoch == 0 && flags.epochs == 0 &&
+                             (flags.early || !target.json));
   request.mutable_groups()->Add(groups->begin(), groups->end());
   if (flags.primary) request.set_primary(*flags.primary);
 

@@ -142,6 +142,8 @@ std::optional<WallTime> Client::pod_time() const { return session_->pod_time(); 
 
 uint64_t Client::epoch_ahead(uint32_t group) const { return session_->epoch_ahead(group); }
 
+Duration Client::lag_of(uint32_t group) const { return session_->lag_of(group); }
+
 const Options& Client::options() const { return session_->options(); }
 
 Watch Client::watch(v1::WatchRequest request, Watcher watcher) {

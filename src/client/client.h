@@ -79,6 +79,8 @@ class Client {
   // While the log of a group that it watches is ahead of that time: about how far it has settled.
   // Otherwise 0.
   uint64_t epoch_ahead(uint32_t group) const;
+  // While a wrong clock makes the epochs of a group that it watches late: by how much. Otherwise 0.
+  Duration lag_of(uint32_t group) const;
   const Options& options() const;
 
   Watch watch(v1::WatchRequest request, Watcher watcher);

@@ -56,6 +56,7 @@ Primaries::Primaries(Client& client, const v1::PingResponse& pod, TableOptions o
   if (options.on_tenure) on_tenure_ = std::make_shared<Listener>(std::move(options.on_tenure));
   v1::WatchRequest request;
   request.set_early(options.early);
+  request.set_skip_unchanged(true);
   if (options.primary) request.set_primary(*options.primary);
   if (options.exclusive) {
     life_ = Life::take(*options.primary, Life::User::kTable);
@@ -102,7 +103,7 @@ grpc::Status Primaries::currency(uint32_t group) const {
   const WallTime tick(Duration(pod_.genesis_unix_ns()) + epoch_length * settled);
   // A log that is ahead of time goes at half pace, and no clock shows how far it has come.
   const uint64_t lacked = std::max(client_.epoch_ahead(group), settled) - settled;
-  const bool behind = client_.pod_time().value_or(tick) - tick > limit ||
+  const bool behind = client_.pod_time().value_or(tick) - tick > limit + client_.lag_of(group) ||
                       lacked > static_cast<uint64_t>(limit / (2 * epoch_length));
   if (heard_at_[group] >= clock_now() - limit && !behind) return grpc::Status::OK;
   if (!stalled_.ok()) return stalled_;

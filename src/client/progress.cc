@@ -7,6 +7,8 @@ namespace {
 
 // The client's clock may run fast by one part in this many.
 constexpr int kDrift = 1000;
+// Epochs that stay late, as after a log was ahead of time, show that the ticks are later now.
+constexpr int kEpochsToForgetTick = 64;
 constexpr Duration kFirstEpochPerGroup = 4ms;
 // Keeps products of epochs and durations from overflowing.
 constexpr uint64_t kMostEpochs = 10'000;
@@ -48,12 +50,13 @@ std::vector<v1::WatchRequest> Progress::requests(const std::vector<uint32_t>& gr
 }
 
 Progress::Verdict Progress::receive(uint32_t id, uint64_t epoch, bool on_main, Instant now,
-                                    bool whole) {
+                                    bool whole, uint64_t skipped) {
   const auto found = groups_.find(id);
   if (found == groups_.end()) return Verdict::kRepeat;
   Group& group = found->second;
   // A list of what a server holds does not say what it has just lost, so it follows on nothing.
-  if (group.any.epoch != 0 && epoch > group.any.epoch + (whole ? 0 : 1)) return Verdict::kGap;
+  if (group.any.epoch != 0 && epoch > group.any.epoch + (whole ? 0 : 1 + skipped))
+    return Verdict::kGap;
   if (on_main) group.main = {epoch, now};
   if (epoch <= group.any.epoch) return Verdict::kRepeat;
   if (group.any.epoch == 0) --without_epoch_;
@@ -87,7 +90,8 @@ void Progress::note_tick(uint64_t epoch, Instant now) {
   if (epoch <= tick_.epoch) return;
   const auto epochs = static_cast<int64_t>(std::min(epoch - tick_.epoch, kMostEpochs));
   const Instant expected = tick_.at + (epoch_length_ + epoch_length_ / kDrift) * epochs;
-  tick_ = {epoch, tick_.epoch == 0 ? now : std::min(now, expected)};
+  const Duration late = tick_.epoch == 0 ? 0ns : std::max(now - expected, 0ns);
+  tick_ = {epoch, now - late + late / kEpochsToForgetTick};
 }
 
 // The next epoch's tick; but a stream that is catching up is due only since it last moved.

@@ -38,7 +38,9 @@ class Progress {
   std::vector<v1::WatchRequest> requests(const std::vector<uint32_t>& groups) const;
 
   // `whole`: it is the group's first on a stream that did not resume, and so lists no changes.
-  Verdict receive(uint32_t group, uint64_t epoch, bool on_main, Instant now, bool whole = false);
+  // `skipped`: as in a Settled.
+  Verdict receive(uint32_t group, uint64_t epoch, bool on_main, Instant now, bool whole = false,
+                  uint64_t skipped = 0);
   // The main stream starts afresh, and is given time.
   void restart_main(Instant now);
   Overdue overdue(Instant now, Duration margin) const;

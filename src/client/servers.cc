@@ -56,6 +56,12 @@ uint64_t Servers::epoch_ahead(uint32_t group) const {
   return found->second.epoch + (now - found->second.heard_at) / found->second.pace;
 }
 
+Duration Servers::lag_of(uint32_t group) const {
+  const std::lock_guard lock(ahead_mutex_);
+  const auto found = behind_.find(group);
+  return found != behind_.end() && clock_now() < found->second.lapses ? found->second.length : 0ns;
+}
+
 void Servers::note_ahead(const v1::PingResponse& pod) {
   const Duration epoch_length = std::max(pod.epoch_ms(), 1U) * 1ms;
   const Instant now = clock_now();
@@ -65,6 +71,10 @@ void Servers::note_ahead(const v1::PingResponse& pod) {
     const std::lock_guard lock(ahead_mutex_);
     Ahead& known = ahead_[one.first];
     if (one.second > known.epoch) known = {one.second, now, now + lead, 2 * epoch_length};
+  }
+  for (const auto& one : pod.behind_ms()) {
+    const std::lock_guard lock(ahead_mutex_);
+    behind_[one.first] = {static_cast<int64_t>(one.second) * 1ms, now + kPingTimeout};
   }
 }
 

@@ -54,9 +54,10 @@ class Servers {
   // How a server last turned a ping away, as for a token that was retired, if none has taken one
   // since.
   const grpc::Status& rejection() const { return rejection_; }
-  // These two from any thread.
+  // These three from any thread.
   std::optional<WallTime> pod_time() const;
   uint64_t epoch_ahead(uint32_t group) const;
+  Duration lag_of(uint32_t group) const;
   // The silence after which the pod counts a process as dead, or a guess until that is known.
   Duration pod_timeout() const;
   void add_recent_load(size_t entries) { recent_load_.add(entries, clock_now()); }
@@ -112,6 +113,10 @@ class Servers {
     Instant ticks_at;
     Duration pace{};
   };
+  struct Lag {
+    Duration length{};
+    Instant lapses;
+  };
 
   bool knows_pod() const { return pod_ && *pod_; }
   const std::string& pod_id() const { return knows_pod() ? (*pod_)->pod_id() : options_.pod_id; }
@@ -141,6 +146,7 @@ class Servers {
   std::atomic<Duration> pod_time_ahead_{};  // Of the monotonic clock. 0: not known.
   mutable std::mutex ahead_mutex_;
   std::map<uint32_t, Ahead> ahead_;  // By group.
+  std::map<uint32_t, Lag> behind_;   // Likewise, and under the same mutex.
   // gRPC decodes a response as the loop takes its completion, so all streams can share one, which
   // then stays in the cache.
   v1::WatchResponse watched_;

@@ -22,6 +22,7 @@ class Session {
   const Options& options() const { return options_; }
   std::optional<WallTime> pod_time() const { return servers_.pod_time(); }
   uint64_t epoch_ahead(uint32_t group) const { return servers_.epoch_ahead(group); }
+  Duration lag_of(uint32_t group) const { return servers_.lag_of(group); }
 
   template <typename Request, typename Response>
   void call(Method<Request, Response> method, Request request, std::optional<Duration> timeout,

@@ -156,8 +156,8 @@ void Subscription::on_response(Leg& leg, size_t server, std::set<uint32_t>& unli
   for (const v1::Settled& settled : response.settled()) {
     if (&leg == &main_) no_room_ = grpc::Status::OK;
     const bool whole = unlisted.erase(settled.group()) > 0;
-    const auto verdict =
-        progress_->receive(settled.group(), settled.epoch(), &leg == &main_, arrived, whole);
+    const auto verdict = progress_->receive(settled.group(), settled.epoch(), &leg == &main_,
+                                            arrived, whole, settled.skipped());
     if (verdict == Progress::Verdict::kNext) watcher_.settled(settled);
     if (stopped_) return;
     // Two streams that both began at "the newest epoch" may have begun at different ones.

@@ -9,7 +9,8 @@
 namespace tenure::client {
 
 struct Watcher {
-  // Within a group, each epoch follows the last, whichever servers they came from.
+  // Within a group, each epoch follows the last, whichever servers they came from. Only a
+  // request with `skip_unchanged` gets several in one.
   std::function<void(const v1::Settled&)> settled;
   // Optional. The watch cannot go on: a bad request or token, or history that is lost for good.
   std::function<void(grpc::Status)> ended;

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
+#include <utility>
 
 #include "memory/verbs.h"
 
@@ -37,22 +39,45 @@ inline Instant stamp_from(int64_t ns) {
 }
 
 // Tells which of one sender's frames lay in a buffer for long, as they do while the receiver is
-// paused. It needs no common clock: it compares each frame's journey with the quickest so far.
+// paused. It needs no common clock: it compares each frame's journey with the quickest of late.
+//
+// Journeys also seem long once the sender's clock has lost time, as in a suspended machine. But a
+// backlog is read much faster than it was written, so what keeps coming at its own pace is fresh.
 class Freshness {
  public:
+  static constexpr Duration kLongestDoubt = 100ms;
+
   bool stale(Instant stamp, size_t bytes, Instant now) {
-    // The two clocks may drift apart by 0.1%.
-    quickest_ += (now - last_) / 1000;
-    last_ = now;
     const Duration journey = now - stamp;
-    quickest_ = std::min(quickest_, journey);
-    constexpr Duration kPerByte = 250ns;
-    return journey - quickest_ > kStaleAfter + kPerByte * static_cast<int64_t>(bytes);
+    const Duration drift = std::max(stamp - std::exchange(last_stamp_, stamp), 0ns) / kDrift;
+    quickest_ = std::min(quickest_ + drift, journey);
+    const bool is_late = journey - quickest_ > kStaleAfter + kPerByte * static_cast<int64_t>(bytes);
+    if (is_late && !keeps_pace(stamp, now)) return true;
+    if (is_late) quickest_ = journey;
+    doubt_.reset();
+    return false;
   }
 
  private:
+  // A time daemon may slew a clock by almost one part in this many.
+  static constexpr int kDrift = 10;
+  static constexpr Duration kPerByte = 250ns;
+
+  struct Doubt {
+    Instant stamp;
+    Instant since;
+  };
+
+  bool keeps_pace(Instant stamp, Instant now) {
+    if (!doubt_) doubt_ = {stamp, now};
+    if (now - doubt_->since < kLongestDoubt) return false;
+    const Doubt last = *std::exchange(doubt_, Doubt{stamp, now});
+    return (stamp - last.stamp) / 2 < now - last.since;
+  }
+
   Duration quickest_{Codec<Duration>::kMostNs};
-  Instant last_;
+  Instant last_stamp_;
+  std::optional<Doubt> doubt_;  // While frames are late.
 };
 
 }  // namespace tenure::fabric

@@ -40,6 +40,14 @@ std::span<const uint32_t> Table::renewals_in(Epoch epoch) const {
   return found == renewals_.end() ? std::span<const uint32_t>() : found->second;
 }
 
+Epoch Table::first_news_from(Epoch epoch) const {
+  TENURE_CHECK(knows(epoch));
+  const auto move = std::ranges::lower_bound(starts_, epoch, {}, &Start::epoch);
+  const auto renewal = renewals_.lower_bound(epoch);
+  return std::min(move == starts_.end() ? settled_ + 1 : move->epoch,
+                  renewal == renewals_.end() ? settled_ + 1 : renewal->first);
+}
+
 uint32_t Table::first_undo_after(Epoch epoch) const {
   const auto start = std::ranges::upper_bound(starts_, epoch, {}, &Start::epoch);
   return start == starts_.end() ? undo_.size() : start->undo;

@@ -146,7 +146,7 @@ class Table {
   bool is_decision() const { return is_decision_; }
   std::span<const Value> values() const { return values_; }
 
-  // Whether it has settled this epoch since it was restored. The next four need that.
+  // Whether it has settled this epoch since it was restored. The next five need that.
   bool knows(Epoch epoch) const { return epoch > restored_at_ && epoch <= settled_; }
   Value value_in(Epoch epoch, uint32_t index) const;
   std::vector<Move> moves_in(Epoch epoch) const;
@@ -155,6 +155,8 @@ class Table {
   }
   // The shards that were given anew to the primary that they had in the epoch before, rising.
   std::span<const uint32_t> renewals_in(Epoch epoch) const;
+  // The first from this one on that has a move or a renewal, or has not settled.
+  Epoch first_news_from(Epoch epoch) const;
 
   // Of an instance that has not settled: whatever was decided, whether or not it is in force.
   std::optional<Value> early_value(Epoch epoch, uint32_t index) const;

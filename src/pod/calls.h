@@ -20,6 +20,8 @@ inline constexpr size_t kMaxCallEntries = 1 << 20;
 inline constexpr size_t kMaxWatches = 8192;
 // A proposal for an epoch that is more ticks away than this is refused.
 inline constexpr uint64_t kMaxTicksAhead = 64;
+// Nothing waits longer for a slow disk. One that has hung is as good as none.
+inline constexpr Duration kLongestDelay = 1min;
 
 using CallId = Strong<struct CallTag, uint64_t>;
 
@@ -160,6 +162,7 @@ struct WatchCall {
   bool early = false;
   // Of the run that acts as `primary`. No other run is told of an epoch that this one is.
   std::optional<uint64_t> life;
+  bool skips = false;  // Whether the watcher understands Settled::skipped.
 };
 
 struct Settled {
@@ -175,8 +178,10 @@ struct Settled {
   std::vector<int32_t> previous;
   // Those of `shards` that stay with their primary, in a new tenure. They rise.
   std::vector<uint32_t> renewed;
-  Epoch ahead;  // Not 0: the group's newest settled epoch, whose tick has yet to come.
-  TENURE_FIELDS(group, epoch, shards, primaries, tags, previous, renewed, ahead)
+  Epoch ahead;  // Not 0: the group's newest settled epoch, which the pod's time does not tell.
+  Epoch quiet_through;  // Not 0: a long run of epochs follows in which nothing changes, up to this.
+  uint64_t skipped = 0;  // Such epochs just before this one. It never leaves the process.
+  TENURE_FIELDS(group, epoch, shards, primaries, tags, previous, renewed, ahead, quiet_through)
 };
 
 // These shards' instances of `epoch` are decided and in force, ahead of its tick.
@@ -282,10 +287,12 @@ struct GroupStatus {
   // It comes from a leader that has finished its takeover, and has memories that vote.
   bool led = false;
   std::optional<Listing> highest_listed;  // On request: the highest id that is in any set.
+  Duration log_behind{};  // By how much a clock that is behind makes its epochs late.
   TENURE_FIELDS(id, leader, ballot, memories, voting, whole, filled, settled_epoch, settle_time,
                 trouble, needs_recovery, map_version, needs_old_members, sealed, log_ahead,
                 awaiting_vouch, resumed_on_trust, shards_failed_over, stranded, holdings,
-                shards_without_primary, shown_settled, outranked, shrunk, led, highest_listed)
+                shards_without_primary, shown_settled, outranked, shrunk, led, highest_listed,
+                log_behind)
 };
 
 struct ServerStatus {
@@ -345,6 +352,8 @@ struct Readiness {
   WallTime time;                     // By the memory hosts' clocks.
   // Groups whose logs are ahead of that time, and the newest epoch that watches here have met.
   std::vector<std::pair<GroupId, Epoch>> ahead;
+  // Of those that are watched here, the ones that a wrong clock holds back, and by how much.
+  std::vector<std::pair<GroupId, Duration>> behind;
 };
 
 struct RecoverCall {

@@ -126,8 +126,10 @@ bool Node::ready() const { return parts_->home.fitness() != Fitness::kUnfit; }
 const Layout& Node::layout() const { return parts_->layout; }
 
 Readiness Node::readiness() const {
-  Readiness readiness{
-      .ready = ready(), .time = parts_->clock.time(), .ahead = parts_->watches.ahead()};
+  Readiness readiness{.ready = ready(),
+                      .time = parts_->clock.time(),
+                      .ahead = parts_->watches.ahead(),
+                      .behind = parts_->watches.behind()};
   for (const GroupId group : layout().groups_in(parts_->context.home)) {
     if (parts_->routes.claim_on(group)) readiness.near_groups.push_back(group);
   }

@@ -64,5 +64,22 @@ TEST(Progress, AGroupThatIsCatchingUpIsNotOverdue) {
   EXPECT_THAT(progress.overdue(kStart + 160ms, 100ms).groups, ElementsAre(1));
 }
 
+TEST(Progress, TakesARunOfEpochsThatBeginsNoLaterThanTheNext) {
+  Progress progress = two_groups();
+  progress.receive(0, 7, kMain, kStart);
+  EXPECT_EQ(progress.receive(0, 5000, kMain, kStart, false, 4991), Verdict::kGap);
+  EXPECT_EQ(progress.receive(0, 5000, kMain, kStart, false, 4992), Verdict::kNext);
+}
+
+TEST(Progress, ForgetsWhenEpochsTickedBeforeTheyWentAtHalfPace) {
+  Progress progress = two_groups();
+  Instant now = kStart;
+  for (uint64_t epoch = 1; epoch < 2000; ++epoch) {
+    now += epoch < 1000 ? 400ms : 200ms;
+    for (const uint32_t group : {0, 1}) progress.receive(group, epoch, kMain, now);
+  }
+  EXPECT_THAT(progress.overdue(now + 200ms, 100ms).groups, IsEmpty());
+}
+
 }  // namespace
 }  // namespace tenure::client

@@ -157,3 +157,40 @@ def test_a_client_finds_the_coming_epoch_of_a_log_that_is_ahead_of_time(pod):
         table.wait_for(client.coming_epoch())
         assert table.last_known(3).epoch > far
         eventually(lambda: complaint_of(table) is None, "the table counts as current")
+
+
+def test_a_running_table_hears_of_a_failover_after_a_leap_of_the_clocks(pod, client):
+    with tenure.Primaries(client) as table:
+        table.wait_for()
+        shard = next(shard for shard in range(5) if table.last_known(shard).primary > 0)
+        before = table.last_known(shard)
+        for _ in range(100):
+            pod.cli("fault", "skew", "--what", "memory", "--pick", "all", "--by-ms", 86_400_000)
+        pod.cli("fault", "undo")
+        table.wait_for(min(pod.read().epochs), timeout=60)
+        pod.processes[before.primary].kill()
+        eventually(lambda: table.last_known(shard).primary != before.primary, "it hears")
+
+
+def test_moves_and_tables_go_by_the_time_of_groups_that_a_slow_clock_holds_back(pod):
+    for process in pod.processes:
+        process.kill()
+    for memory in pod.memories[3:]:
+        memory.kill()
+    pod.cli("fault", "skew", "--what", "memory", "--pick", "ids:2", "--by-ms", -3_600_000)
+    outage_ends = pod.epoch_now() + 4000 // pod.shape.epoch_ms
+    eventually(lambda: pod.epoch_now() > outage_ends, "the log is behind")
+    for process in pod.processes:
+        process.start()
+
+    value = tenure.Value(primary=2, tag=42)
+    with tenure.Client.for_dir(pod.dir) as client, tenure.Primaries(client) as table:
+        eventually(lambda: all(group.behind_ms for group in pod.status().groups), "status says so")
+        assert client.coming_epoch() < pod.epoch_now()
+        eventually(
+            lambda: client.propose(client.coming_epoch(), {3: value})[0].value == value, "it moves"
+        )
+        eventually(lambda: complaint_of(table) is None, "the table counts as current")
+        eventually(lambda: "s late" in pod.cli("doctor", check=False).stdout, "doctor says why")
+    pod.cli("fault", "undo")
+    eventually(lambda: not any(group.behind_ms for group in pod.status().groups), "it catches up")

@@ -56,6 +56,46 @@ TEST(Freshness, NeedsNoCommonClockAndAllowsForDrift) {
   }
 }
 
+// A frame every 10 ms.
+class FreshnessTest : public testing::Test {
+ protected:
+  // Of frames that were sent over so long, and are read so far apart.
+  int dropped_in(Duration sending, Duration apart) {
+    int dropped = 0;
+    for (int frame = 0; frame < sending / 10ms; ++frame) {
+      dropped += freshness.stale(stamp += 10ms, 100, now += apart) ? 1 : 0;
+    }
+    return dropped;
+  }
+
+  Freshness freshness;
+  Instant stamp = kStart;
+  Instant now = kStart;
+};
+
+TEST_F(FreshnessTest, ASenderThatWasSuspendedIsSoonHeardAgain) {
+  for (const Duration lost : {3s, 60s, 86400s}) {
+    EXPECT_EQ(dropped_in(1s, 10ms), 0);
+    now += lost;
+    EXPECT_LE(dropped_in(1s, 10ms), Freshness::kLongestDoubt / 10ms);
+  }
+}
+
+TEST_F(FreshnessTest, AClockThatIsSlewedCostsNoFrame) { EXPECT_EQ(dropped_in(10min, 10900us), 0); }
+
+TEST_F(FreshnessTest, ABacklogIsDroppedThoughItTakesLongToRead) {
+  EXPECT_EQ(dropped_in(1s, 10ms), 0);
+  now += 60s;
+  EXPECT_EQ(dropped_in(50s, 100us), 5000);
+}
+
+TEST_F(FreshnessTest, ABacklogDoesNotProlongTheDoubtOfAClock) {
+  EXPECT_EQ(dropped_in(1s, 10ms), 0);
+  now += 1h;
+  EXPECT_EQ(dropped_in(60s, 1us), 6000);
+  EXPECT_LE(dropped_in(1s, 10ms), 2 * Freshness::kLongestDoubt / 10ms);
+}
+
 TEST(TaskQueue, KeepsEachThreadsTasksInOrder) {
   constexpr int kEach = 20'000;
   TaskQueue<std::pair<int, int>> queue(100);

@@ -128,5 +128,17 @@ TEST(Table, RefusesChangesThatCannotFollow) {
   EXPECT_FALSE(table.parse(encode(Change(Seal{Epoch(6), {{2, {}}}}))));
 }
 
+TEST(Table, ARunWithoutNewsEndsAtAMoveOrARenewal) {
+  Table table(1);
+  table.apply(Seal{Epoch(1), {{0, {4}}}});
+  table.apply(std::vector{Early{Epoch(30), {{0, {5}}}}});
+  table.apply(Seal{.epoch = Epoch(5000), .new_runs = {ServerId(5)}});
+  table.apply(Seal{Epoch(9000)});
+  EXPECT_EQ(table.first_news_from(Epoch(2)), Epoch(30));
+  EXPECT_EQ(table.first_news_from(Epoch(30)), Epoch(30));
+  EXPECT_EQ(table.first_news_from(Epoch(31)), Epoch(5000));
+  EXPECT_EQ(table.first_news_from(Epoch(5001)), Epoch(9001));
+}
+
 }  // namespace
 }  // namespace tenure::ownership

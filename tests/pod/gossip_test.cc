@@ -90,6 +90,16 @@ TEST_F(GossipTest, OneThatRepliesWithAnOlderRouteIsToldOfTheNewer) {
   EXPECT_EQ(routes_told[restarted].front().version, 2);
 }
 
+TEST_F(GossipTest, ARunIsToldAtOnceOfAnObituaryFromTheFutureThatHidesIt) {
+  const ServerId restarted(999);
+  membership.take({restarted, {clock.time() + 1h, 7}, Health::kExited});
+  gossip.advance(false);
+  ASSERT_TRUE(gossip.has_recent_changes());
+  gossip.take(ServerId(1), {.reports = {{restarted, {clock.time(), 8}}}});
+  gossip.advance(false);
+  EXPECT_EQ(told[restarted][restarted].health, Health::kExited);
+}
+
 TEST_F(GossipTest, OneThatRepliesWhileItIsTakenForDeadIsToldSo) {
   const ServerId restarted(999);
   membership.take({restarted, {clock.time() + 1h, 7}, Health::kExited});

@@ -56,6 +56,20 @@ TEST_F(MembershipTest, AVerdictIsUndoneByTheNextBeatButAnExitOnlyByANewRun) {
   EXPECT_EQ(membership.incarnation_of(q), 8);
 }
 
+TEST_F(MembershipTest, AnOldSignUndoesNoVerdictUnlessAnotherFollows) {
+  membership.take(found(alive(p), Health::kSilent));
+  pass(1s);
+  const Report first = alive(p);
+  pass(10ms);
+  const Report second = alive(p);
+  pass(1s);
+  for (const Report& report : {first, first, found(first, Health::kSuspect)})
+    membership.take(report);
+  EXPECT_EQ(life_of(p), Life::kDead);
+  membership.take(second);
+  EXPECT_EQ(life_of(p), Life::kAlive);
+}
+
 TEST_F(MembershipTest, EachDeathIsRememberedOnceWithWhatCameOfIt) {
   membership.take(alive(p));
   membership.take(alive(q));
@@ -159,10 +173,17 @@ TEST_F(MembershipTest, AFailoverWaitsForTheVerdictsThatFallDueWithTheFirstAndFor
 
 TEST_F(MembershipTest, AVictimWithAFastClockCastsDoubtForOneTimeout) {
   membership.take(alive(q));
+  pass(pace.beat);
   membership.take({p, {clock.time() + 1h, 7}, Health::kSilent});
   EXPECT_EQ(life_of(q), Life::kDoubtful);
   pass(pace.timeout);
   membership.advance();
+  EXPECT_EQ(life_of(q), Life::kAlive);
+}
+
+TEST_F(MembershipTest, ANewSignEndsTheDoubtThatAVictimWithAFastClockHasCast) {
+  membership.take({p, {clock.time() + 1h, 7}, Health::kSilent});
+  membership.take(alive(q));
   EXPECT_EQ(life_of(q), Life::kAlive);
 }
 

@@ -51,13 +51,13 @@ Duration failover_after_a_start_with(Duration clock_error, bool exits) {
   return simulation.harness.now() - died;
 }
 
-TEST(DISABLED_FutureStamps, DoNotDelayTheFailoverAfterASilence) {
+TEST(FutureStamps, DoNotDelayTheFailoverAfterASilence) {
   const Duration bound = usual_bounds(plan_with_candidates()).failover;
   EXPECT_LE(in_ms(failover_after_a_start_with(0s, /*exits=*/false)), in_ms(bound));
   EXPECT_LE(in_ms(failover_after_a_start_with(1h, /*exits=*/false)), in_ms(bound));
 }
 
-TEST(DISABLED_FutureStamps, DoNotDelayTheFailoverAfterAnExit) {
+TEST(FutureStamps, DoNotDelayTheFailoverAfterAnExit) {
   EXPECT_LE(in_ms(failover_after_a_start_with(0s, /*exits=*/true)), in_ms(kTimeToFailOver));
   EXPECT_LE(in_ms(failover_after_a_start_with(1h, /*exits=*/true)), in_ms(kTimeToFailOver));
 }

@@ -152,7 +152,9 @@ class Client:
 
     def ping(self) -> pb.PingResponse:
         """Which server the client is using, and the pod's shape."""
-        return self._call("Ping", pb.PingRequest(), pb.PingResponse)
+        pod = self._call("Ping", pb.PingRequest(), pb.PingResponse)
+        self._link.note_times(pod)
+        return pod
 
     def coming_epoch(self) -> int:
         """The first epoch that a proposal made now is in time for.
@@ -173,6 +175,11 @@ class Client:
     def epoch_ahead(self, group: int) -> int:
         """The newest settled epoch that a server has told of while the log was ahead of that, or 0."""
         return self._link.epochs_ahead.get(group, 0)
+
+    def lag_of(self, group: int) -> float:
+        """By how many seconds a wrong clock makes the epochs of a group that it watches late, or 0."""
+        lag_s, lapses_at = self._link.lags.get(group, (0.0, 0.0))
+        return lag_s if time.monotonic() < lapses_at else 0.0
 
     def change(self, request: pb.ChangeRequest) -> pb.ChangeResponse:
         """Changes the pod's servers or shards, with an admin token. Look at the verdict.
@@ -224,16 +231,20 @@ class Client:
         early: bool = False,
         patience: float | None = None,
         life: int | None = None,
+        skip_unchanged: bool | None = None,
     ) -> Watch:
         """Every settled epoch, by default of all groups and from the newest.
 
         With `primary`, lists only the shards which that server holds, gains or loses. With `early`,
         also yields each Failover. Raises Stalled whenever it has waited `patience` seconds for some
-        group's epoch; by default, the client's timeout. `life` is as in WatchRequest.
+        group's epoch; by default, the client's timeout. `life` and `skip_unchanged` are as in
+        WatchRequest. By default an early watch from the newest epoch skips.
         """
         request = pb.WatchRequest(
             from_epoch=from_epoch, groups=groups, primary=primary, early=early, life=life
         )
+        wants_news = early and not from_epoch
+        request.skip_unchanged = wants_news if skip_unchanged is None else skip_unchanged
         return Watch(self._link, request, self._timeout if patience is None else patience)
 
     def _ask(self, name: str, request: pb.ProposeRequest | pb.ReadRequest) -> list[Answer]:

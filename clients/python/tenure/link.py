@@ -93,6 +93,7 @@ class Link:
     ) -> None:
         self.pod_id = pod_id  # None until a server has answered, unless the caller knew it.
         self.epochs_ahead: dict[int, int] = {}  # By group, as in a ping.
+        self.lags: dict[int, tuple[float, float]] = {}  # Likewise, and when each lapses.
         self._learns = learns
         self._given = random.sample(list(addresses), len(addresses))
         self._addresses = self._given  # And those that the pod has told of.
@@ -139,6 +140,14 @@ class Link:
     def pod_time(self) -> float | None:
         ahead_s = self._pod_time_ahead_s
         return None if ahead_s is None else time.monotonic() + ahead_s
+
+    def note_times(self, pod: pb.PingResponse) -> None:
+        if pod.memories_time_unix_ns:
+            self._pod_time_ahead_s = pod.memories_time_unix_ns / 1e9 - time.monotonic()
+        for group, epoch in pod.ahead.items():
+            self.epochs_ahead[group] = max(self.epochs_ahead.get(group, 0), epoch)
+        for group, lag_ms in pod.behind_ms.items():
+            self.lags[group] = lag_ms / 1000, time.monotonic() + _PING_TIMEOUT_S
 
     def spare(self) -> tuple[str, Stay] | None:
         """The address of another server that has lately answered, and a way to call it."""
@@ -305,10 +314,7 @@ class Link:
 
     def _learn(self, pod: pb.PingResponse) -> None:
         self._rejection = None
-        if pod.memories_time_unix_ns:
-            self._pod_time_ahead_s = pod.memories_time_unix_ns / 1e9 - time.monotonic()
-        for group, epoch in pod.ahead.items():
-            self.epochs_ahead[group] = max(self.epochs_ahead.get(group, 0), epoch)
+        self.note_times(pod)
         if self._learns and pod.servers and pod.map_version >= self._next_map_version:
             self._next_map_version = pod.map_version + 1
             # The caller's own addresses stay, whatever the pod says: they may lead through a proxy.

@@ -57,7 +57,11 @@ class Primaries:
         self._failure: Error | None = None
         self._changed = threading.Condition()
         self._open: Callable[[], Watch] = lambda: client.watch(
-            primary=primary, early=early, patience=self._longest_wait_s, life=self._life
+            primary=primary,
+            early=early,
+            patience=self._longest_wait_s,
+            life=self._life,
+            skip_unchanged=True,
         )
         self._watch = self._open()
         self._thread = threading.Thread(target=self._run, name="tenure-primaries", daemon=True)
@@ -120,7 +124,7 @@ class Primaries:
         settled, now_s = self._groups[group].settled, self._client.pod_time()
         # Epochs that keep coming may still be old ones, out of a backlog.
         tick_s = self._pod.genesis_unix_ns / 1e9 + settled * self._pod.epoch_ms / 1000
-        behind_s = now_s - tick_s if settled and now_s else 0.0
+        behind_s = now_s - tick_s - self._client.lag_of(group) if settled and now_s else 0.0
         # A log that is ahead of time goes at half pace, and no clock shows how far it has come.
         lacked = self._client.epoch_ahead(group) - settled if settled else 0
         behind_s = max(behind_s, 2 * lacked * self._pod.epoch_ms / 1000)

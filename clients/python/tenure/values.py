@@ -36,6 +36,7 @@ class Settled(NamedTuple):
     epoch: int
     values: dict[int, Value]
     renewed: frozenset[int] = frozenset()  # Those that stay with their primary, in a new tenure.
+    skipped: int = 0  # With `skip_unchanged`: it also stands for so many epochs before it.
 
 
 class Failover(NamedTuple):

@@ -110,8 +110,7 @@ class Watch:
                     self._heard_at[settled.group] = self._now()
                     if settled.epoch > self._last[settled.group] and not self._closed:
                         self._last[settled.group] = settled.epoch
-                        renewed = frozenset(settled.renewed)
-                        yield Settled(settled.group, settled.epoch, _values_of(settled), renewed)
+                        yield _settled_of(settled)
                 for failover in response.failovers:
                     if not self._closed:
                         yield Failover(failover.group, failover.epoch, _values_of(failover))
@@ -144,6 +143,10 @@ class Watch:
             request.from_epoch = 0
             request.resume_after.extend(self._last.values())
         return request
+
+
+def _settled_of(news: pb.Settled) -> Settled:
+    return Settled(news.group, news.epoch, _values_of(news), frozenset(news.renewed), news.skipped)
 
 
 def _values_of(news: pb.Settled | pb.Failover) -> dict[int, Value]:

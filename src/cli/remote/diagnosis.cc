@@ -32,6 +32,7 @@ enum class Ailment {
   kNoMajority,
   kStalled,
   kAhead,
+  kBehind,
   kOnTheEdge,
   kLostHistory,
   kDegraded,
@@ -62,6 +63,7 @@ Ailment ailment_of(const v1::StatusResponse& status, const Group& group) {
   if (memories_to_spare(group) < 0) return Ailment::kNoMajority;
   if (is_stalled(status, group)) return Ailment::kStalled;
   if (ms_ahead(status, group) > kSkewWorthAWordMs) return Ailment::kAhead;
+  if (group.behind_ms() > kSkewWorthAWordMs) return Ailment::kBehind;
   if (memories_to_spare(group) == 0) return Ailment::kOnTheEdge;
   if (group.whole().empty() && !group.filled().empty()) return Ailment::kLostHistory;
   const bool whole = static_cast<int>(group.whole_memories()) == group.memories_size();
@@ -168,6 +170,12 @@ Finding describe(const v1::StatusResponse& status, Ailment ailment,
                               ms_ahead(status, *groups.front()) / 1e3)),
               "Set the clocks right, and wait. Shards still fail over and move, in the epochs "
               "after the newest, which come at half pace until time has caught up."};
+    case Ailment::kBehind:
+      return {Severity::kCritical,
+              say(fmt::format("epochs come {:.1f} s late, because too few of the memory hosts' "
+                              "clocks confirm the time",
+                              groups.front()->behind_ms() / 1e3)),
+              "Set the clocks right, or bring back the memories that are down."};
     case Ailment::kOnTheEdge:
       return {Severity::kWarning, say("one more lost memory would stop it"), mend};
     case Ailment::kLostHistory:
@@ -268,8 +276,8 @@ void look_at_disks_and_clocks(std::vector<Finding>& findings, const v1::StatusRe
     worst_skew_ms = std::max(worst_skew_ms, skew_of(server));
   warn([&](const Server& server) { return skew_of(server) > kSkewWorthAWordMs; },
        fmt::format("the clock is wrong, by up to {:.1f} s", worst_skew_ms / 1e3),
-       "Mend its time synchronisation. It does no harm until most of a group's memory hosts are "
-       "wrong.");
+       "Mend its time synchronisation. It does no harm while most of each group's memory hosts are "
+       "up and right.");
   if (const std::vector<uint32_t> slow = servers_where(status, has_slow_disk); !slow.empty()) {
     warn(has_slow_disk,
          fmt::format("the disk is slow, and takes up to {} ms for a sync",
@@ -364,7 +372,7 @@ uint64_t current_epoch(const v1::StatusResponse& status) {
 }
 
 bool is_stalled(const v1::StatusResponse& status, const Group& group) {
-  const uint64_t lag = 1 + kStatusLagMs / std::max(status.epoch_ms(), 1U);
+  const uint64_t lag = 1 + (kStatusLagMs + group.behind_ms()) / std::max(status.epoch_ms(), 1U);
   return group.settled_epoch() + lag < current_epoch(status);
 }
 

@@ -45,6 +45,16 @@ absl::flat_hash_map<int32_t, SharedSettled> sort_by_primary(const Settled& all) 
   return shared;
 }
 
+// Returns the last epoch that the watch has been told of by then.
+Epoch skip_after(const Settled& last, Feed::Reading& reading) {
+  if (!reading.skips || last.quiet_through <= last.epoch) return last.epoch;
+  reading.epochs.push_back(
+      std::make_shared<Settled>(Settled{.group = last.group,
+                                        .epoch = last.quiet_through,
+                                        .skipped = last.quiet_through - last.epoch - 1}));
+  return last.quiet_through;
+}
+
 }  // namespace
 
 size_t Feed::add(GroupId group, std::vector<Settled> epochs) {
@@ -123,7 +133,7 @@ GroupSet Feed::read(const GroupSet& groups, Reading& reading, size_t most_effort
       reading.epochs.push_back(std::move(settled));
       listed.add(group);
     }
-    if (listed.has(group)) reading.next[{key.topic.epoch + listings.size()}].add(group);
+    if (listed.has(group)) reading.next[{skip_after(*listings.back().all, reading) + 1}].add(group);
   }
   add_unchanged(at_hand - listed - put_off, reading);
   return at_hand - put_off;

@@ -28,6 +28,7 @@ class Feed {
   struct Reading {
     std::optional<int32_t> primary;
     bool fold = false;
+    bool skips = false;
     Needs& next;
     size_t& effort;  // Grows by about one for each entry that is handled.
     SharedEpochs epochs;

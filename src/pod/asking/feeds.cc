@@ -181,7 +181,28 @@ void Feeds::keep(Source& source, const GroupSet& groups, size_t entries) {
 
 void Feeds::note_ahead(GroupId group, Epoch epoch) {
   if (epoch == Epoch(0) || group.value >= context_.layout.groups()) return;
-  ahead_[group] = std::max(ahead_[group], epoch);
+  if (epoch >= context_.current_epoch()) {
+    ahead_[group] = std::max(ahead_[group], epoch);
+  } else {
+    behind_[group] = {context_.clock.time() - context_.layout.tick_of(epoch),
+                      context_.now() + context_.layout.shape().epoch + context_.tuning.patience};
+  }
+}
+
+std::vector<std::pair<GroupId, Duration>> Feeds::behind() const {
+  std::vector<std::pair<GroupId, Duration>> still;
+  for (const auto& [group, lag] : behind_) {
+    if (context_.now() < lag.lapses) still.emplace_back(group, lag.length);
+  }
+  return still;
+}
+
+Epoch Feeds::newest_among(const GroupSet& groups) const {
+  Epoch newest = context_.current_epoch();
+  for (const auto& [group, epoch] : ahead_) {
+    if (epoch > newest && groups.has(group)) newest = epoch;
+  }
+  return newest;
 }
 
 std::vector<std::pair<GroupId, Epoch>> Feeds::ahead() const {
@@ -199,6 +220,7 @@ Instant Feeds::advance() {
     shared_.erase(shared_.begin());
   }
   forget_old();
+  std::erase_if(ahead_, [now = context_.current_epoch()](auto one) { return one.second < now; });
   while (!refused_.empty() && refused_.begin()->first <= context_.now()) {
     auto [weak, group] = std::move(refused_.extract(refused_.begin()).mapped());
     if (!weak.expired()) enqueue(std::move(weak), group);

@@ -31,14 +31,21 @@ class Feeds {
   Instant advance();
   // Asks for what has queued, as far as the rations allow.
   void ask_queued();
-  // As in Readiness.
+  // These two are as in Readiness.
   std::vector<std::pair<GroupId, Epoch>> ahead() const;
+  std::vector<std::pair<GroupId, Duration>> behind() const;
+  // The newest epoch that has ticked, or that one of them is known to have settled.
+  Epoch newest_among(const GroupSet& groups) const;
 
  private:
   using Weak = std::weak_ptr<Source>;
   struct Ration {
     size_t open = 0;
     std::deque<Weak> queue;
+  };
+  struct Lag {
+    Duration length{};
+    Instant lapses;
   };
   struct Kept {
     Held held;
@@ -65,6 +72,7 @@ class Feeds {
   GroupSet may_ask_;             // Those whose ration may have both room and a queue.
   std::multimap<Instant, std::pair<Weak, GroupId>> refused_;  // By when to ask again.
   std::map<GroupId, Epoch> ahead_;
+  std::map<GroupId, Lag> behind_;
   std::vector<CallId> woken_;
   size_t entries_kept_ = 0;
   std::deque<Kept> kept_;  // The oldest first.

@@ -9,8 +9,6 @@ namespace {
 
 constexpr size_t kMostEntriesOpen = 8 * kMaxCallEntries;
 constexpr size_t kMostQueriesOpen = 1 << 18;
-// A disk that has hung is as good as none.
-constexpr Duration kLongestDelay = 1min;
 constexpr size_t kMostCallsOpen = 1 << 16;
 constexpr uint32_t kNoPart = UINT32_MAX;
 

@@ -41,7 +41,8 @@ Accepted Watches::begin(CallId id, const WatchCall& call, WatchSink sink) {
   }
   if (watches_.size() >= kMaxWatches) return overloaded("watches");
 
-  Watch watch{std::move(sink), call.primary, call.fold, call.early, call.life.has_value()};
+  Watch watch{std::move(sink), call.primary,          call.fold,
+              call.early,      call.life.has_value(), call.skips};
   GroupSet listed;
   for (size_t i = 0; i < (call.groups.empty() ? layout.groups() : call.groups.size()); ++i) {
     const GroupId group = call.groups.empty() ? GroupId(i) : call.groups[i];
@@ -165,7 +166,7 @@ bool Watches::are_sinks_behind() const {
 
 void Watches::take_turn(CallId id, Watch& watch) {
   watch.queued = false;
-  Feed::Reading reading{watch.primary, watch.fold, watch.idle, effort_in_step_};
+  Feed::Reading reading{watch.primary, watch.fold, watch.skips, watch.idle, effort_in_step_};
   std::optional<std::pair<GroupId, Epoch>> lost;
   for (auto& [key, cursor] : watch.cursors) {
     Feed& feed = Feeds::feed_of(cursor.feed);
@@ -194,7 +195,8 @@ void Watches::follow(CallId id, Watch& watch) {
   std::erase_if(watch.cursors, [&](const auto& entry) {
     const auto& [key, cursor] = entry;
     if (!cursor.groups.empty()) {
-      if (!key.from_fanout_cache || key_for(watch, key.topic).from_fanout_cache) return false;
+      if (!key.from_fanout_cache || key_for(watch, key.topic, cursor.groups).from_fanout_cache)
+        return false;
       watch.idle[key.topic] |= cursor.groups;
     }
     Feeds::feed_of(cursor.feed).waiting.erase(id);
@@ -202,7 +204,7 @@ void Watches::follow(CallId id, Watch& watch) {
   });
   if (!watch.paused) {
     for (const auto& [topic, groups] : std::exchange(watch.idle, {})) {
-      const Feed::Key key = key_for(watch, topic);
+      const Feed::Key key = key_for(watch, topic, groups);
       Cursor& cursor = watch.cursors[key];
       if (!cursor.feed) cursor.feed = feeds_.open(key);
       cursor.groups |= groups;
@@ -220,8 +222,8 @@ void Watches::follow(CallId id, Watch& watch) {
 
 // A leader filters for a process whose watches have only a few filters, which is the usual case.
 // It goes through an epoch once for each, so otherwise it sends the process everything.
-Feed::Key Watches::key_for(const Watch& watch, Topic topic) const {
-  const Epoch current = context_.current_epoch();
+Feed::Key Watches::key_for(const Watch& watch, Topic topic, const GroupSet& groups) const {
+  const Epoch current = feeds_.newest_among(groups);
   const bool is_recent =
       topic.is_newest() || topic.epoch >= current ||
       current - topic.epoch <= most_epochs_behind_for_fanout_cache(context_.layout);

@@ -30,6 +30,7 @@ class Watches {
   // Hands watchers what has arrived. Returns when to call again.
   Instant deliver();
   auto ahead() const { return feeds_.ahead(); }
+  auto behind() const { return feeds_.behind(); }
 
  private:
   struct Cursor {
@@ -44,6 +45,7 @@ class Watches {
     bool fold = false;
     bool early = false;
     bool has_life = false;
+    bool skips = false;
     size_t topics = 0;       // With which it began.
     GroupSet awaits_untold;  // See begin_after_restart().
     Needs idle;
@@ -61,7 +63,7 @@ class Watches {
   bool are_sinks_behind() const;
   void take_turn(CallId id, Watch& watch);
   void follow(CallId id, Watch& watch);
-  Feed::Key key_for(const Watch& watch, Topic topic) const;
+  Feed::Key key_for(const Watch& watch, Topic topic, const GroupSet& groups) const;
 
   const Context& context_;
   const Instant started_at_ = context_.now();

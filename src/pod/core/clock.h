@@ -39,6 +39,8 @@ class Clock {
   WallTime time() const { return WallTime(monotonic_.time_since_epoch() + offset_); }
   WallTime own_time() const { return own_time_; }
   Instant instant_of(WallTime when) const { return now_ + slowed(when - time()); }
+  // Whether only a clock that was ahead can have given that stamp. It then shows no age.
+  bool is_future(WallTime stamp) const { return stamp > time() + pace_.beat; }
   // For something that has happened: no later than now(), and allowing for the last pause.
   Instant instant_of_past(WallTime when) const;
 

@@ -78,15 +78,35 @@ void Membership::take(Report report, Instant not_before) {
     return;
   }
   if (!supersedes(report, known)) return;
-  entry.heard = std::max({entry.heard, not_before, clock_.instant_of_past(report.sign.stamp)});
+  const Instant heard = std::max(not_before, clock_.instant_of_past(report.sign.stamp));
+  if (is_echo(entry, report, heard)) {
+    entry.echo = std::max(entry.echo, report.sign.stamp);
+    return;
+  }
+  entry.heard = std::max(entry.heard, heard);
   report.sign.stamp = std::max(report.sign.stamp, known.sign.stamp);
   record(report);
+}
+
+// One who was cut off with the victim may still hold its last sign. A live process shows a second.
+bool Membership::is_echo(const Entry& entry, const Report& report, Instant heard) const {
+  const Report& known = entry.report;
+  const bool would_revive = is_death(known.health) && !is_death(report.health) &&
+                            report.sign.incarnation == known.sign.incarnation;
+  const bool is_second = known.sign.stamp < entry.echo && entry.echo < report.sign.stamp;
+  return would_revive && !is_second && heard < clock_.now() - pace_.timeout;
 }
 
 bool Membership::contradicts(const Report& report) const {
   if (report.server.value >= entries_.size()) return false;
   const Report& known = report_of(report.server);
   return supersedes(known, report) && gist(known) != gist(report);
+}
+
+bool Membership::may_bury_newer_run(const Report& report) const {
+  const Report& known = report_of(report.server);
+  return is_death(known.health) && !is_death(report.health) &&
+         known.sign.incarnation != report.sign.incarnation && clock_.is_future(known.sign.stamp);
 }
 
 bool Membership::has_news_beyond(ServerId server, const Report& older) const {
@@ -122,7 +142,9 @@ void Membership::record(const Report& report) {
   if (!has_just_left && (!is_death(report.health) || is_death(before.health))) return;
   const bool is_sudden = has_just_left || report.health == Health::kExited;
   const Duration unsuspected = is_sudden ? 0ns : pace_.suspicion;
-  const WallTime suspected = report.sign.stamp + unsuspected;
+  // Nobody could outdo a stamp from the future. All who hear of this death agree on the last beat.
+  const WallTime suspected = clock_.is_future(report.sign.stamp) ? pace_.last_beat(clock_.time())
+                                                                 : report.sign.stamp + unsuspected;
   if (suspected <= doubt_before_) return;
   doubt_ends_ = clock_.now() + pace_.timeout;
   gathering_ends_ = clock_.now() + pace_.gathering;

@@ -17,7 +17,8 @@ using ownership::Life;
 //
 // As in SWIM, a newer sign of life beats anything said about an older one, and of two reports on
 // the same sign the graver wins. So reports may come from anyone, in any order and any number of
-// times, and a wrong verdict is undone by its victim's next beat. Time alone changes no report.
+// times, and a wrong verdict is undone by its victim's next beat. Time alone changes no report,
+// but a single sign that is older than the timeout undoes no verdict.
 class Membership {
  public:
   Membership(const Layout& layout, const Pace& pace, const Clock& clock, ServerId self,
@@ -41,6 +42,8 @@ class Membership {
   void take(Report report, Instant not_before = kLongAgo);
   // Whether what is on record beats that, and differs in more than its stamp.
   bool contradicts(const Report& report) const;
+  // For one that is contradicted: whether that is by another run's death, under a wrong clock.
+  bool may_bury_newer_run(const Report& report) const;
   // Whether one who had only that report would draw other conclusions about the server.
   bool has_news_beyond(ServerId server, const Report& older) const;
   // This process's own finding on the newest sign. It must be graver than what is on record.
@@ -78,8 +81,10 @@ class Membership {
   struct Entry {
     Report report;
     Instant heard = kLongAgo;
+    WallTime echo = WallTime::min();  // The newest sign that was too old to undo a verdict.
   };
 
+  bool is_echo(const Entry& entry, const Report& report, Instant heard) const;
   void record(const Report& report);
   void doubt_those_before(WallTime stamp);
   void review(ServerId server);

@@ -9,7 +9,6 @@ constexpr int kBeatsWanted = 4;
 constexpr long kMostRelayedOpsInHand = 4096;
 // Two for the writes that were being saved when it came, and two for its own.
 constexpr int kMostSyncsInRelayedOp = 4;
-constexpr Duration kLongestWaitForDisk = 1min;
 
 // A relay's own place, connections, beats and mail are not for others to use.
 bool may_relay(const memory::Verb& verb) {
@@ -47,8 +46,10 @@ void Relays::beat() {
   std::erase_if(ways_, [&](const auto& entry) { return entry.second.wanted_until < now; });
   for (auto& [memory, way] : ways_) tend(memory, way);
   give_up([&](const Pending& pending) {
-    const Duration for_disk = last_info(pending.memory).disk.sync_time * kMostSyncsInRelayedOp;
-    return now - pending.sent > context_.tuning.patience + std::min(for_disk, kLongestWaitForDisk);
+    const bool answers = contact(pending.memory) != Contact::kSilent;
+    const Duration for_disk =
+        answers ? last_info(pending.memory).disk.sync_time * kMostSyncsInRelayedOp : 0ns;
+    return now - pending.sent > context_.tuning.patience + std::min(for_disk, kLongestDelay);
   });
 }
 

@@ -11,6 +11,8 @@ namespace tenure::pod {
 namespace {
 
 constexpr size_t kMostEpochsInAnswer = 64;
+// A shorter run of epochs without news is soon gone through one by one.
+constexpr uint64_t kLeastEpochsToSkip = 1024;
 constexpr size_t kEnoughEntriesInAnswer = 1 << 15;
 
 template <typename Visit>
@@ -87,6 +89,10 @@ std::vector<Settled> settled_epochs(const Layout& layout, GroupId group,
     }
   } while (table.knows(++epoch) && epochs.size() < kMostEpochsInAnswer &&
            entries < kEnoughEntriesInAnswer);
+  if (table.knows(epoch)) {
+    const Epoch news = table.first_news_from(epoch);
+    if (news - epoch >= kLeastEpochsToSkip) epochs.back().quiet_through = news - 1;
+  }
   effort += entries;
   return epochs;
 }

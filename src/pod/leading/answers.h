@@ -46,7 +46,7 @@ std::optional<SetAnswers> verdicts_on(const Layout& layout, const ownership::Tab
 Reply watched_epochs(const Layout& layout, GroupId group, const ownership::Table& table,
                      const WatchRequest& watch, uint64_t& effort);
 
-// Tells a watch how far the log is ahead of time, since no clock can.
+// Tells a watch how far the log has come, while it is so far off the time that no clock can.
 void note_ahead(Epoch settled, Reply& reply);
 
 // Whether a watch of an epoch that has not settled has yet to be shown some failover.

@@ -181,6 +181,7 @@ std::optional<Ballot> CellState::consider(size_t slot, std::span<const Contender
 Duration CellState::leaders_grace() const {
   std::vector<Duration> syncs;
   for (const ServerId memory : context_.layout.servers_in(cell_)) {
+    if (services_.memories.contact(memory) == Contact::kSilent) continue;
     syncs.push_back(services_.memories.last_info(memory).disk.sync_time);
   }
   const size_t majority = consensus::majority_of(context_.layout.shape().replicas);

@@ -119,7 +119,10 @@ void GroupState::take(Incoming incoming) {
   }
   if (std::holds_alternative<RecoverRequest>(request)) return recover(std::move(incoming));
   if (!term()) return;
-  if (!std::holds_alternative<WatchRequest>(request) && has_slow_disk()) {
+  const bool awaits_late_tick = std::holds_alternative<ProposeRequest>(request) &&
+                                term()->leader.leading() &&
+                                term()->request_queue.log_behind() > 0ns;
+  if (awaits_late_tick || (!std::holds_alternative<WatchRequest>(request) && has_slow_disk())) {
     services_.batcher.respond(incoming, Delayed{});
   }
   std::holds_alternative<LogRequest>(request) ? term()->log_exporter.take(std::move(incoming))
@@ -127,9 +130,13 @@ void GroupState::take(Incoming incoming) {
   wake();
 }
 
+// What a memory last said of its disk counts only while both work.
 bool GroupState::has_slow_disk() const {
   return std::ranges::any_of(settings_.cell, [&](const consensus::Site& site) {
-    return last_info(site.memory).disk.sync_time * kMostSyncsInCall > context_.tuning.patience;
+    const memory::HostInfo& info = last_info(site.memory);
+    return info.disk.sync_time * kMostSyncsInCall > context_.tuning.patience &&
+           info.disk.sync_time < kLongestDelay && !info.disk_failing &&
+           contact(site.memory) != Contact::kSilent;
   });
 }
 
@@ -205,6 +212,7 @@ GroupStatus GroupState::status_as_leader() const {
   status.settle_time = term()->request_queue.settle_time();
   status.sealed = term()->ledger.table().is_decision();
   status.log_ahead = term()->request_queue.log_ahead();
+  status.log_behind = term()->request_queue.log_behind();
   status.map_version = term()->request_queue.map_version();
   status.shards_failed_over = term()->request_queue.shards_failed_over();
   if (status.trouble.empty() && logged_map() > context_.layout.map().version) {

@@ -310,8 +310,10 @@ void RequestQueue::respond(const Incoming& incoming, Reply reply) {
     if (read && read->about_sets) values->marked = entries_with_sets(table_, *read);
     if (propose) values->marked = referee_.refused(*propose, *values);
   }
-  if (table_.is_decision() && table_.settled() > context_.current_epoch())
+  if (is_watch(incoming) && table_.is_decision() &&
+      (table_.settled() > context_.current_epoch() || log_behind() > 0ns)) {
     note_ahead(table_.settled(), reply);
+  }
   const bool was_held = held_.erase(key_of(incoming)) == 1;
   weight_held_ -= weight_of(incoming);
   // Each request is answered once.

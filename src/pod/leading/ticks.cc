@@ -12,11 +12,26 @@ constexpr int kSlowdownWhileAhead = 2;
 
 }  // namespace
 
+void Ticks::note_settled() {
+  settled_at_ = clock_.now();
+  WallTime reached = time().value_or(reckoning());
+  if (table_.is_decision()) reached = std::max(reached, layout_.tick_of(table_.settled()));
+  reached_ = {clock_.monotonic(), reached};
+}
+
+WallTime Ticks::reckoning() const {
+  return reached_ ? reached_->wall + (clock_.monotonic() - reached_->instant) : WallTime();
+}
+
 std::optional<WallTime> Ticks::time() const {
   if (planted(Bug::kSealByOwnClock)) return clock_.own_time();
   absl::InlinedVector<ServerId, kCellSize> memories;
   for (const consensus::Member& member : leader_.members()) memories.push_back(member.memory);
-  return clock_.hosts().reached_by_majority(memories, clock_.monotonic());
+  const auto agreed = clock_.hosts().reached_by_majority(memories, clock_.monotonic());
+  if (!agreed) return std::nullopt;
+  const WallTime reckoned = std::min(reckoning(), clock_.time());
+  // A smaller difference may be the drift of this machine's clock, which must not add up.
+  return reckoned > *agreed + layout_.shape().epoch ? reckoned : *agreed;
 }
 
 Instant Ticks::overdue_at() const {
@@ -55,6 +70,13 @@ Duration Ticks::log_ahead() const {
   const auto now = time();
   if (!now || !table_.is_decision()) return Duration::zero();
   return std::max(layout_.tick_of(table_.settled()) - *now, Duration::zero());
+}
+
+Duration Ticks::log_behind() const {
+  const auto now = time();
+  const bool is_held_back =
+      now && log_ahead() == 0ns && clock_.time() - *now > layout_.shape().epoch;
+  return is_held_back ? clock_.time() - *now : Duration::zero();
 }
 
 }  // namespace tenure::pod

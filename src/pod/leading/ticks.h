@@ -13,13 +13,17 @@ namespace tenure::pod {
 // say so. But if those were once ahead, so is the log, and to wait for them would stop the group.
 // So an epoch also ticks when twice its length has passed since the last one settled. That is never
 // before its time unless the last one was, and it lets the clocks catch up.
+//
+// While some memories are down, one clock that is behind can deny a tick its majority. But a time
+// that has been reached stays reached, and goes on. So the group keeps its pace by dead reckoning,
+// as far as the pod's time bears that out. What it has lost between two terms it cannot make up.
 class Ticks {
  public:
   Ticks(const Layout& layout, const Clock& clock, const consensus::Leader& leader,
         const ownership::Table& table)
       : layout_(layout), clock_(clock), leader_(leader), table_(table), settled_at_(clock.now()) {}
 
-  void note_settled() { settled_at_ = clock_.now(); }
+  void note_settled();
   Instant settled_at() const { return settled_at_; }
 
   // The newest epoch that has ticked or settled.
@@ -30,16 +34,20 @@ class Ticks {
   Instant next() const;
   // By how much the tick of the last settled epoch is still to come.
   Duration log_ahead() const;
+  // By how much its epochs tick later than the pod's time says, if that is over an epoch.
+  Duration log_behind() const;
 
  private:
   std::optional<WallTime> time() const;
+  WallTime reckoning() const;
   Instant overdue_at() const;
 
   const Layout& layout_;
   const Clock& clock_;
   const consensus::Leader& leader_;
   const ownership::Table& table_;
-  Instant settled_at_;  // Or when the term began.
+  Instant settled_at_;          // Or when the term began.
+  std::optional<Now> reached_;  // The time as of the last seal, beside the monotonic clock.
 };
 
 }  // namespace tenure::pod

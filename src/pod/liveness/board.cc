@@ -172,8 +172,9 @@ void Board::take(View& view, Instant posted, ByteView slots) {
     newest_map_ = std::max(newest_map_, {beat->map_version, beat->process});
     const bool is_known = beat->process.value < layout.servers();
     const bool undated = is_undated(*beat, view);
+    const bool may_be_old = undated || heard < context_.now() - context_.pace.timeout;
     // It undoes no verdict. If its writer lives, this memory comes into use and shows the next.
-    if (!(undated && is_known && membership_.is_dead(beat->process))) {
+    if (!(may_be_old && is_known && membership_.is_dead(beat->process))) {
       sightings_.push_back({{beat->process, beat->sign}, heard});
     }
     if (beat->process == context_.self || !is_known || layout.is_removed(beat->process)) continue;
@@ -185,12 +186,13 @@ void Board::take(View& view, Instant posted, ByteView slots) {
   if (!view.in_use || posted <= read_at_) return;
   read_at_ = posted;
   round_trip_ = context_.now() - posted;
+  round_trip_lapses_ = context_.clock.monotonic() + context_.pace.timeout;
   news_ = true;
 }
 
 // A stamp from a clock that is ahead gives no age, so such a beat may be as old as the last read.
 bool Board::is_undated(const Beat& beat, const View& view) const {
-  return beat.sign.stamp > context_.clock.time() + context_.pace.beat &&
+  return context_.clock.is_future(beat.sign.stamp) &&
          view.read_at < context_.now() - context_.pace.timeout;
 }
 
@@ -225,6 +227,10 @@ bool Board::shows_everyone(const View& view) const {
     return read_at_ - entry.second.heard > context_.pace.timeout ||
            std::ranges::any_of(view.slots, is_recent);
   });
+}
+
+Duration Board::round_trip() const {
+  return context_.clock.monotonic() < round_trip_lapses_ ? round_trip_ : 0ns;
 }
 
 Instant Board::heard(ServerId process) const {

@@ -49,8 +49,8 @@ class Board {
   bool take_news() { return std::exchange(news_, false); }
   // When the last read that was answered had been posted.
   Instant read_at() const { return read_at_; }
-  // Of the quickest memory, in the last beat.
-  Duration round_trip() const { return round_trip_; }
+  // Of the quickest memory, in the last read. 0 if none has been answered for a timeout.
+  Duration round_trip() const;
   // By how quickly a majority answers.
   Fitness fitness() const;
   // Whether a majority answers at all, if only to say that it has no place for this process.
@@ -106,6 +106,7 @@ class Board {
   Instant asked_at_ = kLongAgo;
   Instant read_at_ = kLongAgo;
   Duration round_trip_{};
+  Instant round_trip_lapses_ = kLongAgo;  // On the monotonic clock, which it does not slow.
   bool news_ = false;
   std::pair<uint64_t, ServerId> newest_map_;
   Lifetime lifetime_;

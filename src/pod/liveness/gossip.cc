@@ -30,6 +30,9 @@ void Gossip::take(ServerId from, const Signal& signal) {
   Answer& answer = answers_[from];
   for (const Report& report : signal.reports) {
     if (!membership_.contradicts(report)) continue;
+    // Only the victim can issue a later stamp, and it must do so before that obituary spreads.
+    if (membership_.may_bury_newer_run(report))
+      answers_[report.server].servers.insert(report.server);
     const bool is_slander =
         report.health != Health::kAlive && membership_.health_of(report.server) == Health::kAlive;
     if (is_calm || is_slander) answer.servers.insert(report.server);

@@ -103,6 +103,7 @@ void describe(v1::StatusResponse::Group& out, const pod::GroupStatus& group,
   out.set_settled_epoch(group.settled_epoch.value);
   out.set_settle_us(std::max(group.settle_time, Duration::zero()) / 1us);
   out.set_ahead_ms(group.log_ahead / 1ms);
+  out.set_behind_ms(group.log_behind / 1ms);
   out.set_sealed(group.sealed);
   out.set_trouble(group.trouble);
   out.set_needs_recovery(group.needs_recovery);
@@ -147,6 +148,14 @@ void append_unchanged(std::string& response, std::span<const GroupId> groups, Ep
   response.resize(at - first);
 }
 
+Duration least_lag(const pod::PodStatus& status) {
+  std::optional<Duration> least;
+  for (const pod::GroupStatus& group : status.groups) {
+    if (group.led) least = std::min(least.value_or(group.log_behind), group.log_behind);
+  }
+  return least.value_or(0ns);
+}
+
 }  // namespace
 
 pod::ProposeCall to_call(const v1::ProposeRequest& request) {
@@ -175,7 +184,8 @@ pod::WatchCall to_call(const v1::WatchRequest& request) {
           .resume_after = to_vector<Epoch>(request.resume_after()),
           .fold = true,
           .early = request.early(),
-          .life = request.has_life() ? std::optional(request.life()) : std::nullopt};
+          .life = request.has_life() ? std::optional(request.life()) : std::nullopt,
+          .skips = request.skip_unchanged()};
 }
 
 v1::Answers to_message(const pod::Answers& answers) {
@@ -273,7 +283,7 @@ v1::StatusResponse to_message(const pod::PodStatus& status, const Backend& backe
   }
   if (status.map) describe(*out.mutable_map_log(), *status.map);
   for (const pod::Death& verdict : status.verdicts) describe(*out.add_verdicts(), verdict);
-  WallTime pod_time = status.time;
+  WallTime pod_time = status.time - least_lag(status);
   for (const auto& group : status.groups) {
     describe(*out.add_groups(), group, *layout);
     if (group.log_ahead > 0ns) pod_time = std::max(pod_time, layout->tick_of(group.settled_epoch));
@@ -290,6 +300,7 @@ void append(std::string& response, const pod::Settled& settled) {
   out.set_epoch(settled.epoch.value);
   fill_columns(out, settled);
   fill(out.mutable_renewed(), settled.renewed);
+  out.set_skipped(settled.skipped);
   append_field(response, v1::WatchResponse::kSettledFieldNumber, out);
 }
 
@@ -312,6 +323,9 @@ v1::PingResponse ping_response(const v1::PingRequest& request, const pod::Readin
   for (const GroupId group : readiness.near_groups) out.add_near_groups(group.value);
   for (const auto& [group, epoch] : readiness.ahead) {
     if (readiness.ready) (*out.mutable_ahead())[group.value] = epoch.value;
+  }
+  for (const auto& [group, lag] : readiness.behind) {
+    (*out.mutable_behind_ms())[group.value] = lag / 1ms;
   }
   out.set_pod_id(to_text(shape.pod));
   out.set_timeout_ms(backend.tuning.timeout / 1ms);

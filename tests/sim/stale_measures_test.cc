@@ -1,0 +1,109 @@
+// What was measured of a link, a disk or a process counts only for a while.
+
+#include <gtest/gtest.h>
+
+#include "pod/core/messages.h"
+#include "sim/scripts.h"
+
+namespace tenure::sim {
+namespace {
+
+class StaleMeasures : public testing::Test {
+ protected:
+  static constexpr ServerId kVictim{7};
+
+  static Plan plan() {
+    Plan plan = calm_plan(1, 8, 5, 64);
+    plan.shape.candidates = 1;
+    plan.shape.epoch = 5ms;
+    plan.sync_writes = true;
+    plan.load = {};
+    return plan;
+  }
+  static Cut around_victim(bool messages) {
+    Cut cut{.picked = std::vector(8, false), .messages = messages};
+    cut.picked[kVictim.value] = true;
+    return cut;
+  }
+
+  StaleMeasures() { run_for(1s); }
+  void run_for(Duration length) { simulation.harness.scheduler.run_for(length); }
+  // Whether the leader of group 0 tells the process that asks to wait for a disk.
+  bool puts_off_a_read() {
+    is_put_off = false;
+    pod.hooks.sending = [this](Traffic, ServerId, ServerId, ByteView message) {
+      const auto item = decode<pod::Item>(message);
+      const auto* response = item ? std::get_if<pod::Response>(&*item) : nullptr;
+      is_put_off |= response && std::holds_alternative<pod::Delayed>(response->reply);
+    };
+    pod.process(kVictim).call(
+        [](pod::Node& node) { ASSERT_TRUE(node.read({.shards = {0}}, [](const auto&) {})); });
+    run_for(1s);
+    return is_put_off;
+  }
+  Memory& member(size_t place) {
+    return pod.memory(simulation.harness.layout.first_memories(GroupId(0))[place]);
+  }
+  // The victim dies in the midst of that cut.
+  bool is_named_after(const Cut& cut) {
+    const Wire::CutId id = pod.wire.cut(cut);
+    run_for(1s);
+    pod.process(kVictim).crash();
+    run_for(4s);
+    pod.wire.heal(id);
+    for (int look = 0; look < 2000; ++look, run_for(1ms)) {
+      for (GroupId group; group.value < simulation.harness.layout.groups(); ++group) {
+        if (std::ranges::count(simulation.auditor.values_in_force(group),
+                               static_cast<int32_t>(kVictim.value), &ownership::Value::primary)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  bool is_put_off = false;
+  Simulation simulation{plan()};
+  Pod& pod = simulation.pod;
+};
+
+TEST_F(StaleMeasures, ASlowReadDoesNotSlowAProcessForGood) {
+  pod.memory(kVictim).die(Death::kKilled);
+  pod.wire.slow(kVictim, 50ms);
+  run_for(1s);
+  ASSERT_TRUE(pod.process(kVictim).node().is_slowed());
+  pod.wire.cut(around_victim(/*messages=*/false));
+  pod.wire.slow(kVictim, 0ns);
+  run_for(2s);
+  EXPECT_FALSE(pod.process(kVictim).node().is_slowed());
+}
+
+TEST_F(StaleMeasures, AnOldBeatRevivesNobody) {
+  EXPECT_FALSE(is_named_after(around_victim(/*messages=*/true)));
+}
+
+TEST_F(StaleMeasures, AnOldSignThatAnotherHasKeptRevivesNobody) {
+  Cut cut = around_victim(/*messages=*/true);
+  cut.picked[6] = true;
+  pod.wire.cut({.picked = cut.picked, .messages = false});
+  EXPECT_FALSE(is_named_after(cut));
+}
+
+TEST_F(StaleMeasures, ASlowDiskThatHasDiedPutsNoCallOff) {
+  for (const size_t place : {0, 1, 2}) member(place).slow_disk(200ms);
+  run_for(3s);
+  ASSERT_TRUE(puts_off_a_read());
+  member(0).die(Death::kKilled);
+  for (const size_t place : {1, 2}) member(place).slow_disk(0ns);
+  run_for(3s);
+  EXPECT_FALSE(puts_off_a_read());
+}
+
+TEST_F(StaleMeasures, ADiskThatHasHungPutsNoCallOff) {
+  member(0).slow_disk(1h);
+  run_for(3s);
+  EXPECT_FALSE(puts_off_a_read());
+}
+
+}  // namespace
+}  // namespace tenure::sim
