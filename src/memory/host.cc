@@ -269,10 +269,12 @@ void Host::read_info(Job& job, const Read& read) const {
 
 std::optional<std::vector<Buffer>> Host::unsynced_buffers() const {
   const Mark synced = store_.synced();
-  if (store_.durability() == Durability::kDisk && synced < found_written_) return std::nullopt;
-  std::vector<Buffer> buffers;
+  const bool has_old = store_.durability() == Durability::kDisk && synced < found_written_;
+  std::optional<std::vector<Buffer>> buffers =
+      has_old ? store_.found_unsynced() : std::vector<Buffer>();
+  if (!buffers) return std::nullopt;
   for (const auto& [buffer, written] : buffers_written_) {
-    if (synced < written) buffers.push_back(buffer);
+    if (synced < written) buffers->push_back(buffer);
   }
   return buffers;
 }

@@ -57,6 +57,8 @@ class Store {
   virtual Mark written() const = 0;
   // Changes before this mark survive a power cut.
   virtual Mark synced() const = 0;
+  // The buffers that it was opened with and that would not survive a power cut, if it can tell.
+  virtual std::optional<std::vector<Buffer>> found_unsynced() const { return std::nullopt; }
   // Asks for synced() to catch up with written(), and returns at once.
   virtual void sync() = 0;
   // While this holds, changes fail and synced() stands still.

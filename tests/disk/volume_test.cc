@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "disk/rig.h"
+#include "memory/host.h"
 
 namespace tenure::disk {
 namespace {
@@ -164,6 +165,27 @@ TEST_F(Volume, WhenFullLosesNothingEvenOverARestartAndClearsByItself) {
   EXPECT_TRUE(matches_model());
   make_room();
   expect_recovery();
+}
+
+TEST_F(Volume, WhenFullTellsAfterARestartWhichBuffersItHadNotSynced) {
+  open(Durability::kDisk);
+  ASSERT_EQ(store->write({kSpace, Region::kBuffer0}, "acknowledged"), Access::kDone);
+  await_sync();
+  fill();
+  ASSERT_EQ(store->write({kSpace, Region::kBuffer1}, Bytes(64 << 10, 'x')), Access::kDone);
+  await_sync();
+  open(Durability::kDisk);
+  ASSERT_TRUE(store->failing());
+
+  std::optional<memory::HostInfo> info;
+  memory::Host host({.owner = site.server}, store->identity(), *store,
+                    [&](memory::Sender, memory::Reply reply) {
+                      info = memory::parse_info(reply.completions.at(0).data);
+                    });
+  host.receive({site.server}, {{{memory::OpId(1), memory::Attach{}}}}, {});
+  host.advance(Instant() + 1s, 100);
+  ASSERT_TRUE(info);
+  EXPECT_EQ(info->unsynced, (std::vector<memory::Buffer>{{kSpace, Region::kBuffer1}}));
 }
 
 TEST_F(Volume, WhenFullAtTheStartOfANewIncarnationStillStarts) {

@@ -4,6 +4,7 @@
 #include <csignal>
 #include <deque>
 #include <random>
+#include <set>
 
 #include "base/clock.h"
 #include "fabric/disk/flusher_thread.h"
@@ -23,6 +24,15 @@ Incarnation random_incarnation() {
   return Incarnation(std::uniform_int_distribution<uint64_t>(1)(device));
 }
 
+std::vector<memory::Buffer> buffers_in(const Witness::Batch& batch) {
+  std::set<memory::Buffer> buffers;
+  for (const Change& change : batch.changes) {
+    if (change.kind != Change::Kind::kBuffer0 && change.kind != Change::Kind::kBuffer1) continue;
+    buffers.insert({change.space, change.address().region});
+  }
+  return {buffers.begin(), buffers.end()};
+}
+
 // Serves keys and buffers from an image, and logs from their files with what is unsaved laid over,
 // or from the archive.
 class WitnessedStore final : public FileStore {
@@ -35,6 +45,7 @@ class WitnessedStore final : public FileStore {
         durability_(durability),
         identity_(std::move(identity)),
         kept_(identity_ == findings.evidence.files.identity),
+        was_complete_(kept_ && findings.evidence.files.complete),
         witness_(std::move(witness)),
         image_(findings.image),
         logs_(site),
@@ -47,6 +58,10 @@ class WitnessedStore final : public FileStore {
     if (in_use || !site_.archive.empty()) archive_.emplace(site_, in_use, std::move(wake));
     if (!site_.archive.empty()) mover_.emplace(site_, image_, *archive_);
     for (const Change& change : unsaved.changes) apply(change);
+    // A full disk lets it sync nothing more, and readers must know what it has acknowledged.
+    if (failing() && was_complete_ && Journal::sync_and_verify(site_)) {
+      found_unsynced_ = buffers_in(unsaved);
+    }
   }
 
   const memory::Identity& identity() const override { return identity_; }
@@ -115,6 +130,9 @@ class WitnessedStore final : public FileStore {
   memory::Durability durability() const override { return durability_; }
   memory::Mark written() const override { return witness_->written(); }
   memory::Mark synced() const override { return flusher_.synced(); }
+  std::optional<std::vector<memory::Buffer>> found_unsynced() const override {
+    return found_unsynced_;
+  }
   void sync() override { thread_.hurry(); }
   bool failing() const override { return thread_.failing(); }
   memory::DiskState disk() const override {
@@ -206,6 +224,8 @@ class WitnessedStore final : public FileStore {
   const memory::Durability durability_;
   const memory::Identity identity_;
   const bool kept_;
+  const bool was_complete_;
+  std::optional<std::vector<memory::Buffer>> found_unsynced_;
   const std::unique_ptr<Witness> witness_;
   Image image_;
   ReadThread logs_;
