@@ -239,23 +239,23 @@ Access LogReader::read_part(LogPart part, uint64_t offset, std::span<char> into)
 
   Log& log = *find(part);
   ::posix_fadvise(log.file.descriptor().get(), offset, kReadAheadBytes, POSIX_FADV_WILLNEED);
-  const Result<Bytes> bytes = log.file.read(offset, into.size());
-  if (!bytes) return read_around_bad_pages(log, offset, into);
-  std::ranges::copy(*bytes, into.begin());
-  log.note_sound(offset, bytes->size());
-  return Access::kDone;
+  return log.read(offset, into, 0) ? Access::kDone : read_around_bad_pages(log, offset, into);
 }
 
 bool LogReader::read_cached(memory::Address from, std::span<char> into) {
   const LogPart part = LogPart::at(from.space, from.offset);
   Log* log = find(part);
-  if (!log || from.offset + into.size() > part.end()) return false;
-  for (uint64_t offset = part.in_file(from.offset); !into.empty();) {
+  return log && from.offset + into.size() <= part.end() &&
+         log->read(part.in_file(from.offset), into, RWF_NOWAIT);
+}
+
+bool LogReader::Log::read(uint64_t offset, std::span<char> into, int flags) {
+  while (!into.empty()) {
     const iovec rest{into.data(), into.size()};
-    const ssize_t count = ::preadv2(log->file.descriptor().get(), &rest, 1, offset, RWF_NOWAIT);
+    const ssize_t count = ::preadv2(file.descriptor().get(), &rest, 1, offset, flags);
     if (count < 0) return false;
     if (count == 0) break;
-    log->note_sound(offset, count);
+    note_sound(offset, count);
     into = into.subspan(count);
     offset += count;
   }

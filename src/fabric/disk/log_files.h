@@ -104,6 +104,8 @@ class LogReader {
     std::atomic<uint64_t> bad_page = 0;
     Instant bad_since;
 
+    // `flags` as for preadv2(2).
+    bool read(uint64_t offset, std::span<char> into, int flags);
     void note_sound(uint64_t offset, uint64_t length);
   };
 
