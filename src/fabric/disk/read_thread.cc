@@ -39,6 +39,7 @@ struct ReadThread::Shared {
         changed.wait(lock);
         continue;
       }
+      // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): it may leave the queue.
       const std::shared_ptr<Read> read = *next;
       reading_since = clock_now();
       lock.unlock();
