@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "disk/rig.h"
+#include "fabric/disk/bad_sectors.h"
 #include "fabric/disk/log_files.h"
 
 namespace tenure::disk {
@@ -28,6 +29,7 @@ struct Faults {
   std::atomic<bool> always_waits = false;
   std::atomic<bool> stuck = false;
   std::atomic<int> stuck_reads = 0;
+  std::atomic<bool> seeks_fail = false;
 } faults;
 
 Page page_in(int descriptor, uint64_t offset) {
@@ -108,6 +110,33 @@ class Reads : public Rig {
     return paths;
   }
 };
+
+TEST_F(Reads, AFileWhoseExtentsCannotBeReadIsNotReadable) {
+  EXPECT_TRUE(is_mostly_readable(log()));
+  faults.seeks_fail = true;
+  EXPECT_FALSE(is_mostly_readable(log()));
+  faults.seeks_fail = false;
+}
+
+TEST_F(Reads, WhatIsCutOffARunningHostsLogIsALossUntilItIsWrittenAgain) {
+  const auto loss = [&] {
+    return std::pair(store->next_loss(kSpace, 0)->from, store->next_loss(kSpace, 0)->to);
+  };
+  open(Durability::kDisk);
+  for (const bool grows_again : {false, true}) {
+    const uint64_t inventory = store->inventory();
+    const uint64_t end = store->size(kSpace, Region::kLog);
+    fs::resize_file(log(), kLogStart + 100);
+    if (grows_again) put({kSpace, Region::kLog, end}, "more");
+    while (store->inventory() == inventory) std::this_thread::yield();
+    ASSERT_EQ(loss(), std::pair(uint64_t{100}, end));
+    put({kSpace, Region::kLog, 100}, Bytes(end - 100, 'm'));
+    await_sync();
+    EXPECT_EQ(loss().second, 0);
+  }
+  EXPECT_EQ(restart(), Origin::kKept);
+  EXPECT_TRUE(matches_model());
+}
 
 TEST_F(Reads, AStartWaitsForThemAndHasLostNothing) {
   site.bad_after = 1h;
@@ -374,3 +403,10 @@ ssize_t __wrap_pwrite(int descriptor, const void* from, size_t length, off_t off
 }
 
 }  // namespace tenure::disk
+
+extern "C" off_t __real_lseek(int descriptor, off_t offset, int whence);
+extern "C" off_t __wrap_lseek(int descriptor, off_t offset, int whence) {
+  if (!tenure::disk::faults.seeks_fail) return __real_lseek(descriptor, offset, whence);
+  errno = EIO;
+  return -1;
+}

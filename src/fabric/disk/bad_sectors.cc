@@ -42,7 +42,8 @@ bool is_mostly_readable(const std::filesystem::path& path) {
   for (uint64_t next = 0; taken < samples; ++taken) {
     // A hole is read without the disk. The samples that are left are spread over what follows it.
     const off_t data = ::lseek(file->descriptor().get(), next * kPageBytes, SEEK_DATA);
-    if (data < 0) break;
+    if (data < 0 && errno == ENXIO) break;
+    if (data < 0) return false;
     failures += !read_past_cache(path, kPageBytes, page_of(data));
     if (2 * failures > samples) return false;
     const uint64_t page = data / kPageBytes;

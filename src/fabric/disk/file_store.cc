@@ -97,13 +97,15 @@ class WitnessedStore final : public FileStore {
     return Access::kDone;
   }
 
-  uint64_t inventory() const override { return archive_ ? archive_->inventory() : 0; }
+  uint64_t inventory() const override {
+    return flusher_.truncations().version() + (archive_ ? archive_->inventory() : 0);
+  }
 
   std::optional<memory::Loss> next_loss(Space space, uint64_t from) const override {
     const Ranges archived = archived_in({space, Region::kLog, from}, memory::kMaxLogBytes - from);
-    if (archived.empty()) return memory::Loss{};
-    const std::optional<Ranges> lost = archive_->lacking(space, archived);
+    std::optional<Ranges> lost = archived.empty() ? Ranges() : archive_->lacking(space, archived);
     if (!lost) return std::nullopt;
+    *lost += flusher_.truncations().of(space) - archived - Range(0, from);
     return lost->empty() ? memory::Loss{}
                          : memory::Loss{lost->begin()->lower(), lost->begin()->upper()};
   }

@@ -79,6 +79,7 @@ Result<> Flusher::stop_in_reserve() {
 }
 
 memory::DiskState Flusher::measure(Instant now) {
+  if (logs_) logs_->look_for_truncations();
   note_room();
   const uint64_t history_bytes = image_.history_bytes();
   // With an archive, the disk fills only with what should have moved and has not.
@@ -153,6 +154,7 @@ Result<> Flusher::replay_logs() {
     Result<LogWriter> logs = LogWriter::open(site_, found_logs_);
     if (!logs) return tl::unexpected(logs.error());
     logs_ = std::move(*logs);
+    logs_->report_to(truncations_);
   }
   must_free_ = true;
   for (const memory::Write& write : unsynced_) {

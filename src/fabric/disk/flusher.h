@@ -28,7 +28,7 @@ class Flusher {
   Result<> compact();
   // Saves and syncs everything, and says so in the files. A full disk does not prevent that.
   Result<> stop();
-  // All but the time of a sync, and the free room.
+  // All but the time of a sync, and the free room. It also looks whether the logs have been cut.
   memory::DiskState measure(Instant now);
 
   // These may be called from any thread.
@@ -42,6 +42,7 @@ class Flusher {
   }
   // Changes before Witness::saved() that the logs' files may lack. Null if there are none.
   std::shared_ptr<const Writes> in_doubt() const;
+  const Truncations& truncations() const { return truncations_; }
 
  private:
   Result<> put_in_order();
@@ -69,6 +70,7 @@ class Flusher {
   Growth growth_;
   bool in_order_ = false;
   LogStates found_logs_;
+  Truncations truncations_;
   std::optional<LogWriter> logs_;
   Writes unsynced_;  // Saved, and synced at most in the journal.
   std::optional<Journal> journal_;

@@ -98,7 +98,8 @@ Result<LogWriter> LogWriter::open(const Site& site, const LogStates& scanned) {
 Result<> LogWriter::add(LogPart part, uint64_t stamp) {
   Result<File> file = File::open(log_path(site_.dir, part), O_RDWR | O_CREAT);
   if (!file) return tl::unexpected(file.error());
-  logs_[part] = {.file = std::move(*file), .stamp = stamp};
+  const uint64_t end = end_in_region(part, *file);
+  logs_[part] = {.file = std::move(*file), .part = part, .end = end, .stamp = stamp};
   names_synced_ = false;
   return {};
 }
@@ -133,8 +134,13 @@ Result<> LogWriter::flush(Log& log) {
   const Bytes bytes = std::exchange(log.gathered, {});
   if (bytes.empty()) return {};
   const uint64_t offset = log.gathered_offset;
+  look_for_truncation(log);
   Result<> written = log.file.write(offset, bytes);
   if (written) {
+    const uint64_t from = log.part.first + (offset - kLogStart);
+    const Range range(from, from + bytes.size());
+    log.end = std::max(log.end, range.upper());
+    if (truncations_ != nullptr) truncations_->note_write(log.part.space, range);
     log.failing_since.erase(offset);
   } else if (const Instant now = clock_now();
              now - log.failing_since.emplace(offset, now).first->second >= site_.bad_after) {
@@ -142,6 +148,18 @@ Result<> LogWriter::flush(Log& log) {
     clear_bad_page(log.file, page_of(offset + bytes.size() - 1));
   }
   return written;
+}
+
+void LogWriter::look_for_truncations() {
+  for (auto& [part, log] : logs_) look_for_truncation(log);
+}
+
+void LogWriter::look_for_truncation(Log& log) {
+  const uint64_t end = std::max(log.part.first, end_in_region(log.part, log.file));
+  if (end >= log.end || truncations_ == nullptr) return;
+  truncations_->note_loss(log.part.space, Range(end, log.end));
+  log.end = end;
+  log.synced = false;  // Its label may be gone too.
 }
 
 // To write part of a page the kernel reads the rest, so only a write of all of it mends a bad one.

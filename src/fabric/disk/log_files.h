@@ -7,6 +7,7 @@
 
 #include "fabric/disk/change.h"
 #include "fabric/disk/site.h"
+#include "fabric/disk/truncations.h"
 
 namespace tenure::disk {
 
@@ -65,10 +66,15 @@ class LogWriter {
   uint64_t held_bytes() const;
   // Gives the room of these bytes back to the file system. The file then has zeros there.
   Result<> punch(memory::Space space, uint64_t offset, uint64_t length);
+  // A write does this for its own file, since it would make that as long as before.
+  void look_for_truncations();
+  void report_to(Truncations& truncations) { truncations_ = &truncations; }
 
  private:
   struct Log {
     File file;
+    LogPart part;
+    uint64_t end = 0;  // Where in the region its bytes should end.
     uint64_t stamp = 0;
     bool synced = false;
     uint64_t gathered_offset = 0;  // In the file.
@@ -80,11 +86,13 @@ class LogWriter {
   Result<> add(LogPart part, uint64_t stamp);
   Result<> gather(LogPart part, uint64_t offset, ByteView data);
   Result<> flush(Log& log);
+  void look_for_truncation(Log& log);
   void clear_bad_page(const File& file, uint64_t page) const;
 
   Site site_;
   std::map<LogPart, Log> logs_;
   bool names_synced_ = false;
+  Truncations* truncations_ = nullptr;
 };
 
 // Reads the logs. One thread may call each method.
