@@ -114,7 +114,9 @@ bool operator_consents() {
       "It is safe only if the disks that are given up never return, and the lost records had not\n"
       "settled epochs beyond the clocks and all that survives. They may have, if most clocks were\n"
       "ahead and have been set back: then give --after-epoch. Check the clocks, and erase those "
-      "disks.\n");
+      "disks.\n"
+      "If servers were put back from images of their disks, first start all that were added since.\n"
+      "Refusals may be lost too: a proposal that was refused could win if it is sent again.\n");
   return operator_types("lose these epochs");
 }
 

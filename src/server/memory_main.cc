@@ -4,6 +4,7 @@
 
 #include "fabric/disk/file_store.h"
 #include "fabric/host_driver.h"
+#include "pod/pod_map.h"
 #include "server/config/version.h"
 #include "server/daemon/daemon.h"
 
@@ -63,7 +64,8 @@ Result<> serve(const Config& config) {
                         config.server.witness(),
                         std::make_shared<disk::SyncTimer>([&] { return driver.sync_delay(); }),
                         config.server.archive_dir,
-                        config.server.archive_keep_mib << 20};
+                        config.server.archive_keep_mib << 20,
+                        memory::Space(pod::kMapGroup.value)};
   DiskAlarm alarm;
   const auto wake = [&] {
     driver.wake();

@@ -179,7 +179,8 @@ Result<> serve(const Config& config) {
   if (!layout) return tl::unexpected(layout.error());
   pod::Tuning tuning = config.pod.tuning();
   tuning.program_version = program_version();
-  KeptFile remembered(config.server.remembered_map(), config.pod.id.value);
+  // A copy that is put back cannot know what its process has learnt since.
+  KeptFile remembered(config.server.remembered_map(), config.pod.id.value, KeptFile::Copies::kAreIgnored);
   tuning.remembered_map = decode<uint64_t>(remembered.read().value_or(""));
 
   fabric::Config fabric = fabric_config(config, Half::kProcess);

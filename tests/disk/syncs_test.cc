@@ -58,6 +58,13 @@ TEST_F(Syncs, ChangesComeBeforeTheLabelThatCountsThem) {
   EXPECT_THAT(all_counted, ElementsAre(false, true));
 }
 
+TEST_F(Syncs, TheLastingSpaceIsSyncedWhateverTheDurability) {
+  site.lasting_space = Space(9);
+  open(Durability::kMemory);
+  ASSERT_EQ(store->write({Space(9), Region::kBuffer0}, "a map"), Access::kDone);
+  while (store->synced() < store->written()) std::this_thread::yield();
+}
+
 // As Linux may, it forgets the pages that failed, and the next sync succeeds without them.
 TEST_F(Syncs, WhatAFailedOneDroppedIsWrittenAgain) {
   for (const fs::path& victim : {log(), journal()}) {

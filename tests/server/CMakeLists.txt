@@ -1,3 +1,3 @@
-tenure_tests(server tenure_launch tenure_config)
+tenure_tests(server tenure_launch tenure_config tenure_daemon)
 set(PARTS_server-archive 3)
 tenure_pytests(server)

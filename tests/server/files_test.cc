@@ -4,6 +4,8 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include "server/daemon/kept_file.h"
+
 namespace {
 
 // What this thread has synced, by the names that it had then.
@@ -31,6 +33,27 @@ TEST(Files, AFileAndTheFoldersMadeForItAreSyncedBeforeItIsCalledWritten) {
                                                  testing::HasSubstr("server.toml."),
                                                  (top / "pod/server").string()));
   std::filesystem::remove_all(top);
+}
+
+TEST(Files, OneThatIsKeptCanTellThatItIsACopy) {
+  namespace fs = std::filesystem;
+  std::string name = testing::TempDir() + "files-XXXXXX";
+  const Path top = ::mkdtemp(name.data());
+  const auto kept = [&] { return KeptFile(top / "kept", 7, KeptFile::Copies::kAreIgnored); };
+  const auto keep = [&](const std::string& contents) {
+    KeptFile file = kept();
+    file.keep(contents);
+    while (file.read() != contents) std::this_thread::yield();
+  };
+  keep("old");
+  fs::copy_file(top / "kept", top / "copy");
+  keep("new");
+  EXPECT_EQ(kept().read(), "new");
+  fs::copy_file(top / "copy", top / "kept", fs::copy_options::overwrite_existing);
+  EXPECT_EQ(kept().read(), std::nullopt);
+  fs::rename(top / "copy", top / "kept");
+  EXPECT_EQ(kept().read(), std::nullopt);
+  fs::remove_all(top);
 }
 
 }  // namespace

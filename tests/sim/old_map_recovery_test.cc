@@ -115,6 +115,32 @@ TEST_F(Reinstalled, NoSilentServerIsExcusedByAProcessThatHasBeenAway) {
   EXPECT_THAT(recover(moved).detail, HasSubstr("reinstalled: 7."));
 }
 
+// The one that is asked has had company all along. The third machine's process was down.
+TEST_F(Reinstalled, NoSilentServerIsExcusedThatWasCutOffWithMostOfTheMapsMemories) {
+  start(calm_plan(1, 8, 5, 8));
+  std::vector<ServerId> far = harness().layout.first_memories(pod::kMapGroup);
+  std::erase(far, ServerId(0));
+  far.resize(3);
+  Cut cut{.picked = std::vector<bool>(13)};
+  for (const ServerId id : ids(0, 7)) cut.picked[id.value] = !std::ranges::count(far, id);
+  pod().process(far[0]).crash();
+  const auto parted = pod().wire.cut(cut);
+  run_for(2s);
+  ASSERT_EQ(decide(far[1].value, newcomers(5)).verdict, kDecided);
+  run_for(2s);
+  stop({far[1], far[2]});
+  stop(ids(8, 12));
+  pod().memory(far[0]).die(Death::kKilled);
+  for (const ServerId id : far) pod().memory(id).start(Back::kEmpty);
+  pod().wire.heal(parted);
+  pod().process(far[0]).start();
+  run_for(1s);
+  const pod::Changed refused = restart_map(false);
+  EXPECT_EQ(refused.verdict, kUnavailable);
+  EXPECT_THAT(refused.reason, HasSubstr("Start every server that is off"));
+  EXPECT_EQ(restart_map(true).verdict, kDecided);
+}
+
 TEST_F(Reinstalled, AServerThatAPowerCutHasKilledIsExcusedByTheOthersDisks) {
   Plan plan = calm_plan(1, 8, 5, 1);
   plan.sync_writes = false;

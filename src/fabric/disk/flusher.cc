@@ -226,6 +226,7 @@ Result<> Flusher::save_batch() {
   Bytes encoded;
   for (const Change& change : batch->changes) {
     encoded += change.encoded;
+    if (change.space == site_.lasting_space && !journal_->head().complete) compact_at_bytes_ = 0;
     must_free_ |= change.kind == Change::Kind::kArchived;
     if (change.kind == Change::Kind::kLog) TENURE_DISK_TRY(logs_->write(change));
   }

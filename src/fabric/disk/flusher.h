@@ -24,7 +24,8 @@ class Flusher {
   // Saves a batch, first putting the files in order if this is the first call or the last one
   // failed. After an error all that is unsaved is still in the witness, and it can be called again.
   Result<> save();
-  // Starts the journal again from a snapshot, if it has grown long, or if room can be freed.
+  // Starts the journal again from a snapshot, if it has grown long, if room can be freed, or if the
+  // site's lasting space has changes that are not synced.
   Result<> compact();
   // Saves and syncs everything, and says so in the files. A full disk does not prevent that.
   Result<> stop();

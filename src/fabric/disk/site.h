@@ -2,9 +2,11 @@
 
 #include <filesystem>
 #include <memory>
+#include <optional>
 
 #include "base/ids.h"
 #include "fabric/disk/sync_timer.h"
+#include "memory/verbs.h"
 
 namespace tenure::disk {
 
@@ -21,6 +23,8 @@ struct Site {
   std::filesystem::path archive;
   // This much of the end of each log is not closed.
   uint64_t keep_bytes = 0;
+  // Its changes are seldom, and are synced as soon as they are saved, whatever the durability.
+  std::optional<memory::Space> lasting_space;
   // How long a sector must fail before it counts as damaged, as bad_sectors.h has it.
   Duration bad_after = 10s;
   // Set once a start has come to that: what cannot be read then reads as zeros.

@@ -68,12 +68,11 @@ void RollCaller::note_company() {
   const Instant at = context_.clock.monotonic();
   const Duration longest_gap = std::max(context_.tuning.patience, context_.tuning.timeout);
   if (at - in_touch_until_ > longest_gap) in_touch_since_ = now;
-  const auto is_company = [&](ServerId id) {
-    return id != context_.self && membership_.heard(id) + context_.tuning.timeout > now;
+  const auto is_missed = [&](ServerId id) {
+    return id != context_.self && membership_.heard(id) + context_.tuning.timeout <= now;
   };
-  for (ServerId id; id.value < context_.layout.servers() && in_touch_until_ < at; ++id) {
-    if (is_company(id)) in_touch_until_ = at;
-  }
+  const size_t missed = std::ranges::count_if(context_.layout.map().map_replicas, is_missed);
+  if (missed < consensus::majority_of(context_.layout.shape().replicas)) in_touch_until_ = at;
 }
 
 void RollCaller::beat() {

@@ -15,8 +15,10 @@ namespace tenure::pod {
 // it has forgotten no map since its own was last shown to be the newest. A machine that has been
 // reinstalled does not remember, and no other can tell it what it once knew.
 //
-// A few may be silent, if a change of theirs would have left a trace: in the signs of life that
-// this process has been there to hear, or in the files that most of the map's memories still have.
+// A few may be silent, if a change of theirs would have left a trace. A change takes a majority of
+// the map's memories. So either most of those still have their files; or this process has been in
+// touch with all but a minority of their servers since it last heard the silent ones, and so with
+// one that would have seen it.
 class RollCaller {
  public:
   RollCaller(const Context& context, const Membership& membership, MapCheck& map_check,
@@ -57,7 +59,7 @@ class RollCaller {
   Batcher& batcher_;
   Observer& observer_;
   Random random_ = context_.random_for(kNoticeSpace.value);
-  // For so long it has neither stood still nor been cut off from all the others.
+  // For so long it has neither stood still nor missed as many as could change the map.
   Instant in_touch_since_ = context_.now();
   Instant in_touch_until_ = context_.clock.monotonic();  // That clock runs during a pause.
   bool remembers_;

@@ -10,24 +10,25 @@ namespace {
 
 constexpr Duration kPauseAfterFailedWrite = 10s;
 
-Bytes seal_of(ByteView contents, uint64_t seed) {
-  Bytes seal;
-  put_fixed(seal, checksum(contents, seed));
-  return seal;
-}
-
 }  // namespace
 
-KeptFile::KeptFile(Path file, uint64_t seed) : file_(std::move(file)), seed_(seed) {}
+KeptFile::KeptFile(Path file, uint64_t seed, Copies copies)
+    : file_(std::move(file)), seed_(seed), copies_(copies) {}
 
 KeptFile::~KeptFile() { stop(); }
+
+std::string KeptFile::seal_of(std::string_view contents, uint64_t identity) const {
+  Bytes seal;
+  put_fixed(seal, checksum(contents, copies_ == Copies::kCount ? seed_ : seed_ ^ identity));
+  return seal;
+}
 
 std::optional<std::string> KeptFile::read() const {
   const Result<std::string> bytes = read_file(file_);
   if (!bytes) return std::nullopt;
   std::string contents = bytes->substr(std::min(bytes->size(), sizeof(uint64_t)));
-  if (bytes->starts_with(seal_of(contents, seed_))) return contents;
-  spdlog::warn("event=file_ignored detail=\"{} is damaged, or another pod's\"", file_.string());
+  if (bytes->starts_with(seal_of(contents, identity_of(file_)))) return contents;
+  spdlog::warn("event=file_ignored detail=\"{} is damaged, {}or another pod's\"", file_.string(), copies_ == Copies::kCount ? "" : "a copy, ");
   return std::nullopt;
 }
 
@@ -64,7 +65,7 @@ void KeptFile::write_all() {
   while (unwritten_ && !stopping_) {
     std::string contents = *std::exchange(unwritten_, std::nullopt);
     lock.unlock();
-    const Result<> written = write_file(file_, seal_of(contents, seed_) + contents);
+    const Result<> written = write_file(file_, [&](uint64_t identity) { return seal_of(contents, identity) + contents; });
     lock.lock();
     if (written) continue;
     spdlog::warn("event=file_not_kept detail=\"{}\"", written.error());

@@ -12,8 +12,10 @@ namespace tenure::server {
 // A thread of its own writes it, so that a slow disk holds nobody up.
 class KeptFile {
  public:
+  enum class Copies { kCount, kAreIgnored };
+
   // A file that was written with another `seed` counts as damaged.
-  KeptFile(Path file, uint64_t seed);
+  KeptFile(Path file, uint64_t seed, Copies copies = Copies::kCount);
   ~KeptFile();
 
   // Nothing if it is absent or damaged.
@@ -24,11 +26,13 @@ class KeptFile {
   void discard();
 
  private:
+  std::string seal_of(std::string_view contents, uint64_t identity) const;
   void write_all();
   void stop();
 
   const Path file_;
   const uint64_t seed_;
+  const Copies copies_;
   std::mutex mutex_;
   std::condition_variable changed_;
   std::optional<std::string> unwritten_;
