@@ -73,6 +73,10 @@ class Environment {
   virtual Instant unslowed() const { return now(); }
   // Calls back exactly once, in a later step, unless the caller is gone by then.
   virtual void post(ServerId memory, memory::Verb verb, Lifetime::Watch caller, OnAnswer done) = 0;
+  // Likewise for a read of no log, by a way that is open even if the memory is stuck.
+  virtual void peek(ServerId memory, memory::Read read, Lifetime::Watch caller, OnAnswer done) {
+    post(memory, read, std::move(caller), std::move(done));
+  }
   // Hints, which safety never rests on.
   virtual Contact contact(ServerId memory) const = 0;
   virtual const memory::HostInfo& last_info(ServerId memory) const = 0;

@@ -32,23 +32,23 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
       if (contact == Contact::kSilent || std::ranges::count(findings_, memory, &Finding::memory)) {
         continue;
       }
-      const bool can_be_read =
-          contact < Contact::kStuck || environment_.last_info(memory).disk_hangs;
-      can_be_read ? look_at(memory) : stuck_.push_back(memory);
+      look_at(memory, contact == Contact::kStuck && !environment_.last_info(memory).disk_hangs);
     }
     if (awaited_ == 0) search();
   }
 
  private:
-  void look_at(ServerId memory) {
+  void look_at(ServerId memory, bool is_stuck) {
     ++awaited_;
-    const auto read = [this, memory](memory::Address from, uint32_t length, OnAnswer done) {
-      environment_.post(memory, memory::Read{from, length}, caller_, std::move(done));
+    const auto read = [=, this](memory::Address from, uint32_t length, OnAnswer done) {
+      const memory::Read verb{from, length};
+      is_stuck ? environment_.peek(memory, verb, caller_, std::move(done))
+               : environment_.post(memory, verb, caller_, std::move(done));
     };
     inspect(environment_.settings(), memory, read,
-            [this, memory, self = shared_from_this()](std::optional<Finding> finding) {
+            [this, memory, is_stuck, self = shared_from_this()](std::optional<Finding> finding) {
               if (finding) {
-                findings_.push_back(*std::move(finding));
+                (is_stuck ? stuck_ : findings_).push_back(*std::move(finding));
               } else {
                 unread_.push_back({memory, kEndOfAnyLog});
               }
@@ -61,11 +61,7 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
     for (const Finding& finding : findings_) pointers_.push_back(&finding);
     const Accepted* accepted = newest_in(pointers_);
     const Record newest = accepted ? accepted->record : Record();
-    // A spare that hangs is as good as silent, or it would bar every recovery.
-    for (const ServerId memory : stuck_) {
-      const bool is_spare = accepted && !std::ranges::count(memories_of(newest), memory);
-      if (!is_spare) unread_.push_back({memory, kEndOfAnyLog});
-    }
+    for (const Finding& stuck : stuck_) unread_.push_back({stuck.memory, most_held_by(stuck, accepted)});
     // The branches that any record shows have been weighed already.
     Ballot highest;
     std::vector<Extent> extents;
@@ -82,6 +78,16 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
                   log().tail = std::move(searched.checkpoint);
                   log().tail.empty() ? take_from_buffers() : read_on();
                 });
+  }
+
+  // A spare that hangs must bar no recovery. Only its own buffers can show that it is one, since the
+  // newest record of the others may be from before it became a member.
+  static Position most_held_by(const Finding& stuck, const Accepted* newest) {
+    const bool is_member = newest && std::ranges::count(memories_of(newest->record), stuck.memory);
+    if (is_member) return kEndOfAnyLog;
+    if (!stuck.newest) return end_of(stuck);
+    if (!newest || !outranks(*newest, *stuck.newest)) return kEndOfAnyLog;
+    return stuck.newest->record.forks == newest->record.forks ? end_of(stuck) : Position(0);
   }
 
   // What lies beyond a memory's own record may be of a later branch, however short that is.
@@ -239,7 +245,7 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
   std::vector<Finding> findings_;
   std::vector<const Finding*> pointers_;  // To those, once all are in.
   int awaited_ = 0;
-  std::vector<ServerId> stuck_;
+  std::vector<Finding> stuck_;  // Their logs are out of reach.
   std::vector<Extent> unread_;
   Remains remains_;
 };

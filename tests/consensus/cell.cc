@@ -76,7 +76,7 @@ bool Process::step() {
   Answer answer;
   if (flushing.erase(posted.memory.value)) {
     answer.status = memory::Status::kFlushed;
-  } else if (contact(posted.memory) < Contact::kStuck && !losing.erase(posted.memory.value)) {
+  } else if (contact(posted.memory) < posted.times_out_from && !losing.erase(posted.memory.value)) {
     answer = cell_.perform(settings_.self, posted.memory, std::move(posted.verb));
   }
   if (!posted.caller.expired()) posted.done(answer);
@@ -95,6 +95,10 @@ void Process::post(ServerId memory, memory::Verb verb, Lifetime::Watch caller, O
     return;
   }
   posted_.push_back({memory, std::move(verb), std::move(caller), std::move(done)});
+}
+
+void Process::peek(ServerId memory, memory::Read read, Lifetime::Watch caller, OnAnswer done) {
+  posted_.push_back({memory, read, std::move(caller), std::move(done), Contact::kSilent});
 }
 
 Contact Process::contact(ServerId memory) const {

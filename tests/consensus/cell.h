@@ -61,7 +61,7 @@ class Process : public Environment {
   std::set<uint32_t> flushing;
   // It knows that it cannot reach these.
   std::set<uint32_t> unreachable;
-  // These answer its heartbeats, and all else times out.
+  // These answer its heartbeats, and peeks, and all else times out.
   std::set<uint32_t> stuck;
   // Once it has made this many large writes to the last memory's log, the rest are never answered.
   int large_writes_left = INT32_MAX;
@@ -77,6 +77,7 @@ class Process : public Environment {
   const Settings& settings() const override { return settings_; }
   Instant now() const override;
   void post(ServerId memory, memory::Verb verb, Lifetime::Watch caller, OnAnswer done) override;
+  void peek(ServerId memory, memory::Read read, Lifetime::Watch caller, OnAnswer done) override;
   Contact contact(ServerId memory) const override;
   const memory::HostInfo& last_info(ServerId memory) const override;
   Waits& waits() override { return waits_; }
@@ -89,6 +90,7 @@ class Process : public Environment {
     memory::Verb verb;
     Lifetime::Watch caller;
     OnAnswer done;
+    Contact times_out_from = Contact::kStuck;
   };
 
   void look();

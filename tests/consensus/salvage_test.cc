@@ -299,6 +299,20 @@ TEST_F(WithSpare, OneThatHangsBarsNoRecovery) {
   EXPECT_EQ(b.machine.words, kept);
 }
 
+TEST_F(WithSpare, OneThatHangsAndShowsNothingMayHoldAnything) {
+  write_checkpoints(3);
+  lose_all_but_memory_2();
+  b.stuck = {3};
+  ASSERT_FALSE(b.take_over());
+  b.losing = {3};
+  const Lifetime caller;
+  std::vector<ServerId> unreadable;
+  salvage(b, b.machine, b.pre_vote->findings(), caller.watch(),
+          [&](const Remains& remains) { unreadable = remains.unreadable; });
+  cell.run();
+  EXPECT_THAT(unreadable, testing::ElementsAre(ServerId(3)));
+}
+
 TEST_F(WithSpare, AHostThatHangsMayBeTheLastMember) {
   write_checkpoints(3);
   lose_all_but_memory_2();
@@ -309,9 +323,9 @@ TEST_F(WithSpare, AHostThatHangsMayBeTheLastMember) {
 }
 
 // The only record that can be read is from before memory 3 took the place of memory 2.
-class DISABLED_HungMember : public WithSpare {};
+class HungMember : public WithSpare {};
 
-TEST_F(DISABLED_HungMember, IsNotTakenForASpareOnAnOldRecord) {
+TEST_F(HungMember, IsNotTakenForASpareOnAnOldRecord) {
   write_checkpoints(3);
   const auto go_back = cell.copy_disk(2);
   cell.stop(2);
@@ -325,6 +339,10 @@ TEST_F(DISABLED_HungMember, IsNotTakenForASpareOnAnOldRecord) {
   go_back();
   b.stuck = {3};
   EXPECT_FALSE(b.recover()) << b.machine.words.size() << " words are kept of " << kept.size();
+  EXPECT_THAT(b.leader->ending()->reason, HasSubstr("memory 3 cannot be read now"));
+  b.stuck = {};
+  ASSERT_TRUE(b.recover());
+  EXPECT_EQ(b.machine.words, kept);
 }
 
 // Memory 2 is off with the longest log, while the others start a branch from an older one.

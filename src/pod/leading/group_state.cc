@@ -280,11 +280,21 @@ void GroupState::note(Event event, std::string_view detail) {
   services_.observer.on_event(event, group(), detail);
 }
 
-void GroupState::post(ServerId memory, memory::Verb verb, Lifetime::Watch caller, OnAnswer done) {
-  auto woken = [this, done = std::move(done)](Answer& answer) {
+OnAnswer GroupState::waking(OnAnswer done) {
+  return [this, done = std::move(done)](Answer& answer) {
     wake();
     done(answer);
   };
+}
+
+// The heartbeats' connection lies behind no grant, and a host has its buffers in RAM.
+void GroupState::peek(ServerId memory, memory::Read read, Lifetime::Watch caller, OnAnswer done) {
+  if (is_far(memory)) return post(memory, read, std::move(caller), std::move(done));
+  services_.memories.post(memory, Memories::kBoardLane, read, std::move(caller), waking(std::move(done)));
+}
+
+void GroupState::post(ServerId memory, memory::Verb verb, Lifetime::Watch caller, OnAnswer done) {
+  OnAnswer woken = waking(std::move(done));
   if (is_far(memory)) {
     return services_.relays.post(memory, std::move(verb), std::move(caller), std::move(woken));
   }

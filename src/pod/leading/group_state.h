@@ -80,6 +80,7 @@ class GroupState : public consensus::Environment {
   GroupStatus status_by_pre_vote() const;
   void recover(Incoming incoming);
   void begin_recovery(Previews::Confirmation confirmation);
+  OnAnswer waking(OnAnswer done);
   bool is_far(ServerId memory) const {
     return goal_ && std::ranges::count(context_.layout.servers_in(*goal_), memory);
   }
@@ -88,6 +89,7 @@ class GroupState : public consensus::Environment {
   Instant now() const override { return context_.now(); }
   Instant unslowed() const override { return context_.clock.unslowed(); }
   void post(ServerId memory, memory::Verb verb, Lifetime::Watch caller, OnAnswer done) override;
+  void peek(ServerId memory, memory::Read read, Lifetime::Watch caller, OnAnswer done) override;
   Contact contact(ServerId memory) const override {
     return is_far(memory) ? services_.relays.contact(memory)
                           : services_.memories.contact_for_groups(memory);
