@@ -6,9 +6,9 @@ next recovery kept the dead branch, and wrote over the live one. So did one that
 **Cause.** The search ended at the last sound checkpoint of any log, and never looked at shorter ones. It also went over to any branch above the newest record's ballot.
 And a preview compared only positions, which say nothing across branches.
 
-**Fix.** What a log holds beyond its memory's own record is searched for forks in any case, up to 64 MiB. Only a branch above every record's ballot is followed.
+**Fix.** What a log holds beyond its memory's own record is searched for forks in any case, [however much that is](bug-recovery-takes-up-a-long-dead-branch.md). Only a branch above every record's ballot is followed.
 A preview names its branch.
 
 **Test.** `DeadBranch.*`, `WithSpare.ABranchThatALowerBallotHasReplacedStaysDead`.
 
-**Cost.** A preview reads up to 64 MiB more of each log whose journal is old or lost.
+**Cost.** A preview reads more of each log whose journal is old or lost.

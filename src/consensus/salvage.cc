@@ -10,9 +10,6 @@
 namespace tenure::consensus {
 namespace {
 
-// A log names its forks in each segment, and hardly any segment is longer.
-constexpr uint64_t kMostBytesInDoubt = uint64_t{2} * memory::kMaxOpBytes;
-
 class Salvage : public std::enable_shared_from_this<Salvage> {
  public:
   Salvage(Environment& environment, Machine& machine, Findings findings, Lifetime::Watch caller,
@@ -90,12 +87,14 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
     return stuck.newest->record.forks == newest->record.forks ? end_of(stuck) : Position(0);
   }
 
-  // What lies beyond a memory's own record may be of a later branch, however short that is.
+  // What lies beyond a memory's own record may be of a later branch, however short that is, and
+  // however far an earlier one sticks out. Files that do not match may have one anywhere.
   static Extent extent_of(const Finding& finding, const Record& newest) {
     const Position end(finding.info.log_bytes.value_or(newest.position.value));
-    const Position own = finding.newest ? finding.newest->record.position : Position(0);
-    const Position lowest(end.value - std::min(end.value, kMostBytesInDoubt));
-    return {finding.memory, end, std::max(own, lowest)};
+    const memory::Origin origin = finding.info.origin;
+    const bool is_mixed = origin == memory::Origin::kOld || origin == memory::Origin::kDamaged;
+    const bool tells = finding.newest && (!is_mixed || finding.descends_from(finding.newest->written_for));
+    return {finding.memory, end, tells ? finding.newest->record.position : Position(0)};
   }
 
   void read_on() {

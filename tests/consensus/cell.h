@@ -116,6 +116,10 @@ class Cell {
 
   void stop(uint32_t id) { memories_[id].host.reset(); }
   void restart(uint32_t id);
+  void restart_as(uint32_t id, memory::Origin origin) {
+    memories_[id].identity = {++last_incarnation_, {}, origin};
+    restart(id);
+  }
   void wipe(uint32_t id);
   void lose_witness(uint32_t id);
   // Copies its disk. The result starts it on that copy, with no witness to tell.

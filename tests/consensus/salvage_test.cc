@@ -390,12 +390,23 @@ TEST_F(DeadBranch, StaysDeadThoughItSticksOutFromUnderTheOther) {
   EXPECT_EQ(b.machine.words, kept);
 }
 
-class DISABLED_LongDeadBranch : public DeadBranch {
+TEST_F(DeadBranch, StaysDeadThoughAnOldJournalStillNamesIt) {
+  const Bytes buffer0(cell.store(2).view(kSpace, Region::kBuffer0));
+  const Bytes buffer1(cell.store(2).view(kSpace, Region::kBuffer1));
+  leave_both_in_one_log();
+  cell.store(2).write({kSpace, Region::kBuffer0}, buffer0);
+  cell.store(2).write({kSpace, Region::kBuffer1}, buffer1);
+  cell.restart_as(2, memory::Origin::kOld);
+  ASSERT_TRUE(recover_at(b, 200));
+  EXPECT_EQ(b.machine.words, kept);
+}
+
+class LongDeadBranch : public DeadBranch {
  protected:
-  DISABLED_LongDeadBranch() : DeadBranch(2 << 20) {}
+  LongDeadBranch() : DeadBranch(2 << 20) {}
 };
 
-TEST_F(DISABLED_LongDeadBranch, StaysDeadHoweverFarItSticksOut) {
+TEST_F(LongDeadBranch, StaysDeadHoweverFarItSticksOut) {
   leave_both_in_one_log();
   ASSERT_TRUE(recover_at(b, 200));
   EXPECT_EQ(b.machine.words, kept);
