@@ -201,6 +201,7 @@ void Leader::decide() {
     return end_at_unreadable_log();
   }
 
+  note_progress_of_ballots();
   has_just_changed_members_ = record.before != record.after;
   if (has_just_changed_members_ || phase_ == Phase::kRewriting) {
     members_alone_from_ = has_just_changed_members_ ? record.end() : record.position;
@@ -216,6 +217,24 @@ void Leader::decide() {
     environment_.note(Event::kLeading, fmt::format("{}", ballot()));
     if (!taken_on_trust_.empty()) environment_.note(Event::kResumedOnTrust, taken_on_trust_);
   }
+}
+
+// A member that is away may come back with the last copy of an entry in its buffer. Only the ballot
+// under which it holds that can show that it won.
+void Leader::note_progress_of_ballots() {
+  const Record& decided = log_.newest;
+  if (phase_ == Phase::kRewriting) {
+    for (const Finding* finding : tracker_.findings()) {
+      if (finding->newest && finding->newest->record.entry == decided.entry) {
+        log_.ballots.note(finding->newest->ballot, decided.end());
+      }
+    }
+  }
+  const auto has_taken_one = [&](const Member& member) {
+    const Replica* replica = tracker_.replica_of(member.memory);
+    return replica && replica->accepted();
+  };
+  if (std::ranges::all_of(members_, has_taken_one)) log_.ballots.pass_on_none_before(ballot());
 }
 
 void Leader::track_members() {

@@ -114,6 +114,7 @@ class Leader {
   void ask_to_confirm();
   void count_votes();
   void decide();
+  void note_progress_of_ballots();
   bool replay(ByteView entries) { return consensus::replay(entries, machine_, log_.index); }
   void track_members();
   bool has_majority_in_reach() const;

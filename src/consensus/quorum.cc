@@ -160,7 +160,9 @@ const Accepted* newest_in(Findings findings) {
 
 BallotProgress::BallotProgress(Findings findings) {
   for (const Finding* finding : findings) {
-    if (finding->newest) note(finding->newest->ballot, finding->newest->record.position);
+    if (!finding->newest) continue;
+    note(finding->newest->ballot, finding->newest->record.position);
+    for (const auto& [ballot, position] : finding->newest->earlier) note(ballot, position);
   }
 }
 
@@ -171,6 +173,19 @@ void BallotProgress::note(Ballot ballot, Position position) {
 bool BallotProgress::went_beyond(const Accepted& accepted) const {
   const auto found = furthest_.find(accepted.ballot);
   return found != furthest_.end() && found->second > accepted.record.position;
+}
+
+// The oldest are those of the member that has been away for longest.
+std::vector<Reach> BallotProgress::to_pass_on(Ballot own) const {
+  constexpr ptrdiff_t kMostAtEachEnd = 16;
+  std::vector<Reach> reaches;
+  for (const auto& [ballot, position] : furthest_) {
+    if (ballot >= needed_from_ && ballot != own) reaches.push_back({ballot, position});
+  }
+  if (std::ssize(reaches) > 2 * kMostAtEachEnd) {
+    reaches.erase(reaches.begin() + kMostAtEachEnd, reaches.end() - kMostAtEachEnd);
+  }
+  return reaches;
 }
 
 bool is_shown_decided(const Record& record, Findings findings) {

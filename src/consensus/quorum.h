@@ -38,7 +38,13 @@ class BallotProgress {
   void note(Ballot ballot, Position position);
   bool went_beyond(const Accepted& accepted) const;
 
+  // What a ballot's records pass on to later leaders, who may yet meet a member that is away.
+  std::vector<Reach> to_pass_on(Ballot own) const;
+  // Every member has taken a record of this ballot.
+  void pass_on_none_before(Ballot ballot) { needed_from_ = ballot; }
+
  private:
+  Ballot needed_from_;
   std::map<Ballot, Position> furthest_;
 };
 

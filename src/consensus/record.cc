@@ -136,7 +136,7 @@ bool outranks(const Accepted& a, const Accepted& b) {
 }
 
 Bytes make_buffer(const LogId& log, Ballot ballot, const Record& record, Incarnation written_for,
-                  Range gap, ScrubProgress scrubbed) {
+                  Range gap, ScrubProgress scrubbed, const std::vector<Reach>& earlier) {
   constexpr size_t kUsualHeadBytes = 256;
   Bytes buffer = begin_frame(kUsualHeadBytes + record.entry.size());
   put(buffer, ballot);
@@ -146,7 +146,8 @@ Bytes make_buffer(const LogId& log, Ballot ballot, const Record& record, Incarna
   put(buffer, record.entry.size());
   // Binds the head to this entry: the old contents may hold a rival's for the same position.
   put_fixed(buffer, checksum_in(record.entry));
-  if (scrubbed != ScrubProgress()) put(buffer, scrubbed);
+  if (scrubbed != ScrubProgress() || !earlier.empty()) put(buffer, scrubbed);
+  if (!earlier.empty()) put(buffer, earlier);
   end_frame(buffer, seed_of(log.pod, log.group));
   buffer.append(record.entry);
   return buffer;
@@ -165,6 +166,7 @@ std::optional<BufferHead> parse_buffer_head(PodId pod, GroupId group, ByteView b
   get(in, head.entry_size);
   head.entry_checksum = in.fixed<uint64_t>();
   if (!in.rest().empty()) get(in, head.accepted.scrubbed);
+  if (!in.rest().empty()) get(in, head.accepted.earlier);
   if (!in.ok() || !is_plausible(head)) return std::nullopt;
   return head;
 }

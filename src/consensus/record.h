@@ -114,6 +114,13 @@ struct ScrubProgress {
   TENURE_FIELDS(checked, round_began)
 };
 
+// Every record that a ballot proposed before a position was decided.
+struct Reach {
+  Ballot ballot;
+  Position position;
+  TENURE_FIELDS(ballot, position)
+};
+
 // A record as one memory accepted it.
 struct Accepted {
   Ballot ballot;
@@ -122,13 +129,14 @@ struct Accepted {
   Incarnation written_for;
   Range gap;
   ScrubProgress scrubbed;
+  std::vector<Reach> earlier;  // Ballots under which a member that lags may hold a record.
 };
 
 // Which of two accepted records a new leader must prefer.
 bool outranks(const Accepted& a, const Accepted& b);
 
 Bytes make_buffer(const LogId& log, Ballot ballot, const Record& record, Incarnation written_for,
-                  Range gap, ScrubProgress scrubbed = {});
+                  Range gap, ScrubProgress scrubbed = {}, const std::vector<Reach>& earlier = {});
 
 // The start of a buffer, which says what the whole must be.
 struct BufferHead {

@@ -149,7 +149,7 @@ void Replica::write_record(const Log& log) {
   TENURE_CHECK(lacking.to <= position && log.newest.checkpoint <= position);
   write(
       environment_.settings().address(planted(Bug::kOverwriteOnlyCopy) ? Region::kBuffer0 : buffer),
-      make_buffer(log.id, ballot_, log.newest, incarnation(), lacking, scrubbed_),
+      make_buffer(log.id, ballot_, log.newest, incarnation(), lacking, scrubbed_, log.ballots.to_pass_on(ballot_)),
       [this, position] { accepted_ = std::max(accepted_.value_or(position), position); });
 }
 

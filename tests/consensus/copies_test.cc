@@ -208,9 +208,9 @@ TEST_F(WipedEntry, IsSavedFromABufferByTheNextLeader) {
   expect_the_copy_everywhere();
 }
 
-using DISABLED_WipedEntryOfLongAgo = WipedEntry;
+using WipedEntryOfLongAgo = WipedEntry;
 
-TEST_F(DISABLED_WipedEntryOfLongAgo, IsSavedFromABufferAfterTwoChangesOfLeader) {
+TEST_F(WipedEntryOfLongAgo, IsSavedFromABufferAfterTwoChangesOfLeader) {
   append_many(60);
   wipe_it();
   for (int change = 0; change < 2; ++change) {
@@ -219,6 +219,22 @@ TEST_F(DISABLED_WipedEntryOfLongAgo, IsSavedFromABufferAfterTwoChangesOfLeader) 
   }
   cell.restart(2);
   expect_the_copy_everywhere();
+}
+
+TEST_F(WipedEntryOfLongAgo, IsSavedThoughItWasItsBallotsLastAndManyHaveFollowed) {
+  for (int change = 0; change < 50; ++change) {
+    ASSERT_TRUE(a.take_over());
+    append_many(3);
+  }
+  wipe_it();
+  cell.restart(2);
+  expect_the_copy_everywhere();
+
+  append_many(3);
+  ASSERT_TRUE(a.take_over());
+  append_many(3);
+  const ByteView buffer = cell.store(0).view(kSpace, Region::kBuffer0);
+  EXPECT_THAT(parse_buffer(kPod, {}, buffer)->earlier, IsEmpty()) << "nobody lags any more";
 }
 
 TEST_F(WipedEntry, IsSavedFromTheBufferOfAMemoryThatHasLostItsVote) {
