@@ -54,6 +54,11 @@ bool Ledger::restore(ByteView state) {
   return table_.restore(state);
 }
 
+void Ledger::write_off() {
+  table_.write_off(horizon_());
+  table_.inherit(std::exchange(bequest_, {}));
+}
+
 void Ledger::keep(Table table) {
   if (!table.knows(table.settled()) && table.early_epochs().empty()) return;
   if (earlier_.size() == kEarlierTables) earlier_.pop_back();

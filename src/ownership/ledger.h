@@ -26,17 +26,21 @@ class Ledger : public consensus::Machine {
   // that they settle: history that is missing never passes for history in which nothing changed.
   void recall(ByteView entries);
 
+  // They are known from elsewhere than the log, and outlive the next write_off().
+  void bequeath(Refusals refusals) { bequest_ = std::move(refusals); }
+
   bool restore(ByteView state) override;
   bool apply(ByteView change) override { return table_.apply(change); }
   uint64_t mark() const override { return table_.settled().value; }
   Bytes snapshot() const override { return table_.snapshot(format_ && format_() < 2); }
-  void write_off() override { table_.write_off(horizon_()); }
+  void write_off() override;
 
  private:
   void keep(Table table);
 
   Table table_;
   std::list<Table> earlier_;  // The most recently used first.
+  Refusals bequest_;
   std::function<Epoch()> horizon_;
   std::function<uint32_t()> format_;
 };

@@ -289,6 +289,23 @@ void Table::refuse(const Refusals& refusals) {
   }
 }
 
+Refusals Table::refusals() const {
+  std::vector<Early> refused;
+  for (const auto& [epoch, index, primary, tag] : refusals_) {
+    if (refused.empty() || refused.back().epoch != epoch) refused.push_back({epoch});
+    refused.back().values.push_back({index, {primary, tag}});
+  }
+  return {std::move(refused)};
+}
+
+void Table::inherit(const Refusals& refusals) {
+  for (const auto& [epoch, proposals] : refusals.proposals) {
+    for (const Assignment& proposal : proposals) {
+      if (fits(epoch, {&proposal, 1})) refusals_.insert(refusal_of(epoch, proposal));
+    }
+  }
+}
+
 void Table::forget_settled_refusals() {
   const auto is_open = [&](const Refusal& refusal) { return std::get<Epoch>(refusal) > settled_; };
   refusals_.erase(refusals_.begin(), std::ranges::find_if(refusals_, is_open));
@@ -334,11 +351,7 @@ Bytes Table::snapshot(bool in_first_format) const {
   if (!in_first_format) snapshot.set_since_loss = set_since_loss_;
   snapshot.map_version = map_version_;
   snapshot.map_extract = map_extract_;
-  std::vector<Early>& refused = snapshot.refusals.proposals;
-  for (const auto& [epoch, index, primary, tag] : refusals_) {
-    if (refused.empty() || refused.back().epoch != epoch) refused.push_back({epoch});
-    refused.back().values.push_back({index, {primary, tag}});
-  }
+  snapshot.refusals = refusals();
   return encode(snapshot);
 }
 

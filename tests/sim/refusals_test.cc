@@ -74,14 +74,15 @@ TEST_F(Refusals, AFarProposalStaysRefusedWhenItsEpochIsNearAndUnderAnotherLeader
   EXPECT_EQ(decided_.tag, 78);
 }
 
-class DISABLED_LostRefusal : public Refusals {};
-
-TEST_F(DISABLED_LostRefusal, StillHoldsAfterARecovery) {
+class LostRefusal : public Refusals {
+ protected:
+  void lose_it_and_propose_again(const std::function<void()>& meanwhile) {
   start(calm_plan(1, 5, 5, 16));
   const Epoch epoch = harness().epoch() + 4 * pod::kMaxTicksAhead;
   for (const ServerId id : ids(3, 4)) pod().memory(id).die(Death::kKilled);
   ASSERT_EQ(await(propose(1, epoch, true)), Outcome::kRefused);
   for (const ServerId id : ids(0, 2)) pod().memory(id).die(Death::kKilled);
+  meanwhile();
   for (const ServerId id : ids(0, 2)) pod().memory(id).start(Back::kEmpty);
   for (const ServerId id : ids(3, 4)) pod().memory(id).start(Back::kIntact);
   run_for(1s);
@@ -96,6 +97,20 @@ TEST_F(DISABLED_LostRefusal, StillHoldsAfterARecovery) {
   run_for(harness().layout.tick_of(epoch - 10) - harness().wall());
   await(propose(1, epoch, true));
   EXPECT_NE(decided_, kValue);
+  }
+};
+
+TEST_F(LostRefusal, StillHoldsAfterARecovery) {
+  lose_it_and_propose_again([] {});
+}
+
+using DISABLED_RefusalThatNobodyKnows = LostRefusal;
+
+TEST_F(DISABLED_RefusalThatNobodyKnows, StillHoldsAfterARecovery) {
+  lose_it_and_propose_again([&] {
+    for (const ServerId id : ids(0, 4)) pod().process(id).crash();
+    for (const ServerId id : ids(0, 4)) pod().process(id).start();
+  });
 }
 
 // What it knows of its memories' clocks is as old as its pause, and by that the epoch is far.

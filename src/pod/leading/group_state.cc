@@ -94,6 +94,7 @@ void GroupState::resign(std::string reason) {
 void GroupState::end_term(const consensus::Leader::Ending& ending) {
   note(Event::kDeposed, ending.reason);
   campaign_.note_ending(ending);
+  if (const auto& table = term()->ledger.table(); table.refusal_count() > 0) refusals_ = table.refusals();
   std::get<Leading>(role_).campaigns_again ? role_ = new_candidate() : role_ = Follower();
   wake();
 }
@@ -271,6 +272,7 @@ void GroupState::begin_recovery(Previews::Confirmation confirmation) {
       campaign_.begin_recovery(ballot_above_all(context_, ticked), vouch_in(call));
   plan.consent = std::move(confirmation.consent);
   begin_term(std::move(plan));
+  term()->ledger.bequeath(refusals_);
   term()->recover_after = call.after_epoch;
   term()->recoverer = std::move(confirmation.incoming);
 }

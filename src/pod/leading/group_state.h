@@ -114,6 +114,8 @@ class GroupState : public consensus::Environment {
   Random random_ = context_.random_for(settings_.group.value);
   consensus::Campaign campaign_{*this, random_};
   Previews previews_{context_, services_, *this};
+  // As of its last term. The disks that a recovery finds may be older.
+  ownership::Refusals refusals_;
   Instant trust_alarm_until_ = kLongAgo;
   std::variant<Follower, Candidate, Leading> role_;
 };
