@@ -1,9 +1,12 @@
-# Old copies of every `process_dir` pass a roll call
+# Old copies of every `process_dir` passed a roll call
 
 **Showed.** A pod grew. All its first servers came back with empty disks, and with each `process_dir` as it was before. A recovery forked a group that had moved to servers which were off.
 
-**Cause.** The copies say that they remember the first map.
+**Cause.** The copies said that they remembered the first map.
 
-**Fix.** **Open.** What is switched on is the same as a pod that never grew and has lost its disks, so only refusing that pod's recovery too would help. Empty a `process_dir`, and never restore one.
+**Fix.** The checksum of `remembered` covers the file's own inode and time of birth, and each version is a new file. So a copy remembers nothing, like a machine that was reinstalled.
+[An image of the file system](bug-old-images-of-every-server-pass-a-roll-call.md) still passes.
 
-**Test.** `tests/defects/old-copies-of-every-process-dir-pass-a-roll-call`, which is expected to fail.
+**Test.** `Files.OneThatIsKeptCanTellThatItIsACopy`.
+
+**Cost.** A process whose folder was moved to another file system reads the map's log once more.

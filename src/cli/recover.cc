@@ -115,7 +115,8 @@ bool operator_consents() {
       "settled epochs beyond the clocks and all that survives. They may have, if most clocks were\n"
       "ahead and have been set back: then give --after-epoch. Check the clocks, and erase those "
       "disks.\n"
-      "If servers were put back from images of their disks, first start all that were added since.\n"
+      "If servers were put back from images of their disks, first start all that were added "
+      "since.\n"
       "Refusals may be lost too: a proposal that was refused could win if it is sent again.\n");
   return operator_types("lose these epochs");
 }

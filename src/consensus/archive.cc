@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "consensus/holes.h"
 
 namespace tenure::consensus {
 namespace {
@@ -32,7 +33,10 @@ Archive::Segment Archive::segment_reaching(uint64_t mark) {
   if (bracket.state != State::kFound && bracket.state != State::kLost) return {bracket.state};
   if (bracket.range.empty()) return {State::kLost};
   const Piece* piece = read(bracket.range, bracket.range.size());
-  return piece ? Segment{piece->state, piece->entries} : Segment{};
+  if (!piece) return {};
+  const bool ends_at_hole = hole_.first == piece->range.from + piece->entries.size();
+  return {piece->state, piece->entries,
+          piece->state == State::kLost && ends_at_hole ? beyond_hole_ : ByteView()};
 }
 
 Archive::Bracket Archive::checkpoints_around(Position position) {
@@ -122,6 +126,30 @@ Archive::CachedIndex Archive::stand_in_for(const CheckpointRef& checkpoint,
                         (is_lost ? settings.replace_after : 0s)};
 }
 
+void Archive::look_beyond(Piece lost) {
+  Hole hole{log_.id, lost.range.from + lost.entries.size()};
+  const std::pair name(hole.position, reach_of(environment_));
+  if (name == hole_) return fail_with(std::move(lost));
+  for (const ServerId memory : memories_of(log_.newest))
+    hole.extents.push_back({memory, lost.range.to});
+  ++reads_;
+  overdue_at_ = environment_.now() + environment_.settings().takeover_limit;
+  read_beyond(environment_, std::move(hole), lifetime_.watch(),
+              [this, name, lost = std::move(lost)](const std::vector<Run>& runs) {
+                --reads_;
+                overdue_at_ = kLongAgo;
+                hole_ = name;
+                beyond_hole_.clear();
+                for (const Run& run : runs) beyond_hole_ += run.entries;
+                fail_with(lost);
+              });
+}
+
+void Archive::fail_with(Piece piece) {
+  failure_ = std::move(piece);
+  tell_failure_by_ = environment_.now() + environment_.settings().retry_after;
+}
+
 const Archive::Piece* Archive::collect(Position from, uint64_t enough_bytes) {
   const Piece* found = touch(pieces_, [&](const Piece& piece) {
     return piece.range.from == from && piece.entries.size() >= enough_bytes;
@@ -146,9 +174,9 @@ const Archive::Piece* Archive::read(Range range, uint64_t enough_bytes) {
     overdue_at_ = kLongAgo;
     if (fetched.entries.size() < enough_bytes) {
       const State state = log_.is_lost(fetched) ? State::kLost : State::kUnavailable;
-      failure_ = {range, state, std::move(fetched.entries)};
-      tell_failure_by_ = environment_.now() + environment_.settings().retry_after;
-      return;
+      Piece piece{range, state, std::move(fetched.entries)};
+      const bool has_hole = state == State::kLost && !piece.entries.empty();
+      return has_hole ? look_beyond(std::move(piece)) : fail_with(std::move(piece));
     }
     pieces_.push_front({range, State::kFound, std::move(fetched.entries)});
     if (pieces_.size() > kCachedPieces) pieces_.pop_back();

@@ -17,6 +17,7 @@ class Archive {
     State state = State::kPending;
     // Valid until the next request. Unless it was found whole, this is the part that could be read.
     ByteView entries;
+    ByteView beyond;  // If the rest is lost: the sound entries among it, with holes between.
   };
 
   Archive(Environment& environment, const Log& log) : environment_(environment), log_(log) {}
@@ -57,6 +58,8 @@ class Archive {
   CachedIndex& cache(CachedIndex index);
   void search_before(const CheckpointRef& checkpoint);
   CachedIndex stand_in_for(const CheckpointRef& checkpoint, const Searched& searched) const;
+  void look_beyond(Piece lost);
+  void fail_with(Piece piece);
   const Piece* collect(Position from, uint64_t enough_bytes);
   const Piece* read(Range range, uint64_t enough_bytes);
 
@@ -70,6 +73,9 @@ class Archive {
   // A read that failed is told of once, and soon: the next to ask may fare better.
   Piece failure_;
   Instant tell_failure_by_ = kLongAgo;
+  // The last hole that was looked beyond, and with whom in reach.
+  std::pair<Position, std::vector<Incarnation>> hole_;
+  Bytes beyond_hole_;
   Lifetime lifetime_;
 };
 

@@ -63,6 +63,13 @@ using OnAnswer = std::function<void(Answer&)>;
 // its host or its disk hangs.
 enum class Contact { kPrompt, kLate, kStuck, kSilent };
 
+// Every ballot of these rounds and of so many proposers.
+struct Ballots {
+  uint64_t first_round = 0;
+  uint64_t last_round = 0;
+  uint32_t proposers = 0;
+};
+
 class Environment {
  public:
   virtual ~Environment() = default;
@@ -83,6 +90,8 @@ class Environment {
   // Since when it has been absent, for this leader or before.
   virtual Instant ailing_since(ServerId /*memory*/) const { return now(); }
   virtual Waits& waits() = 0;
+  // Those that a recovery may have had, if it left a state that begins with these bytes.
+  virtual Ballots ballots_of_fork(ByteView /*state*/) const { return {}; }
   virtual void note(Event event, std::string_view detail) = 0;
 };
 
@@ -105,6 +114,9 @@ class Machine {
   // Both return false for bytes that make no sense.
   virtual bool restore(ByteView state) = 0;
   virtual bool apply(ByteView change) = 0;
+  // Changes before this one are lost, so it takes only what this says outright. write_off()
+  // follows.
+  virtual void apply_after_hole(ByteView change) { apply(change); }
   virtual uint64_t mark() const = 0;
   virtual Bytes snapshot() const = 0;
   // Later records have been lost: whatever they may have decided must never be decided again.

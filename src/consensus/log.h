@@ -7,6 +7,14 @@
 
 namespace tenure::consensus {
 
+// Sound entries, one after another.
+struct Run {
+  Position position;
+  Bytes entries;
+
+  Position end() const { return position + entries.size(); }
+};
+
 // The end of a group's log, as its leader holds it. The rest is in the memories.
 struct Log {
   LogId id;
@@ -16,6 +24,8 @@ struct Log {
   Index index;                 // That checkpoint's.
   std::vector<ServerId> gone;  // Members that have been of no use for so long that they must go.
   BallotProgress ballots;      // This leader's own, and those that its takeover found.
+  // What a recovery has kept on both sides of holes in the segment before its fork.
+  std::vector<Run> salvaged;
 
   Position tail_end() const { return tail_start + tail.size(); }
   ByteView slice(Range range) const {

@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/planted.h"
 #include "base/random.h"
+#include "memory/verbs.h"
 
 namespace tenure::consensus {
 namespace {
@@ -78,6 +79,14 @@ uint64_t claimed_entry_size(ByteView bytes) {
   Reader in(bytes);
   in.take(kChecksumBytes);
   return kFrameHeaderBytes + in.fixed<uint32_t>();
+}
+
+bool looks_like_entry(ByteView bytes) {
+  if (bytes.size() < kEntryHeaderBytes) return false;
+  const auto kind = static_cast<EntryKind>(bytes[kFrameHeaderBytes]);
+  if (kind < EntryKind::kChange || kind > EntryKind::kMembers) return false;
+  const uint64_t size = claimed_entry_size(bytes);
+  return size >= kEntryHeaderBytes && size <= memory::kMaxOpBytes;
 }
 
 uint64_t checksum_in(ByteView entry) { return Reader(entry).fixed<uint64_t>(); }

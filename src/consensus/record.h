@@ -70,6 +70,8 @@ struct Entry {
 Bytes make_entry(const LogId& log, Position position, EntryKind kind, ByteView payload);
 // The size that the entry at the start of these bytes claims to have, unchecked.
 uint64_t claimed_entry_size(ByteView bytes);
+// Whether an entry may start with these bytes, by its kind and its size.
+bool looks_like_entry(ByteView bytes);
 uint64_t checksum_in(ByteView entry);
 // Whether these bytes, however damaged, were once this entry: they begin with its checksum, or with
 // so much of it that no other entry's would match by chance.

@@ -72,6 +72,7 @@ void Replica::find_place(const Log& log) {
     gap_ = {Position(0), log.tail_start};
     log_end_ = log.tail_start;
     unsaved_ = own && own->record.end() <= log.tail_start;
+    for (const Run& run : log.salvaged) write_run(run);
     return;
   }
   // Its own last record may be a loser, so the log goes on from where that record starts.
@@ -92,6 +93,15 @@ void Replica::find_place(const Log& log) {
     widen_gap(missed);
     log_end_ = log.tail_start;
     unsaved_ = own->record.end() <= log.tail_start;
+  }
+}
+
+// No scrub would copy what follows a hole, and some of it may lie in no log yet.
+void Replica::write_run(const Run& run) {
+  for (uint64_t done = 0; done < run.entries.size();) {
+    const ByteView entries = first_entries(ByteView(run.entries).substr(done));
+    write_log(run.position + done, Bytes(entries));
+    done += entries.size();
   }
 }
 
@@ -149,7 +159,8 @@ void Replica::write_record(const Log& log) {
   TENURE_CHECK(lacking.to <= position && log.newest.checkpoint <= position);
   write(
       environment_.settings().address(planted(Bug::kOverwriteOnlyCopy) ? Region::kBuffer0 : buffer),
-      make_buffer(log.id, ballot_, log.newest, incarnation(), lacking, scrubbed_, log.ballots.to_pass_on(ballot_)),
+      make_buffer(log.id, ballot_, log.newest, incarnation(), lacking, scrubbed_,
+                  log.ballots.to_pass_on(ballot_)),
       [this, position] { accepted_ = std::max(accepted_.value_or(position), position); });
 }
 

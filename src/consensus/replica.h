@@ -61,6 +61,7 @@ class Replica {
 
  private:
   void find_place(const Log& log);
+  void write_run(const Run& run);
   FetchRequest request_from(Position from, const Log& log, uint64_t enough_bytes) const;
   void save_own_entry(const Log& log);
   void fetch_missing(const Log& log, bool may_skip);

@@ -5,7 +5,9 @@
 #include <memory>
 
 #include "base/planted.h"
+#include "consensus/holes.h"
 #include "consensus/search.h"
+#include "consensus/unnamed_forks.h"
 
 namespace tenure::consensus {
 namespace {
@@ -58,27 +60,48 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
     for (const Finding& finding : findings_) pointers_.push_back(&finding);
     const Accepted* accepted = newest_in(pointers_);
     const Record newest = accepted ? accepted->record : Record();
-    for (const Finding& stuck : stuck_) unread_.push_back({stuck.memory, most_held_by(stuck, accepted)});
+    newest_position_ = newest.position;
+    for (const Finding& stuck : stuck_)
+      unread_.push_back({stuck.memory, most_held_by(stuck, accepted)});
     // The branches that any record shows have been weighed already.
     Ballot highest;
     std::vector<Extent> extents;
     for (const Finding& finding : findings_) {
       if (finding.newest) highest = std::max(highest, finding.newest->ballot);
-      extents.push_back(extent_of(finding, newest));
+      extents.push_back(extent_of(finding));
     }
-    SearchRequest request{{settings.pod, settings.group, newest.forks}, extents, highest};
-    search_back(environment_, std::move(request), caller_,
-                [this, self = shared_from_this()](Searched searched) {
-                  std::ranges::copy(searched.unread, std::back_inserter(unread_));
+    search({{settings.pod, settings.group, newest.forks}, extents, highest});
+  }
+
+  void search(SearchRequest request) {
+    request.on_entry = [this](ServerId memory, Position position, ByteView bytes) {
+      unnamed_.note(memory, position, bytes);
+    };
+    search_back(environment_, request, caller_,
+                [this, request, self = shared_from_this()](Searched searched) {
                   log().id = std::move(searched.log);
                   log().tail_start = searched.position;
                   log().tail = std::move(searched.checkpoint);
-                  log().tail.empty() ? take_from_buffers() : read_on();
+                  take_branch(request, std::move(searched.unread));
                 });
   }
 
-  // A spare that hangs must bar no recovery. Only its own buffers can show that it is one, since the
-  // newest record of the others may be from before it became a member.
+  // A fork that nothing names has hidden its branch from that search.
+  void take_branch(SearchRequest request, std::vector<Extent> unread) {
+    unnamed_.guess(log().id, *request.follows_forks_above,
+                   [=, this, self = shared_from_this()](LogId later) mutable {
+                     if (later.forks != log().id.forks) {
+                       request.follows_forks_above = later.forks.back().ballot;
+                       request.log = std::move(later);
+                       return search(std::move(request));
+                     }
+                     std::ranges::copy(unread, std::back_inserter(unread_));
+                     log().tail.empty() ? take_from_buffers() : read_on();
+                   });
+  }
+
+  // A spare that hangs must bar no recovery. Only its own buffers can show that it is one, since
+  // the newest record of the others may be from before it became a member.
   static Position most_held_by(const Finding& stuck, const Accepted* newest) {
     const bool is_member = newest && std::ranges::count(memories_of(newest->record), stuck.memory);
     if (is_member) return kEndOfAnyLog;
@@ -89,11 +112,12 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
 
   // What lies beyond a memory's own record may be of a later branch, however short that is, and
   // however far an earlier one sticks out. Files that do not match may have one anywhere.
-  static Extent extent_of(const Finding& finding, const Record& newest) {
-    const Position end(finding.info.log_bytes.value_or(newest.position.value));
+  Extent extent_of(const Finding& finding) const {
+    const Position end(finding.info.log_bytes.value_or(newest_position_.value));
     const memory::Origin origin = finding.info.origin;
     const bool is_mixed = origin == memory::Origin::kOld || origin == memory::Origin::kDamaged;
-    const bool tells = finding.newest && (!is_mixed || finding.descends_from(finding.newest->written_for));
+    const bool tells =
+        finding.newest && (!is_mixed || finding.descends_from(finding.newest->written_for));
     return {finding.memory, end, tells ? finding.newest->record.position : Position(0)};
   }
 
@@ -160,7 +184,7 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
     }
     log().tail.clear();
     remains_.checkpoint = checkpoint->entry;
-    conclude();
+    look_beyond();
   }
 
   // A checkpoint says nothing that the entries before it do not, so a hole that has taken only a
@@ -169,11 +193,11 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
   void rebuild_checkpoint() {
     const Position position = log().tail_end();
     const auto goes_further = [&](const Finding& finding) { return end_of(finding) > position; };
-    if (std::ranges::none_of(findings_, goes_further)) return conclude();
+    if (std::ranges::none_of(findings_, goes_further)) return look_beyond();
     const std::optional<Record> rebuilt = next_checkpoint();
-    if (!rebuilt) return conclude();
+    if (!rebuilt) return look_beyond();
     read_from(position, {*rebuilt}, [this, rebuilt = *rebuilt](ByteView entries) {
-      if (entries.empty()) return read_beyond(rebuilt);
+      if (entries.empty()) return read_after(rebuilt);
       append(entries);
       take_from_buffers();
     });
@@ -190,7 +214,7 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
                   .entry = make_entry(log().id, position, EntryKind::kCheckpoint, payload)};
   }
 
-  void read_beyond(const Record& rebuilt) {
+  void read_after(const Record& rebuilt) {
     const auto names_it = [&](const Finding& finding) {
       return finding.newest && finding.newest->record.forks == log().id.forks &&
              finding.newest->record.checkpoint == rebuilt.position;
@@ -199,9 +223,9 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
     const bool starts_branch =
         std::ranges::count(log().id.forks, rebuilt.position, &Fork::position);
     const bool lay_there = log().tail.empty() || std::ranges::any_of(findings_, names_it);
-    if (starts_branch || !lay_there) return conclude();
+    if (starts_branch || !lay_there) return look_beyond();
     read_from(rebuilt.end(), {}, [this, rebuilt](ByteView entries) {
-      if (entries.empty()) return conclude();
+      if (entries.empty()) return look_beyond();
       append(rebuilt.entry);
       append(entries);
       take_from_buffers();
@@ -218,6 +242,22 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
     return is_named(record) || is_shown_decided(record, pointers_) || planted(Bug::kForkKeepsLoser);
   }
 
+  void look_beyond() {
+    Hole hole{log().id, log().tail_end()};
+    for (const Finding& finding : findings_) {
+      const Position end = extent_of(finding).end;
+      if (end > hole.position) hole.extents.push_back({finding.memory, end});
+      if (finding.newest && has_won(finding.newest->record)) {
+        hole.winners.push_back(finding.newest->record);
+      }
+    }
+    read_beyond(environment_, std::move(hole), caller_,
+                [this, self = shared_from_this()](std::vector<Run> runs) {
+                  remains_.beyond = std::move(runs);
+                  conclude();
+                });
+  }
+
   void conclude() {
     for (const Site& site : environment_.settings().cell) {
       const auto may_hold_more = [&](const Extent& unread) {
@@ -228,6 +268,7 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
     remains_.preview = preview_of(log().id.group, pointers_);
     if (!log().id.forks.empty()) remains_.preview.branch = log().id.forks.back().ballot;
     remains_.preview.kept = log().tail_end();
+    for (const Run& run : remains_.beyond) remains_.preview.bytes_beyond += run.entries.size();
     done_(std::move(remains_));
   }
 
@@ -243,6 +284,8 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
   std::function<void(Remains)> done_;
   std::vector<Finding> findings_;
   std::vector<const Finding*> pointers_;  // To those, once all are in.
+  Position newest_position_;
+  UnnamedForks unnamed_{environment_, caller_};
   int awaited_ = 0;
   std::vector<Finding> stuck_;  // Their logs are out of reach.
   std::vector<Extent> unread_;
@@ -258,7 +301,8 @@ bool Preview::covers(const Preview& other) const {
     return then != heard.end() && *then != now;
   };
   return group == other.group && newest == other.newest &&
-         std::tie(branch, kept) <= std::tie(other.branch, other.kept) &&
+         std::tie(branch, kept, bytes_beyond) <=
+             std::tie(other.branch, other.kept, other.bytes_beyond) &&
          std::ranges::none_of(other.heard, has_changed);
 }
 
@@ -269,6 +313,24 @@ Preview preview_of(GroupId group, Findings findings) {
     preview.heard.push_back({finding->memory, finding->info.incarnation});
   }
   return preview;
+}
+
+bool Remains::replay(Machine& machine, Index& index) const {
+  if (!consensus::replay(checkpoint.empty() ? log.tail : checkpoint, machine, index)) return false;
+  for (const Run& run : beyond) {
+    for (ByteView rest = run.entries; !rest.empty();) {
+      const Entry entry = pop_entry(rest);
+      if (entry.kind == EntryKind::kChange) machine.apply_after_hole(entry.payload);
+    }
+  }
+  return true;
+}
+
+Log Remains::into_log() && {
+  if (beyond.empty()) return std::move(log);
+  const Position end = beyond.back().end();
+  beyond.push_back({log.tail_start, std::move(log.tail)});
+  return {.id = std::move(log.id), .tail_start = end, .salvaged = std::move(beyond)};
 }
 
 std::string Remains::bar(const Consent& consent) const {

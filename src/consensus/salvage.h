@@ -2,7 +2,7 @@
 //
 // The buffers say only where the log has been: a sound entry in any log is decided, also beyond the
 // newest record and beyond a hole. So the new branch goes on from the last sound checkpoint of any
-// memory, and from all that can be read after it.
+// memory, and from all that can be read after it, on either side of any hole.
 #pragma once
 
 #include "consensus/log.h"
@@ -15,8 +15,9 @@ struct Preview {
   uint64_t newest = 0;  // The checksum of the newest record's entry, which names its branch too.
   Members heard;        // The memories that answered, as they were then.
   Ballot branch;        // That of the last fork of the log that is kept.
-  Position kept;        // Where the new branch would start.
-  TENURE_FIELDS(group, newest, heard, branch, kept)
+  Position kept;        // How far that goes without a hole.
+  uint64_t bytes_beyond = 0;  // That are kept after it.
+  TENURE_FIELDS(group, newest, heard, branch, kept, bytes_beyond)
 
   // Whether the other is the same loss, and gives up no more.
   bool covers(const Preview& other) const;
@@ -31,14 +32,18 @@ struct Consent {
 };
 
 struct Remains {
-  Log log;  // Its id and its tail. The new branch starts at the tail's end.
+  Log log;  // Its id and its tail.
   // In place of a tail: a checkpoint from a buffer. It may have lost, so it goes into no log, but
   // it holds only decided state either way.
   Bytes checkpoint;
+  std::vector<Run> beyond;           // After a hole at the tail's end.
   std::vector<ServerId> unreadable;  // They answer, failed a read, and may hold more.
   Preview preview;
 
-  ByteView entries() const { return checkpoint.empty() ? log.tail : checkpoint; }
+  // As consensus::replay, with all of it.
+  bool replay(Machine& machine, Index& index) const;
+  // The log from whose tail's end the new branch starts.
+  Log into_log() &&;
   // Why no branch may start from this. Empty if one may.
   std::string bar(const Consent& consent) const;
 };

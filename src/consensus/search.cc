@@ -60,7 +60,8 @@ class Search : public std::enable_shared_from_this<Search> {
   };
 
   Position floor() const {
-    return found_.checkpoint.empty() ? Position(0) : found_.position + found_.checkpoint.size();
+    return found_.checkpoint.empty() ? request_.down_to
+                                     : found_.position + found_.checkpoint.size();
   }
   Position floor_of(const Cursor& cursor) const {
     const bool has_doubt = cursor.in_doubt_from < cursor.at;
@@ -77,6 +78,8 @@ class Search : public std::enable_shared_from_this<Search> {
     cursor.timed_out = false;
     for (uint64_t offset = 0; from + offset < top; ++offset) {
       const ByteView rest = ByteView(bytes).substr(offset);
+      if (!looks_like_entry(rest)) continue;
+      if (request_.on_entry) request_.on_entry(cursor.memory, from + offset, rest);
       if (names_later_branch(from + offset, rest)) {
         return search_back(environment_, request_, caller_, std::move(done_));
       }

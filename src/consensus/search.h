@@ -18,6 +18,9 @@ struct SearchRequest {
   std::vector<Extent> extents;
   // If set, it goes over to any branch that the logs show to have begun under a higher ballot.
   std::optional<Ballot> follows_forks_above;
+  Position down_to;  // It looks no further back.
+  // Sees each place that looks like an entry, with as much of the log from there as has been read.
+  std::function<void(ServerId, Position, ByteView)> on_entry;
 };
 
 struct Searched {

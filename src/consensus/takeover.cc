@@ -130,11 +130,13 @@ void Leader::fork(Remains remains) {
   if (const auto& forks = remains.log.id.forks; !forks.empty() && forks.back().ballot >= ballot()) {
     return end("a fork has a ballot as high", forks.back().ballot);
   }
-  if (!replay(remains.entries())) return end_at_unreadable_log();
+  if (!remains.replay(machine_, log_.index)) return end_at_unreadable_log();
   started_ = environment_.now();
-  log_.id = std::move(remains.log.id);
-  log_.tail_start = remains.log.tail_start;
-  log_.tail = std::move(remains.log.tail);
+  Log kept = std::move(remains).into_log();
+  log_.id = std::move(kept.id);
+  log_.tail_start = kept.tail_start;
+  log_.tail = std::move(kept.tail);
+  log_.salvaged = std::move(kept.salvaged);
   // The fork would name a record that ends where it starts, though another may have won there.
   if (!log_.tail.ends_with(log_.newest.entry)) log_.newest = {};
   const Position position = log_.tail_end();

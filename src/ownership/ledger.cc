@@ -13,6 +13,15 @@ constexpr size_t kEarlierTables = 3;
 // Late requests are about recent epochs. Older tables are worth their RAM only until a checkpoint.
 constexpr uint64_t kRecentEpochs = 32;
 
+std::vector<Early> values_named_by(const Change& change) {
+  if (const auto* seal = std::get_if<Seal>(&change); seal && !seal->changes.empty()) {
+    return {{seal->epoch, seal->changes}};
+  }
+  if (const auto* failovers = std::get_if<Failovers>(&change)) return failovers->moves;
+  const auto* earlies = std::get_if<std::vector<Early>>(&change);
+  return earlies ? *earlies : std::vector<Early>();
+}
+
 }  // namespace
 
 const Table* Ledger::find(Epoch epoch) {
@@ -31,7 +40,7 @@ const Table* Ledger::find_early(Epoch epoch) const {
   return found == earlier_.end() ? nullptr : &*found;
 }
 
-void Ledger::recall(ByteView entries) {
+void Ledger::recall(ByteView entries, ByteView beyond) {
   if (entries.empty()) return;
   Table table(table_.first_shards());
   const auto checkpoint = consensus::parse_checkpoint(consensus::pop_entry(entries));
@@ -40,6 +49,12 @@ void Ledger::recall(ByteView entries) {
     const consensus::Entry entry = consensus::pop_entry(entries);
     if (entry.kind == consensus::EntryKind::kMembers) continue;
     if (entry.kind != consensus::EntryKind::kChange || !table.apply(entry.payload)) break;
+  }
+  while (!beyond.empty()) {
+    const consensus::Entry entry = consensus::pop_entry(beyond);
+    if (entry.kind != consensus::EntryKind::kChange) continue;
+    if (const auto change = table.parse(entry.payload))
+      table.apply(Change(values_named_by(*change)));
   }
   if (planted(Bug::kGapIsUnchanged) && table.settled() < table_.settled()) {
     table.apply(Change(Seal{table.settled() + 1}));

@@ -24,13 +24,15 @@ class Ledger : public consensus::Machine {
   const Table* find_early(Epoch epoch) const;
   // Keeps the table of these sound entries, which start with a checkpoint. It knows only the epochs
   // that they settle: history that is missing never passes for history in which nothing changed.
-  void recall(ByteView entries);
+  // Of any entries `beyond` a hole it keeps the values that they name, as if decided early.
+  void recall(ByteView entries, ByteView beyond = {});
 
   // They are known from elsewhere than the log, and outlive the next write_off().
   void bequeath(Refusals refusals) { bequest_ = std::move(refusals); }
 
   bool restore(ByteView state) override;
   bool apply(ByteView change) override { return table_.apply(change); }
+  void apply_after_hole(ByteView change) override { table_.apply_after_hole(change); }
   uint64_t mark() const override { return table_.settled().value; }
   Bytes snapshot() const override { return table_.snapshot(format_ && format_() < 2); }
   void write_off() override;

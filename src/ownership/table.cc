@@ -169,6 +169,13 @@ bool Table::apply(ByteView bytes) {
   return change.has_value();
 }
 
+void Table::apply_after_hole(ByteView bytes) {
+  if (is_decision_ || !last_loss_) last_loss_ = {settled_, settled_};
+  apply(bytes);
+  is_decision_ = false;
+  restored_at_ = settled_;
+}
+
 void Table::grow(size_t shards) {
   TENURE_CHECK(shards >= values_.size());
   values_.resize(shards);

@@ -229,6 +229,8 @@ class Table {
   std::optional<Change> parse(ByteView bytes) const;
   void apply(const Change& change);
   bool apply(ByteView bytes);
+  // Takes what a change says outright, though some before it are lost. No epoch is known from it.
+  void apply_after_hole(ByteView bytes);
   // Gives up on every epoch through this one.
   void write_off(Epoch through);
   const std::optional<Loss>& last_loss() const { return last_loss_; }

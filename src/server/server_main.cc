@@ -180,7 +180,8 @@ Result<> serve(const Config& config) {
   pod::Tuning tuning = config.pod.tuning();
   tuning.program_version = program_version();
   // A copy that is put back cannot know what its process has learnt since.
-  KeptFile remembered(config.server.remembered_map(), config.pod.id.value, KeptFile::Copies::kAreIgnored);
+  KeptFile remembered(config.server.remembered_map(), config.pod.id.value,
+                      KeptFile::Copies::kAreIgnored);
   tuning.remembered_map = decode<uint64_t>(remembered.read().value_or(""));
 
   fabric::Config fabric = fabric_config(config, Half::kProcess);

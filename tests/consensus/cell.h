@@ -81,6 +81,9 @@ class Process : public Environment {
   Contact contact(ServerId memory) const override;
   const memory::HostInfo& last_info(ServerId memory) const override;
   Waits& waits() override { return waits_; }
+  Ballots ballots_of_fork(ByteView state) const override {
+    return {0, 200, state.ends_with("(lost)") ? static_cast<uint32_t>(settings_.cell.size()) : 0};
+  }
   void note(Event event, std::string_view) override { events.insert(event); }
 
  private:

@@ -130,8 +130,9 @@ TEST_F(Holes, ARecoveryReadsPastThem) {
   lose_all_but_memory_2();
   rot(checkpoints[1], {2});
   rot(last, {2});
+  const Position end(cell.store(2).view(kSpace, Region::kLog).size());
   ASSERT_TRUE(b.recover());
-  EXPECT_EQ(b.leader->log().id.forks.back().position, last);
+  EXPECT_EQ(b.leader->log().id.forks.back().position, end);
   b.keep_house();
   for (const uint64_t number : {0, 2, 20, 38}) EXPECT_TRUE(has_segment(b, number)) << number;
 }
@@ -217,9 +218,9 @@ TEST_F(Holes, AlsoIfTheStartOfThatBranchIsLost) {
 }
 
 // Without housekeeping no change of members names the forks, as none of 0.2.0 does.
-class DISABLED_UnnamedFork : public Holes {};
+class UnnamedFork : public Holes {};
 
-TEST_F(DISABLED_UnnamedFork, IsFoundWithoutAnyRecord) {
+TEST_F(UnnamedFork, IsFoundWithoutAnyRecord) {
   lose_all_but_memory_2();
   ASSERT_TRUE(a.recover());
   write_checkpoints(0);
@@ -229,9 +230,23 @@ TEST_F(DISABLED_UnnamedFork, IsFoundWithoutAnyRecord) {
   EXPECT_EQ(b.machine.words, kept);
 }
 
-class DISABLED_HoleInLastSegment : public Holes {};
+TEST_F(UnnamedFork, AndSoAreSeveralInARow) {
+  for (const uint64_t round : {50, 70}) {
+    lose_all_but_memory_2();
+    ASSERT_TRUE(recover_at(a, round));
+    write_checkpoints(0);
+  }
+  const std::vector<Fork> forks = a.leader->log().id.forks;
+  lose_all_but_memory_2();
+  lose_journal(2);
+  ASSERT_TRUE(recover_at(b, 100));
+  EXPECT_EQ(b.machine.words, kept);
+  EXPECT_THAT(b.leader->log().id.forks, testing::IsSupersetOf(forks));
+}
 
-TEST_F(DISABLED_HoleInLastSegment, CostsNoEntryAfterIt) {
+class HoleInLastSegment : public Holes {};
+
+TEST_F(HoleInLastSegment, CostsNoEntryAfterIt) {
   ASSERT_TRUE(a.append("before"));
   const Position hole = a.leader->log().tail_end();
   for (const char* word : {"damaged", "after"}) ASSERT_TRUE(a.append(word));
@@ -240,6 +255,35 @@ TEST_F(DISABLED_HoleInLastSegment, CostsNoEntryAfterIt) {
   rot(hole, {2});
   ASSERT_TRUE(b.recover());
   EXPECT_THAT(b.machine.words, testing::IsSupersetOf({"before", "after", "logged"}));
+}
+
+TEST_F(HoleInLastSegment, NorDoSeveralAndWhatIsKeptGoesToEveryMemory) {
+  std::vector<Record> wiped;
+  const Bytes longer_than_a_read(2 << 20, 'l');
+  for (const Bytes& word : {Bytes("alone"), longer_than_a_read}) {
+    ASSERT_TRUE(a.append("wiped"));
+    wiped.push_back(a.leader->log().newest);
+    ASSERT_TRUE(a.append(word));
+  }
+  write_checkpoints(0);
+  lose_all_but_memory_2();
+  for (const Record& record : wiped) {
+    cell.store(2).write({kSpace, Region::kLog, record.position.value},
+                        Bytes(record.entry.size(), '\0'));
+  }
+  ASSERT_TRUE(b.recover());
+  std::erase(kept, "wiped");
+  EXPECT_TRUE(b.machine.words == kept);
+  b.keep_house();
+  EXPECT_TRUE(cell.store(0).view(kSpace, Region::kLog) == cell.store(2).view(kSpace, Region::kLog));
+  EXPECT_THAT(segment(b, 0).beyond, HasSubstr("alone"));
+
+  // As from a disk that can be read again.
+  for (const Record& record : wiped) {
+    cell.store(2).write({kSpace, Region::kLog, record.position.value}, record.entry);
+  }
+  cell.pass(1s);
+  EXPECT_EQ(segment(b, 0).state, Archive::State::kFound);
 }
 
 TEST_F(Holes, TheFirstCheckpointIsRebuiltToo) {
@@ -439,7 +483,8 @@ TEST_F(WithSpare, ABranchThatALowerBallotHasReplacedStaysDead) {
   rot(damaged + 4, {0, 1, 3});
   cell.restart(2);
   ASSERT_TRUE(recover_at(b, 200));
-  EXPECT_THAT(b.machine.words, testing::ElementsAre("(lost)", "live", "(lost)"));
+  EXPECT_THAT(b.machine.words,
+              testing::ElementsAre("(lost)", "live", "perhaps the last", "(lost)"));
 }
 
 TEST_F(Holes, ARecoveryWaitsForADiskThatCannotBeReadNow) {

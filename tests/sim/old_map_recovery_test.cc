@@ -38,9 +38,9 @@ class Reinstalled : public PodMap {
   }
 
   template <typename Answer, typename Ask>
-  Answer await(Ask ask) {
+  Answer await(Ask ask, uint32_t via = 0) {
     const auto answer = std::make_shared<std::optional<Answer>>();
-    pod().processes[0].call([&](pod::Node& node) {
+    pod().processes[via].call([&](pod::Node& node) {
       std::ignore = ask(node, [answer](Answer given) { *answer = std::move(given); });
     });
     EXPECT_TRUE(run_until([&] { return answer->has_value(); }));
@@ -151,6 +151,21 @@ TEST_F(Reinstalled, AServerThatAPowerCutHasKilledIsExcusedByTheOthersDisks) {
   switch_on(ids(3, 7));
   run_for(1s);
   const pod::Recovery recovery = recover(GroupId(0));
+  EXPECT_TRUE(recovery.done) << recovery.detail;
+}
+
+TEST_F(Reinstalled, AServerThatHasDiedInFullViewIsExcusedInAPodOfManyCells) {
+  start(calm_plan(1, 48, 5, 8));
+  stop(ids(47, 47));
+  for (const ServerId id : ids(0, 46)) pod().memory(id).die(Death::kKilled);
+  run_for(3s);
+  for (const ServerId id : ids(0, 46)) pod().memory(id).start(Back::kEmpty);
+  run_for(1s);
+  const pod::Recovery recovery = await<pod::Recovery>(
+      [&](pod::Node& node, auto done) {
+        return node.recover({GroupId(0), true}, done);
+      },
+      21);
   EXPECT_TRUE(recovery.done) << recovery.detail;
 }
 

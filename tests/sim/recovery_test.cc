@@ -1,6 +1,7 @@
 // How far a recovery writes off, and who leads after it. The auditor fails any run in which an
 // epoch that was decided is not written off.
 
+#include "pod/leading/recovery.h"
 #include "sim/scripts.h"
 
 namespace tenure::sim {
@@ -32,6 +33,9 @@ class Loss : public testing::Test {
     return recovery;
   }
   Epoch settled() { return simulation.auditor.settled(GroupId(0)); }
+  const consensus::Record& last_decided() {
+    return simulation.auditor.log_oracle(GroupId(0)).last_decided().record;
+  }
   void expect_it_to_settle_within(Duration time) {
     const Epoch before = settled();
     scheduler.run_for(time);
@@ -96,6 +100,46 @@ TEST_F(Loss, AValueDecidedAtOnceOutlivesTheEpochThatIsWrittenOff) {
   scheduler.run_for(500ms);
   ASSERT_EQ(answers.outcomes, (std::vector{pod::Outcome::kDecided, pod::Outcome::kUnavailable}));
   EXPECT_EQ(answers.tags[0], 7);
+}
+
+TEST_F(Loss, SoDoesOneThatWasDecidedAfterAHole) {
+  const Epoch before = settled();
+  const consensus::Position hole = last_decided().end();
+  scheduler.run_for(500ms);
+  const Epoch epoch = settled() + 1;
+  pod::Answers answers;
+  const auto keep = [&](pod::Answers given) { answers = std::move(given); };
+  pod.processes.back().call([&](pod::Node& node) {
+    std::ignore = node.propose({epoch, {0}, {1}, {7}, true}, keep);
+  });
+  scheduler.run_for(500ms);
+  ASSERT_LT(last_decided().checkpoint, hole);
+  pod.memories[2].rot({{}, memory::Region::kLog, hole.value + consensus::kEntryHeaderBytes});
+  wipe({0, 1});
+  const pod::Recovery recovery = recover();
+  ASSERT_TRUE(recovery.done) << recovery.detail;
+  EXPECT_EQ(recovery.known_through, before);
+
+  pod.processes.back().call([&](pod::Node& node) {
+    std::ignore = node.read({epoch, {0, 3}}, keep);
+  });
+  scheduler.run_for(500ms);
+  ASSERT_EQ(answers.outcomes, (std::vector{pod::Outcome::kDecided, pod::Outcome::kUnavailable}));
+  EXPECT_EQ(answers.tags[0], 7);
+}
+
+TEST_F(Loss, ItsCheckpointShowsAboutWhichBallotItHad) {
+  wipe({0, 1});
+  ASSERT_TRUE(recover().done);
+  const consensus::Fork fork = last_decided().forks.at(0);
+  ByteView entry =
+      pod.memories[2].store().view({}, memory::Region::kLog).substr(fork.position.value);
+  const ByteView table = consensus::parse_checkpoint(consensus::pop_entry(entry))->state;
+  const consensus::Ballots ballots =
+      pod::ballots_that_wrote_off(harness.layout, table.substr(0, 12));
+  EXPECT_GE(consensus::round_of(fork.ballot), ballots.first_round);
+  EXPECT_LE(consensus::round_of(fork.ballot), ballots.last_round);
+  EXPECT_LT(consensus::proposer_of(fork.ballot).value, ballots.proposers);
 }
 
 TEST_F(Loss, ALogThatIsAheadIsRecoveredFromItsOwnEndOnAnOperatorsWord) {

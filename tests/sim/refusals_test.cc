@@ -77,26 +77,26 @@ TEST_F(Refusals, AFarProposalStaysRefusedWhenItsEpochIsNearAndUnderAnotherLeader
 class LostRefusal : public Refusals {
  protected:
   void lose_it_and_propose_again(const std::function<void()>& meanwhile) {
-  start(calm_plan(1, 5, 5, 16));
-  const Epoch epoch = harness().epoch() + 4 * pod::kMaxTicksAhead;
-  for (const ServerId id : ids(3, 4)) pod().memory(id).die(Death::kKilled);
-  ASSERT_EQ(await(propose(1, epoch, true)), Outcome::kRefused);
-  for (const ServerId id : ids(0, 2)) pod().memory(id).die(Death::kKilled);
-  meanwhile();
-  for (const ServerId id : ids(0, 2)) pod().memory(id).start(Back::kEmpty);
-  for (const ServerId id : ids(3, 4)) pod().memory(id).start(Back::kIntact);
-  run_for(1s);
-  pod::Recovery recovery;
-  pod().processes[1].call([&](pod::Node& node) {
-    const GroupId group = harness().layout.group_of_shard(kShard);
-    ASSERT_TRUE(node.recover({group, true}, [&](const pod::Recovery& got) { recovery = got; }));
-  });
-  run_for(3s);
-  ASSERT_TRUE(recovery.done) << recovery.detail;
-  ASSERT_LT(harness().epoch() + 10, epoch);
-  run_for(harness().layout.tick_of(epoch - 10) - harness().wall());
-  await(propose(1, epoch, true));
-  EXPECT_NE(decided_, kValue);
+    start(calm_plan(1, 5, 5, 16));
+    const Epoch epoch = harness().epoch() + 4 * pod::kMaxTicksAhead;
+    for (const ServerId id : ids(3, 4)) pod().memory(id).die(Death::kKilled);
+    ASSERT_EQ(await(propose(1, epoch, true)), Outcome::kRefused);
+    for (const ServerId id : ids(0, 2)) pod().memory(id).die(Death::kKilled);
+    meanwhile();
+    for (const ServerId id : ids(0, 2)) pod().memory(id).start(Back::kEmpty);
+    for (const ServerId id : ids(3, 4)) pod().memory(id).start(Back::kIntact);
+    run_for(1s);
+    pod::Recovery recovery;
+    pod().processes[1].call([&](pod::Node& node) {
+      const GroupId group = harness().layout.group_of_shard(kShard);
+      ASSERT_TRUE(node.recover({group, true}, [&](const pod::Recovery& got) { recovery = got; }));
+    });
+    run_for(3s);
+    ASSERT_TRUE(recovery.done) << recovery.detail;
+    ASSERT_LT(harness().epoch() + 10, epoch);
+    run_for(harness().layout.tick_of(epoch - 10) - harness().wall());
+    await(propose(1, epoch, true));
+    EXPECT_NE(decided_, kValue);
   }
 };
 

@@ -204,7 +204,7 @@ void Auditor::check_checkpoint(GroupId group, const consensus::Entry& entry, con
   if (!checkpoint || !table.restore(checkpoint->state)) {
     return harness_.fail("format", "group {} decided a checkpoint that makes no sense", group);
   }
-  check_sets(group, table, by.record.starts_branch());
+  check_sets(group, table, by.record);
   if (by.record.starts_branch()) return write_off(audit, table);
 
   const size_t early =
@@ -220,11 +220,17 @@ void Auditor::check_checkpoint(GroupId group, const consensus::Entry& entry, con
   }
 }
 
-void Auditor::check_sets(GroupId group, const ownership::Table& checkpoint, bool is_restart) {
+void Auditor::check_sets(GroupId group, const ownership::Table& checkpoint,
+                         const consensus::Record& record) {
+  const auto is_in_hole = [&](const Proposal& decided) {
+    return std::ranges::none_of(record.before, [&](const consensus::Member& member) {
+      return StoredLog(pod_, group).has_in_log(pod_.memory(member.memory), decided.record);
+    });
+  };
   // A recovery may also go back on shards that were added.
   for (uint32_t index = 0; index < audits_[group.value].values.size(); ++index) {
     const uint32_t shard = harness_.layout.shard_at(group, index);
-    if (is_restart) sets.go_back(shard, checkpoint.set_of(index));
+    if (record.starts_branch()) sets.go_back(shard, checkpoint.set_of(index), is_in_hole);
     if (checkpoint.set_of(index) == sets.set_of(shard)) continue;
     return harness_.fail("agreement", "a checkpoint has other candidates for shard {} than the log",
                          shard);

@@ -91,7 +91,8 @@ class Auditor {
   void interpret(GroupId group, const Proposal& decided);
   void check_named(Instance instance, ownership::Value value);
   void check_given(Instance instance, ownership::Value value);
-  void check_sets(GroupId group, const ownership::Table& checkpoint, bool is_restart);
+  void check_sets(GroupId group, const ownership::Table& checkpoint,
+                  const consensus::Record& record);
   void settle(GroupId group, const ownership::Seal& seal, const Proposal& by);
   void fail_over(GroupId group, const ownership::Early& failover, const Proposal& by);
   void check_checkpoint(GroupId group, const consensus::Entry& entry, const Proposal& by);

@@ -35,7 +35,20 @@ void SetOracle::decided(uint32_t shard, const ownership::ServerList& servers, co
                 known.set.version);
 }
 
-void SetOracle::go_back(uint32_t shard, const CandidateSet& set) {
+void SetOracle::go_back(uint32_t shard, const CandidateSet& set,
+                        const std::function<bool(const Proposal&)>& is_in_hole) {
+  if (set.version > 0 && !record_of(shard, set)) {
+    auto& history = shards_[shard].history;
+    uint64_t uncounted = 0;
+    for (const auto& [had, by] : std::vector(history)) {
+      if (is_in_hole(*by)) {
+        ++uncounted;
+      } else if (had.servers == set.servers && had.version > set.version &&
+                 had.version <= set.version + uncounted) {
+        history.emplace_back(set, by);
+      }
+    }
+  }
   if (set.version > 0 && !record_of(shard, set)) {
     harness_.fail("recovery", "shard {} resumes with candidates that it never had", shard);
   }

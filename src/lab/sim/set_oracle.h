@@ -25,8 +25,10 @@ class SetOracle {
   // Fails the run unless some request was entitled to it at this point of the log.
   void decided(uint32_t shard, const ownership::ServerList& servers, const Proposal& by,
                const IsInTenure& is_in_tenure);
-  // A recovery may go back to any that the shard has had.
-  void go_back(uint32_t shard, const ownership::CandidateSet& set);
+  // A recovery may go back to any that the shard has had. Its version falls short by no more than
+  // the changes before it that lie in holes, which nobody can count.
+  void go_back(uint32_t shard, const ownership::CandidateSet& set,
+               const std::function<bool(const Proposal&)>& is_in_hole);
 
   bool has_any() const { return !shards_.empty(); }
   // Version 0 if it has none.

@@ -94,7 +94,8 @@ void GroupState::resign(std::string reason) {
 void GroupState::end_term(const consensus::Leader::Ending& ending) {
   note(Event::kDeposed, ending.reason);
   campaign_.note_ending(ending);
-  if (const auto& table = term()->ledger.table(); table.refusal_count() > 0) refusals_ = table.refusals();
+  if (const auto& table = term()->ledger.table(); table.refusal_count() > 0)
+    refusals_ = table.refusals();
   std::get<Leading>(role_).campaigns_again ? role_ = new_candidate() : role_ = Follower();
   wake();
 }
@@ -277,6 +278,10 @@ void GroupState::begin_recovery(Previews::Confirmation confirmation) {
   term()->recoverer = std::move(confirmation.incoming);
 }
 
+consensus::Ballots GroupState::ballots_of_fork(ByteView state) const {
+  return ballots_that_wrote_off(context_.layout, state);
+}
+
 void GroupState::note(Event event, std::string_view detail) {
   if (event == Event::kResumedOnTrust) trust_alarm_until_ = now() + kTrustAlarmLasts;
   services_.observer.on_event(event, group(), detail);
@@ -292,7 +297,8 @@ OnAnswer GroupState::waking(OnAnswer done) {
 // The heartbeats' connection lies behind no grant, and a host has its buffers in RAM.
 void GroupState::peek(ServerId memory, memory::Read read, Lifetime::Watch caller, OnAnswer done) {
   if (is_far(memory)) return post(memory, read, std::move(caller), std::move(done));
-  services_.memories.post(memory, Memories::kBoardLane, read, std::move(caller), waking(std::move(done)));
+  services_.memories.post(memory, Memories::kBoardLane, read, std::move(caller),
+                          waking(std::move(done)));
 }
 
 void GroupState::post(ServerId memory, memory::Verb verb, Lifetime::Watch caller, OnAnswer done) {

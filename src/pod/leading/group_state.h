@@ -102,6 +102,7 @@ class GroupState : public consensus::Environment {
     return is_far(memory) ? now() : services_.memories.ailing_since(memory);
   }
   consensus::Waits& waits() override { return services_.waits[group()]; }
+  consensus::Ballots ballots_of_fork(ByteView state) const override;
   void note(Event event, std::string_view detail) override;
 
   const Context& context_;

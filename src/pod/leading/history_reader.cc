@@ -68,7 +68,7 @@ bool HistoryReader::recall() {
 
   effort_ += segment.entries.size() / kBytesPerValue;
   if (answer_by_excerpt(segment.entries)) return true;
-  ledger_.recall(segment.entries);
+  ledger_.recall(segment.entries, segment.beyond);
   const bool found = ledger_.find(epoch) != nullptr;
   std::erase_if(waiting_, [&, end = end_of_slice(effort_)](const Incoming& incoming) {
     if (found && effort_ >= end) return false;

@@ -17,7 +17,7 @@ const RecoverCall& call_in(const Incoming& incoming) {
 
 std::optional<Epoch> known_through(const consensus::Remains& remains, ownership::Ledger& ledger) {
   consensus::Index index;
-  if (!consensus::replay(remains.entries(), ledger, index)) return std::nullopt;
+  if (!remains.replay(ledger, index)) return std::nullopt;
   ledger.write_off();
   return ledger.table().last_loss()->known_through;
 }

@@ -113,6 +113,19 @@ consensus::Ballot ballot_above_all(const Context& context, Epoch ticked) {
   return consensus::make_ballot((latest - context.layout.shape().genesis) / 1ms, context.self);
 }
 
+consensus::Ballots ballots_that_wrote_off(const Layout& layout, ByteView table) {
+  // The ballot is chosen before the log is read, and by one clock of those that are heeded.
+  constexpr Duration kLongestRecovery = 10s;
+  Reader in(table);
+  ownership::Snapshot begun;
+  get(in, begun.settled);
+  get(in, begun.is_decision);
+  if (!in.ok() || begun.is_decision || begun.settled.value < kTicksAtRisk) return {};
+  const Duration latest = layout.tick_of(begun.settled - kTicksAtRisk + 2) - layout.shape().genesis;
+  return {static_cast<uint64_t>(std::max(latest - kLongestRecovery, 0ns) / 1ms),
+          static_cast<uint64_t>(latest / 1ms), layout.servers()};
+}
+
 Epoch latest_sign(const Context& context, const consensus::PreVote& pre_vote, Epoch after_epoch) {
   WallTime latest = context.clock.time();
   for (const consensus::Finding* finding : pre_vote.findings()) {

@@ -13,6 +13,9 @@ namespace tenure::pod {
 // An earlier restart went by clocks that may have been ahead, but then its epochs were too.
 consensus::Ballot ballot_above_all(const Context& context, Epoch ticked = {});
 
+// Those that a recovery of release 0.2.0 may have had, if it left a table that begins like this.
+consensus::Ballots ballots_that_wrote_off(const Layout& layout, ByteView table);
+
 // The newest epoch that the memories or the caller, or a table, show to have settled. Epochs that a
 // recovery wrote off show nothing, since their ticks need not have come.
 Epoch newest_settled(const Context& context, consensus::Findings findings, Epoch after_epoch = {});

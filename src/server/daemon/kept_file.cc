@@ -28,7 +28,8 @@ std::optional<std::string> KeptFile::read() const {
   if (!bytes) return std::nullopt;
   std::string contents = bytes->substr(std::min(bytes->size(), sizeof(uint64_t)));
   if (bytes->starts_with(seal_of(contents, identity_of(file_)))) return contents;
-  spdlog::warn("event=file_ignored detail=\"{} is damaged, {}or another pod's\"", file_.string(), copies_ == Copies::kCount ? "" : "a copy, ");
+  spdlog::warn("event=file_ignored detail=\"{} is damaged, {}or another pod's\"", file_.string(),
+               copies_ == Copies::kCount ? "" : "a copy, ");
   return std::nullopt;
 }
 
@@ -65,7 +66,8 @@ void KeptFile::write_all() {
   while (unwritten_ && !stopping_) {
     std::string contents = *std::exchange(unwritten_, std::nullopt);
     lock.unlock();
-    const Result<> written = write_file(file_, [&](uint64_t identity) { return seal_of(contents, identity) + contents; });
+    const Result<> written = write_file(
+        file_, [&](uint64_t identity) { return seal_of(contents, identity) + contents; });
     lock.lock();
     if (written) continue;
     spdlog::warn("event=file_not_kept detail=\"{}\"", written.error());

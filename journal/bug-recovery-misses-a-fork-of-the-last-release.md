@@ -1,0 +1,12 @@
+# A recovery missed a fork that release 0.2.0 had made
+
+**Showed.** 0.2.0 recovered a group, which went on. Every journal was lost. The next recovery kept the log only up to the first.
+
+**Cause.** A branch's checksums are seeded with the ballot of its fork, and 0.2.0 wrote that only into the buffers.
+
+**Fix.** That ballot is the millisecond of the recovery and a server's id, and the fork's checkpoint says which epoch had ticked. So every ballot of those ten seconds is tried on one short entry
+(`consensus/unnamed_forks.h`). It still fails if that checkpoint's start is damaged everywhere, or if the recovery counted from a log or a clock that was further ahead. The preview then shows the loss.
+
+**Test.** `UnnamedFork.*`, `Loss.ItsCheckpointShowsAboutWhichBallotItHad`.
+
+**Cost.** Up to 10,000 short checksums for each server of the pod, for each such checkpoint that fails its own.

@@ -1,0 +1,12 @@
+# A recovery gave up all that followed a hole in the last segment
+
+**Showed.** One entry since the last checkpoint was damaged on the disks that were left. The new branch began there, and was written over the sound entries after it.
+
+**Cause.** An entry says only what changed, so the state after a hole was taken to be unknown altogether.
+
+**Fix.** The logs are searched for all that is sound beyond the hole (`consensus/holes.h`). That goes to every memory, and the branch starts after it, with the primaries, sets and refusals that it names.
+A read of such an epoch gives each value that one of those entries names. A shard that none names stays `UNAVAILABLE`, since the lost entry may have moved it, until a copy of that entry comes back.
+
+**Test.** `HoleInLastSegment.*`, `Loss.SoDoesOneThatWasDecidedAfterAHole`.
+
+**Cost.** The hole stays in the log, so status says that history is lost from before the recovery. A set's version does not count changes that lay in the hole, and the simulator allows for just those.

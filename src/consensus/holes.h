@@ -1,0 +1,20 @@
+#pragma once
+
+#include "consensus/log.h"
+#include "consensus/search.h"
+
+namespace tenure::consensus {
+
+struct Hole {
+  LogId log;
+  Position position;            // Of an entry that no log gives.
+  std::vector<Extent> extents;  // The logs to look in, up to where.
+  std::vector<Record> winners;  // As in a FetchRequest.
+};
+
+// Yields all that is sound after a hole, in order, also beyond further holes. It needs no
+// permission. May call back at once.
+void read_beyond(Environment& environment, Hole hole, Lifetime::Watch caller,
+                 std::function<void(std::vector<Run>)> done);
+
+}  // namespace tenure::consensus
