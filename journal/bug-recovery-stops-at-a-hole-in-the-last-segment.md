@@ -7,6 +7,6 @@
 **Fix.** The logs are searched for all that is sound beyond the hole (`consensus/holes.h`). That goes to every memory, and the branch starts after it, with the primaries, sets and refusals that it names.
 A read of such an epoch gives each value that one of those entries names. A shard that none names stays `UNAVAILABLE`, since the lost entry may have moved it, until a copy of that entry comes back.
 
-**Test.** `HoleInLastSegment.*`, `Loss.SoDoesOneThatWasDecidedAfterAHole`.
+**Test.** `HoleInLastSegment.*`, `Loss.SoDoesOneThatWasDecidedAfterAHole`. The simulator found that a primary could be kept without the set that had let it in, so the first seal after a loss checks every primary.
 
 **Cost.** The hole stays in the log, so status says that history is lost from before the recovery. A set's version does not count changes that lay in the hole, and the simulator allows for just those.

@@ -142,12 +142,14 @@ ownership::SealInput Assigner::input_for(Epoch epoch, Proposals proposals,
   const Layout& layout = context_.layout;
   // A restart of the map may have forgotten the candidates that a primary was chosen from.
   const bool is_new_map = sealed_by_map_ != layout.map().version;
+  // A recovery may have kept a primary, and lost the set that made it a candidate.
+  const bool may_have_sets = table_.has_sets() || !table_.is_decision();
   return {.epoch = epoch,
           .proposals = std::move(proposals),
           .lives = lives,
           .candidates = candidates(),
           .turn = group_.value,
-          .check_candidates = is_new_map || layout.candidates().any_chosen() || table_.has_sets(),
+          .check_candidates = is_new_map || layout.candidates().any_chosen() || may_have_sets,
           .known_shards = candidacy_.known_shards()};
 }
 
