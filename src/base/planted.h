@@ -53,6 +53,7 @@ enum class Bug {
   kAnyRunResumes,          // A run resumes its watch at a process that has not seen it begin.
   kUnsharedWatches,        // Each watch asks the leaders for itself.
   kUnrationedWatches,      // A process asks at once for every old table that its watches want.
+  kAskForFarEpochs,        // A watch asks for its first epoch however far off that is.
   kAnswerAllAtOnce,        // A leader answers all that it can in one step.
   kResumeOnMajority,       // Heirs count as if no disk could have been rolled back,
   kTakeOverOnMajority,     // or do so only in a takeover,

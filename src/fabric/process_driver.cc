@@ -34,19 +34,22 @@ class ProcessDriver::Parts final : private pod::Observer {
         context->loop.wait(clock_now() + kThawCheck);
         context->faults.note_frozen(self());
       }
-      context->loop.wait(tasks.empty() ? std::min(due, transport.next_due()) : kLongAgo);
+      context->loop.wait(has_tasks() ? kLongAgo : std::min(due, transport.next_due()));
     }
     tasks.close();
-    while (!tasks.empty()) step();
+    tasks_ahead.close();
+    while (has_tasks()) step();
   }
 
   const std::unique_ptr<Context> context;
   Transport transport;
   TaskQueue<Task> tasks{kMaxWaitingTasks};
+  TaskQueue<Task> tasks_ahead{kMaxWaitingTasks};
   std::atomic<bool> stopping = false;
 
  private:
   ServerId self() const { return context->config.self; }
+  bool has_tasks() const { return !tasks.empty() || !tasks_ahead.empty(); }
 
   std::unique_ptr<ExitWord> hold_exit_word() {
     if (context->config.exit_file.empty()) return nullptr;
@@ -64,7 +67,7 @@ class ProcessDriver::Parts final : private pod::Observer {
 
   Instant step() {
     // What was heard of may not be due yet, and a step would only be in its way.
-    const bool had_tasks = !tasks.empty();
+    const bool had_tasks = has_tasks();
     if (!had_tasks && context->closed.empty() &&
         clock_now() < std::min(step_due_, transport.next_due()))
       return step_due_;
@@ -88,15 +91,16 @@ class ProcessDriver::Parts final : private pod::Observer {
   // Returns whether none is left. The budget is theirs alone: a process that leads many cells
   // spends more than that on replies in every step, and would get to one call in each.
   bool run_tasks(bool had_tasks, Instant step_began) {
-    if (tasks.empty()) return true;
+    if (!has_tasks()) return true;
     // After a pause in mid-step, the Node would judge a call that came since by the time before it.
     const Instant stale_at = step_began + node_.layout().shape().epoch;
     const Instant now = clock_now();
     if (!had_tasks && now > stale_at) return false;
     const Instant until = std::min(now + kTaskBudget, stale_at);
     do {
-      tasks.pop()(node_);
-      if (tasks.empty()) return true;
+      if (!tasks_ahead.empty()) tasks_ahead.pop()(node_);
+      if (!tasks.empty()) tasks.pop()(node_);
+      if (!has_tasks()) return true;
     } while (clock_now() <= until);
     return false;
   }
@@ -166,6 +170,12 @@ void ProcessDriver::set_endpoints(ServerId server, const ServerEndpoints& endpoi
 
 bool ProcessDriver::submit(Task task) {
   if (!parts_->tasks.push(std::move(task))) return false;
+  parts_->context->loop.wake();
+  return true;
+}
+
+bool ProcessDriver::submit_ahead(Task task) {
+  if (!parts_->tasks_ahead.push(std::move(task))) return false;
   parts_->context->loop.wake();
   return true;
 }

@@ -14,7 +14,7 @@ namespace tenure::fabric {
 class ProcessDriver {
  public:
   using Task = absl::AnyInvocable<void(pod::Node&)>;
-  static constexpr size_t kMaxWaitingTasks = 1 << 16;
+  static constexpr size_t kMaxWaitingTasks = 1 << 17;
 
   // Listens and makes the Node. The observer must outlive the driver. The observer
   // hears every event, on the thread that calls run().
@@ -35,6 +35,8 @@ class ProcessDriver {
   // Runs the task inside a later step, in order. Returns false, and drops the task, if too many are
   // waiting or run() has ended.
   bool submit(Task task);
+  // Likewise, but ahead of all those. For tasks that take only a moment.
+  bool submit_ahead(Task task);
   // Safe in a signal handler too.
   void stop();
   const Gauges& gauges() const;

@@ -55,8 +55,10 @@ uint32_t Table::first_undo_after(Epoch epoch) const {
 
 Value Table::undo_from(uint32_t first, uint32_t index) const {
   Value value = values_[index];
-  for (uint32_t at = last_undo_[index]; at >= first; at = undo_[at].previous)
+  for (uint32_t at = last_undo_[index]; at >= first; at = undo_[at].previous) {
     value = undo_[at].from;
+    ++moves_undone_;
+  }
   return value;
 }
 

@@ -153,6 +153,8 @@ class Table {
   bool has_moved_in(Epoch epoch, uint32_t index) const {
     return undo_from(first_undo_after(epoch - 1), index) != value_in(epoch, index);
   }
+  // What all such look-ups have cost so far. Each undoes every later move of its shard.
+  uint64_t moves_undone() const { return moves_undone_; }
   // The shards that were given anew to the primary that they had in the epoch before, rising.
   std::span<const uint32_t> renewals_in(Epoch epoch) const;
   // The first from this one on that has a move or a renewal, or has not settled.
@@ -298,6 +300,7 @@ class Table {
   std::vector<Undo> undo_{1};  // Number 0 stands for none.
   std::vector<Start> starts_;  // Of each epoch that has moves.
   std::vector<uint32_t> last_undo_;
+  mutable uint64_t moves_undone_ = 0;
   std::map<Epoch, std::vector<uint32_t>> renewals_;
 };
 

@@ -17,7 +17,15 @@
 namespace tenure::pod {
 
 inline constexpr size_t kMaxCallEntries = 1 << 20;
-inline constexpr size_t kMaxWatches = 8192;
+// Whoever hands calls to a Node shares fewer than these out among its callers.
+inline constexpr size_t kMaxOpenCalls = 1 << 16;
+inline constexpr size_t kMaxWatches = 1 << 14;
+// A watch that resumes may begin with a topic for each group, and each topic has a feed.
+inline constexpr size_t kMaxTopics = 1 << 17;
+
+// Work and room are reckoned in entries. A query, and a list of candidates, weigh as much as these.
+inline constexpr size_t kWeightOfQuery = 16;
+inline constexpr size_t kWeightOfList = 4;
 // A proposal for an epoch that is more ticks away than this is refused.
 inline constexpr uint64_t kMaxTicksAhead = 64;
 // Nothing waits longer for a slow disk. One that has hung is as good as none.
@@ -40,7 +48,8 @@ inline constexpr char kBusyMessage[] =
 struct Rejection {
   // A watch that is kForgotten cannot resume, and has to begin again.
   // A call that is kBeyondMap names what this process's map lacks, and a newer one may have.
-  enum class Kind { kInvalid, kOverloaded, kForgotten, kBeyondMap };
+  // Only one that is kCrowdedOut had begun, and may yet take effect: it had to give way to another.
+  enum class Kind { kInvalid, kOverloaded, kForgotten, kBeyondMap, kCrowdedOut };
   Kind kind;
   std::string message;
   Duration retry_after{};  // Not zero: calls like it will be refused for about this long.
@@ -73,6 +82,8 @@ struct ProposeCall {
   std::vector<uint32_t> tags;
   bool at_once = false;
   Instant deadline = kNever;  // Entries still open then are UNAVAILABLE. The pod has its own too.
+  // Its caller has asked for little of late. So it is no part of any flood, and is let past one.
+  bool is_modest = false;
 };
 
 struct ReadCall {
@@ -80,6 +91,7 @@ struct ReadCall {
   std::vector<uint32_t> shards;
   Instant deadline = kNever;
   bool early = false;  // With epoch 0: where a shard has a Failover for a later epoch, the last.
+  bool is_modest = false;
 };
 
 // Numbered as in the client API.
@@ -96,6 +108,7 @@ struct Answers {
 struct GetCandidatesCall {
   std::vector<uint32_t> shards;
   Instant deadline = kNever;
+  bool is_modest = false;
 };
 
 // With version 0 the servers are the pod map's.
@@ -119,6 +132,7 @@ struct SetCandidatesCall {
   std::optional<ServerId> primary;  // Empty: an operator overrules the primaries.
   std::vector<Entry> entries;
   Instant deadline = kNever;
+  bool is_modest = false;
 };
 
 struct SetAnswer {

@@ -43,13 +43,15 @@ Node::Accepted Node::read(ReadCall call, Done<Answers> done) {
 }
 
 Node::Accepted Node::get_candidates(GetCandidatesCall call, Done<CandidateSets> done) {
-  return parts_->accept(
-      [&](CallId id) { return parts_->splitter.get_candidates(id, call, std::move(done)); });
+  return parts_->accept([&](CallId id) {
+    return parts_->splitter.get_candidates(id, std::move(call), std::move(done));
+  });
 }
 
 Node::Accepted Node::set_candidates(SetCandidatesCall call, Done<SetAnswers> done) {
-  return parts_->accept(
-      [&](CallId id) { return parts_->splitter.set_candidates(id, call, std::move(done)); });
+  return parts_->accept([&](CallId id) {
+    return parts_->splitter.set_candidates(id, std::move(call), std::move(done));
+  });
 }
 
 Node::Accepted Node::rebalance(RebalanceCall call, Done<Imbalance> done) {
@@ -58,9 +60,11 @@ Node::Accepted Node::rebalance(RebalanceCall call, Done<Imbalance> done) {
 }
 
 Node::Accepted Node::status(Done<PodStatus> done) {
-  return parts_->accept([&](CallId id) {
-    return parts_->splitter.status(id, std::move(done), {.counts_primaries = true});
-  });
+  return shared_status([done = std::move(done)](const auto& status) { done(*status); });
+}
+
+Node::Accepted Node::shared_status(Done<std::shared_ptr<const PodStatus>> done) {
+  return parts_->accept([&](CallId id) { return parts_->shared_status.take(id, std::move(done)); });
 }
 
 Node::Accepted Node::recover(RecoverCall call, Done<Recovery> done) {
@@ -116,6 +120,7 @@ void Node::resume(CallId watch) { parts_->watches.resume(watch); }
 
 void Node::cancel(CallId call) {
   parts_->splitter.cancel(call);
+  parts_->shared_status.cancel(call);
   parts_->watches.cancel(call);
   parts_->recovery_gate.cancel(call);
   parts_->reconciler.cancel(call);

@@ -46,6 +46,8 @@ class Node {
   Accepted set_candidates(SetCandidatesCall call, Done<SetAnswers> done);
   Accepted rebalance(RebalanceCall call, Done<Imbalance> done);
   Accepted status(Done<PodStatus> done);
+  // The same, without a copy for each of thousands of callers.
+  Accepted shared_status(Done<std::shared_ptr<const PodStatus>> done);
   Accepted recover(RecoverCall call, Done<Recovery> done);
   // Tells every group that has one of the memories, and the pod map's log. Yields the groups that
   // did not answer.

@@ -20,6 +20,7 @@ void Node::Parts::begin_step(Now now) {
   membership.advance();
   const size_t cells = 1 + rescue.rescued_cells().size();
   for_each_cell_state([&](CellState& cell_state) { cell_state.begin_step(cells); });
+  router.begin_step();
   watches.begin_step();
 }
 
@@ -30,13 +31,14 @@ Instant Node::Parts::end_step() {
   const Pace& pace = context.pace;
   // A clock that has been set back beats at once too, unless it was only nudged.
   if (clock.time() >= last_beat_ + pace.beat || clock.time() < last_beat_ - pace.retry) beat();
+  const Instant more_to_send = splitter.send_some();
   Instant due;
   do {
     due = advance();
     memories.flush();
     batcher.flush();
   } while (batcher.receive_local() || news() != news_seen_ || batcher.has_unannounced_mail());
-  return clock.sleep_until(std::min(due, clock.instant_of(last_beat_ + pace.beat)));
+  return clock.sleep_until(std::min({due, more_to_send, clock.instant_of(last_beat_ + pace.beat)}));
 }
 
 CellState* Node::Parts::cell_state_in(CellId cell) {
@@ -131,6 +133,7 @@ void Node::Parts::beat() {
   clear_stale_routes();
   router.beat();
   splitter.beat();
+  shared_status.beat();
   relays.beat();
   tend_notices();
   map_check.beat();
@@ -192,7 +195,7 @@ Instant Node::Parts::advance() {
   Instant due = membership.gathering_ends();
   for_each_cell_state([&](CellState& cell_state) { due = std::min(due, advance(cell_state)); });
   due = std::min({due, watches.deliver(), fanout_cache.advance(), subscriptions.advance()});
-  router.advance();
+  due = std::min(due, router.advance());
   return std::min({due, spread_news(spreads_news), prober.advance(), daemons.due()});
 }
 

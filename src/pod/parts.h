@@ -1,6 +1,7 @@
 #pragma once
 
 #include "pod/asking/fanout_cache.h"
+#include "pod/asking/shared_status.h"
 #include "pod/asking/splitter.h"
 #include "pod/asking/watches.h"
 #include "pod/leading/rescue.h"
@@ -89,6 +90,7 @@ struct Node::Parts {
 
   Router router{context, membership, routes, batcher, prober, ring};
   Splitter splitter{context, membership, admission, router};
+  SharedStatus shared_status{call_ids, splitter};
   Subscriptions subscriptions{context, membership, batcher, ring};
   FanoutCache fanout_cache{context, batcher, router, subscriptions};
   Watches watches{context, router, subscriptions, runs};

@@ -27,5 +27,10 @@ TEST_F(PlantedGreed, AnswerAllAtOnce) {
   EXPECT_GT(GreedyReaders().longest_step_of_big_reads(Epoch(0)), kMostReadsInStep);
 }
 
+TEST_F(PlantedGreed, AskForFarEpochs) {
+  planted_bug = Bug::kAskForFarEpochs;
+  EXPECT_GT(GreedyReaders().cost_of_cancelled_watches_ahead(60), kMostBytesForCancelled);
+}
+
 }  // namespace
 }  // namespace tenure::sim

@@ -138,6 +138,20 @@ TEST(FanoutCaches, AServerOfAThousandPaysAtMostTwiceWhatOneOf48Does) {
   }
 }
 
+TEST(FanoutCaches, WatchesOfFarEpochsLeaveRoomForRunningOnes) {
+  OwnWatchers watchers(watched_plan(104));
+  watchers.take_slowest();
+  watchers.simulation.pod.process(ServerId(1)).call([](pod::Node& node) {
+    for (uint32_t i = 0; i < 1500; ++i) {
+      const pod::WatchCall far{Epoch(1'000'000 + i), {GroupId(0)}, 1};
+      ASSERT_TRUE(node.watch(far, {[](const auto&) { return true; }, {}}));
+    }
+  });
+  watchers.run_epochs(3);
+  watchers.expect_up_to_date();
+  EXPECT_LT(watchers.take_slowest(), kWatchedEpoch / 2);
+}
+
 // Half of the fan-out caches die too.
 TEST(FanoutCaches, SurvivorsOfAMassFaultHearAlmostAsSoonAsAWatcherOfTheLeaders) {
   for (const Duration into_epoch : {1ms, 100ms, 195ms}) {

@@ -83,6 +83,34 @@ class GreedyReaders {
     return static_cast<double>(most_in_step) / (bytes / 40);
   }
 
+  // How many bytes a process sends the leaders for a stream of watches that are cancelled at once.
+  template <typename CallFor>
+  uint64_t cost_of_cancelled_watches(CallFor call_for, uint32_t count = 1000) {
+    uint64_t sent = 0;
+    simulation.pod.hooks.sending = [&](Traffic traffic, ServerId from, ServerId, ByteView message) {
+      if (traffic == Traffic::kMessage && from == via_->id()) sent += message.size();
+    };
+    pod::CallId last;
+    for (uint32_t i = 0; i < count; ++i) {
+      via_->call([&last, call = pod::WatchCall(call_for(i))](pod::Node& node) {
+        node.cancel(last);
+        last = node.watch(call, {[](const auto&) { return true; }, {}}).value();
+      });
+      harness.scheduler.run_for(100us);
+    }
+    simulation.pod.hooks.sending = [](auto&&...) {};
+    return sent;
+  }
+
+  uint64_t cost_of_cancelled_watches_ahead(uint32_t epochs) {
+    return cost_of_cancelled_watches([&](uint32_t i) {
+      return pod::WatchCall{.from_epoch = harness.epoch() + 1 + i % epochs,
+                            .primary = i / epochs % kServers};
+    });
+  }
+
+  Process& via() { return *via_; }
+
   Simulation simulation;
   Harness& harness = simulation.harness;
   uint64_t bytes = 0;
@@ -101,5 +129,7 @@ class GreedyReaders {
 inline constexpr double kMostTablesForACrowd = 6;
 inline constexpr double kMostTablesUnheard = 5 * kMostTablesForACrowd;
 inline constexpr double kMostReadsInStep = 3;
+// Of requests, for a thousand watches. One that asks for itself takes about 70.
+inline constexpr uint64_t kMostBytesForCancelled = 4000;
 
 }  // namespace tenure::sim

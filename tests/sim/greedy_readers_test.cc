@@ -40,5 +40,40 @@ TEST(GreedyReaders, WatchesOfEpochsThatAreFarOffKeepNobodyWaiting) {
   EXPECT_EQ(told.back(), GreedyReaders::kShards);
 }
 
+TEST(GreedyReaders, WatchesOfEpochsThatComeNearKeepNobodyWaitingAndThenBegin) {
+  GreedyReaders readers;
+  const Epoch first = readers.harness.epoch() + pod::kMaxTicksAhead + 2;
+  const auto& idle =
+      readers.watch(12, [&](uint32_t i) { return pod::WatchCall{.from_epoch = first + i}; });
+  readers.harness.run_until(first - 40, 0ms);
+  uint64_t told = 0;
+  const auto count = [&](const pod::SharedEpochs& epochs) {
+    for (const pod::SharedSettled& one : epochs) told += one->shards.size();
+    return true;
+  };
+  readers.via().call([&](pod::Node& node) {
+    ASSERT_TRUE(node.watch({}, {count, {}}) && node.watch({.from_epoch = Epoch(1)}, {count, {}}));
+  });
+  readers.harness.scheduler.run_for(100ms);
+  EXPECT_EQ(told, 2 * GreedyReaders::kShards);
+  readers.harness.run_until(first + 11, 10ms);
+  EXPECT_EQ(std::ranges::count(idle, GreedyReaders::kShards), 12);
+}
+
+TEST(GreedyReaders, CancelledWatchesLeaveLittleWithTheLeaders) {
+  for (const uint32_t epochs : {2, 60}) {
+    EXPECT_LT(GreedyReaders().cost_of_cancelled_watches_ahead(epochs), kMostBytesForCancelled);
+  }
+}
+
+TEST(GreedyReaders, AnOldTableKeepsItsPlaceInTheRationThoughItsWatchIsCancelled) {
+  GreedyReaders readers;
+  for (Process& process : readers.simulation.pod.processes) {
+    if (&process != &readers.via()) process.pause();
+  }
+  const auto old = [](uint32_t i) { return pod::WatchCall{.from_epoch = Epoch(1 + i % 50)}; };
+  EXPECT_LT(readers.cost_of_cancelled_watches(old, 100), kMostBytesForCancelled / 4);
+}
+
 }  // namespace
 }  // namespace tenure::sim

@@ -70,12 +70,24 @@ FanoutCache::Queue* FanoutCache::queue_for(const Subscription& subscription) {
   }
   if (found != queues_.end()) {
     queues_.splice(queues_.end(), queues_, found);
-  } else if (queues_.size() < kMostQueues) {
+  } else if (queues_.size() < kMostQueues || make_room_for(subscription.topic)) {
     queues_.push_back({subscription.topic, std::move(primaries), opens_at});
   } else {
     return nullptr;
   }
   return &queues_.back();
+}
+
+// Running watches want the present, and no crowd of others may keep them out.
+bool FanoutCache::make_room_for(Topic topic) {
+  const auto distance = [current = context_.current_epoch()](Topic any) -> uint64_t {
+    return any.is_newest() ? 0 : std::max(any.epoch, current) - std::min(any.epoch, current);
+  };
+  const auto furthest = std::ranges::max_element(
+      queues_, {}, [&](const Queue& queue) { return distance(queue.topic); });
+  if (distance(furthest->topic) <= distance(topic)) return false;
+  queues_.erase(furthest);
+  return true;
 }
 
 Instant FanoutCache::advance() {

@@ -46,6 +46,7 @@ class FanoutCache {
   bool is_sound(const Subscription& subscription) const;
   std::vector<int32_t> widen(const Subscription& subscription) const;
   Queue* queue_for(const Subscription& subscription);
+  bool make_room_for(Topic topic);
   void serve(Queue& queue, size_t& entries_sent);
   void close_idle();
   Duration linger() const;

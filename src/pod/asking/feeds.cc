@@ -26,6 +26,11 @@ class Feeds::Source : public std::enable_shared_from_this<Source> {
   Source(const Source&) = delete;
   Source& operator=(const Source&) = delete;
   ~Source() {
+    // An old epoch is work for its leader, and so keeps its place in the ration until it is
+    // answered.
+    if (!feed.key.topic.is_newest()) {
+      std::erase_if(queries, [](const auto& entry) { return entry.second.rationed; });
+    }
     while (!queries.empty()) feeds_.end_query(*this, queries.begin()->first);
     if (subscription) feeds_.subscriptions_.withdraw(*subscription);
     const auto shared = feeds_.shared_.find(feed.key);
@@ -62,8 +67,9 @@ size_t Feeds::want(const Held& held, const GroupSet& groups) {
   const GroupSet more = groups - source.wanted;
   if (more.empty()) return 0;
   source.wanted |= more;
+  const bool coming = is_coming(key.topic);
+  if (coming) coming_.try_emplace(key, held);
   if (!key.from_fanout_cache) {
-    const bool coming = is_coming(key.topic);
     const std::vector<GroupId> list = more.list();
     for (const GroupId group : list) {
       coming ? ask_leader(source, group, false) : enqueue(held, group);
@@ -92,13 +98,23 @@ Instant Feeds::tick_of(Topic topic) const {
   return context_.clock.instant_of(context_.layout.tick_of(topic.epoch));
 }
 
-void Feeds::enqueue(Weak weak, GroupId group) {
-  std::deque<Weak>& queue = rations_[group.value].queue;
+Feeds::Ration& Feeds::ration_for(Topic topic, GroupId group) {
+  return rations_[group.value][topic.is_newest() ? 0 : 1];
+}
+
+void Feeds::give_back(Topic topic, GroupId group) {
+  TENURE_CHECK(ration_for(topic, group).open > 0);
+  --ration_for(topic, group).open;
+  may_ask_.add(group);
+}
+
+void Feeds::enqueue(const Held& held, GroupId group) {
+  std::deque<Weak>& queue = ration_for(held->feed.key.topic, group).queue;
   // While a group does not answer, watches come and go.
   if (queue.size() >= kLeastQueueToSweep && std::has_single_bit(queue.size())) {
     std::erase_if(queue, [](const Weak& queued) { return queued.expired(); });
   }
-  queue.push_back(std::move(weak));
+  queue.push_back(held);
   may_ask_.add(group);
 }
 
@@ -113,10 +129,14 @@ void Feeds::ask_leader(Source& source, GroupId group, bool rationed) {
   // A new run is answered at a seal.
   const Topic awaited =
       topic == Topic::first_untold() ? Topic{context_.current_epoch() + 1} : topic;
-  const auto on_reply = [this, &source, group](Reply& reply) { return take(source, group, reply); };
+  const auto on_reply = [this, weak = source.weak_from_this(), topic = topic, group](Reply& reply) {
+    if (const Held held = weak.lock()) return take(*held, group, reply);
+    give_back(topic, group);
+    return true;
+  };
   TENURE_CHECK(!source.queries.contains(group));
   source.queries[group] = {router_.ask(group, request, tick_of(awaited), on_reply), rationed};
-  rations_[group.value].open += rationed ? 1 : 0;
+  ration_for(topic, group).open += rationed ? 1 : 0;
 }
 
 bool Feeds::take(Source& source, GroupId group, Reply& reply) {
@@ -162,10 +182,7 @@ bool Feeds::take(Source& source, GroupId group, Reply& reply) {
 void Feeds::end_query(Source& source, GroupId group) {
   const Source::Query query = source.queries.extract(group).mapped();
   router_.withdraw(query.id);
-  if (!query.rationed) return;
-  TENURE_CHECK(rations_[group.value].open > 0);
-  --rations_[group.value].open;
-  may_ask_.add(group);
+  if (query.rationed) give_back(source.feed.key.topic, group);
 }
 
 void Feeds::keep(Source& source, const GroupSet& groups, size_t entries) {
@@ -219,21 +236,24 @@ Instant Feeds::advance() {
   while (!shared_.empty() && shared_.begin()->first.topic.is_newest()) {
     shared_.erase(shared_.begin());
   }
+  while (!coming_.empty() && !is_coming(coming_.begin()->first.topic))
+    coming_.erase(coming_.begin());
   forget_old();
   std::erase_if(ahead_, [now = context_.current_epoch()](auto one) { return one.second < now; });
   while (!refused_.empty() && refused_.begin()->first <= context_.now()) {
     auto [weak, group] = std::move(refused_.extract(refused_.begin()).mapped());
-    if (!weak.expired()) enqueue(std::move(weak), group);
+    if (const Held held = weak.lock()) enqueue(held, group);
   }
   return refused_.empty() ? kNever : refused_.begin()->first;
 }
 
 void Feeds::ask_queued() {
   for (const GroupId group : std::exchange(may_ask_, {}).list()) {
-    auto& [open, queue] = rations_[group.value];
-    for (; !queue.empty() && (open < kRationedPerGroup || planted(Bug::kUnrationedWatches));
-         queue.pop_front()) {
-      if (const Held held = queue.front().lock()) ask_leader(*held, group, true);
+    for (auto& [open, queue] : rations_[group.value]) {
+      for (; !queue.empty() && (open < kRationedPerGroup || planted(Bug::kUnrationedWatches));
+           queue.pop_front()) {
+        if (const Held held = queue.front().lock()) ask_leader(*held, group, true);
+      }
     }
   }
 }

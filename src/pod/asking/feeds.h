@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <deque>
 
 #include "pod/asking/feed.h"
@@ -13,6 +14,7 @@ namespace tenure::pod {
 //
 // Coming epochs cost a leader one answer each. All else could be asked for without end, so it is
 // rationed: a process has only a few such requests open for each group, and the rest queue here.
+// A leader works on a request though its watch be cancelled, so neither bound ends with the watch.
 class Feeds {
  public:
   // A feed, and what is being fetched for it. That stops when the last holder lets go.
@@ -56,7 +58,9 @@ class Feeds {
 
   bool is_coming(Topic topic) const;
   Instant tick_of(Topic topic) const;
-  void enqueue(Weak weak, GroupId group);
+  Ration& ration_for(Topic topic, GroupId group);
+  void give_back(Topic topic, GroupId group);
+  void enqueue(const Held& held, GroupId group);
   void ask_leader(Source& source, GroupId group, bool rationed);
   bool take(Source& source, GroupId group, Reply& reply);
   void end_query(Source& source, GroupId group);
@@ -68,12 +72,14 @@ class Feeds {
   Router& router_;
   Subscriptions& subscriptions_;
   std::map<Feed::Key, Weak> shared_;
-  std::vector<Ration> rations_;  // By group.
-  GroupSet may_ask_;             // Those whose ration may have both room and a queue.
+  // By group. A watch that begins at the newest epoch does not wait for those that catch up.
+  std::vector<std::array<Ration, 2>> rations_;
+  GroupSet may_ask_;  // Those whose ration may have both room and a queue.
   std::multimap<Instant, std::pair<Weak, GroupId>> refused_;  // By when to ask again.
   std::map<GroupId, Epoch> ahead_;
   std::map<GroupId, Lag> behind_;
   std::vector<CallId> woken_;
+  std::map<Feed::Key, Held> coming_;
   size_t entries_kept_ = 0;
   std::deque<Kept> kept_;  // The oldest first.
 };

@@ -8,6 +8,9 @@ namespace {
 constexpr size_t kMostOpenToHelp = 1 << 15;
 // An answer that is later than this share of an epoch leaves time enough to go round a cut.
 constexpr int kLateInEpoch = 4;
+// In bytes that are sent. A new leader is not handed all that was open at the last in one step.
+constexpr size_t kMostReviewInStep = 1 << 19;
+constexpr size_t kEffortOfLook = 16;
 
 }  // namespace
 
@@ -23,8 +26,10 @@ Router::Router(const Context& context, const Membership& membership, const Route
       last_id_(mix(context.seed + 1) >> 1),
       absences_(context.layout.groups()) {}
 
-QueryId Router::ask(GroupId group, Request request, Instant not_before, OnReply on_reply) {
-  Open open = open_for({++last_id_, group, std::move(request)}, not_before, std::move(on_reply));
+QueryId Router::ask(GroupId group, Request request, Instant not_before, OnReply on_reply,
+                    bool is_modest) {
+  Open open =
+      open_for({++last_id_, group, std::move(request), is_modest}, not_before, std::move(on_reply));
   send_if_due(open_.emplace_hint(open_.end(), last_id_, std::move(open))->second);
   return last_id_;
 }
@@ -103,17 +108,26 @@ void Router::on_response(Response response) {
 
 // A verdict alone opens no new way to a leader. In a mass fault they come by the dozen, just when
 // a pass over thousands of open queries would hold up the failovers.
-void Router::advance() {
+Instant Router::advance() {
   const uint64_t news = routes_.version() + prober_.version();
-  if (std::exchange(news_seen_, news) == news && !is_review_due_) return;
-  is_review_due_ = false;
-  std::erase_if(open_, [&](const auto& entry) { return entry.second.ends_at < context_.now(); });
-  for (auto& [id, open] : open_) send_if_due(open);
+  is_review_due_ |= std::exchange(news_seen_, news) != news;
+  if (!review_from_ && !std::exchange(is_review_due_, false)) return kNever;
+  auto next = open_.lower_bound(std::exchange(review_from_, std::nullopt).value_or(QueryId()));
+  while (next != open_.end() && effort_in_step_ < kMostReviewInStep) {
+    effort_in_step_ += kEffortOfLook;
+    if (next->second.ends_at < context_.now()) {
+      next = open_.erase(next);
+    } else if (Open& open = next++->second; send_if_due(open)) {
+      effort_in_step_ += open.item.size();
+    }
+  }
+  if (next != open_.end()) review_from_ = next->first;
+  return review_from_ || is_review_due_ ? context_.now() : kNever;
 }
 
-void Router::send_if_due(Open& open) {
+bool Router::send_if_due(Open& open) {
   const std::optional<Route> route = route_for(open);
-  if (!route || (route == open.route && context_.now() < open.again_at)) return;
+  if (!route || (route == open.route && context_.now() < open.again_at)) return false;
   const Tuning& tuning = context_.tuning;
   open.wait = route == open.route ? std::min(open.wait * 2, tuning.patience / 2) : open.first_wait;
   // A log that is ahead of time settles epochs long before their ticks.
@@ -125,11 +139,12 @@ void Router::send_if_due(Open& open) {
   if (!route->refers) {
     const bool can_wait =
         !open.is_watch && open.not_before > context_.now() + context_.pace.overdue;
-    return can_wait ? batcher_.leave(route->path, open.item)
-                    : batcher_.send(route->path, open.item);
+    can_wait ? batcher_.leave(route->path, open.item) : batcher_.send(route->path, open.item);
+    return true;
   }
   const Duration not_within = std::max(open.not_before, context_.now()) - context_.now();
   batcher_.send(route->path, encode(Item(Referral{open.item, not_within})));
+  return true;
 }
 
 Instant Router::late_after(Instant not_before) const {

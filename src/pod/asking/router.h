@@ -22,7 +22,8 @@ class Router {
          Batcher& batcher, Prober& prober, Ring& ring);
 
   // No answer is expected before `not_before`.
-  QueryId ask(GroupId group, Request request, Instant not_before, OnReply on_reply);
+  QueryId ask(GroupId group, Request request, Instant not_before, OnReply on_reply,
+              bool is_modest = false);
   void withdraw(QueryId id) { open_.erase(id); }
   size_t open() const { return open_.size(); }
   // Whether the group has been without a leader for so long that waiting is pointless.
@@ -31,7 +32,9 @@ class Router {
   void on_response(Response response);
   void on_referral(const Path& from, const Referral& referral);
   void beat() { is_review_due_ = true; }
-  void advance();
+  void begin_step() { effort_in_step_ = 0; }
+  // Returns when to call again.
+  Instant advance();
 
  private:
   struct Route {
@@ -65,7 +68,8 @@ class Router {
   std::optional<Route> route_for(const Open& open);
   std::optional<Route> referral_for(CellId cell);
   Path path_to(ServerId process);
-  void send_if_due(Open& open);
+  // Returns whether it did.
+  bool send_if_due(Open& open);
 
   const Context& context_;
   const Membership& membership_;
@@ -78,6 +82,8 @@ class Router {
   std::vector<Absence> absences_;
   uint64_t news_seen_ = 0;
   bool is_review_due_ = false;
+  std::optional<QueryId> review_from_;  // Where the last step left a review off.
+  size_t effort_in_step_ = 0;
 };
 
 }  // namespace tenure::pod

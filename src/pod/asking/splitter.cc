@@ -8,8 +8,11 @@ namespace tenure::pod {
 namespace {
 
 constexpr size_t kMostEntriesOpen = 8 * kMaxCallEntries;
-constexpr size_t kMostQueriesOpen = 1 << 18;
-constexpr size_t kMostCallsOpen = 1 << 16;
+constexpr size_t kMostQueriesOpen = 1 << 20;
+// The API promises that a call of so many is taken whole.
+constexpr size_t kMostEntriesInQuery = 1 << 16;
+// Each may become a refusal in the log.
+constexpr size_t kMostFarEntriesInQuery = 1 << 13;
 constexpr uint32_t kNoPart = UINT32_MAX;
 
 void fill_in(Answers& answers, std::span<const uint32_t> entries, const Values& values,
@@ -82,10 +85,10 @@ Accepted Splitter::propose(CallId id, const ProposeCall& call, std::function<voi
     }
     return propose;
   };
-  return begin(
-      id,
-      {call.epoch, call.shards, !call.at_once, call.deadline, from_proposals_, withhold, request},
-      std::move(done));
+  return begin(id,
+               {call.epoch, call.shards, !call.at_once, call.deadline, call.is_modest,
+                from_proposals_, withhold, request},
+               std::move(done));
 }
 
 Accepted Splitter::read(CallId id, const ReadCall& call, std::function<void(Answers)> done) {
@@ -97,30 +100,33 @@ Accepted Splitter::read(CallId id, const ReadCall& call, std::function<void(Answ
     }
     return read;
   };
-  return begin(id, {call.epoch, call.shards, false, call.deadline, from_reads_, {}, request},
-               std::move(done));
+  return begin(
+      id, {call.epoch, call.shards, false, call.deadline, call.is_modest, from_reads_, {}, request},
+      std::move(done));
 }
 
 Accepted Splitter::begin(CallId id, const Batch& batch, std::function<void(Answers)> done) {
   const size_t size = batch.shards.size();
   if (Accepted known = check_shards(batch.shards); !known) return known;
   const Duration wait = std::max(admission_.admit_call(), batch.backoffs.of_most(batch.shards));
-  if (wait > 0ns) return busy_for(wait);
+  if (wait > 0ns && !batch.is_modest) return busy_for(wait);
 
   const auto answers = std::make_shared<Answers>(
       Answers{std::vector(size, Outcome::kUnavailable), std::vector(size, batch.epoch.value),
               std::vector(size, ownership::kNoPrimary), std::vector(size, 0U)});
-  Accepted accepted = open_until(id, batch.deadline, size,
+  Accepted accepted = open_until(id, batch.deadline, batch.is_modest, size,
                                  [answers, done = std::move(done)] { done(std::move(*answers)); });
   if (!accepted) return accepted;
   const Instant not_before = batch.awaits_tick ? await_tick(calls_.at(id), batch.epoch) : kLongAgo;
 
-  for (Part& part : split(batch.shards, batch.withhold)) {
+  const bool is_far = batch.epoch > context_.current_epoch() + kMaxTicksAhead;
+  for (Part& part :
+       split(batch.shards, is_far ? kMostFarEntriesInQuery : kMostEntriesInQuery, batch.withhold)) {
     if (not_before <= context_.now() + context_.layout.shape().epoch &&
         router_.is_abandoned(part.group)) {
       continue;
     }
-    if (batch.backoffs.of(part.group) > 0ns) {
+    if (batch.backoffs.of(part.group) > 0ns && !batch.is_modest) {
       answers->overloaded = true;
       continue;
     }
@@ -202,16 +208,18 @@ Instant Splitter::await_tick(Call& call, Epoch epoch) {
   return epoch > furthest ? kLongAgo : tick;
 }
 
-std::vector<Splitter::Part> Splitter::split(std::span<const uint32_t> shards,
+std::vector<Splitter::Part> Splitter::split(std::span<const uint32_t> shards, size_t most_entries,
                                             const Withhold& withhold) {
   std::vector<Part> parts;
   for (uint32_t entry = 0; entry < shards.size(); ++entry) {
     const GroupId group = context_.layout.group_of_shard(shards[entry]);
     uint32_t& part = part_of_group_[group.value];
-    if (part == kNoPart) {
+    if (part == kNoPart ||
+        parts[part].entries.size() + parts[part].withheld.size() == most_entries) {
       part = parts.size();
       parts.push_back({group});
-      parts.back().entries.reserve(shards.size() / part_of_group_.size() + 4);
+      parts.back().entries.reserve(
+          std::min(shards.size() / part_of_group_.size() + 4, most_entries));
     }
     const auto withheld = withhold ? withhold(entry) : std::nullopt;
     withheld ? parts[part].withheld.push_back(*withheld) : parts[part].entries.push_back(entry);
@@ -344,7 +352,7 @@ Accepted Splitter::ask_one(CallId id, GroupId group, Request request,
 }
 
 Accepted Splitter::open(CallId id, Instant deadline, size_t entries, std::function<void()> finish) {
-  if (calls_.size() >= kMostCallsOpen || router_.open() >= kMostQueriesOpen ||
+  if (calls_.size() >= kMaxOpenCalls || router_.open() >= kMostQueriesOpen ||
       entries_open_ + entries > kMostEntriesOpen) {
     return overloaded("calls");
   }
@@ -354,31 +362,36 @@ Accepted Splitter::open(CallId id, Instant deadline, size_t entries, std::functi
   return {};
 }
 
-Accepted Splitter::open_until(CallId id, Instant callers_deadline, size_t entries,
+Accepted Splitter::open_until(CallId id, Instant callers_deadline, bool is_modest, size_t entries,
                               std::function<void()> finish) {
   // Deadlines are looked at once a beat.
   const Instant last_chance = context_.clock.from_monotonic(callers_deadline) - context_.pace.beat;
   const Instant deadline = std::min(context_.now() + context_.tuning.patience, last_chance);
   Accepted accepted = open(id, deadline, entries, std::move(finish));
-  if (accepted) calls_.at(id).last_chance = last_chance;
-  return accepted;
+  if (!accepted) return accepted;
+  Call& call = calls_.at(id);
+  call.last_chance = last_chance;
+  call.is_modest = is_modest;
+  return {};
 }
 
 void Splitter::ask(CallId id, GroupId group, Request request, Instant not_before,
                    std::function<void(Reply&)> take) {
   Call& call = calls_.at(id);
   ++call.unanswered;
-  call.queries.push_back(router_.ask(group, std::move(request), not_before,
-                                     [this, id, &call, take = std::move(take)](Reply& reply) {
-                                       if (std::holds_alternative<Delayed>(reply)) {
-                                         put_off(call);
-                                         return false;
-                                       }
-                                       take(reply);
-                                       TENURE_CHECK(call.unanswered > 0);
-                                       if (--call.unanswered == 0) finish(id);
-                                       return true;
-                                     }));
+  call.queries.push_back(router_.ask(
+      group, std::move(request), not_before,
+      [this, id, &call, take = std::move(take)](Reply& reply) {
+        if (std::holds_alternative<Delayed>(reply)) {
+          put_off(call);
+          return false;
+        }
+        take(reply);
+        TENURE_CHECK(call.unanswered > 0);
+        if (--call.unanswered == 0) finish(id);
+        return true;
+      },
+      call.is_modest));
 }
 
 void Splitter::put_off(Call& call) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "pod/asking/backoffs.h"
 #include "pod/asking/rejection.h"
 #include "pod/asking/router.h"
@@ -9,7 +11,7 @@
 namespace tenure::pod {
 
 // Clients' calls that have one answer: splits each into a request for each group, and puts the
-// answers together again.
+// answers together again. A leader works on a request in one go, so a large one is split further.
 class Splitter {
  public:
   Splitter(const Context& context, const Membership& membership, const Admission& admission,
@@ -18,10 +20,9 @@ class Splitter {
   Accepted propose(CallId id, const ProposeCall& call, std::function<void(Answers)> done);
   Accepted read(CallId id, const ReadCall& call, std::function<void(Answers)> done);
   // In splitter_candidates.cc.
-  Accepted get_candidates(CallId id, const GetCandidatesCall& call,
+  Accepted get_candidates(CallId id, GetCandidatesCall call,
                           std::function<void(CandidateSets)> done);
-  Accepted set_candidates(CallId id, const SetCandidatesCall& call,
-                          std::function<void(SetAnswers)> done);
+  Accepted set_candidates(CallId id, SetCandidatesCall call, std::function<void(SetAnswers)> done);
 
   Accepted rebalance(CallId id, RebalanceCall call, std::function<void(Imbalance)> done);
   Accepted status(CallId id, std::function<void(PodStatus)> done,
@@ -34,6 +35,8 @@ class Splitter {
 
   // Ends the calls whose time is up, with what they have.
   void beat();
+  // Once in a step: goes on with a call that is too large for one. Returns when to call again.
+  Instant send_some();
 
  private:
   struct Call {
@@ -45,6 +48,9 @@ class Splitter {
     Instant last_chance = kNever;    // To answer before the caller gives up.
     std::optional<Epoch> awaits;     // A tick that has not come.
     Instant delayed_until = kNever;  // How far slow disks may put the deadline off.
+    bool is_modest = false;
+    // Asks some more of its queries, and returns whether any are left.
+    std::function<bool()> ask_more;
   };
   // A proposal that is not passed on, in a pod of format 1.
   struct Withheld {
@@ -70,6 +76,7 @@ class Splitter {
     std::span<const uint32_t> shards;
     bool awaits_tick;
     Instant deadline;
+    bool is_modest;
     Backoffs& backoffs;
     Withhold withhold;
     std::function<Request(const Part&)> request;
@@ -79,11 +86,12 @@ class Splitter {
   // For a call whose groups each reply with one Answer for each of their entries.
   template <typename Answer>
   Accepted ask_by_group(CallId id, std::span<const uint32_t> shards, Instant deadline,
-                        const Answer& if_unavailable,
-                        const std::function<Request(const Part&)>& request,
+                        bool is_modest, std::function<Request(const Part&)> request,
                         std::function<void(std::vector<Answer>)> done);
+  void go_on_with(CallId id);
   Accepted check_shards(std::span<const uint32_t> shards) const;
-  std::vector<Part> split(std::span<const uint32_t> shards, const Withhold& withhold);
+  std::vector<Part> split(std::span<const uint32_t> shards, size_t most_entries,
+                          const Withhold& withhold);
   static void take_reply(const Reply& reply, const Part& part, Outcome if_undecided,
                          Backoffs& backoffs, Answers& answers);
   void send(CallId id, Part part, ProposeRequest propose, Instant not_before, Answers& answers);
@@ -106,7 +114,7 @@ class Splitter {
                    std::function<void(std::optional<T>)> done);
   Accepted open(CallId id, Instant deadline, size_t entries, std::function<void()> finish);
   // The same, given the deadline of the caller.
-  Accepted open_until(CallId id, Instant callers_deadline, size_t entries,
+  Accepted open_until(CallId id, Instant callers_deadline, bool is_modest, size_t entries,
                       std::function<void()> finish);
   void ask(CallId id, GroupId group, Request request, Instant not_before,
            std::function<void(Reply&)> take);
@@ -120,6 +128,7 @@ class Splitter {
   Backoffs from_proposals_{context_};
   Backoffs from_reads_{context_};
   std::map<CallId, Call> calls_;
+  std::deque<CallId> sending_;  // Those that have more to ask.
   size_t entries_open_ = 0;
   std::vector<uint32_t> part_of_group_;  // Scratch for split().
 };

@@ -6,8 +6,6 @@
 namespace tenure::pod {
 namespace {
 
-// A watch that resumes may begin with a topic for each group, and each topic has a feed.
-constexpr size_t kMostTopics = 1 << 16;
 // In entries, like a leader's.
 constexpr size_t kMostWatchEffortInStep = 1 << 15;
 constexpr size_t kEffortOfTurn = 64;
@@ -19,6 +17,8 @@ constexpr size_t kMostFiltersForFanoutCache = 4 * kCellSize;
 
 // Likewise than a request for each. After a mass fault, the watches of the dead move in.
 constexpr size_t kMostFiltersForLeaders = 8;
+
+constexpr uint64_t kEpochsOfDroppedFilter = 3;
 
 constexpr Topic kNewest{Epoch(0), true};
 
@@ -59,14 +59,16 @@ Accepted Watches::begin(CallId id, const WatchCall& call, WatchSink sink) {
     listed.add(group);
   }
   watch.topics = watch.idle.size();
-  if (topics_ + watch.topics > kMostTopics) return overloaded("watches");
+  if (topics_ + watch.topics > kMaxTopics) return overloaded("watches");
   if (call.life) {
     if (Accepted admitted = admit_run(call, watch.idle); !admitted) return admitted;
   } else if (is_own(watch) && is_large() && context_.tuning.fails_over_early) {
     begin_after_restart(watch);
   }
   topics_ += watch.topics;
-  ++filters_[call.primary];
+  ++filters_[call.primary].watches;
+  std::swap(watch.idle, watch.far);
+  take_near(id, watch);
   watches_.emplace(id, std::move(watch));
   wake(id);
   return {};
@@ -136,12 +138,40 @@ void Watches::end_last_run() {
   }
 }
 
+void Watches::follow_horizon() {
+  if (far_.empty()) horizon_.rest();
+  if (!horizon_.advance()) return;
+  for (const auto& [epoch, id] : far_) {
+    if (epoch > horizon_.furthest()) break;
+    wake(id);
+  }
+  std::erase_if(filters_, [&](const auto& entry) {
+    const auto& [watches, dropped_in] = entry.second;
+    return watches == 0 && context_.current_epoch() >= dropped_in + kEpochsOfDroppedFilter;
+  });
+}
+
+// Only a watch's first epochs can be far. Any other follows one that has settled.
+void Watches::take_near(CallId id, Watch& watch) {
+  if (watch.far.empty()) return;
+  far_.erase({watch.far.begin()->first.epoch, id});
+  effort_in_step_ += watch.far.size() * kEffortOfCursor;
+  for (const auto& [topic, groups] : std::exchange(watch.far, {})) {
+    const GroupSet near =
+        planted(Bug::kAskForFarEpochs) ? groups : horizon_.near(topic.epoch, groups);
+    if (!near.empty()) watch.idle[topic] |= near;
+    if (!(groups - near).empty()) watch.far[topic] = groups - near;
+  }
+  if (!watch.far.empty()) far_.emplace(watch.far.begin()->first.epoch, id);
+}
+
 void Watches::wake(CallId id) {
   const auto found = watches_.find(id);
   if (found != watches_.end() && !std::exchange(found->second.queued, true)) turns_.push_back(id);
 }
 
 Instant Watches::deliver() {
+  follow_horizon();
   for (const CallId id : feeds_.take_woken()) wake(id);
   while (!turns_.empty() && effort_in_step_ < kMostWatchEffortInStep) {
     const auto found = watches_.find(turns_.front());
@@ -187,6 +217,7 @@ void Watches::take_turn(CallId id, Watch& watch) {
     watch.sink.lost(lost->first, lost->second);
     return cancel(id);
   }
+  take_near(id, watch);
   follow(id, watch);
   effort_in_step_ += kEffortOfTurn + watch.cursors.size() * kEffortOfCursor;
 }
@@ -250,9 +281,12 @@ void Watches::cancel(CallId id) {
   if (!node) return;
   const Watch& watch = node.mapped();
   for (const auto& [key, cursor] : watch.cursors) Feeds::feed_of(cursor.feed).waiting.erase(id);
-  if (--filters_[watch.primary] == 0) filters_.erase(watch.primary);
+  if (!watch.far.empty()) far_.erase({watch.far.begin()->first.epoch, id});
+  Filter& filter = filters_.at(watch.primary);
+  filter.dropped_in = context_.current_epoch();
+  if (--filter.watches == 0 && !watch.primary) filters_.erase(watch.primary);
   topics_ -= watch.topics;
-  TENURE_CHECK(!watches_.empty() || (topics_ == 0 && filters_.empty()));
+  TENURE_CHECK(!watches_.empty() || (topics_ == 0 && far_.empty()));
 }
 
 }  // namespace tenure::pod

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <set>
+
 #include "pod/asking/feeds.h"
+#include "pod/asking/horizon.h"
 #include "pod/asking/rejection.h"
 #include "pod/core/daemon_runs.h"
 
@@ -20,7 +23,10 @@ namespace tenure::pod {
 class Watches {
  public:
   Watches(const Context& context, Router& router, Subscriptions& subscriptions, DaemonRuns& runs)
-      : context_(context), feeds_(context, router, subscriptions), runs_(runs) {}
+      : context_(context),
+        feeds_(context, router, subscriptions),
+        horizon_(context, router),
+        runs_(runs) {}
 
   Accepted begin(CallId id, const WatchCall& call, WatchSink sink);
   void resume(CallId id);
@@ -38,7 +44,7 @@ class Watches {
     GroupSet groups;
     FailoverCursor failovers;
   };
-  // Each of its groups is idle or at a cursor.
+  // Each of its groups is far, idle or at a cursor.
   struct Watch {
     WatchSink sink;
     std::optional<int32_t> primary;
@@ -48,10 +54,16 @@ class Watches {
     bool skips = false;
     size_t topics = 0;       // With which it began.
     GroupSet awaits_untold;  // See begin_after_restart().
+    Needs far;               // It is to begin with these, once they are near.
     Needs idle;
     std::map<Feed::Key, Cursor> cursors;
     bool paused = false;
     bool queued = false;
+  };
+
+  struct Filter {
+    size_t watches = 0;
+    Epoch dropped_in;  // By the last of them.
   };
 
   Accepted admit_run(const WatchCall& call, Needs& first);
@@ -59,6 +71,8 @@ class Watches {
   bool is_own(const Watch& watch) const;
   bool is_large() const;
   void end_last_run();
+  void follow_horizon();
+  void take_near(CallId id, Watch& watch);
   void wake(CallId id);
   bool are_sinks_behind() const;
   void take_turn(CallId id, Watch& watch);
@@ -68,9 +82,12 @@ class Watches {
   const Context& context_;
   const Instant started_at_ = context_.now();
   Feeds feeds_;
+  Horizon horizon_;
   DaemonRuns& runs_;
   std::map<CallId, Watch> watches_;
-  std::map<std::optional<int32_t>, size_t> filters_;  // How many watches have each.
+  std::set<std::pair<Epoch, CallId>> far_;  // Each by the first of its far epochs.
+  // A filter counts for as long as leaders may hold requests that have it.
+  std::map<std::optional<int32_t>, Filter> filters_;
   size_t topics_ = 0;
   std::deque<CallId> turns_;
   size_t effort_in_step_ = 0;

@@ -24,6 +24,8 @@ constexpr size_t kReadsPerProposal = 4;
 constexpr size_t kExtraCostAtOnce = 2;
 // Of one request, no more than this is held against a client that sends one large call at a time.
 constexpr size_t kMostCounted = 1024;
+// Modest callers may go beyond the quotas by this share of the least one.
+constexpr double kModestShare = 0.25;
 
 }  // namespace
 
@@ -65,6 +67,18 @@ Duration Admission::admit_reads(size_t weight) {
   return admit(reads_, current_ + 1, std::min(weight, kMostCounted));
 }
 
+Duration Admission::admit_far_proposals(size_t weight) {
+  follow_clock();
+  return admit(reads_, current_ + 1, weight * kReadsPerProposal);
+}
+
+bool Admission::admit_modest(size_t weight) {
+  follow_clock();
+  if (modest_used_ >= proposals_.least * kModestShare) return false;
+  modest_used_ += weight;
+  return true;
+}
+
 bool Admission::has_slack() const {
   const Duration busy = std::min(std::max(seals_late_, seals_were_late_), goal());
   return since_tick() > busy && since_tick() < layout_.shape().epoch * kSlackEnds;
@@ -94,6 +108,7 @@ void Admission::follow_clock() {
     quota->used.erase(quota->used.begin(), quota->used.lower_bound(current));
   }
   current_ = current;
+  modest_used_ = 0;
   seals_were_late_ = std::exchange(seals_late_, {});
   beats_late_ = {};
 }

@@ -88,6 +88,7 @@ struct StatusRequest {
   std::vector<ServerId> leaving;  // Servers that are to be removed or replaced.
   bool counts_primaries = false;
   bool lists_sets = false;  // As they would be without those servers.
+  friend bool operator==(const StatusRequest&, const StatusRequest&) = default;
   TENURE_FIELDS(leaving, counts_primaries, lists_sets)
 };
 
@@ -184,7 +185,8 @@ struct Query {
   QueryId id;
   GroupId group;
   Request request;
-  TENURE_FIELDS(id, group, request)
+  bool is_modest = false;  // As in a ProposeCall.
+  TENURE_FIELDS(id, group, request, is_modest)
 };
 
 struct Response {

@@ -1,5 +1,7 @@
 #include "pod/leading/answers.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 
 #include "base/overloaded.h"
@@ -68,6 +70,9 @@ std::vector<Settled> settled_epochs(const Layout& layout, GroupId group,
     epochs.back().primaries.reserve(moves);
     epochs.back().tags.reserve(moves);
   };
+  const auto effort_so_far = [&, before = table.moves_undone()] {
+    return entries + (table.moves_undone() - before) / kMovesUndonePerEffort;
+  };
   Epoch epoch = watch.epoch;
   do {
     epochs.push_back({group, epoch});
@@ -88,7 +93,7 @@ std::vector<Settled> settled_epochs(const Layout& layout, GroupId group,
       }
     }
   } while (table.knows(++epoch) && epochs.size() < kMostEpochsInAnswer &&
-           entries < kEnoughEntriesInAnswer);
+           effort_so_far() < kEnoughEntriesInAnswer);
   if (table.knows(epoch)) {
     const Epoch news = table.first_news_from(epoch);
     if (news - epoch >= kLeastEpochsToSkip) epochs.back().quiet_through = news - 1;
@@ -154,6 +159,16 @@ size_t entries_of(const Request& request) {
       request);
 }
 
+size_t weight_of(const Request& request) {
+  const bool has_lists = std::holds_alternative<GetSetsRequest>(request) ||
+                         std::holds_alternative<ChangeSetsRequest>(request);
+  return kWeightOfQuery + entries_of(request) * (has_lists ? kWeightOfList : 1);
+}
+
+uint64_t effort_to_judge(const ownership::Table& table, const ChangeSetsRequest& change) {
+  return change.requests.size() * (kWeightOfList + table.early_epochs().size());
+}
+
 bool is_valid(const Request& request, uint32_t shards) {
   // Epoch 0 stands for the newest, which only a read or a watch can ask for.
   const auto* propose = std::get_if<ProposeRequest>(&request);
@@ -168,9 +183,17 @@ Values settled_values(const ownership::Table& table, Epoch epoch, const Request&
   if (const auto values = table.values();
       epoch == table.settled() && is_within(request, values.size())) {
     for_each_index(request, [&](uint32_t index) { *next++ = values[index]; });
-  } else {
-    for_each_index(request, [&](uint32_t index) { *next++ = table.value_in(epoch, index); });
+    return answer;
   }
+  // However often a shard is named, a long past is undone once.
+  absl::flat_hash_map<uint32_t, ownership::Value> undone;
+  for_each_index(request, [&](uint32_t index) {
+    const auto known = undone.find(index);
+    const uint64_t before = table.moves_undone();
+    *next = known == undone.end() ? table.value_in(epoch, index) : known->second;
+    if (table.moves_undone() > before + kMovesUndonePerEffort) undone.emplace(index, *next);
+    ++next;
+  });
   return answer;
 }
 

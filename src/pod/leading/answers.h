@@ -17,10 +17,17 @@ inline uint64_t end_of_slice(uint64_t effort) {
   return planted(Bug::kAnswerAllAtOnce) ? UINT64_MAX : effort + kEffortInSlice;
 }
 
+// So many of a table's moves are undone in the time that it takes to list one entry.
+inline constexpr uint64_t kMovesUndonePerEffort = 8;
+
 // The epoch that a proposal, read or watch is about.
 Epoch epoch_of(const Request& request);
 // How many shards a request names.
 size_t entries_of(const Request& request);
+// What it costs to keep, and to answer: a few more than it names.
+size_t weight_of(const Request& request);
+// Of one pass over its entries, each of which is compared with the values of all coming epochs.
+uint64_t effort_to_judge(const ownership::Table& table, const ChangeSetsRequest& change);
 // Whether a peer in good order could have sent it to a group of so many shards.
 bool is_valid(const Request& request, uint32_t shards);
 

@@ -14,6 +14,7 @@ constexpr Duration kComplainEvery = 1min;
 constexpr Duration kTrustAlarmLasts = 1h;
 // A call may have to wait for a takeover and a few records, each of which takes up to four syncs.
 constexpr int kMostSyncsInCall = 16;
+constexpr size_t kMostStatusRequests = 1 << 14;
 
 }  // namespace
 
@@ -102,22 +103,15 @@ void GroupState::end_term(const consensus::Leader::Ending& ending) {
 
 void GroupState::take(Incoming incoming) {
   const Request& request = incoming.query.request;
-  if (const auto* asked = std::get_if<StatusRequest>(&request)) {
-    GroupStatus answer = status(asked->counts_primaries);
-    if (term() && term()->leader.leading()) {
-      look_for_last_copies(context_.layout, term()->ledger.table(),
-                           services_.eligibility.view().lives, asked->leaving, answer);
-      if (asked->lists_sets) {
-        answer.shrunk =
-            sets_without(context_.layout, group(), term()->ledger.table(), asked->leaving);
-        answer.highest_listed = highest_listed(context_.layout, group(), term()->ledger.table());
-      }
-    }
-    return services_.batcher.respond(incoming, std::move(answer));
-  }
   if (const auto* vouch = std::get_if<VouchRequest>(&request)) {
     campaign_.vouch_for(vouch->memories);
-    return services_.batcher.respond(incoming, status());
+    incoming.query.request = StatusRequest{};
+  }
+  if (std::holds_alternative<StatusRequest>(request)) {
+    // One that is dropped is asked again.
+    if (status_requests_.size() < kMostStatusRequests)
+      status_requests_.push_back(std::move(incoming));
+    return;
   }
   if (std::holds_alternative<RecoverRequest>(request)) return recover(std::move(incoming));
   if (!term()) return;
@@ -143,6 +137,7 @@ bool GroupState::has_slow_disk() const {
 }
 
 Instant GroupState::advance() {
+  if (!status_requests_.empty()) answer_status_requests();
   if (now() < due_) return due_;
   due_ = kNever;
   if (auto* candidate = std::get_if<Candidate>(&role_)) campaign(*candidate);
@@ -151,7 +146,30 @@ Instant GroupState::advance() {
       begin_recovery(*std::move(confirmed));
   }
   if (term()) serve();
-  return due_;
+  return status_requests_.empty() ? due_ : now();
+}
+
+// A leader passes over its shards for this, so a turn has one answer, for all who ask the same.
+void GroupState::answer_status_requests() {
+  const auto asked = std::get<StatusRequest>(status_requests_.front().query.request);
+  GroupStatus answer = status(asked.counts_primaries);
+  if (term() && term()->leader.leading()) {
+    const ownership::Table& table = term()->ledger.table();
+    look_for_last_copies(context_.layout, table, services_.eligibility.view().lives, asked.leaving,
+                         answer);
+    if (asked.lists_sets) {
+      answer.shrunk = sets_without(context_.layout, group(), table, asked.leaving);
+      answer.highest_listed = highest_listed(context_.layout, group(), table);
+    }
+    effort_ += table.values().size();
+  }
+  std::erase_if(status_requests_, [&](const Incoming& incoming) {
+    if (std::get<StatusRequest>(incoming.query.request) != asked) return false;
+    services_.batcher.respond(incoming, answer);
+    effort_ += kWeightOfQuery;
+    return true;
+  });
+  if (!status_requests_.empty()) wake();
 }
 
 void GroupState::campaign(Candidate& candidate) {

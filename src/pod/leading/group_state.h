@@ -76,6 +76,7 @@ class GroupState : public consensus::Environment {
   void campaign(Candidate& candidate);
   void serve();
   void end_term(const consensus::Leader::Ending& ending);
+  void answer_status_requests();
   GroupStatus status_as_leader() const;
   GroupStatus status_by_pre_vote() const;
   void recover(Incoming incoming);
@@ -111,6 +112,7 @@ class GroupState : public consensus::Environment {
   std::optional<CellId> goal_;  // While the group is moving.
   Instant due_ = kNever;
 
+  std::vector<Incoming> status_requests_;
   uint64_t effort_ = 0;
   Random random_ = context_.random_for(settings_.group.value);
   consensus::Campaign campaign_{*this, random_};

@@ -34,8 +34,14 @@ void HistoryReader::answer(Incoming incoming) {
   TENURE_CHECK(epoch_of(incoming.query.request) <= table_.settled());
   if (answer_at_hand(incoming)) return;
   if (is_watch(incoming)) return waiting_.push_front(std::move(incoming));
-  if (waiting_.size() >= kMostWaiting) return respond_(incoming, Busy{context_.pace.beat});
-  waiting_.push_back(std::move(incoming));
+  // Modest callers have room of their own, and wait only for each other and for watches.
+  const bool is_modest = incoming.query.is_modest;
+  if (waiting_.size() >= kMostWaiting * (is_modest ? 2 : 1)) {
+    return respond_(incoming, Busy{context_.pace.beat});
+  }
+  const auto gives_way = [](const Incoming& one) { return !one.query.is_modest && !is_watch(one); };
+  const auto place = is_modest ? std::ranges::find_if(waiting_, gives_way) : waiting_.end();
+  waiting_.insert(place, std::move(incoming));
 }
 
 bool HistoryReader::answer_at_hand(const Incoming& incoming) {
@@ -47,8 +53,10 @@ bool HistoryReader::answer_at_hand(const Incoming& incoming) {
       epoch == table_.settled() && table_.is_decision() && (!watch || watch->whole);
   const ownership::Table* table = is_last ? &table_ : ledger_.find(epoch);
   if (!table) return false;
+  const uint64_t undone = table->moves_undone();
   respond_(incoming, watch ? watched_epochs(context_.layout, group_, *table, *watch, effort_)
                            : Reply(settled_values(*table, epoch, request)));
+  effort_ += (table->moves_undone() - undone) / kMovesUndonePerEffort;
   return true;
 }
 

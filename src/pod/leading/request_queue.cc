@@ -7,13 +7,10 @@
 namespace tenure::pod {
 namespace {
 
-// In entries. A request weighs a few more than it names.
+// Of each kind of request, so that no flood of one takes the room of another.
 constexpr size_t kMostWeightHeld = 4 * kMaxCallEntries;
-constexpr size_t kWeightOfIncoming = 16;
-
-size_t weight_of(const Incoming& incoming) {
-  return kWeightOfIncoming + entries_of(incoming.query.request);
-}
+// Beyond that, for modest callers and for operators.
+constexpr size_t kWeightInReserve = kMaxCallEntries;
 
 std::pair<uint64_t, uint64_t> key_of(const Incoming& incoming) {
   const auto& [to, via] = incoming.from;
@@ -25,9 +22,20 @@ bool is_at_once(const Incoming& incoming) {
   return propose && propose->at_once;
 }
 
+// Any other proposal is only put by until its tick, and must not wait for that.
+bool is_judged_on_arrival(const Incoming& incoming) {
+  const auto* propose = std::get_if<ProposeRequest>(&incoming.query.request);
+  return propose && (propose->at_once || propose->is_far);
+}
+
 bool is_about_sets(const Request& request) {
   return std::holds_alternative<GetSetsRequest>(request) ||
          std::holds_alternative<ChangeSetsRequest>(request);
+}
+
+bool is_by_operator(const Request& request) {
+  const auto* change = std::get_if<ChangeSetsRequest>(&request);
+  return (change && !change->primary) || std::holds_alternative<RebalanceRequest>(request);
 }
 
 // Those that the last leader held are sent again. If it fell silent, so may the servers that they
@@ -66,21 +74,27 @@ void RequestQueue::take(Incoming incoming) {
   if (!is_valid(incoming.query.request, context_.layout.shards_in(group_))) return;
   shards_ = std::max(shards_, context_.layout.shards_in(group_));
   if (!held_.insert(key_of(incoming)).second) return;
-  weight_held_ += weight_of(incoming);
+  weight_held_[incoming.query.request.index()] += weight_of(incoming.query.request);
   if (const Duration wait = admit(incoming); wait > 0ns) return respond(incoming, Busy{wait});
   unsorted_.push_back(std::move(incoming));
 }
 
 Duration RequestQueue::admit(const Incoming& incoming) {
-  // Watchers keep their place when proposals flood in.
-  if (weight_held_ > kMostWeightHeld * (is_watch(incoming) ? 2 : 1)) return context_.tuning.timeout;
-  // After a death, writes on the data path wait for these.
-  if (is_watch(incoming) || is_about_sets(incoming.query.request)) return Duration::zero();
-  const auto* propose = std::get_if<ProposeRequest>(&incoming.query.request);
-  const size_t weight = weight_of(incoming);
-  if (!propose || propose->epoch <= table_.settled() || referee_.is_too_far(propose->epoch)) {
-    return admission_.admit_reads(weight);
-  }
+  const Request& request = incoming.query.request;
+  const bool is_modest = incoming.query.is_modest;
+  const size_t reserve = is_modest || is_by_operator(request) ? kWeightInReserve : 0;
+  if (weight_held_[request.index()] > kMostWeightHeld + reserve) return context_.tuning.timeout;
+  // After a death, writes on the data path wait for the first two.
+  if (is_watch(incoming) || is_about_sets(request) || is_by_operator(request)) return 0ns;
+  const Duration wait = admit_by_quota(request);
+  return wait > 0ns && is_modest && admission_.admit_modest(weight_of(request)) ? 0ns : wait;
+}
+
+Duration RequestQueue::admit_by_quota(const Request& request) {
+  const auto* propose = std::get_if<ProposeRequest>(&request);
+  const size_t weight = weight_of(request);
+  if (!propose || propose->epoch <= table_.settled()) return admission_.admit_reads(weight);
+  if (referee_.is_too_far(propose->epoch)) return admission_.admit_far_proposals(weight);
   return propose->at_once ? admission_.admit_at_once(weight)
                           : admission_.admit_proposals(propose->epoch, weight);
 }
@@ -97,10 +111,14 @@ Instant RequestQueue::advance() {
   note_map();
   if (leader_.idle()) {
     shards_failed_over_ += std::exchange(shards_failing_over_, 0);
-    for (Incoming& incoming : std::exchange(in_record_, {})) sort(std::move(incoming));
+    for (Incoming& incoming : std::exchange(in_record_, {})) unjudged_.push(std::move(incoming));
   }
-  for (Incoming& incoming : std::exchange(unsorted_, {})) sort(std::move(incoming));
-  const bool more_confirmed = answer_some_confirmed();
+  for (Incoming& incoming : std::exchange(unsorted_, {})) {
+    is_judged_on_arrival(incoming) ? unjudged_.push(std::move(incoming))
+                                   : sort(std::move(incoming));
+  }
+  judge_some();
+  answer_some_confirmed();
   answer_some(watchers_);
   if (watchers_.empty()) {
     answer_some(readers_);
@@ -110,10 +128,10 @@ Instant RequestQueue::advance() {
 
   // Old segments take work, so one is read at a time, and a seal never waits behind many.
   const bool recalling = history_.advance();
-  const bool all_answered =
-      watchers_.empty() && sealed_.empty() && readers_.empty() && whole_tables_.empty();
+  const bool all_answered = watchers_.empty() && sealed_.empty() && readers_.empty() &&
+                            whole_tables_.empty() && unjudged_.empty() && confirmed_.empty();
   const bool awaits_sorting = leader_.idle() && !in_record_.empty();
-  return recalling || more_confirmed || !all_answered || awaits_sorting ? context_.now() : due;
+  return recalling || !all_answered || awaits_sorting ? context_.now() : due;
 }
 
 void RequestQueue::note_progress() {
@@ -130,7 +148,7 @@ void RequestQueue::note_progress() {
   while (!awaiting_seal_.empty() && awaiting_seal_.begin()->first <= settled_) {
     auto held = std::move(awaiting_seal_.extract(awaiting_seal_.begin()).mapped());
     for (Incoming& incoming : held) {
-      (is_watch(incoming) ? queue_for(incoming) : sealed_).push_back(std::move(incoming));
+      (is_watch(incoming) ? queue_for(incoming) : sealed_).push(std::move(incoming));
     }
   }
 }
@@ -156,7 +174,7 @@ void RequestQueue::note_map() {
 
 void RequestQueue::await_seal(Incoming incoming) {
   const auto* watch = std::get_if<WatchRequest>(&incoming.query.request);
-  if (watch && lacks_failovers(table_, *watch)) return watchers_.push_back(std::move(incoming));
+  if (watch && lacks_failovers(table_, *watch)) return watchers_.push(std::move(incoming));
   awaiting_seal_[epoch_of(incoming.query.request)].push_back(std::move(incoming));
 }
 
@@ -174,37 +192,51 @@ void RequestQueue::answer_with_failovers(Incoming incoming) {
 }
 
 // For one whose epoch has settled.
-std::deque<Incoming>& RequestQueue::queue_for(const Incoming& incoming) {
+FairQueue& RequestQueue::queue_for(const Incoming& incoming) {
   const auto* watch = std::get_if<WatchRequest>(&incoming.query.request);
   if (!watch) return readers_;
   const bool is_news = !watch->whole || watch->form == WatchRequest::Form::kEpochOnly;
   return is_news && watch->epoch == table_.settled() ? watchers_ : whole_tables_;
 }
 
-void RequestQueue::answer_some(std::deque<Incoming>& queue) {
-  for (const uint64_t end = end_of_slice(effort_); !queue.empty() && effort_ < end;
-       queue.pop_front()) {
-    Incoming& incoming = queue.front();
+void RequestQueue::answer_some(FairQueue& queue) {
+  for (const uint64_t end = end_of_slice(effort_); !queue.empty() && effort_ < end;) {
+    Incoming incoming = queue.pop();
     epoch_of(incoming.query.request) > table_.settled() ? answer_with_failovers(std::move(incoming))
                                                         : history_.answer(std::move(incoming));
   }
 }
 
-bool RequestQueue::answer_some_confirmed() {
-  const uint64_t end = end_of_slice(effort_);
+void RequestQueue::answer_some_confirmed() {
   for (auto& queue = awaiting_confirmation_;
        !queue.empty() && leader_.is_confirmed(queue.front().first); queue.pop_front()) {
-    if (effort_ >= end) return true;
-    answer_confirmed(std::move(queue.front().second));
+    confirmed_.push(std::move(queue.front().second));
   }
-  return false;
+  for (const uint64_t end = end_of_slice(effort_); !confirmed_.empty() && effort_ < end;) {
+    answer_confirmed(confirmed_.pop());
+  }
+}
+
+void RequestQueue::judge_some() {
+  for (const uint64_t end = end_of_slice(effort_); !unjudged_.empty() && effort_ < end;) {
+    Incoming incoming = unjudged_.pop();
+    const auto* change = std::get_if<ChangeSetsRequest>(&incoming.query.request);
+    if (!change || leader_.is_read_only()) {
+      effort_ += entries_of(incoming.query.request);
+      sort(std::move(incoming));
+      continue;
+    }
+    effort_ += effort_to_judge(table_, *change);
+    verdicts_on(context_.layout, table_, *change) ? await_confirmation(std::move(incoming))
+                                                  : changing_sets_.push(std::move(incoming));
+  }
 }
 
 void RequestQueue::sort(Incoming incoming) {
   const Request& request = incoming.query.request;
   const Epoch epoch = epoch_of(request);
   if (epoch != Epoch(0) && epoch <= table_.settled()) {
-    return queue_for(incoming).push_back(std::move(incoming));
+    return queue_for(incoming).push(std::move(incoming));
   }
 
   // Disks may be full for days, and what was held that long would crowd out reads of history.
@@ -213,9 +245,8 @@ void RequestQueue::sort(Incoming incoming) {
   }
 
   const auto* propose = std::get_if<ProposeRequest>(&request);
-  const auto* change = std::get_if<ChangeSetsRequest>(&request);
-  if (change && !verdicts_on(context_.layout, table_, *change)) {
-    changing_sets_.push_back(std::move(incoming));
+  if (std::holds_alternative<ChangeSetsRequest>(request)) {
+    unjudged_.push(std::move(incoming));
   } else if (propose) {
     sort_proposal(std::move(incoming));
   } else if (epoch == Epoch(0) || std::holds_alternative<ReadRequest>(request)) {
@@ -234,7 +265,7 @@ void RequestQueue::sort_proposal(Incoming incoming) {
   if (refusals && refusals->empty()) {
     respond(incoming, early_values(table_, incoming.query.request));
   } else if (refusals && referee_.has_room_for_refusals(propose.epoch, refusals->size())) {
-    refusing_.push_back(std::move(incoming));
+    refusing_.push(std::move(incoming));
   } else if (propose.epoch > ticks_.current() + kMaxTicksAhead ||
              referee_.is_too_far(propose.epoch)) {
     respond(incoming, Unavailable{.early = early_values(table_, incoming.query.request)});
@@ -251,7 +282,7 @@ void RequestQueue::sort_at_once(Incoming incoming) {
     return referee_.may_decide_at_once(propose, propose.proposals[entry]);
   });
   if (has_any_to_decide) {
-    at_once_.push_back(std::move(incoming));
+    at_once_.push(std::move(incoming));
   } else if (!values.undecided.empty() && referee_.lacks_map_for(propose)) {
     await_seal(std::move(incoming));
   } else {
@@ -286,6 +317,7 @@ void RequestQueue::answer_confirmed(Incoming incoming) {
   } else if (const auto* get = std::get_if<GetSetsRequest>(&request)) {
     respond(incoming, sets_of(context_.layout, group_, table_, *get));
   } else if (const auto* change = std::get_if<ChangeSetsRequest>(&request)) {
+    effort_ += effort_to_judge(table_, *change);
     auto verdicts = verdicts_on(context_.layout, table_, *change);
     verdicts ? respond(incoming, *std::move(verdicts)) : sort(std::move(incoming));
   } else if (epoch > table_.settled() || table_.settled() == Epoch(0)) {
@@ -315,10 +347,12 @@ void RequestQueue::respond(const Incoming& incoming, Reply reply) {
     note_ahead(table_.settled(), reply);
   }
   const bool was_held = held_.erase(key_of(incoming)) == 1;
-  weight_held_ -= weight_of(incoming);
+  const size_t weight = weight_of(incoming.query.request);
+  size_t& weight_held = weight_held_[incoming.query.request.index()];
   // Each request is answered once.
-  TENURE_CHECK(was_held && held_.empty() == (weight_held_ == 0));
-  effort_ += weight_of(incoming);
+  TENURE_CHECK(was_held && weight <= weight_held && (!held_.empty() || weight == weight_held));
+  weight_held -= weight;
+  effort_ += weight;
   batcher_.respond(incoming, std::move(reply));
 }
 

@@ -2,12 +2,14 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <array>
 #include <deque>
 
 #include "consensus/leader.h"
 #include "ownership/ledger.h"
 #include "pod/core/failover_cache.h"
 #include "pod/leading/assigner.h"
+#include "pod/leading/fair_queue.h"
 #include "pod/leading/history_reader.h"
 #include "pod/leading/referee.h"
 #include "pod/leading/services.h"
@@ -38,15 +40,16 @@ class RequestQueue {
 
  private:
   Duration admit(const Incoming& incoming);
+  Duration admit_by_quota(const Request& request);
   void note_progress();
   void note_failovers();
   void note_map();
   void await_seal(Incoming incoming);
   void answer_with_failovers(Incoming incoming);
-  std::deque<Incoming>& queue_for(const Incoming& incoming);
-  void answer_some(std::deque<Incoming>& queue);
-  // Returns whether more are confirmed.
-  bool answer_some_confirmed();
+  FairQueue& queue_for(const Incoming& incoming);
+  void answer_some(FairQueue& queue);
+  void answer_some_confirmed();
+  void judge_some();
   void sort(Incoming incoming);
   void sort_proposal(Incoming incoming);
   void sort_at_once(Incoming incoming);
@@ -56,6 +59,7 @@ class RequestQueue {
 
   // In request_queue_records.cc.
   Instant write_next_record();
+  void write_for_clients();
   void append(const ownership::Change& change);
   Epoch due_epoch() const;
   bool is_bad_moment() const;
@@ -98,6 +102,7 @@ class RequestQueue {
   uint64_t shards_failed_over_ = 0;
   Instant failed_over_at_ = kLongAgo;
   uint64_t seals_in_a_row_ = 0;
+  bool changed_sets_last_ = false;
   bool refused_last_ = false;
   // The most that any map has given the group. A restart of the map may forget some, and requests
   // for those may be held here.
@@ -105,20 +110,22 @@ class RequestQueue {
 
   // A request is in exactly one of these until it is answered.
   std::vector<Incoming> unsorted_;
+  FairQueue unjudged_;  // These take a pass over their entries to sort.
   std::map<Epoch, std::vector<Incoming>> awaiting_seal_;
   // There is an answer for those in these four. They are answered a slice at a time, in this order.
-  std::deque<Incoming> watchers_;      // Of the newest epoch's changes, or of failovers.
-  std::deque<Incoming> sealed_;        // Proposals that waited for the seal.
-  std::deque<Incoming> readers_;       // And proposals that came after it.
-  std::deque<Incoming> whole_tables_;  // And watchers that are behind.
-  std::vector<Incoming> new_runs_;     // Watches, each with the first epoch that it may begin at.
-  std::vector<Incoming> at_once_;
-  std::deque<Incoming> changing_sets_;
-  std::vector<Incoming> refusing_;
+  FairQueue watchers_;              // Of the newest epoch's changes, or of failovers.
+  FairQueue sealed_;                // Proposals that waited for the seal.
+  FairQueue readers_;               // And proposals that came after it.
+  FairQueue whole_tables_;          // And watchers that are behind.
+  std::vector<Incoming> new_runs_;  // Watches, each with the first epoch that it may begin at.
+  FairQueue at_once_;
+  FairQueue changing_sets_;
+  FairQueue refusing_;
   std::vector<Incoming> in_record_;
   std::deque<std::pair<uint64_t, Incoming>> awaiting_confirmation_;
+  FairQueue confirmed_;
   HistoryReader history_;
-  size_t weight_held_ = 0;
+  std::array<size_t, std::variant_size_v<Request>> weight_held_{};  // By kind.
   // By id and way back, so that asking again costs little and is answered once.
   absl::flat_hash_set<std::pair<uint64_t, uint64_t>> held_;
 };

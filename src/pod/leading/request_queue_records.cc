@@ -13,6 +13,8 @@ namespace {
 // So that a checkpoint always fits in one write.
 constexpr size_t kMostEarlyValues = 1 << 20;
 constexpr size_t kEnoughSetsInRecord = 1 << 14;
+constexpr size_t kEnoughProposalsInRecord = 1 << 16;
+constexpr size_t kEnoughRefusalsInRecord = 1 << 14;
 // To choose a shard's new primary and apply that takes as long as to list this many entries.
 constexpr uint64_t kEffortOfMove = 8;
 constexpr uint64_t kSealsPerHousekeeping = 4;
@@ -33,15 +35,19 @@ Instant RequestQueue::write_next_record() {
       move_towards(epoch);
   } else {
     seals_in_a_row_ = 0;
-    if (!fail_over() && !leader_.keep_house(is_bad_moment()) && !change_sets()) {
-      // These two take turns, so that no stream of either starves the other.
-      const bool refuses = (at_once_.empty() || !refused_last_) && refuse();
-      if (!refuses && !at_once_.empty()) decide_early(table_.settled());
-      refused_last_ = refuses;
-    }
+    if (!fail_over() && !leader_.keep_house(is_bad_moment())) write_for_clients();
   }
   if (!leader_.idle()) return kNever;
   return epoch < ticks_.current() ? kNever : ticks_.next();
+}
+
+// These three take turns, so that no stream of one starves another.
+void RequestQueue::write_for_clients() {
+  const bool others_wait = !at_once_.empty() || !refusing_.empty();
+  changed_sets_last_ = !(changed_sets_last_ && others_wait) && change_sets();
+  if (changed_sets_last_) return;
+  refused_last_ = (at_once_.empty() || !refused_last_) && refuse();
+  if (!refused_last_ && !at_once_.empty()) decide_early(table_.settled());
 }
 
 // The map's version goes first, so that no later leader can take an older one for the newest. It
@@ -102,7 +108,9 @@ bool RequestQueue::is_bad_moment() const {
 void RequestQueue::decide_early(Epoch next_seal) {
   std::vector<ownership::Early> earlies;
   size_t count = table_.early_count();
-  for (Incoming& incoming : std::exchange(at_once_, {})) {
+  for (const uint64_t end = effort_ + kEnoughProposalsInRecord;
+       !at_once_.empty() && effort_ < end;) {
+    Incoming incoming = at_once_.pop();
     const auto& propose = std::get<ProposeRequest>(incoming.query.request);
     if (propose.epoch <= table_.settled()) {
       history_.answer(std::move(incoming));
@@ -116,6 +124,7 @@ void RequestQueue::decide_early(Epoch next_seal) {
       std::erase_if(values, [&](const auto& proposal) {
         return !referee_.may_decide_at_once(propose, proposal);
       });
+      effort_ += propose.proposals.size();
       in_record_.push_back(std::move(incoming));
     }
   }
@@ -169,8 +178,9 @@ bool RequestQueue::fail_over() {
 bool RequestQueue::change_sets() {
   std::vector<ownership::NewSet> sets;
   absl::flat_hash_set<uint32_t> taken;
-  for (; !changing_sets_.empty() && sets.size() < kEnoughSetsInRecord; changing_sets_.pop_front()) {
-    Incoming& incoming = changing_sets_.front();
+  const uint64_t end = effort_ + kEnoughSetsInRecord * kWeightOfList;
+  while (!changing_sets_.empty() && effort_ < end) {
+    Incoming incoming = changing_sets_.pop();
     const auto& change = std::get<ChangeSetsRequest>(incoming.query.request);
     const size_t before = sets.size();
     bool has_any_open = false;
@@ -181,11 +191,15 @@ bool RequestQueue::change_sets() {
       has_any_open = true;
       if (taken.insert(request.index).second) sets.push_back({request.index, request.servers});
     }
-    effort_ += change.requests.size();
+    effort_ += effort_to_judge(table_, change);
     has_any_open ? in_record_.push_back(std::move(incoming))
                  : await_confirmation(std::move(incoming));
   }
-  if (sets.empty()) return false;
+  if (sets.empty()) {
+    // No record will end, and bring the rest their turn.
+    while (!changing_sets_.empty()) unjudged_.push(changing_sets_.pop());
+    return false;
+  }
   append(std::move(sets));
   return true;
 }
@@ -194,8 +208,11 @@ bool RequestQueue::change_sets() {
 bool RequestQueue::refuse() {
   ownership::Refusals record;
   size_t count = 0;
-  for (Incoming& incoming : std::exchange(refusing_, {})) {
+  for (const uint64_t end = effort_ + kEnoughRefusalsInRecord;
+       !refusing_.empty() && effort_ < end;) {
+    Incoming incoming = refusing_.pop();
     const auto& propose = std::get<ProposeRequest>(incoming.query.request);
+    effort_ += propose.proposals.size();
     auto refusals = propose.epoch > table_.settled() ? referee_.refusals_in(propose) : std::nullopt;
     if (refusals && !refusals->empty() &&
         referee_.has_room_for_refusals(propose.epoch, count + refusals->size())) {
@@ -204,7 +221,6 @@ bool RequestQueue::refuse() {
     }
     in_record_.push_back(std::move(incoming));
   }
-  effort_ += count;
   if (count > 0) append(std::move(record));
   return count > 0;
 }

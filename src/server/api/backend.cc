@@ -1,116 +1,143 @@
 #include "server/api/backend.h"
 
+#include <absl/container/flat_hash_set.h>
+
 namespace tenure::server {
 
 // Its shares return when neither thread has any more use for the call.
 struct Backend::Call {
-  Budget::Share place;
-  Budget::Share entries;
-  // Only the Node's thread touches these.
+  Places::Share place;
+  Places::Share entries;
+  // Only the Node's thread touches these. The call is over once it cannot fail.
   std::optional<pod::CallId> id;
-  bool over = false;
+  std::function<void(pod::Rejection)> fail;
 };
 
+size_t Backend::weight_of(size_t entries, size_t weight_of_entry) const {
+  return entries * weight_of_entry +
+         std::min<size_t>(entries, layout()->groups()) * pod::kWeightOfQuery;
+}
+
 template <typename T, typename Start>
-Backend::Handle Backend::start(Budget& places, size_t entries, Done<T> done, Start start) {
-  auto call = std::make_shared<Call>(Call{places.take(), entries_.take(entries)});
-  if (!call->place || !call->entries) {
+Backend::Handle Backend::submit(Handle call, Done<T> done, Start start) {
+  if (!call->place) {
     done(tl::unexpected(pod::Rejection{pod::Rejection::Kind::kOverloaded,
                                        "this server is overloaded; retry later or on another"}));
     return nullptr;
   }
   driver_.submit([call, done = std::move(done), start = std::move(start)](pod::Node& node) mutable {
+    call->fail = [done](pod::Rejection why) { done(tl::unexpected(std::move(why))); };
     const pod::Node::Accepted accepted = start(node, [call, done](auto... answer) {
       // A watch has no answer: it is only accepted, and lasts until it is cancelled.
-      call->over = sizeof...(answer) > 0;
+      if (sizeof...(answer) > 0) call->fail = nullptr;
       done(Reply<T>(std::move(answer)...));
     });
     if (!accepted) {
-      return node.confirm(accepted.error(), [call, done](pod::Rejection why) {
-        done(tl::unexpected(std::move(why)));
-      });
+      return node.confirm(accepted.error(), [call, fail = std::exchange(call->fail, nullptr)](
+                                                pod::Rejection why) { fail(std::move(why)); });
     }
     call->id = *accepted;
   });
   return call;
 }
 
-Backend::Handle Backend::ask(pod::ProposeCall call, Done<pod::Answers> done) {
-  const size_t entries = call.shards.size();
-  return start(calls_, entries, std::move(done),
+template <typename T, typename Start>
+Backend::Handle Backend::start(Caller caller, size_t entries, Done<T> done, Start start) {
+  auto call = std::make_shared<Call>();
+  const auto when_crowded = [this, weak = std::weak_ptr(call)] { give_way(weak.lock()); };
+  call->entries = entries_.take(caller, entries, when_crowded);
+  if (call->entries) call->place = calls_.take(caller, 1, when_crowded);
+  return submit(std::move(call), std::move(done), std::move(start));
+}
+
+Backend::Handle Backend::ask(Caller caller, pod::ProposeCall call, Done<pod::Answers> done) {
+  const size_t entries = weight_of(call.shards.size());
+  return start(caller, entries, std::move(done),
                [call = std::move(call)](pod::Node& node, auto answer) mutable {
                  return node.propose(std::move(call), std::move(answer));
                });
 }
 
-Backend::Handle Backend::ask(pod::ReadCall call, Done<pod::Answers> done) {
-  const size_t entries = call.shards.size();
-  return start(calls_, entries, std::move(done),
+Backend::Handle Backend::ask(Caller caller, pod::ReadCall call, Done<pod::Answers> done) {
+  const size_t entries = weight_of(call.shards.size());
+  return start(caller, entries, std::move(done),
                [call = std::move(call)](pod::Node& node, auto answer) mutable {
                  return node.read(std::move(call), std::move(answer));
                });
 }
 
-Backend::Handle Backend::ask(pod::GetCandidatesCall call, Done<pod::CandidateSets> done) {
-  const size_t entries = call.shards.size() * kEntriesPerList;
-  return start(calls_, entries, std::move(done),
+Backend::Handle Backend::ask(Caller caller, pod::GetCandidatesCall call,
+                             Done<pod::CandidateSets> done) {
+  const size_t entries = weight_of(call.shards.size(), pod::kWeightOfList);
+  return start(caller, entries, std::move(done),
                [call = std::move(call)](pod::Node& node, auto answer) mutable {
                  return node.get_candidates(std::move(call), std::move(answer));
                });
 }
 
-Backend::Handle Backend::ask(pod::SetCandidatesCall call, Done<pod::SetAnswers> done) {
-  const size_t entries = call.entries.size() * kEntriesPerList;
-  return start(calls_, entries, std::move(done),
+Backend::Handle Backend::ask(Caller caller, pod::SetCandidatesCall call,
+                             Done<pod::SetAnswers> done) {
+  const size_t entries = weight_of(call.entries.size(), pod::kWeightOfList);
+  return start(caller, entries, std::move(done),
                [call = std::move(call)](pod::Node& node, auto answer) mutable {
                  return node.set_candidates(std::move(call), std::move(answer));
                });
 }
 
-Backend::Handle Backend::ask(pod::RebalanceCall call, Done<pod::Imbalance> done) {
-  return start(calls_, layout()->servers(), std::move(done), [call](pod::Node& node, auto answer) {
-    return node.rebalance(call, std::move(answer));
-  });
+Backend::Handle Backend::ask(Caller caller, pod::RebalanceCall call, Done<pod::Imbalance> done) {
+  return start(
+      caller, layout()->servers() + weight_of(layout()->groups()), std::move(done),
+      [call](pod::Node& node, auto answer) { return node.rebalance(call, std::move(answer)); });
 }
 
-Backend::Handle Backend::ask(pod::RecoverCall call, Done<pod::Recovery> done) {
-  return start(calls_, 1, std::move(done), [call](pod::Node& node, auto answer) {
-    return node.recover(call, std::move(answer));
-  });
+Backend::Handle Backend::ask(Caller caller, pod::RecoverCall call, Done<pod::Recovery> done) {
+  return start(
+      caller, weight_of(layout()->groups()), std::move(done),
+      [call](pod::Node& node, auto answer) { return node.recover(call, std::move(answer)); });
 }
 
-Backend::Handle Backend::ask(pod::VouchCall call, Done<std::vector<GroupId>> done) {
-  return start(calls_, 1, std::move(done),
+Backend::Handle Backend::ask(Caller caller, pod::VouchCall call, Done<std::vector<GroupId>> done) {
+  const size_t entries = call.memories.size() + weight_of(layout()->groups());
+  return start(caller, entries, std::move(done),
                [call = std::move(call)](pod::Node& node, auto answer) mutable {
                  return node.vouch(std::move(call), std::move(answer));
                });
 }
 
-Backend::Handle Backend::ask(pod::ChangeCall call, Done<pod::Changed> done) {
-  return start(calls_, 1, std::move(done),
+Backend::Handle Backend::ask(Caller caller, pod::ChangeCall call, Done<pod::Changed> done) {
+  const auto* reshard = std::get_if<pod::Reshard>(&call.change);
+  const size_t lists = reshard ? reshard->candidates.size() : 0;
+  return start(caller, lists * pod::kWeightOfList + weight_of(layout()->groups()), std::move(done),
                [call = std::move(call)](pod::Node& node, auto answer) mutable {
                  return node.change(std::move(call), std::move(answer));
                });
 }
 
-Backend::Handle Backend::ask(pod::LogCall call, Done<std::optional<pod::LogPiece>> done) {
+Backend::Handle Backend::ask(Caller caller, pod::LogCall call,
+                             Done<std::optional<pod::LogPiece>> done) {
   // A piece weighs about as much as this many entries.
   constexpr size_t kEntriesPerPiece = 1 << 15;
-  return start(calls_, kEntriesPerPiece, std::move(done), [call](pod::Node& node, auto answer) {
+  return start(caller, kEntriesPerPiece, std::move(done), [call](pod::Node& node, auto answer) {
     return node.read_log(call, std::move(answer));
   });
 }
 
-Backend::Handle Backend::status(Done<pod::PodStatus> done) {
-  // A group's status weighs about as much as this many entries.
-  constexpr size_t kEntriesPerGroup = 16;
-  return start(calls_, layout()->groups() * kEntriesPerGroup, std::move(done),
-               [](pod::Node& node, auto answer) { return node.status(std::move(answer)); });
+Backend::Handle Backend::status(Caller caller, Done<std::shared_ptr<const pod::PodStatus>> done) {
+  return start(caller, weight_of(layout()->groups()), std::move(done),
+               [](pod::Node& node, auto answer) { return node.shared_status(std::move(answer)); });
 }
 
-Backend::Handle Backend::watch(pod::WatchCall call, pod::WatchSink sink, Done<void> accepted) {
-  return start(
-      watches_, 0, std::move(accepted),
+Backend::Handle Backend::watch(Caller caller, pod::WatchCall call, pod::WatchSink sink,
+                               Done<void> accepted, std::function<void()> give_way) {
+  // A list that names groups again and again takes room too.
+  constexpr size_t kNamesPerTopic = 512;
+  const absl::flat_hash_set<Epoch> epochs(call.resume_after.begin(), call.resume_after.end());
+  const size_t topics =
+      std::max({kLeastTopics, std::min<size_t>(epochs.size(), layout()->groups()),
+                (call.groups.size() + call.resume_after.size()) / kNamesPerTopic});
+  return submit(
+      std::make_shared<Call>(Call{watches_.take(caller, topics, std::move(give_way))}),
+      std::move(accepted),
       [call = std::move(call), sink = std::move(sink)](pod::Node& node, auto accept) mutable {
         auto id = node.watch(std::move(call), std::move(sink));
         if (id) accept();
@@ -119,40 +146,41 @@ Backend::Handle Backend::watch(pod::WatchCall call, pod::WatchSink sink, Done<vo
 }
 
 void Backend::keep_alive(pod::KeepAliveCall call, Done<void> done) {
-  Budget::Share place = keep_alives_.take();
-  if (!place) {
-    return done(tl::unexpected(pod::Rejection{pod::Rejection::Kind::kOverloaded,
-                                              "too many daemons are calling; a server has one"}));
-  }
-  driver_.submit([place = std::move(place), call, done = std::move(done)](pod::Node& node) {
-    done(node.keep_alive(call));
-  });
+  driver_.submit_ahead(
+      [call, done = std::move(done)](pod::Node& node) { done(node.keep_alive(call)); });
 }
 
-// If this is dropped, the Node finds out by itself, though later.
 void Backend::note_daemon_silence() {
-  if (Budget::Share place = keep_alives_.take()) {
-    driver_.submit([place = std::move(place)](pod::Node& node) { node.note_daemon_silence(); });
-  }
+  driver_.submit_ahead([](pod::Node& node) { node.note_daemon_silence(); });
 }
 
 void Backend::resume(const Handle& watch) {
   driver_.submit([watch](pod::Node& node) {
-    if (watch->id && !watch->over) node.resume(*watch->id);
+    if (watch->fail) node.resume(*watch->id);
   });
 }
 
 void Backend::cancel(const Handle& call) {
   if (!call) return;
   driver_.submit([call](pod::Node& node) {
-    if (call->id && !std::exchange(call->over, true)) node.cancel(*call->id);
+    if (std::exchange(call->fail, nullptr)) node.cancel(*call->id);
+  });
+}
+
+void Backend::give_way(const Handle& call) {
+  if (!call) return;
+  driver_.submit([call](pod::Node& node) {
+    const auto fail = std::exchange(call->fail, nullptr);
+    if (!fail) return;
+    node.cancel(*call->id);
+    fail({pod::Rejection::Kind::kCrowdedOut,
+          "this server is full, and this connection had more open than others; send less at a "
+          "time, or retry on another server"});
   });
 }
 
 bool Backend::peek(absl::AnyInvocable<void(const pod::Node&)> look) {
-  Budget::Share place = peeks_.take();
-  return place && driver_.submit([place = std::move(place),
-                                  look = std::move(look)](pod::Node& node) mutable { look(node); });
+  return driver_.submit(std::move(look));
 }
 
 }  // namespace tenure::server

@@ -1,11 +1,11 @@
 // The way from the threads that talk to clients to the thread that owns the Node. It bounds what
-// may be on the way, so that clients cannot crowd out the protocol.
+// may be on the way, so that clients cannot crowd out the protocol, or each other.
 #pragma once
 
 #include "fabric/process_driver.h"
-#include "server/api/budget.h"
 #include "server/api/current_layout.h"
 #include "server/api/keys.h"
+#include "server/api/places.h"
 
 namespace tenure::server {
 
@@ -17,6 +17,8 @@ class Backend {
   template <typename T>
   using Done = std::function<void(Reply<T>)>;
 
+  static constexpr size_t kMaxKeepAlives = 1 << 16;
+
   struct Call;
   using Handle = std::shared_ptr<Call>;
 
@@ -25,34 +27,40 @@ class Backend {
           const pod::Tuning& tuning, fabric::ProcessDriver& driver)
       : config(config), keys(keys), tuning(tuning), layout_(layout), driver_(driver) {}
 
+  // What a call of so many entries weighs, with the queries that it may take.
+  size_t weight_of(size_t entries, size_t weight_of_entry = 1) const;
+
   // All of these may be called from any thread.
-  Handle ask(pod::ProposeCall call, Done<pod::Answers> done);
-  Handle ask(pod::ReadCall call, Done<pod::Answers> done);
-  Handle ask(pod::GetCandidatesCall call, Done<pod::CandidateSets> done);
-  Handle ask(pod::SetCandidatesCall call, Done<pod::SetAnswers> done);
-  Handle ask(pod::RebalanceCall call, Done<pod::Imbalance> done);
-  Handle ask(pod::RecoverCall call, Done<pod::Recovery> done);
-  Handle ask(pod::VouchCall call, Done<std::vector<GroupId>> done);
-  Handle ask(pod::ChangeCall call, Done<pod::Changed> done);
-  Handle ask(pod::LogCall call, Done<std::optional<pod::LogPiece>> done);
-  Handle status(Done<pod::PodStatus> done);
-  // `accepted` runs before anything reaches the sink.
-  Handle watch(pod::WatchCall call, pod::WatchSink sink, Done<void> accepted);
-  // These two have a budget of their own, so that clients cannot cost a daemon its shards.
+  Handle ask(Caller caller, pod::ProposeCall call, Done<pod::Answers> done);
+  Handle ask(Caller caller, pod::ReadCall call, Done<pod::Answers> done);
+  Handle ask(Caller caller, pod::GetCandidatesCall call, Done<pod::CandidateSets> done);
+  Handle ask(Caller caller, pod::SetCandidatesCall call, Done<pod::SetAnswers> done);
+  Handle ask(Caller caller, pod::RebalanceCall call, Done<pod::Imbalance> done);
+  Handle ask(Caller caller, pod::RecoverCall call, Done<pod::Recovery> done);
+  Handle ask(Caller caller, pod::VouchCall call, Done<std::vector<GroupId>> done);
+  Handle ask(Caller caller, pod::ChangeCall call, Done<pod::Changed> done);
+  Handle ask(Caller caller, pod::LogCall call, Done<std::optional<pod::LogPiece>> done);
+  Handle status(Caller caller, Done<std::shared_ptr<const pod::PodStatus>> done);
+  // `accepted` runs before anything reaches the sink. A watch has its place for as long as the
+  // handle is held, and `give_way` is as for Places.
+  Handle watch(Caller caller, pod::WatchCall call, pod::WatchSink sink, Done<void> accepted,
+               std::function<void()> give_way);
+  // These two go ahead of all other calls and are never refused, so that clients cannot cost a
+  // daemon its shards. At most kMaxKeepAlives may be unanswered.
   void keep_alive(pod::KeepAliveCall call, Done<void> done);
   void note_daemon_silence();
   void resume(const Handle& watch);
   void cancel(const Handle& call);
 
-  // Runs `look` on the Node's thread. It has its own budget, so that an overloaded process is
-  // not taken for a dead one. False if even that is spent.
+  // Runs `look` on the Node's thread. It needs no place, so that an overloaded process is not taken
+  // for a dead one. Those who want the same look must share one. False if that thread has ended.
   bool peek(absl::AnyInvocable<void(const pod::Node&)> look);
 
   std::shared_ptr<const pod::Layout> layout() const { return layout_.get(); }
   const fabric::Gauges& gauges() const { return driver_.gauges(); }
   Duration injected_lateness() const { return driver_.injected_lateness(); }
-  size_t open_calls() const { return calls_.used(); }
-  size_t open_watches() const { return watches_.used(); }
+  size_t open_calls() const { return calls_.count(); }
+  size_t open_watches() const { return watches_.count(); }
 
   const Config& config;
   const CurrentKeys& keys;
@@ -61,26 +69,30 @@ class Backend {
  private:
   static constexpr size_t kMaxCalls = 8192;
   static constexpr size_t kMaxEntries = 4 << 20;
-  // A list of candidates weighs about as much as this many entries.
-  static constexpr size_t kEntriesPerList = 4;
-  // The Node takes fewer. The rest are on their way to be refused, or are being let go.
-  static constexpr size_t kMaxWatches = pod::kMaxWatches + 1024;
-  static constexpr size_t kMaxPeeks = 4096;
-  static constexpr size_t kMaxKeepAlives = 64;
-  // A call or a watch has at most three tasks waiting: its start, one resume and its cancel.
-  static_assert(3 * (kMaxCalls + kMaxWatches) + kMaxPeeks + kMaxKeepAlives <=
-                fabric::ProcessDriver::kMaxWaitingTasks);
+  // In topics. A watch counts for a few at least, so that there are at most 8,192.
+  static constexpr size_t kMaxTopics = 1 << 16;
+  static constexpr size_t kLeastTopics = 8;
+  // The Node must have room for all who are let in here.
+  static_assert(Places::most_for(kMaxTopics) <= pod::kMaxTopics &&
+                Places::most_for(kMaxTopics / kLeastTopics) <= pod::kMaxWatches);
+  // A call or a watch has at most three tasks waiting: its start, its cancel, and one to resume
+  // or to give way.
+  static_assert(3 * Places::most_for(kMaxCalls + kMaxTopics / kLeastTopics) <
+                    fabric::ProcessDriver::kMaxWaitingTasks &&
+                kMaxKeepAlives < fabric::ProcessDriver::kMaxWaitingTasks);
 
+  // Refuses a call that has no place.
   template <typename T, typename Start>
-  Handle start(Budget& places, size_t entries, Done<T> done, Start start);
+  Handle submit(Handle call, Done<T> done, Start start);
+  template <typename T, typename Start>
+  Handle start(Caller caller, size_t entries, Done<T> done, Start start);
+  void give_way(const Handle& call);
 
   const CurrentLayout& layout_;
   fabric::ProcessDriver& driver_;
-  Budget calls_{kMaxCalls};
-  Budget entries_{kMaxEntries};
-  Budget watches_{kMaxWatches};
-  Budget peeks_{kMaxPeeks};
-  Budget keep_alives_{kMaxKeepAlives};
+  Places calls_{kMaxCalls};
+  Places entries_{kMaxEntries};
+  Places watches_{kMaxTopics};
 };
 
 }  // namespace tenure::server

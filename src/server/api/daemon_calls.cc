@@ -16,8 +16,9 @@ void DaemonCalls::serve(Rpc& rpc) {
 
 void DaemonCalls::pass_on(Rpc& rpc, const pod::KeepAliveCall& call) {
   ++unanswered_;
-  backend_.keep_alive(call, [this, call, weak = rpc.weak_from_this()](Backend::Reply<void> reply) {
-    loop_.post([this, call, weak, reply = std::move(reply)] {
+  backend_.keep_alive(call, [this, call, weak = rpc.weak_from_this(),
+                             share = rpc.share()](Backend::Reply<void> reply) {
+    loop_.post([this, call, weak, share, reply = std::move(reply)] {
       --unanswered_;
       if (reply) due_ = call.leaving ? kNever : clock_now() + call.ttl;
       set_alarm();

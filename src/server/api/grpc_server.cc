@@ -77,7 +77,8 @@ void GrpcServer::admit(Rpc& rpc) {
     if (rpc.peer().takes_anonymous(rpc.weak_from_this())) return method->serve(api_, rpc);
     return rpc.finish(grpc::RESOURCE_EXHAUSTED, "too many calls are open; send a token");
   }
-  Budget::Share place = client_calls_.take();
+  Places& places = method->serve == serve_keep_alive ? daemon_calls_ : client_calls_;
+  Places::Share place = places.take(rpc.account(), 1, shedding(api_, rpc));
   if (!place) return rpc.finish(grpc::RESOURCE_EXHAUSTED, "too many calls are open; retry later");
   rpc.hold(std::move(place));
   const bool may_need_admin =

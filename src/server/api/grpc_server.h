@@ -30,6 +30,9 @@ class GrpcServer {
   void close_revoked(RpcLoop::Task then);
 
  private:
+  static constexpr size_t kMaxCalls = 1 << 15;
+  static_assert(Places::most_for(kMaxCalls) <= Backend::kMaxKeepAlives);
+
   GrpcServer(Backend& backend, fabric::Poller poller, Descriptor doorbell);
   void admit(Rpc& rpc);
 
@@ -40,7 +43,8 @@ class GrpcServer {
   std::array<Method, 18> methods_;
   // Calls count from their arrival, whether or not a request ever follows. Those that prove no role
   // count only on their own connection, so they take no other's place.
-  Budget client_calls_{1 << 15};
+  Places client_calls_{kMaxCalls};
+  Places daemon_calls_{kMaxCalls};  // No flood of other calls costs a daemon its stream.
   GrpcListener listener_{loop_, buffers_, api_.backend.keys, [this](Rpc& rpc) { admit(rpc); }};
 };
 

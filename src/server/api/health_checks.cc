@@ -15,20 +15,24 @@ void HealthChecks::ask(Rpc& rpc, Then then) {
 void HealthChecks::look() {
   for_this_look_.swap(for_next_look_);
   const bool asked = backend_.peek([this](const pod::Node& node) {
-    loop_.post([this, ready = node.ready()] { answer(ready); });
+    loop_.post(
+        [this, seen = std::make_shared<const pod::Readiness>(node.readiness())] { answer(seen); });
   });
-  if (!asked) answer(std::nullopt);
+  if (!asked) answer(nullptr);
 }
 
-void HealthChecks::answer(std::optional<bool> ready) {
+void HealthChecks::answer(const std::shared_ptr<const pod::Readiness>& readiness) {
   for (auto& waiting : std::exchange(for_this_look_, {})) {
-    auto tell = [waiting = std::move(waiting), ready] {
+    const auto asker = waiting.first.lock();
+    if (!asker) continue;
+    auto tell = [waiting = std::move(waiting), readiness] {
       const auto rpc = waiting.first.lock();
       if (!rpc || rpc->finished()) return;
-      if (ready) return waiting.second(*rpc, *ready);
+      if (readiness) return waiting.second(*rpc, *readiness);
       rpc->finish(grpc::UNAVAILABLE, "this process is not running; use another server");
     };
-    loop_.defer(std::move(tell), RpcLoop::Priority::kBulk);
+    loop_.defer(std::move(tell),
+                asker->role() ? RpcLoop::Priority::kAtOnce : RpcLoop::Priority::kBulk);
   }
   if (!for_next_look_.empty()) look();
 }

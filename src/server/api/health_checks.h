@@ -5,10 +5,11 @@
 
 namespace tenure::server {
 
-// Anyone may ask for gRPC's health, so all who wait for it share a single look at the Node.
+// Health checks, pings and watches that are kept alive may come in any number, so all who wait
+// share a single look at the Node.
 class HealthChecks {
  public:
-  using Then = std::function<void(Rpc&, bool ready)>;
+  using Then = std::function<void(Rpc&, const pod::Readiness&)>;
 
   HealthChecks(Backend& backend, RpcLoop& loop) : backend_(backend), loop_(loop) {}
 
@@ -19,8 +20,8 @@ class HealthChecks {
   using Waiting = std::vector<std::pair<std::weak_ptr<Rpc>, Then>>;
 
   void look();
-  // Empty: the Node could not be asked.
-  void answer(std::optional<bool> ready);
+  // Null: the Node could not be asked.
+  void answer(const std::shared_ptr<const pod::Readiness>& readiness);
 
   Backend& backend_;
   RpcLoop& loop_;

@@ -23,8 +23,8 @@ void answer(Api&, Rpc& rpc, const T& reply) {
   rpc.reply(to_message(reply));
 }
 
-void answer(Api& api, Rpc& rpc, const pod::PodStatus& status) {
-  rpc.reply(to_message(status, api.backend));
+void answer(Api& api, Rpc& rpc, const std::shared_ptr<const pod::PodStatus>& status) {
+  rpc.reply(to_message(*status, api.backend));
 }
 
 void answer(Api&, Rpc& rpc, const pod::Answers& answers) {
@@ -47,12 +47,16 @@ void answer_all_or_none(Api& api, Rpc& rpc, const pod::CandidateSets& sets) {
              "the groups of some of those shards are unavailable; retry, or set `partial`");
 }
 
-// The Node's thread only passes its reply on. It becomes a message on the loop's thread, and
-// `held` is kept until then.
 template <typename T>
-Backend::Done<T> reply_to(Api& api, Rpc& rpc, void (*respond)(Api&, Rpc&, const T&) = answer,
-                          std::shared_ptr<Backend::Handle> held = {}) {
-  return [&api, respond, held, weak = rpc.weak_from_this()](Backend::Reply<T> reply) {
+using Respond = void (*)(Api&, Rpc&, const T&);
+
+// `start` is given what is to take the reply, and returns the call's handle. The Node's thread only
+// passes the reply on, and it becomes a message on the loop's. The call's places return then, so
+// replies that a client leaves unread keep nobody out.
+template <typename T, typename Start>
+void await_reply(Api& api, Rpc& rpc, Respond<T> respond, Start start) {
+  const auto held = std::make_shared<Backend::Handle>();
+  *held = start([&api, respond, held, weak = rpc.weak_from_this()](Backend::Reply<T> reply) {
     const auto priority = reply ? RpcLoop::Priority::kInTurn : RpcLoop::Priority::kAtOnce;
     api.loop.post(
         [&api, respond, held, weak, reply = std::move(reply)] {
@@ -60,36 +64,34 @@ Backend::Done<T> reply_to(Api& api, Rpc& rpc, void (*respond)(Api&, Rpc&, const 
             reply ? respond(api, *rpc, *reply) : refuse(*rpc, reply.error());
         },
         priority);
-  };
+  });
+  rpc.on_end([&api, open = std::weak_ptr(*held)](bool cancelled) {
+    if (cancelled) api.backend.cancel(open.lock());
+  });
+}
+
+template <typename T, typename Call>
+void ask(Api& api, Rpc& rpc, Call call, Respond<T> respond = answer) {
+  await_reply(api, rpc, respond, [&](Backend::Done<T> done) {
+    return api.backend.ask(rpc.account(), std::move(call), std::move(done));
+  });
+}
+
+// For a call about shards, whose entries weigh so much in all.
+template <typename T, typename Call>
+void ask_about_shards(Api& api, Rpc& rpc, Call&& call, size_t weight, Respond<T> respond = answer) {
+  call.deadline = node_deadline(rpc);
+  call.is_modest = rpc.peer().appetite.take(weight, clock_now());
+  ask(api, rpc, std::forward<Call>(call), respond);
 }
 
 // Before the request is read, since calls queue in their sockets, where nothing else limits them.
 bool refuse_if_behind(Api& api, Rpc& rpc) {
   constexpr Duration kLongestQueueDelay = 200ms;
-  if (api.loop.queue_delay() <= kLongestQueueDelay) return false;
+  const bool is_modest = rpc.peer().appetite.take(pod::kWeightOfQuery, clock_now());
+  if (is_modest || api.loop.queue_delay() <= kLongestQueueDelay) return false;
   refuse(rpc, {pod::Rejection::Kind::kOverloaded, pod::kBusyMessage, kLongestQueueDelay / 4});
   return true;
-}
-
-// The call also keeps the handle's share of the budget until the client has taken the reply.
-void cancel_with(Api& api, Rpc& rpc, Backend::Handle handle) {
-  rpc.on_end([&api, handle = std::move(handle)](bool cancelled) {
-    if (cancelled) api.backend.cancel(handle);
-  });
-}
-
-// Likewise, but the share returns with the reply. Those that a client leaves unread must not keep
-// new primaries from learning their candidates.
-void cancel_while_open(Api& api, Rpc& rpc, const Backend::Handle& handle) {
-  rpc.on_end([&api, open = std::weak_ptr(handle)](bool cancelled) {
-    if (cancelled) api.backend.cancel(open.lock());
-  });
-}
-
-template <typename Call>
-void ask_for_answers(Api& api, Rpc& rpc, Call call) {
-  call.deadline = node_deadline(rpc);
-  cancel_with(api, rpc, api.backend.ask(std::move(call), reply_to<pod::Answers>(api, rpc)));
 }
 
 // As it arrives, whatever comes of it.
@@ -115,25 +117,26 @@ void log_change(const Rpc& rpc, v1::ChangeRequest request) {
 
 void serve_propose(Api& api, Rpc& rpc) {
   if (refuse_if_behind(api, rpc)) return;
-  rpc.read<v1::ProposeRequest>(
-      [&](const v1::ProposeRequest& request) { ask_for_answers(api, rpc, to_call(request)); });
+  rpc.read<v1::ProposeRequest>([&](const v1::ProposeRequest& request) {
+    ask_about_shards<pod::Answers>(api, rpc, to_call(request),
+                                   api.backend.weight_of(request.shards_size()));
+  });
 }
 
 void serve_read(Api& api, Rpc& rpc) {
   if (refuse_if_behind(api, rpc)) return;
-  rpc.read<v1::ReadRequest>(
-      [&](const v1::ReadRequest& request) { ask_for_answers(api, rpc, to_call(request)); });
+  rpc.read<v1::ReadRequest>([&](const v1::ReadRequest& request) {
+    ask_about_shards<pod::Answers>(api, rpc, to_call(request),
+                                   api.backend.weight_of(request.shards_size()));
+  });
 }
 
 void serve_candidates(Api& api, Rpc& rpc) {
   if (refuse_if_behind(api, rpc)) return;
   rpc.read<v1::GetCandidatesRequest>([&](const v1::GetCandidatesRequest& request) {
-    pod::GetCandidatesCall call = to_call(request);
-    call.deadline = node_deadline(rpc);
     const auto respond = request.partial() ? answer<pod::CandidateSets> : answer_all_or_none;
-    const auto handle = std::make_shared<Backend::Handle>();
-    *handle = api.backend.ask(std::move(call), reply_to(api, rpc, respond, handle));
-    cancel_while_open(api, rpc, *handle);
+    const size_t weight = api.backend.weight_of(request.shards_size(), pod::kWeightOfList);
+    ask_about_shards(api, rpc, to_call(request), weight, respond);
   });
 }
 
@@ -146,21 +149,22 @@ void serve_set_candidates(Api& api, Rpc& rpc) {
       }
       log_call(rpc, request);
     }
-    pod::SetCandidatesCall call = to_call(request);
-    call.deadline = node_deadline(rpc);
-    cancel_with(api, rpc, api.backend.ask(std::move(call), reply_to<pod::SetAnswers>(api, rpc)));
+    const size_t weight = api.backend.weight_of(request.entries_size(), pod::kWeightOfList);
+    ask_about_shards<pod::SetAnswers>(api, rpc, to_call(request), weight);
   });
 }
 
 void serve_status(Api& api, Rpc& rpc) {
   rpc.read<v1::StatusRequest>([&](const v1::StatusRequest&) {
-    cancel_with(api, rpc, api.backend.status(reply_to<pod::PodStatus>(api, rpc)));
+    await_reply<std::shared_ptr<const pod::PodStatus>>(api, rpc, answer, [&](auto done) {
+      return api.backend.status(rpc.account(), std::move(done));
+    });
   });
 }
 
 void serve_ping(Api& api, Rpc& rpc) {
   rpc.read<v1::PingRequest>([&](const v1::PingRequest& request) {
-    ask_ready(api, rpc, [&api, request](Rpc& rpc, const auto& readiness) {
+    api.health.ask(rpc, [&api, request](Rpc& rpc, const auto& readiness) {
       rpc.reply(ping_response(request, readiness, api.backend));
     });
   });
@@ -173,15 +177,14 @@ void serve_recover(Api& api, Rpc& rpc) {
                                 request.without_vouch(),     Epoch(request.after_epoch()),
                                 request.clocks_are_right(),  request.preview(),
                                 request.without_unreadable()};
-    cancel_with(api, rpc, api.backend.ask(call, reply_to<pod::Recovery>(api, rpc)));
+    ask<pod::Recovery>(api, rpc, call);
   });
 }
 
 void serve_vouch(Api& api, Rpc& rpc) {
   rpc.read<v1::VouchRequest>([&](const v1::VouchRequest& request) {
     log_call(rpc, request);
-    cancel_with(api, rpc,
-                api.backend.ask(to_call(request), reply_to<std::vector<GroupId>>(api, rpc)));
+    ask<std::vector<GroupId>>(api, rpc, to_call(request));
   });
 }
 
@@ -194,7 +197,7 @@ void serve_change(Api& api, Rpc& rpc) {
     if (!call) return rpc.finish(grpc::INVALID_ARGUMENT, call.error());
     call->arrival = arrival;
     call->deadline = node_deadline(rpc);
-    cancel_with(api, rpc, api.backend.ask(*std::move(call), reply_to<pod::Changed>(api, rpc)));
+    ask<pod::Changed>(api, rpc, *std::move(call));
   });
 }
 
@@ -202,7 +205,7 @@ void serve_rebalance(Api& api, Rpc& rpc) {
   rpc.read<v1::RebalanceRequest>([&](const v1::RebalanceRequest& request) {
     log_call(rpc, request);
     const pod::RebalanceCall call{request.confirmed()};
-    cancel_with(api, rpc, api.backend.ask(call, reply_to<pod::Imbalance>(api, rpc)));
+    ask<pod::Imbalance>(api, rpc, call);
   });
 }
 
@@ -214,27 +217,27 @@ void serve_describe(Api& api, Rpc& rpc) {
 void serve_read_log(Api& api, Rpc& rpc) {
   rpc.read<v1::ReadLogRequest>([&](const v1::ReadLogRequest& request) {
     const pod::LogCall call{GroupId(request.group()), consensus::Position(request.position())};
-    cancel_with(api, rpc, api.backend.ask(call, reply_to<std::optional<pod::LogPiece>>(api, rpc)));
+    ask<std::optional<pod::LogPiece>>(api, rpc, call);
   });
 }
 
 void refuse(Rpc& rpc, const pod::Rejection& rejection) {
   using Kind = pod::Rejection::Kind;
   if (rejection.kind == Kind::kForgotten) return rpc.finish(grpc::DATA_LOSS, rejection.message);
-  if (rejection.kind == Kind::kBeyondMap) return rpc.finish(grpc::UNAVAILABLE, rejection.message);
+  if (rejection.kind == Kind::kBeyondMap || rejection.kind == Kind::kCrowdedOut) {
+    return rpc.finish(grpc::UNAVAILABLE, rejection.message);
+  }
   const bool invalid = rejection.kind == Kind::kInvalid;
   if (rejection.retry_after > 0ns) rpc.push_back(rejection.retry_after);
   rpc.finish(invalid ? grpc::INVALID_ARGUMENT : grpc::RESOURCE_EXHAUSTED, rejection.message);
 }
 
-void ask_ready(Api& api, Rpc& rpc, std::function<void(Rpc&, const pod::Readiness&)> then) {
-  const bool asked = api.backend.peek([&api, weak = rpc.weak_from_this(), share = rpc.share(),
-                                       then = std::move(then)](const pod::Node& node) mutable {
-    api.loop.post([weak = std::move(weak), then = std::move(then), readiness = node.readiness()] {
-      if (const auto rpc = weak.lock(); rpc && !rpc->finished()) then(*rpc, readiness);
+std::function<void()> shedding(Api& api, Rpc& rpc) {
+  return [&loop = api.loop, weak = rpc.weak_from_this()] {
+    loop.post([weak] {
+      if (const auto rpc = weak.lock()) rpc->shed();
     });
-  });
-  if (!asked) rpc.finish(grpc::UNAVAILABLE, "this process is not running; use another server");
+  };
 }
 
 }  // namespace tenure::server

@@ -42,7 +42,7 @@ void serve_reflection(Api& api, Rpc& rpc);
 
 void refuse(Rpc& rpc, const pod::Rejection& rejection);
 
-// Asks the Node's thread whether it is ready, and runs `then` back on the loop, if the call lasts.
-void ask_ready(Api& api, Rpc& rpc, std::function<void(Rpc&, const pod::Readiness&)> then);
+// A function for any thread, which has the call shed unless it has ended.
+std::function<void()> shedding(Api& api, Rpc& rpc);
 
 }  // namespace tenure::server

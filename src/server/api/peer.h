@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "fabric/socket.h"
+#include "server/api/appetite.h"
 #include "server/config/secrets.h"
 
 namespace tenure::server {
@@ -38,6 +39,8 @@ class Peer {
 
   // As pairs for the log. It names a token only by its fingerprint.
   std::string describe(const Secrets& secrets, std::string_view authorization) const;
+
+  Appetite appetite;
 
  private:
   fabric::SocketAddress address_;

@@ -7,9 +7,9 @@
 #include <span>
 
 #include "fabric/gauges/histogram.h"
-#include "server/api/budget.h"
 #include "server/api/buffers.h"
 #include "server/api/peer.h"
+#include "server/api/places.h"
 #include "server/api/rpc_loop.h"
 
 namespace tenure::server {
@@ -47,6 +47,8 @@ class Rpc : public std::enable_shared_from_this<Rpc> {
   // The caller has proved a role, so its connection is no stranger's.
   void trust(Role role);
   std::optional<Role> role() const { return role_; }
+  // Whom it is counted against. Only for a call that has proved a role, and until it has ended.
+  Caller account() { return {*role_, reinterpret_cast<uintptr_t>(&peer())}; }
   // Who made it, as pairs for the log. Only an admin's call has that.
   const std::string& caller() const { return caller_; }
   bool is_by_admin() const { return !caller_.empty(); }
@@ -81,8 +83,8 @@ class Rpc : public std::enable_shared_from_this<Rpc> {
   // Runs when the call has ended, with whether the client or the network cut it short.
   void on_end(absl::AnyInvocable<void(bool cancelled)> then) { after_end_ = std::move(then); }
   // Gives the share back when the call is gone, and so are those who have copied `share()`.
-  void hold(Budget::Share share) { share_ = std::move(share); }
-  const std::shared_ptr<Budget>& share() const { return share_; }
+  void hold(Places::Share share) { share_ = std::move(share); }
+  const Places::Share& share() const { return share_; }
   // Counts the call there when it ends.
   void count_in(CallCounts& counts) { counts_ = &counts; }
 
@@ -144,7 +146,7 @@ class Rpc : public std::enable_shared_from_this<Rpc> {
   std::string why_;
   std::optional<Duration> push_back_;
   absl::AnyInvocable<void(bool)> after_end_;
-  std::shared_ptr<Budget> share_;
+  Places::Share share_;
   CallCounts* counts_ = nullptr;
 };
 

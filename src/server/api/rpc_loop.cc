@@ -25,7 +25,7 @@ void RpcLoop::run() {
     poller_.poll(longest_wait());
     if (!poller_.is_behind()) start_after_input();
     const Duration worked = std::exchange(worked_, {});
-    while (!timers_.empty() && timers_.begin()->first <= clock_now()) {
+    while (!timers_.empty() && timers_.begin()->first.first <= clock_now()) {
       timers_.extract(timers_.begin()).mapped()();
     }
     const Instant began = clock_now();
@@ -74,7 +74,7 @@ Duration RpcLoop::longest_wait() const {
   if (!after_input_.empty() || !std::ranges::all_of(queues_, &std::deque<Task>::empty))
     return Duration::zero();
   if (timers_.empty()) return kLongestSleep;
-  return std::clamp(timers_.begin()->first - clock_now(), Duration::zero(), kLongestSleep);
+  return std::clamp(timers_.begin()->first.first - clock_now(), Duration::zero(), kLongestSleep);
 }
 
 void RpcLoop::post(Task task, Priority priority) {

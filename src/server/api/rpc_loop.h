@@ -21,6 +21,7 @@ namespace tenure::server {
 class RpcLoop {
  public:
   using Task = absl::AnyInvocable<void()>;
+  using Timer = std::pair<Instant, uint64_t>;
 
   // Each turn does all that is kAtOnce, and a slice of each of the others. So watches and pings
   // wait behind none of these, and none of these can starve another.
@@ -37,12 +38,17 @@ class RpcLoop {
 
   [[noreturn]] void run();
 
-  // From any thread. What may be waiting is bounded by the Backend's budgets.
+  // From any thread. What may be waiting is bounded by the Backend's places.
   void post(Task task, Priority priority = Priority::kAtOnce);
 
   // The rest is for the loop's own thread.
   void defer(Task task, Priority priority) { queue_of(priority).push_back(std::move(task)); }
-  void at(Instant due, Task task) { timers_.emplace(due, std::move(task)); }
+  void at(Instant due, Task task) { set_timer(due, std::move(task)); }
+  Timer set_timer(Instant due, Task task) {
+    return timers_.emplace(Timer{due, ++timers_set_}, std::move(task)).first->first;
+  }
+  // It may have run already.
+  void cancel(Timer timer) { timers_.erase(timer); }
   // Runs the task once every socket that has input now has had a turn.
   void after_input(Task task) { after_input_.push_back(std::move(task)); }
   fabric::Poller& poller() { return poller_; }
@@ -68,7 +74,8 @@ class RpcLoop {
   fabric::Poller poller_;
   Descriptor doorbell_;
   fabric::Poller::Watch doorbell_watch_{poller_, [this] { take_posted(); }};
-  std::multimap<Instant, Task> timers_;
+  std::map<Timer, Task> timers_;
+  uint64_t timers_set_ = 0;
   std::array<std::deque<Task>, 4> queues_;
   std::vector<Task> after_input_;
   QueueDelay queue_delay_;

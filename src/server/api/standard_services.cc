@@ -31,7 +31,8 @@ HealthCheckResponse health(bool ready) {
 }
 
 void follow_health(Api& api, Rpc& rpc, std::optional<bool> told) {
-  api.health.ask(rpc, [&api, told](Rpc& rpc, bool ready) {
+  api.health.ask(rpc, [&api, told](Rpc& rpc, const pod::Readiness& readiness) {
+    const bool ready = readiness.ready;
     auto again = [&api, weak = rpc.weak_from_this(), ready] {
       api.loop.at(clock_now() + kHealthPeriod, [&api, weak, ready] {
         if (const auto rpc = weak.lock()) follow_health(api, *rpc, ready);
@@ -78,7 +79,8 @@ ServerReflectionResponse reflect(const ServerReflectionRequest& request) {
 void serve_health_check(Api& api, Rpc& rpc) {
   rpc.read<HealthCheckRequest>([&](const HealthCheckRequest& request) {
     if (!is_ours(request)) return rpc.finish(grpc::NOT_FOUND, "no such service");
-    api.health.ask(rpc, [](Rpc& rpc, bool ready) { rpc.reply(health(ready)); });
+    api.health.ask(rpc,
+                   [](Rpc& rpc, const auto& readiness) { rpc.reply(health(readiness.ready)); });
   });
 }
 

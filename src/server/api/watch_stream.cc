@@ -49,7 +49,8 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
       keepalive_ = std::clamp<Duration>(request.keepalive_ms() * 1ms, kLeastKeepalive, 1min);
     }
     is_early_ = request.early() && api_.backend.tuning.fails_over_early;
-    handle_ = api_.backend.watch(to_call(request), sink(), handoff(&WatchStream::on_accepted));
+    handle_ = api_.backend.watch(rpc_.account(), to_call(request), sink(),
+                                 handoff(&WatchStream::on_accepted), shedding(api_, rpc_));
     rpc_.on_end([self = shared_from_this()](bool) { self->let_go(); });
   }
 
@@ -162,7 +163,8 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
 
   void guard_against_blocking() {
     if (std::exchange(guarded_, true)) return;
-    api_.loop.at(last_write_ + kMaxBlocked, later(&WatchStream::end_if_blocked));
+    guard_timer_ =
+        api_.loop.set_timer(last_write_ + kMaxBlocked, later(&WatchStream::end_if_blocked));
   }
 
   void end_if_blocked() {
@@ -177,22 +179,28 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
   void keep_alive() {
     if (rpc_.finished()) return;
     if (clock_now() - last_write_ < *keepalive_) {
-      return api_.loop.at(last_write_ + *keepalive_, later(&WatchStream::keep_alive));
+      return keep_alive_at(last_write_ + *keepalive_);
     }
     // By way of the Node's thread: a process whose Node is stuck must fall silent.
-    ask_ready(api_, rpc_,
-              [then = handoff(&WatchStream::on_node_running)](Rpc&, const auto&) { then(); });
+    api_.health.ask(rpc_,
+                    [then = handoff(&WatchStream::on_node_running)](Rpc&, const auto&) { then(); });
   }
 
   void on_node_running() {
     if (!rpc_.writing() && clock_now() - last_write_ >= *keepalive_) write({});
-    api_.loop.at(clock_now() + *keepalive_, later(&WatchStream::keep_alive));
+    keep_alive_at(clock_now() + *keepalive_);
+  }
+
+  void keep_alive_at(Instant due) {
+    keepalive_timer_ = api_.loop.set_timer(due, later(&WatchStream::keep_alive));
   }
 
   // Keeps the handle, and so this watcher's place, for as long as its stream holds any memory.
   void let_go() {
     if (!std::exchange(cancelled_, true)) api_.backend.cancel(handle_);
     backlog_ = {};
+    api_.loop.cancel(guard_timer_);
+    api_.loop.cancel(keepalive_timer_);
   }
 
   Api& api_;
@@ -204,6 +212,8 @@ class WatchStream : public std::enable_shared_from_this<WatchStream> {
   std::optional<Duration> keepalive_;
   std::optional<std::string> loss_;
   Instant last_write_;
+  RpcLoop::Timer guard_timer_;
+  RpcLoop::Timer keepalive_timer_;
   bool is_early_ = false;
   bool paused_ = false;
   bool guarded_ = false;

@@ -137,9 +137,9 @@ void Routes::count_primaries(const NodeView& view) {
   if (!view.map_log) return primaries_.clear();
   if (clock_now() < count_again_at_) return;
   count_again_at_ = clock_now() + kLeastTimeBetweenCounts;
-  backend_.status([this](Backend::Reply<pod::PodStatus> reply) {
+  backend_.status({}, [this](auto reply) {
     http_.post([this, reply = std::move(reply)] {
-      primaries_ = reply ? primaries_by_server(*reply) : std::vector<uint32_t>();
+      primaries_ = reply ? primaries_by_server(**reply) : std::vector<uint32_t>();
     });
   });
 }
@@ -175,9 +175,9 @@ void Routes::serve_api(const Request& request, Respond respond) {
   if (request.path == "/api/read") return serve_epochs(request, "epoch", std::move(respond));
   if (request.path == "/api/history") return serve_epochs(request, "from", std::move(respond));
   if (request.path != "/api/status") return respond({404, "not found\n"});
-  backend_.status([this, respond](Backend::Reply<pod::PodStatus> reply) {
+  backend_.status({}, [this, respond](auto reply) {
     http_.post([this, respond, reply = std::move(reply)] {
-      respond(reply ? as_json(to_message(*reply, backend_)) : as_error(reply.error()));
+      respond(reply ? as_json(to_message(**reply, backend_)) : as_error(reply.error()));
     });
   });
 }
@@ -195,6 +195,7 @@ void Routes::serve_epochs(const Request& request, const char* first_key, Respond
   const auto gathering = std::make_shared<Gathering>(*count, std::move(respond));
   for (uint64_t i = 0; i < *count; ++i) {
     backend_.ask(
+        {},
         pod::ReadCall{
             .epoch = Epoch(*first + i), .shards = {static_cast<uint32_t>(*shard)}, .early = early},
         [this, gathering, i](Backend::Reply<pod::Answers> reply) {

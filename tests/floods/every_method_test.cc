@@ -1,0 +1,256 @@
+// Floods each method of the API with its dearest legal requests: once at a leader that lives, and
+// once at one that has just died, so that its successor is asked everything again.
+
+#include <google/protobuf/descriptor.h>
+
+#include <set>
+
+#include "flooded_pod.h"
+#include "tenure.pb.h"
+
+namespace tenure::sim {
+
+uint64_t blocks_run = 0;
+
+// NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
+extern "C" void __sanitizer_cov_trace_pc() { ++blocks_run; }
+
+namespace {
+
+// A process is dead after 56 ms, at the shortest timeout that is shipped. Most floods take a third
+// of this, and the worst steps are takeovers.
+constexpr uint64_t kMostBlocksInStep = 45'000'000;
+// As in docs/deploy.md.
+constexpr uint32_t kEntries = 1 << 18;
+constexpr uint32_t kCalls = 8192;
+constexpr uint32_t kLargeCalls = 16;
+constexpr uint32_t kLargeCallsOfLists = 4;
+
+constexpr uint32_t kBusyShards = 64;
+constexpr uint32_t kEpochsOfPast = 500;
+constexpr uint32_t kPromisedEpochs = 58;
+constexpr auto kIgnore = [](const auto&...) {};
+
+struct Flood {
+  std::string method;
+  std::string how;
+  uint32_t calls;
+  // The real driver takes calls for a millisecond in each step.
+  uint32_t calls_in_step;
+  std::function<std::optional<pod::Node::Accepted>(pod::Node&, uint32_t number)> call;
+};
+
+pod::WatchSink sink_for(std::function<void()> on_epoch) {
+  return {[on_epoch = std::move(on_epoch)](const auto&) {
+            on_epoch();
+            return true;
+          },
+          kIgnore, [](const auto&) { return true; }, kIgnore};
+}
+
+class EveryMethod : public testing::Test, public FloodedPod {
+ protected:
+  EveryMethod() {
+    promise(first_shards(kBusyShards), kEpochsOfPast);
+    run_for(harness.plan.shape.epoch * (pod::kMaxTicksAhead + 1));
+  }
+
+  std::vector<Flood> floods() {
+    std::vector<Flood> all = floods_of_values();
+    for (const auto& more : {floods_of_lists(), floods_of_watches(), other_floods()}) {
+      all.insert(all.end(), more.begin(), more.end());
+    }
+    return all;
+  }
+
+  void let_loose(const Flood& flood) {
+    for (uint32_t number = 0; number < flood.calls; ++number) {
+      call([&, number](pod::Node& node) {
+        const auto accepted = flood.call(node, number);
+        if (accepted && *accepted) open_.push_back(**accepted);
+        if (accepted && !*accepted) {
+          EXPECT_EQ(accepted->error().kind, pod::Rejection::Kind::kOverloaded)
+              << accepted->error().message;
+        }
+      });
+      if ((number + 1) % flood.calls_in_step == 0) run_for(60us);
+    }
+  }
+
+  // Through the same process, and in the group that is worst off.
+  void expect_others_served() {
+    const auto served = std::make_shared<std::set<std::string>>();
+    const uint32_t shard = first_shards(kBusyShards + 1).back();
+    const auto note = [served](const char* method) {
+      return [=](const pod::Answers& answers) {
+        if (answers.outcomes[0] == pod::Outcome::kDecided) served->insert(method);
+      };
+    };
+    call([=, this](pod::Node& node) {
+      pod::ReadCall read{.shards = {shard}};
+      pod::ProposeCall propose{harness.epoch() + 2, {shard}, {kVia.value}, {1}, true};
+      pod::GetCandidatesCall get{{shard}};
+      read.is_modest = propose.is_modest = get.is_modest = true;
+      ASSERT_TRUE(node.read(read, note("Read")) && node.propose(propose, note("Propose")));
+      ASSERT_TRUE(node.get_candidates(get, [=](const pod::CandidateSets& sets) {
+        if (sets[0]) served->insert("GetCandidates");
+      }));
+      ASSERT_TRUE(node.status([=](const auto&) { served->insert("Status"); }));
+      open_.push_back(
+          node.watch({.groups = {GroupId(0)}}, sink_for([=] { served->insert("Watch"); })).value());
+    });
+    run_for(200ms);
+    EXPECT_EQ(*served,
+              (std::set<std::string>{"GetCandidates", "Propose", "Read", "Status", "Watch"}));
+  }
+
+  void end_flood() {
+    for (size_t i = 0; i < open_.size(); ++i) {
+      call([id = open_[i]](pod::Node& node) { node.cancel(id); });
+      if (open_.size() < 100 || i % 100 == 0) run_for(60us);
+    }
+    open_.clear();
+    run_for(200ms);
+  }
+
+ private:
+  // So many entries, which go round the first shards of group 0.
+  std::vector<uint32_t> round(uint32_t shards, uint32_t entries) const {
+    std::vector<uint32_t> all = first_shards(shards);
+    while (all.size() < entries) all.push_back(all[all.size() - shards]);
+    return all;
+  }
+
+  std::vector<Flood> floods_of_values() {
+    const std::vector<uint32_t> one_shard = round(1, kEntries);
+    const std::vector<uint32_t> one_group = round(kShards / kServers, kEntries);
+    const auto read = [](std::vector<uint32_t> shards, std::function<Epoch()> epoch) {
+      return [=](pod::Node& node, uint32_t) { return node.read({epoch(), shards}, kIgnore); };
+    };
+    const auto propose = [](std::vector<uint32_t> shards, std::function<Epoch()> epoch,
+                            bool at_once) {
+      return [=](pod::Node& node, uint32_t number) {
+        return node.propose({epoch(), shards, std::vector<int32_t>(shards.size(), kVia.value),
+                             std::vector<uint32_t>(shards.size(), number), at_once},
+                            kIgnore);
+      };
+    };
+    const auto past = [this] { return past_; };
+    const auto soon = [this] { return harness.epoch() + 8; };
+    const auto far = [this] { return harness.epoch() + 1000; };
+    return {
+        {"Read", "a long past", kLargeCalls, 1, read(one_shard, past)},
+        {"Read", "many long pasts", kCalls, 200, read(first_shards(kBusyShards), past)},
+        {"Read", "a coming epoch", kLargeCalls, 1, read(one_group, soon)},
+        {"Propose", "a long past", kLargeCalls, 1, propose(one_shard, past, false)},
+        {"Propose", "for the tick", kLargeCalls, 1, propose(one_group, soon, false)},
+        {"Propose", "at once", kLargeCalls, 1, propose(one_group, soon, true)},
+        {"Propose", "too far off", kLargeCalls, 1, propose(one_group, far, false)},
+        {"Propose", "in every group", kCalls, 50, propose({0, 1, 2, 3, 4, 5, 6, 7}, soon, true)},
+    };
+  }
+
+  std::vector<Flood> floods_of_lists() {
+    const auto get = [shards = round(1, kEntries)](pod::Node& node, uint32_t) {
+      return node.get_candidates({shards}, kIgnore);
+    };
+    const auto set = [this](uint32_t shards, ownership::ServerList servers) {
+      return [=, this](pod::Node& node, uint32_t) {
+        pod::SetCandidatesCall call{kVia};
+        for (const uint32_t shard : round(shards, kEntries)) {
+          call.entries.push_back({shard, harness.epoch() - 1, 0, servers});
+        }
+        return node.set_candidates(std::move(call), kIgnore);
+      };
+    };
+    ownership::ServerList everyone;
+    for (const ServerId id : pod.servers()) everyone.push_back(id);
+    return {
+        {"GetCandidates", "one group", kLargeCallsOfLists, 1, get},
+        {"SetCandidates", "against promises", kLargeCallsOfLists, 1, set(1, {ServerId(1)})},
+        {"SetCandidates", "long lists", kLargeCallsOfLists, 1, set(kBusyShards, everyone)},
+    };
+  }
+
+  std::vector<Flood> floods_of_watches() {
+    const auto watch = [](std::function<Epoch(uint32_t)> from) {
+      return [=](pod::Node& node, uint32_t number) {
+        const pod::WatchCall call{.from_epoch = from(number), .primary = number % kServers};
+        return node.watch(call, sink_for(kIgnore));
+      };
+    };
+    const auto past = [this](uint32_t number) { return past_ + number % kEpochsOfPast; };
+    const auto coming = [this](uint32_t number) { return harness.epoch() + 20 + number % 64; };
+    return {{"Watch", "old tables", 64, 64, watch(past)},
+            {"Watch", "coming epochs", kCalls - 1, 100, watch(coming)}};
+  }
+
+  std::vector<Flood> other_floods() {
+    const auto status = [](pod::Node& node, uint32_t) { return node.shared_status(kIgnore); };
+    const auto ping = [](pod::Node& node, uint32_t) {
+      node.readiness();
+      return std::nullopt;
+    };
+    const auto keep_alive = [](pod::Node& node, uint32_t number) {
+      static_cast<void>(node.keep_alive({.ttl = 1min, .server = kVia, .life = number}));
+      return std::nullopt;
+    };
+    // It is answered from the map, on the API's own thread.
+    const auto describe = [](pod::Node&, uint32_t) { return std::nullopt; };
+    const auto recover = [](pod::Node& node, uint32_t number) {
+      return node.recover({GroupId(number % kServers)}, kIgnore);
+    };
+    const auto vouch = [this](pod::Node& node, uint32_t) {
+      pod::VouchCall call;
+      for (const ServerId id : pod.servers()) call.memories.push_back({id});
+      return node.vouch(call, kIgnore);
+    };
+    const auto rebalance = [](pod::Node& node, uint32_t) { return node.rebalance({}, kIgnore); };
+    const auto read_log = [](pod::Node& node, uint32_t number) {
+      return node.read_log({GroupId(number % kServers)}, kIgnore);
+    };
+    const auto change = [](pod::Node& node, uint32_t number) {
+      pod::Reshard reshard;
+      for (uint32_t shard = 0; shard < kShards; ++shard) {
+        reshard.candidates.push_back({shard, {kVia, ServerId((shard + number) % kVia.value)}});
+      }
+      return node.change({std::move(reshard)}, kIgnore);
+    };
+    return {{"Status", "", kCalls, 1000, status},      {"Ping", "", kCalls, 1000, ping},
+            {"KeepAlive", "", kCalls, 20, keep_alive}, {"Describe", "", kCalls, 1000, describe},
+            {"Recover", "", kCalls, 100, recover},     {"Vouch", "", kCalls, 100, vouch},
+            {"Rebalance", "", 256, 100, rebalance},    {"ReadLog", "", kCalls, 100, read_log},
+            {"Change", "", kLargeCalls, 1, change}};
+  }
+
+  const Epoch past_ = harness.epoch() + 2;
+  std::vector<pod::CallId> open_;
+};
+
+TEST_F(EveryMethod, LeavesEveryStepShortAndOtherCallersServed) {
+  const std::vector<Flood> all = floods();
+  const auto* service = v1::Answers::descriptor()->file()->service(0);
+  for (int i = 0; i < service->method_count(); ++i) {
+    const std::string& method = service->method(i)->name();
+    EXPECT_GT(std::ranges::count(all, method, &Flood::method), 0) << "no flood of " << method;
+  }
+
+  for (const bool kills_leader : {false, true}) {
+    for (const Flood& flood : all) {
+      SCOPED_TRACE(flood.method + ": " + flood.how + (kills_leader ? ", at a successor" : ""));
+      if (flood.method == "SetCandidates") promise(first_shards(1), kPromisedEpochs);
+      Process& first = leader();
+      if (kills_leader) first.crash();
+      take_longest_step();
+      let_loose(flood);
+      expect_others_served();
+      end_flood();
+      EXPECT_LT(take_longest_step(), kMostBlocksInStep);
+      first.start();
+      run_for(200ms);
+    }
+  }
+}
+
+}  // namespace
+}  // namespace tenure::sim

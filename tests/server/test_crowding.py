@@ -1,0 +1,113 @@
+"""A caller that holds every place of a server gives way to others. tests/floods has the leaders."""
+
+import contextlib
+import threading
+
+import pytest
+import tenure_pb2 as pb
+from harness import metric
+from http2 import END_HEADERS, HEADERS, call, frame, greet, header_block, window_for_streams
+from local_pod import SLOW_TO_SUSPECT, eventually
+
+PATH = "/tenure.v1.Tenure/"
+PLACES, STREAMS = 8192, 32768
+
+
+@contextlib.contextmanager
+def deaf_client(pod):
+    """It takes frames, but its window lets no response through."""
+
+    def drain():
+        with contextlib.suppress(OSError):
+            while link.recv(1 << 20):
+                pass
+
+    with greet(pod.json["servers"][0]["grpc"]) as link:
+        link.sendall(window_for_streams(0))
+        threading.Thread(target=drain, daemon=True).start()
+        yield link
+
+
+def ended(pod, method, code):
+    return metric(pod, f'tenure_calls_total{{method="{method}",code="{code}"}}') or 0
+
+
+def serves_others(pod):
+    assert pod.call("Read", pb.ReadRequest(shards=[0])).outcomes == [pb.OUTCOME_DECIDED]
+    assert pod.call("Status", pb.StatusRequest()).groups
+    assert not pod.call("Rebalance", pb.RebalanceRequest()).unheard_groups
+    watch = pod.call("Watch", pb.WatchRequest())
+    assert next(watch).settled
+    watch.cancel()
+
+
+def test_replies_that_are_not_read_hold_no_place(make_pod):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    pod.settles()
+    request = pb.ReadRequest(shards=[0]).SerializeToString()
+    with deaf_client(pod) as link:
+        before = ended(pod, "Read", "OK")
+        for first in range(0, PLACES + 512, 512):
+            streams = range(2 * first + 1, 2 * first + 1024, 2)
+            link.sendall(
+                b"".join(call(s, PATH + "Read", request, pod.json["token"]) for s in streams)
+            )
+            eventually(
+                lambda n=before + first + 512: ended(pod, "Read", "OK")
+                + ended(pod, "Read", "RESOURCE_EXHAUSTED")
+                >= n,
+                "they have ended",
+            )
+        eventually(lambda: metric(pod, "tenure_open_calls") == 0, "their places return")
+        serves_others(pod)
+
+
+@pytest.mark.parametrize("token", ["read_token", "token"])
+def test_calls_whose_requests_never_come_keep_nobody_out(make_pod, token):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    pod.settles()
+    block = header_block(PATH + "Ping", pod.json[token])
+    with deaf_client(pod) as first, deaf_client(pod) as second, deaf_client(pod) as third:
+        for link in first, second, third:
+            link.sendall(
+                b"".join(frame(HEADERS, END_HEADERS, s, block) for s in range(1, STREAMS, 2))
+            )
+        eventually(lambda: ended(pod, "Ping", "RESOURCE_EXHAUSTED") >= STREAMS / 2, "it is full")
+        serves_others(pod)
+
+
+def test_a_reader_with_every_watch_gives_way(make_pod):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    pod.settles()
+    request = pb.WatchRequest(from_epoch=1 << 40).SerializeToString()
+    with deaf_client(pod) as link:
+        streams = range(1, 2 * PLACES + 2, 2)
+        link.sendall(
+            b"".join(call(s, PATH + "Watch", request, pod.json["read_token"]) for s in streams)
+        )
+        eventually(lambda: ended(pod, "Watch", "RESOURCE_EXHAUSTED") == 1, "it is full")
+        serves_others(pod)
+
+
+def test_a_writer_with_every_place_gives_way_and_is_told_to_try_again(make_pod):
+    pod = make_pod(epoch_ms=5000, **SLOW_TO_SUSPECT)
+    pod.settles()
+    request = pb.ProposeRequest(epoch=pod.epoch_now() + 60, shards=[0], primaries=[0], tags=[1])
+    with deaf_client(pod) as link:
+        streams = iter(range(1, 1 << 30, 2))
+
+        def is_full():
+            for _ in range(512):
+                link.sendall(
+                    call(
+                        next(streams),
+                        PATH + "Propose",
+                        request.SerializeToString(),
+                        pod.json["token"],
+                    )
+                )
+            return metric(pod, "tenure_open_calls") == PLACES
+
+        eventually(is_full, "every place is taken")
+        serves_others(pod)
+        eventually(lambda: ended(pod, "Propose", "UNAVAILABLE") >= 1, "one of them has been told")
