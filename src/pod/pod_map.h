@@ -61,7 +61,7 @@ struct PodMap {
   // A server whose replacement is decided, and whose blank machine has yet to be seen.
   struct Swap {
     ServerId server;
-    Incarnation old_memory;  // 0: it was down.
+    Incarnation old_memory;  // If that is known to have begun blank too.
     friend bool operator==(const Swap&, const Swap&) = default;
     TENURE_FIELDS(server, old_memory)
   };

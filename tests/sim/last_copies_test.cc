@@ -197,6 +197,17 @@ TEST_F(ReplacedServer, StaysOutThroughAPowerCutOfTheOldMachineUntilItIsUndrained
   EXPECT_EQ(set({y_, x_}, y_), SetVerdict::kDecided);
 }
 
+TEST_F(ReplacedServer, IsNotTakenForSwappedBecauseItWasBlankOnceAndIsBack) {
+  pod().replace(x_);
+  run_for(2s);
+  pod().memory(x_).die(Death::kKilled);
+  run_for(1s);
+  replace_x();
+  pod().memory(x_).start(Back::kIntact);
+  run_for(2s);
+  EXPECT_EQ(set({y_, x_}, y_), SetVerdict::kRefused);
+}
+
 TEST_F(ReplacedServer, LeavesASetThatGainedItWhileTheMapWasDecided) {
   ASSERT_EQ(set({y_}), SetVerdict::kDecided);
   run_for(1s);

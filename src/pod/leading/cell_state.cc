@@ -253,11 +253,12 @@ std::vector<ServerStatus> CellState::server_statuses() const {
       server.process_version = board_.presences().at(id).beat.program_version;
     }
     server.memory_up = services_.memories.contact(id) != Contact::kSilent;
+    if (const auto& info = services_.memories.last_info(id); info.origin == memory::Origin::kEmpty)
+      server.began_blank = info.incarnation;
     if (!server.memory_up) continue;
     server.memory_skew =
         clock.hosts().time_of(id, clock.monotonic()).value_or(clock.time()) - clock.time();
     server.incarnation = services_.memories.last_info(id).incarnation;
-    server.memory_began_blank = services_.memories.last_info(id).origin == memory::Origin::kEmpty;
     server.disk_failing = services_.memories.last_info(id).disk_failing;
     server.memory_hangs = services_.memories.contact_for_groups(id) == Contact::kStuck;
     server.disk = services_.memories.last_info(id).disk;

@@ -273,8 +273,8 @@ Result<> check_majority(ServerId emptied, const PodStatus& status, size_t member
 void await_swap(PodMap& map, ServerId id, const PodStatus& status) {
   auto swap = std::ranges::find(map.swaps, id, &PodMap::Swap::server);
   if (swap == map.swaps.end()) swap = map.swaps.insert(swap, {id});
-  if (id.value < status.servers.size() && status.servers[id.value].memory_up) {
-    swap->old_memory = status.servers[id.value].incarnation;
+  if (id.value < status.servers.size() && status.servers[id.value].began_blank != Incarnation()) {
+    swap->old_memory = status.servers[id.value].began_blank;
   }
 }
 
@@ -433,7 +433,7 @@ PodMap carry_on(const Layout& layout, const PodStatus& status,
   map.removals_wait = is_any_stranded && map.has(Standing::kLeaving) && map.format >= 2;
   std::erase_if(map.swaps, [&](const PodMap::Swap& swap) {
     const ServerStatus& now = status.servers[swap.server.value];
-    return now.memory_up && now.memory_began_blank && now.incarnation != swap.old_memory;
+    return now.memory_up && now.began_blank != Incarnation() && now.began_blank != swap.old_memory;
   });
   if (map.has(Standing::kJoining) && !map.is_moving()) welcome(map, layout, status);
   return map;
