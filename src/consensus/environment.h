@@ -5,6 +5,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string_view>
 #include <vector>
 
@@ -19,7 +20,8 @@ struct Waits;
 struct Site {
   ServerId memory;
   RackId rack;
-  bool leaving = false;  // It is to be replaced as soon as can be.
+  bool leaving = false;        // It is to be replaced as soon as can be.
+  std::optional<CellId> cell;  // Of a log that is to be spread over cells, before racks.
 };
 
 struct Settings {

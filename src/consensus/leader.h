@@ -75,6 +75,7 @@ class Leader {
   const Members& members() const { return members_; }
   const Log& log() const { return log_; }
   Health health() const { return assess(environment_, tracker_, members_, log_.id); }
+  bool is_replacing_a_member() const { return move_.has_value(); }
   // Whether a takeover might yet find a newest record that names earlier members: the last decided
   // one changed them, or a member that is in working order has none since.
   bool needs_old_members() const;

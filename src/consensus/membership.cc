@@ -7,16 +7,20 @@
 namespace tenure::consensus {
 namespace {
 
-// How many of the members, `ignored` apart, stand in this memory's rack.
-ptrdiff_t crowding(const Settings& settings, const Members& members, ServerId memory,
-                   std::optional<ServerId> ignored) {
-  const auto rack_of = [&](ServerId server) {
-    const auto site = std::ranges::find(settings.cell, server, &Site::memory);
-    return site == settings.cell.end() ? std::nullopt : std::optional(site->rack);
-  };
-  return std::ranges::count_if(members, [&](const Member& member) {
-    return member.memory != ignored && rack_of(member.memory) == rack_of(memory);
-  });
+// How many of the members, `ignored` apart, stand in this memory's cell and in its rack.
+using Crowd = std::pair<int, int>;
+Crowd crowding(const Settings& settings, const Members& members, ServerId memory,
+               std::optional<ServerId> ignored) {
+  const auto site = std::ranges::find(settings.cell, memory, &Site::memory);
+  Crowd crowd;
+  if (site == settings.cell.end()) return crowd;
+  for (const Site& other : settings.cell) {
+    if (other.memory == ignored || !std::ranges::count(members, other.memory, &Member::memory))
+      continue;
+    crowd.first += site->cell && other.cell == site->cell;
+    crowd.second += other.rack == site->rack;
+  }
+  return crowd;
 }
 
 // Whether what it lacks of the log would have to stay on a disk that is too small for that.
@@ -42,7 +46,7 @@ std::optional<ServerId> best_spare(const Environment& environment, const Progres
   std::optional<ServerId> best;
   // Each group starts looking elsewhere, so that they do not all pick the same memory.
   for (size_t i = 0; i < settings.cell.size(); ++i) {
-    const auto [spare, rack, leaving_too] =
+    const auto [spare, rack, leaving_too, cell] =
         settings.cell[(settings.group.value + i) % settings.cell.size()];
     if ((leaving_too && !may_be_leaving) || std::ranges::count(members, spare, &Member::memory) ||
         is_absent(environment, spare)) {
@@ -94,8 +98,8 @@ std::optional<Move> plan_move(const Environment& environment, const ProgressTrac
   for (const Member& member : members) {
     const ServerId from = member.memory;
     const bool gone = !tracker.find(from) || is_leaving(member);
-    const ptrdiff_t crowd = crowding(settings, members, from, from);
-    if (!gone && crowd == 0) continue;
+    const Crowd crowd = crowding(settings, members, from, from);
+    if (!gone && crowd == Crowd()) continue;
     const auto to = best_spare(environment, tracker, members, from);
     if (to && gone) return Move{from, *to};
     if (to && crowding(settings, members, *to, from) < crowd &&

@@ -10,8 +10,8 @@ struct Move {
   ServerId to;
 };
 
-// Replaces a member that is leaving, has been of no use for too long, or shares its rack
-// needlessly.
+// Replaces a member that is leaving, has been of no use for too long, or shares its cell or
+// its rack needlessly.
 std::optional<Move> plan_move(const Environment& environment, const ProgressTracker& tracker,
                               const Members& members);
 

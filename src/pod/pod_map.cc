@@ -28,6 +28,12 @@ uint32_t PodMap::cells() const {
   return std::ranges::max(servers, {}, &Server::cell).cell.value + 1;
 }
 
+bool PodMap::spreads_better(std::span<const ServerId> ids, ServerId from, ServerId to) const {
+  const auto cell_of = [&](ServerId id) { return servers[id.value].cell; };
+  return std::ranges::count(ids, cell_of(to), cell_of) + 1 <
+         std::ranges::count(ids, cell_of(from), cell_of);
+}
+
 void PodMap::choose_map_replicas(std::span<const ServerId> passed_over) {
   const auto crowding = [&](ServerId id) {
     std::tuple<bool, int, int> crowd{standing_of(id) == Standing::kJoining, 0, 0};

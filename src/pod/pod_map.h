@@ -95,6 +95,8 @@ struct PodMap {
   }
   uint32_t cells() const;
 
+  // Whether these servers would be spread more evenly over cells with `to` in the place of `from`.
+  bool spreads_better(std::span<const ServerId> ids, ServerId from, ServerId to) const;
   // Adds map replicas until there are enough that stay, in as many cells and racks as can be.
   void choose_map_replicas(std::span<const ServerId> passed_over = {});
 };

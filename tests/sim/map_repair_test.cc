@@ -84,6 +84,24 @@ TEST_F(MapRepair, ReplacesAMemberHoweverLongTheLogAndSlowTheSpares) {
   EXPECT_TRUE(is_replaced(victim));
 }
 
+TEST_F(MapRepair, SpreadsOverCellsThatAreAddedAndThenRests) {
+  start(replacing_after(60s, 8));
+  ASSERT_EQ(decide(0, newcomers(16)).verdict, kDecided);
+  finish_on_time();
+  run_for(15s);
+  for (const auto& [memories, most] : {std::pair(members(), 2), {map().map_replicas, 3}}) {
+    std::map<CellId, int> in_cell;
+    for (const ServerId id : memories) EXPECT_LE(++in_cell[harness().layout.cell_of(id)], most);
+  }
+  observe();
+  run_for(5s);
+  EXPECT_TRUE(grants_.empty());
+
+  for (const ServerId id : ids(0, 7)) kill_server(id);
+  EXPECT_EQ(decide(23, pod::Drain{ids(9, 9)}).verdict, kDecided);
+  EXPECT_FALSE(harness().map_was_restarted);
+}
+
 TEST_F(MapRepair, ReplacesDeadSparesBeforeTheyAreNeeded) {
   start(replacing_after(1s, 16));
   const std::vector<ServerId> spares(map().map_replicas.begin() + 5, map().map_replicas.end());

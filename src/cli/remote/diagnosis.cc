@@ -300,7 +300,7 @@ void look_at_moves(std::vector<Finding>& findings, const v1::StatusResponse& sta
     int working = 0;
     const std::vector<uint32_t> broken = servers_where(status, [&](const Server& server) {
       if (turns_back ? server.cell() != group.cell() : !stays_in_goal(server)) return false;
-      const bool works = server.memory_up() && !server.disk_failing();
+      const bool works = server.memory_up() && !server.disk_failing() && !server.memory_hangs();
       working += works;
       return !works;
     });

@@ -27,6 +27,7 @@ consensus::Settings settings_for(const Context& context, GroupId group) {
   const auto leaves_pod = [&](ServerId id) { return !layout.map().stays(id); };
   if (group == kMapGroup) {
     add(layout.map().map_replicas, leaves_pod);
+    for (consensus::Site& site : settings.cell) site.cell = layout.cell_of(site.memory);
     return settings;
   }
   settings.servers = layout.servers();

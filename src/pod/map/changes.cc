@@ -50,10 +50,6 @@ void redirect(PodMap::Group& group, CellId goal, std::span<Load> loads) {
   group.goal = goal;
 }
 
-bool works(ServerId id, const PodStatus& status) {
-  return id.value < status.servers.size() && status.servers[id.value].memory_works();
-}
-
 ptrdiff_t working_memories_in(CellId cell, const PodMap& map, const Layout& layout,
                               const PodStatus& status) {
   return std::ranges::count_if(layout.servers_in(cell),
@@ -361,6 +357,10 @@ void welcome(PodMap& map, const Layout& layout, const PodStatus& status) {
 
 }  // namespace
 
+bool works(ServerId id, const PodStatus& status) {
+  return id.value < status.servers.size() && status.servers[id.value].memory_works();
+}
+
 bool needs_status(const Change& change) {
   return std::holds_alternative<Remove>(change) || std::holds_alternative<Replace>(change) ||
          std::holds_alternative<Add>(change);
@@ -437,22 +437,6 @@ PodMap carry_on(const Layout& layout, const PodStatus& status,
   });
   if (map.has(Standing::kJoining) && !map.is_moving()) welcome(map, layout, status);
   return map;
-}
-
-void replace_map_replicas(PodMap& map, std::span<const ServerId> lost, const PodStatus& status,
-                          std::span<const ServerId> map_memories) {
-  if (status.servers.size() != map.servers.size()) return;
-  std::vector<ServerId> unfit(lost.begin(), lost.end());
-  for (const ServerStatus& server : status.servers) {
-    if (!server.memory_works()) unfit.push_back(server.id);
-  }
-  for (const ServerId id : lost) {
-    if (std::ranges::count(map_memories, id)) continue;
-    const std::vector<ServerId> before = map.map_replicas;
-    std::erase(map.map_replicas, id);
-    map.choose_map_replicas(unfit);
-    if (map.map_replicas.size() < before.size()) map.map_replicas = before;
-  }
 }
 
 }  // namespace tenure::pod

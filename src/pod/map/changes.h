@@ -2,6 +2,8 @@
 // nothing.
 #pragma once
 
+#include <functional>
+
 #include "consensus/membership.h"
 #include "pod/calls.h"
 #include "pod/layout.h"
@@ -10,6 +12,9 @@ namespace tenure::pod {
 
 // A leader of 0.2.0 shows it only by knowing which memories are filled.
 inline bool is_led(const GroupStatus& group) { return group.led || !group.filled.empty(); }
+
+// Whether that server's memory does.
+bool works(ServerId id, const PodStatus& status);
 
 // Whether the change can be judged only with the pod's status at hand.
 bool needs_status(const Change& change);
@@ -32,5 +37,9 @@ PodMap carry_on(const Layout& layout, const PodStatus& status,
 // the map's log has as `map_memories` stay.
 void replace_map_replicas(PodMap& map, std::span<const ServerId> lost, const PodStatus& status,
                           std::span<const ServerId> map_memories);
+// Puts servers that are up in the places of spares, where that spreads the map replicas over more
+// cells. The log then moves its members by itself.
+void spread_map_replicas(PodMap& map, std::span<const ServerId> map_memories,
+                         const std::function<bool(ServerId)>& is_up);
 
 }  // namespace tenure::pod

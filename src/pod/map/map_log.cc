@@ -220,7 +220,7 @@ void MapLog::conclude(Verdict verdict, std::string detail) {
 }
 
 bool MapLog::needs_mending() const {
-  if (!leader_->idle()) return true;
+  if (!leader_->idle() || leader_->is_replacing_a_member()) return true;
   const consensus::Health health = leader_->health();
   return health.filled != health.memories ||
          !std::ranges::all_of(health.memories, [&](ServerId id) {

@@ -149,6 +149,10 @@ bool MapReplicaWatch::needs_leader(const PreVote& pre_vote, const MapStatus& sta
       return status.has_quorum && is_lost(id) && !status.spares.empty();
     }
     if (!std::ranges::count(status.voting, id)) return true;
+    const auto is_better = [&](ServerId spare) {
+      return context_.layout.map().spreads_better(status.memories, id, spare);
+    };
+    if (status.trouble.empty() && std::ranges::any_of(status.spares, is_better)) return true;
     const bool lags = !finding->newest || finding->newest->record.position != record->position;
     return status.has_quorum && lags;
   });

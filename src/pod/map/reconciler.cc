@@ -211,10 +211,24 @@ void Reconciler::beat(bool leads_cell) {
 
   const std::vector<ServerId> lost_spares = map_replica_watch_.take_lost_spares();
   const bool has_work = context_.layout.is_in_flux() || !context_.layout.map().swaps.empty();
-  if (lost_spares.empty() && !(has_work && is_in_charge())) return;
+  const bool spreads = is_time_to_spread();
+  if (lost_spares.empty() && !spreads && !(has_work && is_in_charge())) return;
   busy_ = true;
-  const auto seen = [=, this](PodStatus status) { carry_on_with(std::move(status), lost_spares); };
+  const auto seen = [=, this](PodStatus status) {
+    carry_on_with(std::move(status), lost_spares, spreads);
+  };
   if (!splitter_.status(call_ids_.next(), seen, {context_.layout.map().leaving()})) busy_ = false;
+}
+
+// As when cells have been added. A process that is up is only a hint that its memory is.
+bool Reconciler::is_time_to_spread() {
+  if (context_.now() < spread_after_) return false;
+  spread_after_ = context_.now() + context_.tuning.patience;
+  const std::optional<MapStatus> log = map_status();
+  if (!log || !log->trouble.empty() || context_.layout.is_in_flux()) return false;
+  PodMap map = context_.layout.map();
+  spread_map_replicas(map, log->memories, [&](ServerId id) { return !membership_.is_dead(id); });
+  return map.map_replicas != context_.layout.map().map_replicas;
 }
 
 // Two who both think so cost time and nothing else.
@@ -226,18 +240,20 @@ bool Reconciler::is_in_charge() const {
   return map.stays(context_.self);
 }
 
-void Reconciler::carry_on_with(PodStatus status, std::vector<ServerId> lost_spares) {
+void Reconciler::carry_on_with(PodStatus status, std::vector<ServerId> lost_spares, bool spreads) {
   TENURE_CHECK(busy_);
   const auto rest = [this](const Changed& = {}) {
     busy_ = false;
     look_after_ = context_.now() + context_.tuning.timeout;
   };
-  const auto amend = [status = std::move(status), lost_spares = std::move(lost_spares),
+  const auto amend = [status = std::move(status), lost_spares = std::move(lost_spares), spreads,
                       is_in_charge = is_in_charge(), seen = context_.layout.map().version](
                          const Layout& newest, const consensus::Health& health) {
     if (newest.map().version != seen) return newest.map();
     PodMap map = is_in_charge ? carry_on(newest, status, health.memories) : newest.map();
     replace_map_replicas(map, lost_spares, status, health.memories);
+    if (spreads)
+      spread_map_replicas(map, health.memories, [&](ServerId id) { return works(id, status); });
     return map;
   };
   if (amend(context_.layout, {}) == context_.layout.map()) return rest();

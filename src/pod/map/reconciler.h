@@ -59,8 +59,9 @@ class Reconciler {
   bool may_be_in_a_set(const PendingChange& pending) const;
   void look_at_sets_again(const Pending& pending);
   void note_stall();
+  bool is_time_to_spread();
   bool is_in_charge() const;
-  void carry_on_with(PodStatus status, std::vector<ServerId> lost_spares);
+  void carry_on_with(PodStatus status, std::vector<ServerId> lost_spares, bool spreads);
 
   const Context& context_;
   const Membership& membership_;
@@ -76,6 +77,7 @@ class Reconciler {
   Instant backlog_until_ = kLongAgo;
   bool busy_ = false;
   Instant look_after_ = kLongAgo;
+  Instant spread_after_ = kLongAgo;
   MapReplicaWatch map_replica_watch_{context_, log_};
 };
 

@@ -1,0 +1,45 @@
+// The changes that the reconciler makes to the map replicas, with no operator.
+
+#include <algorithm>
+
+#include "pod/map/changes.h"
+
+namespace tenure::pod {
+
+void replace_map_replicas(PodMap& map, std::span<const ServerId> lost, const PodStatus& status,
+                          std::span<const ServerId> map_memories) {
+  if (status.servers.size() != map.servers.size()) return;
+  std::vector<ServerId> unfit(lost.begin(), lost.end());
+  for (const ServerStatus& server : status.servers) {
+    if (!server.memory_works()) unfit.push_back(server.id);
+  }
+  for (const ServerId id : lost) {
+    if (std::ranges::count(map_memories, id)) continue;
+    const std::vector<ServerId> before = map.map_replicas;
+    std::erase(map.map_replicas, id);
+    map.choose_map_replicas(unfit);
+    if (map.map_replicas.size() < before.size()) map.map_replicas = before;
+  }
+}
+
+void spread_map_replicas(PodMap& map, std::span<const ServerId> map_memories,
+                         const std::function<bool(ServerId)>& is_up) {
+  for (ServerId& spare : map.map_replicas) {
+    if (std::ranges::count(map_memories, spare) || !map.stays(spare)) continue;
+    const auto crowd_in_rack = [&](ServerId id) {
+      const auto rack_of = [&](ServerId any) { return map.servers[any.value].rack; };
+      return std::ranges::count(map.map_replicas, rack_of(id), rack_of);
+    };
+    std::optional<ServerId> best;
+    for (ServerId id; id.value < map.servers.size(); ++id) {
+      if (map.standing_of(id) > Standing::kDrained || std::ranges::count(map.map_replicas, id) ||
+          !map.spreads_better(map.map_replicas, spare, id) || !is_up(id)) {
+        continue;
+      }
+      if (!best || crowd_in_rack(id) < crowd_in_rack(*best)) best = id;
+    }
+    spare = best.value_or(spare);
+  }
+}
+
+}  // namespace tenure::pod
