@@ -175,8 +175,10 @@ const Archive::Piece* Archive::read(Range range, uint64_t enough_bytes) {
     if (fetched.entries.size() < enough_bytes) {
       const State state = log_.is_lost(fetched) ? State::kLost : State::kUnavailable;
       Piece piece{range, state, std::move(fetched.entries)};
-      const bool has_hole = state == State::kLost && !piece.entries.empty();
-      return has_hole ? look_beyond(std::move(piece)) : fail_with(std::move(piece));
+      // A recovery has put all that is sound in its last segment on every memory.
+      const bool was_salvaged = state == State::kLost && !piece.entries.empty() &&
+                                std::ranges::count(log_.id.forks, range.to, &Fork::position) > 0;
+      return was_salvaged ? look_beyond(std::move(piece)) : fail_with(std::move(piece));
     }
     pieces_.push_front({range, State::kFound, std::move(fetched.entries)});
     if (pieces_.size() > kCachedPieces) pieces_.pop_back();

@@ -17,7 +17,7 @@ class Archive {
     State state = State::kPending;
     // Valid until the next request. Unless it was found whole, this is the part that could be read.
     ByteView entries;
-    ByteView beyond;  // If the rest is lost: the sound entries among it, with holes between.
+    ByteView beyond;  // What a recovery has kept after that, with holes between.
   };
 
   Archive(Environment& environment, const Log& log) : environment_(environment), log_(log) {}
