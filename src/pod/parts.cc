@@ -55,7 +55,7 @@ void Node::Parts::deliver(const Path& from, Item item) {
                         [&](Query& query) {
                           take({from, std::move(query)});
                         },
-                        [&](Response& response) { router.on_response(std::move(response)); },
+                        [&](Response& response) { router.on_response(from, std::move(response)); },
                         [&](Referral& referral) { router.on_referral(from, referral); },
                         [&](Subscription& subscription) {
                           fanout_cache.take(from, std::move(subscription));
@@ -108,8 +108,11 @@ void Node::Parts::take(Incoming incoming) {
     batcher.respond(incoming, reconciler.map_status());
   } else if (group.value < layout.groups()) {
     CellState* cell_state = cell_state_in(layout.cell_of(group));
-    if (GroupState* group_state = cell_state ? cell_state->group_state(group) : nullptr)
-      group_state->take(std::move(incoming));
+    GroupState* group_state = cell_state ? cell_state->group_state(group) : nullptr;
+    // Whoever asks a former leader would otherwise wait for a round of gossip.
+    if ((!group_state || !group_state->claim()) && !incoming.from.via)
+      gossip.tell_route(incoming.from.to, group);
+    if (group_state) group_state->take(std::move(incoming));
   }
 }
 
@@ -131,6 +134,7 @@ void Node::Parts::beat() {
   gossip.beat();
   for_each_cell_state([](CellState& cell_state) { cell_state.beat(); });
   clear_stale_routes();
+  rescue.beat(home.leads_any_group());
   router.beat();
   splitter.beat();
   shared_status.beat();
@@ -238,7 +242,13 @@ void Node::Parts::review() {
   bool is_well = false;
   for_each_cell_state(
       [&](CellState& cell_state) { is_well |= cell_state.fitness() == Fitness::kPrompt; });
-  for_each_cell_state([&](CellState& cell_state) { take(cell_state.review(has_news, is_well)); });
+  for_each_cell_state([&](CellState& cell_state) {
+    CellState::Review review = cell_state.review(has_news, is_well);
+    std::erase_if(review.findings, [&](const Monitor::Finding& finding) {
+      return !rescue.may_judge(finding.process);
+    });
+    take(review);
+  });
   if (const auto exited = membership.take_exit()) {
     // Processes often exit together, and their connections close long after their kernels know.
     home.monitor().look_for_exits();

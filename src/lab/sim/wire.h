@@ -18,6 +18,7 @@ struct Cut {
   bool memory = true;
   bool one_way = false;             // Only what the picked ones send is lost.
   std::vector<ServerId> only_from;  // Not empty: they lose contact with these, and no others.
+  bool spares_signals = false;      // Of the messages, only those over connections are lost.
 };
 
 // What happens to everything that one server sends or serves.

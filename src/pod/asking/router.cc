@@ -96,7 +96,8 @@ Router::Open Router::open_for(Query query, Instant not_before, OnReply on_reply)
   return open;
 }
 
-void Router::on_response(Response response) {
+void Router::on_response(const Path& from, Response response) {
+  if (!from.via) connections_.on_response(from.to);
   // The callback may withdraw requests, this one too.
   auto node = open_.extract(response.id);
   if (!node) return;
@@ -161,7 +162,8 @@ std::optional<Router::Route> Router::route_for(const Open& open) {
   if (claim) {
     const ServerId leader = consensus::proposer_of(*claim);
     if (is_late) prober_.probe(leader);
-    if (!prober_.ignores(leader)) return Route{{leader}, *claim};
+    if (is_late && prober_.answers(leader)) connections_.check(leader);
+    if (!prober_.ignores(leader)) return Route{connection_to(leader), *claim};
     cell = context_.layout.cell_of(leader);
   }
   if (claim || is_late) ring_.watch(cell);
@@ -173,6 +175,7 @@ std::optional<Router::Route> Router::route_for(const Open& open) {
   const auto proxy = ring_.proxy_for(cell);
   if (open.needs_leader || !proxy) return std::nullopt;
   if (is_late) prober_.probe(*proxy);
+  if (is_late && prober_.answers(*proxy)) connections_.check(*proxy);
   return Route{path_to(*proxy)};
 }
 
@@ -189,7 +192,7 @@ std::optional<Router::Route> Router::referral_for(CellId cell) {
 }
 
 Path Router::path_to(ServerId process) {
-  if (!prober_.ignores(process)) return {process};
+  if (!prober_.ignores(process)) return connection_to(process);
   prober_.probe(process);
   // One that has died is not heard of after it stopped answering.
   if (membership_.heard(process) <= prober_.ignores_since(process)) return {process};
@@ -197,6 +200,23 @@ Path Router::path_to(ServerId process) {
   if (batcher_.can_mail_to(cell)) return {process, context_.self};
   ring_.watch(cell);
   return {process, ring_.contact_in(cell)};
+}
+
+// To a process that ignores no probe.
+Path Router::connection_to(ServerId process) {
+  if (!connections_.fails(process)) return {process};
+  connections_.check(process);
+  const CellId cell = context_.layout.cell_of(process);
+  if (batcher_.can_mail_to(cell)) return {process, context_.self};
+  for (const ServerId mate : context_.layout.servers_in(cell)) {
+    if (mate == process || membership_.is_dead(mate) ||
+        membership_.report_of(mate).sign.fitness == Fitness::kUnfit) {
+      continue;
+    }
+    connections_.check(mate);
+    if (!connections_.fails(mate)) return {process, mate};
+  }
+  return {process};
 }
 
 bool Router::is_abandoned(GroupId group) {

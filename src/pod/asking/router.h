@@ -1,5 +1,6 @@
 #pragma once
 
+#include "pod/asking/connection_checks.h"
 #include "pod/core/membership.h"
 #include "pod/core/routes.h"
 #include "pod/delivery/batcher.h"
@@ -10,9 +11,10 @@ namespace tenure::pod {
 // Gets requests answered. Each goes to whoever leads its group, and goes again whenever that or
 // the way there changes, or the answer is overdue, until it is answered or withdrawn.
 //
-// When an answer is late the leader is probed. If it lives and yet ignores that, the request goes
-// by mail: from this process if it is on the leader's board, or else from one there that answers.
-// If none does, it is referred to the cell's proxy, which visits that board.
+// When an answer is late the leader is probed. If it lives and yet ignores that, or takes no
+// connection, the request goes by mail: from this process if it is on the leader's board, or else
+// from one there that answers. If none does, it is referred to the cell's proxy, which visits that
+// board.
 class Router {
  public:
   // Returns false to have the request asked again later.
@@ -29,7 +31,7 @@ class Router {
   // Whether the group has been without a leader for so long that waiting is pointless.
   bool is_abandoned(GroupId group);
 
-  void on_response(Response response);
+  void on_response(const Path& from, Response response);
   void on_referral(const Path& from, const Referral& referral);
   void beat() { is_review_due_ = true; }
   void begin_step() { effort_in_step_ = 0; }
@@ -68,6 +70,7 @@ class Router {
   std::optional<Route> route_for(const Open& open);
   std::optional<Route> referral_for(CellId cell);
   Path path_to(ServerId process);
+  Path connection_to(ServerId process);
   // Returns whether it did.
   bool send_if_due(Open& open);
 
@@ -77,6 +80,7 @@ class Router {
   Batcher& batcher_;
   Prober& prober_;
   Ring& ring_;
+  ConnectionChecks connections_{context_, batcher_};
   QueryId last_id_;
   std::map<QueryId, Open> open_;
   std::vector<Absence> absences_;

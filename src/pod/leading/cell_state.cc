@@ -171,7 +171,7 @@ std::optional<Ballot> CellState::consider(size_t slot, std::span<const Contender
     group_state.set_campaigning(false);
     return std::nullopt;
   }
-  group_state.set_campaigning(is_its_turn);
+  group_state.set_campaigning(is_its_turn || is_overdue_);
   return std::nullopt;
 }
 
@@ -217,6 +217,11 @@ std::optional<Ballot> CellState::claim_of(ServerId process, std::optional<size_t
   TENURE_CHECK(!slot || *slot < rounds.size());
   const uint64_t round = slot ? rounds[*slot] : rounds.empty() ? 0 : std::ranges::max(rounds);
   return round == 0 ? std::nullopt : std::optional(consensus::make_ballot(round, process));
+}
+
+bool CellState::is_trying() const {
+  return fitness_ != Fitness::kUnfit &&
+         (!monitor_.as_of() || std::ranges::any_of(group_states_, &GroupState::is_trying));
 }
 
 bool CellState::is_mid_epoch() const {

@@ -37,6 +37,10 @@ class CellState {
   Instant advance();
   // Tells the board what it leads now. Returns whether that calls for a beat out of turn.
   bool note_claims();
+  // The others have had their turns, so a group without a holder is tried at once.
+  void set_overdue(bool is_overdue) { is_overdue_ = is_overdue; }
+  // Whether a pre-vote has yet to show if it can lead some group.
+  bool is_trying() const;
 
   GroupState* group_state(GroupId group);
   const std::vector<std::unique_ptr<GroupState>>& group_states() const { return group_states_; }
@@ -79,6 +83,7 @@ class CellState {
   uint64_t membership_seen_ = 0;
   Fitness fitness_ = Fitness::kUnfit;
   bool leads_cell_ = false;
+  bool is_overdue_ = false;
 };
 
 }  // namespace tenure::pod

@@ -20,6 +20,7 @@ class GroupState : public consensus::Environment {
   GroupId group() const { return settings_.group; }
   std::optional<Ballot> claim() const;
   bool is_refusing() const { return !term() && campaign_.refusal(); }
+  bool is_trying() const { return std::holds_alternative<Candidate>(role_) && !is_refusing(); }
   GroupStatus status(bool counts_primaries = false) const;
   // Whether a record is waiting for memories that do not answer, or would if it led again.
   bool is_stalled() const;

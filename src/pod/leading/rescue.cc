@@ -17,15 +17,27 @@ constexpr int kMostBeatsOfBackOff = 20;
 
 }  // namespace
 
+void Rescue::beat(bool leads_at_home) {
+  const bool leads = leads_at_home || std::ranges::any_of(rescued_cells_, [](const auto& entry) {
+                       return entry.second.cell_state->leads_any_group();
+                     });
+  patrol_.beat(leads, [&](CellId cell) {
+    return rescued_cells_.contains(cell) && rescued_cells_.at(cell).cell_state->is_trying();
+  });
+}
+
 void Rescue::review(std::vector<CellId> predecessors) {
   const Instant now = context_.now();
-  begin_after_.resize(context_.layout.cells(), kLongAgo);
   // A pod that is starting has cells that are not there yet.
   if (context_.layout.is_starting_at(context_.clock.time())) predecessors.clear();
   std::erase_if(predecessors, [&](CellId cell) {
     return has_other_rescuer(cell) ||
            (planted(Bug::kSkipEmptyCells) && context_.layout.groups_in(cell).empty());
   });
+  const std::vector<CellId> visits = patrol_.visits();
+  // A back-off is from one rescue, and must not delay the next.
+  std::erase_if(begin_after_,
+                [&](const auto& entry) { return !std::ranges::count(predecessors, entry.first); });
 
   for (auto& [cell, rescued_cell] : rescued_cells_) {
     const CellState& cell_state = *rescued_cell.cell_state;
@@ -34,12 +46,13 @@ void Rescue::review(std::vector<CellId> predecessors) {
   }
   std::erase_if(rescued_cells_, [&](const auto& entry) {
     const auto& [cell, rescued_cell] = entry;
-    if (rescued_cell.cell_state->leads_any_group()) return false;
+    if (rescued_cell.cell_state->leads_any_group() || std::ranges::count(visits, cell))
+      return false;
     if (!std::ranges::count(predecessors, cell)) return true;
     // Two rescuers that cannot hear each other may each hold a few places, and neither enough.
     if (now - rescued_cell.useful_at <= context_.tuning.patience) return false;
     const auto beats = static_cast<int>(kMostBeatsOfBackOff * random_.fraction());
-    begin_after_[cell.value] = now + context_.pace.beat * beats;
+    begin_after_[cell] = now + context_.pace.beat * beats;
     return true;
   });
 
@@ -50,11 +63,28 @@ void Rescue::review(std::vector<CellId> predecessors) {
       rescued_cells_, [](const auto& entry) { return entry.second.cell_state->leads_any_group(); });
   for (const CellId cell : predecessors) {
     if (unproven >= std::max(kMostUnproven, taken / kTakenForOneMore)) break;
-    if (rescued_cells_.contains(cell) || now < begin_after_[cell.value]) continue;
+    const bool backs_off = begin_after_.contains(cell) && now < begin_after_.at(cell);
+    if (rescued_cells_.contains(cell) || backs_off) continue;
     TENURE_CHECK(cell != context_.home);
     rescued_cells_.emplace(cell, RescuedCell{make_cell_state_(cell), now});
     ++unproven;
   }
+  for (const CellId cell : visits) {
+    if (!rescued_cells_.contains(cell))
+      rescued_cells_.emplace(cell, RescuedCell{make_cell_state_(cell), now});
+  }
+  for (auto& [cell, rescued_cell] : rescued_cells_) {
+    CellState& cell_state = *rescued_cell.cell_state;
+    cell_state.set_overdue(std::ranges::count(visits, cell) > 0);
+    rescued_cell.is_visit =
+        !std::ranges::count(predecessors, cell) && !cell_state.leads_any_group();
+  }
+}
+
+bool Rescue::may_judge(ServerId process) const {
+  const auto entry = rescued_cells_.find(context_.layout.cell_of(process));
+  return entry == rescued_cells_.end() || !entry->second.is_visit ||
+         patrol_.is_long_unheard(process);
 }
 
 bool Rescue::has_other_rescuer(CellId cell) const {

@@ -3,6 +3,7 @@
 #include "pod/core/membership.h"
 #include "pod/core/routes.h"
 #include "pod/leading/cell_state.h"
+#include "pod/leading/patrol.h"
 #include "pod/liveness/ring.h"
 
 namespace tenure::pod {
@@ -15,20 +16,26 @@ class Rescue {
   struct RescuedCell {
     std::unique_ptr<CellState> cell_state;
     Instant useful_at;
+    bool is_visit = false;  // The ring does not send it here, and it leads nothing.
   };
   using MakeCellState = std::function<std::unique_ptr<CellState>(CellId)>;
 
-  Rescue(const Context& context, const Membership& membership, const Routes& routes,
-         const Prober& prober, MakeCellState make_cell_state)
+  Rescue(const Context& context, const Membership& membership, const Routes& routes, Prober& prober,
+         MakeCellState make_cell_state)
       : context_(context),
         membership_(membership),
         routes_(routes),
         prober_(prober),
-        make_cell_state_(std::move(make_cell_state)) {}
+        make_cell_state_(std::move(make_cell_state)),
+        patrol_(context, membership, routes, prober) {}
 
-  // Begins and ends rescues, given the cells before this one on the ring that need them.
+  void beat(bool leads_at_home);
+  // Begins and ends rescues, given the cells before this one on the ring that need them. The
+  // patrol adds its own.
   void review(std::vector<CellId> predecessors);
   const std::map<CellId, RescuedCell>& rescued_cells() const { return rescued_cells_; }
+  // On a mere visit it judges only those whom nobody else seems to judge.
+  bool may_judge(ServerId process) const;
 
  private:
   bool has_other_rescuer(CellId cell) const;
@@ -38,9 +45,10 @@ class Rescue {
   const Routes& routes_;
   const Prober& prober_;
   const MakeCellState make_cell_state_;
+  Patrol patrol_;
   Random random_{context_.seed};
   std::map<CellId, RescuedCell> rescued_cells_;
-  std::vector<Instant> begin_after_;
+  std::map<CellId, Instant> begin_after_;
 };
 
 }  // namespace tenure::pod

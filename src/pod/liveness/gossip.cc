@@ -44,6 +44,8 @@ void Gossip::take(ServerId from, const Signal& signal) {
 void Gossip::send_answers() {
   for (const auto& [process, answer] : std::exchange(answers_, {})) {
     Signal signal = answer.is_reply ? own_cell(Signal::Kind::kReply) : Signal{};
+    // A route may name a server that only a newer map has.
+    signal.map_version = context_.layout.map().version;
     for (const ServerId server : answer.servers) {
       signal.reports.push_back(membership_.report_of(server));
     }
@@ -133,6 +135,11 @@ void Gossip::tell_own_cell() {
   for (const ServerId member : context_.layout.servers_in(context_.home)) {
     if (member != context_.self && !membership_.is_dead(member)) send(member, news);
   }
+}
+
+void Gossip::tell_route(ServerId to, GroupId group) {
+  const std::optional<ServerId> leader = routes_.leader_of(group);
+  if (to != context_.self && leader && leader != context_.self) answers_[to].groups.insert(group);
 }
 
 void Gossip::tell_next_cells() {

@@ -37,6 +37,8 @@ class Gossip {
   void hurry() { next_wave_at_ = kLongAgo; }
   // Its own sign has changed, and its cell should not have to wait for a beat to read that.
   void tell_own_cell();
+  // To one that has asked this process about a group which another leads.
+  void tell_route(ServerId to, GroupId group);
   // Every member of them, since their leaders may have exited too.
   void tell_next_cells();
   // Only one that `leads` spreads news. Returns when to call again.

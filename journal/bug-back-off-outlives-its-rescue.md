@@ -1,0 +1,9 @@
+# A rescuer's back-off outlived its rescue
+
+**Showed.** A dark cell came back and died again. Its second death was judged up to 20 beats late.
+
+**Cause.** The back-off from the first rescue still ran.
+
+**Fix.** It ends as soon as the cell needs no rescue.
+
+**Test.** `Patrol.ASecondDeathOfADarkCellIsJudgedAsSoonAsTheFirst`.

@@ -1,0 +1,9 @@
+# A crash loop kept the rescuer out
+
+**Showed.** A cell's processes each died before they could lead, and started again. Its groups decided nothing, beside eight healthy processes.
+
+**Cause.** Each newcomer seemed fit, so the rescue was dropped, and its wait began afresh.
+
+**Fix.** [The patrol](bug-dead-cell-waits-for-a-rescuer-that-cannot-reach-it.md) goes by whether the groups have had a leader that lasted. Its visit does not end because somebody might lead, and it does not wait for the members' turns again.
+
+**Test.** `Patrol.ACrashLoopKeepsNoRescuerOut`.

@@ -1,0 +1,9 @@
+# A dead server of a dark cell kept its shards
+
+**Showed.** No live process had its own cell's memories. A process died, and stayed a primary in the groups that a rescuer led.
+
+**Cause.** With no fit cell, each cell that answered was its own successor, and was blind. The rescuer could have judged, but never looked.
+
+**Fix.** [The patrol](bug-dead-cell-waits-for-a-rescuer-that-cannot-reach-it.md) looks at any server that is not heard of, whoever was meant to.
+
+**Test.** `Patrol.ADeadServerOfADarkCellIsFoundWhenNoCellIsFit`.

@@ -1,0 +1,187 @@
+// Whoever was meant to act for a cell does not, and another does.
+
+#include <gtest/gtest.h>
+
+#include "pod/core/messages.h"
+#include "sim/scripts.h"
+
+namespace tenure::sim {
+namespace {
+
+using Servers = std::vector<ServerId>;
+
+class Patrol : public testing::Test {
+ protected:
+  static constexpr uint32_t kServers = 24;
+
+  static Plan plan() {
+    Plan plan = calm_plan(1, kServers, 5, kServers * kServers);
+    plan.load = {};
+    return plan;
+  }
+  static Cut around(const Servers& servers, Cut cut) {
+    cut.picked.resize(kServers);
+    for (const ServerId id : servers) cut.picked[id.value] = true;
+    return cut;
+  }
+
+  Patrol() { run_for(1s); }
+  void TearDown() override { EXPECT_FALSE(harness.failure()) << harness.failure()->detail; }
+
+  void run_for(Duration length) { harness.scheduler.run_for(length); }
+  Servers cell(uint32_t id) const {
+    const auto servers = harness.layout.servers_in(CellId(id));
+    return {servers.begin(), servers.end()};
+  }
+  void crash(const Servers& servers) {
+    for (const ServerId id : servers) pod.process(id).crash();
+  }
+  bool settles(uint32_t cell) const {
+    return std::ranges::all_of(harness.layout.groups_in(CellId(cell)), [&](GroupId group) {
+      return simulation.auditor.settled(group) >= harness.layout.epoch_at(harness.wall() - 500ms);
+    });
+  }
+  bool has_dead_primary(uint32_t cell) {
+    for (const GroupId group : harness.layout.groups_in(CellId(cell))) {
+      for (const ownership::Value value : simulation.auditor.values_in_force(group)) {
+        if (value.primary != ownership::kNoPrimary &&
+            !pod.process(ServerId(value.primary)).running()) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+  void expect_rescue_of_first_cell() {
+    run_for(6s);
+    EXPECT_TRUE(settles(0));
+    const uint64_t ballots = pod.ballots;
+    run_for(6s);
+    EXPECT_EQ(pod.ballots, ballots);
+    EXPECT_FALSE(has_dead_primary(0));
+  }
+  bool reads_first_shard(ServerId via, Duration within) {
+    const auto is_decided = std::make_shared<bool>();
+    simulation.clients.read(pod.process(via), Epoch(0), {0}, [=](const pod::Answers& answers) {
+      *is_decided = answers.outcomes[0] == pod::Outcome::kDecided;
+    });
+    run_for(within);
+    return *is_decided;
+  }
+
+  Simulation simulation{plan()};
+  Harness& harness = simulation.harness;
+  Pod& pod = simulation.pod;
+};
+
+TEST_F(Patrol, ALaterCellRescuesOneThatItsSuccessorCannotReach) {
+  pod.wire.cut(around(cell(1), {.messages = false}));
+  crash(cell(0));
+  expect_rescue_of_first_cell();
+}
+
+TEST_F(Patrol, TheLastFollowerRescuesACellThatNobodyElseReaches) {
+  Servers others = cell(1);
+  std::ranges::copy(cell(2), std::back_inserter(others));
+  others.pop_back();
+  pod.wire.cut(around(cell(0), {.messages = false, .only_from = others}));
+  crash(cell(0));
+  expect_rescue_of_first_cell();
+}
+
+TEST_F(Patrol, GroupsBeyondTheReachOfACellsSurvivorsAreRescued) {
+  const Servers first = cell(0);
+  const Servers survivors(first.begin(), first.begin() + 3);
+  pod.wire.cut(around(survivors, {.messages = false, .only_from = first}));
+  crash({first.begin() + 3, first.end()});
+  expect_rescue_of_first_cell();
+}
+
+TEST_F(Patrol, ACrashLoopKeepsNoRescuerOut) {
+  const Servers looping = cell(0);
+  crash(looping);
+  for (size_t turn = 0; turn < 600; ++turn) {
+    Process& process = pod.process(looping[turn % looping.size()]);
+    process.start();
+    run_for(harness.plan.tuning.timeout / 4);
+    process.crash();
+  }
+  EXPECT_TRUE(settles(0));
+}
+
+TEST_F(Patrol, TheDeadAreFoundThoughTheirJudgeIsNotHeard) {
+  pod.wire.cut(around({cell(0).front()}, {.memory = false}));
+  run_for(1s);
+  crash(cell(2));
+  run_for(3s);
+  for (const uint32_t id : {0, 1, 2}) EXPECT_FALSE(has_dead_primary(id)) << id;
+}
+
+TEST_F(Patrol, ADeadServerOfADarkCellIsFoundWhenNoCellIsFit) {
+  crash(cell(0));
+  run_for(1s);
+  for (const uint32_t dark : {1, 2}) {
+    for (const ServerId id : cell(dark) | std::views::drop(2)) pod.memory(id).die(Death::kKilled);
+  }
+  run_for(2s);
+  crash({cell(2).back()});
+  run_for(3s);
+  EXPECT_TRUE(settles(0));
+  EXPECT_FALSE(has_dead_primary(0));
+}
+
+TEST_F(Patrol, NobodyVisitsACellThatIsWell) {
+  pod.hooks.posting = [&](ServerId process, ServerId memory, const memory::Request&) {
+    EXPECT_EQ(harness.layout.cell_of(process), harness.layout.cell_of(memory));
+  };
+  run_for(10s);
+}
+
+TEST_F(Patrol, ASecondDeathOfADarkCellIsJudgedAsSoonAsTheFirst) {
+  const Duration timeout = harness.plan.tuning.timeout;
+  const Cut dark = around(cell(0), {});
+  // Some of these end just as the rescuer has given up its places.
+  for (Duration length = harness.plan.tuning.patience;
+       length < harness.plan.tuning.patience + timeout; length += timeout / 8) {
+    Wire::CutId cut = pod.wire.cut(dark);
+    run_for(length);
+    pod.wire.heal(cut);
+    run_for(timeout * 2);
+    bool has_come = false;
+    pod.hooks.posting = [&](ServerId process, ServerId memory, const memory::Request&) {
+      has_come |= process == cell(1).front() && memory == cell(0).front();
+    };
+    cut = pod.wire.cut(dark);
+    run_for(timeout);
+    EXPECT_TRUE(has_come);
+    pod.hooks.posting = [](auto&&...) {};
+    pod.wire.heal(cut);
+    run_for(1s);
+  }
+}
+
+TEST_F(Patrol, CallsGoRoundALeaderThatTakesNoConnection) {
+  pod.wire.cut(around({cell(0).front()}, {.memory = false, .spares_signals = true}));
+  for (const ServerId via : {cell(0).back(), cell(1).front(), cell(2).back()}) {
+    EXPECT_TRUE(reads_first_shard(via, 1s)) << via.value;
+    EXPECT_TRUE(reads_first_shard(via, 50ms)) << via.value;
+  }
+}
+
+TEST_F(Patrol, AFormerLeaderSaysWhoLeadsNow) {
+  const ServerId asker = cell(2).back();
+  const ServerId former = cell(0).back();
+  bool is_told = false;
+  pod.hooks.sending = [&](Traffic, ServerId from, ServerId to, ByteView message) {
+    const auto item = decode<pod::Item>(message);
+    const auto* signal = item ? std::get_if<pod::Signal>(&*item) : nullptr;
+    is_told |= from == former && to == asker && signal && signal->routes.size() == 1 &&
+               consensus::proposer_of(signal->routes[0].ballot) == cell(0).front();
+  };
+  pod.process(former).receive(asker, encode(pod::Item(pod::Query{.request = pod::ReadRequest{}})));
+  run_for(1ms);
+  EXPECT_TRUE(is_told);
+}
+
+}  // namespace
+}  // namespace tenure::sim
