@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <utility>
 
 #include "consensus/absences.h"
 
@@ -14,6 +15,13 @@ struct Waits {
   // For how long its ballots have had no use of a memory, beyond Environment::ailing_since. A disk
   // that hangs shows only to whoever writes to it.
   std::map<ServerId, Duration> useless_for;
+  // The machine's newest mark that it has led with, and since when.
+  uint64_t mark = 0;
+  Instant mark_since;
+
+  void note_mark(uint64_t reached, Instant now) {
+    if (std::exchange(mark, reached) != reached) mark_since = now;
+  }
 };
 
 }  // namespace tenure::consensus

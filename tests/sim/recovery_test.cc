@@ -157,6 +157,19 @@ TEST_F(Loss, ALogThatIsAheadIsRecoveredFromItsOwnEndOnAnOperatorsWord) {
   expect_it_to_settle_within(30s);
 }
 
+TEST_F(Loss, TheWaitAfterThatOutlastsItsLeaders) {
+  set_all_clocks_off_by(5min);
+  set_all_clocks_off_by(0s);
+  wipe({0, 1});
+  const pod::Recovery done = recover({.confirmed = true, .clocks_are_right = true});
+  ASSERT_TRUE(done.done) << done.detail;
+  for (int turn = 0; turn < 8; ++turn) {
+    hold_up_leaders(simulation, 45ms);
+    scheduler.run_for(4s);
+  }
+  EXPECT_GT(settled(), done.lost_through);
+}
+
 TEST_F(Loss, ALogIsSeenToBeAheadThoughOnlyItsLastRecordLeapt) {
   const Epoch before = settled();
   for (const ServerId id : pod.servers()) pod.skew(id, 5min);

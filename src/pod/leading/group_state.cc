@@ -187,6 +187,7 @@ void GroupState::serve() {
   campaign_.follow(leader);
   if (leader.leading()) {
     previews_.forget();
+    waits().note_mark(term()->ledger.table().settled().value, now());
     due_ = term()->request_queue.advance();
     term()->log_exporter.advance();
     if (auto recoverer = std::exchange(term()->recoverer, std::nullopt))

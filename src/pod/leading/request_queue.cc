@@ -67,6 +67,7 @@ RequestQueue::RequestQueue(const Context& context, const LeaderServices& service
       assigner_(assigner),
       effort_(effort),
       opens_at_(context.now() + wait_for_proposals(context, services, group)),
+      ticks_(context.layout, context.clock, leader, table_, services.waits[group]),
       history_(context, services.admission, group, leader, ledger, effort,
                std::bind_front(&RequestQueue::respond, this)) {}
 

@@ -89,7 +89,7 @@ class RequestQueue {
   uint64_t& effort_;
   // Until then, proposals that the last leader held are on their way here.
   Instant opens_at_;
-  Ticks ticks_{context_.layout, context_.clock, leader_, table_};
+  Ticks ticks_;
   const Referee referee_{context_.layout, group_, table_, ticks_};
   uint64_t map_noted_ = context_.layout.map().version;
   Epoch settled_;

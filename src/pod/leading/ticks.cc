@@ -43,7 +43,8 @@ Instant Ticks::overdue_at() const {
   const auto now = time();
   const bool was_ahead =
       now && table_.last_loss() && was_ahead_of_time(layout_, *table_.last_loss(), *now);
-  return was_ahead ? settled_at_ + slow_epoch * int64_t{kMaxTicksAhead} : kNever;
+  const Instant since = waits_.mark == table_.settled().value ? waits_.mark_since : settled_at_;
+  return was_ahead ? since + slow_epoch * int64_t{kMaxTicksAhead} : kNever;
 }
 
 Epoch Ticks::current() const {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "consensus/leader.h"
+#include "consensus/waits.h"
 #include "ownership/table.h"
 #include "pod/core/clock.h"
 #include "pod/layout.h"
@@ -20,8 +21,13 @@ namespace tenure::pod {
 class Ticks {
  public:
   Ticks(const Layout& layout, const Clock& clock, const consensus::Leader& leader,
-        const ownership::Table& table)
-      : layout_(layout), clock_(clock), leader_(leader), table_(table), settled_at_(clock.now()) {}
+        const ownership::Table& table, const consensus::Waits& waits)
+      : layout_(layout),
+        clock_(clock),
+        leader_(leader),
+        table_(table),
+        waits_(waits),
+        settled_at_(clock.now()) {}
 
   void note_settled();
   Instant settled_at() const { return settled_at_; }
@@ -46,6 +52,7 @@ class Ticks {
   const Clock& clock_;
   const consensus::Leader& leader_;
   const ownership::Table& table_;
+  const consensus::Waits& waits_;
   Instant settled_at_;          // Or when the term began.
   std::optional<Now> reached_;  // The time as of the last seal, beside the monotonic clock.
 };
