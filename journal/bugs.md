@@ -238,3 +238,4 @@
 | A primary that was dropped from its set kept the shard in the epochs that a late seal passed over | The bench's `in-sync`, on a starved pod. We first blamed the way in which the bench dated the change, and made that exact. A separate review of that change found the likelier cause in the seal | A late leader first seals the next epoch if a primary has been dropped. `DroppedPrimary.LosesItsShardInTheNextEpochThoughThatIsSealedLate` |
 | `make test` starved its own pods on 32 cores | Since its longest tests ran in parts, a test of real pods began on every core at once. Memory operations took 6 to 20 ms at the median | Half as many run at once |
 | Under gRPC's `poll`, the C++ client still missed a survivor in about half of the runs of `client_under_poll` | That test, run 24 times at once | After a search's first round, every ping waits for its connection |
+| The simulator's oracle took a reader's answer for premature | Seed 7200447 with `--changes`. A record was synced on a majority under one ballot, and the power went before they acknowledged it. Then disks filled, so no leader wrote it again, and one that only reads served it | On full disks the oracle counts such a record as decided, as it did for a recovery |

@@ -47,6 +47,12 @@ void Auditor::acknowledged(ServerId memory, const memory::Write& write) {
   }
 }
 
+void Auditor::refused(GroupId group) {
+  if (const Proposal* decided = audits_[group.value].log_oracle.kept_on_full_disks()) {
+    interpret(group, *decided);
+  }
+}
+
 void Auditor::interpret(GroupId group, const Proposal& decided) {
   Audit& audit = audits_[group.value];
   ByteView bytes = decided.record.entry;

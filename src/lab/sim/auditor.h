@@ -42,6 +42,8 @@ class Auditor {
   }
   // The last decision must still be there when the next leader looks for it.
   void ballot_begun(GroupId group, ServerId process);
+  // A process cannot lead the group, and may now serve what its disks show.
+  void refused(GroupId group);
 
   const LogOracle& log_oracle(GroupId group) const { return audits_[group.value].log_oracle; }
   Recoverability recoverability(GroupId group) const { return log_oracle(group).recoverability(); }

@@ -63,6 +63,35 @@ const Proposal* LogOracle::kept_by_recovery(const memory::Write& write) {
   return kept;
 }
 
+const Proposal* LogOracle::kept_on_full_disks() {
+  const Record& last = last_decided().record;
+  const auto is_full = [&](const Member& one) { return pod_.memory(one.memory).store().failing(); };
+  if (std::ranges::none_of(last.after, is_full)) return nullptr;
+  for (auto [at, end] = proposals_.by_position.equal_range(last.end()); at != end; ++at) {
+    Proposal& proposal = *at->second;
+    auto acknowledgements = proposal.acknowledgements;
+    const auto part_of = [&](const Member& member) {
+      const Memory& memory = pod_.memory(member.memory);
+      const auto is_its = [&](const auto& given) { return given.by == member; };
+      if (std::ranges::any_of(acknowledgements, is_its)) return Part::kSurely;
+      const auto held = stored_log_.newest_in(memory);
+      const bool is_synced = memory.incarnation() != member.incarnation ||
+                             memory.store().synced() == memory.store().written();
+      if (!held || !is_synced || held->written_for != member.incarnation ||
+          held->ballot != proposal.ballot || !is_same(held->record, proposal.record)) {
+        return Part::kNone;
+      }
+      acknowledgements.push_back({member, memory.losses()});
+      return Part::kSurely;
+    };
+    if (proposal.record.forks != last.forks || !has_quorum(proposal.record, 0, part_of)) continue;
+    proposal.acknowledgements = std::move(acknowledgements);
+    decide(proposal);
+    return &proposal;
+  }
+  return nullptr;
+}
+
 Proposal& LogOracle::find_or_add(consensus::Accepted accepted) {
   const Position position = accepted.record.position;
   for (auto [at, end] = proposals_.by_position.equal_range(position); at != end; ++at) {

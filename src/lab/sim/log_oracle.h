@@ -21,6 +21,9 @@ class LogOracle {
   // A record that has landed on a majority is decided, though the power went before it was
   // acknowledged. Returns it, if this is a recovery that logs such a one.
   const Proposal* kept_by_recovery(const memory::Write& write);
+  // Likewise, if it is safe on those disks under one ballot, and one of them is full. Then no
+  // leader writes it again, and one that only reads may report it.
+  const Proposal* kept_on_full_disks();
   // A recovery was needed if it was when it began, whatever disk has turned up since.
   void ballot_begun(ServerId process);
 

@@ -73,6 +73,8 @@ void Simulation::on_event(ServerId process, Event event, GroupId group) {
     nemesis_.cue(Cue::kBallot, process, {});
   } else if (event == Event::kRecordDecided) {
     nemesis_.cue(Cue::kDecided, process, {});
+  } else if (event == Event::kRefusing) {
+    auditor.refused(group);
   }
 }
 
