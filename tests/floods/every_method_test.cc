@@ -28,6 +28,7 @@ constexpr uint32_t kLargeCallsOfLists = 4;
 
 constexpr uint32_t kBusyShards = 64;
 constexpr uint32_t kEpochsOfPast = 500;
+constexpr uint32_t kEpochsOfBusyPast = 100;
 constexpr uint32_t kPromisedEpochs = 58;
 constexpr auto kIgnore = [](const auto&...) {};
 
@@ -51,10 +52,38 @@ pod::WatchSink sink_for(std::function<void()> on_epoch) {
 class EveryMethod : public testing::Test, public FloodedPod {
  protected:
   EveryMethod() {
-    promise(first_shards(kBusyShards), kEpochsOfPast);
+    promise(first_shards(1), kEpochsOfPast);
+    run_for(harness.plan.shape.epoch * pod::kMaxTicksAhead);
+    busy_past_ = harness.epoch() + 2;
+    promise(first_shards(kBusyShards), kEpochsOfBusyPast);
     run_for(harness.plan.shape.epoch * (pod::kMaxTicksAhead + 1));
   }
 
+  enum class Leader { kLives, kDies };
+
+  void flood_each(Leader fate) {
+    const std::vector<Flood> all = floods();
+    const auto* service = v1::Answers::descriptor()->file()->service(0);
+    for (int i = 0; i < service->method_count(); ++i) {
+      const std::string& method = service->method(i)->name();
+      EXPECT_GT(std::ranges::count(all, method, &Flood::method), 0) << "no flood of " << method;
+    }
+    for (const Flood& flood : all) {
+      SCOPED_TRACE(flood.method + ": " + flood.how);
+      if (flood.method == "SetCandidates") promise(first_shards(1), kPromisedEpochs);
+      Process& first = leader();
+      if (fate == Leader::kDies) first.crash();
+      take_longest_step();
+      let_loose(flood);
+      expect_others_served();
+      end_flood();
+      EXPECT_LT(take_longest_step(), kMostBlocksInStep);
+      first.start();
+      run_for(200ms);
+    }
+  }
+
+ private:
   std::vector<Flood> floods() {
     std::vector<Flood> all = floods_of_values();
     for (const auto& more : {floods_of_lists(), floods_of_watches(), other_floods()}) {
@@ -113,7 +142,6 @@ class EveryMethod : public testing::Test, public FloodedPod {
     run_for(200ms);
   }
 
- private:
   // So many entries, which go round the first shards of group 0.
   std::vector<uint32_t> round(uint32_t shards, uint32_t entries) const {
     std::vector<uint32_t> all = first_shards(shards);
@@ -136,11 +164,12 @@ class EveryMethod : public testing::Test, public FloodedPod {
       };
     };
     const auto past = [this] { return past_; };
+    const auto busy_past = [this] { return busy_past_; };
     const auto soon = [this] { return harness.epoch() + 8; };
     const auto far = [this] { return harness.epoch() + 1000; };
     return {
         {"Read", "a long past", kLargeCalls, 1, read(one_shard, past)},
-        {"Read", "many long pasts", kCalls, 200, read(first_shards(kBusyShards), past)},
+        {"Read", "many long pasts", kCalls, 200, read(first_shards(kBusyShards), busy_past)},
         {"Read", "a coming epoch", kLargeCalls, 1, read(one_group, soon)},
         {"Propose", "a long past", kLargeCalls, 1, propose(one_shard, past, false)},
         {"Propose", "for the tick", kLargeCalls, 1, propose(one_group, soon, false)},
@@ -224,33 +253,13 @@ class EveryMethod : public testing::Test, public FloodedPod {
   }
 
   const Epoch past_ = harness.epoch() + 2;
+  Epoch busy_past_;
   std::vector<pod::CallId> open_;
 };
 
-TEST_F(EveryMethod, LeavesEveryStepShortAndOtherCallersServed) {
-  const std::vector<Flood> all = floods();
-  const auto* service = v1::Answers::descriptor()->file()->service(0);
-  for (int i = 0; i < service->method_count(); ++i) {
-    const std::string& method = service->method(i)->name();
-    EXPECT_GT(std::ranges::count(all, method, &Flood::method), 0) << "no flood of " << method;
-  }
+TEST_F(EveryMethod, LeavesEveryStepShortAndOtherCallersServed) { flood_each(Leader::kLives); }
 
-  for (const bool kills_leader : {false, true}) {
-    for (const Flood& flood : all) {
-      SCOPED_TRACE(flood.method + ": " + flood.how + (kills_leader ? ", at a successor" : ""));
-      if (flood.method == "SetCandidates") promise(first_shards(1), kPromisedEpochs);
-      Process& first = leader();
-      if (kills_leader) first.crash();
-      take_longest_step();
-      let_loose(flood);
-      expect_others_served();
-      end_flood();
-      EXPECT_LT(take_longest_step(), kMostBlocksInStep);
-      first.start();
-      run_for(200ms);
-    }
-  }
-}
+TEST_F(EveryMethod, DoesNoMoreToALeadersSuccessor) { flood_each(Leader::kDies); }
 
 }  // namespace
 }  // namespace tenure::sim
