@@ -64,6 +64,7 @@ void Node::Parts::deliver(const Path& from, Item item) {
                         [&](RelayedOp& relayed_op) { relays.take(from, std::move(relayed_op)); },
                         [&](RelayedOpDone& done) { relays.take(std::move(done)); },
                         [&](RollCall& roll_call) { roll_caller.take(from, roll_call); },
+                        [&](CallForHelp& call) { rescue.take(std::move(call)); },
                         [&](MapNews& news) { map_cache.take(from, news); }, [](Forwarded&) {}},
              item);
 }
@@ -241,7 +242,7 @@ void Node::Parts::review() {
   }
   bool is_well = false;
   for_each_cell_state(
-      [&](CellState& cell_state) { is_well |= cell_state.fitness() == Fitness::kPrompt; });
+      [&](CellState& cell_state) { is_well |= cell_state.board().fitness() == Fitness::kPrompt; });
   for_each_cell_state([&](CellState& cell_state) {
     CellState::Review review = cell_state.review(has_news, is_well);
     std::erase_if(review.findings, [&](const Monitor::Finding& finding) {

@@ -16,6 +16,7 @@ class Patrol : public testing::Test {
 
   static Plan plan() {
     Plan plan = calm_plan(1, kServers, 5, kServers * kServers);
+    plan.sync_writes = true;
     plan.load = {};
     return plan;
   }
@@ -97,6 +98,56 @@ TEST_F(Patrol, GroupsBeyondTheReachOfACellsSurvivorsAreRescued) {
   expect_rescue_of_first_cell();
 }
 
+TEST_F(Patrol, AGroupWhoseLeaderCannotCommitIsTakenByAnOutsiderThatCan) {
+  const Servers members = harness.layout.first_memories(GroupId(0));
+  pod.wire.cut(around({members[3], members[4]}, {.messages = false, .only_from = cell(0)}));
+  crash({members[3], members[4]});
+  pod.memory(members[2]).set_disk(memory::Access::kFailed);
+  expect_rescue_of_first_cell();
+}
+
+TEST_F(Patrol, AGroupThatNobodyCanCommitDrawsNoOutsider) {
+  const Servers members = harness.layout.first_memories(GroupId(0));
+  for (const size_t place : {3, 4}) pod.memory(members[place]).die(Death::kKilled);
+  pod.memory(members[2]).set_disk(memory::Access::kFailed);
+  pod.hooks.event = [&](ServerId process, Event event, GroupId group) {
+    EXPECT_TRUE(event != Event::kDeposed ||
+                harness.layout.cell_of(process) == harness.layout.cell_of(group));
+  };
+  run_for(10s);
+}
+
+TEST_F(Patrol, ASurvivorThatCannotCommitInOneGroupFindsTheDeadOfDarkCells) {
+  const Servers members = harness.layout.first_memories(GroupId(0));
+  for (const size_t place : {3, 4}) pod.memory(members[place]).die(Death::kKilled);
+  pod.memory(members[2]).set_disk(memory::Access::kFailed);
+  const Servers first = cell(0);
+  crash({first.begin() + 1, first.end()});
+  run_for(2s);
+  for (const uint32_t dark : {1, 2}) {
+    crash(cell(dark));
+    for (const ServerId id : cell(dark)) pod.memory(id).die(Death::kKilled);
+  }
+  run_for(3s);
+  for (const ownership::Value value : simulation.auditor.values_in_force(GroupId(5)))
+    EXPECT_LE(value.primary, 0);
+}
+
+TEST_F(Patrol, OneProcessThatDiesInEveryTakeoverKeepsNoRescuerOut) {
+  for (const ServerId id : cell(0)) pod.memory(id).slow_disk(200ms);
+  crash(cell(0));
+  Process& process = pod.process(cell(0).front());
+  for (const Duration life : {60ms, 150ms, 300ms, 500ms}) {
+    const Epoch before = harness.epoch();
+    for (const Instant end = harness.now() + 6s; harness.now() < end; run_for(100ms)) {
+      process.start();
+      run_for(life);
+      process.crash();
+    }
+    EXPECT_GT(simulation.auditor.settled(GroupId(0)), before) << life.count();
+  }
+}
+
 TEST_F(Patrol, ACrashLoopKeepsNoRescuerOut) {
   const Servers looping = cell(0);
   crash(looping);
@@ -138,25 +189,21 @@ TEST_F(Patrol, NobodyVisitsACellThatIsWell) {
 }
 
 TEST_F(Patrol, ASecondDeathOfADarkCellIsJudgedAsSoonAsTheFirst) {
-  const Duration timeout = harness.plan.tuning.timeout;
-  const Cut dark = around(cell(0), {});
-  // Some of these end just as the rescuer has given up its places.
-  for (Duration length = harness.plan.tuning.patience;
-       length < harness.plan.tuning.patience + timeout; length += timeout / 8) {
-    Wire::CutId cut = pod.wire.cut(dark);
-    run_for(length);
+  const Duration beat = harness.plan.tuning.heartbeat;
+  bool is_there = false;
+  pod.hooks.posting = [&](ServerId process, ServerId memory, const memory::Request& request) {
+    const auto* attach = std::get_if<memory::Attach>(&request.ops.back().verb);
+    if (attach && process == cell(1).front() && memory == cell(0).front())
+      is_there = attach->wanted;
+  };
+  // Each back-off has a random length.
+  for (int death = 0; death < 10; ++death) {
+    const Wire::CutId cut = pod.wire.cut(around(cell(0), {}));
+    run_for(beat * 6);
+    ASSERT_TRUE(is_there) << death;
+    for (const Instant end = harness.now() + 10s; is_there && harness.now() < end;) run_for(1ms);
     pod.wire.heal(cut);
-    run_for(timeout * 2);
-    bool has_come = false;
-    pod.hooks.posting = [&](ServerId process, ServerId memory, const memory::Request&) {
-      has_come |= process == cell(1).front() && memory == cell(0).front();
-    };
-    cut = pod.wire.cut(dark);
-    run_for(timeout);
-    EXPECT_TRUE(has_come);
-    pod.hooks.posting = [](auto&&...) {};
-    pod.wire.heal(cut);
-    run_for(1s);
+    run_for(beat * 4);
   }
 }
 

@@ -254,8 +254,16 @@ struct RollCall {
   TENURE_FIELDS(id, version, remembers)
 };
 
+// From a leader in that cell that cannot commit, to one that may reach any of those memories.
+struct CallForHelp {
+  TENURE_MESSAGE
+  CellId cell;
+  std::vector<ServerId> memories;
+  TENURE_FIELDS(cell, memories)
+};
+
 using Item = std::variant<Signal, Query, Response, Forwarded, Referral, RelayedOp, RelayedOpDone,
-                          MapNews, Subscription, Delivery, RollCall>;
+                          MapNews, Subscription, Delivery, RollCall, CallForHelp>;
 
 static_assert([]<typename... Cases>(std::type_identity<std::variant<Cases...>>) {
   return (Message<Cases> && ...);

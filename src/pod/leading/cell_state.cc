@@ -15,6 +15,8 @@ constexpr uint64_t kMostEffortInStep = 1 << 16;
 // before the next seal.
 constexpr double kHandoverFrom = 0.125;
 constexpr double kHandoverUntil = 0.625;
+// Enough for a takeover and a few records.
+constexpr int kSyncsOfProbation = 16;
 // A process that is only short of CPU is back well within this many timeouts.
 constexpr int kMostTimeoutsOfGrace = 4;
 
@@ -67,17 +69,20 @@ void CellState::open_group_states() {
 
 void CellState::beat() {
   board_.beat();
+  std::vector<ServerId> needed;
   for (const auto& group_state : group_states_) {
+    std::ranges::copy(group_state->needed_memories(), std::back_inserter(needed));
     group_state->reach_out();
     group_state->wake();
   }
+  help_caller_.beat(std::move(needed));
 }
 
 CellState::Review CellState::review(bool news, bool is_well) {
   // A newcomer has its places one by one, and starts to warm up as soon as it has enough.
-  news |= fitness_ == Fitness::kUnfit && board_.fitness() != Fitness::kUnfit;
+  news |= fitness_ == Fitness::kUnfit && board_.fitness() != Fitness::kUnfit && is_of_use();
   if (!board_.take_news() && !news && !monitor_.is_due()) return {};
-  fitness_ = board_.fitness();
+  fitness_ = is_of_use() ? board_.fitness() : Fitness::kUnfit;
   // A leader is judged by its commits as well as its beats.
   if (fitness_ == Fitness::kPrompt && std::ranges::any_of(group_states_, &GroupState::is_stalled)) {
     fitness_ = Fitness::kSlow;
@@ -158,7 +163,8 @@ std::optional<Ballot> CellState::consider(size_t slot, std::span<const Contender
     // A working leader hands over where it disturbs no seal.
     const bool is_good_time = holder == &self || is_fitter || is_mid_epoch();
     const bool is_grace_over = holder == &self || context_.now() >= outranked_at_ + grace;
-    group_state.set_campaigning(place == 0 ? is_good_time && is_grace_over
+    const bool stays = holder->outsider && holder != &self && !is_fitter && is_on_probation();
+    group_state.set_campaigning(place == 0 ? is_good_time && is_grace_over && !stays
                                            : is_fitter && is_its_turn);
     // A rescuer leaves a cell to whoever the routes name, and so would never see that beat age.
     if (holder != &self && board_.presences().at(holder->process).is_undated) return std::nullopt;
@@ -222,6 +228,22 @@ std::optional<Ballot> CellState::claim_of(ServerId process, std::optional<size_t
 bool CellState::is_trying() const {
   return fitness_ != Fitness::kUnfit &&
          (!monitor_.as_of() || std::ranges::any_of(group_states_, &GroupState::is_trying));
+}
+
+bool CellState::is_of_use() const {
+  return needed_.empty() || std::ranges::any_of(needed_, [&](ServerId memory) {
+           return services_.memories.contact(memory) != Contact::kSilent;
+         });
+}
+
+// A process that dies soon after each start would depose a rescuer before that had decided
+// anything.
+bool CellState::is_on_probation() const {
+  return std::ranges::any_of(context_.layout.servers_in(cell_), [&](ServerId memory) {
+    const Duration sync_time = services_.memories.last_info(memory).disk.sync_time;
+    return context_.now() - began_ <
+           std::min(sync_time, context_.tuning.patience) * kSyncsOfProbation;
+  });
 }
 
 bool CellState::is_mid_epoch() const {

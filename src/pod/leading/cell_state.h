@@ -1,6 +1,7 @@
 #pragma once
 
 #include "pod/leading/group_state.h"
+#include "pod/leading/help_caller.h"
 #include "pod/leading/succession.h"
 #include "pod/liveness/monitor.h"
 
@@ -39,6 +40,8 @@ class CellState {
   bool note_claims();
   // The others have had their turns, so a group without a holder is tried at once.
   void set_overdue(bool is_overdue) { is_overdue_ = is_overdue; }
+  // Unless there are none, it is unfit here while it reaches none of these memories.
+  void set_needed(std::vector<ServerId> memories) { needed_ = std::move(memories); }
   // Whether a pre-vote has yet to show if it can lead some group.
   bool is_trying() const;
 
@@ -68,6 +71,8 @@ class CellState {
   // Without a slot, the highest.
   std::optional<Ballot> claim_of(ServerId process, std::optional<size_t> slot) const;
   bool is_mid_epoch() const;
+  bool is_of_use() const;
+  bool is_on_probation() const;
 
   const Context& context_;
   const LeaderServices& services_;
@@ -84,6 +89,9 @@ class CellState {
   Fitness fitness_ = Fitness::kUnfit;
   bool leads_cell_ = false;
   bool is_overdue_ = false;
+  std::vector<ServerId> needed_;
+  HelpCaller help_caller_{context_, services_.membership, services_.batcher, cell_};
+  const Instant began_ = context_.now();
 };
 
 }  // namespace tenure::pod

@@ -63,6 +63,13 @@ bool GroupState::is_stalled() const {
   return answering < consensus::majority_of(members.size());
 }
 
+std::vector<ServerId> GroupState::needed_memories() const {
+  if (!term() || !campaign_.is_cut_off()) return {};
+  std::vector<ServerId> memories = status().memories;
+  std::erase_if(memories, [&](ServerId memory) { return contact(memory) != Contact::kSilent; });
+  return memories;
+}
+
 void GroupState::set_campaigning(bool wanted) {
   if (auto* leading = std::get_if<Leading>(&role_)) {
     leading->campaigns_again = wanted;

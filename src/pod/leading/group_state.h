@@ -24,6 +24,8 @@ class GroupState : public consensus::Environment {
   GroupStatus status(bool counts_primaries = false) const;
   // Whether a record is waiting for memories that do not answer, or would if it led again.
   bool is_stalled() const;
+  // The silent members, if it has a ballot and cannot commit for want of them.
+  std::vector<ServerId> needed_memories() const;
 
   // The version of the pod map that its log names. 0 unless it has a ballot.
   uint64_t logged_map() const { return term() ? term()->ledger.table().map_version() : 0; }

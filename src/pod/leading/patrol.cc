@@ -5,8 +5,6 @@
 namespace tenure::pod {
 namespace {
 
-// The ring, and then the cell's own processes, have so long before the first turn.
-constexpr int kHeadStart = 5;
 // Enough to attach, to warm up and to give verdicts.
 constexpr int kTurn = 3;
 // A pre-vote may take longer, as when it reads a log from slow memories.
@@ -45,7 +43,8 @@ void Patrol::beat(bool leads, const IsTrying& is_trying) {
     const CellId cell((context_.home.value + layout.cells() - back) % layout.cells());
     CellWatch& watch = cells_[cell.value];
     if (watch.is_visited) {
-      watch.is_visited = !is_over(cell, is_trying);
+      if (is_trying(cell)) watch.tried_at = now;
+      watch.is_visited = !is_over(cell);
       watch.left_at = now;
     } else if (now < due(cell, place, length, leads)) {
       watch.has_asked = false;
@@ -53,11 +52,22 @@ void Patrol::beat(bool leads, const IsTrying& is_trying) {
       watch.has_asked = true;
       ask(cell);
     } else {
-      watch = {.is_visited = true, .came_at = now};
+      watch = {.is_visited = true, .came_at = now, .tried_at = now};
       ++visits;
     }
     place += has_live_server(cell);
   }
+}
+
+void Patrol::take(CallForHelp call) {
+  if (call.cell.value >= cells_.size() || call.cell == context_.home ||
+      cells_[call.cell.value].is_visited || visits().size() >= kMostVisits) {
+    return;
+  }
+  cells_[call.cell.value] = {.is_visited = true,
+                             .came_at = context_.now(),
+                             .tried_at = context_.now(),
+                             .needed = std::move(call.memories)};
 }
 
 void Patrol::watch(GroupId group) {
@@ -84,12 +94,13 @@ Instant Patrol::due(CellId cell, int place, int length, bool leads) const {
   return due;
 }
 
-bool Patrol::is_over(CellId cell, const IsTrying& is_trying) const {
-  const Instant came_at = cells_[cell.value].came_at;
-  if (std::ranges::all_of(good_news_of(cell), [&](Instant since) { return since > came_at; }))
-    return true;
-  return context_.now() - came_at >=
-         context_.pace.timeout * (is_trying(cell) ? kLongestVisit : kTurn);
+bool Patrol::is_over(CellId cell) const {
+  const CellWatch& watch = cells_[cell.value];
+  const auto is_new = [&](Instant news) { return news > watch.came_at; };
+  if (watch.needed.empty() && std::ranges::all_of(good_news_of(cell), is_new)) return true;
+  const Duration timeout = context_.pace.timeout;
+  return context_.now() >=
+         std::min(watch.tried_at + timeout * kTurn, watch.came_at + timeout * kLongestVisit);
 }
 
 std::vector<Instant> Patrol::good_news_of(CellId cell) const {

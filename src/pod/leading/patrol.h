@@ -1,7 +1,7 @@
 #pragma once
 
 #include "pod/core/membership.h"
-#include "pod/core/routes.h"
+#include "pod/core/messages.h"
 #include "pod/liveness/prober.h"
 
 namespace tenure::pod {
@@ -14,6 +14,9 @@ namespace tenure::pod {
 // Processes take turns, since a memory has few places. All times here are counted in timeouts.
 class Patrol {
  public:
+  // The ring, and then the cell's own processes, have so long before the first turn.
+  static constexpr int kHeadStart = 5;
+
   // Whether this process is about to find out that it can lead a group there, or that it cannot.
   using IsTrying = std::function<bool(CellId)>;
 
@@ -22,8 +25,12 @@ class Patrol {
 
   // `leads`: any group, so that it needs to know who is dead.
   void beat(bool leads, const IsTrying& is_trying);
+  // Any bytes may have been decoded into it.
+  void take(CallForHelp call);
   // The cells that it is looking at.
   std::vector<CellId> visits() const;
+  // On a visit that was called for: it is of use only if it reaches one of these memories.
+  std::vector<ServerId> needed_in(CellId cell) const { return cells_[cell.value].needed; }
   bool is_long_unheard(ServerId server) const;
 
  private:
@@ -36,13 +43,15 @@ class Patrol {
     bool has_asked = false;
     bool is_visited = false;
     Instant came_at = kLongAgo;
+    Instant tried_at = kLongAgo;
     Instant left_at = kLongAgo;
+    std::vector<ServerId> needed;
   };
 
   void watch(GroupId group);
   // When this process is to visit, given its place in the queue and the queue's length.
   Instant due(CellId cell, int place, int length, bool leads) const;
-  bool is_over(CellId cell, const IsTrying& is_trying) const;
+  bool is_over(CellId cell) const;
   // For each of its groups and live servers, when it was last known to be in order.
   std::vector<Instant> good_news_of(CellId cell) const;
   void ask(CellId cell);

@@ -75,7 +75,10 @@ void Rescue::review(std::vector<CellId> predecessors) {
   }
   for (auto& [cell, rescued_cell] : rescued_cells_) {
     CellState& cell_state = *rescued_cell.cell_state;
-    cell_state.set_overdue(std::ranges::count(visits, cell) > 0);
+    const bool is_patrolled = std::ranges::count(visits, cell) > 0;
+    cell_state.set_overdue(is_patrolled);
+    cell_state.set_needed(is_patrolled && !cell_state.leads_any_group() ? patrol_.needed_in(cell)
+                                                                        : std::vector<ServerId>());
     rescued_cell.is_visit =
         !std::ranges::count(predecessors, cell) && !cell_state.leads_any_group();
   }

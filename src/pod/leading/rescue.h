@@ -30,6 +30,7 @@ class Rescue {
         patrol_(context, membership, routes, prober) {}
 
   void beat(bool leads_at_home);
+  void take(CallForHelp call) { patrol_.take(std::move(call)); }
   // Begins and ends rescues, given the cells before this one on the ring that need them. The
   // patrol adds its own.
   void review(std::vector<CellId> predecessors);
