@@ -96,7 +96,9 @@ bool Campaign::is_cut_off() const {
     return environment_.contact(member.memory) != Contact::kSilent;
   };
   const auto works = [&](const Member& member) {
-    return !std::ranges::count(holdup_->absent, member) || !is_absent(environment_, member.memory);
+    if (!std::ranges::count(holdup_->absent, member)) return true;
+    return !is_absent(environment_, member.memory) &&
+           is_or_succeeds(environment_.last_info(member.memory), member.incarnation);
   };
   const auto may_work = [&](const Member& member) { return works(member) || !answers(member); };
   return holdup_ && std::ranges::any_of(held_up_among_, [&](const Members& members) {

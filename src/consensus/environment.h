@@ -4,6 +4,7 @@
 // state as it is, and which the owner calls after any callback and once in a while besides.
 #pragma once
 
+#include <algorithm>
 #include <functional>
 #include <optional>
 #include <string_view>
@@ -106,6 +107,11 @@ inline std::string_view why_absent(const Environment& environment, ServerId memo
 }
 inline bool is_absent(const Environment& environment, ServerId memory) {
   return !why_absent(environment, memory).empty();
+}
+
+// Whether that host is that incarnation, or its heir.
+inline bool is_or_succeeds(const memory::HostInfo& info, Incarnation incarnation) {
+  return info.incarnation == incarnation || std::ranges::count(info.forebears, incarnation) > 0;
 }
 
 // What the log means. A mark is any measure of its progress that never falls.

@@ -32,10 +32,7 @@ std::optional<Incarnation> Leader::worker_for(const Member& member) const {
                       environment_.contact(member.memory) == Contact::kStuck && !info.disk_hangs &&
                       !info.disk_failing;
   if (is_absent(environment_, member.memory) && !serves) return {};
-  if (info.incarnation != member.incarnation &&
-      !std::ranges::count(info.forebears, member.incarnation)) {
-    return {};
-  }
+  if (!is_or_succeeds(info, member.incarnation)) return {};
   const bool is_awaited =
       progress && (!members_.empty() || !progress->replica || !progress->replica->finding());
   const Instant overdue = environment_.now() - environment_.settings().takeover_limit / 2;

@@ -120,8 +120,7 @@ class Inspection : public std::enable_shared_from_this<Inspection> {
 }  // namespace
 
 bool Finding::descends_from(Incarnation incarnation) const {
-  return info.incarnation == incarnation || std::find(info.forebears.begin(), info.forebears.end(),
-                                                      incarnation) != info.forebears.end();
+  return is_or_succeeds(info, incarnation);
 }
 
 Region other_buffer(Region buffer) {

@@ -106,6 +106,15 @@ TEST_F(Patrol, AGroupWhoseLeaderCannotCommitIsTakenByAnOutsiderThatCan) {
   expect_rescue_of_first_cell();
 }
 
+TEST_F(Patrol, ALeaderDoesNotCountOnAMemberThatHasComeBackBlank) {
+  const Servers members = harness.layout.first_memories(GroupId(0));
+  pod.wire.cut(around({cell(0).front()}, {.messages = false, .only_from = {members[1]}}));
+  pod.memory(members[3]).set_disk(memory::Access::kFailed);
+  pod.memory(members[4]).die(Death::kKilled);
+  pod.memory(members[4]).start(Back::kEmpty);
+  expect_rescue_of_first_cell();
+}
+
 TEST_F(Patrol, AGroupThatNobodyCanCommitDrawsNoOutsider) {
   const Servers members = harness.layout.first_memories(GroupId(0));
   for (const size_t place : {3, 4}) pod.memory(members[place]).die(Death::kKilled);
