@@ -1,5 +1,6 @@
 #pragma once
 
+#include "pod/core/context.h"
 #include "pod/core/membership.h"
 #include "pod/core/messages.h"
 #include "pod/liveness/prober.h"
