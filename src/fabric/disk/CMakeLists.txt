@@ -1,2 +1,2 @@
 find_package(Threads REQUIRED)
-tenure_library(disk tenure_consensus tenure_memory Threads::Threads zstd)
+tenure_library(disk tenure_memory Threads::Threads zstd)

@@ -6,6 +6,6 @@
 namespace tenure::disk {
 
 // The whole chunks of a log that may go to the archive, since no takeover would read them.
-Ranges closed_chunks(const Site& site, memory::Space space, const Image::Entry& entry);
+Ranges closed_chunks(const Site& site, const Image::Entry& entry);
 
 }  // namespace tenure::disk

@@ -85,7 +85,7 @@ memory::DiskState Flusher::measure(Instant now) {
   // With an archive, the disk fills only with what should have moved and has not.
   uint64_t backlog_bytes = 0;
   for (const auto& [space, entry] : image_.spaces()) {
-    backlog_bytes += length(closed_chunks(site_, space, entry) - entry.archived);
+    backlog_bytes += length(closed_chunks(site_, entry) - entry.archived);
   }
   return {.history_bytes = history_bytes,
           .growth_bytes_per_day =

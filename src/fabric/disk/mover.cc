@@ -49,7 +49,7 @@ std::optional<LogOffset> Mover::next_due() const {
   for (const auto& [space, entry] : image_.spaces()) {
     if (space < cursor_.space || (first && first->space < space)) continue;
     const uint64_t from = space == cursor_.space ? cursor_.offset : 0;
-    for (const Range& local : closed_chunks(site_, space, entry) - entry.archived) {
+    for (const Range& local : closed_chunks(site_, entry) - entry.archived) {
       LogOffset chunk{space, std::max(from, chunk_start(local.lower()))};
       while (written_.contains(chunk)) chunk.offset += kArchiveChunkBytes;
       if (chunk.offset >= local.upper()) continue;

@@ -22,7 +22,7 @@ Room measure_room(const Site& site, const Image& image, uint64_t held_bytes) {
   if (error || disk.capacity == 0) return {};
   uint64_t waiting_bytes = site.archive.empty() ? 0 : held_bytes;
   for (const auto& [space, entry] : image.spaces()) {
-    const uint64_t open_bytes = entry.log_bytes - length(closed_chunks(site, space, entry));
+    const uint64_t open_bytes = entry.log_bytes - length(closed_chunks(site, entry));
     waiting_bytes -= std::min(waiting_bytes, open_bytes);
   }
   const uint64_t margin =
