@@ -25,8 +25,12 @@ Crowd crowding(const Settings& settings, const Members& members, ServerId memory
 
 // Whether what it lacks of the log would have to stay on a disk that is too small for that.
 bool is_too_small(const Environment& environment, const ProgressTracker& tracker, ServerId spare) {
-  const memory::DiskState& disk = environment.last_info(spare).disk;
-  if (disk.free_bytes == 0 || disk.archive == memory::ArchiveState::kWorking) return false;
+  const memory::HostInfo& info = environment.last_info(spare);
+  const memory::DiskState& disk = info.disk;
+  if (disk.archive == memory::ArchiveState::kWorking) return false;
+  // Then a copy waits, even one that would just fit, and nothing will make room for it.
+  if (info.short_of_room) return true;
+  if (disk.free_bytes == 0) return false;
   if (const Replica* replica = tracker.replica_of(spare)) {
     return disk.free_bytes < replica->gap().size();
   }

@@ -73,5 +73,19 @@ TEST_F(RoomTest, ASpareWithRoomForTheLogGoesFirst) {
   EXPECT_THAT(a.leader->health().memories, ElementsAre(ServerId(0), ServerId(1), ServerId(4)));
 }
 
+// The log would just fit, but the copy stops short of that to leave room for new records.
+TEST_F(RoomTest, ASpareWhoseCopyWouldWaitForEverIsGivenUpForAnother) {
+  const uint64_t log_bytes = a.leader->log().tail_end().value;
+  set_room(3, log_bytes * 2, true);
+  set_room(4, 1 << 30, false);
+  cell.refresh_info(3);
+  cell.refresh_info(4);
+  cell.stop(2);
+  ASSERT_TRUE(a.append("x"));
+  cell.pass(a.settings().replace_after * 2);
+  a.keep_house();
+  EXPECT_THAT(a.leader->health().memories, ElementsAre(ServerId(0), ServerId(1), ServerId(4)));
+}
+
 }  // namespace
 }  // namespace tenure::consensus
