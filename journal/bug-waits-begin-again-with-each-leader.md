@@ -6,6 +6,8 @@
 
 **Fix.** The process counts. Every process notes since when each server has served, and each disk of its cell has failed. It adds up the time for which its ballots had no use of a hung disk. A former reconciler goes on watching an absence that it has seen.
 
-**Test.** `Waits`, in `tests/sim/waits_test.cc`.
+What it has added up expires, and each ballot gives the memory 16 beats to answer. Without that, a memory that had been well for hours was replaced for being last to answer a takeover.
+
+**Test.** `OldWait.*`, and `Waits`, in `tests/sim/waits_test.cc`.
 
 **Cost.** While a map replica is absent, former reconcilers too read the map's memories once a second.

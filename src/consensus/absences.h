@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "consensus/quorum.h"
 
 namespace tenure::consensus {
@@ -19,7 +21,10 @@ class Absences {
     Instant since;
   };
 
-  Position position_;  // Of the newest record seen.
+  bool is_another_outage(const Missing& missing) const;
+
+  Position position_;                      // Of the newest record seen.
+  std::map<ServerId, Incarnation> heirs_;  // As they were last seen.
   std::vector<Absence> absences_;
   Instant noted_at_;
 };

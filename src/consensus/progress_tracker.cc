@@ -4,6 +4,21 @@
 #include "consensus/waits.h"
 
 namespace tenure::consensus {
+namespace {
+
+constexpr int kRetriesToAnswer = 16;
+
+// The memory may have mended since, so a ballot gives it time to answer. And once every process of
+// the cell could have had a whole wait of its own, an old one is no longer needed.
+Duration waited_before(Environment& environment, ServerId memory) {
+  const Settings& settings = environment.settings();
+  const auto [length, as_of] = environment.waits().useless_for[memory];
+  if (environment.now() - as_of > settings.replace_after * std::ssize(settings.cell)) return 0ns;
+  const Duration time_to_answer = settings.retry_after * kRetriesToAnswer;
+  return std::min(length, std::max(settings.replace_after - time_to_answer, 0ns));
+}
+
+}  // namespace
 
 const ReplicaProgress* ProgressTracker::find(ServerId memory) const {
   const auto found = std::ranges::find(progress_, memory, &ReplicaProgress::memory);
@@ -39,7 +54,7 @@ void ProgressTracker::add(ServerId memory) {
   if (find(memory) || !std::ranges::count(environment_.settings().cell, memory, &Site::memory)) {
     return;
   }
-  const Duration before = environment_.waits().useless_for[memory];
+  const Duration before = waited_before(environment_, memory);
   progress_.push_back({.memory = memory, .useful_at = environment_.ailing_since(memory) - before});
 }
 
@@ -53,8 +68,9 @@ void ProgressTracker::keep_only(std::span<const ServerId> memories) {
 
 void ProgressTracker::note_waits() {
   for (const ReplicaProgress& progress : progress_) {
-    environment_.waits().useless_for[progress.memory] =
-        std::max(environment_.ailing_since(progress.memory) - progress.useful_at, 0ns);
+    environment_.waits().useless_for[progress.memory] = {
+        std::max(environment_.ailing_since(progress.memory) - progress.useful_at, 0ns),
+        environment_.now()};
   }
 }
 

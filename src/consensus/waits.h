@@ -14,7 +14,11 @@ struct Waits {
   Members vouched;  // At most one for each memory.
   // For how long its ballots have had no use of a memory, beyond Environment::ailing_since. A disk
   // that hangs shows only to whoever writes to it.
-  std::map<ServerId, Duration> useless_for;
+  struct Wait {
+    Duration length{};
+    Instant as_of;
+  };
+  std::map<ServerId, Wait> useless_for;
   // The machine's newest mark that it has led with, and since when.
   uint64_t mark = 0;
   Instant mark_since;

@@ -85,6 +85,41 @@ TEST_F(PowerCut, AWaitFromAnEarlierPowerCutDoesNotCount) {
   EXPECT_FALSE(b.campaign_for(wait / 2));
 }
 
+TEST_F(PowerCut, ASecondOneBeginsTheWaitAgain) {
+  cell.stop(0);
+  EXPECT_FALSE(b.campaign_for(wait / 10));
+  for (uint32_t id = 1; id < 5; ++id) cell.stop(id);
+  EXPECT_FALSE(b.campaign_for(wait));
+  for (uint32_t id = 1; id < 5; ++id) cell.lose_witness(id);
+  EXPECT_FALSE(b.campaign_for(wait * 9 / 10));
+  EXPECT_TRUE(b.campaign_for(wait / 5));
+}
+
+TEST_F(PowerCut, AnHeirThatKeepsRestartingDoesNotBeginTheWaitAgain) {
+  cell.stop(0);
+  for (int restarts = 0; restarts < 3; ++restarts) {
+    EXPECT_FALSE(b.campaign_for(wait * 3 / 10));
+    cell.lose_witness(1);
+  }
+  EXPECT_TRUE(b.campaign_for(wait / 5));
+}
+
+// Old copies show no sign that the group has been at work since.
+TEST_F(PowerCut, AWaitThatWasLeftLongAgoTrustsNoOldCopies) {
+  b.unreachable = {0};
+  EXPECT_FALSE(b.campaign_for(1s));
+  b.campaign.withdraw();
+  std::vector<std::function<void()>> old_copies;
+  for (uint32_t id = 1; id < 5; ++id) old_copies.push_back(cell.copy_disk(id));
+  ASSERT_TRUE(a.take_over());
+  ASSERT_TRUE(a.append("later"));
+  a.leader.reset();
+  cell.pass(wait * 10);
+
+  for (const auto& put_back : old_copies) put_back();
+  EXPECT_FALSE(b.campaign_for(wait / 2));
+}
+
 TEST_F(PowerCut, ABareMajorityWaitsForAVouch) {
   cell.stop(0);
   cell.stop(1);

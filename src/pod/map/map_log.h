@@ -35,7 +35,9 @@ class MapLog : consensus::Environment, consensus::Machine {
   void vouch_for(const consensus::Members& heirs);
   const std::vector<ServerId>& awaiting_vouch() const { return campaign_.awaiting_vouch(); }
   // So that its next leader need not wait for that memory again.
-  void note_useless(ServerId memory, Duration length) { waits_.useless_for[memory] = length; }
+  void note_useless(ServerId memory, Duration length) {
+    waits_.useless_for[memory] = {length, now()};
+  }
   // Keeps ways to the map replicas open for a few beats.
   void want_map_replicas();
   size_t map_replicas_in_reach() const;
