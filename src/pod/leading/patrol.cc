@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/planted.h"
+
 namespace tenure::pod {
 namespace {
 
@@ -41,6 +43,7 @@ void Patrol::beat(bool leads, const IsTrying& is_trying) {
   size_t visits = std::ranges::count_if(cells_, &CellWatch::is_visited);
   for (uint32_t back = 1; back < layout.cells(); ++back) {
     const CellId cell((context_.home.value + layout.cells() - back) % layout.cells());
+    if (planted(Bug::kSkipEmptyCells) && layout.groups_in(cell).empty()) continue;
     CellWatch& watch = cells_[cell.value];
     if (watch.is_visited) {
       if (is_trying(cell)) watch.tried_at = now;
