@@ -37,6 +37,7 @@ void Leader::advance() {
     return end(fmt::format("process {} took a higher ballot", proposer_of(*higher)), *higher);
   }
   if (phase_ == Phase::kTaking) take();
+  if (phase_ == Phase::kLoading && is_replaying()) replay_some();
 
   if (phase_ == Phase::kRewriting || phase_ == Phase::kLeading) {
     if (!has_majority_in_reach()) end("it lost its memory majority");

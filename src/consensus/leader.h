@@ -31,6 +31,8 @@ class Leader {
   Ballot ballot() const { return plan_.ballot; }
   // Whether the past is finished. Until then nothing below may be used, nor the machine trusted.
   bool leading() const { return phase_ == Phase::kLeading; }
+  // Whether the machine has been given only part of the log. Each advance() gives it a slice more.
+  bool is_replaying() const { return unreplayed_ > 0; }
   const std::optional<Ending>& ending() const { return ending_; }
 
   // Whether full or failing disks keep it from deciding or confirming anything. Leading or not, its
@@ -91,6 +93,7 @@ class Leader {
   void adopt(const Verdict& verdict);
   void fetch_tail();
   void load(Fetched fetched);
+  void replay_some();
   void fork(Remains remains);
 
   // In holdup.cc.
@@ -130,6 +133,7 @@ class Leader {
   std::optional<Ending> ending_;
 
   Log log_;
+  size_t unreplayed_ = 0;  // Bytes at the end of the tail that was loaded.
   bool in_flight_ = false;
   Members members_;  // After the last decided record.
   bool has_just_changed_members_ = false;

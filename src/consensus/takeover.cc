@@ -106,12 +106,24 @@ void Leader::load(Fetched fetched) {
     return salvage(environment_, machine_, tracker_.findings(), lifetime_.watch(),
                    [this](Remains remains) { fork(std::move(remains)); });
   }
-  if (!replay(log_.tail)) return end_at_unreadable_log();
   if (!complete) {
+    if (!replay(log_.tail)) return end_at_unreadable_log();
     end("the log since the last checkpoint could not be read");
     ending_->log = Ending::Log::kNotLoaded;
     return;
   }
+
+  unreplayed_ = log_.tail.size();
+  if (unreplayed_ <= plan_.replay_slice) replay_some();
+}
+
+void Leader::replay_some() {
+  const ByteView left = ByteView(log_.tail).substr(log_.tail.size() - unreplayed_);
+  ByteView rest = left;
+  while (!rest.empty() && left.size() - rest.size() < plan_.replay_slice) pop_entry(rest);
+  if (!replay(left.substr(0, left.size() - rest.size()))) return end_at_unreadable_log();
+  unreplayed_ = rest.size();
+  if (is_replaying()) return;
 
   TENURE_CHECK(log_.tail_end() == log_.newest.position);
   phase_ = Phase::kRewriting;

@@ -40,12 +40,24 @@ const Table* Ledger::find_early(Epoch epoch) const {
   return found == earlier_.end() ? nullptr : &*found;
 }
 
-void Ledger::recall(ByteView entries, ByteView beyond) {
-  if (entries.empty()) return;
-  Table table(table_.first_shards());
-  const auto checkpoint = consensus::parse_checkpoint(consensus::pop_entry(entries));
-  if (!checkpoint || !table.restore(checkpoint->state)) return;
+bool Ledger::recall(ByteView entries, ByteView beyond, size_t slice) {
+  std::optional<Recall> begun = std::exchange(recall_, std::nullopt);
+  if (entries.empty()) return true;
+  const uint64_t segment = consensus::checksum_in(entries);
+  const size_t size = entries.size();
+  if (!begun || begun->segment != segment || begun->bytes_done > size) {
+    begun = {segment, Table(table_.first_shards())};
+    const auto checkpoint = consensus::parse_checkpoint(consensus::pop_entry(entries));
+    if (!checkpoint || !begun->table.restore(checkpoint->state)) return true;
+  } else {
+    entries.remove_prefix(begun->bytes_done);
+  }
+  Table& table = begun->table;
   while (!entries.empty()) {
+    if (const size_t done = size - entries.size(); done - begun->bytes_done >= slice) {
+      recall_ = {segment, std::move(table), done};
+      return false;
+    }
     const consensus::Entry entry = consensus::pop_entry(entries);
     if (entry.kind == consensus::EntryKind::kMembers) continue;
     if (entry.kind != consensus::EntryKind::kChange || !table.apply(entry.payload)) break;
@@ -60,6 +72,7 @@ void Ledger::recall(ByteView entries, ByteView beyond) {
     table.apply(Change(Seal{table.settled() + 1}));
   }
   keep(std::move(table));
+  return true;
 }
 
 bool Ledger::restore(ByteView state) {

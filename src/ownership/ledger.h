@@ -8,6 +8,9 @@
 
 namespace tenure::ownership {
 
+// So much of a log is applied in a few milliseconds. A segment can hold millions of values.
+inline constexpr size_t kBytesInSlice = 256 << 10;
+
 // A group's table as the state machine of its log, whose mark is the last settled epoch; and the
 // tables of a few earlier segments, so that a late request costs no more than a timely one.
 class Ledger : public consensus::Machine {
@@ -25,7 +28,9 @@ class Ledger : public consensus::Machine {
   // Keeps the table of these sound entries, which start with a checkpoint. It knows only the epochs
   // that they settle: history that is missing never passes for history in which nothing changed.
   // Of any entries `beyond` a hole it keeps the values that they name, as if decided early.
-  void recall(ByteView entries, ByteView beyond = {});
+  // False if it has stopped after `slice` bytes. It goes on if it is given the same entries next.
+  bool recall(ByteView entries, ByteView beyond = {}, size_t slice = SIZE_MAX);
+  bool is_recalling() const { return recall_.has_value(); }
 
   // They are known from elsewhere than the log, and outlive the next write_off().
   void bequeath(Refusals refusals) { bequest_ = std::move(refusals); }
@@ -38,10 +43,17 @@ class Ledger : public consensus::Machine {
   void write_off() override;
 
  private:
+  struct Recall {
+    uint64_t segment;  // Known by its first checksum.
+    Table table;
+    size_t bytes_done = 0;
+  };
+
   void keep(Table table);
 
   Table table_;
   std::list<Table> earlier_;  // The most recently used first.
+  std::optional<Recall> recall_;
   Refusals bequest_;
   std::function<Epoch()> horizon_;
   std::function<uint32_t()> format_;

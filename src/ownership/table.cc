@@ -253,9 +253,9 @@ void Table::decide_early(const std::vector<Early>& earlies) {
   for (const Early& early : earlies) {
     TENURE_CHECK(early.epoch > settled_);
     auto& values = early_[early.epoch];
-    // The first value for an instance stays.
+    // The first value for an instance stays. Indexes mostly rise, and in a checkpoint always.
     for (const auto& [index, value] : early.values) {
-      if (in_force(index).epoch < early.epoch) values.try_emplace(index, value);
+      if (in_force(index).epoch < early.epoch) values.try_emplace(values.end(), index, value);
     }
   }
 }

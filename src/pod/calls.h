@@ -75,6 +75,10 @@ struct KeepAliveCall {
   uint64_t first_stamp = 0;  // When the run was first answered, by this machine's clock. 0: never.
 };
 
+// A caller that has asked for little of late is no part of any flood, and is let past one. But many
+// such may add up to a flood, so each role has a reserve of its own.
+enum class Modesty : uint8_t { kNone, kOfReader, kOfWriter, kOfAdmin };
+
 struct ProposeCall {
   Epoch epoch;
   std::vector<uint32_t> shards;
@@ -82,8 +86,7 @@ struct ProposeCall {
   std::vector<uint32_t> tags;
   bool at_once = false;
   Instant deadline = kNever;  // Entries still open then are UNAVAILABLE. The pod has its own too.
-  // Its caller has asked for little of late. So it is no part of any flood, and is let past one.
-  bool is_modest = false;
+  Modesty modesty = Modesty::kNone;
 };
 
 struct ReadCall {
@@ -91,7 +94,7 @@ struct ReadCall {
   std::vector<uint32_t> shards;
   Instant deadline = kNever;
   bool early = false;  // With epoch 0: where a shard has a Failover for a later epoch, the last.
-  bool is_modest = false;
+  Modesty modesty = Modesty::kNone;
 };
 
 // Numbered as in the client API.
@@ -108,7 +111,7 @@ struct Answers {
 struct GetCandidatesCall {
   std::vector<uint32_t> shards;
   Instant deadline = kNever;
-  bool is_modest = false;
+  Modesty modesty = Modesty::kNone;
 };
 
 // With version 0 the servers are the pod map's.
@@ -132,7 +135,7 @@ struct SetCandidatesCall {
   std::optional<ServerId> primary;  // Empty: an operator overrules the primaries.
   std::vector<Entry> entries;
   Instant deadline = kNever;
-  bool is_modest = false;
+  Modesty modesty = Modesty::kNone;
 };
 
 struct SetAnswer {

@@ -119,7 +119,7 @@ class EveryMethod : public testing::Test, public FloodedPod {
       pod::ReadCall read{.shards = {shard}};
       pod::ProposeCall propose{harness.epoch() + 2, {shard}, {kVia.value}, {1}, true};
       pod::GetCandidatesCall get{{shard}};
-      read.is_modest = propose.is_modest = get.is_modest = true;
+      read.modesty = propose.modesty = get.modesty = pod::Modesty::kOfWriter;
       ASSERT_TRUE(node.read(read, note("Read")) && node.propose(propose, note("Propose")));
       ASSERT_TRUE(node.get_candidates(get, [=](const pod::CandidateSets& sets) {
         if (sets[0]) served->insert("GetCandidates");
@@ -260,6 +260,42 @@ class EveryMethod : public testing::Test, public FloodedPod {
 TEST_F(EveryMethod, LeavesEveryStepShortAndOtherCallersServed) { flood_each(Leader::kLives); }
 
 TEST_F(EveryMethod, DoesNoMoreToALeadersSuccessor) { flood_each(Leader::kDies); }
+
+class ValuesAhead : public testing::Test, public FloodedPod {
+ protected:
+  // The dearest order for the table that holds them.
+  ValuesAhead() : FloodedPod(200ms) {
+    std::vector<uint32_t> shards(kShards);
+    for (uint32_t i = 0; i < kShards; ++i) shards[i] = i * 7919 % kShards;
+    for (Epoch epoch = first; epoch < first + kEpochs; ++epoch) propose(shards, epoch);
+  }
+
+  void propose(const std::vector<uint32_t>& shards, Epoch epoch) {
+    for (bool decided = false; !decided;) {
+      std::optional<pod::Answers> answers;
+      call([&](pod::Node& node) {
+        const pod::ProposeCall call{epoch, shards, std::vector<int32_t>(kShards, kVia.value),
+                                    std::vector<uint32_t>(kShards, epoch.value), true};
+        if (!node.propose(call, [&](pod::Answers given) { answers = std::move(given); }))
+          answers.emplace();
+      });
+      while (!answers) run_for(2ms);
+      decided = std::ranges::count(answers->outcomes, pod::Outcome::kDecided) == kShards;
+      if (!decided) run_for(20ms);
+    }
+  }
+
+  static constexpr uint32_t kEpochs = 30;
+  const Epoch first = harness.epoch() + 25;
+};
+
+TEST_F(ValuesAhead, AreTakenOverASliceAtATime) {
+  leader().crash();
+  take_longest_step();
+  run_for(1s);
+  EXPECT_LT(take_longest_step(), kMostBlocksInStep);
+  EXPECT_EQ(leader().node().led_groups().size(), kServers);
+}
 
 }  // namespace
 }  // namespace tenure::sim

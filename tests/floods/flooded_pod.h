@@ -18,7 +18,7 @@ class FloodedPod {
   static constexpr ServerId kVia{7};
 
   // The epochs are short only so that a long past is soon made.
-  FloodedPod() : harness(plan()), pod(harness) {
+  explicit FloodedPod(Duration epoch = 20ms) : harness(plan(epoch)), pod(harness) {
     nudge();
     run_for(500ms);
   }
@@ -65,9 +65,9 @@ class FloodedPod {
   Pod pod;
 
  private:
-  static Plan plan() {
+  static Plan plan(Duration epoch) {
     Plan plan = calm_plan(1, kServers, 5, kShards);
-    plan.shape.epoch = 20ms;
+    plan.shape.epoch = epoch;
     return plan;
   }
 

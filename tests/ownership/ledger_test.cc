@@ -43,6 +43,25 @@ TEST(Ledger, GivesEachOfTheEpochsThatWereSealedTogether) {
   }
 }
 
+TEST(Ledger, RecallsASliceAtATimeAndBeginsAgainAfterAnotherSegment) {
+  const Bytes log =
+      log_of(Table(1), {Seal{Epoch(1), {{0, {1, 1}}}}, Seal{Epoch(2), {{0, {2, 2}}}}});
+  Table later(1);
+  later.apply(Change(Seal{Epoch(5), {{0, {3, 5}}}}));
+  const Bytes other = log_of(later, {Seal{Epoch(6)}});
+
+  Ledger ledger(1, {});
+  EXPECT_FALSE(ledger.recall(log, {}, 1) || ledger.recall(log, {}, 1));
+  EXPECT_FALSE(ledger.find(Epoch(1)));
+  EXPECT_FALSE(ledger.recall(other, {}, 1));
+  ASSERT_TRUE(ledger.recall(other, {}, 1));
+  EXPECT_EQ(ledger.find(Epoch(6))->value_in(Epoch(6), 0), (Value{3, 5}));
+  EXPECT_FALSE(ledger.recall(log, {}, 1) || ledger.recall(log, {}, 1));
+  ASSERT_TRUE(ledger.recall(log, {}, 1));
+  EXPECT_EQ(ledger.find(Epoch(1))->value_in(Epoch(1), 0), (Value{1, 1}));
+  EXPECT_EQ(ledger.find(Epoch(2))->value_in(Epoch(2), 0), (Value{2, 2}));
+}
+
 TEST(Ledger, NeverTakesMissingHistoryForUnchanged) {
   EXPECT_FALSE(recall(log_of(Table(1), {Seal{Epoch(1), {{0, {1, 1}}}}})).find(Epoch(2)));
   EXPECT_FALSE(recall({}).find(Epoch(1)));

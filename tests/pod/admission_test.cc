@@ -68,6 +68,17 @@ TEST_P(Flood, MakesNoEpochLateAndGetsWhatTheLeaderCanDo) {
 
 INSTANTIATE_TEST_SUITE_P(TimesTheCeiling, Flood, testing::Values(2, 4, 10));
 
+TEST_F(AdmissionTest, NoCrowdOfOneRoleUsesUpTheReserveOfAnother) {
+  for (const Modesty role : {Modesty::kOfReader, Modesty::kOfWriter, Modesty::kOfAdmin}) {
+    size_t taken = 0;
+    while (admission.admit_modest(role, kQuery)) taken += kQuery;
+    EXPECT_GT(taken, 0U);
+    EXPECT_LT(taken, tuning.least_quota / 2);
+  }
+  pass(epoch);
+  EXPECT_TRUE(admission.admit_modest(Modesty::kOfReader, kQuery));
+}
+
 TEST_F(AdmissionTest, ALoadThatTheLeaderCanCarryIsSoonTakenWhole) {
   per_weight = 50ns;
   EXPECT_EQ(run_epochs(8, 1'000'000), 1'000'000);

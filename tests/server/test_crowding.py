@@ -1,12 +1,28 @@
 """A caller that holds every place of a server gives way to others. tests/floods has the leaders."""
 
 import contextlib
+import os
+import re
+import signal
 import threading
 
 import pytest
 import tenure_pb2 as pb
 from harness import metric
-from http2 import END_HEADERS, HEADERS, call, frame, greet, header_block, window_for_streams
+from http2 import (
+    DATA,
+    END_HEADERS,
+    END_STREAM,
+    HEADERS,
+    PING,
+    RESET,
+    call,
+    frame,
+    frames_from,
+    greet,
+    header_block,
+    window_for_streams,
+)
 from local_pod import SLOW_TO_SUSPECT, eventually
 
 PATH = "/tenure.v1.Tenure/"
@@ -111,3 +127,55 @@ def test_a_writer_with_every_place_gives_way_and_is_told_to_try_again(make_pod):
         eventually(is_full, "every place is taken")
         serves_others(pod)
         eventually(lambda: ended(pod, "Propose", "UNAVAILABLE") >= 1, "one of them has been told")
+
+
+def await_frame(link, *kinds):
+    return next(kind for kind, _, _ in frames_from(link) if kind in kinds)
+
+
+def test_a_readers_unfinished_requests_cost_no_writer_its_call(make_pod):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    address = pod.json["servers"][0]["grpc"]
+
+    def begin(link, stream, token, data):
+        block = header_block(PATH + "Read", pod.json[token])
+        link.sendall(
+            frame(HEADERS, END_HEADERS, stream, block) + data + frame(PING, 0, 0, bytes(8))
+        )
+        await_frame(link, PING)
+
+    with greet(address) as writer, greet(address) as reader:
+        begin(writer, 1, "token", frame(DATA, 0, 1, bytes(2)))
+        for stream in range(1, 400, 2):
+            start = frame(DATA, 0, stream, b"\0" + (1 << 20).to_bytes(4, "big"))
+            begin(reader, stream, "read_token", start + frame(DATA, 0, stream, bytes(16_000)) * 50)
+        assert ended(pod, "Read", "RESOURCE_EXHAUSTED") > 0
+        writer.sendall(frame(DATA, END_STREAM, 1, bytes(3)))
+        assert await_frame(writer, HEADERS, RESET) == HEADERS
+
+
+def test_a_newcomer_does_not_wait_for_all_who_send_much(make_pod):
+    """All that they send is there when the process wakes, and its log has the order."""
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    address, process = pod.json["servers"][0]["grpc"], pod.processes[0]
+    token = pod.json["token"]
+    junk = frame(77, 0, 0) * 12_000
+
+    def logged():
+        log = (pod.dir / "servers/0/process.log").read_text()
+        return re.findall(r"event=admin_call method=(\w+)", log)
+
+    with contextlib.ExitStack() as crowd:
+        links = [crowd.enter_context(greet(address)) for _ in range(200)]
+        for link in links:
+            link.sendall(call(1, PATH + "Ping", b"", token))
+            await_frame(link, DATA)
+        os.kill(process.pid, signal.SIGSTOP)
+        try:
+            for link in links:
+                link.sendall(junk + call(3, PATH + "Rebalance", b"", token))
+            crowd.enter_context(greet(address)).sendall(call(1, PATH + "Vouch", b"", token))
+        finally:
+            os.kill(process.pid, signal.SIGCONT)
+        eventually(lambda: len(logged()) > len(links), "all have been read")
+    assert logged().index("Vouch") < len(links) / 2

@@ -124,7 +124,7 @@ def test_a_crowd_at_the_http_port_neither_keeps_nor_pushes_others_out(server):
 
 
 @pytest.mark.parametrize("role", ["read_token", "token"])
-def test_a_process_with_no_room_is_not_ready_and_readers_give_way(pod, server, role):
+def test_a_process_with_no_room_is_not_ready_and_the_commonest_role_gives_way(pod, server, role):
     eventually(lambda: get(server["http"], "/readyz")[0] == 200, "it is ready")
     resource.prlimit(pod.processes[0].pid, resource.RLIMIT_NOFILE, (300, 300))
     with contextlib.ExitStack() as crowd:
@@ -137,10 +137,31 @@ def test_a_process_with_no_room_is_not_ready_and_readers_give_way(pod, server, r
 
         for _ in range(150):
             gets_in(pod.json[role])
-        assert gets_in(pod.json["token"]) == (role == "read_token")
+        assert gets_in(pod.json["token"]) and gets_in(pod.json["read_token"])
         is_unready = lambda: get(server["http"], "/readyz")[0] == 503
         eventually(lambda: [gets_in(pod.json[role]), is_unready()][1], "it says so")
     eventually(lambda: get(server["http"], "/readyz")[0] == 200, "it is ready again")
+
+
+def test_a_crowd_of_writers_pushes_out_no_reader_and_no_daemon(pod, server):
+    resource.prlimit(pod.processes[0].pid, resource.RLIMIT_NOFILE, (300, 300))
+    with contextlib.ExitStack() as crowd:
+
+        def join(method, token):
+            link = crowd.enter_context(greet(server["grpc"]))
+            is_heard(link, openings(1, API + method, pod.json[token]))
+            return link
+
+        def join_many():
+            for _ in range(150):
+                with contextlib.suppress(ConnectionError):
+                    join("Ping", "token")
+
+        reader = join("Ping", "read_token")
+        join_many()
+        daemon = join("KeepAlive", "token")
+        join_many()
+        assert is_heard(reader, b"") and is_heard(daemon, b"")
 
 
 def test_priorities_are_not_looked_at(pod, server):

@@ -27,9 +27,9 @@ Router::Router(const Context& context, const Membership& membership, const Route
       absences_(context.layout.groups()) {}
 
 QueryId Router::ask(GroupId group, Request request, Instant not_before, OnReply on_reply,
-                    bool is_modest) {
+                    Modesty modesty) {
   Open open =
-      open_for({++last_id_, group, std::move(request), is_modest}, not_before, std::move(on_reply));
+      open_for({++last_id_, group, std::move(request), modesty}, not_before, std::move(on_reply));
   send_if_due(open_.emplace_hint(open_.end(), last_id_, std::move(open))->second);
   return last_id_;
 }

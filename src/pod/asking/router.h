@@ -25,7 +25,7 @@ class Router {
 
   // No answer is expected before `not_before`.
   QueryId ask(GroupId group, Request request, Instant not_before, OnReply on_reply,
-              bool is_modest = false);
+              Modesty modesty = Modesty::kNone);
   void withdraw(QueryId id) { open_.erase(id); }
   size_t open() const { return open_.size(); }
   // Whether the group has been without a leader for so long that waiting is pointless.

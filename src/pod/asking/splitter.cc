@@ -86,7 +86,7 @@ Accepted Splitter::propose(CallId id, const ProposeCall& call, std::function<voi
     return propose;
   };
   return begin(id,
-               {call.epoch, call.shards, !call.at_once, call.deadline, call.is_modest,
+               {call.epoch, call.shards, !call.at_once, call.deadline, call.modesty,
                 from_proposals_, withhold, request},
                std::move(done));
 }
@@ -101,7 +101,7 @@ Accepted Splitter::read(CallId id, const ReadCall& call, std::function<void(Answ
     return read;
   };
   return begin(
-      id, {call.epoch, call.shards, false, call.deadline, call.is_modest, from_reads_, {}, request},
+      id, {call.epoch, call.shards, false, call.deadline, call.modesty, from_reads_, {}, request},
       std::move(done));
 }
 
@@ -109,12 +109,12 @@ Accepted Splitter::begin(CallId id, const Batch& batch, std::function<void(Answe
   const size_t size = batch.shards.size();
   if (Accepted known = check_shards(batch.shards); !known) return known;
   const Duration wait = std::max(admission_.admit_call(), batch.backoffs.of_most(batch.shards));
-  if (wait > 0ns && !batch.is_modest) return busy_for(wait);
+  if (wait > 0ns && batch.modesty == Modesty::kNone) return busy_for(wait);
 
   const auto answers = std::make_shared<Answers>(
       Answers{std::vector(size, Outcome::kUnavailable), std::vector(size, batch.epoch.value),
               std::vector(size, ownership::kNoPrimary), std::vector(size, 0U)});
-  Accepted accepted = open_until(id, batch.deadline, batch.is_modest, size,
+  Accepted accepted = open_until(id, batch.deadline, batch.modesty, size,
                                  [answers, done = std::move(done)] { done(std::move(*answers)); });
   if (!accepted) return accepted;
   const Instant not_before = batch.awaits_tick ? await_tick(calls_.at(id), batch.epoch) : kLongAgo;
@@ -126,7 +126,7 @@ Accepted Splitter::begin(CallId id, const Batch& batch, std::function<void(Answe
         router_.is_abandoned(part.group)) {
       continue;
     }
-    if (batch.backoffs.of(part.group) > 0ns && !batch.is_modest) {
+    if (batch.backoffs.of(part.group) > 0ns && batch.modesty == Modesty::kNone) {
       answers->overloaded = true;
       continue;
     }
@@ -362,7 +362,7 @@ Accepted Splitter::open(CallId id, Instant deadline, size_t entries, std::functi
   return {};
 }
 
-Accepted Splitter::open_until(CallId id, Instant callers_deadline, bool is_modest, size_t entries,
+Accepted Splitter::open_until(CallId id, Instant callers_deadline, Modesty modesty, size_t entries,
                               std::function<void()> finish) {
   // Deadlines are looked at once a beat.
   const Instant last_chance = context_.clock.from_monotonic(callers_deadline) - context_.pace.beat;
@@ -371,7 +371,7 @@ Accepted Splitter::open_until(CallId id, Instant callers_deadline, bool is_modes
   if (!accepted) return accepted;
   Call& call = calls_.at(id);
   call.last_chance = last_chance;
-  call.is_modest = is_modest;
+  call.modesty = modesty;
   return {};
 }
 
@@ -391,7 +391,7 @@ void Splitter::ask(CallId id, GroupId group, Request request, Instant not_before
         if (--call.unanswered == 0) finish(id);
         return true;
       },
-      call.is_modest));
+      call.modesty));
 }
 
 void Splitter::put_off(Call& call) {

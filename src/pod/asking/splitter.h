@@ -48,7 +48,7 @@ class Splitter {
     Instant last_chance = kNever;    // To answer before the caller gives up.
     std::optional<Epoch> awaits;     // A tick that has not come.
     Instant delayed_until = kNever;  // How far slow disks may put the deadline off.
-    bool is_modest = false;
+    Modesty modesty = Modesty::kNone;
     // Asks some more of its queries, and returns whether any are left.
     std::function<bool()> ask_more;
   };
@@ -76,7 +76,7 @@ class Splitter {
     std::span<const uint32_t> shards;
     bool awaits_tick;
     Instant deadline;
-    bool is_modest;
+    Modesty modesty;
     Backoffs& backoffs;
     Withhold withhold;
     std::function<Request(const Part&)> request;
@@ -86,7 +86,7 @@ class Splitter {
   // For a call whose groups each reply with one Answer for each of their entries.
   template <typename Answer>
   Accepted ask_by_group(CallId id, std::span<const uint32_t> shards, Instant deadline,
-                        bool is_modest, std::function<Request(const Part&)> request,
+                        Modesty modesty, std::function<Request(const Part&)> request,
                         std::function<void(std::vector<Answer>)> done);
   void go_on_with(CallId id);
   Accepted check_shards(std::span<const uint32_t> shards) const;
@@ -114,7 +114,7 @@ class Splitter {
                    std::function<void(std::optional<T>)> done);
   Accepted open(CallId id, Instant deadline, size_t entries, std::function<void()> finish);
   // The same, given the deadline of the caller.
-  Accepted open_until(CallId id, Instant callers_deadline, bool is_modest, size_t entries,
+  Accepted open_until(CallId id, Instant callers_deadline, Modesty modesty, size_t entries,
                       std::function<void()> finish);
   void ask(CallId id, GroupId group, Request request, Instant not_before,
            std::function<void(Reply&)> take);

@@ -33,14 +33,14 @@ Accepted check_list(const Layout& layout, const SetCandidatesCall::Entry& entry,
 
 template <typename Answer>
 Accepted Splitter::ask_by_group(CallId id, std::span<const uint32_t> shards, Instant deadline,
-                                bool is_modest, std::function<Request(const Part&)> request,
+                                Modesty modesty, std::function<Request(const Part&)> request,
                                 std::function<void(std::vector<Answer>)> done) {
   if (Accepted known = check_shards(shards); !known) return known;
-  if (const Duration wait = admission_.admit_call(); wait > 0ns && !is_modest)
+  if (const Duration wait = admission_.admit_call(); wait > 0ns && modesty == Modesty::kNone)
     return busy_for(wait);
   // An answer is that of an unavailable group until it is set.
   const auto answers = std::make_shared<std::vector<Answer>>(shards.size());
-  Accepted accepted = open_until(id, deadline, is_modest, shards.size(),
+  Accepted accepted = open_until(id, deadline, modesty, shards.size(),
                                  [answers, done = std::move(done)] { done(std::move(*answers)); });
   if (!accepted) return accepted;
 
@@ -94,7 +94,7 @@ Accepted Splitter::get_candidates(CallId id, GetCandidatesCall call,
     }
     return get;
   };
-  return ask_by_group(id, *shards, call.deadline, call.is_modest, request, std::move(done));
+  return ask_by_group(id, *shards, call.deadline, call.modesty, request, std::move(done));
 }
 
 Accepted Splitter::set_candidates(CallId id, SetCandidatesCall call,
@@ -120,7 +120,7 @@ Accepted Splitter::set_candidates(CallId id, SetCandidatesCall call,
     }
     return change;
   };
-  return ask_by_group(id, shards, kept->deadline, kept->is_modest, request, std::move(done));
+  return ask_by_group(id, shards, kept->deadline, kept->modesty, request, std::move(done));
 }
 
 }  // namespace tenure::pod

@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "pod/calls.h"
-
 namespace tenure::pod {
 namespace {
 
@@ -24,7 +22,7 @@ constexpr size_t kReadsPerProposal = 4;
 constexpr size_t kExtraCostAtOnce = 2;
 // Of one request, no more than this is held against a client that sends one large call at a time.
 constexpr size_t kMostCounted = 1024;
-// Modest callers may go beyond the quotas by this share of the least one.
+// The modest callers of each role may go beyond the quotas by this share of the least one.
 constexpr double kModestShare = 0.25;
 
 }  // namespace
@@ -72,10 +70,11 @@ Duration Admission::admit_far_proposals(size_t weight) {
   return admit(reads_, current_ + 1, weight * kReadsPerProposal);
 }
 
-bool Admission::admit_modest(size_t weight) {
+bool Admission::admit_modest(Modesty modesty, size_t weight) {
   follow_clock();
-  if (modest_used_ >= proposals_.least * kModestShare) return false;
-  modest_used_ += weight;
+  size_t& used = modest_used_[modesty];
+  if (used >= proposals_.least * kModestShare) return false;
+  used += weight;
   return true;
 }
 
@@ -108,7 +107,7 @@ void Admission::follow_clock() {
     quota->used.erase(quota->used.begin(), quota->used.lower_bound(current));
   }
   current_ = current;
-  modest_used_ = 0;
+  modest_used_.clear();
   seals_were_late_ = std::exchange(seals_late_, {});
   beats_late_ = {};
 }

@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "pod/calls.h"
 #include "pod/core/clock.h"
 #include "pod/layout.h"
 
@@ -30,7 +31,7 @@ class Admission {
   // For epochs that are too far off. Each may become a refusal, but takes no timely one's room.
   Duration admit_far_proposals(size_t weight);
   // Whether a modest caller's request may go ahead, though one of those has said no.
-  bool admit_modest(size_t weight);
+  bool admit_modest(Modesty modesty, size_t weight);
   // Whether this is the part of the epoch in which heavy work is unlikely to be in a seal's way.
   bool has_slack() const;
 
@@ -55,7 +56,7 @@ class Admission {
   const Clock& clock_;
   Quota proposals_;
   Quota reads_;
-  size_t modest_used_ = 0;  // Since the last tick.
+  std::map<Modesty, size_t> modest_used_;  // Since the last tick.
   Duration queue_delay_{};
   // The last epoch to have ticked, and the worst lateness since.
   Epoch current_;

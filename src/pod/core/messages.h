@@ -185,8 +185,10 @@ struct Query {
   QueryId id;
   GroupId group;
   Request request;
-  bool is_modest = false;  // As in a ProposeCall.
-  TENURE_FIELDS(id, group, request, is_modest)
+  Modesty modesty = Modesty::kNone;
+  TENURE_FIELDS(id, group, request, modesty)
+
+  bool is_modest() const { return modesty != Modesty::kNone; }
 };
 
 struct Response {

@@ -12,7 +12,7 @@ class FairQueue {
  public:
   bool empty() const { return modest_.empty() && others_.empty(); }
   void push(Incoming incoming) {
-    (incoming.query.is_modest ? modest_ : others_).push_back(std::move(incoming));
+    (incoming.query.is_modest() ? modest_ : others_).push_back(std::move(incoming));
   }
   Incoming pop() {
     was_modest_ = others_.empty() || (!modest_.empty() && !was_modest_);

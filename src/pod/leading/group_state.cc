@@ -15,6 +15,8 @@ constexpr Duration kTrustAlarmLasts = 1h;
 // A call may have to wait for a takeover and a few records, each of which takes up to four syncs.
 constexpr int kMostSyncsInCall = 16;
 constexpr size_t kMostStatusRequests = 1 << 14;
+// Of one slice. It is all that a step has.
+constexpr uint64_t kEffortOfReplay = 1 << 16;
 
 }  // namespace
 
@@ -90,6 +92,7 @@ GroupState::Candidate GroupState::new_candidate() const {
 void GroupState::begin_term(consensus::TakeoverPlan plan) {
   // A process has one ballot for a group at a time.
   TENURE_CHECK(term() == nullptr);
+  plan.replay_slice = ownership::kBytesInSlice;
   role_ = Leading{std::make_unique<Term>(*this, std::move(plan)),
                   std::holds_alternative<Candidate>(role_)};
 }
@@ -102,7 +105,8 @@ void GroupState::resign(std::string reason) {
 void GroupState::end_term(const consensus::Leader::Ending& ending) {
   note(Event::kDeposed, ending.reason);
   campaign_.note_ending(ending);
-  if (const auto& table = term()->ledger.table(); table.refusal_count() > 0)
+  if (const auto& table = term()->ledger.table();
+      table.refusal_count() > 0 && !term()->leader.is_replaying())
     refusals_ = table.refusals();
   std::get<Leading>(role_).campaigns_again ? role_ = new_candidate() : role_ = Follower();
   wake();
@@ -190,6 +194,10 @@ void GroupState::campaign(Candidate& candidate) {
 
 void GroupState::serve() {
   consensus::Leader& leader = term()->leader;
+  if (leader.is_replaying()) {
+    effort_ += kEffortOfReplay;
+    due_ = now();
+  }
   leader.advance();
   campaign_.follow(leader);
   if (leader.leading()) {

@@ -35,11 +35,13 @@ void HistoryReader::answer(Incoming incoming) {
   if (answer_at_hand(incoming)) return;
   if (is_watch(incoming)) return waiting_.push_front(std::move(incoming));
   // Modest callers have room of their own, and wait only for each other and for watches.
-  const bool is_modest = incoming.query.is_modest;
+  const bool is_modest = incoming.query.is_modest();
   if (waiting_.size() >= kMostWaiting * (is_modest ? 2 : 1)) {
     return respond_(incoming, Busy{context_.pace.beat});
   }
-  const auto gives_way = [](const Incoming& one) { return !one.query.is_modest && !is_watch(one); };
+  const auto gives_way = [](const Incoming& one) {
+    return !one.query.is_modest() && !is_watch(one);
+  };
   const auto place = is_modest ? std::ranges::find_if(waiting_, gives_way) : waiting_.end();
   waiting_.insert(place, std::move(incoming));
 }
@@ -75,8 +77,8 @@ bool HistoryReader::recall() {
   if (segment.state == Archive::State::kPending) return false;
 
   effort_ += segment.entries.size() / kBytesPerValue;
-  if (answer_by_excerpt(segment.entries)) return true;
-  ledger_.recall(segment.entries, segment.beyond);
+  if (!ledger_.is_recalling() && answer_by_excerpt(segment.entries)) return true;
+  if (!ledger_.recall(segment.entries, segment.beyond, ownership::kBytesInSlice)) return true;
   const bool found = ledger_.find(epoch) != nullptr;
   std::erase_if(waiting_, [&, end = end_of_slice(effort_)](const Incoming& incoming) {
     if (found && effort_ >= end) return false;

@@ -82,13 +82,14 @@ void RequestQueue::take(Incoming incoming) {
 
 Duration RequestQueue::admit(const Incoming& incoming) {
   const Request& request = incoming.query.request;
-  const bool is_modest = incoming.query.is_modest;
+  const bool is_modest = incoming.query.is_modest();
   const size_t reserve = is_modest || is_by_operator(request) ? kWeightInReserve : 0;
   if (weight_held_[request.index()] > kMostWeightHeld + reserve) return context_.tuning.timeout;
   // After a death, writes on the data path wait for the first two.
   if (is_watch(incoming) || is_about_sets(request) || is_by_operator(request)) return 0ns;
   const Duration wait = admit_by_quota(request);
-  return wait > 0ns && is_modest && admission_.admit_modest(weight_of(request)) ? 0ns : wait;
+  if (wait == 0ns || !is_modest) return wait;
+  return admission_.admit_modest(incoming.query.modesty, weight_of(request)) ? 0ns : wait;
 }
 
 Duration RequestQueue::admit_by_quota(const Request& request) {

@@ -1,8 +1,20 @@
 #include "server/api/buffers.h"
 
+#include <algorithm>
+#include <map>
+
 #include "server/api/rpc.h"
 
 namespace tenure::server {
+namespace {
+
+std::optional<Role> role_with_most(const Buffers::Waiting& calls) {
+  std::map<std::optional<Role>, size_t> bytes;
+  for (const Rpc* rpc : calls) bytes[rpc->role()] += rpc->share_of_buffers();
+  return std::ranges::max_element(bytes, {}, [](const auto& role) { return role.second; })->first;
+}
+
+}  // namespace
 
 Buffers::Piece Buffers::keep(std::string bytes) {
   struct Counted {
@@ -21,7 +33,15 @@ Buffers::Piece Buffers::keep(std::string bytes) {
 }
 
 void Buffers::shed() {
-  while (bytes_ > kMaxBytes && !waiting.empty()) waiting.front()->shed();
+  // Some room is made beyond what is needed, since to choose a role visits every call.
+  constexpr size_t kEnoughBytes = kMaxBytes - kMaxBytes / 16;
+  while (bytes_ > kMaxBytes && !waiting.empty()) {
+    const std::optional<Role> role = role_with_most(waiting);
+    for (auto next = waiting.begin(); next != waiting.end() && bytes_ > kEnoughBytes;) {
+      Rpc& rpc = **next++;
+      if (rpc.role() == role) rpc.shed();
+    }
+  }
 }
 
 }  // namespace tenure::server

@@ -9,7 +9,8 @@ namespace tenure::server {
 class Rpc;
 
 // Counts the bytes of all requests and responses that wait for their clients. When there are too
-// many, the call that has been waiting longest is ended, so it is slow clients that pay for that.
+// many, the role that has the most loses the calls that have been waiting longest. So it is slow
+// clients that pay for that, and only for their own role.
 class Buffers {
  public:
   // Counted for as long as anyone holds it, and once however many do.

@@ -6,7 +6,10 @@
 
 namespace tenure::server {
 
-void serve_keep_alive(Api& api, Rpc& rpc) { api.daemon.serve(rpc); }
+void serve_keep_alive(Api& api, Rpc& rpc) {
+  rpc.peer().is_daemon = true;
+  api.daemon.serve(rpc);
+}
 
 void DaemonCalls::serve(Rpc& rpc) {
   rpc.read<v1::KeepAliveRequest>(

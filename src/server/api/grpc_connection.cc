@@ -67,12 +67,27 @@ bool GrpcConnection::is_newcomer() const {
 }
 
 void GrpcConnection::on_ready() {
+  if (trusted_) return has_backlog_ ? queue_behind_backlogs() : take_input();
   readable_ = true;
-  if (!trusted_) {
-    // A crowd of them that wait for their turns must not be reported again and again.
-    if (scheduled_) watch(std::nullopt);
-    return schedule(Priority::kStranger);
-  }
+  // A crowd of them that wait for their turns must not be reported again and again.
+  if (scheduled_) watch(std::nullopt);
+  schedule(Priority::kStranger);
+}
+
+void GrpcConnection::queue_behind_backlogs() {
+  watch(std::nullopt);
+  if (std::exchange(queued_to_read_, true)) return;
+  RpcLoop::Task turn = [weak = weak_from_this()] {
+    const auto self = weak.lock();
+    if (!self) return;
+    self->queued_to_read_ = false;
+    self->take_input();
+  };
+  listener_.loop.defer(std::move(turn), Priority::kBacklog);
+}
+
+void GrpcConnection::take_input() {
+  readable_ = true;
   const Instant began = clock_now();
   RpcLoop& loop = listener_.loop;
   take_turn(Priority::kAtOnce);
@@ -147,8 +162,9 @@ bool GrpcConnection::receive() {
   std::array<char, kBytesInTurn> room;  // NOLINT(cppcoreguidelines-pro-type-member-init)
   const size_t most = trusted_ ? kBytesInTurn : kStrangerBytesInTurn;
   const std::optional<size_t> size = socket_.read({room.data(), most});
+  has_backlog_ = size > kBytesInTurn - ClientSocket::kRecordBytes;
   if (!size || *size == 0) return size.has_value();
-  if (*size > kBytesInTurn - ClientSocket::kRecordBytes) listener_.loop.note_unread_input();
+  if (has_backlog_) listener_.loop.note_unread_input();
   if (!session_) {
     // The handshake went by the keys of the moment at which it was accepted.
     if (!stands_under(*listener_.keys.get())) return false;

@@ -9,6 +9,7 @@ namespace tenure::server {
 class GrpcListener;
 
 // One client's socket and its HTTP/2 session. A turn reads, runs and sends a bounded amount.
+// Those that send more than that take turns with each other, and the rest go first.
 //
 // Until a call on it has proved a role it is a stranger's: it waits in StrangerTurns for each
 // turn, and rests when it has taken more bytes or time than it is allowed. It is closed if it does
@@ -35,6 +36,8 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection>,
 
  private:
   void on_ready();
+  void queue_behind_backlogs();
+  void take_input();
   void on_work() override;
   void on_trusted() override;
   void write() override;
@@ -67,6 +70,8 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection>,
   size_t queued_frames_ = 0;
   bool trusted_ = false;
   bool readable_ = false;
+  bool has_backlog_ = false;  // Its last read took all that a turn may.
+  bool queued_to_read_ = false;
   bool more_to_send_ = false;
   bool in_turn_ = false;
   bool scheduled_ = false;

@@ -98,8 +98,16 @@ bool GrpcListener::make_room() {
   };
   // The newcomer may be the storage daemon, or an operator.
   if (strangers_.empty()) {
-    return close_newest(
-        clients_, [](const auto& entry) { return entry.second->peer().role() == Role::kRead; });
+    if (clients_.empty()) return false;
+    const auto role_of = [](const auto& entry) {
+      return static_cast<uint64_t>(entry.second->peer().role().value_or(Role::kRead));
+    };
+    const uint64_t most = role_of(*fabric::first_of_largest_crowd(clients_, role_of));
+    const auto is_of_most = [&](const auto& entry) { return role_of(entry) == most; };
+    const auto is_spare = [&](const auto& entry) {
+      return is_of_most(entry) && !entry.second->peer().is_daemon;
+    };
+    return close_newest(clients_, is_spare) || close_newest(clients_, is_of_most);
   }
   const auto oldest = fabric::first_of_largest_crowd(strangers_, source_of);
   // They come faster than they can be heard. If each gave way in its turn, none would ever be.

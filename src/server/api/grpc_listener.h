@@ -7,7 +7,8 @@
 namespace tenure::server {
 
 // Accepts clients' connections, and owns them. It leaves half of the descriptors to HTTP and the
-// fabric. When there is no room a stranger of the largest crowd gives way, or else a reader.
+// fabric. When there is no room a stranger of the largest crowd gives way, or else a client of
+// the role that has the most.
 class GrpcListener {
  public:
   // The references must outlive it. `handler` gets every call, before its request is

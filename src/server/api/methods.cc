@@ -77,11 +77,16 @@ void ask(Api& api, Rpc& rpc, Call call, Respond<T> respond = answer) {
   });
 }
 
+pod::Modesty modesty_of(Role role) {
+  using enum pod::Modesty;
+  return role == Role::kRead ? kOfReader : role == Role::kWrite ? kOfWriter : kOfAdmin;
+}
+
 // For a call about shards, whose entries weigh so much in all.
 template <typename T, typename Call>
 void ask_about_shards(Api& api, Rpc& rpc, Call&& call, size_t weight, Respond<T> respond = answer) {
   call.deadline = node_deadline(rpc);
-  call.is_modest = rpc.peer().appetite.take(weight, clock_now());
+  if (rpc.peer().appetite.take(weight, clock_now())) call.modesty = modesty_of(rpc.account().role);
   ask(api, rpc, std::forward<Call>(call), respond);
 }
 

@@ -41,6 +41,7 @@ class Peer {
   std::string describe(const Secrets& secrets, std::string_view authorization) const;
 
   Appetite appetite;
+  bool is_daemon = false;  // It has called KeepAlive.
 
  private:
   fabric::SocketAddress address_;

@@ -237,6 +237,12 @@ void Rpc::shed() {
   end();
 }
 
+size_t Rpc::share_of_buffers() const {
+  size_t bytes = counted_;
+  for (const Buffers::Piece& piece : outgoing_) bytes += piece->size() / piece.use_count();
+  return bytes;
+}
+
 void Rpc::end() {
   session_ = nullptr;
   conclude(grpc::CANCELLED);

@@ -79,6 +79,8 @@ class Rpc : public std::enable_shared_from_this<Rpc> {
   bool finished() const { return finished_; }
   // Ends it now, as RESOURCE_EXHAUSTED, and gives up all that it holds.
   void shed();
+  // In bytes. What several calls hold is divided among them.
+  size_t share_of_buffers() const;
 
   // Runs when the call has ended, with whether the client or the network cut it short.
   void on_end(absl::AnyInvocable<void(bool cancelled)> then) { after_end_ = std::move(then); }

@@ -24,6 +24,7 @@ void RpcLoop::run() {
   for (;;) {
     poller_.poll(longest_wait());
     if (!poller_.is_behind()) start_after_input();
+    run_for(Priority::kBacklog, std::max(kSlice, worked_));
     const Duration worked = std::exchange(worked_, {});
     while (!timers_.empty() && timers_.begin()->first.first <= clock_now()) {
       timers_.extract(timers_.begin()).mapped()();
@@ -33,8 +34,9 @@ void RpcLoop::run() {
     const Duration urgent = clock_now() - began;
     run_for(Priority::kInTurn, std::max(kSlice, worked * kAnswersShare));
     run_for(Priority::kAtOnce, kLongestSleep);
-    const bool caught_up = !std::exchange(input_left_, false) &&
-                           worked < QueueDelay::kLongestTurn && queue_of(Priority::kInTurn).empty();
+    const bool caught_up =
+        !std::exchange(input_left_, false) && worked < QueueDelay::kLongestTurn &&
+        queue_of(Priority::kInTurn).empty() && queue_of(Priority::kBacklog).empty();
     queue_delay_.note(clock_now(), caught_up);
     // Thousands of watches make a turn long, and those who are still arriving must not starve.
     run_for(Priority::kBulk, std::max(kSlice, worked + urgent));
@@ -54,9 +56,12 @@ void RpcLoop::catch_up_with_sockets(Duration slice) {
   } while (clock_now() < until);
 }
 
-// Behind what the sockets have just stirred.
+// Behind the sockets that wait for a turn, and then behind what they have stirred.
 void RpcLoop::start_after_input() {
-  for (Task& task : std::exchange(after_input_, {})) defer(std::move(task), Priority::kAtOnce);
+  for (Task& task : std::exchange(after_input_, {})) {
+    defer([this, task = std::move(task)]() mutable { defer(std::move(task), Priority::kAtOnce); },
+          Priority::kBacklog);
+  }
 }
 
 void RpcLoop::run_for(Priority priority, Duration slice) {

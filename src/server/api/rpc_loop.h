@@ -27,6 +27,7 @@ class RpcLoop {
   // wait behind none of these, and none of these can starve another.
   enum class Priority {
     kAtOnce,
+    kBacklog,   // The rest of what is too long to read in one turn.
     kInTurn,    // Thousands of answers fall due at one tick.
     kBulk,      // The rest of what is too long to send in one turn.
     kStranger,  // Anything for a connection that has shown no token.
@@ -76,7 +77,7 @@ class RpcLoop {
   fabric::Poller::Watch doorbell_watch_{poller_, [this] { take_posted(); }};
   std::map<Timer, Task> timers_;
   uint64_t timers_set_ = 0;
-  std::array<std::deque<Task>, 4> queues_;
+  std::array<std::deque<Task>, 5> queues_;
   std::vector<Task> after_input_;
   QueueDelay queue_delay_;
   bool input_left_ = false;
