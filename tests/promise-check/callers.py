@@ -64,7 +64,9 @@ def late_changes(s):
 def flood(s):
     """Readers and strangers ask far too much of a leader and of another process, and epochs must go on."""
     s.harm("flood", "server", ())
-    kinds = s.rng.sample(["reads", "statuses", "watches", "strangers"], 2)
+    kinds = s.rng.sample(
+        ["reads", "statuses", "watches", "cancelled watches", "refused calls", "strangers"], 2
+    )
     print(f"{'':12}{' and '.join(kinds)}", flush=True)
     targets = s.group().leader, s.rng.choice(s.pod.servers)
     children = [
@@ -91,6 +93,21 @@ def flood(s):
                 child.wait(8)
             child.kill()
             child.wait()
+
+
+@act(lambda s: s.args.tls)
+def new_authority(s):
+    """Every process learns of a second authority, and then forgets it. Neither reload moves a shard or ends a call."""
+    key, pem = s.pod.work / "other.key", s.pod.work / "other.pem"
+    make = "openssl req -x509 -newkey rsa:2048 -nodes -subj /CN=other -days 1"
+    subprocess.run([*make.split(), "-keyout", key, "-out", pem], check=True, capture_output=True)
+    text = (file := s.pod.dir / "ca.pem").read_text()
+    for more in pem.read_text(), "":
+        (new := file.with_suffix(".new")).write_text(text + more)
+        new.replace(file)
+        for server in s.pod.servers:
+            s.pod.signal(("process", server), signal.SIGHUP)
+        s.linger(1, 2)
 
 
 @act()

@@ -6,7 +6,7 @@ from clients import Clients
 from disks import spoil
 from nemeses import Stuck, act
 from pod import Pod, ids, until
-from record import DECIDED, Loss, Restore, Wait, Window
+from record import DECIDED, NOBODY, Loss, Restore, Wait, Window
 
 
 def tenure_recover(s, groups, *flags, meanwhile=lambda: None):
@@ -26,6 +26,36 @@ def doubt_of(s, group):
     """The `lost_through` that GetCandidates gives, if the group answers."""
     rows = s.clients.ask("GetCandidates", s.rng.choice(s.pod.live()), [group], deadline=1)
     return s.clients.doubts.get(group, 0) if rows and rows[0] else None
+
+
+def propose_the_vacant(s, groups):
+    """The pod owes these shards primaries by itself, and it is a breach if one with a set has none. Then this does as a data path
+    is told to, so that the run can go on. A shard with no set is never helped."""
+    clients = s.clients
+    shards = [shard for shard in range(clients.total) if shard % s.record.groups in groups]
+
+    def vacant():
+        """By shard with a set and no primary, its live candidates. None if the groups do not answer."""
+        server, live = s.rng.choice(s.pod.live()), set(clients.serving())
+        rows, sets = (clients.ask(method, server, shards) for method in ("Read", "GetCandidates"))
+        if rows and sets and all(sets) and all(row[0] == DECIDED for row in rows):
+            return {
+                shard: sorted(live & set(servers))
+                for shard, (_, _, (primary, _)), (version, servers) in zip(shards, rows, sets)
+                if primary == NOBODY and version and live & set(servers)
+            }
+
+    def propose():
+        if found := vacant():
+            values = [(s.rng.choice(servers), next(clients.tags)) for servers in found.values()]
+            clients.ask("Propose", clients.server(), found, clients.current() + 2, False, values)
+        return found is None and "the groups do not answer" or found and f"{found} stay vacant"
+
+    until(lambda: vacant() is None, s.args.patience)
+    begin, found = now(), until(vacant, 3)
+    lack = found and f"no primary, though these candidates live: {found}"
+    s.record.waits.append(Wait("named_after_a_loss", s.label, begin, now(), lack))
+    s.wait("progress", propose)
 
 
 @act()
@@ -111,6 +141,8 @@ def recovery(s):
         raise Stuck
     s.linger(0, 1)
     s.revive("server", s.pod.servers)
+    if hit:
+        propose_the_vacant(s, hit)
     s.demand(steady=False)
     s.wait(
         "doubt_is_told",

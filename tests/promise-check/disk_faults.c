@@ -1,6 +1,6 @@
 // Preloaded into a pod's programs. A file named FAULT in a server's folder harms its memory host:
-// fail-read, fail-write and fail-sync give EIO under memory/, hang-sync holds each sync there, and
-// fail-archive gives EIO for everything under archive/.
+// fail-read, fail-write and fail-sync give EIO under memory/, hang-sync and hang-read hold each sync
+// or read there, and fail-archive gives EIO for everything under archive/.
 #define _GNU_SOURCE
 #include <dlfcn.h>
 #include <errno.h>
@@ -29,10 +29,15 @@ static int fails(int fd, const char* fault) {
 }
 
 ssize_t pread(int fd, void* to, size_t size, off_t at) {
+  while (is_marked(fd, "/memory/", "hang-read")) usleep(20000);
   return fails(fd, "fail-read") ? -1 : REAL(pread)(fd, to, size, at);
 }
 
 ssize_t preadv2(int fd, const struct iovec* to, int count, off_t at, int flags) {
+  while (is_marked(fd, "/memory/", "hang-read")) {
+    if (flags & RWF_NOWAIT) return errno = EAGAIN, -1;
+    usleep(20000);
+  }
   return fails(fd, "fail-read") ? -1 : REAL(preadv2)(fd, to, count, at, flags);
 }
 

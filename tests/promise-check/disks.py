@@ -58,6 +58,29 @@ def few_bad_disks(s):
     read_old_epochs(s, s.since)
 
 
+@act(lambda s: s.minority > 1)
+def absent_in_many_ways(s):
+    """Each of a minority of a group's memories is of no use in a way of its own, and stays so. Then the leader may die."""
+    group, ways = s.group(), ["hang", "pause", "cut", "full", "hang-sync", "hang-read"]
+    for server, how in zip(
+        s.rng.sample(list(group.memories), s.minority), s.rng.sample(ways, s.minority)
+    ):
+        print(f"{'':12}{how} {server}", flush=True)
+        if how == "hang":
+            s.switch(how, "memory", [server])
+        elif how == "pause":
+            s.strike(how, "memory", [server])
+        elif how == "cut":
+            s.cut([server], "memory")
+        else:
+            spoil(s, [server], [how])
+    s.linger()
+    s.strike("kill", "process", s.rng.choice([[], [group.leader]]))
+    s.demand(steady=False)
+    s.linger(3, 5)  # Beyond `replace_after_ms`, now and then.
+    s.demand(steady=False)
+
+
 @act()
 def all_disks_fail(s):
     """For some seconds, in which hosts may restart or lose power. No byte is harmed, so afterwards all is owed."""
@@ -127,14 +150,35 @@ def lengthen_log(s, shards, is_long):
             )
 
 
-@act(lambda s: s.args.archive)
-def archives(s):
-    """A group's history moves to its archives. Then a minority of them fail or lose their files, or all fail for a while."""
+def archive_a_group(s):
     s.ballast = s.ballast or s.add_shards(100 * s.record.groups)[:: s.record.groups]
     group = s.status.groups[s.ballast[0] % s.record.groups]
     lengthen_log(s, s.ballast, lambda: all(s.pod.chunks(server) for server in group.memories))
     s.recover()
-    victims = s.rng.sample(list(group.memories), s.minority)
+    return s.status.groups[group.id]
+
+
+@act(lambda s: s.args.archive)
+def full_disks_and_archives(s):
+    """A memory with archived history comes back empty, and its disk fills during the refill. Then all fill, and new processes read history."""
+    victim, through = s.rng.choice(archive_a_group(s).memories), min(s.clients.newest)
+    s.strike("kill", "memory", [victim])
+    s.pod.damage(("memory", victim), "empty", s.rng)
+    s.revive("memory", [victim])
+    s.linger(0.1, 0.6)
+    spoil(s, [victim], ["full"])
+    s.demand(steady=False)
+    s.recover()
+    spoil(s, s.pod.servers, ["full"])
+    s.linger()
+    restart_processes(s)
+    read_old_epochs(s, through)
+
+
+@act(lambda s: s.args.archive)
+def archives(s):
+    """A group's history moves to its archives. Then a minority of them fail or lose their files, or all fail for a while."""
+    victims = s.rng.sample(list(archive_a_group(s).memories), s.minority)
     if s.rng.random() < 0.5:
         spoil(s, victims, ["fail-archive"])
     else:

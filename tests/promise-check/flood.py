@@ -36,12 +36,23 @@ def main(work, server, kind, epoch, seconds):
         epoch=max(1, int(epoch) // 2), shards=[shard % 60 for shard in range(65536)]
     ).SerializeToString()
     watch = pb.WatchRequest(from_epoch=int(epoch) + 10**6).SerializeToString()
+    near = pb.WatchRequest(from_epoch=int(epoch) + 60).SerializeToString()
     step, most, pause = {
         "reads": (lambda: call("Read", read), 100, 0.005),
         "statuses": (lambda: call("Status", b""), 1000, 0),
         "watches": (
             lambda: channel.unary_stream("/tenure.v1.Tenure/Watch")(watch, None, metadata),
             500,
+            0,
+        ),
+        "cancelled watches": (
+            lambda: channel.unary_stream("/tenure.v1.Tenure/Watch")(near, None, metadata),
+            20,
+            0,
+        ),
+        "refused calls": (
+            lambda: channel.unary_unary("/" + "x" * 4000).future(b"", 1),
+            1000,
             0,
         ),
         "strangers": (stranger, 3000, 0),

@@ -1,6 +1,7 @@
 """The faults. Each act begins with a pod that is well, and `recover` then undoes whatever it has left in force."""
 import itertools
 import random
+import struct
 import threading
 from concurrent.futures import ThreadPoolExecutor, wait
 from time import monotonic as now, sleep
@@ -788,6 +789,27 @@ def clocks(s):
     s.demand()
     s.linger()
     s.rng.choice([quick_restart, lone_survivor])(s)
+
+
+@act()
+def suspended(s):
+    """A machine stands still, and so does its monotonic clock. It goes on, and is then the only one with a process."""
+    server, *others = s.rng.sample(s.pod.servers, len(s.pod.servers))
+    (file := s.pod.dir / f"servers/{server}/lost-time").write_bytes(bytes(8))
+    s.strike("kill", "server", [server])
+    s.recover()
+    s.strike("pause", "server", [server])
+    sleep(seconds := s.rng.uniform(1.5, 4))
+    with open(file, "r+b") as lost:
+        lost.write(struct.pack("q", int(seconds * 1e9)))
+    s.revive("server", [server])
+    s.demand()
+    s.strike("kill", "process", others)
+    s.demand()
+    s.linger()
+    s.recover()
+    s.strike("kill", "server", [server])
+    file.unlink()
 
 
 @act()

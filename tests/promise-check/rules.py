@@ -32,7 +32,8 @@ RULES = {}
 # These rules assume that programs get their turn on a processor. All others hold on any machine.
 TIMED = set(
     """deadline_brings_answers answered calls_return has_its_turn progress heals changes_finish failover_reaches watch_keeps_up
-    names_the_living healthy_keep_shards home_by_64ths library_is_served bad_disks_hide_nothing backups_succeed""".split()
+    names_the_living healthy_keep_shards home_by_64ths library_is_served bad_disks_hide_nothing backups_succeed
+    named_after_a_loss""".split()
 )
 
 
@@ -1138,6 +1139,11 @@ def doubt_is_told(ev):
     for restore in ev.each("doubt_is_told", ev.r.restores):
         if sure := [group for group in range(ev.r.groups) if not restore.doubts.get(group)]:
             yield f"the restored pod does not say that the sets of groups {sure[:8]} are in doubt"
+
+
+@rule("D10 D25")
+def named_after_a_loss(ev):
+    yield from ev.failed_waits("named_after_a_loss")
 
 
 @rule("D86 D87")
