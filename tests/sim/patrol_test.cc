@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <ranges>
+
 #include "pod/core/messages.h"
 #include "sim/scripts.h"
 

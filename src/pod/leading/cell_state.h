@@ -50,7 +50,10 @@ class CellState {
   Board& board() { return board_; }
   Monitor& monitor() { return monitor_; }
   CellId cell() const { return cell_; }
-  Fitness fitness() const { return fitness_; }
+  // As those off the board are to see it: one that reads the board can judge and act for the cell.
+  Fitness fitness() const {
+    return board_.fitness() == Fitness::kUnfit ? fitness_ : std::min(fitness_, Fitness::kSlow);
+  }
   // Whether it comes first in the succession order, among the cell's own processes.
   bool leads_cell() const { return leads_cell_; }
   bool leads_any_group() const { return std::ranges::any_of(rounds_, std::identity()); }

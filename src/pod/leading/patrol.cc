@@ -13,6 +13,9 @@ constexpr int kTurn = 3;
 constexpr int kLongestVisit = 40;
 // A process that dies at every takeover makes claims too.
 constexpr int kClaimCountsAfter = 2;
+// One that has restarted holds no ballot of before, and may not live to clear the route. But the
+// news of the restart may only have come later than the claim.
+constexpr int kOldClaimCountsAfter = 40;
 // If all cells seem silent, it may be that this process is starved.
 constexpr size_t kMostVisits = 4;
 
@@ -76,10 +79,17 @@ void Patrol::take(CallForHelp call) {
 void Patrol::watch(GroupId group) {
   GroupWatch& watch = groups_[group.value];
   const std::optional<Ballot> claim = routes_.claim_on(group);
-  if (std::exchange(watch.claim, claim) != claim) watch.claimed_at = context_.now();
-  if (!claim || context_.now() - watch.claimed_at < context_.pace.timeout * kClaimCountsAfter)
-    return;
-  watch.led_at = std::max(watch.led_at, membership_.heard(consensus::proposer_of(*claim)));
+  const bool is_new = std::exchange(watch.claim, claim) != claim;
+  if (!claim) return;
+  const ServerId leader = consensus::proposer_of(*claim);
+  const uint32_t before = std::exchange(watch.incarnation, membership_.incarnation_of(leader));
+  const bool has_restarted = before != 0 && before != watch.incarnation;
+  if (is_new || has_restarted) {
+    const int timeouts = is_new ? kClaimCountsAfter : kOldClaimCountsAfter;
+    watch.counts_from = context_.now() + context_.pace.timeout * timeouts;
+  }
+  if (context_.now() >= watch.counts_from)
+    watch.led_at = std::max(watch.led_at, membership_.heard(leader));
 }
 
 Instant Patrol::due(CellId cell, int place, int length, bool leads) const {

@@ -37,7 +37,8 @@ class Patrol {
  private:
   struct GroupWatch {
     std::optional<Ballot> claim;
-    Instant claimed_at = kLongAgo;
+    uint32_t incarnation = 0;  // Of the process that it names.
+    Instant counts_from = kNever;
     Instant led_at = kLongAgo;
   };
   struct CellWatch {
