@@ -204,7 +204,10 @@ bool Host::serve(uint32_t index, Instant now) {
 // A change of permission is a message to the host's CPU, and so needs no working connection.
 Turn Host::take_turn(Job& job, Place place, Connection& connection, Instant now) {
   return std::visit(Overloaded{
-                        [&](const Grant& grant) { return change_permission(job, grant, now); },
+                        [&](const Grant& grant) {
+                          if (regions_.check(grant) == Status::kOk) places_.note_grant(place, now);
+                          return change_permission(job, grant, now);
+                        },
                         [&](const Reconnect&) { return reconnect(job, connection, now); },
                         [&](const Attach& attach) {
                           read_info(job, {.length = attach.wanted ? kInfoBytes : 0});

@@ -36,14 +36,14 @@ std::optional<Place> Places::choose(ServerId newcomer, Instant now) const {
   const bool outsiders_yield = !is_outsider(newcomer) && outsiders > 1;
 
   std::optional<Place> victim;
-  std::tuple<bool, bool, Duration> victim_rank;
+  std::tuple<bool, bool, Duration, Duration> victim_rank;
   for (Place place = kOwnerPlace + 1; place < kPlaces; ++place) {
     const Duration silence = now - accessors_[place]->heard;
     const bool silent = silence >= timeout_;
     const bool outsider = is_outsider(accessors_[place]->server);
     if (!silent && !(outsider && outsiders_yield)) continue;
     // The silent go first, since an outsider that still speaks may be leading the cell's groups.
-    const std::tuple rank(silent, outsider, silence);
+    const std::tuple rank(silent, outsider, now - accessors_[place]->granted, silence);
     if (!victim || rank > victim_rank) {
       victim = place;
       victim_rank = rank;

@@ -28,11 +28,14 @@ class Places {
   void vacate(Place place);
   // Its accessor's silence counts from this instant at the earliest.
   void hear(Place place, Instant at);
+  // A leader is silent between its records, and would lose its grants with its place.
+  void note_grant(Place place, Instant at) { accessors_[place]->granted = at; }
 
  private:
   struct Accessor {
     ServerId server;
     Instant heard;
+    Instant granted = kLongAgo;
   };
 
   bool is_outsider(ServerId server) const;

@@ -30,7 +30,7 @@ Instant Node::Parts::end_step() {
   });
   const Pace& pace = context.pace;
   // A clock that has been set back beats at once too, unless it was only nudged.
-  if (clock.time() >= last_beat_ + pace.beat || clock.time() < last_beat_ - pace.retry) beat();
+  if (clock.time() >= next_beat_ || clock.time() < last_beat_ - pace.retry) beat();
   const Instant more_to_send = splitter.send_some();
   Instant due;
   do {
@@ -38,7 +38,7 @@ Instant Node::Parts::end_step() {
     memories.flush();
     batcher.flush();
   } while (batcher.receive_local() || news() != news_seen_ || batcher.has_unannounced_mail());
-  return clock.sleep_until(std::min({due, more_to_send, clock.instant_of(last_beat_ + pace.beat)}));
+  return clock.sleep_until(std::min({due, more_to_send, clock.instant_of(next_beat_)}));
 }
 
 CellState* Node::Parts::cell_state_in(CellId cell) {
@@ -118,12 +118,13 @@ void Node::Parts::take(Incoming incoming) {
 }
 
 void Node::Parts::beat() {
-  const Duration late = clock.time() - (last_beat_ + context.pace.beat);
+  const Duration late = clock.time() - next_beat_;
   admission.note_beat(late);
   if (membership.take_wrong_verdict()) clock.note_wrong_verdict();
   clock.note_lateness(std::max(late, home.board().round_trip()));
   clock.correct();
   last_beat_ = context.pace.last_beat(clock.time());
+  next_beat_ = context.pace.beat_after(clock.time());
   ++beats_;
 
   membership.issue();

@@ -121,6 +121,7 @@ struct Node::Parts {
   bool leads_own_cell() const;
 
   WallTime last_beat_ = context.pace.last_beat(clock.time());
+  WallTime next_beat_ = last_beat_ + context.pace.beat;
   WallTime doubt_answered_;
   uint64_t beats_ = 0;
   uint64_t news_seen_ = 0;

@@ -59,6 +59,15 @@ TEST_F(Accessors, OfTheSilentOutsidersGoFirstAndThenTheLongestSilent) {
   }
 }
 
+TEST_F(Accessors, OfTheSilentResidentsALeaderGoesLast) {
+  attach({1, 2, 3, 4, 5, 6, 7, 8});
+  ASSERT_EQ(status(1, grant(1)), kOk);
+  speak({2, 3, 4, 5, 6, 7, 8});
+  wait(settings.timeout);
+  attach({9, 10, 11, 12, 13, 14, 15});
+  EXPECT_TRUE(attached(1));
+}
+
 TEST_F(Accessors, ReturningResidentsEvictOutsidersBeyondOne) {
   attach({10, 11, 12, 13, 14, 15, 16, 17});
   speak({10, 11, 12, 14, 15, 16, 17, 13});

@@ -27,7 +27,7 @@ size_t memory_requests_in_5_s(Duration lateness) {
   return requests;
 }
 
-// A beat that has been missed is looked for once more, which costs up to 3%, and that is all.
+// A beat that has been missed is looked for once more, and that is all.
 TEST(Starved, ProcessesThatAreLateAskLittleMoreOfTheirMemoriesAndStarvedOnesLess) {
   const size_t usual = memory_requests_in_5_s(50us);
   for (const Duration lateness : {20ms, 30ms, 45ms}) {
@@ -38,7 +38,7 @@ TEST(Starved, ProcessesThatAreLateAskLittleMoreOfTheirMemoriesAndStarvedOnesLess
   }
 }
 
-TEST(DISABLED_Brake, ProcessesThatAreLateAskLessOfTheirMemories) {
+TEST(Starved, ProcessesThatAreLateAskLessOfTheirMemories) {
   EXPECT_LT(memory_requests_in_5_s(30ms), memory_requests_in_5_s(50us) * 9 / 10);
 }
 

@@ -84,6 +84,15 @@ TEST_P(CutBesideBadDisk, TheGroupPassesOverThoseThatCouldDoNoBetter) {
   EXPECT_TRUE(is_on_time());
 }
 
+TEST_P(CutBesideBadDisk, ASlowFollowerStillTakesOver) {
+  for (const ServerId member : std::span(members).subspan(1)) pod.wire.slow(member, 28ms);
+  harness.scheduler.run_for(10s);
+  const ServerId leader = status_of(simulation, 1s).groups.at(0).leader.value();
+  cut(leader.value, {members[leader == members[3] ? 2 : 3], members[leader == members[4] ? 2 : 4]});
+  expect_rest();
+  EXPECT_TRUE(is_on_time());
+}
+
 TEST_P(CutBesideBadDisk, LeadersComeToRestIfNobodyCanCommit) {
   pod.memory(members[3]).die(Death::kKilled);
   pod.memory(members[4]).die(Death::kKilled);

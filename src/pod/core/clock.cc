@@ -7,7 +7,7 @@ namespace {
 
 constexpr int kMostSlowdown = 16;
 constexpr int kBeatsInAverage = 8;
-constexpr int kBeatsToForgetVerdict = 32;
+constexpr int kTimeoutsToForgetVerdict = 8;
 constexpr Duration kLongPause = 1s;
 
 }  // namespace
@@ -53,7 +53,8 @@ void Clock::note_lateness(Duration late) {
   const Duration counted = std::clamp(late, 0ns, lateness_ * 2 + pace_.overdue);
   lateness_ += (counted - lateness_) / kBeatsInAverage;
   lateness_ = std::min(lateness_, pace_.tolerance * kMostSlowdown);
-  wrong_verdicts_ -= wrong_verdicts_ / kBeatsToForgetVerdict;
+  wrong_verdicts_ -=
+      wrong_verdicts_ * in_us(pace_.beat) / in_us(pace_.timeout * kTimeoutsToForgetVerdict);
   const double slowdown = std::max(in_us(lateness_) / in_us(pace_.tolerance), wrong_verdicts_);
   rate_ = 1 / std::clamp<double>(slowdown, 1, kMostSlowdown);
 }

@@ -22,7 +22,8 @@ class Clock {
   Instant sleep_until(Instant due);
   // Once a beat: how late this process is itself, for want of a core or of a good link.
   void note_lateness(Duration late);
-  // Some process that was found dead had only been late. It counts from the next beat.
+  // Some process that was found dead, or suspected, had only been late. It counts from the next
+  // beat.
   void note_wrong_verdict();
 
   Instant now() const { return now_; }

@@ -131,9 +131,7 @@ void Membership::record(const Report& report) {
   TENURE_CHECK(report.server != self_ || report.health == Health::kAlive);
   const Report before = std::exchange(entries_[report.server.value].report, report);
   version_ += has_news_beyond(report.server, before);
-  has_wrong_verdict_ |= is_death(before.health) && report.health == Health::kAlive &&
-                        report.sign.incarnation == before.sign.incarnation &&
-                        report.sign.stamp - before.sign.stamp >= pace_.timeout;
+  has_wrong_verdict_ |= proves_wrong(report, before);
   if (report.health == Health::kExited) newest_exit_ = report.server;
   verdicts_.note(before, report, clock_.time(), entries_.size());
   review(report.server);
@@ -149,6 +147,17 @@ void Membership::record(const Report& report) {
   doubt_ends_ = clock_.now() + pace_.timeout;
   gathering_ends_ = clock_.now() + pace_.gathering;
   doubt_those_before(suspected);
+}
+
+// Stalls grow as a machine fills, so a cell-mate that was wrongly suspected is the warning that
+// comes before any shard has moved. A large pod always has such a suspect somewhere.
+bool Membership::proves_wrong(const Report& report, const Report& before) const {
+  if (report.health != Health::kAlive || report.sign.incarnation != before.sign.incarnation)
+    return false;
+  const Duration silence = report.sign.stamp - before.sign.stamp;
+  if (is_death(before.health)) return silence >= pace_.timeout;
+  return before.health == Health::kSuspect && silence >= pace_.suspicion &&
+         layout_.cell_of(report.server) == layout_.cell_of(self_);
 }
 
 bool Membership::has_unknown_servers() const {

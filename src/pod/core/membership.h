@@ -67,7 +67,8 @@ class Membership {
   Instant gathering_ends() const { return gathering_ends_; }
   // Rises whenever anything changes but a stamp that is no news.
   uint64_t version() const { return version_; }
-  // Whether a process has outlived a verdict since this was last asked.
+  // Whether a process has outlived a verdict, or a cell-mate a suspicion, since this was last
+  // asked.
   bool take_wrong_verdict() { return std::exchange(has_wrong_verdict_, false); }
   // The last process that has been found to have exited since this was last asked.
   std::optional<ServerId> take_exit() { return std::exchange(newest_exit_, std::nullopt); }
@@ -85,6 +86,7 @@ class Membership {
   };
 
   bool is_echo(const Entry& entry, const Report& report, Instant heard) const;
+  bool proves_wrong(const Report& report, const Report& before) const;
   void record(const Report& report);
   void doubt_those_before(WallTime stamp);
   void review(ServerId server);

@@ -10,7 +10,6 @@ namespace {
 
 constexpr Duration kLongestWait = 10s;
 constexpr size_t kHeavyBytes = 64 << 10;
-constexpr int kBeatsBetweenInfos = 64;
 // One or two may simply have been lost.
 constexpr int kProbesUntilStuck = 3;
 // A host that is fetching from its archive says sooner than this that it cannot.

@@ -23,6 +23,9 @@ struct Pace {
   WallTime last_beat(WallTime time) const {
     return time - (time.time_since_epoch() % beat + beat) % beat;
   }
+  // A beat that is over half a period late counts as the next one too. So processes that are short
+  // of CPU beat less often, and do not hurry to catch up.
+  WallTime beat_after(WallTime time) const { return last_beat(time + beat / 2) + beat; }
   // The nearest such moment. A seal that begins there does not wait behind everyone's beats.
   WallTime between_beats(WallTime time) const { return last_beat(time) + beat / 2; }
 

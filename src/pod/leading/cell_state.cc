@@ -17,8 +17,6 @@ constexpr double kHandoverFrom = 0.125;
 constexpr double kHandoverUntil = 0.625;
 // Enough for a takeover and a few records.
 constexpr int kSyncsOfProbation = 16;
-// A process that is only short of CPU is back well within this many timeouts.
-constexpr int kMostTimeoutsOfGrace = 4;
 
 }  // namespace
 
@@ -26,6 +24,7 @@ CellState::CellState(const Context& context, const LeaderServices& services, Pro
                      CellId cell)
     : context_(context),
       services_(services),
+      prober_(prober),
       cell_(cell),
       board_(context, services.membership, services.memories, cell, services.batcher.mail(cell)),
       monitor_(context, services.membership, services.memories, prober, cell, board_) {
@@ -83,10 +82,9 @@ CellState::Review CellState::review(bool news, bool is_well) {
   news |= fitness_ == Fitness::kUnfit && board_.fitness() != Fitness::kUnfit && is_of_use();
   if (!board_.take_news() && !news && !monitor_.is_due()) return {};
   fitness_ = is_of_use() ? board_.fitness() : Fitness::kUnfit;
-  // A leader is judged by its commits as well as its beats.
-  if (fitness_ == Fitness::kPrompt && std::ranges::any_of(group_states_, &GroupState::is_stalled)) {
-    fitness_ = Fitness::kSlow;
-  }
+  // A process is judged by each group's majority as well as by its beats.
+  for (const auto& group_state : group_states_)
+    fitness_ = std::max(fitness_, group_state->fitness());
   return {.findings = monitor_.review(is_well), .claims = consider()};
 }
 
@@ -127,12 +125,12 @@ std::vector<CellState::Claim> CellState::consider() {
   auto ranking = contenders();
   const size_t place = succession_rank(ranking, ranking.front());
   if (place != 0) outranked_at_ = context_.now();
-  const Duration grace = leaders_grace();
+  if (monitor_.as_of()) grace_.review(ranking, sync_time(), context_.now());
   std::vector<Claim> claims;
   std::vector<Contender> for_group = ranking;
   for (size_t slot = 0; slot < group_states_.size(); ++slot) {
     for (Contender& contender : for_group) contender.claim = claim_of(contender.process, slot);
-    if (const auto claim = consider(slot, for_group, place, grace))
+    if (const auto claim = consider(slot, for_group, place))
       claims.push_back({group_states_[slot]->group(), *claim});
   }
   if (cell_ != context_.home || !monitor_.as_of()) return claims;
@@ -142,19 +140,26 @@ std::vector<CellState::Claim> CellState::consider() {
 }
 
 std::optional<Ballot> CellState::consider(size_t slot, std::span<const Contender> ranking,
-                                          size_t place, Duration grace) {
+                                          size_t place) {
   GroupState& group_state = *group_states_[slot];
   // A newcomer cannot tell yet who is absent.
   if (!monitor_.as_of()) {
     held_at_[slot] = context_.now();
     return std::nullopt;
   }
+  if (is_led_unseen(group_state)) {
+    held_at_[slot] = context_.now();
+    group_state.set_campaigning(false);
+    return std::nullopt;
+  }
   const Contender& self = ranking.front();
+  const Contender* holder = holder_of(ranking);
+  const Duration grace = holder ? grace_.for_outranked() : grace_.for_absent();
   // Those further back try in their turn, in case they reach memories that the first does not.
   const Duration timeout = context_.pace.timeout;
   const bool is_its_turn =
       context_.now() - held_at_[slot] >= grace + timeout * static_cast<int>(place);
-  if (const Contender* holder = holder_of(ranking)) {
+  if (holder) {
     const bool is_fitter = holder->fitness > self.fitness;
     if (!is_fitter) held_at_[slot] = context_.now();
     if (holder != &self && group_state.claim() && group_state.claim() < holder->claim) {
@@ -181,10 +186,18 @@ std::optional<Ballot> CellState::consider(size_t slot, std::span<const Contender
   return std::nullopt;
 }
 
-// A leader is replaced on mere suspicion because that is cheap, but a takeover takes a few syncs.
-// On slow disks, leaders that are often a little late would depose each other faster than any could
-// finish one. So there a leader may be late for as long as a majority needs for one sync.
-Duration CellState::leaders_grace() const {
+// A moving group can be led through relays, by processes that cannot read its board and so see no
+// rival there. They go by the routes.
+bool CellState::is_led_unseen(const GroupState& group_state) {
+  if (board_.fitness() != Fitness::kUnfit) return false;
+  const std::optional<Ballot> claim = services_.routes.claim_on(group_state.group());
+  if (!claim || consensus::proposer_of(*claim) == context_.self) return false;
+  prober_.probe(consensus::proposer_of(*claim));
+  return !prober_.ignores(consensus::proposer_of(*claim));
+}
+
+// Any of the cell's disks may be a group's, so the slowest may make up its majority.
+Duration CellState::sync_time() const {
   std::vector<Duration> syncs;
   for (const ServerId memory : context_.layout.servers_in(cell_)) {
     if (services_.memories.contact(memory) == Contact::kSilent) continue;
@@ -192,27 +205,28 @@ Duration CellState::leaders_grace() const {
   }
   const size_t majority = consensus::majority_of(context_.layout.shape().replicas);
   if (syncs.size() < majority) return 0ns;
-  std::ranges::sort(syncs);
-  return std::clamp(syncs[majority - 1] - context_.pace.suspicion, 0ns,
-                    context_.pace.timeout * kMostTimeoutsOfGrace);
+  std::ranges::sort(syncs, std::greater());
+  return syncs[majority - 1];
 }
 
 std::vector<Contender> CellState::contenders() const {
   const auto members = context_.layout.servers_in(cell_);
   std::vector<Contender> contenders;
   contenders.reserve(memory::kPlaces);
-  const auto add = [&](ServerId process, Fitness fitness) {
+  const auto add = [&](ServerId process, Fitness fitness, uint32_t incarnation) {
     const size_t rank = std::ranges::find(members, process) - members.begin();
     contenders.push_back({.process = process,
                           .fitness = fitness,
                           .outsider = rank == members.size(),
                           .claim = claim_of(process, std::nullopt),
                           .order = static_cast<uint32_t>(rank == members.size() ? 0 : rank),
-                          .standing = context_.layout.map().standing_of(process)});
+                          .standing = context_.layout.map().standing_of(process),
+                          .incarnation = incarnation});
   };
-  add(context_.self, fitness_);
+  add(context_.self, fitness_, context_.incarnation);
   for (const auto& [process, presence] : board_.presences()) {
-    if (monitor_.is_present(presence)) add(process, presence.beat.fitness);
+    if (monitor_.is_present(presence))
+      add(process, presence.beat.fitness, presence.beat.sign.incarnation);
   }
   return contenders;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "pod/leading/grace.h"
 #include "pod/leading/group_state.h"
 #include "pod/leading/help_caller.h"
 #include "pod/leading/succession.h"
@@ -65,10 +66,9 @@ class CellState {
   void open_group_states();
   std::vector<Claim> consider();
   // Returns the claim that stands on the group, if any.
-  std::optional<Ballot> consider(size_t slot, std::span<const Contender> ranking, size_t place,
-                                 Duration grace);
-  // How much longer than usual a leader may be absent or outranked. 0 unless the disks are slow.
-  Duration leaders_grace() const;
+  std::optional<Ballot> consider(size_t slot, std::span<const Contender> ranking, size_t place);
+  bool is_led_unseen(const GroupState& group_state);
+  Duration sync_time() const;
   // This process first, then the others present, with their claims on any group.
   std::vector<Contender> contenders() const;
   // Without a slot, the highest.
@@ -79,9 +79,11 @@ class CellState {
 
   const Context& context_;
   const LeaderServices& services_;
+  Prober& prober_;
   CellId cell_;
   Board board_;
   Monitor monitor_;
+  Grace grace_{context_.pace};
   std::vector<std::unique_ptr<GroupState>> group_states_;
   std::vector<Instant> held_at_;     // When each group was last seen to have a holder.
   Instant outranked_at_ = kLongAgo;  // When this process last did not come first.

@@ -37,7 +37,11 @@ GroupState::Term::Term(GroupState& group_state, consensus::TakeoverPlan plan)
       log_exporter(group_state, group_state.services_.batcher, leader) {}
 
 GroupState::GroupState(const Context& context, const LeaderServices& services, GroupId group)
-    : context_(context), services_(services), settings_(settings_for(context, group)) {}
+    : context_(context), services_(services), settings_(settings_for(context, group)) {
+  const Layout& layout = context.layout;
+  if (layout.servers_in(layout.cell_of(group)).size() < layout.shape().replicas) return;
+  for (const ServerId memory : layout.first_memories(group)) last_members_.push_back({memory, {}});
+}
 
 void GroupState::rearrange() {
   settings_ = settings_for(context_, group());
@@ -55,14 +59,22 @@ std::optional<Ballot> GroupState::claim() const {
   return term() ? std::optional(term()->leader.ballot()) : std::nullopt;
 }
 
-bool GroupState::is_stalled() const {
-  if (campaign_.is_cut_off()) return true;
-  if (!term() || goal_ || !term()->leader.leading() || term()->leader.idle()) return false;
-  const consensus::Members& members = term()->leader.members();
-  const size_t answering = std::ranges::count_if(members, [&](const consensus::Member& member) {
+// Leaders and followers are judged alike, or each would outrank whoever had just taken over.
+Fitness GroupState::fitness() const {
+  if (campaign_.is_cut_off()) return Fitness::kUnfit;
+  const bool leads = term() && term()->leader.leading();
+  if (goal_) return Fitness::kPrompt;
+  const consensus::Members& members = leads ? term()->leader.members() : last_members_;
+  const auto is_prompt = [&](const consensus::Member& member) {
     return services_.memories.answers_within(member.memory, context_.pace.suspicion);
-  });
-  return answering < consensus::majority_of(members.size());
+  };
+  const auto answers = [&](const consensus::Member& member) {
+    return services_.memories.contact(member.memory) != Contact::kSilent;
+  };
+  if (consensus::majority(members, is_prompt)) return Fitness::kPrompt;
+  // Unless a record waits for them, those that are silent may have been replaced.
+  const bool is_slow = consensus::majority(members, answers) || (leads && !term()->leader.idle());
+  return is_slow ? Fitness::kSlow : Fitness::kPrompt;
 }
 
 std::vector<ServerId> GroupState::needed_memories() const {
@@ -104,6 +116,7 @@ void GroupState::resign(std::string reason) {
 
 void GroupState::end_term(const consensus::Leader::Ending& ending) {
   note(Event::kDeposed, ending.reason);
+  if (!term()->leader.members().empty()) last_members_ = term()->leader.members();
   campaign_.note_ending(ending);
   if (const auto& table = term()->ledger.table();
       table.refusal_count() > 0 && !term()->leader.is_replaying())

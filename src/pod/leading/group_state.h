@@ -22,8 +22,8 @@ class GroupState : public consensus::Environment {
   bool is_refusing() const { return !term() && campaign_.refusal(); }
   bool is_trying() const { return std::holds_alternative<Candidate>(role_) && !is_refusing(); }
   GroupStatus status(bool counts_primaries = false) const;
-  // Whether a record is waiting for memories that do not answer, or would if it led again.
-  bool is_stalled() const;
+  // By how a record fares, or would if it led. Unfit if another could commit where it cannot.
+  Fitness fitness() const;
   // The silent members, if it has a ballot and cannot commit for want of them.
   std::vector<ServerId> needed_memories() const;
 
@@ -122,6 +122,7 @@ class GroupState : public consensus::Environment {
   Previews previews_{context_, services_, *this};
   // As of its last term. The disks that a recovery finds may be older.
   ownership::Refusals refusals_;
+  consensus::Members last_members_;  // Of its last term, or else the first. Only a hint.
   Instant trust_alarm_until_ = kLongAgo;
   std::variant<Follower, Candidate, Leading> role_;
 };

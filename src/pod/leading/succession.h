@@ -15,6 +15,7 @@ struct Contender {
   std::optional<Ballot> claim;
   uint32_t order = 0;  // Its fixed place in the succession order.
   Standing standing{};
+  uint32_t incarnation = 0;
 };
 
 // The one with the highest claim, or null.

@@ -1,6 +1,7 @@
 #include "pod/liveness/board.h"
 
 #include <algorithm>
+#include <ranges>
 
 #include "consensus/quorum.h"
 
@@ -63,7 +64,7 @@ void Board::rearrange(std::span<const GroupId> groups_before) {
 }
 
 void Board::beat() {
-  for (const View& view : views_) memories_.tend(view.memory);
+  tend_places();
   choose_views();
   const Instant now = context_.clock.monotonic();
   stalls_[context_.self].note(now - std::exchange(last_beat_, now), now);
@@ -80,13 +81,53 @@ void Board::beat() {
   news_ = true;
 }
 
-// A visit looks for a member who is missing, or learns that a late memory is prompt again.
+// A visit looks for a member who is missing, or for an outsider that has a place there and is not
+// seen elsewhere. Or it learns that a late memory is prompt again.
 bool Board::is_worth_visit(const View& view) const {
   const auto is_missing = [&](ServerId member) {
     return member != context_.self && heard(member) + context_.pace.suspicion <= read_at_;
   };
+  const auto is_stray = [&](ServerId accessor) {
+    return accessor.value < context_.layout.servers() && is_missing(accessor) &&
+           !membership_.is_dead(accessor);
+  };
   return memories_.contact(view.memory) != Contact::kPrompt ||
-         std::ranges::any_of(context_.layout.servers_in(cell_), is_missing);
+         std::ranges::any_of(context_.layout.servers_in(cell_), is_missing) ||
+         std::ranges::any_of(memories_.last_info(view.memory).remote_accessors, is_stray);
+}
+
+bool Board::has_place(const View& view) const {
+  return memories_.contact(view.memory) != Contact::kSilent;
+}
+
+bool Board::is_astray() const {
+  return cell_ != context_.home && std::ranges::none_of(own_.rounds, std::identity()) &&
+         std::ranges::none_of(views_ | std::views::take(kMemoriesInUse),
+                              [&](const View& view) { return has_place(view); });
+}
+
+// Those who fill a memory's places are alive, so that is where the beats are.
+bool Board::is_crowded_out() const {
+  return is_astray() && std::ranges::any_of(views_, [&](const View& view) {
+           return !has_place(view) && memories_.is_in_reach(view.memory);
+         });
+}
+
+// A member learns of it from a host's info, and then comes by within a round of visits.
+bool Board::may_miss_members() const {
+  const int beats = Memories::kBeatsBetweenInfos + 2 * kBeatsBetweenVisits * views_.size();
+  return is_crowded_out() || (is_astray() && is_in_reach() &&
+                              context_.now() < astray_since_ + context_.pace.beat * beats);
+}
+
+// One that is crowded out waits for a place among the beats. Any other is a member's.
+void Board::tend_places() {
+  const bool waits = is_crowded_out();
+  for (const View& view : views_) {
+    if (waits && has_place(view)) memories_.leave(view.memory);
+    if (!waits || memories_.is_in_reach(view.memory)) memories_.tend(view.memory);
+  }
+  if (!is_astray() || fitness() == Fitness::kUnfit) astray_since_ = context_.now();
 }
 
 void Board::choose_views() {
@@ -135,7 +176,7 @@ Instant Board::read_at_or_after(Instant due) {
 }
 
 void Board::write(View& view) {
-  if (memories_.contact(view.memory) == Contact::kSilent) return;
+  if (!has_place(view)) return;
   view.written_at = context_.now();
   own_.sign = membership_.own();
   own_.skew = context_.clock.own_time() - context_.clock.time();
@@ -146,7 +187,7 @@ void Board::write(View& view) {
 }
 
 void Board::read(View& view) {
-  if (memories_.contact(view.memory) == Contact::kSilent) return;
+  if (!has_place(view)) return;
   view.asked_at = context_.now();
   memories_.post(view.memory, Memories::kBoardLane,
                  memory::Read{kBoard, memory::kPlaces * memory::kBoardSlotBytes}, lifetime_.watch(),
@@ -183,11 +224,20 @@ void Board::take(View& view, Instant posted, ByteView slots) {
   }
   view.read_at = posted;
   view.answered_at = context_.now();
-  if (!view.in_use || posted <= read_at_) return;
+  if (!view.in_use || posted <= read_at_ || is_beside_the_beats(view)) return;
   read_at_ = posted;
   round_trip_ = context_.now() - posted;
   round_trip_lapses_ = context_.clock.monotonic() + context_.pace.timeout;
   news_ = true;
+}
+
+// On a slow link a process's own memory answers long before those on which the others beat. Its
+// silence says nothing while theirs are still being read.
+bool Board::is_beside_the_beats(const View& view) const {
+  return !shows_everyone(view) && std::ranges::any_of(views_, [&](const View& other) {
+    return other.in_use && other.answered_at > context_.now() - context_.pace.suspicion &&
+           other.read_at < view.read_at && shows_everyone(other);
+  });
 }
 
 // A stamp from a clock that is ahead gives no age, so such a beat may be as old as the last read.
@@ -244,6 +294,7 @@ Duration Board::longest_stall(ServerId process) const {
 }
 
 Fitness Board::fitness() const {
+  if (is_crowded_out()) return Fitness::kUnfit;
   const auto answers_within = [&](Duration limit) {
     return is_majority([&](ServerId id) { return memories_.answers_within(id, limit); });
   };

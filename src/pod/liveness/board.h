@@ -15,6 +15,10 @@ namespace tenure::pod {
 // everyone that it sees at all. That is nearly always the first two. While a member is missing it
 // visits the others in turn, so any two processes that could both lead a group come to see each
 // other.
+//
+// An outsider that leads nothing here, and has no place on the first two, is astray: where it
+// reads, the members may never beat. It must not take that for silence until they have had time to
+// come to it.
 class Board {
  public:
   struct Presence {
@@ -55,6 +59,8 @@ class Board {
   Fitness fitness() const;
   // Whether a majority answers at all, if only to say that it has no place for this process.
   bool is_in_reach() const;
+  // Whether it reads a board on which members that live may not beat.
+  bool may_miss_members() const;
   // The others that have been seen here.
   const std::map<ServerId, Presence>& presences() const { return presences_; }
   Instant heard(ServerId process) const;
@@ -80,6 +86,10 @@ class Board {
   };
 
   bool is_worth_visit(const View& view) const;
+  bool has_place(const View& view) const;
+  bool is_astray() const;
+  bool is_crowded_out() const;
+  void tend_places();
   void choose_views();
   bool is_place_due(const View& view) const;
   void write(View& view);
@@ -87,6 +97,7 @@ class Board {
   void take(View& view, Instant posted, ByteView slots);
   void take(Beat beat, Instant heard, bool undated);
   bool is_undated(const Beat& beat, const View& view) const;
+  bool is_beside_the_beats(const View& view) const;
   bool shows_everyone(const View& view) const;
   bool is_majority(const std::function<bool(ServerId memory)>& holds) const;
 
@@ -102,6 +113,7 @@ class Board {
   std::map<ServerId, LongestStall> stalls_;
   const Instant began_ = context_.now();
   Instant last_beat_ = context_.clock.monotonic();  // On a clock that goes on in a pause.
+  Instant astray_since_ = began_;                   // With places on a majority.
   Instant beaten_at_ = kLongAgo;
   Instant asked_at_ = kLongAgo;
   Instant read_at_ = kLongAgo;

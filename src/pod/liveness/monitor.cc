@@ -20,7 +20,10 @@ void Monitor::look_for_exits() {
 std::vector<Monitor::Finding> Monitor::review(bool is_well) {
   using Sight = FailureDetector::Sight;
   Sight sight = Sight::kClear;
-  if (board_.fitness() == Fitness::kUnfit) {
+  may_miss_members_ = board_.may_miss_members();
+  if (may_miss_members_) {
+    sight = Sight::kBlind;
+  } else if (board_.fitness() == Fitness::kUnfit) {
     sight = is_well && !board_.is_in_reach() ? Sight::kDark : Sight::kBlind;
   }
   detector_.see(sight, board_.read_at(), context_.now());
@@ -42,7 +45,7 @@ Health Monitor::judge(ServerId process) {
   const Instant seen_until = std::max(board_.read_at(), context_.now() - context_.pace.overdue);
   if (seen_until - on_board >= context_.pace.overdue) {
     prober_.probe(process);
-    memories_.refresh_info(process, context_.pace.beat);
+    if (prober_.ignores(process)) memories_.refresh_info(process, context_.pace.beat);
   }
 
   const Instant heard = std::max(on_board, membership_.heard(process));

@@ -31,7 +31,9 @@ class Monitor {
   Instant advance();
   bool is_due() const { return context_.now() >= review_at_; }
 
-  std::optional<Instant> as_of() const { return detector_.as_of(); }
+  std::optional<Instant> as_of() const {
+    return may_miss_members_ ? std::nullopt : detector_.as_of();
+  }
   // Whether it is on the board, and neither suspected there nor known to have exited.
   bool is_present(const Board::Presence& presence) const;
 
@@ -46,6 +48,7 @@ class Monitor {
   const CellId cell_;
   Board& board_;
   FailureDetector detector_;
+  bool may_miss_members_ = false;
   Instant read_due_ = kNever;
   Instant review_at_ = kNever;
   Instant exits_likely_until_ = kLongAgo;
