@@ -27,8 +27,8 @@ class Fetch : public std::enable_shared_from_this<Fetch> {
         request_(std::move(request)),
         caller_(std::move(caller)),
         done_(std::move(done)) {
-    std::stable_sort(request_.sources.begin(), request_.sources.end(), [&](ServerId a, ServerId b) {
-      return environment.contact(a) < environment.contact(b);
+    std::ranges::stable_sort(request_.sources, {}, [&](ServerId source) {
+      return std::pair(environment.contact(source), is_away(environment, source));
     });
     source_ = request_.sources.at(0);
   }

@@ -20,6 +20,29 @@ SHARDS = 150_000
 KEEP_MIB = 6
 SAMPLE = range(0, SHARDS, 9_973)  # Of every group.
 
+# For LD_PRELOAD: no read of an archive returns within 3 s of the making of the file $STALLED.
+STALLING_ARCHIVE = """
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+
+ssize_t pread(int descriptor, void* into, size_t length, off_t offset) {
+  char link[64], path[4096] = "";
+  struct stat mark;
+  sprintf(link, "/proc/self/fd/%d", descriptor);
+  if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/mount/tenure/") &&
+      stat(getenv("STALLED"), &mark) == 0) {
+    mark.st_mtim.tv_sec += 3;
+    clock_nanosleep(CLOCK_REALTIME, TIMER_ABSTIME, &mark.st_mtim, NULL);
+  }
+  return syscall(SYS_pread64, descriptor, into, length, offset);
+}
+"""
+
 
 @pytest.fixture
 def shards():
@@ -230,6 +253,22 @@ def test_the_scrub_mends_an_archive_that_is_damaged_or_emptied(site):
 
     # What is mended moves once the logs have been synced.
     site.move_until(is_mended, "all three archives are the same")
+
+
+def test_a_read_waits_for_archives_that_are_all_slow(site, tmp_path, monkeypatch):
+    library, stalled = tmp_path / "stall.so", tmp_path / "stalled"
+    build = ["cc", "-shared", "-fPIC", "-xc", "-", "-o", library]
+    subprocess.run(build, input=STALLING_ARCHIVE, text=True, check=True)
+    site.archive_all()
+    with monkeypatch.context() as env:
+        env.setenv("LD_PRELOAD", str(library))
+        env.setenv("STALLED", str(stalled))
+        env.setenv("ASAN_OPTIONS", "verify_asan_link_order=0", prepend=":")
+        site.restart_all()
+    site.becomes_whole()
+    epoch = sorted(site.history)[len(site.history) // 3]
+    stalled.touch()
+    assert site.read(epoch) == {site.history[epoch]}
 
 
 @contextlib.contextmanager

@@ -83,11 +83,11 @@ struct Archive::Shared {
     Ranges archived;
   };
 
-  void run(void (Shared::*step)(Lock&)) {
+  void run(void (Shared::*step)(Lock&), bool is_waited_for) {
     sigset_t all;
     sigfillset(&all);
     pthread_sigmask(SIG_BLOCK, &all, nullptr);
-    make_thread_background();
+    if (!is_waited_for) make_thread_background();
     Lock lock(mutex);
     while (!stopping) (this->*step)(lock);
     ++threads_ended;
@@ -222,7 +222,7 @@ struct Archive::Shared {
       if (!cache.contains(from) && !ask_for(from)) return Access::kUnreachable;
       const Block& block = *cache[from];
       if (!block.bytes.empty()) continue;
-      if (block.loaded || std::min(block.asked_at, reading_since) < clock_now() - kPatience) {
+      if (block.loaded || reading_since < clock_now() - kLongestRead) {
         access = Access::kUnreachable;
       } else if (access == Access::kDone) {
         access = Access::kNotYet;
@@ -275,8 +275,8 @@ Archive::Archive(const Site& site, bool in_use, std::function<void()> wake)
   shared_->site = site;
   shared_->in_use = in_use;
   shared_->wake = std::move(wake);
-  threads_ = {std::thread(&Shared::run, shared_, &Shared::read_next),
-              std::thread(&Shared::run, shared_, &Shared::copy_next)};
+  threads_ = {std::thread(&Shared::run, shared_, &Shared::read_next, /*is_waited_for=*/true),
+              std::thread(&Shared::run, shared_, &Shared::copy_next, /*is_waited_for=*/false)};
 }
 
 Archive::~Archive() {

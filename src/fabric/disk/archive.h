@@ -14,6 +14,8 @@ class Archive {
  public:
   // An archive that takes longer than this for one read counts as unreachable until it answers.
   static constexpr Duration kPatience = 1s;
+  // Readers then try others first. But all may be as slow, so one that comes may wait this long.
+  static constexpr Duration kLongestRead = 5s;
 
   // How the copy of a chunk ended.
   struct Outcome {

@@ -1,5 +1,7 @@
 #include "pod/leading/history_reader.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "ownership/excerpt.h"
 #include "pod/leading/answers.h"
@@ -46,6 +48,12 @@ void HistoryReader::answer(Incoming incoming) {
   waiting_.insert(place, std::move(incoming));
 }
 
+bool HistoryReader::is_held_up(const Incoming& incoming) const {
+  if (reading_since_ >= context_.now() - context_.tuning.timeout) return false;
+  const Epoch epoch = epoch_of(incoming.query.request);
+  return !is_watch(incoming) && epoch != Epoch(0) && epoch < table_.settled();
+}
+
 bool HistoryReader::answer_at_hand(const Incoming& incoming) {
   const Request& request = incoming.query.request;
   const Epoch epoch = epoch_of(request);
@@ -66,6 +74,7 @@ bool HistoryReader::recall() {
   const uint64_t end = end_of_slice(effort_);
   while (!waiting_.empty() && answer_at_hand(waiting_.front())) {
     waiting_.pop_front();
+    reading_since_ = kNever;
     if (effort_ >= end) return true;
   }
   if (waiting_.empty()) return false;
@@ -74,7 +83,9 @@ bool HistoryReader::recall() {
   if (can_wait && !admission_.has_slack()) return false;
   const Epoch epoch = epoch_of(waiting_.front().query.request);
   const Archive::Segment segment = leader_.archive().segment_reaching(epoch.value);
-  if (segment.state == Archive::State::kPending) return false;
+  const bool is_pending = segment.state == Archive::State::kPending;
+  reading_since_ = is_pending ? std::min(reading_since_, context_.now()) : kNever;
+  if (is_pending) return false;
 
   effort_ += segment.entries.size() / kBytesPerValue;
   if (!ledger_.is_recalling() && answer_by_excerpt(segment.entries)) return true;

@@ -23,6 +23,8 @@ class HistoryReader {
   void answer(Incoming incoming);
   // Returns whether it could do more at once.
   bool advance() { return recall() && !waiting_.empty(); }
+  // Whether that has to wait while the memories are slow to yield a segment, as archives can be.
+  bool is_held_up(const Incoming& incoming) const;
 
  private:
   bool answer_at_hand(const Incoming& incoming);
@@ -38,6 +40,7 @@ class HistoryReader {
   uint64_t& effort_;
   const Respond respond_;
   std::deque<Incoming> waiting_;
+  Instant reading_since_ = kNever;
   uint64_t excerpted_segment_ = 0;  // Known by its first checksum.
   size_t excerpts_in_a_row_ = 0;
 };

@@ -74,7 +74,10 @@ RequestQueue::RequestQueue(const Context& context, const LeaderServices& service
 void RequestQueue::take(Incoming incoming) {
   if (!is_valid(incoming.query.request, context_.layout.shards_in(group_))) return;
   shards_ = std::max(shards_, context_.layout.shards_in(group_));
-  if (!held_.insert(key_of(incoming)).second) return;
+  if (!held_.insert(key_of(incoming)).second) {
+    if (history_.is_held_up(incoming)) batcher_.respond(incoming, Delayed{});
+    return;
+  }
   weight_held_[incoming.query.request.index()] += weight_of(incoming.query.request);
   if (const Duration wait = admit(incoming); wait > 0ns) return respond(incoming, Busy{wait});
   unsorted_.push_back(std::move(incoming));
