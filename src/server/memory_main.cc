@@ -2,14 +2,21 @@
 
 #include <spdlog/spdlog.h>
 
+#include <cstdlib>
+#include <future>
+
 #include "fabric/disk/file_store.h"
 #include "fabric/host_driver.h"
 #include "pod/pod_map.h"
 #include "server/config/version.h"
 #include "server/daemon/daemon.h"
+#include "server/daemon/log.h"
 
 namespace tenure::server {
 namespace {
+
+// `tenure down` and systemd wait longer than this before they kill.
+constexpr Duration kLongestStop = 25s;
 
 void log_start(const Config& config, const disk::FileStore& store) {
   const bool has_everything = store.found() <= memory::Origin::kUnwitnessed;
@@ -49,6 +56,17 @@ class DiskAlarm {
   bool disk_failing_ = false;
   bool archive_failing_ = false;
 };
+
+// To end in mid-sync is no worse than a crash: the witness has what the files lack.
+Result<> stop_or_exit(disk::FileStore& store) {
+  std::future<Result<>> stopped = std::async(std::launch::async, [&] { return store.stop(); });
+  if (stopped.wait_for(kLongestStop) == std::future_status::ready) return stopped.get();
+  spdlog::error(
+      "event=stop_abandoned detail=\"the stop was not clean: the disk hangs. Start this host again "
+      "before the machine is rebooted, or its memory will lose its vote\"");
+  stop_log();
+  std::_Exit(EXIT_FAILURE);
+}
 
 Result<> serve(const Config& config) {
   const auto opened = open_patiently(
@@ -90,7 +108,7 @@ Result<> serve(const Config& config) {
   announce_ready();
   driver.run(host);
   alarm.watch(nullptr);
-  if (const Result<> stopped = (*store)->stop(); !stopped) {
+  if (const Result<> stopped = stop_or_exit(**store); !stopped) {
     return fail(
         "the stop was not clean: {}. Make room and start this host again before the machine is "
         "rebooted, or its memory will lose its vote",

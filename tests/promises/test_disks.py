@@ -25,6 +25,18 @@ def test_slow_disks_are_named_and_stop_neither_epochs_nor_a_takeover(make_pod):
     pod.read_back()
 
 
+def test_a_host_whose_disk_hangs_ends_when_told_to_and_loses_nothing(make_pod):
+    pod = make_pod(durability="disk")
+    pod.settles()
+    pod.cli("fault", "slow-disk", "--pick", "ids:0", "--by-ms", 3_600_000)
+    eventually(lambda: pod.status().servers[0].memory_hangs, "it hangs")
+    pod.memories[0].stop()
+    pod.cli("fault", "undo")
+    pod.memories[0].start()
+    pod.becomes_whole()
+    pod.read_back()
+
+
 @pytest.mark.parametrize("durability", ["memory", "disk"])
 def test_full_disks_are_read_backed_up_and_replaced_in_turn(make_pod, tmp_path, durability):
     pod = make_pod(durability=durability)
