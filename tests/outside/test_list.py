@@ -13,8 +13,11 @@ def test_every_check_in_the_list_of_promises_exists():
     known = {*re.findall(r"def (\w+)\(", source), *re.findall(r"add_test\(NAME (\S+)", source)}
     for suite, name in re.findall(r"TEST\w*\((\w+),\s*(\w+)", source):
         known |= {f"{suite}.{name}", f"{suite}.*"}
-    known |= {file.name for file in (TESTS / "defects").iterdir()}
     rows = re.findall(r"^\|.*\|(.*)\|$", (TESTS.parent / "docs/promises.md").read_text(), re.M)
-    named = {name for checks in rows for name in re.findall(r"`([^`]+)`", checks)}
+    parts = [row.partition("**Broken:**") for row in rows]
+    named = {name for checks, _, _ in parts for name in re.findall(r"`([^`]+)`", checks)}
+    # These are expected to fail, and so are no checks.
+    proofs = {name for _, _, broken in parts for name in re.findall(r"`([^`]+)`", broken)}
+    assert proofs <= {file.name for file in (TESTS / "defects").iterdir()}
     assert len(named) > 100
     assert {name for name in named - known if not (TESTS.parent / name).exists()} == set()

@@ -94,5 +94,13 @@ TEST_F(BadSpareInRecovery, IsNamedIfItHangsAfterItsGrant) {
   follow_advice();
 }
 
+using DISABLED_BadSpareInMidFork = BadSpareInRecovery;
+
+TEST_F(DISABLED_BadSpareInMidFork, IsDoneWithoutIfItHangs) {
+  at_first_write([&] { pod.memory(spare).slow_disk(1h); });
+  recover();
+  scheduler.run_for(30s);
+}
+
 }  // namespace
 }  // namespace tenure::sim
