@@ -304,12 +304,13 @@ struct GroupStatus {
   // It comes from a leader that has finished its takeover, and has memories that vote.
   bool led = false;
   std::optional<Listing> highest_listed;  // On request: the highest id that is in any set.
-  Duration log_behind{};  // By how much a clock that is behind makes its epochs late.
+  Duration log_behind{};             // By how much a clock that is behind makes its epochs late.
+  std::optional<uint32_t> withheld;  // On request: one that has had no primary since a loss.
   TENURE_FIELDS(id, leader, ballot, memories, voting, whole, filled, settled_epoch, settle_time,
                 trouble, needs_recovery, map_version, needs_old_members, sealed, log_ahead,
                 awaiting_vouch, resumed_on_trust, shards_failed_over, stranded, holdings,
                 shards_without_primary, shown_settled, outranked, shrunk, led, highest_listed,
-                log_behind)
+                log_behind, withheld)
 };
 
 struct ServerStatus {

@@ -103,6 +103,29 @@ def test_an_operator_overrules_a_primary_only_by_force(make_pod):
     assert pod.settles([7]) == [(other, 0)]
 
 
+def test_doctor_names_the_way_on_for_shards_that_a_restore_left_in_doubt(make_pod, tmp_path):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    pod.decided(1)
+    primary = keep_in_sync(pod, 7, [])
+    pod.cli("backup", tmp_path / "backup")
+    pod.down()
+    restored = LocalPod(tmp_path / "restored")
+    try:
+        tenure("restore", tmp_path / "backup", "--dir", restored.dir)
+        restored.up()
+
+        def advice():
+            return " ".join(restored.cli("doctor", check=False).stdout.split())
+
+        eventually(lambda: "such as shard 7" in advice(), "doctor names it")
+        assert "`tenure shards SHARD=SERVERS --force`" in advice()
+        restored.cli("shards", f"7={primary}", "--force")
+        assert restored.settles([7]) == [(primary, 0)]
+        eventually(lambda: "no primary" not in advice(), "doctor is content")
+    finally:
+        restored.destroy()
+
+
 def test_a_backup_has_the_sets(make_pod, tmp_path):
     pod = make_pod(**SLOW_TO_SUSPECT)
     pod.decided(1)

@@ -204,6 +204,23 @@ std::optional<Finding> describe_versions(const v1::StatusResponse& status) {
                  "server at a time."};
 }
 
+Finding describe_vacancies(const v1::StatusResponse& status) {
+  const std::string what = fmt::format("{} of {} shards have no primary",
+                                       shards_without_primary(status), status.shards());
+  const auto group = std::ranges::find_if(status.groups(), &Group::has_withheld_shard);
+  if (group == status.groups().end()) {
+    return {Severity::kCritical, what + ": none of their candidates can take them",
+            "Bring back what is named below, or give those shards other candidates with "
+            "`tenure shards`."};
+  }
+  return {Severity::kCritical,
+          fmt::format("{}: a recovery or a restore has left sets in doubt, such as shard {}'s",
+                      what, group->withheld_shard()),
+          "Start their storage daemons, if those compare their copies and propose a primary. "
+          "Otherwise find each shard's good copies, and name them with "
+          "`tenure shards SHARD=SERVERS --force`. `tenure read` shows which shards have none."};
+}
+
 // Only a warning at worst, since epochs go on without it.
 Finding describe_map_log(const v1::StatusResponse& status) {
   const auto& log = status.map_log();
@@ -394,14 +411,7 @@ std::vector<Finding> diagnose(const v1::StatusResponse& status) {
   for (const auto& [ailment, groups] : ailing)
     findings.push_back(describe(status, ailment, groups));
 
-  if (const uint32_t shards = shards_without_primary(status); shards > 0) {
-    findings.push_back(
-        {Severity::kCritical,
-         fmt::format("{} of {} shards have no primary: none of their candidates can take them",
-                     shards, status.shards()),
-         "Bring back what is named below, or give those shards other candidates with "
-         "`tenure shards`."});
-  }
+  if (shards_without_primary(status) > 0) findings.push_back(describe_vacancies(status));
 
   std::vector<uint32_t> on_trust;
   for (const Group& group : status.groups()) {

@@ -267,13 +267,15 @@ std::optional<SetAnswers> verdicts_on(const Layout& layout, const ownership::Tab
   return answers;
 }
 
-void count_primaries(const ownership::Table& table, GroupStatus& status) {
+void count_primaries(const Layout& layout, const ownership::Table& table, GroupStatus& status) {
   if (!table.is_decision()) return;
   std::vector<uint32_t> counts;
   for (uint32_t index = 0; index < table.values().size(); ++index) {
     const int32_t primary = table.in_force(index).value.primary;
     if (primary < 0 || std::cmp_greater_equal(primary, kMaxServers)) {
       ++status.shards_without_primary;
+      if (!status.withheld && table.is_withheld(index))
+        status.withheld = layout.shard_at(status.id, index);
       continue;
     }
     if (primary >= std::ssize(counts)) counts.resize(primary + 1);

@@ -63,6 +63,6 @@ Failover failover_at(const Layout& layout, GroupId group, const ownership::Table
                      uint32_t number);
 
 // Fills in its holdings, and its shards without a primary.
-void count_primaries(const ownership::Table& table, GroupStatus& status);
+void count_primaries(const Layout& layout, const ownership::Table& table, GroupStatus& status);
 
 }  // namespace tenure::pod

@@ -110,6 +110,7 @@ void describe(v1::StatusResponse::Group& out, const pod::GroupStatus& group,
   fill(out.mutable_awaiting_vouch(), group.awaiting_vouch);
   out.set_resumed_on_trust(group.resumed_on_trust);
   out.set_shards_without_primary(group.shards_without_primary);
+  if (group.withheld) out.set_withheld_shard(*group.withheld);
   out.set_shards_failed_over(group.shards_failed_over);
 }
 
