@@ -102,6 +102,15 @@ std::string heirs_in(const v1::StatusResponse& status) {
   return ranges({heirs.begin(), heirs.end()});
 }
 
+std::string with_trouble(const std::vector<const Group*>& groups, const std::vector<uint32_t>& ids,
+                         std::string_view ailing) {
+  const Group& first = *groups.front();
+  std::string what = fmt::format("{}: {}", name_all("group", ids), ailing);
+  if (first.trouble().empty()) return what;
+  if (groups.size() == 1) return fmt::format("group {}: {}", first.id(), first.trouble());
+  return fmt::format("{} (group {}: {})", what, first.id(), first.trouble());
+}
+
 Finding describe(const v1::StatusResponse& status, Ailment ailment,
                  const std::vector<const Group*>& groups) {
   std::vector<uint32_t> ids;
@@ -110,26 +119,19 @@ Finding describe(const v1::StatusResponse& status, Ailment ailment,
     ids.push_back(group->id());
     memories.insert(memories.end(), group->memories().begin(), group->memories().end());
   }
-  const std::vector<uint32_t> down = servers_where(status, [&](const Server& server) {
-    return !server.memory_up() && std::ranges::find(memories, server.id()) != memories.end();
-  });
-  const std::vector<uint32_t> slow = servers_where(status, [&](const Server& server) {
-    return has_slow_disk(server) && std::ranges::count(memories, server.id()) > 0;
-  });
+  const auto members_where = [&](auto condition) {
+    return servers_where(status, [&](const Server& server) {
+      return std::invoke(condition, server) && std::ranges::count(memories, server.id()) > 0;
+    });
+  };
+  const std::vector<uint32_t> down = members_where(std::not_fn(&Server::memory_up));
+  const std::vector<uint32_t> slow = members_where(has_slow_disk);
+  const std::vector<uint32_t> hung = members_where(&Server::memory_hangs);
   const std::string start = fmt::format("Start the memory host of {}", name_all("server", down));
-  const std::vector<uint32_t> hung = servers_where(status, [&](const Server& server) {
-    return server.memory_hangs() && std::ranges::count(memories, server.id()) > 0;
-  });
   std::string mend = "Wait: leaders refill memories by themselves.";
   if (!hung.empty()) mend = fmt::format("Restart the memory host of {}.", name_all("server", hung));
   if (!down.empty()) mend = start + ".";
-  const auto say = [&](std::string_view ailing) {
-    const Group& first = *groups.front();
-    std::string what = fmt::format("{}: {}", name_all("group", ids), ailing);
-    if (first.trouble().empty()) return what;
-    if (groups.size() == 1) return fmt::format("group {}: {}", first.id(), first.trouble());
-    return fmt::format("{} (group {}: {})", what, first.id(), first.trouble());
-  };
+  const auto say = [&](std::string_view ailing) { return with_trouble(groups, ids, ailing); };
 
   // Their memories answer, so it is neither the network nor a clock.
   const bool is_behind = ailment == Ailment::kNoMajority || ailment == Ailment::kStalled;
