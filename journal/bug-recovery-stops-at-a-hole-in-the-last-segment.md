@@ -5,7 +5,7 @@
 **Cause.** An entry says only what changed, so the state after a hole was taken to be unknown altogether.
 
 **Fix.** The logs are searched for all that is sound beyond the hole (`consensus/holes.h`). That goes to every memory, and the branch starts after it, with the primaries, sets and refusals that it names.
-A read of such an epoch gives each value that one of those entries names. A shard that none names stays `UNAVAILABLE`, since the lost entry may have moved it, until a copy of that entry comes back.
+A read of such an epoch gives each value that [a seal or a failover](bug-loser-wins-beyond-a-hole.md) among them names. A shard that none names stays `UNAVAILABLE`, since the lost entry may have moved it, until a copy of that entry comes back.
 
 **Test.** `HoleInLastSegment.*`, `Loss.SoDoesOneThatWasDecidedAfterAHole`. The simulator found that a primary could be kept without the set that had let it in, so the first seal after a loss checks every primary.
 

@@ -13,13 +13,13 @@ constexpr size_t kEarlierTables = 3;
 // Late requests are about recent epochs. Older tables are worth their RAM only until a checkpoint.
 constexpr uint64_t kRecentEpochs = 32;
 
-std::vector<Early> values_named_by(const Change& change) {
+// Whatever came before it. A value that was proposed at once may have lost to an earlier one.
+std::vector<Early> values_decided_by(const Change& change) {
   if (const auto* seal = std::get_if<Seal>(&change); seal && !seal->changes.empty()) {
     return {{seal->epoch, seal->changes}};
   }
-  if (const auto* failovers = std::get_if<Failovers>(&change)) return failovers->moves;
-  const auto* earlies = std::get_if<std::vector<Early>>(&change);
-  return earlies ? *earlies : std::vector<Early>();
+  const auto* failovers = std::get_if<Failovers>(&change);
+  return failovers ? failovers->moves : std::vector<Early>();
 }
 
 }  // namespace
@@ -66,7 +66,7 @@ bool Ledger::recall(ByteView entries, ByteView beyond, size_t slice) {
     const consensus::Entry entry = consensus::pop_entry(beyond);
     if (entry.kind != consensus::EntryKind::kChange) continue;
     if (const auto change = table.parse(entry.payload))
-      table.apply(Change(values_named_by(*change)));
+      table.apply(Change(values_decided_by(*change)));
   }
   if (planted(Bug::kGapIsUnchanged) && table.settled() < table_.settled()) {
     table.apply(Change(Seal{table.settled() + 1}));

@@ -27,7 +27,7 @@ class Ledger : public consensus::Machine {
   const Table* find_early(Epoch epoch) const;
   // Keeps the table of these sound entries, which start with a checkpoint. It knows only the epochs
   // that they settle: history that is missing never passes for history in which nothing changed.
-  // Of any entries `beyond` a hole it keeps the values that they name, as if decided early.
+  // Of any entries `beyond` a hole it keeps the values that they prove, as if decided early.
   // False if it has stopped after `slice` bytes. It goes on if it is given the same entries next.
   bool recall(ByteView entries, ByteView beyond = {}, size_t slice = SIZE_MAX);
   bool is_recalling() const { return recall_.has_value(); }

@@ -173,7 +173,13 @@ bool Table::apply(ByteView bytes) {
 
 void Table::apply_after_hole(ByteView bytes) {
   if (is_decision_ || !last_loss_) last_loss_ = {settled_, settled_};
-  apply(bytes);
+  if (std::optional<Change> change = parse(bytes)) {
+    // These may have lost to values in the hole. Their epochs are still to be written off.
+    if (auto* earlies = std::get_if<std::vector<Early>>(&*change)) {
+      for (Early& early : *earlies) early.values.clear();
+    }
+    apply(*change);
+  }
   is_decision_ = false;
   restored_at_ = settled_;
 }

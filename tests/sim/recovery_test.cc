@@ -106,11 +106,11 @@ TEST_F(Loss, SoDoesOneThatWasDecidedAfterAHole) {
   const Epoch before = settled();
   const consensus::Position hole = last_decided().end();
   scheduler.run_for(500ms);
-  const Epoch epoch = settled() + 1;
+  const Epoch epoch = settled() + 2;
   pod::Answers answers;
   const auto keep = [&](pod::Answers given) { answers = std::move(given); };
   pod.processes.back().call([&](pod::Node& node) {
-    std::ignore = node.propose({epoch, {0}, {1}, {7}, true}, keep);
+    std::ignore = node.propose({epoch, {0}, {1}, {7}}, keep);
   });
   scheduler.run_for(500ms);
   ASSERT_LT(last_decided().checkpoint, hole);
@@ -126,6 +126,41 @@ TEST_F(Loss, SoDoesOneThatWasDecidedAfterAHole) {
   scheduler.run_for(500ms);
   ASSERT_EQ(answers.outcomes, (std::vector{pod::Outcome::kDecided, pod::Outcome::kUnavailable}));
   EXPECT_EQ(answers.tags[0], 7);
+}
+
+TEST_F(Loss, AProposalThatLostToOneInAHoleDoesNotWinInItsPlace) {
+  const Epoch epoch = settled() + 4;
+  pod::Answers answers;
+  const auto keep = [&](pod::Answers given) { answers = std::move(given); };
+  const consensus::Position from = last_decided().end();
+  const auto propose = [&](const pod::ProposeCall& call) {
+    answers = {};
+    pod.processes.back().call([&](pod::Node& node) { std::ignore = node.propose(call, keep); });
+    for (int step = 0; step < 1000 && answers.tags.empty(); ++step) scheduler.run_for(100us);
+    EXPECT_EQ(answers.tags.at(0), 7);
+  };
+  propose({epoch, {0}, {1}, {7}, true});
+  const consensus::Position hole = last_decided().position;
+  // Its other shard is still open, so it gets a record.
+  propose({epoch, {0, 3}, {1, 1}, {8, 8}, true});
+  scheduler.run_for(1s);
+  ASSERT_LT(last_decided().checkpoint, from);
+  pod.memories[2].rot({{}, memory::Region::kLog, hole.value + consensus::kEntryHeaderBytes});
+  wipe({0, 1});
+  ASSERT_TRUE(recover().done);
+
+  const auto read = [&](Epoch asked) {
+    answers = {};
+    pod.processes.back().call([&](pod::Node& node) {
+      std::ignore = node.read({asked, {0}}, keep);
+    });
+    scheduler.run_for(500ms);
+    return answers.outcomes.at(0);
+  };
+  EXPECT_EQ(read(epoch), pod::Outcome::kUnavailable) << "tag " << answers.tags[0];
+  scheduler.run_for(20s);
+  EXPECT_EQ(read(settled()), pod::Outcome::kDecided);
+  EXPECT_NE(answers.tags[0], 8);
 }
 
 TEST_F(Loss, ItsCheckpointShowsAboutWhichBallotItHad) {
