@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "server/daemon/kept_file.h"
+#include "server/launch/format.h"
 
 namespace {
 
@@ -54,6 +55,21 @@ TEST(Files, OneThatIsKeptCanTellThatItIsACopy) {
   fs::rename(top / "copy", top / "kept");
   EXPECT_EQ(kept().read(), std::nullopt);
   fs::remove_all(top);
+}
+
+TEST(Files, TheProcessesOfANewLocalPodRememberItsFirstMapBeforeTheyHaveRun) {
+  std::string name = testing::TempDir() + "files-XXXXXX";
+  const Path top = ::mkdtemp(name.data());
+  const auto layout = pod::Layout::make({PodId(7), std::vector<RackId>(3), 1, 3});
+  ASSERT_TRUE(layout) << layout.error();
+  const std::vector folders{top / "0", top / "1", top / "2"};
+  ASSERT_TRUE(format_servers(*layout, {.memory_dir = "memory", .ram_dir = top}, folders,
+                             /*run_here=*/true, nullptr));
+  for (const Path& folder : folders) {
+    const KeptFile file(folder / "process/remembered", 7, KeptFile::Copies::kAreIgnored);
+    EXPECT_EQ(file.read(), encode(layout->map().version));
+  }
+  std::filesystem::remove_all(top);
 }
 
 }  // namespace

@@ -29,7 +29,7 @@ Result<ServerFile> ServerFile::read(const Path& file) {
     get_path("memory_dir", server.memory_dir);
     get_path("archive_dir", server.archive_dir);
     root.get("archive_keep_mib", server.archive_keep_mib, 1, 1 << 23);
-    server.process_dir = std::filesystem::absolute(file).parent_path() / "process";
+    server.process_dir = std::filesystem::absolute(file).parent_path() / kUsualProcessDir;
     get_path("process_dir", server.process_dir);
     get_path("ram_dir", server.ram_dir);
     get_path("fault_control", server.fault_control);

@@ -8,6 +8,8 @@ namespace tenure::server {
 
 // A path in the file may be relative to the file's folder. One that was read is absolute.
 struct ServerFile {
+  static constexpr std::string_view kUsualProcessDir = "process";
+
   ServerId id;
   // The servers of its cell. The memory host favours them, and knows nothing else of cells.
   std::vector<ServerId> cell;
@@ -21,7 +23,7 @@ struct ServerFile {
   Path memory_dir;
   Path archive_dir;                // Where closed history goes. Empty: it stays in `memory_dir`.
   uint64_t archive_keep_mib = 64;  // Of the end of each log, which stays all the same.
-  Path process_dir;  // It may be emptied at any time. Unless the file says otherwise, "process".
+  Path process_dir;  // It may be emptied at any time. By default the usual one, beside the file.
   // In RAM, so that a power cut empties it. It holds the witness, the gauges and the daemon's runs.
   Path ram_dir;
   Path fault_control;  // Empty, except for a local pod.

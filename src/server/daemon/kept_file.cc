@@ -33,6 +33,11 @@ std::optional<std::string> KeptFile::read() const {
   return std::nullopt;
 }
 
+Result<> KeptFile::write(const std::string& contents) const {
+  return write_file(file_,
+                    [&](uint64_t identity) { return seal_of(contents, identity) + contents; });
+}
+
 void KeptFile::keep(std::string contents) {
   const std::lock_guard lock(mutex_);
   if (stopping_) return;
@@ -66,8 +71,7 @@ void KeptFile::write_all() {
   while (unwritten_ && !stopping_) {
     std::string contents = *std::exchange(unwritten_, std::nullopt);
     lock.unlock();
-    const Result<> written = write_file(
-        file_, [&](uint64_t identity) { return seal_of(contents, identity) + contents; });
+    const Result<> written = write(contents);
     lock.lock();
     if (written) continue;
     spdlog::warn("event=file_not_kept detail=\"{}\"", written.error());

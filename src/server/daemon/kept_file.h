@@ -20,6 +20,8 @@ class KeptFile {
 
   // Nothing if it is absent or damaged.
   std::optional<std::string> read() const;
+  // Returns when it is on disk. Not together with keep().
+  Result<> write(const std::string& contents) const;
   // Returns at once. It is tried until it succeeds, or newer contents come.
   void keep(std::string contents);
   // Returns when the file is gone. Nothing is kept afterwards.

@@ -8,6 +8,7 @@
 #include "fabric/disk/file_store.h"
 #include "pod/core/pace.h"
 #include "pod/format.h"
+#include "server/daemon/kept_file.h"
 #include "server/launch/certificates.h"
 #include "server/launch/new_folder.h"
 #include "server/launch/pod_json.h"
@@ -50,6 +51,14 @@ Result<> write_certificates(const PodFile& pod, const std::vector<Path>& folders
                  });
   }
   return result;
+}
+
+// No map is newer yet. Otherwise each process would have to read that from the map's log, and a
+// loss that came first would leave the map in doubt.
+Result<> remember_first_map(const pod::Layout& layout, const Path& folder) {
+  const ServerFile server{.process_dir = folder / ServerFile::kUsualProcessDir};
+  return KeptFile(server.remembered_map(), layout.shape().pod.value, KeptFile::Copies::kAreIgnored)
+      .write(encode(layout.map().version));
 }
 
 Result<> write_pod(const PodFile& pod, const pod::Layout& layout, const Path& out,
@@ -110,7 +119,7 @@ Result<pod::Layout> settle_plan(PodFile& pod, const Past* past) {
 }
 
 Result<> format_servers(const pod::Layout& layout, const ServerFile& common,
-                        const std::vector<Path>& folders, bool with_witnesses, const Past* past) {
+                        const std::vector<Path>& folders, bool run_here, const Past* past) {
   std::vector<Incarnation> incarnations(layout.servers());
   for (Incarnation& incarnation : incarnations) incarnation = Incarnation(random_id());
   const Bytes map = past ? encode(past->map) : Bytes();
@@ -122,9 +131,10 @@ Result<> format_servers(const pod::Layout& layout, const ServerFile& common,
     server.cell.assign(cell.begin(), cell.end());
     if (past) server.map_file = "map";
     sites[i] = {layout.shape().pod, server.id, folders[i] / server.memory_dir,
-                with_witnesses ? server.witness() : Path()};
+                run_here ? server.witness() : Path()};
     return write_file(folders[i] / "server.toml", server.to_toml())
         .and_then([&] { return past ? write_file(folders[i] / server.map_file, map) : Result<>(); })
+        .and_then([&] { return run_here ? remember_first_map(layout, folders[i]) : Result<>(); })
         .and_then([&] { return make_folder(sites[i].dir); });
   };
   TENURE_DISK_TRY(for_each_in_parallel(folders.size(), write_settings));

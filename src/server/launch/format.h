@@ -21,9 +21,10 @@ struct Past {
 Result<pod::Layout> settle_plan(PodFile& pod, const Past* past);
 
 // Writes each server's server.toml into `folders[id]`, from `common` with the id and the cell
-// filled in, and formats its memory. Memories that will run on this machine get their witnesses.
+// filled in, and formats its memory. Servers that will run from these very folders also get their
+// witnesses, and remember the map.
 Result<> format_servers(const pod::Layout& layout, const ServerFile& common,
-                        const std::vector<Path>& folders, bool with_witnesses, const Past* past);
+                        const std::vector<Path>& folders, bool run_here, const Past* past);
 
 // Makes `out` hold a folder for each server, to be copied to its machine, and what clients need.
 // A failure leaves nothing behind.
