@@ -5,8 +5,8 @@
 **Cause.** Only a start compared the files' sizes with what had been written.
 
 **Fix.** The flusher does so each second, and before each write. What is missing is told to the leader as a loss, like the archive's, until it has been written again.
-A host that restarts in between forgets it, and leaves it to the scrub.
+The sector after the file's label keeps that over a restart, and older releases do not read it. A file that is deleted is made anew, and all of it is a loss.
 
-**Test.** `Reads.WhatIsCutOffARunningHostsLogIsALossUntilItIsWrittenAgain`.
+**Test.** `Reads.WhatIsCutOffARunningHostsLogIsALossUntilItIsWrittenAgain`, `Reads.ARestartDoesNotForgetWhatWasCutOff`, `Reads.ALogThatIsDeletedUnderItsHostIsALossAndGetsANewFile`.
 
 **Cost.** One `fstat` for each write to a log's file.

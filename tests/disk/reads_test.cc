@@ -138,6 +138,40 @@ TEST_F(Reads, WhatIsCutOffARunningHostsLogIsALossUntilItIsWrittenAgain) {
   EXPECT_TRUE(matches_model());
 }
 
+TEST_F(Reads, ARestartDoesNotForgetWhatWasCutOff) {
+  open(Durability::kDisk);
+  const uint64_t end = store->size(kSpace, Region::kLog);
+  fs::resize_file(log(), kLogStart + 100);
+  put({kSpace, Region::kLog, end}, "more");
+  await_sync();
+  for (int restarts = 0; restarts < 2; ++restarts) {
+    open(Durability::kDisk);
+    ASSERT_EQ(store->found(), Origin::kKept);
+    put({kSpace, Region::kLog, end}, "more");
+    await_sync();
+    EXPECT_NE(store->inventory(), 0);
+    EXPECT_EQ(store->next_loss(kSpace, 0)->from, 100);
+    EXPECT_EQ(store->next_loss(kSpace, 0)->to, end);
+  }
+}
+
+TEST_F(Reads, ALogThatIsDeletedUnderItsHostIsALossAndGetsANewFile) {
+  open(Durability::kDisk);
+  const uint64_t end = store->size(kSpace, Region::kLog);
+  read({kSpace, Region::kLog}, end);
+  fs::remove(log());
+  const Instant patience = clock_now() + 30s;
+  while (store->inventory() == 0 && clock_now() < patience) std::this_thread::sleep_for(1ms);
+  ASSERT_EQ(store->next_loss(kSpace, 0)->to, end);
+  for (uint64_t from = 0; from < end; from += kPageBytes) {
+    put({kSpace, Region::kLog, from}, Bytes(std::min(kPageBytes, end - from), 'm'));
+  }
+  await_sync();
+  EXPECT_EQ(store->next_loss(kSpace, 0)->to, 0);
+  EXPECT_TRUE(matches_model());
+  EXPECT_EQ(fs::file_size(log()), kLogStart + end);
+}
+
 TEST_F(Reads, AStartWaitsForThemAndHasLostNothing) {
   site.bad_after = 1h;
   for (const fs::path& victim : {site.dir, journal(), log()}) {

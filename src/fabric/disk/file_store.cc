@@ -207,6 +207,8 @@ class WitnessedStore final : public FileStore {
     forget_saved();
     const std::shared_ptr<const Flusher::Writes> in_doubt = flusher_.in_doubt();
     if (std::exchange(in_doubt_, in_doubt) != in_doubt) logs_.forget_all();
+    const uint64_t truncations = flusher_.truncations().version();
+    if (std::exchange(truncations_, truncations) != truncations) logs_.forget_all();
     if (const Access access = logs_.read(from, into); access != Access::kDone) return access;
     const auto lay_over = [&](Address to, ByteView data) {
       const uint64_t begin = std::max(from.offset, to.offset);
@@ -232,6 +234,7 @@ class WitnessedStore final : public FileStore {
   Image image_;
   ReadThread logs_;
   std::shared_ptr<const Flusher::Writes> in_doubt_;  // As of the last read.
+  uint64_t truncations_ = 0;                         // Likewise, their version.
   std::deque<Change> unsaved_log_writes_;            // Their data lies in the witness.
   Flusher flusher_;
   FlusherThread thread_;

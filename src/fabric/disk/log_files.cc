@@ -1,6 +1,8 @@
 #include "fabric/disk/log_files.h"
 
+#include <sys/stat.h>
 #include <sys/uio.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <charconv>
@@ -29,6 +31,34 @@ struct LogLabel {
 uint64_t end_in_region(LogPart part, const File& file) {
   const uint64_t bytes = std::clamp(file.size(), kLogStart, kLogStart + kLogPartBytes) - kLogStart;
   return bytes == 0 ? 0 : part.first + bytes;
+}
+
+// To note the time of a read waits for any sync, whatever its flags. Only an owner may skip that.
+Result<File> open_unnoted(const std::filesystem::path& path) {
+  Result<File> file = File::open(path, O_RDONLY | O_NOATIME);
+  return file ? std::move(file) : File::open(path, O_RDONLY);
+}
+
+bool is_deleted(const File& file) {
+  struct stat status {};
+  return ::fstat(file.descriptor().get(), &status) == 0 && status.st_nlink == 0;
+}
+
+// The sector after the label says what a file has lost, if anything, so that a restart knows too.
+Bytes make_note_of_loss(uint64_t from, uint64_t to) {
+  Bytes note;
+  put_fixed(note, from);
+  put_fixed(note, to);
+  put_fixed(note, checksum(note, 0));
+  return note;
+}
+
+Range read_note_of_loss(const File& file) {
+  const Bytes note = file.read(kLabelBytes, 3 * sizeof(uint64_t)).value_or(Bytes());
+  Reader in(note);
+  const auto from = in.fixed<uint64_t>();
+  const auto to = in.fixed<uint64_t>();
+  return note == make_note_of_loss(from, to) ? Range(from, to) : Range();
 }
 
 std::optional<LogPart> part_named(std::string_view name) {
@@ -151,15 +181,47 @@ Result<> LogWriter::flush(Log& log) {
 }
 
 void LogWriter::look_for_truncations() {
-  for (auto& [part, log] : logs_) look_for_truncation(log);
+  for (auto& [part, log] : logs_) {
+    if (is_deleted(log.file)) replace_deleted(log);
+    look_for_truncation(log);
+  }
+}
+
+void LogWriter::report_to(Truncations& truncations) {
+  truncations_ = &truncations;
+  for (const auto& [part, log] : logs_) {
+    const Range lost = read_note_of_loss(log.file);
+    if (!boost::icl::is_empty(lost)) truncations.note_loss(part.space, lost);
+  }
+}
+
+// Until it has a new file, whatever is written to it is lost again at each look.
+void LogWriter::replace_deleted(Log& log) {
+  if (Result<File> file = File::open(log.file.path(), O_RDWR | O_CREAT)) {
+    log.file = std::move(*file);
+    names_synced_ = false;
+  }
+  lose(log, log.part.first);
 }
 
 void LogWriter::look_for_truncation(Log& log) {
   const uint64_t end = std::max(log.part.first, end_in_region(log.part, log.file));
-  if (end >= log.end || truncations_ == nullptr) return;
-  truncations_->note_loss(log.part.space, Range(end, log.end));
-  log.end = end;
+  if (end < log.end) lose(log, end);
+}
+
+void LogWriter::lose(Log& log, uint64_t from) {
+  if (truncations_ == nullptr) return;
+  truncations_->note_loss(log.part.space, Range(from, std::max(from, log.end)));
+  log.end = from;
   log.synced = false;  // Its label may be gone too.
+  // The next stamp writes it again.
+  std::ignore = log.file.write(kLabelBytes, note_of_loss(log.part));
+}
+
+Bytes LogWriter::note_of_loss(LogPart part) const {
+  if (truncations_ == nullptr) return {};
+  const Ranges lost = truncations_->of(part.space) & Range(part.first, part.end());
+  return lost.empty() ? Bytes() : make_note_of_loss(lower(lost), upper(lost));
 }
 
 // To write part of a page the kernel reads the rest, so only a write of all of it mends a bad one.
@@ -176,6 +238,7 @@ Result<> LogWriter::stamp() {
   for (auto& [part, log] : logs_) {
     if (log.synced) continue;
     Bytes page = make_label(site_, kLogMagic, encode(LogLabel{part.space, ++log.stamp}));
+    page += note_of_loss(part);
     page.resize(kLogStart);
     TENURE_DISK_TRY(log.file.write(0, page));
     ::sync_file_range(log.file.descriptor().get(), 0, 0, SYNC_FILE_RANGE_WRITE);
@@ -246,16 +309,20 @@ Access LogReader::read_part(LogPart part, uint64_t offset, std::span<char> into)
     const std::filesystem::path path = log_path(site_.dir, part);
     std::error_code error;
     if (!std::filesystem::exists(path, error)) return error ? Access::kUnreadable : Access::kDone;
-    // To note the time of a read waits for any sync, whatever its flags. Only an owner may skip
-    // that.
-    Result<File> file = File::open(path, O_RDONLY | O_NOATIME);
-    if (!file) file = File::open(path, O_RDONLY);
+    Result<File> file = open_unnoted(path);
     if (!file) return Access::kUnreadable;
     const std::lock_guard lock(mutex_);
     logs_[part].file = std::move(*file);
   }
 
   Log& log = *find(part);
+  if (const uint64_t replacements = replacements_; log.opened_after != replacements) {
+    // The other thread may be using the descriptor. A file that is not there keeps the old in use.
+    if (const Result<File> file = open_unnoted(log.file.path())) {
+      ::dup3(file->descriptor().get(), log.file.descriptor().get(), O_CLOEXEC);
+    }
+    log.opened_after = replacements;
+  }
   ::posix_fadvise(log.file.descriptor().get(), offset, kReadAheadBytes, POSIX_FADV_WILLNEED);
   return log.read(offset, into, 0) ? Access::kDone : read_around_bad_pages(log, offset, into);
 }
@@ -263,7 +330,7 @@ Access LogReader::read_part(LogPart part, uint64_t offset, std::span<char> into)
 bool LogReader::read_cached(memory::Address from, std::span<char> into) {
   const LogPart part = LogPart::at(from.space, from.offset);
   Log* log = find(part);
-  return log && from.offset + into.size() <= part.end() &&
+  return log && log->opened_after == replacements_ && from.offset + into.size() <= part.end() &&
          log->read(part.in_file(from.offset), into, RWF_NOWAIT);
 }
 

@@ -66,9 +66,11 @@ class LogWriter {
   uint64_t held_bytes() const;
   // Gives the room of these bytes back to the file system. The file then has zeros there.
   Result<> punch(memory::Space space, uint64_t offset, uint64_t length);
-  // A write does this for its own file, since it would make that as long as before.
+  // A write does this for its own file, since it would make that as long as before. A file that has
+  // been deleted is made anew.
   void look_for_truncations();
-  void report_to(Truncations& truncations) { truncations_ = &truncations; }
+  // Also those that an earlier life has left unmended.
+  void report_to(Truncations& truncations);
 
  private:
   struct Log {
@@ -87,6 +89,9 @@ class LogWriter {
   Result<> gather(LogPart part, uint64_t offset, ByteView data);
   Result<> flush(Log& log);
   void look_for_truncation(Log& log);
+  void replace_deleted(Log& log);
+  void lose(Log& log, uint64_t from);
+  Bytes note_of_loss(LogPart part) const;
   void clear_bad_page(const File& file, uint64_t page) const;
 
   Site site_;
@@ -104,10 +109,13 @@ class LogReader {
   memory::Access read(memory::Address from, std::span<char> into);
   // Returns whether it could do without the disk.
   bool read_cached(memory::Address from, std::span<char> into);
+  // Any file may have been made anew.
+  void reopen() { ++replacements_; }
 
  private:
   struct Log {
     File file;
+    std::atomic<uint64_t> opened_after = 0;  // So many replacements.
     // The page that has been failing for longest, or 0.
     std::atomic<uint64_t> bad_page = 0;
     Instant bad_since;
@@ -124,6 +132,7 @@ class LogReader {
   bool has_stayed_bad(Log& log, uint64_t page) const;
 
   Site site_;
+  std::atomic<uint64_t> replacements_ = 0;
   std::mutex mutex_;  // For the map, but not for what is in it.
   std::map<LogPart, Log> logs_;
 };

@@ -125,6 +125,7 @@ void ReadThread::forget(memory::Address from, uint64_t length) {
 }
 
 void ReadThread::forget_all() {
+  shared_->logs.reopen();
   const std::lock_guard lock(shared_->mutex);
   shared_->reads.clear();
 }

@@ -24,7 +24,7 @@ class ReadThread {
   memory::Access read(memory::Address from, std::span<char> into);
   // The file has changed there, or anywhere, so what was read before will not do.
   void forget(memory::Address from, uint64_t length);
-  void forget_all();
+  void forget_all();  // It may also be a new file.
 
  private:
   struct Shared;
