@@ -9,6 +9,8 @@ namespace tenure::client {
 namespace {
 
 constexpr Duration kExpireEvery = 10ms;
+// While some servers turn the client away and the rest are silent, a call waits so long for those.
+constexpr Duration kPatienceWhenRejected = 3s;
 
 grpc::Status closed() { return {grpc::CANCELLED, "the client was closed"}; }
 
@@ -28,12 +30,18 @@ void Calls::withdraw_refusals(v1::Answers& answers) {
 
 void Calls::add(uint64_t id, Call call) {
   if (closed_) return call.fail(closed());
-  if (link_.server()) call.attempt = call.send(*link_.server());
+  if (link_.server()) send(call);
   calls_.emplace(id, std::move(call));
 }
 
 void Calls::send_again() {
-  for (auto& [id, call] : calls_) call.attempt = call.send(*link_.server());
+  repeated_below_ = next_id_;
+  for (auto& [id, call] : calls_) send(call);
+}
+
+void Calls::send(Call& call) {
+  ++call.tries;
+  call.attempt = call.send(*link_.server());
 }
 
 void Calls::close() {
@@ -43,14 +51,23 @@ void Calls::close() {
 
 // gRPC keeps the deadlines of calls that are at a server. These are the ones that wait for one.
 Instant Calls::poll(Instant now) {
+  link_.set_repeats(!calls_.empty() && calls_.begin()->first < repeated_below_);
   if (link_.server() || calls_.empty()) return kNever;
   if (now < expire_at_) return expire_at_;
   std::vector<uint64_t> expired;
   for (const auto& [id, call] : calls_) {
-    if (call.deadline <= now) expired.push_back(id);
+    if (call.deadline <= now || is_rejected(call, now)) expired.push_back(id);
   }
-  for (const uint64_t id : expired) fail(id, timed_out(id));
+  for (const uint64_t id : expired)
+    fail(id, is_rejected(calls_.at(id), now) ? servers_.rejection() : timed_out(id));
   return expire_at_ = now + kExpireEvery;
+}
+
+// Not if some server may have taken it, for the caller would conclude that it did nothing.
+bool Calls::is_rejected(const Call& call, Instant now) const {
+  if (servers_.rejection().ok() || call.tries > call.refusals) return false;
+  return servers_.all_reject() ||
+         now >= std::min(call.deadline, call.started_at + kPatienceWhenRejected);
 }
 
 void Calls::on_error(uint64_t id, size_t server, const grpc::Status& status) {
@@ -59,9 +76,18 @@ void Calls::on_error(uint64_t id, size_t server, const grpc::Status& status) {
   if (status.error_code() == grpc::DEADLINE_EXCEEDED || (expired && is_transport_error(status))) {
     return fail(id, timed_out(id));
   }
-  if (is_transport_error(status)) {
-    calls_.at(id).last_error = status.error_message();
-    return link_.leave(server);
+  Call& call = calls_.at(id);
+  // One server may have missed a change of tokens. Pings tell which know this one, but not its
+  // role.
+  const bool is_refusal = status.error_code() == grpc::UNAUTHENTICATED ||
+                          (status.error_code() == grpc::PERMISSION_DENIED && servers_.size() > 1 &&
+                           !std::exchange(call.was_denied, true));
+  if (is_refusal) ++call.refusals;
+  if (is_refusal || is_transport_error(status)) {
+    // The second server to fail it may be alive, and cut off from its groups like the first.
+    const auto shard = call.last_error.empty() ? std::nullopt : call.shard(call.tries);
+    call.last_error = status.error_message();
+    return link_.leave(server, shard ? std::optional(servers_.group_of(*shard)) : std::nullopt);
   }
   link_.heard_from(server);
   fail(id, status);

@@ -1,30 +1,61 @@
 #pragma once
 
+#include "base/random.h"
 #include "client/calls.h"
 #include "client/hedge_budget.h"
+#include "client/hedges.h"
 #include "client/links.h"
 
 namespace tenure::client {
 
 // UNAVAILABLE may be the group's trouble, or only that of a server that is cut off from it. This
-// puts the entries in question to another server, over the spare link.
+// puts what is in question to another server, over a link of its own that otherwise rests.
 class HedgedRequests {
  public:
-  // Each may take as long as `patience`. With 0, none is sent.
-  HedgedRequests(const Links& links, Duration patience)
-      : links_(links), patience_(patience), calls_(links.servers, links.spare) {}
+  HedgedRequests(const Links& links, Scout& scout, const Options& options, uint64_t seed);
 
-  // For proposals and reads. `done` gets `first`, with whatever the other server adds to it.
-  template <typename Request>
-  void seek(Method<Request, v1::Answers> method, const Request& request, Instant deadline,
-            v1::Answers first, Done<v1::Answers> done);
-  Calls& calls() { return calls_; }
+  // `done` gets `first`, with whatever the other server adds to it.
+  template <typename Request, typename Response>
+  void seek(Method<Request, Response> method, const Request& request, Instant deadline,
+            Response first, Done<Response> done);
+  void close();
+
+  // Returns when it is next due.
+  Instant poll(Instant now);
 
  private:
+  // Whether to send one. If so, the link looks for a server that is near one of those shards.
+  bool begin(const Pushback* pushback, std::span<const uint32_t> shards);
+  void end(Instant began, size_t helped, size_t entries);
+
   const Links& links_;
   const Duration patience_;
+  Random random_;
+  Link link_;
   Calls calls_;
   HedgeBudget hedge_budget_;
+  Instant moved_at_ = kLongAgo;
 };
+
+template <typename Request, typename Response>
+void HedgedRequests::seek(Method<Request, Response> method, const Request& request,
+                          Instant deadline, Response first, Done<Response> done) {
+  if (!fits(request, first)) {
+    return done(tl::unexpected(grpc::Status(grpc::INTERNAL, "the answers do not fit the request")));
+  }
+  std::optional<Hedge<Request>> hedge = hedge_for(request, first);
+  if (!hedge || !begin(links_.servers.pushback_on<Request>(), hedge->shards))
+    return done(std::move(first));
+  const Instant now = clock_now();
+  const Instant ends_at = std::min(deadline, now + patience_ * hedge->patiences);
+  const auto part = std::make_shared<const Request>(std::move(hedge->request));
+  Done<Response> finish = [this, now, part, entries = hedge->entries, first = std::move(first),
+                           places = std::move(hedge->places),
+                           done = std::move(done)](Reply<Response> second) mutable {
+    end(now, second && fits(*part, *second) ? merge(first, *second, places) : 0, entries);
+    done(std::move(first));
+  };
+  calls_.start(method, part, ends_at, std::move(finish));
+}
 
 }  // namespace tenure::client

@@ -18,18 +18,20 @@ constexpr Duration kFirstWaveGap = 25ms;
 constexpr Duration kLeastPause = 2ms;
 constexpr Duration kMostPause = 200ms;
 // A server that has just been given all of a client's work is at its busiest. If it is left for
-// that, the next will be too, so each move that soon follows another doubles the wait, until all is
-// calm.
+// that, the next will be too, so each move from a silent server doubles the wait, until pings have
+// been prompt for this long.
 constexpr Duration kCalmAfter = 1s;
-constexpr int kMostLenience = 16;
+constexpr int kMostLenience = 256;
+constexpr int kMostLenienceInSearch = 16;
 // It may be that no server is ready.
 constexpr Duration kLeastBetweenUnready = 1s;
 
 }  // namespace
 
-Link::Link(Servers& servers, const Options& options, const Link* apart_from, uint64_t seed,
-           std::function<void()> moved)
+Link::Link(Servers& servers, Scout& scout, const Options& options, const Link* apart_from,
+           uint64_t seed, std::function<void()> moved)
     : servers_(servers),
+      scout_(scout),
       options_(options),
       apart_from_(apart_from),
       random_(seed),
@@ -47,26 +49,29 @@ grpc::Status Link::trouble() const {
 void Link::heard_from(size_t server) {
   if (server != server_) return;
   heard_at_ = clock_now();
+  was_silent_ = false;
   search_.reset();
 }
 
-void Link::leave(size_t server) {
+void Link::leave(size_t server, std::optional<uint32_t> near_group) {
   if (server != server_) return;
   rest();
   const bool at_once = clock_now() - moved_at_ < patience().silence();
   pause_ = at_once ? std::clamp(pause_ * 2, kLeastPause, kMostPause) : Duration::zero();
-  start_search({.last_resort = server, .start = clock_now() + pause_});
+  start_search({.last_resort = server, .near_group = near_group, .start = clock_now() + pause_});
 }
 
 void Link::rest() {
   server_.reset();
+  poor_since_.reset();
   ping_.reset();
   search_.reset();
 }
 
 Instant Link::poll(Instant now) {
-  if (search_ && !chosen_) chosen_ = search_->found(now);
   if (chosen_) settle_on(*std::exchange(chosen_, std::nullopt), now);
+  if (search_) take_found(now);
+  if (poor_since_ && *poor_since_ < scout_.finds()) leave(*server_);
   if (server_ && apart_from_ && server_ == apart_from_->server()) rest();
   if (!server_ && !search_) {
     start_search({.first = apart_from_ ? std::nullopt : options_.preferred, .start = now});
@@ -78,33 +83,42 @@ Instant Link::poll(Instant now) {
 Patience Link::patience() const {
   const bool is_chosen = options_.silence > Duration::zero();
   return {.usual = is_chosen ? options_.silence : servers_.pod_timeout() * 2 / 5,
-          .lenience = clock_now() - moved_at_ < kCalmAfter ? lenience_ : 1,
+          .lenience = lenience_,
           .grace = servers_.grace(),
           .watches = watches_};
 }
 
+void Link::note_calm(Instant now) {
+  if (ping_ && now - std::max(pinged_at_, heard_at_) > patience().usual) strained_at_ = now;
+  if (!repeats_ && now - strained_at_ >= kCalmAfter) lenience_ = 1;
+}
+
 Instant Link::judge(Instant now) {
+  note_calm(now);
   const Duration quiet = patience().silence() / kPingsPerSilence;
   if (!ping_) {
     const Instant ping_at = std::min(heard_at_ + quiet, pinged_at_ + kMostBetweenPings);
     if (now < ping_at) return ping_at;
     pinged_at_ = now;
-    ping_ =
-        servers_.ping(*server_, [this, server = *server_](auto reply) { on_ping(server, reply); });
+    ping_ = servers_.ping(
+        *server_, [this, server = *server_](auto reply) { on_ping(server, reply); },
+        Servers::Unconnected::kFail, kPingTimeout * std::max(lenience_ / 2, 1));
   }
   if (search_) return kNever;
   // Counted from the ping, so that a client that was held up does not blame the server.
   const Instant suspect_at = std::max(heard_at_, pinged_at_ - quiet) + patience().limit();
   if (now < suspect_at) return suspect_at;
+  was_silent_ = true;
   start_search({.start = now});
   return kNever;
 }
 
 void Link::on_ping(size_t server, const Reply<v1::PingResponse>& reply) {
+  note_calm(clock_now());
   ping_.reset();
-  if (!reply && is_transport_error(reply.error())) return leave(server);
+  if (!reply) return leave(server);
   // It is probably cut off, and would sit on its calls until its patience ran out.
-  if (reply && !reply->ready() && clock_now() - left_unready_at_ > kLeastBetweenUnready) {
+  if (!reply->ready() && clock_now() - left_unready_at_ > kLeastBetweenUnready) {
     left_unready_at_ = clock_now();
     return leave(server);
   }
@@ -112,20 +126,34 @@ void Link::on_ping(size_t server, const Reply<v1::PingResponse>& reply) {
 }
 
 void Link::start_search(Search::Plan plan) {
-  plan.near_group = near_group_;
+  if (!plan.near_group) plan.near_group = near_group_;
   plan.prefers_given = apart_from_ != nullptr;  // Nothing waits for a spare in a failover.
   plan.never = apart_from_ ? apart_from_->server() : server_;
-  plan.wave_gap = patience().silence() / kWavesPerSilence;
+  plan.wave_gap =
+      std::min(patience().silence(), patience().usual * kMostLenienceInSearch) / kWavesPerSilence;
+  plan.wave_gap = std::min(plan.wave_gap, most_wave_gap_);
   if (!servers_.pod()) plan.wave_gap = std::max(plan.wave_gap, kFirstWaveGap);
   search_.emplace(servers_, plan, random_.next());
 }
 
+void Link::take_found(Instant now) {
+  const std::optional<size_t> found = search_->found(now);
+  if (!found) return;
+  const bool wants_better = scouts_ && !search_->is_good();
+  if (wants_better) scout_.send(search_->plan());
+  settle_on(*found, now);
+  // A move of the main link repeats everything, so that waits for a reason of its own.
+  if (wants_better && apart_from_) poor_since_ = scout_.finds();
+}
+
 void Link::settle_on(size_t server, Instant now) {
-  const bool restless = server_ && now - moved_at_ < kCalmAfter;
+  const bool restless =
+      std::exchange(was_silent_, false) || (server_ && now - moved_at_ < kCalmAfter);
   lenience_ = restless ? std::min(lenience_ * 2, kMostLenience) : 2;
   rest();
+  if (std::ranges::count(servers_.others(), server) > 0) servers_.make_standby(server);
   server_ = server;
-  moved_at_ = heard_at_ = pinged_at_ = now;
+  moved_at_ = strained_at_ = heard_at_ = pinged_at_ = now;
   moved_();
 }
 

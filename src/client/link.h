@@ -5,6 +5,7 @@
 
 #include "base/random.h"
 #include "client/patience.h"
+#include "client/scout.h"
 #include "client/search.h"
 #include "client/servers.h"
 
@@ -15,13 +16,14 @@ namespace tenure::client {
 // pinged.
 //
 // A silent server is left only when another has answered and it still has not. So a client that is
-// itself starved, or a machine on which everything is slow, causes no move.
+// itself starved, or a machine on which everything is slow, causes no move. A ping may also wait
+// behind the client's own traffic, and would at any server, so each such move doubles the patience.
 class Link {
  public:
   // It never picks the server that `apart_from` uses. `moved` runs inside poll, once there is a
   // server to use, which may be the same as before. What was sent earlier must be sent again.
-  Link(Servers& servers, const Options& options, const Link* apart_from, uint64_t seed,
-       std::function<void()> moved);
+  Link(Servers& servers, Scout& scout, const Options& options, const Link* apart_from,
+       uint64_t seed, std::function<void()> moved);
 
   // Empty while it knows of none.
   std::optional<size_t> server() const { return server_; }
@@ -30,11 +32,18 @@ class Link {
 
   void heard_from(size_t server);
   // That server failed, or is of no use. Another is found, or the same one if no other answers.
-  void leave(size_t server);
+  // With `near_group`, this one search looks first for a server that is near that.
+  void leave(size_t server, std::optional<uint32_t> near_group = std::nullopt);
   // From now on it looks first for a server that is near this group.
   void seek(uint32_t group) { near_group_ = group; }
+  // Whether it sends the scout when it has settled for a poor server.
+  void set_scouts(bool scouts) { scouts_ = scouts; }
+  // For one whose calls have little time.
+  void limit_wave_gap(Duration most) { most_wave_gap_ = most; }
   // As in Patience.
   void set_watches(bool watches) { watches_ = watches; }
+  // Whether some call that a move has cut short is still open. Patience does not shrink meanwhile.
+  void set_repeats(bool repeats) { repeats_ = repeats; }
   // The next poll moves there.
   void move_to(size_t server) { chosen_ = server; }
   // Forgets its server, and sends nothing until the next poll.
@@ -45,12 +54,15 @@ class Link {
 
  private:
   Patience patience() const;
+  void note_calm(Instant now);
   Instant judge(Instant now);
   void on_ping(size_t server, const Reply<v1::PingResponse>& reply);
   void start_search(Search::Plan plan);
+  void take_found(Instant now);
   void settle_on(size_t server, Instant now);
 
   Servers& servers_;
+  Scout& scout_;
   const Options& options_;
   const Link* apart_from_;
   Random random_;
@@ -61,12 +73,19 @@ class Link {
   std::optional<uint32_t> near_group_;
   Instant moved_at_ = kLongAgo;
   Instant left_unready_at_ = kLongAgo;
+  Instant strained_at_ = kLongAgo;  // When it last moved, or a ping was late.
   Instant heard_at_ = kLongAgo;
   Instant pinged_at_ = kLongAgo;
   Attempt ping_;
   std::optional<Search> search_;
   Duration pause_{};  // Before a search, when servers fail as soon as they are found.
+  Duration most_wave_gap_ = Duration::max();
   int lenience_ = 1;
+  bool was_silent_ = false;  // The server that it last had.
+  bool repeats_ = false;
+  bool scouts_ = true;
+  // While its server is a poor one: the scout's finds when it was chosen.
+  std::optional<uint64_t> poor_since_;
   bool watches_ = false;
 };
 

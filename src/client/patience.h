@@ -13,7 +13,7 @@ namespace tenure::client {
 // each other show that the client is too hasty for that (journal/client-failover.md).
 struct Patience {
   Duration usual;        // Two fifths of the pod's timeout, unless the caller has chosen.
-  int lenience = 1;      // 2 just after a move, and doubled by each move that soon follows another.
+  int lenience = 1;      // 2 just after a move, and doubled by each further move until all is calm.
   Duration grace{};      // For the calls that the client has given the server.
   bool watches = false;  // Some watch has had every group, and waits for news.
 

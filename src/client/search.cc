@@ -17,6 +17,7 @@ constexpr size_t kConnectedAtOnce = 32;
 constexpr int kGapsBeforeConnecting = 6;
 constexpr int kGapsForBetter = 4;
 constexpr int kGapsForFirstChoice = 20;
+constexpr Duration kLongestHandshake = 1s;
 constexpr Duration kLeastRoundPause = 40ms;
 constexpr Duration kRoundPausePerServer = 500us;
 
@@ -46,7 +47,7 @@ Instant Search::poll(Instant now) {
 }
 
 std::optional<size_t> Search::found(Instant now) const {
-  return now >= take_best_at_ ? best_ : std::nullopt;
+  return is_over(now) ? best_ : std::nullopt;
 }
 
 void Search::send_wave(Instant now) {
@@ -78,6 +79,11 @@ void Search::send_wave(Instant now) {
     wave_at_ = pings_.empty() ? now : now + plan_.wave_gap * gaps;
     return;
   }
+  if (plan_.is_thorough) {
+    wave_at_ = kNever;
+    take_best_at_ = std::min(take_best_at_, pings_.empty() ? now : now + kLongestHandshake);
+    return;
+  }
   begin_round();
   first_round_ = false;
   wave_at_ = now + std::max<Duration>(kLeastRoundPause, kRoundPausePerServer * order_.size());
@@ -85,18 +91,25 @@ void Search::send_wave(Instant now) {
 
 void Search::on_reply(size_t server, const Reply<v1::PingResponse>& reply) {
   pings_.erase(server);
-  if (!reply && is_transport_error(reply.error())) {
+  if (pings_.empty() && first_round_ && (!reply || plan_.is_thorough)) wave_at_ = clock_now();
+  if (!reply) {
     last_error_ = reply.error().error_message();
-    if (pings_.empty() && first_round_) wave_at_ = clock_now();
     return;
   }
-  // A server that turns the ping away is alive, and will tell the caller what is wrong.
-  const bool good =
-      reply && reply->ready() && server != plan_.last_resort &&
-      (!plan_.near_group || std::ranges::count(reply->near_groups(), *plan_.near_group));
+  if (is_good_) return;
+  is_good_ = reply->ready() && server != plan_.last_resort &&
+             (!plan_.near_group || std::ranges::count(reply->near_groups(), *plan_.near_group));
+  if (plan_.is_thorough && !is_good_) {
+    if (reply->ready() || !best_) best_ = server;
+    return;
+  }
   const bool asked_alone = first_round_ && next_ == 0;
-  const Instant take_at = clock_now() + plan_.wave_gap * (good || asked_alone ? 0 : kGapsForBetter);
-  if (take_at >= take_best_at_) return;
+  const bool is_last_word = pings_.empty() &&
+                            (!first_round_ || next_ >= servers_.given_standbys()) &&
+                            reply->ready() && server != plan_.last_resort;
+  const Instant take_at =
+      clock_now() + plan_.wave_gap * (is_good_ || asked_alone || is_last_word ? 0 : kGapsForBetter);
+  if (!is_good_ && take_at >= take_best_at_) return;
   best_ = server;
   take_best_at_ = take_at;
 }

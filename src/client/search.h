@@ -20,6 +20,7 @@ class Search {
     std::optional<size_t> never;
     std::optional<uint32_t> near_group;  // A server that is near it is better than any other.
     bool prefers_given = false;  // The caller's own addresses get time before any that were learnt.
+    bool is_thorough = false;    // It asks every server before it settles for a poor one.
     Instant start;
     Duration wave_gap;
   };
@@ -29,6 +30,11 @@ class Search {
   // Returns when it is next due.
   Instant poll(Instant now);
   std::optional<size_t> found(Instant now) const;
+  // Only a thorough search can be over with none found.
+  bool is_over(Instant now) const { return now >= take_best_at_; }
+  // Whether what it found is all that the plan asks for.
+  bool is_good() const { return is_good_; }
+  const Plan& plan() const { return plan_; }
   // Why the last server that failed did so. Empty if none has.
   const std::string& last_error() const { return last_error_; }
 
@@ -47,6 +53,7 @@ class Search {
   Instant wave_at_;
   std::map<size_t, Attempt> pings_;
   std::optional<size_t> best_;
+  bool is_good_ = false;
   Instant take_best_at_ = kNever;
   std::string last_error_;
 };

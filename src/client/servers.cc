@@ -11,7 +11,6 @@ namespace tenure::client {
 namespace {
 
 constexpr Duration kGuessedPodTimeout = 60ms;
-constexpr Duration kPingTimeout = 2s;
 constexpr Duration kReconnectEvery = 200ms;
 
 }  // namespace
@@ -35,7 +34,8 @@ Servers::Servers(Loop& loop, const Options& options, uint64_t seed)
       credentials_(credentials_for(options)),
       random_(seed),
       shuffled_(options.servers.size()),
-      standbys_(given_standbys()) {
+      given_standbys_(std::min(options.standbys, options.servers.size())),
+      standbys_(given_standbys_) {
   for (const std::string& address : options.servers) connections_.push_back({address});
   std::iota(shuffled_.begin(), shuffled_.end(), 0);
   std::shuffle(shuffled_.begin(), shuffled_.end(), random_);
@@ -79,8 +79,8 @@ void Servers::note_ahead(const v1::PingResponse& pod) {
 }
 
 Duration Servers::pod_timeout() const {
-  if (!knows_pod() || (*pod_)->timeout_ms() == 0) return kGuessedPodTimeout;
-  return std::chrono::milliseconds((*pod_)->timeout_ms());
+  if (!pod_ || pod_->timeout_ms() == 0) return kGuessedPodTimeout;
+  return std::chrono::milliseconds(pod_->timeout_ms());
 }
 
 Instant Servers::poll(Instant now) {
@@ -113,23 +113,49 @@ bool Servers::has_failed(size_t server) {
   return connection(server).channel->GetState(false) == GRPC_CHANNEL_TRANSIENT_FAILURE;
 }
 
-Attempt Servers::ping(size_t server, Done<v1::PingResponse> done, Unconnected unconnected) {
-  Done<v1::PingResponse> judge = [this, done = std::move(done)](Reply<v1::PingResponse> reply) {
-    if (!reply && !is_transport_error(reply.error()) &&
-        reply.error().error_code() != grpc::DEADLINE_EXCEEDED) {
-      rejection_ = reply.error();
-    }
-    if (const auto why = why_unusable(reply)) {
-      return done(tl::unexpected(grpc::Status(grpc::UNAVAILABLE, *why)));
-    }
-    if (!knows_pod()) pod_ = reply;
-    if (reply) learn(*reply);
-    done(std::move(reply));
+void Servers::make_standby(size_t server) {
+  const auto place = std::ranges::find(shuffled_, server);
+  if (place == shuffled_.end()) return;
+  if (place - shuffled_.begin() >= static_cast<ptrdiff_t>(given_standbys_))
+    given_standbys_ = std::min(given_standbys_ + 1, standbys_);
+  std::rotate(shuffled_.begin(), place, place + 1);
+}
+
+void Servers::drop_others() {
+  for (const size_t server : others()) connections_[server] = {connections_[server].address};
+}
+
+bool Servers::all_reject() const {
+  return !rejection_.ok() &&
+         std::ranges::all_of(shuffled_, [&](size_t id) { return connections_[id].rejects; });
+}
+
+Attempt Servers::ping(size_t server, Done<v1::PingResponse> done, Unconnected unconnected,
+                      Duration timeout) {
+  Done<v1::PingResponse> on_reply = [this, server, done = std::move(done)](auto reply) {
+    done(judge(server, std::move(reply)));
   };
   v1::PingRequest request;
-  if (options_.learn_servers && knows_pod()) request.set_servers_from_map(next_map_version_);
-  return call(server, &v1::Tenure::Stub::AsyncPing, request, clock_now() + kPingTimeout,
-              std::move(judge), unconnected);
+  if (options_.learn_servers && pod_) request.set_servers_from_map(next_map_version_);
+  return call(server, &v1::Tenure::Stub::AsyncPing, request, clock_now() + timeout,
+              std::move(on_reply), unconnected);
+}
+
+Reply<v1::PingResponse> Servers::judge(size_t server, Reply<v1::PingResponse> reply) {
+  if (!reply) {
+    if (reply.error().error_code() == grpc::DEADLINE_EXCEEDED)
+      return tl::unexpected(grpc::Status(grpc::DEADLINE_EXCEEDED, "it is silent"));
+    if (is_transport_error(reply.error())) return reply;
+    rejection_ = reply.error();
+    connections_[server].rejects = true;
+    return reply;
+  }
+  if (!pod_id().empty() && reply->pod_id() != pod_id())
+    return tl::unexpected(grpc::Status(grpc::UNAVAILABLE, "it belongs to another pod"));
+  connections_[server].rejects = false;
+  if (!pod_) pod_ = *reply;
+  learn(*reply);
+  return reply;
 }
 
 void Servers::learn(const v1::PingResponse& pod) {
@@ -153,20 +179,10 @@ void Servers::learn(const v1::PingResponse& pod) {
     shuffled_.push_back(connections_.size());
     connections_.push_back({address});
   }
+  given_standbys_ = std::min(given_standbys_, shuffled_.size());
   std::shuffle(shuffled_.begin() + static_cast<ptrdiff_t>(given_standbys()), shuffled_.end(),
                random_);
   standbys_ = std::min(options_.standbys, shuffled_.size());
-}
-
-std::optional<std::string> Servers::why_unusable(const Reply<v1::PingResponse>& reply) const {
-  if (reply) {
-    if (!pod_id().empty() && reply->pod_id() != pod_id()) return "it belongs to another pod";
-    return std::nullopt;
-  }
-  if (reply.error().error_code() == grpc::DEADLINE_EXCEEDED) return "it is silent";
-  // Until some server has taken the token, one that turns it away is the one to tell the caller.
-  if (knows_pod() || is_transport_error(reply.error())) return reply.error().error_message();
-  return std::nullopt;
 }
 
 Attempt Servers::watch(size_t server, const v1::WatchRequest& request,

@@ -26,6 +26,8 @@ namespace tenure::client {
 // Whether a call failed because of its server or connection, so that another server may do better.
 bool is_transport_error(const grpc::Status& status);
 
+inline constexpr Duration kPingTimeout = 2s;
+
 // One gRPC call to one server. Destroying it cancels the call, and silences its callbacks.
 using Attempt = std::shared_ptr<void>;
 
@@ -44,16 +46,26 @@ class Servers {
   Servers(Loop& loop, const Options& options, uint64_t seed);
 
   size_t size() const { return shuffled_.size(); }
-  // So many of the standbys, at the front, were given by the caller, who may know a better way.
-  size_t given_standbys() const { return std::min(options_.standbys, options_.servers.size()); }
+  // So many of the standbys, at the front, were given by the caller, who may know a better way, or
+  // were made standbys for a reason.
+  size_t given_standbys() const { return given_standbys_; }
   std::span<const size_t> standbys() const { return std::span(shuffled_).first(standbys_); }
   std::span<const size_t> others() const { return std::span(shuffled_).subspan(standbys_); }
+  // It becomes the first, and the last may be one no more.
+  void make_standby(size_t server);
+  // Closes the connections to those that are no standbys, as soon as their calls have ended.
+  void drop_others();
 
-  // What the first server to answer a ping said of the pod; or, until then, why the last would not.
-  const std::optional<Reply<v1::PingResponse>>& pod() const { return pod_; }
+  // What the first server to answer a ping said of the pod.
+  const std::optional<v1::PingResponse>& pod() const { return pod_; }
+  uint32_t group_of(uint64_t shard) const {
+    return shard % std::max(pod_ ? pod_->groups() : 0, 1U);
+  }
   // How a server last turned a ping away, as for a token that was retired, if none has taken one
   // since.
   const grpc::Status& rejection() const { return rejection_; }
+  // Whether every server has done so, and taken none since.
+  bool all_reject() const;
   // These three from any thread.
   std::optional<WallTime> pod_time() const;
   uint64_t epoch_ahead(uint32_t group) const;
@@ -84,9 +96,9 @@ class Servers {
     if constexpr (std::is_same_v<Request, v1::ProposeRequest>) return &on_proposals_;
     return std::is_same_v<Request, v1::ReadRequest> ? &on_reads_ : nullptr;
   }
-  // It fails with UNAVAILABLE if the server is of no use: dead, silent, or of another pod.
+  // It fails if the server is of no use: dead, silent, of another pod, or turning the client away.
   Attempt ping(size_t server, Done<v1::PingResponse> done,
-               Unconnected unconnected = Unconnected::kFail);
+               Unconnected unconnected = Unconnected::kFail, Duration timeout = kPingTimeout);
   Attempt watch(size_t server, const v1::WatchRequest& request,
                 std::function<void(const v1::WatchResponse&)> received,
                 std::function<void(grpc::Status)> ended,
@@ -98,6 +110,7 @@ class Servers {
     std::shared_ptr<grpc::Channel> channel;
     std::unique_ptr<v1::Tenure::Stub> stub;
     Attempt greeting;
+    bool rejects = false;
   };
   // What gRPC needs until a call's last completion, which may come long after its Attempt is gone.
   struct Rpc {
@@ -118,10 +131,8 @@ class Servers {
     Instant lapses;
   };
 
-  bool knows_pod() const { return pod_ && *pod_; }
-  const std::string& pod_id() const { return knows_pod() ? (*pod_)->pod_id() : options_.pod_id; }
-  // Why a server that answered a ping like this is of no use.
-  std::optional<std::string> why_unusable(const Reply<v1::PingResponse>& reply) const;
+  const std::string& pod_id() const { return pod_ ? pod_->pod_id() : options_.pod_id; }
+  Reply<v1::PingResponse> judge(size_t server, Reply<v1::PingResponse> reply);
   void learn(const v1::PingResponse& pod);
   void note_ahead(const v1::PingResponse& pod);
   Connection& connection(size_t server);
@@ -138,9 +149,10 @@ class Servers {
   std::mt19937_64 random_;
   std::deque<Connection> connections_;
   std::vector<size_t> shuffled_;  // Those that are in use.
+  size_t given_standbys_;
   size_t standbys_;
   Instant reconnect_at_ = kLongAgo;
-  std::optional<Reply<v1::PingResponse>> pod_;
+  std::optional<v1::PingResponse> pod_;
   grpc::Status rejection_;
   uint64_t next_map_version_ = 0;
   std::atomic<Duration> pod_time_ahead_{};  // Of the monotonic clock. 0: not known.

@@ -16,11 +16,12 @@ constexpr Duration kLeastBetweenPromotions = 5s;
 Session::Session(Options options, uint64_t seed)
     : options_(std::move(options)),
       servers_(loop_, options_, seed),
-      main_(servers_, options_, nullptr, seed + 1, [this] { on_main_moved(); }),
-      spare_(servers_, options_, &main_, seed + 2, [this] { on_spare_moved(); }),
-      links_{servers_, main_, spare_, [this] { promote_spare(); }},
+      scout_(servers_, seed + 3),
+      main_(servers_, scout_, options_, nullptr, seed + 1, [this] { on_main_moved(); }),
+      spare_(servers_, scout_, options_, &main_, seed + 2, [this] { on_spare_moved(); }),
+      links_{servers_, main_, spare_, [this](size_t server) { promote(server); }},
       calls_(servers_, main_),
-      hedged_requests_(links_, options_.hedge_timeout) {
+      hedged_requests_(links_, scout_, options_, seed + 4) {
   loop_.start([this] { return poll(); });
 }
 
@@ -28,7 +29,8 @@ Session::~Session() {
   loop_.stop([this] {
     for (const auto& subscription : subscriptions_) subscription->stop();
     calls_.close();
-    hedged_requests_.calls().close();
+    hedged_requests_.close();
+    scout_.rest();
     main_.rest();
     spare_.rest();
     servers_.rest();
@@ -68,18 +70,17 @@ void Session::unwatch(const std::shared_ptr<Subscription>& subscription) {
 Instant Session::poll() {
   const Instant instant = clock_now();
   main_.set_watches(std::ranges::any_of(subscriptions_, &Subscription::has_every_group));
+  scout_.poll(instant);  // The links may be waiting for what it has found.
   Instant due = main_.poll(instant);
   for (const auto& subscription : subscriptions_) due = std::min(due, subscription->poll(instant));
 
-  const bool spare_needed = !hedged_requests_.calls().empty() ||
-                            std::ranges::any_of(subscriptions_, &Subscription::needs_spare);
-  if (spare_needed) {
+  if (std::ranges::any_of(subscriptions_, &Subscription::needs_spare)) {
     due = std::min(due, spare_.poll(instant));
   } else {
     spare_.rest();
   }
 
-  due = std::min({due, calls_.poll(instant), hedged_requests_.calls().poll(instant)});
+  due = std::min({due, calls_.poll(instant), hedged_requests_.poll(instant), scout_.poll(instant)});
   // Handshakes with the standbys would only slow the first search down.
   return servers_.pod() ? std::min(due, servers_.poll(instant)) : due;
 }
@@ -93,13 +94,12 @@ void Session::on_main_moved() {
 
 void Session::on_spare_moved() {
   for (const auto& subscription : subscriptions_) subscription->on_spare_moved();
-  hedged_requests_.calls().send_again();
 }
 
-void Session::promote_spare() {
-  if (!spare_.server() || clock_now() < promoted_at_ + kLeastBetweenPromotions) return;
+void Session::promote(size_t server) {
+  if (clock_now() < promoted_at_ + kLeastBetweenPromotions) return;
   promoted_at_ = clock_now();
-  main_.move_to(*spare_.server());
+  main_.move_to(server);
 }
 
 }  // namespace tenure::client

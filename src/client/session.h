@@ -41,13 +41,14 @@ class Session {
   Instant poll();
   void on_main_moved();
   void on_spare_moved();
-  void promote_spare();
+  void promote(size_t server);
 
   const Options options_;
   std::atomic<size_t> in_flight_ = 0;
   std::atomic<size_t> queued_ = 0;  // Those of them that the loop has yet to see.
   Loop loop_;
   Servers servers_;
+  Scout scout_;
   Link main_;
   Link spare_;
   Links links_;
@@ -73,7 +74,7 @@ void Session::call(Method<Request, Response> method, Request request,
     --in_flight_;
     done(std::move(reply));
   };
-  if constexpr (std::is_same_v<Response, v1::Answers>) {
+  if constexpr (Hedged<Request, Response>) {
     finish = [=, this, last = std::move(finish)](Reply<Response> reply) mutable {
       if (!reply) return last(std::move(reply));
       hedged_requests_.seek(method, *shared, deadline, std::move(*reply), std::move(last));

@@ -11,6 +11,8 @@ namespace {
 
 constexpr int kReviewsPerMargin = 8;
 constexpr Duration kMostSparePatience = 3s;
+// In a mass fault most groups are overdue for a moment, and handshakes would only add to it.
+constexpr Duration kSparePatienceToScout = 1s;
 constexpr Duration kReopenPause = 20ms;
 // A restart fetches every shard again.
 constexpr Duration kLeastBetweenRestarts = 1s;
@@ -59,6 +61,8 @@ Instant Subscription::poll(Instant now) {
   if (!stopped_ && !progress_ && links_.main.server() && now >= main_.reopen_at) {
     begin(*links_.servers.pod(), now);
   }
+  if (!stopped_ && !links_.servers.pod() && links_.servers.all_reject())
+    end(links_.servers.rejection());
   if (stopped_) return kNever;
   const Instant main_due = reopen_if_due(main_, now);
   if (now >= review_at_) {
@@ -69,13 +73,13 @@ Instant Subscription::poll(Instant now) {
   return std::min({review_at_, main_due, reopen_if_due(detour_, now)});
 }
 
-void Subscription::begin(const Reply<v1::PingResponse>& pod, Instant now) {
-  const grpc::Status status = pod ? check(request_, pod->groups()) : pod.error();
+void Subscription::begin(const v1::PingResponse& pod, Instant now) {
+  const grpc::Status status = check(request_, pod.groups());
   if (!status.ok()) return end(status);
   if (request_.groups().empty()) {
-    for (uint32_t group = 0; group < pod->groups(); ++group) request_.add_groups(group);
+    for (uint32_t group = 0; group < pod.groups(); ++group) request_.add_groups(group);
   }
-  progress_.emplace(request_, std::chrono::milliseconds(pod->epoch_ms()), now);
+  progress_.emplace(request_, std::chrono::milliseconds(pod.epoch_ms()), now);
   main_.groups = progress_->groups();
 }
 
@@ -95,11 +99,15 @@ void Subscription::review_detour(Instant now) {
     spare_patience_ = margin() / 2 + kStartUpPerGroup * overdue.groups.size();
     next_spare_at_ = now + spare_patience_;
   }
-  links_.spare.seek(overdue.groups.front());
-  if (overdue.helped * 2 > progress_->size()) links_.spare_did_better();
+  links_.spare.set_scouts(spare_patience_ >= kSparePatienceToScout);
+  // Not always the same, since some may be down for everyone.
+  links_.spare.seek(overdue.groups[mix(spares_tried_) % overdue.groups.size()]);
+  if (overdue.helped * 2 > progress_->size() && links_.spare.server())
+    links_.did_better(*links_.spare.server());
   // A server's time to show that it helps begins when it has been found.
   if (!links_.spare.server()) next_spare_at_ = now + spare_patience_;
   if (now >= next_spare_at_) {
+    ++spares_tried_;
     links_.spare.leave(*links_.spare.server());
     spare_patience_ = std::min(spare_patience_ * 3 / 2, kMostSparePatience);
     next_spare_at_ = now + spare_patience_;
@@ -173,7 +181,8 @@ void Subscription::on_response(Leg& leg, size_t server, std::set<uint32_t>& unli
 }
 
 void Subscription::on_ended(Leg& leg, size_t server, const grpc::Status& status) {
-  if (status.ok() || is_transport_error(status)) return leg.link.leave(server);
+  if (status.ok() || is_transport_error(status) || status.error_code() == grpc::UNAUTHENTICATED)
+    return leg.link.leave(server);
   if (status.error_code() == grpc::DATA_LOSS && watcher_.restarted) return restart();
   if (status.error_code() != grpc::RESOURCE_EXHAUSTED) return end(status);
   no_room_ = status;

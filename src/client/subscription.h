@@ -35,7 +35,7 @@ class Subscription {
     Instant reopen_at = kLongAgo;
   };
 
-  void begin(const Reply<v1::PingResponse>& pod, Instant now);
+  void begin(const v1::PingResponse& pod, Instant now);
   Duration margin() const;
   void review_detour(Instant now);
   void review_stall(Instant now);
@@ -64,6 +64,7 @@ class Subscription {
   // While the detour is of no help, it tries one server after another, ever more slowly.
   Instant next_spare_at_ = kNever;
   Duration spare_patience_{};
+  size_t spares_tried_ = 0;
 };
 
 }  // namespace tenure::client

@@ -65,6 +65,7 @@ void Node::Parts::deliver(const Path& from, Item item) {
                         [&](RelayedOpDone& done) { relays.take(std::move(done)); },
                         [&](RollCall& roll_call) { roll_caller.take(from, roll_call); },
                         [&](CallForHelp& call) { rescue.take(std::move(call)); },
+                        [&](Proposer& proposer) { proposers.take(proposer); },
                         [&](MapNews& news) { map_cache.take(from, news); }, [](Forwarded&) {}},
              item);
 }
@@ -138,6 +139,7 @@ void Node::Parts::beat() {
   clear_stale_routes();
   rescue.beat(home.leads_any_group());
   router.beat();
+  proposers.beat();
   splitter.beat();
   shared_status.beat();
   relays.beat();
@@ -202,6 +204,7 @@ Instant Node::Parts::advance() {
   for_each_cell_state([&](CellState& cell_state) { due = std::min(due, advance(cell_state)); });
   due = std::min({due, watches.deliver(), fanout_cache.advance(), subscriptions.advance()});
   due = std::min(due, router.advance());
+  proposers.advance();
   return std::min({due, spread_news(spreads_news), prober.advance(), daemons.due()});
 }
 

@@ -70,19 +70,13 @@ struct Node::Parts {
   Ring ring{layout, membership, prober, context.home};
   Gossip gossip{context, membership, routes, network, prober, ring};
   Relays relays{context, routes, memories, batcher, ring};
+  Proposers proposers{context, membership, ring, batcher};
 
   std::map<GroupId, consensus::Waits> waits;
-  const LeaderServices services{membership,
-                                daemons,
-                                routes,
-                                eligibility,
-                                admission,
-                                memories,
-                                batcher,
-                                relays,
-                                observer,
-                                waits,
-                                [this] { return map_cache.notices_posted_by(); }};
+  const LeaderServices services{
+      membership, daemons,  routes,  eligibility,
+      admission,  memories, batcher, relays,
+      proposers,  observer, waits,   [this] { return map_cache.notices_posted_by(); }};
   CellState home{context, services, prober, context.home};
   Rescue rescue{context, membership, routes, prober, [this](CellId cell) {
                   return std::make_unique<CellState>(context, services, prober, cell);

@@ -18,7 +18,8 @@ class FakePod::Service final : public v1::Tenure::Service {
                     v1::PingResponse* response) override {
     Lock lock(pod_.mutex_);
     ++me_.pings;
-    if (const auto status = await(lock, *context, [] { return true; }); !status.ok()) return status;
+    const auto is_clear = [&] { return me_.read_takes == 0s || me_.open_reads == 0; };
+    if (const auto status = await(lock, *context, is_clear); !status.ok()) return status;
     response->set_server(id_);
     response->set_ready(me_.ready);
     response->set_pod_id(me_.pod_id);
@@ -55,8 +56,42 @@ class FakePod::Service final : public v1::Tenure::Service {
   grpc::Status Read(grpc::ServerContext* context, const v1::ReadRequest* request,
                     v1::Answers* answers) override {
     Lock lock(pod_.mutex_);
-    if (const auto status = await(lock, *context, [] { return true; }); !status.ok()) return status;
-    return answer(*request, *answers);
+    if (me_.turns_away_with) return {*me_.turns_away_with, "as the test asked"};
+    const Instant done_at = clock_now() + me_.read_takes;
+    ++me_.open_reads;
+    const grpc::Status status = await(lock, *context, [&] { return clock_now() >= done_at; });
+    --me_.open_reads;
+    return status.ok() ? answer(*request, *answers) : status;
+  }
+
+  grpc::Status GetCandidates(grpc::ServerContext*, const v1::GetCandidatesRequest* request,
+                             v1::GetCandidatesResponse* response) override {
+    const Lock lock(pod_.mutex_);
+    for (const uint32_t shard : request->shards()) {
+      if (!reaches(shard) && !request->partial()) return {grpc::UNAVAILABLE, "cut off"};
+      auto& candidates = *response->add_candidates();
+      reaches(shard) ? candidates.set_version(shard) : candidates.set_unavailable(true);
+    }
+    return grpc::Status::OK;
+  }
+
+  grpc::Status SetCandidates(grpc::ServerContext*, const v1::SetCandidatesRequest* request,
+                             v1::SetCandidatesResponse* response) override {
+    const Lock lock(pod_.mutex_);
+    for (const auto& entry : request->entries()) {
+      response->add_verdicts(reaches(entry.shard()) ? v1::SetCandidatesResponse::DECIDED
+                                                    : v1::SetCandidatesResponse::UNAVAILABLE);
+      response->add_versions(reaches(entry.shard()) ? entry.version() + 1 : 0);
+    }
+    return grpc::Status::OK;
+  }
+
+  grpc::Status Change(grpc::ServerContext*, const v1::ChangeRequest*,
+                      v1::ChangeResponse* response) override {
+    const Lock lock(pod_.mutex_);
+    response->set_verdict(reaches(0) ? v1::ChangeResponse::DECIDED
+                                     : v1::ChangeResponse::UNAVAILABLE);
+    return grpc::Status::OK;
   }
 
   grpc::Status Watch(grpc::ServerContext* context, const v1::WatchRequest* request,
@@ -113,6 +148,8 @@ class FakePod::Service final : public v1::Tenure::Service {
     bool lists_all;
   };
 
+  bool reaches(uint32_t shard) const { return !me_.cut_off_from.contains(shard % kGroups); }
+
   // gRPC does not wake a blocking handler whose call is cancelled, so this looks from time to time.
   grpc::Status await(Lock& lock, grpc::ServerContext& context, const std::function<bool()>& ready) {
     pod_.changed_.notify_all();
@@ -122,6 +159,7 @@ class FakePod::Service final : public v1::Tenure::Service {
       return {grpc::UNAUTHENTICATED, "wrong token"};
     }
     while (!context.IsCancelled()) {
+      if (me_.turns_away_with == grpc::UNAUTHENTICATED) return {grpc::UNAUTHENTICATED, "which?"};
       if (!me_.silent && ready()) return grpc::Status::OK;
       pod_.changed_.wait_for(lock, 20ms);
     }
@@ -132,7 +170,7 @@ class FakePod::Service final : public v1::Tenure::Service {
   grpc::Status answer(const Request& request, v1::Answers& answers) const {
     for (const uint32_t shard : request.shards()) {
       if (shard >= kShards) return {grpc::INVALID_ARGUMENT, "no such shard"};
-      const bool reached = !me_.cut_off_from.contains(shard % kGroups);
+      const bool reached = reaches(shard);
       answers.add_outcomes(reached ? v1::OUTCOME_DECIDED : v1::OUTCOME_UNAVAILABLE);
       answers.add_epochs(request.epoch());
       answers.add_primaries(reached ? primary_in(request.epoch()) : 0);

@@ -28,6 +28,9 @@ class FakePod {
     bool overloaded = false;  // It refuses proposals, and pushes back for a second.
     bool has_room = true;     // For watches.
     bool refuses = false;     // Every proposal.
+    std::optional<grpc::StatusCode> turns_away_with;  // PERMISSION_DENIED spares pings.
+    Duration read_takes{};  // Meanwhile its pings wait, as behind a large answer on a narrow link.
+    size_t open_reads = 0;
     std::string pod_id = "ours";
     std::set<uint32_t> cut_off_from;  // Groups.
     std::set<uint32_t> near_groups;

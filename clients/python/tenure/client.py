@@ -2,6 +2,7 @@
 
 import json
 import os
+import random
 import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
@@ -11,13 +12,15 @@ import grpc
 
 from . import tenure_pb2 as pb
 from .keep_alive import KeepAlive
-from .link import TRANSPORT_ERRORS, Link
+from .link import TRANSPORT_ERRORS, Link, Stay
 from .hedged_requests import HedgedRequests
 from .values import Answer, Candidates, Error, NewCandidates, Outcome, SetAnswer, Value, Verdict
 from .watch import Watch
 
 _Response = TypeVar("_Response")
 _TIME_TO_PROPOSE_MS = 100  # So that a proposal reaches its leader before the tick.
+# While some servers turn the client away and the rest are silent, a call waits so long for those.
+_PATIENCE_WHEN_REJECTED_S = 3.0
 
 
 class Client:
@@ -248,18 +251,24 @@ class Client:
         return Watch(self._link, request, self._timeout if patience is None else patience)
 
     def _ask(self, name: str, request: pb.ProposeRequest | pb.ReadRequest) -> list[Answer]:
-        deadline = time.monotonic() + self._timeout
-        answers = self._call(name, request, pb.Answers)
-        self._hedged_requests.improve(name, request, answers, deadline)
-        return _answers(request.shards, answers)
+        return _answers(request.shards, self._call(name, request, pb.Answers))
 
     def _call(self, name: str, request: Any, response: type[_Response]) -> _Response:
         deadline = time.monotonic() + self._timeout
-        is_repeat = False
-        while (left := deadline - time.monotonic()) > 0:
-            stay, _ = self._link.stay(left)
+        answer = self._call_until(deadline, name, request, response)
+        self._hedged_requests.improve(name, request, answer, deadline)
+        return answer
+
+    def _call_until(
+        self, deadline: float, name: str, request: Any, response: type[_Response]
+    ) -> _Response:
+        is_repeat = was_denied = False
+        while time.monotonic() < deadline:
+            stay = self._await_server(deadline, is_repeat)
             try:
                 with stay.call(name, request, response, deadline - time.monotonic()) as future:
+                    if is_repeat:
+                        stay.note_repeat(future)
                     answer: _Response = future.result()
                 if is_repeat and isinstance(answer, pb.Answers):
                     _withdraw_refusals(answer)
@@ -267,13 +276,40 @@ class Client:
                     _allow_for_earlier_try(answer)
                 return answer
             except grpc.FutureCancelledError:
-                pass
+                is_repeat = True
             except grpc.RpcError as error:
-                if error.code() not in TRANSPORT_ERRORS:
+                # One server may have missed a change of tokens. Pings tell which know this one, but
+                # not its role.
+                if error.code() == grpc.StatusCode.PERMISSION_DENIED and not was_denied:
+                    was_denied = True
+                elif error.code() in TRANSPORT_ERRORS:
+                    # The second to fail it may be alive, and cut off from its groups like the first.
+                    if (
+                        is_repeat
+                        and isinstance(request, pb.GetCandidatesRequest)
+                        and request.shards
+                    ):
+                        if spare := self._link.spare(random.choice(request.shards)):
+                            self._link.prefer(spare[0])
+                    is_repeat = True
+                elif error.code() != grpc.StatusCode.UNAUTHENTICATED:
                     raise Error(error.code(), error.details()) from None
                 stay.end()
-            is_repeat = True
         raise Error(grpc.StatusCode.DEADLINE_EXCEEDED, "no answer came in time")
+
+    def _await_server(self, deadline: float, is_repeat: bool) -> Stay:
+        while True:
+            try:
+                left_s = deadline - time.monotonic()
+                return self._link.stay(min(left_s, _PATIENCE_WHEN_REJECTED_S))[0]
+            except Error as error:
+                if error.code != grpc.StatusCode.DEADLINE_EXCEEDED:
+                    raise
+                # Not if some server may have taken it: the caller would conclude that it did nothing.
+                if (rejection := self._link.rejection) and not is_repeat:
+                    raise Error(rejection.code, rejection.message) from None
+                if time.monotonic() >= deadline:
+                    raise
 
 
 def _withdraw_refusals(answers: pb.Answers) -> None:

@@ -1,24 +1,22 @@
 """UNAVAILABLE may be the group's trouble, or only that of a server that is cut off from it."""
 
+import random
 import threading
 import time
+from typing import Any
 
 import grpc
 
-from . import tenure_pb2 as pb
+from .hedges import hedge_for
 from .link import Link
-
-_Request = pb.ProposeRequest | pb.ReadRequest
 
 _PATIENCE_S = 0.5
 _MOST_IN_VAIN = 256
 _ONE_MORE_EVERY_S = 0.1
-# REFUSED means "it never wins", which the second server cannot say of the first one's copy.
-_TELLING = (pb.OUTCOME_DECIDED, pb.OUTCOME_UNDECIDED)
 
 
 class HedgedRequests:
-    """Puts such entries to another server, for as long as that helps: an outage is not doubled."""
+    """Puts what is open to another server, for as long as that helps: an outage is not doubled."""
 
     def __init__(self, link: Link) -> None:
         self._link = link
@@ -26,21 +24,24 @@ class HedgedRequests:
         self._budget = float(_MOST_IN_VAIN)
         self._counted_at = time.monotonic()
 
-    def improve(self, name: str, request: _Request, answers: pb.Answers, deadline: float) -> None:
-        places = [i for i, each in enumerate(answers.outcomes) if each == pb.OUTCOME_UNAVAILABLE]
-        spare = self._link.spare() if places else None
+    def improve(self, name: str, request: Any, first: Any, deadline: float) -> None:
+        hedge = hedge_for(request, first)
+        if hedge is None:
+            return
+        # At random, since some of the groups may be down for everyone.
+        spare = self._link.spare(random.choice(hedge.shards) if hedge.shards else None)
         if spare is None or not self._spend(1):
             return
         address, stay = spare
-        timeout = min(_PATIENCE_S, deadline - time.monotonic())
+        timeout = min(_PATIENCE_S * hedge.patiences, deadline - time.monotonic())
         try:
-            with stay.call(name, _narrow(request, places), pb.Answers, timeout) as future:
-                helped = _merge(answers, future.result(), places)
+            with stay.call(name, hedge.request, type(first), timeout) as future:
+                helped = hedge.merge(future.result())
         except (grpc.RpcError, ValueError):  # The latter if the client was closed meanwhile.
             return
         if helped > 0:
             self._spend(-2)
-        if helped * 2 > len(answers.outcomes):
+        if helped * 2 > hedge.entries:
             self._link.prefer(address)
 
     def _spend(self, count: int) -> bool:
@@ -52,24 +53,3 @@ class HedgedRequests:
                 return False
             self._budget -= count
             return True
-
-
-def _narrow(request: _Request, places: list[int]) -> _Request:
-    shards = [request.shards[i] for i in places]
-    if isinstance(request, pb.ReadRequest):
-        return pb.ReadRequest(epoch=request.epoch, shards=shards, early=request.early)
-    return pb.ProposeRequest(
-        epoch=request.epoch,
-        shards=shards,
-        primaries=[request.primaries[i] for i in places],
-        tags=[request.tags[i] for i in places],
-        at_once=request.at_once,
-    )
-
-
-def _merge(first: pb.Answers, second: pb.Answers, places: list[int]) -> int:
-    entries = zip(places, second.outcomes, second.epochs, second.primaries, second.tags)
-    telling = [entry for entry in entries if entry[1] in _TELLING]
-    for i, *answer in telling:
-        first.outcomes[i], first.epochs[i], first.primaries[i], first.tags[i] = answer
-    return len(telling)

@@ -5,7 +5,7 @@ import queue
 import random
 import threading
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Collection, Iterator, Sequence
 from contextlib import contextmanager
 from typing import Any
 
@@ -21,6 +21,12 @@ _ROUND_PAUSE_S = 0.05
 _PATROL_EVERY_S = 0.05
 # When no other server answers either, calls are left at a silent one for this long.
 _MOST_SILENCE_S = 1.0
+# Each move from a silent server doubles the patience, until pings have been prompt for this long.
+_CALM_AFTER_S = 1.0
+_MOST_LENIENCE = 256
+_LEAST_BETWEEN_UNREADY_S = 1.0  # It may be that no server is ready.
+_SURVEY_REST_PER_SERVER_S = 0.03
+_REJECTED_PAUSE_S = 0.5
 _CHANNEL_OPTIONS = [
     ("grpc.use_local_subchannel_pool", 1),
     ("grpc.enable_http_proxy", 0),
@@ -49,6 +55,7 @@ class Stay:
         self._metadata = metadata
         self._lock = threading.Lock()
         self._calls: set[Any] = set()
+        self._repeats: set[Any] = set()
 
     @contextmanager
     def call(self, name: str, request: Any, response: Any, timeout: float | None) -> Iterator[Any]:
@@ -69,6 +76,15 @@ class Stay:
             call.cancel()
             with self._lock:
                 self._calls.discard(call)
+                self._repeats.discard(call)
+
+    def note_repeat(self, call: Any) -> None:
+        """A move has cut that call short before. Patience does not shrink while it is open."""
+        with self._lock:
+            self._repeats.add(call)
+
+    def has_repeats(self) -> bool:
+        return bool(self._repeats)
 
     def end(self) -> None:
         with self._lock:
@@ -80,7 +96,8 @@ class Stay:
 class Link:
     """Pings one server, on a thread of its own. If that fails or is silent, pings many at once.
 
-    A silent server is left only when another has answered and it still has not.
+    A silent server is left only when another has answered and it still has not. A ping may also wait
+    behind the client's own traffic, and would at any server, so each such move doubles the patience.
     """
 
     def __init__(
@@ -99,18 +116,24 @@ class Link:
         self._addresses = self._given  # And those that the pod has told of.
         self._next_map_version = 0
         self._pod_time_ahead_s: float | None = None  # Of the monotonic clock.
-        self._rejection: Error | None = None  # Of a ping, if no server has taken one since.
+        self.rejection: Error | None = None  # Of a ping, if no server has taken one since.
+        self._rejecting: set[str] = set()
         self.authorization = [("authorization", f"Bearer {token}")] if token else []
         self._credentials = tls
         self._channels: dict[str, grpc.Channel] = {}
         self._pings: dict[str, grpc.Future] = {}
         self._replies: queue.SimpleQueue[str] = queue.SimpleQueue()
         self._trouble = "all are silent"
+        self._lenience = 1
+        self._strained_at = 0.0  # When it last moved, or a ping was late.
+        self._left_unready_at = 0.0
+        self._unsurveyed: list[str] = []
+        self._next_survey_at = 0.0
 
         self._changed = threading.Condition()
         self._address: str | None = None
         self._preferred: str | None = None
-        self._answering: set[str] = set()  # Whose last ping was answered.
+        self._answering: dict[str, pb.PingResponse] = {}  # Whose last ping was answered.
         self._stay: Stay | None = None
         self._pod: pb.PingResponse | None = None
         self._failure: Error | None = None
@@ -125,9 +148,9 @@ class Link:
     def stay(self, timeout: float) -> tuple[Stay, pb.PingResponse]:
         """Waits for a server. Returns it, and what the pod has said of itself."""
         with self._changed:
-            self._changed.wait_for(lambda: self._failure or self._has_server(), timeout)
-            if self._failure:
-                raise self._failure
+            self._changed.wait_for(lambda: self._final_error() or self._has_server(), timeout)
+            if error := self._final_error():
+                raise Error(error.code, error.message)
             if self._stay is None or self._pod is None or not self._has_server():
                 raise Error(grpc.StatusCode.DEADLINE_EXCEEDED, self.trouble().message)
             return self._stay, self._pod
@@ -135,7 +158,7 @@ class Link:
     def trouble(self) -> Error:
         """Why there is no server, as far as it knows."""
         silence = Error(grpc.StatusCode.UNAVAILABLE, f"no server answers: {self._trouble}")
-        return self._rejection or silence
+        return self.rejection or silence
 
     def pod_time(self) -> float | None:
         ahead_s = self._pod_time_ahead_s
@@ -149,14 +172,36 @@ class Link:
         for group, lag_ms in pod.behind_ms.items():
             self.lags[group] = lag_ms / 1000, time.monotonic() + _PING_TIMEOUT_S
 
-    def spare(self) -> tuple[str, Stay] | None:
-        """The address of another server that has lately answered, and a way to call it."""
+    def spare(self, shard: int | None) -> tuple[str, Stay] | None:
+        """The address of another server that has lately answered, and a way to call it.
+
+        If it can, one that is near the shard's group; or, without a shard, near any.
+        """
         with self._changed:
             others = [address for address in self._answering if address != self._address]
-            if not others or self._failure:
+            if not others or not self._pod or self._failure:
                 return None
-            address = random.choice(others)
+            groups = range(self._pod.groups) if shard is None else [shard % self._pod.groups]
+            ready = [address for address in others if self._answering[address].ready]
+            address = self.nearer(groups) or random.choice(ready or others)
             return address, Stay(self._channels[address], self.metadata)
+
+    def nearer(self, groups: Collection[int]) -> str | None:
+        """A ready server that is near one of those groups which the present server is not near.
+
+        If it knows of none, it soon asks every server, so that it may know next time.
+        """
+        with self._changed:
+            present = self._answering.get(self._address or "")
+            wanted = set(groups) - set(present.near_groups if present and present.ready else ())
+            near = [
+                address
+                for address, pod in self._answering.items()
+                if pod.ready and not wanted.isdisjoint(pod.near_groups)
+            ]
+            if wanted and not near:
+                self._survey()
+            return random.choice(near) if near else None
 
     def prefer(self, address: str) -> None:
         """Moves to that server, if it answers."""
@@ -168,6 +213,18 @@ class Link:
     def close(self) -> None:
         self._fail(Error(grpc.StatusCode.CANCELLED, "the client was closed"))
         self._thread.join()
+
+    def _final_error(self) -> Error | None:
+        """No one server's refusal is final: it may have missed a change of tokens."""
+        all_reject = self._pod is None and self._rejecting.issuperset(self._addresses)
+        return self._failure or (self.rejection if all_reject else None)
+
+    def _survey(self) -> None:
+        with self._changed:
+            if not self._unsurveyed and time.monotonic() >= self._next_survey_at:
+                self._unsurveyed = list(self._addresses)
+                rest_s = max(len(self._addresses), _STANDBYS) * _SURVEY_REST_PER_SERVER_S
+                self._next_survey_at = time.monotonic() + rest_s
 
     def _has_server(self) -> bool:
         return self._stay is not None and not self._stay.over.is_set()
@@ -184,11 +241,14 @@ class Link:
         return 0.6 * (self._pod.timeout_ms if self._pod else 200) / 1000
 
     def _run(self) -> None:
+        was_silent = False
         while found := self._try_preferred() or self._search(self._address):
             if found != self._address or not self._has_server():
+                self._lenience = min(self._lenience * 2, _MOST_LENIENCE) if was_silent else 1
+                self._strained_at = time.monotonic()
                 self._address = found
                 self._move(Stay(self._channel(found), self.metadata))
-            self._judge(found)
+            was_silent = self._judge(found)
         self._move(None)
         for channel in self._channels.values():
             channel.close()
@@ -207,24 +267,44 @@ class Link:
             self._stay = stay
             self._changed.notify_all()
 
-    def _judge(self, address: str) -> None:
-        """Returns when the server has failed or is silent."""
+    def _judge(self, address: str) -> bool:
+        """Returns when the server has failed or is silent, and whether it is the latter."""
         assert self._stay
         patrol_at = 0.0
         turns = itertools.count()
         while not self._failure and not self._stay.over.wait(self._silence_s / 4):
-            if address not in self._ask([address], self._silence_s * 3 / 4):
-                return
+            asked_at, usual_s = time.monotonic(), self._silence_s * 3 / 4
+            if address not in self._ask([address], usual_s * self._lenience, self._stay.over):
+                return address in self._pings and not self._stay.over.is_set()
+            if time.monotonic() - asked_at > usual_s or self._stay.has_repeats():
+                self._strained_at = time.monotonic()
+            elif asked_at - self._strained_at > _CALM_AFTER_S:
+                self._lenience = 1
+            self._leave_if_unready(address)
             if time.monotonic() >= patrol_at:
                 # Keeps the standbys connected, so that moving needs no handshake.
                 self._ping(self._addresses[next(turns) % min(len(self._addresses), _STANDBYS)])
                 patrol_at = time.monotonic() + _PATROL_EVERY_S
+                for _ in self._unsurveyed[:_FIRST_WAVE]:
+                    self._ping(self._unsurveyed.pop(), waits_to_connect=True)
+        return False
+
+    def _leave_if_unready(self, address: str) -> None:
+        """It is probably cut off, and would sit on its calls until its patience ran out."""
+        now = time.monotonic()
+        if self._answering[address].ready or now - self._left_unready_at < _LEAST_BETWEEN_UNREADY_S:
+            return
+        if ready := [other for other, pod in self._answering.items() if pod.ready]:
+            self._left_unready_at = now
+            self.prefer(random.choice(ready))
+        else:
+            self._survey()
 
     def _search(self, former: str | None) -> str | None:
         """The first server to answer, in waves that widen. None if the client is closed."""
         # A server that a caller has given up on gets its turn only after all the others.
         avoided = former if not self._has_server() else None
-        give_up_at = time.monotonic() + _MOST_SILENCE_S
+        give_up_at = time.monotonic() + _MOST_SILENCE_S * self._lenience
         while not self._failure:
             if self._stay and time.monotonic() > give_up_at:
                 self._stay.end()
@@ -241,7 +321,7 @@ class Link:
             # gRPC carries on with a new connection only while some call waits for it.
             for address in standbys:
                 self._ping(address, waits_to_connect=True)
-            for address in self._answers(_ROUND_PAUSE_S):
+            for address in self._answers(_REJECTED_PAUSE_S if self.rejection else _ROUND_PAUSE_S):
                 if address != avoided:
                     return address
             avoided = None
@@ -266,15 +346,23 @@ class Link:
         )
         request = pb.PingRequest(servers_from_map=self._next_map_version if self._pod else None)
         self._pings[address] = ping.future(
-            request, _PING_TIMEOUT_S, self.metadata, wait_for_ready=waits_to_connect
+            request,
+            _PING_TIMEOUT_S * self._lenience,
+            self.metadata,
+            wait_for_ready=waits_to_connect,
         )
         self._pings[address].add_done_callback(lambda _: self._replies.put(address))
 
-    def _ask(self, addresses: Sequence[str], patience_s: float) -> Iterator[str]:
-        """Pings them. Like _answers, but it does not wait on once each has answered or failed."""
+    def _ask(
+        self, addresses: Sequence[str], patience_s: float, over: threading.Event | None = None
+    ) -> Iterator[str]:
+        """Pings them. Like _answers, but it ends once each has answered or failed, or it is `over`."""
         for address in addresses:
             self._ping(address)
-        return self._answers(patience_s, lambda: self._pings.keys().isdisjoint(addresses))
+        return self._answers(
+            patience_s,
+            lambda: self._pings.keys().isdisjoint(addresses) or bool(over and over.is_set()),
+        )
 
     def _answers(
         self, patience_s: float, is_over: Callable[[], bool] = lambda: False
@@ -283,37 +371,40 @@ class Link:
         deadline = time.monotonic() + patience_s
         while not is_over():
             try:
-                address = self._replies.get(timeout=max(deadline - time.monotonic(), 0))
+                left_s = max(deadline - time.monotonic(), 0)
+                address = self._replies.get(timeout=min(left_s, _ROUND_PAUSE_S))
             except queue.Empty:
-                return
+                if left_s <= _ROUND_PAUSE_S:
+                    return
+                continue
             try:
                 pod = self._pings.pop(address).result()
             except grpc.RpcError as error:
                 if error.code() != grpc.StatusCode.DEADLINE_EXCEEDED:
                     self._trouble = error.details()
                 with self._changed:
-                    self._answering.discard(address)
-                if error.code() not in TRANSPORT_ERRORS | {grpc.StatusCode.DEADLINE_EXCEEDED}:
-                    self._rejection = Error(error.code(), error.details())
-                if self._pod is None and error.code() == grpc.StatusCode.UNAUTHENTICATED:
-                    self._fail(Error(error.code(), error.details()))
+                    self._answering.pop(address, None)
+                    if error.code() not in TRANSPORT_ERRORS | {grpc.StatusCode.DEADLINE_EXCEEDED}:
+                        self.rejection = Error(error.code(), error.details())
+                        self._rejecting.add(address)
+                        self._changed.notify_all()
                 continue
             self.pod_id = self.pod_id or pod.pod_id
             if pod.pod_id != self.pod_id:
                 self._trouble = f"{address} belongs to another pod"
                 with self._changed:
-                    self._answering.discard(address)
+                    self._answering.pop(address, None)
                     if self._stay and address == self._address:
                         self._stay.end()
                 continue
             self._pod = self._pod or pod
             with self._changed:
-                self._answering.add(address)
+                self._answering[address] = pod
             self._learn(pod)
             yield address
 
     def _learn(self, pod: pb.PingResponse) -> None:
-        self._rejection = None
+        self.rejection = None
         self.note_times(pod)
         if self._learns and pod.servers and pod.map_version >= self._next_map_version:
             self._next_map_version = pod.map_version + 1

@@ -1,7 +1,10 @@
 """A watch that outlives its servers."""
 
+import queue
+import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
+from contextlib import ExitStack
 from typing import Any
 
 import grpc
@@ -16,6 +19,8 @@ _REOPEN_PAUSE_S = 0.02
 # A server that answers pings may still be cut off from a group, so another is tried. That repeats
 # the client's calls, so it must leave them time to be answered UNAVAILABLE.
 _STALL_S = 3.0
+# Moves that do not help come ever more seldom: the group may be down, or the pod slow to replay.
+_MOST_STALLS = 64
 _NO_ROOM_S = 1.0  # So is another tried if this one has had no room for the watch for so long.
 
 
@@ -32,7 +37,8 @@ class Watch:
         self._patience_s = patience_s
         self._last = dict.fromkeys(request.groups, 0)  # By group. 0: nothing yet.
         self._closed = False
-        self._stream: Any = None
+        self._streams: list[Any] = []
+        self._stalls = 1  # How many it sits out before it tries a server at random.
         # Its clock counts only the time spent waiting for the pod, and not that which the caller takes.
         self._away_s = 0.0
         self._left_at = self._complained_at = time.monotonic()
@@ -55,8 +61,8 @@ class Watch:
     def close(self) -> None:
         """Ends the iteration. Any thread may call it."""
         self._closed = True
-        if self._stream:
-            self._stream.cancel()
+        for stream in self._streams:
+            stream.cancel()
 
     def __enter__(self) -> "Watch":
         return self
@@ -93,7 +99,7 @@ class Watch:
                         no_room_since = None
                         stay.end()
                     time.sleep(_REOPEN_PAUSE_S)
-                elif trouble.code not in TRANSPORT_ERRORS:
+                elif trouble.code not in TRANSPORT_ERRORS | {grpc.StatusCode.UNAUTHENTICATED}:
                     raise trouble from None
                 elif not self._closed:
                     stay.end()
@@ -101,9 +107,14 @@ class Watch:
 
     def _follow_on(self, stay: Stay, stall_s: float) -> Iterator[Settled | Failover | Stalled]:
         opened_at = self._now()
-        with stay.call("Watch", self._request(), pb.WatchResponse, None) as self._stream:
-            while not self._closed and self._now() - max(opened_at, self._stalest()) < stall_s:
-                response = next(self._stream, None)
+        with ExitStack() as calls:
+            self._streams = [
+                calls.enter_context(stay.call("Watch", request, pb.WatchResponse, None))
+                for request in self._requests()
+            ]
+            responses = self._streams[0] if len(self._streams) == 1 else _merged(self._streams)
+            while not self._closed and not self._moves_on(opened_at, stall_s):
+                response = next(responses, None)
                 if response is None:
                     break
                 for settled in response.settled:
@@ -117,6 +128,23 @@ class Watch:
                 yield from self._complain(None)
         if not self._closed:
             stay.end()
+
+    def _moves_on(self, opened_at: float, stall_s: float) -> bool:
+        """Whether some group has stalled, and another server is worth trying."""
+        now, stalest = self._now(), self._stalest()
+        if now - stalest < stall_s:
+            self._stalls = 1
+        waited_s = now - max(opened_at, stalest)
+        if waited_s < stall_s:
+            return False
+        stalled = [group for group, at in self._heard_at.items() if now - at >= stall_s]
+        if nearer := self._link.nearer(stalled):
+            self._link.prefer(nearer)
+            return True
+        if waited_s < stall_s * self._stalls:
+            return False
+        self._stalls = min(self._stalls * 2, _MOST_STALLS)
+        return True
 
     def _stalest(self) -> float:
         return min(self._heard_at.values(), default=self._complained_at)
@@ -132,17 +160,43 @@ class Watch:
                 message = f"no epoch of group {group} comes; `tenure doctor` says why"
                 yield Stalled(grpc.StatusCode.UNAVAILABLE, message)
 
-    def _request(self) -> pb.WatchRequest:
-        request = pb.WatchRequest()
-        request.CopyFrom(self._asked)
-        request.groups[:] = list(self._last)
-        request.keepalive_ms = _KEEPALIVE_MS
-        # A group that has had nothing needs all its shards as of from_epoch. The others then start
-        # there again too, and their repeats are dropped.
-        if not request.from_epoch or all(self._last.values()):
-            request.from_epoch = 0
-            request.resume_after.extend(self._last.values())
-        return request
+    def _requests(self) -> list[pb.WatchRequest]:
+        """A group that has had nothing needs all its shards as of from_epoch, in a stream apart."""
+        fresh, resumed = pb.WatchRequest(), pb.WatchRequest()
+        for request in fresh, resumed:
+            request.CopyFrom(self._asked)
+            request.ClearField("groups")
+            request.keepalive_ms = _KEEPALIVE_MS
+        resumed.from_epoch = 0
+        for group, epoch in self._last.items():
+            if epoch == 0 and fresh.from_epoch:
+                fresh.groups.append(group)
+            else:
+                resumed.groups.append(group)
+                resumed.resume_after.append(epoch)
+        return [request for request in (fresh, resumed) if request.groups]
+
+
+def _merged(streams: Sequence[Any]) -> Iterator[pb.WatchResponse]:
+    """Their responses as they come, until one ends. It reads one ahead in each, and no more."""
+    arrivals: queue.SimpleQueue[tuple[Any, Any]] = queue.SimpleQueue()
+
+    def fetch(stream: Any) -> None:
+        try:
+            arrivals.put((stream, next(stream, None)))
+        except Exception as error:
+            arrivals.put((stream, error))
+
+    while True:
+        for stream in streams:
+            threading.Thread(target=fetch, args=[stream], name="tenure-watch", daemon=True).start()
+        stream, response = arrivals.get()
+        if isinstance(response, Exception):
+            raise response
+        if response is None:
+            return
+        yield response
+        streams = [stream]
 
 
 def _settled_of(news: pb.Settled) -> Settled:

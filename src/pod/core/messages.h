@@ -264,8 +264,17 @@ struct CallForHelp {
   TENURE_FIELDS(cell, memories)
 };
 
+// That process has sent a proposal which waits for the epoch's seal. See Proposers.
+struct Proposer {
+  TENURE_MESSAGE
+  GroupId group;
+  ServerId process;
+  Epoch epoch;
+  TENURE_FIELDS(group, process, epoch)
+};
+
 using Item = std::variant<Signal, Query, Response, Forwarded, Referral, RelayedOp, RelayedOpDone,
-                          MapNews, Subscription, Delivery, RollCall, CallForHelp>;
+                          MapNews, Subscription, Delivery, RollCall, CallForHelp, Proposer>;
 
 static_assert([]<typename... Cases>(std::type_identity<std::variant<Cases...>>) {
   return (Message<Cases> && ...);

@@ -60,6 +60,8 @@ RequestQueue::RequestQueue(const Context& context, const LeaderServices& service
       admission_(services.admission),
       batcher_(services.batcher),
       observer_(services.observer),
+      membership_(services.membership),
+      proposers_(services.proposers),
       notices_posted_by_(services.notices_posted_by),
       group_(group),
       leader_(leader),
@@ -77,6 +79,12 @@ void RequestQueue::take(Incoming incoming) {
   if (!held_.insert(key_of(incoming)).second) {
     if (history_.is_held_up(incoming)) batcher_.respond(incoming, Delayed{});
     return;
+  }
+  // A process sends all of them at once, but perhaps in several messages.
+  if (std::holds_alternative<ProposeRequest>(incoming.query.request)) {
+    const auto wait = awaited_.extract(incoming.from.to);
+    if (wait && context_.now() < wait.mapped().until)
+      opens_at_ = std::max(opens_at_, context_.now() + context_.pace.retry);
   }
   weight_held_[incoming.query.request.index()] += weight_of(incoming.query.request);
   if (const Duration wait = admit(incoming); wait > 0ns) return respond(incoming, Busy{wait});
@@ -180,7 +188,9 @@ void RequestQueue::note_map() {
 void RequestQueue::await_seal(Incoming incoming) {
   const auto* watch = std::get_if<WatchRequest>(&incoming.query.request);
   if (watch && lacks_failovers(table_, *watch)) return watchers_.push(std::move(incoming));
-  awaiting_seal_[epoch_of(incoming.query.request)].push_back(std::move(incoming));
+  const Epoch epoch = epoch_of(incoming.query.request);
+  if (!watch) proposers_.hold({group_, incoming.from.to, epoch});
+  awaiting_seal_[epoch].push_back(std::move(incoming));
 }
 
 void RequestQueue::answer_with_failovers(Incoming incoming) {

@@ -59,6 +59,8 @@ class RequestQueue {
 
   // In request_queue_records.cc.
   Instant write_next_record();
+  // When a seal that is due may be written, as far as can be told now.
+  Instant seals_from() const;
   void write_for_clients();
   void append(const ownership::Change& change);
   Epoch due_epoch() const;
@@ -81,6 +83,8 @@ class RequestQueue {
   Admission& admission_;
   Batcher& batcher_;
   Observer& observer_;
+  const Membership& membership_;
+  Proposers& proposers_;
   const std::function<Instant()> notices_posted_by_;
   GroupId group_;
   consensus::Leader& leader_;
@@ -89,6 +93,8 @@ class RequestQueue {
   uint64_t& effort_;
   // Until then, proposals that the last leader held are on their way here.
   Instant opens_at_;
+  // Those who are known to have had some there, and have yet to send them again.
+  Proposers::Waits awaited_ = proposers_.await(group_);
   Ticks ticks_;
   const Referee referee_{context_.layout, group_, table_, ticks_};
   uint64_t map_noted_ = context_.layout.map().version;

@@ -25,7 +25,7 @@ constexpr double kBusyShareOfEpoch = 0.25;
 
 Instant RequestQueue::write_next_record() {
   if (const auto due = follow_map()) return *due;
-  if (context_.now() < opens_at_ && ticks_.current() > table_.settled()) return opens_at_;
+  if (ticks_.current() > table_.settled() && context_.now() < seals_from()) return seals_from();
   const Epoch epoch = due_epoch();
   if (epoch > table_.settled()) {
     // Where a record takes longer than an epoch a seal is always due, yet members must change too,
@@ -48,6 +48,15 @@ void RequestQueue::write_for_clients() {
   if (changed_sets_last_) return;
   refused_last_ = (at_once_.empty() || !refused_last_) && refuse();
   if (!refused_last_ && !at_once_.empty()) decide_early(table_.settled());
+}
+
+Instant RequestQueue::seals_from() const {
+  const bool awaits_any = std::ranges::any_of(awaited_, [&](const auto& entry) {
+    const auto& [process, wait] = entry;
+    return context_.now() < wait.until && wait.epoch > table_.settled() &&
+           !membership_.is_dead(process);
+  });
+  return awaits_any ? context_.now() + context_.pace.retry : opens_at_;
 }
 
 // The map's version goes first, so that no later leader can take an older one for the newest. It

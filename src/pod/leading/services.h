@@ -6,6 +6,7 @@
 #include "pod/core/admission.h"
 #include "pod/core/eligibility.h"
 #include "pod/delivery/relays.h"
+#include "pod/leading/proposers.h"
 
 namespace tenure::pod {
 
@@ -19,6 +20,7 @@ struct LeaderServices {
   Memories& memories;
   Batcher& batcher;
   Relays& relays;
+  Proposers& proposers;
   Observer& observer;
   std::map<GroupId, consensus::Waits>& waits;
   std::function<Instant()> notices_posted_by;  // As in MapCache.

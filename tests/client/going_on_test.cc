@@ -1,0 +1,137 @@
+// A client goes on when the pod does, whatever one server says and however slow the way is.
+
+#include <gmock/gmock.h>
+
+#include <future>
+
+#include "base/clock.h"
+#include "client/client.h"
+#include "client/fake_pod.h"
+
+namespace tenure::client {
+namespace {
+
+using testing::ElementsAre;
+
+class GoingOn : public testing::Test {
+ protected:
+  using State = FakePod::State;
+
+  static v1::ReadRequest read_of_one(uint32_t shard) {
+    v1::ReadRequest request;
+    request.set_epoch(1);
+    request.add_shards(shard);
+    return request;
+  }
+
+  // It begins at server 0, which is cut off from groups 0 and 1. Server 1 is not.
+  std::unique_ptr<Client> behind_a_cut() {
+    pod_.change([](State& state) { state.servers[0].cut_off_from = {0, 1}; });
+    Options options = pod_.options();
+    options.silence = options.hedge_timeout = 60s;
+    pod_.change([](State& state) { state.servers[1].near_groups = {0, 1, 2, 3}; });
+    return Client::open(options).value();
+  }
+
+  // Only the last of twelve reaches group 1, and the client's two standbys are others.
+  static std::unique_ptr<Client> far_from_a_cell(FakePod& pod) {
+    Options options = pod.options();
+    pod.change([&](State& state) {
+      for (auto& server : state.servers) server.cut_off_from = {1};
+      state.servers.back() = {.near_groups = {1}};
+      state.listed = options.servers;
+      state.timeout_ms = 400;
+    });
+    options.servers.resize(2);
+    options.standbys = 2;
+    return Client::open(options).value();
+  }
+
+  static std::future<grpc::Status> first_epoch_of(Client& client, uint32_t group, Watch& watch) {
+    const auto promise = std::make_shared<std::promise<grpc::Status>>();
+    v1::WatchRequest request;
+    request.add_groups(group);
+    watch = client.watch(request, {.settled = [=](const auto&) { promise->set_value({}); },
+                                   .ended = [=](const auto& why) { promise->set_value(why); }});
+    return promise->get_future();
+  }
+
+  FakePod pod_{2};
+};
+
+TEST_F(GoingOn, AReadGoesBeyondTheStandbys) {
+  FakePod pod(12);
+  const auto client = far_from_a_cell(pod);
+  const Instant give_up_at = clock_now() + 30s;
+  while (client->read(read_of_one(1)).value().outcomes(0) != v1::OUTCOME_DECIDED)
+    ASSERT_LT(clock_now(), give_up_at);
+}
+
+TEST_F(GoingOn, AWatchGoesBeyondTheStandbys) {
+  FakePod pod(12);
+  const auto client = far_from_a_cell(pod);
+  Watch watch;
+  EXPECT_EQ(first_epoch_of(*client, 1, watch).wait_for(30s), std::future_status::ready);
+}
+
+TEST_F(GoingOn, GetCandidatesIsHedged) {
+  v1::GetCandidatesRequest request;
+  request.set_partial(true);
+  for (const uint32_t shard : {6, 5}) request.add_shards(shard);
+  const auto response = behind_a_cut()->candidates(request).value();
+  EXPECT_EQ(response.candidates(0).version(), 6);
+  EXPECT_EQ(response.candidates(1).version(), 5);
+  EXPECT_FALSE(response.candidates(1).unavailable());
+}
+
+TEST_F(GoingOn, SetCandidatesIsHedged) {
+  v1::SetCandidatesRequest request;
+  for (const uint32_t shard : {6, 5}) {
+    auto& entry = *request.add_entries();
+    entry.set_shard(shard);
+    entry.set_version(shard);
+  }
+  const auto response = behind_a_cut()->set_candidates(request).value();
+  EXPECT_THAT(response.verdicts(), testing::Each(v1::SetCandidatesResponse::DECIDED));
+  EXPECT_THAT(response.versions(), ElementsAre(7, 6));
+}
+
+TEST_F(GoingOn, AChangeIsHedged) {
+  EXPECT_EQ(behind_a_cut()->change({}).value().verdict(), v1::ChangeResponse::DECIDED);
+}
+
+TEST_F(GoingOn, AClientStartsThoughTheOnlyServerToAnswerLacksItsToken) {
+  pod_.change([](State& state) {
+    state.servers[0].turns_away_with = grpc::UNAUTHENTICATED;
+    state.servers[1].silent = true;
+  });
+  const auto client = Client::open(pod_.options()).value();
+  Watch watch;
+  auto first = first_epoch_of(*client, 0, watch);
+  EXPECT_EQ(client->ping(1s).error().error_code(), grpc::UNAUTHENTICATED);
+  pod_.change([](State& state) { state.servers[1].silent = false; });
+  ASSERT_TRUE(first.get().ok());
+  EXPECT_EQ(client->ping().value().server(), 1);
+}
+
+TEST_F(GoingOn, ACallOutlivesOneServersRefusal) {
+  for (const grpc::StatusCode code : {grpc::UNAUTHENTICATED, grpc::PERMISSION_DENIED}) {
+    FakePod pod(2);
+    Options options = pod.options();
+    options.silence = 60s;
+    const auto client = Client::open(options).value();
+    ASSERT_EQ(client->ping().value().server(), 0);
+    pod.change([&](State& state) { state.servers[0].turns_away_with = code; });
+    EXPECT_TRUE(client->read(read_of_one(0))) << code;
+  }
+}
+
+TEST_F(GoingOn, AReadEndsThoughPingsWaitBehindItsAnswer) {
+  pod_.change([](State& state) {
+    for (auto& server : state.servers) server.read_takes = 400ms;
+  });
+  EXPECT_TRUE(Client::open(pod_.options()).value()->read(read_of_one(0), 30s));
+}
+
+}  // namespace
+}  // namespace tenure::client

@@ -1,0 +1,209 @@
+"""The Python client goes on when the pod does. The servers here are fakes, which say as they are told."""
+
+import itertools
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import grpc
+import pytest
+import tenure
+from local_pod import eventually
+from tenure import tenure_pb2 as pb
+
+GROUPS = 2
+
+
+class Server(grpc.GenericRpcHandler):
+    def __init__(self, id):
+        self.id = id
+        self.ready = True
+        self.cut_off_from = set()
+        self.near = []
+        self.turns_away_with = None
+        self.awake = threading.Event()
+        self.awake.set()
+        self.read_takes_s = (
+            0  # Meanwhile its pings wait, as behind a large answer on a narrow link.
+        )
+        self.reads = set()
+        self.watches = []
+        self.listed = []
+        self.grpc = grpc.server(ThreadPoolExecutor(32), [self])
+        self.address = f"127.0.0.1:{self.grpc.add_insecure_port('127.0.0.1:0')}"
+        self.grpc.start()
+
+    def service(self, details):
+        name = details.method.split("/")[-1]
+
+        def serve(request, context):
+            while context.is_active() and not self.awake.wait(0.01):
+                pass
+            code = self.turns_away_with
+            if code and (name != "Ping" or code == grpc.StatusCode.UNAUTHENTICATED):
+                context.abort(code, "as the test asked")
+            return getattr(self, name)(request, context)
+
+        streams = name == "Watch"
+        make = (
+            grpc.unary_stream_rpc_method_handler if streams else grpc.unary_unary_rpc_method_handler
+        )
+        return make(
+            serve, getattr(pb, name + "Request").FromString, lambda m: m.SerializeToString()
+        )
+
+    def reaches(self, shard):
+        return shard % GROUPS not in self.cut_off_from
+
+    def Ping(self, request, context):
+        while self.reads and context.is_active():
+            time.sleep(0.005)
+        pod = {"pod_id": "ours", "timeout_ms": 200, "epoch_ms": 20, "groups": GROUPS}
+        return pb.PingResponse(
+            server=self.id, ready=self.ready, near_groups=self.near, servers=self.listed, **pod
+        )
+
+    def Read(self, request, context):
+        done_at = time.monotonic() + self.read_takes_s
+        self.reads.add(context)
+        while context.is_active() and time.monotonic() < done_at:
+            time.sleep(0.005)
+        self.reads.remove(context)
+        reached = self.reaches(request.shards[0])
+        outcome = pb.OUTCOME_DECIDED if reached else pb.OUTCOME_UNAVAILABLE
+        return pb.Answers(outcomes=[outcome], epochs=[1], primaries=[0], tags=[0])
+
+    def GetCandidates(self, request, context):
+        sets = [
+            {"version": s} if self.reaches(s) else {"unavailable": True} for s in request.shards
+        ]
+        return pb.GetCandidatesResponse(candidates=sets)
+
+    def SetCandidates(self, request, context):
+        reached = [self.reaches(entry.shard) for entry in request.entries]
+        verdicts = ["DECIDED" if each else "UNAVAILABLE" for each in reached]
+        return pb.SetCandidatesResponse(verdicts=verdicts, versions=map(int, reached))
+
+    def Change(self, request, context):
+        return pb.ChangeResponse(verdict="DECIDED" if self.reaches(0) else "UNAVAILABLE")
+
+    def Watch(self, request, context):
+        self.watches.append(request)
+        after = request.resume_after or [max(request.from_epoch - 1, 0)] * len(request.groups)
+        epochs = {group: itertools.count(last + 1) for group, last in zip(request.groups, after)}
+        while context.is_active():
+            news = [{"group": g, "epoch": next(epochs[g])} for g in epochs if self.reaches(g)]
+            yield pb.WatchResponse(settled=news)
+            time.sleep(0.02)
+
+
+@pytest.fixture
+def fakes():
+    made = []
+
+    def make(count):
+        made.extend(Server(id) for id in range(count))
+        return made
+
+    yield make
+    for server in made:
+        server.grpc.stop(0)
+
+
+def client_at_first(servers, **options):
+    """It begins at the first server, since the others do not answer until then."""
+    for server in servers[1:]:
+        server.awake.clear()
+    client = tenure.Client([server.address for server in servers], **options)
+    assert client.ping().server == 0
+    for server in servers:
+        server.awake.set()
+    return client
+
+
+CALLS = {
+    "get": lambda client: {s: c.version for s, c in client.candidate_sets([5, 6]).items()}
+    == {5: 5, 6: 6},
+    "set": lambda client: set(
+        client.set_candidates(0, {s: tenure.NewCandidates([0], 1, 0) for s in (5, 6)}).values()
+    )
+    == {(tenure.Verdict.DECIDED, 1)},
+    "change": lambda client: client.change(pb.ChangeRequest()).verdict == pb.ChangeResponse.DECIDED,
+}
+
+
+@pytest.mark.parametrize("call", CALLS)
+def test_every_call_is_hedged(fakes, call):
+    servers = fakes(2)
+    servers[0].cut_off_from = {0}
+    with client_at_first(servers) as client:
+        eventually(lambda: CALLS[call](client), "the second server has answered")
+
+
+def test_a_hedged_request_goes_beyond_the_standbys(fakes, monkeypatch):
+    monkeypatch.setattr(tenure.link, "_STANDBYS", 2)
+    servers = fakes(6)
+    for server in servers[:-1]:
+        server.cut_off_from, server.listed = {1}, [each.address for each in servers]
+    servers[-1].near = [1]
+    with client_at_first(servers[:2]) as client:
+        eventually(lambda: client.read([1])[0].value, "a server of that cell has answered")
+
+
+def test_it_leaves_a_server_that_is_not_ready(fakes):
+    servers = fakes(2)
+    with client_at_first(servers) as client:
+        servers[0].ready = False
+        eventually(lambda: client.ping().server == 1, "it has moved")
+
+
+def test_it_starts_though_the_only_server_to_answer_lacks_its_token(fakes):
+    odd, good = fakes(2)
+    odd.turns_away_with = grpc.StatusCode.UNAUTHENTICATED
+    good.awake.clear()
+    with tenure.Client([odd.address, good.address]) as client, client.watch() as watch:
+        with pytest.raises(tenure.Error) as failure:
+            client.ping()
+        assert failure.value.code == grpc.StatusCode.UNAUTHENTICATED
+        good.awake.set()
+        assert next(watch).epoch == 1
+        assert client.ping().server == good.id
+
+
+@pytest.mark.parametrize("code", ["UNAUTHENTICATED", "PERMISSION_DENIED"])
+def test_a_call_outlives_one_servers_refusal(fakes, code):
+    servers = fakes(2)
+    with client_at_first(servers) as client:
+        servers[0].turns_away_with = grpc.StatusCode[code]
+
+        def works():
+            try:
+                return client.read([0])[0].value
+            except tenure.Error:
+                # On a busy machine the second try may go to the first server again.
+                assert code == "PERMISSION_DENIED"
+
+        eventually(works, "the other server has answered")
+
+
+def test_a_read_ends_though_pings_wait_behind_its_answer(fakes):
+    servers = fakes(2)
+    for server in servers:
+        server.read_takes_s = 1.2
+    with client_at_first(servers, timeout=40) as client:
+        assert client.read([0])[0].value
+
+
+def test_a_watch_from_the_past_keeps_its_place_while_a_group_is_down(fakes, monkeypatch):
+    monkeypatch.setattr(tenure.watch, "_STALL_S", 0.1)
+    [server] = fakes(1)
+    server.cut_off_from = {1}
+    with client_at_first([server]) as client, client.watch(from_epoch=5, patience=600) as watch:
+        epochs = itertools.count(5)
+        assert next(watch)[:2] == (0, next(epochs))
+        server.watches.clear()
+        while len(server.watches) < 4:
+            assert next(watch)[:2] == (0, next(epochs))
+        assert not any(asked.from_epoch and 0 in asked.groups for asked in server.watches)
+        server.cut_off_from = set()
+        assert next(news for news in watch if news.group == 1).epoch == 5
