@@ -105,5 +105,18 @@ TEST_F(StaleMeasures, ADiskThatHasHungPutsNoCallOff) {
   EXPECT_FALSE(puts_off_a_read());
 }
 
+// Its syncs are short of the minute after which no call waits for them anyway.
+TEST_F(StaleMeasures, ADiskPutsNoCallOffWhileItCountsAsHung) {
+  member(0).slow_disk(50s);
+  run_for(6s);
+  EXPECT_FALSE(puts_off_a_read());
+}
+
+TEST_F(StaleMeasures, DisksThatProveSlowAndNotHungPutCallsOff) {
+  for (const size_t place : {0, 1, 2}) member(place).slow_disk(4s);
+  run_for(15s);
+  EXPECT_TRUE(puts_off_a_read());
+}
+
 }  // namespace
 }  // namespace tenure::sim

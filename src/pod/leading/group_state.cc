@@ -155,8 +155,7 @@ bool GroupState::has_slow_disk() const {
   return std::ranges::any_of(settings_.cell, [&](const consensus::Site& site) {
     const memory::HostInfo& info = last_info(site.memory);
     return info.disk.sync_time * kMostSyncsInCall > context_.tuning.patience &&
-           info.disk.sync_time < kLongestDelay && !info.disk_failing &&
-           contact(site.memory) != Contact::kSilent;
+           info.disk.sync_time < kLongestDelay && !consensus::is_absent(*this, site.memory);
   });
 }
 
