@@ -81,12 +81,18 @@ bool LivenessChecker::await_rest(absl::FunctionRef<Complaint()> look) {
   if (tuning.keepalive && !tuning.fails_over_early && !all_call) rest += tuning.cold_start;
   Instant quiet_since = harness_.now();
   uint64_t ballots = pod_.ballots;
+  uint64_t map = harness_.layout.map().version;
   Complaint last;
   while (harness_.now() - quiet_since < rest && !harness_.failure()) {
     harness_.scheduler.run_for(tuning.heartbeat);
     Complaint complaint = look();
     if (std::exchange(ballots, pod_.ballots) != ballots && complaint.empty()) {
       complaint = "leadership does not come to rest";
+    }
+    // A shard that it adds may be owed no primary until the next seal.
+    const uint64_t newest_map = harness_.layout.map().version;
+    if (std::exchange(map, newest_map) != newest_map && complaint.empty()) {
+      complaint = "the pod map does not come to rest";
     }
     if (complaint.empty()) continue;
     if (complaint != last) harness_.note("not at rest: {}", complaint);
