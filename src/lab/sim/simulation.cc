@@ -128,18 +128,8 @@ void Simulation::expect_move() {
 void Simulation::expect_change() {
   stopwatch_->look_away_until(kNever);
   const uint64_t version = map_auditor.newest_version();
-  const pod::Tuning& tuning = harness.plan.tuning;
-  // The wait for a disk that a blackout took begins again if the process that waited has died.
-  const bool may_wait =
-      std::ranges::count(harness.plan.incidents, Trouble::kBlackout, &Incident::trouble) > 0;
-  const Instant last_try = harness.now() + (may_wait ? tuning.replace_after : 0s);
-  Process& via = pod.any_process();
-  const pod::Drain drain{{harness.rng.among(pod.servers())}};
-  for (bool is_last = false; !is_last && map_auditor.newest_version() == version;) {
-    is_last = harness.now() >= last_try || harness.failure();
-    human.change(via, drain);
-    harness.scheduler.run_for(3 * tuning.patience);
-  }
+  human.change(pod.any_process(), pod::Drain{{harness.rng.among(pod.servers())}});
+  harness.scheduler.run_for(3 * harness.plan.tuning.patience);
   if (map_auditor.newest_version() == version || harness.map_was_restarted) {
     harness.fail("stall", "the pod can no longer be changed");
   }

@@ -155,6 +155,7 @@ Plan draw_lasting_plan(uint64_t seed, std::optional<uint32_t> servers) {
   if (rng.chance(0.7)) plan.tuning.replace_after = rng.between(2s, 10s);
   draw_lasting_incidents(rng, plan);
   if (rng.chance(0.3)) plan.tuning.failback_after = 1s;
+  plan.shape.candidates = rng.among({0, 3});
   return plan;
 }
 
