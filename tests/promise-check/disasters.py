@@ -51,7 +51,7 @@ def propose_the_vacant(s, groups):
             clients.ask("Propose", clients.server(), found, clients.current() + 2, False, values)
         return found is None and "the groups do not answer" or found and f"{found} stay vacant"
 
-    until(lambda: vacant() is None, s.args.patience)
+    s.wait("progress", lambda: vacant() is None and "the groups do not answer")
     begin, found = now(), until(vacant, 3)
     lack = found and f"no primary, though these candidates live: {found}"
     s.record.waits.append(Wait("named_after_a_loss", s.label, begin, now(), lack))
