@@ -18,6 +18,18 @@ TEST(WildClocks, KeepThePromisesInAThousandStorms) {
   EXPECT_GT(summary.tally.at("fault: skew"), 1000);
 }
 
+// The groups have resumed by the time of the pause, and the process that waited for the map lives.
+TEST(DISABLED_MapAfterBlackout, ResumesThoughItsReconcilerChanges) {
+  for (uint64_t seed = 1; seed <= 8; ++seed) {
+    Plan plan = lasting_plan(seed, 5);
+    plan.sync_writes = true;
+    plan.incidents = {{Trouble::kBlackout, Victims::kMapReplica, 1500ms},
+                      {Trouble::kProcessesPause, Victims::kLeader, 1500ms}};
+    const Verdict verdict = run(plan);
+    ASSERT_FALSE(verdict.failure) << verdict.failure->detail;
+  }
+}
+
 // The seeds above may miss any of these.
 class Lasting : public testing::TestWithParam<Incident> {};
 
