@@ -108,6 +108,16 @@ TEST_F(Patrol, AGroupWhoseLeaderCannotCommitIsTakenByAnOutsiderThatCan) {
   expect_rescue_of_first_cell();
 }
 
+TEST_F(Patrol, AnOutsiderComesThoughTheLeaderThatCannotCommitIsNotHeard) {
+  const Servers members = harness.layout.first_memories(GroupId(0));
+  pod.wire.cut(around({members[3], members[4]}, {.messages = false, .only_from = cell(0)}));
+  crash({members[3], members[4]});
+  run_for(1s);
+  pod.wire.cut(around({cell(0).front()}, {.memory = false}));
+  pod.memory(members[2]).set_disk(memory::Access::kFailed);
+  expect_rescue_of_first_cell();
+}
+
 TEST_F(Patrol, ALeaderDoesNotCountOnAMemberThatHasComeBackBlank) {
   const Servers members = harness.layout.first_memories(GroupId(0));
   pod.wire.cut(around({cell(0).front()}, {.messages = false, .only_from = {members[1]}}));
@@ -224,6 +234,26 @@ TEST_F(Patrol, CallsGoRoundALeaderThatTakesNoConnection) {
     EXPECT_TRUE(reads_first_shard(via, 1s)) << via.value;
     EXPECT_TRUE(reads_first_shard(via, 50ms)) << via.value;
   }
+}
+
+using DISABLED_CellWithoutConnections = Patrol;
+
+TEST_F(DISABLED_CellWithoutConnections, IsReachedByMail) {
+  pod.wire.cut(around(cell(0), {.memory = false, .spares_signals = true}));
+  EXPECT_TRUE(reads_first_shard(cell(2).back(), 3s));
+}
+
+using DISABLED_HealedCut = Patrol;
+
+TEST_F(DISABLED_HealedCut, LeavesAWorkingLeaderAlone) {
+  const uint64_t ballots = pod.ballots;
+  for (int turn = 0; turn < 6; ++turn) {
+    const Wire::CutId cut = pod.wire.cut(around({cell(0)[6], cell(0)[7]}, {}));
+    run_for(1s + turn * 7ms);
+    pod.wire.heal(cut);
+    run_for(1s);
+  }
+  EXPECT_EQ(pod.ballots, ballots);
 }
 
 TEST_F(Patrol, AFormerLeaderSaysWhoLeadsNow) {
