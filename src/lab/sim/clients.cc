@@ -108,10 +108,11 @@ int32_t Clients::some_primary(uint32_t shard, double strays) {
 }
 
 void Clients::propose(Process& via, Epoch epoch, std::vector<uint32_t> shards, bool at_once,
-                      double strays) {
+                      double strays, std::optional<ServerId> primary) {
   pod::ProposeCall call{.epoch = epoch, .shards = std::move(shards), .at_once = at_once};
   for (const uint32_t shard : call.shards) {
-    const Value value{some_primary(shard, strays), ++last_tag_};
+    const Value value{primary ? static_cast<int32_t>(primary->value) : some_primary(shard, strays),
+                      ++last_tag_};
     call.primaries.push_back(value.primary);
     call.tags.push_back(value.tag);
     answer_checker_.proposed({epoch, shard}, value, at_once);

@@ -23,7 +23,7 @@ class Clients {
   // Each shard gets a value of its own with a fresh tag, most often for one of its candidates.
   // `strays`: the share of proposals that name any server, candidate or not.
   void propose(Process& via, Epoch epoch, std::vector<uint32_t> shards, bool at_once,
-               double strays = 0.1);
+               double strays = 0.1, std::optional<ServerId> primary = {});
   // `done` never runs if the process dies first.
   void read(Process& via, Epoch epoch, std::vector<uint32_t> shards, Done done = {});
   void read_in_force(Process& via, std::vector<uint32_t> shards, Done done = {});

@@ -114,9 +114,15 @@ void Simulation::expect_move() {
   const GroupId group(0);
   harness.run_until(harness.epoch() + 1, harness.plan.shape.epoch / 2);
   const Epoch newest = auditor.settled(group);
+  // A seal passes over a proposal that names the dead.
+  std::vector<ServerId> live = pod.servers();
+  std::erase_if(
+      live, [&](ServerId id) { return !pod.process(id).running() || !auditor.sets.allows(0, id); });
+  if (live.empty()) return harness.count("excused: no live candidate to move to");
   // A log that is ahead keeps its own pace, so its next seal may be at hand.
   for (const Epoch epoch : {newest + 1, newest + 2}) {
-    clients.propose(pod.any_process(), epoch, {0}, /*at_once=*/false, /*strays=*/0);
+    clients.propose(pod.any_process(), epoch, {0}, /*at_once=*/false, /*strays=*/0,
+                    harness.rng.among(live));
   }
   harness.scheduler.run_for(bounds_ahead_of_time(harness.plan).failover);
   if (auditor.values_in(group, auditor.settled(group))[0] == auditor.values_in(group, newest)[0]) {
