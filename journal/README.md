@@ -33,24 +33,32 @@ Worst first. Each says how it showed, its cause, its fix and its test. Those tha
 
 | Cause | Bugs |
 |---|---|
-| A fork does not meet the old branch | [recover-while-the-new-cell-is-down-decides-twice](bug-recover-while-the-new-cell-is-down-decides-twice.md) · [recover-ignores-what-other-lost-groups-show](bug-recover-ignores-what-other-lost-groups-show.md) · [fork-leaves-out-a-member-that-answers](bug-fork-leaves-out-a-member-that-answers.md) · [fork-leaves-out-a-member-that-lags](bug-fork-leaves-out-a-member-that-lags.md) · [returning-memory-undoes-a-second-recovery](bug-returning-memory-undoes-a-second-recovery.md) · [rollbacks-beyond-a-minority-are-not-honoured](bug-rollbacks-beyond-a-minority-are-not-honoured.md) · [later-restore-goes-back-a-year](bug-later-restore-goes-back-a-year.md) · [woken-process-excuses-a-server-that-moved-groups](bug-woken-process-excuses-a-server-that-moved-groups.md) · [fork-names-a-record-that-lost](bug-fork-names-a-record-that-lost.md) · [recovery-takes-up-a-dead-branch](bug-recovery-takes-up-a-dead-branch.md) |
-| A recovery gives up too much | [recover-drops-all-history-on-a-failed-read](bug-recover-drops-all-history-on-a-failed-read.md) · [recover-loses-more-than-it-shows](bug-recover-loses-more-than-it-shows.md) · [recover-ignores-logs-beyond-the-journal](bug-recover-ignores-logs-beyond-the-journal.md) · [old-confirmation-consents-to-a-later-loss](bug-old-confirmation-consents-to-a-later-loss.md) · [restart-of-the-map-strands-moved-groups](bug-restart-of-the-map-strands-moved-groups.md) · [one-lost-checkpoint-hides-sound-history](bug-one-lost-checkpoint-hides-sound-history.md) |
-| A disk's error is misread | [read-error-at-start-erases-the-journal](bug-read-error-at-start-erases-the-journal.md) · [failed-sync-forgets-an-unreadable-journal](bug-failed-sync-forgets-an-unreadable-journal.md) · [clean-stop-after-a-failed-write-back-loses-history](bug-clean-stop-after-a-failed-write-back-loses-history.md) · [scrub-stops-at-a-bad-sector](bug-scrub-stops-at-a-bad-sector.md) · [unreadable-sector-stops-the-scrub](bug-unreadable-sector-stops-the-scrub.md) · [storage-that-keeps-a-probe-passes-for-working](bug-storage-that-keeps-a-probe-passes-for-working.md) |
-| Copies are miscounted | [archive-that-lost-files-counts-as-whole](bug-archive-that-lost-files-counts-as-whole.md) · [restored-memory-with-short-logs-counts-as-whole](bug-restored-memory-with-short-logs-counts-as-whole.md) · [disks-replaced-by-the-runbook-lose-the-map](bug-disks-replaced-by-the-runbook-lose-the-map.md) · [replace-takes-the-maps-majority](bug-replace-takes-the-maps-majority.md) · [lagging-memory-overwrites-the-last-sound-copy](bug-lagging-memory-overwrites-the-last-sound-copy.md) · [catch-up-that-ends-within-an-entry-loses-history](bug-catch-up-that-ends-within-an-entry-loses-history.md) · [memory-that-gives-no-read-counts-as-whole](bug-memory-that-gives-no-read-counts-as-whole.md) · [groups-without-their-archives-pass-for-leaderless](bug-groups-without-their-archives-pass-for-leaderless.md) |
-| Backups and files | [nightly-backup-destroys-the-only-copy](bug-nightly-backup-destroys-the-only-copy.md) · [backup-on-full-disks-breaks-its-chain](bug-backup-on-full-disks-breaks-its-chain.md) · [incremental-backups-never-fetch-history-that-returned](bug-incremental-backups-never-fetch-history-that-returned.md) · [backup-calls-unavailable-history-lost](bug-backup-calls-unavailable-history-lost.md) · [power-cut-empties-a-new-pods-settings](bug-power-cut-empties-a-new-pods-settings.md) · [init-deletes-the-folder-that-it-refuses](bug-init-deletes-the-folder-that-it-refuses.md) · [destroying-a-copy-takes-the-originals-witnesses](bug-destroying-a-copy-takes-the-originals-witnesses.md) · [backup-excuses-history-lost-after-a-restore](bug-backup-excuses-history-lost-after-a-restore.md) · [backup-on-full-disks-lacks-the-last-epoch](bug-backup-on-full-disks-lacks-the-last-epoch.md) · [destroy-deletes-a-backup-in-the-pods-folder](bug-destroy-deletes-a-backup-in-the-pods-folder.md) · [down-hides-a-stop-that-was-not-clean](bug-down-hides-a-stop-that-was-not-clean.md) |
-| The last copy in sync | [removal-takes-the-last-copy-in-sync](bug-removal-takes-the-last-copy-in-sync.md) · [replace-takes-the-last-copy-in-sync](bug-replace-takes-the-last-copy-in-sync.md) · [forgotten-id-is-given-to-a-blank-server](bug-forgotten-id-is-given-to-a-blank-server.md) · [dropped-server-is-named-by-a-passed-over-value](bug-dropped-server-is-named-by-a-passed-over-value.md) · [blank-server-stays-in-sets-after-any-loss](bug-blank-server-stays-in-sets-after-any-loss.md) · [leaving-primary-stops-its-volume](bug-leaving-primary-stops-its-volume.md) |
+| A fork does not meet the old branch | [recover-while-the-new-cell-is-down-decides-twice](bug-recover-while-the-new-cell-is-down-decides-twice.md) · [recover-ignores-what-other-lost-groups-show](bug-recover-ignores-what-other-lost-groups-show.md) · [fork-leaves-out-a-member-that-answers](bug-fork-leaves-out-a-member-that-answers.md) · [fork-leaves-out-a-member-that-lags](bug-fork-leaves-out-a-member-that-lags.md) · [returning-memory-undoes-a-second-recovery](bug-returning-memory-undoes-a-second-recovery.md) · [rollbacks-beyond-a-minority-are-not-honoured](bug-rollbacks-beyond-a-minority-are-not-honoured.md) · [later-restore-goes-back-a-year](bug-later-restore-goes-back-a-year.md) · [old-copies-of-every-process-dir-pass-a-roll-call](bug-old-copies-of-every-process-dir-pass-a-roll-call.md) · [woken-process-excuses-a-server-that-moved-groups](bug-woken-process-excuses-a-server-that-moved-groups.md) · [fork-names-a-record-that-lost](bug-fork-names-a-record-that-lost.md) · [recovery-takes-up-a-dead-branch](bug-recovery-takes-up-a-dead-branch.md) · [roll-call-excuses-those-who-alone-knew](bug-roll-call-excuses-those-who-alone-knew.md) · [restores-that-share-no-count-go-back](bug-restores-that-share-no-count-go-back.md) · [recovery-takes-up-a-long-dead-branch](bug-recovery-takes-up-a-long-dead-branch.md) · [wait-for-the-absent-ends-early](bug-wait-for-the-absent-ends-early.md) |
+| A recovery gives up too much | [recover-drops-all-history-on-a-failed-read](bug-recover-drops-all-history-on-a-failed-read.md) · [recover-loses-more-than-it-shows](bug-recover-loses-more-than-it-shows.md) · [recover-ignores-logs-beyond-the-journal](bug-recover-ignores-logs-beyond-the-journal.md) · [old-confirmation-consents-to-a-later-loss](bug-old-confirmation-consents-to-a-later-loss.md) · [restart-of-the-map-strands-moved-groups](bug-restart-of-the-map-strands-moved-groups.md) · [one-lost-checkpoint-hides-sound-history](bug-one-lost-checkpoint-hides-sound-history.md) · [loser-wins-beyond-a-hole](bug-loser-wins-beyond-a-hole.md) · [recovery-forgets-a-refusal](bug-recovery-forgets-a-refusal.md) · [recovery-misses-a-fork-of-the-last-release](bug-recovery-misses-a-fork-of-the-last-release.md) · [recovery-stops-at-a-hole-in-the-last-segment](bug-recovery-stops-at-a-hole-in-the-last-segment.md) · [recovery-takes-a-hung-member-for-a-spare](bug-recovery-takes-a-hung-member-for-a-spare.md) |
+| A disk's error is misread | [read-error-at-start-erases-the-journal](bug-read-error-at-start-erases-the-journal.md) · [failed-sync-forgets-an-unreadable-journal](bug-failed-sync-forgets-an-unreadable-journal.md) · [clean-stop-after-a-failed-write-back-loses-history](bug-clean-stop-after-a-failed-write-back-loses-history.md) · [scrub-stops-at-a-bad-sector](bug-scrub-stops-at-a-bad-sector.md) · [unreadable-sector-stops-the-scrub](bug-unreadable-sector-stops-the-scrub.md) · [storage-that-keeps-a-probe-passes-for-working](bug-storage-that-keeps-a-probe-passes-for-working.md) · [failed-seek-counts-as-readable](bug-failed-seek-counts-as-readable.md) |
+| Copies are miscounted | [archive-that-lost-files-counts-as-whole](bug-archive-that-lost-files-counts-as-whole.md) · [restored-memory-with-short-logs-counts-as-whole](bug-restored-memory-with-short-logs-counts-as-whole.md) · [disks-replaced-by-the-runbook-lose-the-map](bug-disks-replaced-by-the-runbook-lose-the-map.md) · [replace-takes-the-maps-majority](bug-replace-takes-the-maps-majority.md) · [lagging-memory-overwrites-the-last-sound-copy](bug-lagging-memory-overwrites-the-last-sound-copy.md) · [catch-up-that-ends-within-an-entry-loses-history](bug-catch-up-that-ends-within-an-entry-loses-history.md) · [memory-that-gives-no-read-counts-as-whole](bug-memory-that-gives-no-read-counts-as-whole.md) · [groups-without-their-archives-pass-for-leaderless](bug-groups-without-their-archives-pass-for-leaderless.md) · [truncated-log-counts-as-whole](bug-truncated-log-counts-as-whole.md) · [wiped-entry-is-lost-from-the-last-buffer](bug-wiped-entry-is-lost-from-the-last-buffer.md) |
+| Backups and files | [nightly-backup-destroys-the-only-copy](bug-nightly-backup-destroys-the-only-copy.md) · [backup-on-full-disks-breaks-its-chain](bug-backup-on-full-disks-breaks-its-chain.md) · [incremental-backups-never-fetch-history-that-returned](bug-incremental-backups-never-fetch-history-that-returned.md) · [backup-calls-unavailable-history-lost](bug-backup-calls-unavailable-history-lost.md) · [power-cut-empties-a-new-pods-settings](bug-power-cut-empties-a-new-pods-settings.md) · [init-deletes-the-folder-that-it-refuses](bug-init-deletes-the-folder-that-it-refuses.md) · [destroying-a-copy-takes-the-originals-witnesses](bug-destroying-a-copy-takes-the-originals-witnesses.md) · [backup-excuses-history-lost-after-a-restore](bug-backup-excuses-history-lost-after-a-restore.md) · [backup-on-full-disks-lacks-the-last-epoch](bug-backup-on-full-disks-lacks-the-last-epoch.md) · [destroy-deletes-a-backup-in-the-pods-folder](bug-destroy-deletes-a-backup-in-the-pods-folder.md) · [down-hides-a-stop-that-was-not-clean](bug-down-hides-a-stop-that-was-not-clean.md) · [moved-pod-loses-its-witnesses](bug-moved-pod-loses-its-witnesses.md) |
+| The last copy in sync | [removal-takes-the-last-copy-in-sync](bug-removal-takes-the-last-copy-in-sync.md) · [replace-takes-the-last-copy-in-sync](bug-replace-takes-the-last-copy-in-sync.md) · [recovery-names-a-dropped-copy](bug-recovery-names-a-dropped-copy.md) · [forgotten-id-is-given-to-a-blank-server](bug-forgotten-id-is-given-to-a-blank-server.md) · [dropped-server-is-named-by-a-passed-over-value](bug-dropped-server-is-named-by-a-passed-over-value.md) · [blank-server-stays-in-sets-after-any-loss](bug-blank-server-stays-in-sets-after-any-loss.md) · [leaving-primary-stops-its-volume](bug-leaving-primary-stops-its-volume.md) · [recovery-names-a-copy-that-needs-no-other](bug-recovery-names-a-copy-that-needs-no-other.md) · [replaced-server-returns-to-its-set](bug-replaced-server-returns-to-its-set.md) · [leaving-primary-cannot-drop-its-dead-peer](bug-leaving-primary-cannot-drop-its-dead-peer.md) · [doctor-blames-live-candidates](bug-doctor-blames-live-candidates.md) |
 | Changes that are refused, repeated or misdirected | [refused-shards-force-has-changed-the-sets](bug-refused-shards-force-has-changed-the-sets.md) · [bad-input-moves-shards](bug-bad-input-moves-shards.md) · [late-try-undoes-a-later-change](bug-late-try-undoes-a-later-change.md) · [stalled-server-undoes-a-later-change](bug-stalled-server-undoes-a-later-change.md) · [another-pods-map-takes-over](bug-another-pods-map-takes-over.md) · [client-adopts-another-pod](bug-client-adopts-another-pod.md) · [reused-address-takes-a-call](bug-reused-address-takes-a-call.md) · [who-owns-takes-a-word-for-shard-0](bug-who-owns-takes-a-word-for-shard-0.md) |
-| An old map, and untrue refusals | [old-map-gives-shards-to-former-candidates](bug-old-map-gives-shards-to-former-candidates.md) · [at-once-through-an-old-map](bug-at-once-through-an-old-map.md) · [old-map-keeps-a-dropped-primary](bug-old-map-keeps-a-dropped-primary.md) · [old-map-calls-a-good-request-malformed](bug-old-map-calls-a-good-request-malformed.md) · [refused-by-an-old-map-and-then-wins](bug-refused-by-an-old-map-and-then-wins.md) · [refused-try-wins-later](bug-refused-try-wins-later.md) · [at-once-is-unavailable-in-a-healthy-pod](bug-at-once-is-unavailable-in-a-healthy-pod.md) · [late-seal-keeps-a-former-candidate](bug-late-seal-keeps-a-former-candidate.md) · [primary-outside-its-set](bug-primary-outside-its-set.md) · [woken-leader-refuses-a-timely-proposal](bug-woken-leader-refuses-a-timely-proposal.md) · [log-names-a-map-that-no-notice-has](bug-log-names-a-map-that-no-notice-has.md) · [lasting-refusals-fill-a-group](bug-lasting-refusals-fill-a-group.md) |
-| Runs and tokens | [two-runs-act-as-one-primary](bug-two-runs-act-as-one-primary.md) · [woken-old-run-ends-the-new-one](bug-woken-old-run-ends-the-new-one.md) · [table-keeps-a-token-that-the-pod-refuses](bug-table-keeps-a-token-that-the-pod-refuses.md) · [table-in-a-backlog-passes-for-current](bug-table-in-a-backlog-passes-for-current.md) · [run-that-hung-between-its-calls-ends-the-new-one](bug-run-that-hung-between-its-calls-ends-the-new-one.md) |
+| An old map, and untrue refusals | [old-map-gives-shards-to-former-candidates](bug-old-map-gives-shards-to-former-candidates.md) · [at-once-through-an-old-map](bug-at-once-through-an-old-map.md) · [old-map-keeps-a-dropped-primary](bug-old-map-keeps-a-dropped-primary.md) · [old-map-calls-a-good-request-malformed](bug-old-map-calls-a-good-request-malformed.md) · [refused-by-an-old-map-and-then-wins](bug-refused-by-an-old-map-and-then-wins.md) · [refused-try-wins-later](bug-refused-try-wins-later.md) · [at-once-is-unavailable-in-a-healthy-pod](bug-at-once-is-unavailable-in-a-healthy-pod.md) · [late-seal-keeps-a-former-candidate](bug-late-seal-keeps-a-former-candidate.md) · [primary-outside-its-set](bug-primary-outside-its-set.md) · [woken-leader-refuses-a-timely-proposal](bug-woken-leader-refuses-a-timely-proposal.md) · [log-names-a-map-that-no-notice-has](bug-log-names-a-map-that-no-notice-has.md) · [lasting-refusals-fill-a-group](bug-lasting-refusals-fill-a-group.md) · [lost-map-leaves-shards-without-primaries](bug-lost-map-leaves-shards-without-primaries.md) |
+| Runs and tokens | [two-runs-act-as-one-primary](bug-two-runs-act-as-one-primary.md) · [woken-old-run-ends-the-new-one](bug-woken-old-run-ends-the-new-one.md) · [table-keeps-a-token-that-the-pod-refuses](bug-table-keeps-a-token-that-the-pod-refuses.md) · [table-in-a-backlog-passes-for-current](bug-table-in-a-backlog-passes-for-current.md) · [run-that-hung-between-its-calls-ends-the-new-one](bug-run-that-hung-between-its-calls-ends-the-new-one.md) · [restart-during-a-loss-keeps-its-tag](bug-restart-during-a-loss-keeps-its-tag.md) · [runs-lose-their-order-in-a-reboot](bug-runs-lose-their-order-in-a-reboot.md) · [forked-worker-inherits-a-life](bug-forked-worker-inherits-a-life.md) · [keep-alive-dies-with-a-replaced-table](bug-keep-alive-dies-with-a-replaced-table.md) |
 | The block device | [empty-copy-wipes-the-good-ones](bug-empty-copy-wipes-the-good-ones.md) · [dead-clients-write-undoes-the-next-clients](bug-dead-clients-write-undoes-the-next-clients.md) · [failed-sync-leaves-a-stale-copy-in-sync](bug-failed-sync-leaves-a-stale-copy-in-sync.md) · [left-out-copy-passes-for-equal](bug-left-out-copy-passes-for-equal.md) · [one-slow-read-keeps-a-volume-in-doubt](bug-one-slow-read-keeps-a-volume-in-doubt.md) · [unmounted-last-copy-loses-its-writes](bug-unmounted-last-copy-loses-its-writes.md) |
 | Crashes | [year-old-beat-crashes-whoever-reads-it](bug-year-old-beat-crashes-whoever-reads-it.md) · [full-dev-shm-kills-processes](bug-full-dev-shm-kills-processes.md) · [one-ping-takes-a-gigabyte](bug-one-ping-takes-a-gigabyte.md) · [table-calls-back-after-it-is-destroyed](bug-table-calls-back-after-it-is-destroyed.md) · [commands-abort-on-a-full-disk](bug-commands-abort-on-a-full-disk.md) |
 | Ways in | [local-user-takes-a-link-to-the-memory](bug-local-user-takes-a-link-to-the-memory.md) · [local-user-freezes-both-daemons](bug-local-user-freezes-both-daemons.md) · [added-server-revives-a-retired-token](bug-added-server-revives-a-retired-token.md) · [stranger-owns-every-volume](bug-stranger-owns-every-volume.md) · [expired-certificate-keeps-its-role](bug-expired-certificate-keeps-its-role.md) |
-| Strangers | [silent-strangers-fill-a-daemon](bug-silent-strangers-fill-a-daemon.md) |
-| A memory that answers, and does not work | [power-cut-and-one-full-disk](bug-power-cut-and-one-full-disk.md) · [power-cut-and-one-hung-disk](bug-power-cut-and-one-hung-disk.md) · [one-hung-host-stops-takeovers-on-slow-disks](bug-one-hung-host-stops-takeovers-on-slow-disks.md) · [one-hung-spare-bars-recovery](bug-one-hung-spare-bars-recovery.md) · [hung-disk-stalls-a-recovery-in-silence](bug-hung-disk-stalls-a-recovery-in-silence.md) |
-| History outgrows its room | [failing-syncs-stop-reads-of-history](bug-failing-syncs-stop-reads-of-history.md) |
-| No way forward or back | [stale-member-bars-recovery-after-a-move](bug-stale-member-bars-recovery-after-a-move.md) · [one-death-during-a-recovery-stops-the-group](bug-one-death-during-a-recovery-stops-the-group.md) · [one-dead-server-bars-recovery-after-a-power-cut](bug-one-dead-server-bars-recovery-after-a-power-cut.md) |
-| Slow is taken for dead | [slow-pod-stops-every-takeover-of-a-volume](bug-slow-pod-stops-every-takeover-of-a-volume.md) |
+| Strangers | [strangers-lock-newcomers-out](bug-strangers-lock-newcomers-out.md) · [strangers-hoard-refused-calls](bug-strangers-hoard-refused-calls.md) · [strangers-fail-health-checks](bug-strangers-fail-health-checks.md) · [priority-frames-stall-the-api](bug-priority-frames-stall-the-api.md) · [silent-strangers-fill-a-daemon](bug-silent-strangers-fill-a-daemon.md) · [local-user-takes-the-ram-folder](bug-local-user-takes-the-ram-folder.md) |
+| One reader harms all | [status-calls-kill-the-leaders](bug-status-calls-kill-the-leaders.md) · [one-read-stalls-every-leader-in-turn](bug-one-read-stalls-every-leader-in-turn.md) · [unread-replies-lock-everyone-out](bug-unread-replies-lock-everyone-out.md) · [cancelled-watches-fill-the-leader](bug-cancelled-watches-fill-the-leader.md) · [future-watches-block-all-new-watches](bug-future-watches-block-all-new-watches.md) · [future-watches-fill-the-fanout-caches](bug-future-watches-fill-the-fanout-caches.md) · [values-ahead-stall-every-successor](bug-values-ahead-stall-every-successor.md) · [junk-frames-keep-others-waiting](bug-junk-frames-keep-others-waiting.md) · [modest-crowd-takes-every-reserve](bug-modest-crowd-takes-every-reserve.md) · [readers-bytes-end-others-calls](bug-readers-bytes-end-others-calls.md) · [writers-connections-shut-admins-out](bug-writers-connections-shut-admins-out.md) |
+| Reloads | [reload-of-the-authority-moves-shards](bug-reload-of-the-authority-moves-shards.md) · [reload-takes-an-expired-certificate](bug-reload-takes-an-expired-certificate.md) |
+| A memory that answers, and does not work | [power-cut-and-one-full-disk](bug-power-cut-and-one-full-disk.md) · [power-cut-and-one-hung-disk](bug-power-cut-and-one-hung-disk.md) · [hung-hosts-pile-up-unnoticed](bug-hung-hosts-pile-up-unnoticed.md) · [one-hung-host-stops-takeovers-on-slow-disks](bug-one-hung-host-stops-takeovers-on-slow-disks.md) · [one-hung-spare-bars-recovery](bug-one-hung-spare-bars-recovery.md) · [stuck-disk-silences-its-host](bug-stuck-disk-silences-its-host.md) · [leader-that-cannot-commit-never-gives-way](bug-leader-that-cannot-commit-never-gives-way.md) · [hung-disk-stalls-a-recovery-in-silence](bug-hung-disk-stalls-a-recovery-in-silence.md) · [hung-archive-bars-a-restart](bug-hung-archive-bars-a-restart.md) · [hung-disk-bars-a-stop](bug-hung-disk-bars-a-stop.md) · [hung-disk-holds-calls-for-a-minute](bug-hung-disk-holds-calls-for-a-minute.md) · [leader-counts-on-a-blank-member](bug-leader-counts-on-a-blank-member.md) |
+| History outgrows its room | [refill-outruns-the-archive-and-fills-disks](bug-refill-outruns-the-archive-and-fills-disks.md) · [one-dead-server-fills-the-disks-of-its-cell](bug-one-dead-server-fills-the-disks-of-its-cell.md) · [recovery-fills-every-disk-that-has-an-archive](bug-recovery-fills-every-disk-that-has-an-archive.md) · [recovered-group-needs-its-archive-to-seal](bug-recovered-group-needs-its-archive-to-seal.md) · [log-ends-at-8-tib](bug-log-ends-at-8-tib.md) · [checkpoint-too-large-stops-the-group](bug-checkpoint-too-large-stops-the-group.md) · [full-disks-hide-decided-values](bug-full-disks-hide-decided-values.md) · [failing-syncs-stop-reads-of-history](bug-failing-syncs-stop-reads-of-history.md) · [slow-archives-fail-a-read-at-once](bug-slow-archives-fail-a-read-at-once.md) |
+| Waits and work that begin again | [pod-map-with-a-past-is-never-repaired](bug-pod-map-with-a-past-is-never-repaired.md) · [power-cut-while-groups-move](bug-power-cut-while-groups-move.md) · [cold-start-never-ends](bug-cold-start-never-ends.md) · [waits-begin-again-with-each-leader](bug-waits-begin-again-with-each-leader.md) · [process-with-short-stalls-never-takes-over](bug-process-with-short-stalls-never-takes-over.md) · [restart-during-a-fill-leaves-memories-never-whole](bug-restart-during-a-fill-leaves-memories-never-whole.md) · [long-catch-up-begins-again-with-each-leader](bug-long-catch-up-begins-again-with-each-leader.md) · [wait-after-a-recovery-begins-again-with-each-leader](bug-wait-after-a-recovery-begins-again-with-each-leader.md) · [starved-heirs-wait-many-times-over](bug-starved-heirs-wait-many-times-over.md) · [map-stays-in-the-first-cells](bug-map-stays-in-the-first-cells.md) |
+| Clocks, and measures that go stale | [suspended-machine-is-never-heard-again](bug-suspended-machine-is-never-heard-again.md) · [one-slow-clock-stops-moves-and-tables](bug-one-slow-clock-stops-moves-and-tables.md) · [running-watches-crawl-through-a-leap](bug-running-watches-crawl-through-a-leap.md) · [one-slow-read-stretches-timeouts-for-good](bug-one-slow-read-stretches-timeouts-for-good.md) · [old-beat-revives-a-dead-server](bug-old-beat-revives-a-dead-server.md) · [start-under-a-fast-clock-doubles-the-failover](bug-start-under-a-fast-clock-doubles-the-failover.md) · [dead-slow-disk-puts-calls-off](bug-dead-slow-disk-puts-calls-off.md) · [watch-remembers-old-ticks](bug-watch-remembers-old-ticks.md) |
+| Nobody checks that a rescue worked | [dead-cell-waits-for-a-rescuer-that-cannot-reach-it](bug-dead-cell-waits-for-a-rescuer-that-cannot-reach-it.md) · [verdicts-of-a-cut-leader-reach-nobody](bug-verdicts-of-a-cut-leader-reach-nobody.md) · [crash-loop-keeps-the-rescuer-out](bug-crash-loop-keeps-the-rescuer-out.md) · [dead-server-in-a-dark-cell-keeps-its-shards](bug-dead-server-in-a-dark-cell-keeps-its-shards.md) · [leader-that-takes-no-connection-is-never-bypassed](bug-leader-that-takes-no-connection-is-never-bypassed.md) · [stuck-leader-keeps-outsiders-away](bug-stuck-leader-keeps-outsiders-away.md) · [back-off-outlives-its-rescue](bug-back-off-outlives-its-rescue.md) · [stale-route-waits-for-gossip](bug-stale-route-waits-for-gossip.md) |
+| Duels | [two-cut-leaders-bury-a-healthy-cell](bug-two-cut-leaders-bury-a-healthy-cell.md) · [slow-memories-make-healthy-leaders-duel](bug-slow-memories-make-healthy-leaders-duel.md) · [late-leaders-duel-on-some-slow-disks](bug-late-leaders-duel-on-some-slow-disks.md) · [moving-group-loses-its-old-cell](bug-moving-group-loses-its-old-cell.md) · [overload-feeds-itself](bug-overload-feeds-itself.md) |
+| No way forward or back | [one-death-stops-a-move-for-good](bug-one-death-stops-a-move-for-good.md) · [stale-member-bars-recovery-after-a-move](bug-stale-member-bars-recovery-after-a-move.md) · [one-death-during-a-recovery-stops-the-group](bug-one-death-during-a-recovery-stops-the-group.md) · [takeovers-repeat-for-ever-over-a-spares-buffer](bug-takeovers-repeat-for-ever-over-a-spares-buffer.md) · [one-dead-server-bars-recovery-after-a-power-cut](bug-one-dead-server-bars-recovery-after-a-power-cut.md) · [new-pod-cannot-pass-a-roll-call](bug-new-pod-cannot-pass-a-roll-call.md) |
+| One server's word is final | [search-never-looks-beyond-its-standbys](bug-search-never-looks-beyond-its-standbys.md) · [candidates-calls-are-never-hedged](bug-candidates-calls-are-never-hedged.md) · [one-server-without-the-token-ends-a-client](bug-one-server-without-the-token-ends-a-client.md) |
+| Slow is taken for dead | [clients-never-finish-on-a-narrow-link](bug-clients-never-finish-on-a-narrow-link.md) · [python-watch-from-the-past-starts-over](bug-python-watch-from-the-past-starts-over.md) · [slow-pod-stops-every-takeover-of-a-volume](bug-slow-pod-stops-every-takeover-of-a-volume.md) · [timely-proposal-loses-its-turn](bug-timely-proposal-loses-its-turn.md) |
 | Volumes stop beside good copies | [hung-disk-blocks-the-daemons-port](bug-hung-disk-blocks-the-daemons-port.md) · [volumes-stop-while-their-copies-live](bug-volumes-stop-while-their-copies-live.md) · [gateway-without-a-table-hangs](bug-gateway-without-a-table-hangs.md) |
+| Tests that were wrong | [audit-dates-a-failover-by-the-clock](bug-audit-dates-a-failover-by-the-clock.md) · [scenarios-assume-speed](bug-scenarios-assume-speed.md) |
 
 ## Superseded entries
 
