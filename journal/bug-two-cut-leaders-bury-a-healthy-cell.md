@@ -9,4 +9,5 @@ Members visit any memory whose host names an accessor that they do not see. A ho
 
 **Test.** `CutLeaders.*`, `Accessors.OfTheSilentResidentsALeaderGoesLast`.
 
-**Cost.** A dead cell whose first two memories are dead too is rescued about 100 beats and a timeout later.
+**Cost.** A dead cell whose first two memories are dead too is rescued about 100 beats and a timeout later. Where beats are rare that was over 60 timeouts (`forks` seed 1492),
+so a host is now asked at least every 16: `RareBeats.*`.

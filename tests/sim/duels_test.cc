@@ -88,6 +88,17 @@ TEST_F(CutLeaders, ADeadCellIsStillRescuedWithoutItsFirstTwoMemories) {
   expect_rest(simulation);
 }
 
+TEST(RareBeats, PutNoRescueOffForLongerThanThePodHasToComeToRest) {
+  Plan plan = plan_for(16);
+  plan.tuning = pod::tuning_for(16, plan.shape.epoch, /*heartbeat=*/100ms, /*timeout=*/150ms);
+  Simulation simulation(plan);
+  simulation.harness.scheduler.run_for(2s);
+  for (const uint32_t id : {0, 1}) simulation.pod.memories[id].die(Death::kKilled);
+  for (uint32_t id = 0; id < 8; ++id) simulation.pod.processes[id].crash();
+  simulation.harness.scheduler.run_for(60 * plan.tuning.timeout);
+  EXPECT_GE(simulation.auditor.settled(GroupId(0)) + 2, simulation.harness.epoch());
+}
+
 TEST(DISABLED_Duels, EndInASplitCellSomeOfWhoseGroupsLackRoom) {
   Plan plan = plan_for(16);
   plan.sync_writes = true;

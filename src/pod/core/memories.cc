@@ -45,7 +45,7 @@ Memories::Memories(const Tuning& tuning, const Clock& clock, HostClocks& host_cl
       last_id_(first_id_) {}
 
 Duration Memories::longest_quiet(const Tuning& tuning) {
-  return tuning.heartbeat * kBeatsBetweenInfos + tuning.patience;
+  return Pace(tuning).between_infos + tuning.patience;
 }
 
 void Memories::tend(ServerId memory) {
@@ -65,8 +65,7 @@ void Memories::tend(ServerId memory) {
   // The answer to an attach says whether what is overdue is slow or lost.
   const bool overdue =
       !link.pending.empty() && now - posted_at(link.pending.begin()->first) > pace_.beat;
-  const Duration pause =
-      link.attached && !overdue ? pace_.beat * kBeatsBetweenInfos : pace_.overdue;
+  const Duration pause = link.attached && !overdue ? pace_.between_infos : pace_.overdue;
   if (now - link.attach_asked >= pause) attach(memory, link);
   if (link.attached && now >= link.probe_after) probe(memory, link);
 }

@@ -23,7 +23,6 @@ class Memories {
   using Lane = memory::Lane;
   static constexpr Lane kBoardLane = Lane::kBoard;
   static constexpr Lane kGroupLane = Lane::kGroups;
-  static constexpr int kBeatsBetweenInfos = 64;
 
   // `first_id` must differ from life to life, so that no reply to an earlier one is taken for new.
   Memories(const Tuning& tuning, const Clock& clock, HostClocks& host_clocks, Network& network,

@@ -17,7 +17,8 @@ struct Pace {
         reply_wait((timeout - beat) / 8),
         retry(std::min(reply_wait, beat / 2) / 2),
         gathering(retry * 2),
-        tolerance(suspicion / 4) {}
+        tolerance(suspicion / 4),
+        between_infos(std::min(beat * 64, timeout * 16)) {}
 
   // Beats fall at the same moments in every process, so that those of the living are seen together.
   WallTime last_beat(WallTime time) const {
@@ -44,6 +45,8 @@ struct Pace {
   const Duration gathering;
   // 6 ms. A process that is always later than this itself stretches all of these waits.
   const Duration tolerance;
+  // 640 ms. Between two questions to a host about itself and its accessors.
+  const Duration between_infos;
 };
 
 }  // namespace tenure::pod

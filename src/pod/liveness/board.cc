@@ -115,9 +115,10 @@ bool Board::is_crowded_out() const {
 
 // A member learns of it from a host's info, and then comes by within a round of visits.
 bool Board::may_miss_members() const {
-  const int beats = Memories::kBeatsBetweenInfos + 2 * kBeatsBetweenVisits * views_.size();
-  return is_crowded_out() || (is_astray() && is_in_reach() &&
-                              context_.now() < astray_since_ + context_.pace.beat * beats);
+  const int beats = 2 * kBeatsBetweenVisits * views_.size();
+  const Duration wait = context_.pace.between_infos + context_.pace.beat * beats;
+  return is_crowded_out() ||
+         (is_astray() && is_in_reach() && context_.now() < astray_since_ + wait);
 }
 
 // One that is crowded out waits for a place among the beats. Any other is a member's.
