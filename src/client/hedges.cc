@@ -100,6 +100,17 @@ std::optional<Hedge<v1::SetCandidatesRequest>> hedge_for(const v1::SetCandidates
       });
 }
 
+// A refusal stands, or the caller could be given it while the second server carries the call out.
+// But a server that is cut off refuses for want of memories, so a preview goes on.
+std::optional<Hedge<v1::RecoverRequest>> hedge_for(const v1::RecoverRequest& request,
+                                                   const v1::RecoverResponse& first) {
+  const std::string& why = first.detail();
+  const bool is_open = why.starts_with("no process that reaches its memories answered") ||
+                       (!request.confirmed() && why.starts_with("too few of its cell's memories"));
+  if (!is_open) return std::nullopt;
+  return Hedge<v1::RecoverRequest>{.request = request, .patiences = kPatiencesForWhole};
+}
+
 size_t merge(v1::Answers& first, const v1::Answers& second, const Places& places) {
   size_t merged = 0;
   for (int entry = 0; entry < second.outcomes_size(); ++entry) {
@@ -143,10 +154,6 @@ int lacks(const v1::ChangeResponse& response) {
   return response.verdict() == v1::ChangeResponse::UNAVAILABLE && !response.overtaken() ? 1 : 0;
 }
 
-int lacks(const v1::RecoverResponse& response) {
-  return response.possible() || response.done() ? 0 : 1;
-}
-
 int lacks(const v1::VouchResponse& response) { return response.unheard_groups_size(); }
 
 int lacks(const v1::RebalanceResponse& response) { return response.unheard_groups_size(); }
@@ -155,6 +162,12 @@ int lacks(const v1::ReadLogResponse& response) { return response.available() ? 0
 
 size_t merge(v1::ChangeResponse& first, const v1::ChangeResponse& second, const Places&) {
   if (second.verdict() != v1::ChangeResponse::DECIDED) return 0;
+  first = second;
+  return 1;
+}
+
+size_t merge(v1::RecoverResponse& first, const v1::RecoverResponse& second, const Places&) {
+  if (!second.possible() && !second.done()) return 0;
   first = second;
   return 1;
 }

@@ -11,6 +11,9 @@ namespace tenure::client {
 
 using Places = std::vector<int>;
 
+// An operator's calls wait for disks, or for every group.
+inline constexpr int kPatiencesForWhole = 4;
+
 template <typename Request>
 struct Hedge {
   Request request;
@@ -36,6 +39,8 @@ std::optional<Hedge<v1::GetCandidatesRequest>> hedge_for(const v1::GetCandidates
                                                          const v1::GetCandidatesResponse& first);
 std::optional<Hedge<v1::SetCandidatesRequest>> hedge_for(const v1::SetCandidatesRequest& request,
                                                          const v1::SetCandidatesResponse& first);
+std::optional<Hedge<v1::RecoverRequest>> hedge_for(const v1::RecoverRequest& request,
+                                                   const v1::RecoverResponse& first);
 
 // Copies into `first` what `second` knows of the entries at `places`. Returns how many that is.
 size_t merge(v1::Answers& first, const v1::Answers& second, const Places& places);
@@ -46,7 +51,6 @@ size_t merge(v1::SetCandidatesResponse& first, const v1::SetCandidatesResponse& 
 
 // An operator's call has no entries. It is repeated whole, and the answer that lacks less is taken.
 int lacks(const v1::ChangeResponse& response);
-int lacks(const v1::RecoverResponse& response);
 int lacks(const v1::VouchResponse& response);
 int lacks(const v1::RebalanceResponse& response);
 int lacks(const v1::ReadLogResponse& response);
@@ -58,14 +62,14 @@ concept Whole = requires(const Response& response) {
 
 template <typename Request, Whole Response>
 std::optional<Hedge<Request>> hedge_for(const Request& request, const Response& first) {
-  // These wait for disks, or for every group.
-  constexpr int kPatiences = 4;
   if (lacks(first) == 0) return std::nullopt;
-  return Hedge<Request>{.request = request, .patiences = kPatiences};
+  return Hedge<Request>{.request = request, .patiences = kPatiencesForWhole};
 }
 
 // Only DECIDED: the second server cannot refuse for the first, and may have been overtaken by it.
 size_t merge(v1::ChangeResponse& first, const v1::ChangeResponse& second, const Places& places);
+// Likewise no refusal, for the first server's copy may yet be carried out.
+size_t merge(v1::RecoverResponse& first, const v1::RecoverResponse& second, const Places& places);
 
 template <Whole Response>
 size_t merge(Response& first, const Response& second, const Places& /*places*/) {

@@ -94,6 +94,22 @@ class FakePod::Service final : public v1::Tenure::Service {
     return grpc::Status::OK;
   }
 
+  grpc::Status Recover(grpc::ServerContext*, const v1::RecoverRequest* request,
+                       v1::RecoverResponse* response) override {
+    const Lock lock(pod_.mutex_);
+    if (!reaches(request->group())) {
+      response->set_detail(request->group() == 0
+                               ? "no process that reaches its memories answered in time; try again"
+                               : "too few of its cell's memories answer");
+    } else if (me_.refuses) {
+      response->set_detail("it has a leader, and needs no recovery");
+    } else {
+      response->set_possible(true);
+      response->set_done(request->confirmed());
+    }
+    return grpc::Status::OK;
+  }
+
   grpc::Status Watch(grpc::ServerContext* context, const v1::WatchRequest* request,
                      grpc::ServerWriter<v1::WatchResponse>* writer) override {
     Lock lock(pod_.mutex_);

@@ -27,7 +27,7 @@ class FakePod {
     bool ready = true;
     bool overloaded = false;  // It refuses proposals, and pushes back for a second.
     bool has_room = true;     // For watches.
-    bool refuses = false;     // Every proposal.
+    bool refuses = false;     // Every proposal and recovery.
     std::optional<grpc::StatusCode> turns_away_with;  // PERMISSION_DENIED spares pings.
     Duration read_takes{};  // Meanwhile its pings wait, as behind a large answer on a narrow link.
     size_t open_reads = 0;

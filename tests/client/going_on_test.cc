@@ -2,7 +2,10 @@
 
 #include <gmock/gmock.h>
 
+#include <array>
+#include <atomic>
 #include <future>
+#include <thread>
 
 #include "base/clock.h"
 #include "client/client.h"
@@ -100,6 +103,29 @@ TEST_F(GoingOn, AChangeIsHedged) {
   EXPECT_EQ(behind_a_cut()->change({}).value().verdict(), v1::ChangeResponse::DECIDED);
 }
 
+TEST_F(GoingOn, ARecoveryIsHedged) { EXPECT_TRUE(behind_a_cut()->recover({}).value().possible()); }
+
+TEST_F(GoingOn, OnlyAPreviewIsHedgedForWantOfMemories) {
+  v1::RecoverRequest request;
+  request.set_group(1);
+  EXPECT_TRUE(behind_a_cut()->recover(request).value().possible());
+  request.set_confirmed(true);
+  EXPECT_FALSE(behind_a_cut()->recover(request).value().done());
+}
+
+TEST_F(GoingOn, ARecoveryThatWasRefusedIsNotPutToAnotherServer) {
+  pod_.change([](State& state) { state.servers[0].refuses = true; });
+  v1::RecoverRequest request;
+  request.set_group(2);
+  request.set_confirmed(true);
+  EXPECT_FALSE(behind_a_cut()->recover(request).value().done());
+}
+
+TEST_F(GoingOn, ASecondServerCannotRefuseARecoveryForTheFirst) {
+  pod_.change([](State& state) { state.servers[1].refuses = true; });
+  EXPECT_THAT(behind_a_cut()->recover({}).value().detail(), testing::EndsWith("try again"));
+}
+
 TEST_F(GoingOn, AClientStartsThoughTheOnlyServerToAnswerLacksItsToken) {
   pod_.change([](State& state) {
     state.servers[0].turns_away_with = grpc::UNAUTHENTICATED;
@@ -131,6 +157,42 @@ TEST_F(GoingOn, AReadEndsThoughPingsWaitBehindItsAnswer) {
     for (auto& server : state.servers) server.read_takes = 400ms;
   });
   EXPECT_TRUE(Client::open(pod_.options()).value()->read(read_of_one(0), 30s));
+}
+
+using DISABLED_SlowHedge = GoingOn;
+
+TEST_F(DISABLED_SlowHedge, IsWaitedFor) {
+  pod_.change([](State& state) {
+    state.servers[0].cut_off_from = {0};
+    state.servers[1].read_takes = 700ms;
+  });
+  Options options = pod_.options();
+  options.silence = 60s;
+  const auto client = Client::open(options).value();
+  const Instant give_up_at = clock_now() + 10s;
+  while (client->read(read_of_one(0)).value().outcomes(0) != v1::OUTCOME_DECIDED)
+    ASSERT_TRUE(clock_now() < give_up_at);
+}
+
+TEST(DISABLED_ThreeWayCut, LeavesAWatchEveryGroup) {
+  FakePod pod(3);
+  pod.change([](FakePod::State& state) {
+    state.servers[0] = {.cut_off_from = {2, 3}, .near_groups = {0, 1}};
+    state.servers[1] = {.cut_off_from = {0, 1, 3}, .near_groups = {2}};
+    state.servers[2] = {.cut_off_from = {0, 1, 2}, .near_groups = {3}};
+    state.timeout_ms = 400;
+  });
+  std::array<std::atomic<uint64_t>, FakePod::kGroups> reached{};
+  const auto client = Client::open(pod.options()).value();
+  const Duration epoch_length = 1ms * client->ping().value().epoch_ms();
+  const auto note = [&](const v1::Settled& news) { reached[news.group()] = news.epoch(); };
+  const Watch watch = client->watch({}, {.settled = note});
+  const uint64_t last = 15s / epoch_length;
+  for (uint64_t epoch = 2; epoch <= last; ++epoch) {
+    pod.settle_through(epoch);
+    std::this_thread::sleep_for(epoch_length);
+  }
+  for (const auto& epoch : reached) EXPECT_GT(epoch.load(), last * 2 / 3);
 }
 
 }  // namespace

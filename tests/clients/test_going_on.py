@@ -10,6 +10,7 @@ import pytest
 import tenure
 from local_pod import eventually
 from tenure import tenure_pb2 as pb
+from tenure.hedges import hedge_for
 
 GROUPS = 2
 
@@ -21,6 +22,7 @@ class Server(grpc.GenericRpcHandler):
         self.cut_off_from = set()
         self.near = []
         self.turns_away_with = None
+        self.refuses = False
         self.awake = threading.Event()
         self.awake.set()
         self.read_takes_s = (
@@ -87,6 +89,14 @@ class Server(grpc.GenericRpcHandler):
     def Change(self, request, context):
         return pb.ChangeResponse(verdict="DECIDED" if self.reaches(0) else "UNAVAILABLE")
 
+    def Recover(self, request, context):
+        if not self.reaches(request.group):
+            detail = "no process that reaches its memories answered in time; try again"
+            return pb.RecoverResponse(detail=detail)
+        if self.refuses:
+            return pb.RecoverResponse(detail="it has a leader, and needs no recovery")
+        return pb.RecoverResponse(possible=True, done=request.confirmed)
+
     def Watch(self, request, context):
         self.watches.append(request)
         after = request.resume_after or [max(request.from_epoch - 1, 0)] * len(request.groups)
@@ -129,6 +139,7 @@ CALLS = {
     )
     == {(tenure.Verdict.DECIDED, 1)},
     "change": lambda client: client.change(pb.ChangeRequest()).verdict == pb.ChangeResponse.DECIDED,
+    "recover": lambda client: client.recover(0).possible,
 }
 
 
@@ -138,6 +149,19 @@ def test_every_call_is_hedged(fakes, call):
     servers[0].cut_off_from = {0}
     with client_at_first(servers) as client:
         eventually(lambda: CALLS[call](client), "the second server has answered")
+
+
+def test_a_recovery_is_hedged_only_if_it_had_no_answer():
+    request = pb.RecoverRequest(confirmed=True)
+    refusal = pb.RecoverResponse(detail="it has a leader, and needs no recovery")
+    assert hedge_for(request, refusal) is None
+    silence = pb.RecoverResponse(
+        detail="no process that reaches its memories answered in time; try again"
+    )
+    assert hedge_for(request, silence).merge(refusal) == 0
+    cut_off = pb.RecoverResponse(detail="too few of its cell's memories answer")
+    assert hedge_for(request, cut_off) is None
+    assert hedge_for(pb.RecoverRequest(), cut_off)
 
 
 def test_a_hedged_request_goes_beyond_the_standbys(fakes, monkeypatch):

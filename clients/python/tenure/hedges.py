@@ -27,6 +27,8 @@ def hedge_for(request: Any, first: Any) -> Hedge | None:
         hedge = _for_candidates(request, first)
     elif isinstance(first, pb.SetCandidatesResponse):
         hedge = _for_verdicts(request, first)
+    elif isinstance(first, pb.RecoverResponse):
+        return _for_recovery(request, first)
     else:
         return _for_whole(request, first) if _lacks(first) else None
     return hedge if hedge.shards else None
@@ -83,6 +85,24 @@ def _for_verdicts(request: pb.SetCandidatesRequest, first: pb.SetCandidatesRespo
     return Hedge(part, merge, [entry.shard for entry in entries], len(first.verdicts))
 
 
+def _for_recovery(request: pb.RecoverRequest, first: pb.RecoverResponse) -> Hedge | None:
+    """A refusal stands, or the caller could be given it while the second server carries the call out.
+
+    But a server that is cut off refuses for want of memories, so a preview goes on.
+    """
+
+    def merge(second: pb.RecoverResponse) -> int:
+        if not second.possible and not second.done:  # The first copy may yet be carried out.
+            return 0
+        first.CopyFrom(second)
+        return 1
+
+    is_open = first.detail.startswith("no process that reaches its memories answered") or (
+        not request.confirmed and first.detail.startswith("too few of its cell's memories")
+    )
+    return Hedge(request, merge, patiences=_PATIENCES_FOR_WHOLE) if is_open else None
+
+
 def _for_whole(request: Any, first: Any) -> Hedge:
     """An operator's call is repeated whole, and the answer that lacks less is taken."""
 
@@ -101,8 +121,6 @@ def _for_whole(request: Any, first: Any) -> Hedge:
 def _lacks(response: Any) -> int:
     if isinstance(response, pb.ChangeResponse):
         return int(response.verdict == response.UNAVAILABLE and not response.overtaken)
-    if isinstance(response, pb.RecoverResponse):
-        return int(not response.possible and not response.done)
     if isinstance(response, (pb.VouchResponse, pb.RebalanceResponse)):
         return len(response.unheard_groups)
     return 0

@@ -297,6 +297,7 @@ Accepted Splitter::recover(CallId id, RecoverCall call, std::function<void(Recov
   return ask_one<Recovery>(
       id, call.group, RecoverRequest{call},
       [done = std::move(done)](std::optional<Recovery> recovery) {
+        // Clients tell this from a refusal by its words (docs/api.md).
         done(recovery.value_or(Recovery{
             .detail = "no process that reaches its memories answered in time; try again"}));
       });

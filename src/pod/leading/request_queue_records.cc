@@ -25,7 +25,11 @@ constexpr double kBusyShareOfEpoch = 0.25;
 
 Instant RequestQueue::write_next_record() {
   if (const auto due = follow_map()) return *due;
-  if (ticks_.current() > table_.settled() && context_.now() < seals_from()) return seals_from();
+  if (ticks_.current() > table_.settled() && context_.now() < seals_from()) {
+    // A dead primary's shards do not wait for a proposer that is late.
+    if (context_.now() >= opens_at_) fail_over();
+    return leader_.idle() ? seals_from() : kNever;
+  }
   const Epoch epoch = due_epoch();
   if (epoch > table_.settled()) {
     // Where a record takes longer than an epoch a seal is always due, yet members must change too,
