@@ -9,7 +9,9 @@ namespace {
 
 class Loss : public testing::Test {
  protected:
-  Loss() { scheduler.run_for(1005ms); }
+  explicit Loss(Plan plan = calm_plan(1, 3, 3, 6)) : simulation(std::move(plan)) {
+    scheduler.run_for(1005ms);
+  }
   void TearDown() override {
     EXPECT_FALSE(harness.failure())
         << harness.failure()->check << ": " << harness.failure()->detail;
@@ -42,11 +44,37 @@ class Loss : public testing::Test {
     EXPECT_GT(settled(), before);
   }
 
-  Simulation simulation{calm_plan(1, 3, 3, 6)};
+  Simulation simulation;
   Harness& harness = simulation.harness;
   Scheduler& scheduler = harness.scheduler;
   Pod& pod = simulation.pod;
 };
+
+class DISABLED_SecondLoss : public Loss {
+ protected:
+  DISABLED_SecondLoss() : Loss(with_many_checkpoints()) {}
+
+  static Plan with_many_checkpoints() {
+    Plan plan = calm_plan(1, 3, 3, 6);
+    plan.tuning.checkpoint_bytes = 1;
+    return plan;
+  }
+};
+
+TEST_F(DISABLED_SecondLoss, IsRecoveredThoughACheckpointFollowedTheFirst) {
+  wipe({0, 1});
+  ASSERT_TRUE(recover().done);
+  const consensus::Position fork = last_decided().checkpoint;
+  for (int refill = 0; refill < 100 && last_decided().checkpoint == fork; ++refill) {
+    pod.memories[0].die(Death::kKilled);
+    pod.memories[0].start(Back::kEmpty);
+    scheduler.run_for(100ms);
+  }
+  ASSERT_GT(settled(), harness.epoch() + 20);
+  wipe({0, 1});
+  const pod::Recovery second = recover();
+  EXPECT_TRUE(second.done) << second.detail;
+}
 
 TEST_F(Loss, EpochsThatWereWrittenOffBringNoLaterOnesWithinReach) {
   wipe({0, 1});
