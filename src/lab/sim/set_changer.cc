@@ -88,7 +88,9 @@ void SetChanger::give_up_last_copies() {
     return id.value < map.servers.size() && map.stays(id) && pod_.process(id).running();
   };
   const std::vector<ServerId> servers = pod_.servers();
-  const auto heir = std::ranges::find_if(servers, is_other_copy);
+  // No set may gain a server whose replacement is open.
+  const auto heir = std::ranges::find_if(
+      servers, [&](ServerId id) { return is_other_copy(id) && !map.awaits_swap(id); });
   if (heir == servers.end()) return;
   for (uint32_t shard = 0; shard < map.shards; ++shard) {
     const ownership::CandidateSet held = auditor_.sets.set_of(shard);
