@@ -68,6 +68,12 @@ void RamStore::finish_sync() {
   while (!failing() && sync_wanted()) unsynced_.pop_front();
 }
 
+bool RamStore::is_synced(Space space) const {
+  return std::ranges::none_of(unsynced_, [&](const Change& change) {
+    return change.at.space == space && !change.key_before;
+  });
+}
+
 void RamStore::cut_power(Random& random) {
   // The newest changes vanish whole. Of those before them, any may have missed the disk, unless the
   // store vouches for its files: then they hold its changes in order, as a journal does.

@@ -39,6 +39,8 @@ class RamStore final : public Store {
   // Valid until the next change.
   ByteView view(Space space, Region region) const;
   std::vector<Space> list_spaces() const;
+  // Whether a power cut would leave its bytes as they are.
+  bool is_synced(Space space) const;
 
   // Whether the host waits for finish_sync(), after which it must be advanced.
   bool sync_wanted() const { return sync_through_ > synced(); }

@@ -76,7 +76,7 @@ const Proposal* LogOracle::kept_on_full_disks() {
       if (std::ranges::any_of(acknowledgements, is_its)) return Part::kSurely;
       const auto held = stored_log_.newest_in(memory);
       const bool is_synced = memory.incarnation() != member.incarnation ||
-                             memory.store().synced() == memory.store().written();
+                             memory.store().is_synced(memory::Space(group_.value));
       if (!held || !is_synced || held->written_for != member.incarnation ||
           held->ballot != proposal.ballot || !is_same(held->record, proposal.record)) {
         return Part::kNone;
