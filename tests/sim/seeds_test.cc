@@ -132,6 +132,12 @@ TEST(Simulator, SeedsThatOnceFailedPassWithWrongClocks) {
   }
 }
 
+TEST(Simulator, SeedsThatOnceFailedPassWithForks) {
+  for (const uint64_t seed : {723005, 725331}) {
+    expect_pass(run(SweepOptions{.kind = Kind::kForks}.plan_for(seed)));
+  }
+}
+
 // With many cells, rescuers compete for places.
 TEST(Simulator, PodsOf48KeepThePromises) {
   const Summary summary = sweep({.first_seed = 1, .last_seed = 30, .servers = 48});
