@@ -1,5 +1,7 @@
 #include "memory/ram_store.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 
 namespace tenure::memory {
