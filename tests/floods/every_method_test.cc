@@ -17,9 +17,10 @@ extern "C" void __sanitizer_cov_trace_pc() { ++blocks_run; }
 
 namespace {
 
-// A process is dead after 56 ms, at the shortest timeout that is shipped. Most floods take a third
-// of this, and the worst steps are takeovers.
-constexpr uint64_t kMostBlocksInStep = 45'000'000;
+// A process is dead after 56 ms, at the shortest timeout that is shipped. The worst steps, which
+// are takeovers, take three quarters of this. Those about lists take half, at twice the time a
+// block.
+constexpr uint64_t kMostBlocksInStep = 30'000'000;
 // As in docs/deploy.md.
 constexpr uint32_t kEntries = 1 << 18;
 constexpr uint32_t kCalls = 8192;
