@@ -1,3 +1,6 @@
+# It finds memory errors, undefined behaviour and races. Off, since the programs are then too slow
+# to keep time. Turn it on by the `asan`, `tsan` or `fuzz` preset after a change to lifetimes or
+# threads. journal/bugs.md lists what each found; the gain has no other figure.
 set(TENURE_SANITIZE "" CACHE STRING "The value of -fsanitize=, or nothing")
 if(NOT TENURE_SANITIZE)
   return()

@@ -73,6 +73,8 @@ enum class Bug {
   kReadNewestRecord,       // Over full disks, the newest record that is found counts as decided.
 };
 
+// It shows that the checks catch each of these. Off, since each breaks a promise: turn it on only
+// in tests, as the `planted` preset does. journal/checks.md says what caught which.
 #ifdef TENURE_PLANTED_BUGS
 inline Bug planted_bug = Bug::kNone;
 inline bool planted(Bug bug) { return planted_bug == bug; }

@@ -48,6 +48,7 @@ Command::Run Changing::define(CLI::App& command,
       ->check(unlisted(CLI::Range(0.0, 1e7)))
       ->type_name("SECONDS")
       ->capture_default_str();
+  // ChangeRequest in tenure.proto says why these two are off, and when to give them.
   command.add_flag("--restart-map", flags->restart_map,
                    "If the pod map's log has lost its majority, go on from the newest map known");
   command

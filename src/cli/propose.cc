@@ -82,6 +82,7 @@ Command::Run define(CLI::App& command) {
   command.add_option("--tag", flags->tag, "A number that is decided along with the primary");
   command.add_option("--epoch", flags->epoch, "Default: the next that there is time for")
       ->check(unlisted(CLI::PositiveNumber));
+  // ProposeRequest in tenure.proto says why this is off, and when to give it.
   command.add_flag("--at-once", flags->at_once, "Decide now, and not at the epoch's tick");
   command.footer("Prints what was decided. Exits 1 unless that is what you proposed.");
   return on_named_pod(command, [flags](Target target) { return run(*flags, target); });

@@ -33,6 +33,7 @@ Command::Run define(CLI::App& command) {
   const auto flags = std::make_shared<Flags>();
   command.add_option("SHARDS", flags->shards, "Such as 7 or 0-9,20")->required();
   command.add_option("--epoch", flags->epoch, "Default: each shard's newest settled epoch");
+  // WatchRequest in tenure.proto says why this is off, and when to give it.
   command.add_flag("--early", flags->early, "Also failovers whose epochs have not settled yet")
       ->excludes("--epoch");
   return on_pod(command, [flags](Target target) { return run(*flags, target); });

@@ -202,6 +202,7 @@ Command::Run define(CLI::App& command) {
   const auto flags = std::make_shared<Flags>();
   command.add_option("GROUPS", flags->groups, "Such as 3 or 0-7. Default: all that need it");
   command.add_flag("--confirm", flags->confirmed, "Give up the epochs in doubt, without asking");
+  // RecoverRequest in tenure.proto says why these three are off, and when to give them.
   command.add_flag("--without-vouch", flags->without_vouch,
                    "Even where `tenure vouch` could keep them");
   command.add_flag("--without-unreadable", flags->without_unreadable,

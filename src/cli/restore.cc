@@ -129,6 +129,7 @@ Command::Run define(CLI::App& command) {
       ->delimiter(',')
       ->allow_extra_args(false)
       ->needs(out);
+  // ServerFile::allow_plaintext says why this is off, and when to give it.
   command
       .add_flag("--allow-plaintext", flags->allow_plaintext,
                 "Let a pod without TLS listen beyond loopback")

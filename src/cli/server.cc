@@ -75,6 +75,7 @@ Command::Run define_replace(CLI::App& command) {
   const auto wanted = std::make_shared<Replacement>();
   command.add_option("SERVER", wanted->id, "Its id")->required();
   command.add_option("--address", wanted->address, "Of the new machine, if it differs");
+  // ChangeRequest.Replace in tenure.proto says why this is off, and when to give it.
   command.add_flag("--force", wanted->force, "Even if it may have a shard's last copy in sync");
   return Changing::define(command, [=, folders = add_folder_flags(command)](Changing& changing) {
     return replace(changing, *wanted, *folders);

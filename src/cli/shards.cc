@@ -149,6 +149,7 @@ Command::Run define(CLI::App& command) {
   command.add_option("CANDIDATES", flags->choices, "Each as SHARDS=SERVERS, such as 0-99=3,7,11");
   command.add_option("--total", flags->total, "Add shards until there are this many");
   command.add_option("--file", flags->file, "A file with one SHARDS=SERVERS on each line");
+  // SetCandidatesRequest in tenure.proto says why this is off, and when to give it.
   command.add_flag("--force", flags->force,
                    "Even where primaries keep the copies that are in sync");
   command.footer(

@@ -120,6 +120,8 @@ Command::Run define(CLI::App& command) {
   command.add_option("--most-failures", flags->sweep.most_failures, "Stop after this many")
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
+  // Its first 2,000 seeds found 13 failures (journal/pod-map.md). Off, so that a seed alone names
+  // the same run as before. Give it after any change to the map, moves or recovery.
   command.add_flag("--changes", flags->sweep.changes, "Add, remove and drain servers meanwhile")
       ->excludes(kind);
   command.add_flag("--trace", flags->trace, "Tell the story of one seed: faults and events");

@@ -131,6 +131,8 @@ Command::Run define(CLI::App& command) {
   dir->check([](const std::string& text) { return text.empty() ? "must not be empty" : ""; });
   command.add_option("--scenario", flags->scenario, "Take [pod] and [fabric] from this file");
   command.add_flag("--detach", flags->detach, "Return once an epoch has settled")->needs(dir);
+  // So --keepalive can be tried without storage. Off, since a stand-in would end the run of a real
+  // daemon. Give it if there are none. There is no gain to measure (journal/keepalive.md).
   command.add_flag("--stand-ins", flags->stand_ins,
                    "With --keepalive: run `tenure keepalive` as each server's storage daemon");
   command.add_option("--port", flags->first_port,

@@ -178,6 +178,7 @@ Command::Run define(CLI::App& command) {
       ->check(unlisted(CLI::NonNegativeNumber));
   command.add_option("--epochs", flags->epochs, "Stop after this many. Default: at Ctrl-C")
       ->check(unlisted(CLI::PositiveNumber));
+  // WatchRequest in tenure.proto says why this is off, and when to give it.
   command.add_flag("--early", flags->early, "Also each failover, ahead of its tick. It may repeat");
   command.footer(
       "Without SHARDS, prints for each epoch how many groups settled it, how many shards they\n"

@@ -25,6 +25,9 @@ struct Options {
   // Where in `servers` to begin, if that server answers. Empty: anywhere, at random.
   std::optional<size_t> preferred;
   std::string token;
+  // Set it exactly if the pod has `tls`, as any from `tenure init` does. It hides the token. Off,
+  // since it must be told whom to trust. journal/grpc-threads.md has its cost, about a third of a
+  // call.
   std::optional<Tls> tls;
   // As in pod.json. Servers of any other pod are shunned. Empty: that of the first to answer.
   std::string pod_id;

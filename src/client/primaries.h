@@ -25,6 +25,9 @@ struct TableOptions {
   // For the program that acts as `primary`. No other such table ever has the same token for a
   // shard: this one fills only at a later tick, and ends the last with INVALID_ARGUMENT. The client
   // must have a write token and only that server's process, without Options::learn_servers.
+  // Off, since an onlooker would end the real primary's tenures, and since it waits up to 400 ms
+  // for its first token. Turn it on in whatever writes under those tokens. The gain is safety, and
+  // has no figure (journal/runs.md).
   bool exclusive = false;
 };
 

@@ -45,6 +45,7 @@ struct Tuning {
   // Whether a dead primary's shards move at once. Otherwise they move only in seals.
   bool fails_over_early = true;
   // Whether a server may be a primary only while its storage daemon calls KeepAlive on time.
+  // Off unless the pod asks for it: see PodOptions::keepalive, and journal/keepalive.md.
   bool keepalive = false;
   // How long a pod that is starting waits for one more daemon, before it does without the rest.
   Duration cold_start = 5s;

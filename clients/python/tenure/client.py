@@ -23,6 +23,8 @@ _TIME_TO_PROPOSE_MS = 100  # So that a proposal reaches its leader before the ti
 _PATIENCE_WHEN_REJECTED_S = 3.0
 
 
+# Options that are off by default, such as `at_once`, `early` and `force`, set the fields of those
+# names. tenure.proto says what each gains, why it is off and when to turn it on.
 class Client:
     """A connection to a pod, which any thread may use.
 

@@ -30,6 +30,9 @@ class Primaries:
         early: bool = True,
         on_tenure: Callable[[int, Owner | None], None] | None = None,
         stale_after: float = 2.0,
+        # Off, since an onlooker would end the real primary's tenures, and since it waits up to 400
+        # ms for its first token. Turn it on in whatever writes under those tokens. The gain is
+        # safety, and has no figure (journal/runs.md).
         exclusive: bool = False,
     ) -> None:
         """Waits for a server, but not for the table to fill.

@@ -54,7 +54,10 @@ struct Fault {
   std::optional<Duration> lasts;  // Empty: it is never undone.
   Duration every{};               // 0: it does not repeat.
   Duration until{};               // 0: it repeats for as long as the run lasts.
-  bool after_repairs = false;     // It is put off while any memory lacks what it had.
+  // It is put off while any memory lacks what it had, so a slow machine loses no majority by
+  // accident. Off, since faults are otherwise to strike on time. Turn it on for one that counts on
+  // the repair of the last. Not measured (journal/bug-scenarios-assume-speed.md).
+  bool after_repairs = false;
   Back back = Back::kIntact;
   Links links = Links::kBoth;
   bool one_way = false;
@@ -88,7 +91,10 @@ struct Scenario {
   Duration length = 30s;
   server::PodOptions pod;
   std::vector<Phase> phases{Phase{}};  // In order. The first is [load], from time 0.
-  bool server_watchers = false;  // Every server watches its own shards, through its own process.
+  // Every server watches its own shards, through its own process, as storage daemons would. Off,
+  // since the watchers share the pod's cores: `thousand` then took 16.2. Turn it on to measure what
+  // each server sees (journal/exchanges.md).
+  bool server_watchers = false;
   Duration daemon_ttl{};  // Of the stand-ins, in a pod with `keepalive`. 0: the pod's timeout.
   std::vector<Fault> faults;
   std::optional<Reshard> reshard;

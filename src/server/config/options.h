@@ -19,18 +19,34 @@ struct PodOptions {
   uint32_t shards = 250'000;
   uint32_t epoch_ms = 200;
   uint32_t replicas = 5;
-  uint32_t candidates = 0;      // 0: any server.
+  // Otherwise only so many servers, drawn at random, may be a shard's primary, so a failover keeps
+  // to those that have its data. It is 0, any server, since the pod cannot know where data lies.
+  // Set it if storage follows the draw. The gain was not measured (journal/in-sync-sets.md).
+  uint32_t candidates = 0;
   uint32_t candidate_seed = 0;  // Fixes how they are drawn. 0: differently in each pod.
+  // kDisk keeps reported decisions through a power cut. Local pods go without, as the hardware
+  // would: it took the median commit from 1.2 to 7.5 ms, and nothing from failover. `tenure init`
+  // turns it on, as should any pod whose history matters (journal/groups-and-leaders.md).
   Durability durability = Durability::kMemory;
   uint32_t heartbeat_ms = 0;  // 0: chosen to suit the number of servers per core.
   uint32_t timeout_ms = 0;    // Likewise.
   Failover failover = Failover::kEarly;
-  uint32_t failback_after_ms = 0;  // 0: shards never go home by themselves.
+  // Otherwise shards go home to a server that has been live this long: 250,000 in 13 s. Without it
+  // one survivor can keep them all. Local pods have 0, never, so that only a fault or a client
+  // moves a shard. `tenure init` sets a minute, as should any pod that runs for long
+  // (journal/going-home.md).
+  uint32_t failback_after_ms = 0;
+  // A server loses its shards when its storage daemon dies, and not only when its process does: in
+  // 57 to 70 ms for 25 of 48, with a ttl of 50. Off, since no server is then a primary until its
+  // daemon calls KeepAlive. Turn it on once every daemon does (journal/keepalive.md).
   bool keepalive = false;
   uint32_t groups_per_server = 1;
   uint32_t replace_after_ms = 60'000;
   uint32_t rollbacks = 1;
-  bool tls = false;  // For gRPC and HTTP.
+  // For gRPC and HTTP: it hides tokens and answers from the network. Off in local pods, which keep
+  // to loopback. With gRPC's own library a call took 305 to 375 µs against 225 to 276. `tenure
+  // init` turns it on, as should any pod beyond loopback (journal/grpc-threads.md).
+  bool tls = false;
 
   uint32_t memory_us = 2;
   uint32_t message_us = 20;

@@ -30,6 +30,7 @@ struct PodFile {
   std::vector<Server> servers;  // By id.
   PodOptions options;           // Its `servers` and `racks` are counted from the list above.
   // For a plan only: the servers may listen beyond loopback without TLS.
+  // It sets ServerFile::allow_plaintext for each, which says when to (journal/grpc-threads.md).
   bool allow_plaintext = false;
 
   PodId id;

@@ -16,17 +16,29 @@ struct ServerFile {
   Path pod_file;
   Path secrets_file;
   std::string listen;  // The host to listen on. Empty: the one that pod.toml advertises.
+  // A pod without TLS may listen beyond loopback. That saves certificates, and saved about a
+  // quarter of a call's time (journal/grpc-threads.md). Off, since anyone on the path can then read
+  // the tokens. Turn it on only where the network or a proxy keeps them secret.
   bool allow_plaintext = false;
   Path tls_certificate;
   Path tls_key;
-  Path tls_client_ca;  // Whose certificates clients may show. Empty: nobody's.
+  // Whose certificates clients may show, so that one can be shut out without a new token for all.
+  // Empty, nobody's, in a pod without TLS, which has no authority. With TLS it is the pod's own
+  // from the start. Name another to take its certificates. Not measured (journal/keys.md).
+  Path tls_client_ca;
   Path memory_dir;
-  Path archive_dir;                // Where closed history goes. Empty: it stays in `memory_dir`.
+  // Where closed history goes, about 1.7 times smaller, so that `memory_dir` stays small. Empty, so
+  // it stays there, since only an operator knows of such storage. Set it if history, at 1.4 to 123
+  // GB a day, will outgrow the disk (journal/archive.md).
+  Path archive_dir;
   uint64_t archive_keep_mib = 64;  // Of the end of each log, which stays all the same.
   Path process_dir;  // It may be emptied at any time. By default the usual one, beside the file.
   // In RAM, so that a power cut empties it. It holds the witness, the gauges and the daemon's runs.
   Path ram_dir;
-  Path fault_control;  // Empty, except for a local pod.
+  // Lets `tenure fault` and the bench cut links, slow disks and tear writes. Empty except for a
+  // local pod, since whoever can write there can stop the server. Set it only to test. There is no
+  // gain to measure (journal/local-pods.md).
+  Path fault_control;
   // Only for a server that was added or replaced: where it is, and the pod map as it then was.
   std::string address;
   Path map_file;
