@@ -8,8 +8,8 @@
 namespace tenure::ownership {
 namespace {
 
-// So that a checkpoint always fits in one write. It binds only in groups of over 196,608 shards.
-constexpr size_t kMostCandidatesInGroup = size_t{3} * kMaxShardsPerGroup;
+// So that a checkpoint fits in one write, however far the group grows afterwards.
+size_t longest_list(uint32_t index) { return index < kMaxShardsPerGroup / 4 ? kMaxCandidates : 3; }
 
 bool is_in_tenure(const Table& table, ServerId primary, const SetRequest& request) {
   if (planted(Bug::kSetWithoutTenure)) return true;
@@ -40,8 +40,10 @@ std::optional<SetVerdict> verdict_on(const Table& table, std::optional<ServerId>
       known_loss != table.last_loss()->lost_through) {
     return SetVerdict::kRefused;
   }
-  if (request.servers.size() * table.values().size() > kMostCandidatesInGroup)
+  // Release 0.2.0 may have left a longer one, whose primary must be able to drop a copy.
+  if (request.servers.size() > std::max(longest_list(request.index), set.servers.size())) {
     return SetVerdict::kRefused;
+  }
   // A value that was decided at once is final, so its server will be named whatever the set says.
   for (const Value promised : table.values_ahead(request.index)) {
     if (!is_among(request.servers, promised.primary) && !planted(Bug::kSetDespitePromise)) {

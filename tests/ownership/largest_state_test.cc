@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include "ownership/candidates.h"
+#include "ownership/set_request.h"
 #include "ownership/table.h"
 
 namespace tenure::ownership {
@@ -9,21 +10,53 @@ namespace {
 // A leader needs the last MiB of a write for other things.
 constexpr size_t kMostCheckpointBytes = 31 << 20;
 
-// The group grew by steps, and each shard got the longest list that was then allowed.
-TEST(DISABLED_LargestSettledState, FitsInACheckpoint) {
+ServerList list_of_length(size_t length) {
+  ServerList list;
+  for (ServerId id(200); list.size() < length; ++id) list.push_back(id);
+  return list;
+}
+
+Snapshot widest_snapshot(uint32_t shards) {
   const Epoch epoch(uint64_t{1} << 28);
   Snapshot snapshot{.settled = epoch, .is_decision = true, .last_loss = Loss{Epoch(1), Epoch(2)}};
-  snapshot.values.assign(kMaxShardsPerGroup, {.primary = 200, .tag = 1U << 31});
-  snapshot.tenures_began.assign(kMaxShardsPerGroup, epoch);
-  snapshot.set_since_loss.assign(kMaxShardsPerGroup, 1);
-  for (uint32_t shards = 1; shards <= kMaxShardsPerGroup; ++shards) {
-    CandidateSet& set = snapshot.sets.emplace_back(CandidateSet{.version = 200});
-    const size_t longest = std::min<size_t>(kMaxCandidates, 3 * kMaxShardsPerGroup / shards);
-    for (ServerId id(200); set.servers.size() < longest; ++id) set.servers.push_back(id);
+  snapshot.values.assign(shards, {.primary = 200, .tag = 1U << 31});
+  snapshot.tenures_began.assign(shards, epoch);
+  snapshot.set_since_loss.assign(shards, 1);
+  return snapshot;
+}
+
+bool takes(const Table& table, uint32_t index, size_t length) {
+  const uint64_t version = table.set_of(index).version;
+  return !verdict_on(table, std::nullopt,
+                     {.index = index, .version = version, .servers = list_of_length(length)});
+}
+
+// The group grows by steps, and each new shard gets the longest list that is then allowed.
+TEST(LargestSettledState, FitsInACheckpoint) {
+  constexpr uint32_t kStep = kMaxShardsPerGroup / 64;
+  Snapshot snapshot = widest_snapshot(kMaxShardsPerGroup);
+  for (uint32_t shards = kStep; shards <= kMaxShardsPerGroup; shards += kStep) {
+    Table table(1);
+    ASSERT_TRUE(table.restore(encode(widest_snapshot(shards))));
+    size_t longest = kMaxCandidates;
+    while (!takes(table, shards - kStep, longest)) --longest;
+    ASSERT_GE(longest, 3U);
+    snapshot.sets.resize(shards, {.version = 200, .servers = list_of_length(longest)});
   }
   Table table(1);
   ASSERT_TRUE(table.restore(encode(snapshot)));
   EXPECT_LE(table.snapshot().size(), kMostCheckpointBytes);
+}
+
+TEST(LargestSettledState, AListThatIsTooLongAlreadyMayShrink) {
+  constexpr uint32_t kLast = kMaxShardsPerGroup - 1;
+  Snapshot snapshot = widest_snapshot(kMaxShardsPerGroup);
+  snapshot.sets.resize(kMaxShardsPerGroup);
+  snapshot.sets.back() = {.version = 1, .servers = list_of_length(6)};
+  Table table(1);
+  ASSERT_TRUE(table.restore(encode(snapshot)));
+  EXPECT_TRUE(takes(table, kLast, 5));
+  EXPECT_FALSE(takes(table, kLast, 7));
 }
 
 }  // namespace
