@@ -44,14 +44,18 @@ void Calls::send(Call& call) {
   call.attempt = call.send(*link_.server());
 }
 
+void Calls::fail_all(const grpc::Status& status) {
+  while (!calls_.empty()) fail(calls_.begin()->first, status);
+}
+
 void Calls::close() {
   closed_ = true;
-  while (!calls_.empty()) fail(calls_.begin()->first, closed());
+  fail_all(closed());
 }
 
 // gRPC keeps the deadlines of calls that are at a server. These are the ones that wait for one.
 Instant Calls::poll(Instant now) {
-  link_.set_repeats(!calls_.empty() && calls_.begin()->first < repeated_below_);
+  link_.set_repeats(has_repeats());
   if (link_.server() || calls_.empty()) return kNever;
   if (now < expire_at_) return expire_at_;
   std::vector<uint64_t> expired;

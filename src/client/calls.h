@@ -13,11 +13,14 @@ class Calls {
   Calls(Servers& servers, Link& link) : servers_(servers), link_(link) {}
 
   bool empty() const { return calls_.empty(); }
+  // Whether one that was open at the last move still is.
+  bool has_repeats() const { return !calls_.empty() && calls_.begin()->first < repeated_below_; }
 
   template <typename Request, typename Response>
   void start(Method<Request, Response> method, std::shared_ptr<const Request> request,
              Instant deadline, Done<Response> done);
   void send_again();
+  void fail_all(const grpc::Status& status);
   // Fails every call, and all that are started later.
   void close();
 

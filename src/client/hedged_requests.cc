@@ -13,7 +13,6 @@ HedgedRequests::HedgedRequests(const Links& links, Scout& scout, const Options& 
               calls_.send_again();
             }),
       calls_(links.servers, link_) {
-  // Most of the time is for the call, and not for the choice of its server.
   constexpr int kWavesInPatience = 16;
   link_.limit_wave_gap(patience_ / kWavesInPatience);
 }
@@ -26,10 +25,15 @@ void HedgedRequests::close() {
 Instant HedgedRequests::poll(Instant now) {
   if (calls_.empty()) {
     link_.rest();
+    give_up_at_ = kNever;
     return kNever;
   }
   const Instant due = link_.poll(now);
-  return std::min(due, calls_.poll(now));
+  give_up_at_ = link_.server() ? kNever : std::min(give_up_at_, now + patience_);
+  if (now < give_up_at_) return std::min({due, give_up_at_, calls_.poll(now)});
+  give_up_at_ = kNever;
+  calls_.fail_all(link_.trouble());
+  return now;
 }
 
 bool HedgedRequests::begin(const Pushback* pushback, std::span<const uint32_t> shards) {
@@ -49,9 +53,10 @@ void HedgedRequests::end(Instant began, size_t helped, size_t entries) {
   const std::optional<size_t> server = link_.server();
   if (!server) return;
   if (helped * 2 > entries) links_.did_better(*server);
-  // While hedged requests overlap the link never rests, and would stay with a useless server.
-  if (helped == 0 && moved_at_ <= began && clock_now() - moved_at_ >= patience_)
-    link_.leave(*server);
+  // While hedged requests overlap the link never rests, and would stay with a useless server. But
+  // a move starts them all again, so none must suffer two, or a slow one might never end.
+  const bool had_its_chance = moved_at_ <= began && clock_now() - moved_at_ >= patience_;
+  if (helped == 0 && had_its_chance && !calls_.has_repeats()) link_.leave(*server);
 }
 
 }  // namespace tenure::client

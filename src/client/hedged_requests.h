@@ -10,6 +10,9 @@ namespace tenure::client {
 
 // UNAVAILABLE may be the group's trouble, or only that of a server that is cut off from it. This
 // puts what is in question to another server, over a link of its own that otherwise rests.
+//
+// A server that lives is given all the time that the call has left, since it too says UNAVAILABLE
+// when its patience ends. Only the search for one is cut short.
 class HedgedRequests {
  public:
   HedgedRequests(const Links& links, Scout& scout, const Options& options, uint64_t seed);
@@ -35,6 +38,7 @@ class HedgedRequests {
   Calls calls_;
   HedgeBudget hedge_budget_;
   Instant moved_at_ = kLongAgo;
+  Instant give_up_at_ = kNever;  // While the link has no server.
 };
 
 template <typename Request, typename Response>
@@ -47,7 +51,6 @@ void HedgedRequests::seek(Method<Request, Response> method, const Request& reque
   if (!hedge || !begin(links_.servers.pushback_on<Request>(), hedge->shards))
     return done(std::move(first));
   const Instant now = clock_now();
-  const Instant ends_at = std::min(deadline, now + patience_ * hedge->patiences);
   const auto part = std::make_shared<const Request>(std::move(hedge->request));
   Done<Response> finish = [this, now, part, entries = hedge->entries, first = std::move(first),
                            places = std::move(hedge->places),
@@ -55,7 +58,7 @@ void HedgedRequests::seek(Method<Request, Response> method, const Request& reque
     end(now, second && fits(*part, *second) ? merge(first, *second, places) : 0, entries);
     done(std::move(first));
   };
-  calls_.start(method, part, ends_at, std::move(finish));
+  calls_.start(method, part, deadline, std::move(finish));
 }
 
 }  // namespace tenure::client

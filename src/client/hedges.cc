@@ -108,7 +108,7 @@ std::optional<Hedge<v1::RecoverRequest>> hedge_for(const v1::RecoverRequest& req
   const bool is_open = why.starts_with("no process that reaches its memories answered") ||
                        (!request.confirmed() && why.starts_with("too few of its cell's memories"));
   if (!is_open) return std::nullopt;
-  return Hedge<v1::RecoverRequest>{.request = request, .patiences = kPatiencesForWhole};
+  return Hedge<v1::RecoverRequest>{.request = request};
 }
 
 size_t merge(v1::Answers& first, const v1::Answers& second, const Places& places) {

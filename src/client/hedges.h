@@ -11,16 +11,12 @@ namespace tenure::client {
 
 using Places = std::vector<int>;
 
-// An operator's calls wait for disks, or for every group.
-inline constexpr int kPatiencesForWhole = 4;
-
 template <typename Request>
 struct Hedge {
   Request request;
   Places places;                 // Of its entries in the first request.
   std::vector<uint32_t> shards;  // Likewise.
   size_t entries = 1;            // Of the first request.
-  int patiences = 1;
 };
 
 // Whether the response has an entry for each of the request's.
@@ -63,7 +59,7 @@ concept Whole = requires(const Response& response) {
 template <typename Request, Whole Response>
 std::optional<Hedge<Request>> hedge_for(const Request& request, const Response& first) {
   if (lacks(first) == 0) return std::nullopt;
-  return Hedge<Request>{.request = request, .patiences = kPatiencesForWhole};
+  return Hedge<Request>{.request = request};
 }
 
 // Only DECIDED: the second server cannot refuse for the first, and may have been overtaken by it.

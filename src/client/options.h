@@ -43,8 +43,8 @@ struct Options {
   size_t max_calls = 1 << 16;
   // So does a call that has waited this long behind many others for the client's own thread.
   Duration longest_queueing = 5s;
-  // Entries that come back UNAVAILABLE are put to one other server, for this long, and an
-  // operator's call for four times as long. 0: they are not.
+  // Entries that come back UNAVAILABLE are put to one other server, if one is found within this
+  // long. It has the rest of the call's time to answer. 0: they are not.
   Duration hedge_timeout = 500ms;
   // A watch has stalled, and a table is not current, once a group is this late with an epoch.
   Duration stale_after = 2s;

@@ -159,9 +159,7 @@ TEST_F(GoingOn, AReadEndsThoughPingsWaitBehindItsAnswer) {
   EXPECT_TRUE(Client::open(pod_.options()).value()->read(read_of_one(0), 30s));
 }
 
-using DISABLED_SlowHedge = GoingOn;
-
-TEST_F(DISABLED_SlowHedge, IsWaitedFor) {
+TEST_F(GoingOn, ASlowHedgedRequestIsWaitedFor) {
   pod_.change([](State& state) {
     state.servers[0].cut_off_from = {0};
     state.servers[1].read_takes = 700ms;
@@ -172,6 +170,17 @@ TEST_F(DISABLED_SlowHedge, IsWaitedFor) {
   const Instant give_up_at = clock_now() + 10s;
   while (client->read(read_of_one(0)).value().outcomes(0) != v1::OUTCOME_DECIDED)
     ASSERT_TRUE(clock_now() < give_up_at);
+}
+
+TEST_F(GoingOn, ASecondServerThatFallsSilentDoesNotKeepACall) {
+  pod_.change([](State& state) {
+    state.servers[0].cut_off_from = {0};
+    state.servers[1].read_takes = 24h;
+  });
+  Options options = pod_.options();
+  options.silence = 1s;
+  const auto reply = Client::open(options).value()->read(read_of_one(0), 24h);
+  EXPECT_THAT(reply.value().outcomes(), ElementsAre(v1::OUTCOME_UNAVAILABLE));
 }
 
 TEST(DISABLED_ThreeWayCut, LeavesAWatchEveryGroup) {

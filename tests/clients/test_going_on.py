@@ -151,6 +151,22 @@ def test_every_call_is_hedged(fakes, call):
         eventually(lambda: CALLS[call](client), "the second server has answered")
 
 
+@pytest.mark.parametrize("takes_s", [0.7, 2])
+def test_a_slow_hedged_request_is_waited_for(fakes, takes_s):
+    servers = fakes(2)
+    servers[0].cut_off_from, servers[1].read_takes_s = {0}, takes_s
+    with client_at_first(servers) as client:
+        eventually(lambda: client.read([0])[0].value, "the second server has answered")
+
+
+def test_a_second_server_that_falls_silent_does_not_keep_a_call(fakes):
+    servers = fakes(2)
+    servers[0].cut_off_from, servers[1].read_takes_s = {0}, 86400
+    with client_at_first(servers, timeout=86400) as client:
+        eventually(lambda: client._link.spare(0), "it knows the second server")
+        assert client.read([0])[0].outcome == tenure.Outcome.UNAVAILABLE
+
+
 def test_a_recovery_is_hedged_only_if_it_had_no_answer():
     request = pb.RecoverRequest(confirmed=True)
     refusal = pb.RecoverResponse(detail="it has a leader, and needs no recovery")

@@ -7,22 +7,30 @@ from typing import Any
 
 import grpc
 
+from . import tenure_pb2 as pb
 from .hedges import hedge_for
-from .link import Link
+from .link import Link, Stay
 
-_PATIENCE_S = 0.5
+_PING_EVERY_S = 0.25
+_PING_TIMEOUT_S = 1.0
+_MOST_LENIENCE = 32
 _MOST_IN_VAIN = 256
 _ONE_MORE_EVERY_S = 0.1
 
 
 class HedgedRequests:
-    """Puts what is open to another server, for as long as that helps: an outage is not doubled."""
+    """Puts what is open to another server, for as long as that helps: an outage is not doubled.
+
+    A server that lives is given all the time that the call has left, since it too says UNAVAILABLE
+    when its patience ends.
+    """
 
     def __init__(self, link: Link) -> None:
         self._link = link
         self._lock = threading.Lock()
         self._budget = float(_MOST_IN_VAIN)
         self._counted_at = time.monotonic()
+        self._lenience: dict[str, int] = {}  # For servers that were given up as silent.
 
     def improve(self, name: str, request: Any, first: Any, deadline: float) -> None:
         hedge = hedge_for(request, first)
@@ -33,9 +41,10 @@ class HedgedRequests:
         if spare is None or not self._spend(1):
             return
         address, stay = spare
-        timeout = min(_PATIENCE_S * hedge.patiences, deadline - time.monotonic())
         try:
-            with stay.call(name, hedge.request, type(first), timeout) as future:
+            with stay.call(name, hedge.request, type(first), deadline - time.monotonic()) as future:
+                if not self._await(future, address, stay):
+                    return
                 helped = hedge.merge(future.result())
         except (grpc.RpcError, ValueError):  # The latter if the client was closed meanwhile.
             return
@@ -43,6 +52,29 @@ class HedgedRequests:
             self._spend(-2)
         if helped * 2 > hedge.entries:
             self._link.prefer(address)
+
+    def _await(self, call: grpc.Future, address: str, stay: Stay) -> bool:
+        """False if the server falls silent before the call has ended.
+
+        A ping may also wait behind the answer, so that server then gets twice as long next time.
+        """
+        ended = threading.Event()
+        call.add_done_callback(lambda _: ended.set())
+        lenience = self._lenience.get(address, 1)
+        if ended.wait(_PING_EVERY_S):
+            self._lenience.pop(address, None)
+        while not ended.is_set():
+            timeout = _PING_TIMEOUT_S * lenience
+            with stay.call("Ping", pb.PingRequest(), pb.PingResponse, timeout) as ping:
+                call.add_done_callback(lambda _: ping.cancel())
+                try:
+                    ping.result()
+                except (grpc.RpcError, grpc.FutureCancelledError):
+                    if not call.done():
+                        self._lenience[address] = min(lenience * 2, _MOST_LENIENCE)
+                        return False
+            ended.wait(_PING_EVERY_S)
+        return True
 
     def _spend(self, count: int) -> bool:
         with self._lock:

@@ -7,7 +7,6 @@ from . import tenure_pb2 as pb
 
 # REFUSED means "it never wins", which the second server cannot say of the first one's copy.
 _TELLING = (pb.OUTCOME_DECIDED, pb.OUTCOME_UNDECIDED)
-_PATIENCES_FOR_WHOLE = 4  # An operator's calls wait for disks, or for every group.
 
 
 class Hedge(NamedTuple):
@@ -16,7 +15,6 @@ class Hedge(NamedTuple):
     merge: Callable[[Any], int]
     shards: Sequence[int] = ()
     entries: int = 1  # Of the first request.
-    patiences: int = 1
 
 
 def hedge_for(request: Any, first: Any) -> Hedge | None:
@@ -100,7 +98,7 @@ def _for_recovery(request: pb.RecoverRequest, first: pb.RecoverResponse) -> Hedg
     is_open = first.detail.startswith("no process that reaches its memories answered") or (
         not request.confirmed and first.detail.startswith("too few of its cell's memories")
     )
-    return Hedge(request, merge, patiences=_PATIENCES_FOR_WHOLE) if is_open else None
+    return Hedge(request, merge) if is_open else None
 
 
 def _for_whole(request: Any, first: Any) -> Hedge:
@@ -115,7 +113,7 @@ def _for_whole(request: Any, first: Any) -> Hedge:
         first.CopyFrom(second)
         return 1
 
-    return Hedge(request, merge, patiences=_PATIENCES_FOR_WHOLE)
+    return Hedge(request, merge)
 
 
 def _lacks(response: Any) -> int:
