@@ -74,7 +74,11 @@ Progress::Overdue Progress::overdue(Instant now, Duration margin) const {
   for (const auto& [id, group] : groups_) {
     if (now <= next_due(group.main) + margin) continue;
     overdue.groups.push_back(id);
-    if (group.any.epoch > group.main.epoch && now <= next_due(group.any) + margin) ++overdue.helped;
+    if (group.any.epoch > group.main.epoch && now <= next_due(group.any) + margin) {
+      ++overdue.helped;
+    } else {
+      overdue.unhelped.push_back(id);
+    }
   }
   return overdue;
 }

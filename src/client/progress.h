@@ -23,8 +23,9 @@ class Progress {
  public:
   enum class Verdict { kNext, kRepeat, kGap };
   struct Overdue {
-    std::vector<uint32_t> groups;  // On the main stream.
-    size_t helped = 0;             // How many of those are on time through another.
+    std::vector<uint32_t> groups;    // On the main stream.
+    size_t helped = 0;               // How many of those are on time through another.
+    std::vector<uint32_t> unhelped;  // The rest.
   };
 
   // `request` must name its groups.

@@ -41,8 +41,8 @@ Subscription::Subscription(const Links& links, const Options& options, v1::Watch
       request_(std::move(request)),
       watcher_(std::move(watcher)),
       began_at_(clock_now()),
-      main_{links.main},
-      detour_{links.spare} {}
+      main_(links.main),
+      detour_(std::make_shared<Leg>(links.spare)) {}
 
 // Only a new server is given time. One that keeps turning the watch away must become overdue.
 void Subscription::on_main_moved() {
@@ -50,11 +50,16 @@ void Subscription::on_main_moved() {
   reopen(main_);
 }
 
+void Subscription::on_spare_moved() {
+  const auto former = std::exchange(detour_, std::make_shared<Leg>(links_.spare));
+  detour_->groups = former->groups;
+  reopen(*detour_);
+}
+
 void Subscription::stop() {
   stopped_ = true;
   main_.streams.clear();
-  detour_.streams.clear();
-  detour_.groups.clear();
+  drop_detours();
 }
 
 Instant Subscription::poll(Instant now) {
@@ -70,7 +75,7 @@ Instant Subscription::poll(Instant now) {
     review_stall(now);
     review_at_ = now + margin() / kReviewsPerMargin;
   }
-  return std::min({review_at_, main_due, reopen_if_due(detour_, now)});
+  return std::min({review_at_, main_due, reopen_if_due(*detour_, now)});
 }
 
 void Subscription::begin(const v1::PingResponse& pod, Instant now) {
@@ -90,20 +95,19 @@ Duration Subscription::margin() const {
 
 void Subscription::review_detour(Instant now) {
   Progress::Overdue overdue = progress_->overdue(now, margin());
-  if (overdue.groups.empty()) {
-    detour_.groups.clear();
-    detour_.streams.clear();
-    return;
-  }
-  if (detour_.groups.empty() || overdue.helped > 0) {
+  if (overdue.groups.empty()) return drop_detours();
+  std::erase_if(carriers_, [&](const auto& carried) {
+    return !std::ranges::binary_search(overdue.groups, carried.first);
+  });
+  if (detour_->groups.empty() || overdue.unhelped.empty()) {
     spare_patience_ = margin() / 2 + kStartUpPerGroup * overdue.groups.size();
     next_spare_at_ = now + spare_patience_;
   }
   links_.spare.set_scouts(spare_patience_ >= kSparePatienceToScout);
   // Not always the same, since some may be down for everyone.
-  links_.spare.seek(overdue.groups[mix(spares_tried_) % overdue.groups.size()]);
-  if (overdue.helped * 2 > progress_->size() && links_.spare.server())
-    links_.did_better(*links_.spare.server());
+  const auto& wanted = overdue.unhelped.empty() ? overdue.groups : overdue.unhelped;
+  links_.spare.seek(wanted[mix(spares_tried_) % wanted.size()]);
+  promote_if_better(overdue.helped);
   // A server's time to show that it helps begins when it has been found.
   if (!links_.spare.server()) next_spare_at_ = now + spare_patience_;
   if (now >= next_spare_at_) {
@@ -112,10 +116,23 @@ void Subscription::review_detour(Instant now) {
     spare_patience_ = std::min(spare_patience_ * 3 / 2, kMostSparePatience);
     next_spare_at_ = now + spare_patience_;
   }
-  if (!std::ranges::includes(detour_.groups, overdue.groups)) {
-    detour_.groups = std::move(overdue.groups);
-    detour_.reopen_at = now;
+  if (!std::ranges::includes(detour_->groups, overdue.groups)) {
+    detour_->groups = std::move(overdue.groups);
+    detour_->reopen_at = now;
   }
+}
+
+void Subscription::promote_if_better(size_t helped) {
+  const size_t carried =
+      std::ranges::count_if(carriers_, [&](const auto& one) { return one.second == detour_; });
+  if (std::min(helped, carried) * 2 > progress_->size() && links_.spare.server())
+    links_.did_better(*links_.spare.server());
+}
+
+void Subscription::drop_detours() {
+  detour_->streams.clear();
+  detour_->groups.clear();
+  carriers_.clear();
 }
 
 void Subscription::review_stall(Instant now) {
@@ -166,7 +183,10 @@ void Subscription::on_response(Leg& leg, size_t server, std::set<uint32_t>& unli
     const bool whole = unlisted.erase(settled.group()) > 0;
     const auto verdict = progress_->receive(settled.group(), settled.epoch(), &leg == &main_,
                                             arrived, whole, settled.skipped());
-    if (verdict == Progress::Verdict::kNext) watcher_.settled(settled);
+    if (verdict == Progress::Verdict::kNext) {
+      if (&leg != &main_) carriers_[settled.group()] = leg.shared_from_this();
+      watcher_.settled(settled);
+    }
     if (stopped_) return;
     // Two streams that both began at "the newest epoch" may have begun at different ones.
     if (verdict == Progress::Verdict::kGap) {
@@ -191,8 +211,7 @@ void Subscription::on_ended(Leg& leg, size_t server, const grpc::Status& status)
 
 void Subscription::restart() {
   main_.streams.clear();
-  detour_.streams.clear();
-  detour_.groups.clear();
+  drop_detours();
   progress_.reset();
   request_.clear_from_epoch();
   request_.clear_resume_after();

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+#include <memory>
 #include <optional>
 #include <set>
 #include <vector>
@@ -12,14 +14,17 @@ namespace tenure::client {
 
 // One watch, over however many streams and servers it takes. All its groups are streamed over the
 // main link. Those that are overdue there take a detour over the spare link as well.
+//
+// A pod may be cut any number of ways. So the spare link goes on looking while any group has no
+// help, and a detour that it leaves behind lasts for as long as it is the first with some group.
 class Subscription {
  public:
   Subscription(const Links& links, const Options& options, v1::WatchRequest request,
                Watcher watcher);
 
   void on_main_moved();
-  void on_spare_moved() { reopen(detour_); }
-  bool needs_spare() const { return !detour_.groups.empty(); }
+  void on_spare_moved();
+  bool needs_spare() const { return !detour_->groups.empty(); }
   bool has_every_group() const { return !stopped_ && progress_ && progress_->has_every_group(); }
   // No callback runs after this. It may be called from one.
   void stop();
@@ -28,7 +33,9 @@ class Subscription {
   Instant poll(Instant now);
 
  private:
-  struct Leg {
+  struct Leg : std::enable_shared_from_this<Leg> {
+    explicit Leg(Link& link) : link(link) {}
+
     Link& link;
     std::vector<uint32_t> groups;
     std::vector<Attempt> streams;
@@ -38,6 +45,8 @@ class Subscription {
   void begin(const v1::PingResponse& pod, Instant now);
   Duration margin() const;
   void review_detour(Instant now);
+  void promote_if_better(size_t helped);
+  void drop_detours();
   void review_stall(Instant now);
   grpc::Status why_stalled(Instant now) const;
   void reopen(Leg& leg);
@@ -59,9 +68,11 @@ class Subscription {
   grpc::Status no_room_;  // How a server last turned it away, if nothing has come since.
   grpc::StatusCode stall_ = grpc::OK;  // As the watcher was last told.
   Leg main_;
-  Leg detour_;
+  std::shared_ptr<Leg> detour_;  // At the spare link's server.
+  // By group: the detour that brought its newest epoch. This alone keeps the former ones.
+  std::map<uint32_t, std::shared_ptr<Leg>> carriers_;
   Instant review_at_ = kLongAgo;
-  // While the detour is of no help, it tries one server after another, ever more slowly.
+  // While some group has no help, the detour tries one server after another, ever more slowly.
   Instant next_spare_at_ = kNever;
   Duration spare_patience_{};
   size_t spares_tried_ = 0;

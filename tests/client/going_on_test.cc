@@ -183,25 +183,66 @@ TEST_F(GoingOn, ASecondServerThatFallsSilentDoesNotKeepACall) {
   EXPECT_THAT(reply.value().outcomes(), ElementsAre(v1::OUTCOME_UNAVAILABLE));
 }
 
-TEST(DISABLED_ThreeWayCut, LeavesAWatchEveryGroup) {
-  FakePod pod(3);
-  pod.change([](FakePod::State& state) {
-    state.servers[0] = {.cut_off_from = {2, 3}, .near_groups = {0, 1}};
-    state.servers[1] = {.cut_off_from = {0, 1, 3}, .near_groups = {2}};
-    state.servers[2] = {.cut_off_from = {0, 1, 2}, .near_groups = {3}};
-    state.timeout_ms = 400;
-  });
-  std::array<std::atomic<uint64_t>, FakePod::kGroups> reached{};
-  const auto client = Client::open(pod.options()).value();
-  const Duration epoch_length = 1ms * client->ping().value().epoch_ms();
-  const auto note = [&](const v1::Settled& news) { reached[news.group()] = news.epoch(); };
-  const Watch watch = client->watch({}, {.settled = note});
-  const uint64_t last = 15s / epoch_length;
-  for (uint64_t epoch = 2; epoch <= last; ++epoch) {
-    pod.settle_through(epoch);
-    std::this_thread::sleep_for(epoch_length);
+// Each server reaches one group.
+class CutFourWays : public testing::Test {
+ protected:
+  CutFourWays() {
+    pod_.change([](FakePod::State& state) {
+      for (uint32_t side = 0; side < FakePod::kGroups; ++side) {
+        state.servers[side] = {.cut_off_from = {0, 1, 2, 3}, .near_groups = {side}};
+        state.servers[side].cut_off_from.erase(side);
+      }
+      state.timeout_ms = 400;
+    });
   }
-  for (const auto& epoch : reached) EXPECT_GT(epoch.load(), last * 2 / 3);
+
+  Watch watch(Client& client, const std::vector<uint32_t>& groups) {
+    v1::WatchRequest request;
+    request.mutable_groups()->Add(groups.begin(), groups.end());
+    const auto note = [this](const v1::Settled& news) { reached_[news.group()] = news.epoch(); };
+    return client.watch(request, {.settled = note});
+  }
+
+  // Whether there comes a time at which every group has the newest epoch.
+  bool comes_to_keep_up() {
+    for (uint64_t epoch = 2; epoch < 600; ++epoch) {
+      pod_.settle_through(epoch);
+      std::this_thread::sleep_for(50ms);
+      if (std::ranges::all_of(reached_, [&](const auto& own) { return own == epoch; })) return true;
+    }
+    return false;
+  }
+
+  FakePod pod_{FakePod::kGroups};
+  std::array<std::atomic<uint64_t>, FakePod::kGroups> reached_{};
+};
+
+TEST_F(CutFourWays, LeavesAWatchEveryGroupAndOneStreamOnceItHasHealed) {
+  const auto client = Client::open(pod_.options()).value();
+  const Watch all = watch(*client, {});
+  ASSERT_TRUE(comes_to_keep_up());
+
+  pod_.change([](FakePod::State& state) {
+    for (auto& server : state.servers) server.cut_off_from.clear();
+  });
+  size_t open = 0;
+  for (uint64_t epoch = reached_[0]; open != 1; ++epoch) {
+    ASSERT_LT(epoch, 1200);
+    pod_.settle_through(epoch);
+    std::this_thread::sleep_for(50ms);
+    pod_.change([&](FakePod::State& state) {
+      open = 0;
+      for (const auto& server : state.servers) open += server.open_watches;
+    });
+  }
+}
+
+TEST_F(CutFourWays, LeavesEachOfAClientsWatchesItsGroup) {
+  const auto client = Client::open(pod_.options()).value();
+  std::vector<Watch> watches;
+  for (uint32_t group = 0; group < FakePod::kGroups; ++group)
+    watches.push_back(watch(*client, {group}));
+  EXPECT_TRUE(comes_to_keep_up());
 }
 
 }  // namespace

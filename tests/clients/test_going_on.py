@@ -1,5 +1,6 @@
 """The Python client goes on when the pod does. The servers here are fakes, which say as they are told."""
 
+import collections
 import itertools
 import threading
 import time
@@ -19,6 +20,7 @@ class Server(grpc.GenericRpcHandler):
     def __init__(self, id):
         self.id = id
         self.ready = True
+        self.groups = GROUPS
         self.cut_off_from = set()
         self.near = []
         self.turns_away_with = None
@@ -55,12 +57,12 @@ class Server(grpc.GenericRpcHandler):
         )
 
     def reaches(self, shard):
-        return shard % GROUPS not in self.cut_off_from
+        return shard % self.groups not in self.cut_off_from
 
     def Ping(self, request, context):
         while self.reads and context.is_active():
             time.sleep(0.005)
-        pod = {"pod_id": "ours", "timeout_ms": 200, "epoch_ms": 20, "groups": GROUPS}
+        pod = {"pod_id": "ours", "timeout_ms": 200, "epoch_ms": 20, "groups": self.groups}
         return pb.PingResponse(
             server=self.id, ready=self.ready, near_groups=self.near, servers=self.listed, **pod
         )
@@ -247,3 +249,29 @@ def test_a_watch_from_the_past_keeps_its_place_while_a_group_is_down(fakes, monk
         assert not any(asked.from_epoch and 0 in asked.groups for asked in server.watches)
         server.cut_off_from = set()
         assert next(news for news in watch if news.group == 1).epoch == 5
+
+
+@pytest.mark.parametrize("says_near", [True, False])
+def test_a_watch_has_every_side_of_a_cut_at_once(fakes, monkeypatch, says_near):
+    monkeypatch.setattr(tenure.watch, "_STALL_S", 0.5)
+    monkeypatch.setattr(tenure.watch, "_MOST_STALLS", 1)
+    servers = fakes(3)
+    for server in servers:
+        server.groups, server.cut_off_from = 3, {0, 1, 2} - {server.id}
+        server.near = [server.id] * says_near
+    with client_at_first(servers) as client, client.watch(patience=600) as watch:
+        last, recent = [0, 0, 0], collections.deque(maxlen=12)
+
+        def take():
+            news = next(watch)
+            assert news.epoch == last[news.group] + 1
+            last[news.group] = news.epoch
+            recent.append(news.group)
+            assert sum(last) < 3000
+
+        while len(set(recent)) < 3:
+            take()
+        for server in servers:
+            server.cut_off_from = set()
+        while watch._detours:
+            take()

@@ -178,26 +178,36 @@ class Link:
         If it can, one that is near the shard's group; or, without a shard, near any.
         """
         with self._changed:
-            others = [address for address in self._answering if address != self._address]
-            if not others or not self._pod or self._failure:
+            if not self._pod or self._failure:
                 return None
             groups = range(self._pod.groups) if shard is None else [shard % self._pod.groups]
+            address = self.nearer(groups) or self.any_other()
+            return (address, self.visit(address)) if address else None
+
+    def visit(self, address: str) -> Stay:
+        """A way to call a server that has answered, without moving there."""
+        return Stay(self._channels[address], self.metadata)
+
+    def any_other(self) -> str | None:
+        """One that has lately answered, and if it can, that is ready."""
+        with self._changed:
+            others = [address for address in self._answering if address != self._address]
             ready = [address for address in others if self._answering[address].ready]
-            address = self.nearer(groups) or random.choice(ready or others)
-            return address, Stay(self._channels[address], self.metadata)
+            return random.choice(ready or others) if others else None
 
-    def nearer(self, groups: Collection[int]) -> str | None:
-        """A ready server that is near one of those groups which the present server is not near.
+    def nearer(self, groups: Collection[int], than: str | None = None) -> str | None:
+        """Another ready server that is near one of those groups which the present one is not near.
 
-        If it knows of none, it soon asks every server, so that it may know next time.
+        With `than`, that one counts as the present one. If it knows of none, it soon asks every
+        server, so that it may know next time.
         """
         with self._changed:
-            present = self._answering.get(self._address or "")
+            present = self._answering.get(than or self._address or "")
             wanted = set(groups) - set(present.near_groups if present and present.ready else ())
             near = [
                 address
                 for address, pod in self._answering.items()
-                if pod.ready and not wanted.isdisjoint(pod.near_groups)
+                if pod.ready and address != self._address and not wanted.isdisjoint(pod.near_groups)
             ]
             if wanted and not near:
                 self._survey()

@@ -16,8 +16,8 @@ from .values import Error, Failover, Settled, Stalled, Value
 # Empty responses let the watch look at the time while nothing settles.
 _KEEPALIVE_MS = 250
 _REOPEN_PAUSE_S = 0.02
-# A server that answers pings may still be cut off from a group, so another is tried. That repeats
-# the client's calls, so it must leave them time to be answered UNAVAILABLE.
+# A server that answers pings may still be cut off from a group, so another is tried. If all have
+# stalled the client moves. That repeats its calls, which must have time to be answered UNAVAILABLE.
 _STALL_S = 3.0
 # Moves that do not help come ever more seldom: the group may be down, or the pod slow to replay.
 _MOST_STALLS = 64
@@ -37,7 +37,9 @@ class Watch:
         self._patience_s = patience_s
         self._last = dict.fromkeys(request.groups, 0)  # By group. 0: nothing yet.
         self._closed = False
-        self._streams: list[Any] = []
+        self._streams: dict[Any, str | None] = {}  # With the server, if it is a detour's.
+        # By group: the other server that it comes from, until the client's own has it again.
+        self._detours: dict[int, str] = {}
         self._stalls = 1  # How many it sits out before it tries a server at random.
         # Its clock counts only the time spent waiting for the pod, and not that which the caller takes.
         self._away_s = 0.0
@@ -106,31 +108,54 @@ class Watch:
                 yield from self._complain(trouble)
 
     def _follow_on(self, stay: Stay, stall_s: float) -> Iterator[Settled | Failover | Stalled]:
-        opened_at = self._now()
+        """Returns when the streams should be opened again, here or, if it ends the stay, elsewhere."""
+        opened_at, detours = self._now(), dict(self._detours)
         with ExitStack() as calls:
-            self._streams = [
-                calls.enter_context(stay.call("Watch", request, pb.WatchResponse, None))
-                for request in self._requests()
-            ]
-            responses = self._streams[0] if len(self._streams) == 1 else _merged(self._streams)
-            while not self._closed and not self._moves_on(opened_at, stall_s):
-                response = next(responses, None)
-                if response is None:
-                    break
-                for settled in response.settled:
-                    self._heard_at[settled.group] = self._now()
-                    if settled.epoch > self._last[settled.group] and not self._closed:
-                        self._last[settled.group] = settled.epoch
-                        yield _settled_of(settled)
-                for failover in response.failovers:
-                    if not self._closed:
-                        yield Failover(failover.group, failover.epoch, _values_of(failover))
-                yield from self._complain(None)
-        if not self._closed:
-            stay.end()
+            self._streams = {
+                calls.enter_context(via.call("Watch", request, pb.WatchResponse, None)): address
+                for address, via, groups in self._legs(stay)
+                for request in self._requests(groups)
+            }
+            for stream, response in _merged(list(self._streams)):
+                address = self._streams[stream]
+                if isinstance(response, pb.WatchResponse):
+                    yield from self._take(response, address, detours)
+                    yield from self._complain(None)
+                    if self._tries_another(stay, opened_at, stall_s):
+                        return
+                elif address:
+                    self._detours = {g: at for g, at in self._detours.items() if at != address}
+                elif response:
+                    raise response
+                elif not self._closed:
+                    stay.end()
+                if self._closed or stay.over.is_set() or self._detours != detours:
+                    return
 
-    def _moves_on(self, opened_at: float, stall_s: float) -> bool:
-        """Whether some group has stalled, and another server is worth trying."""
+    def _legs(self, stay: Stay) -> Iterator[tuple[str | None, Stay, list[int]]]:
+        yield None, stay, list(self._last)
+        for address in set(self._detours.values()):
+            groups = [group for group, at in self._detours.items() if at == address]
+            yield address, self._link.visit(address), groups
+
+    def _take(
+        self, response: pb.WatchResponse, address: str | None, detours: dict[int, str]
+    ) -> Iterator[Settled | Failover]:
+        """A group's epochs count from one stream only: two may have begun at different ones."""
+        for settled in response.settled:
+            if detours.get(settled.group) != address:
+                self._detours.pop(settled.group, None)
+                continue
+            self._heard_at[settled.group] = self._now()
+            if settled.epoch > self._last[settled.group] and not self._closed:
+                self._last[settled.group] = settled.epoch
+                yield _settled_of(settled)
+        for failover in response.failovers:
+            if not self._closed:
+                yield Failover(failover.group, failover.epoch, _values_of(failover))
+
+    def _tries_another(self, stay: Stay, opened_at: float, stall_s: float) -> bool:
+        """Chooses another server for the groups that have stalled, if that is worth it."""
         now, stalest = self._now(), self._stalest()
         if now - stalest < stall_s:
             self._stalls = 1
@@ -138,12 +163,19 @@ class Watch:
         if waited_s < stall_s:
             return False
         stalled = [group for group, at in self._heard_at.items() if now - at >= stall_s]
-        if nearer := self._link.nearer(stalled):
-            self._link.prefer(nearer)
+        nearer = self._link.nearer(stalled, than=self._detours.get(stalled[0]))
+        if not nearer:
+            if waited_s < stall_s * self._stalls:
+                return False
+            self._stalls = min(self._stalls * 2, _MOST_STALLS)
+        other = nearer or self._link.any_other()
+        if other and self._last.keys() - self._detours.keys() - set(stalled):
+            self._detours |= dict.fromkeys(stalled, other)
             return True
-        if waited_s < stall_s * self._stalls:
-            return False
-        self._stalls = min(self._stalls * 2, _MOST_STALLS)
+        self._detours = {}
+        if nearer:
+            self._link.prefer(nearer)
+        stay.end()
         return True
 
     def _stalest(self) -> float:
@@ -160,7 +192,7 @@ class Watch:
                 message = f"no epoch of group {group} comes; `tenure doctor` says why"
                 yield Stalled(grpc.StatusCode.UNAVAILABLE, message)
 
-    def _requests(self) -> list[pb.WatchRequest]:
+    def _requests(self, groups: Sequence[int]) -> list[pb.WatchRequest]:
         """A group that has had nothing needs all its shards as of from_epoch, in a stream apart."""
         fresh, resumed = pb.WatchRequest(), pb.WatchRequest()
         for request in fresh, resumed:
@@ -168,7 +200,8 @@ class Watch:
             request.ClearField("groups")
             request.keepalive_ms = _KEEPALIVE_MS
         resumed.from_epoch = 0
-        for group, epoch in self._last.items():
+        for group in groups:
+            epoch = self._last[group]
             if epoch == 0 and fresh.from_epoch:
                 fresh.groups.append(group)
             else:
@@ -177,8 +210,11 @@ class Watch:
         return [request for request in (fresh, resumed) if request.groups]
 
 
-def _merged(streams: Sequence[Any]) -> Iterator[pb.WatchResponse]:
-    """Their responses as they come, until one ends. It reads one ahead in each, and no more."""
+def _merged(streams: Sequence[Any]) -> Iterator[tuple[Any, Any]]:
+    """Each stream with what it brings: a response, an exception, or None at its end.
+
+    It reads one ahead in each, and no more.
+    """
     arrivals: queue.SimpleQueue[tuple[Any, Any]] = queue.SimpleQueue()
 
     def fetch(stream: Any) -> None:
@@ -187,15 +223,17 @@ def _merged(streams: Sequence[Any]) -> Iterator[pb.WatchResponse]:
         except Exception as error:
             arrivals.put((stream, error))
 
+    is_alone = len(streams) == 1
     while True:
         for stream in streams:
-            threading.Thread(target=fetch, args=[stream], name="tenure-watch", daemon=True).start()
+            if is_alone:
+                fetch(stream)
+            else:
+                threading.Thread(
+                    target=fetch, args=[stream], name="tenure-watch", daemon=True
+                ).start()
         stream, response = arrivals.get()
-        if isinstance(response, Exception):
-            raise response
-        if response is None:
-            return
-        yield response
+        yield stream, response
         streams = [stream]
 
 
