@@ -4,7 +4,7 @@
 
 **Cause.** The doubt barred only changes of a set. Any set whose servers had all been dropped needs none.
 
-**Fix.** A loss takes the primary from every shard that has a set, and the pod gives it no other until a client proposes one, or an operator ends the doubt. A data path that compares its
+**Fix.** A loss takes the primary from every shard that has a set, and the pod gives it no other until a client [that knows of the loss](bug-any-proposal-ends-the-wait-after-a-loss.md) proposes one, or an operator ends the doubt. A data path that compares its
 copies proposes itself, and so gets the token that it needs. Nothing new is stored: the shard has been vacant since the loss. Earlier losses are not affected.
 A shard whose first set was lost too cannot be helped: its log is byte for byte that of a shard which never had one.
 

@@ -88,6 +88,7 @@ void Primary::offer_to_compare() {
   offer.add_shards(volume_.id);
   offer.add_primaries(static_cast<int32_t>(server_));
   offer.add_tags(0);
+  offer.add_lost_through(sets->candidates(0).lost_through());
   pod_.propose(offer, [](const auto&) {});
 }
 

@@ -13,18 +13,23 @@ struct Flags {
   uint32_t tag = 0;
   uint64_t epoch = 0;
   bool at_once = false;
+  uint64_t lost_through = 0;
 };
 
-std::string why_refused(client::Client& client, uint32_t shard, int32_t primary) {
+// Blank if the pod does not say.
+v1::GetCandidatesResponse::Candidates candidates_of(client::Client& client, uint32_t shard) {
   v1::GetCandidatesRequest request;
   request.add_shards(shard);
   const auto reply = client.candidates(request);
-  if (reply && reply->candidates_size() == 1) {
-    const auto& servers = reply->candidates(0).servers();
-    if (!servers.empty() && std::ranges::count(servers, static_cast<uint32_t>(primary)) == 0) {
-      return fmt::format("server {} is not a candidate for shard {}: choose from {}", primary,
-                         shard, ranges({servers.begin(), servers.end()}));
-    }
+  if (!reply || reply->candidates_size() != 1) return {};
+  return reply->candidates(0);
+}
+
+std::string why_refused(client::Client& client, uint32_t shard, int32_t primary) {
+  const auto servers = candidates_of(client, shard).servers();
+  if (!servers.empty() && std::ranges::count(servers, static_cast<uint32_t>(primary)) == 0) {
+    return fmt::format("server {} is not a candidate for shard {}: choose from {}", primary, shard,
+                       ranges({servers.begin(), servers.end()}));
   }
   return fmt::format(
       "refused: the primary must be a candidate, and the epoch within {} ticks. A proposal that "
@@ -32,7 +37,24 @@ std::string why_refused(client::Client& client, uint32_t shard, int32_t primary)
       pod::kMaxTicksAhead);
 }
 
-Exit judge(const v1::ProposeRequest& request, const v1::Answers& answers, client::Client& client) {
+std::string why_lost(client::Client& client, uint32_t shard, const Flags& flags, int32_t winner) {
+  const auto set =
+      winner < 0 ? candidates_of(client, shard) : v1::GetCandidatesResponse::Candidates();
+  if (set.version() > 0 && set.lost_through() != 0 && set.lost_through() != flags.lost_through) {
+    return fmt::format(
+        "shard {0} has no primary, and a recovery or a restore may have left its set in doubt. If "
+        "server {1} will compare all copies before it serves, add --lost-through {2}. Otherwise "
+        "name the good copies with `tenure shards {0}=SERVERS --force`",
+        shard, flags.primary, set.lost_through());
+  }
+  return fmt::format(
+      "shard {} decided another value: the epoch had settled, a rival or a failover came first, or "
+      "server {} is down",
+      shard, flags.primary);
+}
+
+Exit judge(const Flags& flags, const v1::ProposeRequest& request, const v1::Answers& answers,
+           client::Client& client) {
   for (int entry = 0; entry < answers.outcomes_size(); ++entry) {
     const uint32_t shard = request.shards(entry);
     if (answers.outcomes(entry) == v1::OUTCOME_REFUSED) {
@@ -46,10 +68,7 @@ Exit judge(const v1::ProposeRequest& request, const v1::Answers& answers, client
     }
     if (answers.primaries(entry) != request.primaries(entry) ||
         answers.tags(entry) != request.tags(entry)) {
-      return complain(Exit::kFailed,
-                      fmt::format("shard {} decided another value: the epoch had "
-                                  "settled, a rival or a failover came first, or server {} is down",
-                                  shard, request.primaries(entry)));
+      return complain(Exit::kFailed, why_lost(client, shard, flags, answers.primaries(entry)));
     }
   }
   return Exit::kOk;
@@ -68,11 +87,12 @@ Exit run(const Flags& flags, Target target) {
     request.add_shards(shard);
     request.add_primaries(flags.primary);
     request.add_tags(flags.tag);
+    if (flags.lost_through != 0) request.add_lost_through(flags.lost_through);
   }
   const auto answers = target.client.propose(request);
   if (!answers) return complain(answers.error());
   print_answers(*shards, *answers, target.json);
-  return judge(request, *answers, target.client);
+  return judge(flags, request, *answers, target.client);
 }
 
 Command::Run define(CLI::App& command) {
@@ -84,6 +104,8 @@ Command::Run define(CLI::App& command) {
       ->check(unlisted(CLI::PositiveNumber));
   // ProposeRequest in tenure.proto says why this is off, and when to give it.
   command.add_flag("--at-once", flags->at_once, "Decide now, and not at the epoch's tick");
+  command.add_option("--lost-through", flags->lost_through,
+                     "After the loss that ended with this epoch, PRIMARY will compare all copies");
   command.footer("Prints what was decided. Exits 1 unless that is what you proposed.");
   return on_named_pod(command, [flags](Target target) { return run(*flags, target); });
 }

@@ -55,6 +55,7 @@ std::optional<Hedge<v1::ProposeRequest>> hedge_for(const v1::ProposeRequest& req
         part.add_shards(request.shards(place));
         part.add_primaries(request.primaries(place));
         part.add_tags(request.tags(place));
+        if (place < request.lost_through_size()) part.add_lost_through(request.lost_through(place));
         return request.shards(place);
       });
 }

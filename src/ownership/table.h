@@ -205,7 +205,8 @@ class Table {
   }
 
   // A loss leaves a shard that has a set without a primary, since any of that set may have been
-  // dropped. The pod gives it none until a client has proposed one, or the doubt has ended.
+  // dropped. The pod gives it none until a client that knows of the loss has proposed one, or the
+  // doubt has ended.
   bool is_withheld(uint32_t index) const {
     return is_in_doubt(index) && set_of(index).version > 0 &&
            values_[index].primary == kNoPrimary &&

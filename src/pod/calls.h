@@ -85,8 +85,13 @@ struct ProposeCall {
   std::vector<int32_t> primaries;
   std::vector<uint32_t> tags;
   bool at_once = false;
+  std::vector<Epoch> lost_through;  // Empty, or by entry: as in the CandidatesAnswer of its shard.
   Instant deadline = kNever;  // Entries still open then are UNAVAILABLE. The pod has its own too.
   Modesty modesty = Modesty::kNone;
+
+  Epoch known_loss(size_t entry) const {
+    return lost_through.empty() ? Epoch() : lost_through[entry];
+  }
 };
 
 struct ReadCall {

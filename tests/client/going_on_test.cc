@@ -10,6 +10,7 @@
 #include "base/clock.h"
 #include "client/client.h"
 #include "client/fake_pod.h"
+#include "client/hedges.h"
 
 namespace tenure::client {
 namespace {
@@ -97,6 +98,19 @@ TEST_F(GoingOn, SetCandidatesIsHedged) {
   const auto response = behind_a_cut()->set_candidates(request).value();
   EXPECT_THAT(response.verdicts(), testing::Each(v1::SetCandidatesResponse::DECIDED));
   EXPECT_THAT(response.versions(), ElementsAre(7, 6));
+}
+
+TEST_F(GoingOn, AHedgedProposalRepeatsItsLosses) {
+  v1::ProposeRequest request;
+  v1::Answers first;
+  for (const uint32_t shard : {0, 1}) {
+    request.add_shards(shard);
+    request.add_primaries(2);
+    request.add_tags(0);
+    request.add_lost_through(5 + shard);
+    first.add_outcomes(shard == 0 ? v1::OUTCOME_DECIDED : v1::OUTCOME_UNAVAILABLE);
+  }
+  EXPECT_THAT(hedge_for(request, first).value().request.lost_through(), ElementsAre(6));
 }
 
 TEST_F(GoingOn, AChangeIsHedged) {

@@ -182,6 +182,14 @@ def test_a_recovery_is_hedged_only_if_it_had_no_answer():
     assert hedge_for(pb.RecoverRequest(), cut_off)
 
 
+def test_a_hedged_proposal_repeats_its_losses():
+    first = pb.Answers(outcomes=[pb.OUTCOME_DECIDED, pb.OUTCOME_UNAVAILABLE])
+    request = pb.ProposeRequest(epoch=9, shards=[0, 1], primaries=[2, 2], tags=[0, 0])
+    assert hedge_for(request, first).request.lost_through == []
+    request.lost_through.extend([5, 7])
+    assert hedge_for(request, first).request.lost_through == [7]
+
+
 def test_a_hedged_request_goes_beyond_the_standbys(fakes, monkeypatch):
     monkeypatch.setattr(tenure.link, "_STANDBYS", 2)
     servers = fakes(6)

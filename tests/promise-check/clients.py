@@ -42,7 +42,8 @@ def connect(description, address):
     return grpc.insecure_channel(address, OPTIONS)
 
 
-def request_of(call, lost_through):
+def request_of(call, losses):
+    """`losses`: for each shard, the `lost_through` that its caller knows of, or 0."""
     if call.method == "Read":
         return pb.ReadRequest(epoch=call.epoch, shards=call.shards, early=call.flag)
     if call.method == "Propose":
@@ -52,6 +53,7 @@ def request_of(call, lost_through):
             at_once=call.flag,
             primaries=[v[0] for v in call.asked],
             tags=[v[1] for v in call.asked],
+            **({"lost_through": losses} if any(losses) else {}),
         )
     if call.method == "GetCandidates":
         return pb.GetCandidatesRequest(shards=call.shards, partial=True)
@@ -65,7 +67,9 @@ def request_of(call, lost_through):
                 servers=servers,
                 **({"lost_through": lost_through} if lost_through else {}),
             )
-            for shard, (_, epoch, version, servers) in zip(call.shards, call.asked)
+            for shard, (_, epoch, version, servers), lost_through in zip(
+                call.shards, call.asked, losses
+            )
         ],
     )
 
@@ -220,7 +224,7 @@ class Clients:
         self.record.calls.append(call)
         self.note_at_once(call)
         request = request_of(
-            call, call.shards and self.doubts.get(call.shards[0] % self.record.groups)
+            call, [self.doubts.get(shard % self.record.groups, 0) for shard in call.shards]
         )
         self.open[id(call)] = rpc = self.rpc(method, server).future(
             request.SerializeToString(), call.deadline, self.metadata, wait_for_ready=wait_for_ready

@@ -152,7 +152,11 @@ def test_a_backup_has_the_sets(make_pod, tmp_path):
 
         verdicts = pb.SetCandidatesResponse
         assert restored.decided(listed.lost_through + 3, [7])[0][0] == -1
-        restored.move([7], primary=primary)
+        unaware = restored.cli("propose", 7, primary, check=False)
+        assert unaware.returncode == 1 and f"--lost-through {listed.lost_through}" in unaware.stderr
+        assert restored.read(shards=[7]).primaries == [-1]
+        offer = ("propose", 7, primary, "--lost-through", listed.lost_through)
+        eventually(lambda: restored.cli(*offer, check=False).returncode == 0, "it will compare")
         for shard in (7, 8):
             eventually(lambda s=shard: confirms(s) == verdicts.REFUSED, "the set is in doubt")
         known = {"lost_through": listed.lost_through}

@@ -26,6 +26,7 @@ def test_a_malformed_request_fails_whole_and_changes_nothing(pod):
     for name, request in [
         proposal(primaries=[1]),
         proposal(tags=[7, 7, 7]),
+        proposal(lost_through=[1]),
         proposal(shards=[0, len(pod.shards)]),
         proposal(primaries=[1, len(pod.servers)]),
         proposal(primaries=[1, -2]),

@@ -86,15 +86,25 @@ class Client:
         self.close()
 
     def propose(
-        self, epoch: int, values: Mapping[int, Value], *, at_once: bool = False
+        self,
+        epoch: int,
+        values: Mapping[int, Value],
+        *,
+        at_once: bool = False,
+        lost_through: Mapping[int, int] | None = None,
     ) -> list[Answer]:
-        """Proposes a value for each shard. Returns what was decided, which may be a rival's."""
+        """Proposes a value for each shard. Returns what was decided, which may be a rival's.
+
+        A shard that a loss has left without a primary takes a proposal only with the `lost_through`
+        of its Candidates. That is the caller's word that this primary will compare every copy.
+        """
         request = pb.ProposeRequest(
             epoch=epoch,
             shards=list(values),
             primaries=[value.primary for value in values.values()],
             tags=[value.tag for value in values.values()],
             at_once=at_once,
+            lost_through=[lost_through.get(shard, 0) for shard in values] if lost_through else [],
         )
         return self._ask("Propose", request)
 

@@ -49,6 +49,7 @@ def _for_answers(request: pb.ProposeRequest | pb.ReadRequest, first: pb.Answers)
     else:
         part.primaries.extend(request.primaries[i] for i in places)
         part.tags.extend(request.tags[i] for i in places)
+        part.lost_through.extend(request.lost_through[i] for i in places if request.lost_through)
         part.at_once = request.at_once
     return Hedge(part, merge, shards, len(first.outcomes))
 

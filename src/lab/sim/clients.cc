@@ -115,6 +115,9 @@ void Clients::propose(Process& via, Epoch epoch, std::vector<uint32_t> shards, b
                       ++last_tag_};
     call.primaries.push_back(value.primary);
     call.tags.push_back(value.tag);
+    const bool knows_of_loss = value.tag % 2 == 0;
+    const GroupId group = harness_.layout.group_of_shard(shard);
+    call.lost_through.push_back(knows_of_loss ? auditor_.lost_through(group) : Epoch());
     answer_checker_.proposed({epoch, shard}, value, at_once);
     if (harness_.verbose()) {
       harness_.note("client proposes {} for {} via p{}{}", value, Instance{epoch, shard}, via.id(),

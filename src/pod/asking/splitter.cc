@@ -67,6 +67,10 @@ Accepted Splitter::propose(CallId id, const ProposeCall& call, std::function<voi
     return invalid("shards, primaries and tags must be equally long, not {}, {} and {}",
                    call.shards.size(), call.primaries.size(), call.tags.size());
   }
+  if (!call.lost_through.empty() && call.lost_through.size() != call.shards.size()) {
+    return invalid("lost_through must be empty or as long as shards, not {} and {}",
+                   call.lost_through.size(), call.shards.size());
+  }
   if (call.epoch == Epoch(0)) return invalid("there is no epoch 0: the first is 1");
   for (const int32_t primary : call.primaries) {
     if (static_cast<uint32_t>(primary) >= layout.servers()) {
@@ -80,8 +84,9 @@ Accepted Splitter::propose(CallId id, const ProposeCall& call, std::function<voi
     ProposeRequest propose{call.epoch, call.at_once};
     propose.proposals.reserve(part.entries.size());
     for (const uint32_t entry : part.entries) {
-      propose.proposals.push_back(
-          {layout.index_of_shard(call.shards[entry]), {call.primaries[entry], call.tags[entry]}});
+      propose.add(
+          {layout.index_of_shard(call.shards[entry]), {call.primaries[entry], call.tags[entry]}},
+          call.known_loss(entry));
     }
     return propose;
   };
@@ -189,7 +194,7 @@ void Splitter::send(CallId id, Part part, ProposeRequest propose, Instant not_be
           if (i >= at_once.proposals.size() || std::ranges::binary_search(values->marked, i))
             continue;
           rest.entries.push_back(part.entries[i]);
-          again.proposals.push_back(at_once.proposals[i]);
+          again.add(at_once.proposals[i], at_once.known_loss(i));
         }
         if (rest.entries.empty()) return;
         const Instant tick = await_tick(calls_.at(id), again.epoch);

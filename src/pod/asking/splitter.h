@@ -57,6 +57,7 @@ class Splitter {
     uint32_t entry;
     uint32_t index;
     ownership::Value value;
+    Epoch known_loss;
     bool is_candidate;
     bool may_go_at_once;
   };

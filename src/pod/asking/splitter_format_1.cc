@@ -13,8 +13,8 @@ std::optional<Splitter::Withheld> Splitter::doubt(const ProposeCall& call, uint3
   const bool is_candidate = layout.candidates().allows(shard, ServerId(value.primary));
   const bool is_serving = layout.is_serving(ServerId(value.primary));
   if (is_candidate && (is_serving || !call.at_once)) return std::nullopt;
-  return Withheld{entry, layout.index_of_shard(shard), value, is_candidate,
-                  call.at_once && is_serving};
+  return Withheld{entry,        layout.index_of_shard(shard), value, call.known_loss(entry),
+                  is_candidate, call.at_once && is_serving};
 }
 
 void Splitter::look_up(CallId id, GroupId group, Epoch epoch, std::vector<Withheld> withheld,
@@ -38,7 +38,7 @@ void Splitter::send_after_all(CallId id, GroupId group, Epoch epoch,
     for (const Withheld& one : withheld) {
       if (one.may_go_at_once != at_once) continue;
       part.entries.push_back(one.entry);
-      propose.proposals.push_back({one.index, one.value});
+      propose.add({one.index, one.value}, one.known_loss);
     }
     if (part.entries.empty()) continue;
     send(id, std::move(part), std::move(propose),

@@ -31,7 +31,18 @@ struct ProposeRequest {
   // These two are by the map and the clock of the process that took the call.
   uint64_t map_version = 0;
   bool is_far = false;
-  TENURE_FIELDS(epoch, at_once, proposals, map_version, is_far)
+  std::vector<Epoch> known_losses;  // Beside the proposals, as far as the last that knows of one.
+  TENURE_FIELDS(epoch, at_once, proposals, map_version, is_far, known_losses)
+
+  Epoch known_loss(size_t entry) const {
+    return entry < known_losses.size() ? known_losses[entry] : Epoch();
+  }
+  void add(ownership::Assignment proposal, Epoch known_loss) {
+    proposals.push_back(proposal);
+    if (known_loss == Epoch()) return;
+    known_losses.resize(proposals.size());
+    known_losses.back() = known_loss;
+  }
 };
 
 struct ReadRequest {

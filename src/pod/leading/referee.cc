@@ -25,14 +25,26 @@ bool Referee::lacks_map_for(const ProposeRequest& request) const {
   return candidacy_.is_behind() || request.map_version > layout_.map().version;
 }
 
-bool Referee::may_decide_at_once(const ProposeRequest& request, Assignment proposal) const {
+bool Referee::may_decide_at_once(const ProposeRequest& request, uint32_t entry) const {
+  const Assignment proposal = request.proposals[entry];
   if (lacks_map_for(request) || table_.is_refused(request.epoch, proposal)) return false;
+  if (overlooks_loss(request, entry)) return false;
   const ServerId server(proposal.value.primary);
   const bool is_serving = server.value < layout_.servers() && layout_.is_serving(server);
   if (is_left_out(table_, proposal.index, proposal.value.primary)) {
     return planted(Bug::kAtOnceIgnoresSet);
   }
   return (is_serving && !is_outsider(request, proposal)) || planted(Bug::kAtOnceIgnoresMap);
+}
+
+std::vector<std::span<const Assignment>> Referee::admitted(const ProposeRequest& request) const {
+  const std::span proposals(request.proposals);
+  std::vector<std::span<const Assignment>> runs;
+  for (uint32_t first = 0, end = 0; first < proposals.size(); first = ++end) {
+    while (end < proposals.size() && !overlooks_loss(request, end)) ++end;
+    if (end > first) runs.push_back(proposals.subspan(first, end - first));
+  }
+  return runs;
 }
 
 // Where somebody has set the candidates, the server may have been one when an earlier try came, and
@@ -71,6 +83,11 @@ std::vector<uint32_t> Referee::refused(const ProposeRequest& request, const Valu
     if (is_refused) entries.push_back(entry);
   }
   return entries;
+}
+
+bool Referee::overlooks_loss(const ProposeRequest& request, uint32_t entry) const {
+  return table_.is_withheld(request.proposals[entry].index) &&
+         request.known_loss(entry) != table_.last_loss()->lost_through;
 }
 
 bool Referee::is_outsider(const ProposeRequest& request, Assignment proposal) const {

@@ -18,7 +18,9 @@ class Referee {
   // Whether the log, or the process that took the call, knows of a newer map than this one's.
   bool lacks_map_for(const ProposeRequest& request) const;
   // Of an instance that is undecided.
-  bool may_decide_at_once(const ProposeRequest& request, ownership::Assignment proposal) const;
+  bool may_decide_at_once(const ProposeRequest& request, uint32_t entry) const;
+  // The runs of its proposals that a seal or a failover may consider.
+  std::vector<std::span<const ownership::Assignment>> admitted(const ProposeRequest& request) const;
 
   // Empty unless every entry is to be refused without waiting for the tick. Then it yields those
   // for which the log must say so first.
@@ -30,6 +32,9 @@ class Referee {
   std::vector<uint32_t> refused(const ProposeRequest& request, const Values& answer) const;
 
  private:
+  // Whether it would end its shard's wait after a loss of which its maker does not know. It is only
+  // passed over: the wait may have ended when another try comes.
+  bool overlooks_loss(const ProposeRequest& request, uint32_t entry) const;
   // Whether its server is known not to be a candidate.
   bool is_outsider(const ProposeRequest& request, ownership::Assignment proposal) const;
   bool can_never_win(Epoch epoch, ownership::Assignment proposal) const;

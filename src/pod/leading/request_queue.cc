@@ -294,7 +294,7 @@ void RequestQueue::sort_at_once(Incoming incoming) {
   const auto& propose = std::get<ProposeRequest>(incoming.query.request);
   Values values = early_values(table_, incoming.query.request);
   const bool has_any_to_decide = std::ranges::any_of(values.undecided, [&](uint32_t entry) {
-    return referee_.may_decide_at_once(propose, propose.proposals[entry]);
+    return referee_.may_decide_at_once(propose, entry);
   });
   if (has_any_to_decide) {
     at_once_.push(std::move(incoming));

@@ -132,11 +132,10 @@ void RequestQueue::decide_early(Epoch next_seal) {
       respond(incoming, Unavailable{});
     } else {
       count += propose.proposals.size();
-      auto& values =
-          earlies.emplace_back(ownership::Early{propose.epoch, propose.proposals}).values;
-      std::erase_if(values, [&](const auto& proposal) {
-        return !referee_.may_decide_at_once(propose, proposal);
-      });
+      auto& values = earlies.emplace_back(ownership::Early{propose.epoch}).values;
+      for (uint32_t entry = 0; entry < propose.proposals.size(); ++entry) {
+        if (referee_.may_decide_at_once(propose, entry)) values.push_back(propose.proposals[entry]);
+      }
       effort_ += propose.proposals.size();
       in_record_.push_back(std::move(incoming));
     }
@@ -244,7 +243,7 @@ Assigner::Proposals RequestQueue::proposals_for(Epoch epoch) const {
   if (held == awaiting_seal_.end()) return proposals;
   for (const Incoming& incoming : held->second) {
     if (const auto* propose = std::get_if<ProposeRequest>(&incoming.query.request)) {
-      proposals.emplace_back(propose->proposals);
+      std::ranges::copy(referee_.admitted(*propose), std::back_inserter(proposals));
     }
   }
   return proposals;

@@ -164,7 +164,8 @@ pod::ProposeCall to_call(const v1::ProposeRequest& request) {
           .shards = to_vector<uint32_t>(request.shards()),
           .primaries = to_vector<int32_t>(request.primaries()),
           .tags = to_vector<uint32_t>(request.tags()),
-          .at_once = request.at_once()};
+          .at_once = request.at_once(),
+          .lost_through = {request.lost_through().begin(), request.lost_through().end()}};
 }
 
 pod::ReadCall to_call(const v1::ReadRequest& request) {
