@@ -153,6 +153,30 @@ TEST_F(ChangesTest, AnUnheardGroupMayHaveALastCopy) {
   EXPECT_EQ(refusal_of(Replace{.server = first, .force = true}), "");
 }
 
+TEST_F(ChangesTest, ReplacementsThatAwaitTheirSwapsLeaveEveryLogAMajority) {
+  const auto cell = layout.servers_in(layout.cell_of(first));
+  const std::vector<ServerId> mates(cell.begin(), cell.end());
+  begin(Upgrade{});
+  begin(Replace{mates[0]});
+  begin(Replace{mates[5]});
+  EXPECT_EQ(refusal_of(Replace{mates[0]}), "") << "a repeat";
+  for (const size_t third : {1, 2, 3, 4}) {
+    EXPECT_THAT(refusal_of(Replace{.server = mates[third], .force = true}),
+                HasSubstr("could lose its majority"));
+  }
+  EXPECT_EQ(refusal_of(Replace{far_group().memories[0]}), "");
+
+  const std::vector<ServerId> members{mates[0], mates[5], far_group().memories[0],
+                                      far_group().memories[1], far_group().memories[2]};
+  consensus::Health map_log;
+  map_log.memories = map_log.filled = members;
+  EXPECT_FALSE(check_map_log(layout.map(), Replace{members[2]}, status, map_log));
+
+  begin(Drain{.servers = {mates[5]}, .drained = false});
+  EXPECT_EQ(refusal_of(Replace{mates[1]}), "");
+  EXPECT_TRUE(check_map_log(layout.map(), Replace{members[2]}, status, map_log));
+}
+
 TEST_F(ChangesTest, AReplacementTakesALastCopyOnlyByForce) {
   status.groups[3].stranded = 3;
   for (const bool is_up : {true, false}) {

@@ -253,16 +253,38 @@ Result<> make(PodMap& map, const Layout& layout, const Remove& remove, const Pod
       .map([&] { map.choose_map_replicas(); });
 }
 
-// One that is gone already cannot make matters worse.
-Result<> check_majority(ServerId emptied, const PodStatus& status, size_t members,
-                        std::span<const ServerId> filled, std::string_view log,
-                        std::string_view trouble) {
-  if (emptied.value >= status.servers.size() || !status.servers[emptied.value].memory_up) return {};
-  const size_t needed = consensus::majority_of(members);
-  const size_t others = filled.size() - std::ranges::count(filled, emptied);
+// The memories that a log has, and those that it may come to have.
+struct Holders {
+  std::string log;
+  size_t members = 0;
+  std::span<const ServerId> filled;
+  std::vector<ServerId> within_reach;
+  std::string trouble;
+};
+
+// Every memory whose swap is awaited may be emptied at any moment, and may be a member by then. One
+// that is gone already cannot make matters worse.
+Result<> check_majority(ServerId emptied, const PodMap& map, const PodStatus& status,
+                        const Holders& holders) {
+  const auto is_up = [&](ServerId id) {
+    return id.value < status.servers.size() && status.servers[id.value].memory_up;
+  };
+  if (!is_up(emptied) || !std::ranges::count(holders.within_reach, emptied)) return {};
+  std::vector<ServerId> doomed = holders.within_reach;
+  std::erase_if(doomed,
+                [&](ServerId id) { return id != emptied && !(map.awaits_swap(id) && is_up(id)); });
+  const size_t needed = consensus::majority_of(holders.members);
+  const size_t others = std::ranges::count_if(
+      holders.filled, [&](ServerId id) { return !std::ranges::count(doomed, id); });
+  if (doomed.size() > 1 && (others < needed || doomed.size() > holders.members - needed)) {
+    return fail(
+        "{} could lose its majority if servers {} were all swapped. First start the blank machines "
+        "of those that are awaited, or call their replacement off with `tenure server undrain`",
+        holders.log, fmt::join(doomed, ", "));
+  }
   if (others >= needed) return {};
   return fail("without memory {}, {} would have {} whole memories, and a majority is {}: {}",
-              emptied, log, others, needed, trouble);
+              emptied, holders.log, others, needed, holders.trouble);
 }
 
 // Whatever the old machine has been given goes with it, so until then no set may gain the server.
@@ -281,10 +303,12 @@ Result<> make(PodMap& map, const Layout& layout, const Replace& replace, const P
   if (replace.address.size() > kLongestAddress) return fail("that address is too long");
   for (const GroupStatus& group : status.groups) {
     const auto [home, goal] = map.groups[group.id.value];
-    const CellId cell = layout.cell_of(replace.server);
-    if (cell != home && cell != goal) continue;
-    auto spared = check_majority(replace.server, status, layout.shape().replicas, group.filled,
-                                 fmt::format("group {}", group.id), group.trouble);
+    Holders holders{fmt::format("group {}", group.id), layout.shape().replicas, group.filled};
+    holders.trouble = group.trouble;
+    for (const CellId cell : std::set{home, goal}) {
+      std::ranges::copy(layout.servers_in(cell), std::back_inserter(holders.within_reach));
+    }
+    auto spared = check_majority(replace.server, map, status, holders);
     if (!spared) return spared;
   }
   if (!replace.force) {
@@ -372,13 +396,19 @@ std::vector<ServerId> servers_given_up(const Change& change) {
   return {};
 }
 
-Result<> check_map_log(const Change& change, const PodStatus& status,
+Result<> check_map_log(const PodMap& map, const Change& change, const PodStatus& status,
                        const consensus::Health& map_log) {
   const auto* replace = std::get_if<Replace>(&change);
-  if (!replace || !std::ranges::count(map_log.memories, replace->server)) return {};
-  return check_majority(replace->server, status, map_log.memories.size(), map_log.filled,
-                        "the pod map's log",
-                        map_log.trouble + ". Bring back or replace those first");
+  if (!replace) return {};
+  std::set<ServerId> within_reach(map_log.memories.begin(), map_log.memories.end());
+  if (!within_reach.contains(replace->server) && map.swaps.empty()) return {};
+  within_reach.insert(map.map_replicas.begin(), map.map_replicas.end());
+  return check_majority(replace->server, map, status,
+                        {"the pod map's log",
+                         map_log.memories.size(),
+                         map_log.filled,
+                         {within_reach.begin(), within_reach.end()},
+                         map_log.trouble + ". Bring back or replace those first"});
 }
 
 Result<PodMap> begin_change(const Layout& layout, const Change& change, const PodStatus& status) {

@@ -21,7 +21,7 @@ bool needs_status(const Change& change);
 // Those whose copies of shards it would take away. The status must have been asked about them.
 std::vector<ServerId> servers_given_up(const Change& change);
 // Whether the map's own log can spare the memory that the change would empty.
-Result<> check_map_log(const Change& change, const PodStatus& status,
+Result<> check_map_log(const PodMap& map, const Change& change, const PodStatus& status,
                        const consensus::Health& map_log);
 
 // The map with the change begun, under the same version; or why it is refused.

@@ -102,7 +102,7 @@ Result<PodMap> Reconciler::judge(PendingChange& pending, const Layout& newest,
   Result<PodMap> map = begin_change(newest, change, status);
   if (!map) return map;
   // A leader that has just taken the log over does not know yet which memories are filled.
-  if (auto spared = check_map_log(change, status, map_log); !spared) {
+  if (auto spared = check_map_log(newest.map(), change, status, map_log); !spared) {
     pending.hitch = kTooSoon;
     return tl::unexpected(spared.error());
   }
