@@ -20,5 +20,53 @@ TEST(Restore, GivesThePodAMapAsNewAsAnyThatItsLogsName) {
   std::filesystem::remove_all(folder);
 }
 
+class Files : public testing::Test {
+ protected:
+  Files() { EXPECT_NE(mkdtemp(folder_.data()), nullptr); }
+  ~Files() override { std::filesystem::remove_all(folder_); }
+
+  server::Path path_of(const char* name) const { return server::Path(folder_) / name; }
+  // All but its finish. It has no history.
+  std::unique_ptr<Writer> write(const char* name, pod::PodMap map, const char* since = nullptr) {
+    const auto base = since ? read_base(path_of(since), path_of(name), pod_.id).value()
+                            : std::pair<Base, Inventory>();
+    auto writer = Writer::open(path_of(name), base.second).value();
+    EXPECT_TRUE(writer->append(Opening{pod_.to_toml()}));
+    EXPECT_TRUE(!since || writer->append(base.first));
+    EXPECT_TRUE(writer->append(Closing{std::move(map)}));
+    return writer;
+  }
+
+ private:
+  static server::PodFile three_servers() {
+    server::PodFile pod{
+        .options = {.servers = 3, .racks = 3, .replicas = 3, .heartbeat_ms = 10, .timeout_ms = 50},
+        .id = PodId(7),
+        .genesis = WallTime(1h)};
+    for (const uint32_t id : {0, 1, 2}) {
+      pod.servers.push_back(
+          {RackId(id), server::Address::parse(fmt::format("10.0.0.{}", id + 1)).value()});
+    }
+    return pod;
+  }
+
+  std::string folder_ = testing::TempDir() + "backups-XXXXXX";
+  server::PodFile pod_ = three_servers();
+};
+
+TEST_F(Files, AnIncrementalOneFailsIfItsBaseIsReplacedMeanwhile) {
+  ASSERT_TRUE(write("full", {.version = 1})->finish());
+  const auto slow = write("next", {.version = 3}, "full");
+  ASSERT_EQ(write("full", {.version = 2})->finish().value(), std::nullopt);
+  EXPECT_FALSE(slow->finish());
+  EXPECT_FALSE(exists(path_of("next")));
+  EXPECT_TRUE(write("next", {.version = 3}, "full")->finish());
+}
+
+TEST_F(Files, TheLastBeforeAnUpgradeIsKept) {
+  ASSERT_TRUE(write("full", {.version = 1, .format = 1})->finish());
+  EXPECT_NE(write("full", {.version = 2, .format = 2})->finish().value(), std::nullopt);
+}
+
 }  // namespace
 }  // namespace tenure::backup

@@ -211,11 +211,15 @@ void Inventory::add(const Part& part) {
     pod = file ? std::optional(file->id) : std::nullopt;
   }
   if (const auto* stretch = std::get_if<Stretch>(&part)) logs.add(*stretch);
-  if (const auto* closing = std::get_if<Closing>(&part)) map_version = closing->map.version;
+  if (const auto* closing = std::get_if<Closing>(&part)) {
+    map_version = closing->map.version;
+    format = closing->map.format;
+  }
 }
 
 bool Inventory::includes(const Inventory& other) const {
-  return pod && pod == other.pod && map_version >= other.map_version && logs.includes(other.logs);
+  return pod && pod == other.pod && format == other.format && map_version >= other.map_version &&
+         logs.includes(other.logs);
 }
 
 Result<std::unique_ptr<Writer>> Writer::open(server::Path path, Inventory of_base) {
@@ -230,6 +234,7 @@ Result<std::unique_ptr<Writer>> Writer::open(server::Path path, Inventory of_bas
   if (!file) return tl::unexpected(file.error());
   std::unique_ptr<Writer> writer(new Writer(std::move(path), *std::move(file)));
   writer->bytes_ = kHeadBytes;
+  writer->has_base_ = of_base.pod.has_value();
   writer->inventory_ = std::move(of_base);
   return writer->file_.write(0, make_head()).map([&] { return std::move(writer); });
 }
@@ -256,6 +261,10 @@ Result<std::optional<server::Path>> Writer::finish() {
   const Result<disk::File> folder = disk::File::open(path_.parent_path(), O_RDONLY | O_DIRECTORY);
   if (!folder) return tl::unexpected(folder.error());
   ::flock(folder->descriptor().get(), LOCK_EX);
+  if (has_base_) {
+    const Result<> chain = read_parts(file_.path(), [](Part&) { return Result<>(); });
+    if (!chain) return fail("its base has changed meanwhile; repeat this. {}", chain.error());
+  }
 
   std::optional<server::Path> kept = name_to_keep(path_, inventory_);
   if (kept) {

@@ -64,6 +64,7 @@ struct Inventory {
   std::optional<PodId> pod;
   Holdings logs;
   uint64_t map_version = 0;
+  uint32_t format = 0;  // Only a backup of an older one leads back to an older release.
 };
 
 // The file appears under its name only once it is complete and on disk.
@@ -75,6 +76,7 @@ class Writer {
   Result<> append(const Part& part);
   // A file that has its name is replaced only if this backup is known to hold all that it does, and
   // all that those do which go on from it. Otherwise that file gets another name, which is yielded.
+  // It fails if its own base has been replaced since it was opened.
   Result<std::optional<server::Path>> finish();
   // With its bases.
   const Inventory& inventory() const { return inventory_; }
@@ -86,6 +88,7 @@ class Writer {
   server::Path path_;
   disk::File file_;
   Inventory inventory_;
+  bool has_base_ = false;
   uint64_t bytes_ = 0;
   uint64_t checksum_ = 0;
 };
