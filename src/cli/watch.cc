@@ -89,6 +89,12 @@ class Printer {
       part.add_primaries(settled.primaries(entry));
       part.add_tags(settled.tags(entry));
     }
+    if constexpr (std::is_same_v<News, v1::Settled>) {
+      part.set_skipped(settled.skipped());
+      for (const uint32_t shard : settled.renewed()) {
+        if (shards_.contains(shard)) part.add_renewed(shard);
+      }
+    }
     return part;
   }
 

@@ -1,6 +1,7 @@
 """Two runs of the program that acts as a server never share a token, on real pods."""
 
 import contextlib
+import json
 import subprocess
 import sys
 import threading
@@ -10,7 +11,7 @@ import grpc
 import pytest
 import tenure
 import tenure_pb2 as pb
-from local_pod import PATIENCE_S, SLOW_TO_SUSPECT, eventually
+from local_pod import PATIENCE_S, SLOW_TO_SUSPECT, TENURE, eventually
 
 SERVER = 2
 
@@ -54,6 +55,23 @@ def test_a_new_run_shares_no_token_with_the_last_whose_table_ends(pod, start_run
     with pytest.raises(tenure.Error) as ended:
         old.wait_for(pod.epoch_now() + 1000, PATIENCE_S)
     assert ended.value.code == grpc.StatusCode.INVALID_ARGUMENT
+
+
+def test_a_command_that_watches_some_shards_shows_their_new_tenures(pod, start_run, tmp_path):
+    shard = min(tokens_of(pod, start_run()))
+    out = tmp_path / "watch"
+    command = [TENURE, "watch", "--dir", pod.dir, "--json", str(shard)]
+
+    def renewed():
+        return [json.loads(line)["renewed"] for line in out.read_text().split("\n")[:-1]]
+
+    with out.open("w") as file, subprocess.Popen(command, stdout=file) as watch:
+        try:
+            eventually(renewed, "the watch has begun")
+            start_run()
+            eventually(lambda: [shard] in renewed(), "it shows the new tenure")
+        finally:
+            watch.kill()
 
 
 def test_a_run_begins_again_when_its_process_has_restarted(pod, start_run):
