@@ -62,7 +62,9 @@ class RunKeeper : public EventLog {
   void on_runs(const std::vector<pod::DaemonRun>& runs) override { file_.keep(encode(runs)); }
   void recall_runs(fabric::ProcessDriver& driver) const {
     auto runs = decode<std::vector<pod::DaemonRun>>(file_.read().value_or(""));
-    if (runs) driver.submit([runs = *std::move(runs)](pod::Node& node) { node.recall_runs(runs); });
+    if (!runs) return;
+    // Ahead, as calls of KeepAlive are, of which none may come first.
+    driver.submit_ahead([runs = *std::move(runs)](pod::Node& node) { node.recall_runs(runs); });
   }
 
  private:

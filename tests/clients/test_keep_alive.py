@@ -1,5 +1,7 @@
 """Storage daemons that call KeepAlive, on real pods."""
 
+import contextlib
+import socket
 import subprocess
 import threading
 import time
@@ -187,3 +189,26 @@ def test_stand_ins_are_hit_by_hand_and_end_with_the_pod(make_pod):
 def test_only_stand_ins_can_be_hit(pod):
     refusal = pod.cli("fault", "kill", "--what=daemon", "--pick=all", check=False)
     assert refusal.returncode == 2 and "--stand-ins" in refusal.stderr
+
+
+def test_a_run_that_calls_as_its_process_starts_is_not_taken_for_old(pod, tmp_path, monkeypatch):
+    def call(life, first_stamp=0):
+        request = pb.KeepAliveRequest(life=life, ttl_ms=1000, first_stamp=first_stamp)
+        return pod.call("KeepAlive", iter([request]))
+
+    next(call(life=1))
+    pod.processes[0].kill()
+    # The process takes calls, but no step, while it waits to tell this socket that it is ready.
+    with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as systemd:
+        systemd.bind(str(tmp_path / "notify"))
+        with contextlib.suppress(BlockingIOError):
+            while True:
+                with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as other:
+                    other.sendto(b"", socket.MSG_DONTWAIT, systemd.getsockname())
+        monkeypatch.setenv("NOTIFY_SOCKET", systemd.getsockname())
+        pod.processes[0].start()
+        first = call(life=2)
+        time.sleep(2)
+    assert next(call(life=2, first_stamp=next(first).stamp))
+    with pytest.raises(grpc.RpcError, match="newer run"):
+        next(call(life=1))
