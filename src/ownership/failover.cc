@@ -18,7 +18,8 @@ bool has_restarted(const Table& table, const FailoverInput& input, ServerId serv
 std::vector<uint32_t> orphans_in(const Table& table, const FailoverInput& input) {
   std::vector<uint8_t> is_gone(input.lives.size());
   for (ServerId id; id.value < is_gone.size(); ++id) {
-    is_gone[id.value] = input.lives[id.value] == Life::kDead || has_restarted(table, input, id);
+    is_gone[id.value] = input.lives[id.value] == Life::kDead ? input.fills_vacancies
+                                                             : has_restarted(table, input, id);
   }
   std::vector<uint32_t> orphans(table.values().size());
   size_t found = 0;

@@ -17,7 +17,7 @@ struct FailoverInput {
   std::function<std::vector<std::span<const Assignment>>(Epoch)> proposals;
   Epoch furthest;               // Nothing is decided beyond it.
   uint32_t turn = 0;            // As for a Placer.
-  bool fills_vacancies = true;  // Otherwise a shard that has no primary waits.
+  bool fills_vacancies = true;  // Otherwise a shard that has no live primary waits.
 };
 
 // A new epoch for each shard whose primary in force is dead, has restarted or is none, and that has

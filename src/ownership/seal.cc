@@ -116,9 +116,10 @@ Seal make_seal(const Table& table, const SealInput& input) {
         decided[index] ? Life::kAlive : life_as_primary(input, index, next[index].primary);
     const bool dawdles =
         planted(Bug::kLateFailover) && index % 25 == 0 && input.epoch.value % 5 != 1;
-    const bool stays_vacant =
-        next[index].primary == kNoPrimary && (!input.fills_vacancies || table.is_withheld(index));
-    if (life >= Life::kDrained && !dawdles && !stays_vacant) {
+    const bool is_withheld = next[index].primary == kNoPrimary && table.is_withheld(index);
+    if (life == Life::kDead && !input.fills_vacancies) {
+      if (next[index].primary != kNoPrimary) next[index] = {kNoPrimary, 0};
+    } else if (life >= Life::kDrained && !dawdles && !is_withheld) {
       if (!placer) placer.emplace(lives, next, input.turn, table.settled() == Epoch(0));
       const int32_t heir = placer->place(input.candidates(index));
       if (life == Life::kDead || life_of(lives, heir) == Life::kAlive) next[index] = {heir, 0};

@@ -16,7 +16,8 @@ struct SealInput {
   bool check_candidates = false;
   std::span<const uint32_t> incarnations;  // By server. 0, or left out: unknown.
   std::span<const Assignment> moves_home;
-  bool fills_vacancies = true;  // Otherwise only a proposal gives a primary to a shard with none.
+  // Otherwise only a proposal gives a primary to a shard that has no live one.
+  bool fills_vacancies = true;
   // Shards from this index on are given to no proposal.
   uint32_t known_shards = UINT32_MAX;
 };

@@ -22,6 +22,20 @@ TEST_F(Daemons, SoDoesTheEndOfAnOutageOfThemAll) {
   EXPECT_EQ(shares().size(), kServers);
 }
 
+// The last of them come back before the next tick in one case, and after it in the other.
+TEST_F(Daemons, EvenIfNoTickFellInIt) {
+  for (const Duration between : {1ms, 4ms}) {
+    harness_.run_until(harness_.epoch() + 5, 1ms);
+    stop_daemons_for(harness_.plan.tuning.timeout * 2);
+    for (Daemon& daemon : pod_.daemons) {
+      harness_.scheduler.run_for(between);
+      daemon.undo(Trouble::kDaemonsExit);
+    }
+    harness_.scheduler.run_for(500ms);
+    EXPECT_LE(std::ranges::max(shares() | std::views::values), kServers * 2);
+  }
+}
+
 TEST_F(Daemons, OneThatComesBackAloneWaitsNoLongerThanTheOutageOrAColdStart) {
   harness_.scheduler.run_for(1s);
   for (const Duration outage : {500ms, 8000ms}) {

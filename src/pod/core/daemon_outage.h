@@ -20,7 +20,7 @@ class DaemonOutage {
 
   explicit DaemonOutage(Duration longest_wait) : longest_wait_(longest_wait) {}
 
-  // Whether shards that have no primary wait for more daemons.
+  // Whether shards that have no live primary wait for more daemons.
   bool is_on() const { return began_ != kNever; }
 
   void note(Count count, Instant now) {
