@@ -84,5 +84,39 @@ TEST(LateSeal, KeepsUpAndLosesNoProposalWhereARecordTakesLongerThanAnEpoch) {
   EXPECT_LE(worst_lag, 3 * 2 + 1);
 }
 
+// More than a checkpoint could hold ahead of their seals.
+TEST(LateSeal, GivesAMillionProposalsTheirTurn) {
+  constexpr uint32_t kShardsOfGroup = 20'000;
+  constexpr int kEpochs = 56;
+  Simulation simulation(calm_plan(1, 3, 3, kShardsOfGroup * 3));
+  Harness& harness = simulation.harness;
+  harness.scheduler.run_for(1005ms);
+  size_t answered = 0;
+  size_t passed_over = 0;
+  for (uint32_t ahead = 4; ahead < 4 + kEpochs; ++ahead) {
+    pod::ProposeCall call{.epoch = harness.epoch() + ahead};
+    for (uint32_t index = 0; index < kShardsOfGroup; ++index) {
+      call.shards.push_back(harness.layout.shard_at(GroupId(0), index));
+      call.primaries.push_back(1);
+      call.tags.push_back(simulation.clients.answer_checker().moment());
+      simulation.clients.answer_checker().proposed({call.epoch, call.shards.back()},
+                                                   {1, call.tags.back()}, false);
+    }
+    simulation.pod.processes[ahead % 3].call([&, call](pod::Node& node) {
+      static_cast<void>(node.propose(call, [&, tags = call.tags](const pod::Answers& answers) {
+        ++answered;
+        passed_over += answers.outcomes[0] == pod::Outcome::kDecided && answers.tags[0] != tags[0];
+      }));
+    });
+  }
+  harness.scheduler.run_for(500ms);
+  std::ranges::for_each(simulation.pod.processes, &Process::pause);
+  harness.scheduler.run_for(harness.plan.shape.epoch * (kEpochs + 8));
+  std::ranges::for_each(simulation.pod.processes, &Process::resume);
+  harness.scheduler.run_for(5s);
+  EXPECT_EQ(answered, kEpochs);
+  EXPECT_EQ(passed_over, 0);
+}
+
 }  // namespace
 }  // namespace tenure::sim

@@ -144,7 +144,10 @@ void RequestQueue::decide_early(Epoch next_seal) {
        epoch = first_proposed(epoch + 1, next_seal)) {
     ownership::Early early = assigner_.winners(epoch, proposals_for(epoch));
     count += early.values.size();
-    if (count > kMostEarlyValues) break;
+    if (count > kMostEarlyValues) {
+      seal_waiting_ = epoch;  // It goes no further, so the rest have their turn after it.
+      break;
+    }
     effort_ += early.values.size();
     earlies.push_back(std::move(early));
   }
