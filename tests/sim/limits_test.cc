@@ -1,0 +1,87 @@
+// Limits that take back part of a promise, and are open bugs: journal/limits.md.
+
+#include "sim/pod_map_scripts.h"
+#include "sim/scripts.h"
+
+namespace tenure::sim {
+namespace {
+
+TEST(DISABLED_LoneSurvivorOfAThousand, KeepsTheUsualBounds) {
+  time_fault(shipped_plan(1, 1000), 195ms, [](Pod& pod) {
+    for (const ServerId id : pod.harness.rng.sample(pod.servers(), 999)) pod.process(id).crash();
+  });
+}
+
+class Limits : public PodMap {
+ protected:
+  static constexpr Duration kWait = 4s;
+
+  static Plan plan_for(uint32_t servers) {
+    Plan plan = calm_plan(1, servers, 5, servers);
+    plan.sync_writes = true;
+    plan.tuning.replace_after = kWait;
+    return plan;
+  }
+  static bool has(const LogOracle& log, ServerId memory) {
+    return std::ranges::count(log.last_decided().record.after, memory, &consensus::Member::memory);
+  }
+};
+
+class DISABLED_EveryProcessRestarts : public Limits {
+ protected:
+  void keep_restarting() {
+    for (int turn = 0; turn < 8; ++turn) {
+      for (Process& process : pod().processes) process.crash();
+      for (Process& process : pod().processes) process.start();
+      run_for(kWait / 2);
+    }
+  }
+};
+
+TEST_F(DISABLED_EveryProcessRestarts, AndADeadMemoryIsReplaced) {
+  start(plan_for(8));
+  pod().memories[4].die(Death::kKilled);
+  keep_restarting();
+  EXPECT_FALSE(has(simulation_->auditor.log_oracle(GroupId(0)), ServerId(4)));
+}
+
+TEST_F(DISABLED_EveryProcessRestarts, AndFourOfFiveResumeAfterAPowerCut) {
+  start(plan_for(5));
+  for (Process& process : pod().processes) process.crash();
+  for (Memory& memory : pod().memories) memory.die(Death::kPowerCut);
+  for (const ServerId id : ids(0, 3)) pod().memory(id).start(Back::kIntact);
+  for (Process& process : pod().processes) process.start();
+  const Epoch cut = harness().epoch();
+  keep_restarting();
+  EXPECT_GT(simulation_->auditor.settled(GroupId(0)), cut);
+}
+
+class DISABLED_MapOnBadDisks : public Limits {};
+
+TEST_F(DISABLED_MapOnBadDisks, ReplacesAMemberThatHangsThoughNoGroupWritesToIt) {
+  start(plan_for(8));
+  ASSERT_EQ(decide(0, newcomers(3)).verdict, kDecided);
+  run_for(kWait * 4);
+  const auto holds_no_group = [&](const consensus::Member& member) {
+    return harness().layout.groups_in(harness().layout.cell_of(member.memory)).empty();
+  };
+  const auto members = simulation_->map_auditor.log_oracle().last_decided().record.after;
+  const auto idle = std::ranges::find_if(members, holds_no_group);
+  ASSERT_NE(idle, members.end());
+  pod().memory(idle->memory).slow_disk(1h);
+  run_for(kWait * 8);
+  EXPECT_FALSE(has(simulation_->map_auditor.log_oracle(), idle->memory));
+}
+
+TEST_F(DISABLED_MapOnBadDisks, TakesAChangeThoughAllAreSlow) {
+  start(plan_for(8));
+  for (Memory& memory : pod().memories) memory.slow_disk(2s);
+  run_for(20s);
+  const auto answer = ask(0, pod::Reshard{40});
+  run_for(120s);
+  ASSERT_TRUE(*answer);
+  EXPECT_EQ((*answer)->verdict, kDecided);
+}
+
+}  // namespace
+}  // namespace tenure::sim
