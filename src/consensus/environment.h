@@ -126,6 +126,8 @@ class Machine {
   // follows.
   virtual void apply_after_hole(ByteView change) { apply(change); }
   virtual uint64_t mark() const = 0;
+  // Whether records are to say that write_off() put the mark where it is.
+  virtual bool mark_is_written_off() const { return false; }
   virtual Bytes snapshot() const = 0;
   // Later records have been lost: whatever they may have decided must never be decided again.
   virtual void write_off() = 0;

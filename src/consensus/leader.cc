@@ -149,7 +149,8 @@ void Leader::propose(EntryKind kind, ByteView payload, Members after) {
                  .after = std::move(after),
                  .forks = log_.id.forks,
                  .entry = make_entry(log_.id, position, kind, payload),
-                 .follows = log_.newest.end() == position ? checksum_in(log_.newest.entry) : 0};
+                 .follows = log_.newest.end() == position ? checksum_in(log_.newest.entry) : 0,
+                 .mark_is_written_off = machine_.mark_is_written_off()};
   log_.ballots.note(ballot(), position);
   in_flight_ = true;
   environment_.note(Event::kRecordPosted, {});

@@ -155,8 +155,11 @@ Bytes make_buffer(const LogId& log, Ballot ballot, const Record& record, Incarna
   put(buffer, record.entry.size());
   // Binds the head to this entry: the old contents may hold a rival's for the same position.
   put_fixed(buffer, checksum_in(record.entry));
-  if (scrubbed != ScrubProgress() || !earlier.empty()) put(buffer, scrubbed);
-  if (!earlier.empty()) put(buffer, earlier);
+  // The rest is left off the end while it says nothing.
+  const bool goes_on = !earlier.empty() || record.mark_is_written_off;
+  if (goes_on || scrubbed != ScrubProgress()) put(buffer, scrubbed);
+  if (goes_on) put(buffer, earlier);
+  if (record.mark_is_written_off) put(buffer, record.mark_is_written_off);
   end_frame(buffer, seed_of(log.pod, log.group));
   buffer.append(record.entry);
   return buffer;
@@ -176,6 +179,7 @@ std::optional<BufferHead> parse_buffer_head(PodId pod, GroupId group, ByteView b
   head.entry_checksum = in.fixed<uint64_t>();
   if (!in.rest().empty()) get(in, head.accepted.scrubbed);
   if (!in.rest().empty()) get(in, head.accepted.earlier);
+  if (!in.rest().empty()) get(in, head.accepted.record.mark_is_written_off);
   if (!in.ok() || !is_plausible(head)) return std::nullopt;
   return head;
 }

@@ -39,10 +39,15 @@ class Ledger : public consensus::Machine {
   bool apply(ByteView change) override { return table_.apply(change); }
   void apply_after_hole(ByteView change) override { table_.apply_after_hole(change); }
   uint64_t mark() const override { return table_.settled().value; }
-  Bytes snapshot() const override { return table_.snapshot(format_ && format_() < 2); }
+  bool mark_is_written_off() const override {
+    return !in_first_format() && table_.last_loss() && !table_.is_decision();
+  }
+  Bytes snapshot() const override { return table_.snapshot(in_first_format()); }
   void write_off() override;
 
  private:
+  bool in_first_format() const { return format_ && format_() < 2; }
+
   struct Recall {
     uint64_t segment;  // Known by its first checksum.
     Table table;

@@ -50,9 +50,9 @@ class Loss : public testing::Test {
   Pod& pod = simulation.pod;
 };
 
-class DISABLED_SecondLoss : public Loss {
+class SecondLoss : public Loss {
  protected:
-  DISABLED_SecondLoss() : Loss(with_many_checkpoints()) {}
+  SecondLoss() : Loss(with_many_checkpoints()) {}
 
   static Plan with_many_checkpoints() {
     Plan plan = calm_plan(1, 3, 3, 6);
@@ -61,7 +61,7 @@ class DISABLED_SecondLoss : public Loss {
   }
 };
 
-TEST_F(DISABLED_SecondLoss, IsRecoveredThoughACheckpointFollowedTheFirst) {
+TEST_F(SecondLoss, IsRecoveredThoughACheckpointFollowedTheFirst) {
   wipe({0, 1});
   ASSERT_TRUE(recover().done);
   const consensus::Position fork = last_decided().checkpoint;

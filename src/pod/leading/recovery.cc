@@ -35,9 +35,11 @@ Epoch mark_with_leap(const consensus::Record& record) {
 }
 
 // Whether its mark may be what the last recovery wrote off. No seal follows that before its time.
+// A record of format 1 does not say, so there only the fork's own segment is known for such.
 bool may_be_written_off(const consensus::Record& record) {
-  return !record.forks.empty() && record.checkpoint == record.forks.back().position &&
-         !epoch_sealed_by(record);
+  const bool follows_fork =
+      !record.forks.empty() && record.checkpoint == record.forks.back().position;
+  return (record.mark_is_written_off || follows_fork) && !epoch_sealed_by(record);
 }
 
 // The clocks are the best sign of how far the lost records went, so they must not seem wrong.
