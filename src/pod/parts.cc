@@ -146,7 +146,7 @@ void Node::Parts::beat() {
   tend_notices();
   map_check.beat();
   roll_caller.beat();
-  reconciler.beat(leads_own_cell());
+  reconciler.beat(leads_own_cell(), memories.last_info(context.self));
 }
 
 void Node::Parts::clear_stale_routes() {

@@ -19,7 +19,7 @@ TEST(WildClocks, KeepThePromisesInAThousandStorms) {
 }
 
 // The groups have resumed by the time of the pause, and the process that waited for the map lives.
-TEST(DISABLED_MapAfterBlackout, ResumesThoughItsReconcilerChanges) {
+TEST(MapAfterBlackout, ResumesThoughItsReconcilerChanges) {
   for (uint64_t seed = 1; seed <= 8; ++seed) {
     Plan plan = lasting_plan(seed, 5);
     plan.sync_writes = true;

@@ -48,6 +48,13 @@ void MapLog::vouch_for(const consensus::Members& heirs) {
   }
 }
 
+bool MapLog::note_wait(const consensus::Missing& missing) {
+  // A ballot may have found a member of no use that a pre-vote finds nothing wrong with.
+  if (missing.heirs.empty() || missing.absent.empty()) return false;
+  waits_.absences.note(missing, unslowed());
+  return waits_.absences.any_as_long_as(settings_.heirs_wait, missing);
+}
+
 void MapLog::advance() {
   while (!proposals_.empty()) {
     const auto& [proposal, deadline] = proposals_.front();

@@ -38,6 +38,8 @@ class MapLog : consensus::Environment, consensus::Machine {
   void note_useless(ServerId memory, Duration length) {
     waits_.useless_for[memory] = {length, now()};
   }
+  // Counts the heirs' wait as a campaign would. Returns whether it is over.
+  bool note_wait(const consensus::Missing& missing);
   // Keeps ways to the map replicas open for a few beats.
   void want_map_replicas();
   size_t map_replicas_in_reach() const;

@@ -21,10 +21,16 @@ const Finding* finding_in(const PreVote& pre_vote, ServerId memory) {
 
 }  // namespace
 
-void MapReplicaWatch::beat(bool is_reconciler) {
+void MapReplicaWatch::beat(bool is_reconciler, const memory::HostInfo& own_memory) {
   is_reconciler_ = is_reconciler;
+  const bool is_new =
+      std::exchange(own_incarnation_, own_memory.incarnation) != own_memory.incarnation;
+  if (is_new && !own_memory.forebears.empty() &&
+      std::ranges::count(context_.layout.map().map_replicas, context_.self)) {
+    heirs_ = Heirs::kWait;
+  }
   // A look and a wait may both be longer than a reconciler lasts, so each is seen through.
-  if (is_reconciler || calling_since_ || !useless_since_.empty()) {
+  if (is_reconciler || calling_since_ || !useless_since_.empty() || heirs_ != Heirs::kNone) {
     look();
   } else {
     // Reconcilers change in a failover, which has no time to spare, and several may think so at
@@ -33,7 +39,7 @@ void MapReplicaWatch::beat(bool is_reconciler) {
     status_.reset();
     has_work_ = false;
   }
-  if (is_reconciler && std::exchange(has_work_, false)) lead();
+  if ((is_reconciler || heirs_ == Heirs::kHaveWaited) && std::exchange(has_work_, false)) lead();
 }
 
 void MapReplicaWatch::look() {
@@ -43,6 +49,7 @@ void MapReplicaWatch::look() {
   if (!pre_vote_ && log_.is_time_for_pre_vote(*calling_since_)) pre_vote_ = log_.pre_vote();
   if (!pre_vote_ || !pre_vote_->finished()) return;
   note_absences(*pre_vote_, *calling_since_);
+  note_heirs(*pre_vote_);
   calling_since_.reset();
   judge(*std::exchange(pre_vote_, nullptr));
 }
@@ -82,6 +89,18 @@ void MapReplicaWatch::note_absences(const PreVote& pre_vote, Instant called_sinc
     useless[id] = useless_since_.contains(id) ? useless_since_[id] : called_since;
   }
   useless_since_ = std::move(useless);
+}
+
+void MapReplicaWatch::note_heirs(const PreVote& pre_vote) {
+  consensus::Missing missing = consensus::missing_from(pre_vote.findings());
+  if (const Record* record = pre_vote.newest()) {
+    for (const consensus::Member& member : consensus::members_of(*record)) {
+      if (useless_since_.contains(member.memory)) missing.note(member, std::nullopt);
+    }
+  }
+  const bool have_waited = log_.note_wait(missing);
+  if (have_waited && heirs_ != Heirs::kHaveWaited) lead_after_ = kLongAgo;
+  heirs_ = have_waited ? Heirs::kHaveWaited : missing.heirs.empty() ? Heirs::kNone : Heirs::kWait;
 }
 
 bool MapReplicaWatch::is_lost(ServerId map_replica) const {

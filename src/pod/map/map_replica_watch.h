@@ -8,11 +8,14 @@ namespace tenure::pod {
 // died or lost its vote, or holds a map of which all who knew have died. So now and then the
 // reconciler holds a pre-vote among the map replicas, which takes no permission, and has the log
 // led when there is work for a leader.
+//
+// After a power cut the heirs may have to wait for longer than a reconciler lasts. So their own
+// processes look too, and whoever has seen the wait through has the log led.
 class MapReplicaWatch {
  public:
   MapReplicaWatch(const Context& context, MapLog& log) : context_(context), log_(log) {}
 
-  void beat(bool is_reconciler);
+  void beat(bool is_reconciler, const memory::HostInfo& own_memory);
 
   // By the last pre-vote. Empty unless this process is the reconciler.
   std::optional<MapStatus> status() const { return is_reconciler_ ? status_ : std::nullopt; }
@@ -25,6 +28,7 @@ class MapReplicaWatch {
   void judge(const consensus::PreVote& pre_vote);
   std::string_view why_useless(const consensus::PreVote& pre_vote, ServerId map_replica) const;
   void note_absences(const consensus::PreVote& pre_vote, Instant called_since);
+  void note_heirs(const consensus::PreVote& pre_vote);
   bool is_lost(ServerId map_replica) const;
   MapStatus assess(const consensus::PreVote& pre_vote) const;
   bool needs_leader(const consensus::PreVote& pre_vote, const MapStatus& status) const;
@@ -38,6 +42,8 @@ class MapReplicaWatch {
   std::unique_ptr<consensus::PreVote> pre_vote_;
 
   std::map<ServerId, Instant> useless_since_;  // Those that are absent.
+  Incarnation own_incarnation_;  // Of this server's memory.
+  enum class Heirs { kNone, kWait, kHaveWaited } heirs_{};
   bool was_troubled_ = false;
   std::optional<MapStatus> status_;
   bool has_work_ = false;  // For a leader, by the last pre-vote.

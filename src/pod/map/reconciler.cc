@@ -202,11 +202,11 @@ void Reconciler::note_stall() {
   backlog_until_ = context_.now() + context_.tuning.timeout;
 }
 
-void Reconciler::beat(bool leads_cell) {
+void Reconciler::beat(bool leads_cell, const memory::HostInfo& own_memory) {
   note_stall();
   for (const Pending& pending : std::exchange(to_look_at_, {})) look_at(pending);
   const bool is_first = leads_cell && ring_.proxy_for(CellId(0)) == context_.self;
-  map_replica_watch_.beat(is_first);
+  map_replica_watch_.beat(is_first, own_memory);
   if (!leads_cell || busy_ || context_.now() < look_after_) return;
 
   const std::vector<ServerId> lost_spares = map_replica_watch_.take_lost_spares();

@@ -26,7 +26,7 @@ class Reconciler {
 
   Accepted change(CallId id, ChangeCall call, std::function<void(Changed)> done);
   void cancel(CallId id);
-  void beat(bool leads_cell);
+  void beat(bool leads_cell, const memory::HostInfo& own_memory);
   std::optional<MapStatus> map_status() const { return map_replica_watch_.status(); }
 
  private:
