@@ -106,6 +106,8 @@ class Leader {
   bool may_read() const;
   void begin_reading();
   void load_for_reading(Bytes tail);
+  void read_fork();
+  void read_before_fork();
   void serve_reads();
   std::optional<Bytes> rest_shown_by(Findings findings) const;
   Reachability reachability() const;

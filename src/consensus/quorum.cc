@@ -16,6 +16,14 @@ const Finding* finding_of(Findings findings, ServerId memory) {
   return found == findings.end() ? nullptr : *found;
 }
 
+bool has_accepted(Findings findings, const Member& member, Ballot ballot, const Record& record) {
+  const Finding* finding = finding_of(findings, member.memory);
+  if (!finding || !finding->newest) return false;
+  const Accepted& held = *finding->newest;
+  return held.written_for == member.incarnation && held.ballot == ballot &&
+         held.record.position == record.position && held.record.entry == record.entry;
+}
+
 bool is_removed(const Settings& settings, const Member& member) {
   return std::ranges::count(settings.removed, member.memory) > 0;
 }
@@ -194,13 +202,15 @@ bool is_shown_decided(const Record& record, Findings findings) {
     if (!one->newest) return false;
     if (ballots.went_beyond(*one->newest) && one->newest->record.entry == record.entry) return true;
     const auto holds = [&](const Member& member) {
-      const Finding* finding = finding_of(findings, member.memory);
-      if (!finding || !finding->newest) return false;
-      const Accepted& held = *finding->newest;
-      return held.written_for == member.incarnation && held.ballot == one->newest->ballot &&
-             held.record.position == record.position && held.record.entry == record.entry;
+      return has_accepted(findings, member, one->newest->ballot, record);
     };
     return majority(record.before, holds) && majority(record.after, holds);
+  });
+}
+
+bool is_held_by_all(const Accepted& accepted, Findings findings) {
+  return std::ranges::all_of(members_of(accepted.record), [&](const Member& member) {
+    return has_accepted(findings, member, accepted.ballot, accepted.record);
   });
 }
 

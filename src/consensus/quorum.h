@@ -51,6 +51,8 @@ class BallotProgress {
 // Whether this record was decided: majorities of its members hold it under one ballot, or a ballot
 // under which it is held went beyond it.
 bool is_shown_decided(const Record& record, Findings findings);
+// Whether every member holds it under that ballot, as a fork needs.
+bool is_held_by_all(const Accepted& accepted, Findings findings);
 
 // The members before or after the newest record that have not answered as themselves.
 struct Missing {

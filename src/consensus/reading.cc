@@ -45,7 +45,7 @@ bool Leader::may_read() const {
            environment_.last_info(heard.memory).incarnation != heard.incarnation;
   };
   if (std::ranges::any_of(plan_.heard, is_gone)) return false;
-  return plan_.newest && !plan_.newest->starts_branch() && plan_.excluded.empty() &&
+  return plan_.newest && plan_.excluded.empty() &&
          !has_missed_a_memory() && std::any_of(tracker_.begin(), tracker_.end(), is_full);
 }
 
@@ -58,6 +58,7 @@ void Leader::begin_reading() {
   log_.tail_start = log_.newest.checkpoint;
   phase_ = Phase::kLoading;
   reading_with_ = reachability();
+  if (log_.newest.starts_branch()) return read_fork();
   fetch(environment_, log_.id, request_for_tail(settings, log_.newest, {}), lifetime_.watch(),
         [this](Fetched fetched) { load_for_reading(std::move(fetched.entries)); });
 }
@@ -85,6 +86,34 @@ void Leader::load_for_reading(Bytes tail) {
       ends_in_doubt_ = false;
     }
     serve_reads();
+  });
+}
+
+// A fork's checkpoint writes epochs off, so unlike any other it counts only if it has won.
+void Leader::read_fork() {
+  find_rest([this](const std::optional<Bytes>& fork) {
+    if (ending_) return;
+    if (!fork || fork->empty()) return read_before_fork();
+    log_.tail = *fork;
+    replay(log_.tail) ? serve_reads() : end_at_unreadable_log();
+  });
+}
+
+// That may end at a hole.
+void Leader::read_before_fork() {
+  ByteView entry = log_.newest.entry;
+  const std::optional<Checkpoint> fork = parse_checkpoint(pop_entry(entry));
+  if (!fork) return end_at_unreadable_log();
+  if (fork->index.size() < 2) return end("its recovery has kept nothing to read");
+  log_.id.forks.pop_back();
+  log_.tail_start = fork->index.end()[-2].position;
+  const FetchRequest request{{log_.tail_start, log_.newest.position},
+                             log_.sources(environment_.settings(), log_.tail_start)};
+  fetch(environment_, log_.id, request, lifetime_.watch(), [this](Fetched fetched) {
+    if (ending_) return;
+    if (fetched.entries.empty()) return end("the log before its recovery could not be read");
+    log_.tail = std::move(fetched.entries);
+    replay(log_.tail) ? serve_reads() : end_at_unreadable_log();
   });
 }
 
@@ -126,6 +155,7 @@ std::optional<Bytes> Leader::rest_shown_by(Findings findings) const {
   const Position end = decided_end();
   if (newest.position < end) return Bytes();
   if (newest.position > end) return std::nullopt;
+  if (newest.starts_branch() && !is_held_by_all(*verdict.newest, findings)) return std::nullopt;
   if (is_shown_decided(newest, findings)) return newest.entry;
 
   const auto never_acknowledged = [&](const Member& member) {

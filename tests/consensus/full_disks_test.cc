@@ -1,4 +1,4 @@
-// What full disks still hide. tests/defects runs these.
+// What can be read of the end of a log on full disks.
 
 #include <gmock/gmock.h>
 
@@ -46,7 +46,7 @@ TEST(DISABLED_LastRecordOnFullDisks, IsReadThoughOneOfItsMajorityIsDown) {
   EXPECT_THAT(readable_by(cell.process(1)), Contains("reported"));
 }
 
-TEST(DISABLED_ForkOnFullDisks, HidesNoOlderHistory) {
+TEST(ForkOnFullDisks, HidesNoOlderHistory) {
   Cell cell;
   Process& a = cell.process(0);
   ASSERT_TRUE(a.take_over());
@@ -59,6 +59,22 @@ TEST(DISABLED_ForkOnFullDisks, HidesNoOlderHistory) {
   a.leader.reset();
   for (uint32_t id = 0; id < 3; ++id) fill_disk(cell, id);
   EXPECT_THAT(readable_by(cell.process(1)), Contains("older"));
+  EXPECT_THAT(cell.process(1).machine.words, Contains("(lost)"));
+}
+
+TEST(ForkOnFullDisks, WritesNothingOffUnlessAllHoldIt) {
+  Cell cell;
+  Process& a = cell.process(0);
+  ASSERT_TRUE(a.take_over());
+  ASSERT_TRUE(a.append("older"));
+  ASSERT_TRUE(a.append("newer"));
+  a.leader.reset();
+  for (const uint32_t id : {1, 2}) cell.wipe(id);
+  a.delayed_from_first_write = {2};
+  ASSERT_FALSE(a.recover());
+  a.leader.reset();
+  for (uint32_t id = 0; id < 3; ++id) fill_disk(cell, id);
+  EXPECT_THAT(readable_by(cell.process(1)), testing::ElementsAre("older"));
 }
 
 }  // namespace
