@@ -9,6 +9,9 @@
 namespace tenure::consensus {
 namespace {
 
+// A disk that comes back within so many limits of a takeover keeps its place, and its history.
+constexpr int kLimitsBeforeNextFork = 4;
+
 bool makes_quorums(const Record& record, const Trust& trust, auto voter_for) {
   return trust.is_quorum(record.before, voter_for, record.starts_branch()) &&
          trust.is_quorum(record.after, voter_for, record.starts_branch());
@@ -83,7 +86,8 @@ std::string Leader::explain_holdup() const {
 }
 
 // A fork needs every memory that gave its grant, even if that one's disk then fills or hangs.
-std::string Leader::explain_stalled_fork() const {
+// Empty unless some have long been late, and others have not.
+std::vector<ServerId> Leader::late_for_fork() const {
   const bool forks = plan_.recovery || (plan_.newest && plan_.newest->starts_branch());
   if (!forks || leading() ||
       environment_.now() - started_ < environment_.settings().takeover_limit / 2) {
@@ -101,11 +105,42 @@ std::string Leader::explain_stalled_fork() const {
     has_any_worked |= has_worked;
     if (!has_worked) late.push_back(progress.memory);
   }
-  if (late.empty() || !has_any_worked) return {};
+  return has_any_worked ? late : std::vector<ServerId>();
+}
+
+// Another fork may take its place as safely as it began, if those that failed can count as silent.
+bool Leader::can_fork_without(const std::vector<ServerId>& late) const {
+  const auto has_failed = [&](ServerId memory) { return is_absent(environment_, memory); };
+  const auto is_left = [&](const Member& one) { return !std::ranges::count(late, one.memory); };
+  return plan_.recovery && phase_ == Phase::kRewriting && !late.empty() &&
+         std::ranges::all_of(late, has_failed) &&
+         are_enough_to_fork(environment_.settings(), std::ranges::count_if(members_, is_left));
+}
+
+std::string Leader::explain_stalled_fork() const {
+  const std::vector<ServerId> late = late_for_fork();
+  if (late.empty()) return {};
   return fmt::format(
       "its recovery waits for the disk of memory {}. If that hangs, stop its memory host, and run "
-      "`tenure recover` again",
-      fmt::join(late, ", "));
+      "`tenure recover` again{}",
+      fmt::join(late, ", "), can_fork_without(late) ? ". Or wait: it will go on without it" : "");
+}
+
+std::optional<TakeoverPlan> Leader::plan_to_fork_again() const {
+  const Settings& settings = environment_.settings();
+  if (environment_.now() - started_ < settings.takeover_limit * kLimitsBeforeNextFork) return {};
+  const std::vector<ServerId> late = late_for_fork();
+  if (!can_fork_without(late)) return {};
+  TakeoverPlan plan = plan_;
+  plan.ballot = make_ballot(round_of(ballot()) + 1, settings.self);
+  std::erase_if(plan.memories, [&](ServerId memory) { return std::ranges::count(late, memory); });
+  // The operator's consent passes only to a fork that finds this one the newest record, and keeps
+  // all of it. What the failed disks hold has been read for this one.
+  const Record& fork = log_.newest;
+  plan.consent = {
+      .shown = Preview{settings.group, checksum_in(fork.entry), members_, ballot(), fork.position},
+      .without_unreadable = true};
+  return plan;
 }
 
 }  // namespace tenure::consensus

@@ -58,6 +58,9 @@ class Leader {
   std::string explain_holdup() const;
   // What to do, if a fork has long waited for some of its memories and not for all. Otherwise "".
   std::string explain_stalled_fork() const;
+  // To replace its own fork by one that leaves out the disks that have failed since, once it has
+  // waited long enough for them.
+  std::optional<TakeoverPlan> plan_to_fork_again() const;
   void give_way(std::string reason) { end(std::move(reason)); }
 
   bool idle() const { return leading() && !in_flight_; }
@@ -99,6 +102,8 @@ class Leader {
   // In holdup.cc.
   const Record* record_at_stake() const;
   std::optional<Incarnation> worker_for(const Member& member) const;
+  std::vector<ServerId> late_for_fork() const;
+  bool can_fork_without(const std::vector<ServerId>& late) const;
 
   // In reading.cc.
   bool lacks_room() const;

@@ -88,6 +88,11 @@ bool has_quorums(const Settings& settings, Findings findings, const Record& reco
          trust.is_quorum(record.after, voter_for, needs_all);
 }
 
+// Enough silent memories could be a majority of members that none of the others has heard of.
+bool are_few_silent(const Settings& settings, size_t answered) {
+  return settings.cell.size() - answered < majority_of(settings.replicas);
+}
+
 std::string_view describe(memory::Origin origin) {
   switch (origin) {
     case memory::Origin::kUnsynced:
@@ -242,11 +247,9 @@ Verdict judge(const Settings& settings, Findings findings, const Trust& trust) {
     return newest && has_quorums(settings, findings, newest->record, trust, silent);
   };
   if (suffices(Standing::kSilent)) return {Verdict::Kind::kQuorum, newest};
-  // Enough silent memories could be a majority of members that none of the others has heard of.
-  const bool heard_enough = settings.cell.size() - findings.size() < majority_of(settings.replicas);
   // A fork waits for all its memories, but another may take its place as safely as it began.
-  const bool hopeless =
-      heard_enough && (!suffices(Standing::kVotes) || newest->record.starts_branch());
+  const bool hopeless = are_few_silent(settings, findings.size()) &&
+                        (!suffices(Standing::kVotes) || newest->record.starts_branch());
   return {hopeless ? Verdict::Kind::kHopeless : Verdict::Kind::kTooFew, newest};
 }
 
@@ -264,6 +267,10 @@ std::string explain(const Settings& settings, Findings findings) {
     parts.push_back(fmt::format("memory {} {}", member.memory, state));
   }
   return fmt::format("{}", fmt::join(parts, ", "));
+}
+
+bool are_enough_to_fork(const Settings& settings, size_t answered) {
+  return answered >= settings.replicas && are_few_silent(settings, answered);
 }
 
 std::string bar_to_recovery(const Settings& settings, Findings findings, const Trust& trust,

@@ -85,6 +85,8 @@ Verdict judge(const Settings& settings, Findings findings, const Trust& trust = 
 
 // For an operator: what each memory said.
 std::string explain(const Settings& settings, Findings findings);
+// Whether so many memories can be new members, and meet every quorum of the old branch.
+bool are_enough_to_fork(const Settings& settings, size_t answered);
 // Why an operator may not restart the group from these findings. Empty if they may. A quorum is no
 // bar if the log since the last checkpoint is lost.
 std::string bar_to_recovery(const Settings& settings, Findings findings, const Trust& trust,

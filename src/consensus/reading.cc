@@ -45,8 +45,8 @@ bool Leader::may_read() const {
            environment_.last_info(heard.memory).incarnation != heard.incarnation;
   };
   if (std::ranges::any_of(plan_.heard, is_gone)) return false;
-  return plan_.newest && plan_.excluded.empty() &&
-         !has_missed_a_memory() && std::any_of(tracker_.begin(), tracker_.end(), is_full);
+  return plan_.newest && plan_.excluded.empty() && !has_missed_a_memory() &&
+         std::any_of(tracker_.begin(), tracker_.end(), is_full);
 }
 
 void Leader::begin_reading() {

@@ -96,7 +96,7 @@ struct Record {
   Members after;
   std::vector<Fork> forks;
   Bytes entry;
-  uint64_t follows = 0;  // The checksum of the entry before, which is decided.
+  uint64_t follows = 0;              // The checksum of the entry before, which is decided.
   bool mark_is_written_off = false;  // By a recovery, so nothing was decided that far.
 
   Position end() const { return position + entry.size(); }

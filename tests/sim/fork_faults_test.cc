@@ -94,12 +94,39 @@ TEST_F(BadSpareInRecovery, IsNamedIfItHangsAfterItsGrant) {
   follow_advice();
 }
 
-using DISABLED_BadSpareInMidFork = BadSpareInRecovery;
+using BadSpareInMidFork = BadSpareInRecovery;
 
-TEST_F(DISABLED_BadSpareInMidFork, IsDoneWithoutIfItHangs) {
+TEST_F(BadSpareInMidFork, IsDoneWithoutIfItHangs) {
   at_first_write([&] { pod.memory(spare).slow_disk(1h); });
   recover();
   scheduler.run_for(30s);
+}
+
+TEST_F(BadSpareInMidFork, IsDoneWithoutIfItFills) {
+  at_first_write([&] { pod.memory(spare).set_disk(memory::Access::kFailed); });
+  recover();
+  scheduler.run_for(30s);
+}
+
+TEST_F(BadSpareInMidFork, SoIsTheMemberThatHadTheLog) {
+  const ServerId member = simulation.harness.layout.first_memories(GroupId(0)).back();
+  at_first_write([&] { pod.memory(member).slow_disk(1h); });
+  recover();
+  scheduler.run_for(30s);
+}
+
+// They could be a majority of members that no record which was found names.
+TEST_F(BadSpareInMidFork, IsWaitedForIfThreeFail) {
+  const std::vector<ServerId> members = simulation.harness.layout.first_memories(GroupId(0));
+  const std::array failing{spare, members[3], members[4]};
+  at_first_write([&] {
+    for (const ServerId id : failing) pod.memory(id).set_disk(memory::Access::kFailed);
+  });
+  recover();
+  scheduler.run_for(40s);
+  EXPECT_TRUE(status_of(simulation, 1s).groups.at(0).needs_recovery);
+  for (const ServerId id : failing) pod.memory(id).set_disk(memory::Access::kDone);
+  scheduler.run_for(5s);
 }
 
 }  // namespace

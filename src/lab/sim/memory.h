@@ -31,7 +31,8 @@ class Memory {
   ServerId id() const { return id_; }
   bool running() const { return host_ != nullptr; }
   bool live() const { return running() && pauses_ == 0; }
-  bool gives_grants() const { return live() && !is_hung_; }
+  // Neither its host nor its disk hangs, and that is not full.
+  bool works() const { return live() && !is_hung_ && !disk_.store.failing() && sync_time_ < 10s; }
   const memory::RamStore& store() const { return disk_.store; }
   Incarnation incarnation() const { return disk_.identity.incarnation; }
   // Whether one of its incarnations may stand in for an earlier one, as far as anyone could tell.

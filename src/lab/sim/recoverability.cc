@@ -48,7 +48,7 @@ bool Recoverability::is_fork_held_up(ServerId process) const {
   }
   return newest && newest->record.starts_branch() &&
          std::ranges::any_of(memories_of(newest->record), [&](ServerId id) {
-           return !pod_.memory(id).gives_grants() || pod_.wire.is_parted(process, id);
+           return !pod_.memory(id).works() || pod_.wire.is_parted(process, id);
          });
 }
 

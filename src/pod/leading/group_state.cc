@@ -225,7 +225,8 @@ void GroupState::serve() {
   }
   leader.flush();
   services_.memories.flush_if_heavy();
-  if (leader.ending()) end_term(*leader.ending());
+  if (leader.ending()) return end_term(*leader.ending());
+  if (auto plan = leader.plan_to_fork_again()) fork_again(*std::move(plan));
 }
 
 GroupStatus GroupState::status(bool counts_primaries) const {
@@ -322,6 +323,15 @@ void GroupState::begin_recovery(Previews::Confirmation confirmation) {
   term()->ledger.bequeath(refusals_);
   term()->recover_after = call.after_epoch;
   term()->recoverer = std::move(confirmation.incoming);
+}
+
+void GroupState::fork_again(consensus::TakeoverPlan plan) {
+  const Epoch recover_after = term()->recover_after;
+  std::optional<Incoming> recoverer = std::move(term()->recoverer);
+  resign("its recovery goes on without the disks that have failed");
+  begin_term(std::move(plan));
+  term()->recover_after = recover_after;
+  term()->recoverer = std::move(recoverer);
 }
 
 consensus::Ballots GroupState::ballots_of_fork(ByteView state) const {

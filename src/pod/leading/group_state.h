@@ -84,6 +84,7 @@ class GroupState : public consensus::Environment {
   GroupStatus status_by_pre_vote() const;
   void recover(Incoming incoming);
   void begin_recovery(Previews::Confirmation confirmation);
+  void fork_again(consensus::TakeoverPlan plan);
   OnAnswer waking(OnAnswer done);
   bool is_far(ServerId memory) const {
     return goal_ && std::ranges::count(context_.layout.servers_in(*goal_), memory);

@@ -42,7 +42,7 @@ class MapReplicaWatch {
   std::unique_ptr<consensus::PreVote> pre_vote_;
 
   std::map<ServerId, Instant> useless_since_;  // Those that are absent.
-  Incarnation own_incarnation_;  // Of this server's memory.
+  Incarnation own_incarnation_;                // Of this server's memory.
   enum class Heirs { kNone, kWait, kHaveWaited } heirs_{};
   bool was_troubled_ = false;
   std::optional<MapStatus> status_;
