@@ -32,6 +32,13 @@ bool contains(const std::vector<uint32_t>& servers, uint32_t server) {
   return std::ranges::count(servers, server) > 0;
 }
 
+std::string ask_for_files(uint32_t shard, uint32_t best_server) {
+  return fmt::format(
+      "copies in sync have old or empty files. Put theirs back, or give up any writes that they "
+      "alone had with `tenure shards {}={} --force`",
+      shard, best_server);
+}
+
 }  // namespace
 
 Message Primary::serve(const Message& request) {
@@ -141,10 +148,7 @@ bool Primary::take_over(Clock::duration patience) {
     return copy.in_sync && has.writes + 1 >= most.writes && (has != Version{} || has == most);
   };
   if (std::ranges::none_of(copies_, is_recent_member)) {
-    return give_up(fmt::format(
-        "the copies in sync have old or empty files. Put theirs back, or give up any writes that "
-        "they alone had with `tenure shards {}={} --force`",
-        volume_.id, best->server));
+    return give_up(ask_for_files(volume_.id, best->server));
   }
 
   // A copy that differs by a write that was never acknowledged leaves, and tend() brings it back.
@@ -169,7 +173,15 @@ bool Primary::take_over_in_doubt() {
   const auto rank = [](const Peer& copy) {
     return std::pair(copy.reply.header.version, !copy.reply.header.restarted);
   };
-  const auto best = rank(*std::ranges::max_element(copies_, {}, rank));
+  const Peer& newest_copy = *std::ranges::max_element(copies_, {}, rank);
+  const auto best = rank(newest_copy);
+  // It may have gone on alone, with a disk that is not there now.
+  const auto is_blank_member = [](const Peer& copy) {
+    return copy.in_sync && copy.reply.header.version == Version{};
+  };
+  if (best.first != Version{} && std::ranges::any_of(copies_, is_blank_member)) {
+    return give_up(ask_for_files(volume_.id, newest_copy.server));
+  }
   std::erase_if(copies_, [&](const Peer& copy) { return rank(copy) != best; });
   for (Peer& copy : copies_) copy.in_sync = true;
   const auto [newest, ran_all_along] = best;
@@ -192,7 +204,7 @@ bool Primary::compare_copies() {
     if (!std::ranges::all_of(copies_, agrees)) {
       return give_up(
           "copies of one version differ: remove the file of any that had been dropped, or else of "
-          "all but one");
+          "all but one, and name the rest with `tenure shards --force`");
     }
   }
   return true;

@@ -83,6 +83,22 @@ def test_equal_copies_in_doubt_are_served_though_one_disk_is_slow(rig):
     assert "differ" not in rig.log()
 
 
+def test_copies_in_doubt_wait_for_members_whose_disks_are_not_mounted(rig):
+    register = drop_a_copy_and_make_the_pod_forget(rig)
+    files = {server: rig.file(server, VOLUME) for server in KEPT}
+    for server, file in files.items():
+        file.rename(file.with_suffix(".away"))
+        rig.daemons[server].start()
+    check_what_is_answered(rig, register)
+    logs = [rig.folder / f"daemon-{server}.log" for server in HOMES]
+    eventually(lambda: any("empty files" in log.read_text() for log in logs), "it asks for help")
+    for server, file in files.items():
+        rig.daemons[server].kill()
+        file.with_suffix(".away").rename(file)
+    rig.mend()
+    register.check()
+
+
 def test_copies_in_doubt_that_have_one_version_and_differ_wait_for_an_operator(rig):
     register = drop_a_copy_and_make_the_pod_forget(rig)
     rig.daemons[DROPPED].kill()
@@ -95,5 +111,6 @@ def test_copies_in_doubt_that_have_one_version_and_differ_wait_for_an_operator(r
     check_what_is_answered(rig, register)
     rig.daemons[DROPPED].kill()
     rig.file(DROPPED, VOLUME).unlink()
+    rig.pod.cli("shards", f"{VOLUME}={KEPT[0]},{KEPT[1]}", "--force", "--restart-map")
     rig.mend()
     register.check()
