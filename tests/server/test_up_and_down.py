@@ -330,3 +330,37 @@ def test_version_and_completion(tmp_path, monkeypatch):
         ask = f"COMP_WORDS=({TENURE} {words}); COMP_CWORD={len(words.split())}; _tenure"
         shown = subprocess.check_output(["bash", "-c", f"{script}\n{ask}; echo ${{COMPREPLY[*]}}"])
         assert set(shown.decode().split()) == expected
+
+
+def can_mount():
+    return subprocess.run(["unshare", "--mount", "true"], check=False).returncode == 0
+
+
+@pytest.mark.skipif(not can_mount(), reason="it needs a /dev/shm of its own")
+def test_another_user_who_takes_the_folder_in_ram_stops_no_pod_at_any_boot(tmp_path):
+    script = f"""
+        boot() {{
+            mount -t tmpfs tmpfs /dev/shm
+            for name; do mkdir "$name" && chown 65534 "$name"; done
+        }}
+        run() {{
+            {TENURE} up --detach "$@"
+            {TENURE} status --dir "$2"
+            test -e "$(sed -n 's/^ram_dir = "\\(.*\\)"/\\1/p' "$2"/servers/2/server.toml)/claim"
+            {TENURE} down --dir "$2"
+        }}
+        usual=/dev/shm/tenure-{os.getuid()}
+        tiny="{' '.join(map(str, TINY))}"
+        boot
+        run --dir old $tiny
+        boot $usual
+        run --dir new $tiny & first=$!
+        run --dir old
+        wait $first
+        boot $usual $usual.instead-*
+        run --dir new
+        boot
+        run --dir new
+        test "$(echo /dev/shm/*)" = $usual
+    """
+    subprocess.run(["unshare", "--mount", "sh", "-exc", script], cwd=tmp_path, check=True)

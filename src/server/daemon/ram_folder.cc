@@ -5,8 +5,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <map>
 #include <optional>
-#include <set>
 
 #include "base/descriptor.h"
 
@@ -20,20 +20,26 @@ std::optional<struct stat> status_of(const Path& path) {
   return ::lstat(path.c_str(), &status) == 0 ? std::optional(status) : std::nullopt;
 }
 
-bool is_own_folder(const Path& path) {
-  const auto status = status_of(path);
-  return status && S_ISDIR(status->st_mode) && status->st_uid == ::geteuid();
-}
-
-std::optional<Path> substitute_for(const Path& wanted) {
-  const std::string prefix = wanted.string() + kSubstituteMark;
-  std::set<Path> found;
+// The first that this user made of the folder and its substitutes. Inodes in RAM are numbered as
+// they are made, so all who look agree on it, even while others are making more.
+std::optional<Path> first_own_folder_for(const Path& wanted) {
+  std::map<ino_t, Path> found;
   std::error_code error;
   for (std::filesystem::directory_iterator entry(wanted.parent_path(), error), end;
        !error && entry != end; entry.increment(error)) {
-    if (entry->path().string().starts_with(prefix) && is_own_folder(*entry)) found.insert(*entry);
+    const Path& path = entry->path();
+    if (!is_folder_for(wanted, path) || !is_own_folder(path)) continue;
+    if (const auto status = status_of(path)) found.emplace(status->st_ino, path);
   }
-  return found.empty() ? std::nullopt : std::optional(*found.begin());
+  return found.empty() ? std::nullopt : std::optional(found.begin()->second);
+}
+
+// False if the name is taken.
+bool try_to_make(const Path& folder) { return ::mkdir(folder.c_str(), 0700) == 0 || errno != EEXIST; }
+
+Path make_substitute_for(const Path& wanted) {
+  std::string name = wanted.string() + kSubstituteMark + "XXXXXX";
+  return ::mkdtemp(name.data()) != nullptr ? Path(name) : wanted;
 }
 
 // A daemon that is run by the wrong user must be refused instead, or a memory would have two
@@ -54,14 +60,27 @@ Path choose_ram_folder(const ServerFile& server) {
   const Descriptor secrets(::open(server.secrets_file.c_str(), O_RDONLY | O_CLOEXEC));
   ::flock(secrets.get(), LOCK_EX);
   // Even if the name is free again, the witness is there.
-  if (const auto substitute = substitute_for(wanted)) return *substitute;
-  const bool is_taken = ::mkdir(wanted.c_str(), 0700) != 0 && errno == EEXIST;
-  if (!is_taken || !may_be_taken_by_stranger(wanted, secrets)) return wanted;
-  std::string name = wanted.string() + kSubstituteMark + "XXXXXX";
-  return ::mkdtemp(name.data()) != nullptr ? Path(name) : wanted;
+  if (const auto substitute = first_own_folder_for(wanted)) return *substitute;
+  if (try_to_make(wanted) || !may_be_taken_by_stranger(wanted, secrets)) return wanted;
+  return make_substitute_for(wanted);
 }
 
 }  // namespace
+
+bool is_own_folder(const Path& path) {
+  const auto status = status_of(path);
+  return status && S_ISDIR(status->st_mode) && status->st_uid == ::geteuid();
+}
+
+bool is_folder_for(const Path& wanted, const Path& folder) {
+  return folder == wanted || folder.string().starts_with(wanted.string() + kSubstituteMark);
+}
+
+Path own_folder_for(const Path& wanted) {
+  if (const auto folder = first_own_folder_for(wanted)) return *folder;
+  if (!try_to_make(wanted) && !is_own_folder(wanted)) make_substitute_for(wanted);
+  return first_own_folder_for(wanted).value_or(wanted);
+}
 
 Result<Path> claim_ram_folder(const ServerFile& server) {
   Path folder = choose_ram_folder(server);

@@ -8,4 +8,10 @@ namespace tenure::server {
 // both daemons use a folder beside it, whose name nobody can foresee, until the machine stops.
 Result<Path> claim_ram_folder(const ServerFile& server);
 
+// Likewise for a folder that any of this user's programs may be making at the same time.
+Path own_folder_for(const Path& wanted);
+// Whether it has that name, or one that is used instead.
+bool is_folder_for(const Path& wanted, const Path& folder);
+bool is_own_folder(const Path& path);
+
 }  // namespace tenure::server

@@ -13,6 +13,7 @@
 
 #include "base/descriptor.h"
 #include "server/config/pod_file.h"
+#include "server/daemon/ram_folder.h"
 
 namespace tenure::server {
 namespace {
@@ -30,7 +31,9 @@ constexpr char kMorePorts[] = "more-ports";
 constexpr char kMissed[] = "missed";
 constexpr auto kLongestMove = std::chrono::hours(24);
 
-Path root() { return fmt::format("/dev/shm/tenure-{}", ::geteuid()); }
+Path usual_root() { return fmt::format("/dev/shm/tenure-{}", ::geteuid()); }
+
+Path root() { return own_folder_for(usual_root()); }
 
 Result<Descriptor> lock_root() {
   if (auto made = make_private_folder(root()); !made) return tl::unexpected(made.error());
@@ -149,6 +152,11 @@ Result<uint16_t> choose_ports(const std::vector<bool>& taken, uint32_t count) {
 }  // namespace
 
 Path ram_dir_of(PodId pod) { return root() / to_text(pod); }
+
+bool has_moved(const Path& ram_dir) {
+  const Path former_root = ram_dir.parent_path();
+  return is_folder_for(usual_root(), former_root) && !is_own_folder(former_root);
+}
 
 Result<uint16_t> stake(Claim claim) {
   const auto lock = lock_root();

@@ -23,7 +23,10 @@ struct Claim {
   std::vector<PortRun> later_ports;  // Of servers that have joined the pod.
 };
 
+// Anybody may take the usual name first, so it may be elsewhere after each boot.
 Path ram_dir_of(PodId pod);
+// Whether that is an earlier answer of ram_dir_of, which no longer holds.
+bool has_moved(const Path& ram_dir);
 
 // Records the claim, in place of any earlier one of that pod, and returns its first port. Ports are
 // chosen outside the range that the kernel gives to outgoing connections, so that they stay free

@@ -1,5 +1,7 @@
 // A local pod's files: making them, and reading them back.
 
+#include <absl/strings/str_replace.h>
+
 #include "base/clock.h"
 #include "base/cores.h"
 #include "fabric/faults.h"
@@ -187,7 +189,6 @@ Result<LocalPod> LocalPod::open(const Path& given, Lifetime lifetime) {
 
   std::unique_ptr<State> state(
       new State{dir, lifetime, std::move(config->pod), config->secrets, *std::move(layout)});
-  state->fault_control = config->server.fault_control;
   LocalPod pod(std::move(state));
   if (auto read = pod.read_servers(); !read) return tl::unexpected(read.error());
   return pod;
@@ -201,6 +202,7 @@ Result<> LocalPod::read_servers() {
     if (id.value >= listed.size() && !fs::exists(folder / "server.toml", ignored)) break;
     const auto server = ServerFile::read(folder / "server.toml");
     if (!server) return tl::unexpected(server.error());
+    if (id.value == 0) state_->fault_control = server->fault_control;
     if (id.value == listed.size()) {
       const auto map = decode<pod::PodMap>(read_file(server->map_file).value_or(""));
       if (!map || id.value >= map->servers.size()) return fail("{} lacks its map", folder.string());
@@ -218,6 +220,24 @@ Result<> LocalPod::read_servers() {
   }
   find_programs();
   return {};
+}
+
+Result<> LocalPod::follow_ram_dir() {
+  const Path ram_dir = ram_dir_of(state_->pod.id);
+  bool has_changed = false;
+  for (const LocalServer& server : servers()) {
+    const Path former = server.witness.parent_path();
+    if (!has_moved(former)) continue;
+    const Path file = folder_of(dir(), server.id.value) / "server.toml";
+    auto written = read_file(file).and_then([&](const std::string& text) {
+      return write_file(file, absl::StrReplaceAll(text, {{former.string(), ram_dir.string()}}));
+    });
+    if (!written) return written;
+    has_changed = true;
+  }
+  if (!has_changed) return {};
+  state_->servers.clear();
+  return read_servers();
 }
 
 Result<> LocalPod::write_pod_json() {

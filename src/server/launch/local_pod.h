@@ -134,6 +134,8 @@ class LocalPod {
                                  Lifetime lifetime, uint16_t first_port);
   // Those beyond the ones that are known.
   Result<> read_servers();
+  // Has each server.toml name the folder in RAM that the pod has since the last boot.
+  Result<> follow_ram_dir();
   Result<> start_server(ServerId server);
 
   std::unique_ptr<State> state_;

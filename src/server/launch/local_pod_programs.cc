@@ -113,6 +113,7 @@ Result<> LocalPod::start_all() {
   find_programs();
   if (auto free = check_ports(); !free) return free;
   // After a reboot, nothing is left in RAM.
+  if (auto followed = follow_ram_dir(); !followed) return followed;
   if (auto staked = stake(state_->claim()); !staked) return tl::unexpected(staked.error());
   if (std::ranges::all_of(state_->programs, [](Running& program) { return program.await_end(); })) {
     auto faults = fabric::Faults::create(fault_control());
