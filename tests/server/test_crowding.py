@@ -179,3 +179,35 @@ def test_a_newcomer_does_not_wait_for_all_who_send_much(make_pod):
             os.kill(process.pid, signal.SIGCONT)
         eventually(lambda: len(logged()) > len(links), "all have been read")
     assert logged().index("Vouch") < len(links) / 2
+
+
+def all_but_the_end(stream, method, request, token):
+    """The frames of a call but for its last byte, and the frame with that."""
+    data = b"\0" + len(request).to_bytes(4, "big") + request
+    parts = (data[:-1][at : at + 16_000] for at in range(0, len(data) - 1, 16_000))
+    start = frame(HEADERS, END_HEADERS, stream, header_block(PATH + method, token))
+    start += b"".join(frame(DATA, 0, stream, part) for part in parts)
+    return start, frame(DATA, END_STREAM, stream, data[-1:])
+
+
+@pytest.mark.parametrize("calls, entries", [(1, 150_000), (8, 20_000)])
+def test_a_small_call_does_not_wait_while_large_ones_are_parsed(make_pod, calls, entries):
+    """Their last bytes come just before it. They are refused as soon as they are parsed."""
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    token, request = pod.json["token"], b"\x12\x00" * entries + b"\xff"
+    large = [all_but_the_end(2 * n + 1, "SetCandidates", request, token) for n in range(calls)]
+    small = 2 * calls + 1
+    with greet(pod.json["servers"][0]["grpc"]) as link:
+        link.sendall(b"".join(start for start, _ in large) + frame(PING, 0, 0, bytes(8)))
+        await_frame(link, PING)
+        link.sendall(b"".join(end for _, end in large) + call(small, PATH + "Describe", b"", token))
+        answered = (stream for kind, _, stream in frames_from(link) if kind == HEADERS)
+        assert next(answered) == small
+        eventually(lambda: ended(pod, "SetCandidates", "INVALID_ARGUMENT") == calls, "they end")
+
+
+def test_the_largest_list_of_candidates_comes_whole(make_pod):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    pod.settles()
+    request = pb.GetCandidatesRequest(shards=[0] * (1 << 18), partial=True)
+    assert len(pod.call("GetCandidates", request).candidates) == 1 << 18

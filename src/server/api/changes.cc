@@ -35,14 +35,17 @@ Result<std::string> check_address(const std::string& text, std::optional<ServerI
 
 Result<pod::Change> to_change(const Request::Add& request, const Backend& backend) {
   pod::Add add;
+  std::vector<Address> earlier;
   for (const Request::Newcomer& newcomer : request.newcomers()) {
     const auto address = check_address(newcomer.address(), std::nullopt, backend);
     if (!address) return tl::unexpected(address.error());
-    for (const pod::Add::Newcomer& other : add.newcomers) {
-      if (!Address::parse(other.address)->overlaps(*Address::parse(*address))) continue;
-      return fail("{} overlaps {}; each needs {} ports in a row", *address, other.address,
+    const Address own = *Address::parse(*address);
+    for (const Address& other : earlier) {
+      if (!other.overlaps(own)) continue;
+      return fail("{} overlaps {}; each needs {} ports in a row", *address, other.of(Port::kGrpc),
                   kPortsPerServer);
     }
+    earlier.push_back(own);
     add.newcomers.push_back({RackId(newcomer.rack()), *address});
   }
   return add;

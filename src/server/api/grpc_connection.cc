@@ -102,6 +102,8 @@ void GrpcConnection::on_trusted() {
   if (!std::exchange(trusted_, true)) listener_.trust(id_);
 }
 
+SideThread& GrpcConnection::side_thread() { return listener_.side_thread; }
+
 void GrpcConnection::schedule(Priority priority) {
   if (std::exchange(scheduled_, true)) return;
   RpcLoop::Task turn = [weak = weak_from_this(), priority] {

@@ -40,6 +40,7 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection>,
   void take_input();
   void on_work() override;
   void on_trusted() override;
+  SideThread& side_thread() override;
   void write() override;
   void on_written() override;
 

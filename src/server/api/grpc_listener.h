@@ -37,6 +37,7 @@ class GrpcListener {
   StrangerTurns stranger_turns{
       [this](RpcLoop::Task task) { loop.defer(std::move(task), RpcLoop::Priority::kStranger); },
       [this] { note_shut_out(); }};
+  SideThread side_thread{loop};
   WriteBatch writes{loop};  // Used only while it is crowded.
 
  private:

@@ -22,6 +22,7 @@ class Http2Session {
     virtual void on_work() = 0;
     virtual void on_trusted() = 0;
     virtual Peer& peer() = 0;
+    virtual SideThread& side_thread() = 0;
 
    protected:
     ~Owner() = default;
@@ -58,6 +59,7 @@ class Http2Session {
   void stir(std::shared_ptr<Rpc> rpc);
   void trust() { owner_.on_trusted(); }
   Peer& peer() { return owner_.peer(); }
+  SideThread& side_thread() { return owner_.side_thread(); }
 
  private:
   struct Callbacks;

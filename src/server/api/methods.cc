@@ -18,37 +18,48 @@ Instant node_deadline(const Rpc& rpc) {
   return deadline - std::clamp<Duration>(left / 8, 1ms, 100ms);
 }
 
+// A reply, which keeps its call's places for as long as it is held.
 template <typename T>
-void answer(Api&, Rpc& rpc, const T& reply) {
-  rpc.reply(to_message(reply));
+using Held = std::shared_ptr<const T>;
+
+template <typename T>
+void answer(Api&, Rpc& rpc, const Held<T>& reply) {
+  rpc.reply(to_message(*reply));
 }
 
-void answer(Api& api, Rpc& rpc, const std::shared_ptr<const pod::PodStatus>& status) {
-  rpc.reply(to_message(*status, api.backend));
+void answer(Api& api, Rpc& rpc, const Held<std::shared_ptr<const pod::PodStatus>>& status) {
+  rpc.reply(to_message(**status, api.backend));
 }
 
-void answer(Api&, Rpc& rpc, const pod::Answers& answers) {
-  if (answers.overloaded) {
+void answer(Api&, Rpc& rpc, const Held<pod::Answers>& answers) {
+  if (answers->overloaded) {
     // The leaders' back-off may be over by now. This only tells the client why.
     rpc.push_back(0ms);
-    if (std::ranges::count(answers.outcomes, pod::Outcome::kUnavailable) ==
-        std::ssize(answers.outcomes)) {
+    if (std::ranges::count(answers->outcomes, pod::Outcome::kUnavailable) ==
+        std::ssize(answers->outcomes)) {
       return rpc.finish(grpc::RESOURCE_EXHAUSTED, pod::kBusyMessage);
     }
   }
-  rpc.reply(to_message(answers));
+  rpc.reply(to_message(*answers));
+}
+
+// Each set is a message of its own, and so costs what dozens of other entries do.
+void answer_each(Api&, Rpc& rpc, const Held<pod::CandidateSets>& sets) {
+  constexpr size_t kMaxSetsInLoop = 1 << 14;
+  if (sets->size() <= kMaxSetsInLoop) return rpc.reply(to_message(*sets));
+  rpc.reply_aside([sets] { return to_message(*sets); });
 }
 
 // To a caller that knows nothing of `unavailable`, such an entry would say "any server".
-void answer_all_or_none(Api& api, Rpc& rpc, const pod::CandidateSets& sets) {
-  if (std::ranges::count(sets, pod::CandidateSets::value_type()) == 0)
-    return answer(api, rpc, sets);
+void answer_all_or_none(Api& api, Rpc& rpc, const Held<pod::CandidateSets>& sets) {
+  if (std::ranges::count(*sets, pod::CandidateSets::value_type()) == 0)
+    return answer_each(api, rpc, sets);
   rpc.finish(grpc::UNAVAILABLE,
              "the groups of some of those shards are unavailable; retry, or set `partial`");
 }
 
 template <typename T>
-using Respond = void (*)(Api&, Rpc&, const T&);
+using Respond = void (*)(Api&, Rpc&, const Held<T>&);
 
 // `start` is given what is to take the reply, and returns the call's handle. The Node's thread only
 // passes the reply on, and it becomes a message on the loop's. The call's places return then, so
@@ -58,10 +69,12 @@ void await_reply(Api& api, Rpc& rpc, Respond<T> respond, Start start) {
   const auto held = std::make_shared<Backend::Handle>();
   *held = start([&api, respond, held, weak = rpc.weak_from_this()](Backend::Reply<T> reply) {
     const auto priority = reply ? RpcLoop::Priority::kInTurn : RpcLoop::Priority::kAtOnce;
+    const auto kept = std::make_shared<std::pair<Backend::Reply<T>, decltype(held)>>(std::move(reply), held);
     api.loop.post(
-        [&api, respond, held, weak, reply = std::move(reply)] {
+        [&api, respond, weak, kept] {
+          const Backend::Reply<T>& reply = kept->first;
           if (const auto rpc = weak.lock())
-            reply ? respond(api, *rpc, *reply) : refuse(*rpc, reply.error());
+            reply ? respond(api, *rpc, Held<T>(kept, &*reply)) : refuse(*rpc, reply.error());
         },
         priority);
   });
@@ -99,24 +112,33 @@ bool refuse_if_behind(Api& api, Rpc& rpc) {
   return true;
 }
 
-// As it arrives, whatever comes of it.
-void log_call(const Rpc& rpc, const google::protobuf::Message& request,
-              std::string_view more = {}) {
+std::string for_log(const google::protobuf::Message& request) {
   constexpr size_t kMaxLoggedBytes = 2 << 10;
   const size_t size = request.ByteSizeLong();
-  spdlog::info("event=admin_call method={} {} request={:?}{}",
-               rpc.method().substr(rpc.method().rfind('/') + 1), rpc.caller(),
-               size <= kMaxLoggedBytes ? request.ShortDebugString() : fmt::format("{} bytes", size),
-               more);
+  return fmt::format("request={:?}", size <= kMaxLoggedBytes ? request.ShortDebugString() : fmt::format("{} bytes", size));
 }
 
 // The map that a library names is no part of what the operator asked for.
-void log_change(const Rpc& rpc, v1::ChangeRequest request) {
+std::string change_for_log(v1::ChangeRequest request) {
   const std::string made_on =
       request.has_made_on_map() ? fmt::format(" made_on_map={}", request.made_on_map()) : "";
   request.clear_made_on_map();
-  log_call(rpc, request, made_on);
+  return for_log(request) + made_on;
 }
+
+// As it arrives, whatever comes of it.
+void log_call(const Rpc& rpc, std::string_view request) {
+  spdlog::info("event=admin_call method={} {} {}", rpc.method().substr(rpc.method().rfind('/') + 1),
+               rpc.caller(), request);
+}
+
+// A request whose entries are messages. Its own form is dear to convert and to free, so only this
+// comes back to the loop.
+template <typename Call>
+struct Converted {
+  Call call;
+  std::string for_log;
+};
 
 }  // namespace
 
@@ -139,7 +161,7 @@ void serve_read(Api& api, Rpc& rpc) {
 void serve_candidates(Api& api, Rpc& rpc) {
   if (refuse_if_behind(api, rpc)) return;
   rpc.read<v1::GetCandidatesRequest>([&](const v1::GetCandidatesRequest& request) {
-    const auto respond = request.partial() ? answer<pod::CandidateSets> : answer_all_or_none;
+    const auto respond = request.partial() ? answer_each : answer_all_or_none;
     const size_t weight = api.backend.weight_of(request.shards_size(), pod::kWeightOfList);
     ask_about_shards(api, rpc, to_call(request), weight, respond);
   });
@@ -147,15 +169,18 @@ void serve_candidates(Api& api, Rpc& rpc) {
 
 void serve_set_candidates(Api& api, Rpc& rpc) {
   if (refuse_if_behind(api, rpc)) return;
-  rpc.read<v1::SetCandidatesRequest>([&](const v1::SetCandidatesRequest& request) {
-    if (request.force()) {
+  const auto convert = [](const v1::SetCandidatesRequest& request) {
+    return Converted<pod::SetCandidatesCall>{to_call(request), request.force() ? for_log(request) : ""};
+  };
+  rpc.read_as<v1::SetCandidatesRequest>(convert, [&](Converted<pod::SetCandidatesCall>& request) {
+    if (const bool is_forced = !request.call.primary; is_forced) {
       if (!rpc.is_by_admin()) {
         return rpc.finish(grpc::PERMISSION_DENIED, "`force` needs the pod's admin token");
       }
-      log_call(rpc, request);
+      log_call(rpc, request.for_log);
     }
-    const size_t weight = api.backend.weight_of(request.entries_size(), pod::kWeightOfList);
-    ask_about_shards<pod::SetAnswers>(api, rpc, to_call(request), weight);
+    const size_t weight = api.backend.weight_of(request.call.entries.size(), pod::kWeightOfList);
+    ask_about_shards<pod::SetAnswers>(api, rpc, std::move(request.call), weight);
   });
 }
 
@@ -177,7 +202,7 @@ void serve_ping(Api& api, Rpc& rpc) {
 
 void serve_recover(Api& api, Rpc& rpc) {
   rpc.read<v1::RecoverRequest>([&](const v1::RecoverRequest& request) {
-    log_call(rpc, request);
+    log_call(rpc, for_log(request));
     const pod::RecoverCall call{GroupId(request.group()),    request.confirmed(),
                                 request.without_vouch(),     Epoch(request.after_epoch()),
                                 request.clocks_are_right(),  request.preview(),
@@ -188,27 +213,31 @@ void serve_recover(Api& api, Rpc& rpc) {
 
 void serve_vouch(Api& api, Rpc& rpc) {
   rpc.read<v1::VouchRequest>([&](const v1::VouchRequest& request) {
-    log_call(rpc, request);
+    log_call(rpc, for_log(request));
     ask<std::vector<GroupId>>(api, rpc, to_call(request));
   });
 }
 
 void serve_change(Api& api, Rpc& rpc) {
-  rpc.read<v1::ChangeRequest>([&](const v1::ChangeRequest& request) {
-    // Before the log, which may keep this thread waiting while the map goes on.
-    const pod::ChangeCall::Arrival arrival{clock_now(), api.backend.layout()->map().version};
-    log_change(rpc, request);
-    auto call = to_call(request, api.backend);
-    if (!call) return rpc.finish(grpc::INVALID_ARGUMENT, call.error());
-    call->arrival = arrival;
-    call->deadline = node_deadline(rpc);
-    ask<pod::Changed>(api, rpc, *std::move(call));
+  using Change = Converted<Result<pod::ChangeCall>>;
+  const auto convert = [&backend = api.backend](v1::ChangeRequest& request) {
+    // Before the log, which may keep the loop waiting while the map goes on.
+    const pod::ChangeCall::Arrival arrival{clock_now(), backend.layout()->map().version};
+    auto call = to_call(request, backend);
+    if (call) call->arrival = arrival;
+    return Change{std::move(call), change_for_log(std::move(request))};
+  };
+  rpc.read_as<v1::ChangeRequest>(convert, [&](Change& change) {
+    log_call(rpc, change.for_log);
+    if (!change.call) return rpc.finish(grpc::INVALID_ARGUMENT, change.call.error());
+    change.call->deadline = node_deadline(rpc);
+    ask<pod::Changed>(api, rpc, *std::move(change.call));
   });
 }
 
 void serve_rebalance(Api& api, Rpc& rpc) {
   rpc.read<v1::RebalanceRequest>([&](const v1::RebalanceRequest& request) {
-    log_call(rpc, request);
+    log_call(rpc, for_log(request));
     const pod::RebalanceCall call{request.confirmed()};
     ask<pod::Imbalance>(api, rpc, call);
   });

@@ -41,6 +41,7 @@ class Peer {
   std::string describe(const Secrets& secrets, std::string_view authorization) const;
 
   Appetite appetite;
+  uint64_t side_round = 0;  // For the SideThread.
   bool is_daemon = false;  // It has called KeepAlive.
 
  private:

@@ -80,4 +80,16 @@ RequestSize measure(const MessageType& type, std::string_view bytes) {
   return count_fields(type, bytes, false, counts);
 }
 
+Result<> parse(std::string_view bytes, google::protobuf::Message& request) {
+  const RequestSize measured = measure(*request.GetDescriptor(), bytes);
+  if (measured == RequestSize::kTooManyEntries)
+    return fail("a request has at most {} entries; split it", kMaxRequestEntries);
+  if (measured == RequestSize::kMalformed ||
+      !request.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) {
+    return fail("the request is not a {}", request.GetTypeName());
+  }
+  request.DiscardUnknownFields();
+  return {};
+}
+
 }  // namespace tenure::server

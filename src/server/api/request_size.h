@@ -2,9 +2,11 @@
 // memory.
 #pragma once
 
-#include <google/protobuf/descriptor.h>
+#include <google/protobuf/message.h>
 
 #include <string_view>
+
+#include "base/result.h"
 
 namespace tenure::server {
 
@@ -19,5 +21,8 @@ enum class RequestSize { kFits, kTooManyEntries, kMalformed };
 // Counts each field's entries throughout the request. Fields that this release does not know count
 // together, as one.
 RequestSize measure(const google::protobuf::Descriptor& type, std::string_view bytes);
+
+// Measures it first. The error is for the caller.
+Result<> parse(std::string_view bytes, google::protobuf::Message& request);
 
 }  // namespace tenure::server

@@ -9,7 +9,6 @@
 #include "base/check.h"
 #include "base/clock.h"
 #include "server/api/http2_session.h"
-#include "server/api/request_size.h"
 
 namespace tenure::server {
 namespace {
@@ -18,6 +17,9 @@ namespace {
 constexpr size_t kPrefixBytes = 5;
 // For a stranger, and for a method that takes no lists.
 constexpr size_t kMaxSmallRequestBytes = 64 << 10;
+// To parse a larger request can take over ten milliseconds.
+constexpr size_t kMaxBytesParsedInLoop = 256 << 10;
+constexpr size_t kTinyRequestBytes = 256;
 // Longer than any method's. A refused call keeps its path until the refusal has left.
 constexpr size_t kMaxPathBytes = 128;
 // As HTTP/2 counts them.
@@ -107,11 +109,10 @@ void Rpc::take_turn(const Handler& handler) {
   deliver_request();
 }
 
-void Rpc::read_into(Message& request, grpc::StatusCode if_none, RpcLoop::Task then) {
-  request_ = &request;
-  takes_bulk_ = carries_bulk(*request.GetDescriptor());
+void Rpc::read_with(Parser parser, const google::protobuf::Descriptor& type, grpc::StatusCode if_none) {
+  takes_bulk_ = carries_bulk(type);
   if_none_ = if_none;
-  on_read_ = std::move(then);
+  on_read_ = std::move(parser);
   if (consumed_ < incoming_.size() || requests_over_) stir();
 }
 
@@ -124,44 +125,84 @@ void Rpc::deliver_request() {
   if (size > most || rest.size() > kPrefixBytes + most_waiting) {
     return finish(grpc::RESOURCE_EXHAUSTED, fmt::format("a request has at most {} bytes", most));
   }
-  if (!on_read_) return;
+  if (!on_read_ || is_put_off_) return;
   if (rest.size() < kPrefixBytes + size) {
+    came_in_parts_ = !rest.empty();
     if (!requests_over_) return;
     if (!rest.empty()) return finish(grpc::INVALID_ARGUMENT, "the request is cut short");
     return finish(if_none_, if_none_ == grpc::OK ? "" : "the call carries no request");
   }
   if (rest.front() != 0) return finish(grpc::UNIMPLEMENTED, "a request must not be compressed");
-  const std::string_view body = rest.substr(kPrefixBytes, size);
-  const RequestSize measured = measure(*request_->GetDescriptor(), body);
-  if (measured == RequestSize::kTooManyEntries) {
-    return finish(grpc::INVALID_ARGUMENT,
-                  fmt::format("a request has at most {} entries; split it", kMaxRequestEntries));
+  plan_parsing(size);
+}
+
+// A connection's turn parses little more than it has read. The last bytes of thousands of requests
+// may come in one.
+void Rpc::plan_parsing(size_t size) {
+  if (size > kMaxBytesParsedInLoop) {
+    is_put_off_ = true;
+    return set_aside([this] { return take_request(); });
   }
-  if (measured == RequestSize::kMalformed ||
-      !request_->ParseFromArray(body.data(), static_cast<int>(size))) {
-    return finish(grpc::INVALID_ARGUMENT, "the request is not a " + request_->GetTypeName());
+  if (!came_in_parts_ || size <= kTinyRequestBytes || !role_) return parse_here();
+  is_put_off_ = true;
+  RpcLoop::Task later = [weak = weak_from_this()] {
+    const auto self = weak.lock();
+    if (self && !self->finished_) self->parse_here();
+  };
+  session_->side_thread().loop.defer(std::move(later), RpcLoop::Priority::kBacklog);
+}
+
+void Rpc::parse_here() {
+  RpcLoop::Task then = take_request()();
+  then();
+}
+
+SideThread::Work Rpc::take_request() {
+  const size_t length = kPrefixBytes + size_in(std::string_view(incoming_).substr(consumed_));
+  std::string bytes;
+  if (length == incoming_.size()) {
+    bytes.swap(incoming_);
+  } else {
+    bytes = incoming_.substr(consumed_, length);
+    consumed_ += length;
   }
-  request_->DiscardUnknownFields();
-  consumed_ += kPrefixBytes + size;
   if (consumed_ == incoming_.size()) {
     std::string().swap(incoming_);
     consumed_ = 0;
     track_buffers();
   }
-  std::exchange(on_read_, nullptr)();
+  is_put_off_ = came_in_parts_ = false;
+  return [parser = std::exchange(on_read_, nullptr), bytes = std::move(bytes)]() mutable {
+    return parser(std::string_view(bytes).substr(kPrefixBytes));
+  };
 }
 
-void Rpc::enqueue(const Message& response) {
+void Rpc::set_aside(SideThread::Start start) {
+  if (finished_) return;
+  aside_ = std::move(start);
+  session_->side_thread().add(peer().side_round, [weak = weak_from_this()]() -> SideThread::Work {
+    const auto self = weak.lock();
+    if (!self || self->finished_) return nullptr;
+    return [weak, work = std::exchange(self->aside_, nullptr)()]() mutable -> RpcLoop::Task {
+      return [weak, then = work()]() mutable {
+        const auto self = weak.lock();
+        if (self && !self->finished_) then();
+      };
+    };
+  });
+}
+
+std::string Rpc::encode(const Message& response) {
   const size_t size = response.ByteSizeLong();
   std::string bytes = prefix_for(size);
   bytes.resize(kPrefixBytes + size);
   response.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(&bytes[kPrefixBytes]));
-  outgoing_.push_back(buffers_.keep(std::move(bytes)));
+  return bytes;
 }
 
 void Rpc::write(const Message& response, RpcLoop::Task then) {
   if (finished_) return;
-  enqueue(response);
+  outgoing_.push_back(buffers_.keep(encode(response)));
   write_headers(std::move(then));
 }
 
@@ -203,10 +244,12 @@ size_t Rpc::give_data(std::span<uint8_t> room) {
   return total;
 }
 
-void Rpc::reply(const Message& response) {
+void Rpc::reply(const Message& response) { reply_encoded(encode(response)); }
+
+void Rpc::reply_encoded(std::string bytes) {
   TENURE_CHECK(!writing());
   if (finished_) return;
-  enqueue(response);
+  outgoing_.push_back(buffers_.keep(std::move(bytes)));
   finish(grpc::OK);
 }
 
@@ -248,6 +291,7 @@ void Rpc::end() {
   conclude(grpc::CANCELLED);
   drop_buffers();
   on_read_ = nullptr;
+  aside_ = nullptr;
   on_write_ = nullptr;
   if (auto then = std::exchange(after_end_, nullptr)) then(!status_sent_);
 }

@@ -10,7 +10,8 @@
 #include "server/api/buffers.h"
 #include "server/api/peer.h"
 #include "server/api/places.h"
-#include "server/api/rpc_loop.h"
+#include "server/api/request_size.h"
+#include "server/api/side_thread.h"
 
 namespace tenure::server {
 
@@ -58,10 +59,19 @@ class Rpc : public std::enable_shared_from_this<Rpc> {
   // not parse or has too many entries, with INVALID_ARGUMENT.
   template <typename Request, typename Then>
   void read(Then then, grpc::StatusCode if_none = grpc::INVALID_ARGUMENT) {
-    auto request = std::make_unique<Request>();
-    Message& into = *request;
-    read_into(into, if_none,
-              [request = std::move(request), then = std::move(then)]() mutable { then(*request); });
+    read_as<Request>([](Request& request) { return std::move(request); }, std::move(then), if_none);
+  }
+  // Likewise, with what `convert` makes of the request. That may run on any thread, and after the
+  // call has ended.
+  template <typename Request, typename Convert, typename Then>
+  void read_as(Convert convert, Then then, grpc::StatusCode if_none = grpc::INVALID_ARGUMENT) {
+    Parser parser = [this, convert, then](std::string_view body) -> RpcLoop::Task {
+      Request request;
+      const Result<> parsed = parse(body, request);
+      if (!parsed) return [this, parsed] { finish(grpc::INVALID_ARGUMENT, parsed.error()); };
+      return [then, made = convert(request)]() mutable { then(made); };
+    };
+    read_with(std::move(parser), *Request::descriptor(), if_none);
   }
 
   // One at a time. `then` runs once the client's window has let it go, unless the call has ended.
@@ -75,6 +85,15 @@ class Rpc : public std::enable_shared_from_this<Rpc> {
   void push_back(Duration length) { push_back_ = length; }
   // These end the call, after any write that is under way. Only the first has any effect.
   void reply(const Message& response);
+  // For a response that takes long to make. `make` may run on any thread.
+  template <typename Make>
+  void reply_aside(Make make) {
+    set_aside([this, make = std::move(make)]() mutable -> SideThread::Work {
+      return [this, make = std::move(make)]() -> RpcLoop::Task {
+        return [this, bytes = encode(make())]() mutable { reply_encoded(std::move(bytes)); };
+      };
+    });
+  }
   void finish(grpc::StatusCode code, std::string why = {});
   bool finished() const { return finished_; }
   // Ends it now, as RESOURCE_EXHAUSTED, and gives up all that it holds.
@@ -94,6 +113,9 @@ class Rpc : public std::enable_shared_from_this<Rpc> {
   // It hands over what arrives, takes what is to leave, and gives the call its turns.
   friend class Http2Session;
 
+  // Takes a request's bytes, on any thread, and returns what the loop is to do with it.
+  using Parser = absl::AnyInvocable<RpcLoop::Task(std::string_view body)>;
+
   // False if there are too many.
   bool take_header(std::string_view name, std::string_view value);
   void take_data(std::string_view bytes);
@@ -102,9 +124,16 @@ class Rpc : public std::enable_shared_from_this<Rpc> {
   void take_turn(const Handler& handler);
   void end();
 
-  void read_into(Message& request, grpc::StatusCode if_none, RpcLoop::Task then);
+  void read_with(Parser parser, const google::protobuf::Descriptor& type, grpc::StatusCode if_none);
   void deliver_request();
-  void enqueue(const Message& response);
+  // For the next request, which has come whole.
+  void plan_parsing(size_t size);
+  void parse_here();
+  SideThread::Work take_request();
+  static std::string encode(const Message& response);
+  void reply_encoded(std::string bytes);
+  // What the work returns is done only if the call has not been finished meanwhile.
+  void set_aside(SideThread::Start start);
   void stir();
   void track_buffers();
   void drop_buffers();
@@ -131,10 +160,12 @@ class Rpc : public std::enable_shared_from_this<Rpc> {
   size_t consumed_ = 0;  // Of `incoming_`.
   size_t counted_ = 0;   // Its capacity, as Buffers knows it.
   bool requests_over_ = false;
-  Message* request_ = nullptr;
+  bool came_in_parts_ = false;  // The next request.
+  bool is_put_off_ = false;     // Its parsing.
   bool takes_bulk_ = false;
   grpc::StatusCode if_none_ = grpc::OK;
-  RpcLoop::Task on_read_;
+  Parser on_read_;
+  SideThread::Start aside_;  // While it waits for its turn.
 
   std::vector<Buffers::Piece> outgoing_;  // The next to leave is last.
   size_t given_ = 0;                      // Of that one.

@@ -1,0 +1,55 @@
+#include "server/api/side_thread.h"
+
+#include <thread>
+
+namespace tenure::server {
+
+void SideThread::add(Round& last, Start start) {
+  last = std::max(last, round_) + 1;
+  waiting_.emplace(last, std::move(start));
+  if (std::exchange(is_busy_, true)) return;
+  loop.defer([this] { start_next(); }, RpcLoop::Priority::kAtOnce);
+}
+
+void SideThread::start_next() {
+  Work work;
+  while (!work && !waiting_.empty()) {
+    auto next = waiting_.extract(waiting_.begin());
+    round_ = next.key();
+    work = next.mapped()();
+  }
+  is_busy_ = static_cast<bool>(work);
+  if (!is_busy_) return;
+  if (!has_thread()) return perform(std::move(work));
+  const std::lock_guard lock(mutex_);
+  next_ = std::move(work);
+  handed_over_.notify_one();
+}
+
+bool SideThread::has_thread() {
+  try {
+    if (!has_thread_) std::thread([this] { run(); }).detach();
+    return has_thread_ = true;
+  } catch (const std::system_error&) {
+    return false;
+  }
+}
+
+void SideThread::run() {
+  for (;;) {
+    std::unique_lock lock(mutex_);
+    handed_over_.wait(lock, [this] { return static_cast<bool>(next_); });
+    Work work = std::exchange(next_, nullptr);
+    lock.unlock();
+    perform(std::move(work));
+  }
+}
+
+void SideThread::perform(Work work) {
+  loop.post([this, then = work()]() mutable {
+    then();
+    start_next();
+  });
+}
+
+}  // namespace tenure::server
