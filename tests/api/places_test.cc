@@ -13,7 +13,8 @@ class PlacesTest : public testing::Test {
   size_t take(Caller caller, size_t count, size_t amount = 1) {
     const size_t before = shares.size();
     for (size_t i = 0; i < count; ++i) {
-      auto share = places.take(caller, amount, [this, n = shares.size()] { asked.push_back(n); });
+      auto share = places.take(
+          caller, amount, [this, n = shares.size()] { asked.push_back(n); }, now);
       if (share) shares.push_back(std::move(share));
     }
     return shares.size() - before;
@@ -23,6 +24,7 @@ class PlacesTest : public testing::Test {
   }
 
   Places places{100};
+  Instant now;
   std::vector<Places::Share> shares;
   std::vector<size_t> asked;
 };
@@ -59,6 +61,41 @@ TEST_F(PlacesTest, ACrowdOfConnectionsKeepsNoOtherRoleOut) {
   EXPECT_EQ(take({Role::kRead, 100}, 1), 0U);
   EXPECT_EQ(take({Role::kAdmin, 101}, 10), 10U);
   EXPECT_EQ(take({Role::kWrite, 102}, 10), 10U);
+}
+
+TEST_F(PlacesTest, CallersWhoAreAlikeTakeTurns) {
+  for (uintptr_t connection = 0; connection < 100; ++connection, now += 1ms)
+    take({Role::kRead, connection}, 1);
+  now += Places::kLeastTurn;
+  EXPECT_EQ(take({Role::kRead, 100}, 2), 1U);
+  EXPECT_EQ(take({Role::kRead, 101}, 1), 1U);
+  EXPECT_EQ(asked, (std::vector<size_t>{0, 1}));
+
+  // However fast those who gave way come back, the newcomers have their turn.
+  size_t returned = 0;
+  for (uintptr_t connection = 200; connection < 1000; ++connection) {
+    let_them_go();
+    returned += take({Role::kRead, connection}, 1);
+  }
+  EXPECT_EQ(returned, 98U);
+  EXPECT_TRUE(shares[100] && shares[101]);
+}
+
+TEST_F(PlacesTest, ACrowdPushesOutNobodyFromElsewhere) {
+  take({Role::kRead, 0, 1}, 5);
+  for (uintptr_t connection = 1; connection < 1000; ++connection, now += Places::kLeastTurn) {
+    ASSERT_EQ(take({Role::kRead, connection, 2}, 1), 1U);
+    ASSERT_TRUE(asked.empty() || asked.back() >= 5);
+    let_them_go();
+  }
+  EXPECT_EQ(take({Role::kRead, 0, 1}, 20), 20U);
+}
+
+TEST_F(PlacesTest, EachOfABurstOfNewcomersIsMadeRoomFor) {
+  for (uintptr_t connection = 0; connection < 100; ++connection) take({Role::kRead, connection}, 1);
+  EXPECT_EQ(take({Role::kWrite, 100}, 10, 2), 10U);
+  let_them_go();
+  EXPECT_EQ(places.count(), 80U + 10U);
 }
 
 TEST_F(PlacesTest, ThoseWhoAreSlowToGoCannotBreakTheBound) {

@@ -174,7 +174,8 @@ void Backend::give_way(const Handle& call) {
     if (!fail) return;
     node.cancel(*call->id);
     fail({pod::Rejection::Kind::kCrowdedOut,
-          "this server is full, and this connection had more open than others; send less at a "
+          "this server is full, and this connection had more open than others, or for longer; send "
+          "less at a "
           "time, or retry on another server"});
   });
 }

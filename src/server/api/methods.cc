@@ -69,7 +69,8 @@ void await_reply(Api& api, Rpc& rpc, Respond<T> respond, Start start) {
   const auto held = std::make_shared<Backend::Handle>();
   *held = start([&api, respond, held, weak = rpc.weak_from_this()](Backend::Reply<T> reply) {
     const auto priority = reply ? RpcLoop::Priority::kInTurn : RpcLoop::Priority::kAtOnce;
-    const auto kept = std::make_shared<std::pair<Backend::Reply<T>, decltype(held)>>(std::move(reply), held);
+    const auto kept =
+        std::make_shared<std::pair<Backend::Reply<T>, decltype(held)>>(std::move(reply), held);
     api.loop.post(
         [&api, respond, weak, kept] {
           const Backend::Reply<T>& reply = kept->first;
@@ -115,7 +116,8 @@ bool refuse_if_behind(Api& api, Rpc& rpc) {
 std::string for_log(const google::protobuf::Message& request) {
   constexpr size_t kMaxLoggedBytes = 2 << 10;
   const size_t size = request.ByteSizeLong();
-  return fmt::format("request={:?}", size <= kMaxLoggedBytes ? request.ShortDebugString() : fmt::format("{} bytes", size));
+  return fmt::format("request={:?}", size <= kMaxLoggedBytes ? request.ShortDebugString()
+                                                             : fmt::format("{} bytes", size));
 }
 
 // The map that a library names is no part of what the operator asked for.
@@ -170,7 +172,8 @@ void serve_candidates(Api& api, Rpc& rpc) {
 void serve_set_candidates(Api& api, Rpc& rpc) {
   if (refuse_if_behind(api, rpc)) return;
   const auto convert = [](const v1::SetCandidatesRequest& request) {
-    return Converted<pod::SetCandidatesCall>{to_call(request), request.force() ? for_log(request) : ""};
+    return Converted<pod::SetCandidatesCall>{to_call(request),
+                                             request.force() ? for_log(request) : ""};
   };
   rpc.read_as<v1::SetCandidatesRequest>(convert, [&](Converted<pod::SetCandidatesCall>& request) {
     if (const bool is_forced = !request.call.primary; is_forced) {

@@ -42,7 +42,7 @@ class Peer {
 
   Appetite appetite;
   uint64_t side_round = 0;  // For the SideThread.
-  bool is_daemon = false;  // It has called KeepAlive.
+  bool is_daemon = false;   // It has called KeepAlive.
 
  private:
   fabric::SocketAddress address_;

@@ -109,7 +109,8 @@ void Rpc::take_turn(const Handler& handler) {
   deliver_request();
 }
 
-void Rpc::read_with(Parser parser, const google::protobuf::Descriptor& type, grpc::StatusCode if_none) {
+void Rpc::read_with(Parser parser, const google::protobuf::Descriptor& type,
+                    grpc::StatusCode if_none) {
   takes_bulk_ = carries_bulk(type);
   if_none_ = if_none;
   on_read_ = std::move(parser);

@@ -49,7 +49,7 @@ class Rpc : public std::enable_shared_from_this<Rpc> {
   void trust(Role role);
   std::optional<Role> role() const { return role_; }
   // Whom it is counted against. Only for a call that has proved a role, and until it has ended.
-  Caller account() { return {*role_, reinterpret_cast<uintptr_t>(&peer())}; }
+  Caller account() { return {*role_, reinterpret_cast<uintptr_t>(&peer()), peer().source()}; }
   // Who made it, as pairs for the log. Only an admin's call has that.
   const std::string& caller() const { return caller_; }
   bool is_by_admin() const { return !caller_.empty(); }

@@ -35,7 +35,9 @@ std::optional<Path> first_own_folder_for(const Path& wanted) {
 }
 
 // False if the name is taken.
-bool try_to_make(const Path& folder) { return ::mkdir(folder.c_str(), 0700) == 0 || errno != EEXIST; }
+bool try_to_make(const Path& folder) {
+  return ::mkdir(folder.c_str(), 0700) == 0 || errno != EEXIST;
+}
 
 Path make_substitute_for(const Path& wanted) {
   std::string name = wanted.string() + kSubstituteMark + "XXXXXX";
