@@ -215,3 +215,18 @@ def test_another_user_who_takes_the_ram_folder_stops_no_daemon(formatted, tmp_pa
     first.start("memory")
     eventually(lambda: "found=kept" in (first.dir / "memory.log").read_text(), "it has its witness")
     assert list(taken.parent.iterdir()) == [instead]
+
+
+def test_thousands_may_wait_to_be_heard_but_fewer_once_they_have_been(pod, server):
+    with contextlib.ExitStack() as crowd:
+        client = crowd.enter_context(connect(server["grpc"]))
+        for _ in range(2500):
+            crowd.enter_context(connect(server["grpc"]))
+        first = crowd.enter_context(greet(server["grpc"]))
+        assert is_heard(first, b"")
+        client.sendall(PREFACE + frame(SETTINGS, 0, 0) + call(1, API + "Ping", token=pod.json["token"]))
+        assert is_answered(client, 1)
+
+        for _ in range(2100):
+            is_heard(crowd.enter_context(greet(server["grpc"])), b"")
+        assert not is_heard(first, b"")

@@ -130,7 +130,10 @@ void GrpcConnection::queue_as_stranger(RpcLoop::Task turn) {
 
 void GrpcConnection::take_strangers_turn() {
   const Instant began = clock_now();
-  if (turns_++ == 0) first_turn_at_ = began;
+  if (turns_++ == 0) {
+    first_turn_at_ = began;
+    listener_.note_first_turn(id_);
+  }
   paid_until_ = std::max(paid_until_, began) + kBytesOfTurn * kStrangerTimePerByte;
   take_turn(Priority::kStranger);
   paid_until_ += (clock_now() - began) * kStrangerTimePerWork;

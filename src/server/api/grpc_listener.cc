@@ -11,7 +11,8 @@ namespace tenure::server {
 namespace {
 
 constexpr rlim_t kMaxDescriptors = 1 << 14;
-constexpr size_t kMaxStrangers = 2048;
+constexpr size_t kMaxUnheard = 8192;
+constexpr size_t kMaxHeard = 2048;
 // Before a stranger gives way. A client makes its first call only once it has been greeted.
 constexpr Duration kLeastStay = 250ms;
 // For the TLS handshake and HTTP/2's first frame.
@@ -53,7 +54,7 @@ void GrpcListener::on_ready() {
   watch_.stop();
   const auto accept = [this] {
     for (int count = 0; count < kAcceptsInTurn; ++count) {
-      if (strangers_.size() >= kMaxStrangers) {
+      if (unheard_.size() >= kMaxUnheard || heard_.size() >= kMaxHeard) {
         const Instant room_at = strangers_.begin()->second->opened_at() + kLeastStay;
         if (clock_now() < room_at) return loop.at(room_at, [this] { watch_listening(); });
       }
@@ -74,49 +75,68 @@ void GrpcListener::on_ready() {
 }
 
 void GrpcListener::admit(Descriptor socket, const fabric::SocketAddress& address) {
-  if (strangers_.size() >= kMaxStrangers || !has_room_for(socket.get())) {
+  if (!has_room_for(socket.get())) {
     if (!make_room()) return note_shut_out();
     // It takes the number that is now free, or the next newcomer would find room there too.
     socket = Descriptor(::fcntl(socket.get(), F_DUPFD_CLOEXEC, 0));
     if (!socket) return;
   }
+  if (unheard_.size() >= kMaxUnheard) thin_out(unheard_);
   const auto connection = std::make_shared<GrpcConnection>(
       *this, ++last_id_, ClientSocket(std::move(socket), keys.get()->grpc), address);
   if (!connection->start()) return;
   strangers_.emplace(last_id_, connection);
+  unheard_.add(connection->peer().source(), last_id_);
   if (!std::exchange(sweeping_, true)) sweep();
 }
 
+void GrpcListener::note_first_turn(uint64_t id) {
+  const uint64_t source = strangers_.at(id)->peer().source();
+  unheard_.remove(source, id);
+  if (heard_.size() >= kMaxHeard) thin_out(heard_);
+  heard_.add(source, id);
+}
+
+void GrpcListener::trust(uint64_t id) { clients_.insert(extract_stranger(id)); }
+
 bool GrpcListener::make_room() {
-  const auto source_of = [](const auto& entry) { return entry.second->peer().source(); };
-  const auto close_newest = [this](Table& table, auto gives_way) {
-    const auto newest = std::find_if(table.rbegin(), table.rend(), gives_way);
-    if (newest == table.rend()) return false;
+  if (!strangers_.empty()) {
+    thin_out(unheard_.largest().size() > heard_.largest().size() ? unheard_ : heard_);
+    return true;
+  }
+  // The newcomer may be the storage daemon, or an operator.
+  if (clients_.empty()) return false;
+  const auto close_newest = [this](auto gives_way) {
+    const auto newest = std::find_if(clients_.rbegin(), clients_.rend(), gives_way);
+    if (newest == clients_.rend()) return false;
     note_shut_out();
     close(newest->first);
     return true;
   };
-  // The newcomer may be the storage daemon, or an operator.
-  if (strangers_.empty()) {
-    if (clients_.empty()) return false;
-    const auto role_of = [](const auto& entry) {
-      return static_cast<uint64_t>(entry.second->peer().role().value_or(Role::kRead));
-    };
-    const uint64_t most = role_of(*fabric::first_of_largest_crowd(clients_, role_of));
-    const auto is_of_most = [&](const auto& entry) { return role_of(entry) == most; };
-    const auto is_spare = [&](const auto& entry) {
-      return is_of_most(entry) && !entry.second->peer().is_daemon;
-    };
-    return close_newest(clients_, is_spare) || close_newest(clients_, is_of_most);
-  }
-  const auto oldest = fabric::first_of_largest_crowd(strangers_, source_of);
+  const auto role_of = [](const auto& entry) {
+    return static_cast<uint64_t>(entry.second->peer().role().value_or(Role::kRead));
+  };
+  const uint64_t most = role_of(*fabric::first_of_largest_crowd(clients_, role_of));
+  const auto is_of_most = [&](const auto& entry) { return role_of(entry) == most; };
+  const auto is_spare = [&](const auto& entry) {
+    return is_of_most(entry) && !entry.second->peer().is_daemon;
+  };
+  return close_newest(is_spare) || close_newest(is_of_most);
+}
+
+void GrpcListener::thin_out(const Crowds& crowds) {
+  const Crowds::Crowd& crowd = crowds.largest();
+  if (!strangers_.at(*crowd.begin())->is_being_heard(kLeastStay)) return close(*crowd.begin());
   // They come faster than they can be heard. If each gave way in its turn, none would ever be.
-  if (oldest->second->is_being_heard(kLeastStay)) {
-    return close_newest(strangers_,
-                        [&](const auto& entry) { return source_of(entry) == source_of(*oldest); });
-  }
-  close(oldest->first);
-  return true;
+  note_shut_out();
+  close(*crowd.rbegin());
+}
+
+GrpcListener::Table::node_type GrpcListener::extract_stranger(uint64_t id) {
+  Table::node_type stranger = strangers_.extract(id);
+  if (!stranger) return stranger;
+  for (Crowds* crowds : {&unheard_, &heard_}) crowds->remove(stranger.mapped()->peer().source(), id);
+  return stranger;
 }
 
 void GrpcListener::note_shut_out() { shut_until_ = clock_now() + kNewcomersPatience; }
@@ -125,26 +145,30 @@ bool GrpcListener::shuts_newcomers_out() const { return clock_now() < shut_until
 
 void GrpcListener::close(uint64_t id) {
   // It is out of the table before its calls end.
-  if (!strangers_.extract(id)) clients_.extract(id);
+  if (!extract_stranger(id)) clients_.extract(id);
+}
+
+void GrpcListener::close_if(const std::function<bool(GrpcConnection&)>& is_over) {
+  std::vector<uint64_t> over;
+  for (const Table* table : {&strangers_, &clients_}) {
+    for (const auto& [id, connection] : *table) {
+      if (is_over(*connection)) over.push_back(id);
+    }
+  }
+  for (const uint64_t id : over) close(id);
 }
 
 void GrpcListener::close_revoked() {
   const auto now = keys.get();
-  for (Table* table : {&strangers_, &clients_}) {
-    std::erase_if(*table, [&](const auto& entry) { return !entry.second->stands_under(*now); });
-  }
+  close_if([&](const GrpcConnection& connection) { return !connection.stands_under(*now); });
 }
 
 // A certificate is judged only in the handshake, so its connection must end when it does.
 void GrpcListener::sweep() {
   const WallTime time = wall_now();
-  const auto has_expired = [&](const auto& entry) {
-    return entry.second->peer().has_expired_at(time);
-  };
-  std::erase_if(strangers_, [&](const auto& entry) {
-    return has_expired(entry) || entry.second->has_been_silent_for(kGreetingPatience);
+  close_if([&](GrpcConnection& connection) {
+    return connection.peer().has_expired_at(time) || connection.has_been_silent_for(kGreetingPatience);
   });
-  std::erase_if(clients_, has_expired);
   sweeping_ = !strangers_.empty() || !clients_.empty();
   if (sweeping_) loop.at(clock_now() + kGreetingPatience / 4, [this] { sweep(); });
 }

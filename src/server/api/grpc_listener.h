@@ -1,5 +1,6 @@
 #pragma once
 
+#include "server/api/crowds.h"
 #include "server/api/grpc_connection.h"
 #include "server/api/stranger_turns.h"
 #include "server/config/address.h"
@@ -9,6 +10,9 @@ namespace tenure::server {
 // Accepts clients' connections, and owns them. It leaves half of the descriptors to HTTP and the
 // fabric. When there is no room a stranger of the largest crowd gives way, or else a client of
 // the role that has the most.
+//
+// Strangers who wait for their first turn cost little, and have a room of their own. A flood whose
+// connections are closed comes back at once, and then no newcomer is the last to come for long.
 class GrpcListener {
  public:
   // The references must outlive it. `handler` gets every call, before its request is
@@ -24,7 +28,8 @@ class GrpcListener {
   bool shuts_newcomers_out() const;
 
   // The rest is for each GrpcConnection.
-  void trust(uint64_t id) { clients_.insert(strangers_.extract(id)); }
+  void note_first_turn(uint64_t id);
+  void trust(uint64_t id);
   void close(uint64_t id);
   bool is_crowded() const { return clients_.size() >= kCrowd; }
 
@@ -50,6 +55,10 @@ class GrpcListener {
   void admit(Descriptor socket, const fabric::SocketAddress& address);
   // False if nobody gives way.
   bool make_room();
+  // Closes one of the largest crowd.
+  void thin_out(const Crowds& crowds);
+  Table::node_type extract_stranger(uint64_t id);
+  void close_if(const std::function<bool(GrpcConnection&)>& is_over);
   void note_shut_out();
   void watch_listening();
   void sweep();
@@ -58,6 +67,8 @@ class GrpcListener {
   fabric::Poller::Watch watch_{loop.poller(), [this] { on_ready(); }};
   uint64_t last_id_ = 0;
   Table strangers_;
+  Crowds unheard_;  // Those of them that have had no turn.
+  Crowds heard_;    // The rest.
   Table clients_;
   bool sweeping_ = false;
   std::atomic<Instant> shut_until_ = kLongAgo;
