@@ -164,6 +164,19 @@ def test_a_crowd_of_writers_pushes_out_no_reader_and_no_daemon(pod, server):
         assert is_heard(reader, b"") and is_heard(daemon, b"")
 
 
+def test_a_crowd_of_one_role_pushes_out_no_newcomer_and_nobody_from_elsewhere(pod, server):
+    resource.prlimit(pod.processes[0].pid, resource.RLIMIT_NOFILE, (300, 300))
+    ping = call(1, API + "Ping", token=pod.json["read_token"])
+    with contextlib.ExitStack() as crowd:
+        distant = crowd.enter_context(connect_from_elsewhere(server["grpc"]))
+        assert is_heard(distant, PREFACE + frame(SETTINGS, 0, 0) + ping)
+        links = []
+        for _ in range(200):
+            links.append(crowd.enter_context(greet(server["grpc"])))
+            is_heard(links[-1], ping)
+        assert is_heard(links[-10], b"") and is_heard(distant, b"")
+
+
 def test_priorities_are_not_looked_at(pod, server):
     """Whoever keeps their tree must refuse a stream that depends on itself."""
     circle = frame(PRIORITY, 0, 1, bytes([0, 0, 0, 1, 15]))
@@ -224,7 +237,9 @@ def test_thousands_may_wait_to_be_heard_but_fewer_once_they_have_been(pod, serve
             crowd.enter_context(connect(server["grpc"]))
         first = crowd.enter_context(greet(server["grpc"]))
         assert is_heard(first, b"")
-        client.sendall(PREFACE + frame(SETTINGS, 0, 0) + call(1, API + "Ping", token=pod.json["token"]))
+        client.sendall(
+            PREFACE + frame(SETTINGS, 0, 0) + call(1, API + "Ping", token=pod.json["token"])
+        )
         assert is_answered(client, 1)
 
         for _ in range(2100):

@@ -106,22 +106,22 @@ bool GrpcListener::make_room() {
   }
   // The newcomer may be the storage daemon, or an operator.
   if (clients_.empty()) return false;
-  const auto close_newest = [this](auto gives_way) {
-    const auto newest = std::find_if(clients_.rbegin(), clients_.rend(), gives_way);
-    if (newest == clients_.rend()) return false;
-    note_shut_out();
-    close(newest->first);
-    return true;
+  std::vector<std::pair<uint64_t, const Peer*>> choice;
+  for (const auto& [id, connection] : clients_) choice.emplace_back(id, &connection->peer());
+  const auto narrow_to_largest_crowd = [&](auto kind_of) {
+    const uint64_t most = kind_of(*fabric::first_of_largest_crowd(choice, kind_of));
+    std::erase_if(choice, [&](const auto& one) { return kind_of(one) != most; });
   };
-  const auto role_of = [](const auto& entry) {
-    return static_cast<uint64_t>(entry.second->peer().role().value_or(Role::kRead));
-  };
-  const uint64_t most = role_of(*fabric::first_of_largest_crowd(clients_, role_of));
-  const auto is_of_most = [&](const auto& entry) { return role_of(entry) == most; };
-  const auto is_spare = [&](const auto& entry) {
-    return is_of_most(entry) && !entry.second->peer().is_daemon;
-  };
-  return close_newest(is_spare) || close_newest(is_of_most);
+  const auto is_daemon = [](const auto& one) { return one.second->is_daemon; };
+  narrow_to_largest_crowd([](const auto& one) {
+    return static_cast<uint64_t>(one.second->role().value_or(Role::kRead));
+  });
+  if (!std::ranges::all_of(choice, is_daemon)) std::erase_if(choice, is_daemon);
+  narrow_to_largest_crowd([](const auto& one) { return one.second->source(); });
+  note_shut_out();
+  // Not the newest, or the crowd would take each newcomer's place back at once.
+  close(choice.front().first);
+  return true;
 }
 
 void GrpcListener::thin_out(const Crowds& crowds) {
@@ -135,7 +135,8 @@ void GrpcListener::thin_out(const Crowds& crowds) {
 GrpcListener::Table::node_type GrpcListener::extract_stranger(uint64_t id) {
   Table::node_type stranger = strangers_.extract(id);
   if (!stranger) return stranger;
-  for (Crowds* crowds : {&unheard_, &heard_}) crowds->remove(stranger.mapped()->peer().source(), id);
+  for (Crowds* crowds : {&unheard_, &heard_})
+    crowds->remove(stranger.mapped()->peer().source(), id);
   return stranger;
 }
 
@@ -167,7 +168,8 @@ void GrpcListener::close_revoked() {
 void GrpcListener::sweep() {
   const WallTime time = wall_now();
   close_if([&](GrpcConnection& connection) {
-    return connection.peer().has_expired_at(time) || connection.has_been_silent_for(kGreetingPatience);
+    return connection.peer().has_expired_at(time) ||
+           connection.has_been_silent_for(kGreetingPatience);
   });
   sweeping_ = !strangers_.empty() || !clients_.empty();
   if (sweeping_) loop.at(clock_now() + kGreetingPatience / 4, [this] { sweep(); });
