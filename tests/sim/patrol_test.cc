@@ -243,9 +243,25 @@ TEST_F(DISABLED_CellWithoutConnections, IsReachedByMail) {
   EXPECT_TRUE(reads_first_shard(cell(2).back(), 3s));
 }
 
-using DISABLED_HealedCut = Patrol;
+using HealedCut = Patrol;
 
-TEST_F(DISABLED_HealedCut, LeavesAWorkingLeaderAlone) {
+// The two memories that carry the beats come back last.
+TEST_F(HealedCut, LeavesAWorkingLeaderAloneThoughLinksReturnOneByOne) {
+  const uint64_t ballots = pod.ballots;
+  for (int turn = 0; turn < 16; ++turn) {
+    const Servers away = {cell(0)[2 + turn % 6]};
+    const Wire::CutId most = pod.wire.cut(around(away, {}));
+    const Wire::CutId rest = pod.wire.cut(around(away, {.only_from = {cell(0)[0], cell(0)[1]}}));
+    run_for(1s + turn * 13ms);
+    pod.wire.heal(most);
+    run_for(1s);
+    pod.wire.heal(rest);
+    run_for(1s);
+  }
+  EXPECT_EQ(pod.ballots, ballots);
+}
+
+TEST_F(HealedCut, LeavesAWorkingLeaderAlone) {
   const uint64_t ballots = pod.ballots;
   for (int turn = 0; turn < 6; ++turn) {
     const Wire::CutId cut = pod.wire.cut(around({cell(0)[6], cell(0)[7]}, {}));

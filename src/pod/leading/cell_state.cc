@@ -142,12 +142,9 @@ std::vector<CellState::Claim> CellState::consider() {
 std::optional<Ballot> CellState::consider(size_t slot, std::span<const Contender> ranking,
                                           size_t place) {
   GroupState& group_state = *group_states_[slot];
-  // A newcomer cannot tell yet who is absent.
-  if (!monitor_.as_of()) {
-    held_at_[slot] = context_.now();
-    return std::nullopt;
-  }
-  if (is_led_unseen(group_state)) {
+  // A newcomer cannot tell yet who is absent. Nor can one that has just got sight of the board
+  // again, so a campaign that it began while blind ends.
+  if (!monitor_.as_of() || is_led_unseen(group_state)) {
     held_at_[slot] = context_.now();
     group_state.set_campaigning(false);
     return std::nullopt;

@@ -101,22 +101,25 @@ bool Board::has_place(const View& view) const {
 }
 
 bool Board::is_astray() const {
-  return cell_ != context_.home && std::ranges::none_of(own_.rounds, std::identity()) &&
+  return std::ranges::none_of(own_.rounds, std::identity()) &&
          std::ranges::none_of(views_ | std::views::take(kMemoriesInUse),
                               [&](const View& view) { return has_place(view); });
 }
 
 // Those who fill a memory's places are alive, so that is where the beats are.
 bool Board::is_crowded_out() const {
-  return is_astray() && std::ranges::any_of(views_, [&](const View& view) {
+  return cell_ != context_.home && is_astray() &&
+         std::ranges::any_of(views_, [&](const View& view) {
            return !has_place(view) && memories_.is_in_reach(view.memory);
          });
 }
 
-// A member learns of it from a host's info, and then comes by within a round of visits.
+// A member comes by within a round of visits. Of an outsider it must first learn from a host's
+// info.
 bool Board::may_miss_members() const {
   const int beats = 2 * kBeatsBetweenVisits * views_.size();
-  const Duration wait = context_.pace.between_infos + context_.pace.beat * beats;
+  const Duration wait =
+      context_.pace.beat * beats + (cell_ == context_.home ? 0ns : context_.pace.between_infos);
   return is_crowded_out() ||
          (is_astray() && is_in_reach() && context_.now() < astray_since_ + wait);
 }
@@ -128,7 +131,10 @@ void Board::tend_places() {
     if (waits && has_place(view)) memories_.leave(view.memory);
     if (!waits || memories_.is_in_reach(view.memory)) memories_.tend(view.memory);
   }
-  if (!is_astray() || fitness() == Fitness::kUnfit) astray_since_ = context_.now();
+  // When those two memories die, a member does not wait: the others move along with it.
+  const bool waits_anew = cell_ == context_.home ? fitness() == Fitness::kUnfit && !is_in_reach()
+                                                 : fitness() == Fitness::kUnfit || !is_astray();
+  if (waits_anew) astray_since_ = context_.now();
 }
 
 void Board::choose_views() {

@@ -16,9 +16,9 @@ namespace tenure::pod {
 // visits the others in turn, so any two processes that could both lead a group come to see each
 // other.
 //
-// An outsider that leads nothing here, and has no place on the first two, is astray: where it
-// reads, the members may never beat. It must not take that for silence until they have had time to
-// come to it.
+// A process that leads nothing here, and has no place on the first two, is astray: where it reads,
+// the members may never beat. If it is an outsider, or has been away, it must not take that for
+// silence until they have had time to come to it.
 class Board {
  public:
   struct Presence {
