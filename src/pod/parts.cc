@@ -241,8 +241,10 @@ void Node::Parts::review() {
   }
   const bool has_news = std::exchange(news_seen_, news()) != news();
   if (has_news) {
-    rescue.review(leads_own_cell() ? ring.watch_predecessors(gossip.has_recent_changes())
-                                   : std::vector<CellId>());
+    std::vector<CellId> cells;
+    if (leads_own_cell()) cells = ring.watch_predecessors(gossip.has_recent_changes());
+    std::ranges::copy(router.cells_to_visit(), std::back_inserter(cells));
+    rescue.review(std::move(cells));
   }
   bool is_well = false;
   for_each_cell_state(

@@ -236,11 +236,40 @@ TEST_F(Patrol, CallsGoRoundALeaderThatTakesNoConnection) {
   }
 }
 
-using DISABLED_CellWithoutConnections = Patrol;
+using CellWithoutConnections = Patrol;
 
-TEST_F(DISABLED_CellWithoutConnections, IsReachedByMail) {
+TEST_F(CellWithoutConnections, IsReachedByMail) {
   pod.wire.cut(around(cell(0), {.memory = false, .spares_signals = true}));
   EXPECT_TRUE(reads_first_shard(cell(2).back(), 3s));
+}
+
+TEST_F(CellWithoutConnections, AnswersEveryServerAndKeepsItsLeader) {
+  const uint64_t ballots = pod.ballots;
+  pod.wire.cut(around(cell(0), {.memory = false, .spares_signals = true}));
+  for (const ServerId via : {cell(1).front(), cell(1).back(), cell(2).front(), cell(2).back()}) {
+    EXPECT_TRUE(reads_first_shard(via, 1s)) << via.value;
+    EXPECT_TRUE(reads_first_shard(via, 50ms)) << via.value;
+  }
+  EXPECT_EQ(pod.ballots, ballots);
+}
+
+TEST_F(CellWithoutConnections, IsReachedThoughTheNextTakesNoneEither) {
+  for (const uint32_t id : {0, 1})
+    pod.wire.cut(around(cell(id), {.memory = false, .spares_signals = true}));
+  // The first call may run out of patience while the ways are being checked.
+  reads_first_shard(cell(2).back(), 1s);
+  EXPECT_TRUE(reads_first_shard(cell(2).back(), 1s));
+}
+
+TEST_F(CellWithoutConnections, LosesItsVisitorOnceItTakesThemAgain) {
+  const auto cut = pod.wire.cut(around(cell(0), {.memory = false, .spares_signals = true}));
+  EXPECT_TRUE(reads_first_shard(cell(2).back(), 2s));
+  pod.wire.heal(cut);
+  for (int call = 0; call < 50; ++call) EXPECT_TRUE(reads_first_shard(cell(2).back(), 100ms));
+  pod.hooks.posting = [&](ServerId process, ServerId memory, const memory::Request&) {
+    EXPECT_EQ(harness.layout.cell_of(process), harness.layout.cell_of(memory));
+  };
+  run_for(1s);
 }
 
 using HealedCut = Patrol;

@@ -1,5 +1,7 @@
 #include "pod/asking/router.h"
 
+#include <ranges>
+
 #include "base/check.h"
 
 namespace tenure::pod {
@@ -11,6 +13,8 @@ constexpr int kLateInEpoch = 4;
 // In bytes that are sent. A new leader is not handed all that was open at the last in one step.
 constexpr size_t kMostReviewInStep = 1 << 19;
 constexpr size_t kEffortOfLook = 16;
+// After the last request that needed it.
+constexpr int kTimeoutsOfVisit = 64;
 
 }  // namespace
 
@@ -163,7 +167,7 @@ std::optional<Router::Route> Router::route_for(const Open& open) {
     const ServerId leader = consensus::proposer_of(*claim);
     if (is_late) prober_.probe(leader);
     if (is_late && prober_.answers(leader)) connections_.check(leader);
-    if (!prober_.ignores(leader)) return Route{connection_to(leader), *claim};
+    if (!prober_.ignores(leader)) return route_by_connection(open, leader, *claim);
     cell = context_.layout.cell_of(leader);
   }
   if (claim || is_late) ring_.watch(cell);
@@ -176,7 +180,49 @@ std::optional<Router::Route> Router::route_for(const Open& open) {
   if (open.needs_leader || !proxy) return std::nullopt;
   if (is_late) prober_.probe(*proxy);
   if (is_late && prober_.answers(*proxy)) connections_.check(*proxy);
-  return Route{path_to(*proxy)};
+  return prober_.ignores(*proxy) ? Route{path_to(*proxy)} : route_by_connection(open, *proxy, {});
+}
+
+// Where no connection leads into a cell, somebody has to go to its board.
+Router::Route Router::route_by_connection(const Open& open, ServerId process, Ballot ballot) {
+  const CellId cell = context_.layout.cell_of(process);
+  const std::optional<Path> path = connection_to(process);
+  if (cell != context_.home && connections_.fails(process)) {
+    // Whoever has referred it has tried the others already.
+    bool visits = open.ends_at != kNever || visit_until_.contains(cell);
+    if (!visits && !path) {
+      const Path visitor = path_to_visitor_of(cell);
+      if (visitor.to != context_.self) return {visitor, ballot, /*refers=*/true};
+      visits = true;
+    }
+    if (visits) visit_until_[cell] = context_.now() + context_.pace.timeout * kTimeoutsOfVisit;
+  }
+  return {path.value_or(Path{process}), ballot};
+}
+
+// A memory has one place to spare, so all choose alike: the next leader on the ring that they
+// reach. If they reach none nearby the fault may be here, and they turn to their own.
+Path Router::path_to_visitor_of(CellId cell) {
+  const uint32_t cells = context_.layout.cells();
+  for (uint32_t distance = 1; distance <= std::min(Ring::kFanOut, cells - 1); ++distance) {
+    const CellId next((cell.value + distance) % cells);
+    if (next == context_.home) break;
+    const auto leader = ring_.leader_of(next);
+    if (!leader) continue;
+    connections_.check(*leader);
+    if (!connections_.fails(*leader)) return {*leader};
+  }
+  return path_to(ring_.leader_of(context_.home).value_or(context_.self));
+}
+
+void Router::beat() {
+  is_review_due_ = true;
+  std::erase_if(visit_until_, [&](const auto& entry) { return entry.second < context_.now(); });
+}
+
+std::vector<CellId> Router::cells_to_visit() const {
+  const auto cells = std::views::keys(visit_until_);
+  return {cells.begin(), cells.end()};
 }
 
 // Until the proxy's cell answers, the cut may be here, and this cell's leader may know a way
@@ -192,7 +238,7 @@ std::optional<Router::Route> Router::referral_for(CellId cell) {
 }
 
 Path Router::path_to(ServerId process) {
-  if (!prober_.ignores(process)) return connection_to(process);
+  if (!prober_.ignores(process)) return connection_to(process).value_or(Path{process});
   prober_.probe(process);
   // One that has died is not heard of after it stopped answering.
   if (membership_.heard(process) <= prober_.ignores_since(process)) return {process};
@@ -202,21 +248,26 @@ Path Router::path_to(ServerId process) {
   return {process, ring_.contact_in(cell)};
 }
 
-// To a process that ignores no probe.
-Path Router::connection_to(ServerId process) {
-  if (!connections_.fails(process)) return {process};
+// To a process that ignores no probe. Empty if nobody on its board takes a connection.
+std::optional<Path> Router::connection_to(ServerId process) {
+  if (!connections_.fails(process)) return Path{process};
   connections_.check(process);
   const CellId cell = context_.layout.cell_of(process);
-  if (batcher_.can_mail_to(cell)) return {process, context_.self};
+  if (batcher_.can_mail_to(cell)) return Path{process, context_.self};
+  std::optional<Path> path;
+  bool has_any_failed = false;
   for (const ServerId mate : context_.layout.servers_in(cell)) {
     if (mate == process || membership_.is_dead(mate) ||
         membership_.report_of(mate).sign.fitness == Fitness::kUnfit) {
       continue;
     }
     connections_.check(mate);
-    if (!connections_.fails(mate)) return {process, mate};
+    has_any_failed |= connections_.fails(mate);
+    if (!path && !connections_.fails(mate)) path = Path{process, mate};
+    // If the first fails too, the rest are checked all at once.
+    if (!has_any_failed) break;
   }
-  return {process};
+  return path;
 }
 
 bool Router::is_abandoned(GroupId group) {

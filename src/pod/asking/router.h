@@ -13,8 +13,8 @@ namespace tenure::pod {
 //
 // When an answer is late the leader is probed. If it lives and yet ignores that, or takes no
 // connection, the request goes by mail: from this process if it is on the leader's board, or else
-// from one there that answers. If none does, it is referred to the cell's proxy, which visits that
-// board.
+// from one there that answers. If none does, it is referred to the leader of a later cell, which
+// visits that board.
 class Router {
  public:
   // Returns false to have the request asked again later.
@@ -33,7 +33,9 @@ class Router {
 
   void on_response(const Path& from, Response response);
   void on_referral(const Path& from, const Referral& referral);
-  void beat() { is_review_due_ = true; }
+  // Those on whose boards this process is to be, since only mail gets there.
+  std::vector<CellId> cells_to_visit() const;
+  void beat();
   void begin_step() { effort_in_step_ = 0; }
   // Returns when to call again.
   Instant advance();
@@ -70,7 +72,9 @@ class Router {
   std::optional<Route> route_for(const Open& open);
   std::optional<Route> referral_for(CellId cell);
   Path path_to(ServerId process);
-  Path connection_to(ServerId process);
+  std::optional<Path> connection_to(ServerId process);
+  Route route_by_connection(const Open& open, ServerId process, Ballot ballot);
+  Path path_to_visitor_of(CellId cell);
   // Returns whether it did.
   bool send_if_due(Open& open);
 
@@ -84,6 +88,7 @@ class Router {
   QueryId last_id_;
   std::map<QueryId, Open> open_;
   std::vector<Absence> absences_;
+  std::map<CellId, Instant> visit_until_;
   uint64_t news_seen_ = 0;
   bool is_review_due_ = false;
   std::optional<QueryId> review_from_;  // Where the last step left a review off.

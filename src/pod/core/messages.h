@@ -209,7 +209,7 @@ struct Response {
   TENURE_FIELDS(id, reply)
 };
 
-// Asks another process to get a query answered, since the cell that it is for seems silent.
+// Asks another process to get a query answered, since its cell cannot be reached.
 struct Referral {
   TENURE_MESSAGE
   Bytes query;

@@ -31,8 +31,8 @@ class Rescue {
 
   void beat(bool leads_at_home);
   void take(CallForHelp call) { patrol_.take(std::move(call)); }
-  // Begins and ends rescues, given the cells before this one on the ring that need them. The
-  // patrol adds its own.
+  // Begins and ends rescues, given the cells before this one on the ring that need them or its
+  // mail. The patrol adds its own.
   void review(std::vector<CellId> predecessors);
   const std::map<CellId, RescuedCell>& rescued_cells() const { return rescued_cells_; }
   // On a mere visit it judges only those whom nobody else seems to judge.
