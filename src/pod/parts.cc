@@ -139,6 +139,7 @@ void Node::Parts::beat() {
   clear_stale_routes();
   rescue.beat(home.leads_any_group());
   router.beat();
+  check_time();
   proposers.beat();
   splitter.beat();
   shared_status.beat();
@@ -147,6 +148,20 @@ void Node::Parts::beat() {
   map_check.beat();
   roll_caller.beat();
   reconciler.beat(leads_own_cell(), memories.last_info(context.self));
+}
+
+void Node::Parts::check_time() {
+  bool is_held_back = false;
+  for_each_cell_state([&](CellState& cell_state) {
+    is_held_back |= std::ranges::any_of(cell_state.group_states(), &GroupState::is_held_back);
+  });
+  time_check.beat(is_held_back);
+}
+
+void Node::Parts::take_time(WallTime reached) {
+  for_each_cell_state([&](CellState& cell_state) {
+    for (const auto& group_state : cell_state.group_states()) group_state->take_time(reached);
+  });
 }
 
 void Node::Parts::clear_stale_routes() {
