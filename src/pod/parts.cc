@@ -140,7 +140,7 @@ void Node::Parts::beat() {
   rescue.beat(home.leads_any_group());
   router.beat();
   check_time();
-  proposers.beat();
+  proposers.beat(home.leads_cell());
   splitter.beat();
   shared_status.beat();
   relays.beat();

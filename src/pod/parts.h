@@ -71,7 +71,7 @@ struct Node::Parts {
   Ring ring{layout, membership, prober, context.home};
   Gossip gossip{context, membership, routes, network, prober, ring};
   Relays relays{context, routes, memories, batcher, ring};
-  Proposers proposers{context, membership, ring, batcher};
+  Proposers proposers{context, membership, routes, ring, batcher};
 
   std::map<GroupId, consensus::Waits> waits;
   const LeaderServices services{

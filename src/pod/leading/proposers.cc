@@ -6,14 +6,15 @@ namespace tenure::pod {
 
 void Proposers::hold(Proposer proposer) {
   if (!take(proposer)) return;
-  untold_[{proposer.group, proposer.process}] = known_[proposer.group][proposer.process].epoch;
+  untold_[{proposer.group, proposer.process}] =
+      known_[proposer.group].named[proposer.process].epoch;
 }
 
 bool Proposers::take(const Proposer& proposer) {
   const Layout& layout = context_.layout;
   if (proposer.group.value >= layout.groups() || proposer.process.value >= layout.servers())
     return false;
-  Wait& known = known_[proposer.group][proposer.process];
+  Wait& known = known_[proposer.group].named[proposer.process];
   const bool is_news = proposer.epoch > known.epoch || known.until != kNever;
   known = {std::max(known.epoch, proposer.epoch)};
   return is_news;
@@ -21,9 +22,47 @@ bool Proposers::take(const Proposer& proposer) {
 
 Proposers::Waits Proposers::await(GroupId group) {
   Waits& waits = known_[group];
-  for (auto& [process, wait] : waits)
-    wait.until = std::min(wait.until, context_.now() + context_.pace.timeout);
+  const Instant until = context_.now() + context_.pace.timeout;
+  for (auto& [process, wait] : waits.named) wait.until = std::min(wait.until, until);
+
+  if (may_be_untold(group)) waits.for_all_until = until;
   return waits;
+}
+
+bool Proposers::may_be_untold(GroupId group) const {
+  const Layout& layout = context_.layout;
+  const Route& route = routes_.of(group);
+  const bool names_leader = route.ballot != Ballot();
+  const ServerId last = consensus::proposer_of(route.ballot);
+  // After a restart of the pod there has been no other leader.
+  if (route.version == 0 || (names_leader && last == context_.self)) return false;
+  const CellId cell = names_leader ? layout.cell_of(last) : layout.cell_of(group);
+  const Instant oldest_held = context_.now() - layout.shape().epoch * int64_t{kMaxTicksAhead};
+  if (cell == context_.home) return runs_since_ > oldest_held;
+  return CellId((cell.value + 1) % layout.cells()) != context_.home || leads_since_ > oldest_held;
+}
+
+bool Proposers::holds_up(const Waits& waits, Epoch settled) const {
+  const Instant now = context_.now();
+  const auto is_live = [](Life life) { return life != Life::kDead; };
+  // After an outage, the calls that waited when it began have given up.
+  const bool is_outage =
+      context_.clock.time() > context_.layout.tick_of(settled + 1) + context_.tuning.patience;
+  if (now < waits.for_all_until && !is_outage &&
+      std::ranges::count_if(membership_.lives(), is_live) > 1) {
+    return true;
+  }
+  return std::ranges::any_of(waits.named, [&](const auto& entry) {
+    const auto& [process, wait] = entry;
+    return now < wait.until && wait.epoch > settled && !membership_.is_dead(process);
+  });
+}
+
+void Proposers::beat(bool leads_cell) {
+  has_told_in_beat_ = false;
+  if (!leads_cell) leads_since_ = context_.now();
+  // Nothing has been held before the pod began.
+  if (context_.layout.is_starting_at(context_.clock.time())) runs_since_ = leads_since_ = kLongAgo;
 }
 
 void Proposers::advance() {

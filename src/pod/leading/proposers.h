@@ -3,6 +3,7 @@
 #include <map>
 
 #include "pod/core/membership.h"
+#include "pod/core/routes.h"
 #include "pod/delivery/batcher.h"
 #include "pod/liveness/ring.h"
 
@@ -10,18 +11,26 @@ namespace tenure::pod {
 
 // Which processes have proposals that wait for a seal. Those lie only in a leader's RAM, so it
 // names their senders to whoever would follow it: its cell-mates, and the next cell's leader. The
-// next leader then knows whom to wait for, and waits for nobody else.
+// next leader then knows whom to wait for, and waits for nobody else. One that may not have been
+// told waits for all that live.
 class Proposers {
  public:
   struct Wait {
     Epoch epoch;  // The last for which it has proposed.
     Instant until = kNever;
   };
-  using Waits = std::map<ServerId, Wait>;
+  struct Waits {
+    std::map<ServerId, Wait> named;
+    Instant for_all_until = kLongAgo;
+  };
 
-  Proposers(const Context& context, const Membership& membership, const Ring& ring,
-            Batcher& batcher)
-      : context_(context), membership_(membership), ring_(ring), batcher_(batcher) {}
+  Proposers(const Context& context, const Membership& membership, const Routes& routes,
+            const Ring& ring, Batcher& batcher)
+      : context_(context),
+        membership_(membership),
+        routes_(routes),
+        ring_(ring),
+        batcher_(batcher) {}
 
   // This process holds such a proposal.
   void hold(Proposer proposer);
@@ -29,18 +38,26 @@ class Proposers {
   bool take(const Proposer& proposer);
   // For a new leader. A wait lasts for the timeout, and does not begin again with each term.
   Waits await(GroupId group);
+  // Whether any of those keeps it from sealing the epochs after `settled`.
+  bool holds_up(const Waits& waits, Epoch settled) const;
 
-  void beat() { has_told_in_beat_ = false; }
+  void beat(bool leads_cell);
   // Sends the news, at most once in a beat.
   void advance();
 
  private:
+  // Of some that the group's last leader held.
+  bool may_be_untold(GroupId group) const;
+
   const Context& context_;
   const Membership& membership_;
+  const Routes& routes_;
   const Ring& ring_;
   Batcher& batcher_;
   std::map<GroupId, Waits> known_;
   std::map<std::pair<GroupId, ServerId>, Epoch> untold_;
+  Instant runs_since_ = context_.now();
+  Instant leads_since_ = context_.now();
   bool has_told_in_beat_ = false;
 };
 

@@ -60,7 +60,6 @@ RequestQueue::RequestQueue(const Context& context, const LeaderServices& service
       admission_(services.admission),
       batcher_(services.batcher),
       observer_(services.observer),
-      membership_(services.membership),
       proposers_(services.proposers),
       notices_posted_by_(services.notices_posted_by),
       group_(group),
@@ -82,7 +81,7 @@ void RequestQueue::take(Incoming incoming) {
   }
   // A process sends all of them at once, but perhaps in several messages.
   if (std::holds_alternative<ProposeRequest>(incoming.query.request)) {
-    const auto wait = awaited_.extract(incoming.from.to);
+    const auto wait = awaited_.named.extract(incoming.from.to);
     if (wait && context_.now() < wait.mapped().until)
       opens_at_ = std::max(opens_at_, context_.now() + context_.pace.retry);
   }

@@ -84,7 +84,6 @@ class RequestQueue {
   Admission& admission_;
   Batcher& batcher_;
   Observer& observer_;
-  const Membership& membership_;
   Proposers& proposers_;
   const std::function<Instant()> notices_posted_by_;
   GroupId group_;

@@ -55,12 +55,8 @@ void RequestQueue::write_for_clients() {
 }
 
 Instant RequestQueue::seals_from() const {
-  const bool awaits_any = std::ranges::any_of(awaited_, [&](const auto& entry) {
-    const auto& [process, wait] = entry;
-    return context_.now() < wait.until && wait.epoch > table_.settled() &&
-           !membership_.is_dead(process);
-  });
-  return awaits_any ? context_.now() + context_.pace.retry : opens_at_;
+  return proposers_.holds_up(awaited_, table_.settled()) ? context_.now() + context_.pace.retry
+                                                         : opens_at_;
 }
 
 // The map's version goes first, so that no later leader can take an older one for the newest. It
