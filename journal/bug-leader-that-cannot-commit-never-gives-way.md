@@ -9,4 +9,4 @@ so each tries at most once. And while a group's leader is less fit than others, 
 
 **Test.** `LeaderThatCannotCommit` and `CutBesideBadDisk`, in `tests/sim/stuck_leader_test.cc`.
 
-**Cost.** With one bad disk and two dead members nobody can commit, and the cell's groups change leader once for each process before they come to rest.
+**Cost.** With one bad disk and two dead members nobody can commit, and the group changes leader once for each process before it comes to rest. At first [all of the cell's did](bug-split-cell-with-full-disks-never-rests.md).

@@ -91,18 +91,26 @@ void Campaign::follow(Leader& leader) {
   }
 }
 
+bool Campaign::works(const Member& member) const {
+  if (!std::ranges::count(holdup_->absent, member)) return true;
+  return !is_absent(environment_, member.memory) &&
+         is_or_succeeds(environment_.last_info(member.memory), member.incarnation);
+}
+
+bool Campaign::is_held_up() const {
+  return holdup_ && std::ranges::any_of(held_up_among_, [&](const Members& members) {
+           return !majority(members, [&](const Member& member) { return works(member); });
+         });
+}
+
 bool Campaign::is_cut_off() const {
   const auto answers = [&](const Member& member) {
     return environment_.contact(member.memory) != Contact::kSilent;
   };
-  const auto works = [&](const Member& member) {
-    if (!std::ranges::count(holdup_->absent, member)) return true;
-    return !is_absent(environment_, member.memory) &&
-           is_or_succeeds(environment_.last_info(member.memory), member.incarnation);
-  };
+  const auto does_work = [&](const Member& member) { return works(member); };
   const auto may_work = [&](const Member& member) { return works(member) || !answers(member); };
   return holdup_ && std::ranges::any_of(held_up_among_, [&](const Members& members) {
-           return majority(members, answers) && !majority(members, works) &&
+           return majority(members, answers) && !majority(members, does_work) &&
                   majority(members, may_work);
          });
 }

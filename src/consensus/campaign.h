@@ -34,14 +34,17 @@ class Campaign {
   const PreVote* refusal() const { return refusing_ ? last_pre_vote() : nullptr; }
   // As Leader::awaiting_vouch, of its last ballot.
   const std::vector<ServerId>& awaiting_vouch() const { return awaiting_vouch_; }
-  // Whether members that answer and do not work hold up its ballot, or would as they did its last
-  // one, while a process that reaches the silent ones could do without them.
+  // Whether members that do not work hold up its ballot, or would as they did its last one.
+  bool is_held_up() const;
+  // Whether those answer, and a process that reaches the silent ones could do without them.
   bool is_cut_off() const;
   // Why the last pre-vote or ballot came to nothing.
   const std::string& trouble() const { return trouble_; }
 
  private:
   Trust trust(const Missing& missing) const;
+  // Needs a holdup.
+  bool works(const Member& member) const;
   void note_success();
   void refuse();
   void rest(double retries);

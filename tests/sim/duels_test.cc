@@ -99,7 +99,7 @@ TEST(RareBeats, PutNoRescueOffForLongerThanThePodHasToComeToRest) {
   EXPECT_GE(simulation.auditor.settled(GroupId(0)) + 2, simulation.harness.epoch());
 }
 
-TEST(DISABLED_Duels, EndInASplitCellSomeOfWhoseGroupsLackRoom) {
+TEST(Duels, EndInASplitCellSomeOfWhoseGroupsLackRoom) {
   Plan plan = plan_for(16);
   plan.sync_writes = true;
   plan.tuning.timeout = 52ms;
@@ -126,6 +126,25 @@ TEST(DISABLED_Duels, EndInASplitCellSomeOfWhoseGroupsLackRoom) {
   };
   simulation.harness.scheduler.run_for(20s);
   EXPECT_EQ(ballots, 0);
+}
+
+TEST(Duels, SpareTheOtherGroupsOfACellWhereOneLacksRoom) {
+  for (const uint32_t dead : {0, 2}) {
+    Plan plan = plan_for(8);
+    plan.sync_writes = true;
+    plan.tuning.timeout = 52ms;
+    plan.tuning.replace_after = 2600ms;
+    Simulation simulation(plan);
+    Pod& pod = simulation.pod;
+    simulation.harness.scheduler.run_for(2s);
+    for (const uint32_t id : {5, 6, 7}) {
+      id < 5 + dead ? pod.memories[id].die(Death::kKilled)
+                    : pod.memories[id].set_disk(memory::Access::kFailed);
+    }
+    const uint64_t ballots = pod.ballots_in[GroupId(0)];
+    simulation.harness.scheduler.run_for(20s);
+    EXPECT_EQ(pod.ballots_in[GroupId(0)], ballots) << dead << " dead";
+  }
 }
 
 TEST(Duels, EndThoughSomeMemoriesAreSlow) {

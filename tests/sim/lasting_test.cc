@@ -11,6 +11,11 @@ TEST(LastingFaults, CostNoPromiseAndNoTime) {
   expect_no_failure(options, sweep(options));
 }
 
+TEST(FaultsThatPileUp, LeaveThePodAtRest) {
+  const SweepOptions options{.first_seed = 1, .last_seed = 40, .kind = Kind::kPileups};
+  expect_no_failure(options, sweep(options));
+}
+
 TEST(WildClocks, KeepThePromisesInAThousandStorms) {
   const SweepOptions options{.first_seed = 1, .last_seed = 1000, .kind = Kind::kClocks};
   const Summary summary = sweep(options);

@@ -145,6 +145,9 @@ void Pileup::await_rest() {
 
 std::string Pileup::complain_of(GroupId group) {
   const Duration allowed = kTimeToReturn + kSyncsToSettle * slowest_sync_;
+  const uint64_t ballots = pod_.ballots_in[group];
+  if (std::exchange(last_ballots_[group], ballots) != ballots && must_settle(group))
+    return "keeps changing its leader";
   if (auditor_.settled(group) < harness_.layout.epoch_at(harness_.wall() - allowed)) {
     return must_settle(group) ? "does not settle, though a process reaches its majority" : "";
   }

@@ -38,6 +38,7 @@ class Pileup {
   std::set<ServerId> useless_;  // Memories that run, and do not work.
   Duration slowest_sync_{};
   std::map<GroupId, std::vector<ownership::Value>> last_values_;
+  std::map<GroupId, uint64_t> last_ballots_;
 };
 
 }  // namespace tenure::sim

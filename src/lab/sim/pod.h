@@ -35,7 +35,8 @@ class Pod {
   Machines machines;
   Hooks hooks;
   Suspicion suspicion{harness};
-  uint64_t ballots = 0;          // Taken so far.
+  uint64_t ballots = 0;  // Taken so far.
+  std::map<GroupId, uint64_t> ballots_in;
   bool is_map_in_doubt = false;  // The last recovery was refused for that.
   std::deque<Process> processes;
   std::deque<Memory> memories;

@@ -266,6 +266,7 @@ void Process::on_event(Event event, GroupId group, std::string_view detail) {
   harness_.note("p{} g{}: {} {}", id_, group, name(event), detail);
   harness_.count(name(event));
   pod_.ballots += event == Event::kBallot;
+  if (event == Event::kBallot) ++pod_.ballots_in[group];
   pod_.hooks.event(id_, event, group);
 }
 

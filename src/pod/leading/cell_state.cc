@@ -45,7 +45,7 @@ void CellState::rearrange() {
 
 void CellState::open_group_states() {
   auto before = std::exchange(group_states_, {});
-  const auto held_before = std::exchange(held_at_, {});
+  const auto turns_before = std::exchange(turns_, {});
   rounds_.clear();
   next_slot_ = 0;
   for (const GroupId group : context_.layout.groups_in(cell_)) {
@@ -57,7 +57,7 @@ void CellState::open_group_states() {
     group_states_.push_back(is_new ? std::make_unique<GroupState>(context_, services_, group)
                                    : std::move(*old));
     group_states_.back()->rearrange();
-    held_at_.push_back(is_new ? context_.now() : held_before[old - before.begin()]);
+    turns_.push_back(is_new ? Turn{context_.now()} : turns_before[old - before.begin()]);
     rounds_.push_back(consensus::round_of(group_states_.back()->claim().value_or(Ballot())));
   }
   for (const auto& group_state : before) {
@@ -83,8 +83,13 @@ CellState::Review CellState::review(bool news, bool is_well) {
   if (!board_.take_news() && !news && !monitor_.is_due()) return {};
   fitness_ = is_of_use() ? board_.fitness() : Fitness::kUnfit;
   // A process is judged by each group's majority as well as by its beats.
-  for (const auto& group_state : group_states_)
-    fitness_ = std::max(fitness_, group_state->fitness());
+  holdups_ = {};
+  for (size_t slot = 0; slot < group_states_.size(); ++slot) {
+    const GroupState& group_state = *group_states_[slot];
+    if (group_state.is_cut_off()) holdups_.cut_off |= Holdups::bit_of(slot);
+    holdups_.in_any |= group_state.is_held_up();
+    fitness_ = std::max(fitness_, group_state.fitness());
+  }
   return {.findings = monitor_.review(is_well), .claims = consider()};
 }
 
@@ -99,11 +104,11 @@ Instant CellState::advance() {
 }
 
 bool CellState::note_claims() {
-  TENURE_CHECK(rounds_.size() == group_states_.size() && held_at_.size() == group_states_.size());
+  TENURE_CHECK(rounds_.size() == group_states_.size() && turns_.size() == group_states_.size());
   for (size_t slot = 0; slot < group_states_.size(); ++slot) {
     rounds_[slot] = consensus::round_of(group_states_[slot]->claim().value_or(Ballot()));
   }
-  return board_.note_claims(rounds_, fitness_);
+  return board_.note_claims(rounds_, fitness_, holdups_);
 }
 
 Instant CellState::advance_group_states() {
@@ -123,13 +128,21 @@ std::vector<CellState::Claim> CellState::consider() {
     return {};
   }
   auto ranking = contenders();
-  const size_t place = succession_rank(ranking, ranking.front());
-  if (place != 0) outranked_at_ = context_.now();
+  const size_t place_in_cell = succession_rank(ranking, ranking.front());
+  const bool is_any_held_up = std::ranges::any_of(
+      ranking, [&](const Contender& any) { return holdups_of(any.process).in_any; });
   if (monitor_.as_of()) grace_.review(ranking, sync_time(), context_.now());
   std::vector<Claim> claims;
-  std::vector<Contender> for_group = ranking;
+  std::vector<Contender> for_group;
   for (size_t slot = 0; slot < group_states_.size(); ++slot) {
-    for (Contender& contender : for_group) contender.claim = claim_of(contender.process, slot);
+    for_group = ranking;
+    for (Contender& contender : for_group) {
+      contender.claim = claim_of(contender.process, slot);
+      if (holdups_of(contender.process).cut_off & Holdups::bit_of(slot))
+        contender.fitness = Fitness::kUnfit;
+    }
+    const size_t place =
+        is_any_held_up ? succession_rank(for_group, for_group.front()) : place_in_cell;
     if (const auto claim = consider(slot, for_group, place))
       claims.push_back({group_states_[slot]->group(), *claim});
   }
@@ -142,10 +155,12 @@ std::vector<CellState::Claim> CellState::consider() {
 std::optional<Ballot> CellState::consider(size_t slot, std::span<const Contender> ranking,
                                           size_t place) {
   GroupState& group_state = *group_states_[slot];
+  auto& [held_at, outranked_at] = turns_[slot];
+  if (place != 0) outranked_at = context_.now();
   // A newcomer cannot tell yet who is absent. Nor can one that has just got sight of the board
   // again, so a campaign that it began while blind ends.
   if (!monitor_.as_of() || is_led_unseen(group_state)) {
-    held_at_[slot] = context_.now();
+    held_at = context_.now();
     group_state.set_campaigning(false);
     return std::nullopt;
   }
@@ -154,17 +169,16 @@ std::optional<Ballot> CellState::consider(size_t slot, std::span<const Contender
   const Duration grace = holder ? grace_.for_outranked() : grace_.for_absent();
   // Those further back try in their turn, in case they reach memories that the first does not.
   const Duration timeout = context_.pace.timeout;
-  const bool is_its_turn =
-      context_.now() - held_at_[slot] >= grace + timeout * static_cast<int>(place);
+  const bool is_its_turn = context_.now() - held_at >= grace + timeout * static_cast<int>(place);
   if (holder) {
     const bool is_fitter = holder->fitness > self.fitness;
-    if (!is_fitter) held_at_[slot] = context_.now();
+    if (!is_fitter) held_at = context_.now();
     if (holder != &self && group_state.claim() && group_state.claim() < holder->claim) {
       group_state.resign(fmt::format("process {} has a higher ballot", holder->process));
     }
     // A working leader hands over where it disturbs no seal.
     const bool is_good_time = holder == &self || is_fitter || is_mid_epoch();
-    const bool is_grace_over = holder == &self || context_.now() >= outranked_at_ + grace;
+    const bool is_grace_over = holder == &self || context_.now() >= outranked_at + grace;
     const bool stays = holder->outsider && holder != &self && !is_fitter && is_on_probation();
     group_state.set_campaigning(place == 0 ? is_good_time && is_grace_over && !stays
                                            : is_fitter && is_its_turn);
@@ -175,7 +189,7 @@ std::optional<Ballot> CellState::consider(size_t slot, std::span<const Contender
   // In a pod that is just starting, there is time to wait for whoever comes first in the succession
   // order.
   if (self.order != 0 && context_.layout.is_starting_at(context_.clock.time() + timeout)) {
-    held_at_[slot] = context_.now();
+    held_at = context_.now();
     group_state.set_campaigning(false);
     return std::nullopt;
   }
@@ -234,6 +248,10 @@ std::optional<Ballot> CellState::claim_of(ServerId process, std::optional<size_t
   TENURE_CHECK(!slot || *slot < rounds.size());
   const uint64_t round = slot ? rounds[*slot] : rounds.empty() ? 0 : std::ranges::max(rounds);
   return round == 0 ? std::nullopt : std::optional(consensus::make_ballot(round, process));
+}
+
+const Holdups& CellState::holdups_of(ServerId process) const {
+  return process == context_.self ? holdups_ : board_.presences().at(process).beat.holdups;
 }
 
 bool CellState::is_trying() const {

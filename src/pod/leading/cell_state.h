@@ -13,6 +13,7 @@ namespace tenure::pod {
 //
 // A cell has one leader, the first in the succession order of those on the board, and it leads all
 // of the cell's groups. The others, each in turn, try any group that it leaves without a leader.
+// But while some group is held up, each has an order of its own, so that it takes no other along.
 class CellState {
  public:
   struct Claim {
@@ -61,6 +62,12 @@ class CellState {
   std::vector<ServerStatus> server_statuses() const;
 
  private:
+  // Of one group.
+  struct Turn {
+    Instant held_at;                  // When it was last seen to have a holder.
+    Instant outranked_at = kLongAgo;  // When this process last did not come first for it.
+  };
+
   // In turn, for as long as the step has effort left.
   Instant advance_group_states();
   void open_group_states();
@@ -73,6 +80,7 @@ class CellState {
   std::vector<Contender> contenders() const;
   // Without a slot, the highest.
   std::optional<Ballot> claim_of(ServerId process, std::optional<size_t> slot) const;
+  const Holdups& holdups_of(ServerId process) const;
   bool is_mid_epoch() const;
   bool is_of_use() const;
   bool is_on_probation() const;
@@ -85,13 +93,13 @@ class CellState {
   Monitor monitor_;
   Grace grace_{context_.pace};
   std::vector<std::unique_ptr<GroupState>> group_states_;
-  std::vector<Instant> held_at_;     // When each group was last seen to have a holder.
-  Instant outranked_at_ = kLongAgo;  // When this process last did not come first.
+  std::vector<Turn> turns_;
   std::vector<uint64_t> rounds_;
   size_t next_slot_ = 0;
   uint64_t effort_left_ = 0;  // In this step.
   uint64_t membership_seen_ = 0;
   Fitness fitness_ = Fitness::kUnfit;
+  Holdups holdups_;
   bool leads_cell_ = false;
   bool is_overdue_ = false;
   std::vector<ServerId> needed_;

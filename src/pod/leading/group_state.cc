@@ -61,7 +61,6 @@ std::optional<Ballot> GroupState::claim() const {
 
 // Leaders and followers are judged alike, or each would outrank whoever had just taken over.
 Fitness GroupState::fitness() const {
-  if (campaign_.is_cut_off()) return Fitness::kUnfit;
   const bool leads = term() && term()->leader.leading();
   if (goal_) return Fitness::kPrompt;
   const consensus::Members& members = leads ? term()->leader.members() : last_members_;

@@ -22,8 +22,11 @@ class GroupState : public consensus::Environment {
   bool is_refusing() const { return !term() && campaign_.refusal(); }
   bool is_trying() const { return std::holds_alternative<Candidate>(role_) && !is_refusing(); }
   GroupStatus status(bool counts_primaries = false) const;
-  // By how a record fares, or would if it led. Unfit if another could commit where it cannot.
+  // By how a record fares, or would if it led.
   Fitness fitness() const;
+  // As in Campaign.
+  bool is_held_up() const { return campaign_.is_held_up(); }
+  bool is_cut_off() const { return campaign_.is_cut_off(); }
   // The silent members, if it has a ballot and cannot commit for want of them.
   std::vector<ServerId> needed_memories() const;
 

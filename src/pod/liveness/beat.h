@@ -7,6 +7,17 @@
 
 namespace tenure::pod {
 
+// What keeps a process from committing in the groups of a cell, or would if it led them.
+struct Holdups {
+  TENURE_MESSAGE
+  bool in_any = false;
+  uint64_t cut_off = 0;  // A bit for each group in which another process might do better.
+  friend bool operator==(const Holdups&, const Holdups&) = default;
+  TENURE_FIELDS(in_any, cut_off)
+
+  static uint64_t bit_of(size_t slot) { return uint64_t{1} << slot % 64; }
+};
+
 // What a process writes into its slot on each memory of a cell, again and again.
 struct Beat {
   TENURE_MESSAGE
@@ -18,7 +29,9 @@ struct Beat {
   uint64_t mail_written = 0;
   uint64_t map_version = 0;
   std::string program_version;
-  TENURE_FIELDS(process, sign, fitness, skew, rounds, mail_written, map_version, program_version)
+  Holdups holdups;
+  TENURE_FIELDS(process, sign, fitness, skew, rounds, mail_written, map_version, program_version,
+                holdups)
 };
 
 Bytes make_slot(const Beat& beat, PodId pod);

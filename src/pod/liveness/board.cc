@@ -155,7 +155,8 @@ bool Board::is_place_due(const View& view) const {
   return cell_ != context_.home && context_.now() >= view.written_at + context_.pace.suspicion;
 }
 
-bool Board::note_claims(const std::vector<uint64_t>& rounds, Fitness fitness) {
+bool Board::note_claims(const std::vector<uint64_t>& rounds, Fitness fitness, Holdups holdups) {
+  own_.holdups = holdups;
   const bool mailed = mail_.take_unannounced();
   if (!mailed && rounds == own_.rounds && fitness == own_.fitness) return false;
   own_.rounds = rounds;
@@ -269,7 +270,10 @@ void Board::take(Beat beat, Instant heard, bool undated) {
   }
   // The claims of a process with another map may be on other groups. Until one of us has caught
   // up, its last ones stand.
-  if (beat.map_version != own_.map_version) beat.rounds = presence.beat.rounds;
+  if (beat.map_version != own_.map_version) {
+    beat.rounds = presence.beat.rounds;
+    beat.holdups = presence.beat.holdups;
+  }
   beat.rounds.resize(own_.rounds.size());
   news_ |= beat.rounds != presence.beat.rounds || presence.heard < read_at_ - context_.pace.overdue;
   presence = {std::move(beat), std::max(heard, presence.heard), undated};
