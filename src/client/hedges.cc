@@ -1,4 +1,5 @@
 #include "client/hedges.h"
+#include "base/recovery_words.h"
 
 namespace tenure::client {
 namespace {
@@ -106,8 +107,8 @@ std::optional<Hedge<v1::SetCandidatesRequest>> hedge_for(const v1::SetCandidates
 std::optional<Hedge<v1::RecoverRequest>> hedge_for(const v1::RecoverRequest& request,
                                                    const v1::RecoverResponse& first) {
   const std::string& why = first.detail();
-  const bool is_open = why.starts_with("no process that reaches its memories answered") ||
-                       (!request.confirmed() && why.starts_with("too few of its cell's memories"));
+  const bool is_open = why.starts_with(kRecoveryUnanswered) ||
+                       (!request.confirmed() && why.starts_with(kRecoveryLacksMemories));
   if (!is_open) return std::nullopt;
   return Hedge<v1::RecoverRequest>{.request = request};
 }

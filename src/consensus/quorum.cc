@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "base/planted.h"
+#include "base/recovery_words.h"
 
 namespace tenure::consensus {
 namespace {
@@ -278,7 +279,8 @@ std::string bar_to_recovery(const Settings& settings, Findings findings, const T
   const Verdict verdict = judge(settings, findings, trust);
   if (verdict.may_lead() && !log_lost) return "it has a memory majority, and needs no recovery";
   if (verdict.kind == Verdict::Kind::kTooFew || findings.size() < settings.replicas) {
-    return "too few of its cell's memories answer. Start them, with empty disks if need be";
+    return fmt::format("{} answer. Start them, with empty disks if need be",
+                       kRecoveryLacksMemories);
   }
   return {};
 }

@@ -7,6 +7,9 @@ from . import tenure_pb2 as pb
 
 # REFUSED means "it never wins", which the second server cannot say of the first one's copy.
 _TELLING = (pb.OUTCOME_DECIDED, pb.OUTCOME_UNDECIDED)
+# These words are a part of the API: see RecoverResponse.detail.
+_UNANSWERED = "no process that reaches its memories answered"
+_LACKS_MEMORIES = "too few of its cell's memories"
 
 
 class Hedge(NamedTuple):
@@ -96,8 +99,8 @@ def _for_recovery(request: pb.RecoverRequest, first: pb.RecoverResponse) -> Hedg
         first.CopyFrom(second)
         return 1
 
-    is_open = first.detail.startswith("no process that reaches its memories answered") or (
-        not request.confirmed and first.detail.startswith("too few of its cell's memories")
+    is_open = first.detail.startswith(_UNANSWERED) or (
+        not request.confirmed and first.detail.startswith(_LACKS_MEMORIES)
     )
     return Hedge(request, merge) if is_open else None
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/check.h"
+#include "base/recovery_words.h"
 
 namespace tenure::pod {
 namespace {
@@ -302,9 +303,8 @@ Accepted Splitter::recover(CallId id, RecoverCall call, std::function<void(Recov
   return ask_one<Recovery>(
       id, call.group, RecoverRequest{call},
       [done = std::move(done)](std::optional<Recovery> recovery) {
-        // Clients tell this from a refusal by its words (docs/api.md).
-        done(recovery.value_or(Recovery{
-            .detail = "no process that reaches its memories answered in time; try again"}));
+        done(recovery.value_or(
+            Recovery{.detail = std::string(kRecoveryUnanswered) + " in time; try again"}));
       });
 }
 

@@ -1,0 +1,13 @@
+// How a RecoverResponse's `detail` begins when another server may do better. Servers of 0.2.0 say
+// it in no other way, so these words are a part of the API, and must never change.
+#pragma once
+
+#include <string_view>
+
+namespace tenure {
+
+inline constexpr std::string_view kRecoveryUnanswered =
+    "no process that reaches its memories answered";
+inline constexpr std::string_view kRecoveryLacksMemories = "too few of its cell's memories";
+
+}  // namespace tenure
