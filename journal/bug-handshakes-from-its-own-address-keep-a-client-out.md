@@ -2,7 +2,7 @@
 
 *Mended in part. The rest is a [known issue](../README.md#known-issues).*
 
-**Showed.** With 5,000 TLS handshakes at a time from a client's address, 5 of 8 new clients got no answer in 3 s. A separate review of the limits on strangers found it.
+**Showed.** With 5,000 TLS handshakes at a time from a client's address, 5 of 8 new clients got no answer in 3 s. It was found by a check of the earlier limits on strangers.
 
 **Cause.** Under a flood the last to come is heard first, which suits a newcomer. But there was room for only 2,048 strangers. The rest were closed unheard and came back at once, so nobody was the last for long.
 

@@ -1,6 +1,6 @@
 # The largest calls held up all others
 
-**Showed.** While a server took in the largest `SetCandidates`, every other call there waited 220 ms. A separate review of the limits on callers found it.
+**Showed.** While a server took in the largest `SetCandidates`, every other call there waited 220 ms. It was found by a check of the earlier limits on callers.
 
 **Cause.** gRPC's one thread measured, parsed, converted and freed a request in one go. So it did with the answer to the largest `GetCandidates`.
 And a caller could hold back the last bytes of thousands of smaller requests, to have them all parsed in one turn.

@@ -1,6 +1,6 @@
 # Another user kept `tenure up` from starting
 
-**Showed.** Whoever made `/dev/shm/tenure-UID` first after a boot kept that user from starting any local pod, new or old. A separate review of [the daemons' fix](bug-local-user-takes-the-ram-folder.md) found it.
+**Showed.** Whoever made `/dev/shm/tenure-UID` first after a boot kept that user from starting any local pod, new or old. It was found by a check of [the daemons' fix](bug-local-user-takes-the-ram-folder.md).
 
 **Cause.** The same: anybody may make a folder there, and the name can be foreseen.
 

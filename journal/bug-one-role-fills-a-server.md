@@ -1,6 +1,6 @@
 # A crowd of one role kept that role's newcomers out
 
-**Showed.** 8,192 connections with the read token and one watch each kept every other reader's watch out, for as long as they stayed. A separate review of the limits on callers found it.
+**Showed.** 8,192 connections with the read token and one watch each kept every other reader's watch out, for as long as they stayed. It was found by a check of the earlier limits on callers.
 
 **Cause.** Only one who held more than the newcomer gave way, and callers were told apart by role and connection alone. Also, a burst of newcomers all asked the same connection, which was already leaving, so a server could stay over its limit.
 

@@ -1,6 +1,6 @@
 # A slow second server was never waited for
 
-**Showed.** A client's server was cut off from a group, and the server that was not took 0.7 s to answer. Reads stayed `UNAVAILABLE`, however often they were repeated. A separate review of the clients found it.
+**Showed.** A client's server was cut off from a group, and the server that was not took 0.7 s to answer. Reads stayed `UNAVAILABLE`, however often they were repeated. It was found by a check of the earlier fixes to the clients.
 
 **Cause.** A hedged request had a fixed 0.5 s, or 2 s for an operator's call, whatever time its call had left.
 

@@ -1,6 +1,6 @@
 # A watch covered only two sides of a cut
 
-**Showed.** A pod was cut three ways, and each side settled its own groups. A C++ watch that reached every server got the groups of two sides. A separate review of the clients found it.
+**Showed.** A pod was cut three ways, and each side settled its own groups. A C++ watch that reached every server got the groups of two sides. It was found by a check of the earlier fixes to the clients.
 Two watches of one client pulled their one spare link from each other. A Python watch had one side at a time, and moved the whole client every 3 s.
 
 **Cause.** A watch had one main stream and one detour, which stayed with a server for as long as that helped with any group. Python had no detour.
