@@ -58,7 +58,9 @@ Archive::Bracket Archive::narrow(IsBefore is_before) {
       cached->good_until = kLongAgo;
       return {State::kUnavailable, range, cached->is_out_of_reach};
     }
-    if (is_first || (cached && upper + 1 == index->end())) return {State::kLost, range};
+    if (upper->position == Position(0) || (cached && upper + 1 == index->end())) {
+      return {State::kLost, range};
+    }
     cached = index_at(CheckpointRef(*upper));
     if (!cached) return {State::kPending};
   }
@@ -76,12 +78,15 @@ Archive::CachedIndex* Archive::index_at(const CheckpointRef& checkpoint) {
   if (CachedIndex* cached = touch(indexes_, is_it)) return cached;
   if (std::ranges::count(searching_before_, checkpoint.position)) return nullptr;
 
-  const Piece* piece = read({checkpoint.position, log_.tail_start}, 1);
-  if (!piece) return nullptr;
-  ByteView entries = piece->entries;
-  auto parsed = entries.empty() ? std::nullopt : parse_checkpoint(pop_entry(entries));
-  if (parsed && parsed->index.back().position == checkpoint.position) {
-    return &cache({std::move(parsed->index)});
+  // A recovery that found no checkpoint began its index afresh. Earlier ones may have come back.
+  if (checkpoint.number > 0) {
+    const Piece* piece = read({checkpoint.position, log_.tail_start}, 1);
+    if (!piece) return nullptr;
+    ByteView entries = piece->entries;
+    auto parsed = entries.empty() ? std::nullopt : parse_checkpoint(pop_entry(entries));
+    if (parsed && parsed->index.back().position == checkpoint.position) {
+      return &cache({std::move(parsed->index)});
+    }
   }
   if (searching_before_.size() < kMostSearches) search_before(checkpoint);
   return touch(indexes_, is_it);

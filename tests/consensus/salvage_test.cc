@@ -190,6 +190,22 @@ TEST_F(Holes, ARecoveryNeedsNoRecordNorTheStartOfTheLog) {
   EXPECT_EQ(b.machine.words, kept);
 }
 
+TEST_F(Holes, ARecoveryThatFindsNoCheckpointHidesNoneThatComesBack) {
+  write_checkpoints(4);
+  lose_all_but_memory_2();
+  const Bytes log(cell.store(2).view(kSpace, Region::kLog));
+  const uint64_t lost = checkpoints[3].value + claimed_entry_size(log.substr(checkpoints[3].value));
+  cell.store(2).write({kSpace, Region::kLog}, Bytes(lost, '\0'));
+  lose_journal(2);
+  ASSERT_TRUE(b.recover());
+  ASSERT_THAT(b.leader->log().index, testing::SizeIs(1));
+  EXPECT_EQ(segment(b, 0).state, Archive::State::kLost);
+  cell.store(0).write({kSpace, Region::kLog}, log);
+  b.leader.reset();
+  ASSERT_TRUE(a.take_over());
+  for (const uint64_t number : {0, 1}) EXPECT_TRUE(has_segment(a, number)) << number;
+}
+
 TEST_F(Holes, ARecoveryFindsTheBranchOfAnEarlierOneWithoutAnyRecord) {
   write_checkpoints(3);
   lose_all_but_memory_2();

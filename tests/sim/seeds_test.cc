@@ -133,7 +133,7 @@ TEST(Simulator, SeedsThatOnceFailedPassWithWrongClocks) {
 }
 
 TEST(Simulator, SeedsThatOnceFailedPassWithForks) {
-  for (const uint64_t seed : {723005, 725331}) {
+  for (const uint64_t seed : {5345, 723005, 725331}) {
     expect_pass(run(SweepOptions{.kind = Kind::kForks}.plan_for(seed)));
   }
 }
