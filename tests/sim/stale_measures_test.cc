@@ -118,5 +118,27 @@ TEST_F(StaleMeasures, DisksThatProveSlowAndNotHungPutCallsOff) {
   EXPECT_TRUE(puts_off_a_read());
 }
 
+TEST(CallersDeadline, IsKeptThoughTheProcessHasStalledMeanwhile) {
+  Simulation simulation(calm_plan(1, 5, 5, 5));
+  Scheduler& scheduler = simulation.harness.scheduler;
+  Process& process = simulation.pod.processes[2];
+  scheduler.run_for(1s);
+  bool is_answered = false;
+  simulation.clients.answer_checker().proposed({simulation.harness.epoch() + 40, 0}, {3, 7}, false);
+  process.call([&](pod::Node& node) {
+    pod::ProposeCall call{simulation.harness.epoch() + 40, {0}, {3}, {7}};
+    call.deadline = process.clocks().instant + 2s;
+    ASSERT_TRUE(node.propose(call, [&](const pod::Answers&) { is_answered = true; }));
+  });
+  scheduler.run_for(100ms);
+  process.pause();
+  scheduler.run_for(400ms);
+  process.resume();
+  scheduler.run_for(1400ms);
+  EXPECT_FALSE(is_answered);
+  scheduler.run_for(101ms);
+  EXPECT_TRUE(is_answered);
+}
+
 }  // namespace
 }  // namespace tenure::sim

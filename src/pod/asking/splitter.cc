@@ -207,8 +207,7 @@ Instant Splitter::await_tick(Call& call, Epoch epoch) {
   const Epoch furthest = context_.current_epoch() + kMaxTicksAhead;
   const Instant tick =
       context_.clock.instant_of(context_.layout.tick_of(std::min(epoch, furthest)));
-  call.deadline =
-      std::min(std::max(context_.now(), tick) + context_.tuning.patience, call.last_chance);
+  call.deadline = std::max(context_.now(), tick) + context_.tuning.patience;
   if (tick > context_.now()) call.awaits = epoch;
   // By this clock the leader will refuse it at once, but the leader's own may differ.
   return epoch > furthest ? kLongAgo : tick;
@@ -370,13 +369,12 @@ Accepted Splitter::open(CallId id, Instant deadline, size_t entries, std::functi
 
 Accepted Splitter::open_until(CallId id, Instant callers_deadline, Modesty modesty, size_t entries,
                               std::function<void()> finish) {
-  // Deadlines are looked at once a beat.
-  const Instant last_chance = context_.clock.from_monotonic(callers_deadline) - context_.pace.beat;
-  const Instant deadline = std::min(context_.now() + context_.tuning.patience, last_chance);
-  Accepted accepted = open(id, deadline, entries, std::move(finish));
+  Accepted accepted =
+      open(id, context_.now() + context_.tuning.patience, entries, std::move(finish));
   if (!accepted) return accepted;
   Call& call = calls_.at(id);
-  call.last_chance = last_chance;
+  // Deadlines are looked at once a beat.
+  call.last_chance = callers_deadline - context_.pace.beat;
   call.modesty = modesty;
   return {};
 }
@@ -404,8 +402,7 @@ void Splitter::put_off(Call& call) {
   const Instant now = context_.now();
   call.delayed_until = std::min(call.delayed_until, now + kLongestDelay);
   call.deadline =
-      std::max(call.deadline,
-               std::min({now + context_.tuning.patience, call.delayed_until, call.last_chance}));
+      std::max(call.deadline, std::min(now + context_.tuning.patience, call.delayed_until));
 }
 
 void Splitter::finish(CallId id) {
@@ -431,7 +428,8 @@ void Splitter::beat() {
       call.deadline = std::min(call.deadline, context_.now() + context_.tuning.patience);
       call.awaits.reset();
     }
-    if (call.deadline <= context_.now()) finish(id);
+    if (call.deadline <= context_.now() || call.last_chance <= context_.clock.monotonic())
+      finish(id);
   }
 }
 

@@ -45,7 +45,8 @@ class Splitter {
     std::function<void()> finish;
     std::vector<QueryId> queries;
     size_t unanswered = 0;
-    Instant last_chance = kNever;    // To answer before the caller gives up.
+    // To answer before the caller gives up. By the monotonic clock, which no stall holds back.
+    Instant last_chance = kNever;
     std::optional<Epoch> awaits;     // A tick that has not come.
     Instant delayed_until = kNever;  // How far slow disks may put the deadline off.
     Modesty modesty = Modesty::kNone;
