@@ -5,7 +5,7 @@
 **Cause.** The copies said that they remembered the first map.
 
 **Fix.** The checksum of `remembered` covers the file's own inode and time of birth, and each version is a new file. So a copy remembers nothing, like a machine that was reinstalled.
-[An image of the file system](bug-old-images-of-every-server-pass-a-roll-call.md) still passes.
+[An image of the file system](bug-old-images-of-every-server-pass-a-roll-call.md) needs another guard.
 
 **Test.** `Files.OneThatIsKeptCanTellThatItIsACopy`.
 

@@ -94,7 +94,7 @@ struct Node::Parts {
   MapCache map_cache{context, memories, observer, batcher};
   MapLog map_log{context, relays, map_cache};
   MapCheck map_check{context, map_log};
-  RollCaller roll_caller{context, membership, map_check, map_cache, batcher, observer};
+  RollCaller roll_caller{context, membership, routes, map_check, map_cache, batcher, observer};
   Reconciler reconciler{context, membership, call_ids, ring, splitter, map_log, roll_caller};
   RecoveryGate recovery_gate{context, call_ids, splitter, roll_caller};
 

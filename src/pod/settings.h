@@ -28,7 +28,7 @@ struct Shape {
   uint32_t format = kNewestFormat;  // Of records, until an upgrade raises it in the pod map.
 };
 
-// How a pod paces itself. Only `rollbacks` and `remembered_map` bear on safety.
+// How a pod paces itself. Only `rollbacks` and the two versions of the map bear on safety.
 struct Tuning {
   Duration heartbeat = 10ms;
   // Silence after which a process counts as dead.
@@ -65,6 +65,8 @@ struct Tuning {
   std::string_view program_version;
   // What the last run of this process was last told by Observer::on_map_remembered.
   std::optional<uint64_t> remembered_map;
+  // Likewise by Observer::on_map_witnessed, if the machine has stayed on since.
+  std::optional<uint64_t> witnessed_map;
 };
 
 // How many cells a pod of this many servers is formatted with.

@@ -75,12 +75,13 @@ class RunKeeper : public EventLog {
 class MapFollower : public RunKeeper {
  public:
   MapFollower(const Config& config, const pod::Layout& layout, KeptFile& kept_map,
-              KeptFile& remembered)
+              KeptFile& remembered, KeptFile& witnessed)
       : RunKeeper(config),
         current(layout),
         config_(config),
         kept_map_(kept_map),
-        remembered_(remembered) {}
+        remembered_(remembered),
+        witnessed_(witnessed) {}
 
   void on_map(const pod::Layout& layout) override {
     spdlog::info("event=pod_map version={}", layout.map().version);
@@ -107,6 +108,7 @@ class MapFollower : public RunKeeper {
         "process again\"");
     kept_map_.discard();
     remembered_.discard();
+    witnessed_.discard();
     driver->stop();
   }
 
@@ -118,6 +120,7 @@ class MapFollower : public RunKeeper {
   }
 
   void on_map_remembered(uint64_t version) override { remembered_.keep(encode(version)); }
+  void on_map_witnessed(uint64_t version) override { witnessed_.keep(encode(version)); }
 
   CurrentLayout current;
   fabric::ProcessDriver* driver = nullptr;  // Set before it runs.
@@ -126,6 +129,7 @@ class MapFollower : public RunKeeper {
   const Config& config_;
   KeptFile& kept_map_;
   KeptFile& remembered_;
+  KeptFile& witnessed_;
 };
 
 // Takes new keys at each SIGHUP. It has a thread to itself, since a disk may keep it waiting.
@@ -185,13 +189,15 @@ Result<> serve(const Config& config) {
   KeptFile remembered(config.server.remembered_map(), config.pod.id.value,
                       KeptFile::Copies::kAreIgnored);
   tuning.remembered_map = decode<uint64_t>(remembered.read().value_or(""));
+  KeptFile witnessed(config.server.witnessed_map(), config.pod.id.value);
+  tuning.witnessed_map = decode<uint64_t>(witnessed.read().value_or(""));
 
   fabric::Config fabric = fabric_config(config, Half::kProcess);
   fabric.servers.resize(layout->servers());
   for (ServerId id; id.value < layout->servers(); ++id) {
     fabric.servers[id.value] = endpoints_at(address_of(id, layout->map(), config.pod));
   }
-  MapFollower events(config, *layout, kept_map, remembered);
+  MapFollower events(config, *layout, kept_map, remembered, witnessed);
   const auto driver =
       open_patiently([&] { return fabric::ProcessDriver::open(fabric, *layout, tuning, events); });
   if (!driver) return tl::unexpected(driver.error());

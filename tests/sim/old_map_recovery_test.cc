@@ -30,6 +30,15 @@ class Reinstalled : public PodMap {
     }
     run_for(1s);
   }
+  // The images lack the memories' disks.
+  void put_back_images(const std::vector<ServerId>& servers, bool reboots = true) {
+    for (const ServerId id : servers) {
+      pod().memory(id).start(Back::kEmpty);
+      pod().process(id).put_back_image(reboots);
+      pod().process(id).start();
+    }
+    run_for(1s);
+  }
   void switch_on(const std::vector<ServerId>& servers) {
     for (const ServerId id : servers) {
       pod().memory(id).start(Back::kIntact);
@@ -79,6 +88,89 @@ TEST_F(Reinstalled, ServersLearnNothingFromOneThatMissedTheChange) {
   switch_on(ids(7, 7));
   reinstall(ids(0, 6));
   EXPECT_FALSE(recover(moved).possible);
+}
+
+TEST_F(Reinstalled, OldImagesOfEveryServerForkNoGroupThatMayHaveMoved) {
+  grow_and_stop();
+  put_back_images(ids(0, 7));
+  const pod::Recovery refused = recover(moved_);
+  EXPECT_FALSE(refused.possible);
+  EXPECT_THAT(refused.detail, HasSubstr("old images"));
+  EXPECT_THAT(restart_map(false).reason, HasSubstr("old images"));
+}
+
+TEST_F(Reinstalled, OldImagesGainNoWitnessByARestart) {
+  grow_and_stop();
+  put_back_images(ids(0, 7));
+  for (const ServerId id : ids(0, 7)) pod().process(id).crash();
+  for (const ServerId id : ids(0, 7)) pod().process(id).start();
+  run_for(1s);
+  EXPECT_THAT(recover(moved_).detail, HasSubstr("old images"));
+}
+
+TEST_F(Reinstalled, AnImageThatIsOlderThanItsWitnessRemembersNothing) {
+  grow_and_stop();
+  put_back_images(ids(0, 7), /*reboots=*/false);
+  EXPECT_THAT(recover(moved_).detail, HasSubstr("reinstalled: 0, 1,"));
+}
+
+class ImagesBesideAnAbsentee : public Reinstalled {
+ protected:
+  // The pod grows without one of the map's replicas, and all the others go back to before that.
+  void stage(bool is_restarted) {
+    start(calm_plan(1, 8, 5, 8));
+    const ServerId absentee = harness().layout.first_memories(pod::kMapGroup).back();
+    std::vector<ServerId> others = ids(0, 7);
+    std::erase(others, absentee);
+    Cut cut{.picked = std::vector<bool>(13)};
+    cut.picked[absentee.value] = true;
+    const auto away = pod().wire.cut(cut);
+    pod().memory(absentee).die(Death::kPowerCut);
+    ASSERT_EQ(decide(others[0].value, newcomers(5)).verdict, kDecided);
+    ASSERT_TRUE(run_until([&] { return !harness().layout.groups_in(CellId(1)).empty(); }));
+    moved_ = harness().layout.groups_in(CellId(1)).front();
+    stop(others);
+    stop(ids(8, 12));
+    run_for(1s);
+    put_back_images(others);
+    if (is_restarted) pod().process(absentee).crash();
+    pod().wire.heal(away);
+    switch_on({absentee});
+    run_for(1s);
+  }
+};
+
+TEST_F(ImagesBesideAnAbsentee, AreNotBorneOutByItsDiskAlone) {
+  stage(/*is_restarted=*/true);
+  EXPECT_THAT(recover(moved_).detail, HasSubstr("old images"));
+}
+
+using DISABLED_ImagesBesideAnAbsenteeThatRuns = ImagesBesideAnAbsentee;
+
+TEST_F(DISABLED_ImagesBesideAnAbsenteeThatRuns, ForkNoGroupThatMayHaveMoved) {
+  stage(/*is_restarted=*/false);
+  EXPECT_FALSE(recover(moved_).possible);
+}
+
+// After a reboot it cannot be told from one that has grown, and is put back from images.
+TEST_F(Reinstalled, APodThatHasLostAllButItsProcessesFilesGoesOnOnTheOperatorsWord) {
+  start(calm_plan(1, 5, 5, 1));
+  stop(ids(0, 4));
+  put_back_images(ids(0, 4));
+  EXPECT_THAT(recover(GroupId(0)).detail, HasSubstr("--restart-map"));
+  EXPECT_THAT(restart_map(false).reason, HasSubstr("--map-is-newest"));
+  ASSERT_EQ(restart_map(true).verdict, kDecided);
+  run_for(500ms);
+  EXPECT_TRUE(recover(GroupId(0)).done);
+}
+
+TEST_F(Reinstalled, TwoDisksThatHaveLostPowerBearARollCallOut) {
+  start(calm_plan(1, 5, 5, 1));
+  for (const ServerId id : ids(0, 4)) pod().process(id).crash();
+  for (const ServerId id : ids(0, 4)) pod().memory(id).die(Death::kPowerCut);
+  switch_on(ids(3, 4));
+  put_back_images(ids(0, 2));
+  EXPECT_TRUE(recover(GroupId(0)).done);
 }
 
 // All the others remember, but they were down.

@@ -41,6 +41,13 @@ class Process : pod::Network, pod::Observer {
   void empty_disk() {
     kept_map_.reset();
     remembered_map_.reset();
+    witnessed_map_.reset();
+  }
+  // Its disk as it was before the pod's first change. After a reboot nothing shows that.
+  void put_back_image(bool reboots = true) {
+    kept_map_.reset();
+    remembered_map_ = 0;
+    if (reboots) witnessed_map_.reset();
   }
   void put_on_disk(pod::PodMap map) { kept_map_ = std::move(map); }
   void start();
@@ -93,6 +100,7 @@ class Process : pod::Network, pod::Observer {
   void on_map(const pod::Layout& layout) override;
   void on_map_forgotten() override;
   void on_map_remembered(uint64_t version) override { remembered_map_ = version; }
+  void on_map_witnessed(uint64_t version) override { witnessed_map_ = version; }
 
   void carry(Traffic traffic, ServerId to, Bytes message);
   bool should_hold(ServerId memory, const memory::Request& request);
@@ -111,6 +119,7 @@ class Process : pod::Network, pod::Observer {
   pod::Layout first_layout_;                    // All that its configuration says.
   std::optional<pod::PodMap> kept_map_;         // On its disk.
   std::optional<uint64_t> remembered_map_ = 0;  // As if the pod had run for a while.
+  std::optional<uint64_t> witnessed_map_;
   bool keeps_disk_;
   std::vector<pod::DaemonRun> kept_runs_;
   std::unique_ptr<pod::Node> node_;

@@ -3,7 +3,7 @@
 namespace tenure::pod {
 namespace {
 
-bool have_most_members_their_files(const consensus::PreVote& pre_vote) {
+size_t members_with_files(const consensus::PreVote& pre_vote, const consensus::Record& newest) {
   const auto findings = pre_vote.findings();
   const auto has_files = [&](const consensus::Member& member) {
     return std::ranges::any_of(findings, [&](const consensus::Finding* finding) {
@@ -12,8 +12,16 @@ bool have_most_members_their_files(const consensus::PreVote& pre_vote) {
               finding->info.origin == memory::Origin::kUnsynced);
     });
   };
+  return std::ranges::count_if(newest.after, has_files);
+}
+
+MapCheck::Traces traces_in(const consensus::PreVote& pre_vote, const Context& context) {
   const consensus::Record* newest = pre_vote.newest();
-  return newest && consensus::majority(newest->after, has_files);
+  if (!newest || version_after(*newest) > context.layout.map().version) return {};
+  const size_t with_files = members_with_files(pre_vote, *newest);
+  return {.on_most_disks = with_files >= consensus::majority_of(newest->after.size()),
+          .on_a_true_disk = with_files > context.tuning.rollbacks ||
+                            !consensus::voters_of(*newest, pre_vote.findings()).empty()};
 }
 
 }  // namespace
@@ -28,9 +36,7 @@ void MapCheck::beat() {
     const bool has_quorum = pre_vote_->plan({}).has_value();
     if (has_quorum || pre_vote_->finished()) {
       const uint64_t newest = has_quorum ? version_after(*pre_vote_->newest()) : UINT64_MAX;
-      newest_in_files_ = have_most_members_their_files(*pre_vote_)
-                             ? version_after(*pre_vote_->newest())
-                             : UINT64_MAX;
+      traces_ = traces_in(*pre_vote_, context_);
       pre_vote_.reset();
       for (const Waiter& waiter : std::exchange(present_, {}))
         waiter.done(newest <= waiter.version);

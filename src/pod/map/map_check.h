@@ -8,14 +8,20 @@ namespace tenure::pod {
 // only reads, and so disturbs no change. All who wait when one begins share it.
 class MapCheck {
  public:
+  // Where a log that shows no newer map is left, though its files may lack their last writes.
+  struct Traces {
+    bool on_most_disks = false;
+    // One that is no old copy: it has its witness, or more are left than may have been rolled back.
+    bool on_a_true_disk = false;
+  };
+
   MapCheck(const Context& context, MapLog& log) : context_(context), log_(log) {}
 
   // Yields true only if no map newer than the present one had been decided by now. The caller
   // limits how many are waiting.
   void confirm(std::function<void(bool)> done);
-  // As the last pre-vote found it, if most members had their files, though these may lack their
-  // last writes. Otherwise a version above all.
-  uint64_t newest_in_files() const { return newest_in_files_; }
+  // As the last pre-vote found them.
+  Traces traces() const { return traces_; }
   void beat();
 
  private:
@@ -30,7 +36,7 @@ class MapCheck {
   std::vector<Waiter> next_;
   std::vector<Waiter> present_;  // They came before the pre-vote began.
   std::unique_ptr<consensus::PreVote> pre_vote_;
-  uint64_t newest_in_files_ = UINT64_MAX;
+  Traces traces_;
 };
 
 }  // namespace tenure::pod

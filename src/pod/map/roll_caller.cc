@@ -12,15 +12,18 @@ constexpr size_t kMostServersNamed = 16;
 
 }  // namespace
 
-RollCaller::RollCaller(const Context& context, const Membership& membership, MapCheck& map_check,
-                       MapCache& map_cache, Batcher& batcher, Observer& observer)
+RollCaller::RollCaller(const Context& context, const Membership& membership, const Routes& routes,
+                       MapCheck& map_check, MapCache& map_cache, Batcher& batcher,
+                       Observer& observer)
     : context_(context),
       membership_(membership),
+      routes_(routes),
       map_check_(map_check),
       map_cache_(map_cache),
       batcher_(batcher),
       observer_(observer),
-      remembers_(context.tuning.remembered_map == context.layout.map().version) {
+      remembers_(context.tuning.remembered_map == context.layout.map().version &&
+                 context.tuning.witnessed_map <= context.layout.map().version) {
   put_off_own_check();
 }
 
@@ -40,7 +43,7 @@ void RollCaller::begin(bool calls_roll) {
   map_check_.confirm([this, id = check_->id](bool is_newest) {
     if (!check_ || check_->id != id) return;
     check_->log_confirms = is_newest;
-    check_->files_agree = map_check_.newest_in_files() <= context_.layout.map().version;
+    check_->traces = map_check_.traces();
   });
 }
 
@@ -75,8 +78,19 @@ void RollCaller::note_company() {
   if (missed < consensus::majority_of(context_.layout.shape().replicas)) in_touch_until_ = at;
 }
 
+// Routes lie only in RAM, and only a quorum of memories gives rise to one. So either the pod has
+// worked since those who passed it on were started, or some group still has its disks.
+void RollCaller::keep_witness() {
+  const uint64_t version = context_.layout.map().version;
+  if (witnessed_ == version || (witnessed_ > version && !remembers_)) return;
+  if (!witnessed_ && routes_.version() == 0) return;
+  witnessed_ = version;
+  observer_.on_map_witnessed(version);
+}
+
 void RollCaller::beat() {
   note_company();
+  keep_witness();
   if (check_) {
     call_roll();
   } else if (!remembers_ && context_.now() >= own_check_at_) {
@@ -86,19 +100,31 @@ void RollCaller::beat() {
 
 void RollCaller::advance() {
   if (!check_) return;
-  if (check_->unsure.empty() || check_->log_confirms == true) return end({});
-  if (!check_->log_confirms || context_.now() - check_->began < context_.tuning.timeout) return;
-  if (are_the_silent_excused()) return end({});
-
   const std::set<ServerId>& unsure = check_->unsure;
-  const auto last = std::next(unsure.begin(), std::min(unsure.size(), kMostServersNamed));
-  end(fmt::format(
-      "the pod map (version {}, of {} servers) may be an old one, so groups may have moved "
-      "unseen. Its log has no quorum to confirm it, and these servers are down, cut off or "
-      "reinstalled: {}{}. Start every server that is off, also any that was added later",
-      context_.layout.map().version, context_.layout.servers(),
-      fmt::join(unsure.begin(), last, ", "), last == unsure.end() ? "" : " and more"));
+  if ((unsure.empty() && is_borne_out()) || check_->log_confirms == true) return end({});
+  if (!check_->log_confirms || context_.now() - check_->began < context_.tuning.timeout) return;
+
+  if (!unsure.empty() && !are_the_silent_excused()) {
+    const auto last = std::next(unsure.begin(), std::min(unsure.size(), kMostServersNamed));
+    end(doubt_because(fmt::format("these servers are down, cut off or reinstalled: {}{}",
+                                  fmt::join(unsure.begin(), last, ", "),
+                                  last == unsure.end() ? "" : " and more")));
+  } else if (!is_borne_out()) {
+    end(doubt_because("nothing shows that the servers were not all put back from old images"));
+  } else {
+    end({});
+  }
 }
+
+std::string RollCaller::doubt_because(std::string_view reason) const {
+  return fmt::format(
+      "the pod map (version {}, of {} servers) may be an old one, so groups may have moved "
+      "unseen. Its log has no quorum to confirm it, and {}. Start every server that is off, also "
+      "any that was added later",
+      context_.layout.map().version, context_.layout.servers(), reason);
+}
+
+bool RollCaller::is_borne_out() const { return witnessed_ || check_->traces.on_a_true_disk; }
 
 bool RollCaller::are_the_silent_excused() const {
   const auto was_heard = [&](ServerId id) {
@@ -106,7 +132,7 @@ bool RollCaller::are_the_silent_excused() const {
   };
   return check_->calls_roll && !check_->has_forgetful && !map_cache_.has_heard_of_newer() &&
          check_->unsure.size() < consensus::majority_of(context_.layout.shape().replicas) &&
-         (check_->files_agree || std::ranges::all_of(check_->unsure, was_heard));
+         (check_->traces.on_most_disks || std::ranges::all_of(check_->unsure, was_heard));
 }
 
 void RollCaller::end(std::string doubt) {

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "pod/core/membership.h"
+#include "pod/core/routes.h"
 #include "pod/map/map_check.h"
 
 namespace tenure::pod {
@@ -19,10 +20,13 @@ namespace tenure::pod {
 // the map's memories. So either most of those still have their files; or this process has been in
 // touch with all but a minority of their servers since it last heard the silent ones, and so with
 // one that would have seen it.
+//
+// What a process remembers is in a file, and every server may have been put back from an image. So
+// something that is in no image must bear the roll call out: this machine's RAM, or a true disk.
 class RollCaller {
  public:
-  RollCaller(const Context& context, const Membership& membership, MapCheck& map_check,
-             MapCache& map_cache, Batcher& batcher, Observer& observer);
+  RollCaller(const Context& context, const Membership& membership, const Routes& routes,
+             MapCheck& map_check, MapCache& map_cache, Batcher& batcher, Observer& observer);
 
   // Why the map may be old, or "" if it is not. Nothing until a check has ended, which this sees
   // to. It began no earlier than `since`, or it took long and has only just ended.
@@ -42,18 +46,22 @@ class RollCaller {
     bool has_forgetful = false;  // One has answered otherwise.
     bool calls_roll = false;
     std::optional<bool> log_confirms;  // Empty while it is being asked.
-    bool files_agree = false;
+    MapCheck::Traces traces;
   };
 
   void begin(bool calls_roll);
   void call_roll();
   void note_company();
+  void keep_witness();
   bool are_the_silent_excused() const;
+  bool is_borne_out() const;
+  std::string doubt_because(std::string_view reason) const;
   void end(std::string doubt);
   void put_off_own_check();
 
   const Context& context_;
   const Membership& membership_;
+  const Routes& routes_;
   MapCheck& map_check_;
   MapCache& map_cache_;
   Batcher& batcher_;
@@ -63,6 +71,8 @@ class RollCaller {
   Instant in_touch_since_ = context_.now();
   Instant in_touch_until_ = context_.clock.monotonic();  // That clock runs during a pause.
   bool remembers_;
+  // Set if the pod has worked since this machine was switched on.
+  std::optional<uint64_t> witnessed_ = context_.tuning.witnessed_map;
   // A process that does not remember asks the log by itself, so that it does when it is needed.
   Instant own_check_at_;
   Duration pause_{};

@@ -50,6 +50,7 @@ struct ServerFile {
   Path remembered_map() const { return process_dir / "remembered"; }
   Path witness() const { return ram_dir / fmt::format("memory-{}.witness", id); }
   Path process_lock() const { return ram_dir / fmt::format("process-{}.life", id); }
+  Path witnessed_map() const { return ram_dir / fmt::format("process-{}.map", id); }
   Path daemon_runs() const { return ram_dir / fmt::format("process-{}.runs", id); }
   Path memory_gauges() const { return ram_dir / fmt::format("memory-{}.gauges", id); }
   Path process_gauges() const { return ram_dir / fmt::format("process-{}.gauges", id); }
