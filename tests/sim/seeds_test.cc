@@ -138,6 +138,11 @@ TEST(Simulator, SeedsThatOnceFailedPassWithForks) {
   }
 }
 
+// The oracle missed a decision on disks that had room again just before a reader reported it.
+TEST(Simulator, SeedThatOnceFailedPassesWithFullDisks) {
+  expect_pass(run(SweepOptions().plan_for(904963)));
+}
+
 // With many cells, rescuers compete for places.
 TEST(Simulator, PodsOf48KeepThePromises) {
   const Summary summary = sweep({.first_seed = 1, .last_seed = 30, .servers = 48});

@@ -65,7 +65,11 @@ const Proposal* LogOracle::kept_by_recovery(const memory::Write& write) {
 
 const Proposal* LogOracle::kept_on_full_disks() {
   const Record& last = last_decided().record;
-  const auto is_full = [&](const Member& one) { return pod_.memory(one.memory).store().failing(); };
+  // A disk may have room again by the time that a reader has loaded the log.
+  const Instant lately = harness_.now() - harness_.plan.tuning.patience;
+  const auto is_full = [&](const Member& one) {
+    return pod_.memory(one.memory).was_full_since(lately);
+  };
   if (std::ranges::none_of(last.after, is_full)) return nullptr;
   for (auto [at, end] = proposals_.by_position.equal_range(last.end()); at != end; ++at) {
     Proposal& proposal = *at->second;

@@ -212,6 +212,7 @@ void Memory::tear_next_write() {
 }
 
 void Memory::set_disk(memory::Access health) {
+  if (disk_.store.failing()) full_until_ = harness_.now();
   health_ = health;
   pieces_until_stall_ = 0;
   disk_.store.set_health(health);

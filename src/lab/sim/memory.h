@@ -33,6 +33,7 @@ class Memory {
   bool live() const { return running() && pauses_ == 0; }
   // Neither its host nor its disk hangs, and that is not full.
   bool works() const { return live() && !is_hung_ && !disk_.store.failing() && sync_time_ < 10s; }
+  bool was_full_since(Instant time) const { return disk_.store.failing() || full_until_ >= time; }
   const memory::RamStore& store() const { return disk_.store; }
   Incarnation incarnation() const { return disk_.identity.incarnation; }
   // Whether one of its incarnations may stand in for an earlier one, as far as anyone could tell.
@@ -110,6 +111,7 @@ class Memory {
   std::optional<memory::Evidence::Witness> witness_;
   std::map<Incarnation, Incarnation> parents_;  // Kept apart from the host's own idea of them.
   memory::Access health_ = memory::Access::kDone;
+  Instant full_until_ = kLongAgo;
   uint32_t pieces_until_stall_ = 0;
   Duration skew_{};
   Duration greatest_lead_{};
