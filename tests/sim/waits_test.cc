@@ -124,6 +124,32 @@ TEST_F(Waits, ThatOfAPowerCutEndsThoughTheGroupsOldCellNeverReturns) {
   EXPECT_TRUE(run_until([&] { return is_on_time(); }));
 }
 
+TEST_F(Waits, NoneIsLeftAfterAPowerCutThoughTheMapsMemoriesWereFilledFromACheckpoint) {
+  Plan plan = plan_for(5);
+  plan.tuning.checkpoint_bytes = 256;
+  start(plan);
+  for (int turn = 0; turn < 20; ++turn) {
+    ASSERT_EQ(decide(0, pod::Drain{ids(4, 4), turn % 2 == 0}).verdict, kDecided);
+  }
+  const auto are_admitted = [&] {
+    const auto& members = simulation_->map_auditor.log_oracle().last_decided().record.after;
+    return std::ranges::all_of(members, [&](const consensus::Member& member) {
+      return member.incarnation == pod().memory(member.memory).incarnation();
+    });
+  };
+  for (Memory& memory : pod().memories) {
+    memory.die(Death::kKilled);
+    memory.start(Back::kEmpty);
+    ASSERT_TRUE(run_until(are_admitted));
+    run_for(1s);
+  }
+  for (Process& process : pod().processes) process.crash();
+  for (Memory& memory : pod().memories) memory.die(Death::kPowerCut);
+  for (Memory& memory : pod().memories) memory.start(Back::kIntact);
+  for (Process& process : pod().processes) process.start();
+  EXPECT_TRUE(run_until(are_admitted));
+}
+
 TEST_F(Waits, AColdStartEndsThoughOneProcessKeepsRestarting) {
   Plan plan = plan_for(8);
   plan.tuning.keepalive = true;

@@ -229,7 +229,12 @@ void MapLog::conclude(Verdict verdict, std::string detail) {
 bool MapLog::needs_mending() const {
   if (!leader_->idle() || leader_->is_replacing_a_member()) return true;
   const consensus::Health health = leader_->health();
+  const auto is_admitted = [&](const consensus::Member& member) {
+    return last_info(member.memory).incarnation == member.incarnation;
+  };
+  // An heir votes, and so counts as filled, before it is admitted.
   return health.filled != health.memories ||
+         !std::ranges::all_of(leader_->members(), is_admitted) ||
          !std::ranges::all_of(health.memories, [&](ServerId id) {
            return id.value < newest().servers() && newest().map().stays(id);
          });
