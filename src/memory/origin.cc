@@ -1,9 +1,23 @@
 #include "memory/origin.h"
 
-#include "base/check.h"
+#include <algorithm>
+
 #include "base/planted.h"
 
 namespace tenure::memory {
+namespace {
+
+// A group's records name its members, so a forebear that no buffer mentions is a member of none.
+void forget_one(std::vector<Incarnation>& forebears, std::span<const ByteView> buffers) {
+  const auto unmentioned = std::ranges::find_if(forebears, [&](Incarnation forebear) {
+    const Bytes name = encode(forebear);
+    return std::ranges::all_of(
+        buffers, [&](ByteView buffer) { return buffer.find(name) == ByteView::npos; });
+  });
+  forebears.erase(unmentioned == forebears.end() ? forebears.begin() : unmentioned);
+}
+
+}  // namespace
 
 Origin origin_of(const Evidence& evidence) {
   const auto& [files, witness] = evidence;
@@ -27,17 +41,16 @@ Origin origin_of(const Evidence& evidence) {
   return matches ? Origin::kKept : Origin::kOld;
 }
 
-Identity judge(const Evidence& evidence, Incarnation fresh) {
+Identity judge(const Evidence& evidence, Incarnation fresh, std::span<const ByteView> buffers) {
   const Identity& before = evidence.files.identity;
   const Origin origin = origin_of(evidence);
   if (origin == Origin::kKept) return before;
 
   Identity identity{.incarnation = fresh, .origin = origin};
   if (origin == Origin::kUnwitnessed) {
-    const size_t kept = std::min(before.forebears.size(), kMaxForebears - 1);
-    identity.forebears.assign(before.forebears.end() - kept, before.forebears.end());
+    identity.forebears = before.forebears;
     identity.forebears.push_back(before.incarnation);
-    TENURE_CHECK(identity.forebears.size() <= kMaxForebears);
+    while (identity.forebears.size() > kMaxForebears) forget_one(identity.forebears, buffers);
   }
   return identity;
 }

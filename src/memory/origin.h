@@ -2,13 +2,14 @@
 #pragma once
 
 #include <optional>
+#include <span>
 #include <vector>
 
 #include "memory/store.h"
 
 namespace tenure::memory {
 
-// Forgetting a forebear is safe: at worst a group waits for an operator.
+// Forgetting a forebear is safe, but costs the memory its vote in a group that still names it.
 inline constexpr size_t kMaxForebears = 32;
 
 // As in HostInfo.
@@ -49,6 +50,7 @@ struct Evidence {
 Origin origin_of(const Evidence& evidence);
 
 // The identity to start with: that of the files, or else one with the incarnation `fresh`.
-Identity judge(const Evidence& evidence, Incarnation fresh);
+// `buffers` are all that the files hold, as a hint of which forebears still matter.
+Identity judge(const Evidence& evidence, Incarnation fresh, std::span<const ByteView> buffers = {});
 
 }  // namespace tenure::memory

@@ -53,5 +53,17 @@ TEST(Verdict, TheOldestForebearsAreForgotten) {
   EXPECT_EQ(identity.forebears.back(), Incarnation(99));
 }
 
+TEST(Verdict, ButNotOneThatABufferMentions) {
+  const Bytes record = "a record of " + encode(Incarnation(1040));
+  const std::vector<ByteView> buffers{"", record};
+  Identity identity{Incarnation(1001)};
+  for (uint64_t next = 1002; next <= 1200; ++next) {
+    identity = judge({{Condition::kSound, identity, Mark(), true}}, Incarnation(next), buffers);
+  }
+  EXPECT_EQ(identity.forebears.size(), kMaxForebears);
+  EXPECT_EQ(identity.forebears.front(), Incarnation(1040));
+  EXPECT_EQ(identity.forebears.back(), Incarnation(1199));
+}
+
 }  // namespace
 }  // namespace tenure::memory

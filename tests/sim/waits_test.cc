@@ -150,6 +150,18 @@ TEST_F(Waits, NoneIsLeftAfterAPowerCutThoughTheMapsMemoriesWereFilledFromACheckp
   EXPECT_TRUE(run_until(are_admitted));
 }
 
+TEST_F(Waits, ThatOfAPowerCutEndsHoweverOftenSomeServersBootMeanwhile) {
+  start(plan_for(5));
+  for (Memory& memory : pod().memories) memory.die(Death::kPowerCut);
+  for (size_t boots = 0; boots < 2 * memory::kMaxForebears; ++boots) {
+    for (const ServerId id : ids(0, 2)) pod().memory(id).start(Back::kIntact);
+    run_for(100ms);
+    for (const ServerId id : ids(0, 2)) pod().memory(id).die(Death::kPowerCut);
+  }
+  for (Memory& memory : pod().memories) memory.start(Back::kIntact);
+  EXPECT_TRUE(run_until([&] { return is_on_time(); }));
+}
+
 TEST_F(Waits, AColdStartEndsThoughOneProcessKeepsRestarting) {
   Plan plan = plan_for(8);
   plan.tuning.keepalive = true;

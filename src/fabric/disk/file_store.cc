@@ -256,7 +256,8 @@ Result<std::unique_ptr<FileStore>> FileStore::open(const Site& site, memory::Dur
   if (!witness) return tl::unexpected(witness.error());
 
   const memory::Evidence::Files& files = findings->evidence.files;
-  memory::Identity identity = memory::judge(findings->evidence, random_incarnation());
+  memory::Identity identity =
+      memory::judge(findings->evidence, random_incarnation(), findings->image.buffers());
   if (identity == files.identity) {
     TENURE_DISK_TRY((*witness)->resume(findings->journal_mark, files.mark));
   }

@@ -19,6 +19,14 @@ uint64_t Image::archived_bytes() const {
   return bytes;
 }
 
+std::vector<ByteView> Image::buffers() const {
+  std::vector<ByteView> all;
+  for (const auto& [space, entry] : spaces_) {
+    all.insert(all.end(), entry.buffers.begin(), entry.buffers.end());
+  }
+  return all;
+}
+
 void Image::apply(const Change& change) {
   if (change.kind == Change::Kind::kLap || change.kind == Change::Kind::kLogSynced) return;
   Entry* entry = find_or_add(change.space);

@@ -28,6 +28,8 @@ class Image {
   uint64_t history_bytes() const;
   uint64_t archived_bytes() const;
   const Entry* find(memory::Space space) const;
+  // Of every space. Valid until the next change.
+  std::vector<ByteView> buffers() const;
 
   // A change to a space beyond kMaxSpaces, which only a forged file holds, is passed over.
   void apply(const Change& change);

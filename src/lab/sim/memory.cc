@@ -96,7 +96,12 @@ void Memory::start(Back back) {
       {disk_.condition, disk_.identity, disk_.store.written(), disk_.complete}, witness_};
   const bool inherits = !witness_ && disk_.complete && disk_.condition == memory::Condition::kSound;
   const Incarnation on_disk = incarnation();
-  disk_.identity = memory::judge(evidence, Incarnation(harness_.rng.next() | 1));
+  std::vector<ByteView> buffers;
+  for (const memory::Space space : disk_.store.list_spaces()) {
+    buffers.push_back(disk_.store.view(space, Region::kBuffer0));
+    buffers.push_back(disk_.store.view(space, Region::kBuffer1));
+  }
+  disk_.identity = memory::judge(evidence, Incarnation(harness_.rng.next() | 1), buffers);
   if (incarnation() != on_disk) {
     if (inherits) parents_.emplace(incarnation(), on_disk);
     if (inherits) pod_.suspicion.note_heir({id_, incarnation()});
