@@ -9,4 +9,4 @@ A read of such an epoch gives each value that [a seal or a failover](bug-loser-w
 
 **Test.** `HoleInLastSegment.*`, `Loss.SoDoesOneThatWasDecidedAfterAHole`. The simulator found that a primary could be kept without the set that had let it in, so the first seal after a loss checks every primary.
 
-**Cost.** The hole stays in the log, so status says that history is lost from before the recovery, and a backup leaves out the rest of that segment, as after any hole, and needs `--accept-lost`. A set's version does not count changes that lay in the hole, and the simulator allows for just those.
+**Cost.** The hole stays in the log, so status says that history is lost from before the recovery, and a backup needs `--accept-lost`. A set's version does not count changes that lay in the hole, and the simulator allows for just those.

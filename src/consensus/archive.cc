@@ -32,7 +32,7 @@ Archive::Segment Archive::segment_reaching(uint64_t mark) {
   // If the next checkpoint is lost, the read ends there.
   if (bracket.state != State::kFound && bracket.state != State::kLost) return {bracket.state};
   if (bracket.range.empty()) return {State::kLost};
-  const Piece* piece = read(bracket.range, bracket.range.size());
+  const Piece* piece = read(bracket.range, bracket.range.size(), bracket.state == State::kFound);
   if (!piece) return {};
   const bool ends_at_hole = hole_.first == piece->range.from + piece->entries.size();
   return {piece->state, piece->entries,
@@ -132,14 +132,12 @@ Archive::CachedIndex Archive::stand_in_for(const CheckpointRef& checkpoint,
 }
 
 void Archive::look_beyond(Piece lost) {
-  Hole hole{log_.id, lost.range.from + lost.entries.size()};
-  const std::pair name(hole.position, reach_of(environment_));
+  const Range rest{lost.range.from + lost.entries.size(), lost.range.to};
+  const std::pair name(rest.from, reach_of(environment_));
   if (name == hole_) return fail_with(std::move(lost));
-  for (const ServerId memory : memories_of(log_.newest))
-    hole.extents.push_back({memory, lost.range.to});
   ++reads_;
   overdue_at_ = environment_.now() + environment_.settings().takeover_limit;
-  read_beyond(environment_, std::move(hole), lifetime_.watch(),
+  read_beyond(environment_, log_, rest, lifetime_.watch(),
               [this, name, lost = std::move(lost)](const std::vector<Run>& runs) {
                 --reads_;
                 overdue_at_ = kLongAgo;
@@ -164,7 +162,7 @@ const Archive::Piece* Archive::collect(Position from, uint64_t enough_bytes) {
   return &failure_;
 }
 
-const Archive::Piece* Archive::read(Range range, uint64_t enough_bytes) {
+const Archive::Piece* Archive::read(Range range, uint64_t enough_bytes, bool is_segment) {
   // One read at a time, unless those before may be waiting for a memory that has just died.
   const bool busy = reads_ == kMostReads || environment_.now() < overdue_at_;
   if (const Piece* piece = collect(range.from, enough_bytes); piece || busy) return piece;
@@ -180,10 +178,8 @@ const Archive::Piece* Archive::read(Range range, uint64_t enough_bytes) {
     if (fetched.entries.size() < enough_bytes) {
       const State state = log_.is_lost(fetched) ? State::kLost : State::kUnavailable;
       Piece piece{range, state, std::move(fetched.entries)};
-      // A recovery has put all that is sound in its last segment on every memory.
-      const bool was_salvaged = state == State::kLost && !piece.entries.empty() &&
-                                std::ranges::count(log_.id.forks, range.to, &Fork::position) > 0;
-      return was_salvaged ? look_beyond(std::move(piece)) : fail_with(std::move(piece));
+      const bool may_go_on = state == State::kLost && is_segment && !piece.entries.empty();
+      return may_go_on ? look_beyond(std::move(piece)) : fail_with(std::move(piece));
     }
     pieces_.push_front({range, State::kFound, std::move(fetched.entries)});
     if (pieces_.size() > kCachedPieces) pieces_.pop_back();

@@ -17,7 +17,7 @@ class Archive {
     State state = State::kPending;
     // Valid until the next request. Unless it was found whole, this is the part that could be read.
     ByteView entries;
-    ByteView beyond;  // What a recovery has kept after that, with holes between.
+    ByteView beyond;  // What is sound after that, with holes between.
   };
 
   Archive(Environment& environment, const Log& log) : environment_(environment), log_(log) {}
@@ -32,6 +32,9 @@ class Archive {
     Range range;
     // If it is kUnavailable: no nearer ones will be found until some memory comes back.
     bool is_out_of_reach = false;
+
+    // Whether what follows a hole here is worth a search: a reader needs the segment's checkpoint.
+    bool is_read_beyond(Position hole) const { return state == State::kFound && range.from < hole; }
   };
   // Around this position, which is before the tail.
   Bracket checkpoints_around(Position position);
@@ -61,7 +64,7 @@ class Archive {
   void look_beyond(Piece lost);
   void fail_with(Piece piece);
   const Piece* collect(Position from, uint64_t enough_bytes);
-  const Piece* read(Range range, uint64_t enough_bytes);
+  const Piece* read(Range range, uint64_t enough_bytes, bool is_segment = false);
 
   Environment& environment_;
   const Log& log_;

@@ -79,4 +79,13 @@ void read_beyond(Environment& environment, Hole hole, Lifetime::Watch caller,
       ->start();
 }
 
+void read_beyond(Environment& environment, const Log& log, Range rest, Lifetime::Watch caller,
+                 std::function<void(std::vector<Run>)> done) {
+  Hole hole{log.id, rest.from};
+  for (const ServerId memory : log.sources(environment.settings(), rest.from)) {
+    hole.extents.push_back({memory, rest.to});
+  }
+  read_beyond(environment, std::move(hole), std::move(caller), std::move(done));
+}
+
 }  // namespace tenure::consensus

@@ -17,4 +17,8 @@ struct Hole {
 void read_beyond(Environment& environment, Hole hole, Lifetime::Watch caller,
                  std::function<void(std::vector<Run>)> done);
 
+// Likewise for a hole at the start of this part of a leader's log, which ends with its segment.
+void read_beyond(Environment& environment, const Log& log, Range rest, Lifetime::Watch caller,
+                 std::function<void(std::vector<Run>)> done);
+
 }  // namespace tenure::consensus

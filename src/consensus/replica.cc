@@ -96,7 +96,7 @@ void Replica::find_place(const Log& log) {
   }
 }
 
-// No scrub would copy what follows a hole, and some of it may lie in no log yet.
+// Some of what a recovery keeps may lie in no log yet, where no scrub would find it.
 void Replica::write_run(const Run& run) {
   for (uint64_t done = 0; done < run.entries.size();) {
     const ByteView entries = first_entries(ByteView(run.entries).substr(done));

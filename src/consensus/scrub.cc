@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "base/random.h"
+#include "consensus/holes.h"
 
 namespace tenure::consensus {
 namespace {
@@ -54,7 +55,7 @@ void Scrub::advance(const Log& log, Archive& archive) {
     mending_ = true;
     state_ = State::kIdle;
   } else if (state_ == State::kFoundLoss || state_ == State::kFoundOutOfReach) {
-    if (const auto end = end_of_segment(replica_.gap().from, log, archive)) give_up_until(*end);
+    pass_hole(log, archive);
   } else if (state_ == State::kToldOfLoss || state_ == State::kPlacedLoss) {
     make_gap_of_loss(log, archive);
   }
@@ -77,6 +78,22 @@ void Scrub::advance(const Log& log, Archive& archive) {
   } else if (is_check_due()) {
     check(log);
   }
+}
+
+// What is sound beyond a hole must be copied too, or it would go with the last member that has it.
+void Scrub::pass_hole(const Log& log, Archive& archive) {
+  const Position hole = replica_.gap().from;
+  const std::optional<Position> end = end_of_segment(hole, log, archive);
+  if (!end) return;
+  if (state_ != State::kFoundLoss || !archive.checkpoints_around(hole).is_read_beyond(hole)) {
+    return give_up_until(*end);
+  }
+  state_ = State::kBusy;
+  read_beyond(environment_, log, {hole, *end}, lifetime_.watch(),
+              [this, end = *end](const std::vector<Run>& runs) {
+                state_ = State::kFoundLoss;
+                give_up_until(runs.empty() ? end : runs.front().position);
+              });
 }
 
 void Scrub::give_up_until(Position end) {

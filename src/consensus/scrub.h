@@ -36,6 +36,7 @@ class Scrub {
     friend bool operator==(const Reachability&, const Reachability&) = default;
   };
 
+  void pass_hole(const Log& log, Archive& archive);
   void give_up_until(Position end);
   void pass_over_history(const Log& log);
   void note_reachability(const Log& log);

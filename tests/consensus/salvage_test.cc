@@ -302,6 +302,34 @@ TEST_F(HoleInLastSegment, NorDoSeveralAndWhatIsKeptGoesToEveryMemory) {
   EXPECT_EQ(segment(b, 0).state, Archive::State::kFound);
 }
 
+TEST_F(HoleInLastSegment, WhatIsKeptOutlastsTheMemoriesThatTheRecoveryGaveItTo) {
+  const Position hole = a.leader->log().tail_end();
+  for (const char* word : {"damaged", "after"}) ASSERT_TRUE(a.append(word));
+  write_checkpoints(0);
+  lose_all_but_memory_2();
+  rot(hole, {2});
+  ASSERT_TRUE(b.recover());
+  b.keep_house();
+  b.leader.reset();
+  ASSERT_TRUE(a.take_over());
+  for (const uint32_t id : {0, 1, 2}) {
+    cell.wipe(id);
+    a.keep_house();
+    ASSERT_EQ(a.leader->health().filled.size(), 3);
+  }
+  EXPECT_THAT(segment(a, 0).beyond, HasSubstr("after"));
+}
+
+// As in a restored log, which does not name the forks of the original.
+TEST_F(Holes, AreReadBeyondThoughNoRecoveryHasPassedThem) {
+  const Position hole = a.leader->log().tail_end();
+  for (const char* word : {"damaged", "after"}) ASSERT_TRUE(a.append(word));
+  write_checkpoints(3);
+  rot(hole);
+  EXPECT_EQ(segment(a, 0).state, Archive::State::kLost);
+  EXPECT_THAT(segment(a, 0).beyond, HasSubstr("after"));
+}
+
 TEST_F(Holes, TheFirstCheckpointIsRebuiltToo) {
   write_checkpoints(0);
   lose_all_but_memory_2();

@@ -156,6 +156,24 @@ TEST_F(Loss, SoDoesOneThatWasDecidedAfterAHole) {
   EXPECT_EQ(answers.tags[0], 7);
 }
 
+TEST_F(Loss, ABackupLacksOnlyTheHoleItself) {
+  scheduler.run_for(200ms);
+  const consensus::Range hole{last_decided().position, last_decided().end()};
+  scheduler.run_for(1s);
+  ASSERT_LT(last_decided().checkpoint, hole.from);
+  pod.memories[2].rot({{}, memory::Region::kLog, hole.from.value + consensus::kEntryHeaderBytes});
+  wipe({0, 1});
+  ASSERT_TRUE(recover().done);
+
+  std::optional<pod::LogPiece> piece;
+  pod.processes.back().call([&](pod::Node& node) {
+    std::ignore = node.read_log({GroupId(0), hole.from}, [&](auto given) { piece = given; });
+  });
+  scheduler.run_for(500ms);
+  ASSERT_TRUE(piece && piece->entries.empty());
+  EXPECT_EQ(piece->next, hole.to);
+}
+
 TEST_F(Loss, AProposalThatLostToOneInAHoleDoesNotWinInItsPlace) {
   const Epoch epoch = settled() + 4;
   pod::Answers answers;

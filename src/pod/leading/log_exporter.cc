@@ -1,5 +1,7 @@
 #include "pod/leading/log_exporter.h"
 
+#include "consensus/holes.h"
+
 namespace tenure::pod {
 namespace {
 
@@ -78,10 +80,27 @@ std::optional<Reply> LogExporter::copy_from_memories(Job& job, LogPiece piece) {
     return piece;
   }
   if (!log.is_lost(*job.fetched)) return Unavailable{};
-  const consensus::Archive::Bracket bracket = leader_.archive().checkpoints_around(from);
-  if (bracket.state == consensus::Archive::State::kPending) return std::nullopt;
-  if (bracket.state == consensus::Archive::State::kUnavailable) return Unavailable{};
-  piece.next = bracket.range.to;
+  return pass_hole(job, std::move(piece));
+}
+
+// The piece has no entries, and ends where a reader could go on.
+std::optional<Reply> LogExporter::pass_hole(Job& job, LogPiece piece) {
+  using consensus::Archive;
+  const consensus::Position hole = piece.next;
+  if (!job.looking_beyond) {
+    const Archive::Bracket bracket = leader_.archive().checkpoints_around(hole);
+    if (bracket.state == Archive::State::kPending) return std::nullopt;
+    if (bracket.state == Archive::State::kUnavailable) return Unavailable{};
+    piece.next = bracket.range.to;
+    if (!bracket.is_read_beyond(hole)) return piece;
+    job.looking_beyond = true;
+    consensus::read_beyond(environment_, leader_.log(), {hole, piece.next}, lifetime_.watch(),
+                           [&job, end = piece.next](const std::vector<consensus::Run>& runs) {
+                             job.end_of_hole = runs.empty() ? end : runs.front().position;
+                           });
+  }
+  if (!job.end_of_hole) return std::nullopt;
+  piece.next = *job.end_of_hole;
   return piece;
 }
 

@@ -24,6 +24,8 @@ class LogExporter {
     std::optional<uint64_t> read_index;
     bool fetching = false;
     std::optional<consensus::Fetched> fetched;
+    bool looking_beyond = false;
+    std::optional<consensus::Position> end_of_hole;
     bool finding_rest = false;
     consensus::Position rest_from;
     std::optional<std::optional<Bytes>> rest;  // As Leader::find_rest yields it.
@@ -32,6 +34,7 @@ class LogExporter {
   // Empty while it waits for the memories.
   std::optional<Reply> copy(Job& job);
   std::optional<Reply> copy_from_memories(Job& job, LogPiece piece);
+  std::optional<Reply> pass_hole(Job& job, LogPiece piece);
   std::optional<Reply> copy_rest(Job& job, LogPiece piece);
 
   consensus::Environment& environment_;
