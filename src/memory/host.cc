@@ -34,6 +34,7 @@ Host::Host(const HostSettings& settings, Identity identity, Store& store, OnRepl
       wall_clock_(settings.wall_clock),
       exited_process_(settings.exited_process),
       program_version_(settings.program_version),
+      found_no_files_(settings.found_no_files),
       identity_(std::move(identity)),
       store_(store),
       on_reply_(std::move(on_reply)),
@@ -42,17 +43,19 @@ Host::Host(const HostSettings& settings, Identity identity, Store& store, OnRepl
                store, counters_) {}
 
 HostInfo Host::info() const {
-  return {.incarnation = identity_.incarnation,
-          .forebears = identity_.forebears,
-          .origin = identity_.origin,
-          .disk_failing = store_.failing(),
-          .remote_accessors = places_.remote_accessors(),
-          .time = wall_clock_(),
-          .disk = store_.disk(),
-          .program_version = program_version_,
-          .inventory = store_.inventory(),
-          .short_of_room = store_.short_of_room(),
-          .disk_hangs = sync_watch_.hangs()};
+  return {
+      .incarnation = identity_.incarnation,
+      .forebears = identity_.forebears,
+      .origin = identity_.origin,
+      .disk_failing = store_.failing(),
+      .remote_accessors = places_.remote_accessors(),
+      .time = wall_clock_(),
+      .disk = store_.disk(),
+      .program_version = program_version_,
+      .inventory = store_.inventory(),
+      .short_of_room = store_.short_of_room(),
+      .disk_hangs = sync_watch_.hangs(),
+      .blank_since = found_no_files_ ? std::optional(wall_clock_() - time_in_use_) : std::nullopt};
 }
 
 void Host::receive(Sender from, Request request, Instant now) {
@@ -61,6 +64,8 @@ void Host::receive(Sender from, Request request, Instant now) {
     ++counters_.requests_dropped;
     return;
   }
+  first_request_ = std::min(first_request_, now);
+  time_in_use_ = now - first_request_;
   route(Job(from, std::move(request), identity_.incarnation), now);
 }
 

@@ -27,6 +27,7 @@ struct HostSettings {
   std::function<WallTime()> wall_clock = [] { return WallTime(); };
   std::function<uint32_t()> exited_process = [] { return 0; };  // For HostInfo.
   std::string program_version;                                  // Likewise.
+  bool found_no_files = false;                                  // At this start.
 };
 
 // A memory host as a state machine: requests and the time in, replies out. One thread owns it. To
@@ -113,6 +114,9 @@ class Host {
   std::function<WallTime()> wall_clock_;
   std::function<uint32_t()> exited_process_;
   std::string program_version_;
+  bool found_no_files_;
+  Instant first_request_ = kNever;
+  Duration time_in_use_{};  // From then until the last, whatever the wall clock has done.
   Identity identity_;
   Store& store_;
   OnReply on_reply_;

@@ -335,13 +335,14 @@ struct ServerStatus {
   std::optional<DaemonSign> daemon;
   std::string process_version;
   std::string memory_version;
-  Incarnation began_blank;    // The last that its memory was seen in, if that began blank.
-  bool memory_hangs = false;  // Its host or its disk.
+  bool began_blank = false;             // That incarnation.
+  bool memory_hangs = false;            // Its host or its disk.
+  std::optional<WallTime> blank_since;  // As in HostInfo, but by the time of the cell.
 
   bool memory_works() const { return memory_up && !disk_failing && !memory_hangs; }
   TENURE_FIELDS(id, process_up, memory_up, incarnation, disk_failing, remote_accessors,
                 process_skew, memory_skew, disk, longest_stall, daemon, process_version,
-                memory_version, began_blank, memory_hangs)
+                memory_version, began_blank, memory_hangs, blank_since)
 };
 
 // Of the pod map's own log.

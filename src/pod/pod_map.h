@@ -61,9 +61,10 @@ struct PodMap {
   // A server whose replacement is decided, and whose blank machine has yet to be seen.
   struct Swap {
     ServerId server;
-    Incarnation old_memory;  // If that is known to have begun blank too.
+    WallTime since;
+    Incarnation old_memory;  // If that was up.
     friend bool operator==(const Swap&, const Swap&) = default;
-    TENURE_FIELDS(server, old_memory)
+    TENURE_FIELDS(server, since, old_memory)
   };
 
   uint64_t version = 0;

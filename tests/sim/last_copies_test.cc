@@ -208,6 +208,46 @@ TEST_F(ReplacedServer, IsNotTakenForSwappedBecauseItWasBlankOnceAndIsBack) {
   EXPECT_EQ(set({y_, x_}, y_), SetVerdict::kRefused);
 }
 
+class ReplacedUnseen : public ReplacedServer {
+ protected:
+  // Once the old machine, which began blank, is out of reach, every process forgets it.
+  void replace_unseen_x(std::function<void()> take_away) {
+    pod().replace(x_);
+    run_for(2s);
+    take_away();
+    for (Process& process : pod().processes) {
+      process.crash();
+      process.start();
+    }
+    run_for(3s);
+    replace_x();
+  }
+  void expect_wait_until_swap() {
+    run_for(2s);
+    EXPECT_EQ(set({y_, x_}, y_), SetVerdict::kRefused);
+    pod().replace(x_);
+    run_for(2s);
+    EXPECT_EQ(set({y_, x_}, y_), SetVerdict::kDecided);
+  }
+};
+
+TEST_F(ReplacedUnseen, IsNotTakenForSwappedWhenItStartsAgain) {
+  replace_unseen_x([&] { pod().memory(x_).die(Death::kKilled); });
+  pod().memory(x_).start(Back::kIntact);
+  expect_wait_until_swap();
+}
+
+TEST_F(ReplacedUnseen, IsNotTakenForSwappedWhenItWakes) {
+  replace_unseen_x([&] { pod().memory(x_).pause(); });
+  pod().memory(x_).resume();
+  expect_wait_until_swap();
+}
+
+TEST_F(ReplacedUnseen, IsSwappedByABlankMachine) {
+  replace_unseen_x([&] { pod().memory(x_).die(Death::kKilled); });
+  expect_wait_until_swap();
+}
+
 TEST_F(ReplacedServer, LeavesASetThatGainedItWhileTheMapWasDecided) {
   ASSERT_EQ(set({y_}), SetVerdict::kDecided);
   run_for(1s);

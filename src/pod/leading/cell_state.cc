@@ -309,17 +309,18 @@ std::vector<ServerStatus> CellState::server_statuses() const {
       server.process_version = board_.presences().at(id).beat.program_version;
     }
     server.memory_up = services_.memories.contact(id) != Contact::kSilent;
-    if (const auto& info = services_.memories.last_info(id); info.origin == memory::Origin::kEmpty)
-      server.began_blank = info.incarnation;
     if (!server.memory_up) continue;
     server.memory_skew =
         clock.hosts().time_of(id, clock.monotonic()).value_or(clock.time()) - clock.time();
-    server.incarnation = services_.memories.last_info(id).incarnation;
-    server.disk_failing = services_.memories.last_info(id).disk_failing;
+    const memory::HostInfo& info = services_.memories.last_info(id);
+    server.incarnation = info.incarnation;
+    server.disk_failing = info.disk_failing;
     server.memory_hangs = services_.memories.contact_for_groups(id) == Contact::kStuck;
-    server.disk = services_.memories.last_info(id).disk;
-    server.memory_version = services_.memories.last_info(id).program_version;
-    server.remote_accessors = services_.memories.last_info(id).remote_accessors;
+    server.disk = info.disk;
+    server.memory_version = info.program_version;
+    server.remote_accessors = info.remote_accessors;
+    server.began_blank = info.origin == memory::Origin::kEmpty;
+    if (info.blank_since) server.blank_since = *info.blank_since - server.memory_skew;
   }
   return servers;
 }

@@ -290,10 +290,16 @@ Result<> check_majority(ServerId emptied, const PodMap& map, const PodStatus& st
 // Whatever the old machine has been given goes with it, so until then no set may gain the server.
 void await_swap(PodMap& map, ServerId id, const PodStatus& status) {
   auto swap = std::ranges::find(map.swaps, id, &PodMap::Swap::server);
-  if (swap == map.swaps.end()) swap = map.swaps.insert(swap, {id});
-  if (id.value < status.servers.size() && status.servers[id.value].began_blank != Incarnation()) {
-    swap->old_memory = status.servers[id.value].began_blank;
+  if (swap == map.swaps.end()) swap = map.swaps.insert(swap, {id, status.time});
+  if (id.value < status.servers.size() && status.servers[id.value].incarnation != Incarnation()) {
+    swap->old_memory = status.servers[id.value].incarnation;
   }
+}
+
+// The old machine may have begun blank too. If it was out of sight, only its age tells it apart.
+bool has_happened(const PodMap::Swap& swap, const ServerStatus& now) {
+  if (swap.old_memory == Incarnation()) return now.blank_since > swap.since;
+  return now.began_blank && now.incarnation != swap.old_memory;
 }
 
 Result<> make(PodMap& map, const Layout& layout, const Replace& replace, const PodStatus& status) {
@@ -462,8 +468,7 @@ PodMap carry_on(const Layout& layout, const PodStatus& status,
   }
   map.removals_wait = is_any_stranded && map.has(Standing::kLeaving) && map.format >= 2;
   std::erase_if(map.swaps, [&](const PodMap::Swap& swap) {
-    const ServerStatus& now = status.servers[swap.server.value];
-    return now.memory_up && now.began_blank != Incarnation() && now.began_blank != swap.old_memory;
+    return has_happened(swap, status.servers[swap.server.value]);
   });
   if (map.has(Standing::kJoining) && !map.is_moving()) welcome(map, layout, status);
   return map;
