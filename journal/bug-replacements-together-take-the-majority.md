@@ -10,4 +10,4 @@
 
 **Test.** `ChangesTest.ReplacementsThatAwaitTheirSwapsLeaveEveryLogAMajority`.
 
-**Cost.** A cell's machines are replaced two at a time, or one with three replicas. A map of format 1 records no swaps, so this holds only after `tenure upgrade`.
+**Cost.** A cell's machines are replaced two at a time, or one with three replicas. A map of format 1 records no swaps, so until `tenure upgrade` [only a server that is down is replaced](bug-old-leader-keeps-a-replaced-server-in-its-sets.md).

@@ -177,6 +177,36 @@ TEST_F(ChangesTest, ReplacementsThatAwaitTheirSwapsLeaveEveryLogAMajority) {
   EXPECT_TRUE(check_map_log(layout.map(), Replace{members[2]}, status, map_log));
 }
 
+class ChangesInFormat1 : public ChangesTest {
+ protected:
+  ChangesInFormat1() {
+    Shape shape = layout.shape();
+    shape.format = 1;
+    layout = Layout::make(shape).value();
+    for (GroupStatus& group : status.groups) group.led = true;
+  }
+};
+
+TEST_F(ChangesInFormat1, OnlyAServerThatIsGoneIsReplaced) {
+  for (bool* is_up : {&status.servers[0].process_up, &status.servers[0].memory_up}) {
+    for (const bool force : {false, true}) {
+      EXPECT_THAT(refusal_of(Replace{.server = first, .force = force}), HasSubstr("still runs"));
+    }
+    *is_up = false;
+  }
+  EXPECT_EQ(refusal_of(Replace{first}), "");
+  begin(Upgrade{});
+  EXPECT_EQ(refusal_of(Replace{far_group().memories[0]}), "");
+}
+
+TEST_F(ChangesInFormat1, NoServerIsReplacedWhileALeaderCannotListItsSets) {
+  status.servers[first.value] = {first};
+  far_group().led = false;
+  for (const bool force : {false, true}) {
+    EXPECT_THAT(refusal_of(Replace{.server = first, .force = force}), HasSubstr("release 0.2.0"));
+  }
+}
+
 TEST_F(ChangesTest, AReplacementTakesALastCopyOnlyByForce) {
   status.groups[3].stranded = 3;
   for (const bool is_up : {true, false}) {

@@ -7,6 +7,8 @@ import time
 
 import pytest
 from local_pod import TENURE, LocalPod, eventually, tenure
+from test_careful_changes import keep
+from test_going_home import candidates
 from traffic import traffic
 
 THIS = TENURE.parent
@@ -130,3 +132,45 @@ def test_a_pod_of_the_last_release_rolls_under_load_and_its_backup_restores(tmp_
     finally:
         pod.destroy()
         restored.destroy()
+
+
+@pytest.fixture
+def last_pod(tmp_path):
+    if not LAST.exists():
+        pytest.skip("the repository has no history to build 0.2.0 from")
+    pod = LocalPod(tmp_path / "pod")
+    flags = ["--servers=6", "--racks=6", "--shards=50", "--durability=disk", "--timeout-ms=1500"]
+    subprocess.run([LAST / "tenure", "up", "--dir", pod.dir, "--detach", *flags], check=True)
+    try:
+        pod.attach()
+        yield pod
+    finally:
+        pod.destroy()
+
+
+def test_a_dead_server_is_replaced_only_once_no_leader_runs_the_last_release(last_pod, tmp_path):
+    pod = last_pod
+    like = ["--like", pod.dir / "servers/2/server.toml", "--out", tmp_path / "new"]
+    via = ["--server", pod.json["servers"][2]["grpc"], "--token", pod.json["token"]]
+
+    def refusal():
+        done = tenure("server", "replace", 4, *via, *like, check=False)
+        return done.stderr if done.returncode else ""
+
+    keep(pod, 7, [3, 4])
+    restart_as(pod, 2, THIS)
+    tenure("server", "drain", 2, "--dir", pod.dir)  # So it leads nothing.
+    eventually(lambda: "runs release 0.2.0" in refusal(), "an old leader is a bar")
+    for server in 0, 1, 3, 5:
+        restart_as(pod, server, THIS)
+    tenure("server", "drain", 4, "--dir", pod.dir)
+    eventually(lambda: "still runs" in refusal(), "the old machine is a bar")
+
+    for program in pod.processes[4], pod.memories[4]:
+        program.kill()
+        run_as(program, THIS)
+    eventually(lambda: not refusal(), "it is replaced")
+    assert candidates(pod, 7) == [3]
+    pod.memories[4].wipe()
+    pod.restart_dead()
+    eventually(lambda: "format 2" in pod.cli("upgrade", check=False).stdout, "it is upgraded")

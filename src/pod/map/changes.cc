@@ -302,6 +302,25 @@ bool has_happened(const PodMap::Swap& swap, const ServerStatus& now) {
   return now.began_blank && now.incarnation != swap.old_memory;
 }
 
+// A map of format 1 cannot await a swap, so the old machine must be gone already. And a leader of
+// 0.2.0 does not say which sets have the server.
+Result<> check_unrecorded_swap(ServerId id, const PodStatus& status) {
+  for (const GroupStatus& group : status.groups) {
+    if (!is_led_by_old_release(group)) continue;
+    return fail(
+        "the leader of group {} runs release 0.2.0, and would leave server {} in its sets of "
+        "copies "
+        "in sync. First install this release on the servers that are up",
+        group.id, id);
+  }
+  if (id.value >= status.servers.size()) return {};
+  if (!status.servers[id.value].process_up && !status.servers[id.value].memory_up) return {};
+  return fail(
+      "server {} still runs, and in format 1 the pod cannot note that it is to be swapped. First "
+      "run `tenure upgrade`, or stop its process, its memory host and its storage daemon for good",
+      id);
+}
+
 Result<> make(PodMap& map, const Layout& layout, const Replace& replace, const PodStatus& status) {
   if (auto known = check_members(map, {&replace.server, 1}, Standing::kJoining); !known) {
     return known;
@@ -322,7 +341,8 @@ Result<> make(PodMap& map, const Layout& layout, const Replace& replace, const P
     if (!spared) return spared;
   }
   if (!replace.address.empty()) map.servers[replace.server.value].address = replace.address;
-  if (map.format >= 2) await_swap(map, replace.server, status);
+  if (map.format < 2) return check_unrecorded_swap(replace.server, status);
+  await_swap(map, replace.server, status);
   return {};
 }
 
