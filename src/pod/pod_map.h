@@ -96,6 +96,13 @@ struct PodMap {
   }
   uint32_t cells() const;
 
+  // The fields of format 1, by which a process of any release can tell that it is too old.
+  PodMap stub() const {
+    return {version, shards, servers, groups, map_replicas, candidates, format};
+  }
+  // Of a map that the log has decided.
+  bool is_stub() const { return format >= 2 && stamps.empty(); }
+
   // Whether these servers would be spread more evenly over cells with `to` in the place of `from`.
   bool spreads_better(std::span<const ServerId> ids, ServerId from, ServerId to) const;
   // Adds map replicas until there are enough that stay, in as many cells and racks as can be.

@@ -6,6 +6,7 @@ import threading
 import time
 
 import pytest
+import tenure_pb2 as pb
 from local_pod import TENURE, LocalPod, eventually, tenure
 from test_careful_changes import keep
 from test_going_home import candidates
@@ -174,3 +175,24 @@ def test_a_dead_server_is_replaced_only_once_no_leader_runs_the_last_release(las
     pod.memories[4].wipe()
     pod.restart_dead()
     eventually(lambda: "format 2" in pod.cli("upgrade", check=False).stdout, "it is upgraded")
+
+
+def test_a_process_of_the_last_release_stops_in_an_upgraded_pod(last_pod):
+    pod, process = last_pod, last_pod.processes[0]
+    for server in pod.servers:
+        restart_as(pod, server, THIS)
+    assert "format 2" in pod.cli("upgrade").stdout
+    process.stop()
+    run_as(process, LAST)
+    for _ in range(2):  # The second time, by what it has kept.
+        too_old = subprocess.run(process.command, capture_output=True, text=True, timeout=60)
+        assert "run a newer one" in too_old.stdout + too_old.stderr
+    pod.settles(via=1)
+
+    run_as(process, THIS)
+    process.start()
+    pod.becomes_whole()
+    assert (
+        pod.call("Describe", pb.DescribeRequest()).map
+        == pod.call("Describe", pb.DescribeRequest(), via=1).map
+    )

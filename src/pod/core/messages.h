@@ -255,7 +255,8 @@ struct MapNews {
   TENURE_MESSAGE
   uint64_t version = 0;
   std::optional<Bytes> map;
-  TENURE_FIELDS(version, map)
+  uint32_t newest_format = 1;  // That one who asks can read.
+  TENURE_FIELDS(version, map, newest_format)
 };
 
 // Without a version it asks for one. See RollCaller.

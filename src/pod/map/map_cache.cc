@@ -1,5 +1,7 @@
 #include "pod/map/map_cache.h"
 
+#include "pod/record_format.h"
+
 namespace tenure::pod {
 namespace {
 
@@ -41,7 +43,8 @@ void MapCache::hear_of(uint64_t heard, ServerId from) {
   if (now < ask_after_) return;
   ask_after_ = now + context_.pace.beat - context_.pace.retry;
   if (from.value < context_.layout.servers()) {
-    batcher_.send({from}, encode(Item(MapNews{version()})));
+    batcher_.send({from},
+                  encode(Item(MapNews{.version = version(), .newest_format = kNewestFormat})));
   }
 }
 
@@ -56,7 +59,8 @@ void MapCache::seek(uint64_t logged, CellId cell) {
 void MapCache::take(const Path& from, const MapNews& news) {
   const PodMap& own = context_.layout.map();
   if (news.version < own.version && !news.map) {
-    batcher_.send(from, encode(Item(MapNews{own.version, encode(own)})));
+    const Bytes map = news.newest_format < own.format ? encode(own.stub()) : encode(own);
+    batcher_.send(from, encode(Item(MapNews{own.version, map})));
   } else if (news.map && news.version > version()) {
     if (auto map = decode<PodMap>(*news.map)) offer(*std::move(map));
     ask_after_ = kLongAgo;
