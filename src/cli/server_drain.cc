@@ -12,6 +12,11 @@ bool can_take_over(const Status::Server& server) {
   return server.process_up() && server.standing() == v1::STANDING_SERVING;
 }
 
+bool can_be_primary(const Status::Server& server) {
+  return can_take_over(server) &&
+         (server.daemon() == v1::DAEMON_UNKNOWN || server.daemon() == v1::DAEMON_ON_TIME);
+}
+
 // The shards that these servers hold although another candidate could, and those that none could.
 struct Held {
   size_t movable = 0;
@@ -38,7 +43,7 @@ Result<Held> count_held(client::Client& client, const Status& status, const Ids&
     if (!lists) return fail("{}", lists.error().error_message());
     for (const auto& list : lists->candidates()) {
       const bool movable = std::ranges::any_of(status.servers(), [&](const Status::Server& server) {
-        return can_take_over(server) &&
+        return can_be_primary(server) &&
                (list.servers().empty() || std::ranges::count(list.servers(), server.id()));
       });
       ++(movable ? held.movable : held.stuck);
@@ -60,6 +65,19 @@ std::string still_led(const Status& status, const Ids& ids) {
   return {};
 }
 
+// Such a value is final, so the shard will go to the server, and has to move off it again.
+std::string still_named(const Status& status, const Ids& ids) {
+  for (const Status::Group& group : status.groups()) {
+    const auto named = std::ranges::find_first_of(ids, group.drained_named_ahead());
+    if (named == ids.end()) continue;
+    return fmt::format(
+        "a value that is decided for a coming epoch gives server {} a shard of group {}. Repeat "
+        "this to wait until that has passed",
+        *named, group.id());
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<std::string> drain(Changing& changing, const Ids& ids) {
@@ -68,6 +86,7 @@ Result<std::string> drain(Changing& changing, const Ids& ids) {
   Result<Held> held;
   const auto lacking = [&](const Status& status) {
     if (std::string led = still_led(status, ids); !led.empty()) return led;
+    if (std::string named = still_named(status, ids); !named.empty()) return named;
     held = count_held(changing.target.client, status, ids);
     if (!held) return held.error();
     return held->movable == 0 ? "" : fmt::format("{} shards have yet to move", held->movable);

@@ -311,11 +311,12 @@ struct GroupStatus {
   std::optional<Listing> highest_listed;  // On request: the highest id that is in any set.
   Duration log_behind{};             // By how much a clock that is behind makes its epochs late.
   std::optional<uint32_t> withheld;  // On request: one that has had no primary since a loss.
+  std::vector<ServerId> drained_named_ahead;  // On request: by a decision for a coming epoch.
   TENURE_FIELDS(id, leader, ballot, memories, voting, whole, filled, settled_epoch, settle_time,
                 trouble, needs_recovery, map_version, needs_old_members, sealed, log_ahead,
                 awaiting_vouch, resumed_on_trust, shards_failed_over, stranded, holdings,
                 shards_without_primary, shown_settled, outranked, shrunk, led, highest_listed,
-                log_behind, withheld)
+                log_behind, withheld, drained_named_ahead)
 };
 
 struct ServerStatus {

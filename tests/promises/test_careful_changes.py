@@ -15,6 +15,25 @@ def keep(pod, shard, servers):
     assert answer.verdicts == [pb.SetCandidatesResponse.DECIDED]
 
 
+def test_a_drain_outlasts_a_value_that_was_decided_at_once(make_pod):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    pod.decided(1)
+    epoch, _ = pod.move([7], primary=3, at_once=True)
+    server(pod, "drain", 3)
+    now = pod.read(shards=[7])
+    assert now.epochs[0] > epoch and now.primaries[0] != 3
+
+
+def test_a_drain_waits_for_no_candidate_whose_storage_daemon_is_gone(make_pod):
+    pod = make_pod(keepalive="true", **SLOW_TO_SUSPECT)
+    for id in pod.servers:
+        request = pb.KeepAliveRequest(server=id, life=1, ttl_ms=60_000, leaving=id == 4)
+        next(pod.call("KeepAlive", iter([request]), via=id))
+    keep(pod, 7, [3, 4])
+    pod.move([7], primary=3)
+    assert "1 shards stay" in server(pod, "drain", 3, "--wait", 30).stdout
+
+
 def test_a_replacement_takes_a_last_copy_only_by_force_and_leaves_the_other_sets(make_pod):
     pod = make_pod(**SLOW_TO_SUSPECT)
     pod.decided(1)

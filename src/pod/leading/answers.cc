@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <set>
 
 #include "base/overloaded.h"
 #include "base/planted.h"
@@ -284,6 +285,17 @@ void count_primaries(const Layout& layout, const ownership::Table& table, GroupS
   for (ServerId server; server.value < counts.size(); ++server) {
     if (counts[server.value] > 0) status.holdings.push_back({server, counts[server.value]});
   }
+}
+
+std::vector<ServerId> drained_named_ahead(const Layout& layout, const ownership::Table& table) {
+  if (!layout.map().has(Standing::kDrained)) return {};
+  std::set<ServerId> named;
+  table.for_each_early(Epoch(UINT64_MAX), [&](Epoch, uint32_t, ownership::Value value) {
+    if (value.primary < 0 || std::cmp_greater_equal(value.primary, layout.servers())) return;
+    const ServerId server(value.primary);
+    if (layout.map().standing_of(server) == Standing::kDrained) named.insert(server);
+  });
+  return {named.begin(), named.end()};
 }
 
 void note_ahead(Epoch settled, Reply& reply) {

@@ -64,5 +64,6 @@ Failover failover_at(const Layout& layout, GroupId group, const ownership::Table
 
 // Fills in its holdings, and its shards without a primary.
 void count_primaries(const Layout& layout, const ownership::Table& table, GroupStatus& status);
+std::vector<ServerId> drained_named_ahead(const Layout& layout, const ownership::Table& table);
 
 }  // namespace tenure::pod

@@ -239,7 +239,10 @@ void GroupState::serve() {
 GroupStatus GroupState::status(bool counts_primaries) const {
   const bool leads = term() && term()->leader.leading();
   GroupStatus status = leads ? status_as_leader() : status_by_pre_vote();
-  if (leads && counts_primaries) count_primaries(context_.layout, term()->ledger.table(), status);
+  if (leads && counts_primaries) {
+    count_primaries(context_.layout, term()->ledger.table(), status);
+    status.drained_named_ahead = drained_named_ahead(context_.layout, term()->ledger.table());
+  }
   status.resumed_on_trust = now() < trust_alarm_until_;
   if (term()) {
     status.leader = context_.self;

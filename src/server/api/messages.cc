@@ -111,6 +111,7 @@ void describe(v1::StatusResponse::Group& out, const pod::GroupStatus& group,
   out.set_resumed_on_trust(group.resumed_on_trust);
   out.set_shards_without_primary(group.shards_without_primary);
   if (group.withheld) out.set_withheld_shard(*group.withheld);
+  fill(out.mutable_drained_named_ahead(), group.drained_named_ahead);
   out.set_shards_failed_over(group.shards_failed_over);
 }
 
