@@ -34,8 +34,8 @@ bool contains(const std::vector<uint32_t>& servers, uint32_t server) {
 
 std::string ask_for_files(uint32_t shard, uint32_t best_server) {
   return fmt::format(
-      "copies in sync have old or empty files. Put theirs back, or give up any writes that they "
-      "alone had with `tenure shards {}={} --force`",
+      "copies that it may need have old or empty files. Put theirs back, or give up any writes "
+      "that they alone had with `tenure shards {}={} --force`",
       shard, best_server);
 }
 
@@ -64,6 +64,7 @@ bool Primary::in_charge() {
   const bool is_new = std::exchange(tenure_, owner.token) != owner.token;
   if (is_new) {
     copies_.clear();
+    blank_since_.reset();
     longest_wait_ = kFirstLongestWait;
     refill_patience_ = config_.copy_timeout;
   }
@@ -117,6 +118,9 @@ bool Primary::take_over(Clock::duration patience) {
   lost_through_ = listed.lost_through();
 
   copies_ = fence(token_, volume_.homes, members, patience);
+  if (copies_.empty()) return give_up("no copy obeys");
+  if (std::ranges::all_of(copies_, &Peer::is_blank)) return begin_anew();
+  blank_since_.reset();
   const auto is_since_loss = [&](const Peer& copy) {
     return copy.reply.header.version.epoch > listed.lost_through();
   };
@@ -131,7 +135,6 @@ bool Primary::take_over(Clock::duration patience) {
   // A member wins a tie: one that was dropped may have a write's version without its bytes.
   const auto best = std::ranges::max_element(
       copies_, {}, [&](const Peer& copy) { return std::pair(rank(copy), copy.in_sync); });
-  if (best == copies_.end()) return give_up("no copy obeys");
   const auto [is_sure, newest] = rank(*best);
   if (!is_sure && in_sync().size() < members.size()) {
     return give_up("every copy in sync has restarted or is away: waiting for those that are away");
@@ -140,12 +143,10 @@ bool Primary::take_over(Clock::duration patience) {
   if (!is_sure && newest.set < listed.version() && copies_.size() < volume_.homes.size()) {
     return give_up("the copies in sync may have old or empty files: waiting for all the homes");
   }
-  // A member lacks at most the one write that was in flight, unless its disk has gone back. And it
-  // has a version if any copy has.
+  // A member lacks at most the one write that was in flight, unless its disk has gone back.
   const auto is_recent_member = [&](const Peer& copy) {
-    const Version has = copy.reply.header.version;
-    const Version most = best->reply.header.version;
-    return copy.in_sync && has.writes + 1 >= most.writes && (has != Version{} || has == most);
+    return copy.in_sync && !copy.is_blank() &&
+           copy.reply.header.version.writes + 1 >= best->reply.header.version.writes;
   };
   if (std::ranges::none_of(copies_, is_recent_member)) {
     return give_up(ask_for_files(volume_.id, best->server));
@@ -164,6 +165,25 @@ bool Primary::take_over(Clock::duration patience) {
   return publish();
 }
 
+// Every copy that answers is blank. The volume is empty if it has never had a set, or if an
+// operator says so: nobody else can change the set during this primary's tenure.
+bool Primary::begin_anew() {
+  if (copies_.size() < volume_.homes.size()) {
+    return give_up("the copies that answer have empty files: waiting for all the homes");
+  }
+  if (!blank_since_) blank_since_ = candidates_version_;
+  if (candidates_version_ != 0 && candidates_version_ == blank_since_) {
+    return give_up(ask_for_files(volume_.id, server_));
+  }
+  blank_since_.reset();
+  const uint32_t chosen = std::ranges::max_element(copies_, {}, &Peer::in_sync)->server;
+  std::erase_if(copies_, [&](const Peer& copy) { return copy.server != chosen; });
+  copies_[0].in_sync = true;
+  // The file first, or a crash would leave a volume that has a set and only blank copies.
+  version_ = {.epoch = token_};
+  return write(0, "") && publish();
+}
+
 // The pod has been recovered or restored, and may have forgotten which copies were dropped or
 // added.
 bool Primary::take_over_in_doubt() {
@@ -175,18 +195,20 @@ bool Primary::take_over_in_doubt() {
   };
   const Peer& newest_copy = *std::ranges::max_element(copies_, {}, rank);
   const auto best = rank(newest_copy);
-  // It may have gone on alone, with a disk that is not there now.
-  const auto is_blank_member = [](const Peer& copy) {
-    return copy.in_sync && copy.reply.header.version == Version{};
-  };
-  if (best.first != Version{} && std::ranges::any_of(copies_, is_blank_member)) {
-    return give_up(ask_for_files(volume_.id, newest_copy.server));
+  // Any home may have gone on alone, and a blank one has not been compared. So the loss is not
+  // allowed for, and the pod takes the set only if an operator has ended the doubt.
+  std::optional<std::string> lack;
+  for (const Peer& copy : copies_) {
+    if (!copy.is_blank()) continue;
+    lack = ask_for_files(volume_.id, newest_copy.server);
+    if (copy.in_sync) return give_up(*lack);
+    lost_through_ = 0;
   }
   std::erase_if(copies_, [&](const Peer& copy) { return rank(copy) != best; });
   for (Peer& copy : copies_) copy.in_sync = true;
   const auto [newest, ran_all_along] = best;
   version_ = newest;
-  return (ran_all_along || compare_copies()) && publish();
+  return (ran_all_along || compare_copies()) && publish(lack);
 }
 
 // Returns whether they are equal. Nothing is served meanwhile, so there is no call for haste.
@@ -252,8 +274,10 @@ void Primary::tend() {
   lock.unlock();
   std::vector<Peer> returned = fence(token, missing, {}, config_.copy_timeout);
   lock.lock();
+  if (returned.empty() || !goes_on()) return;
+  spare_those_ahead(returned);
   // As in take_over(), the pod confirms between the fence and the first change.
-  if (returned.empty() || !goes_on() || !publish()) return;
+  if (returned.empty() || !publish()) return;
   std::ranges::move(returned, std::back_inserter(copies_));
 
   for (uint64_t offset = 0; offset < volume_.bytes; offset += kMostBytes) {
@@ -266,6 +290,21 @@ void Primary::tend() {
   // Only now may the pod name them.
   for (Peer& copy : copies_) copy.in_sync = true;
   if (write(0, "")) publish();
+}
+
+// A copy that was left out has at most one write more than the volume. One with more is from a disk
+// that was not there when the volume went on, and may be all that is left of those writes.
+void Primary::spare_those_ahead(std::vector<Peer>& returned) {
+  std::vector<uint32_t> ahead;
+  for (const Peer& copy : returned) {
+    if (copy.reply.header.version.writes > version_.writes + 1) ahead.push_back(copy.server);
+  }
+  if (ahead.empty()) return;
+  std::erase_if(returned, [&](const Peer& copy) { return contains(ahead, copy.server); });
+  warn(fmt::format(
+      "the files of servers {} have writes that the volume lacks. Stop those daemons, move the "
+      "files away, and start them again to have them refilled",
+      ahead));
 }
 
 bool Primary::refill(uint64_t offset, uint32_t length) {
@@ -299,7 +338,7 @@ bool Primary::ask(const RequestFor& request_for) {
 }
 
 // Makes the copies in sync the shard's candidates. The pod refuses a primary that it has replaced.
-bool Primary::publish() {
+bool Primary::publish(const std::optional<std::string>& if_refused) {
   const std::vector<uint32_t> servers = in_sync();
   v1::SetCandidatesRequest request;
   request.set_primary(server_);
@@ -312,6 +351,9 @@ bool Primary::publish() {
   const auto began = Clock::now();
   const auto answer = pod_.set_candidates(request, longest_wait_);
   allow_for(Clock::now() - began);
+  if (if_refused && answer && answer->verdicts(0) == v1::SetCandidatesResponse::REFUSED) {
+    return give_up(*if_refused);
+  }
   if (!answer || answer->verdicts(0) != v1::SetCandidatesResponse::DECIDED) {
     return give_up("the pod did not confirm which copies are in sync");
   }
@@ -329,10 +371,14 @@ void Primary::allow_for(Clock::duration took) {
   longest_wait_ = std::clamp(2 * took, longest_wait_, kLastLongestWait);
 }
 
-bool Primary::give_up(const std::string& why) {
+void Primary::warn(const std::string& why) {
   if (std::exchange(trouble_, why) != why) {
     spdlog::warn("volume {}, epoch {}: {}", volume_.id, token_, why);
   }
+}
+
+bool Primary::give_up(const std::string& why) {
+  warn(why);
   copies_.clear();
   retry_at_ = Clock::now() + kRetryPause;
   return false;

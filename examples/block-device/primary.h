@@ -6,6 +6,7 @@
 #include <chrono>
 #include <functional>
 #include <mutex>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -21,6 +22,9 @@ namespace block {
 // obeyed. Those are the shard's candidates, which are the copies in sync. docs/data-path.md says
 // why that is enough. Whenever a step fails or its outcome is unknown, it forgets all that it knew
 // and takes over again.
+//
+// A blank file may be a disk that is not there, so it shows nothing. Only the pod or an operator
+// can say that the volume does not need what that disk had.
 class Primary {
  public:
   Primary(const Config& config, const Volume& volume, uint32_t server, tenure::client::Client& pod,
@@ -40,19 +44,25 @@ class Primary {
     Connection connection;
     bool in_sync = false;
     Message reply;  // The last.
+
+    // By its reply to the fence.
+    bool is_blank() const { return reply.header.version == Version{}; }
   };
   using RequestFor = std::function<Message(const Peer&)>;
 
   bool in_charge();
   void offer_to_compare();
   bool take_over(Clock::duration patience);
+  bool begin_anew();
   bool take_over_in_doubt();
   bool compare_copies();
   std::optional<std::string> read(uint64_t offset, uint32_t length);
   bool write(uint64_t offset, const std::string& data);
+  void spare_those_ahead(std::vector<Peer>& returned);
   bool refill(uint64_t offset, uint32_t length);
   bool ask(const RequestFor& request_for);
-  bool publish();
+  bool publish(const std::optional<std::string>& if_refused = std::nullopt);
+  void warn(const std::string& why);
   bool give_up(const std::string& why);
   void allow_for(Clock::duration took);
 
@@ -78,6 +88,8 @@ class Primary {
   Version version_;
   uint64_t candidates_version_ = 0;
   uint64_t lost_through_ = 0;  // The pod's last loss, which take_over() has allowed for.
+  // The version of the set when this tenure began to find every copy blank.
+  std::optional<uint64_t> blank_since_;
   Clock::time_point retry_at_;
   Clock::time_point offer_at_;  // Only tend() uses it.
   // Each grows when it runs short, so that what is merely slow gets through in the end.

@@ -219,6 +219,14 @@ class Rig(Testbed):
         """Of all daemons."""
         return "".join(log.read_text() for log in self.folder.glob("daemon-*.log"))
 
+    def follow_advice(self, *flags):
+        """Runs the last command that a daemon's log has asked for."""
+
+        def last():
+            return max((line for line in self.log().splitlines() if "`tenure " in line), default="")
+
+        self.pod.cli(*eventually(last, "it asks for an operator").split("`")[1].split()[1:], *flags)
+
     def dial(self, server, secret=None):
         """A connection to its daemon, on which the handshake has been made."""
         secret = secret or json.loads((self.pod.dir / "pod.json").read_text())["write_token"]

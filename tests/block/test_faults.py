@@ -356,6 +356,15 @@ def test_a_gateway_gives_an_error_if_every_copy_has_lost_its_writes(rig):
     for server in HOMES[STAGED]:
         rig.daemons[server].kill()
         rig.file(server, STAGED).unlink()
+    for server in HOMES[STAGED]:
+        rig.daemons[server].start()
+
+    def is_begun_anew():
+        rig.follow_advice()
+        time.sleep(FAILOVER_S)
+        return any(rig.ask(server, STAGED)[0] == DONE for server in HOMES[STAGED])
+
+    eventually(is_begun_anew, "an operator has given the writes up")
     rig.mend()
     with pytest.raises(nbd.Error, match="Input/output error"):
         Disk(rig.uris[STAGED]).read()

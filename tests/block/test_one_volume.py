@@ -110,6 +110,46 @@ def test_a_last_copy_whose_disk_is_not_mounted_yet_keeps_what_it_alone_had(rig, 
     register.check()
 
 
+def test_a_volume_none_of_whose_disks_is_mounted_waits_for_them(rig, register):
+    kill_at_once(rig, HOMES)
+    files = {server: rig.file(server, VOLUME) for server in HOMES}
+    for server, file in files.items():
+        file.rename(file.with_suffix(".away"))
+        rig.daemons[server].start()
+
+    def asks_for_an_operator():
+        assert all(rig.ask(server, VOLUME)[0] != DONE for server in HOMES)
+        return "--force" in rig.log()
+
+    eventually(asks_for_an_operator, "it asks for an operator")
+    for server, file in files.items():
+        rig.daemons[server].kill()
+        file.with_suffix(".away").rename(file)
+        rig.daemons[server].start()
+    rig.mend()
+    register.check()
+
+
+def test_a_file_with_writes_that_the_volume_lacks_is_not_refilled(rig, register):
+    _, ahead, _ = primary_and_others(rig)
+    rig.daemons[ahead].kill()
+    register.check()
+    epoch, writes, set_version = version_of(rig, ahead)
+    file = rig.file(ahead, VOLUME)
+    found = struct.pack("QQQ", epoch, writes + 2, set_version).ljust(DATA_START, b"\0")
+    found += block_of(99)
+    file.write_bytes(found)
+    rig.daemons[ahead].start()
+    eventually(
+        lambda: "move the files" in rig.log() or ahead in rig.candidates(VOLUME), "it is seen"
+    )
+    assert file.read_bytes().startswith(found)
+    rig.daemons[ahead].kill()
+    file.unlink()
+    rig.mend()
+    register.check()
+
+
 def test_a_last_copy_that_restarts_with_its_own_files_waits_for_no_other(rig, register):
     last, *others = primary_and_others(rig)
     kill_at_once(rig, others)

@@ -18,6 +18,19 @@ def rig(make_pod, tmp_path):
     rig.stop()
 
 
+def make_the_pod_forget(rig, dying_daemons):
+    """All that only its first three memories have."""
+    pod = rig.pod
+    for act in "pause", "kill":
+        for victim in [rig.daemons[s] for s in dying_daemons] + pod.processes + pod.memories[:3]:
+            getattr(victim, act)()
+    for memory in pod.memories[:3]:
+        memory.wipe()
+    pod.restart_dead()
+    eventually(lambda: all(g.needs_recovery for g in pod.status().groups), "every group refuses")
+    assert "modulo 5, is among 0-4" in pod.cli("recover", "--confirm").stdout
+
+
 def drop_a_copy_and_make_the_pod_forget(rig, program=None):
     """Afterwards only the daemon of the copy that has missed a write runs, and it is the primary."""
     pod = rig.pod
@@ -32,14 +45,7 @@ def drop_a_copy_and_make_the_pod_forget(rig, program=None):
     register.write()  # The gateway may send it to that daemon first.
     register.write()
     assert DROPPED not in rig.candidates(VOLUME)
-    for act in "pause", "kill":
-        for victim in [rig.daemons[server] for server in KEPT] + pod.processes + pod.memories[:3]:
-            getattr(victim, act)()
-    for memory in pod.memories[:3]:
-        memory.wipe()
-    pod.restart_dead()
-    eventually(lambda: all(g.needs_recovery for g in pod.status().groups), "every group refuses")
-    assert "modulo 5, is among 0-4" in pod.cli("recover", "--confirm").stdout
+    make_the_pod_forget(rig, KEPT)
     rig.daemons[DROPPED].resume()
     pod.decided(pod.epoch_now() + 70, [VOLUME])  # The epochs that were given up have to pass.
     eventually(lambda: rig.primary(VOLUME) == DROPPED, "the copy that was dropped is the primary")
@@ -94,6 +100,46 @@ def test_copies_in_doubt_wait_for_members_whose_disks_are_not_mounted(rig):
     eventually(lambda: any("empty files" in log.read_text() for log in logs), "it asks for help")
     for server, file in files.items():
         rig.daemons[server].kill()
+        file.with_suffix(".away").rename(file)
+    rig.mend()
+    register.check()
+
+
+@pytest.mark.parametrize("disk", ["mounted late", "lost"])
+def test_copies_in_doubt_wait_for_a_blank_home_that_the_set_lacks(rig, disk):
+    """It is added and goes on alone, and the pod forgets both."""
+    pod, (last, *others) = rig.pod, HOMES
+    rig.start()
+    register = Register(rig, VOLUME)
+    rig.mend()
+    rig.daemons[last].kill()
+    register.write()
+    assert rig.candidates(VOLUME) == others
+    pod.becomes_whole()
+    for memory in pod.memories[3:]:
+        memory.kill()
+    rig.daemons[last].start()
+    eventually(lambda: rig.candidates(VOLUME) == HOMES, "it is back in sync")
+    for server in others:
+        rig.daemons[server].kill()
+    register.write()
+    make_the_pod_forget(rig, [last])
+    file = rig.file(last, VOLUME)
+    file.rename(file.with_suffix(".away"))
+    for server in HOMES:
+        rig.daemons[server].start()
+
+    def asks_for_an_operator():
+        assert all(rig.ask(server, VOLUME)[0] != DONE for server in HOMES)
+        return "--force" in rig.log()
+
+    eventually(asks_for_an_operator, "it asks for an operator")
+    assert rig.candidates(VOLUME) == others
+    if disk == "lost":
+        rig.follow_advice("--restart-map")
+        register.acknowledged -= 1
+    else:
+        rig.daemons[last].kill()
         file.with_suffix(".away").rename(file)
     rig.mend()
     register.check()
