@@ -105,6 +105,7 @@ bool Leader::keep_house(bool bad_moment) {
     plan_after_ = environment_.now() + settings.retry_after;
     tracker_.note_waits();
     log_.gone = tracker_.gone();
+    log_.departing = departing();
     move_ = plan_move(environment_, tracker_, members_);
     track_members();
     if (Members next = admit(tracker_, members_, move_); next != members_) {
@@ -262,7 +263,25 @@ bool Leader::needs_old_members() const {
            !environment_.last_info(member.memory).disk_failing &&
            (!replica || replica->accepted() < members_alone_from_);
   };
-  return has_just_changed_members_ || std::ranges::any_of(members_, lags);
+  // A recovery makes members of memories that have yet to be filled.
+  const auto is_filled = [&](const Member& member) {
+    const Replica* replica = tracker_.voter(member);
+    return replica && replica->lacks_nothing_known();
+  };
+  return has_just_changed_members_ || std::ranges::any_of(members_, lags) ||
+         !majority(members_, is_filled);
+}
+
+std::vector<ServerId> Leader::departing() const {
+  const Settings& settings = environment_.settings();
+  std::vector<ServerId> memories;
+  for (const Site& site : settings.cell) {
+    if (!site.leaving || tracker_.find(site.memory) || !is_absent(environment_, site.memory))
+      continue;
+    const Instant since = std::min(started_, environment_.ailing_since(site.memory));
+    if (environment_.now() - since <= settings.replace_after) memories.push_back(site.memory);
+  }
+  return memories;
 }
 
 void Leader::end(std::string reason, Ballot outbid_by) {

@@ -82,7 +82,8 @@ class Leader {
   Health health() const { return assess(environment_, tracker_, members_, log_.id); }
   bool is_replacing_a_member() const { return move_.has_value(); }
   // Whether a takeover might yet find a newest record that names earlier members: the last decided
-  // one changed them, or a member that is in working order has none since.
+  // one changed them, or a member that is in working order has none since. Or whether no
+  // majority has all the history yet, some of which may lie only on former members.
   bool needs_old_members() const;
 
  private:
@@ -128,6 +129,7 @@ class Leader {
   void note_progress_of_ballots();
   bool replay(ByteView entries) { return consensus::replay(entries, machine_, log_.index); }
   void track_members();
+  std::vector<ServerId> departing() const;
   bool has_majority_in_reach() const;
   void end(std::string reason, Ballot outbid_by = {});
   void end_at_unreadable_log();

@@ -26,9 +26,10 @@ std::vector<ServerId> Log::sources(const Settings& settings, Position position) 
   return members;
 }
 
-std::vector<ServerId> Log::members_awaited() const {
+std::vector<ServerId> Log::awaited() const {
   std::vector<ServerId> members = memories_of(newest);
   std::erase_if(members, [&](ServerId member) { return std::ranges::count(gone, member) > 0; });
+  members.insert(members.end(), departing.begin(), departing.end());
   return members;
 }
 

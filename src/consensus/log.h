@@ -24,6 +24,8 @@ struct Log {
   Index index;                 // That checkpoint's.
   std::vector<ServerId> gone;  // Members that have been of no use for so long that they must go.
   BallotProgress ballots;      // This leader's own, and those that its takeover found.
+  // No members, about to be given up, and not away for long. Each may have been a member once.
+  std::vector<ServerId> departing;
   // What a recovery has kept on both sides of holes in the segment before its fork.
   std::vector<Run> salvaged;
 
@@ -42,7 +44,7 @@ struct Log {
   // Whether every member has said that it does not have what a fetch fell short of.
   bool is_lost(const Fetched& fetched) const { return fetched.heard_all(memories_of(newest)); }
   // Those that are worth waiting for, if they are silent and may have the only copy of an entry.
-  std::vector<ServerId> members_awaited() const;
+  std::vector<ServerId> awaited() const;
 };
 
 // Gives sound entries to the machine, and keeps the index of the last checkpoint among them.

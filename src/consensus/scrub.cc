@@ -118,7 +118,8 @@ void Scrub::pass_over_history(const Log& log) {
 // A memory may be away for just as long as it is asked, so a change counts though it is undone.
 void Scrub::note_reachability(const Log& log) {
   has_reachability_changed_ |=
-      given_up_with_ && given_up_with_ != Reachability{reach_of(environment_), log.gone};
+      given_up_with_ &&
+      given_up_with_ != Reachability{reach_of(environment_), log.gone, log.departing};
 }
 
 // What was given up may be on a memory that has come back since, or on one that never will.
@@ -222,11 +223,11 @@ void Scrub::fill(const Log& log) {
     return write(gap.from, Bytes(entries.substr(0, claimed_entry_size(entries))));
   }
   const FetchRequest request{gap, log.sources(environment_.settings(), gap.from), kFillBytes};
-  const Reachability reachability{reach_of(environment_), log.gone};
+  const Reachability reachability{reach_of(environment_), log.gone, log.departing};
   fetch(environment_, log.id, request, lifetime_.watch(),
         [this, gap, reachability, &log](Fetched fetched) {
           if (!fetched.entries.empty()) return write(gap.from, std::move(fetched.entries));
-          const bool lost = fetched.heard_all(log.members_awaited());
+          const bool lost = fetched.heard_all(log.awaited());
           if (lost || fetched.is_out_of_reach(environment_)) {
             if (!given_up_with_) given_up_with_ = reachability;
             note_reachability(log);

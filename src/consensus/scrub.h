@@ -33,6 +33,7 @@ class Scrub {
   struct Reachability {
     std::vector<Incarnation> reach;
     std::vector<ServerId> gone;
+    std::vector<ServerId> departing;
     friend bool operator==(const Reachability&, const Reachability&) = default;
   };
 

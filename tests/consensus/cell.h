@@ -74,6 +74,7 @@ class Process : public Environment {
   std::multiset<Event> events;
 
   void allow_rollbacks(uint32_t rollbacks) { settings_.rollbacks = rollbacks; }
+  void hear_of_removal(uint32_t memory) { settings_.cell[memory].leaving = true; }
   const Settings& settings() const override { return settings_; }
   Instant now() const override;
   void post(ServerId memory, memory::Verb verb, Lifetime::Watch caller, OnAnswer done) override;

@@ -410,6 +410,60 @@ TEST_F(WithSpare, AHostThatHangsMayBeTheLastMember) {
   EXPECT_TRUE(recover_at(b, 100, {.without_unreadable = true}));
 }
 
+// The recovery takes all history from memory 3, which is leaving, and makes members of the others.
+class FormerMember : public WithSpare {
+ protected:
+  void SetUp() override {
+    WithSpare::SetUp();
+    write_checkpoints(3);
+    cell.store(3).write({kSpace, Region::kLog}, Bytes(cell.store(2).view(kSpace, Region::kLog)));
+    lose_all_but_memory_2();
+    cell.wipe(2);
+    set_short_of_room(true);
+    b.hear_of_removal(3);
+    ASSERT_TRUE(b.recover());
+    b.keep_house();
+    ASSERT_THAT(b.leader->members(), testing::Not(testing::Contains(cell.member(3))));
+  }
+  void set_short_of_room(bool is_short) {
+    for (const uint32_t id : {0, 1, 2}) {
+      cell.store(id).set_short_of_room(is_short);
+      cell.refresh_info(id);
+    }
+  }
+  void stop_it_and_make_room() {
+    cell.stop(3);
+    set_short_of_room(false);
+    b.keep_house();
+  }
+};
+
+TEST_F(FormerMember, IsNeededUntilTheMembersHaveItsHistory) {
+  EXPECT_TRUE(b.leader->needs_old_members());
+  set_short_of_room(false);
+  b.keep_house();
+  EXPECT_FALSE(b.leader->needs_old_members());
+  cell.stop(3);
+  EXPECT_TRUE(has_segment(b, 0));
+}
+
+TEST_F(FormerMember, IsWaitedForWhileItRestarts) {
+  stop_it_and_make_room();
+  EXPECT_TRUE(b.leader->needs_old_members());
+  cell.restart(3);
+  b.keep_house();
+  EXPECT_FALSE(b.leader->needs_old_members());
+  cell.stop(3);
+  EXPECT_TRUE(has_segment(b, 0));
+}
+
+TEST_F(FormerMember, ButNoLongerThanAMember) {
+  stop_it_and_make_room();
+  cell.pass(b.settings().replace_after);
+  b.keep_house();
+  EXPECT_FALSE(b.leader->needs_old_members());
+}
+
 // The only record that can be read is from before memory 3 took the place of memory 2.
 class HungMember : public WithSpare {};
 
