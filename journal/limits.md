@@ -16,8 +16,9 @@ or [an open bug](../README.md#known-issues) with a test, or has no fix. The last
 | L23 | [The order of runs outlasts the process](bug-woken-old-run-ends-the-new-one.md) |
 | L25, in part | [Sets are in doubt after a loss](bug-recovery-names-a-dropped-copy.md) |
 | L26, in part | [An outage between two ticks](bug-first-daemon-back-between-two-ticks-takes-every-shard.md) |
-| L27, in part | [Waits outlast their leaders](bug-waits-begin-again-with-each-leader.md) |
+| L27 | Waits outlast [their leaders](bug-waits-begin-again-with-each-leader.md) and [their processes](bug-waits-begin-again-when-every-process-restarts.md) |
 | L28, in part | [A restart of the map needs the newest](bug-forgotten-id-is-given-to-a-blank-server.md) |
+| L29, in part | [The map allows for slow disks, and finds those that hang](bug-pod-map-on-bad-disks.md) |
 | L30 | [A recovery needs the newest map](bug-recover-while-the-new-cell-is-down-decides-twice.md) |
 | L32, in part | [No repeated write lands after another's](bug-dead-clients-write-undoes-the-next-clients.md) |
 
@@ -30,8 +31,6 @@ or [an open bug](../README.md#known-issues) with a test, or has no fix. The last
 | L17 | `full-disks-hide-a-last-record-without-its-majority` |
 | L20 | `late-proposer-loses-its-turn-in-a-mass-fault` |
 | L25 | `any-proposal-ends-the-wait-after-a-loss` |
-| L27 | `waits-begin-again-when-every-process-restarts` |
-| L29 | `pod-map-on-bad-disks` |
 
 ## No fix
 

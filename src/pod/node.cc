@@ -116,6 +116,8 @@ void Node::recall_runs(std::vector<DaemonRun> runs) {
   if (!planted(Bug::kForgetRuns)) parts_->runs.recall(std::move(runs));
 }
 
+void Node::recall_waits(ByteView waits) { parts_->wait_keeper.recall(waits); }
+
 void Node::resume(CallId watch) { parts_->watches.resume(watch); }
 
 void Node::cancel(CallId call) {

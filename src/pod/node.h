@@ -66,6 +66,7 @@ class Node {
   void note_daemon_silence();
   // What the observer of this server's last process was last told. Before any call of a daemon.
   void recall_runs(std::vector<DaemonRun> runs);
+  void recall_waits(ByteView waits);  // Likewise.
   void resume(CallId watch);
   void cancel(CallId call);
 

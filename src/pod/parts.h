@@ -11,6 +11,7 @@
 #include "pod/map/reconciler.h"
 #include "pod/map/recovery_gate.h"
 #include "pod/node.h"
+#include "pod/wait_keeper.h"
 
 namespace tenure::pod {
 
@@ -97,6 +98,8 @@ struct Node::Parts {
   RollCaller roll_caller{context, membership, routes, map_check, map_cache, batcher, observer};
   Reconciler reconciler{context, membership, call_ids, ring, splitter, map_log, roll_caller};
   RecoveryGate recovery_gate{context, call_ids, splitter, roll_caller};
+  WaitKeeper wait_keeper{context, memories, observer,
+                         waits,   map_log,  reconciler.map_replica_watch()};
 
  private:
   void deliver(const Path& from, Item item);
@@ -109,6 +112,7 @@ struct Node::Parts {
   void check_time();
   void clear_stale_routes();
   void tend_notices();
+  void keep_waits();
   void follow_map();
   Instant advance();
   Instant advance(CellState& cell_state);

@@ -54,23 +54,28 @@ Result<pod::Layout> first_layout(const Config& config, const KeptFile& kept_map)
       });
 }
 
-// Keeps the order of the storage daemon's runs for the next start. They end with the machine, so
-// the file is in RAM.
+// Keeps the order of the storage daemon's runs, and the process's waits, for the next start. They
+// end with the machine, so the files are in RAM.
 class RunKeeper : public EventLog {
  public:
   explicit RunKeeper(const Config& config)
-      : file_(config.server.daemon_runs(), config.pod.id.value) {}
+      : runs_(config.server.daemon_runs(), config.pod.id.value),
+        waits_(config.server.process_waits(), config.pod.id.value) {}
 
-  void on_runs(const std::vector<pod::DaemonRun>& runs) override { file_.keep(encode(runs)); }
-  void recall_runs(fabric::ProcessDriver& driver) const {
-    auto runs = decode<std::vector<pod::DaemonRun>>(file_.read().value_or(""));
-    if (!runs) return;
+  void on_runs(const std::vector<pod::DaemonRun>& runs) override { runs_.keep(encode(runs)); }
+  void on_waits(ByteView waits) override { waits_.keep(Bytes(waits)); }
+  void recall(fabric::ProcessDriver& driver) const {
     // Ahead, as calls of KeepAlive are, of which none may come first.
-    driver.submit_ahead([runs = *std::move(runs)](pod::Node& node) { node.recall_runs(runs); });
+    driver.submit_ahead([runs = decode<std::vector<pod::DaemonRun>>(runs_.read().value_or("")),
+                         waits = waits_.read()](pod::Node& node) {
+      if (runs) node.recall_runs(*runs);
+      if (waits) node.recall_waits(*waits);
+    });
   }
 
  private:
-  KeptFile file_;
+  KeptFile runs_;
+  KeptFile waits_;
 };
 
 // Passes each new pod map on to the fabric, to the other threads and to the next start.
@@ -204,7 +209,7 @@ Result<> serve(const Config& config) {
       open_patiently([&] { return fabric::ProcessDriver::open(fabric, *layout, tuning, events); });
   if (!driver) return tl::unexpected(driver.error());
   events.driver = driver->get();
-  events.recall_runs(**driver);
+  events.recall(**driver);
   Backend backend(config, keys, events.current, tuning, **driver);
   const auto http = open_patiently([&] { return HttpServer::listen(config, keys); });
   if (!http) return tl::unexpected(http.error());

@@ -1,4 +1,5 @@
-// Limits that take back part of a promise, and are open bugs: journal/limits.md.
+// Limits that took back part of a promise. Those that are disabled are open bugs:
+// journal/limits.md.
 
 #include "sim/pod_map_scripts.h"
 #include "sim/scripts.h"
@@ -27,10 +28,10 @@ class Limits : public PodMap {
   }
 };
 
-class DISABLED_EveryProcessRestarts : public Limits {
+class EveryProcessRestarts : public Limits {
  protected:
-  void keep_restarting() {
-    for (int turn = 0; turn < 8; ++turn) {
+  void keep_restarting(int turns = 8) {
+    for (int turn = 0; turn < turns; ++turn) {
       for (Process& process : pod().processes) process.crash();
       for (Process& process : pod().processes) process.start();
       run_for(kWait / 2);
@@ -38,14 +39,27 @@ class DISABLED_EveryProcessRestarts : public Limits {
   }
 };
 
-TEST_F(DISABLED_EveryProcessRestarts, AndADeadMemoryIsReplaced) {
+TEST_F(EveryProcessRestarts, AndADeadMemoryIsReplaced) {
   start(plan_for(8));
   pod().memories[4].die(Death::kKilled);
   keep_restarting();
   EXPECT_FALSE(has(simulation_->auditor.log_oracle(GroupId(0)), ServerId(4)));
+  EXPECT_FALSE(has(simulation_->map_auditor.log_oracle(), ServerId(4)));
 }
 
-TEST_F(DISABLED_EveryProcessRestarts, AndFourOfFiveResumeAfterAPowerCut) {
+TEST_F(EveryProcessRestarts, AndAMemoryThatHasMendedIsWaitedForAfresh) {
+  start(plan_for(8));
+  for (int outage = 0; outage < 4; ++outage) {
+    pod().memories[4].die(Death::kKilled);
+    keep_restarting(1);
+    pod().memories[4].start(Back::kIntact);
+    keep_restarting(1);
+  }
+  EXPECT_TRUE(has(simulation_->auditor.log_oracle(GroupId(0)), ServerId(4)));
+  EXPECT_TRUE(has(simulation_->map_auditor.log_oracle(), ServerId(4)));
+}
+
+TEST_F(EveryProcessRestarts, AndFourOfFiveResumeAfterAPowerCut) {
   start(plan_for(5));
   for (Process& process : pod().processes) process.crash();
   for (Memory& memory : pod().memories) memory.die(Death::kPowerCut);
@@ -54,11 +68,28 @@ TEST_F(DISABLED_EveryProcessRestarts, AndFourOfFiveResumeAfterAPowerCut) {
   const Epoch cut = harness().epoch();
   keep_restarting();
   EXPECT_GT(simulation_->auditor.settled(GroupId(0)), cut);
+  EXPECT_EQ(simulation_->map_auditor.log_oracle().last_decided().record.after.at(0).incarnation,
+            pod().memories[0].incarnation());
 }
 
-class DISABLED_MapOnBadDisks : public Limits {};
+TEST_F(EveryProcessRestarts, AndNeitherTimeUnwatchedNorAnEarlierPowerCutShortensTheWait) {
+  start(plan_for(5));
+  const Epoch cut = harness().epoch() + 1;
+  for (int cuts = 0; cuts < 4; ++cuts) {
+    for (Memory& memory : pod().memories) memory.die(Death::kPowerCut);
+    for (const ServerId id : ids(0, 3)) pod().memory(id).start(Back::kIntact);
+    keep_restarting(1);
+    for (Process& process : pod().processes) process.crash();
+    run_for(kWait * 2);
+    for (Process& process : pod().processes) process.start();
+    run_for(kWait / 4);
+  }
+  EXPECT_LE(simulation_->auditor.settled(GroupId(0)), cut);
+}
 
-TEST_F(DISABLED_MapOnBadDisks, ReplacesAMemberThatHangsThoughNoGroupWritesToIt) {
+class MapOnBadDisks : public Limits {};
+
+TEST_F(MapOnBadDisks, ReplacesAMemberThatHangsThoughNoGroupWritesToIt) {
   start(plan_for(8));
   ASSERT_EQ(decide(0, newcomers(3)).verdict, kDecided);
   run_for(kWait * 4);
@@ -73,7 +104,7 @@ TEST_F(DISABLED_MapOnBadDisks, ReplacesAMemberThatHangsThoughNoGroupWritesToIt) 
   EXPECT_FALSE(has(simulation_->map_auditor.log_oracle(), idle->memory));
 }
 
-TEST_F(DISABLED_MapOnBadDisks, TakesAChangeThoughAllAreSlow) {
+TEST_F(MapOnBadDisks, TakesAChangeThoughAllAreSlow) {
   start(plan_for(8));
   for (Memory& memory : pod().memories) memory.slow_disk(2s);
   run_for(20s);

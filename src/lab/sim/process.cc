@@ -55,6 +55,7 @@ void Process::start() {
                                       harness_.rng.next(), clocks(), static_cast<Network&>(*this),
                                       static_cast<Observer&>(*this));
   node_->recall_runs(kept_runs_);
+  node_->recall_waits(kept_waits_);
   wake_after(harness_.now());
 }
 

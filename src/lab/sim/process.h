@@ -42,6 +42,7 @@ class Process : pod::Network, pod::Observer {
     kept_map_.reset();
     remembered_map_.reset();
     witnessed_map_.reset();
+    kept_waits_.clear();
   }
   // Its disk as it was before the pod's first change. After a reboot nothing shows that.
   void put_back_image(bool reboots = true) {
@@ -99,6 +100,7 @@ class Process : pod::Network, pod::Observer {
   void on_runs(const std::vector<pod::DaemonRun>& runs) override;
   void on_map(const pod::Layout& layout) override;
   void on_map_forgotten() override;
+  void on_waits(ByteView waits) override { kept_waits_ = waits; }
   void on_map_remembered(uint64_t version) override { remembered_map_ = version; }
   void on_map_witnessed(uint64_t version) override { witnessed_map_ = version; }
 
@@ -122,6 +124,7 @@ class Process : pod::Network, pod::Observer {
   std::optional<uint64_t> witnessed_map_;
   bool keeps_disk_;
   std::vector<pod::DaemonRun> kept_runs_;
+  Bytes kept_waits_;  // Even through a power cut, so that safety is seen not to rest on their loss.
   std::unique_ptr<pod::Node> node_;
   bool running_ = false;
   bool stepping_ = false;

@@ -13,6 +13,22 @@ using Verdict = Changed::Verdict;
 
 // No succession keeps proposers apart, so chance must.
 constexpr double kRivalsSpread = 7;
+// A grant, the past, a change of members and the change itself. Each may wait for two syncs that
+// were under way, and two of its own.
+constexpr int kMostSyncsInChange = 16;
+
+// Nothing, if no majority works: then no wait would help.
+Duration sync_time_of_majority(const consensus::Environment& environment,
+                               const consensus::Members& members) {
+  std::vector<Duration> times;
+  for (const consensus::Member& member : members) {
+    const Duration time = environment.last_info(member.memory).disk.sync_time;
+    if (time < kLongestDelay && !is_absent(environment, member.memory)) times.push_back(time);
+  }
+  std::ranges::sort(times);
+  const size_t needed = consensus::majority_of(members.size());
+  return times.size() < needed ? 0ns : times[needed - 1];
+}
 
 }  // namespace
 
@@ -31,9 +47,20 @@ MapLog::MapLog(const Context& context, Relays& relays, MapCache& map_cache)
 
 void MapLog::rearrange() {
   settings_ = settings_for(context_, kMapGroup);
-  // Nobody leads for long enough to wait as a group would.
-  settings_.replace_after = std::min(settings_.replace_after, context_.tuning.patience);
   settings_.needs_history = false;
+  allow_for_disks();
+}
+
+void MapLog::allow_for_disks() {
+  if (leader_) {
+    for (const consensus::Members& members : leader_->members_at_stake()) {
+      const Duration time = sync_time_of_majority(*this, members) * kMostSyncsInChange;
+      if (time > context_.tuning.patience) for_disks_ = std::max(for_disks_, time);
+    }
+  }
+  // Nobody leads for long enough to wait as a group would.
+  settings_.replace_after =
+      std::min(context_.tuning.replace_after, context_.tuning.patience + for_disks_);
 }
 
 void MapLog::propose(MapProposal proposal) {
@@ -58,13 +85,14 @@ bool MapLog::note_wait(const consensus::Missing& missing) {
 void MapLog::advance() {
   while (!proposals_.empty()) {
     const auto& [proposal, deadline] = proposals_.front();
-    if (now() < deadline && !(proposal.is_abandoned && proposal.is_abandoned())) break;
+    if (now() < deadline + for_disks_ && !(proposal.is_abandoned && proposal.is_abandoned())) break;
     conclude(Verdict::kUnavailable, trouble_.empty() ? "it was not decided in time" : trouble_);
   }
   if (proposals_.empty() && !(leader_ && now() < mend_until_ && needs_mending())) {
     campaign_.withdraw();
     leader_.reset();
     logged_.reset();
+    for_disks_ = 0ns;
     return;
   }
   want_map_replicas();
@@ -169,6 +197,7 @@ void MapLog::offer_maps_in(ByteView entries) {
 }
 
 void MapLog::serve() {
+  allow_for_disks();
   leader_->advance();
   campaign_.follow(*leader_);
   if (leader_->leading()) {

@@ -38,6 +38,7 @@ class MapLog : consensus::Environment, consensus::Machine {
   void note_useless(ServerId memory, Duration length) {
     waits_.useless_for[memory] = {length, now()};
   }
+  consensus::Absences& absences() { return waits_.absences; }
   // Counts the heirs' wait as a campaign would. Returns whether it is over.
   bool note_wait(const consensus::Missing& missing);
   // Keeps ways to the map replicas open for a few beats.
@@ -62,7 +63,8 @@ class MapLog : consensus::Environment, consensus::Machine {
   void serve();
   void consider();
   void conclude(Changed::Verdict verdict, std::string detail = {});
-  void allow_time_to_mend() { mend_until_ = now() + context_.tuning.patience * 2; }
+  void allow_time_to_mend() { mend_until_ = now() + context_.tuning.patience * 2 + for_disks_; }
+  void allow_for_disks();
   bool needs_mending() const;
   const Layout& newest() const;
 
@@ -93,6 +95,7 @@ class MapLog : consensus::Environment, consensus::Machine {
   std::optional<PodMap> appended_;                         // For the first of them.
   std::optional<uint64_t> read_index_;
   Instant mend_until_ = kLongAgo;
+  Duration for_disks_{};  // What slow disks add to each wait, since the log was last at rest.
   std::string trouble_;
   std::optional<Layout> logged_;
   Random random_ = context_.random_for(kMapGroup.value);

@@ -12,6 +12,8 @@ using consensus::PreVote;
 using consensus::Record;
 
 constexpr int kMostDoublings = 3;
+// However short `replace_after` is, a log that is well is mostly left alone.
+constexpr int kLeastLooksBetweenTrials = 16;
 
 const Finding* finding_in(const PreVote& pre_vote, ServerId memory) {
   const std::vector<const Finding*> findings = pre_vote.findings();
@@ -50,6 +52,7 @@ void MapReplicaWatch::look() {
   if (!pre_vote_ || !pre_vote_->finished()) return;
   note_absences(*pre_vote_, *calling_since_);
   note_heirs(*pre_vote_);
+  note_ballot(*pre_vote_);
   calling_since_.reset();
   judge(*std::exchange(pre_vote_, nullptr));
 }
@@ -75,7 +78,19 @@ void MapReplicaWatch::judge(const PreVote& pre_vote) {
     lead_after_ = kLongAgo;
   }
   status_ = std::move(status);
-  has_work_ = has_work;
+  has_work_ = has_work || is_due_for_trial(*status_);
+}
+
+void MapReplicaWatch::note_ballot(const PreVote& pre_vote) {
+  const bool is_new = std::exchange(ballot_, pre_vote.newest_ballot()) != pre_vote.newest_ballot();
+  if (is_new || ballot_since_ == kNever) ballot_since_ = context_.now();
+}
+
+// A leader would not wait for a member that is away.
+bool MapReplicaWatch::is_due_for_trial(const MapStatus& status) const {
+  const Tuning& tuning = context_.tuning;
+  const Duration rest = std::max(tuning.replace_after, tuning.patience * kLeastLooksBetweenTrials);
+  return status.trouble.empty() && context_.now() - ballot_since_ >= rest;
 }
 
 std::string_view MapReplicaWatch::why_useless(const PreVote& pre_vote, ServerId map_replica) const {

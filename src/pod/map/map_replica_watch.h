@@ -9,6 +9,9 @@ namespace tenure::pod {
 // reconciler holds a pre-vote among the map replicas, which takes no permission, and has the log
 // led when there is work for a leader.
 //
+// A disk that hangs shows only to whoever writes to it, and some hold no group. So a log that
+// seems well is led too, if nobody has done so for long.
+//
 // After a power cut the heirs may have to wait for longer than a reconciler lasts. So their own
 // processes look too, and whoever has seen the wait through has the log led.
 class MapReplicaWatch {
@@ -23,6 +26,12 @@ class MapReplicaWatch {
   // long.
   std::vector<ServerId> take_lost_spares() { return std::exchange(lost_spares_, {}); }
 
+  const std::map<ServerId, Instant>& useless_since() const { return useless_since_; }
+  // As the last run of this process had seen it. That counts only if the first look agrees.
+  void recall_useless(ServerId map_replica, Duration length) {
+    useless_since_[map_replica] = context_.now() - length;
+  }
+
  private:
   void look();
   void judge(const consensus::PreVote& pre_vote);
@@ -32,6 +41,8 @@ class MapReplicaWatch {
   bool is_lost(ServerId map_replica) const;
   MapStatus assess(const consensus::PreVote& pre_vote) const;
   bool needs_leader(const consensus::PreVote& pre_vote, const MapStatus& status) const;
+  void note_ballot(const consensus::PreVote& pre_vote);
+  bool is_due_for_trial(const MapStatus& status) const;
   void lead();
 
   const Context& context_;
@@ -48,6 +59,9 @@ class MapReplicaWatch {
   std::optional<MapStatus> status_;
   bool has_work_ = false;  // For a leader, by the last pre-vote.
   std::vector<ServerId> lost_spares_;
+
+  Ballot ballot_;  // The newest that was seen, and since when.
+  Instant ballot_since_ = kNever;
 
   Instant lead_after_ = kLongAgo;
   int doublings_ = 0;  // Of the pause after leading, while that changes nothing.

@@ -28,6 +28,7 @@ class Reconciler {
   void cancel(CallId id);
   void beat(bool leads_cell, const memory::HostInfo& own_memory);
   std::optional<MapStatus> map_status() const { return map_replica_watch_.status(); }
+  MapReplicaWatch& map_replica_watch() { return map_replica_watch_; }
 
  private:
   struct PendingChange {

@@ -33,7 +33,8 @@ struct ServerFile {
   Path archive_dir;
   uint64_t archive_keep_mib = 64;  // Of the end of each log, which stays all the same.
   Path process_dir;  // It may be emptied at any time. By default the usual one, beside the file.
-  // In RAM, so that a power cut empties it. It holds the witness, the gauges and the daemon's runs.
+  // In RAM, so that a power cut empties it. It holds the witness, the gauges, the daemon's runs
+  // and the process's waits.
   Path ram_dir;
   // Lets `tenure fault` and the bench cut links, slow disks and tear writes. Empty except for a
   // local pod, since whoever can write there can stop the server. Set it only to test. There is no
@@ -52,6 +53,7 @@ struct ServerFile {
   Path process_lock() const { return ram_dir / fmt::format("process-{}.life", id); }
   Path witnessed_map() const { return ram_dir / fmt::format("process-{}.map", id); }
   Path daemon_runs() const { return ram_dir / fmt::format("process-{}.runs", id); }
+  Path process_waits() const { return ram_dir / fmt::format("process-{}.waits", id); }
   Path memory_gauges() const { return ram_dir / fmt::format("memory-{}.gauges", id); }
   Path process_gauges() const { return ram_dir / fmt::format("process-{}.gauges", id); }
 };

@@ -1,0 +1,12 @@
+# Waits began again when every process restarted
+
+**Showed.** It was the rest of [limit L27](limits.md) of 0.2.0. While every process kept restarting within `replace_after_ms`, no dead memory was replaced, and four disks of five did not resume after a power cut.
+
+**Cause.** The waits were counted in the RAM of the processes.
+
+**Fix.** A process keeps their lengths in `ram_dir`, and its next run goes on from there (`WaitKeeper`). Time without a process does not count.
+The heirs' wait bears on safety. A power cut takes the file, and besides, what is recalled counts only once one of the very same heirs is seen again. The simulator keeps the file through power cuts, to try that.
+
+**Cost.** While a wait runs, each process that sees it writes a small file in RAM once a timeout.
+
+**Test.** `EveryProcessRestarts.*`.
