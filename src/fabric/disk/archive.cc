@@ -172,8 +172,11 @@ struct Archive::Shared {
       const Copy begun = *std::exchange(copy, std::nullopt);
       const LogOffset chunk = begun.chunk;
       copying_since = clock_now();
-      const Result<Outcome> result =
-          visit(lock, [&] { return copy_chunk(site, chunk, begun.archived); });
+      const Result<Outcome> result = visit(lock, [&, is_first = !in_use]() -> Result<Outcome> {
+        // It may come before the other thread's first probe, which makes the folder.
+        if (is_first) TENURE_DISK_TRY(find_archive(site, /*may_create=*/true));
+        return copy_chunk(site, chunk, begun.archived);
+      });
       copying_since = kNever;
       outcome = result.value_or(Outcome{.next = memory::kMaxLogBytes});
       if (!result || result->copied) write_trouble = result ? "" : result.error();
