@@ -22,7 +22,7 @@ void Node::on_message(ServerId from, ByteView message) {
 }
 
 void Node::on_closed(ServerId process) {
-  if (process.value >= layout().servers()) return;
+  if (process.value >= layout().servers() || parts_->membership.is_dead(process)) return;
   if (CellState* cell_state = parts_->cell_state_in(layout().cell_of(process))) {
     cell_state->monitor().look_for_exits();
   }

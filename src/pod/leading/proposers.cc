@@ -74,7 +74,7 @@ void Proposers::advance() {
   std::erase_if(heirs, [&](ServerId id) { return id == context_.self || membership_.is_dead(id); });
   for (const auto& [key, epoch] : std::exchange(untold_, {})) {
     const Bytes item = encode(Item(Proposer{key.first, key.second, epoch}));
-    for (const ServerId heir : heirs) batcher_.send({heir}, item);
+    for (const ServerId heir : heirs) batcher_.leave({heir}, item);
   }
 }
 

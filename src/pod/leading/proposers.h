@@ -42,7 +42,7 @@ class Proposers {
   bool holds_up(const Waits& waits, Epoch settled) const;
 
   void beat(bool leads_cell);
-  // Sends the news, at most once in a beat.
+  // Sends the news, at most once in a beat. It wakes nobody, since it matters only in a takeover.
   void advance();
 
  private:
