@@ -65,6 +65,12 @@ TEST_F(SignalGuardTest, SignalsSentBeforeTheCookieCameArriveOnce) {
   EXPECT_EQ(recording.size(), 1);
 }
 
+TEST_F(SignalGuardTest, NewsOfEveryServerArrivesWholeThoughItIsTheFirst) {
+  const Bytes first = wrap("first");
+  for (int more = 0; more < 22; ++more) wrap("more");
+  EXPECT_EQ(carry(first).size(), 23);
+}
+
 TEST_F(SignalGuardTest, NothingCanBeReplayedWhoeverRestarts) {
   for (const ServerId restarts : {kReceiver, kSender, kSender, kReceiver, kReceiver}) {
     for (const char* signal : {"first", "second"}) {

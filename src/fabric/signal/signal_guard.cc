@@ -9,7 +9,8 @@
 namespace tenure::fabric {
 namespace {
 
-constexpr size_t kMaxAwaitingCookie = 4;
+// The news of a mass fault in the largest pod.
+constexpr size_t kMaxAwaitingCookie = 24;
 
 }  // namespace
 

@@ -109,7 +109,11 @@ void Gossip::send_wave() {
     if (waits) continue;
     const auto [entry, is_new] = datagrams.try_emplace(has);
     if (is_new) entry->second = in_datagrams(news_.since(has));
-    for (const Bytes& datagram : entry->second) send(process, datagram);
+    for (const Bytes& datagram : entry->second) {
+      send(process, datagram);
+      // Of the first signals to a new run of a process, the fabric may deliver only the last.
+      if (has == 0 && entry->second.size() > 1) network_.leave(process, datagram);
+    }
   }
   // After a calm, a beat's worth may follow each other at once.
   next_wave_at_ = std::max(next_wave_at_, context_.now() - context_.pace.beat) +
