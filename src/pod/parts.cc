@@ -122,6 +122,7 @@ void Node::Parts::beat() {
   const Duration late = clock.time() - next_beat_;
   admission.note_beat(late);
   if (membership.take_wrong_verdict()) clock.note_wrong_verdict();
+  clock.note_restarts(membership.take_restarts());
   clock.note_lateness(std::max(late, home.board().round_trip()));
   clock.correct();
   last_beat_ = context.pace.last_beat(clock.time());

@@ -7,7 +7,10 @@ namespace {
 
 constexpr int kMostSlowdown = 16;
 constexpr int kBeatsInAverage = 8;
-constexpr int kTimeoutsToForgetVerdict = 8;
+constexpr int kTimeoutsToForget = 8;
+// Twice as many make the clock twice as slow, and so on.
+constexpr double kHarmlessRestarts = 16;
+constexpr int kMostSlowdownForRestarts = 4;
 constexpr Duration kLongPause = 1s;
 
 }  // namespace
@@ -53,9 +56,11 @@ void Clock::note_lateness(Duration late) {
   const Duration counted = std::clamp(late, 0ns, lateness_ * 2 + pace_.overdue);
   lateness_ += (counted - lateness_) / kBeatsInAverage;
   lateness_ = std::min(lateness_, pace_.tolerance * kMostSlowdown);
-  wrong_verdicts_ -=
-      wrong_verdicts_ * in_us(pace_.beat) / in_us(pace_.timeout * kTimeoutsToForgetVerdict);
-  const double slowdown = std::max(in_us(lateness_) / in_us(pace_.tolerance), wrong_verdicts_);
+  const double fading = in_us(pace_.beat) / in_us(pace_.timeout * kTimeoutsToForget);
+  wrong_verdicts_ -= wrong_verdicts_ * fading;
+  restarts_ -= restarts_ * fading;
+  const double slowdown = std::max(
+      {in_us(lateness_) / in_us(pace_.tolerance), wrong_verdicts_, restarts_ / kHarmlessRestarts});
   rate_ = 1 / std::clamp<double>(slowdown, 1, kMostSlowdown);
 }
 
@@ -65,6 +70,13 @@ void Clock::note_wrong_verdict() {
   if (now_ - wrong_verdict_at_ < pace_.timeout) return;
   wrong_verdict_at_ = now_;
   ++wrong_verdicts_;
+}
+
+// Each restart is work for every process, and most for the leaders, who pass the news on and give
+// out shards. Their judges would learn of that load only from a wrong verdict. On a slow clock more
+// restarts share each wave of gossip and each record, and a leader that is busy is not buried.
+void Clock::note_restarts(uint32_t count) {
+  restarts_ = std::min(restarts_ + count, kHarmlessRestarts * kMostSlowdownForRestarts);
 }
 
 Instant Clock::instant_of_past(WallTime when) const {

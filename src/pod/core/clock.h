@@ -9,7 +9,8 @@ namespace tenure::pod {
 //
 // now() measures timeouts. It stands still while the process is kept from running, so that one
 // which wakes from a pause does not find everyone else overdue. It runs slow while the process
-// keeps being late, or verdicts keep turning out wrong, as with Lifeguard's local health.
+// keeps being late, or verdicts keep turning out wrong, as with Lifeguard's local health. And it
+// does while many processes restart.
 // time() is the median of the memory hosts' clocks. Its own wall clock serves only until they
 // answer.
 class Clock {
@@ -25,6 +26,8 @@ class Clock {
   // Some process that was found dead, or suspected, had only been late. It counts from the next
   // beat.
   void note_wrong_verdict();
+  // So many more processes of the pod have restarted. Likewise.
+  void note_restarts(uint32_t count);
 
   Instant now() const { return now_; }
   Instant from_monotonic(Instant instant) const {
@@ -64,6 +67,7 @@ class Clock {
   Duration paused_for_{};
   Duration lateness_{};        // A moving average.
   double wrong_verdicts_ = 0;  // A count that fades.
+  double restarts_ = 0;        // Likewise.
   Instant wrong_verdict_at_ = kLongAgo;
   double rate_ = 1;
   size_t voters_;

@@ -15,6 +15,11 @@ auto gist(const Report& report) {
 
 bool has_left(const Report& report) { return report.sign.daemon.state == DaemonSign::State::kLeft; }
 
+bool is_restart(const Report& report, const Report& before) {
+  return report.sign.incarnation != before.sign.incarnation &&
+         (before.sign.incarnation != 0 || is_death(before.health));
+}
+
 // No sign can follow an exit, whatever the stamps say.
 bool supersedes(const Report& report, const Report& known) {
   const bool has_exited = known.health == Health::kExited;
@@ -132,6 +137,7 @@ void Membership::record(const Report& report) {
   const Report before = std::exchange(entries_[report.server.value].report, report);
   version_ += has_news_beyond(report.server, before);
   has_wrong_verdict_ |= proves_wrong(report, before);
+  restarts_ += is_restart(report, before);
   if (report.health == Health::kExited) newest_exit_ = report.server;
   verdicts_.note(before, report, clock_.time(), entries_.size());
   review(report.server);

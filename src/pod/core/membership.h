@@ -70,6 +70,8 @@ class Membership {
   // Whether a process has outlived a verdict, or a cell-mate a suspicion, since this was last
   // asked.
   bool take_wrong_verdict() { return std::exchange(has_wrong_verdict_, false); }
+  // How many new runs have followed a known run or a verdict, since this was last asked.
+  uint32_t take_restarts() { return std::exchange(restarts_, 0); }
   // The last process that has been found to have exited since this was last asked.
   std::optional<ServerId> take_exit() { return std::exchange(newest_exit_, std::nullopt); }
   const VerdictLog& verdicts() const { return verdicts_; }
@@ -103,6 +105,7 @@ class Membership {
   Instant doubt_ends_ = kNever;
   Instant gathering_ends_ = kNever;
   std::optional<ServerId> newest_exit_;
+  uint32_t restarts_ = 0;
   bool is_accused_ = false;
   bool has_wrong_verdict_ = false;
 };
