@@ -150,7 +150,9 @@ class Pod:
     def lose_witnesses(self, pod_id: str, servers: Iterable[int]) -> None:
         """What a power cut does to memory hosts that have been killed."""
         for server in servers:
-            Path(f"/dev/shm/tenure-{os.getuid()}/{pod_id}/memory-{server}.witness").unlink()
+            ram = Path(f"/dev/shm/tenure-{os.getuid()}/{pod_id}")
+            (ram / f"memory-{server}.witness").unlink()
+            (ram / f"process-{server}.map").unlink(missing_ok=True)
 
     def back_up(self, programs: Iterable[Program]) -> None:
         for program in programs:

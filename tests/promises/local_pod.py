@@ -226,11 +226,11 @@ class LocalPod:
         return {int(server["grpc"].rsplit(":", 1)[1]) for server in self.json["servers"]} - claimed
 
     def cut_power(self):
-        """Kills everything, and takes what the memories kept in RAM, as a power cut would."""
+        """Kills everything, and takes what the daemons kept in RAM, as a power cut would."""
         self.kill_everything()
         witnesses = list(self.ram_dir().glob("*.witness"))
         assert len(witnesses) == len(self.memories)
-        for witness in witnesses:
+        for witness in *witnesses, *self.ram_dir().glob("process-*.map"):
             witness.unlink()
 
     def rot_everywhere(self, group, position):

@@ -6,7 +6,7 @@ from itertools import combinations
 
 import pytest
 import tenure_pb2 as pb
-from local_pod import eventually, outcomes_of
+from local_pod import eventually, outcomes_of, tenure
 from traffic import traffic
 
 
@@ -140,3 +140,34 @@ def test_the_pod_map_takes_a_vouch_though_no_group_needs_one(make_pod, reporter)
     done = pod.cli("vouch", ",".join(map(str, heirs)), "--confirm")
     assert "the pod map" in done.stdout
     map_goes_on(pod, via)
+
+
+@pytest.mark.parametrize("reboots", [True, False])
+def test_a_roll_call_needs_something_that_no_old_image_has(make_pod, reboots):
+    pod = make_pod(durability="disk")
+    pod.becomes_whole()
+    eventually(lambda: len(list(pod.ram_dir().glob("process-*.map"))) == 5, "each has a witness")
+    pod.cut_power() if reboots else pod.kill_everything()
+    for memory in pod.memories:
+        memory.wipe()
+    pod.restart_dead()
+    eventually(lambda: all(g.needs_recovery for g in pod.status().groups), "every group refuses")
+    if reboots:
+        eventually(
+            lambda: "old images" in pod.cli("recover", "--confirm", check=False).stdout,
+            "the recovery is refused",
+        )
+        tenure(
+            "server",
+            "undrain",
+            "--dir",
+            pod.dir,
+            0,
+            "--restart-map",
+            "--map-is-newest",
+            "--wait",
+            0,
+            check=False,
+        )
+        eventually(lambda: pod.status().map_log.has_quorum, "the map's log is back")
+    eventually(lambda: pod.cli("recover", "--confirm", check=False).returncode == 0, "it is done")

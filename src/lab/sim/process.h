@@ -44,11 +44,12 @@ class Process : pod::Network, pod::Observer {
     witnessed_map_.reset();
     kept_waits_.clear();
   }
+  void lose_ram() { witnessed_map_.reset(); }
   // Its disk as it was before the pod's first change. After a reboot nothing shows that.
   void put_back_image(bool reboots = true) {
     kept_map_.reset();
     remembered_map_ = 0;
-    if (reboots) witnessed_map_.reset();
+    if (reboots) lose_ram();
   }
   void put_on_disk(pod::PodMap map) { kept_map_ = std::move(map); }
   void start();
