@@ -6,7 +6,7 @@
 
 **Fix.** A time that has been reached stays reached. The leader carries it forward by its monotonic clock, never beyond the pod's time, and only while that differs from the majority's by over an epoch, so that drift does not add up.
 What passes between two leaders cannot be made up, since one clock behind looks like two ahead. That lag is reported as `behind_ms`. Proposals wait for it, and `coming_epoch()`, tables and `doctor` allow for it.
-Where other groups are on time, it is [now made up](bug-slow-clock-keeps-a-group-behind-after-an-outage.md).
+One case [stays open](bug-slow-clock-keeps-a-group-behind-after-an-outage.md).
 
 **Test.** `BareMajority.*`, `test_moves_and_tables_go_by_the_time_of_groups_that_a_slow_clock_holds_back`.
 

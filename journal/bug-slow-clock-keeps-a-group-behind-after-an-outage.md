@@ -1,15 +1,14 @@
-# A slow clock kept a group behind after an outage
+# A slow clock keeps a group behind after an outage
 
-**Showed.** A group with three memories up, one of whose clocks was behind, stayed as far behind as it had been without a leader. Beyond 64 epochs it took no proposal for the pod's coming epoch, if other groups were on time.
-An attempt to break [an earlier fix](bug-one-slow-clock-stops-moves-and-tables.md) found it.
+**Showed.** A group with three memories up, one of whose clocks is behind, stays as far behind as it was without a leader. Beyond 64 epochs it takes no proposal for the pod's coming epoch, if other groups are on time.
 
-**Cause.** Its leader cannot tell that from two clocks that are ahead, and `coming_epoch()` is one number for the pod.
+**Found by** an attempt to break [an earlier fix](bug-one-slow-clock-stops-moves-and-tables.md).
 
-**Fix.** An epoch that another group has sealed has ticked. So a leader that is held back asks other groups in turn (`TimeCheck`), and reckons on from their time. It never goes beyond most of its own members' clocks that answer.
-If no other group is on time, `coming_epoch()` allows for the lag, as before.
-To pass over a clock that is behind the log, or to count the clocks of spares or processes, would have let clocks that are a minority in every group seal the future.
+**Cause.** Its leader cannot tell that from two clocks that are ahead.
 
-**Test.** `HeldBackGroup.*`, in `tests/sim/wrong_clocks_test.cc`.
+**Fix.** **Open,** but `coming_epoch(shard)` now gives an epoch that such a group takes. It ends when a spare has replaced a dead memory, or the clock is set right.
 
-**Cost.** One request in eight timeouts from a process that is held back. If most of another group's clocks are ahead, and two of this one's three that answer, this one seals early too.
-No rule that catches up can avoid that, since it looks the same from everywhere.
+**Tried.** The leader caught up to what another group had sealed, as far as most of its answering clocks agreed (cb36caab). But then two fast clocks of five seal the future, if most of another group's are fast too.
+That breaks a promise for ever, where this only makes epochs late, so it was undone. Every rule that catches up has such a case, since the two look the same from everywhere.
+
+**Test.** `DISABLED_HeldBackGroup.*`.

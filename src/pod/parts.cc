@@ -140,7 +140,6 @@ void Node::Parts::beat() {
   clear_stale_routes();
   rescue.beat(home.leads_any_group());
   router.beat();
-  check_time();
   proposers.beat(home.leads_cell());
   splitter.beat();
   shared_status.beat();
@@ -156,20 +155,6 @@ void Node::Parts::keep_waits() {
   std::vector<CellId> cells;
   for_each_cell_state([&](const CellState& cell_state) { cells.push_back(cell_state.cell()); });
   wait_keeper.keep(cells);
-}
-
-void Node::Parts::check_time() {
-  bool is_held_back = false;
-  for_each_cell_state([&](CellState& cell_state) {
-    is_held_back |= std::ranges::any_of(cell_state.group_states(), &GroupState::is_held_back);
-  });
-  time_check.beat(is_held_back);
-}
-
-void Node::Parts::take_time(WallTime reached) {
-  for_each_cell_state([&](CellState& cell_state) {
-    for (const auto& group_state : cell_state.group_states()) group_state->take_time(reached);
-  });
 }
 
 void Node::Parts::clear_stale_routes() {

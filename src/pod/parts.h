@@ -3,7 +3,6 @@
 #include "pod/asking/fanout_cache.h"
 #include "pod/asking/shared_status.h"
 #include "pod/asking/splitter.h"
-#include "pod/asking/time_check.h"
 #include "pod/asking/watches.h"
 #include "pod/leading/rescue.h"
 #include "pod/liveness/gossip.h"
@@ -85,7 +84,6 @@ struct Node::Parts {
                 }};
 
   Router router{context, membership, routes, batcher, prober, ring};
-  TimeCheck time_check{context, router, std::bind_front(&Parts::take_time, this)};
   Splitter splitter{context, membership, admission, router};
   SharedStatus shared_status{call_ids, splitter};
   Subscriptions subscriptions{context, membership, batcher, ring};
@@ -107,9 +105,7 @@ struct Node::Parts {
   void take(const Report& report, Instant not_before);
   void take(Incoming incoming);
   void take(const CellState::Review& review);
-  void take_time(WallTime reached);
   void beat();
-  void check_time();
   void clear_stale_routes();
   void tend_notices();
   void keep_waits();

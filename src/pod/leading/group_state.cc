@@ -83,16 +83,6 @@ std::vector<ServerId> GroupState::needed_memories() const {
   return memories;
 }
 
-bool GroupState::is_held_back() const {
-  return term() && term()->leader.leading() && term()->request_queue.log_behind() > 0ns;
-}
-
-void GroupState::take_time(WallTime reached) {
-  if (!is_held_back()) return;
-  term()->request_queue.take_time(reached);
-  wake();
-}
-
 void GroupState::set_campaigning(bool wanted) {
   if (auto* leading = std::get_if<Leading>(&role_)) {
     leading->campaigns_again = wanted;
@@ -148,7 +138,9 @@ void GroupState::take(Incoming incoming) {
   }
   if (std::holds_alternative<RecoverRequest>(request)) return recover(std::move(incoming));
   if (!term()) return;
-  const bool awaits_late_tick = std::holds_alternative<ProposeRequest>(request) && is_held_back();
+  const bool awaits_late_tick = std::holds_alternative<ProposeRequest>(request) &&
+                                term()->leader.leading() &&
+                                term()->request_queue.log_behind() > 0ns;
   if (awaits_late_tick || (!std::holds_alternative<WatchRequest>(request) && has_slow_disk())) {
     services_.batcher.respond(incoming, Delayed{});
   }

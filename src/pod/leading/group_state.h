@@ -30,11 +30,6 @@ class GroupState : public consensus::Environment {
   // The silent members, if it has a ballot and cannot commit for want of them.
   std::vector<ServerId> needed_memories() const;
 
-  // Whether it leads, and a clock that is behind makes its epochs late.
-  bool is_held_back() const;
-  // Another group's clocks have reached this time.
-  void take_time(WallTime reached);
-
   // The version of the pod map that its log names. 0 unless it has a ballot.
   uint64_t logged_map() const { return term() ? term()->ledger.table().map_version() : 0; }
 

@@ -31,7 +31,6 @@ class RequestQueue {
   // Call only while leading or read-only. Returns when to call again, if nothing else happens.
   Instant advance();
 
-  void take_time(WallTime reached) { ticks_.take_time(reached); }
   Duration log_ahead() const { return ticks_.log_ahead(); }
   Duration log_behind() const { return ticks_.log_behind(); }
   Duration settle_time() const { return settle_time_; }

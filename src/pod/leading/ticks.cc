@@ -1,5 +1,7 @@
 #include "pod/leading/ticks.h"
 
+#include <absl/container/inlined_vector.h>
+
 #include "base/planted.h"
 #include "pod/leading/recovery.h"
 
@@ -17,30 +19,15 @@ void Ticks::note_settled() {
   reached_ = {clock_.monotonic(), reached};
 }
 
-// It speaks only for the members that are silent, and never against most of those that answer.
-void Ticks::take_time(WallTime reached) {
-  const Instant now = clock_.monotonic();
-  Hosts heard;
-  std::ranges::copy_if(hosts(), std::back_inserter(heard), [&](ServerId host) {
-    return clock_.hosts().time_of(host, now).has_value();
-  });
-  if (const auto own = clock_.hosts().reached_by_majority(heard, now))
-    reached_ = {now, std::max(reckoning(), std::min(reached, *own))};
-}
-
-Ticks::Hosts Ticks::hosts() const {
-  Hosts hosts;
-  for (const consensus::Member& member : leader_.members()) hosts.push_back(member.memory);
-  return hosts;
-}
-
 WallTime Ticks::reckoning() const {
   return reached_ ? reached_->wall + (clock_.monotonic() - reached_->instant) : WallTime();
 }
 
 std::optional<WallTime> Ticks::time() const {
   if (planted(Bug::kSealByOwnClock)) return clock_.own_time();
-  const auto agreed = clock_.hosts().reached_by_majority(hosts(), clock_.monotonic());
+  absl::InlinedVector<ServerId, kCellSize> memories;
+  for (const consensus::Member& member : leader_.members()) memories.push_back(member.memory);
+  const auto agreed = clock_.hosts().reached_by_majority(memories, clock_.monotonic());
   if (!agreed) return std::nullopt;
   const WallTime reckoned = std::min(reckoning(), clock_.time());
   // A smaller difference may be the drift of this machine's clock, which must not add up.

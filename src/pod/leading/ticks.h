@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/inlined_vector.h>
-
 #include "consensus/leader.h"
 #include "consensus/waits.h"
 #include "ownership/table.h"
@@ -19,8 +17,7 @@ namespace tenure::pod {
 //
 // While some memories are down, one clock that is behind can deny a tick its majority. But a time
 // that has been reached stays reached, and goes on. So the group keeps its pace by dead reckoning,
-// as far as the pod's time bears that out. What it has lost between two terms it cannot make up
-// alone, since one clock that is behind looks like two that are ahead. Another group can tell.
+// as far as the pod's time bears that out. What it has lost between two terms it cannot make up.
 class Ticks {
  public:
   Ticks(const Layout& layout, const Clock& clock, const consensus::Leader& leader,
@@ -33,8 +30,6 @@ class Ticks {
         settled_at_(clock.now()) {}
 
   void note_settled();
-  // The clocks of a majority of another group's memories have reached this time.
-  void take_time(WallTime reached);
   Instant settled_at() const { return settled_at_; }
 
   // The newest epoch that has ticked or settled.
@@ -49,9 +44,6 @@ class Ticks {
   Duration log_behind() const;
 
  private:
-  using Hosts = absl::InlinedVector<ServerId, kCellSize>;
-
-  Hosts hosts() const;
   std::optional<WallTime> time() const;
   WallTime reckoning() const;
   Instant overdue_at() const;
