@@ -47,8 +47,10 @@ void PodMap::choose_map_replicas(std::span<const ServerId> passed_over) {
   while (std::ranges::count_if(map_replicas, [&](ServerId id) { return stays(id); }) < kCellSize) {
     std::optional<ServerId> best;
     for (ServerId id; id.value < servers.size(); ++id) {
-      if (!stays(id) || std::ranges::count(map_replicas, id) || std::ranges::count(passed_over, id))
+      if (!stays(id) || awaits_swap(id) || std::ranges::count(map_replicas, id) ||
+          std::ranges::count(passed_over, id)) {
         continue;
+      }
       if (!best || crowding(id) < crowding(*best)) best = id;
     }
     if (!best) return;

@@ -207,6 +207,47 @@ TEST_F(ChangesInFormat1, NoServerIsReplacedWhileALeaderCannotListItsSets) {
   }
 }
 
+TEST_F(ChangesTest, AServerThatIsDownCountsAmongTheAwaitedAndStaysReplaceable) {
+  const auto mates = std::vector(layout.servers_in(layout.cell_of(first)).begin(),
+                                 layout.servers_in(layout.cell_of(first)).end());
+  begin(Upgrade{});
+  begin(Replace{mates[0]});
+  begin(Replace{mates[1]});
+  status.servers[mates[2].value].memory_up = false;
+  EXPECT_THAT(refusal_of(Replace{mates[2]}), HasSubstr("tenure server undrain"));
+  begin(Drain{.servers = {mates[1]}, .drained = false});
+  begin(Replace{mates[2]});
+  EXPECT_THAT(refusal_of(Replace{mates[1]}), HasSubstr("could lose its majority"));
+
+  for (const size_t dead : {0, 1}) status.servers[mates[dead].value].memory_up = false;
+  EXPECT_EQ(refusal_of(Replace{mates[1]}), "") << "none of them runs";
+}
+
+TEST_F(ChangesTest, NoServerBecomesAMapReplicaWhileItsSwapIsAwaited) {
+  begin(Upgrade{});
+  PodMap map = layout.map();
+  const auto is_replica = [&](ServerId id) { return std::ranges::count(map.map_replicas, id) > 0; };
+  // All that are left are of one cell.
+  std::erase_if(map.map_replicas,
+                [&](ServerId id) { return layout.cell_of(id) != layout.cell_of(first); });
+  const std::vector<ServerId> few = map.map_replicas;
+  for (ServerId id; id.value < layout.servers(); ++id) {
+    if (!is_replica(id)) map.swaps.push_back({id});
+  }
+  map.choose_map_replicas();
+  EXPECT_EQ(map.map_replicas, few);
+  spread_map_replicas(map, {}, [](ServerId) { return true; });
+  EXPECT_EQ(map.map_replicas, few);
+
+  map.map_replicas = layout.map().map_replicas;
+  map.map_replicas.pop_back();
+  std::erase_if(map.swaps, [&](const PodMap::Swap& swap) { return is_replica(swap.server); });
+  ++map.version;
+  layout = layout.with(map).value();
+  begin(Drain{.servers = {map.swaps[0].server}, .drained = false});
+  EXPECT_EQ(layout.map().map_replicas.back(), map.swaps[0].server);
+}
+
 TEST_F(ChangesTest, AReplacementTakesALastCopyOnlyByForce) {
   status.groups[3].stranded = 3;
   for (const bool is_up : {true, false}) {

@@ -83,8 +83,11 @@ Result<> check_members(const PodMap& map, std::span<const ServerId> servers, Sta
   return {};
 }
 
+// The map replicas may have been short for want of that server.
 void forget_swap(PodMap& map, ServerId id) {
+  if (!map.awaits_swap(id)) return;
   std::erase_if(map.swaps, [&](const PodMap::Swap& swap) { return swap.server == id; });
+  map.choose_map_replicas();
 }
 
 // Undraining also calls a removal or a replacement off.
@@ -263,23 +266,25 @@ struct Holders {
 };
 
 // Every memory whose swap is awaited may be emptied at any moment, and may be a member by then. One
-// that is gone already cannot make matters worse.
+// that is down may return first, so it counts too. But the dead must stay replaceable: nothing is
+// refused unless one of them runs, whose replacement can wait.
 Result<> check_majority(ServerId emptied, const PodMap& map, const PodStatus& status,
                         const Holders& holders) {
   const auto is_up = [&](ServerId id) {
     return id.value < status.servers.size() && status.servers[id.value].memory_up;
   };
-  if (!is_up(emptied) || !std::ranges::count(holders.within_reach, emptied)) return {};
+  if (!std::ranges::count(holders.within_reach, emptied)) return {};
   std::vector<ServerId> doomed = holders.within_reach;
-  std::erase_if(doomed,
-                [&](ServerId id) { return id != emptied && !(map.awaits_swap(id) && is_up(id)); });
+  std::erase_if(doomed, [&](ServerId id) { return id != emptied && !map.awaits_swap(id); });
+  if (std::ranges::none_of(doomed, is_up)) return {};
   const size_t needed = consensus::majority_of(holders.members);
   const size_t others = std::ranges::count_if(
       holders.filled, [&](ServerId id) { return !std::ranges::count(doomed, id); });
   if (doomed.size() > 1 && (others < needed || doomed.size() > holders.members - needed)) {
     return fail(
         "{} could lose its majority if servers {} were all swapped. First start the blank machines "
-        "of those that are awaited, or call their replacement off with `tenure server undrain`",
+        "of those that are awaited, or call off the replacement of those that still run with "
+        "`tenure server undrain`",
         holders.log, fmt::join(doomed, ", "));
   }
   if (others >= needed) return {};
@@ -487,9 +492,9 @@ PodMap carry_on(const Layout& layout, const PodStatus& status,
     forget_swap(map, id);
   }
   map.removals_wait = is_any_stranded && map.has(Standing::kLeaving) && map.format >= 2;
-  std::erase_if(map.swaps, [&](const PodMap::Swap& swap) {
-    return has_happened(swap, status.servers[swap.server.value]);
-  });
+  for (const PodMap::Swap& swap : layout.map().swaps) {
+    if (has_happened(swap, status.servers[swap.server.value])) forget_swap(map, swap.server);
+  }
   if (map.has(Standing::kJoining) && !map.is_moving()) welcome(map, layout, status);
   return map;
 }

@@ -33,7 +33,7 @@ void spread_map_replicas(PodMap& map, std::span<const ServerId> map_memories,
     std::optional<ServerId> best;
     for (ServerId id; id.value < map.servers.size(); ++id) {
       if (map.standing_of(id) > Standing::kDrained || std::ranges::count(map.map_replicas, id) ||
-          !map.spreads_better(map.map_replicas, spare, id) || !is_up(id)) {
+          map.awaits_swap(id) || !map.spreads_better(map.map_replicas, spare, id) || !is_up(id)) {
         continue;
       }
       if (!best || crowd_in_rack(id) < crowd_in_rack(*best)) best = id;
