@@ -351,6 +351,7 @@ def test_while_the_archives_are_away_only_the_replacement_of_a_live_memory_waits
         eventually(lambda: replace(2, "dead").returncode == 0, "a dead memory may be replaced")
         dead.memory = dead.start("memory")
     site.becomes_whole()
+    tenure("server", "undrain", 2, "--dir", site.dir)  # No blank machine is to come.
     eventually(lambda: replace(0, "live").returncode == 0, "so may a live one now")
     site.reads_the_same()
 
