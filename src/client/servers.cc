@@ -53,7 +53,7 @@ uint64_t Servers::epoch_ahead(uint32_t group) const {
   const auto found = ahead_.find(group);
   const Instant now = clock_now();
   if (found == ahead_.end() || now >= found->second.ticks_at) return 0;
-  return found->second.epoch + (now - found->second.heard_at) / found->second.pace;
+  return found->second.epoch + (now - found->second.told_at) / found->second.pace;
 }
 
 Duration Servers::lag_of(uint32_t group) const {
@@ -62,19 +62,31 @@ Duration Servers::lag_of(uint32_t group) const {
   return found != behind_.end() && clock_now() < found->second.lapses ? found->second.length : 0ns;
 }
 
-void Servers::note_ahead(const v1::PingResponse& pod) {
+// The server read the time at some moment since it was asked. A reply may have waited in the same
+// queue as the epochs, and must not hide their age. So the estimate begins with the earliest such
+// moment, and moves only as far as a reply proves it wrong.
+Instant Servers::note_time(const v1::PingResponse& pod, Instant asked_at) {
+  const Duration time(pod.memories_time_unix_ns());
+  if (time == 0ns) return clock_now();
+  const Duration known = pod_time_ahead_;
+  const Instant told_at =
+      known == 0ns ? asked_at : std::clamp(Instant(time - known), asked_at, clock_now());
+  pod_time_ahead_ = time - told_at.time_since_epoch();
+  return told_at;
+}
+
+void Servers::note_ahead(const v1::PingResponse& pod, Instant told_at) {
   const Duration epoch_length = std::max(pod.epoch_ms(), 1U) * 1ms;
-  const Instant now = clock_now();
   for (const auto& one : pod.ahead()) {
     const Duration lead = Duration(pod.genesis_unix_ns() - pod.memories_time_unix_ns()) +
                           epoch_length * static_cast<int64_t>(one.second);
     const std::lock_guard lock(ahead_mutex_);
     Ahead& known = ahead_[one.first];
-    if (one.second > known.epoch) known = {one.second, now, now + lead, 2 * epoch_length};
+    if (one.second > known.epoch) known = {one.second, told_at, told_at + lead, 2 * epoch_length};
   }
   for (const auto& one : pod.behind_ms()) {
     const std::lock_guard lock(ahead_mutex_);
-    behind_[one.first] = {static_cast<int64_t>(one.second) * 1ms, now + kPingTimeout};
+    behind_[one.first] = {static_cast<int64_t>(one.second) * 1ms, told_at + kPingTimeout};
   }
 }
 
@@ -132,16 +144,18 @@ bool Servers::all_reject() const {
 
 Attempt Servers::ping(size_t server, Done<v1::PingResponse> done, Unconnected unconnected,
                       Duration timeout) {
-  Done<v1::PingResponse> on_reply = [this, server, done = std::move(done)](auto reply) {
-    done(judge(server, std::move(reply)));
+  const Instant now = clock_now();
+  Done<v1::PingResponse> on_reply = [this, server, now, done = std::move(done)](auto reply) {
+    done(judge(server, std::move(reply), now));
   };
   v1::PingRequest request;
   if (options_.learn_servers && pod_) request.set_servers_from_map(next_map_version_);
-  return call(server, &v1::Tenure::Stub::AsyncPing, request, clock_now() + timeout,
-              std::move(on_reply), unconnected);
+  return call(server, &v1::Tenure::Stub::AsyncPing, request, now + timeout, std::move(on_reply),
+              unconnected);
 }
 
-Reply<v1::PingResponse> Servers::judge(size_t server, Reply<v1::PingResponse> reply) {
+Reply<v1::PingResponse> Servers::judge(size_t server, Reply<v1::PingResponse> reply,
+                                       Instant asked_at) {
   if (!reply) {
     if (reply.error().error_code() == grpc::DEADLINE_EXCEEDED)
       return tl::unexpected(grpc::Status(grpc::DEADLINE_EXCEEDED, "it is silent"));
@@ -153,17 +167,14 @@ Reply<v1::PingResponse> Servers::judge(size_t server, Reply<v1::PingResponse> re
   if (!pod_id().empty() && reply->pod_id() != pod_id())
     return tl::unexpected(grpc::Status(grpc::UNAVAILABLE, "it belongs to another pod"));
   connections_[server].rejects = false;
+  rejection_ = grpc::Status::OK;
   if (!pod_) pod_ = *reply;
-  learn(*reply);
+  note_ahead(*reply, note_time(*reply, asked_at));
+  learn_servers(*reply);
   return reply;
 }
 
-void Servers::learn(const v1::PingResponse& pod) {
-  rejection_ = grpc::Status::OK;
-  if (pod.memories_time_unix_ns() != 0) {
-    pod_time_ahead_ = Duration(pod.memories_time_unix_ns()) - clock_now().time_since_epoch();
-  }
-  note_ahead(pod);
+void Servers::learn_servers(const v1::PingResponse& pod) {
   if (pod.servers().empty() || pod.map_version() < next_map_version_) return;
   next_map_version_ = pod.map_version() + 1;
 

@@ -122,7 +122,7 @@ class Servers {
   // How far a group's log was ahead of time, when that was last heard to rise.
   struct Ahead {
     uint64_t epoch = 0;
-    Instant heard_at;
+    Instant told_at;
     Instant ticks_at;
     Duration pace{};
   };
@@ -132,9 +132,11 @@ class Servers {
   };
 
   const std::string& pod_id() const { return pod_ ? pod_->pod_id() : options_.pod_id; }
-  Reply<v1::PingResponse> judge(size_t server, Reply<v1::PingResponse> reply);
-  void learn(const v1::PingResponse& pod);
-  void note_ahead(const v1::PingResponse& pod);
+  Reply<v1::PingResponse> judge(size_t server, Reply<v1::PingResponse> reply, Instant asked_at);
+  // Returns when the server spoke.
+  Instant note_time(const v1::PingResponse& pod, Instant asked_at);
+  void note_ahead(const v1::PingResponse& pod, Instant told_at);
+  void learn_servers(const v1::PingResponse& pod);
   Connection& connection(size_t server);
   void keep_connected(size_t server);
   Attempt begin(const std::shared_ptr<Rpc>& rpc, Instant deadline) const;

@@ -29,13 +29,15 @@ class FakePod::Service final : public v1::Tenure::Service {
     response->set_groups(kGroups);
     response->mutable_ahead()->insert(pod_.state_.ahead.begin(), pod_.state_.ahead.end());
     response->mutable_near_groups()->Add(me_.near_groups.begin(), me_.near_groups.end());
-    response->set_memories_time_unix_ns(pod_.state_.time.count());
+    const Instant now = clock_now();
+    const auto genesis = pod_.state_.genesis;
+    response->set_memories_time_unix_ns((genesis ? now - *genesis : pod_.state_.time).count());
     if (request->has_servers_from_map() && pod_.state_.map_version >= request->servers_from_map()) {
       response->set_map_version(pod_.state_.map_version);
       response->mutable_servers()->Add(pod_.state_.listed.begin(), pod_.state_.listed.end());
       ++me_.lists_of_servers;
     }
-    return grpc::Status::OK;
+    return await(lock, *context, [&] { return clock_now() >= now + pod_.state_.pings_return_in; });
   }
 
   grpc::Status Propose(grpc::ServerContext* context, const v1::ProposeRequest* request,
@@ -218,10 +220,13 @@ class FakePod::Service final : public v1::Tenure::Service {
     for (Cursor& cursor : cursors) {
       if (cursor.next > pod_.state_.epoch || me_.cut_off_from.contains(cursor.group)) continue;
       if (cursor.next == 0) cursor.next = pod_.state_.epoch;
-      const uint64_t epoch = cursor.next++;
+      const uint64_t skipped = me_.skips ? pod_.state_.epoch - cursor.next : 0;
+      const uint64_t epoch = cursor.next + skipped;
+      cursor.next = epoch + 1;
       v1::Settled& settled = *response.add_settled();
       settled.set_group(cursor.group);
       settled.set_epoch(epoch);
+      settled.set_skipped(skipped);
       const bool changed = primary_in(epoch) != primary_in(epoch - 1);
       const bool whole = std::exchange(cursor.lists_all, false);
       const bool concerned = !request.has_primary() || request.primary() == primary_in(epoch) ||

@@ -26,6 +26,7 @@ class FakePod {
     bool silent = false;
     bool ready = true;
     bool overloaded = false;  // It refuses proposals, and pushes back for a second.
+    bool skips = false;       // Its watches leap to the newest epoch.
     bool has_room = true;     // For watches.
     bool refuses = false;     // Every proposal and recovery.
     std::optional<grpc::StatusCode> turns_away_with;  // PERMISSION_DENIED spares pings.
@@ -50,6 +51,8 @@ class FakePod {
     std::vector<Server> servers;
     uint64_t lost_through = 0;
     Duration time{};                     // Since genesis. 0: it is not told.
+    std::optional<Instant> genesis;      // If set, the time runs from then.
+    Duration pings_return_in{};          // After they have read the time.
     std::map<uint32_t, uint64_t> ahead;  // As in a ping.
     std::vector<std::string> listed;     // What pings say of the servers.
     uint64_t map_version = 0;

@@ -118,6 +118,24 @@ TEST_F(PrimariesTest, IsNotCurrentWhileItLagsBehindALogThatIsAheadOfTime) {
   EXPECT_EQ(code(0), grpc::OK);
 }
 
+TEST_F(PrimariesTest, GoesByATimeThatLatePingsDoNotSetBack) {
+  const Instant genesis = clock_now();
+  pod_.change([&](State& state) {
+    state.genesis = genesis;
+    state.pings_return_in = 200ms;
+    state.ahead[1] = 1'000'000;
+  });
+  follow();
+  for (int ping = 0; ping < 3; ++ping) {
+    const Duration age = clock_now() - genesis;
+    EXPECT_GE(client_->pod_time().value().time_since_epoch(), age);
+    std::this_thread::sleep_for(200ms);
+  }
+  pod_.change([](State& state) { state.ahead[1] = 2'000'000; });
+  ASSERT_TRUE(eventually([&] { return client_->epoch_ahead(1) >= 2'000'000; }));
+  EXPECT_GE(client_->epoch_ahead(1), 2'000'000 + 200ms / 40ms);
+}
+
 TEST_F(PrimariesTest, MayBeDestroyedByItsOwnCallback) {
   client_ = Client::open(pod_.options()).value();
   std::mutex mutex;

@@ -3,6 +3,7 @@
 import itertools
 import json
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import grpc
@@ -26,6 +27,8 @@ class FakeServer(tenure_pb2_grpc.TenureServicer):
         self.holds_proposals = False
         self.proposed = threading.Event()
         self.time_s = 0
+        self.genesis_s = None  # If set, the time runs from then.
+        self.pings_return_in_s = 0
         self.pod_id = "ours"
         self.ahead = {}
         self.timeout_ms = 200
@@ -40,7 +43,9 @@ class FakeServer(tenure_pb2_grpc.TenureServicer):
     def Ping(self, request, context):
         shape = {"timeout_ms": self.timeout_ms, "epoch_ms": 10, "shards": 1, "groups": 1}
         shape |= {"pod_id": self.pod_id, "ahead": self.ahead}
-        return pb.PingResponse(memories_time_unix_ns=self.time_s * 10**9, **shape)
+        time_s = time.monotonic() - self.genesis_s if self.genesis_s else self.time_s
+        time.sleep(self.pings_return_in_s)
+        return pb.PingResponse(memories_time_unix_ns=round(time_s * 10**9), **shape)
 
     def Propose(self, request, context):
         self.proposed.set()
@@ -189,6 +194,18 @@ def test_a_table_that_lags_behind_a_log_that_is_ahead_of_time_is_not_current(ser
         table.wait_for(7)
         with pytest.raises(tenure.Stalled, match="after epoch 7"):
             table.owner(0)
+
+
+def test_late_pings_do_not_set_the_pods_time_back(servers):
+    server = servers[0]
+    server.genesis_s, server.pings_return_in_s, server.ahead = time.monotonic(), 0.2, {0: 1_000_000}
+    with tenure.Client([server.address]) as client:
+        for _ in range(3):
+            client.ping()
+            assert time.monotonic() - server.genesis_s <= client.pod_time()
+        server.ahead = {0: 2_000_000}
+        client.ping()
+        assert client.epoch_ahead(0) >= 2_000_009, "the log has gone on since it was told of"
 
 
 def test_a_renewal_begins_a_tenure_though_its_failover_never_came():

@@ -167,8 +167,9 @@ class Client:
 
     def ping(self) -> pb.PingResponse:
         """Which server the client is using, and the pod's shape."""
+        asked_at = time.monotonic()
         pod = self._call("Ping", pb.PingRequest(), pb.PingResponse)
-        self._link.note_times(pod)
+        self._link.clock.note(pod, asked_at)
         return pod
 
     def coming_epoch(self) -> int:
@@ -185,16 +186,15 @@ class Client:
 
     def pod_time(self) -> float | None:
         """Unix time by the clocks that make epochs tick. None until a server has told it."""
-        return self._link.pod_time()
+        return self._link.clock.now()
 
     def epoch_ahead(self, group: int) -> int:
-        """The newest settled epoch that a server has told of while the log was ahead of that, or 0."""
-        return self._link.epochs_ahead.get(group, 0)
+        """About how far a group that it watches has settled, while its log is ahead of that, or 0."""
+        return self._link.clock.epoch_ahead(group)
 
     def lag_of(self, group: int) -> float:
         """By how many seconds a wrong clock makes the epochs of a group that it watches late, or 0."""
-        lag_s, lapses_at = self._link.lags.get(group, (0.0, 0.0))
-        return lag_s if time.monotonic() < lapses_at else 0.0
+        return self._link.clock.lag_of(group)
 
     def change(self, request: pb.ChangeRequest) -> pb.ChangeResponse:
         """Changes the pod's servers or shards, with an admin token. Look at the verdict.

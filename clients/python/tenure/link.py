@@ -12,6 +12,7 @@ from typing import Any
 import grpc
 
 from . import tenure_pb2 as pb
+from .pod_clock import PodClock
 from .values import Error
 
 _STANDBYS = 64
@@ -109,19 +110,18 @@ class Link:
         pod_id: str | None = None,
     ) -> None:
         self.pod_id = pod_id  # None until a server has answered, unless the caller knew it.
-        self.epochs_ahead: dict[int, int] = {}  # By group, as in a ping.
-        self.lags: dict[int, tuple[float, float]] = {}  # Likewise, and when each lapses.
+        self.clock = PodClock()
         self._learns = learns
         self._given = random.sample(list(addresses), len(addresses))
         self._addresses = self._given  # And those that the pod has told of.
         self._next_map_version = 0
-        self._pod_time_ahead_s: float | None = None  # Of the monotonic clock.
         self.rejection: Error | None = None  # Of a ping, if no server has taken one since.
         self._rejecting: set[str] = set()
         self.authorization = [("authorization", f"Bearer {token}")] if token else []
         self._credentials = tls
         self._channels: dict[str, grpc.Channel] = {}
         self._pings: dict[str, grpc.Future] = {}
+        self._pinged_at: dict[str, float] = {}
         self._replies: queue.SimpleQueue[str] = queue.SimpleQueue()
         self._trouble = "all are silent"
         self._lenience = 1
@@ -159,18 +159,6 @@ class Link:
         """Why there is no server, as far as it knows."""
         silence = Error(grpc.StatusCode.UNAVAILABLE, f"no server answers: {self._trouble}")
         return self.rejection or silence
-
-    def pod_time(self) -> float | None:
-        ahead_s = self._pod_time_ahead_s
-        return None if ahead_s is None else time.monotonic() + ahead_s
-
-    def note_times(self, pod: pb.PingResponse) -> None:
-        if pod.memories_time_unix_ns:
-            self._pod_time_ahead_s = pod.memories_time_unix_ns / 1e9 - time.monotonic()
-        for group, epoch in pod.ahead.items():
-            self.epochs_ahead[group] = max(self.epochs_ahead.get(group, 0), epoch)
-        for group, lag_ms in pod.behind_ms.items():
-            self.lags[group] = lag_ms / 1000, time.monotonic() + _PING_TIMEOUT_S
 
     def spare(self, shard: int | None) -> tuple[str, Stay] | None:
         """The address of another server that has lately answered, and a way to call it.
@@ -355,6 +343,7 @@ class Link:
             "/tenure.v1.Tenure/Ping", pb.PingRequest.SerializeToString, pb.PingResponse.FromString
         )
         request = pb.PingRequest(servers_from_map=self._next_map_version if self._pod else None)
+        self._pinged_at[address] = time.monotonic()
         self._pings[address] = ping.future(
             request,
             _PING_TIMEOUT_S * self._lenience,
@@ -410,12 +399,12 @@ class Link:
             self._pod = self._pod or pod
             with self._changed:
                 self._answering[address] = pod
+            self.clock.note(pod, self._pinged_at[address])
             self._learn(pod)
             yield address
 
     def _learn(self, pod: pb.PingResponse) -> None:
         self.rejection = None
-        self.note_times(pod)
         if self._learns and pod.servers and pod.map_version >= self._next_map_version:
             self._next_map_version = pod.map_version + 1
             # The caller's own addresses stay, whatever the pod says: they may lead through a proxy.

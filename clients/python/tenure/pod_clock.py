@@ -1,0 +1,61 @@
+"""What pings have told of the pod's time, carried forward by the monotonic clock."""
+
+import time
+from typing import NamedTuple
+
+from . import tenure_pb2 as pb
+
+_LAG_LASTS_S = 2.0
+
+
+class _Ahead(NamedTuple):
+    """How far a group's log was ahead of time, when that was last heard to rise."""
+
+    epoch: int = 0
+    told_at: float = 0.0
+    ticks_at: float = 0.0
+    pace_s: float = 0.0
+
+
+class PodClock:
+    def __init__(self) -> None:
+        self._offset_s: float | None = None  # From the monotonic clock.
+        self._ahead: dict[int, _Ahead] = {}  # By group.
+        self._lags: dict[int, tuple[float, float]] = {}  # Likewise, and when each lapses.
+
+    def note(self, pod: pb.PingResponse, asked_at: float) -> None:
+        told_at = self._note_time(pod.memories_time_unix_ns / 1e9, asked_at)
+        age_s = (pod.memories_time_unix_ns - pod.genesis_unix_ns) / 1e9
+        epoch_s = max(pod.epoch_ms, 1) / 1000
+        for group, epoch in pod.ahead.items():
+            if epoch > self._ahead.get(group, _Ahead()).epoch:
+                ticks_at = told_at + epoch * epoch_s - age_s
+                self._ahead[group] = _Ahead(epoch, told_at, ticks_at, 2 * epoch_s)
+        for group, lag_ms in pod.behind_ms.items():
+            self._lags[group] = lag_ms / 1000, told_at + _LAG_LASTS_S
+
+    def now(self) -> float | None:
+        return None if self._offset_s is None else time.monotonic() + self._offset_s
+
+    def epoch_ahead(self, group: int) -> int:
+        ahead, now = self._ahead.get(group), time.monotonic()
+        if not ahead or now >= ahead.ticks_at:
+            return 0
+        return ahead.epoch + int((now - ahead.told_at) / ahead.pace_s)
+
+    def lag_of(self, group: int) -> float:
+        lag_s, lapses_at = self._lags.get(group, (0.0, 0.0))
+        return lag_s if time.monotonic() < lapses_at else 0.0
+
+    def _note_time(self, time_s: float, asked_at: float) -> float:
+        """Returns when the server read that time, which was at some moment since it was asked.
+
+        A reply may have waited in the same queue as the epochs, and must not hide their age. So the
+        estimate begins with the earliest such moment, and moves only as far as a reply proves it wrong.
+        """
+        if not time_s:
+            return time.monotonic()
+        expected_at = asked_at if self._offset_s is None else time_s - self._offset_s
+        told_at = min(max(expected_at, asked_at), time.monotonic())
+        self._offset_s = time_s - told_at
+        return told_at
