@@ -34,6 +34,11 @@ std::vector<uint32_t> Progress::groups() const {
   return ids;
 }
 
+uint64_t Progress::reached(uint32_t group) const {
+  const auto found = groups_.find(group);
+  return found == groups_.end() ? 0 : found->second.any.epoch;
+}
+
 std::vector<v1::WatchRequest> Progress::requests(const std::vector<uint32_t>& groups) const {
   // A group that has had nothing yet needs all its shards as of from_epoch, and not only changes.
   v1::WatchRequest fresh = request_;

@@ -35,6 +35,8 @@ class Progress {
   size_t size() const { return groups_.size(); }
   // Whether each has had its first epoch, which lists all its shards and is dear to fetch again.
   bool has_every_group() const { return without_epoch_ == 0; }
+  // The group's newest epoch from any stream. 0: none yet.
+  uint64_t reached(uint32_t group) const;
   // The streams that carry on where these groups have got to.
   std::vector<v1::WatchRequest> requests(const std::vector<uint32_t>& groups) const;
 

@@ -32,6 +32,12 @@ grpc::Status check(const v1::WatchRequest& request, uint32_t groups) {
   return grpc::Status::OK;
 }
 
+// Two streams may skip to different epochs, and the watcher is told of each epoch once.
+v1::Settled part_after(uint64_t epoch, v1::Settled skip) {
+  skip.set_skipped(std::min(skip.skipped(), skip.epoch() - epoch - 1));
+  return skip;
+}
+
 }  // namespace
 
 Subscription::Subscription(const Links& links, const Options& options, v1::WatchRequest request,
@@ -181,11 +187,16 @@ void Subscription::on_response(Leg& leg, size_t server, std::set<uint32_t>& unli
   for (const v1::Settled& settled : response.settled()) {
     if (&leg == &main_) no_room_ = grpc::Status::OK;
     const bool whole = unlisted.erase(settled.group()) > 0;
+    const uint64_t reached = progress_->reached(settled.group());
     const auto verdict = progress_->receive(settled.group(), settled.epoch(), &leg == &main_,
                                             arrived, whole, settled.skipped());
     if (verdict == Progress::Verdict::kNext) {
       if (&leg != &main_) carriers_[settled.group()] = leg.shared_from_this();
-      watcher_.settled(settled);
+      if (settled.skipped() == 0) {
+        watcher_.settled(settled);
+      } else {
+        watcher_.settled(part_after(reached, settled));
+      }
     }
     if (stopped_) return;
     // Two streams that both began at "the newest epoch" may have begun at different ones.

@@ -55,6 +55,32 @@ grpc::StatusCode end_of_watch(Client& client, const v1::WatchRequest& request) {
   return code.get_future().get();
 }
 
+TEST(Watch, CutsASkipToTheEpochsThatNoOtherStreamHasBrought) {
+  FakePod pod(2);
+  pod.change([](State& state) { state.timeout_ms = 200; });
+  const auto client = Client::open(pod.options()).value();
+  std::atomic<uint64_t> last = 0;
+  const auto receive = [&](const v1::Settled& settled) {
+    if (settled.group() != 0) return;
+    EXPECT_EQ(settled.epoch() - settled.skipped(), last + 1);
+    last = settled.epoch();
+    pod.change([](State&) {});
+  };
+  const Watch watch = client->watch({}, {receive});
+  ASSERT_TRUE(pod.wait_until([&](const State&) { return last == 1; }));
+  pod.change([](State& state) {
+    state.servers[0].cut_off_from = {0};
+    state.epoch = 3;
+  });
+  ASSERT_TRUE(pod.wait_until([&](const State&) { return last == 3; }));
+  pod.change([](State& state) {
+    std::swap(state.servers[0].cut_off_from, state.servers[1].cut_off_from);
+    state.servers[0].skips = true;
+    state.epoch = 2000;
+  });
+  ASSERT_TRUE(pod.wait_until([&](const State&) { return last == 2000; }));
+}
+
 TEST(Watch, HasNoGapAndNoRepeatAsOneServerAfterAnotherFallsSilent) {
   FakePod pod(6);
   const auto client = Client::open(pod.options()).value();
