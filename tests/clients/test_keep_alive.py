@@ -1,11 +1,13 @@
 """Storage daemons that call KeepAlive, on real pods."""
 
 import contextlib
+import select
 import socket
 import subprocess
 import threading
 import time
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 
 import grpc
 import pytest
@@ -146,6 +148,37 @@ def test_neither_a_stream_that_ends_nor_a_pause_of_the_process_is_a_death(make_p
     assert pod.status(via=4).servers[4].daemon == pb.DAEMON_ON_TIME
     call_once(pod, 4, ttl_ms=60_000, server=4)
     assert pod.settles() == before
+
+
+def test_a_daemon_finds_that_its_connection_died_without_a_word(pod):
+    """As when the machine of a hung process is reset: only the next packet brings the news."""
+    host, port = pod.status().servers[0].grpc.rsplit(":", 1)
+    has_hung = threading.Event()
+
+    def carry(near, far):
+        while not has_hung.is_set():
+            for source in select.select([near, far], [], [], 0.05)[0]:
+                (far if source is near else near).sendall(source.recv(65536))
+
+    def swallow(near):
+        while select.select([near], [], [], 2 * TTL_S)[0]:
+            assert near.recv(65536)
+
+    with socket.create_server(("127.0.0.1", 0)) as listener, ThreadPoolExecutor(1) as pool:
+        address = f"127.0.0.1:{listener.getsockname()[1]}"
+        with tenure.Client.for_dir(pod.dir) as client:
+            with client.keep_alive(0, ttl=TTL_S, address=address) as run:
+                with listener.accept()[0] as near, socket.create_connection((host, port)) as far:
+                    carrying = pool.submit(carry, near, far)
+                    try:
+                        eventually(lambda: run.error is None, "the process answers")
+                    finally:
+                        has_hung.set()
+                    carrying.result()
+                    swallow(near)
+                    assert select.select([near, listener], [], [], PATIENCE_S)[0], "it only waits"
+                assert select.select([listener], [], [], PATIENCE_S)[0], "it calls no more"
+                assert run.error is not None
 
 
 def test_a_request_for_another_server_or_with_a_bad_ttl_is_refused(pod):

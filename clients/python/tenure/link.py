@@ -35,6 +35,10 @@ _CHANNEL_OPTIONS = [
     # gRPC's own pauses grow to two minutes. The server that just came back may be the next survivor.
     ("grpc.initial_reconnect_backoff_ms", 100),
     ("grpc.max_reconnect_backoff_ms", 500),
+    # A machine that loses power closes nothing, and a stream would wait on its connection for ever.
+    ("grpc.keepalive_time_ms", 15_000),
+    ("grpc.keepalive_permit_without_calls", 1),
+    ("grpc.http2.max_pings_without_data", 0),
     ("grpc.max_receive_message_length", 256 << 20),
 ]
 
