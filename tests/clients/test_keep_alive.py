@@ -181,6 +181,14 @@ def test_a_daemon_finds_that_its_connection_died_without_a_word(pod):
                 assert run.error is not None
 
 
+def test_a_run_that_only_says_that_it_leaves_ends_no_other(pod):
+    call_once(pod, 0, ttl_ms=60_000, life=2)
+    assert len(call_once(pod, 0, life=1, leaving=True)) == 1
+    assert len(call_once(pod, 0, ttl_ms=60_000, life=2)) == 1
+    call_once(pod, 0, life=2, leaving=True)
+    eventually(lambda: pod.status().servers[0].daemon == pb.DAEMON_LEFT, "it has left")
+
+
 def test_a_request_for_another_server_or_with_a_bad_ttl_is_refused(pod):
     for ttl_ms, server in (100, 1), (9, 0), (60_001, 0):
         with pytest.raises(grpc.RpcError) as refusal:

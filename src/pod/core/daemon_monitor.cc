@@ -27,6 +27,8 @@ tl::expected<void, Rejection> DaemonMonitor::take(const KeepAliveCall& call) {
   }
   const DaemonRun run{DaemonRun::Call::kKeepAlive, call.life};
   if (call.first_stamp != 0) runs_.meet_again(run, call.first_stamp);
+  // Its successor may have begun while it tried to get through, and it has nothing to give up.
+  if (call.leaving && runs_.would_displace(run)) return {};
   const DaemonRuns::Age age = runs_.meet(run);
   // Otherwise a run that was only hung would take turns with its successor, a death each time.
   if (age == DaemonRuns::Age::kOld) return refuse_keep_alive(kOldRunMessage);

@@ -36,6 +36,11 @@ DaemonRuns::Age DaemonRuns::meet_again(DaemonRun run, uint64_t mark) {
   return age_of(run);
 }
 
+bool DaemonRuns::would_displace(DaemonRun run) const {
+  return age_of(run) == Age::kNew && !marks_.contains(run) &&
+         std::ranges::count(runs_, run.call, &DaemonRun::call) > 0;
+}
+
 DaemonRuns::Age DaemonRuns::age_of(DaemonRun run) const {
   if (const Age age = age_on_list(run); age != Age::kNew) return age;
   // It hung between its two calls, and was replaced.

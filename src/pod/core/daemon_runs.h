@@ -25,6 +25,8 @@ class DaemonRuns {
   // resumes, or its KeepAlive's first stamp. One that is not on the list began before the list was
   // lost. It is new unless a run with a later mark has been met, but it has yet to begin.
   Age meet_again(DaemonRun run, uint64_t mark);
+  // Whether to meet it would end another run, with nothing to show that it is the newer one.
+  bool would_displace(DaemonRun run) const;
 
  private:
   Age age_on_list(DaemonRun run) const;
