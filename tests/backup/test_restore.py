@@ -299,6 +299,7 @@ def test_a_changed_pod_map_is_restored(make_pod, restore, file):
     again = restore(pod)
     assert not again.ports_open_to_other_pods()
     places = lambda pod: [(s.rack, s.cell, s.standing) for s in pod.status().servers]  # noqa: E731
+    assert again.status().timeout_us == pod.status().timeout_us
     assert places(again) == places(pod) and candidates(again, via=12) == candidates(pod)
     assert again.decided(1, range(200), via=12) == before
     assert again.settles()[7][0] == 9

@@ -140,10 +140,11 @@ Result<LocalPod> LocalPod::create(const Path& wanted, const PodOptions& options,
 }
 
 Result<LocalPod> LocalPod::restore(const Path& dir, PodFile plan, const Past& past) {
-  for (PodFile::Server& server : plan.servers) {
+  for (ServerId id; id.value < plan.servers.size(); ++id) {
+    const Address was = std::exchange(plan.servers[id.value].address, {kLoopback, 0});
     // A pace that was chosen for other machines would not suit this one.
-    if (!server.address.is_loopback()) plan.options.heartbeat_ms = plan.options.timeout_ms = 0;
-    server.address = {kLoopback, 0};
+    if (!was.is_loopback() && past.map.standing_of(id) != pod::Standing::kRemoved)
+      plan.options.heartbeat_ms = plan.options.timeout_ms = 0;
   }
   return format(dir, std::move(plan), &past, Lifetime::kDetached, 0);
 }

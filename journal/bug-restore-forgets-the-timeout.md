@@ -1,0 +1,11 @@
+# A restore forgot the pod's timeout
+
+**Showed.** A pod on one machine had a timeout of 400 ms, and had removed a server. `tenure restore --dir` gave it about 52 ms. A tester noticed it.
+
+**Cause.** A pod that comes from other machines gets a pace that suits this one. A removed server has an address that leads nowhere, and that was taken for another machine.
+
+**Fix.** Removed servers do not count.
+
+**Test.** `test_a_changed_pod_map_is_restored`.
+
+**Cost.** None.
