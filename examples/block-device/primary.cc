@@ -89,7 +89,7 @@ void Primary::offer_to_compare() {
   get.add_shards(volume_.id);
   const auto sets = pod_.candidates(get, kOfferPause);
   if (!sets || sets->candidates(0).lost_through() == 0) return;
-  const auto epoch = pod_.coming_epoch(kOfferPause);
+  const auto epoch = pod_.coming_epoch(volume_.id, kOfferPause);
   if (!epoch || std::ranges::count(sets->candidates(0).servers(), server_) == 0) return;
   v1::ProposeRequest offer;
   offer.set_epoch(*epoch);

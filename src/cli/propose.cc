@@ -1,7 +1,11 @@
+#include <future>
+#include <map>
+
 #include "cli/remote/diagnosis.h"
 #include "cli/remote/output.h"
 #include "cli/remote/text.h"
 #include "cli/target.h"
+#include "client/coming_epoch.h"
 #include "pod/calls.h"
 
 namespace tenure::cli::propose_command {
@@ -64,7 +68,7 @@ Exit judge(const Flags& flags, const v1::ProposeRequest& request, const v1::Answ
       return complain(Exit::kFailed,
                       fmt::format("shard {} is unavailable, and the proposal may yet "
                                   "win: read epoch {} later to find out",
-                                  shard, request.epoch()));
+                                  shard, answers.epochs(entry)));
     }
     if (answers.primaries(entry) != request.primaries(entry) ||
         answers.tags(entry) != request.tags(entry)) {
@@ -74,25 +78,60 @@ Exit judge(const Flags& flags, const v1::ProposeRequest& request, const v1::Answ
   return Exit::kOk;
 }
 
-Exit run(const Flags& flags, Target target) {
-  const auto shards = parse_ranges(flags.shards, pod::kMaxCallEntries);
-  if (!shards) return complain(Exit::kBadInput, shards.error());
-  const auto epoch = flags.epoch != 0 ? flags.epoch : target.client.coming_epoch();
-  if (!epoch) return complain(epoch.error());
+// By epoch. There are several only while the groups' logs are at different times.
+using Requests = std::map<uint64_t, v1::ProposeRequest>;
 
-  v1::ProposeRequest request;
-  request.set_epoch(*epoch);
-  request.set_at_once(flags.at_once);
-  for (const uint32_t shard : *shards) {
+Requests requests_for(const Flags& flags, std::span<const uint32_t> shards,
+                      const v1::StatusResponse& pod) {
+  Requests requests;
+  for (const uint32_t shard : shards) {
+    const uint64_t epoch = flags.epoch != 0 ? flags.epoch : client::coming_epoch_in(pod, shard);
+    v1::ProposeRequest& request = requests[epoch];
+    request.set_epoch(epoch);
+    request.set_at_once(flags.at_once);
     request.add_shards(shard);
     request.add_primaries(flags.primary);
     request.add_tags(flags.tag);
     if (flags.lost_through != 0) request.add_lost_through(flags.lost_through);
   }
-  const auto answers = target.client.propose(request);
-  if (!answers) return complain(answers.error());
-  print_answers(*shards, *answers, target.json);
-  return judge(flags, request, *answers, target.client);
+  return requests;
+}
+
+// All at once, since each waits for its tick.
+std::map<uint64_t, client::Reply<v1::Answers>> propose_all(const Requests& requests,
+                                                           client::Client& client) {
+  std::map<uint64_t, std::future<client::Reply<v1::Answers>>> calls;
+  for (const auto& [epoch, request] : requests) {
+    const auto promise = std::make_shared<std::promise<client::Reply<v1::Answers>>>();
+    calls[epoch] = promise->get_future();
+    client.propose(request, [promise](auto reply) { promise->set_value(std::move(reply)); });
+  }
+  std::map<uint64_t, client::Reply<v1::Answers>> replies;
+  for (auto& [epoch, call] : calls) replies.emplace(epoch, call.get());
+  return replies;
+}
+
+Exit run(const Flags& flags, Target target) {
+  const auto shards = parse_ranges(flags.shards, pod::kMaxCallEntries);
+  if (!shards) return complain(Exit::kBadInput, shards.error());
+  const auto pod = flags.epoch != 0 ? v1::StatusResponse() : target.client.status();
+  if (!pod) return complain(pod.error());
+
+  const Requests requests = requests_for(flags, *shards, *pod);
+  v1::ProposeRequest asked;
+  v1::Answers answers;
+  grpc::Status failure;
+  for (const auto& [epoch, reply] : propose_all(requests, target.client)) {
+    if (reply) {
+      asked.MergeFrom(requests.at(epoch));
+      answers.MergeFrom(*reply);
+    } else {
+      failure = reply.error();
+    }
+  }
+  const std::vector<uint32_t> answered(asked.shards().begin(), asked.shards().end());
+  if (!answered.empty()) print_answers(answered, answers, target.json);
+  return failure.ok() ? judge(flags, asked, answers, target.client) : complain(failure);
 }
 
 Command::Run define(CLI::App& command) {

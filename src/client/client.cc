@@ -1,21 +1,18 @@
 #include "client/client.h"
 
-#include <algorithm>
 #include <future>
 #include <random>
 
 #include "base/check.h"
 #include "base/clock.h"
 #include "client/channel.h"
+#include "client/coming_epoch.h"
 #include "client/session.h"
 
 namespace tenure::client {
 namespace {
 
 using Stub = v1::Tenure::Stub;
-
-// So that a proposal reaches its leader before the tick.
-constexpr Duration kTimeToPropose = 100ms;
 
 template <typename Request, typename Response>
 Reply<Response> call_and_wait(Session& session, Method<Request, Response> method, Request request,
@@ -129,13 +126,12 @@ bool Client::takes_proposals() const { return !session_->is_pushed_back<v1::Prop
 
 bool Client::takes_reads() const { return !session_->is_pushed_back<v1::ReadRequest>(); }
 
+Reply<uint64_t> Client::coming_epoch(uint32_t shard, Timeout timeout) {
+  return status(timeout).map([&](const auto& pod) { return coming_epoch_in(pod, shard); });
+}
+
 Reply<uint64_t> Client::coming_epoch(Timeout timeout) {
-  return status(timeout).map([](const v1::StatusResponse& pod) -> uint64_t {
-    const Duration age = (pod.pod_time_unix_ns() - pod.genesis_unix_ns()) * 1ns + kTimeToPropose;
-    // The time of a log that is ahead moves in steps, and the next may come at any moment.
-    const bool is_ahead = pod.pod_time_unix_ns() > pod.memories_time_unix_ns();
-    return std::max(age, Duration::zero()) / (pod.epoch_ms() * 1ms) + (is_ahead ? 2 : 1);
-  });
+  return status(timeout).map([](const auto& pod) { return coming_epoch_in(pod); });
 }
 
 std::optional<WallTime> Client::pod_time() const { return session_->pod_time(); }

@@ -1,5 +1,6 @@
 """Tables and watches on real pods: each carries on, or says why it cannot."""
 
+import itertools
 import json
 import subprocess
 
@@ -7,7 +8,7 @@ import grpc
 import pytest
 import tenure
 import tenure_pb2 as pb
-from local_pod import TENURE, eventually
+from local_pod import SLOW_TO_SUSPECT, TENURE, eventually
 from test_changes import server
 from test_operator import port_of
 
@@ -157,6 +158,35 @@ def test_a_client_finds_the_coming_epoch_of_a_log_that_is_ahead_of_time(pod):
         table.wait_for(client.coming_epoch())
         assert table.last_known(3).epoch > far
         eventually(lambda: complaint_of(table) is None, "the table counts as current")
+
+
+def test_each_shard_has_a_coming_epoch_while_one_cell_is_ahead(make_pod):
+    pod, hour_ms = make_pod(servers=16, racks=8, shards=32, **SLOW_TO_SUSPECT), 3_600_000
+    pod.cli("fault", "skew", "--what=memory", "--pick=ids:0,1,2,3,4,5,6,7", "--by-ms", hour_ms)
+    far = min(group.settled_epoch for group in pod.status().groups) + hour_ms // pod.shape.epoch_ms
+    eventually(lambda: pod.status().groups[0].settled_epoch >= far, "the hour has been sealed")
+    pod.cli("fault", "undo")
+    eventually(lambda: pod.status().groups[0].ahead_ms, "it is ahead")
+
+    tags = itertools.count(1)
+
+    def command_moves_both():
+        return pod.cli("propose", "0,8", 9, "--tag", next(tags), check=False).returncode == 0
+
+    def library_moves(shard):
+        value = tenure.Value(primary=2, tag=next(tags))
+        return client.propose(client.coming_epoch(shard), {shard: value})[0].value == value
+
+    eventually(command_moves_both, "the command moves a shard in each cell")
+    with tenure.Client.for_dir(pod.dir) as client:
+        eventually(lambda: library_moves(0) and library_moves(8), "so does the library")
+        assert client.coming_epoch(8) < far < client.coming_epoch(0)
+
+
+def test_the_coming_epoch_is_near_enough_however_short_epochs_are(client, monkeypatch):
+    now = {"pod_time_unix_ns": 10**10, "memories_time_unix_ns": 10**10}
+    monkeypatch.setattr(client, "status", lambda: pb.StatusResponse(epoch_ms=1, **now))
+    assert 10_000 < client.coming_epoch() <= 10_000 + 64
 
 
 def test_a_running_table_hears_of_a_failover_after_a_leap_of_the_clocks(pod, client):

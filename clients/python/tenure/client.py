@@ -18,7 +18,8 @@ from .values import Answer, Candidates, Error, NewCandidates, Outcome, SetAnswer
 from .watch import Watch
 
 _Response = TypeVar("_Response")
-_TIME_TO_PROPOSE_MS = 100  # So that a proposal reaches its leader before the tick.
+_TIME_TO_PROPOSE_NS = 100_000_000  # So that a proposal reaches its leader before the tick.
+_MOST_EPOCHS_TO_PROPOSE = 50  # One that is over 64 ticks away is refused.
 # While some servers turn the client away and the rest are silent, a call waits so long for those.
 _PATIENCE_WHEN_REJECTED_S = 3.0
 
@@ -172,17 +173,26 @@ class Client:
         self._link.clock.note(pod, asked_at)
         return pod
 
-    def coming_epoch(self) -> int:
-        """The first epoch that a proposal made now is in time for.
+    def coming_epoch(self, shard: int | None = None) -> int:
+        """The first epoch that a proposal for the shard, made now, is in time for.
 
-        It asks the pod, so it is right whatever this machine's clock says, and also while the pod's
-        log is ahead of time.
+        It asks the pod, so it is right whatever this machine's clock says, and also while some logs
+        are ahead of time. Without a shard it is the latest of all, which a group refuses if it is
+        over 64 ticks behind another.
         """
         pod = self.status()
-        age_ms = (pod.pod_time_unix_ns - pod.genesis_unix_ns) // 1_000_000 + _TIME_TO_PROPOSE_MS
+        epoch_ns = pod.epoch_ms * 1_000_000
+        group = None if shard is None else pod.groups[shard % len(pod.groups)]
+        if group is None or not group.led:
+            time_ns = pod.pod_time_unix_ns
+        elif group.ahead_ms:
+            time_ns = pod.genesis_unix_ns + group.settled_epoch * epoch_ns
+        else:
+            time_ns = pod.memories_time_unix_ns - group.behind_ms * 1_000_000
+        margin_ns = min(_TIME_TO_PROPOSE_NS, _MOST_EPOCHS_TO_PROPOSE * epoch_ns)
         # The time of a log that is ahead moves in steps, and the next may come at any moment.
-        is_ahead = pod.pod_time_unix_ns > pod.memories_time_unix_ns
-        return max(age_ms, 0) // pod.epoch_ms + (2 if is_ahead else 1)
+        steps = 2 if time_ns > pod.memories_time_unix_ns else 1
+        return max(time_ns + margin_ns - pod.genesis_unix_ns, 0) // epoch_ns + steps
 
     def pod_time(self) -> float | None:
         """Unix time by the clocks that make epochs tick. None until a server has told it."""
