@@ -58,7 +58,7 @@ void Link::leave(size_t server, std::optional<uint32_t> near_group) {
   rest();
   const bool at_once = clock_now() - moved_at_ < patience().silence();
   pause_ = at_once ? std::clamp(pause_ * 2, kLeastPause, kMostPause) : Duration::zero();
-  start_search({.last_resort = server, .near_group = near_group, .start = clock_now() + pause_});
+  start(search_, {.last_resort = server, .near_group = near_group, .start = clock_now() + pause_});
 }
 
 void Link::rest() {
@@ -66,17 +66,20 @@ void Link::rest() {
   poor_since_.reset();
   ping_.reset();
   search_.reset();
+  search_for_ready_.reset();
 }
 
 Instant Link::poll(Instant now) {
   if (chosen_) settle_on(*std::exchange(chosen_, std::nullopt), now);
-  if (search_) take_found(now);
+  if (search_ && search_->found(now)) take_found(*search_, now);
+  if (search_for_ready_ && search_for_ready_->found(now)) take_if_ready(now);
   if (poor_since_ && *poor_since_ < scout_.finds()) leave(*server_);
   if (server_ && apart_from_ && server_ == apart_from_->server()) rest();
   if (!server_ && !search_) {
-    start_search({.first = apart_from_ ? std::nullopt : options_.preferred, .start = now});
+    start(search_, {.first = apart_from_ ? std::nullopt : options_.preferred, .start = now});
   }
-  const Instant due = server_ ? judge(now) : kNever;
+  Instant due = server_ ? judge(now) : kNever;
+  if (search_for_ready_) due = std::min(due, search_for_ready_->poll(now));
   return search_ ? std::min(due, search_->poll(now)) : due;
 }
 
@@ -109,7 +112,7 @@ Instant Link::judge(Instant now) {
   const Instant suspect_at = std::max(heard_at_, pinged_at_ - quiet) + patience().limit();
   if (now < suspect_at) return suspect_at;
   was_silent_ = true;
-  start_search({.start = now});
+  start(search_, {.start = now});
   return kNever;
 }
 
@@ -117,15 +120,15 @@ void Link::on_ping(size_t server, const Reply<v1::PingResponse>& reply) {
   note_calm(clock_now());
   ping_.reset();
   if (!reply) return leave(server);
-  // It is probably cut off, and would sit on its calls until its patience ran out.
-  if (!reply->ready() && clock_now() - left_unready_at_ > kLeastBetweenUnready) {
-    left_unready_at_ = clock_now();
-    return leave(server);
-  }
   heard_from(server);
+  if (reply->ready()) return search_for_ready_.reset();
+  // It is probably cut off, and would sit on its calls until its patience ran out.
+  if (search_for_ready_ || clock_now() - sought_ready_at_ <= kLeastBetweenUnready) return;
+  sought_ready_at_ = clock_now();
+  start(search_for_ready_, {.start = sought_ready_at_});
 }
 
-void Link::start_search(Search::Plan plan) {
+void Link::start(std::optional<Search>& search, Search::Plan plan) {
   if (!plan.near_group) plan.near_group = near_group_;
   plan.prefers_given = apart_from_ != nullptr;  // Nothing waits for a spare in a failover.
   plan.never = apart_from_ ? apart_from_->server() : server_;
@@ -133,15 +136,19 @@ void Link::start_search(Search::Plan plan) {
       std::min(patience().silence(), patience().usual * kMostLenienceInSearch) / kWavesPerSilence;
   plan.wave_gap = std::min(plan.wave_gap, most_wave_gap_);
   if (!servers_.pod()) plan.wave_gap = std::max(plan.wave_gap, kFirstWaveGap);
-  search_.emplace(servers_, plan, random_.next());
+  search.emplace(servers_, plan, random_.next());
 }
 
-void Link::take_found(Instant now) {
-  const std::optional<size_t> found = search_->found(now);
-  if (!found) return;
-  const bool wants_better = scouts_ && !search_->is_good();
-  if (wants_better) scout_.send(search_->plan());
-  settle_on(*found, now);
+void Link::take_if_ready(Instant now) {
+  if (search_for_ready_->is_ready()) return take_found(*search_for_ready_, now);
+  if (scouts_) scout_.send(search_for_ready_->plan());
+  search_for_ready_.reset();
+}
+
+void Link::take_found(const Search& search, Instant now) {
+  const bool wants_better = scouts_ && !search.is_good();
+  if (wants_better) scout_.send(search.plan());
+  settle_on(*search.found(now), now);
   // A move of the main link repeats everything, so that waits for a reason of its own.
   if (wants_better && apart_from_) poor_since_ = scout_.finds();
 }

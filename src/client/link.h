@@ -18,6 +18,9 @@ namespace tenure::client {
 // A silent server is left only when another has answered and it still has not. So a client that is
 // itself starved, or a machine on which everything is slow, causes no move. A ping may also wait
 // behind the client's own traffic, and would at any server, so each such move doubles the patience.
+//
+// A server that is not ready is left only for one that is. A move starts every call again, so among
+// servers that are all alike none would ever end.
 class Link {
  public:
   // It never picks the server that `apart_from` uses. `moved` runs inside poll, once there is a
@@ -57,8 +60,9 @@ class Link {
   void note_calm(Instant now);
   Instant judge(Instant now);
   void on_ping(size_t server, const Reply<v1::PingResponse>& reply);
-  void start_search(Search::Plan plan);
-  void take_found(Instant now);
+  void start(std::optional<Search>& search, Search::Plan plan);
+  void take_found(const Search& search, Instant now);
+  void take_if_ready(Instant now);
   void settle_on(size_t server, Instant now);
 
   Servers& servers_;
@@ -72,12 +76,13 @@ class Link {
   std::optional<size_t> chosen_;
   std::optional<uint32_t> near_group_;
   Instant moved_at_ = kLongAgo;
-  Instant left_unready_at_ = kLongAgo;
+  Instant sought_ready_at_ = kLongAgo;
   Instant strained_at_ = kLongAgo;  // When it last moved, or a ping was late.
   Instant heard_at_ = kLongAgo;
   Instant pinged_at_ = kLongAgo;
   Attempt ping_;
   std::optional<Search> search_;
+  std::optional<Search> search_for_ready_;  // While its server answers, and is not ready.
   Duration pause_{};  // Before a search, when servers fail as soon as they are found.
   Duration most_wave_gap_ = Duration::max();
   int lenience_ = 1;

@@ -101,6 +101,7 @@ void Search::on_reply(size_t server, const Reply<v1::PingResponse>& reply) {
              (!plan_.near_group || std::ranges::count(reply->near_groups(), *plan_.near_group));
   if (plan_.is_thorough && !is_good_) {
     if (reply->ready() || !best_) best_ = server;
+    is_ready_ = is_ready_ || reply->ready();
     return;
   }
   const bool asked_alone = first_round_ && next_ == 0;
@@ -109,9 +110,11 @@ void Search::on_reply(size_t server, const Reply<v1::PingResponse>& reply) {
                             reply->ready() && server != plan_.last_resort;
   const Instant take_at =
       clock_now() + plan_.wave_gap * (is_good_ || asked_alone || is_last_word ? 0 : kGapsForBetter);
-  if (!is_good_ && take_at >= take_best_at_) return;
+  const bool is_readier = reply->ready() && !is_ready_ && server != plan_.last_resort;
+  if (!is_good_ && !is_readier && take_at >= take_best_at_) return;
   best_ = server;
-  take_best_at_ = take_at;
+  is_ready_ = reply->ready();
+  take_best_at_ = std::min(take_best_at_, take_at);
 }
 
 }  // namespace tenure::client

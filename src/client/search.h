@@ -34,6 +34,8 @@ class Search {
   bool is_over(Instant now) const { return now >= take_best_at_; }
   // Whether what it found is all that the plan asks for.
   bool is_good() const { return is_good_; }
+  // Whether the best that it has found is ready.
+  bool is_ready() const { return is_ready_; }
   const Plan& plan() const { return plan_; }
   // Why the last server that failed did so. Empty if none has.
   const std::string& last_error() const { return last_error_; }
@@ -53,6 +55,7 @@ class Search {
   Instant wave_at_;
   std::map<size_t, Attempt> pings_;
   std::optional<size_t> best_;
+  bool is_ready_ = false;
   bool is_good_ = false;
   Instant take_best_at_ = kNever;
   std::string last_error_;

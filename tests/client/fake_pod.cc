@@ -18,7 +18,9 @@ class FakePod::Service final : public v1::Tenure::Service {
                     v1::PingResponse* response) override {
     Lock lock(pod_.mutex_);
     ++me_.pings;
-    const auto is_clear = [&] { return me_.read_takes == 0s || me_.open_reads == 0; };
+    const auto is_clear = [&] {
+      return me_.pings_pass_reads || me_.read_takes == 0s || me_.open_reads == 0;
+    };
     if (const auto status = await(lock, *context, is_clear); !status.ok()) return status;
     response->set_server(id_);
     response->set_ready(me_.ready);

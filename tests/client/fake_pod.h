@@ -31,6 +31,7 @@ class FakePod {
     bool refuses = false;     // Every proposal and recovery.
     std::optional<grpc::StatusCode> turns_away_with;  // PERMISSION_DENIED spares pings.
     Duration read_takes{};  // Meanwhile its pings wait, as behind a large answer on a narrow link.
+    bool pings_pass_reads = false;
     size_t open_reads = 0;
     std::string pod_id = "ours";
     std::set<uint32_t> cut_off_from;  // Groups.

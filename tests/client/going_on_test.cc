@@ -197,6 +197,53 @@ TEST_F(GoingOn, ASecondServerThatFallsSilentDoesNotKeepACall) {
   EXPECT_THAT(reply.value().outcomes(), ElementsAre(v1::OUTCOME_UNAVAILABLE));
 }
 
+TEST_F(GoingOn, ASlowCallEndsThoughNoServerIsReady) {
+  pod_.change([](State& state) {
+    for (auto& server : state.servers)
+      server = {.ready = false, .read_takes = 3s, .pings_pass_reads = true};
+  });
+  Options options = pod_.options();
+  options.silence = 2s;
+  EXPECT_TRUE(Client::open(options).value()->read(read_of_one(0), 30s));
+}
+
+TEST_F(GoingOn, ASlowHedgedRequestEndsThoughNoOtherServerIsReady) {
+  FakePod pod(3);
+  pod.change([](State& state) {
+    for (auto& server : state.servers)
+      server = {.ready = false, .read_takes = 3s, .pings_pass_reads = true};
+    state.servers[0] = {.cut_off_from = {0}};
+  });
+  Options options = pod.options();
+  options.silence = 2s;
+  options.hedge_timeout = 30s;
+  const auto reply = Client::open(options).value()->read(read_of_one(0), 30s);
+  EXPECT_THAT(reply.value().outcomes(), ElementsAre(v1::OUTCOME_DECIDED));
+}
+
+TEST_F(GoingOn, AClientMovesOnceAnotherServerIsReady) {
+  pod_.change([](State& state) {
+    for (auto& server : state.servers) server.ready = false;
+  });
+  const auto client = Client::open(pod_.options()).value();
+  const uint32_t other = 1 - client->ping().value().server();
+  ASSERT_TRUE(pod_.wait_until([&](const State& state) { return state.servers[other].pings > 3; }));
+  pod_.change([&](State& state) { state.servers[other].ready = true; });
+  const Instant give_up_at = clock_now() + 60s;
+  while (client->ping().value().server() != other) ASSERT_TRUE(clock_now() < give_up_at);
+}
+
+TEST_F(GoingOn, ALossThatOnlyADetourTellsOfEndsTheWatch) {
+  pod_.change([](State& state) {
+    state.servers[0].cut_off_from = {0};
+    state.servers[1].ends_next_watch_with = grpc::DATA_LOSS;
+    state.timeout_ms = 1000;
+  });
+  const auto client = Client::open(pod_.options()).value();
+  Watch watch;
+  EXPECT_EQ(first_epoch_of(*client, 0, watch).get().error_code(), grpc::DATA_LOSS);
+}
+
 // Each server reaches one group.
 class CutFourWays : public testing::Test {
  protected:
@@ -217,14 +264,21 @@ class CutFourWays : public testing::Test {
     return client.watch(request, {.settled = note});
   }
 
-  // Whether there comes a time at which every group has the newest epoch.
-  bool comes_to_keep_up() {
-    for (uint64_t epoch = 2; epoch < 600; ++epoch) {
+  // Whether every group keeps up through the last 2 of 15 seconds' epochs. Each epoch waits for a
+  // call of the client, so they come no faster than the machine lets it work.
+  bool comes_to_keep_up(Client& client) {
+    constexpr Duration kEpoch = 20ms;
+    constexpr uint64_t kLast = 15s / kEpoch;
+    constexpr uint64_t kFirstJudged = 13s / kEpoch;
+    constexpr uint64_t kMostLag = 500ms / kEpoch;
+    for (uint64_t epoch = 2; epoch <= kLast; ++epoch) {
       pod_.settle_through(epoch);
-      std::this_thread::sleep_for(50ms);
-      if (std::ranges::all_of(reached_, [&](const auto& own) { return own == epoch; })) return true;
+      std::this_thread::sleep_for(kEpoch);
+      if (!client.ping()) return false;
+      const auto lags = [&](const auto& own) { return own + kMostLag < epoch; };
+      if (epoch >= kFirstJudged && std::ranges::any_of(reached_, lags)) return false;
     }
-    return false;
+    return true;
   }
 
   FakePod pod_{FakePod::kGroups};
@@ -234,13 +288,13 @@ class CutFourWays : public testing::Test {
 TEST_F(CutFourWays, LeavesAWatchEveryGroupAndOneStreamOnceItHasHealed) {
   const auto client = Client::open(pod_.options()).value();
   const Watch all = watch(*client, {});
-  ASSERT_TRUE(comes_to_keep_up());
+  ASSERT_TRUE(comes_to_keep_up(*client));
 
   pod_.change([](FakePod::State& state) {
     for (auto& server : state.servers) server.cut_off_from.clear();
   });
   size_t open = 0;
-  for (uint64_t epoch = reached_[0]; open != 1; ++epoch) {
+  for (uint64_t epoch = 750; open != 1; ++epoch) {
     ASSERT_LT(epoch, 1200);
     pod_.settle_through(epoch);
     std::this_thread::sleep_for(50ms);
@@ -256,7 +310,7 @@ TEST_F(CutFourWays, LeavesEachOfAClientsWatchesItsGroup) {
   std::vector<Watch> watches;
   for (uint32_t group = 0; group < FakePod::kGroups; ++group)
     watches.push_back(watch(*client, {group}));
-  EXPECT_TRUE(comes_to_keep_up());
+  EXPECT_TRUE(comes_to_keep_up(*client));
 }
 
 }  // namespace
