@@ -25,6 +25,7 @@ class Server(grpc.GenericRpcHandler):
         self.near = []
         self.turns_away_with = None
         self.refuses = False
+        self.has_lost = False
         self.awake = threading.Event()
         self.awake.set()
         self.read_takes_s = (
@@ -101,6 +102,8 @@ class Server(grpc.GenericRpcHandler):
 
     def Watch(self, request, context):
         self.watches.append(request)
+        if self.has_lost:
+            context.abort(grpc.StatusCode.DATA_LOSS, "as the test asked")
         after = request.resume_after or [max(request.from_epoch - 1, 0)] * len(request.groups)
         epochs = {group: itertools.count(last + 1) for group, last in zip(request.groups, after)}
         while context.is_active():
@@ -283,3 +286,35 @@ def test_a_watch_has_every_side_of_a_cut_at_once(fakes, monkeypatch, says_near):
             server.cut_off_from = set()
         while watch._detours:
             take()
+
+
+def test_a_loss_that_only_a_detour_tells_of_ends_the_watch(fakes, monkeypatch):
+    monkeypatch.setattr(tenure.watch, "_STALL_S", 0.5)
+    servers = fakes(2)
+    servers[0].cut_off_from = {1}
+    servers[1].near, servers[1].has_lost = [1], True
+    with client_at_first(servers) as client, client.watch(patience=600) as watch:
+        with pytest.raises(tenure.Error) as failure:
+            for _ in watch:
+                assert len(servers[1].watches) < 3
+        assert failure.value.code == grpc.StatusCode.DATA_LOSS
+
+
+def test_a_group_that_is_down_keeps_no_other_from_its_detour(fakes, monkeypatch):
+    """Group 0 is down, and its detour happens to lead to the server that is near group 1."""
+    monkeypatch.setattr(tenure.watch, "_STALL_S", 0.5)
+    own, other = servers = fakes(2)
+    for server in servers:
+        server.groups, server.cut_off_from = 3, {0}
+    other.near = [1]
+    with client_at_first(servers) as client, client.watch(patience=600) as watch:
+        while not watch._detours:
+            next(watch)
+        watch._stalls = 10**6  # As after a long outage.
+        own.cut_off_from = {0, 1}
+
+        def comes_from_other():
+            # On a busy machine the whole client may have moved there.
+            return next(watch).group == 1 and (1 in watch._detours or client.ping().server == 1)
+
+        eventually(comes_from_other, "group 1 goes on")

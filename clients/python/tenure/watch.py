@@ -22,6 +22,8 @@ _STALL_S = 3.0
 # Moves that do not help come ever more seldom: the group may be down, or the pod slow to replay.
 _MOST_STALLS = 64
 _NO_ROOM_S = 1.0  # So is another tried if this one has had no room for the watch for so long.
+# Another server could do better.
+_PASSING = TRANSPORT_ERRORS | {grpc.StatusCode.UNAUTHENTICATED, grpc.StatusCode.RESOURCE_EXHAUSTED}
 
 
 class Watch:
@@ -101,7 +103,7 @@ class Watch:
                         no_room_since = None
                         stay.end()
                     time.sleep(_REOPEN_PAUSE_S)
-                elif trouble.code not in TRANSPORT_ERRORS | {grpc.StatusCode.UNAUTHENTICATED}:
+                elif _is_final(error):
                     raise trouble from None
                 elif not self._closed:
                     stay.end()
@@ -123,7 +125,7 @@ class Watch:
                     yield from self._complain(None)
                     if self._tries_another(stay, opened_at, stall_s):
                         return
-                elif address:
+                elif address and not _is_final(response):
                     self._detours = {g: at for g, at in self._detours.items() if at != address}
                 elif response:
                     raise response
@@ -163,7 +165,7 @@ class Watch:
         if waited_s < stall_s:
             return False
         stalled = [group for group, at in self._heard_at.items() if now - at >= stall_s]
-        nearer = self._link.nearer(stalled, than=self._detours.get(stalled[0]))
+        nearer = self._nearer(stalled)
         if not nearer:
             if waited_s < stall_s * self._stalls:
                 return False
@@ -177,6 +179,14 @@ class Watch:
             self._link.prefer(nearer)
         stay.end()
         return True
+
+    def _nearer(self, groups: Sequence[int]) -> str | None:
+        """A server that is nearer to one of them than the one that it now comes from."""
+        for address in dict.fromkeys(map(self._detours.get, groups)):
+            alike = [group for group in groups if self._detours.get(group) == address]
+            if nearer := self._link.nearer(alike, than=address):
+                return nearer
+        return None
 
     def _stalest(self) -> float:
         return min(self._heard_at.values(), default=self._complained_at)
@@ -208,6 +218,11 @@ class Watch:
                 resumed.groups.append(group)
                 resumed.resume_after.append(epoch)
         return [request for request in (fresh, resumed) if request.groups]
+
+
+def _is_final(end: Exception | None) -> bool:
+    """Whether a stream's end is the watch's too, whichever server it came from."""
+    return isinstance(end, grpc.RpcError) and end.code() not in _PASSING
 
 
 def _merged(streams: Sequence[Any]) -> Iterator[tuple[Any, Any]]:
