@@ -9,7 +9,7 @@ Those take turns: a connection that has nothing gets the place of the one that h
 To push out the newest would not do, since the crowd would take the place back at once. What has been asked to give way counts as nobody's.
 Likewise when connections run out: the oldest of the address that has the most is closed, where it was the newest of the role.
 
-**Test.** `PlacesTest.CallersWhoAreAlikeTakeTurns`, `PlacesTest.ACrowdPushesOutNobodyFromElsewhere`, `PlacesTest.EachOfABurstOfNewcomersIsMadeRoomFor`, `test_a_crowd_of_one_role_pushes_out_no_newcomer_and_nobody_from_elsewhere`.
+**Test.** `PlacesTest.CallersWhoAreAlikeTakeTurns`, `PlacesTest.ACrowdPushesOutNobodyFromElsewhere`, `PlacesTest.EachOfABurstOfNewcomersIsMadeRoomFor`, `test_a_crowd_of_readers_with_a_watch_each_keeps_no_reader_out`, `test_a_crowd_of_one_role_pushes_out_no_newcomer_and_nobody_from_elsewhere`.
 
 **Cost.** At a full server a watch or a waiting call may be ended after a second, where before only newcomers were refused. The libraries resume or repeat it.
 A crowd that renews every place each second leaves none to take over. A newcomer then has the same chance of a free one as each of the crowd's tries.

@@ -3,8 +3,10 @@
 import contextlib
 import os
 import re
+import resource
 import signal
 import threading
+import time
 
 import pytest
 import tenure_pb2 as pb
@@ -105,6 +107,29 @@ def test_a_reader_with_every_watch_gives_way(make_pod):
         serves_others(pod)
 
 
+def test_a_crowd_of_readers_with_a_watch_each_keeps_no_reader_out(make_pod):
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    pod.settles()
+    address, token = pod.json["servers"][0]["grpc"], pod.json["read_token"]
+    far = call(1, PATH + "Watch", pb.WatchRequest(from_epoch=1 << 40).SerializeToString(), token)
+    with contextlib.ExitStack() as crowd:
+        for count in range(512, PLACES + 1, 512):
+            for _ in range(512):
+                crowd.enter_context(greet(address)).sendall(far)
+            eventually(lambda n=count: metric(pod, "tenure_open_watches") == n, "they have begun")
+        time.sleep(1)  # The least that a turn lasts.
+        reader = crowd.enter_context(greet(address))
+        reader.sendall(call(1, PATH + "Watch", b"", token))
+        ends = (
+            k
+            for k, flags, _ in frames_from(reader)
+            if k in (DATA, RESET) or (k == HEADERS and flags & END_STREAM)
+        )
+        assert next(ends) == DATA
+        serves_others(pod)
+
+
 def test_a_writer_with_every_place_gives_way_and_is_told_to_try_again(make_pod):
     pod = make_pod(epoch_ms=5000, **SLOW_TO_SUSPECT)
     pod.settles()
@@ -154,16 +179,17 @@ def test_a_readers_unfinished_requests_cost_no_writer_its_call(make_pod):
         assert await_frame(writer, HEADERS, RESET) == HEADERS
 
 
+def logged(pod):
+    log = (pod.dir / "servers/0/process.log").read_text()
+    return re.findall(r"event=admin_call method=(\w+)", log)
+
+
 def test_a_newcomer_does_not_wait_for_all_who_send_much(make_pod):
     """All that they send is there when the process wakes, and its log has the order."""
     pod = make_pod(**SLOW_TO_SUSPECT)
     address, process = pod.json["servers"][0]["grpc"], pod.processes[0]
     token = pod.json["token"]
     junk = frame(77, 0, 0) * 12_000
-
-    def logged():
-        log = (pod.dir / "servers/0/process.log").read_text()
-        return re.findall(r"event=admin_call method=(\w+)", log)
 
     with contextlib.ExitStack() as crowd:
         links = [crowd.enter_context(greet(address)) for _ in range(200)]
@@ -177,8 +203,8 @@ def test_a_newcomer_does_not_wait_for_all_who_send_much(make_pod):
             crowd.enter_context(greet(address)).sendall(call(1, PATH + "Vouch", b"", token))
         finally:
             os.kill(process.pid, signal.SIGCONT)
-        eventually(lambda: len(logged()) > len(links), "all have been read")
-    assert logged().index("Vouch") < len(links) / 2
+        eventually(lambda: len(logged(pod)) > len(links), "all have been read")
+    assert logged(pod).index("Vouch") < len(links) / 2
 
 
 def all_but_the_end(stream, method, request, token):
@@ -204,6 +230,29 @@ def test_a_small_call_does_not_wait_while_large_ones_are_parsed(make_pod, calls,
         answered = (stream for kind, _, stream in frames_from(link) if kind == HEADERS)
         assert next(answered) == small
         eventually(lambda: ended(pod, "SetCandidates", "INVALID_ARGUMENT") == calls, "they end")
+
+
+def test_connections_take_turns_at_having_their_requests_parsed(make_pod):
+    """The last bytes of all are there when the process wakes, and its log has the order."""
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    address, process = pod.json["servers"][0]["grpc"], pod.processes[0]
+    token, padding = pod.json["token"], b"\x7a\x64" + bytes(100)
+    many = [all_but_the_end(2 * n + 1, "Rebalance", padding * 9, token) for n in range(200)]
+    one = [all_but_the_end(1, "Vouch", padding * 9, token)]
+    with greet(address) as greedy, greet(address) as modest:
+        for link, calls in (modest, one), (greedy, many):
+            # The second ping is read after the turn that read the rest.
+            for frames in b"".join(start for start, _ in calls), b"":
+                link.sendall(frames + frame(PING, 0, 0, bytes(8)))
+                await_frame(link, PING)
+        os.kill(process.pid, signal.SIGSTOP)
+        try:
+            for link, calls in (greedy, many), (modest, one):
+                link.sendall(b"".join(end for _, end in calls))
+        finally:
+            os.kill(process.pid, signal.SIGCONT)
+        eventually(lambda: len(logged(pod)) > len(many), "all have been parsed")
+    assert logged(pod).index("Vouch") < len(many) / 2
 
 
 def test_the_largest_list_of_candidates_comes_whole(make_pod):

@@ -98,6 +98,18 @@ void GrpcConnection::on_work() {
   if (!in_turn_) schedule(trusted_ ? Priority::kAtOnce : Priority::kStranger);
 }
 
+// One request at a time, so that connections take turns.
+void GrpcConnection::on_put_off() {
+  if (std::exchange(queued_to_parse_, true)) return;
+  RpcLoop::Task turn = [weak = weak_from_this()] {
+    const auto self = weak.lock();
+    if (!self) return;
+    self->queued_to_parse_ = false;
+    self->session_->parse_next();
+  };
+  listener_.loop.defer(std::move(turn), Priority::kBacklog);
+}
+
 void GrpcConnection::on_trusted() {
   if (!std::exchange(trusted_, true)) listener_.trust(id_);
 }

@@ -39,6 +39,7 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection>,
   void queue_behind_backlogs();
   void take_input();
   void on_work() override;
+  void on_put_off() override;
   void on_trusted() override;
   SideThread& side_thread() override;
   void write() override;
@@ -73,6 +74,7 @@ class GrpcConnection : public std::enable_shared_from_this<GrpcConnection>,
   bool readable_ = false;
   bool has_backlog_ = false;  // Its last read took all that a turn may.
   bool queued_to_read_ = false;
+  bool queued_to_parse_ = false;
   bool more_to_send_ = false;
   bool in_turn_ = false;
   bool scheduled_ = false;

@@ -92,6 +92,7 @@ struct Http2Session::Callbacks {
   static int on_close(nghttp2_session*, int32_t stream, uint32_t, void* user) {
     const auto node = self(user).calls_.extract(stream);
     if (!node) return 0;
+    self(user).put_off_.erase(stream);
     node.mapped()->closed_ = true;
     node.mapped()->stir();
     return 0;
@@ -180,6 +181,18 @@ void Http2Session::run_calls(const Rpc::Handler& handler) {
   }
 }
 
+void Http2Session::put_off(Rpc& rpc) {
+  put_off_.insert(rpc.stream_);
+  owner_.on_put_off();
+}
+
+void Http2Session::parse_next() {
+  if (put_off_.empty()) return;
+  Rpc* const next = find(put_off_.extract(put_off_.begin()).value());
+  if (!put_off_.empty()) owner_.on_put_off();
+  if (next != nullptr && !next->finished()) next->shared_from_this()->parse_here();
+}
+
 bool Http2Session::send(std::string& out, size_t most) {
   while (out.size() < most) {
     const uint8_t* bytes = nullptr;
@@ -234,6 +247,7 @@ void Http2Session::respond(Rpc& rpc) {
 // A gRPC client reports this code as RESOURCE_EXHAUSTED.
 void Http2Session::reset(Rpc& rpc) {
   if (calls_.erase(rpc.stream_) == 0) return;
+  put_off_.erase(rpc.stream_);
   nghttp2_submit_rst_stream(session_, NGHTTP2_FLAG_NONE, rpc.stream_, NGHTTP2_ENHANCE_YOUR_CALM);
   owner_.on_work();
 }

@@ -2,6 +2,8 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <set>
+
 #include "server/api/idle_frames.h"
 #include "server/api/rpc.h"
 
@@ -20,6 +22,8 @@ class Http2Session {
    public:
     // There is something to send, or a call has a turn due.
     virtual void on_work() = 0;
+    // A request waits for `parse_next`.
+    virtual void on_put_off() = 0;
     virtual void on_trusted() = 0;
     virtual Peer& peer() = 0;
     virtual SideThread& side_thread() = 0;
@@ -38,6 +42,8 @@ class Http2Session {
   bool receive(std::string_view bytes);
   // Gives a turn to the calls that something has happened to. New ones go to `handler`.
   void run_calls(const Rpc::Handler& handler);
+  // One of the requests that were put off.
+  void parse_next();
   // Appends frames until `out` has about `most` bytes. False if the connection cannot go on.
   bool send(std::string& out, size_t most);
 
@@ -57,6 +63,7 @@ class Http2Session {
   void respond(Rpc& rpc);
   void reset(Rpc& rpc);
   void stir(std::shared_ptr<Rpc> rpc);
+  void put_off(Rpc& rpc);
   void trust() { owner_.on_trusted(); }
   Peer& peer() { return owner_.peer(); }
   SideThread& side_thread() { return owner_.side_thread(); }
@@ -73,6 +80,7 @@ class Http2Session {
   nghttp2_session* session_ = nullptr;
   absl::flat_hash_map<int32_t, std::shared_ptr<Rpc>> calls_;
   std::vector<std::shared_ptr<Rpc>> stirred_;
+  std::set<int32_t> put_off_;  // Streams.
   IdleFrames idle_frames_;
   bool greeted_ = false;
   size_t fruitless_calls_ = 0;

@@ -146,11 +146,7 @@ void Rpc::plan_parsing(size_t size) {
   }
   if (!came_in_parts_ || size <= kTinyRequestBytes || !role_) return parse_here();
   is_put_off_ = true;
-  RpcLoop::Task later = [weak = weak_from_this()] {
-    const auto self = weak.lock();
-    if (self && !self->finished_) self->parse_here();
-  };
-  session_->side_thread().loop.defer(std::move(later), RpcLoop::Priority::kBacklog);
+  session_->put_off(*this);
 }
 
 void Rpc::parse_here() {

@@ -1,5 +1,7 @@
 #include "server/api/side_thread.h"
 
+#include <pthread.h>
+
 #include <thread>
 
 namespace tenure::server {
@@ -8,7 +10,7 @@ void SideThread::add(Round& last, Start start) {
   last = std::max(last, round_) + 1;
   waiting_.emplace(last, std::move(start));
   if (std::exchange(is_busy_, true)) return;
-  loop.defer([this] { start_next(); }, RpcLoop::Priority::kAtOnce);
+  loop_.defer([this] { start_next(); }, RpcLoop::Priority::kAtOnce);
 }
 
 void SideThread::start_next() {
@@ -36,6 +38,7 @@ bool SideThread::has_thread() {
 }
 
 void SideThread::run() {
+  pthread_setname_np(pthread_self(), "grpc-side");
   for (;;) {
     std::unique_lock lock(mutex_);
     handed_over_.wait(lock, [this] { return static_cast<bool>(next_); });
@@ -46,7 +49,7 @@ void SideThread::run() {
 }
 
 void SideThread::perform(Work work) {
-  loop.post([this, then = work()]() mutable {
+  loop_.post([this, then = work()]() mutable {
     then();
     start_next();
   });

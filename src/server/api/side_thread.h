@@ -17,12 +17,10 @@ class SideThread {
   // A connection has at most one turn in each.
   using Round = uint64_t;
 
-  explicit SideThread(RpcLoop& loop) : loop(loop) {}
+  explicit SideThread(RpcLoop& loop) : loop_(loop) {}
 
   // `last` is that of the connection's last turn.
   void add(Round& last, Start start);
-
-  RpcLoop& loop;
 
  private:
   void start_next();
@@ -31,6 +29,7 @@ class SideThread {
   [[noreturn]] void run();
   void perform(Work work);
 
+  RpcLoop& loop_;
   std::multimap<Round, Start> waiting_;
   Round round_ = 0;
   bool is_busy_ = false;
