@@ -19,6 +19,6 @@ These are reads by a new client, with 5 s for each, on a machine that was severa
 So whatever the order, each try has the same chance: the handshakes that a process can do, divided by those that are asked of it. The flood chooses the divisor. First come, first served only turns the chance into a wait, which outlasts the client's patience.
 To refuse a repeated `ClientHello` would stop the proof and no attacker. A proof of the token within the `ClientHello` would do, but gRPC's libraries give a client no field for it. A firewall that knows the users of a machine can tell them apart.
 
-**Test.** `test_thousands_may_wait_to_be_heard_but_fewer_once_they_have_been`. The proof in `tests/defects/` now has 16,000 at a time.
+**Test.** `test_thousands_may_wait_to_be_heard_but_fewer_once_they_have_been`, `test_newcomers_pass_5000_handshakes_from_their_own_address`. The proof in `tests/defects/` now has 16,000 at a time.
 
 **Cost.** Strangers can hold 10,240 sockets and what the kernel keeps for them, where they could hold 2,048. They still give way to any newcomer when descriptors run short.

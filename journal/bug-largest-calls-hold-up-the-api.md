@@ -9,6 +9,6 @@ And a caller could hold back the last bytes of thousands of smaller requests, to
 A smaller request that came in parts is parsed in the loop's time for backlogs. So a turn parses little more than it has read.
 To parse in slices would have needed a parser of our own, since all of a `Change` lies in one field.
 
-**Test.** `test_a_small_call_does_not_wait_while_large_ones_are_parsed`, `test_the_largest_list_of_candidates_comes_whole`.
+**Test.** `test_a_small_call_does_not_wait_while_large_ones_are_parsed`, `test_the_largest_list_of_candidates_comes_whole`, `test_the_largest_calls_hold_up_no_other_and_move_no_shard`.
 
 **Cost.** One more thread in a process that has had such a call, and two wake-ups for each. A small call may overtake a large one of the same connection, as gRPC allows.

@@ -200,10 +200,14 @@ def frozen(thread):
         ptrace(detach, thread, None, None)
 
 
-def api_thread(process):
+def thread_named(name, process):
     threads = Path(f"/proc/{process.pid}/task").iterdir()
-    (api,) = (int(each.name) for each in threads if (each / "comm").read_text() == "grpc\n")
-    return api
+    (found,) = (int(each.name) for each in threads if (each / "comm").read_text() == name + "\n")
+    return found
+
+
+def api_thread(process):
+    return thread_named("grpc", process)
 
 
 def test_old_tables_do_not_pile_up_while_the_api_is_stuck(make_pod):
@@ -248,6 +252,44 @@ def test_a_daemon_is_not_blamed_while_its_calls_cannot_be_read(make_pod):
     assert 0 in primaries()
     with frozen(api_thread(pod.processes[0])):
         eventually(lambda: 0 not in primaries(), "a thread that stays stuck costs the shards")
+
+
+def test_the_largest_calls_hold_up_no_other_and_move_no_shard(make_pod):
+    """Waits are counted in the time that threads have worked, and so hold on any machine."""
+    pod = make_pod(servers=8, keepalive="true", stand_ins="true", **SLOW_TO_SUSPECT)
+    process, entry = pod.processes[0], {"shard": 1, "epoch": 1, "servers": range(8)}
+    request = pb.SetCandidatesRequest(entries=[entry] * (1 << 18))
+    bulk = tenure_pb2_grpc.TenureStub(channel_to(pod.json["servers"][0]["grpc"]))
+
+    def primaries():
+        return [primary for primary, _ in pod.settles(via=1)]
+
+    def begin():
+        return bulk.SetCandidates.future(request, PATIENCE_S, bearer(pod.json["token"]))
+
+    def worked(thread):
+        return int(Path(f"/proc/{process.pid}/task/{thread}/schedstat").read_text().split()[0])
+
+    def share_of_longest_wait():
+        began, longest, large = worked(side), 0, begin()
+        while not large.done():
+            had_worked = worked(api)
+            pod.call("Describe", pb.DescribeRequest())
+            longest = max(longest, worked(api) - had_worked)
+        assert large.code() != StatusCode.INVALID_ARGUMENT
+        return longest / max(worked(side) - began, 1)
+
+    eventually(lambda: set(primaries()) == set(pod.servers), "all are primaries")
+    before = primaries()
+    begin().exception()
+    api, side = api_thread(process), thread_named("grpc-side", process)
+    shares = sorted(share_of_longest_wait() for _ in range(9))
+    assert shares[4] < 1 / 8
+    with frozen(side):
+        large = begin()
+        pod.await_tick(pod.epoch_now() + 90)  # Longer than a process waits for gRPC's thread.
+        assert pod.call("Describe", pb.DescribeRequest()) and not large.done()
+    assert primaries() == before
 
 
 def test_a_process_whose_api_is_stuck_is_not_ready(pod):

@@ -3,11 +3,15 @@
 import contextlib
 import os
 import resource
+import selectors
 import socket
+import ssl
+import threading
+import time
 
 import pytest
 from grpc import StatusCode
-from harness import channel_to, code_of, connect, get, metric, split_address
+from harness import TINY, channel_to, code_of, connect, get, metric, pod_json, split_address
 from http2 import (
     DATA,
     END_HEADERS,
@@ -24,14 +28,16 @@ from http2 import (
     frames_from,
     greet,
     header_block,
+    meanwhile,
     window_for_streams,
 )
-from local_pod import PATIENCE_S, eventually
+from local_pod import PATIENCE_S, eventually, tenure
 
 API, CHECK = "/tenure.v1.Tenure/", "/grpc.health.v1.Health/Check"
 REFLECT = "/grpc.reflection.v1.ServerReflection/ServerReflectionInfo"
 ECHO = frame(PING, 0, 0, bytes(8))
 ELSEWHERE = "127.0.0.77"
+GREETING_PATIENCE_S = 10  # After that, any connection that has not greeted is closed.
 
 
 @pytest.fixture
@@ -245,3 +251,47 @@ def test_thousands_may_wait_to_be_heard_but_fewer_once_they_have_been(pod, serve
         for _ in range(2100):
             is_heard(crowd.enter_context(greet(server["grpc"])), b"")
         assert not is_heard(first, b"")
+
+
+def client_hello():
+    out = ssl.MemoryBIO()
+    with contextlib.suppress(ssl.SSLWantReadError):
+        ssl.create_default_context().wrap_bio(
+            ssl.MemoryBIO(), out, server_hostname="x"
+        ).do_handshake()
+    return out.read()
+
+
+def test_newcomers_pass_5000_handshakes_from_their_own_address(tmp_path):
+    """None is closed unheard, to come back at once and be the newest. So no client needs luck."""
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    tenure("up", "--dir", tmp_path, "--detach", "--tls", *TINY)
+    address, hello = pod_json(tmp_path)["servers"][0]["grpc"], client_hello()
+    waiting, is_full, unheard_after_s = selectors.DefaultSelector(), threading.Event(), []
+
+    def flood(_):
+        opened = [
+            (time.monotonic(), connect(address)) for _ in range(5000 - len(waiting.get_map()))
+        ]
+        for opened_at, link in opened:
+            link.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, b"\1" + bytes(7))
+            waiting.register(link, selectors.EVENT_READ, opened_at)
+            with contextlib.suppress(ConnectionError):
+                link.send(hello)
+        is_full.set()
+        for key, _ in waiting.select(0.1):
+            waiting.unregister(key.fileobj)
+            answer = b""
+            with key.fileobj, contextlib.suppress(ConnectionError):
+                answer = key.fileobj.recv(1)
+            if not answer:
+                unheard_after_s.append(time.monotonic() - key.data)
+
+    with meanwhile(flood):
+        assert is_full.wait(PATIENCE_S)
+        for _ in range(8):
+            tenure("read", 0, "--dir", tmp_path, "--server", address, "--timeout", PATIENCE_S)
+    for key in waiting.get_map().values():
+        key.fileobj.close()
+    assert sum(after_s < GREETING_PATIENCE_S for after_s in unheard_after_s) == 0
+    tenure("down", "--dir", tmp_path)
