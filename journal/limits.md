@@ -14,7 +14,7 @@ or [an open bug](../README.md#known-issues) with a test, or has no fix. The last
 | L20, in part | [A leader that falls at the tick](bug-timely-proposal-loses-its-turn.md), and [one that is late with a million values](bug-late-leader-passes-over-a-million-proposals.md) |
 | L21 | [Every table hears of each tenure](bug-table-keeps-a-token-that-the-pod-refuses.md) |
 | L23 | [The order of runs outlasts the process](bug-woken-old-run-ends-the-new-one.md) |
-| L25, in part | [Sets are in doubt after a loss](bug-recovery-names-a-dropped-copy.md) |
+| L25, in part | [Sets are in doubt after a loss](bug-recovery-names-a-dropped-copy.md), and [only a client that knows so ends the wait](bug-any-proposal-ends-the-wait-after-a-loss.md) |
 | L26, in part | [An outage between two ticks](bug-first-daemon-back-between-two-ticks-takes-every-shard.md) |
 | L27 | Waits outlast [their leaders](bug-waits-begin-again-with-each-leader.md) and [their processes](bug-waits-begin-again-when-every-process-restarts.md) |
 | L28, in part | [A restart of the map needs the newest](bug-forgotten-id-is-given-to-a-blank-server.md) |
@@ -30,7 +30,6 @@ or [an open bug](../README.md#known-issues) with a test, or has no fix. The last
 | L4, and L6 where no stall caused the failover | `overload-feeds-itself` |
 | L17 | `full-disks-hide-a-last-record-without-its-majority` |
 | L20 | `late-proposer-loses-its-turn-in-a-mass-fault` |
-| L25 | `any-proposal-ends-the-wait-after-a-loss` |
 
 ## No fix
 
@@ -51,9 +50,18 @@ or [an open bug](../README.md#known-issues) with a test, or has no fix. The last
 | L22 | A call without a `life` is an onlooker's | It is a new run's | The first must be told the present token, and must end nobody's tenure |
 | L23, the rest | A run has just started | An older one hung before its first call | The calls are the same |
 | L24 | A client ignores `Failover`s | | It hears only of seals, and none may come before its tick. And each failover uses an epoch up, so their number between two ticks needs some bound, or the log leaves time behind |
+| L25, the rest | A shard never had a set, and a volume whose disks are all blank is new | Its first set was lost too, and the disks are not mounted yet | To wait would stop every shard of a pod that keeps no sets, and every new volume |
 | L26, the rest | Other daemons, or their processes, will soon return | They never will | A lone survivor must not wait. Shards go home when they do |
 | L28, the rest | Most of the map's memories have forgotten, and held no newer map | They held one | Promise 5 holds for the map too |
 | L29, the rest | The last process is leaving, and another will start | None will | If it stopped, promise 4 would fail |
 | L31 | A signal is replayed to a process that has just started | The network was slow | It costs time, and never a right answer. Whoever has the pod's key is a server, and the brief has none that lies. A certificate is revoked [by its name](../docs/keys.md#clients-certificates) |
 | L32, the rest | A volume's last copy goes on alone, and its disk lasts | The disk is lost later | It either stops on one copy or risks this. [The example](../docs/data-path.md#what-you-then-have) says how to choose the other |
 | L33 | Three of a group's five memories are without power | They are cut off, and deciding with another process | Promise 5 forbids a guess. No placement spares every group when any 25 of 48 may fail: on average a group loses over half of its memories |
+
+## Limits that the fixes have added
+
+| One run | The other, which looks the same | So |
+|---|---|---|
+| Servers that are replaced while down have lost their disks | They are only switched off | The first is how a pod is repaired, so any number may be. Do not erase a disk that `tenure doctor` still asks for |
+| A caller asks for the coming epoch, names no shard, and means a group that is ahead | It means one that is over 64 ticks behind that | No epoch suits both. `coming_epoch(shard)` does |
+| The pod's clocks have leapt ahead, and a client's link has had a queue ever since | They have leapt less, and it has none | The client's table may pass for current by the length of that queue |
