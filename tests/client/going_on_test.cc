@@ -203,7 +203,7 @@ TEST_F(GoingOn, ASlowCallEndsThoughNoServerIsReady) {
       server = {.ready = false, .read_takes = 3s, .pings_pass_reads = true};
   });
   Options options = pod_.options();
-  options.silence = 2s;
+  options.silence = 250ms;
   EXPECT_TRUE(Client::open(options).value()->read(read_of_one(0), 30s));
 }
 
@@ -215,7 +215,7 @@ TEST_F(GoingOn, ASlowHedgedRequestEndsThoughNoOtherServerIsReady) {
     state.servers[0] = {.cut_off_from = {0}};
   });
   Options options = pod.options();
-  options.silence = 2s;
+  options.silence = 250ms;
   options.hedge_timeout = 30s;
   const auto reply = Client::open(options).value()->read(read_of_one(0), 30s);
   EXPECT_THAT(reply.value().outcomes(), ElementsAre(v1::OUTCOME_DECIDED));
