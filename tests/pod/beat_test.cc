@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "memory/verbs.h"
+#include "pod/pod_map.h"
+
 namespace tenure::pod {
 namespace {
 
@@ -24,6 +27,29 @@ TEST(Beat, IsNoneIfBlankOrTornOrOfAnotherPod) {
     torn[i] ^= 1;
     EXPECT_FALSE(parse_slot(torn, kOwnPod)) << "byte " << i;
   }
+}
+
+TEST(Beat, FitsItsSlotAtItsLongest) {
+  constexpr uint64_t kCentury = 100ULL * 365 * 86'400'000;  // A recovery's round is the age in ms.
+  const Beat longest{.process = ServerId(4095),
+                     .sign = {WallTime(std::chrono::milliseconds(kCentury)),
+                              UINT32_MAX,
+                              Fitness::kUnfit,
+                              true,
+                              {.runs = 10'000},
+                              kNewestFormat},
+                     .skew = Duration::min(),
+                     .rounds = std::vector(kMaxGroupsPerCell, kCentury),
+                     .mail_written = uint64_t{1} << 41,
+                     .map_version = kCentury,
+                     .program_version = "0.3.0+a8c9316",
+                     .holdups = {true, UINT32_MAX}};
+  const Bytes slot = make_slot_that_fits(longest, kOwnPod);
+  EXPECT_LE(slot.size(), memory::kBoardSlotBytes);
+  const auto beat = parse_slot(slot, kOwnPod);
+  ASSERT_TRUE(beat);
+  EXPECT_EQ(beat->rounds, longest.rounds);
+  EXPECT_EQ(beat->holdups, longest.holdups);
 }
 
 }  // namespace

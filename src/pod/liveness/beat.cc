@@ -1,6 +1,15 @@
 #include "pod/liveness/beat.h"
 
+#include <algorithm>
+
+#include "memory/verbs.h"
+
 namespace tenure::pod {
+namespace {
+
+constexpr Duration kShortSkew = 15s;  // It takes five bytes.
+
+}  // namespace
 
 Bytes make_slot(const Beat& beat, PodId pod) {
   const Bytes body = encode(beat);
@@ -8,6 +17,15 @@ Bytes make_slot(const Beat& beat, PodId pod) {
   put_fixed(slot, checksum(body, pod.value));
   put(slot, body);
   return slot;
+}
+
+Bytes make_slot_that_fits(const Beat& beat, PodId pod) {
+  Bytes slot = make_slot(beat, pod);
+  if (slot.size() <= memory::kBoardSlotBytes) return slot;
+  Beat shorter = beat;
+  shorter.program_version.clear();
+  shorter.skew = std::clamp(beat.skew, -kShortSkew, kShortSkew);
+  return make_slot(shorter, pod);
 }
 
 std::optional<Beat> parse_slot(ByteView slot, PodId pod) {

@@ -35,6 +35,8 @@ struct Beat {
 };
 
 Bytes make_slot(const Beat& beat, PodId pod);
+// If need be, it leaves out the program's version and understates a great skew.
+Bytes make_slot_that_fits(const Beat& beat, PodId pod);
 std::optional<Beat> parse_slot(ByteView slot, PodId pod);
 
 }  // namespace tenure::pod

@@ -191,7 +191,8 @@ void Board::write(View& view) {
   own_.program_version = context_.tuning.program_version;
   own_.mail_written = mail_.written_on(view.memory);
   memories_.post(view.memory, Memories::kBoardLane,
-                 memory::Write{kBoard, make_slot(own_, context_.layout.shape().pod)}, {}, {});
+                 memory::Write{kBoard, make_slot_that_fits(own_, context_.layout.shape().pod)}, {},
+                 {});
 }
 
 void Board::read(View& view) {
@@ -275,6 +276,8 @@ void Board::take(Beat beat, Instant heard, bool undated) {
     beat.holdups = presence.beat.holdups;
   }
   beat.rounds.resize(own_.rounds.size());
+  if (is_same_run && beat.program_version.empty())
+    beat.program_version = presence.beat.program_version;
   news_ |= beat.rounds != presence.beat.rounds || presence.heard < read_at_ - context_.pace.overdue;
   presence = {std::move(beat), std::max(heard, presence.heard), undated};
 }
