@@ -5,8 +5,13 @@ An attempt to break [an earlier fix](bug-timely-proposal-loses-its-turn.md) foun
 
 **Cause.** A new leader waited only for the proposers that it had been told of, also if nobody would have told it. The same went for a cell-mate that had restarted since.
 
-**Fix.** A leader that may not have been told holds its first seal for the timeout, unless no other process lives. Failovers go ahead meanwhile. After an outage of over a second it does not wait: those calls have given up, and the failovers would be dated back to its beginning. To tell more processes would have cost messages at every epoch.
+**Fix.** A leader that may not have been told holds its first seal until all that live have shown it and have had time to send, for the timeout at most. Failovers go ahead meanwhile. After an outage of over a second it does not wait: those calls have given up, and the failovers would be dated back to its beginning. To tell more processes would have cost messages at every epoch.
 
-**Test.** `LateProposer.*`, in `tests/sim/late_proposer_test.cc`.
+A tester of this fix found two faults in it. At first the wait always lasted the whole timeout, so a rolling restart missed epochs where that is longer than an epoch. And a process that had just started, and knew of no earlier leader, did not wait at all.
 
-**Cost.** After such a takeover, one seal may be up to a timeout late.
+**Test.** `LateProposer.*` and `RollingRestart.HoldsNoSealWhileAllArePrompt`, in `tests/sim/late_proposer_test.cc`.
+
+**Cost.** After such a takeover, one seal is up to three beats late, or up to a timeout if some process is late.
+
+**Still open.** `late-proposer-that-nobody-awaits-loses-its-turn`. A successor that should have been told waits only for those that it knows of, and the message may have been lost. To wait for all at every takeover would let any late process hold up every seal. Nor is there a wait after an outage.
+By reading, one that was not told also misses a proposer that stalls just after it has shown life, or one of another cell that is not yet suspected, if no death is known.

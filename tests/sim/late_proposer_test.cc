@@ -69,5 +69,71 @@ TEST_F(LateProposer, IsAwaitedByACellMateThatHasRestartedSince) {
   EXPECT_EQ(primary(), 22);
 }
 
+TEST_F(LateProposer, IsAwaitedByACellThatHasJustRestarted) {
+  Process& mate = pod.processes[7];
+  propose(7, harness.epoch() + 1);
+  harness.scheduler.run_for(1s);
+  const Epoch epoch = harness.epoch() + 5;
+  mate.call([=](pod::Node& node) {
+    ASSERT_TRUE(node.propose({epoch, {0}, {22}, {0}}, [](const pod::Answers&) {}));
+  });
+  harness.run_until(epoch - 1, 190ms);
+  mate.pause();
+  for (Process& process : pod.processes) {
+    if (&process == &mate) continue;
+    process.crash();
+    process.start();
+  }
+  harness.scheduler.run_for(120ms);
+  mate.resume();
+  harness.scheduler.run_for(1s);
+  EXPECT_EQ(primary(), 22);
+}
+
+// tests/defects/late-proposer-that-nobody-awaits-loses-its-turn
+using DISABLED_UnawaitedProposer = LateProposer;
+
+TEST_F(DISABLED_UnawaitedProposer, HasItsTurnThoughWordOfItWasLost) {
+  std::vector<bool> leader(pod.processes.size());
+  leader[0] = true;
+  const auto cut = pod.wire.cut({.picked = leader, .memory = false, .only_from = {ServerId(1)}});
+  const Epoch epoch = harness.epoch() + 5;
+  propose(22, epoch);
+  harness.scheduler.run_for(30ms);
+  pod.wire.heal(cut);
+  fail_at_tick(epoch, 1);
+  EXPECT_EQ(primary(), 22);
+}
+
+TEST_F(DISABLED_UnawaitedProposer, HasItsTurnAfterAnOutage) {
+  const Epoch epoch = harness.epoch() + 5;
+  propose(22, epoch);
+  harness.run_until(epoch - 1, 190ms);
+  for (uint32_t id = 0; id < 8; ++id) pod.memories[id].pause();
+  fail_at_tick(epoch, 1);
+  harness.scheduler.run_for(1s);
+  for (uint32_t id = 0; id < 8; ++id) pod.memories[id].resume();
+  harness.scheduler.run_for(2s);
+  EXPECT_EQ(primary(), 22);
+}
+
+TEST(RollingRestart, HoldsNoSealWhileAllArePrompt) {
+  Plan plan = calm_plan(1, 24, 5, 24);
+  plan.tuning = pod::tuning_for(24, plan.shape.epoch, 10ms, 800ms);
+  Simulation simulation(plan);
+  Harness& harness = simulation.harness;
+  harness.scheduler.run_for(3s);
+  for (Process& process : simulation.pod.processes) {
+    const Epoch epoch = harness.epoch() + 2;
+    harness.run_until(epoch - 1, 190ms);
+    process.exit();
+    harness.run_until(epoch, 190ms);
+    for (GroupId group; group.value < harness.layout.groups(); ++group)
+      ASSERT_GE(simulation.auditor.settled(group), epoch);
+    process.start();
+    harness.scheduler.run_for(1s);
+  }
+}
+
 }  // namespace
 }  // namespace tenure::sim

@@ -25,7 +25,10 @@ Proposers::Waits Proposers::await(GroupId group) {
   const Instant until = context_.now() + context_.pace.timeout;
   for (auto& [process, wait] : waits.named) wait.until = std::min(wait.until, until);
 
-  if (may_be_untold(group)) waits.for_all_until = until;
+  if (may_be_untold(group)) {
+    waits.for_all_until = until;
+    awaits_all_since_ = missed_at_ = context_.now();
+  }
   return waits;
 }
 
@@ -34,12 +37,22 @@ bool Proposers::may_be_untold(GroupId group) const {
   const Route& route = routes_.of(group);
   const bool names_leader = route.ballot != Ballot();
   const ServerId last = consensus::proposer_of(route.ballot);
-  // After a restart of the pod there has been no other leader.
-  if (route.version == 0 || (names_leader && last == context_.self)) return false;
+  // Any other leader fell before this run began.
+  if (route.version == 0 || (names_leader && last == context_.self))
+    return runs_since_ > context_.now() - context_.pace.timeout;
   const CellId cell = names_leader ? layout.cell_of(last) : layout.cell_of(group);
   const Instant oldest_held = context_.now() - layout.shape().epoch * int64_t{kMaxTicksAhead};
   if (cell == context_.home) return runs_since_ > oldest_held;
   return CellId((cell.value + 1) % layout.cells()) != context_.home || leads_since_ > oldest_held;
+}
+
+// A cell-mate shows life at every beat. Any other does so after a death, and is doubted until then.
+bool Proposers::misses_any() const {
+  const auto is_missed = [&](ServerId mate) {
+    return !membership_.is_dead(mate) && membership_.heard(mate) < awaits_all_since_;
+  };
+  return std::ranges::count(membership_.lives(), Life::kDoubtful) > 0 ||
+         std::ranges::any_of(context_.layout.servers_in(context_.home), is_missed);
 }
 
 bool Proposers::holds_up(const Waits& waits, Epoch settled) const {
@@ -49,7 +62,8 @@ bool Proposers::holds_up(const Waits& waits, Epoch settled) const {
   const bool is_outage =
       context_.clock.time() > context_.layout.tick_of(settled + 1) + context_.tuning.patience;
   if (now < waits.for_all_until && !is_outage &&
-      std::ranges::count_if(membership_.lives(), is_live) > 1) {
+      std::ranges::count_if(membership_.lives(), is_live) > 1 &&
+      (now < missed_at_ + context_.pace.overdue || misses_any())) {
     return true;
   }
   return std::ranges::any_of(waits.named, [&](const auto& entry) {
@@ -66,6 +80,8 @@ void Proposers::beat(bool leads_cell) {
 }
 
 void Proposers::advance() {
+  if (context_.now() < awaits_all_since_ + context_.pace.timeout && misses_any())
+    missed_at_ = context_.now();
   if (untold_.empty() || std::exchange(has_told_in_beat_, true)) return;
   const auto cell = context_.layout.servers_in(context_.home);
   std::set<ServerId> heirs(cell.begin(), cell.end());

@@ -12,7 +12,7 @@ namespace tenure::pod {
 // Which processes have proposals that wait for a seal. Those lie only in a leader's RAM, so it
 // names their senders to whoever would follow it: its cell-mates, and the next cell's leader. The
 // next leader then knows whom to wait for, and waits for nobody else. One that may not have been
-// told waits for all that live.
+// told waits until all that live have shown it, and have had time to send.
 class Proposers {
  public:
   struct Wait {
@@ -48,6 +48,7 @@ class Proposers {
  private:
   // Of some that the group's last leader held.
   bool may_be_untold(GroupId group) const;
+  bool misses_any() const;
 
   const Context& context_;
   const Membership& membership_;
@@ -58,6 +59,8 @@ class Proposers {
   std::map<std::pair<GroupId, ServerId>, Epoch> untold_;
   Instant runs_since_ = context_.now();
   Instant leads_since_ = context_.now();
+  Instant awaits_all_since_ = kLongAgo;
+  Instant missed_at_ = kLongAgo;
   bool has_told_in_beat_ = false;
 };
 
