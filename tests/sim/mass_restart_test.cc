@@ -77,6 +77,15 @@ TEST_F(MassRestart, OfAFewPutsNothingOff) {
   expect_failover_within(timeout + kTimeToFailOver);
 }
 
+TEST_F(MassRestart, OfOneAgainAndAgainPutsNothingOff) {
+  for (int turn = 0; turn < 100; ++turn) {
+    pod.process(ServerId(7)).exit();
+    pod.process(ServerId(7)).start();
+    run_for(timeout / 8);
+  }
+  expect_failover_within(timeout + kTimeToFailOver);
+}
+
 TEST_F(MassRestart, TheExitOfOneThatIsDeadAlreadyMakesNobodyAskAHost) {
   Process& victim = pod.process(ServerId(7));
   victim.pause();

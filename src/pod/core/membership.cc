@@ -8,6 +8,9 @@
 namespace tenure::pod {
 namespace {
 
+// At most, between two restarts.
+constexpr int kTimeoutsInCrashLoop = 2;
+
 auto gist(const Report& report) {
   const Sign& sign = report.sign;
   return std::tuple(report.health, sign.incarnation, sign.fitness, sign.leads, sign.daemon);
@@ -137,7 +140,10 @@ void Membership::record(const Report& report) {
   const Report before = std::exchange(entries_[report.server.value].report, report);
   version_ += has_news_beyond(report.server, before);
   has_wrong_verdict_ |= proves_wrong(report, before);
-  restarts_ += is_restart(report, before);
+  if (is_restart(report, before)) {
+    const Instant last = std::exchange(entries_[report.server.value].restarted, clock_.now());
+    restarts_ += last < clock_.now() - pace_.timeout * kTimeoutsInCrashLoop;
+  }
   if (report.health == Health::kExited) newest_exit_ = report.server;
   verdicts_.note(before, report, clock_.time(), entries_.size());
   review(report.server);

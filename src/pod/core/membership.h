@@ -70,7 +70,8 @@ class Membership {
   // Whether a process has outlived a verdict, or a cell-mate a suspicion, since this was last
   // asked.
   bool take_wrong_verdict() { return std::exchange(has_wrong_verdict_, false); }
-  // How many new runs have followed a known run or a verdict, since this was last asked.
+  // How many new runs have followed a known run or a verdict, since this was last asked. A process
+  // that keeps restarting counts once.
   uint32_t take_restarts() { return std::exchange(restarts_, 0); }
   // The last process that has been found to have exited since this was last asked.
   std::optional<ServerId> take_exit() { return std::exchange(newest_exit_, std::nullopt); }
@@ -84,6 +85,7 @@ class Membership {
   struct Entry {
     Report report;
     Instant heard = kLongAgo;
+    Instant restarted = kLongAgo;
     WallTime echo = WallTime::min();  // The newest sign that was too old to undo a verdict.
   };
 
