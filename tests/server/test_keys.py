@@ -7,6 +7,7 @@ import shutil
 import ssl
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import grpc
 import pytest
@@ -15,7 +16,7 @@ import tenure_pb2_grpc
 from grpc import StatusCode
 from harness import bearer, channel_to, code_of, connect, get, split_address
 from http2 import PREFACE, SETTINGS, frame, frames_from
-from local_pod import PATIENCE_S, eventually, tenure
+from local_pod import PATIENCE_S, SLOW_TO_SUSPECT, eventually, tenure
 from machines import plan_for
 
 NEW_TOKEN = "a-new-token-for-readers"
@@ -177,6 +178,13 @@ def test_a_reload_refuses_a_certificate_that_would_shut_clients_out(machines, tm
     tenure("certificate", "server", "127.0.0.2", "--dir", machines.dir, "--out", machine.dir)
     assert machine.reload() == "event=reloaded"
     assert code_of(channel(machines), "Ping", token=NEW_TOKEN) == StatusCode.OK
+
+
+def test_doctor_blames_no_server_by_chance(make_pod):
+    pod = make_pod(servers=12, **SLOW_TO_SUSPECT)
+    with ThreadPoolExecutor(4) as pool:
+        for said in pool.map(lambda _: pod.cli("doctor", check=False).stdout, range(200)):
+            assert "takes no call" not in said
 
 
 def test_doctor_names_servers_whose_keys_differ_or_end(machines):

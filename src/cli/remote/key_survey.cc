@@ -18,10 +18,11 @@ namespace {
 using Pinged = client::Reply<v1::PingResponse>;
 
 constexpr Duration kPatienceForPing = 5s;
+constexpr int kMostTries = 3;
 constexpr std::chrono::days kNoticeOfExpiry{30};
 
-Pinged ping_for_keys(const std::string& address, const client::Options& options,
-                     const std::string& pod_id) {
+Pinged ping_once(const std::string& address, const client::Options& options,
+                 const std::string& pod_id) {
   const auto channel = client::open_channel(address, client::credentials_for(options), options);
   grpc::ClientContext context;
   client::authorize(context, options, pod_id);
@@ -33,6 +34,17 @@ Pinged ping_for_keys(const std::string& address, const client::Options& options,
   const grpc::Status status = v1::Tenure::NewStub(channel)->Ping(&context, request, &response);
   if (!status.ok()) return tl::unexpected(status);
   return response;
+}
+
+// Now and then gRPC fails a connection that nothing is wrong with.
+Pinged ping_for_keys(const std::string& address, const client::Options& options,
+                     const std::string& pod_id) {
+  Pinged reply = ping_once(address, options, pod_id);
+  for (int tries = 1;
+       tries < kMostTries && !reply && reply.error().error_code() == grpc::UNAVAILABLE; ++tries) {
+    reply = ping_once(address, options, pod_id);
+  }
+  return reply;
 }
 
 struct KeySurvey {
