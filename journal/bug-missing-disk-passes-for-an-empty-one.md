@@ -16,4 +16,5 @@ A primary that has seen a blank home does not repeat `lost_through`, so the pod 
 **Cost.** `tenure shards --force` is needed once all of a volume's disks are lost, or any one of them together with the pod's records. A file whose writes were given up must be moved away by hand. A new volume makes one more sync.
 
 **Left.** If the pod has lost even the volume's first set, and all its disks are missing too, nothing tells it from a new volume. It begins empty, and files that come back are spared only while they have more writes.
-To wait there would stop every new volume in a pod that has ever had a loss. And a leader of 0.2.0 refuses no set in doubt, so under one only blank members are waited for.
+To wait there would stop every new volume in a pod that has ever had a loss.
+The operator's word [has since changed](bug-blank-files-count-as-an-answer.md).

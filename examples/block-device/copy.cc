@@ -38,6 +38,7 @@ Copy::Copy(const Volume& volume, std::string path)
   check(fsync(folder) == 0 && close(folder) == 0);
   check(pread(file_, &version_, sizeof version_, 0) == sizeof version_);
   highest_epoch_ = version_.epoch;
+  take_word_of_loss();  // One that was left here may be about another day's loss.
 }
 
 Copy::~Copy() { close(file_); }
@@ -61,8 +62,13 @@ Message Copy::fence(uint64_t epoch, uint64_t connection) {
   if (epoch < highest_epoch_) return {{.kind = Kind::kRefused}};
   highest_epoch_ = epoch;
   obeyed_ = connection;
-  return {{.kind = Kind::kDone, .restarted = restarted_, .version = version_}};
+  if (take_word_of_loss()) is_lost_ = true;
+  return {{.kind = Kind::kDone, .restarted = restarted_, .version = version_},
+          is_lost_ ? kDiskIsLost : ""};
 }
+
+// By this file an operator says that the disk which the copy had before will not come back.
+bool Copy::take_word_of_loss() const { return unlink((path_ + ".lost").c_str()) == 0; }
 
 std::string Copy::read(uint64_t offset, uint32_t length) const {
   std::string data(length, '\0');

@@ -27,6 +27,7 @@ class Copy {
 
  private:
   Message fence(uint64_t epoch, uint64_t connection);
+  bool take_word_of_loss() const;
   std::string read(uint64_t offset, uint32_t length) const;
   void write(uint64_t offset, const std::string& data, Version version);
   void check(bool succeeded) const;
@@ -37,6 +38,7 @@ class Copy {
   std::timed_mutex mutex_;
   Version version_;
   bool restarted_ = true;
+  bool is_lost_ = false;  // An operator has said so of its former disk, since it started.
   uint64_t highest_epoch_ = 0;
   uint64_t obeyed_ = 0;  // The connection that showed that epoch last.
 };

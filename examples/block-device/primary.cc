@@ -64,7 +64,6 @@ bool Primary::in_charge() {
   const bool is_new = std::exchange(tenure_, owner.token) != owner.token;
   if (is_new) {
     copies_.clear();
-    blank_since_.reset();
     longest_wait_ = kFirstLongestWait;
     refill_patience_ = config_.copy_timeout;
   }
@@ -120,7 +119,6 @@ bool Primary::take_over(Clock::duration patience) {
   copies_ = fence(token_, volume_.homes, members, patience);
   if (copies_.empty()) return give_up("no copy obeys");
   if (std::ranges::all_of(copies_, &Peer::is_blank)) return begin_anew();
-  blank_since_.reset();
   const auto is_since_loss = [&](const Peer& copy) {
     return copy.reply.header.version.epoch > listed.lost_through();
   };
@@ -139,10 +137,8 @@ bool Primary::take_over(Clock::duration patience) {
   if (!is_sure && in_sync().size() < members.size()) {
     return give_up("every copy in sync has restarted or is away: waiting for those that are away");
   }
-  // A file from before the set last changed may lack writes that a dropped copy has.
-  if (!is_sure && newest.set < listed.version() && copies_.size() < volume_.homes.size()) {
-    return give_up("the copies in sync may have old or empty files: waiting for all the homes");
-  }
+  // A file from before the set last changed may lack writes that any other home has.
+  if (!is_sure && newest.set < listed.version() && !sees_every_disk()) return false;
   // A member lacks at most the one write that was in flight, unless its disk has gone back.
   const auto is_recent_member = [&](const Peer& copy) {
     return copy.in_sync && !copy.is_blank() &&
@@ -165,17 +161,28 @@ bool Primary::take_over(Clock::duration patience) {
   return publish();
 }
 
-// Every copy that answers is blank. The volume is empty if it has never had a set, or if an
-// operator says so: nobody else can change the set during this primary's tenure.
-bool Primary::begin_anew() {
+// Gives up unless every home has shown what it has. A blank file shows nothing, unless the volume
+// has never had a set, or an operator says that the disk is lost.
+bool Primary::sees_every_disk(bool is_new) {
   if (copies_.size() < volume_.homes.size()) {
-    return give_up("the copies that answer have empty files: waiting for all the homes");
+    return give_up(
+        "the copies that answer may be old: waiting for all the homes. Start their daemons, or "
+        "take any that is gone for good out of the configuration");
   }
-  if (!blank_since_) blank_since_ = candidates_version_;
-  if (candidates_version_ != 0 && candidates_version_ == blank_since_) {
-    return give_up(ask_for_files(volume_.id, server_));
+  std::vector<uint32_t> unseen;
+  for (const Peer& copy : copies_) {
+    if (copy.is_blank() && copy.reply.data != kDiskIsLost) unseen.push_back(copy.server);
   }
-  blank_since_.reset();
+  if (is_new || unseen.empty()) return true;
+  return give_up(fmt::format(
+      "servers {} have empty files. Put theirs back, or give up any writes that they alone had "
+      "with `touch volume-{}.lost` in the folder of each, while its daemon runs",
+      unseen, volume_.id));
+}
+
+// Every copy that answers is blank.
+bool Primary::begin_anew() {
+  if (!sees_every_disk(candidates_version_ == 0)) return false;
   const uint32_t chosen = std::ranges::max_element(copies_, {}, &Peer::in_sync)->server;
   std::erase_if(copies_, [&](const Peer& copy) { return copy.server != chosen; });
   copies_[0].in_sync = true;
@@ -190,25 +197,16 @@ bool Primary::take_over_in_doubt() {
   if (copies_.size() < volume_.homes.size()) {
     return give_up("the pod may have forgotten which copies are in sync: waiting for all of them");
   }
+  if (!sees_every_disk()) return false;  // Any home may have gone on alone.
   const auto rank = [](const Peer& copy) {
     return std::pair(copy.reply.header.version, !copy.reply.header.restarted);
   };
-  const Peer& newest_copy = *std::ranges::max_element(copies_, {}, rank);
-  const auto best = rank(newest_copy);
-  // Any home may have gone on alone, and a blank one has not been compared. So the loss is not
-  // allowed for, and the pod takes the set only if an operator has ended the doubt.
-  std::optional<std::string> lack;
-  for (const Peer& copy : copies_) {
-    if (!copy.is_blank()) continue;
-    lack = ask_for_files(volume_.id, newest_copy.server);
-    if (copy.in_sync) return give_up(*lack);
-    lost_through_ = 0;
-  }
+  const auto best = rank(*std::ranges::max_element(copies_, {}, rank));
   std::erase_if(copies_, [&](const Peer& copy) { return rank(copy) != best; });
   for (Peer& copy : copies_) copy.in_sync = true;
   const auto [newest, ran_all_along] = best;
   version_ = newest;
-  return (ran_all_along || compare_copies()) && publish(lack);
+  return (ran_all_along || compare_copies()) && publish();
 }
 
 // Returns whether they are equal. Nothing is served meanwhile, so there is no call for haste.
@@ -226,7 +224,7 @@ bool Primary::compare_copies() {
     if (!std::ranges::all_of(copies_, agrees)) {
       return give_up(
           "copies of one version differ: remove the file of any that had been dropped, or else of "
-          "all but one, and name the rest with `tenure shards --force`");
+          "all but one, and start those daemons again");
     }
   }
   return true;
@@ -338,7 +336,7 @@ bool Primary::ask(const RequestFor& request_for) {
 }
 
 // Makes the copies in sync the shard's candidates. The pod refuses a primary that it has replaced.
-bool Primary::publish(const std::optional<std::string>& if_refused) {
+bool Primary::publish() {
   const std::vector<uint32_t> servers = in_sync();
   v1::SetCandidatesRequest request;
   request.set_primary(server_);
@@ -351,9 +349,6 @@ bool Primary::publish(const std::optional<std::string>& if_refused) {
   const auto began = Clock::now();
   const auto answer = pod_.set_candidates(request, longest_wait_);
   allow_for(Clock::now() - began);
-  if (if_refused && answer && answer->verdicts(0) == v1::SetCandidatesResponse::REFUSED) {
-    return give_up(*if_refused);
-  }
   if (!answer || answer->verdicts(0) != v1::SetCandidatesResponse::DECIDED) {
     return give_up("the pod did not confirm which copies are in sync");
   }

@@ -53,6 +53,7 @@ class Primary {
   bool in_charge();
   void offer_to_compare();
   bool take_over(Clock::duration patience);
+  bool sees_every_disk(bool is_new = false);
   bool begin_anew();
   bool take_over_in_doubt();
   bool compare_copies();
@@ -61,7 +62,7 @@ class Primary {
   void spare_those_ahead(std::vector<Peer>& returned);
   bool refill(uint64_t offset, uint32_t length);
   bool ask(const RequestFor& request_for);
-  bool publish(const std::optional<std::string>& if_refused = std::nullopt);
+  bool publish();
   void warn(const std::string& why);
   bool give_up(const std::string& why);
   void allow_for(Clock::duration took);
@@ -88,8 +89,6 @@ class Primary {
   Version version_;
   uint64_t candidates_version_ = 0;
   uint64_t lost_through_ = 0;  // The pod's last loss, which take_over() has allowed for.
-  // The version of the set when this tenure began to find every copy blank.
-  std::optional<uint64_t> blank_since_;
   Clock::time_point retry_at_;
   Clock::time_point offer_at_;  // Only tend() uses it.
   // Each grows when it runs short, so that what is merely slow gets through in the end.

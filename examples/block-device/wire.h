@@ -29,6 +29,9 @@ struct Version {
   }
 };
 
+// The data of a reply to a fence, once an operator has given up the copy's former disk.
+inline constexpr char kDiskIsLost[] = "lost";
+
 enum class Kind : uint32_t {
   // From a gateway to a primary, with the newest version that the gateway has been told.
   kClientRead,

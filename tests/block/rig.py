@@ -5,6 +5,7 @@ import hmac
 import itertools
 import json
 import os
+import re
 import socket
 import struct
 import subprocess
@@ -219,13 +220,24 @@ class Rig(Testbed):
         """Of all daemons."""
         return "".join(log.read_text() for log in self.folder.glob("daemon-*.log"))
 
-    def follow_advice(self, *flags):
+    def follow_advice(self):
         """Runs the last command that a daemon's log has asked for."""
 
         def last():
             return max((line for line in self.log().splitlines() if "`tenure " in line), default="")
 
-        self.pod.cli(*eventually(last, "it asks for an operator").split("`")[1].split()[1:], *flags)
+        self.pod.cli(*eventually(last, "it asks for an operator").split("`")[1].split()[1:])
+
+    def give_up_lost_disks(self):
+        """Makes the files that a daemon's log has last asked for."""
+        advice = r"servers (\[.*\]) have empty files.*`touch (\S+)`"
+
+        def lines():
+            return re.findall(advice, "\n".join(sorted(self.log().splitlines())))
+
+        servers, name = eventually(lines, "it asks for the disks")[-1]
+        for server in json.loads(servers):
+            (self.daemons[server].dir / name).touch()
 
     def dial(self, server, secret=None):
         """A connection to its daemon, on which the handshake has been made."""

@@ -360,7 +360,7 @@ def test_a_gateway_gives_an_error_if_every_copy_has_lost_its_writes(rig):
         rig.daemons[server].start()
 
     def is_begun_anew():
-        rig.follow_advice()
+        rig.give_up_lost_disks()
         time.sleep(FAILOVER_S)
         return any(rig.ask(server, STAGED)[0] == DONE for server in HOMES[STAGED])
 

@@ -9,6 +9,7 @@ import socket
 import struct
 import subprocess
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import nbd
@@ -83,9 +84,10 @@ def test_a_last_copy_whose_disk_has_gone_back_is_not_served_and_wipes_nothing(ri
     eventually(lambda: refuses_with("waiting for all the homes"), "it waits for the others")
     for server in others:
         rig.daemons[server].start()
+    if disk == "empty":
+        rig.give_up_lost_disks()
     eventually(lambda: refuses_with("--force"), "it asks for an operator")
-    advice = rig.log().split("`tenure ")[1].split("`")[0]
-    rig.pod.cli(*advice.split())
+    rig.follow_advice()
     rig.mend()
     register.check()
 
@@ -103,25 +105,41 @@ def test_a_last_copy_whose_disk_is_not_mounted_yet_keeps_what_it_alone_had(rig, 
     def is_served():
         return any(rig.ask(server, VOLUME)[0] == DONE for server in HOMES)
 
-    eventually(lambda: "--force" in rig.log() or is_served(), "it asks for an operator")
+    eventually(lambda: "`touch " in rig.log() or is_served(), "it asks for an operator")
     rig.daemons[last].kill()
     disk.rename(file)
     rig.mend()
     register.check()
 
 
-def test_a_volume_none_of_whose_disks_is_mounted_waits_for_them(rig, register):
+@pytest.mark.parametrize("twist", [None, "an old file beneath", "a new set"])
+def test_a_volume_none_of_whose_disks_is_mounted_waits_for_them(rig, register, twist):
+    _, dropped, _ = primary_and_others(rig)
+    old = rig.file(dropped, VOLUME).read_bytes()
+    rig.daemons[dropped].kill()
+    register.write()
+    rig.mend()
+    register.write()
     kill_at_once(rig, HOMES)
     files = {server: rig.file(server, VOLUME) for server in HOMES}
     for server, file in files.items():
         file.rename(file.with_suffix(".away"))
+        file.with_suffix(".lost").touch()  # From before the start, so it says nothing.
+        if twist == "an old file beneath" and server == dropped:
+            file.write_bytes(old)
         rig.daemons[server].start()
 
     def asks_for_an_operator():
         assert all(rig.ask(server, VOLUME)[0] != DONE for server in HOMES)
-        return "--force" in rig.log()
+        return "`touch " in rig.log()
 
     eventually(asks_for_an_operator, "it asks for an operator")
+    if twist == "a new set":
+        # To the primary this is what a replacement of the others looks like.
+        rig.pod.cli("shards", f"{VOLUME}={primary_and_others(rig)[0]}", "--force")
+        for _ in range(20):
+            time.sleep(0.05)
+            asks_for_an_operator()
     for server, file in files.items():
         rig.daemons[server].kill()
         file.with_suffix(".away").rename(file)

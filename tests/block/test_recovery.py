@@ -131,12 +131,12 @@ def test_copies_in_doubt_wait_for_a_blank_home_that_the_set_lacks(rig, disk):
 
     def asks_for_an_operator():
         assert all(rig.ask(server, VOLUME)[0] != DONE for server in HOMES)
-        return "--force" in rig.log()
+        return f"servers [{last}] have empty files" in rig.log()
 
     eventually(asks_for_an_operator, "it asks for an operator")
     assert rig.candidates(VOLUME) == others
     if disk == "lost":
-        rig.follow_advice("--restart-map")
+        rig.give_up_lost_disks()
         register.acknowledged -= 1
     else:
         rig.daemons[last].kill()
@@ -157,6 +157,7 @@ def test_copies_in_doubt_that_have_one_version_and_differ_wait_for_an_operator(r
     check_what_is_answered(rig, register)
     rig.daemons[DROPPED].kill()
     rig.file(DROPPED, VOLUME).unlink()
-    rig.pod.cli("shards", f"{VOLUME}={KEPT[0]},{KEPT[1]}", "--force", "--restart-map")
+    rig.daemons[DROPPED].start()
+    rig.give_up_lost_disks()
     rig.mend()
     register.check()
