@@ -3,6 +3,7 @@
 #include <absl/strings/numbers.h>
 
 #include "cli/remote/diagnosis.h"
+#include "cli/remote/key_survey.h"
 #include "cli/remote/text.h"
 #include "cli/server.h"
 #include "server/launch/join.h"
@@ -61,6 +62,26 @@ Result<std::optional<Authority>> prepare(Changing& changing, const Folders& fold
   if (!same) return tl::unexpected(same.error());
   changing.bad_input = false;
   return authority;
+}
+
+// Any process may take the call, and one of 0.2.0 would decide a replacement with no regard to
+// sets.
+Result<v1::ChangeResponse> decide_replacement(Changing& changing,
+                                              const v1::ChangeRequest& request) {
+  const auto pod = changing.target.client.describe();
+  if (!pod) return fail("{}", pod.error().error_message());
+  if (decode<pod::PodMap>(pod->map()).value_or(pod::PodMap()).format < 2) {
+    const auto status = changing.status();
+    if (!status) return tl::unexpected(status.error());
+    const Ids old = find_old_release(*status, changing.target.client.options());
+    if (!old.empty()) {
+      return fail(
+          "refused, and nothing has changed: release 0.2.0 runs on {}, and guards no replacement. "
+          "First install this release there, or stop the process",
+          name_all("server", old));
+    }
+  }
+  return changing.decide(request);
 }
 
 Result<LocalPod> open_local_pod(Changing& changing) {
@@ -151,7 +172,7 @@ Result<std::string> replace_locally(Changing& changing, const Replacement& wante
   const uint32_t id = wanted.id;
   auto pod = open_local_pod(changing);
   if (!pod) return tl::unexpected(pod.error());
-  const auto map = changing.decide(request).and_then(map_in);
+  const auto map = decide_replacement(changing, request).and_then(map_in);
   if (!map) return tl::unexpected(map.error());
   const bool serving = map->standing_of(ServerId(id)) == pod::Standing::kServing;
 
@@ -171,7 +192,7 @@ Result<std::string> replace_locally(Changing& changing, const Replacement& wante
   // During the drain a group may have lost a memory, or a set have gained the server. So the pod is
   // asked again.
   return (serving ? drain(changing, {id}) : "")
-      .and_then([&](const auto&) { return changing.decide(request); })
+      .and_then([&](const auto&) { return decide_replacement(changing, request); })
       .map_error([&](const std::string& error) {
         return serving ? fmt::format(
                              "{}. It may be drained by now: `tenure server undrain {}` "
@@ -255,8 +276,11 @@ Result<std::string> replace(Changing& changing, const Replacement& wanted, const
   }
   const auto authority = prepare(changing, folders);
   if (!authority) return tl::unexpected(authority.error());
-  return changing.decide(request).and_then(map_in).and_then(
-      [&](const pod::PodMap& map) { return write_folders(map, {wanted.id}, folders, *authority); });
+  return decide_replacement(changing, request)
+      .and_then(map_in)
+      .and_then([&](const pod::PodMap& map) {
+        return write_folders(map, {wanted.id}, folders, *authority);
+      });
 }
 
 }  // namespace tenure::cli

@@ -100,18 +100,33 @@ struct KeySurvey {
   std::map<std::string, std::vector<uint32_t>> by_digest;
 };
 
-}  // namespace
-
-std::vector<Finding> survey_keys(const v1::StatusResponse& status, const client::Options& options) {
+std::map<uint32_t, std::future<Pinged>> ping_all(const v1::StatusResponse& status,
+                                                 const client::Options& options) {
   std::map<uint32_t, std::future<Pinged>> asked;
   for (const auto& server : status.servers()) {
     if (!server.process_up()) continue;
     asked[server.id()] =
         std::async(std::launch::async, ping_for_keys, server.grpc(), options, status.pod_id());
   }
+  return asked;
+}
+
+}  // namespace
+
+std::vector<Finding> survey_keys(const v1::StatusResponse& status, const client::Options& options) {
   KeySurvey survey;
-  for (auto& [server, reply] : asked) survey.add(server, reply.get());
+  for (auto& [server, reply] : ping_all(status, options)) survey.add(server, reply.get());
   return survey.findings();
+}
+
+std::vector<uint32_t> find_old_release(const v1::StatusResponse& status,
+                                       const client::Options& options) {
+  std::vector<uint32_t> old;
+  for (auto& [server, asked] : ping_all(status, options)) {
+    const Pinged reply = asked.get();
+    if (reply && reply->keys_digest().empty()) old.push_back(server);
+  }
+  return old;
 }
 
 }  // namespace tenure::cli
