@@ -7,8 +7,8 @@
 **Cause.** 0.2.0 stops when it decodes a map of a higher format. But a map of format 2 has more fields, so it took each for damaged. The made-up next release of `tests/upgrade` left the map as it was.
 
 **Fix.** Whoever asks for the map says which format it reads, and 0.2.0 says so by its silence. One that is too old gets a stub: the fields of format 1, and the true format.
-It stops, and keeps the stub, which bars its next start too. A release that reads the format ignores that file, since it lacks the stamps and swaps of its version.
+It stops, and [may keep the stub](bug-old-process-forgets-that-it-is-too-old.md), which then bars its next start too. A release that reads the format ignores that file, since it lacks the stamps and swaps of its version.
 
 **Test.** `test_a_process_of_the_last_release_stops_in_an_upgraded_pod` in `tests/upgrade`.
 
-**Cost.** A field in a message. The old process runs for about a timeout before it asks, and may hold its cell's groups up for that long. Its server loses the map that it had kept, and learns it anew.
+**Cost.** A field in a message. Its server loses the map that it had kept, and learns it anew.

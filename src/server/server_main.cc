@@ -43,9 +43,7 @@ Result<> check_format(const pod::PodMap& map) {
 Result<pod::Layout> first_layout(const Config& config, const KeptFile& kept_map) {
   return CurrentLayout::from(config)
       .map([&](const pod::Layout& given) {
-        auto map = decode<pod::PodMap>(kept_map.read().value_or(""));
-        // An older release has kept it as it stopped. It lacks what this one must go by.
-        if (map && map->is_stub() && check_format(*map)) map.reset();
+        const auto map = decode<pod::PodMap>(kept_map.read().value_or(""));
         const pod::Layout layout = pod::first_layout(given, map, config.server.id);
         return has_place_in(layout, config) ? layout : given;
       })

@@ -7,6 +7,7 @@
 #include "base/clock.h"
 #include "fabric/carrier_test.h"
 #include "pod/core/messages.h"
+#include "pod/map/stamps.h"
 
 namespace tenure::fabric {
 namespace {
@@ -21,7 +22,8 @@ class ProcessDriverTest : public testing::Test, private pod::Observer {
     driver->stop();
   }
 
-  void tell_of(const pod::PodMap& map) {
+  void tell_of(pod::PodMap map) {
+    pod::stamp_pod(map, layout.shape().pod);
     const Bytes news = encode(pod::Item(pod::MapNews{map.version, encode(map)}));
     driver->submit([news](pod::Node& node) { node.on_message(kB, news); });
   }

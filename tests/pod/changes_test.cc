@@ -313,6 +313,7 @@ TEST_F(ChangesTest, AProcessStartsFromTheMapThatItKeptOnlyIfThatIsNewerAndSound)
   const Layout given = layout;
   begin(Drain{{first}});
   PodMap kept = layout.map();
+  stamp_pod(kept, layout.shape().pod);
   EXPECT_EQ(first_layout(given, kept, first).map().version, 1);
   EXPECT_EQ(first_layout(layout, given.map(), first).map().version, 1);
   kept.groups.pop_back();

@@ -5,6 +5,7 @@
 #include "base/check.h"
 #include "pod/core/messages.h"
 #include "pod/harness/scripted_pod.h"
+#include "pod/map/stamps.h"
 #include "pod/shapes.h"
 
 namespace tenure::pod::script {
@@ -25,6 +26,7 @@ TEST(ForgottenShards, AProposalThatWasTakenForOneIsStillAnswered) {
     PodMap map = pod.layout().map();
     map.version = version;
     map.shards = shards;
+    stamp_pod(map, pod.layout().shape().pod);
     const Bytes news = encode(Item(MapNews{version, encode(map)}));
     tell_leader([&](Node& node) { node.on_message(ServerId(1), news); });
   };

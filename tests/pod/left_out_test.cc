@@ -2,6 +2,7 @@
 
 #include "pod/core/messages.h"
 #include "pod/harness/scripted_pod.h"
+#include "pod/map/stamps.h"
 #include "pod/shapes.h"
 
 namespace tenure::pod::script {
@@ -13,6 +14,7 @@ TEST(LeftOut, AServerThatARestartedMapHasForgottenOverwritesNoNotice) {
   PodMap map = pod.layout().map();
   map.version = 1000;
   map.servers.pop_back();
+  stamp_pod(map, pod.layout().shape().pod);
   pod.deliver(ServerId(4), [news = encode(Item(MapNews{map.version, encode(map)}))](Node& node) {
     node.on_message(ServerId(0), news);
   });

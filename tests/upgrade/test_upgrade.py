@@ -136,11 +136,12 @@ def test_a_pod_of_the_last_release_rolls_under_load_and_its_backup_restores(tmp_
 
 
 @pytest.fixture
-def last_pod(tmp_path):
+def last_pod(tmp_path, request):
     if not LAST.exists():
         pytest.skip("the repository has no history to build 0.2.0 from")
     pod = LocalPod(tmp_path / "pod")
-    flags = ["--servers=6", "--racks=6", "--shards=50", "--durability=disk", "--timeout-ms=1500"]
+    flags = ["--servers=6", "--racks=6", "--shards=50", "--durability=disk"]
+    flags.append(f"--timeout-ms={getattr(request, 'param', 1500)}")
     subprocess.run([LAST / "tenure", "up", "--dir", pod.dir, "--detach", *flags], check=True)
     try:
         pod.attach()
@@ -158,14 +159,22 @@ def test_a_dead_server_is_replaced_only_once_no_leader_runs_the_last_release(las
         done = tenure("server", "replace", 4, *via, *like, check=False)
         return done.stderr if done.returncode else ""
 
+    def servers_refusal():
+        answer = pod.call("Change", pb.ChangeRequest(replace={"server": 4}), via=2)
+        assert answer.verdict != pb.ChangeResponse.DECIDED
+        return answer.reason
+
     keep(pod, 7, [3, 4])
     restart_as(pod, 2, THIS)
     tenure("server", "drain", 2, "--dir", pod.dir)  # So it leads nothing.
-    eventually(lambda: "runs release 0.2.0" in refusal(), "an old leader is a bar")
+    eventually(lambda: "runs release 0.2.0" in servers_refusal(), "an old leader is a bar")
+    via[1] = pod.json["servers"][0]["grpc"]
+    assert "release 0.2.0 runs on" in refusal()
     for server in 0, 1, 3, 5:
         restart_as(pod, server, THIS)
     tenure("server", "drain", 4, "--dir", pod.dir)
-    eventually(lambda: "still runs" in refusal(), "the old machine is a bar")
+    eventually(lambda: "still runs" in servers_refusal(), "the old machine is a bar")
+    assert "release 0.2.0 runs on server 4" in refusal()
 
     for program in pod.processes[4], pod.memories[4]:
         program.kill()
@@ -196,3 +205,16 @@ def test_a_process_of_the_last_release_stops_in_an_upgraded_pod(last_pod):
         pod.call("Describe", pb.DescribeRequest()).map
         == pod.call("Describe", pb.DescribeRequest(), via=1).map
     )
+
+
+@pytest.mark.parametrize("last_pod", [6000], indirect=True)
+def test_a_process_of_the_last_release_is_stopped_before_it_claims_a_group(last_pod):
+    pod, process = last_pod, last_pod.processes[0]
+    for server in pod.servers:
+        restart_as(pod, server, THIS)
+    assert "format 2" in pod.cli("upgrade").stdout
+    process.stop()
+    run_as(process, LAST)
+    too_old = subprocess.run(process.command, capture_output=True, text=True, timeout=60)
+    assert "event=too_old" in too_old.stdout + too_old.stderr
+    assert "group=" not in too_old.stdout + too_old.stderr

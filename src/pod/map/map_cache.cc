@@ -1,5 +1,6 @@
 #include "pod/map/map_cache.h"
 
+#include "pod/map/stubs.h"
 #include "pod/record_format.h"
 
 namespace tenure::pod {
@@ -20,6 +21,7 @@ bool extends(const PodMap& newer, const PodMap& older) {
 
 void MapCache::offer(PodMap map) {
   if (map.version <= version() || !map.may_belong_to(context_.layout.shape().pod)) return;
+  if (is_stray_stub(map)) return;
   if (context_.self.value >= map.servers.size()) {
     is_left_out_ = true;
     return;
@@ -65,6 +67,14 @@ void MapCache::take(const Path& from, const MapNews& news) {
     if (auto map = decode<PodMap>(*news.map)) offer(*std::move(map));
     ask_after_ = kLongAgo;
   }
+}
+
+void MapCache::stop_if_too_old(const Report& report) {
+  const Layout& layout = context_.layout;
+  const PodMap& own = layout.map();
+  if (report.health != Health::kAlive || report.sign.newest_format >= own.format) return;
+  if (layout.cell_of(report.server) != layout.cell_of(context_.self)) return;
+  batcher_.send({report.server}, encode(Item(MapNews{own.version, encode(own.stub())})));
 }
 
 void MapCache::tend_notices(CellId cell, bool responsible) {
@@ -134,6 +144,8 @@ void MapCache::read_map(ServerId memory, Region buffer, Head head, bool responsi
                    const bool sound =
                        checksum(answer.data, context_.layout.shape().pod.value) == head.checksum;
                    auto map = sound ? decode<PodMap>(answer.data) : std::nullopt;
+                   // The map that a restored pod begins with has no stamps either.
+                   if (map && is_stray_stub(*map) && *map != context_.layout.map()) map.reset();
                    if (map && map->version == head.version) return offer(*std::move(map));
                    if (responsible && map_for_notices().version > 0)
                      write_map(memory, buffer, answer);
