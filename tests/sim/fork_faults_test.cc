@@ -115,6 +115,32 @@ TEST_F(BadSpareInMidFork, SoIsTheMemberThatHadTheLog) {
   scheduler.run_for(30s);
 }
 
+// These two are about the oracle. A recovery may find a memory gone, and fork as it comes back.
+TEST_F(BadSpareInMidFork, ExcusesAnotherForkIfItHungDuringTheBallot) {
+  at_first_write([&] { pod.memory(spare).slow_disk(1h); });
+  recover();
+  const Instant began = simulation.harness.now();
+  pod.memory(spare).set_hung(true);
+  scheduler.run_for(1s);
+  pod.memory(spare).set_hung(false);
+  const Recoverability oracle = simulation.auditor.recoverability(GroupId(0));
+  EXPECT_TRUE(oracle.is_fork_held_up(spare, began));
+  EXPECT_FALSE(oracle.is_fork_held_up(spare, simulation.harness.now()));
+  scheduler.run_for(30s);
+}
+
+TEST_F(BadSpareInMidFork, ExcusesNoOtherForkBeforeTheWaitNorByAShortPause) {
+  at_first_write([&] { pod.memory(spare).slow_disk(1h); });
+  recover();
+  const Instant began = simulation.harness.now();
+  pod.memory(spare).pause();
+  scheduler.run_for(1ms);
+  for (const ServerId id : pod.servers())
+    EXPECT_FALSE(simulation.auditor.recoverability(GroupId(0)).is_fork_held_up(id, began));
+  pod.memory(spare).resume();
+  scheduler.run_for(30s);
+}
+
 // They could be a majority of members that no record which was found names.
 TEST_F(BadSpareInMidFork, IsWaitedForIfThreeFail) {
   const std::vector<ServerId> members = simulation.harness.layout.first_memories(GroupId(0));

@@ -109,6 +109,7 @@ Proposal& LogOracle::find_or_add(consensus::Accepted accepted) {
   }
 
   Proposal& added = store_.emplace_back(Proposal{accepted.ballot, std::move(accepted.record)});
+  added.posted_at = harness_.now();
   proposals_.by_position.emplace(position, &added);
   if (harness_.verbose()) {
     harness_.note("  g{}: ballot {} proposes {}..{}", group_, added.ballot, position,
@@ -149,18 +150,21 @@ void LogOracle::ballot_begun(ServerId process) {
   const auto parted = std::ranges::count_if(
       members, [&](const Member& member) { return pod_.wire.is_parted(process, member.memory); });
   const bool is_in_touch = 2 * parted < std::ssize(members);
-  if (is_in_touch) began_in_touch_.insert(process);
-  if (!can_do_without_restart() || (is_in_touch && (recoverability().is_fork_held_up(process) ||
-                                                    !can_do_without_restart(process)))) {
+  if (is_in_touch) began_in_touch_.emplace(process, harness_.now());
+  if (!can_do_without_restart() ||
+      (is_in_touch && (recoverability().is_fork_held_up(process, harness_.now()) ||
+                       !can_do_without_restart(process)))) {
     began_stuck_.insert(process);
   }
 }
 
-// A memory may be cut off before the process has noticed that it is back. No record follows a fork
-// that is held up, so to replace it loses nothing.
+// A recovery may find a memory gone at any moment, and fork before it has noticed that it is back.
+// No record follows a fork that is held up, so to replace it loses nothing.
 bool LogOracle::was_needed_by(ServerId process) const {
+  const auto began = began_in_touch_.find(process);
   return began_stuck_.contains(process) ||
-         (began_in_touch_.contains(process) && recoverability().is_fork_held_up(process));
+         (began != began_in_touch_.end() &&
+          recoverability().is_fork_held_up(process, began->second));
 }
 
 // The heart of Paxos: a higher ballot has heard of every decision, and proposes nothing against it.

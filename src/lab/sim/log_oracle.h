@@ -55,8 +55,8 @@ class LogOracle {
   std::vector<Proposal*> ever_decided_;
   std::map<consensus::Ballot, Instant> first_record_at_;
   std::set<ServerId> began_stuck_;  // Processes whose last ballot began when it could not resume.
-  // Processes that could reach most members when their last ballot began.
-  std::set<ServerId> began_in_touch_;
+  // Processes that could reach most members when their last ballot began, and when that was.
+  std::map<ServerId, Instant> began_in_touch_;
 };
 
 }  // namespace tenure::sim

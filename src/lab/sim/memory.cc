@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/overloaded.h"
+#include "lab/sim/bounds.h"
 #include "lab/sim/pod.h"
 #include "lab/sim/trace_text.h"
 #include "pod/format.h"
@@ -166,6 +167,7 @@ void Memory::rot(memory::Address at) {
 }
 
 void Memory::run_host(bool found_no_files) {
+  note_silence();
   is_hung_ = false;
   harness_.on_fault();
   disk_.condition = memory::Condition::kSound;
@@ -191,12 +193,24 @@ void Memory::run_host(bool found_no_files) {
   set_disk(health_);
 }
 
+bool Memory::seems_dead() const {
+  return !running() ||
+         (is_stalled() && harness_.now() - stalled_at_ > harmless_pause(harness_.plan));
+}
+
+void Memory::note_silence() {
+  if (seems_dead()) seemed_dead_at_ = harness_.now();
+  if (!is_stalled()) stalled_at_ = harness_.now();
+}
+
 void Memory::pause() {
+  note_silence();
   harness_.on_fault();
   ++pauses_;
 }
 
 void Memory::resume() {
+  note_silence();
   harness_.on_fault();
   if (--pauses_ > 0) return;
   for (Arrival& arrival : std::exchange(unread_, {})) admit(std::move(arrival));
@@ -204,6 +218,7 @@ void Memory::resume() {
 }
 
 void Memory::set_hung(bool hung) {
+  note_silence();
   if (running()) host_->set_hung(is_hung_ = hung);
   harness_.scheduler.after(0ns, [this] { advance(); });
 }

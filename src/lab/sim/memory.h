@@ -31,8 +31,9 @@ class Memory {
   ServerId id() const { return id_; }
   bool running() const { return host_ != nullptr; }
   bool live() const { return running() && pauses_ == 0; }
-  // Neither its host nor its disk hangs, and that is not full.
-  bool works() const { return live() && !is_hung_ && !disk_.store.failing() && sync_time_ < 10s; }
+  // At some moment since then it was down, or had been paused or hung for long enough to show.
+  bool seemed_dead_since(Instant time) const { return seems_dead() || seemed_dead_at_ > time; }
+  bool is_disk_full_or_hung() const { return disk_.store.failing() || sync_time_ >= 10s; }
   bool was_full_since(Instant time) const { return disk_.store.failing() || full_until_ >= time; }
   const memory::RamStore& store() const { return disk_.store; }
   Incarnation incarnation() const { return disk_.identity.incarnation; }
@@ -92,6 +93,10 @@ class Memory {
     memory::Request request;
   };
 
+  bool is_stalled() const { return pauses_ > 0 || is_hung_; }
+  bool seems_dead() const;
+  // Before it starts, or a stall begins or ends.
+  void note_silence();
   Disk blank_disk() const;
   void tamper(Back back);
   std::optional<memory::Address> damage(memory::Region region);
@@ -121,6 +126,8 @@ class Memory {
   std::unique_ptr<memory::Host> host_;
   uint32_t pauses_ = 0;
   bool is_hung_ = false;
+  Instant stalled_at_{};
+  Instant seemed_dead_at_ = kLongAgo;
   std::vector<Arrival> unread_;
   Instant busy_until_{};
   Instant next_advance_ = kNever;

@@ -17,6 +17,7 @@ struct Proposal {
   consensus::Ballot ballot;
   consensus::Record record;
   std::vector<Acknowledgement> acknowledgements;
+  Instant posted_at;
   Instant read_by;  // Its takeover was over by then, so no later heir counts.
   // An operator has since restarted the log, which frees the memories to forget this.
   bool superseded = false;

@@ -39,16 +39,31 @@ bool Recoverability::can_resume(std::optional<ServerId> led_by, Doubt doubt) con
          can_load(newest->record, newest_of);
 }
 
-bool Recoverability::is_fork_held_up(ServerId process) const {
+bool Recoverability::is_fork_held_up(ServerId process, Instant since) const {
   std::optional<consensus::Accepted> newest;
   for (const ServerId id : stored_log_.memories()) {
     if (!pod_.memory(id).running() || pod_.wire.is_parted(process, id)) continue;
     auto held = stored_log_.newest_in(pod_.memory(id));
     if (held && (!newest || outranks(*held, *newest))) newest = std::move(held);
   }
-  return newest && newest->record.starts_branch() &&
-         std::ranges::any_of(memories_of(newest->record), [&](ServerId id) {
-           return !pod_.memory(id).works() || pod_.wire.is_parted(process, id);
+  if (!newest || !newest->record.starts_branch()) return false;
+  const bool has_waited = has_waited_for(newest->record, process);
+  return std::ranges::any_of(memories_of(newest->record), [&](ServerId id) {
+    const Memory& memory = pod_.memory(id);
+    return memory.seemed_dead_since(since) || pod_.wire.is_parted(process, id) ||
+           (has_waited && memory.is_disk_full_or_hung());
+  });
+}
+
+// The wait is 16 s as shipped. It begins in the step that posts the fork, so a beat is allowed for.
+bool Recoverability::has_waited_for(const Record& fork, ServerId process) const {
+  const auto& tuning = pod_.harness.plan.tuning;
+  const Instant long_ago = pod_.harness.now() - 16 * tuning.patience + tuning.heartbeat;
+  const consensus::Ballot ballot = fork.forks.back().ballot;
+  const auto [first, end] = proposals_.by_position.equal_range(fork.position);
+  return consensus::proposer_of(ballot) == process &&
+         std::any_of(first, end, [&](const auto& known) {
+           return known.second->ballot == ballot && known.second->posted_at <= long_ago;
          });
 }
 

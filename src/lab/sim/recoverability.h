@@ -19,9 +19,10 @@ class Recoverability {
     kNone,
   };
 
-  // Whether the newest record is a fork, which needs all its memories, and one of them is of no use
-  // to this process now. Nothing tells that from a death.
-  bool is_fork_held_up(ServerId process) const;
+  // Whether the newest record is a fork, which needs all its memories, and this process may replace
+  // it. Any may, if one of them is cut off or has seemed dead since then. For a disk that is full
+  // or hangs only the process that forked may, after its wait.
+  bool is_fork_held_up(ServerId process, Instant since) const;
   // Whether the memories that are running have all that a takeover needs; or, given a
   // process, those of them that it is not cut off from.
   bool can_resume(std::optional<ServerId> led_by = {}, Doubt doubt = Doubt::kAsNow) const;
@@ -38,6 +39,7 @@ class Recoverability {
  private:
   using Newest = std::map<ServerId, std::optional<consensus::Accepted>>;  // By memory.
 
+  bool has_waited_for(const consensus::Record& fork, ServerId process) const;
   bool can_load(const consensus::Record& record, const Newest& newest_of) const;
 
   Pod& pod_;
