@@ -62,5 +62,51 @@ TEST(FutureStamps, DoNotDelayTheFailoverAfterAnExit) {
   EXPECT_LE(in_ms(failover_after_a_start_with(1h, /*exits=*/true)), in_ms(kTimeToFailOver));
 }
 
+// All clocks were ahead, and are right again when all processes but one restart. That one still
+// tells of their old runs. Returns the most new tokens that a shard got on the server that it had.
+int renewals_after_restarts(uint64_t seed, Duration down_for) {
+  Plan plan = lasting_plan(seed, /*servers=*/16);
+  plan.load = {};
+  Simulation simulation(std::move(plan));
+  Scheduler& scheduler = simulation.harness.scheduler;
+  Pod& pod = simulation.pod;
+  for (const Duration error : {Duration(1h), Duration(0s)}) {
+    scheduler.run_for(1s);
+    for (const ServerId id : pod.servers()) {
+      pod.process(id).skew(error);
+      pod.memory(id).skew(error);
+    }
+  }
+  scheduler.run_for(1500ms);
+  for (const ServerId id : pod.servers()) {
+    if (id != kVictim) pod.process(id).crash();
+  }
+  scheduler.run_for(down_for);
+  for (Process& process : pod.processes) {
+    if (!process.running()) process.start();
+  }
+
+  // By group, index and primary.
+  std::map<std::tuple<GroupId, uint32_t, int32_t>, std::set<Epoch>> tokens;
+  scheduler.run_for(1s);
+  for (GroupId group; group.value < simulation.harness.layout.groups(); ++group) {
+    for (const ownership::Early* failover : simulation.auditor.failovers_after(group, Epoch())) {
+      for (const auto& [index, value] : failover->values)
+        tokens[{group, index, value.primary}].insert(failover->epoch);
+    }
+  }
+  EXPECT_FALSE(simulation.harness.failure());
+  size_t most = 0;
+  for (const auto& [tenant, epochs] : tokens) most = std::max(most, epochs.size());
+  return static_cast<int>(most);
+}
+
+TEST(FutureStamps, DoNotMakeOneRestartCountAsThree) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    for (const Duration down_for : {5ms, 20ms, 38ms})
+      EXPECT_EQ(renewals_after_restarts(seed, down_for), 1) << seed << ", " << in_ms(down_for);
+  }
+}
+
 }  // namespace
 }  // namespace tenure::sim
