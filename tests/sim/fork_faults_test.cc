@@ -116,13 +116,12 @@ TEST_F(BadSpareInMidFork, SoIsTheMemberThatHadTheLog) {
 }
 
 // These two are about the oracle. A recovery may find a memory gone, and fork as it comes back.
-TEST_F(BadSpareInMidFork, ExcusesAnotherForkIfItHungDuringTheBallot) {
-  at_first_write([&] { pod.memory(spare).slow_disk(1h); });
+TEST_F(BadSpareInMidFork, ExcusesAnotherForkIfItSeemedDeadDuringTheBallot) {
+  at_first_write([&] { pod.memory(spare).pause(); });
   recover();
   const Instant began = simulation.harness.now();
-  pod.memory(spare).set_hung(true);
   scheduler.run_for(1s);
-  pod.memory(spare).set_hung(false);
+  pod.memory(spare).resume();
   const Recoverability oracle = simulation.auditor.recoverability(GroupId(0));
   EXPECT_TRUE(oracle.is_fork_held_up(spare, began));
   EXPECT_FALSE(oracle.is_fork_held_up(spare, simulation.harness.now()));

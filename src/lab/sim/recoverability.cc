@@ -47,24 +47,28 @@ bool Recoverability::is_fork_held_up(ServerId process, Instant since) const {
     if (held && (!newest || outranks(*held, *newest))) newest = std::move(held);
   }
   if (!newest || !newest->record.starts_branch()) return false;
-  const bool has_waited = has_waited_for(newest->record, process);
+  const bool may_give_up = may_give_up_on_disks(newest->record, process);
   return std::ranges::any_of(memories_of(newest->record), [&](ServerId id) {
     const Memory& memory = pod_.memory(id);
     return memory.seemed_dead_since(since) || pod_.wire.is_parted(process, id) ||
-           (has_waited && memory.is_disk_full_or_hung());
+           (may_give_up && memory.is_disk_full_or_hung());
   });
 }
 
 // The wait is 16 s as shipped. It begins in the step that posts the fork, so a beat is allowed for.
-bool Recoverability::has_waited_for(const Record& fork, ServerId process) const {
-  const auto& tuning = pod_.harness.plan.tuning;
-  const Instant long_ago = pod_.harness.now() - 16 * tuning.patience + tuning.heartbeat;
+// A recovery that a death has called for need not wait, though that memory is back.
+bool Recoverability::may_give_up_on_disks(const Record& fork, ServerId process) const {
   const consensus::Ballot ballot = fork.forks.back().ballot;
   const auto [first, end] = proposals_.by_position.equal_range(fork.position);
-  return consensus::proposer_of(ballot) == process &&
-         std::any_of(first, end, [&](const auto& known) {
-           return known.second->ballot == ballot && known.second->posted_at <= long_ago;
-         });
+  const auto found =
+      std::find_if(first, end, [&](const auto& known) { return known.second->ballot == ballot; });
+  if (found == end) return false;
+  const Instant posted = found->second->posted_at;
+  const auto& tuning = pod_.harness.plan.tuning;
+  const bool has_waited = pod_.harness.now() - posted >= 16 * tuning.patience - tuning.heartbeat;
+  const auto has_died = [&](ServerId id) { return pod_.memory(id).seemed_dead_since(posted); };
+  return (has_waited && consensus::proposer_of(ballot) == process) ||
+         std::ranges::any_of(memories_of(fork), has_died);
 }
 
 // A buffer will do only for the entry that the record names: nothing else shows that one won.
