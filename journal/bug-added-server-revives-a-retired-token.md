@@ -2,6 +2,8 @@
 
 **Showed.** After the token was changed on every server, `server add` gave the newcomer the operator's old `secrets.toml`. The leaked token drained a server through it.
 
+**Found by** the separate reviews of 0.2.0.
+
 **Cause.** `add` and `replace` copied the files beside `--like` and never compared them with the pod's.
 
 **Fix.** `Describe` gives a digest of the server's key, tokens, names and authorities. Both commands refuse files with another, before they change anything, and say where to get the right ones.

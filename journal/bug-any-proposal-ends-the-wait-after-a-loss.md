@@ -2,6 +2,8 @@
 
 **Showed.** A restored set was {X}, though X had since been dropped. The pod named nobody, but a client that knew nothing of the loss proposed X, and won. It was written down in a review of the promises and their checks.
 
+**Found by** a fix of 0.3.0 or a separate review of one. Which was not recorded.
+
 **Cause.** [The wait](bug-recovery-names-a-copy-that-needs-no-other.md) takes a proposal for the word of a data path that will compare its copies.
 
 **Fix.** A proposal for a shard that waits counts only if it repeats that loss's `lost_through`, as a change of a set does. The leader leaves any other out of seals, failovers and records of early values.

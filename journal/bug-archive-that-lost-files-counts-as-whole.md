@@ -2,6 +2,8 @@
 
 **Showed.** Two of three memories' archive came back from a snapshot. `doctor` was content, and `server replace` erased the last copy.
 
+**Found by** the separate reviews of 0.2.0.
+
 **Cause.** Nobody compared the archive with the journal, and a host had no way to tell a leader. A memory whose archive was away counted as whole too.
 
 **Fix.** The host [keeps an inventory](../docs/archive.md#when-it-has-lost-files) of its files. Its info says when that has changed, and the memory is

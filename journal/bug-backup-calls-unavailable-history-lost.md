@@ -3,6 +3,8 @@
 **Showed.** One entry was lost, and a later checkpoint failed to be read for three seconds. The backup left out all the sound segments in between, and
 exited with 0.
 
+**Found by** the separate reviews of 0.2.0.
+
 **Cause.** The archive gave the end of whatever bracket it had reached as the next checkpoint, and did not say why it got no nearer. The scrub gave up
 as far by the same call.
 

@@ -2,6 +2,8 @@
 
 **Showed.** A restored pod lost some of its old epochs, and its backup was called whole.
 
+**Found by** a fix of 0.3.0 or a separate review of one. Which was not recorded.
+
 **Cause.** Any gap before the last fork was taken for one that an operator had given up, whenever it came about.
 
 **Fix.** Every gap counts, until `--accept-lost` covers it.

@@ -2,6 +2,8 @@
 
 **Showed.** It warned of that, and exited with 0.
 
+**Found by** a fix of 0.3.0 or a separate review of one. Which was not recorded.
+
 **Cause.** A leader that only reads leaves out the newest record, which may not be decided.
 
 **Fix.** At the end of such a log the exporter inspects the memories afresh. If majorities hold the record under one ballot, it is exported. If a majority never acknowledged it, the log is whole without it. Otherwise the command exits with 1. A record that can be read may still wait for its sync, so a host's info lists those buffers, and they do not count.

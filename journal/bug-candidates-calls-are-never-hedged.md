@@ -2,6 +2,8 @@
 
 **Showed.** Behind a cut, `SetCandidates` and `GetCandidates` stayed `UNAVAILABLE` however often they were repeated, while a read of the same shard was decided.
 
+**Found by** the separate reviews of 0.2.0.
+
 **Cause.** Hedging knew only of `Answers`. The other calls came back with status OK, so nothing moved the client.
 
 **Fix.** `hedges.h` and `hedges.py` say for each kind of call what a second server may do better, and what to take from its answer. An operator's call is repeated whole.

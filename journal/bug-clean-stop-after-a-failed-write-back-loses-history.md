@@ -3,6 +3,8 @@
 **Showed.** With `durability = "memory"`, a thin volume was full for a moment. Five hosts later stopped with exit code 0, and after the reboot had
 lost their votes and settled epochs.
 
+**Found by** the separate reviews of 0.2.0.
+
 **Cause.** Linux reports a failed write-back once. The stop met that error, read the journal through the cache, synced a fresh descriptor, and vouched
 for it in the reserve.
 

@@ -2,6 +2,8 @@
 
 **Showed.** With standard output on a full disk, `status --json` and `read` aborted, and `status` exited with 0. A plan with a key of 200,000 parts was a segmentation fault.
 
+**Found by** the separate reviews of 0.2.0.
+
 **Cause.** Nothing caught what the libraries throw, nothing checked the last flush, and the TOML library recurses over nested tables.
 
 **Fix.** `main` reports both errors and exits with 1. One function parses every TOML file, and bounds its dots.

@@ -3,6 +3,8 @@
 **Showed.** A write was held up, and its client died. Its gateway then put it over the write of the client's successor. A write whose answer was lost
 took effect twice in the same way.
 
+**Found by** the separate reviews of 0.2.0.
+
 **Cause.** The gateway met a refusal for an old count by sending the write again with the new one.
 
 **Fix.** It looks for its client before each try. The refusal carries the bytes that are there: if they are the write's, it is done. If a try went

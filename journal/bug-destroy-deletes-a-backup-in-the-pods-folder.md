@@ -2,6 +2,8 @@
 
 **Showed.** So did any other file there. And `server add` wrote over a server of another pod whose settings it could not load.
 
+**Found by** a fix of 0.3.0 or a separate review of one. Which was not recorded.
+
 **Cause.** The whole directory was removed. Settings that could not be loaded were taken for absent.
 
 **Fix.** Only a pod's own files go, as when `init` fails. The file `stand-ins` was at first left behind, and `tenure up` then refused the folder. `server add` writes only where there is no server, or one that is known to be this pod's.

@@ -2,6 +2,8 @@
 
 **Showed.** A restored pod held back every shard that had a set. `doctor` said to bring back "what is named below", and named nothing. Its other advice was refused without `--force`.
 
+**Found by** a fix of 0.3.0 or a separate review of one. Which was not recorded.
+
 **Cause.** Status counted those shards with the ones whose candidates are dead.
 
 **Fix.** A group's status names one that is withheld, and `doctor` gives both ways on.

@@ -3,6 +3,8 @@
 **Showed.** The set of a volume shrank to one server, which came back with an empty folder. The volume read as zeros, and the two whole copies were
 refilled with them. An old snapshot did the same.
 
+**Found by** the separate reviews of 0.2.0.
+
 **Cause.** Nothing in a file said whether it was as new as the set, so a sole member was always believed. A refill began by erasing the version of the
 copy.
 

@@ -2,6 +2,8 @@
 
 **Showed.** A short outage of shared storage lost a decided epoch on five hosts, which kept their votes.
 
+**Found by** the separate reviews of 0.2.0.
+
 **Cause.** What a failed sync of a log may have dropped was written again from the journal. A replay that could read nothing reported success, and the
 journal was then replaced.
 

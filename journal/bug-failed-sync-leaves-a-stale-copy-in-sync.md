@@ -3,6 +3,8 @@
 **Showed.** A daemon exited on a failed sync, restarted, passed the comparison and rejoined. Once its pages had left the cache it served the block as
 it was before an acknowledged write.
 
+**Found by** the separate reviews of 0.2.0.
+
 **Cause.** Linux keeps pages that it failed to write, marked clean, and the digests were taken of those.
 
 **Fix.** A copy drops its file's cached pages when it starts.

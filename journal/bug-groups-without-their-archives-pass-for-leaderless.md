@@ -2,6 +2,8 @@
 
 **Showed.** While a shared archive was unmounted, `server replace` of a dead server was refused unless forced, changes of the map waited, and `vouch` said that working groups still waited.
 
+**Found by** a fix of 0.3.0 or a separate review of one. Which was not recorded.
+
 **Cause.** A group was taken to have a leader if some memory was filled, and [one whose archive is away no longer is](bug-archive-that-lost-files-counts-as-whole.md).
 
 **Fix.** A leader's status says `led`.

@@ -2,6 +2,8 @@
 
 **Showed.** A host that was stopped or killed while its archive hung never finished exiting, and kept its locks and ports, if another program had been first to wait for the same path.
 
+**Found by** a fix of 0.3.0 or a separate review of one. Which was not recorded.
+
 **Cause.** Linux lets no signal end that wait, and a process lives for as long as any of its threads.
 
 **Fix.** Each visit to the archive is made by a child process that shares the host's RAM and none of its descriptors (`run_apart`). A copy locks its log's folder in the archive, so that it cannot overtake

@@ -2,6 +2,8 @@
 
 **Showed.** A spare's disk hung in its syncs, before or after its grant. The recovery never ended, and status said that the group had a leader and needed none.
 
+**Found by** a fix of 0.3.0 or a separate review of one. Which was not recorded.
+
 **Cause.** A fork needs every memory that answers, and this one answered reads.
 
 **Fix.** Status and the preview name the memory, and say to stop its host and recover again. So they do for a disk that fills after its grant.

@@ -3,6 +3,8 @@
 **Showed.** Three of the pod map's five hosts hung, one after another, while `doctor` said that all was well. Then the pod could not be changed. Groups collected hung members too.
 A disk that hung in its syncs counted as a vote, stayed in the pod map's log, was chosen as a spare again and again, and held a recovery up.
 
+**Found by** the separate reviews of 0.2.0.
+
 **Cause.** Only a request for a grant showed either, and while leaders stay nobody makes one.
 
 **Fix.** A process's probe now needs the host's CPU, and a host says when its disk hangs (`SyncWatch`). Either makes the memory stuck, also through a relay. One rule, `why_absent`, then serves

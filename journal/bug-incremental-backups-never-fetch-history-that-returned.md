@@ -2,6 +2,8 @@
 
 **Showed.** Epochs that were out of reach at one backup were missing from all later ones, which reported no loss.
 
+**Found by** the separate reviews of 0.2.0.
+
 **Cause.** Only the ends of the base were known, and not its gaps.
 
 **Fix.** `--since` reads the whole chain, asks the pod for each gap, and reports those that remain. A restore merges the files by position. So a damaged file anywhere in the chain is noticed too.

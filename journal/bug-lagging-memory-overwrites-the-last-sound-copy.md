@@ -2,6 +2,8 @@
 
 **Showed.** An entry rotted in four logs. The fifth memory returned with it in its buffer, and the leader wrote over that.
 
+**Found by** the separate reviews of 0.2.0.
+
 **Cause.** A memory's own record may be a loser, and only the newest record could show that it was not.
 
 **Fix.** A fetch takes that record where a damaged copy begins with six of the eight bytes of its checksum, since only decided entries reach a log.

@@ -2,6 +2,8 @@
 
 **Showed.** With five slow disks of eight and leaders that stalled twice a second, no takeover finished, and a group settled nothing.
 
+**Found by** the separate reviews of 0.2.0.
+
 **Cause.** A leader's grace went by the cell's third fastest disk, though a group's majority may be its three slowest.
 
 **Fix.** It goes by the third slowest. Where fewer slow disks hold a group up, needless takeovers [back off](bug-overload-feeds-itself.md).

@@ -2,6 +2,8 @@
 
 **Showed.** A daemon never got through to its process. It was stopped, and its last request, `leaving`, came after the next run had called. That run was told to stop, and the server lost its shards. A tester suspected it.
 
+**Found by** a fix of 0.3.0 or a separate review of one. Which was not recorded.
+
 **Cause.** Any life that the process had not met counted as the newest.
 
 **Fix.** A run whose first word is `leaving` has nothing to give up. If another has called, it is answered and passed over.

@@ -2,6 +2,8 @@
 
 **Showed.** A process stalled with a change in hand. The library repeated it elsewhere, and the caller made the next. The process woke and decided the first again.
 
+**Found by** the separate reviews of 0.2.0.
+
 **Cause.** A change named no map, so a late try could not be told from a new call.
 
 **Fix.** The map has [stamps](../docs/pod-map.md#late-tries), and a try whose subject has been changed since it was made does nothing. The libraries name the map that they saw. For other clients the process notes its own as the call arrives, or, just after a stall, the one from before it: the call may have lain unread.

@@ -2,6 +2,8 @@
 
 **Showed.** One restore was refused and the next succeeded. A restore of a copy of the backup, at another site, then had lower tokens.
 
+**Found by** the separate reviews of 0.2.0.
+
 **Cause.** The refused one was counted. More generally, a copy knows nothing of the count beside the original, which a drill raises too.
 
 **Fix.** A restore is counted just before it can be started. `tenure backup` makes the count's file, which names its own inode and time of birth. Where that file is absent or a copy, a restore asks for `--after-epoch`. Backups that were saved straight to two folders have two counts, so the user's home has one too, also where `HOME` is not set. Sites that share nothing are [still open](bug-sites-that-share-nothing-restore-out-of-order.md).

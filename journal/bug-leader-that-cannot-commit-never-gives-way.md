@@ -2,6 +2,8 @@
 
 **Showed.** A leader reached three memories, of which one had a full or hung disk. It kept its groups for good, though its cell-mates reached four sound ones.
 
+**Found by** the separate reviews of 0.2.0.
+
 **Cause.** Its fitness counted the members that answered, and not those that worked.
 
 **Fix.** A process is less fit while absent members hold up its ballot and silent ones could make up for them (`Campaign::is_cut_off`). It stays so once it is deposed, until that changes,

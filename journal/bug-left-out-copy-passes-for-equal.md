@@ -3,6 +3,8 @@
 **Showed.** A primary took over twice in one epoch, and left out a copy with an abandoned write. One write later all had the same version. After a
 recovery that copy was put back unread, and a confirmed write was gone.
 
+**Found by** the separate reviews of 0.2.0.
+
 **Cause.** Only the epoch set the members apart from those left out.
 
 **Fix.** A version also holds the pod's version of the set, which every takeover and every drop raises.

@@ -2,6 +2,8 @@
 
 **Showed.** While a memory host restarted, `nobody` bound its socket's name, and later relayed the handshake with rings of its own. It got a grant, and its write was taken.
 
+**Found by** the separate reviews of 0.2.0.
+
 **Cause.** An abstract Unix socket has no owner and no mode, and frames in rings are not signed.
 
 **Fix.** The socket is a file in `ram_dir`, which only the daemons' user can enter.

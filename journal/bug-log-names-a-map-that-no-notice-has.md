@@ -3,6 +3,8 @@
 **Showed.** All processes but one died within a beat of a change of the map. The survivor left every shard without a primary for a second, and for as long as the map's own
 memories were down, though the group's were all up. Even a shard whose set had only that survivor left got none.
 
+**Found by** a fix of 0.3.0 or a separate review of one. Which was not recorded.
+
 **Cause.** A leader wrote [the map's version](bug-old-map-gives-shards-to-former-candidates.md) in its log at once, and the map in the notices only at its next beat. And a leader that was
 behind made no move at all, not even one that every map would make. In a late seal it also took a shard from a live server that had been given it at once.
 

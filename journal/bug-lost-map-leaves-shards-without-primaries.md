@@ -2,6 +2,8 @@
 
 **Showed.** The map's log and all notices were spoilt, and every process that had the map died. The survivor led the group, and left its shards without primaries.
 
+**Found by** a fix of 0.3.0 or a separate review of one. Which was not recorded.
+
 **Cause.** The group's log had only the map's version, so a leader with an older one could not know who was listed, or drained.
 
 **Fix.** That record has an extract too: the servers that are not serving, and the lists of the group's shards that have no sets. A leader that lacks the map replaces dead primaries by it.

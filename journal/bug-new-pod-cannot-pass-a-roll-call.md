@@ -2,6 +2,8 @@
 
 **Showed.** On a busy machine, three of five memories were wiped just after `tenure up`, and `tenure recover` refused. `test_recovering_groups_and_the_pod_map` failed once in this way.
 
+**Found by** a fix of 0.3.0 or a separate review of one. Which was not recorded.
+
 **Cause.** A new process is like one that was reinstalled: it remembers no map until it has read the map's log, and one had not yet managed to.
 
 **Fix.** Whatever makes a local pod writes `remembered` for each of its processes. The folders of `tenure init` are copied to their machines, where that file would count for nothing.

@@ -2,6 +2,8 @@
 
 **Showed.** After a recovery that lost all history, the routine backup wrote a nearly empty file over the good one, and exited with 0.
 
+**Found by** the separate reviews of 0.2.0.
+
 **Cause.** The writer never looked at the file that it replaced.
 
 **Fix.** A file is replaced only if the new backup holds every stretch of it, and of the backups that go on from it, on the same branch of the same pod. Any other is renamed to `NAME.kept-CHECKSUM`, where its chain finds it. Refusing instead would have left a recovered pod without routine backups. A backup that lacks history, or whose map may be old, exits with 1.

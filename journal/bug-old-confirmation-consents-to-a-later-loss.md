@@ -3,6 +3,8 @@
 **Showed.** A server froze with a confirmed `Recover`. The group was recovered elsewhere, and later lost its majority again. The server woke, and the
 group was forked with nobody asked.
 
+**Found by** the separate reviews of 0.2.0.
+
 **Cause.** A confirmation named a group and nothing else, and its deadline was on a clock that leaves pauses out.
 
 **Fix.** A preview has a name: the newest record, the incarnations of the memories, and how much is kept. A confirmation repeats it. One without a

@@ -2,6 +2,8 @@
 
 **Showed.** One server was cut off while the pod grew. The other first servers were put back from [images](bug-old-images-of-every-server-pass-a-roll-call.md), with empty disks, and the new ones were off. It was found while that bug was mended.
 
+**Found by** a fix of 0.3.0 or a separate review of one. Which was not recorded.
+
 **Cause.** The absentee had run all along, and so bore the roll call out. Old copies of more `memory_dir`s than `rollbacks` do the same.
 
 **Fix.** **Open.** Take a second run in which the others are switched off just when the images are taken, the pod never grows, and they lose their memories' disks. The absentee hears the same silence in both,

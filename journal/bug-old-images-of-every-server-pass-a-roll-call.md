@@ -2,6 +2,8 @@
 
 **Showed.** As with [copies](bug-old-copies-of-every-process-dir-pass-a-roll-call.md), but each `process_dir` came back with its inodes, as from a snapshot of the root disk. It was noted when that bug was mended.
 
+**Found by** a fix of 0.3.0 or a separate review of one. Which was not recorded.
+
 **Cause.** The images said that they remembered the first map, and the roll call rested on nothing else.
 
 **Fix.** No process can tell that from a pod that never grew and has lost its memories' disks. We had concluded that there was no fix. But the operator can tell, and already has a way to say so.

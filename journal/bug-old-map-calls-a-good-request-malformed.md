@@ -2,6 +2,8 @@
 
 **Showed.** A server was cut off while shards and a server were added. It answered `INVALID_ARGUMENT` for them, which ended a table for good.
 
+**Found by** the separate reviews of 0.2.0.
+
 **Cause.** Numbers were judged by the process's own map, and nothing asked whether that was the newest.
 
 **Fix.** A number beyond the map is malformed only once a pre-vote among the map's memories has found no newer map (`MapCheck`). Otherwise the call is `UNAVAILABLE`, and clients go elsewhere. A number that no map could have is malformed at once.

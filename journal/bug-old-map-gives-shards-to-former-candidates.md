@@ -2,6 +2,8 @@
 
 **Showed.** A process stood still while `tenure shards` took it out of some lists. The others exited, and it named itself for up to ten epochs.
 
+**Found by** the separate reviews of 0.2.0.
+
 **Cause.** A group's log did not say by which map it was written. The guard for added shards ended by a timer, and a version that was heard of only once was asked of the dead and never looked for again.
 
 **Fix.** A leader writes its map's version in the log before any record that rests on it. One that is behind the log reads the notices at once, and until it has that map gives no shard to anybody new (`Candidacy`). The timer is gone: a restarted map has a higher version. Any process that has heard of a newer map rereads the notices until it has it.

@@ -2,6 +2,8 @@
 
 **Showed.** A memory died while the fork was written. The group neither resumed nor accepted another recovery.
 
+**Found by** the separate reviews of 0.2.0.
+
 **Cause.** A fork needs all its memories, and the silent one might yet have voted.
 
 **Fix.** Another fork may replace one that is unfinished, on the conditions of the first.

@@ -2,6 +2,8 @@
 
 **Showed.** With the 16th checkpoint lost everywhere, the sixteen segments before it read as unavailable for ever. A 256th would have hidden 256.
 
+**Found by** the separate reviews of 0.2.0.
+
 **Cause.** An old segment was found only through the index of a later checkpoint.
 
 **Fix.** Where a checkpoint cannot be read, the archive searches backwards from it for the last one that can (`consensus/search.cc`), and that one's

@@ -2,6 +2,8 @@
 
 **Showed.** With two of five memories down and one clock an hour behind, groups went at half pace and fell behind without limit.
 
+**Found by** the separate reviews of 0.2.0.
+
 **Cause.** A tick needs three clocks, and the third was the wrong one. Nothing allowed for a log that is behind.
 
 **Fix.** A time that has been reached stays reached. The leader carries it forward by its monotonic clock, never beyond the pod's time, and only while that differs from the majority's by over an epoch, so that drift does not add up.

@@ -3,6 +3,8 @@
 **Showed.** After a recovery and a restart, a volume never served if one disk was late once in each pass, and the log told the operator to remove a
 file. A refill started over for ever in the same way.
 
+**Found by** the separate reviews of 0.2.0.
+
 **Cause.** Digests had the timeout of a client's write, and a late one counted as a different one.
 
 **Fix.** The comparison waits as long as for a first answer, and tells a copy that went away from one that differs. The patience for a refill doubles

@@ -3,6 +3,8 @@
 **Showed.** Once, a checker on real pods saw shard 7 with primary 5 in an epoch for which it had recorded the sets [3, 2], [3] and [3, 1, 2]. That run's data are gone, and it had
 not recorded changes of sets whose calls ended in errors. So that one case cannot be traced.
 
+**Found by** the separate reviews of 0.2.0.
+
 **Cause.** The simulator's auditor could not have said either: it looked only at values that began a tenure, and excused those that a failover had passed over. Now it holds **every** value of
 every epoch, changed or not, against the set at that point of the log: when the value is decided, and again when it settles. Three ways lead to such an alarm.
 

@@ -3,6 +3,8 @@
 **Showed.** The only surviving disk gave EIO for two seconds while the operator confirmed. The recovery had shown "known through 22", kept nothing,
 and wrote over the only copy.
 
+**Found by** the separate reviews of 0.2.0.
+
 **Cause.** The leader forked with whatever its fetch had brought, and took a read that failed for the end of the log.
 
 **Fix.** `consensus/salvage.cc` notes each memory that failed a read beyond the end that it found, and no branch starts while there is one.

@@ -3,6 +3,8 @@
 **Showed.** After a power cut that left the journals older than the logs, epochs that lay in all five logs were given up. With no journals, all
 history was.
 
+**Found by** the separate reviews of 0.2.0.
+
 **Cause.** The log was read only up to the newest record in a buffer, and not at all if there was none.
 
 **Fix.** A host says where each log ends, and the search starts there. A log that had been recovered before cannot be checked without its forks, which

@@ -2,6 +2,8 @@
 
 **Showed.** A pod grew, lost power, and its first servers came back reinstalled. `tenure recover` forked groups that had moved to the servers which were still off.
 
+**Found by** the separate reviews of 0.2.0.
+
 **Cause.** Nothing vouched for the map. By the first map there was no other cell to hear from.
 
 **Fix.** The process that takes `Recover` needs a quorum of the map's log, or a roll call in which every server remembers ([the rule](../docs/pod-map.md#is-the-map-the-newest)). A majority of servers would not do: a lone process can move a group. Only a few that the asker itself heard until they fell silent are excused.

@@ -2,6 +2,8 @@
 
 **Showed.** 0.2.0 recovered a group, which went on. Every journal was lost. The next recovery kept the log only up to the first.
 
+**Found by** a fix of 0.3.0 or a separate review of one. Which was not recorded.
+
 **Cause.** A branch's checksums are seeded with the ballot of its fork, and 0.2.0 wrote that only into the buffers.
 
 **Fix.** That ballot is the millisecond of the recovery and a server's id, and the fork's checkpoint says which epoch had ticked. So every ballot of those ten seconds is tried on one short entry

@@ -2,6 +2,8 @@
 
 **Showed.** The set was {X} at a backup, and later {P}. The restored pod named X. A data path that ignored `lost_through` served the old copy, since it had nobody to drop.
 
+**Found by** a fix of 0.3.0 or a separate review of one. Which was not recorded.
+
 **Cause.** The doubt barred only changes of a set. Any set whose servers had all been dropped needs none.
 
 **Fix.** A loss takes the primary from every shard that has a set, and the pod gives it no other until a client [that knows of the loss](bug-any-proposal-ends-the-wait-after-a-loss.md) proposes one, or an operator ends the doubt. A data path that compares its

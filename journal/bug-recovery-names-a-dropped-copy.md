@@ -2,6 +2,8 @@
 
 **Showed.** The set was {P, X}, and P dropped X. A recovery, or a restore, lost that record. X was named, and its ordinary `SetCandidates`, which dropped P, was decided.
 
+**Found by** the separate reviews of 0.2.0.
+
 **Cause.** The pod said that the set was in doubt, in `GetCandidates`, and held nobody to it.
 
 **Fix.** A set is in doubt from a loss until its next change, and a primary can make that change only by repeating `lost_through`. An operator's `--force` does it too.

@@ -2,6 +2,8 @@
 
 **Showed.** One entry since the last checkpoint was damaged on the disks that were left. The new branch began there, and was written over the sound entries after it.
 
+**Found by** a fix of 0.3.0 or a separate review of one. Which was not recorded.
+
 **Cause.** An entry says only what changed, so the state after a hole was taken to be unknown altogether.
 
 **Fix.** The logs are searched for all that is sound beyond the hole (`consensus/holes.h`). That goes to every memory, and the branch starts after it, with the primaries, sets and refusals that it names.

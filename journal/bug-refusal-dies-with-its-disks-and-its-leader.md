@@ -2,6 +2,8 @@
 
 **Showed.** As [before](bug-recovery-forgets-a-refusal.md), but the processes restarted too.
 
+**Found by** a fix of 0.3.0 or a separate review of one. Which was not recorded.
+
 **Cause.** Nothing that is left knows of the refusal.
 
 **Fix.** **Open.** It concerns only far epochs: a recovery writes off every epoch for which a near proposal can have been refused. Take a second run in which the proposal was never made before the loss.

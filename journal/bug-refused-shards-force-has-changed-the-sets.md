@@ -2,6 +2,8 @@
 
 **Showed.** With a removed server or an unknown shard in its input, the command was refused, and a copy that was out of date had become the primary.
 
+**Found by** the separate reviews of 0.2.0.
+
 **Cause.** It forced the sets before the `Change` that checks the input. And `SetCandidates` took servers that had been removed.
 
 **Fix.** The `Change` goes first, and a later failure says what has changed. A leader refuses a list that gains a removed server.

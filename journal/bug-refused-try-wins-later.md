@@ -2,6 +2,8 @@
 
 **Showed.** A first try lay in a stalled process. Its repeat was `REFUSED` as too far ahead. The epoch came near, the process woke, and the value was decided.
 
+**Found by** the separate reviews of 0.2.0.
+
 **Cause.** Each try was judged anew, and nothing remembered a refusal. No server can tell a late try from a new call.
 
 **Fix.** A refusal is a record in the group's log, and stays in its checkpoints until the epoch settles. Nothing takes a proposal that it names. Calling far epochs `UNAVAILABLE` would have been shorter, but the API promises to refuse them.

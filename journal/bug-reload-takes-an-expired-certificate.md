@@ -2,6 +2,8 @@
 
 **Showed.** No client could connect to that server, and `doctor` said that all was well.
 
+**Found by** the separate reviews of 0.2.0.
+
 **Cause.** Only the pair of certificate and key was checked, and `doctor` asked one server.
 
 **Fix.** A reload and `--check` judge the dates and the purpose. Each file is read once, for both ports. A start only complains, so that neither a wrong clock nor a lapse stops epochs. `doctor` pings every process, and names those that take no call, whose keys differ or end soon, or whose reload failed.

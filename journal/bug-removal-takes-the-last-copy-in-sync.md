@@ -2,6 +2,8 @@
 
 **Showed.** A server was removed for good though a shard had no other copy: when the set shrank during the removal, when two removals ran at once, and when the shard's group had no leader.
 
+**Found by** the separate reviews of 0.2.0.
+
 **Cause.** One check, from a status taken before the change was decided, in which silence counted as a yes.
 
 **Fix.** It is a condition of the last step too: every group, by the newest map, must report no set that needs a leaving server. A copy counts only if its server is up, and the set is not in doubt. From that map on a leader

@@ -2,6 +2,8 @@
 
 **Showed.** The set was {3}. `tenure server replace 3` exited with 0, and the blank machine became the primary.
 
+**Found by** the separate reviews of 0.2.0.
+
 **Cause.** A replacement looked at memories, and never at sets.
 
 **Fix.** It asks as a removal does, unless it has `--force`. Before it answers, the process takes the server out of every other set, each at the version that was judged.

@@ -2,6 +2,8 @@
 
 **Showed.** The replacement of X left the set {Y}. X's old storage daemon still ran, so Y added it again. The blank machine then passed for a copy in sync.
 
+**Found by** a fix of 0.3.0 or a separate review of one. Which was not recorded.
+
 **Cause.** A set names ids and not machines, and the map did not record that a swap was to come.
 
 **Fix.** The map notes the server and its memory's incarnation, and a leader lets no set gain it. The replacement is decided only after a look at the sets by that map.

@@ -2,6 +2,8 @@
 
 **Showed.** One machine saved backups to the folders of two sites. One site restored twice. The other then restored without `--after-epoch`, a year behind.
 
+**Found by** a fix of 0.3.0 or a separate review of one. Which was not recorded.
+
 **Cause.** Each folder's count took itself for the only one.
 
 **Fix.** `tenure backup` notes the first folder in the user's home. A count in any other passes for a copy, and asks for `--after-epoch`, except with that same home, which counts for all folders.

@@ -3,6 +3,8 @@
 **Showed.** Three machines with most of the map's memories were cut off, and the process of one was down. The other two added servers. Then all three disks were lost, and those two stayed off.
 The roll call excused them, and the old map passed for the newest.
 
+**Found by** a fix of 0.3.0 or a separate review of one. Which was not recorded.
+
 **Cause.** The asker had heard them before the cut, and had had company ever since. It was enough to hear any one other process. And after a power cut with `durability = "memory"`,
 files that showed no change excused the silent too, though they might lack half a minute of writes.
 

@@ -2,6 +2,8 @@
 
 **Showed.** In a review. A daemon on another machine outlasts that reboot, which takes the list of runs. A run from before it had a higher stamp than its successor.
 
+**Found by** a separate review of the fixes of 0.3.0.
+
 **Cause.** Stamps came from the monotonic clock, which begins again at each boot.
 
 **Fix.** They come from the wall clock, and never fall while the process runs.

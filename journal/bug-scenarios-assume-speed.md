@@ -2,6 +2,8 @@
 
 **Showed.** On two starved cores `in-sync` failed 6 runs of 10, with no violation: "the primaries could not change their candidates". `memories` failed once, with a group that had rightly stopped.
 
+**Found by** the separate reviews of 0.2.0.
+
 **Cause.** The bench made one primary's call after another, each of up to a second. And `memories` took a third memory's data on time, though the first was not yet refilled.
 
 **Fix.** The primaries call side by side. A fault with `after_repairs` is put off until every memory is whole, and the run fails if it never strikes. No limit was changed.

@@ -3,6 +3,8 @@
 **Showed.** A sector that gave EIO was never written again, and rot behind it was never mended. A refill could not get past an entry whose only holder
 gave errors.
 
+**Found by** the separate reviews of 0.2.0.
+
 **Cause.** A fetch took a failed read for silence, and a read of up to 1 MiB fails whole.
 
 **Fix.** Such a read is `kUnreadable`. A fetch narrows it down to the entry, and the scrub makes a gap of that. To all others the copy may still

@@ -2,6 +2,8 @@
 
 **Showed.** Two sites each take their own backups. A restores twice, and is lost. B restores without `--after-epoch`, a year behind A's second.
 
+**Found by** a fix of 0.3.0 or a separate review of one. Which was not recorded.
+
 **Cause.** Take two runs. In one, A never restores, and B's is the pod's first restore. In the other, A has restored after an epoch of its choice, and is lost. B's restore reads its backup, its count, its home and its clock,
 and all four are the same in both, since A acts only after B's backup was taken, and tells nobody. So B does the same in both. In the first it must go on. In the second, whatever epoch it takes, A may have chosen a higher one.
 

@@ -2,6 +2,8 @@
 
 **Showed.** Each archive stalled for 3 s. A read with 15 s to spare was `UNAVAILABLE`.
 
+**Found by** a fix of 0.3.0 or a separate review of one. Which was not recorded.
+
 **Cause.** A host gave up on a block after a second, and so did the server that had asked the leader. On a busy machine the thread that reads also ran at background priority.
 
 **Fix.** A host still reports its archive after a second, and leaders then ask it last, but it lets a reader wait until one block has taken 5 s.

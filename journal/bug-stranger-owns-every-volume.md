@@ -3,6 +3,8 @@
 **Showed.** One frame to a daemon's port read a volume, two for each copy ended it for good, and requests whose replies were never taken grew the
 daemon without limit.
 
+**Found by** the separate reviews of 0.2.0.
+
 **Cause.** Nobody was authenticated, and a daemon read on while its replies piled up.
 
 **Fix.** Both ends answer a challenge with an HMAC, under a key made from the pod's write token or `secret_file`. A caller has 2 s for that. Nothing

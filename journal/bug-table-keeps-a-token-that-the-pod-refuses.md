@@ -2,6 +2,8 @@
 
 **Showed.** A process restarted, and a failover gave its shard to the same server. The daemon's table was away for that epoch. It never heard of the new tenure, and `SetCandidates` was `DEPOSED` for good.
 
+**Found by** the separate reviews of 0.2.0.
+
 **Cause.** `Settled` listed only values that differ, and a `Failover` was sent only until its tick.
 
 **Fix.** A table notes each tenure that begins with the same primary. `Settled` lists those shards, and marks them as `renewed`, also through fan-out caches. Both libraries begin a tenure there. An `early` watch is sent

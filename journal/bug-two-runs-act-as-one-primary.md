@@ -2,6 +2,8 @@
 
 **Showed.** (a) After a restart of the process, a table with no `life` first gave the new run the old run's token. (b) A run that an exclusive table had replaced dropped the other copies with its old token, and was told `DECIDED`.
 
+**Found by** the separate reviews of 0.2.0.
+
 **Cause.** (a) A watch began at the newest settled epoch, though a renewal was decided or due. (b) A new life ended the old run's watches, and nothing in the log.
 
 **Fix.** (a) A watch of a server's shards at its own process says so to the leaders, and begins after any tenure of that server which a restart or a failover has ended. (b) The leader holds a new run's

@@ -2,6 +2,8 @@
 
 **Showed.** The processes of a volume's three homes were killed, and it went on. Then one of its daemons died, and it hung until one of those processes returned.
 
+**Found by** a fix of 0.3.0 or a separate review of one. Which was not recorded.
+
 **Cause.** The pod names only a server whose own process lives, and only the present tenure changes a set.
 
 **Fix.** **Open.** Three ways were weighed, and none was built. The last primary could change the set while the shard is vacant. That takes back what `DEPOSED` promises, and does not help if the primary is the one that dies.

@@ -3,6 +3,8 @@
 **Showed.** With all three daemons alive and their processes dead, a volume hung. A daemon that restarted without its process did not even serve its
 copy.
 
+**Found by** the separate reviews of 0.2.0.
+
 **Cause.** The gateway sent nothing while the pod named nobody. The daemon waited for its table before it listened.
 
 **Fix.** The gateway then tries the homes in turn, and the fences decide. The daemon listens first. A volume still waits if it needs a takeover or

@@ -2,6 +2,8 @@
 
 **Showed.** It was the rest of [limit L27](limits.md) of 0.2.0. While every process kept restarting within `replace_after_ms`, no dead memory was replaced, and four disks of five did not resume after a power cut.
 
+**Found by** a fix of 0.3.0 or a separate review of one. Which was not recorded.
+
 **Cause.** The waits were counted in the RAM of the processes.
 
 **Fix.** A process keeps their lengths in `ram_dir`, and its next run goes on from there (`WaitKeeper`). Time without a process does not count.

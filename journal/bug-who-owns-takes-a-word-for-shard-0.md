@@ -2,6 +2,8 @@
 
 **Showed.** By reading: `who-owns abc ...` would print the primary of shard 0.
 
+**Found by** a fix of 0.3.0 or a separate review of one. Which was not recorded.
+
 **Cause.** `atoi` has no errors.
 
 **Fix.** It refuses what is not a number.

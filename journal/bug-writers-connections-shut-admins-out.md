@@ -2,6 +2,8 @@
 
 **Showed.** A crowd of connections with a write token pushed out every reader, and then no admin or storage daemon could connect.
 
+**Found by** a fix of 0.3.0 or a separate review of one. Which was not recorded.
+
 **Cause.** In a full server only readers gave way.
 
 **Fix.** The role with the most connections gives way. Those of its connections that have called `KeepAlive` go last.

@@ -65,3 +65,4 @@ or [an open bug](../README.md#known-issues) with a test, or has no fix. The last
 | Servers that are replaced while down have lost their disks | They are only switched off | The first is how a pod is repaired, so any number may be. Do not erase a disk that `tenure doctor` still asks for |
 | A caller asks for the coming epoch, names no shard, and means a group that is ahead | It means one that is over 64 ticks behind that | No epoch suits both. `coming_epoch(shard)` does |
 | The pod's clocks have leapt ahead, and a client's link has had a queue ever since | They have leapt less, and it has none | The client's table may pass for current by the length of that queue |
+| Every copy of a volume has restarted, one has a file of the present set, and the others' disks are lost | That file is an old copy, and the other disks are only not mounted | To wait would stop a volume after any power cut that costs a disk |
