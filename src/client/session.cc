@@ -75,6 +75,7 @@ Instant Session::poll() {
   for (const auto& subscription : subscriptions_) due = std::min(due, subscription->poll(instant));
 
   if (std::ranges::any_of(subscriptions_, &Subscription::needs_spare)) {
+    promote_for_watches();
     due = std::min(due, spare_.poll(instant));
   } else {
     spare_.rest();
@@ -94,6 +95,17 @@ void Session::on_main_moved() {
 
 void Session::on_spare_moved() {
   for (const auto& subscription : subscriptions_) subscription->on_spare_moved();
+}
+
+// By all watches together, or each in turn would take the main link from the others.
+void Session::promote_for_watches() {
+  size_t groups = 0;
+  size_t owed = 0;
+  for (const auto& subscription : subscriptions_) {
+    groups += subscription->groups();
+    owed += subscription->groups_owed_to_spare();
+  }
+  if (owed * 2 > groups && spare_.server()) promote(*spare_.server());
 }
 
 void Session::promote(size_t server) {

@@ -41,6 +41,7 @@ class Session {
   Instant poll();
   void on_main_moved();
   void on_spare_moved();
+  void promote_for_watches();
   void promote(size_t server);
 
   const Options options_;

@@ -59,6 +59,7 @@ void Subscription::on_main_moved() {
 void Subscription::on_spare_moved() {
   const auto former = std::exchange(detour_, std::make_shared<Leg>(links_.spare));
   detour_->groups = former->groups;
+  owed_to_spare_ = 0;
   reopen(*detour_);
 }
 
@@ -113,7 +114,9 @@ void Subscription::review_detour(Instant now) {
   // Not always the same, since some may be down for everyone.
   const auto& wanted = overdue.unhelped.empty() ? overdue.groups : overdue.unhelped;
   links_.spare.seek(wanted[mix(spares_tried_) % wanted.size()]);
-  promote_if_better(overdue.helped);
+  const size_t carried =
+      std::ranges::count_if(carriers_, [&](const auto& one) { return one.second == detour_; });
+  owed_to_spare_ = std::min(overdue.helped, carried);
   // A server's time to show that it helps begins when it has been found.
   if (!links_.spare.server()) next_spare_at_ = now + spare_patience_;
   if (now >= next_spare_at_) {
@@ -128,17 +131,11 @@ void Subscription::review_detour(Instant now) {
   }
 }
 
-void Subscription::promote_if_better(size_t helped) {
-  const size_t carried =
-      std::ranges::count_if(carriers_, [&](const auto& one) { return one.second == detour_; });
-  if (std::min(helped, carried) * 2 > progress_->size() && links_.spare.server())
-    links_.did_better(*links_.spare.server());
-}
-
 void Subscription::drop_detours() {
   detour_->streams.clear();
   detour_->groups.clear();
   carriers_.clear();
+  owed_to_spare_ = 0;
 }
 
 void Subscription::review_stall(Instant now) {

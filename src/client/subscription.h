@@ -26,6 +26,9 @@ class Subscription {
   void on_spare_moved();
   bool needs_spare() const { return !detour_->groups.empty(); }
   bool has_every_group() const { return !stopped_ && progress_ && progress_->has_every_group(); }
+  size_t groups() const { return progress_ && !stopped_ ? progress_->size() : 0; }
+  // Those that the spare server delivers in time, and the main one does not.
+  size_t groups_owed_to_spare() const { return owed_to_spare_; }
   // No callback runs after this. It may be called from one.
   void stop();
 
@@ -45,7 +48,6 @@ class Subscription {
   void begin(const v1::PingResponse& pod, Instant now);
   Duration margin() const;
   void review_detour(Instant now);
-  void promote_if_better(size_t helped);
   void drop_detours();
   void review_stall(Instant now);
   grpc::Status why_stalled(Instant now) const;
@@ -76,6 +78,7 @@ class Subscription {
   Instant next_spare_at_ = kNever;
   Duration spare_patience_{};
   size_t spares_tried_ = 0;
+  size_t owed_to_spare_ = 0;
 };
 
 }  // namespace tenure::client

@@ -313,5 +313,21 @@ TEST_F(CutFourWays, LeavesEachOfAClientsWatchesItsGroup) {
   EXPECT_TRUE(comes_to_keep_up(*client));
 }
 
+TEST_F(CutFourWays, MovesNoClientForTheSakeOfOneWatchAmongFour) {
+  std::atomic<int> servers_used = 0;
+  Options options = pod_.options();
+  options.on_move = [&](size_t) { ++servers_used; };
+  options.silence = 5s;  // So that a busy machine does not move it.
+  const auto client = Client::open(options).value();
+  std::vector<Watch> watches;
+  for (uint32_t group = 0; group < FakePod::kGroups; ++group)
+    watches.push_back(watch(*client, {group}));
+  for (uint64_t epoch = 2; epoch < 300; ++epoch) {
+    pod_.settle_through(epoch);
+    std::this_thread::sleep_for(20ms);
+  }
+  EXPECT_EQ(servers_used, 1);
+}
+
 }  // namespace
 }  // namespace tenure::client
