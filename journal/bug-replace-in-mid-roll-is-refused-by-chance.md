@@ -11,3 +11,6 @@
 **Test.** `test_a_dead_server_is_replaced_only_once_no_leader_runs_the_last_release` in `tests/upgrade`.
 
 **Cost.** Until the upgrade, a call to each process. A replacement waits for every process of 0.2.0, even one that leads nothing.
+
+**Since then.** A tester of this fix reached only one old process, through a tunnel, and the pings that failed passed for this release. The command now also heeds the release of the server that it asks.
+That was checked by hand, and has no test.

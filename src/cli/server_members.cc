@@ -74,11 +74,12 @@ Result<v1::ChangeResponse> decide_replacement(Changing& changing,
     const auto status = changing.status();
     if (!status) return tl::unexpected(status.error());
     const Ids old = find_old_release(*status, changing.target.client.options());
-    if (!old.empty()) {
+    // Through a tunnel, the one that answers may be the only one in reach.
+    if (!old.empty() || pod->keys_digest().empty()) {
       return fail(
           "refused, and nothing has changed: release 0.2.0 runs on {}, and guards no replacement. "
           "First install this release there, or stop the process",
-          name_all("server", old));
+          old.empty() ? "the server that was asked" : name_all("server", old));
     }
   }
   return changing.decide(request);
