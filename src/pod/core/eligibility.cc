@@ -9,7 +9,6 @@ const Eligibility::View& Eligibility::view() {
   view_.lives.resize(layout_.servers(), Life::kDoubtful);
   runs_.resize(layout_.servers());
   if (tuning_.fails_over_early) view_.incarnations.resize(layout_.servers());
-  view_.uncontested.resize(view_.incarnations.size());
   for (ServerId id; id.value < layout_.servers(); ++id) review(id);
   return view_;
 }
@@ -39,9 +38,7 @@ void Eligibility::review(ServerId server) {
   has_new_runs_ |= life == Life::kAlive && run.since == kNever;
 
   if (!tuning_.fails_over_early) return;
-  view_.incarnations[server.value] = incarnation;
-  const uint32_t uncontested = membership_.is_run_contested(server) ? 0 : incarnation;
-  const bool is_new = std::exchange(view_.uncontested[server.value], uncontested) != uncontested;
+  const bool is_new = std::exchange(view_.incarnations[server.value], incarnation) != incarnation;
   if (before == Life::kDead) {
     view_.returns += life != Life::kDead;
   } else {

@@ -12,8 +12,7 @@ class Eligibility {
     std::vector<Life> lives;  // By server.
     // Likewise. Only a failover acts on a restart, so a pod that has none records none.
     std::vector<uint32_t> incarnations;
-    std::vector<uint32_t> uncontested;  // The same, with 0 for each that may be of an older run.
-    bool fills_vacancies = true;        // Not while storage daemons are awaited after an outage.
+    bool fills_vacancies = true;  // Not while storage daemons are awaited after an outage.
     // These count what can call for a failover. Suspicion cannot, nor can a change of leader.
     uint64_t changes =
         0;  // A death, a restart that nobody had missed, or the end of a doubt or an outage.

@@ -59,10 +59,6 @@ void Membership::advance() {
     version_ += is_gathering();
     gathering_ends_ = kNever;
   }
-  if (clock_.now() >= contests_end_) {
-    for (Entry& entry : entries_) version_ += std::exchange(entry.is_contested, false);
-    contests_end_ = kNever;
-  }
   if (clock_.now() < doubt_ends_) return;
   doubt_ends_ = kNever;
   doubt_those_before(WallTime::min());
@@ -95,21 +91,9 @@ void Membership::take(Report report, Instant not_before) {
     entry.echo = std::max(entry.echo, report.sign.stamp);
     return;
   }
-  if (report.sign.incarnation != known.sign.incarnation) {
-    entry.is_contested = may_be_older_run(report);
-    if (entry.is_contested) contests_end_ = std::min(contests_end_, clock_.now() + pace_.timeout);
-  }
   entry.heard = std::max(entry.heard, heard);
   report.sign.stamp = std::max(report.sign.stamp, known.sign.stamp);
   record(report);
-}
-
-// A run that is dead may have had a clock that was ahead. Its sign then beats those of the next
-// run, until that has heard of it.
-bool Membership::may_be_older_run(const Report& report) const {
-  const Report& known = report_of(report.server);
-  return known.sign.incarnation != 0 && !is_death(known.health) &&
-         clock_.is_future(report.sign.stamp) && !clock_.is_future(known.sign.stamp);
 }
 
 // One who was cut off with the victim may still hold its last sign. A live process shows a second.

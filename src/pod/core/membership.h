@@ -52,8 +52,6 @@ class Membership {
   const Report& report_of(ServerId server) const { return entries_[server.value].report; }
   Health health_of(ServerId server) const { return report_of(server).health; }
   uint32_t incarnation_of(ServerId server) const { return report_of(server).sign.incarnation; }
-  // Whether that may be an older run than the last. The server has up to a timeout to say so.
-  bool is_run_contested(ServerId server) const { return entries_[server.value].is_contested; }
   Instant heard(ServerId server) const { return entries_[server.value].heard; }
   bool is_dead(ServerId server) const { return lives_[server.value] == Life::kDead; }
   // Whether there is any of which it has had neither a sign nor a verdict.
@@ -89,10 +87,8 @@ class Membership {
     Instant heard = kLongAgo;
     Instant restarted = kLongAgo;
     WallTime echo = WallTime::min();  // The newest sign that was too old to undo a verdict.
-    bool is_contested = false;
   };
 
-  bool may_be_older_run(const Report& report) const;
   bool is_echo(const Entry& entry, const Report& report, Instant heard) const;
   bool proves_wrong(const Report& report, const Report& before) const;
   void record(const Report& report);
@@ -110,7 +106,6 @@ class Membership {
   WallTime doubt_before_ = WallTime::min();
   Instant doubt_ends_ = kNever;
   Instant gathering_ends_ = kNever;
-  Instant contests_end_ = kNever;
   std::optional<ServerId> newest_exit_;
   uint32_t restarts_ = 0;
   bool is_accused_ = false;

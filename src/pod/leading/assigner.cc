@@ -87,7 +87,7 @@ ownership::Failovers Assigner::failovers(std::function<Proposals(Epoch)> proposa
   const Eligibility::View& servers = eligibility_.view();
   effort_ += table_.values().size() / kShardsScannedPerEffort;
   return make_failovers(table_, {.lives = servers.lives,
-                                 .incarnations = servers.uncontested,
+                                 .incarnations = servers.incarnations,
                                  .candidates = candidates(),
                                  .proposals = std::move(proposals),
                                  .furthest = furthest,
