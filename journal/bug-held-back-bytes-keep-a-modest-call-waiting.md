@@ -9,3 +9,5 @@
 **Test.** `test_connections_take_turns_at_having_their_requests_parsed`.
 
 **Cost.** None.
+
+**Left.** A tester of this fix found that 400 connections still do so. It is open as `many-connections-keep-a-modest-call-waiting`.
