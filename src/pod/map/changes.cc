@@ -1,9 +1,12 @@
+// The checks of a change, and the map that begins it.
+
 #include "pod/map/changes.h"
 
 #include <algorithm>
 #include <set>
 
 #include "consensus/quorum.h"
+#include "pod/map/goals.h"
 
 #include "pod/record_format.h"
 
@@ -11,65 +14,6 @@ namespace tenure::pod {
 namespace {
 
 constexpr size_t kLongestAddress = 300;
-
-// The servers that stay in each cell, and the groups that are meant for it or have yet to leave it.
-struct Load {
-  uint32_t servers = 0;
-  uint32_t groups = 0;
-
-  double with(int more) const { return static_cast<double>(groups + more) / servers; }
-};
-
-std::vector<Load> loads_of(const PodMap& map) {
-  std::vector<Load> loads(map.cells());
-  for (ServerId id; id.value < map.servers.size(); ++id) {
-    loads[map.servers[id.value].cell.value].servers += map.stays(id);
-  }
-  for (const auto [home, goal] : map.groups) {
-    ++loads[goal.value].groups;
-    loads[home.value].groups += home != goal;
-  }
-  return loads;
-}
-
-template <typename IsOpen>
-std::optional<CellId> idlest_cell(const Layout& layout, std::span<const Load> loads,
-                                  IsOpen is_open) {
-  std::optional<CellId> best;
-  for (CellId id; id.value < loads.size(); ++id) {
-    const Load& load = loads[id.value];
-    if (load.servers < layout.shape().replicas || load.groups >= kMaxGroupsPerCell) continue;
-    if (is_open(id) && (!best || load.with(1) < loads[best->value].with(1))) best = id;
-  }
-  return best;
-}
-
-void redirect(PodMap::Group& group, CellId goal, std::span<Load> loads) {
-  --loads[group.goal.value].groups;
-  ++loads[goal.value].groups;
-  group.goal = goal;
-}
-
-ptrdiff_t working_memories_in(CellId cell, const PodMap& map, const Layout& layout,
-                              const PodStatus& status) {
-  return std::ranges::count_if(layout.servers_in(cell),
-                               [&](ServerId id) { return map.stays(id) && works(id, status); });
-}
-
-// For a group whose goal has too few servers that stay. Returns whether any cell has room.
-bool choose_goal(PodMap::Group& group, const PodMap& map, const Layout& layout,
-                 const PodStatus& status, std::span<Load> loads) {
-  if (loads[group.home.value].servers >= layout.shape().replicas) {
-    group.goal = group.home;
-    return true;
-  }
-  auto goal = idlest_cell(layout, loads, [&](CellId cell) {
-    return working_memories_in(cell, map, layout, status) >= layout.shape().replicas;
-  });
-  if (!goal) goal = idlest_cell(layout, loads, [](CellId) { return true; });
-  if (goal) redirect(group, *goal, loads);
-  return goal.has_value();
-}
 
 Result<> check_members(const PodMap& map, std::span<const ServerId> servers, Standing at_most) {
   for (const ServerId id : servers) {
@@ -81,13 +25,6 @@ Result<> check_members(const PodMap& map, std::span<const ServerId> servers, Sta
     }
   }
   return {};
-}
-
-// The map replicas may have been short for want of that server.
-void forget_swap(PodMap& map, ServerId id) {
-  if (!map.awaits_swap(id)) return;
-  std::erase_if(map.swaps, [&](const PodMap::Swap& swap) { return swap.server == id; });
-  map.choose_map_replicas();
 }
 
 // Undraining also calls a removal or a replacement off.
@@ -301,12 +238,6 @@ void await_swap(PodMap& map, ServerId id, const PodStatus& status) {
   }
 }
 
-// The old machine may have begun blank too. If it was out of sight, only its age tells it apart.
-bool has_happened(const PodMap::Swap& swap, const ServerStatus& now) {
-  if (swap.old_memory == Incarnation()) return now.blank_since > swap.since;
-  return now.began_blank && now.incarnation != swap.old_memory;
-}
-
 // A map of format 1 cannot await a swap, so the old machine must be gone already. And a leader of
 // 0.2.0 does not say which sets have the server.
 Result<> check_unrecorded_swap(ServerId id, const PodStatus& status) {
@@ -380,36 +311,6 @@ Result<> make(PodMap& map, const Layout&, const Reshard& reshard, const PodStatu
   return {};
 }
 
-// A group moves only if that leaves its new cell no busier than its old.
-void share_groups(PodMap& map, const Layout& layout, const std::vector<bool>& grown) {
-  std::vector<Load> loads = loads_of(map);
-  while (const auto goal = idlest_cell(layout, loads, [&](CellId id) { return grown[id.value]; })) {
-    const auto burden = [&](const PodMap::Group& group) {
-      return group.home == group.goal ? loads[group.home.value].with(-1) : 0;
-    };
-    // Of equals the last, which is likeliest to have come from elsewhere.
-    PodMap::Group& group =
-        *std::ranges::max_element(map.groups.rbegin(), map.groups.rend(), {}, burden);
-    if (burden(group) < loads[goal->value].with(1)) return;
-    redirect(group, *goal, loads);
-  }
-}
-
-void welcome(PodMap& map, const Layout& layout, const PodStatus& status) {
-  // All at once, or groups would be shared out again for each.
-  std::vector<bool> grown(map.cells());
-  for (ServerId id; id.value < map.servers.size(); ++id) {
-    if (map.standing_of(id) != Standing::kJoining) continue;
-    if (!status.servers[id.value].process_up || !status.servers[id.value].memory_up) return;
-    grown[layout.cell_of(id).value] = true;
-  }
-  for (PodMap::Server& server : map.servers) {
-    if (server.standing == Standing::kJoining) server.standing = Standing::kServing;
-  }
-  share_groups(map, layout, grown);
-  map.choose_map_replicas();
-}
-
 }  // namespace
 
 bool works(ServerId id, const PodStatus& status) {
@@ -446,57 +347,6 @@ Result<PodMap> begin_change(const Layout& layout, const Change& change, const Po
   PodMap map = layout.map();
   return std::visit([&](const auto& any) { return make(map, layout, any, status); }, change)
       .map([&] { return std::move(map); });
-}
-
-PodMap carry_on(const Layout& layout, const PodStatus& status,
-                std::span<const ServerId> map_memories) {
-  PodMap map = layout.map();
-  if (status.servers.size() != map.servers.size()) return map;
-
-  std::vector<bool> needed(map.servers.size());
-  for (const ServerId id : map_memories) needed[id.value] = true;
-  bool may_have_last_copy = map.removals_wait;
-  bool is_any_stranded = false;
-  std::vector<Load> loads = loads_of(map);
-  for (const GroupStatus& report : status.groups) {
-    PodMap::Group& group = map.groups[report.id.value];
-    // A leader with an older map could yet choose a memory that is leaving, or take a set that
-    // relies on one.
-    const bool is_current = is_led(report) && report.map_version >= map.version;
-    may_have_last_copy |= !is_current || report.stranded;
-    is_any_stranded |= report.stranded.has_value();
-    const auto has_arrived = [&](ServerId id) {
-      return id.value < needed.size() && map.stays(id) && layout.cell_of(id) == group.goal;
-    };
-    const auto is_back = [&](ServerId id) {
-      return id.value < needed.size() && layout.cell_of(id) == group.home;
-    };
-    const bool is_at_rest = is_current && !report.needs_old_members;
-    if (layout.is_turning_back(report.id)) {
-      for (const ServerId id : layout.servers_in(group.goal)) needed[id.value] = true;
-      if (is_at_rest && std::ranges::all_of(report.memories, is_back)) {
-        choose_goal(group, map, layout, status, loads);
-      }
-    } else if (is_at_rest && std::ranges::all_of(report.memories, has_arrived)) {
-      // Its old cell is needed until the new one has had this map, and has taken it over.
-      if (std::exchange(group.home, group.goal) == group.goal) continue;
-    }
-    for (const ServerId id : layout.servers_in(layout.cell_of(report.id))) needed[id.value] = true;
-    for (const ServerId id : layout.servers_in(group.goal)) needed[id.value] = true;
-  }
-  for (ServerId id; id.value < map.servers.size(); ++id) {
-    if (map.standing_of(id) != Standing::kLeaving || needed[id.value] || may_have_last_copy)
-      continue;
-    map.servers[id.value].standing = Standing::kRemoved;
-    std::erase(map.map_replicas, id);
-    forget_swap(map, id);
-  }
-  map.removals_wait = is_any_stranded && map.has(Standing::kLeaving) && map.format >= 2;
-  for (const PodMap::Swap& swap : layout.map().swaps) {
-    if (has_happened(swap, status.servers[swap.server.value])) forget_swap(map, swap.server);
-  }
-  if (map.has(Standing::kJoining) && !map.is_moving()) welcome(map, layout, status);
-  return map;
 }
 
 }  // namespace tenure::pod

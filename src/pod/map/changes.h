@@ -34,6 +34,8 @@ Result<PodMap> begin_change(const Layout& layout, const Change& change, const Po
 PodMap carry_on(const Layout& layout, const PodStatus& status,
                 std::span<const ServerId> map_memories);
 
+// The map replicas may have been short for want of that server.
+void forget_swap(PodMap& map, ServerId id);
 // Puts working memories in the places of these map replicas, as far as there are any. Those that
 // the map's log has as `map_memories` stay.
 void replace_map_replicas(PodMap& map, std::span<const ServerId> lost, const PodStatus& status,

@@ -6,6 +6,12 @@
 
 namespace tenure::pod {
 
+void forget_swap(PodMap& map, ServerId id) {
+  if (!map.awaits_swap(id)) return;
+  std::erase_if(map.swaps, [&](const PodMap::Swap& swap) { return swap.server == id; });
+  map.choose_map_replicas();
+}
+
 void replace_map_replicas(PodMap& map, std::span<const ServerId> lost, const PodStatus& status,
                           std::span<const ServerId> map_memories) {
   if (status.servers.size() != map.servers.size()) return;

@@ -1,0 +1,76 @@
+#include "pod/map/goals.h"
+
+#include <algorithm>
+
+#include "pod/map/changes.h"
+
+namespace tenure::pod {
+namespace {
+
+template <typename IsOpen>
+std::optional<CellId> idlest_cell(const Layout& layout, std::span<const Load> loads,
+                                  IsOpen is_open) {
+  std::optional<CellId> best;
+  for (CellId id; id.value < loads.size(); ++id) {
+    const Load& load = loads[id.value];
+    if (load.servers < layout.shape().replicas || load.groups >= kMaxGroupsPerCell) continue;
+    if (is_open(id) && (!best || load.with(1) < loads[best->value].with(1))) best = id;
+  }
+  return best;
+}
+
+void redirect(PodMap::Group& group, CellId goal, std::span<Load> loads) {
+  --loads[group.goal.value].groups;
+  ++loads[goal.value].groups;
+  group.goal = goal;
+}
+
+}  // namespace
+
+std::vector<Load> loads_of(const PodMap& map) {
+  std::vector<Load> loads(map.cells());
+  for (ServerId id; id.value < map.servers.size(); ++id) {
+    loads[map.servers[id.value].cell.value].servers += map.stays(id);
+  }
+  for (const auto [home, goal] : map.groups) {
+    ++loads[goal.value].groups;
+    loads[home.value].groups += home != goal;
+  }
+  return loads;
+}
+
+ptrdiff_t working_memories_in(CellId cell, const PodMap& map, const Layout& layout,
+                              const PodStatus& status) {
+  return std::ranges::count_if(layout.servers_in(cell),
+                               [&](ServerId id) { return map.stays(id) && works(id, status); });
+}
+
+bool choose_goal(PodMap::Group& group, const PodMap& map, const Layout& layout,
+                 const PodStatus& status, std::span<Load> loads) {
+  if (loads[group.home.value].servers >= layout.shape().replicas) {
+    group.goal = group.home;
+    return true;
+  }
+  auto goal = idlest_cell(layout, loads, [&](CellId cell) {
+    return working_memories_in(cell, map, layout, status) >= layout.shape().replicas;
+  });
+  if (!goal) goal = idlest_cell(layout, loads, [](CellId) { return true; });
+  if (goal) redirect(group, *goal, loads);
+  return goal.has_value();
+}
+
+void share_groups(PodMap& map, const Layout& layout, const std::vector<bool>& grown) {
+  std::vector<Load> loads = loads_of(map);
+  while (const auto goal = idlest_cell(layout, loads, [&](CellId id) { return grown[id.value]; })) {
+    const auto burden = [&](const PodMap::Group& group) {
+      return group.home == group.goal ? loads[group.home.value].with(-1) : 0;
+    };
+    // Of equals the last, which is likeliest to have come from elsewhere.
+    PodMap::Group& group =
+        *std::ranges::max_element(map.groups.rbegin(), map.groups.rend(), {}, burden);
+    if (burden(group) < loads[goal->value].with(1)) return;
+    redirect(group, *goal, loads);
+  }
+}
+
+}  // namespace tenure::pod
