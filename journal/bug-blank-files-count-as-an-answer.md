@@ -18,4 +18,4 @@ A reply to a fence may carry four bytes.
 **Left.** If every member has restarted, a file from the time of the present set is believed beside blank ones. Only a snapshot that is put back can be such a file and be old.
 To wait there would stop a volume after every power cut that costs one disk.
 
-**Left.** A tester of this fix found that the volume also waits for that word if all its daemons have restarted, one on a new disk, and the takeover loses the pod's answer. By the code, so it does if a dead home is replaced meanwhile. No write is lost. The test is `unanswered-takeover-beside-a-blank-disk-waits-for-an-operator`.
+The fix also [stopped a volume whose takeover lost its answer](bug-unanswered-takeover-waits-for-an-operator.md).

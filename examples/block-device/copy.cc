@@ -50,6 +50,10 @@ Message Copy::serve(const Message& request, uint64_t connection) {
   if (asked.kind == Kind::kFence) return fence(asked.version.epoch, connection);
   // Epochs alone would let in what the same primary sent on a connection that it has given up.
   if (connection != obeyed_) return {{.kind = Kind::kRefused}};
+  if (asked.kind == Kind::kVouch) {
+    is_vouched_for_ = true;
+    return report();
+  }
 
   Message reply{{.kind = Kind::kDone}};
   if (asked.kind == Kind::kRead) reply.data = read(asked.offset, asked.length);
@@ -63,8 +67,14 @@ Message Copy::fence(uint64_t epoch, uint64_t connection) {
   highest_epoch_ = epoch;
   obeyed_ = connection;
   if (take_word_of_loss()) is_lost_ = true;
-  return {{.kind = Kind::kDone, .restarted = restarted_, .version = version_},
-          is_lost_ ? kDiskIsLost : ""};
+  return report();
+}
+
+Message Copy::report() const {
+  Message reply{{.kind = Kind::kDone, .restarted = restarted_, .version = version_}};
+  if (is_lost_) reply.data = kDiskIsLost;
+  if (is_vouched_for_) reply.data = kFileIsRecent;
+  return reply;
 }
 
 // By this file an operator says that the disk which the copy had before will not come back.
@@ -79,6 +89,7 @@ std::string Copy::read(uint64_t offset, uint32_t length) const {
 // A crash may keep any part of this write, which nobody has been told is done.
 void Copy::write(uint64_t offset, const std::string& data, Version version) {
   check(pwrite(file_, data.data(), data.size(), kDataStart + offset) == std::ssize(data));
+  is_vouched_for_ = false;
   restarted_ = version == Version{};
   if (!restarted_) version_ = version;
   check(pwrite(file_, &version_, sizeof version_, 0) == sizeof version_);

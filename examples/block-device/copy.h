@@ -13,6 +13,7 @@ namespace block {
 //
 // Its file may be an old one, or empty, and it cannot tell. So from its start until a primary has
 // given it a version, it says that it has `restarted`. So it does while it is being refilled.
+// Meanwhile it remembers, until it is written or stops, that a primary has vouched for its file.
 //
 // If the disk fails it ends the program, which the pod and the other daemons know how to handle.
 class Copy {
@@ -27,6 +28,7 @@ class Copy {
 
  private:
   Message fence(uint64_t epoch, uint64_t connection);
+  Message report() const;
   bool take_word_of_loss() const;
   std::string read(uint64_t offset, uint32_t length) const;
   void write(uint64_t offset, const std::string& data, Version version);
@@ -38,6 +40,7 @@ class Copy {
   std::timed_mutex mutex_;
   Version version_;
   bool restarted_ = true;
+  bool is_vouched_for_ = false;
   bool is_lost_ = false;  // An operator has said so of its former disk, since it started.
   uint64_t highest_epoch_ = 0;
   uint64_t obeyed_ = 0;  // The connection that showed that epoch last.

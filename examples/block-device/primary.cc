@@ -99,18 +99,24 @@ void Primary::offer_to_compare() {
   pod_.propose(offer, [](const auto&) {});
 }
 
-bool Primary::take_over(Clock::duration patience) {
-  ++takeovers_;
+// Gives up if the pod does not say.
+std::optional<v1::GetCandidatesResponse::Candidates> Primary::read_candidates() {
   v1::GetCandidatesRequest request;
   request.add_shards(volume_.id);
   request.set_partial(true);
   const auto began = Clock::now();
   const auto answer = pod_.candidates(request, longest_wait_);
   allow_for(Clock::now() - began);
-  if (!answer || answer->candidates(0).unavailable()) {
-    return give_up("the pod does not say which copies are in sync");
-  }
-  const auto& listed = answer->candidates(0);
+  if (answer && !answer->candidates(0).unavailable()) return answer->candidates(0);
+  give_up("the pod does not say which copies are in sync");
+  return std::nullopt;
+}
+
+bool Primary::take_over(Clock::duration patience) {
+  ++takeovers_;
+  const auto answer = read_candidates();
+  if (!answer) return false;
+  const auto& listed = *answer;
   const std::vector<uint32_t> members(listed.servers().begin(), listed.servers().end());
   if (members.empty()) return give_up("its shard has no candidates: set them to its homes");
   candidates_version_ = listed.version();
@@ -125,6 +131,7 @@ bool Primary::take_over(Clock::duration patience) {
   if (listed.lost_through() != 0 && std::ranges::none_of(copies_, is_since_loss)) {
     return take_over_in_doubt();
   }
+  if (!vouch_for_recent_files(patience)) return false;
   // One member that has run all along has every acknowledged write. Of those that restarted any may
   // have old files, so without such a one it takes them all to find the newest.
   const auto rank = [](const Peer& copy) {
@@ -137,8 +144,14 @@ bool Primary::take_over(Clock::duration patience) {
   if (!is_sure && in_sync().size() < members.size()) {
     return give_up("every copy in sync has restarted or is away: waiting for those that are away");
   }
-  // A file from before the set last changed may lack writes that any other home has.
-  if (!is_sure && newest.set < listed.version() && !sees_every_disk()) return false;
+  // A file from before the set last changed may lack writes that any other home has, unless it was
+  // recent at some time since its daemon started: no write is acknowledged without a member.
+  const auto is_vouched_member = [](const Peer& copy) {
+    return copy.in_sync && copy.is_vouched_for();
+  };
+  const bool may_be_old =
+      newest.set < listed.version() && std::ranges::none_of(copies_, is_vouched_member);
+  if (!is_sure && may_be_old && !sees_every_disk()) return false;
   // A member lacks at most the one write that was in flight, unless its disk has gone back.
   const auto is_recent_member = [&](const Peer& copy) {
     return copy.in_sync && !copy.is_blank() &&
@@ -159,6 +172,28 @@ bool Primary::take_over(Clock::duration patience) {
   // were fenced, which one that restarted would have forgotten.
   version_ = newest;
   return publish();
+}
+
+// The next change of the set makes every file look old until it has a note of that, which it never
+// gets if the answer is lost. So copies that have restarted first learn that theirs are not.
+bool Primary::vouch_for_recent_files(Clock::duration patience) {
+  const auto is_due = [&](const Peer& copy) {
+    const Header& found = copy.reply.header;
+    return found.restarted && !copy.is_vouched_for() && found.version.epoch > lost_through_ &&
+           found.version.set == candidates_version_;
+  };
+  if (std::ranges::none_of(copies_, is_due)) return true;
+  // The first reading may be from before they started, and so as old as their files.
+  const auto again = read_candidates();
+  if (!again) return false;
+  if (again->version() != candidates_version_ || again->lost_through() != lost_through_) {
+    return give_up("the set has changed during the takeover");
+  }
+  const auto request_for = [&](const Peer& copy) -> Message {
+    return {{.kind = is_due(copy) ? Kind::kVouch : Kind::kFence, .version = {.epoch = token_}}};
+  };
+  exchange(token_, copies_, request_for, patience);
+  return !copies_.empty() || give_up("no copy obeys");
 }
 
 // Gives up unless every home has shown what it has. A blank file shows nothing, unless the volume

@@ -47,12 +47,15 @@ class Primary {
 
     // By its reply to the fence.
     bool is_blank() const { return reply.header.version == Version{}; }
+    bool is_vouched_for() const { return reply.data == kFileIsRecent; }
   };
   using RequestFor = std::function<Message(const Peer&)>;
 
   bool in_charge();
   void offer_to_compare();
+  std::optional<tenure::v1::GetCandidatesResponse::Candidates> read_candidates();
   bool take_over(Clock::duration patience);
+  bool vouch_for_recent_files(Clock::duration patience);
   bool sees_every_disk(bool is_new = false);
   bool begin_anew();
   bool take_over_in_doubt();

@@ -29,8 +29,10 @@ struct Version {
   }
 };
 
-// The data of a reply to a fence, once an operator has given up the copy's former disk.
+// The data of a reply to a fence, once an operator has given up the copy's former disk,
 inline constexpr char kDiskIsLost[] = "lost";
+// or a primary has vouched for its file.
+inline constexpr char kFileIsRecent[] = "recent";
 
 enum class Kind : uint32_t {
   // From a gateway to a primary, with the newest version that the gateway has been told.
@@ -47,6 +49,8 @@ enum class Kind : uint32_t {
   // Nothing was written, since the volume is at this version and not the gateway's. Gives the bytes
   // that the write would have replaced.
   kOtherVersion,
+  // From a primary to a copy: its file is of the pod's present set. Answered as a fence is.
+  kVouch,
 };
 
 // It travels as it lies in memory, so all machines must have one byte order.

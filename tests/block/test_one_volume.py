@@ -148,6 +148,58 @@ def test_a_volume_none_of_whose_disks_is_mounted_waits_for_them(rig, register, t
     register.check()
 
 
+def start_alone(rig, server):
+    """After all have been killed. As the primary, it has then seen its own file."""
+    waits = rig.log().count("waiting for those")
+    rig.daemons[server].start()
+    eventually(lambda: rig.log().count("waiting for those") > waits, "it waits for the others")
+
+
+def change_set_unanswered(rig, primary):
+    """As its takeover does, but the daemon hears nothing of it, and so notes it in no file."""
+
+    def is_decided():
+        listed = rig.pod.call("GetCandidates", pb.GetCandidatesRequest(shards=[VOLUME]), 0)
+        request = pb.SetCandidatesRequest(primary=primary)
+        epoch = rig.pod.call("Read", pb.ReadRequest(shards=[VOLUME]), 0).epochs[0]
+        version = listed.candidates[0].version
+        request.entries.add(shard=VOLUME, epoch=epoch, version=version, servers=[primary])
+        verdicts = rig.pod.call("SetCandidates", request, 0).verdicts
+        return verdicts[0] == pb.SetCandidatesResponse.DECIDED
+
+    eventually(is_decided, "the set changes")
+
+
+def test_a_takeover_that_loses_its_answer_beside_a_blank_disk_goes_on(rig, register):
+    first, blank, _ = primary_and_others(rig)
+    kill_at_once(rig, HOMES)
+    rig.file(blank, VOLUME).unlink()
+    start_alone(rig, first)
+    change_set_unanswered(rig, first)
+    rig.mend()
+    register.check()
+
+
+def test_nobody_vouches_for_an_old_file_though_the_set_changes(rig, register):
+    _, dropped, _ = primary_and_others(rig)
+    file = rig.file(dropped, VOLUME)
+    old = file.read_bytes()
+    rig.daemons[dropped].kill()
+    register.write()
+    rig.mend()
+    register.write()
+    kill_at_once(rig, HOMES)
+    file.write_bytes(old)
+    start_alone(rig, dropped)
+    change_set_unanswered(rig, dropped)
+
+    def waits():
+        assert rig.ask(dropped, VOLUME)[0] != DONE
+        return "waiting for all the homes" in rig.log()
+
+    eventually(waits, "it waits for the others")
+
+
 def test_a_file_with_writes_that_the_volume_lacks_is_not_refilled(rig, register):
     _, ahead, _ = primary_and_others(rig)
     rig.daemons[ahead].kill()
