@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <future>
 #include <map>
 #include <set>
@@ -36,14 +37,14 @@ class Printer {
   void print(const v1::Settled& settled) {
     if (json_) return print_json(to_json(chosen_part(settled)));
     if (shards_.empty()) return count(settled);
-    list(chosen_part(settled), "");
+    list(chosen_part(settled));
   }
 
   void print(const v1::Failover& failover) const {
     const v1::Failover part = chosen_part(failover);
     if (part.shards().empty()) return;
     if (json_) return print_json({{"failover", to_json(part)}});
-    if (!shards_.empty()) return list(part, "  failover");
+    if (!shards_.empty()) return list(part);
     line(part.epoch(), fmt::format("group {}", part.group()), part.shards_size(),
          fmt::format("{:.1f}  failover", late_ms(part.epoch())));
   }
@@ -65,10 +66,17 @@ class Printer {
     std::fflush(stdout);
   }
 
-  static void list(const auto& news, const char* remark) {
+  static const char* remark_on(const v1::Failover&, uint32_t) { return "  failover"; }
+  // Without it, a new tenure of the same primary would look like a line that is repeated.
+  static const char* remark_on(const v1::Settled& settled, uint32_t shard) {
+    return std::ranges::binary_search(settled.renewed(), shard) ? "  new token" : "";
+  }
+
+  static void list(const auto& news) {
     for (int entry = 0; entry < news.shards_size(); ++entry) {
-      line(news.epoch(), news.shards(entry), primary_text(news.primaries(entry)),
-           fmt::format("{}{}", news.tags(entry), remark));
+      const uint32_t shard = news.shards(entry);
+      line(news.epoch(), shard, primary_text(news.primaries(entry)),
+           fmt::format("{}{}", news.tags(entry), remark_on(news, shard)));
     }
   }
 

@@ -74,6 +74,20 @@ def test_a_command_that_watches_some_shards_shows_their_new_tenures(pod, start_r
             watch.kill()
 
 
+def test_a_watch_in_plain_text_marks_a_new_token(pod, start_run, tmp_path):
+    shard = min(tokens_of(pod, start_run()))
+    out = tmp_path / "watch"
+    command = [TENURE, "watch", "--dir", pod.dir, str(shard)]
+    with out.open("w") as file, subprocess.Popen(command, stdout=file) as watch:
+        try:
+            eventually(lambda: out.read_text().count("\n") > 1, "the watch has begun")
+            assert "new token" not in out.read_text().splitlines()[1]
+            start_run()
+            eventually(lambda: "new token" in out.read_text(), "it shows the new tenure")
+        finally:
+            watch.kill()
+
+
 def test_a_run_begins_again_when_its_process_has_restarted(pod, start_run):
     table = start_run()
     before = tokens_of(pod, table)
