@@ -8,4 +8,4 @@
 
 **Fix.** While nothing has been archived, the copy makes the folder too.
 
-**Test.** That one, which shows it only when the first thread is late.
+**Test.** `Archived.TheFirstCopyNeedsNoProbeToHaveMadeItsFolder`.

@@ -162,7 +162,15 @@ class Backup {
     auto map = decode<pod::PodMap>(is_newest ? newest->map() : pod->map());
     if (!map) return fail("the pod's map is unreadable; use the release that the pod runs");
     map_may_be_old = !is_newest && !is_known_to_all(map->version);
-    return backup::Closing{*std::move(map), WallTime(pod->now_unix_ns() * 1ns)};
+    const bool has_archives = map->format >= 2 && has_archived();
+    return backup::Closing{*std::move(map), WallTime(pod->now_unix_ns() * 1ns), has_archives};
+  }
+
+  bool has_archived() {
+    const auto status = client_.status();
+    return status && std::ranges::any_of(status->servers(), [](const auto& server) {
+             return server.archived_bytes() > 0;
+           });
   }
 
   // Processes tell each other of every new map. So one is not behind if it hears them all, or a

@@ -97,6 +97,11 @@ Result<> restore(const Flags& flags, const Contents& contents) {
         "Move each {}/server-N to its machine and start both daemons, as after `tenure init`.\n"
         "The pod begins once every memory host has been up.\n",
         flags.out);
+    if (!contents.has_archives) return;
+    fmt::print(
+        "Old history is in each folder's archive/, since the original had archives. Before the\n"
+        "start, move what that holds to the machine's archive, and name that as archive_dir in\n"
+        "server.toml. Keep the holes in memory/ as you copy it, as with `rsync -aS`.\n");
   });
 }
 

@@ -6,8 +6,8 @@
 #include "base/random.h"
 #include "consensus/checkpoint.h"
 #include "disk/rig.h"
-#include "fabric/disk/archive_files.h"
-#include "fabric/disk/log_files.h"
+#include "fabric/disk/archive.h"
+#include "fabric/disk/log_loader.h"
 
 namespace tenure::disk {
 namespace {
@@ -94,6 +94,28 @@ TEST_F(Archived, AWriteIntoItCountsAtOnceAndIsArchivedInTurn) {
   EXPECT_TRUE(matches_model());
 }
 
+TEST_F(Archived, ALogIsLoadedStraightIntoItButForItsEndAndChunksWithGaps) {
+  fs::remove_all(site.dir);
+  fs::create_directory(site.dir);
+  const Bytes before_gap(kChunk + 7, 'a');
+  const Bytes after_gap(3 * kChunk - 100, 'b');
+  LogLoader loader(site);
+  ASSERT_TRUE(loader.write({kSpace, 0}, ByteView(before_gap).substr(0, 5)));
+  ASSERT_TRUE(loader.write({kSpace, 5}, ByteView(before_gap).substr(5)));
+  ASSERT_TRUE(loader.write({kSpace, kChunk + 100}, after_gap));
+  ASSERT_TRUE(loader.end_log() && loader.sync());
+  ASSERT_TRUE(format(site, kFormatted, {}, loader.changes()));
+  EXPECT_LT(history_bytes(site.dir), 2 * kChunk + (1 << 20));
+
+  open();
+  EXPECT_EQ(store->found(), Origin::kKept);
+  EXPECT_TRUE(fs::exists(chunk_path(site, {kSpace, 2 * kChunk})));
+  const Bytes whole = before_gap + Bytes(93, '\0') + after_gap;
+  for (uint64_t at = 0; at < whole.size(); at += 1 << 20) {
+    EXPECT_TRUE(read({kSpace, Region::kLog, at}, 1 << 20) == whole.substr(at, 1 << 20)) << at;
+  }
+}
+
 // As after a recovery that went far back.
 TEST_F(Archived, WhatATakeoverWouldReadStaysWhereverTheLogOnceEnded) {
   const consensus::LogId log{site.pod, GroupId(kSpace.value)};
@@ -145,6 +167,16 @@ TEST_F(Archived, NothingLeavesTheDiskWhileCopiesFailOrReadBackWrong) {
     EXPECT_GE(history_bytes(site.dir), kClosedBytes);
     EXPECT_TRUE(matches_model());
   }
+}
+
+// The folder goes just after a probe, so the copy finds what it would before the first.
+TEST_F(Archived, TheFirstCopyNeedsNoProbeToHaveMadeItsFolder) {
+  Archive archive(site, /*in_use=*/false, [] {});
+  while (!fs::remove(archive_folder(site))) std::this_thread::sleep_for(1ms);
+  archive.begin_copy({kSpace, 0}, {});
+  std::optional<Archive::Outcome> outcome;
+  while (!(outcome = archive.take_outcome())) std::this_thread::sleep_for(1ms);
+  EXPECT_TRUE(outcome->copied) << archive.trouble();
 }
 
 TEST_F(Archived, ACopyAndItsNamesAreSyncedAndThenTheJournalBeforeAnyRoomIsFreed) {

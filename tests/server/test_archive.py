@@ -173,6 +173,35 @@ def site(machines, tmp_path):
     return Site(machines, tmp_path / "mount")
 
 
+def test_a_restore_leaves_old_history_in_archives(site, tmp_path):
+    site.archive_all()
+    eventually(lambda: any(site.of_servers("archived_bytes")), "the pod tells of its archives")
+    site.cli("backup", tmp_path / "full")
+    machines = site.machines
+    while machines:
+        machine = machines.pop()
+        for program in machine.memory, machine.process:
+            program.kill()
+            program.wait(PATIENCE_S)
+        shutil.rmtree(machine.dir)
+    shutil.rmtree(site.dir)
+    tenure("restore", tmp_path / "full", "--out", site.dir)
+    for id in range(3):
+        machines.receive(site.dir / f"server-{id}")
+    assert max(log.stat().st_blocks * 512 for log in site.logs()) < 4.1 * MIB
+
+    for machine in machines:
+        for folder in (machine.dir / "archive").iterdir():
+            folder.rename(site.archive_dir / folder.name)
+        machine.edit("server.toml", "^archive_dir = .*", f'archive_dir = "{site.archive_dir}"')
+        machine.start_both()
+    machines.await_decisions()
+    site.becomes_whole()
+    site.reads_the_same()
+    site.cli("backup", tmp_path / "again")
+    assert not any(machine.events("history_(mended|lost)") for machine in machines)
+
+
 def test_archived_history_is_read_refilled_and_backed_up_after_crashes_in_moves(site, tmp_path):
     for machine in site.machines:
         site.set_archive(machine)

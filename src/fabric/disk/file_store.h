@@ -16,7 +16,7 @@ namespace tenure::disk {
 // Makes a memory of a new pod, in a directory that is missing or empty. It waits for the disk, so
 // format many side by side. `site.witness` may be empty if the memory will run on another machine:
 // its first start is then Origin::kUnwitnessed, with `incarnation` as its forebear.
-// A restore puts logs there first, and gives what LogWriter::sync said of them as `synced_logs`.
+// A restore puts logs there first, and gives what its LogLoader says of them as `synced_logs`.
 Result<> format(const Site& site, Incarnation incarnation, std::span<const memory::Write> writes,
                 ByteView synced_logs = {});
 

@@ -46,6 +46,7 @@ class Examination {
     }
     contents_.map = std::move(closing.map);
     contents_.taken_at = closing.taken_at;
+    contents_.has_archives = closing.has_archives;
     return {};
   }
 

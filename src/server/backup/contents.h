@@ -23,6 +23,7 @@ struct Contents {
   pod::PodMap map;
   WallTime taken_at;
   std::vector<Group> groups;
+  bool has_archives = false;
 };
 
 }  // namespace tenure::backup

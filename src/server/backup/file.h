@@ -28,12 +28,15 @@ struct Stretch {
 // Comes last, so a file that is cut short shows it.
 struct Closing {
   static constexpr size_t kFirstFields = 7;
+  static constexpr size_t kFormat1Fields = 8;
 
   pod::PodMap map;
   WallTime taken_at;  // By the pod's clock.
+  // Some memory had moved history to an archive. Never set in format 1, which 0.2.0 must read.
+  bool has_archives = false;
   // What the map has gained goes last, so that older backups are still read.
   TENURE_FIELDS(map.version, map.shards, map.servers, map.groups, map.map_replicas, map.candidates,
-                taken_at, map.format)
+                taken_at, map.format, has_archives)
 };
 
 // How far a backup has a group's log.

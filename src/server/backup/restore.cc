@@ -1,7 +1,7 @@
 #include "server/backup/restore.h"
 
 #include "base/clock.h"
-#include "fabric/disk/log_files.h"
+#include "fabric/disk/log_loader.h"
 #include "server/backup/restore_count.h"
 
 namespace tenure::backup {
@@ -64,7 +64,9 @@ Bytes rebind(const Stretch& stretch, PodId pod) {
 class LogCopier {
  public:
   LogCopier(const Contents& contents, const pod::Layout& layout, std::span<const disk::Site> sites)
-      : contents_(contents), layout_(layout), sites_(sites), synced_(sites.size()) {}
+      : contents_(contents), layout_(layout) {
+    for (const disk::Site& site : sites) memories_.emplace_back(site);
+  }
 
   Result<> operator()(const Opening&) { return {}; }
   Result<> operator()(const Base&) { return changed(); }
@@ -78,41 +80,31 @@ class LogCopier {
     }
     if (stretch.group != group_) {
       TENURE_DISK_TRY(end_group());
-      TENURE_DISK_TRY(begin_group(stretch.group));
+      group_ = stretch.group;
     }
     const Bytes entries = rebind(stretch, layout_.shape().pod);
-    const memory::Address to{memory::Space(stretch.group.value), memory::Region::kLog,
-                             stretch.position.value};
-    for (auto& [memory, writer] : writers_) {
-      TENURE_DISK_TRY(writer.write(disk::Change::of_write(to, entries)));
+    const disk::LogOffset to{memory::Space(stretch.group.value), stretch.position.value};
+    for (const ServerId memory : layout_.first_memories(stretch.group)) {
+      TENURE_DISK_TRY(memories_[memory.value].write(to, entries));
     }
     end_ = stretch.position + entries.size();
     return {};
   }
 
   // By server.
-  const std::vector<Bytes>& synced_logs() const { return synced_; }
-
- private:
-  Result<> begin_group(GroupId group) {
-    group_ = group;
-    for (const ServerId memory : layout_.first_memories(group)) {
-      auto writer = disk::LogWriter::open(sites_[memory.value]);
-      if (!writer) return tl::unexpected(writer.error());
-      writers_.emplace(memory, *std::move(writer));
-    }
-    return {};
+  std::vector<Bytes> synced_logs() const {
+    std::vector<Bytes> all;
+    for (const disk::LogLoader& memory : memories_) all.push_back(memory.changes());
+    return all;
   }
 
+ private:
   Result<> end_group() {
-    if (group_ && end_ != contents_.groups[group_->value].end) return changed();
-    for (auto& [memory, writer] : writers_) TENURE_DISK_TRY(writer.stamp());
-    for (auto& [memory, writer] : writers_) {
-      Result<Bytes> all_its_logs = writer.sync();
-      if (!all_its_logs) return tl::unexpected(all_its_logs.error());
-      synced_[memory.value] = *std::move(all_its_logs);
-    }
-    writers_.clear();
+    if (!group_) return {};
+    if (end_ != contents_.groups[group_->value].end) return changed();
+    const auto members = layout_.first_memories(*group_);
+    for (const ServerId memory : members) TENURE_DISK_TRY(memories_[memory.value].end_log());
+    for (const ServerId memory : members) TENURE_DISK_TRY(memories_[memory.value].sync());
     return {};
   }
 
@@ -122,11 +114,9 @@ class LogCopier {
 
   const Contents& contents_;
   const pod::Layout& layout_;
-  std::span<const disk::Site> sites_;
+  std::vector<disk::LogLoader> memories_;  // By server.
   std::optional<GroupId> group_;
   consensus::Position end_;
-  std::map<ServerId, disk::LogWriter> writers_;
-  std::vector<Bytes> synced_;
 };
 
 // Every server goes into pod.toml, so the map keeps no address.
@@ -162,6 +152,7 @@ Result<Restoration> prepare_restore(const Contents& contents, std::optional<Epoc
     version = std::max(version, group.table.map_version());
   }
   move_addresses(restoration.past.map, restoration.plan);
+  restoration.past.has_archives = contents.has_archives;
   restoration.past.last_record = [&contents, through = epoch_bump->lost_through](const LogId& log) {
     return record_of_loss(log, contents.groups[log.group.value], through);
   };

@@ -68,6 +68,7 @@ Result<> write_pod(const PodFile& pod, const pod::Layout& layout, const Path& ou
                     .allow_plaintext = pod.allow_plaintext,
                     .memory_dir = "memory",
                     .ram_dir = "/dev/shm/tenure-" + to_text(pod.id)};
+  if (past && past->has_archives) common.archive_dir = "archive";
   std::vector<Path> folders;
   for (size_t i = 0; i < pod.servers.size(); ++i) {
     folders.push_back(out / fmt::format("server-{}", i));
@@ -132,10 +133,12 @@ Result<> format_servers(const pod::Layout& layout, const ServerFile& common,
     if (past) server.map_file = "map";
     sites[i] = {layout.shape().pod, server.id, folders[i] / server.memory_dir,
                 run_here ? server.witness() : Path()};
+    if (!server.archive_dir.empty()) sites[i].archive = folders[i] / server.archive_dir;
     return write_file(folders[i] / "server.toml", server.to_toml())
         .and_then([&] { return past ? write_file(folders[i] / server.map_file, map) : Result<>(); })
         .and_then([&] { return run_here ? remember_first_map(layout, folders[i]) : Result<>(); })
-        .and_then([&] { return make_folder(sites[i].dir); });
+        .and_then([&] { return make_folder(sites[i].dir); })
+        .and_then([&] { return make_folder(sites[i].archive); });
   };
   TENURE_DISK_TRY(for_each_in_parallel(folders.size(), write_settings));
   // The journals come last and name the logs, so that a start notices one that is cut short.

@@ -12,9 +12,11 @@ struct Past {
   pod::PodMap map;
   pod::LastRecord last_record;
   // Into the memories' empty folders, which are listed by server. Yields for each what its journal
-  // must say of those logs.
+  // must say of those logs. Old history goes to a memory's archive, if it has one.
   std::function<Result<std::vector<Bytes>>(const pod::Layout&, std::span<const disk::Site>)>
       write_logs;
+  // Then its machines' disks may be too small for all of it.
+  bool has_archives = false;
 };
 
 // Gives a plan its id, and a pace if it has none. Fails if it makes no pod.
