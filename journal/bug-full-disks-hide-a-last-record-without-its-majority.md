@@ -15,4 +15,15 @@ Two ways to narrow it were weighed, and not built:
 | Room in reserve for writing R again | It helps on a disk that is full, but not on one that fails or copies on write. A record can be as large as a checkpoint, in every group, and each takeover needs a key and a record more. The [reserve](full-disks.md#stopping) is written once, by a stop. This would be a second journal, which every start must read |
 | A word from R's leader, in the hosts' RAM | It costs a write for each record, and is lost if the leader dies just after its report, or if the hosts restart |
 
+The reserve was then tried in the staged test, with stores that say that they are full and yet take some writes:
+
+| They take | R is read |
+|---|---|
+| Keys and buffers | No. Nor is it any longer where its majority answers: the grants succeed, so the ballot does not become a reader, and it gives up its rewrite for lack of room |
+| Keys and buffers, and the ballot goes on | No. The members that lack R are behind in their logs, and a record follows its log |
+| Writes to logs too, and the ballot goes on | Yes |
+
+So a reserve mends it only if it takes every kind of write, and as much as a member lags. A host cannot tell those from a leader's new records, which would use it up, and leave a new last record in the same plight.
+That takes a new kind of grant, or leaders that stop while there is room, which those of 0.2.0 do not. Either changes how every pod behaves as its disks fill, to save one record from being late. It was not built.
+
 **Test.** `full-disks-hide-a-last-record-without-its-majority`.
