@@ -21,8 +21,9 @@ inline constexpr uint32_t kMaxOpBytes = 32 << 20;
 inline constexpr uint32_t kMaxReplyBytes = 2 * kMaxOpBytes;
 // A request with more operations is dropped.
 inline constexpr uint32_t kMaxOps = 4096;
-// A grant that would make one more space is invalid.
-inline constexpr uint32_t kMaxSpaces = 128;
+// A grant that would make one more space is invalid. None is ever freed, since its highest key must
+// stay, so there is one for every log of the largest pod.
+inline constexpr uint32_t kMaxSpaces = 16'386;
 // No log gets so long, and sums of offsets cannot wrap.
 inline constexpr uint64_t kMaxLogBytes = uint64_t{1} << 60;
 

@@ -12,6 +12,9 @@
 namespace tenure::pod {
 namespace {
 
+// Any group may come to a memory's cell. The map's log and its notice take two more.
+static_assert(kMaxServers * kMaxGroupsPerServer + 2 <= memory::kMaxSpaces);
+
 Result<> validate(const Shape& shape) {
   const size_t servers = shape.racks.size();
   const size_t racks = std::set(shape.racks.begin(), shape.racks.end()).size();

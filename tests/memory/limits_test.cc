@@ -55,6 +55,13 @@ TEST_F(Limits, SpacesAreBounded) {
   EXPECT_EQ(status(kOwner, grant(2, Space(0))), kOk);
 }
 
+// A host keeps the space of a group that has moved on, so it may come to have them all.
+TEST_F(Limits, EveryGroupOfALargePodHasASpace) {
+  for (uint32_t space = 0; space < kMaxServers; ++space) {
+    ASSERT_EQ(status(kOwner, grant(1, Space(space))), kOk);
+  }
+}
+
 TEST_F(Limits, AReplyIsBounded) {
   const Read most{kMail, kMaxOpBytes};
   const uint64_t ticket =
