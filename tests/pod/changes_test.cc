@@ -177,6 +177,48 @@ TEST_F(ChangesTest, ReplacementsThatAwaitTheirSwapsLeaveEveryLogAMajority) {
   EXPECT_TRUE(check_map_log(layout.map(), Replace{members[2]}, status, map_log));
 }
 
+TEST_F(ChangesTest, NoGroupIsSentWhereSwapsCouldTakeItsMajority) {
+  const auto servers_in = [&](CellId cell) {
+    return std::vector(layout.servers_in(cell).begin(), layout.servers_in(cell).end());
+  };
+  const auto here = servers_in(CellId(0));
+  const auto there = servers_in(CellId(1));
+  begin(Upgrade{});
+  for (const ServerId id : {here[0], there[0], there[1]}) begin(Replace{id});
+  const Remove remove{{here[4], here[5]}};
+  EXPECT_THAT(refusal_of(remove), HasSubstr("tenure server undrain"));
+  begin(Drain{.servers = {there[1]}, .drained = false});
+  begin(remove);
+  EXPECT_TRUE(layout.map().is_moving());
+}
+
+TEST_F(ChangesTest, NewcomersGetNoGroupWhileMostOfThemAwaitTheirSwaps) {
+  begin(Upgrade{});
+  Add add;
+  for (int i = 0; i < 12; ++i) add.newcomers.push_back({RackId(i % 6), std::to_string(i)});
+  begin(add);
+  for (ServerId id(12); id.value < 24; ++id) status.servers.push_back({id, true, true});
+  const auto gains_groups = [&] {
+    return std::ranges::count(carry_on(layout, status, {}).groups, CellId(2), &PodMap::Group::goal);
+  };
+  for (const int mate : {0, 1, 2}) {
+    EXPECT_TRUE(gains_groups());
+    begin(Replace{layout.servers_in(CellId(2))[mate]});
+  }
+  EXPECT_FALSE(gains_groups());
+  EXPECT_FALSE(carry_on(layout, status, {}).has(Standing::kJoining));
+}
+
+TEST_F(ChangesTest, TheEndOfASwapBringsBackNoMapReplicaThatWasLost) {
+  begin(Upgrade{});
+  begin(Replace{first});
+  PodMap map = layout.map();
+  const ServerId lost = map.map_replicas.back();
+  replace_map_replicas(map, {&lost, 1}, status, {});
+  forget_swap(map, first);
+  EXPECT_THAT(map.map_replicas, testing::Not(testing::Contains(lost)));
+}
+
 class ChangesInFormat1 : public ChangesTest {
  protected:
   ChangesInFormat1() {

@@ -177,8 +177,11 @@ Result<> make(PodMap& map, const Layout& layout, const Remove& remove, const Pod
     if (!choose_goal(group, map, layout, status, loads)) {
       return fail(
           "group {} would lose its majority: it needs {} memories in one cell, and no cell that "
-          "has as many has room for it; add servers first",
-          id, layout.shape().replicas);
+          "has as many has room for it; add servers first{}",
+          id, layout.shape().replicas,
+          map.swaps.empty() ? ""
+                            : ". Swaps that are awaited may bar a cell too: start their blank "
+                              "machines, or call them off with `tenure server undrain`");
     }
   }
   for (const GroupStatus& group : status.groups) {

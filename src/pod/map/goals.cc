@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "consensus/quorum.h"
 #include "pod/map/changes.h"
 
 namespace tenure::pod {
@@ -17,6 +18,18 @@ std::optional<CellId> idlest_cell(const Layout& layout, std::span<const Load> lo
     if (is_open(id) && (!best || load.with(1) < loads[best->value].with(1))) best = id;
   }
   return best;
+}
+
+// On its way a group may have any memories of both cells, and those whose swaps are awaited may all
+// be emptied at once.
+bool is_safe_way(CellId from, CellId to, const PodMap& map, const Layout& layout) {
+  const auto awaited_in = [&](CellId cell) -> size_t {
+    return std::ranges::count(
+        map.swaps, cell, [&](const PodMap::Swap& swap) { return layout.cell_of(swap.server); });
+  };
+  const size_t replicas = layout.shape().replicas;
+  return awaited_in(to) == 0 ||
+         awaited_in(from) + awaited_in(to) < consensus::majority_of(replicas);
 }
 
 void redirect(PodMap::Group& group, CellId goal, std::span<Load> loads) {
@@ -51,25 +64,31 @@ bool choose_goal(PodMap::Group& group, const PodMap& map, const Layout& layout,
     group.goal = group.home;
     return true;
   }
+  const auto is_safe = [&](CellId cell) { return is_safe_way(group.home, cell, map, layout); };
   auto goal = idlest_cell(layout, loads, [&](CellId cell) {
-    return working_memories_in(cell, map, layout, status) >= layout.shape().replicas;
+    return is_safe(cell) &&
+           working_memories_in(cell, map, layout, status) >= layout.shape().replicas;
   });
-  if (!goal) goal = idlest_cell(layout, loads, [](CellId) { return true; });
+  if (!goal) goal = idlest_cell(layout, loads, is_safe);
   if (goal) redirect(group, *goal, loads);
   return goal.has_value();
 }
 
-void share_groups(PodMap& map, const Layout& layout, const std::vector<bool>& grown) {
+void share_groups(PodMap& map, const Layout& layout, std::vector<bool> grown) {
   std::vector<Load> loads = loads_of(map);
   while (const auto goal = idlest_cell(layout, loads, [&](CellId id) { return grown[id.value]; })) {
     const auto burden = [&](const PodMap::Group& group) {
-      return group.home == group.goal ? loads[group.home.value].with(-1) : 0;
+      const bool may_go = group.home == group.goal && is_safe_way(group.home, *goal, map, layout);
+      return may_go ? loads[group.home.value].with(-1) : 0;
     };
     // Of equals the last, which is likeliest to have come from elsewhere.
     PodMap::Group& group =
         *std::ranges::max_element(map.groups.rbegin(), map.groups.rend(), {}, burden);
-    if (burden(group) < loads[goal->value].with(1)) return;
-    redirect(group, *goal, loads);
+    if (burden(group) < loads[goal->value].with(1)) {
+      grown[goal->value] = false;
+    } else {
+      redirect(group, *goal, loads);
+    }
   }
 }
 

@@ -1,4 +1,4 @@
-// Which cell each group should lie in.
+// Which cell each group should lie in. None is sent where awaited swaps could take its majority.
 #pragma once
 
 #include "pod/calls.h"
@@ -22,6 +22,6 @@ ptrdiff_t working_memories_in(CellId cell, const PodMap& map, const Layout& layo
 bool choose_goal(PodMap::Group& group, const PodMap& map, const Layout& layout,
                  const PodStatus& status, std::span<Load> loads);
 // A group moves only if that leaves its new cell no busier than its old.
-void share_groups(PodMap& map, const Layout& layout, const std::vector<bool>& grown);
+void share_groups(PodMap& map, const Layout& layout, std::vector<bool> grown);
 
 }  // namespace tenure::pod
