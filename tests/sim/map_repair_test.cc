@@ -121,6 +121,24 @@ TEST_F(MapRepair, LeavesAMemoryAloneThatIsAwayForLessThanTheWait) {
   EXPECT_EQ(map().version, 0);
 }
 
+TEST_F(MapRepair, KeepsAMemberThroughChangesThatIsSlowOrAwayForLessThanTheWait) {
+  Plan plan = replacing_after(60s, 8);
+  plan.sync_writes = true;
+  start(plan);
+  const std::vector<ServerId> first = members();
+  pod().memory(first[3]).slow_disk(700ms);
+  pod().memory(first[4]).die(Death::kKilled);
+  for (int turn = 0; turn < 6; ++turn) {
+    ASSERT_EQ(decide(turn, pod::Drain{ids(7, 7), turn % 2 == 0}).verdict, kDecided);
+    run_for(5s);
+  }
+  EXPECT_EQ(members(), first);
+  run_for(30s);
+  EXPECT_TRUE(is_replaced(first[4]));
+  run_for(120s);
+  EXPECT_THAT(members(), testing::Contains(first[3]));
+}
+
 // As on a busy machine. `tenure vouch` waits for this report.
 TEST_F(MapRepair, IsReportedOnThoughNoReconcilerLastsForASecond) {
   start(replacing_after(60s, 8));

@@ -48,19 +48,13 @@ MapLog::MapLog(const Context& context, Relays& relays, MapCache& map_cache)
 void MapLog::rearrange() {
   settings_ = settings_for(context_, kMapGroup);
   settings_.needs_history = false;
-  allow_for_disks();
 }
 
 void MapLog::allow_for_disks() {
-  if (leader_) {
-    for (const consensus::Members& members : leader_->members_at_stake()) {
-      const Duration time = sync_time_of_majority(*this, members) * kMostSyncsInChange;
-      if (time > context_.tuning.patience) for_disks_ = std::max(for_disks_, time);
-    }
+  for (const consensus::Members& members : leader_->members_at_stake()) {
+    const Duration time = sync_time_of_majority(*this, members) * kMostSyncsInChange;
+    if (time > context_.tuning.patience) for_disks_ = std::max(for_disks_, time);
   }
-  // Nobody leads for long enough to wait as a group would.
-  settings_.replace_after =
-      std::min(context_.tuning.replace_after, context_.tuning.patience + for_disks_);
 }
 
 void MapLog::propose(MapProposal proposal) {
