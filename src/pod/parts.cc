@@ -66,6 +66,7 @@ void Node::Parts::deliver(const Path& from, Item item) {
                         [&](RollCall& roll_call) { roll_caller.take(from, roll_call); },
                         [&](CallForHelp& call) { rescue.take(std::move(call)); },
                         [&](Proposer& proposer) { proposers.take(proposer); },
+                        [&](MapStatus& seen) { reconciler.stand_in().take(std::move(seen)); },
                         [&](MapNews& news) { map_cache.take(from, news); }, [](Forwarded&) {}},
              item);
 }

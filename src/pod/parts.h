@@ -94,7 +94,8 @@ struct Node::Parts {
   MapLog map_log{context, relays, map_cache};
   MapCheck map_check{context, map_log};
   RollCaller roll_caller{context, membership, routes, map_check, map_cache, batcher, observer};
-  Reconciler reconciler{context, membership, call_ids, ring, splitter, map_log, roll_caller};
+  Reconciler reconciler{context,  membership, call_ids,    ring,
+                        splitter, map_log,    roll_caller, batcher};
   RecoveryGate recovery_gate{context, call_ids, splitter, roll_caller};
   WaitKeeper wait_keeper{context, memories, observer,
                          waits,   map_log,  reconciler.map_replica_watch()};

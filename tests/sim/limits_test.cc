@@ -87,6 +87,20 @@ TEST_F(EveryProcessRestarts, AndNeitherTimeUnwatchedNorAnEarlierPowerCutShortens
   EXPECT_LE(simulation_->auditor.settled(GroupId(0)), cut);
 }
 
+class DISABLED_EveryRunIsShort : public Limits {};
+
+TEST_F(DISABLED_EveryRunIsShort, AndTheMapReplacesADeadMemory) {
+  start(plan_for(8));
+  pod().memories[4].die(Death::kKilled);
+  for (int turn = 0; turn < 40; ++turn) {
+    for (Process& process : pod().processes) process.crash();
+    for (Process& process : pod().processes) process.start();
+    run_for(800ms);
+  }
+  EXPECT_FALSE(has(simulation_->auditor.log_oracle(GroupId(0)), ServerId(4)));
+  EXPECT_FALSE(has(simulation_->map_auditor.log_oracle(), ServerId(4)));
+}
+
 class MapOnBadDisks : public Limits {};
 
 TEST_F(MapOnBadDisks, ReplacesAMemberThatHangsThoughNoGroupWritesToIt) {

@@ -139,6 +139,46 @@ TEST_F(MapRepair, KeepsAMemberThroughChangesThatIsSlowOrAwayForLessThanTheWait) 
   EXPECT_THAT(members(), testing::Contains(first[3]));
 }
 
+class RestartingReconcilers : public MapRepair {
+ protected:
+  void keep_restarting(Duration length) {
+    for (Duration spent{}; spent < length; spent += 400ms) {
+      const auto leads = [](Process& process) {
+        return process.live() && !process.node().led_groups().empty();
+      };
+      Process& reconciler = *std::ranges::find_if(pod().processes, leads);
+      reconciler.crash();
+      run_for(100ms);
+      reconciler.start();
+      run_for(300ms);
+    }
+  }
+};
+
+TEST_F(RestartingReconcilers, AndADeadMemberIsReportedAndReplaced) {
+  start(replacing_after(4s, 8));
+  const ServerId victim = members().back();
+  pod().memory(victim).die(Death::kKilled);
+  keep_restarting(6s);
+  EXPECT_EQ(status_of(*simulation_, 300ms).map.value_or(pod::MapStatus{}).trouble,
+            fmt::format("memory {} does not answer", victim));
+  keep_restarting(6s);
+  EXPECT_THAT(members(), testing::Not(testing::Contains(victim)));
+
+  run_for(5s);
+  observe();
+  run_for(5s);
+  EXPECT_TRUE(grants_.empty());
+}
+
+TEST_F(RestartingReconcilers, AndADeadSpareOfAnotherCellIsReplaced) {
+  start(replacing_after(1s, 24));
+  const ServerId victim = map().map_replicas.back();
+  kill_server(victim);
+  keep_restarting(10s);
+  EXPECT_THAT(map().map_replicas, testing::Not(testing::Contains(victim)));
+}
+
 // As on a busy machine. `tenure vouch` waits for this report.
 TEST_F(MapRepair, IsReportedOnThoughNoReconcilerLastsForASecond) {
   start(replacing_after(60s, 8));

@@ -285,8 +285,9 @@ struct Proposer {
   TENURE_FIELDS(group, process, epoch)
 };
 
-using Item = std::variant<Signal, Query, Response, Forwarded, Referral, RelayedOp, RelayedOpDone,
-                          MapNews, Subscription, Delivery, RollCall, CallForHelp, Proposer>;
+using Item =
+    std::variant<Signal, Query, Response, Forwarded, Referral, RelayedOp, RelayedOpDone, MapNews,
+                 Subscription, Delivery, RollCall, CallForHelp, Proposer, MapStatus>;
 
 static_assert([]<typename... Cases>(std::type_identity<std::variant<Cases...>>) {
   return (Message<Cases> && ...);

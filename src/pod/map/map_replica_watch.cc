@@ -23,8 +23,8 @@ const Finding* finding_in(const PreVote& pre_vote, ServerId memory) {
 
 }  // namespace
 
-void MapReplicaWatch::beat(bool is_reconciler, const memory::HostInfo& own_memory) {
-  is_reconciler_ = is_reconciler;
+void MapReplicaWatch::beat(bool is_on_duty, const memory::HostInfo& own_memory) {
+  is_on_duty_ = is_on_duty;
   const bool is_new =
       std::exchange(own_incarnation_, own_memory.incarnation) != own_memory.incarnation;
   if (is_new && !own_memory.forebears.empty() &&
@@ -32,7 +32,7 @@ void MapReplicaWatch::beat(bool is_reconciler, const memory::HostInfo& own_memor
     heirs_ = Heirs::kWait;
   }
   // A look and a wait may both be longer than a reconciler lasts, so each is seen through.
-  if (is_reconciler || calling_since_ || !useless_since_.empty() || heirs_ != Heirs::kNone) {
+  if (is_on_duty || calling_since_ || !useless_since_.empty() || heirs_ != Heirs::kNone) {
     look();
   } else {
     // Reconcilers change in a failover, which has no time to spare, and several may think so at
@@ -41,7 +41,7 @@ void MapReplicaWatch::beat(bool is_reconciler, const memory::HostInfo& own_memor
     status_.reset();
     has_work_ = false;
   }
-  if ((is_reconciler || heirs_ == Heirs::kHaveWaited) && std::exchange(has_work_, false)) lead();
+  if ((is_on_duty || heirs_ == Heirs::kHaveWaited) && std::exchange(has_work_, false)) lead();
 }
 
 void MapReplicaWatch::look() {

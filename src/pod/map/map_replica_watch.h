@@ -18,10 +18,11 @@ class MapReplicaWatch {
  public:
   MapReplicaWatch(const Context& context, MapLog& log) : context_(context), log_(log) {}
 
-  void beat(bool is_reconciler, const memory::HostInfo& own_memory);
+  // `is_on_duty`: as the reconciler, or as its stand-in.
+  void beat(bool is_on_duty, const memory::HostInfo& own_memory);
 
-  // By the last pre-vote. Empty unless this process is the reconciler.
-  std::optional<MapStatus> status() const { return is_reconciler_ ? status_ : std::nullopt; }
+  // By the last pre-vote. Empty unless this process is on duty.
+  std::optional<MapStatus> status() const { return is_on_duty_ ? status_ : std::nullopt; }
   // Once after each pre-vote: the map replicas that are no members, and have been of no use for too
   // long.
   std::vector<ServerId> take_lost_spares() { return std::exchange(lost_spares_, {}); }
@@ -47,7 +48,7 @@ class MapReplicaWatch {
 
   const Context& context_;
   MapLog& log_;
-  bool is_reconciler_ = false;
+  bool is_on_duty_ = false;
   Instant pre_vote_at_ = context_.now() + context_.tuning.patience;
   std::optional<Instant> calling_since_;  // Ways to the map replicas are being opened.
   std::unique_ptr<consensus::PreVote> pre_vote_;

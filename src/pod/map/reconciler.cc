@@ -205,19 +205,26 @@ void Reconciler::note_stall() {
 void Reconciler::beat(bool leads_cell, const memory::HostInfo& own_memory) {
   note_stall();
   for (const Pending& pending : std::exchange(to_look_at_, {})) look_at(pending);
-  const bool is_first = leads_cell && ring_.proxy_for(CellId(0)) == context_.self;
-  map_replica_watch_.beat(is_first, own_memory);
-  if (!leads_cell || busy_ || context_.now() < look_after_) return;
+  is_first_ = leads_cell && ring_.proxy_for(CellId(0)) == context_.self;
+  const bool stands_in = stand_in_.beat(map_replica_watch_.status());
+  map_replica_watch_.beat(is_first_ || stands_in, own_memory);
+  if (!(leads_cell || stands_in) || busy_ || context_.now() < look_after_) return;
 
   const std::vector<ServerId> lost_spares = map_replica_watch_.take_lost_spares();
   const bool has_work = context_.layout.is_in_flux() || !context_.layout.map().swaps.empty();
   const bool spreads = is_time_to_spread();
-  if (lost_spares.empty() && !spreads && !(has_work && is_in_charge())) return;
+  if (lost_spares.empty() && !spreads && !(has_work && leads_cell && is_in_charge())) return;
   busy_ = true;
   const auto seen = [=, this](PodStatus status) {
-    carry_on_with(std::move(status), lost_spares, spreads);
+    carry_on_with(std::move(status), lost_spares, spreads, leads_cell && is_in_charge());
   };
   if (!splitter_.status(call_ids_.next(), seen, {context_.layout.map().leaving()})) busy_ = false;
+}
+
+std::optional<MapStatus> Reconciler::map_status() const {
+  if (!is_first_) return std::nullopt;
+  const std::optional<MapStatus> own = map_replica_watch_.status();
+  return own ? own : stand_in_.report();
 }
 
 // As when cells have been added. A process that is up is only a hint that its memory is.
@@ -240,14 +247,15 @@ bool Reconciler::is_in_charge() const {
   return map.stays(context_.self);
 }
 
-void Reconciler::carry_on_with(PodStatus status, std::vector<ServerId> lost_spares, bool spreads) {
+void Reconciler::carry_on_with(PodStatus status, std::vector<ServerId> lost_spares, bool spreads,
+                               bool is_in_charge) {
   TENURE_CHECK(busy_);
   const auto rest = [this](const Changed& = {}) {
     busy_ = false;
     look_after_ = context_.now() + context_.tuning.timeout;
   };
   const auto amend = [status = std::move(status), lost_spares = std::move(lost_spares), spreads,
-                      is_in_charge = is_in_charge(), seen = context_.layout.map().version](
+                      is_in_charge, seen = context_.layout.map().version](
                          const Layout& newest, const consensus::Health& health) {
     if (newest.map().version != seen) return newest.map();
     PodMap map = is_in_charge ? carry_on(newest, status, health.memories) : newest.map();

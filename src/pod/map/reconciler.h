@@ -5,6 +5,7 @@
 #include "pod/core/membership.h"
 #include "pod/map/map_replica_watch.h"
 #include "pod/map/roll_caller.h"
+#include "pod/map/stand_in.h"
 
 namespace tenure::pod {
 
@@ -15,20 +16,23 @@ namespace tenure::pod {
 class Reconciler {
  public:
   Reconciler(const Context& context, const Membership& membership, CallIds& call_ids,
-             const Ring& ring, Splitter& splitter, MapLog& log, RollCaller& roll_caller)
+             const Ring& ring, Splitter& splitter, MapLog& log, RollCaller& roll_caller,
+             Batcher& batcher)
       : context_(context),
         membership_(membership),
         call_ids_(call_ids),
         ring_(ring),
         splitter_(splitter),
         log_(log),
-        roll_caller_(roll_caller) {}
+        roll_caller_(roll_caller),
+        stand_in_(context, membership, ring, batcher) {}
 
   Accepted change(CallId id, ChangeCall call, std::function<void(Changed)> done);
   void cancel(CallId id);
   void beat(bool leads_cell, const memory::HostInfo& own_memory);
-  std::optional<MapStatus> map_status() const { return map_replica_watch_.status(); }
+  std::optional<MapStatus> map_status() const;  // Empty unless this process is the reconciler.
   MapReplicaWatch& map_replica_watch() { return map_replica_watch_; }
+  StandIn& stand_in() { return stand_in_; }
 
  private:
   struct PendingChange {
@@ -62,7 +66,8 @@ class Reconciler {
   void note_stall();
   bool is_time_to_spread();
   bool is_in_charge() const;
-  void carry_on_with(PodStatus status, std::vector<ServerId> lost_spares, bool spreads);
+  void carry_on_with(PodStatus status, std::vector<ServerId> lost_spares, bool spreads,
+                     bool is_in_charge);
 
   const Context& context_;
   const Membership& membership_;
@@ -71,6 +76,8 @@ class Reconciler {
   Splitter& splitter_;
   MapLog& log_;
   RollCaller& roll_caller_;
+  StandIn stand_in_;
+  bool is_first_ = false;
   std::map<CallId, Pending> pending_;
   std::vector<Pending> to_look_at_;
   ChangeCall::Arrival last_awake_{context_.clock.monotonic()};
