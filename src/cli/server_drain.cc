@@ -78,6 +78,19 @@ std::string still_named(const Status& status, const Ids& ids) {
   return {};
 }
 
+std::string still_away(const Status& status, const Ids& ids) {
+  for (const uint32_t id : ids) {
+    if (!status.servers(id).process_up()) return fmt::format("process {} is down", id);
+    if (!status.servers(id).memory_up()) return fmt::format("memory {} is down", id);
+    for (const Status::Group& group : status.groups()) {
+      if (!std::ranges::count(group.memories(), id) || std::ranges::count(group.voting(), id))
+        continue;
+      return fmt::format("memory {} has no vote in group {}. {}", id, group.id(), group.trouble());
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<std::string> drain(Changing& changing, const Ids& ids) {
@@ -101,19 +114,29 @@ Result<std::string> drain(Changing& changing, const Ids& ids) {
       });
 }
 
-Result<std::string> undrain(Changing& changing, const Ids& ids) {
+Result<std::string> undrain_and_await(Changing& changing, const Ids& ids, const Ids& awaited) {
   v1::ChangeRequest request;
   request.mutable_undrain()->mutable_servers()->Add(ids.begin(), ids.end());
-  // So that whoever goes on to the next server knows that this one is back.
-  const auto lacking = [&](const Status& status) -> std::string {
-    for (const uint32_t id : ids) {
-      if (!status.servers(id).process_up()) return fmt::format("process {} is down", id);
-    }
-    return {};
-  };
+  const auto lacking = [&](const Status& status) { return still_away(status, awaited); };
   return changing.decide(request)
       .and_then([&](const auto& decided) { return changing.await(decided.map_version(), lacking); })
       .map([&](const Status&) { return fmt::format("Undrained {}.", name_all("server", ids)); });
+}
+
+// Whoever goes on to the next server must know that this one is back. But a removal or a
+// replacement may be called off for one that is dead.
+Result<std::string> undrain(Changing& changing, const Ids& ids) {
+  const Status before = changing.status().value_or(Status());
+  Ids awaited = ids;
+  Ids down;
+  for (const Status::Server& server : before.servers()) {
+    const bool is_called_off = server.awaits_swap() || server.standing() == v1::STANDING_LEAVING;
+    if (!is_called_off || (server.process_up() && server.memory_up())) continue;
+    if (std::erase(awaited, server.id()) > 0) down.push_back(server.id());
+  }
+  return undrain_and_await(changing, ids, awaited).map([&](const std::string& done) {
+    return down.empty() ? done : fmt::format("{} Still down: {}.", done, name_all("server", down));
+  });
 }
 
 }  // namespace tenure::cli

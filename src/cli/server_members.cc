@@ -203,7 +203,8 @@ Result<std::string> replace_locally(Changing& changing, const Replacement& wante
       })
       .and_then([&](const auto&) { return pod->replace(ServerId(id)); })
       .and_then([&] { return changing.await(0, lacking); })
-      .and_then([&](const Status&) { return serving ? undrain(changing, {id}) : ""; })
+      .and_then(
+          [&](const Status&) { return serving ? undrain_and_await(changing, {id}, {id}) : ""; })
       .map([&](const auto&) {
         return fmt::format("Replaced server {}. Its memory is refilled{}.", id,
                            serving ? "" : ", and it stays drained");

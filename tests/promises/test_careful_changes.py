@@ -133,3 +133,33 @@ def test_a_try_that_names_an_old_map_undoes_nothing_and_the_library_names_one(ma
     assert pod.status().servers[2].standing == pb.STANDING_SERVING
     again = pb.ChangeRequest(drain={"servers": [2]}, made_on_map=late.map_version)
     assert pod.call("Change", again).verdict == pb.ChangeResponse.DECIDED
+
+
+def test_an_undrain_waits_until_the_memory_is_back_too(make_pod):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    server(pod, "drain", 2)
+    pod.memories[2].kill()
+    eventually(lambda: not pod.status().servers[2].memory_up, "it is missed")
+
+    def complaint():
+        done = server(pod, "undrain", 2, "--wait", 1, check=False)
+        assert done.returncode == 1
+        return done.stderr
+
+    eventually(lambda: "memory 2 is down" in complaint(), "it says what it waits for")
+    pod.memories[2].start()
+    server(pod, "undrain", 2)
+
+
+def test_an_undrain_that_calls_off_a_replacement_waits_for_no_dead_server(make_pod):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    pod.decided(1)
+    pod.processes[2].kill()
+    pod.memories[2].kill()
+    eventually(lambda: not pod.status().servers[2].process_up, "it is missed")
+    replace = pb.ChangeRequest(replace={"server": 2})
+    eventually(lambda: pod.call("Change", replace).verdict == pb.ChangeResponse.DECIDED, "it goes")
+    for id in set(pod.servers) - {2}:
+        eventually(lambda: pod.status(id).servers[2].awaits_swap, "all have the map")
+    assert "Still down: server 2" in server(pod, "undrain", 2, "--wait", 60).stdout
+    eventually(lambda: not pod.status().servers[2].awaits_swap, "it is called off")
