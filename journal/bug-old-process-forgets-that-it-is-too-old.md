@@ -8,6 +8,6 @@
 
 **Fix.** Its mates send it the stub unasked, on each sign of life. So it stops within milliseconds, before it claims anything. It still comes back until one run keeps the stub, since 0.2.0 cannot be changed.
 
-**Test.** `test_a_process_of_the_last_release_is_stopped_before_it_claims_a_group` in `tests/upgrade`.
+**Test.** `test_a_process_of_the_last_release_is_stopped_before_it_claims_a_group` in `tests/upgrade`. That ten such runs move no shard is `test_a_process_of_the_last_release_does_no_harm_however_often_it_is_started`.
 
 **Cost.** None in a pod without such a process. One that no mate can reach still runs until it asks.

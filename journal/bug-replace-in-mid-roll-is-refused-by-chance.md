@@ -13,4 +13,7 @@
 **Cost.** Until the upgrade, a call to each process. A replacement waits for every process of 0.2.0, even one that leads nothing.
 
 **Since then.** A tester of this fix reached only one old process, through a tunnel, and the pings that failed passed for this release. The command now also heeds the release of the server that it asks.
-That was checked by hand, and has no test.
+`test_no_replacement_goes_through_a_tunnel_to_the_last_release` holds that.
+
+**Still open.** `last-release-replaces-a-server-unguarded`. No newer program takes part: at the same address, 0.2.0 decides a replacement without a write.
+All that it asks of others is their status, and one that made it refuse would mislead its `status`, `doctor` and `remove` as well.

@@ -218,3 +218,21 @@ def test_a_process_of_the_last_release_is_stopped_before_it_claims_a_group(last_
     too_old = subprocess.run(process.command, capture_output=True, text=True, timeout=60)
     assert "event=too_old" in too_old.stdout + too_old.stderr
     assert "group=" not in too_old.stdout + too_old.stderr
+
+
+@pytest.mark.parametrize("last_pod", [6000], indirect=True)
+def test_a_process_of_the_last_release_does_no_harm_however_often_it_is_started(last_pod):
+    pod, process = last_pod, last_pod.processes[0]
+    for server in pod.servers:
+        restart_as(pod, server, THIS)
+    assert "format 2" in pod.cli("upgrade").stdout
+    process.kill()
+    run_as(process, LAST)
+    eventually(lambda: 0 not in dict(pod.settles(via=1)), "its shards have moved")
+    before = pod.settles(via=1)
+    for _ in range(10):
+        process.wipe()  # As if no run kept the stub.
+        too_old = subprocess.run(process.command, capture_output=True, text=True, timeout=60)
+        assert "event=too_old" in too_old.stdout + too_old.stderr
+        assert "group=" not in too_old.stdout + too_old.stderr
+        assert pod.settles(via=1) == before
