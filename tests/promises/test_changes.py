@@ -61,7 +61,8 @@ def test_a_drained_server_gains_nothing_until_it_is_undrained(pod):
     assert outcomes_of(at_once) == {pb.OUTCOME_DECIDED} and at_once.primaries[0] != 2
     assert pod.propose(pod.epoch_now() + 10, {0: (2, pod.fresh_tag())}).primaries[0] != 2
     pod.restart_processes()
-    eventually(lambda: pod.status().servers[2].standing == pb.STANDING_DRAINED, "the map is found")
+    for via in pod.servers:  # The command may ask any.
+        eventually(lambda: pod.status(via).servers[2].standing == pb.STANDING_DRAINED, "it is told")
     assert "drained" in server(pod, "list").stdout
     server(pod, "undrain", 2)
     pod.move([0], primary=2)
