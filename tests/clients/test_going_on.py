@@ -1,6 +1,7 @@
 """The Python client goes on when the pod does. The servers here are fakes, which say as they are told."""
 
 import collections
+import gc
 import itertools
 import threading
 import time
@@ -82,6 +83,8 @@ class Server(grpc.GenericRpcHandler):
         sets = [
             {"version": s} if self.reaches(s) else {"unavailable": True} for s in request.shards
         ]
+        if not request.partial and not all(map(self.reaches, request.shards)):
+            context.abort(grpc.StatusCode.UNAVAILABLE, "cut off")
         return pb.GetCandidatesResponse(candidates=sets)
 
     def SetCandidates(self, request, context):
@@ -154,6 +157,39 @@ def test_every_call_is_hedged(fakes, call):
     servers[0].cut_off_from = {0}
     with client_at_first(servers) as client:
         eventually(lambda: CALLS[call](client), "the second server has answered")
+
+
+def test_candidates_come_from_a_server_that_reaches_them(fakes):
+    servers = fakes(3)
+    servers[0].cut_off_from = servers[1].cut_off_from = {0}
+    with client_at_first(servers, timeout=600) as client:
+        assert client.candidates([0, 1]) == [[], []]
+
+
+def test_waiting_for_the_candidates_of_a_dead_group_ends_no_other_call(fakes):
+    (server,) = fakes(1)
+    server.cut_off_from = {0}
+    with client_at_first([server], timeout=1) as client:
+        stay, _ = client._link.stay(600)
+        with pytest.raises(tenure.Error) as failure:
+            client.candidates([0])
+        assert failure.value.code == grpc.StatusCode.DEADLINE_EXCEEDED
+        assert not stay.over.is_set()
+
+
+def test_a_watch_that_is_dropped_ends_at_once_and_waits_for_no_lock(fakes):
+    """The collector may come to one anywhere, also while its own thread is starting a call."""
+    with client_at_first(fakes(1)) as client:
+        watches = [client.watch(patience=600)]
+        next(watches[0])
+        stay, _ = client._link.stay(600)
+        gc.disable()
+        try:
+            with ThreadPoolExecutor(1) as other, stay._lock:
+                other.submit(watches.clear).result(60)
+                assert not stay._calls
+        finally:
+            gc.enable()
 
 
 @pytest.mark.parametrize("takes_s", [0.7, 2])
@@ -284,7 +320,7 @@ def test_a_watch_has_every_side_of_a_cut_at_once(fakes, monkeypatch, says_near):
             take()
         for server in servers:
             server.cut_off_from = set()
-        while watch._detours:
+        while watch._follower._detours:
             take()
 
 
@@ -308,13 +344,15 @@ def test_a_group_that_is_down_keeps_no_other_from_its_detour(fakes, monkeypatch)
         server.groups, server.cut_off_from = 3, {0}
     other.near = [1]
     with client_at_first(servers) as client, client.watch(patience=600) as watch:
-        while not watch._detours:
+        while not watch._follower._detours:
             next(watch)
-        watch._stalls = 10**6  # As after a long outage.
+        watch._follower._stalls = 10**6  # As after a long outage.
         own.cut_off_from = {0, 1}
 
         def comes_from_other():
             # On a busy machine the whole client may have moved there.
-            return next(watch).group == 1 and (1 in watch._detours or client.ping().server == 1)
+            return next(watch).group == 1 and (
+                1 in watch._follower._detours or client.ping().server == 1
+            )
 
         eventually(comes_from_other, "group 1 goes on")

@@ -2,7 +2,6 @@
 
 import json
 import os
-import random
 import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
@@ -20,6 +19,7 @@ from .watch import Watch
 _Response = TypeVar("_Response")
 _TIME_TO_PROPOSE_NS = 100_000_000  # So that a proposal reaches its leader before the tick.
 _MOST_EPOCHS_TO_PROPOSE = 50  # One that is over 64 ticks away is refused.
+_REPEAT_PAUSE_S = 0.1
 # While some servers turn the client away and the rest are silent, a call waits so long for those.
 _PATIENCE_WHEN_REJECTED_S = 3.0
 
@@ -116,9 +116,14 @@ class Client:
 
     def candidates(self, shards: Iterable[int]) -> list[list[int]]:
         """The servers that may be each shard's primary. Empty: any server."""
-        request = pb.GetCandidatesRequest(shards=shards)
-        response = self._call("GetCandidates", request, pb.GetCandidatesResponse)
-        return [list(candidates.servers) for candidates in response.candidates]
+        deadline = time.monotonic() + self._timeout
+        # Without `partial`, a group that is down would look like a server that has failed.
+        request = pb.GetCandidatesRequest(shards=shards, partial=True)
+        while True:
+            sets = self._call("GetCandidates", request, pb.GetCandidatesResponse, deadline)
+            if not any(each.unavailable for each in sets.candidates):
+                return [list(each.servers) for each in sets.candidates]
+            time.sleep(_REPEAT_PAUSE_S)
 
     def candidate_sets(self, shards: Iterable[int]) -> dict[int, Candidates]:
         """The same with their versions, leaving out the shards whose groups are unavailable."""
@@ -275,8 +280,10 @@ class Client:
     def _ask(self, name: str, request: pb.ProposeRequest | pb.ReadRequest) -> list[Answer]:
         return _answers(request.shards, self._call(name, request, pb.Answers))
 
-    def _call(self, name: str, request: Any, response: type[_Response]) -> _Response:
-        deadline = time.monotonic() + self._timeout
+    def _call(
+        self, name: str, request: Any, response: type[_Response], deadline: float | None = None
+    ) -> _Response:
+        deadline = deadline or time.monotonic() + self._timeout
         answer = self._call_until(deadline, name, request, response)
         self._hedged_requests.improve(name, request, answer, deadline)
         return answer
@@ -305,14 +312,6 @@ class Client:
                 if error.code() == grpc.StatusCode.PERMISSION_DENIED and not was_denied:
                     was_denied = True
                 elif error.code() in TRANSPORT_ERRORS:
-                    # The second to fail it may be alive, and cut off from its groups like the first.
-                    if (
-                        is_repeat
-                        and isinstance(request, pb.GetCandidatesRequest)
-                        and request.shards
-                    ):
-                        if spare := self._link.spare(random.choice(request.shards)):
-                            self._link.prefer(spare[0])
                     is_repeat = True
                 elif error.code() != grpc.StatusCode.UNAUTHENTICATED:
                     raise Error(error.code(), error.details()) from None

@@ -78,15 +78,14 @@ class Stay:
         try:
             yield call
         finally:
+            # No lock: the collector may end a dropped watch here, on a thread that holds it.
             call.cancel()
-            with self._lock:
-                self._calls.discard(call)
-                self._repeats.discard(call)
+            self._calls.discard(call)
+            self._repeats.discard(call)
 
     def note_repeat(self, call: Any) -> None:
         """A move has cut that call short before. Patience does not shrink while it is open."""
-        with self._lock:
-            self._repeats.add(call)
+        self._repeats.add(call)
 
     def has_repeats(self) -> bool:
         return bool(self._repeats)
@@ -94,7 +93,7 @@ class Stay:
     def end(self) -> None:
         with self._lock:
             self.over.set()
-            for call in self._calls:
+            for call in self._calls.copy():
                 call.cancel()
 
 

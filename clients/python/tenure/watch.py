@@ -34,26 +34,16 @@ class Watch:
     """
 
     def __init__(self, link: Link, request: pb.WatchRequest, patience_s: float) -> None:
-        self._link = link
-        self._asked = request
-        self._patience_s = patience_s
-        self._last = dict.fromkeys(request.groups, 0)  # By group. 0: nothing yet.
-        self._closed = False
-        self._streams: dict[Any, str | None] = {}  # With the server, if it is a detour's.
-        # By group: the other server that it comes from, until the client's own has it again.
-        self._detours: dict[int, str] = {}
-        self._stalls = 1  # How many it sits out before it tries a server at random.
-        # Its clock counts only the time spent waiting for the pod, and not that which the caller takes.
-        self._away_s = 0.0
-        self._left_at = self._complained_at = time.monotonic()
-        self._heard_at: dict[int, float] = {}
-        self._epochs = self._follow()
+        # Neither refers back to this, so a watch that is dropped ends its streams at once.
+        self._follower = _Follower(link, request, patience_s)
+        self._epochs = self._follower.follow()
+        self._left_at = time.monotonic()
 
     def __iter__(self) -> "Watch":
         return self
 
     def __next__(self) -> Settled | Failover:
-        self._away_s += time.monotonic() - self._left_at
+        self._follower.away_s += time.monotonic() - self._left_at
         try:
             news = next(self._epochs)
         finally:
@@ -64,9 +54,7 @@ class Watch:
 
     def close(self) -> None:
         """Ends the iteration. Any thread may call it."""
-        self._closed = True
-        for stream in self._streams:
-            stream.cancel()
+        self._follower.close()
 
     def __enter__(self) -> "Watch":
         return self
@@ -74,10 +62,34 @@ class Watch:
     def __exit__(self, *_: object) -> None:
         self.close()
 
-    def _now(self) -> float:
-        return time.monotonic() - self._away_s
 
-    def _follow(self) -> Iterator[Settled | Failover | Stalled]:
+class _Follower:
+    """Knows how far each group has come, and opens streams from there."""
+
+    def __init__(self, link: Link, request: pb.WatchRequest, patience_s: float) -> None:
+        self._link = link
+        self._asked = request
+        self._patience_s = patience_s
+        self._last = dict.fromkeys(request.groups, 0)  # By group. 0: nothing yet.
+        self._closed = False
+        self._streams: dict[Any, str | None] = {}  # With the server, if it is a detour's.
+        # By group: the other server that it comes from, until the client's own has it again.
+        self._detours: dict[int, str] = {}
+        self._stalls = 1  # How many it sits out before it tries a server at random.
+        # Its clock counts only the time spent waiting for the pod, and not that which the caller takes.
+        self.away_s = 0.0
+        self._complained_at = time.monotonic()
+        self._heard_at: dict[int, float] = {}
+
+    def close(self) -> None:
+        self._closed = True
+        for stream in self._streams:
+            stream.cancel()
+
+    def _now(self) -> float:
+        return time.monotonic() - self.away_s
+
+    def follow(self) -> Iterator[Settled | Failover | Stalled]:
         no_room_since = None
         while not self._closed:
             try:
