@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "cli/remote/known_map.h"
 #include "cli/remote/output.h"
 #include "cli/remote/text.h"
 #include "server/config/pod_file.h"
@@ -66,6 +67,9 @@ Command::Run Changing::define(CLI::App& command,
 }
 
 Result<v1::ChangeResponse> Changing::decide(v1::ChangeRequest request) {
+  const auto pod = target.client.ping();
+  if (!pod) return fail("{}", pod.error().error_message());
+  request.set_known_map(known_map(pod->pod_id()));
   request.set_restart_map(flags_.restart_map);
   request.set_map_is_newest(flags_.map_is_newest);
   const auto response = target.client.change(request);
@@ -80,6 +84,7 @@ Result<v1::ChangeResponse> Changing::decide(v1::ChangeRequest request) {
     return fail("{}. The change may yet take effect, and is safe to repeat", response->reason());
   }
   version_ = response->map_version();
+  note_known_map(pod->pod_id(), version_);
   return *response;
 }
 

@@ -57,16 +57,17 @@ class Reinstalled : public PodMap {
   }
   pod::Recovery recover(GroupId group) {
     return await<pod::Recovery>([&](pod::Node& node, auto done) {
-      return node.recover({group, true}, done);
+      return node.recover({.group = group, .confirmed = true, .known_map = known_map_}, done);
     });
   }
   pod::Changed restart_map(bool map_is_newest) {
     return await<pod::Changed>([&](pod::Node& node, auto done) {
-      return node.change({pod::Drain{}, true, map_is_newest}, done);
+      return node.change({pod::Drain{}, true, map_is_newest, known_map_}, done);
     });
   }
 
   GroupId moved_;
+  uint64_t known_map_ = 0;  // To the operator.
 };
 
 TEST_F(Reinstalled, ServersForkNoGroupThatMayHaveMoved) {
@@ -117,12 +118,12 @@ TEST_F(Reinstalled, AnImageThatIsOlderThanItsWitnessRemembersNothing) {
 class ImagesBesideAnAbsentee : public Reinstalled {
  protected:
   // The pod grows without one of the map's replicas, and all the others go back to before that.
-  void stage(bool is_restarted) {
+  void stage(bool is_restarted, bool hears = false) {
     start(calm_plan(1, 8, 5, 8));
     const ServerId absentee = harness().layout.first_memories(pod::kMapGroup).back();
     std::vector<ServerId> others = ids(0, 7);
     std::erase(others, absentee);
-    Cut cut{.picked = std::vector<bool>(13)};
+    Cut cut{.picked = std::vector<bool>(13), .one_way = hears};
     cut.picked[absentee.value] = true;
     const auto away = pod().wire.cut(cut);
     pod().memory(absentee).die(Death::kPowerCut);
@@ -143,6 +144,31 @@ class ImagesBesideAnAbsentee : public Reinstalled {
 TEST_F(ImagesBesideAnAbsentee, AreNotBorneOutByItsDiskAlone) {
   stage(/*is_restarted=*/true);
   EXPECT_THAT(recover(moved_).detail, HasSubstr("old images"));
+}
+
+TEST_F(ImagesBesideAnAbsentee, AreNotBelievedAgainstAnOperatorWhoKnowsOfTheChange) {
+  stage(/*is_restarted=*/false);
+  known_map_ = pod().processes[0].node().layout().map().version + 1;
+  EXPECT_THAT(recover(moved_).detail, HasSubstr("a newer one is known"));
+  EXPECT_THAT(restart_map(false).reason, HasSubstr("a newer one is known"));
+}
+
+TEST_F(ImagesBesideAnAbsentee, AreNotBorneOutByOneThatHasHeardOfTheChange) {
+  stage(/*is_restarted=*/false, /*hears=*/true);
+  EXPECT_THAT(recover(moved_).detail, HasSubstr("may be an old one"));
+}
+
+TEST_F(Reinstalled, AnOperatorWhoKnowsOfAMapThatIsGoneGoesOnOnTheirWord) {
+  start(calm_plan(1, 5, 5, 1));
+  for (const ServerId id : ids(0, 2)) pod().memory(id).die(Death::kKilled);
+  for (const ServerId id : ids(0, 2)) pod().memory(id).start(Back::kEmpty);
+  run_for(1s);
+  known_map_ = UINT64_MAX;
+  EXPECT_THAT(recover(GroupId(0)).detail, HasSubstr("--restart-map"));
+  EXPECT_THAT(restart_map(false).reason, HasSubstr("--map-is-newest"));
+  ASSERT_EQ(restart_map(true).verdict, kDecided);
+  run_for(500ms);
+  EXPECT_TRUE(recover(GroupId(0)).done);
 }
 
 using DISABLED_ImagesBesideAnAbsenteeThatRuns = ImagesBesideAnAbsentee;

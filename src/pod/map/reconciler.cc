@@ -81,8 +81,8 @@ void Reconciler::begin(const Pending& pending, PodStatus status) {
   proposal.is_abandoned = [this, pending] { return is_abandoned(*pending); };
   if (pending->call.restart_map) {
     proposal.bar_to_restart = [this, has_word = pending->call.map_is_newest,
-                               since = context_.now()] {
-      return has_word ? std::string() : roll_caller_.doubt(since);
+                               known = pending->call.known_map, since = context_.now()] {
+      return has_word ? std::string() : roll_caller_.doubt(since, known);
     };
   }
   log_.propose(std::move(proposal));

@@ -45,7 +45,7 @@ void RecoveryGate::advance() {
     const auto at = next++;
     auto& [id, waiting] = *at;
     if (context_.now() >= waiting.ask_at) ask_groups(id, waiting);
-    std::optional<std::string> doubt = roll_caller_.doubt(waiting.since);
+    std::optional<std::string> doubt = roll_caller_.doubt(waiting.since, waiting.call.known_map);
     if (!doubt || !waiting.has_heard_groups) continue;
     waiting.call.after_epoch = std::max(waiting.call.after_epoch, shown_);
     waiting.call.map_version = context_.layout.map().version;

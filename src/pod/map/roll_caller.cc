@@ -27,7 +27,11 @@ RollCaller::RollCaller(const Context& context, const Membership& membership, con
   put_off_own_check();
 }
 
-std::optional<std::string> RollCaller::doubt(Instant since) {
+std::optional<std::string> RollCaller::doubt(Instant since, uint64_t known_map) {
+  if (known_map > std::max(known_to_callers_, context_.layout.map().version)) {
+    known_to_callers_ = known_map;
+    last_.reset();
+  }
   const bool is_recent = context_.clock.monotonic() < last_is_recent_until_;
   if (last_ && (since <= last_->first || is_recent)) return last_->second;
   if (!check_ || !check_->calls_roll) begin(/*calls_roll=*/true);
@@ -55,7 +59,8 @@ void RollCaller::call_roll() {
 void RollCaller::take(const Path& from, const RollCall& roll_call) {
   const uint64_t version = context_.layout.map().version;
   if (!roll_call.version) {
-    return batcher_.send(from, encode(Item(RollCall{roll_call.id, version, remembers_})));
+    const bool is_sure = remembers_ && !is_contradicted();
+    return batcher_.send(from, encode(Item(RollCall{roll_call.id, version, is_sure})));
   }
   map_cache_.hear_of(*roll_call.version, from.to);
   if (!check_ || check_->id != roll_call.id) return;
@@ -101,10 +106,13 @@ void RollCaller::beat() {
 void RollCaller::advance() {
   if (!check_) return;
   const std::set<ServerId>& unsure = check_->unsure;
-  if ((unsure.empty() && is_borne_out()) || check_->log_confirms == true) return end({});
+  const bool is_unanimous = unsure.empty() && is_borne_out() && !is_contradicted();
+  if (is_unanimous || check_->log_confirms == true) return end({});
   if (!check_->log_confirms || context_.now() - check_->began < context_.tuning.timeout) return;
 
-  if (!unsure.empty() && !are_the_silent_excused()) {
+  if (is_contradicted()) {
+    end(doubt_because("a newer one is known to have been decided"));
+  } else if (!unsure.empty() && !are_the_silent_excused()) {
     const auto last = std::next(unsure.begin(), std::min(unsure.size(), kMostServersNamed));
     end(doubt_because(fmt::format("these servers are down, cut off or reinstalled: {}{}",
                                   fmt::join(unsure.begin(), last, ", "),
@@ -126,11 +134,15 @@ std::string RollCaller::doubt_because(std::string_view reason) const {
 
 bool RollCaller::is_borne_out() const { return witnessed_ || check_->traces.on_a_true_disk; }
 
+bool RollCaller::is_contradicted() const {
+  return map_cache_.has_heard_of_newer() || known_to_callers_ > context_.layout.map().version;
+}
+
 bool RollCaller::are_the_silent_excused() const {
   const auto was_heard = [&](ServerId id) {
     return membership_.incarnation_of(id) != 0 && membership_.heard(id) > in_touch_since_;
   };
-  return check_->calls_roll && !check_->has_forgetful && !map_cache_.has_heard_of_newer() &&
+  return check_->calls_roll && !check_->has_forgetful &&
          check_->unsure.size() < consensus::majority_of(context_.layout.shape().replicas) &&
          (check_->traces.on_most_disks || std::ranges::all_of(check_->unsure, was_heard));
 }
@@ -155,6 +167,7 @@ void RollCaller::rearrange() {
   if (remembers_) observer_.on_map_remembered(context_.layout.map().version);
   check_.reset();
   last_.reset();
+  known_to_callers_ = 0;
   pause_ = {};
   put_off_own_check();
 }

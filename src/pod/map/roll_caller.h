@@ -23,14 +23,16 @@ namespace tenure::pod {
 //
 // What a process remembers is in a file, and every server may have been put back from an image. So
 // something that is in no image must bear the roll call out: this machine's RAM, or a true disk.
+// Even those may have missed a change, so no roll call counts against word of a newer map.
 class RollCaller {
  public:
   RollCaller(const Context& context, const Membership& membership, const Routes& routes,
              MapCheck& map_check, MapCache& map_cache, Batcher& batcher, Observer& observer);
 
   // Why the map may be old, or "" if it is not. Nothing until a check has ended, which this sees
-  // to. It began no earlier than `since`, or it took long and has only just ended.
-  std::optional<std::string> doubt(Instant since);
+  // to. It began no earlier than `since`, or it took long and has only just ended. The caller has
+  // seen `known_map` decided.
+  std::optional<std::string> doubt(Instant since, uint64_t known_map);
 
   void take(const Path& from, const RollCall& roll_call);
   void beat();
@@ -55,6 +57,7 @@ class RollCaller {
   void keep_witness();
   bool are_the_silent_excused() const;
   bool is_borne_out() const;
+  bool is_contradicted() const;
   std::string doubt_because(std::string_view reason) const;
   void end(std::string doubt);
   void put_off_own_check();
@@ -73,6 +76,7 @@ class RollCaller {
   bool remembers_;
   // Set if the pod has worked since this machine was switched on.
   std::optional<uint64_t> witnessed_ = context_.tuning.witnessed_map;
+  uint64_t known_to_callers_ = 0;  // The newest version of the map.
   // A process that does not remember asks the log by itself, so that it does when it is needed.
   Instant own_check_at_;
   Duration pause_{};

@@ -206,10 +206,10 @@ void serve_ping(Api& api, Rpc& rpc) {
 void serve_recover(Api& api, Rpc& rpc) {
   rpc.read<v1::RecoverRequest>([&](const v1::RecoverRequest& request) {
     log_call(rpc, for_log(request));
-    const pod::RecoverCall call{GroupId(request.group()),    request.confirmed(),
-                                request.without_vouch(),     Epoch(request.after_epoch()),
-                                request.clocks_are_right(),  request.preview(),
-                                request.without_unreadable()};
+    const pod::RecoverCall call{GroupId(request.group()),     request.confirmed(),
+                                request.without_vouch(),      Epoch(request.after_epoch()),
+                                request.clocks_are_right(),   request.preview(),
+                                request.without_unreadable(), request.known_map()};
     ask<pod::Recovery>(api, rpc, call);
   });
 }

@@ -1,9 +1,7 @@
 #include "server/backup/restore_count.h"
 
-#include <pwd.h>
 #include <sys/file.h>
 #include <sys/stat.h>
-#include <unistd.h>
 
 #include <fstream>
 #include <sstream>
@@ -16,18 +14,6 @@ server::Path count_beside(const server::Path& backup, const server::PodFile& pod
       server::to_text(pod.lineage ? pod.lineage->pod : pod.id) + ".restores");
 }
 
-server::Path users_folder() {
-  const char* state = std::getenv("XDG_STATE_HOME");
-  const char* home = std::getenv("HOME");
-  if (state && *state) return server::Path(state) / "tenure";
-  // A system service is started without it.
-  if (!home || !*home) {
-    const passwd* user = ::getpwuid(::geteuid());
-    home = user ? user->pw_dir : "";
-  }
-  return *home ? server::Path(home) / ".local/state/tenure" : server::Path();
-}
-
 // What a file keeps when it is moved or written to, and its copy does not get.
 std::string identity_of(const disk::File& file) {
   struct statx status {};
@@ -37,7 +23,7 @@ std::string identity_of(const disk::File& file) {
 
 // The user's note that the lineage has been saved to some folder, and to which first.
 server::Path users_note(const server::Path& backup, const server::PodFile& pod) {
-  const server::Path folder = users_folder();
+  const server::Path folder = server::users_folder();
   if (folder.empty()) return {};
   return folder / count_beside(backup, pod).filename().replace_extension("first");
 }
@@ -84,7 +70,7 @@ Result<std::shared_ptr<RestoreCount>> RestoreCount::lock(const server::Path& bac
 
 std::shared_ptr<RestoreCount> RestoreCount::lock_users(const server::Path& backup,
                                                        const server::PodFile& pod) {
-  const server::Path folder = users_folder();
+  const server::Path folder = server::users_folder();
   std::error_code ignored;
   if (folder.empty() || !server::make_folder(folder) ||
       equivalent(folder, absolute(backup).parent_path(), ignored)) {

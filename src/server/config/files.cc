@@ -1,6 +1,7 @@
 #include "server/config/files.h"
 
 #include <fcntl.h>
+#include <pwd.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -73,6 +74,18 @@ Result<> write_file(const Path& file, const std::function<std::string(uint64_t)>
   const std::string why = last_error();
   ::unlink(draft.c_str());
   return fail("cannot write {}: {}", file.string(), why);
+}
+
+Path users_folder() {
+  const char* state = std::getenv("XDG_STATE_HOME");
+  const char* home = std::getenv("HOME");
+  if (state && *state) return Path(state) / "tenure";
+  // A system service is started without it.
+  if (!home || !*home) {
+    const passwd* user = ::getpwuid(::geteuid());
+    home = user ? user->pw_dir : "";
+  }
+  return *home ? Path(home) / ".local/state/tenure" : Path();
 }
 
 Result<> make_folder(const Path& folder) {

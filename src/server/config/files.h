@@ -26,6 +26,9 @@ uint64_t identity_of(const Path& file);
 Result<> write_file(const Path& file, const std::function<std::string(uint64_t)>& text_for,
                     Readers readers = Readers::kAnyone);
 
+// Where commands keep what this user must not forget. Empty if there is no home.
+Path users_folder();
+
 // Makes the folder and those above it, if need be, so that they outlast a power cut.
 Result<> make_folder(const Path& folder);
 // Likewise, and shuts other users out. Refuses one that another user made, as any can in /dev/shm.
