@@ -9,6 +9,7 @@ The failed disks count as silent, so they must be too few to be a majority, and 
 
 To count the first fork decided without that disk would be quicker. But its head names the disk, so a takeover would judge it by another rule than its leader had.
 Another process does not replace the fork unasked: it has no operator's word, and has checked neither the clocks nor the map. So if the first one dies too, the host must still be stopped.
+Status then names it, and its advice works (`BadSpareInMidFork.IsNamedByTheNextProcessIfTheFirstDies`). That breaks no promise: until the fork is decided the group has no majority.
 
 **Cost.** The epochs of those 16 s are written off too.
 

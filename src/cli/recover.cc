@@ -3,6 +3,8 @@
 #include <set>
 #include <thread>
 
+#include "base/recovery_words.h"
+#include "cli/remote/known_map.h"
 #include "cli/remote/output.h"
 #include "cli/remote/text.h"
 #include "cli/vouch.h"
@@ -22,7 +24,11 @@ struct Flags {
   std::optional<uint64_t> after_epoch;
 };
 
-using Recoveries = std::map<uint32_t, v1::RecoverResponse>;
+struct Answer {
+  v1::RecoverResponse recovery;
+  bool may_yet_be_done = false;  // A confirmation is out, and its outcome is unknown.
+};
+using Recoveries = std::map<uint32_t, Answer>;
 
 struct Needs {
   std::vector<uint32_t> refusing;
@@ -60,18 +66,22 @@ grpc::Status ask(client::Client& client, const std::vector<uint32_t>& groups,
                  v1::RecoverRequest request, Recoveries& recoveries) {
   for (const uint32_t group : groups) {
     request.set_group(group);
-    if (request.confirmed()) request.set_preview(recoveries.at(group).preview());
+    Answer& answer = recoveries[group];
+    request.set_preview(answer.recovery.preview());
     const auto reply = client.recover(request);
+    answer.may_yet_be_done =
+        request.confirmed() && (!reply || reply->detail().starts_with(kRecoveryUnanswered));
     if (!reply) return reply.error();
-    recoveries[group] = *reply;
+    answer.recovery = *reply;
   }
   return grpc::Status::OK;
 }
 
 void print_doubt(const Recoveries& recoveries, uint32_t groups_in_pod) {
   std::vector<uint32_t> groups;
-  for (const auto& [group, recovery] : recoveries) {
-    if (recovery.possible() || recovery.done()) groups.push_back(group);
+  for (const auto& [group, answer] : recoveries) {
+    const auto& [recovery, may_yet_be_done] = answer;
+    if (recovery.possible() || recovery.done() || may_yet_be_done) groups.push_back(group);
   }
   if (groups.empty()) return;
   fmt::print(
@@ -86,10 +96,13 @@ void print_doubt(const Recoveries& recoveries, uint32_t groups_in_pod) {
 
 void print(const Recoveries& recoveries, uint32_t groups_in_pod, bool json) {
   Json objects = Json::array();
-  for (const auto& [group, recovery] : recoveries) {
+  for (const auto& [group, answer] : recoveries) {
+    const auto& [recovery, may_yet_be_done] = answer;
     objects.emplace_back(to_json(recovery))["group"] = group;
     if (json) continue;
-    if (recovery.possible() || recovery.done()) {
+    if (may_yet_be_done) {
+      fmt::print("group {}: may yet be recovered; `tenure status` shows when it is\n", group);
+    } else if (recovery.possible() || recovery.done()) {
       fmt::print("group {}: {} through epoch {}; epochs {} to {}{} unavailable for ever\n", group,
                  recovery.done() ? "recovered. It is known" : "known", recovery.known_through(),
                  recovery.known_through() + 1, recovery.lost_through(),
@@ -130,8 +143,8 @@ Exit offer_vouch(const Recoveries& recoveries, const std::vector<uint32_t>& heir
     return vouch_for(heirs, false, target);
   }
   std::vector<uint32_t> groups;
-  for (const auto& [group, recovery] : recoveries) {
-    if (!recovery.awaiting_vouch().empty()) groups.push_back(group);
+  for (const auto& [group, answer] : recoveries) {
+    if (!answer.recovery.awaiting_vouch().empty()) groups.push_back(group);
   }
   return complain(Exit::kFailed,
                   fmt::format("nothing of {} need be lost: see `tenure vouch {}`. If you cannot "
@@ -143,12 +156,14 @@ Exit recover(const std::vector<uint32_t>& groups, const Flags& flags, Target tar
   const auto pod = target.client.status();
   if (!pod) return complain(pod.error());
   v1::RecoverRequest request = draft_request(flags);
+  request.set_known_map(known_map(pod->pod_id()));
   Recoveries recoveries;
   grpc::Status status = ask(target.client, groups, request, recoveries);
   if (!status.ok()) return complain(status);
   std::set<uint32_t> heirs;
   std::vector<uint32_t> possible;
-  for (const auto& [group, recovery] : recoveries) {
+  for (const auto& [group, answer] : recoveries) {
+    const v1::RecoverResponse& recovery = answer.recovery;
     if (recovery.possible()) possible.push_back(group);
     if (!flags.without_vouch)
       heirs.insert(recovery.awaiting_vouch().begin(), recovery.awaiting_vouch().end());
@@ -171,7 +186,7 @@ Exit recover(const std::vector<uint32_t>& groups, const Flags& flags, Target tar
   print(recoveries, pod->groups_size(), target.json);
   if (!status.ok()) return complain(status);
   if (!heirs.empty()) return offer_vouch(recoveries, {heirs.begin(), heirs.end()}, flags, target);
-  const auto done = [](const auto& entry) { return entry.second.done(); };
+  const auto done = [](const auto& entry) { return entry.second.recovery.done(); };
   return std::ranges::all_of(recoveries, done) ? Exit::kOk : Exit::kFailed;
 }
 

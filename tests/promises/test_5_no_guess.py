@@ -1,11 +1,13 @@
 """Promise 5: without a memory majority the service refuses or delays. It never guesses."""
 
 import json
+import os
+import subprocess
 
 import grpc
 import pytest
 import tenure_pb2 as pb
-from local_pod import eventually, outcomes_of, tenure
+from local_pod import TENURE, eventually, outcomes_of, tenure
 from program import Program
 from traffic import traffic
 
@@ -115,3 +117,60 @@ def test_a_healthy_group_cannot_be_recovered(pod):
     assert "No group needs recovery" in pod.cli("recover", "--confirm").stdout
     for epoch in range(1, pod.epoch_now() + 3):
         pod.decided(epoch)
+
+
+def test_old_images_are_not_recovered_by_whoever_added_servers_since(make_pod):
+    pod = make_pod(servers=8, racks=8)
+    *imaged, absentee = pod.servers
+    eventually(lambda: (pod.ram_dir() / f"process-{absentee}.map").exists(), "it has its witness")
+    for id in imaged:  # Unlike a copy, and like an image, a link has the file's inode.
+        os.link(pod.processes[id].dir / "remembered", pod.dir / f"image-{id}")
+    pod.processes[absentee].kill()
+    pod.memories[absentee].kill()
+    tenure("server", "add", "--dir", pod.dir, "--count", 5)
+    pod.attach()
+    for program in pod.programs():
+        program.release()
+    for id in imaged:
+        pod.memories[id].wipe()
+        pod.processes[id].wipe()
+        os.rename(pod.dir / f"image-{id}", pod.processes[id].dir / "remembered")
+        (pod.ram_dir() / f"memory-{id}.witness").unlink()
+        (pod.ram_dir() / f"process-{id}.map").unlink()
+    for id in *imaged, absentee:
+        pod.memories[id].start()
+        pod.processes[id].start()
+    needs_recovery(pod)
+
+    address = pod.json["servers"][absentee]["grpc"]
+    recover = "recover", "--server", address, "--confirm"
+    restart = "server", "undrain", "--dir", pod.dir, "--server", address, 0, "--restart-map"
+
+    def is_refused():
+        recovered = pod.cli(*recover, check=False).stdout
+        assert "recovered. It is known" not in recovered
+        return "a newer one is known" in recovered
+
+    eventually(is_refused, "the recovery is refused")
+    assert "--map-is-newest" in tenure(*restart, check=False).stderr
+
+
+def test_a_confirmation_that_is_not_answered_is_not_called_refused(make_pod):
+    pod = make_pod(servers=3, replicas=3)
+    for memory in pod.memories[:2]:
+        memory.kill()
+        memory.wipe()
+    pod.restart_dead()
+    needs_recovery(pod)
+    eventually(lambda: "would be" in pod.cli("recover", 0, check=False).stdout, "it is possible")
+    keyboard, terminal = os.openpty()
+    command = [TENURE, "recover", "--dir", pod.dir, "0"]
+    with subprocess.Popen(command, stdin=terminal, stdout=subprocess.PIPE, text=True) as recover:
+        assert any("Refusals may be lost" in line for line in recover.stdout)
+        for process in pod.processes:
+            process.pause()
+        os.write(keyboard, b"lose these epochs\n")
+        said = recover.stdout.read()
+    os.close(keyboard)
+    os.close(terminal)
+    assert recover.returncode == 1 and "group 0: may yet be recovered" in said

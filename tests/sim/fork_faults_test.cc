@@ -115,6 +115,28 @@ TEST_F(BadSpareInMidFork, SoIsTheMemberThatHadTheLog) {
   scheduler.run_for(30s);
 }
 
+TEST_F(BadSpareInMidFork, LeavesTheCallerWarnedThatItMayYetBeDone) {
+  at_first_write([&] { pod.memory(spare).slow_disk(1h); });
+  pod::Recovery answer;
+  pod.processes.back().call([&](pod::Node& node) {
+    std::ignore = node.recover({.confirmed = true}, [&](auto given) { answer = std::move(given); });
+  });
+  scheduler.run_for(36s);
+  EXPECT_THAT(answer.detail, HasSubstr("may yet take effect"));
+}
+
+// The next has no operator's word for another fork.
+TEST_F(BadSpareInMidFork, IsNamedByTheNextProcessIfTheFirstDies) {
+  at_first_write([&] { pod.memory(spare).slow_disk(1h); });
+  recover();
+  const std::optional<ServerId> first = status_of(simulation, 1s).groups.at(0).leader;
+  pod.process(first.value()).crash();
+  scheduler.run_for(30s);
+  pod.process(*first).start();
+  scheduler.run_for(30s);
+  follow_advice();
+}
+
 // These two are about the oracle. A recovery may find a memory gone, and fork as it comes back.
 TEST_F(BadSpareInMidFork, ExcusesAnotherForkIfItSeemedDeadDuringTheBallot) {
   at_first_write([&] { pod.memory(spare).pause(); });

@@ -299,12 +299,14 @@ Accepted Splitter::status(CallId id, std::function<void(PodStatus)> done,
 }
 
 Accepted Splitter::recover(CallId id, RecoverCall call, std::function<void(Recovery)> done) {
-  return ask_one<Recovery>(
-      id, call.group, RecoverRequest{call},
-      [done = std::move(done)](std::optional<Recovery> recovery) {
-        done(recovery.value_or(
-            Recovery{.detail = std::string(kRecoveryUnanswered) + " in time; try again"}));
-      });
+  const Recovery unanswered{
+      .detail = std::string(kRecoveryUnanswered) + " in time" +
+                (call.confirmed ? ". The recovery may yet take effect, and is safe to repeat"
+                                : "; try again")};
+  return ask_one<Recovery>(id, call.group, RecoverRequest{call},
+                           [unanswered, done = std::move(done)](std::optional<Recovery> recovery) {
+                             done(recovery.value_or(unanswered));
+                           });
 }
 
 Accepted Splitter::vouch(CallId id, const VouchCall& call,
