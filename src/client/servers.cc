@@ -64,13 +64,15 @@ Duration Servers::lag_of(uint32_t group) const {
 
 // The server read the time at some moment since it was asked. A reply may have waited in the same
 // queue as the epochs, and must not hide their age. So the estimate begins with the earliest such
-// moment, and moves only as far as a reply proves it wrong.
+// moment, and moves only as far as a reply proves it wrong. It goes by the server's uptime, since a
+// leap of the pod's time would pass for a reply that had waited less. Release 0.2.0 gives none.
 Instant Servers::note_time(const v1::PingResponse& pod, Instant asked_at) {
   const Duration time(pod.memories_time_unix_ns());
   if (time == 0ns) return clock_now();
-  const Duration known = pod_time_ahead_;
-  const Instant told_at =
-      known == 0ns ? asked_at : std::clamp(Instant(time - known), asked_at, clock_now());
+  const Duration uptime = pod.uptime_ns() != 0 ? Duration(pod.uptime_ns()) : time;
+  Instant& started_at = started_at_.try_emplace(pod.server(), asked_at - uptime).first->second;
+  const Instant told_at = std::clamp(started_at + uptime, asked_at, clock_now());
+  started_at = told_at - uptime;
   pod_time_ahead_ = time - told_at.time_since_epoch();
   return told_at;
 }

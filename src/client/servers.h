@@ -157,6 +157,7 @@ class Servers {
   std::optional<v1::PingResponse> pod_;
   grpc::Status rejection_;
   uint64_t next_map_version_ = 0;
+  std::map<uint32_t, Instant> started_at_;  // Of each server's process, by id.
   std::atomic<Duration> pod_time_ahead_{};  // Of the monotonic clock. 0: not known.
   mutable std::mutex ahead_mutex_;
   std::map<uint32_t, Ahead> ahead_;  // By group.

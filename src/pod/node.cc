@@ -135,6 +135,7 @@ const Layout& Node::layout() const { return parts_->layout; }
 Readiness Node::readiness() const {
   Readiness readiness{.ready = ready(),
                       .time = parts_->clock.time(),
+                      .uptime = parts_->clock.uptime(),
                       .ahead = parts_->watches.ahead(),
                       .behind = parts_->watches.behind()};
   for (const GroupId group : layout().groups_in(parts_->context.home)) {

@@ -34,6 +34,7 @@ class FakePod::Service final : public v1::Tenure::Service {
     const Instant now = clock_now();
     const auto genesis = pod_.state_.genesis;
     response->set_memories_time_unix_ns((genesis ? now - *genesis : pod_.state_.time).count());
+    if (genesis) response->set_uptime_ns(now.time_since_epoch().count());
     if (request->has_servers_from_map() && pod_.state_.map_version >= request->servers_from_map()) {
       response->set_map_version(pod_.state_.map_version);
       response->mutable_servers()->Add(pod_.state_.listed.begin(), pod_.state_.listed.end());

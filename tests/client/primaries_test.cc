@@ -136,6 +136,24 @@ TEST_F(PrimariesTest, GoesByATimeThatLatePingsDoNotSetBack) {
   EXPECT_GE(client_->epoch_ahead(1), 2'000'000 + 200ms / 40ms);
 }
 
+TEST_F(PrimariesTest, GoesByATimeWhoseLeapsLatePingsDoNotHide) {
+  pod_.change([](State& state) {
+    state.genesis = clock_now();
+    state.pings_return_in = 200ms;
+  });
+  follow();
+  const Instant genesis = clock_now() - 1h;
+  pod_.change([&](State& state) { state.genesis = genesis; });
+  Duration age{};
+  Duration time{};
+  ASSERT_TRUE(eventually([&] {
+    age = clock_now() - genesis;
+    time = client_->pod_time().value_or(WallTime()).time_since_epoch();
+    return time > 1h;
+  }));
+  EXPECT_GE(time, age);
+}
+
 TEST_F(PrimariesTest, MayBeDestroyedByItsOwnCallback) {
   client_ = Client::open(pod_.options()).value();
   std::mutex mutex;

@@ -44,6 +44,7 @@ class FakeServer(tenure_pb2_grpc.TenureServicer):
         shape = {"timeout_ms": self.timeout_ms, "epoch_ms": 10, "shards": 1, "groups": 1}
         shape |= {"pod_id": self.pod_id, "ahead": self.ahead}
         time_s = time.monotonic() - self.genesis_s if self.genesis_s else self.time_s
+        shape["uptime_ns"] = time.monotonic_ns() if self.genesis_s else 0
         time.sleep(self.pings_return_in_s)
         return pb.PingResponse(memories_time_unix_ns=round(time_s * 10**9), **shape)
 
@@ -206,6 +207,22 @@ def test_late_pings_do_not_set_the_pods_time_back(servers):
         server.ahead = {0: 2_000_000}
         client.ping()
         assert client.epoch_ahead(0) >= 2_000_009, "the log has gone on since it was told of"
+
+
+def test_late_pings_do_not_hide_a_leap_of_the_pods_time(servers):
+    server = servers[0]
+    server.genesis_s, server.pings_return_in_s = time.monotonic(), 0.2
+    with tenure.Client([server.address]) as client:
+        client.ping()
+        server.genesis_s -= 3600
+
+        def has_heard():
+            client.ping()
+            age_s, time_s = time.monotonic() - server.genesis_s, client.pod_time()
+            assert time_s < 3600 or age_s <= time_s
+            return time_s >= 3600
+
+        eventually(has_heard, "it hears of the leap")
 
 
 def test_a_renewal_begins_a_tenure_though_its_failover_never_came():

@@ -20,11 +20,12 @@ class _Ahead(NamedTuple):
 class PodClock:
     def __init__(self) -> None:
         self._offset_s: float | None = None  # From the monotonic clock.
+        self._started_at: dict[int, float] = {}  # Of each server's process, by id.
         self._ahead: dict[int, _Ahead] = {}  # By group.
         self._lags: dict[int, tuple[float, float]] = {}  # Likewise, and when each lapses.
 
     def note(self, pod: pb.PingResponse, asked_at: float) -> None:
-        told_at = self._note_time(pod.memories_time_unix_ns / 1e9, asked_at)
+        told_at = self._note_time(pod, asked_at)
         age_s = (pod.memories_time_unix_ns - pod.genesis_unix_ns) / 1e9
         epoch_s = max(pod.epoch_ms, 1) / 1000
         for group, epoch in pod.ahead.items():
@@ -47,15 +48,20 @@ class PodClock:
         lag_s, lapses_at = self._lags.get(group, (0.0, 0.0))
         return lag_s if time.monotonic() < lapses_at else 0.0
 
-    def _note_time(self, time_s: float, asked_at: float) -> float:
-        """Returns when the server read that time, which was at some moment since it was asked.
+    def _note_time(self, pod: pb.PingResponse, asked_at: float) -> float:
+        """Returns when the server read the time, which was at some moment since it was asked.
 
         A reply may have waited in the same queue as the epochs, and must not hide their age. So the
         estimate begins with the earliest such moment, and moves only as far as a reply proves it wrong.
+        It goes by the server's uptime, since a leap of the pod's time would pass for a reply that had
+        waited less. Release 0.2.0 gives none.
         """
+        time_s = pod.memories_time_unix_ns / 1e9
         if not time_s:
             return time.monotonic()
-        expected_at = asked_at if self._offset_s is None else time_s - self._offset_s
+        uptime_s = pod.uptime_ns / 1e9 or time_s
+        expected_at = self._started_at.get(pod.server, asked_at - uptime_s) + uptime_s
         told_at = min(max(expected_at, asked_at), time.monotonic())
+        self._started_at[pod.server] = told_at - uptime_s
         self._offset_s = time_s - told_at
         return told_at

@@ -40,6 +40,7 @@ class Clock {
   // For waits that an operator has chosen. It never runs slow, and leaves out only long pauses.
   Instant unslowed() const { return unslowed_; }
   Instant monotonic() const { return monotonic_; }
+  Duration uptime() const { return monotonic_ - started_; }
   WallTime time() const { return WallTime(monotonic_.time_since_epoch() + offset_); }
   WallTime own_time() const { return own_time_; }
   Instant instant_of(WallTime when) const { return now_ + slowed(when - time()); }
@@ -60,6 +61,7 @@ class Clock {
 
   const Pace pace_;
   Instant monotonic_;
+  const Instant started_ = monotonic_;
   Instant due_ = kNever;
   Instant now_;
   Instant unslowed_ = now_;
