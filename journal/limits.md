@@ -40,29 +40,35 @@ or [an open bug](../README.md#known-issues) with a test, or has no fix. The last
 | L7 | A cell is cut off with its memories | All other cells have died | Promise 4 has it go on, with the primaries that it can see |
 | L8 | Most hosts hang, and the old leader's write is on its way | The leader is dead | Only a host can take the grant from it, and no successor can write without one |
 | L9, L13 | Three of five disks return from a power cut, or a first start, as they were | One is an old copy, and lacks a decision that the absent two have | To resume could decide twice. `rollbacks` and `tenure vouch` say which to assume |
-| L10 | With memory durability, nothing was decided since the last sync | Something was, and the power cut took it | No disk has it. `tenure init` chooses disk durability |
-| L11 | Every disk is sound, and the log ends here | More are old copies than `rollbacks` allows for | Nothing that survives the cut differs. To refuse in both is never to resume |
+| L10 | With memory durability, nothing was decided since the last sync | Something was, and the power cut took it | No disk has it, so the group refuses, and a recovery writes those epochs off. `tenure init` chooses disk durability |
+| L11 | Every machine loses power. Every disk is sound, and the log ends here | It went on, and more disks are old copies than `rollbacks` allows for, or a vouch is false | Nothing that survives the cut differs, since a process needs nothing on disk. To refuse in both is never to resume |
 | L12 | The lost memories held one value for an instance | They held another | Any answer would be a guess. Likewise for how far they got, if the clocks were ahead |
+| L12, the rest | A group's disks return as they were | It was recovered meanwhile, and these, which were given up, have taken the place of all that got the fork | As L11: no memory that answers has a trace of the fork |
 | L14 | A cut falls in a change of members, and the side with a majority of the old sees it begun | The other side has seen it decided, and goes on with a majority of the new | It must wait. So must the other side, while the change may have lost |
 | L15 | A process has only an old map, and all that this names is down | The pod has grown, by servers that run no process | It has no address to ask, and nobody to call it |
 | L18 | Every archive is away, and holds one history | It holds another | The bytes are nowhere in reach. `archive_keep_mib` says how much stays |
 | L20, the rest | A failover takes an instance, and no proposal comes | One is on its way | To wait is to fail over at the tick, as `failover = "tick"` does |
 | L22 | A call without a `life` is an onlooker's | It is a new run's | The first must be told the present token, and must end nobody's tenure |
 | L23, the rest | A run has just started | An older one hung before its first call | The calls are the same |
-| L24 | A client ignores `Failover`s | | It hears only of seals, and none may come before its tick. And each failover uses an epoch up, so their number between two ticks needs some bound, or the log leaves time behind |
-| L25, the rest | A shard never had a set, and a volume whose disks are all blank is new | Its first set was lost too, and the disks are not mounted yet | To wait would stop every shard of a pod that keeps no sets, and every new volume |
+| L24 | A client that ignores `Failover`s has no news, and its primary lives | It has died since the last seal | Such a client hears only of seals, and none may come before its tick |
+| L24, the rest | A shard's primary dies for the third time in an epoch, and that is the last | Its primaries will go on dying as fast | Each failover uses an epoch up, so their number between two ticks needs some bound, or the log leaves time behind. Two is a choice, which D27 promises |
+| L25, the rest | After a loss, a shard has never had a set | Its first set, which dropped a server, was lost too | To wait would stop every shard of a pod that keeps no sets. `GetCandidates` says that it is in doubt |
+| L25, in a volume | The pod has no set for it, and all its disks are blank: it is new | The set was lost, and no disk is mounted yet | To wait would stop every new volume |
 | L26, the rest | Other daemons, or their processes, will soon return | They never will | A lone survivor must not wait. Shards go home when they do |
-| L28, the rest | Most of the map's memories have forgotten, and held no newer map | They held one | Promise 5 holds for the map too |
+| L28, the rest | Most of the map's memories have forgotten, and held no newer map | They held one, of which no server that answers knows, nor the caller | Promise 5 holds for the map too, so only an operator restarts it. [A roll call, or their word,](../docs/pod-map.md#is-the-map-the-newest) stands for the lost majority |
 | L29, the rest | The last process is leaving, and another will start | None will | If it stopped, promise 4 would fail |
-| L31 | A signal is replayed to a process that has just started | The network was slow | It costs time, and never a right answer. Whoever has the pod's key is a server, and the brief has none that lies. A certificate is revoked [by its name](../docs/keys.md#clients-certificates) |
-| L32, the rest | A volume's last copy goes on alone, and its disk lasts | The disk is lost later | It either stops on one copy or risks this. [The example](../docs/data-path.md#what-you-then-have) says how to choose the other |
-| L33 | Three of a group's five memories are without power | They are cut off, and deciding with another process | Promise 5 forbids a guess. No placement spares every group when any 25 of 48 may fail: on average a group loses over half of its memories |
+| L31 | A process has restarted, and missed a signal | Its last run took that signal, and somebody replays it | The sender hears the same, and must repeat it in the first, or failover waits. It costs time, and never a right answer |
+| L31, the rest | A server sends something | Whoever has its key sends the same | Only keys tell them apart, and the brief has no server that lies. A certificate is revoked [by its name](../docs/keys.md#clients-certificates), so no list is read |
+| L32, the rest | A volume's last copy goes on alone, and its disk lasts | The disk is lost later | D110 has it go on in the first, and D109 has it stop in the second. [The example](../docs/data-path.md#what-you-then-have) says how to choose the other |
+| L33 | Three of a group's five memories are without power | They are cut off, and deciding with another process | Promise 5 forbids a guess. No placement helps: whichever five a group has, three of them may be among the 25 |
 
 ## Limits that the fixes have added
 
 | One run | The other, which looks the same | So |
 |---|---|---|
-| Servers that are replaced while down have lost their disks | They are only switched off | The first is how a pod is repaired, so any number may be. Do not erase a disk that `tenure doctor` still asks for |
+| Servers that are replaced while down have lost their disks | They are only switched off, and have the last sound copy of some history | The first is how a pod is repaired, so any number may be replaced, though only with `--force` while a group has no leader. Only a local pod's disks are erased by the command. Keep a real one until `tenure doctor` calls every group whole |
 | A caller asks for the coming epoch, names no shard, and means a group that is ahead | It means one that is over 64 ticks behind that | No epoch suits both. `coming_epoch(shard)` does |
-| The pod's clocks have leapt ahead, and a client's link has had a queue ever since | They have leapt less, and it has none | The client's table may pass for current by the length of that queue |
-| Every copy of a volume has restarted, one has a file of the present set, and the others' disks are lost | That file is an old copy, and the other disks are only not mounted | To wait would stop a volume after any power cut that costs a disk |
+| Every copy of a volume has restarted, one has a file of the present set, and the others' disks are lost | That file is an old copy, and the other disks are only not mounted | D110 has it go on in the first. In the second that loses the writes since the copy was made |
+
+Three bugs that the README lists have such a proof too: [old images](bug-old-images-beside-an-absentee-pass-a-roll-call.md), [sites that share nothing](bug-sites-that-share-nothing-restore-out-of-order.md),
+and [a lost refusal](bug-refusal-dies-with-its-disks-and-its-leader.md). One limit that stood here [had a fix after all](bug-leap-hides-a-queue-from-a-table.md).
