@@ -10,4 +10,4 @@
 
 **Test.** `PrimariesTest.GoesByATimeWhoseLeapsLatePingsDoNotHide`, `test_late_pings_do_not_hide_a_leap_of_the_pods_time`.
 
-**Cost.** A field in the API. After a server's first reply `pod_time()` is ahead by as long as that ping took to be read, until the next reply. A server of 0.2.0 is dated as before.
+**Cost.** A field in the API. A client that knows the time takes it from another server only with that one's second reply, since the first may have waited for its connection. A server of 0.2.0 is dated as before.

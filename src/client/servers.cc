@@ -70,7 +70,10 @@ Instant Servers::note_time(const v1::PingResponse& pod, Instant asked_at) {
   const Duration time(pod.memories_time_unix_ns());
   if (time == 0ns) return clock_now();
   const Duration uptime = pod.uptime_ns() != 0 ? Duration(pod.uptime_ns()) : time;
-  Instant& started_at = started_at_.try_emplace(pod.server(), asked_at - uptime).first->second;
+  const auto [known, is_first] = started_at_.try_emplace(pod.server(), asked_at - uptime);
+  // A server's first ping may have waited long for its connection.
+  if (is_first && pod_time()) return asked_at;
+  Instant& started_at = known->second;
   const Instant told_at = std::clamp(started_at + uptime, asked_at, clock_now());
   started_at = told_at - uptime;
   pod_time_ahead_ = time - told_at.time_since_epoch();

@@ -60,7 +60,11 @@ class PodClock:
         if not time_s:
             return time.monotonic()
         uptime_s = pod.uptime_ns / 1e9 or time_s
-        expected_at = self._started_at.get(pod.server, asked_at - uptime_s) + uptime_s
+        is_first = pod.server not in self._started_at
+        expected_at = self._started_at.setdefault(pod.server, asked_at - uptime_s) + uptime_s
+        # A server's first ping may have waited long for its connection.
+        if is_first and self._offset_s is not None:
+            return asked_at
         told_at = min(max(expected_at, asked_at), time.monotonic())
         self._started_at[pod.server] = told_at - uptime_s
         self._offset_s = time_s - told_at
