@@ -9,4 +9,4 @@ The half second that a hedged request used to have had hidden it. When no server
 
 **Test.** `GoingOn.ASlowCallEndsThoughNoServerIsReady`, `GoingOn.ASlowHedgedRequestEndsThoughNoOtherServerIsReady`, `GoingOn.AClientMovesOnceAnotherServerIsReady`.
 
-**Cost.** If no server is ready, a call tries only two, and may miss the one that could answer. A tester of this fix found that, and it is open as `read-among-unready-servers-misses-the-one-that-answers`.
+**Cost.** If no server is ready, a call tries only two, and may miss the one that could answer. A tester of this fix found that, and [it is mended](bug-hedge-misses-a-rescuer-that-is-not-ready.md).

@@ -121,7 +121,7 @@ void Link::on_ping(size_t server, const Reply<v1::PingResponse>& reply) {
   ping_.reset();
   if (!reply) return leave(server);
   heard_from(server);
-  if (reply->ready()) return search_for_ready_.reset();
+  if (reply->ready() || rescues(*reply, near_group_)) return search_for_ready_.reset();
   // It is probably cut off, and would sit on its calls until its patience ran out.
   if (search_for_ready_ || clock_now() - sought_ready_at_ <= kLeastBetweenUnready) return;
   sought_ready_at_ = clock_now();

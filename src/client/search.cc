@@ -23,6 +23,10 @@ constexpr Duration kRoundPausePerServer = 500us;
 
 }  // namespace
 
+bool rescues(const v1::PingResponse& server, std::optional<uint32_t> group) {
+  return group && std::ranges::count(server.rescued_groups(), *group) > 0;
+}
+
 Search::Search(Servers& servers, Plan plan, uint64_t seed)
     : servers_(servers), plan_(plan), random_(seed), wave_at_(plan.start) {
   begin_round();
@@ -97,23 +101,26 @@ void Search::on_reply(size_t server, const Reply<v1::PingResponse>& reply) {
     return;
   }
   if (is_good_) return;
-  is_good_ = reply->ready() && server != plan_.last_resort &&
-             (!plan_.near_group || std::ranges::count(reply->near_groups(), *plan_.near_group));
+  const bool is_rescuer = rescues(*reply, plan_.near_group);
+  const bool is_ready = reply->ready() || is_rescuer;
+  const bool is_near = !plan_.near_group || is_rescuer ||
+                       std::ranges::count(reply->near_groups(), *plan_.near_group) > 0;
+  is_good_ = is_ready && is_near && server != plan_.last_resort;
   if (plan_.is_thorough && !is_good_) {
-    if (reply->ready() || !best_) best_ = server;
-    is_ready_ = is_ready_ || reply->ready();
+    if (is_ready || !best_) best_ = server;
+    is_ready_ = is_ready_ || is_ready;
     return;
   }
   const bool asked_alone = first_round_ && next_ == 0;
   const bool is_last_word = pings_.empty() &&
-                            (!first_round_ || next_ >= servers_.given_standbys()) &&
-                            reply->ready() && server != plan_.last_resort;
+                            (!first_round_ || next_ >= servers_.given_standbys()) && is_ready &&
+                            server != plan_.last_resort;
   const Instant take_at =
       clock_now() + plan_.wave_gap * (is_good_ || asked_alone || is_last_word ? 0 : kGapsForBetter);
-  const bool is_readier = reply->ready() && !is_ready_ && server != plan_.last_resort;
+  const bool is_readier = is_ready && !is_ready_ && server != plan_.last_resort;
   if (!is_good_ && !is_readier && take_at >= take_best_at_) return;
   best_ = server;
-  is_ready_ = reply->ready();
+  is_ready_ = is_ready;
   take_best_at_ = std::min(take_best_at_, take_at);
 }
 

@@ -10,6 +10,9 @@
 
 namespace tenure::client {
 
+// Whether that server leads the group for another cell. It is then ready for that, if for no other.
+bool rescues(const v1::PingResponse& server, std::optional<uint32_t> group);
+
 // Looks for a live server by pinging many at once, in waves that widen, and then again in rounds.
 // Waiting out one server after another would cost a timeout for each that is dead.
 class Search {

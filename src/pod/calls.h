@@ -372,10 +372,11 @@ struct PodStatus {
 };
 
 struct Readiness {
-  bool ready = false;                // It reaches enough of its cell's memories to lead.
-  std::vector<GroupId> near_groups;  // Those of its cell whose leaders it hears.
-  WallTime time;                     // By the memory hosts' clocks.
-  Duration uptime{};                 // At that time.
+  bool ready = false;                   // It reaches enough of its cell's memories to lead.
+  std::vector<GroupId> near_groups;     // Those of its cell whose leaders it hears.
+  std::vector<GroupId> rescued_groups;  // Those of other cells that it leads.
+  WallTime time;                        // By the memory hosts' clocks.
+  Duration uptime{};                    // At that time.
   // Groups whose logs are ahead of that time, and the newest epoch that watches here have met.
   std::vector<std::pair<GroupId, Epoch>> ahead;
   // Of those that are watched here, the ones that a wrong clock holds back, and by how much.

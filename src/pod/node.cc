@@ -141,6 +141,12 @@ Readiness Node::readiness() const {
   for (const GroupId group : layout().groups_in(parts_->context.home)) {
     if (parts_->routes.claim_on(group)) readiness.near_groups.push_back(group);
   }
+  for (const auto& [cell, rescued_cell] : parts_->rescue.rescued_cells()) {
+    if (rescued_cell.cell_state->fitness() == Fitness::kUnfit) continue;
+    for (const auto& group_state : rescued_cell.cell_state->group_states()) {
+      if (group_state->claim()) readiness.rescued_groups.push_back(group_state->group());
+    }
+  }
   return readiness;
 }
 

@@ -31,6 +31,7 @@ class FakePod::Service final : public v1::Tenure::Service {
     response->set_groups(kGroups);
     response->mutable_ahead()->insert(pod_.state_.ahead.begin(), pod_.state_.ahead.end());
     response->mutable_near_groups()->Add(me_.near_groups.begin(), me_.near_groups.end());
+    response->mutable_rescued_groups()->Add(me_.rescued_groups.begin(), me_.rescued_groups.end());
     const Instant now = clock_now();
     const auto genesis = pod_.state_.genesis;
     response->set_memories_time_unix_ns((genesis ? now - *genesis : pod_.state_.time).count());

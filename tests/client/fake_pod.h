@@ -36,6 +36,7 @@ class FakePod {
     std::string pod_id = "ours";
     std::set<uint32_t> cut_off_from;  // Groups.
     std::set<uint32_t> near_groups;
+    std::set<uint32_t> rescued_groups;
     std::optional<grpc::StatusCode> ends_next_watch_with;
     size_t pings = 0;
     size_t lists_of_servers = 0;

@@ -221,6 +221,22 @@ TEST_F(GoingOn, ASlowHedgedRequestEndsThoughNoOtherServerIsReady) {
   EXPECT_THAT(reply.value().outcomes(), ElementsAre(v1::OUTCOME_DECIDED));
 }
 
+TEST_F(GoingOn, AReadFindsARescuerThatIsNotReady) {
+  for (const bool others_are_ready : {false, true}) {
+    FakePod pod(12);
+    pod.change([&](State& state) {
+      for (auto& server : state.servers) server = {.ready = others_are_ready, .cut_off_from = {1}};
+      state.servers[7] = {.ready = false, .rescued_groups = {1}};
+    });
+    Options options = pod.options();
+    options.silence = options.hedge_timeout = 10s;
+    for (int turn = 0; turn < 3; ++turn) {
+      const auto reply = Client::open(options).value()->read(read_of_one(1), 60s);
+      ASSERT_THAT(reply.value().outcomes(), ElementsAre(v1::OUTCOME_DECIDED));
+    }
+  }
+}
+
 TEST_F(GoingOn, AClientMovesOnceAnotherServerIsReady) {
   pod_.change([](State& state) {
     for (auto& server : state.servers) server.ready = false;

@@ -24,6 +24,7 @@ class Server(grpc.GenericRpcHandler):
         self.groups = GROUPS
         self.cut_off_from = set()
         self.near = []
+        self.rescued = []
         self.turns_away_with = None
         self.refuses = False
         self.has_lost = False
@@ -65,6 +66,7 @@ class Server(grpc.GenericRpcHandler):
         while self.reads and context.is_active():
             time.sleep(0.005)
         pod = {"pod_id": "ours", "timeout_ms": 200, "epoch_ms": 20, "groups": self.groups}
+        pod["rescued_groups"] = self.rescued
         return pb.PingResponse(
             server=self.id, ready=self.ready, near_groups=self.near, servers=self.listed, **pod
         )
@@ -237,6 +239,15 @@ def test_a_hedged_request_goes_beyond_the_standbys(fakes, monkeypatch):
     servers[-1].near = [1]
     with client_at_first(servers[:2]) as client:
         eventually(lambda: client.read([1])[0].value, "a server of that cell has answered")
+
+
+def test_a_hedged_request_goes_to_a_rescuer_that_is_not_ready(fakes):
+    servers = fakes(6)
+    for server in servers[:-1]:
+        server.cut_off_from = {1}
+    servers[-1].ready, servers[-1].rescued = False, [1]
+    with client_at_first(servers) as client:
+        eventually(lambda: client.read([1])[0].value, "the rescuer has answered")
 
 
 def test_it_leaves_a_server_that_is_not_ready(fakes):

@@ -51,6 +51,11 @@ TRANSPORT_ERRORS = {
 }
 
 
+def _near_groups(pod: pb.PingResponse) -> set[int]:
+    """A server that is not ready is of use only for the groups that it leads for other cells."""
+    return {*pod.rescued_groups, *(pod.near_groups if pod.ready else ())}
+
+
 class Stay:
     """The time that a client spends with one server. Its end cancels the calls that are there."""
 
@@ -187,18 +192,18 @@ class Link:
             return random.choice(ready or others) if others else None
 
     def nearer(self, groups: Collection[int], than: str | None = None) -> str | None:
-        """Another ready server that is near one of those groups which the present one is not near.
+        """Another server that is near one of those groups which the present one is not near.
 
         With `than`, that one counts as the present one. If it knows of none, it soon asks every
         server, so that it may know next time.
         """
         with self._changed:
             present = self._answering.get(than or self._address or "")
-            wanted = set(groups) - set(present.near_groups if present and present.ready else ())
+            wanted = set(groups) - (_near_groups(present) if present else set())
             near = [
                 address
                 for address, pod in self._answering.items()
-                if pod.ready and address != self._address and not wanted.isdisjoint(pod.near_groups)
+                if address != self._address and not wanted.isdisjoint(_near_groups(pod))
             ]
             if wanted and not near:
                 self._survey()

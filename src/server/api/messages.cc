@@ -325,6 +325,7 @@ v1::PingResponse ping_response(const v1::PingRequest& request, const pod::Readin
   if (readiness.ready) out.set_memories_time_unix_ns(readiness.time.time_since_epoch().count());
   out.set_uptime_ns(readiness.uptime / 1ns);
   for (const GroupId group : readiness.near_groups) out.add_near_groups(group.value);
+  for (const GroupId group : readiness.rescued_groups) out.add_rescued_groups(group.value);
   for (const auto& [group, epoch] : readiness.ahead) {
     if (readiness.ready) (*out.mutable_ahead())[group.value] = epoch.value;
   }
