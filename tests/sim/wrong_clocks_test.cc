@@ -66,6 +66,31 @@ TEST_F(BareMajority, SaysWhatItHasLostInAnOutageAndStillTakesMoves) {
   EXPECT_LE(epochs_behind(), 1);
 }
 
+// The asker's cell has a tick 5 ms before the group does. The parameter is `at_once`.
+using FurthestEpoch = testing::TestWithParam<bool>;
+
+TEST_P(FurthestEpoch, TakesAProposalThatComesAMomentEarlyByItsGroupsClocks) {
+  Plan plan = calm_plan(1, 16, 5, 16);
+  plan.load = {};
+  Simulation simulation(plan);
+  Harness& harness = simulation.harness;
+  for (uint32_t id = 8; id < 16; ++id) simulation.pod.memories[id].skew(5ms);
+  harness.run_until(Epoch(20), 198ms);
+  const Epoch epoch = Epoch(21) + pod::kMaxTicksAhead;
+  simulation.clients.answer_checker().proposed({epoch, 0}, {3, 7}, GetParam());
+  std::optional<pod::Outcome> outcome;
+  simulation.pod.processes.back().call([&](pod::Node& node) {
+    pod::ProposeCall call{epoch, {0}, {3}, {7}};
+    call.at_once = GetParam();
+    ASSERT_TRUE(node.propose(call, [&](const auto& answers) { outcome = answers.outcomes[0]; }));
+  });
+  harness.run_until(GetParam() ? Epoch(21) : epoch, 100ms);
+  EXPECT_EQ(outcome, pod::Outcome::kDecided);
+  EXPECT_FALSE(harness.failure()) << harness.failure()->detail;
+}
+
+INSTANTIATE_TEST_SUITE_P(AtOnce, FurthestEpoch, testing::Bool());
+
 // The pod's time is that of the other cell, which the group cannot reach.
 TEST(DISABLED_HeldBackGroup, TakesAMoveForThePodsComingEpoch) {
   Plan plan = calm_plan(1, 10, 5, 10);

@@ -157,6 +157,7 @@ void RequestQueue::note_progress() {
   settled_by_map_ = assigner_.sealed_by_map();
   settle_time_ = std::max(context_.clock.time() - context_.layout.tick_of(settled_), 0ns);
   observer_.on_event(Event::kSealed, group_, {});
+  std::ranges::move(std::exchange(too_early_, {}), std::back_inserter(unsorted_));
   while (!awaiting_seal_.empty() && awaiting_seal_.begin()->first <= settled_) {
     auto held = std::move(awaiting_seal_.extract(awaiting_seal_.begin()).mapped());
     for (Incoming& incoming : held) {
@@ -282,6 +283,9 @@ void RequestQueue::sort_proposal(Incoming incoming) {
     refusing_.push(std::move(incoming));
   } else if (propose.epoch > ticks_.current() + kMaxTicksAhead ||
              referee_.is_too_far(propose.epoch)) {
+    // A tick comes a moment sooner for some processes than for others.
+    if (!propose.is_far && ticks_.is_all_but_near(propose.epoch))
+      return too_early_.push_back(std::move(incoming));
     respond(incoming, Unavailable{.early = early_values(table_, incoming.query.request)});
   } else {
     propose.at_once ? sort_at_once(std::move(incoming)) : await_seal(std::move(incoming));

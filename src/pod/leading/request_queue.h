@@ -115,7 +115,8 @@ class RequestQueue {
 
   // A request is in exactly one of these until it is answered.
   std::vector<Incoming> unsorted_;
-  FairQueue unjudged_;  // These take a pass over their entries to sort.
+  FairQueue unjudged_;               // These take a pass over their entries to sort.
+  std::vector<Incoming> too_early_;  // Proposals that are sorted again after the next seal.
   std::map<Epoch, std::vector<Incoming>> awaiting_seal_;
   // There is an answer for those in these four. They are answered a slice at a time, in this order.
   FairQueue watchers_;              // Of the newest epoch's changes, or of failovers.

@@ -9,6 +9,7 @@ namespace tenure::pod {
 namespace {
 
 constexpr int kSlowdownWhileAhead = 2;
+constexpr Duration kMostSoundSkew = 500ms;
 
 }  // namespace
 
@@ -58,6 +59,11 @@ Epoch Ticks::furthest() const {
   if (table_.is_decision() || !table_.last_loss()) return current() + kMaxTicksAhead;
   const auto now = time();
   return (now ? layout_.epoch_at(*now) : table_.last_loss()->known_through) + kMaxTicksAhead;
+}
+
+bool Ticks::is_all_but_near(Epoch epoch) const {
+  return epoch <=
+         layout_.epoch_at(time().value_or(clock_.time()) + kMostSoundSkew) + kMaxTicksAhead;
 }
 
 Instant Ticks::next() const {

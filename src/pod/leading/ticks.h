@@ -36,6 +36,8 @@ class Ticks {
   Epoch current() const;
   // The last epoch that may be decided ahead of its seal. A recovery counts on this.
   Epoch furthest() const;
+  // Whether only the difference between two sound clocks keeps the epoch beyond that.
+  bool is_all_but_near(Epoch epoch) const;
   // When the first epoch that has not settled ticks.
   Instant next() const;
   // By how much the tick of the last settled epoch is still to come.
