@@ -65,8 +65,8 @@ void Node::Parts::deliver(const Path& from, Item item) {
                         [&](RelayedOpDone& done) { relays.take(std::move(done)); },
                         [&](RollCall& roll_call) { roll_caller.take(from, roll_call); },
                         [&](CallForHelp& call) { rescue.take(std::move(call)); },
-                        [&](Proposer& proposer) { proposers.take(proposer); },
                         [&](MapStatus& seen) { reconciler.stand_in().take(std::move(seen)); },
+                        [&](Proposer& proposer) { proposers.take(from.to, proposer); },
                         [&](MapNews& news) { map_cache.take(from, news); }, [](Forwarded&) {}},
              item);
 }

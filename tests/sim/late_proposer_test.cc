@@ -90,10 +90,7 @@ TEST_F(LateProposer, IsAwaitedByACellThatHasJustRestarted) {
   EXPECT_EQ(primary(), 22);
 }
 
-// tests/defects/late-proposer-that-nobody-awaits-loses-its-turn
-using DISABLED_UnawaitedProposer = LateProposer;
-
-TEST_F(DISABLED_UnawaitedProposer, HasItsTurnThoughWordOfItWasLost) {
+TEST_F(LateProposer, HasItsTurnThoughWordOfItWasLost) {
   std::vector<bool> leader(pod.processes.size());
   leader[0] = true;
   const auto cut = pod.wire.cut({.picked = leader, .memory = false, .only_from = {ServerId(1)}});
@@ -105,7 +102,18 @@ TEST_F(DISABLED_UnawaitedProposer, HasItsTurnThoughWordOfItWasLost) {
   EXPECT_EQ(primary(), 22);
 }
 
-TEST_F(DISABLED_UnawaitedProposer, HasItsTurnAfterAnOutage) {
+TEST_F(LateProposer, HasItsTurnThoughTheNextCellNeverHearsTheLeader) {
+  std::vector<bool> leader(pod.processes.size());
+  leader[0] = true;
+  pod.wire.cut(
+      {.picked = leader, .memory = false, .only_from = {ServerId(8)}, .spares_signals = true});
+  const Epoch epoch = harness.epoch() + 5;
+  propose(22, epoch);
+  fail_at_tick(epoch, 8);
+  EXPECT_EQ(primary(), 22);
+}
+
+TEST_F(LateProposer, HasItsTurnAfterAnOutage) {
   const Epoch epoch = harness.epoch() + 5;
   propose(22, epoch);
   harness.run_until(epoch - 1, 190ms);
@@ -113,6 +121,21 @@ TEST_F(DISABLED_UnawaitedProposer, HasItsTurnAfterAnOutage) {
   fail_at_tick(epoch, 1);
   harness.scheduler.run_for(1s);
   for (uint32_t id = 0; id < 8; ++id) pod.memories[id].resume();
+  harness.scheduler.run_for(2s);
+  EXPECT_EQ(primary(), 22);
+}
+
+TEST_F(LateProposer, IsAwaitedByALeaderOfAThirdCellAfterAnOutage) {
+  const Epoch epoch = harness.epoch() + 5;
+  propose(22, epoch);
+  harness.run_until(epoch - 1, 190ms);
+  for (uint32_t id = 0; id < 8; ++id) pod.memories[id].pause();
+  fail_at_tick(epoch, 16);
+  harness.scheduler.run_for(1s);
+  asker.pause();
+  for (uint32_t id = 0; id < 8; ++id) pod.memories[id].resume();
+  harness.scheduler.run_for(130ms);
+  asker.resume();
   harness.scheduler.run_for(2s);
   EXPECT_EQ(primary(), 22);
 }

@@ -228,6 +228,16 @@ TEST_F(Patrol, ASecondDeathOfADarkCellIsJudgedAsSoonAsTheFirst) {
   }
 }
 
+TEST_F(Patrol, ARescuerSaysWhichGroupsItLeads) {
+  crash(cell(0));
+  run_for(1s);
+  const auto rescued_by = [&](ServerId id) {
+    return pod.process(id).node().readiness().rescued_groups;
+  };
+  EXPECT_TRUE(std::ranges::equal(rescued_by(cell(1).front()), harness.layout.groups_in(CellId(0))));
+  EXPECT_TRUE(rescued_by(cell(2).front()).empty());
+}
+
 TEST_F(Patrol, CallsGoRoundALeaderThatTakesNoConnection) {
   pod.wire.cut(around({cell(0).front()}, {.memory = false, .spares_signals = true}));
   for (const ServerId via : {cell(0).back(), cell(1).front(), cell(2).back()}) {
@@ -236,7 +246,31 @@ TEST_F(Patrol, CallsGoRoundALeaderThatTakesNoConnection) {
   }
 }
 
-using CellWithoutConnections = Patrol;
+class CellWithoutConnections : public Patrol {
+ protected:
+  void close(uint32_t id) {
+    pod.wire.cut(around(cell(id), {.memory = false, .spares_signals = true}));
+  }
+  // Through the first and the last server of each cell at once, so that they need the same places.
+  size_t unanswered_in_a_round(const std::vector<uint32_t>& shards) {
+    const auto open = std::make_shared<size_t>();
+    for (uint32_t id = 0; id < harness.layout.cells(); ++id) {
+      for (const ServerId via : {cell(id).front(), cell(id).back()}) {
+        *open += shards.size();
+        simulation.clients.read(pod.process(via), Epoch(0), shards, [=](const auto& answers) {
+          *open -= std::ranges::count(answers.outcomes, pod::Outcome::kDecided);
+        });
+      }
+    }
+    run_for(250ms);
+    return *open;
+  }
+  // Once the ways have been checked, and for longer than a visit lasts.
+  void expect_all_to_read(const std::vector<uint32_t>& shards) {
+    for (int round = 0; round < 16; ++round) unanswered_in_a_round(shards);
+    for (int round = 0; round < 24; ++round) ASSERT_EQ(unanswered_in_a_round(shards), 0) << round;
+  }
+};
 
 TEST_F(CellWithoutConnections, IsReachedByMail) {
   pod.wire.cut(around(cell(0), {.memory = false, .spares_signals = true}));
@@ -261,6 +295,46 @@ TEST_F(CellWithoutConnections, IsReachedThoughTheNextTakesNoneEither) {
   EXPECT_TRUE(reads_first_shard(cell(2).back(), 1s));
 }
 
+TEST_F(CellWithoutConnections, AnswersBothOtherCellsThoughTheyCannotConnectToEachOther) {
+  close(0);
+  close(1);
+  expect_all_to_read({0, 8, 16});
+}
+
+TEST_F(CellWithoutConnections, IsReachedThoughTheNextCannotReachItsMemories) {
+  close(0);
+  pod.wire.cut(around(cell(1), {.messages = false, .only_from = cell(0)}));
+  expect_all_to_read({0});
+}
+
+TEST_F(CellWithoutConnections, ReachesTheCellBeforeThoughNotItsMemories) {
+  close(0);
+  pod.wire.cut(around(cell(2), {.messages = false, .only_from = cell(0)}));
+  expect_all_to_read({0, 8, 16});
+}
+
+TEST_F(CellWithoutConnections, IsReachedThoughTheNextHasNeitherItsMemoriesNorConnections) {
+  close(0);
+  close(1);
+  pod.wire.cut(around(cell(1), {.messages = false, .only_from = cell(0)}));
+  for (int call = 0; call < 4; ++call) reads_first_shard(cell(2).back(), 1s);
+  EXPECT_TRUE(reads_first_shard(cell(2).back(), 250ms));
+}
+
+TEST_F(CellWithoutConnections, IsReachedAfterTheNextHasChangedItsLeader) {
+  close(0);
+  Process& first = pod.process(cell(1).front());
+  first.crash();
+  run_for(1s);
+  EXPECT_TRUE(reads_first_shard(cell(1)[1], 2s));
+  first.start();
+  pod.process(cell(1)[1]).pause();
+  run_for(40ms);
+  pod.process(cell(1)[1]).resume();
+  for (int call = 0; call < 16; ++call) reads_first_shard(cell(1)[1], 100ms);
+  expect_all_to_read({0});
+}
+
 TEST_F(CellWithoutConnections, LosesItsVisitorOnceItTakesThemAgain) {
   const auto cut = pod.wire.cut(around(cell(0), {.memory = false, .spares_signals = true}));
   EXPECT_TRUE(reads_first_shard(cell(2).back(), 2s));
@@ -270,6 +344,16 @@ TEST_F(CellWithoutConnections, LosesItsVisitorOnceItTakesThemAgain) {
     EXPECT_EQ(harness.layout.cell_of(process), harness.layout.cell_of(memory));
   };
   run_for(1s);
+}
+
+// tests/defects/cell-without-connections-or-its-neighbours-memories-finds-no-way
+using DISABLED_BrokenRing = CellWithoutConnections;
+
+TEST_F(DISABLED_BrokenRing, LeavesEveryCellAWayToEveryOther) {
+  close(0);
+  close(1);
+  pod.wire.cut(around(cell(1), {.messages = false, .only_from = cell(0)}));
+  expect_all_to_read({0, 8, 16});
 }
 
 using HealedCut = Patrol;

@@ -140,5 +140,47 @@ TEST(CallersDeadline, IsKeptThoughTheProcessHasStalledMeanwhile) {
   EXPECT_TRUE(is_answered);
 }
 
+// The process stalls for less than the timeout, just before the deadline.
+TEST(CallersDeadline, IsKeptThroughAShortStallIfTheTickIsBeyondIt) {
+  Plan plan = calm_plan(1, 5, 5, 5);
+  plan.tuning = pod::tuning_for(5, plan.shape.epoch, 20ms, 200ms);
+  Simulation simulation(plan);
+  Scheduler& scheduler = simulation.harness.scheduler;
+  Process& process = simulation.pod.processes[2];
+  scheduler.run_for(1s);
+  bool is_answered = false;
+  simulation.clients.answer_checker().proposed({simulation.harness.epoch() + 40, 0}, {3, 7}, false);
+  process.call([&](pod::Node& node) {
+    pod::ProposeCall call{simulation.harness.epoch() + 40, {0}, {3}, {7}};
+    call.deadline = process.clocks().instant + 500ms;
+    ASSERT_TRUE(node.propose(call, [&](const pod::Answers&) { is_answered = true; }));
+  });
+  scheduler.run_for(310ms);
+  process.pause();
+  scheduler.run_for(190ms);
+  EXPECT_TRUE(is_answered);
+}
+
+// tests/defects/stall-across-a-deadline-loses-the-answers
+TEST(DISABLED_StallAcrossADeadline, LeavesACallTheAnswersOfItsHealthyGroups) {
+  Plan plan = calm_plan(1, 16, 5, 16);
+  plan.tuning = pod::tuning_for(16, plan.shape.epoch, 20ms, 200ms);
+  Simulation simulation(plan);
+  Scheduler& scheduler = simulation.harness.scheduler;
+  Process& process = simulation.pod.processes.back();
+  scheduler.run_for(1s);
+  for (uint32_t id = 0; id < 8; ++id) simulation.pod.memories[id].pause();
+  bool is_answered = false;
+  process.call([&](pod::Node& node) {
+    pod::ReadCall call{.shards = {0, 15}};
+    call.deadline = process.clocks().instant + 500ms;
+    ASSERT_TRUE(node.read(call, [&](const pod::Answers&) { is_answered = true; }));
+  });
+  scheduler.run_for(310ms);
+  process.pause();
+  scheduler.run_for(190ms);
+  EXPECT_TRUE(is_answered);
+}
+
 }  // namespace
 }  // namespace tenure::sim

@@ -13,8 +13,13 @@ constexpr int kLateInEpoch = 4;
 // In bytes that are sent. A new leader is not handed all that was open at the last in one step.
 constexpr size_t kMostReviewInStep = 1 << 19;
 constexpr size_t kEffortOfLook = 16;
+// Room for a proposal for every shard. A small request counts for more than its bytes.
+constexpr size_t kMostBytesOfOrphans = 4 << 20;
+constexpr size_t kLeastBytesOfOrphan = 1 << 10;
 // After the last request that needed it.
 constexpr int kTimeoutsOfVisit = 64;
+// Enough to attach, and to find where the members beat.
+constexpr int kTimeoutsToReachBoard = 3;
 
 }  // namespace
 
@@ -38,6 +43,26 @@ QueryId Router::ask(GroupId group, Request request, Instant not_before, OnReply 
   return last_id_;
 }
 
+void Router::withdraw(QueryId id) {
+  const auto entry = open_.find(id);
+  if (entry != open_.end() && !entry->second.is_orphan) open_.erase(entry);
+}
+
+void Router::bequeath(QueryId id) {
+  const auto entry = open_.find(id);
+  if (entry == open_.end()) return;
+  Open& open = entry->second;
+  const size_t bytes = std::max(open.item.size(), kLeastBytesOfOrphan);
+  if (bytes_of_orphans_ + bytes > kMostBytesOfOrphans) return;
+  bytes_of_orphans_ += bytes;
+  open.is_orphan = true;
+  open.on_reply = [this, bytes](const Reply& reply) {
+    if (std::holds_alternative<Delayed>(reply)) return false;
+    bytes_of_orphans_ -= bytes;
+    return true;
+  };
+}
+
 void Router::on_referral(const Path& from, const Referral& referral) {
   auto item = decode<Item>(referral.query);
   Query* query = item ? std::get_if<Query>(&*item) : nullptr;
@@ -52,12 +77,18 @@ void Router::on_referral(const Path& from, const Referral& referral) {
   const auto [entry, is_new] = open_.try_emplace(id);
   Open& open = entry->second;
   if (is_new) open = open_for(std::move(*query), not_before, {});
-  open.ends_at = not_before + context_.tuning.patience;
-  open.on_reply = [this, from, id](Reply& reply) {
-    const bool is_answer = !std::holds_alternative<Delayed>(reply);
-    batcher_.respond({from, {id}}, std::move(reply));
-    return is_answer;
-  };
+  open.is_to_visit |= referral.is_to_visit;
+  // One that has come back is still answered to whoever asked, and ends when that one stops.
+  if (is_new || referral.earlier < open.referrals) {
+    open.referrals = std::min(referral.earlier, UINT32_MAX - 1) + 1;
+    open.referrer = from;
+    open.ends_at = not_before + context_.tuning.patience;
+    open.on_reply = [this, from, id](Reply& reply) {
+      const bool is_answer = !std::holds_alternative<Delayed>(reply);
+      batcher_.respond({from, {id}}, std::move(reply));
+      return is_answer;
+    };
+  }
   send_if_due(open);
 }
 
@@ -148,7 +179,8 @@ bool Router::send_if_due(Open& open) {
     return true;
   }
   const Duration not_within = std::max(open.not_before, context_.now()) - context_.now();
-  batcher_.send(route->path, encode(Item(Referral{open.item, not_within})));
+  const Referral referral{open.item, not_within, open.referrals, route->asks_to_visit};
+  batcher_.send(route->path, encode(Item(referral)));
   return true;
 }
 
@@ -171,8 +203,8 @@ std::optional<Router::Route> Router::route_for(const Open& open) {
     cell = context_.layout.cell_of(leader);
   }
   if (claim || is_late) ring_.watch(cell);
-  // Nothing is referred twice, so nothing goes round in a circle.
-  if (open.ends_at == kNever && ring_.is_silent(cell) && !batcher_.can_mail_to(cell)) {
+  // Whoever is referred a request for a silent cell is the one to rescue it.
+  if (!open.referrer && ring_.is_silent(cell) && !batcher_.can_mail_to(cell)) {
     if (const auto referral = referral_for(cell)) return referral;
   }
   if (claim) return Route{path_to(consensus::proposer_of(*claim)), *claim};
@@ -187,41 +219,85 @@ std::optional<Router::Route> Router::route_for(const Open& open) {
 Router::Route Router::route_by_connection(const Open& open, ServerId process, Ballot ballot) {
   const CellId cell = context_.layout.cell_of(process);
   const std::optional<Path> path = connection_to(process);
-  if (cell != context_.home && connections_.fails(process)) {
-    // Whoever has referred it has tried the others already.
-    bool visits = open.ends_at != kNever || visit_until_.contains(cell);
-    if (!visits && !path) {
-      const Path visitor = path_to_visitor_of(cell);
-      if (visitor.to != context_.self) return {visitor, ballot, /*refers=*/true};
-      visits = true;
-    }
-    if (visits) visit_until_[cell] = context_.now() + context_.pace.timeout * kTimeoutsOfVisit;
+  const Route own{path.value_or(Path{process}), ballot};
+  if (cell == context_.home || !connections_.fails(process)) {
+    // Should that connection fail, the next to be tried has been checked by then.
+    if (open.referrer && context_.now() >= open.late_at) connection_between(cell, context_.home);
+    return own;
   }
-  return {path.value_or(Path{process}), ballot};
+  const bool is_asked = open.referrer || open.is_to_visit;
+  if (batcher_.can_mail_to(cell)) {
+    if (is_asked || (visits_.contains(cell) && leads_own_cell())) visit(cell);
+    return own;
+  }
+  // Whoever has referred it has tried the cell's other processes already.
+  if (path && !is_asked) return own;
+  if (const auto visitor = open.is_to_visit ? std::nullopt : path_to_visitor_of(cell, is_asked))
+    return {*visitor, ballot, /*refers=*/true};
+  if (visit(cell)) return own;
+  std::optional<Path> stand_in = connection_between(context_.home, cell);
+  if (!stand_in) stand_in = path_to_neighbour(Side::kAfter, cell);
+  if (!stand_in) stand_in = open.referrer;
+  return stand_in ? Route{*stand_in, ballot, /*refers=*/true, /*asks_to_visit=*/true} : own;
 }
 
-// A memory has one place to spare, so all choose alike: the next leader on the ring that they
-// reach. If they reach none nearby the fault may be here, and they turn to their own.
-Path Router::path_to_visitor_of(CellId cell) {
+// Each step brings a request nearer to the cell's successor on the ring. A leader that can connect
+// to none that is nearer mails it to the one before, on whose board the spare place is its own.
+std::optional<Path> Router::path_to_visitor_of(CellId cell, bool is_referred) {
+  if (const auto path = connection_between(cell, context_.home)) return path;
+  const auto own_leader = ring_.leader_of(context_.home);
+  if (!is_referred && own_leader && own_leader != context_.self) return path_to(*own_leader);
+  return path_to_neighbour(Side::kBefore, cell);
+}
+
+std::optional<Path> Router::path_to_neighbour(Side side, CellId short_of) {
   const uint32_t cells = context_.layout.cells();
-  for (uint32_t distance = 1; distance <= std::min(Ring::kFanOut, cells - 1); ++distance) {
-    const CellId next((cell.value + distance) % cells);
-    if (next == context_.home) break;
+  const uint32_t step = side == Side::kAfter ? 1 : cells - 1;
+  const auto beyond = [&](CellId cell) { return CellId((cell.value + step) % cells); };
+  for (CellId cell = beyond(context_.home); cell != short_of; cell = beyond(cell)) {
+    const auto leader = ring_.leader_of(cell);
+    if (!leader) continue;
+    connections_.check(*leader);
+    if (!connections_.fails(*leader)) return Path{*leader};
+    if (!visit(cell)) break;
+    return batcher_.can_mail_to(cell) ? Path{*leader, context_.self} : Path{*leader};
+  }
+  return std::nullopt;
+}
+
+// If none nearby does, the fault may be here.
+std::optional<Path> Router::connection_between(CellId after, CellId before) {
+  for (uint32_t distance = 1; distance <= Ring::kFanOut; ++distance) {
+    const CellId next((after.value + distance) % context_.layout.cells());
+    if (next == before) break;
     const auto leader = ring_.leader_of(next);
     if (!leader) continue;
     connections_.check(*leader);
-    if (!connections_.fails(*leader)) return {*leader};
+    if (!connections_.fails(*leader)) return Path{*leader};
   }
-  return path_to(ring_.leader_of(context_.home).value_or(context_.self));
+  return std::nullopt;
+}
+
+bool Router::visit(CellId cell) {
+  const Instant now = context_.now();
+  Visit& visit = visits_.try_emplace(cell, Visit{.off_board_since = now}).first->second;
+  visit.until = now + context_.pace.timeout * kTimeoutsOfVisit;
+  return now < visit.off_board_since + context_.pace.timeout * kTimeoutsToReachBoard;
 }
 
 void Router::beat() {
+  const Instant now = context_.now();
   is_review_due_ = true;
-  std::erase_if(visit_until_, [&](const auto& entry) { return entry.second < context_.now(); });
+  for (auto& [cell, visit] : visits_) {
+    if (batcher_.can_mail_to(cell)) visit.off_board_since = now;
+    // The next leader will need the place.
+    if (!leads_own_cell()) visit.until = std::min(visit.until, now + context_.tuning.patience);
+  }
+  std::erase_if(visits_, [&](const auto& entry) { return entry.second.until < now; });
 }
 
 std::vector<CellId> Router::cells_to_visit() const {
-  const auto cells = std::views::keys(visit_until_);
+  const auto cells = std::views::keys(visits_);
   return {cells.begin(), cells.end()};
 }
 

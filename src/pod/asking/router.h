@@ -13,8 +13,8 @@ namespace tenure::pod {
 //
 // When an answer is late the leader is probed. If it lives and yet ignores that, or takes no
 // connection, the request goes by mail: from this process if it is on the leader's board, or else
-// from one there that answers. If none does, it is referred to the leader of a later cell, which
-// visits that board.
+// from one there that answers. If none does, it is referred to the leader of the next cell, which
+// visits that board. A board has one place to spare, so no other goes there unless that one fails.
 class Router {
  public:
   // Returns false to have the request asked again later.
@@ -26,7 +26,10 @@ class Router {
   // No answer is expected before `not_before`.
   QueryId ask(GroupId group, Request request, Instant not_before, OnReply on_reply,
               Modesty modesty = Modesty::kNone);
-  void withdraw(QueryId id) { open_.erase(id); }
+  void withdraw(QueryId id);
+  // Nobody waits for the answer any more, but it is asked until there is one, if there is room. It
+  // can no longer be withdrawn.
+  void bequeath(QueryId id);
   size_t open() const { return open_.size(); }
   // Whether the group has been without a leader for so long that waiting is pointless.
   bool is_abandoned(GroupId group);
@@ -45,6 +48,7 @@ class Router {
     Path path;
     Ballot ballot;
     bool refers = false;
+    bool asks_to_visit = false;
     friend bool operator==(const Route&, const Route&) = default;
   };
   struct Open {
@@ -61,7 +65,17 @@ class Router {
     Instant late_at = kNever;
     Instant again_at = kNever;
     Instant ends_at = kNever;  // Only another process's request ends by itself.
+    // Of such a request: how often it has been referred, and who did so last.
+    uint32_t referrals = 0;
+    std::optional<Path> referrer;
+    bool is_to_visit = false;  // As in Referral.
+    bool is_orphan = false;
   };
+  struct Visit {
+    Instant until;
+    Instant off_board_since;
+  };
+  enum class Side { kBefore, kAfter };
   struct Absence {
     Instant since = kNever;
     Instant checked = kLongAgo;
@@ -74,7 +88,15 @@ class Router {
   Path path_to(ServerId process);
   std::optional<Path> connection_to(ServerId process);
   Route route_by_connection(const Open& open, ServerId process, Ballot ballot);
-  Path path_to_visitor_of(CellId cell);
+  // Empty if this process is to go there itself.
+  std::optional<Path> path_to_visitor_of(CellId cell, bool is_referred);
+  // To the nearest leader on that side of this cell, by mail if need be.
+  std::optional<Path> path_to_neighbour(Side side, CellId short_of);
+  // The first of the leaders after one cell and before another that takes a connection.
+  std::optional<Path> connection_between(CellId after, CellId before);
+  // Goes to that board, or stays there. False once it has had time to get there, and has not.
+  bool visit(CellId cell);
+  bool leads_own_cell() const { return ring_.leader_of(context_.home) == context_.self; }
   // Returns whether it did.
   bool send_if_due(Open& open);
 
@@ -88,7 +110,8 @@ class Router {
   QueryId last_id_;
   std::map<QueryId, Open> open_;
   std::vector<Absence> absences_;
-  std::map<CellId, Instant> visit_until_;
+  std::map<CellId, Visit> visits_;
+  size_t bytes_of_orphans_ = 0;
   uint64_t news_seen_ = 0;
   bool is_review_due_ = false;
   std::optional<QueryId> review_from_;  // Where the last step left a review off.

@@ -183,6 +183,7 @@ void Splitter::send(CallId id, Part part, ProposeRequest propose, Instant not_be
   propose.map_version = context_.layout.map().version;
   propose.is_far = propose.epoch > context_.current_epoch() + kMaxTicksAhead;
   const GroupId group = part.group;
+  const bool is_for_tick = !propose.at_once && !propose.is_far;
   ProposeRequest at_once = propose.at_once ? propose : ProposeRequest();
   ask(id, group, std::move(propose), not_before,
       [this, id, &answers, part = std::move(part), at_once = std::move(at_once)](Reply& reply) {
@@ -201,6 +202,7 @@ void Splitter::send(CallId id, Part part, ProposeRequest propose, Instant not_be
         const Instant tick = await_tick(calls_.at(id), again.epoch);
         send(id, std::move(rest), std::move(again), tick, answers);
       });
+  if (Call& call = calls_.at(id); is_for_tick) call.for_tick.push_back(call.queries.back());
 }
 
 Instant Splitter::await_tick(Call& call, Epoch epoch) {
@@ -377,6 +379,8 @@ Accepted Splitter::open_until(CallId id, Instant callers_deadline, Modesty modes
   Call& call = calls_.at(id);
   // Deadlines are looked at once a beat.
   call.last_chance = callers_deadline - context_.pace.beat;
+  if (const Instant now = context_.clock.monotonic(); callers_deadline != kNever)
+    call.half_time = now + (callers_deadline - now) / 2;
   call.modesty = modesty;
   return {};
 }
@@ -407,6 +411,17 @@ void Splitter::put_off(Call& call) {
       std::max(call.deadline, std::min(now + context_.tuning.patience, call.delayed_until));
 }
 
+// A process may stall for the timeout and yet count as well. A call whose tick would come too late
+// has nothing to gain by running that risk.
+Instant Splitter::last_chance(const Call& call) const {
+  if (!call.awaits || call.last_chance == kNever) return call.last_chance;
+  const Clock& clock = context_.clock;
+  const Duration to_tick = context_.layout.tick_of(*call.awaits) - clock.time();
+  if (to_tick <= call.last_chance + context_.pace.beat - clock.monotonic()) return call.last_chance;
+  return std::min(call.last_chance,
+                  std::max(call.last_chance - context_.pace.timeout, call.half_time));
+}
+
 void Splitter::finish(CallId id) {
   const std::function<void()> done = std::move(calls_.at(id).finish);
   cancel(id);
@@ -429,9 +444,14 @@ void Splitter::beat() {
     if (call.awaits && *call.awaits <= context_.current_epoch()) {
       call.deadline = std::min(call.deadline, context_.now() + context_.tuning.patience);
       call.awaits.reset();
+      call.has_ticked = true;
     }
-    if (call.deadline <= context_.now() || call.last_chance <= context_.clock.monotonic())
-      finish(id);
+    if (call.deadline > context_.now() && last_chance(call) > context_.clock.monotonic()) continue;
+    // They were sent in time, and keep their turn however long their groups have no leader.
+    if (call.has_ticked) {
+      for (const QueryId query : call.for_tick) router_.bequeath(query);
+    }
+    finish(id);
   }
 }
 

@@ -47,11 +47,14 @@ class Splitter {
     size_t unanswered = 0;
     // To answer before the caller gives up. By the monotonic clock, which no stall holds back.
     Instant last_chance = kNever;
+    Instant half_time = kNever;
     std::optional<Epoch> awaits;     // A tick that has not come.
     Instant delayed_until = kNever;  // How far slow disks may put the deadline off.
     Modesty modesty = Modesty::kNone;
     // Asks some more of its queries, and returns whether any are left.
     std::function<bool()> ask_more;
+    std::vector<QueryId> for_tick;  // Those of its queries that are proposals for the tick.
+    bool has_ticked = false;
   };
   // A proposal that is not passed on, in a pod of format 1.
   struct Withheld {
@@ -121,6 +124,8 @@ class Splitter {
   void ask(CallId id, GroupId group, Request request, Instant not_before,
            std::function<void(Reply&)> take);
   void put_off(Call& call);
+  // When it must be answered, for its caller's sake.
+  Instant last_chance(const Call& call) const;
   void finish(CallId id);
 
   const Context& context_;

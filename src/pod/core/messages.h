@@ -213,8 +213,10 @@ struct Response {
 struct Referral {
   TENURE_MESSAGE
   Bytes query;
-  Duration not_within;  // No answer is expected sooner.
-  TENURE_FIELDS(query, not_within)
+  Duration not_within;       // No answer is expected sooner.
+  uint32_t earlier = 0;      // How often it had been referred when its sender got it.
+  bool is_to_visit = false;  // Whoever should have gone to that cell's board did not get there.
+  TENURE_FIELDS(query, not_within, earlier, is_to_visit)
 };
 
 // A message that goes round a cut: between `via` and its cell-mate it travels through memory. So it
@@ -282,7 +284,10 @@ struct Proposer {
   GroupId group;
   ServerId process;
   Epoch epoch;
-  TENURE_FIELDS(group, process, epoch)
+  // Its sender's run counts these from 1, so that a gap shows.
+  uint32_t incarnation = 0;
+  uint32_t number = 0;
+  TENURE_FIELDS(group, process, epoch, incarnation, number)
 };
 
 using Item =

@@ -5,12 +5,32 @@
 namespace tenure::pod {
 
 void Proposers::hold(Proposer proposer) {
-  if (!take(proposer)) return;
+  if (!note(proposer)) return;
   untold_[{proposer.group, proposer.process}] =
       known_[proposer.group].named[proposer.process].epoch;
 }
 
-bool Proposers::take(const Proposer& proposer) {
+void Proposers::take(ServerId from, const Proposer& proposer) {
+  note(proposer);
+  Teller& sender = teller(from, proposer.incarnation);
+  if (proposer.number > sender.heard + 1) sender.gap_at = context_.now();
+  sender.heard = std::max(sender.heard, proposer.number);
+}
+
+void Proposers::take(const Beat& beat) {
+  Teller& writer = teller(beat.process, beat.sign.incarnation);
+  if (std::exchange(writer.announced, beat.proposers_told) != beat.proposers_told)
+    writer.announced_at = context_.now();
+}
+
+Proposers::Teller& Proposers::teller(ServerId process, uint32_t incarnation) {
+  Teller& known = tellers_[process];
+  if (known.incarnation != incarnation)
+    known = {.incarnation = incarnation, .gap_at = known.last_loss()};
+  return known;
+}
+
+bool Proposers::note(const Proposer& proposer) {
   const Layout& layout = context_.layout;
   if (proposer.group.value >= layout.groups() || proposer.process.value >= layout.servers())
     return false;
@@ -42,6 +62,11 @@ bool Proposers::may_be_untold(GroupId group) const {
     return runs_since_ > context_.now() - context_.pace.timeout;
   const CellId cell = names_leader ? layout.cell_of(last) : layout.cell_of(group);
   const Instant oldest_held = context_.now() - layout.shape().epoch * int64_t{kMaxTicksAhead};
+  const auto was_missed = [&](ServerId process) {
+    return tellers_.contains(process) && tellers_.at(process).last_loss() > oldest_held;
+  };
+  if (names_leader ? was_missed(last) : std::ranges::any_of(layout.servers_in(cell), was_missed))
+    return true;
   if (cell == context_.home) return runs_since_ > oldest_held;
   return CellId((cell.value + 1) % layout.cells()) != context_.home || leads_since_ > oldest_held;
 }
@@ -58,11 +83,7 @@ bool Proposers::misses_any() const {
 bool Proposers::holds_up(const Waits& waits, Epoch settled) const {
   const Instant now = context_.now();
   const auto is_live = [](Life life) { return life != Life::kDead; };
-  // After an outage, the calls that waited when it began have given up.
-  const bool is_outage =
-      context_.clock.time() > context_.layout.tick_of(settled + 1) + context_.tuning.patience;
-  if (now < waits.for_all_until && !is_outage &&
-      std::ranges::count_if(membership_.lives(), is_live) > 1 &&
+  if (now < waits.for_all_until && std::ranges::count_if(membership_.lives(), is_live) > 1 &&
       (now < missed_at_ + context_.pace.overdue || misses_any())) {
     return true;
   }
@@ -89,7 +110,8 @@ void Proposers::advance() {
   if (const auto rescuer = ring_.proxy_for(next)) heirs.insert(*rescuer);
   std::erase_if(heirs, [&](ServerId id) { return id == context_.self || membership_.is_dead(id); });
   for (const auto& [key, epoch] : std::exchange(untold_, {})) {
-    const Bytes item = encode(Item(Proposer{key.first, key.second, epoch}));
+    const Bytes item =
+        encode(Item(Proposer{key.first, key.second, epoch, context_.incarnation, ++told_}));
     for (const ServerId heir : heirs) batcher_.leave({heir}, item);
   }
 }

@@ -26,8 +26,11 @@ constexpr double kBusyShareOfEpoch = 0.25;
 Instant RequestQueue::write_next_record() {
   if (const auto due = follow_map()) return *due;
   if (ticks_.current() > table_.settled() && context_.now() < seals_from()) {
-    // A dead primary's shards do not wait for a proposer that is late.
-    if (context_.now() >= opens_at_) fail_over();
+    // A dead primary's shards do not wait for a proposer that is late. After an outage they do, or
+    // their failovers would be dated back to its beginning.
+    const bool is_outage = context_.clock.time() >
+                           context_.layout.tick_of(table_.settled() + 1) + context_.tuning.patience;
+    if (context_.now() >= opens_at_ && !is_outage) fail_over();
     return leader_.idle() ? seals_from() : kNever;
   }
   const Epoch epoch = due_epoch();

@@ -1,15 +1,8 @@
 #include "pod/liveness/beat.h"
 
-#include <algorithm>
-
 #include "memory/verbs.h"
 
 namespace tenure::pod {
-namespace {
-
-constexpr Duration kShortSkew = 15s;  // It takes five bytes.
-
-}  // namespace
 
 Bytes make_slot(const Beat& beat, PodId pod) {
   const Bytes body = encode(beat);
@@ -24,7 +17,9 @@ Bytes make_slot_that_fits(const Beat& beat, PodId pod) {
   if (slot.size() <= memory::kBoardSlotBytes) return slot;
   Beat shorter = beat;
   shorter.program_version.clear();
-  shorter.skew = std::clamp(beat.skew, -kShortSkew, kShortSkew);
+  slot = make_slot(shorter, pod);
+  if (slot.size() <= memory::kBoardSlotBytes) return slot;
+  shorter.skew = 0ns;
   return make_slot(shorter, pod);
 }
 

@@ -30,12 +30,13 @@ struct Beat {
   uint64_t map_version = 0;
   std::string program_version;
   Holdups holdups;
+  uint32_t proposers_told = 0;  // The number of the last Proposer that this run has sent.
   TENURE_FIELDS(process, sign, fitness, skew, rounds, mail_written, map_version, program_version,
-                holdups)
+                holdups, proposers_told)
 };
 
 Bytes make_slot(const Beat& beat, PodId pod);
-// If need be, it leaves out the program's version and understates a great skew.
+// If need be, it leaves out the program's version and then the skew.
 Bytes make_slot_that_fits(const Beat& beat, PodId pod);
 std::optional<Beat> parse_slot(ByteView slot, PodId pod);
 
