@@ -11,4 +11,4 @@
 
 **Cost.** The first call through each server waits for nine to twelve timeouts of checks. Nothing is sent while answers come in time.
 
-**Still open.** `second-visitor-to-a-cell-without-connections-is-crowded-out`, which a tester of this fix found. Where the next cell takes no connection either, two cells each send a visitor, and the memories have one place to spare. And nobody checks that the visitor got to the board. No fix has been tried yet.
+A tester of this fix found that [a second visitor is crowded out](bug-second-visitor-is-crowded-out.md).

@@ -13,5 +13,5 @@ A tester of this fix found two faults in it. At first the wait always lasted the
 
 **Cost.** After such a takeover, one seal is up to three beats late, or up to a timeout if some process is late.
 
-**Still open.** `late-proposer-that-nobody-awaits-loses-its-turn`. A successor that should have been told waits only for those that it knows of, and the message may have been lost. To wait for all at every takeover would let any late process hold up every seal. Nor is there a wait after an outage.
-By reading, one that was not told also misses a proposer that stalls just after it has shown life, or one of another cell that is not yet suspected, if no death is known.
+**Since.** A leader also waits [if word was lost, and after an outage](bug-unawaited-proposer-loses-its-turn.md).
+By reading, one that was not told still misses a proposer that stalls just after it has shown life, or one of another cell that is not yet suspected, if no death is known.

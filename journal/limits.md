@@ -29,7 +29,7 @@ or [an open bug](../README.md#known-issues) with a test, or has no fix. The last
 | L3 | `lone-survivor-of-a-thousand-is-late`. Separate machines have not been measured again |
 | L4, and L6 where no stall caused the failover | `overload-feeds-itself` |
 | L17 | `full-disks-hide-a-last-record-without-its-majority` |
-| L20, where a proposer is late and the next leader does not wait for it | `late-proposer-that-nobody-awaits-loses-its-turn` |
+| L20, where a proposer is late and the next leader does not wait for it | [Mended](bug-unawaited-proposer-loses-its-turn.md) |
 
 ## No fix
 
