@@ -87,6 +87,8 @@ class Environment {
   virtual void peek(ServerId memory, memory::Read read, Lifetime::Watch caller, OnAnswer done) {
     post(memory, read, std::move(caller), std::move(done));
   }
+  // Does the work in a step that has time for it, unless the caller is gone by then.
+  virtual void defer(Lifetime::Watch /*caller*/, std::function<void()> work) { work(); }
   // Hints, which safety never rests on.
   virtual Contact contact(ServerId memory) const = 0;
   virtual const memory::HostInfo& last_info(ServerId memory) const = 0;

@@ -37,7 +37,6 @@ void Leader::advance() {
     return end(fmt::format("process {} took a higher ballot", proposer_of(*higher)), *higher);
   }
   if (phase_ == Phase::kTaking) take();
-  if (phase_ == Phase::kLoading && is_replaying()) replay_some();
 
   if (phase_ == Phase::kRewriting || phase_ == Phase::kLeading) {
     if (!has_majority_in_reach()) end("it lost its memory majority");
@@ -200,7 +199,7 @@ void Leader::decide() {
   TENURE_CHECK(record.position == log_.tail_end() && record.before == members_);
   log_.append(record.entry);
   TENURE_CHECK(record.end() == log_.tail_end());
-  if (!replay(record.entry) || log_.index.empty()) {
+  if (!replay(record.entry, machine_, log_.index) || log_.index.empty()) {
     return end_at_unreadable_log();
   }
 

@@ -31,8 +31,8 @@ class Leader {
   Ballot ballot() const { return plan_.ballot; }
   // Whether the past is finished. Until then nothing below may be used, nor the machine trusted.
   bool leading() const { return phase_ == Phase::kLeading; }
-  // Whether the machine has been given only part of the log. Each advance() gives it a slice more.
-  bool is_replaying() const { return unreplayed_ > 0; }
+  // Whether the machine has been given only part of the log.
+  bool is_replaying() const { return is_replaying_; }
   const std::optional<Ending>& ending() const { return ending_; }
 
   // Whether full or failing disks keep it from deciding or confirming anything. Leading or not, its
@@ -97,8 +97,11 @@ class Leader {
   void adopt(const Verdict& verdict);
   void fetch_tail();
   void load(Fetched fetched);
-  void replay_some();
-  void fork(Remains remains);
+  // Gives them to the machine, and goes on unless the ballot has ended.
+  void replay_then(ByteView entries, std::function<void()> then, std::span<const Run> beyond = {});
+  void rewrite();
+  void take_remains(Remains remains);
+  void fork(Log kept);
 
   // In holdup.cc.
   const Record* record_at_stake() const;
@@ -112,6 +115,7 @@ class Leader {
   bool may_read() const;
   void begin_reading();
   void load_for_reading(Bytes tail);
+  void read_newest();
   void read_fork();
   void read_before_fork();
   void serve_reads();
@@ -127,7 +131,6 @@ class Leader {
   void count_votes();
   void decide();
   void note_progress_of_ballots();
-  bool replay(ByteView entries) { return consensus::replay(entries, machine_, log_.index); }
   void track_members();
   std::vector<ServerId> departing() const;
   bool has_majority_in_reach() const;
@@ -142,7 +145,7 @@ class Leader {
   std::optional<Ending> ending_;
 
   Log log_;
-  size_t unreplayed_ = 0;  // Bytes at the end of the tail that was loaded.
+  bool is_replaying_ = false;
   bool in_flight_ = false;
   Members members_;  // After the last decided record.
   bool has_just_changed_members_ = false;

@@ -33,18 +33,4 @@ std::vector<ServerId> Log::awaited() const {
   return members;
 }
 
-bool replay(ByteView entries, Machine& machine, Index& index) {
-  while (!entries.empty()) {
-    const Entry entry = pop_entry(entries);
-    if (entry.kind == EntryKind::kCheckpoint) {
-      auto checkpoint = parse_checkpoint(entry);
-      if (!checkpoint || !machine.restore(checkpoint->state)) return false;
-      index = std::move(checkpoint->index);
-    } else if (entry.kind == EntryKind::kChange && !machine.apply(entry.payload)) {
-      return false;
-    }
-  }
-  return true;
-}
-
 }  // namespace tenure::consensus

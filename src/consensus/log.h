@@ -47,10 +47,4 @@ struct Log {
   std::vector<ServerId> awaited() const;
 };
 
-// Gives sound entries to the machine, and keeps the index of the last checkpoint among them.
-// Returns false if they make no sense.
-bool replay(ByteView entries, Machine& machine, Index& index);
-inline constexpr std::string_view kMakesNoSense =
-    "the log makes no sense to this version. Run the version that wrote it";
-
 }  // namespace tenure::consensus

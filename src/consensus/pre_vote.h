@@ -20,7 +20,6 @@ struct TakeoverPlan {
   Consent consent;  // To a recovery.
   // It has the record that the newest one names. No log may have that, and it may be no member.
   std::optional<Finding> lagging;
-  size_t replay_slice = SIZE_MAX;  // Of the log, about so many bytes are applied at a time.
 };
 
 // A restart of the log gives decisions up, so it is refused where a vouch could keep them, unless

@@ -74,7 +74,11 @@ void Leader::load_for_reading(Bytes tail) {
   if (newest.checkpoint == newest.position || planted(Bug::kReadNewestRecord)) {
     log_.tail.append(newest.entry);
   }
-  if (!replay(log_.tail) || log_.index.empty()) return end_at_unreadable_log();
+  replay_then(log_.tail, [this] { log_.index.empty() ? end_at_unreadable_log() : read_newest(); });
+}
+
+void Leader::read_newest() {
+  const Record& newest = log_.newest;
   // Every member is formatted with the first record.
   ends_in_doubt_ = newest.position != Position(0);
   if (log_.tail_end() > newest.position) return serve_reads();
@@ -82,7 +86,7 @@ void Leader::load_for_reading(Bytes tail) {
     if (ending_) return;
     if (rest && !rest->empty()) {
       log_.append(*rest);
-      if (!replay(*rest)) return end_at_unreadable_log();
+      if (!replay(*rest, machine_, log_.index)) return end_at_unreadable_log();
       ends_in_doubt_ = false;
     }
     serve_reads();
@@ -95,7 +99,7 @@ void Leader::read_fork() {
     if (ending_) return;
     if (!fork || fork->empty()) return read_before_fork();
     log_.tail = *fork;
-    replay(log_.tail) ? serve_reads() : end_at_unreadable_log();
+    replay_then(log_.tail, [this] { serve_reads(); });
   });
 }
 
@@ -113,7 +117,7 @@ void Leader::read_before_fork() {
     if (ending_) return;
     if (fetched.entries.empty()) return end("the log before its recovery could not be read");
     log_.tail = std::move(fetched.entries);
-    replay(log_.tail) ? serve_reads() : end_at_unreadable_log();
+    replay_then(log_.tail, [this] { serve_reads(); });
   });
 }
 

@@ -194,24 +194,27 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
     const Position position = log().tail_end();
     const auto goes_further = [&](const Finding& finding) { return end_of(finding) > position; };
     if (std::ranges::none_of(findings_, goes_further)) return look_beyond();
-    const std::optional<Record> rebuilt = next_checkpoint();
-    if (!rebuilt) return look_beyond();
-    read_from(position, {*rebuilt}, [this, rebuilt = *rebuilt](ByteView entries) {
+    if (log().tail.empty()) return try_in_hole(first_record(log().id, {}));
+    replay_in_slices(environment_, log().tail, {}, machine_, index_, caller_,
+                     [this, self = shared_from_this()](bool made_sense) {
+                       made_sense ? try_in_hole(next_checkpoint()) : look_beyond();
+                     });
+  }
+
+  Record next_checkpoint() {
+    const Position position = log().tail_end();
+    const Bytes state = machine_.snapshot();
+    const Bytes payload = make_checkpoint({extend_index(index_, machine_.mark(), position), state});
+    return {.position = position,
+            .entry = make_entry(log().id, position, EntryKind::kCheckpoint, payload)};
+  }
+
+  void try_in_hole(const Record& rebuilt) {
+    read_from(log().tail_end(), {rebuilt}, [this, rebuilt](ByteView entries) {
       if (entries.empty()) return read_after(rebuilt);
       append(entries);
       take_from_buffers();
     });
-  }
-
-  std::optional<Record> next_checkpoint() {
-    if (log().tail.empty()) return first_record(log().id, {});
-    Index index;
-    if (!replay(log().tail, machine_, index)) return std::nullopt;
-    const Position position = log().tail_end();
-    const Bytes state = machine_.snapshot();
-    const Bytes payload = make_checkpoint({extend_index(index, machine_.mark(), position), state});
-    return Record{.position = position,
-                  .entry = make_entry(log().id, position, EntryKind::kCheckpoint, payload)};
   }
 
   void read_after(const Record& rebuilt) {
@@ -280,6 +283,7 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
 
   Environment& environment_;
   Machine& machine_;
+  Index index_;  // That of the machine's checkpoint.
   Lifetime::Watch caller_;
   std::function<void(Remains)> done_;
   std::vector<Finding> findings_;
@@ -313,17 +317,6 @@ Preview preview_of(GroupId group, Findings findings) {
     preview.heard.push_back({finding->memory, finding->info.incarnation});
   }
   return preview;
-}
-
-bool Remains::replay(Machine& machine, Index& index) const {
-  if (!consensus::replay(checkpoint.empty() ? log.tail : checkpoint, machine, index)) return false;
-  for (const Run& run : beyond) {
-    for (ByteView rest = run.entries; !rest.empty();) {
-      const Entry entry = pop_entry(rest);
-      if (entry.kind == EntryKind::kChange) machine.apply_after_hole(entry.payload);
-    }
-  }
-  return true;
 }
 
 Log Remains::into_log() && {

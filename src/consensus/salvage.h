@@ -5,7 +5,7 @@
 // memory, and from all that can be read after it, on either side of any hole.
 #pragma once
 
-#include "consensus/log.h"
+#include "consensus/replay.h"
 
 namespace tenure::consensus {
 
@@ -40,8 +40,8 @@ struct Remains {
   std::vector<ServerId> unreadable;  // They answer, failed a read, and may hold more.
   Preview preview;
 
-  // As consensus::replay, with all of it.
-  bool replay(Machine& machine, Index& index) const;
+  // Those before any hole, to be replayed.
+  ByteView entries() const { return checkpoint.empty() ? log.tail : checkpoint; }
   // The log from whose tail's end the new branch starts.
   Log into_log() &&;
   // Why no branch may start from this. Empty if one may.

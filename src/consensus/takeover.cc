@@ -104,27 +104,26 @@ void Leader::load(Fetched fetched) {
   if (plan_.recovery && had_quorum_ && !lost) return end("it needs no recovery after all");
   if (plan_.recovery) {
     return salvage(environment_, machine_, tracker_.findings(), lifetime_.watch(),
-                   [this](Remains remains) { fork(std::move(remains)); });
+                   [this](Remains remains) { take_remains(std::move(remains)); });
   }
-  if (!complete) {
-    if (!replay(log_.tail)) return end_at_unreadable_log();
+  replay_then(log_.tail, [this, complete] {
+    if (complete) return rewrite();
     end("the log since the last checkpoint could not be read");
     ending_->log = Ending::Log::kNotLoaded;
-    return;
-  }
-
-  unreplayed_ = log_.tail.size();
-  if (unreplayed_ <= plan_.replay_slice) replay_some();
+  });
 }
 
-void Leader::replay_some() {
-  const ByteView left = ByteView(log_.tail).substr(log_.tail.size() - unreplayed_);
-  ByteView rest = left;
-  while (!rest.empty() && left.size() - rest.size() < plan_.replay_slice) pop_entry(rest);
-  if (!replay(left.substr(0, left.size() - rest.size()))) return end_at_unreadable_log();
-  unreplayed_ = rest.size();
-  if (is_replaying()) return;
+void Leader::replay_then(ByteView entries, std::function<void()> then,
+                         std::span<const Run> beyond) {
+  is_replaying_ = true;
+  replay_in_slices(environment_, entries, beyond, machine_, log_.index, lifetime_.watch(),
+                   [this, then = std::move(then)](bool made_sense) {
+                     is_replaying_ = !made_sense;
+                     if (!ending_) made_sense ? then() : end_at_unreadable_log();
+                   });
+}
 
+void Leader::rewrite() {
   TENURE_CHECK(log_.tail_end() == log_.newest.position);
   phase_ = Phase::kRewriting;
   in_flight_ = true;
@@ -134,7 +133,7 @@ void Leader::replay_some() {
   if (planted(Bug::kReportFromNeighbour)) decide();
 }
 
-void Leader::fork(Remains remains) {
+void Leader::take_remains(Remains remains) {
   if (ending_) return;
   // Only an operator may give decisions up.
   TENURE_CHECK(plan_.recovery && phase_ == Phase::kLoading);
@@ -142,9 +141,13 @@ void Leader::fork(Remains remains) {
   if (const auto& forks = remains.log.id.forks; !forks.empty() && forks.back().ballot >= ballot()) {
     return end("a fork has a ballot as high", forks.back().ballot);
   }
-  if (!remains.replay(machine_, log_.index)) return end_at_unreadable_log();
+  const auto kept = std::make_shared<Remains>(std::move(remains));
+  const auto go_on = [this, kept] { fork(std::move(*kept).into_log()); };
+  replay_then(kept->entries(), go_on, kept->beyond);
+}
+
+void Leader::fork(Log kept) {
   started_ = environment_.now();
-  Log kept = std::move(remains).into_log();
   log_.id = std::move(kept.id);
   log_.tail_start = kept.tail_start;
   log_.tail = std::move(kept.tail);

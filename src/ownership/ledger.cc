@@ -79,7 +79,21 @@ bool Ledger::restore(ByteView state) {
   earlier_.remove_if(
       [&](const Table& old) { return old.settled() + kRecentEpochs < table_.settled(); });
   if (table_.knows(table_.settled())) keep(std::exchange(table_, Table(table_.first_shards())));
+  effort_ += state.size() / kBytesPerValue;
   return table_.restore(state);
+}
+
+bool Ledger::apply(ByteView change) {
+  const size_t before = table_.early_count();
+  const bool made_sense = table_.apply(change);
+  effort_ += before - std::min(before, table_.early_count());
+  return made_sense;
+}
+
+Bytes Ledger::snapshot() const {
+  Bytes state = table_.snapshot(in_first_format());
+  effort_ += state.size() / kBytesPerValue;
+  return state;
 }
 
 void Ledger::write_off() {

@@ -8,8 +8,7 @@
 
 namespace tenure::ownership {
 
-// So much of a log is applied in a few milliseconds. A segment can hold millions of values.
-inline constexpr size_t kBytesInSlice = 256 << 10;
+inline constexpr size_t kBytesPerValue = 8;  // In the log, roughly.
 
 // A group's table as the state machine of its log, whose mark is the last settled epoch; and the
 // tables of a few earlier segments, so that a late request costs no more than a timely one.
@@ -35,14 +34,18 @@ class Ledger : public consensus::Machine {
   // They are known from elsewhere than the log, and outlive the next write_off().
   void bequeath(Refusals refusals) { bequest_ = std::move(refusals); }
 
+  // Roughly, how many values it has passed over since this was last asked, that no change named:
+  // those of checkpoints, and those that were decided early and have settled.
+  uint64_t take_effort() { return std::exchange(effort_, 0); }
+
   bool restore(ByteView state) override;
-  bool apply(ByteView change) override { return table_.apply(change); }
+  bool apply(ByteView change) override;
   void apply_after_hole(ByteView change) override { table_.apply_after_hole(change); }
   uint64_t mark() const override { return table_.settled().value; }
   bool mark_is_written_off() const override {
     return !in_first_format() && table_.last_loss() && !table_.is_decision();
   }
-  Bytes snapshot() const override { return table_.snapshot(in_first_format()); }
+  Bytes snapshot() const override;
   void write_off() override;
 
  private:
@@ -60,6 +63,7 @@ class Ledger : public consensus::Machine {
   std::list<Table> earlier_;  // The most recently used first.
   std::optional<Recall> recall_;
   Refusals bequest_;
+  mutable uint64_t effort_ = 0;
   std::function<Epoch()> horizon_;
   std::function<uint32_t()> format_;
 };

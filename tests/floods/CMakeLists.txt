@@ -10,5 +10,5 @@ endforeach()
 target_compile_options(tenure_counted PRIVATE -fsanitize-coverage=trace-pc)
 target_link_libraries(tenure_counted PUBLIC tenure_sim)
 
-set(PARTS_floods 2)
+set(PARTS_floods 4)
 tenure_tests(floods tenure_allocator tenure_counted tenure_messages)

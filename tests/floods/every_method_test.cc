@@ -17,10 +17,6 @@ extern "C" void __sanitizer_cov_trace_pc() { ++blocks_run; }
 
 namespace {
 
-// A process is dead after 56 ms, at the shortest timeout that is shipped. The worst steps, which
-// are takeovers, take three quarters of this. Those about lists take half, at twice the time a
-// block.
-constexpr uint64_t kMostBlocksInStep = 30'000'000;
 // As in docs/deploy.md.
 constexpr uint32_t kEntries = 1 << 18;
 constexpr uint32_t kCalls = 8192;
@@ -261,42 +257,6 @@ class EveryMethod : public testing::Test, public FloodedPod {
 TEST_F(EveryMethod, LeavesEveryStepShortAndOtherCallersServed) { flood_each(Leader::kLives); }
 
 TEST_F(EveryMethod, DoesNoMoreToALeadersSuccessor) { flood_each(Leader::kDies); }
-
-class ValuesAhead : public testing::Test, public FloodedPod {
- protected:
-  // The dearest order for the table that holds them.
-  ValuesAhead() : FloodedPod(200ms) {
-    std::vector<uint32_t> shards(kShards);
-    for (uint32_t i = 0; i < kShards; ++i) shards[i] = i * 7919 % kShards;
-    for (Epoch epoch = first; epoch < first + kEpochs; ++epoch) propose(shards, epoch);
-  }
-
-  void propose(const std::vector<uint32_t>& shards, Epoch epoch) {
-    for (bool decided = false; !decided;) {
-      std::optional<pod::Answers> answers;
-      call([&](pod::Node& node) {
-        const pod::ProposeCall call{epoch, shards, std::vector<int32_t>(kShards, kVia.value),
-                                    std::vector<uint32_t>(kShards, epoch.value), true};
-        if (!node.propose(call, [&](pod::Answers given) { answers = std::move(given); }))
-          answers.emplace();
-      });
-      while (!answers) run_for(2ms);
-      decided = std::ranges::count(answers->outcomes, pod::Outcome::kDecided) == kShards;
-      if (!decided) run_for(20ms);
-    }
-  }
-
-  static constexpr uint32_t kEpochs = 30;
-  const Epoch first = harness.epoch() + 25;
-};
-
-TEST_F(ValuesAhead, AreTakenOverASliceAtATime) {
-  leader().crash();
-  take_longest_step();
-  run_for(1s);
-  EXPECT_LT(take_longest_step(), kMostBlocksInStep);
-  EXPECT_EQ(leader().node().led_groups().size(), kServers);
-}
 
 }  // namespace
 }  // namespace tenure::sim

@@ -10,6 +10,10 @@ namespace tenure::sim {
 
 // Basic blocks that have run in src/pod and src/ownership. Each takes a nanosecond or so.
 extern uint64_t blocks_run;
+// A process is dead after 56 ms, at the shortest timeout that is shipped. The worst steps, which
+// are takeovers, take three quarters of this. Those about lists take half, at twice the time a
+// block.
+inline constexpr uint64_t kMostBlocksInStep = 30'000'000;
 
 class FloodedPod {
  public:

@@ -15,8 +15,8 @@ constexpr Duration kTrustAlarmLasts = 1h;
 // A call may have to wait for a takeover and a few records, each of which takes up to four syncs.
 constexpr int kMostSyncsInCall = 16;
 constexpr size_t kMostStatusRequests = 1 << 14;
-// Of one slice. It is all that a step has.
-constexpr uint64_t kEffortOfReplay = 1 << 16;
+// It is all that a step has.
+constexpr uint64_t kEffortOfDeferredWork = 1 << 16;
 
 }  // namespace
 
@@ -103,7 +103,6 @@ GroupState::Candidate GroupState::new_candidate() const {
 void GroupState::begin_term(consensus::TakeoverPlan plan) {
   // A process has one ballot for a group at a time.
   TENURE_CHECK(term() == nullptr);
-  plan.replay_slice = ownership::kBytesInSlice;
   role_ = Leading{std::make_unique<Term>(*this, std::move(plan)),
                   std::holds_alternative<Candidate>(role_)};
 }
@@ -160,6 +159,7 @@ bool GroupState::has_slow_disk() const {
 
 Instant GroupState::advance() {
   if (!status_requests_.empty()) answer_status_requests();
+  if (!deferred_.empty()) do_deferred_work();
   if (now() < due_) return due_;
   due_ = kNever;
   if (auto* candidate = std::get_if<Candidate>(&role_)) campaign(*candidate);
@@ -168,7 +168,24 @@ Instant GroupState::advance() {
       begin_recovery(*std::move(confirmed));
   }
   if (term()) serve();
-  return status_requests_.empty() ? due_ : now();
+  return status_requests_.empty() && deferred_.empty() ? due_ : now();
+}
+
+uint64_t GroupState::take_effort() {
+  return std::exchange(effort_, 0) + (term() ? term()->ledger.take_effort() : 0);
+}
+
+void GroupState::defer(Lifetime::Watch caller, std::function<void()> work) {
+  deferred_.emplace_back(std::move(caller), std::move(work));
+}
+
+void GroupState::do_deferred_work() {
+  const auto [caller, work] = std::move(deferred_.front());
+  deferred_.pop_front();
+  wake();
+  if (caller.expired()) return;
+  effort_ += kEffortOfDeferredWork;
+  work();
 }
 
 // A leader passes over its shards for this, so a turn has one answer, for all who ask the same.
@@ -205,10 +222,6 @@ void GroupState::campaign(Candidate& candidate) {
 
 void GroupState::serve() {
   consensus::Leader& leader = term()->leader;
-  if (leader.is_replaying()) {
-    effort_ += kEffortOfReplay;
-    due_ = now();
-  }
   leader.advance();
   campaign_.follow(leader);
   if (leader.leading()) {

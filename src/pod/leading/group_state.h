@@ -46,7 +46,7 @@ class GroupState : public consensus::Environment {
   // Returns when to call again.
   Instant advance();
   // Roughly, how many values it has handled since this was last asked.
-  uint64_t take_effort() { return std::exchange(effort_, 0); }
+  uint64_t take_effort();
 
  private:
   // All that lives and dies with one ballot.
@@ -79,6 +79,7 @@ class GroupState : public consensus::Environment {
   Candidate new_candidate() const;
   void begin_term(consensus::TakeoverPlan plan);
   bool has_slow_disk() const;
+  void do_deferred_work();
   void campaign(Candidate& candidate);
   void serve();
   void end_term(const consensus::Leader::Ending& ending);
@@ -98,6 +99,7 @@ class GroupState : public consensus::Environment {
   Instant unslowed() const override { return context_.clock.unslowed(); }
   void post(ServerId memory, memory::Verb verb, Lifetime::Watch caller, OnAnswer done) override;
   void peek(ServerId memory, memory::Read read, Lifetime::Watch caller, OnAnswer done) override;
+  void defer(Lifetime::Watch caller, std::function<void()> work) override;
   Contact contact(ServerId memory) const override {
     return is_far(memory) ? services_.relays.contact(memory)
                           : services_.memories.contact_for_groups(memory);
@@ -120,6 +122,8 @@ class GroupState : public consensus::Environment {
   Instant due_ = kNever;
 
   std::vector<Incoming> status_requests_;
+  // Of its term and of its previews, one piece each at most.
+  std::deque<std::pair<Lifetime::Watch, std::function<void()>>> deferred_;
   uint64_t effort_ = 0;
   Random random_ = context_.random_for(settings_.group.value);
   consensus::Campaign campaign_{*this, random_};

@@ -16,7 +16,6 @@ constexpr size_t kLargeGroup = 1 << 14;
 // A segment's table costs about as much as this many excerpts.
 constexpr size_t kExcerptsPerTable = 4;
 constexpr size_t kMostShardsInExcerpt = 256;
-constexpr size_t kBytesPerValue = 8;  // In the log, roughly.
 
 }  // namespace
 
@@ -87,9 +86,9 @@ bool HistoryReader::recall() {
   reading_since_ = is_pending ? std::min(reading_since_, context_.now()) : kNever;
   if (is_pending) return false;
 
-  effort_ += segment.entries.size() / kBytesPerValue;
+  effort_ += segment.entries.size() / ownership::kBytesPerValue;
   if (!ledger_.is_recalling() && answer_by_excerpt(segment.entries)) return true;
-  if (!ledger_.recall(segment.entries, segment.beyond, ownership::kBytesInSlice)) return true;
+  if (!ledger_.recall(segment.entries, segment.beyond, consensus::kBytesInSlice)) return true;
   const bool found = ledger_.find(epoch) != nullptr;
   std::erase_if(waiting_, [&, end = end_of_slice(effort_)](const Incoming& incoming) {
     if (found && effort_ >= end) return false;

@@ -15,13 +15,6 @@ const RecoverCall& call_in(const Incoming& incoming) {
   return std::get<RecoverRequest>(incoming.query.request).call;
 }
 
-std::optional<Epoch> known_through(const consensus::Remains& remains, ownership::Ledger& ledger) {
-  consensus::Index index;
-  if (!remains.replay(ledger, index)) return std::nullopt;
-  ledger.write_off();
-  return ledger.table().last_loss()->known_through;
-}
-
 }  // namespace
 
 void Previews::take(Incoming incoming, const consensus::PreVote& refusal) {
@@ -49,13 +42,23 @@ void Previews::read(const consensus::PreVote& refusal) {
   reading_ = std::make_unique<Reading>(context_.now(), context_.layout.first_shards_in(group),
                                        context_.layout.map().format);
   salvage(environment_, reading_->ledger, refusal.findings(), reading_->lifetime.watch(),
-          [this](consensus::Remains remains) {
-            reading_->known_through = known_through(remains, reading_->ledger);
-            reading_->remains = std::move(remains);
-            if (context_.now() - reading_->began > context_.tuning.patience) {
-              reading_->good_until = context_.now() + kSlowReadingLasts;
-            }
-          });
+          [this](consensus::Remains remains) { replay(std::move(remains)); });
+}
+
+void Previews::replay(consensus::Remains remains) {
+  const auto kept = std::make_shared<consensus::Remains>(std::move(remains));
+  const auto conclude = [this, kept](bool made_sense) {
+    if (made_sense) {
+      reading_->ledger.write_off();
+      reading_->known_through = reading_->ledger.table().last_loss()->known_through;
+    }
+    reading_->remains = std::move(*kept);
+    if (context_.now() - reading_->began > context_.tuning.patience) {
+      reading_->good_until = context_.now() + kSlowReadingLasts;
+    }
+  };
+  replay_in_slices(environment_, kept->entries(), kept->beyond, reading_->ledger, reading_->index,
+                   reading_->lifetime.watch(), conclude);
 }
 
 std::optional<Previews::Confirmation> Previews::advance(const consensus::PreVote& refusal) {

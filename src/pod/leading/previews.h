@@ -41,6 +41,7 @@ class Previews {
 
     Instant began;
     ownership::Ledger ledger;
+    consensus::Index index;
     std::optional<consensus::Remains> remains;
     std::optional<Epoch> known_through;  // Empty if the remains make no sense.
     Instant good_until = kLongAgo;       // For calls to come. Those that wait get it in any case.
@@ -48,6 +49,7 @@ class Previews {
   };
 
   void read(const consensus::PreVote& refusal);
+  void replay(consensus::Remains remains);
   bool is_current(const consensus::PreVote& refusal) const;
   Recovery weigh(const RecoverCall& call, const consensus::PreVote& refusal) const;
   std::string bar_to_confirming(const RecoverCall& call, const consensus::PreVote& refusal) const;

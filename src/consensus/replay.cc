@@ -1,0 +1,85 @@
+#include "consensus/replay.h"
+
+#include <memory>
+
+namespace tenure::consensus {
+namespace {
+
+class Replay : public std::enable_shared_from_this<Replay> {
+ public:
+  Replay(Environment& environment, ByteView entries, std::span<const Run> beyond, Machine& machine,
+         Index& index, Lifetime::Watch caller, std::function<void(bool)> done)
+      : environment_(environment),
+        rest_(entries),
+        beyond_(beyond),
+        machine_(machine),
+        index_(index),
+        caller_(std::move(caller)),
+        done_(std::move(done)),
+        bytes_left_(entries.size()) {
+    for (const Run& run : beyond) bytes_left_ += run.entries.size();
+  }
+
+  void start() { bytes_left_ <= kBytesInSlice ? apply_slice() : await_step(); }
+
+ private:
+  void await_step() {
+    environment_.defer(caller_, [self = shared_from_this()] { self->apply_slice(); });
+  }
+
+  void apply_slice() {
+    for (const size_t before = bytes_left_; bytes_left_ > 0;) {
+      if (before - bytes_left_ >= kBytesInSlice) return await_step();
+      if (!apply_entry()) return done_(false);
+    }
+    done_(true);
+  }
+
+  bool apply_entry() {
+    for (; rest_.empty(); beyond_ = beyond_.subspan(1)) {
+      rest_ = beyond_.front().entries;
+      is_after_hole_ = true;
+    }
+    const ByteView bytes = rest_.substr(0, claimed_entry_size(rest_));
+    const Entry entry = pop_entry(rest_);
+    bytes_left_ -= bytes.size();
+    if (!is_after_hole_) return replay(bytes, machine_, index_);
+    if (entry.kind == EntryKind::kChange) machine_.apply_after_hole(entry.payload);
+    return true;
+  }
+
+  Environment& environment_;
+  ByteView rest_;  // Of the run that it is in.
+  std::span<const Run> beyond_;
+  Machine& machine_;
+  Index& index_;
+  Lifetime::Watch caller_;
+  std::function<void(bool)> done_;
+  size_t bytes_left_;
+  bool is_after_hole_ = false;
+};
+
+}  // namespace
+
+bool replay(ByteView entries, Machine& machine, Index& index) {
+  while (!entries.empty()) {
+    const Entry entry = pop_entry(entries);
+    if (entry.kind == EntryKind::kCheckpoint) {
+      auto checkpoint = parse_checkpoint(entry);
+      if (!checkpoint || !machine.restore(checkpoint->state)) return false;
+      index = std::move(checkpoint->index);
+    } else if (entry.kind == EntryKind::kChange && !machine.apply(entry.payload)) {
+      return false;
+    }
+  }
+  return true;
+}
+
+void replay_in_slices(Environment& environment, ByteView entries, std::span<const Run> beyond,
+                      Machine& machine, Index& index, const Lifetime::Watch& caller,
+                      std::function<void(bool)> done) {
+  std::make_shared<Replay>(environment, entries, beyond, machine, index, caller, std::move(done))
+      ->start();
+}
+
+}  // namespace tenure::consensus
