@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Left.** A tester of this fix found that 400 connections still do so. It is open as `many-connections-keep-a-modest-call-waiting`.
+**Left.** A tester of this fix found that [400 connections still did so](bug-many-connections-keep-a-modest-call-waiting.md).

@@ -41,8 +41,10 @@ def split_address(address, plus=0):
     return host, int(port) + plus
 
 
-def connect(address, plus=0):
-    return socket.create_connection(split_address(address, plus), timeout=PATIENCE_S)
+def connect(address, plus=0, source=None):
+    return socket.create_connection(
+        split_address(address, plus), PATIENCE_S, source and (source, 0)
+    )
 
 
 def channel_to(address, ca_file=None, options=(), client=None):

@@ -36,9 +36,9 @@ def window_for_streams(size):
     return frame(SETTINGS, 0, 0, struct.pack(">HI", 4, size))
 
 
-def greet(address, ca_file=None):
+def greet(address, ca_file=None, source=None):
     """A connection on which frames may be sent."""
-    link = connect(address)
+    link = connect(address, source=source)
     if ca_file:
         context = ssl.create_default_context(cafile=ca_file)
         context.set_alpn_protocols(["h2"])

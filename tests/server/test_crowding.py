@@ -255,6 +255,41 @@ def test_connections_take_turns_at_having_their_requests_parsed(make_pod):
     assert logged(pod).index("Vouch") < len(many) / 2
 
 
+@pytest.mark.parametrize("fields", [20_000, 100_000, 140_000], ids=["whole", "parts", "aside"])
+def test_many_connections_keep_no_other_address_waiting(make_pod, fields):
+    """Each has a request that is slow to parse. The rest of each is there when the process wakes,
+    and its log has the order."""
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    address, process = pod.json["servers"][0]["grpc"], pod.processes[0]
+    token = pod.json["token"]
+    start, rest = all_but_the_end(3, "Vouch", b"\x7a\x00" * fields, token)
+    if len(start) < 48 << 10:
+        start, rest = b"", start + rest
+
+    def sources():
+        log = (pod.dir / "servers/0/process.log").read_text()
+        return re.findall(r"event=admin_call method=Vouch from=([\d.]+)", log)
+
+    with contextlib.ExitStack() as crowd:
+        links = []
+        for source in ["127.0.0.3"] + ["127.0.0.2"] * 120:
+            link = crowd.enter_context(greet(address, source=source))
+            link.sendall(call(1, PATH + "Ping", b"", token))
+            await_frame(link, DATA)
+            for frames in start, b"":
+                link.sendall(frames + frame(PING, 0, 0, bytes(8)))
+                await_frame(link, PING)
+            links.append(link)
+        os.kill(process.pid, signal.SIGSTOP)
+        try:
+            for link in links[1:] + links[:1]:
+                link.sendall(rest)
+        finally:
+            os.kill(process.pid, signal.SIGCONT)
+        eventually(lambda: len(sources()) == len(links), "all have been parsed")
+    assert sources().index("127.0.0.3") < len(links) * 2 / 3
+
+
 def test_the_largest_list_of_candidates_comes_whole(make_pod):
     pod = make_pod(**SLOW_TO_SUSPECT)
     pod.settles()

@@ -9,6 +9,9 @@ namespace {
 using Priority = RpcLoop::Priority;
 using Interest = fabric::Poller::Interest;
 
+// The lines of one address in the loop's backlog. A connection has one place in each, at most.
+enum Line : uint64_t { kShortReads, kLongReads, kParses };
+
 constexpr size_t kBytesInTurn = 4 * ClientSocket::kRecordBytes;
 constexpr size_t kStrangerBytesInTurn = ClientSocket::kRecordBytes;
 // A stranger may move a megabyte a second, and a quarter of that at once. A turn counts for some
@@ -67,7 +70,9 @@ bool GrpcConnection::is_newcomer() const {
 }
 
 void GrpcConnection::on_ready() {
-  if (trusted_) return has_backlog_ ? queue_behind_backlogs() : take_input();
+  if (trusted_) {
+    return has_backlog_ || listener_.loop.is_turn_spent() ? queue_behind_backlogs() : take_input();
+  }
   readable_ = true;
   // A crowd of them that wait for their turns must not be reported again and again.
   if (scheduled_) watch(std::nullopt);
@@ -83,7 +88,8 @@ void GrpcConnection::queue_behind_backlogs() {
     self->queued_to_read_ = false;
     self->take_input();
   };
-  listener_.loop.defer(std::move(turn), Priority::kBacklog);
+  listener_.loop.put_in_backlog(peer_.path_to(has_backlog_ ? kLongReads : kShortReads),
+                                std::move(turn));
 }
 
 void GrpcConnection::take_input() {
@@ -107,7 +113,7 @@ void GrpcConnection::on_put_off() {
     self->queued_to_parse_ = false;
     self->session_->parse_next();
   };
-  listener_.loop.defer(std::move(turn), Priority::kBacklog);
+  listener_.loop.put_in_backlog(peer_.path_to(kParses), std::move(turn));
 }
 
 void GrpcConnection::on_trusted() {

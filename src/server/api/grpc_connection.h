@@ -9,7 +9,8 @@ namespace tenure::server {
 class GrpcListener;
 
 // One client's socket and its HTTP/2 session. A turn reads, runs and sends a bounded amount.
-// Those that send more than that take turns with each other, and the rest go first.
+// Those that send more than that wait in the loop's backlog, and the rest go first, for as long as
+// the loop's turn has time.
 //
 // Until a call on it has proved a role it is a stranger's: it waits in StrangerTurns for each
 // turn, and rests when it has taken more bytes or time than it is allowed. It is closed if it does

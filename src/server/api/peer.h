@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <map>
 #include <memory>
 #include <vector>
@@ -34,6 +35,10 @@ class Peer {
 
   // The strongest that it has proved.
   std::optional<Role> role() const { return role_; }
+  // Where it waits in Turns.
+  std::array<uint64_t, 3> path_to(uint64_t line) const {
+    return {static_cast<uint64_t>(role_.value_or(Role::kRead)), source_, line};
+  }
   // For a call that proves no role, for as long as it lives. False if the connection has its few.
   bool takes_anonymous(std::weak_ptr<void> call);
 
@@ -41,8 +46,7 @@ class Peer {
   std::string describe(const Secrets& secrets, std::string_view authorization) const;
 
   Appetite appetite;
-  uint64_t side_round = 0;  // For the SideThread.
-  bool is_daemon = false;   // It has called KeepAlive.
+  bool is_daemon = false;  // It has called KeepAlive.
 
  private:
   fabric::SocketAddress address_;

@@ -177,7 +177,7 @@ SideThread::Work Rpc::take_request() {
 void Rpc::set_aside(SideThread::Start start) {
   if (finished_) return;
   aside_ = std::move(start);
-  session_->side_thread().add(peer().side_round, [weak = weak_from_this()]() -> SideThread::Work {
+  session_->side_thread().add(peer(), [weak = weak_from_this()]() -> SideThread::Work {
     const auto self = weak.lock();
     if (!self || self->finished_) return nullptr;
     return [weak, work = std::exchange(self->aside_, nullptr)()]() mutable -> RpcLoop::Task {

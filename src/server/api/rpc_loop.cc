@@ -51,7 +51,8 @@ void RpcLoop::catch_up_with_sockets(Duration slice) {
   const Instant until = clock_now() + slice;
   do {
     poller_.poll(Duration::zero());
-    if (!poller_.is_behind() && queue_of(Priority::kStranger).empty()) return;
+    if (!poller_.is_behind() && queue_of(Priority::kStranger).empty() && backlog_.empty()) return;
+    run_for(Priority::kBacklog, kSlice);
     run_for(Priority::kStranger, until - clock_now());
   } while (clock_now() < until);
 }
@@ -59,9 +60,22 @@ void RpcLoop::catch_up_with_sockets(Duration slice) {
 // Behind the sockets that wait for a turn, and then behind what they have stirred.
 void RpcLoop::start_after_input() {
   for (Task& task : std::exchange(after_input_, {})) {
-    defer([this, task = std::move(task)]() mutable { defer(std::move(task), Priority::kAtOnce); },
-          Priority::kBacklog);
+    start_after_backlog(backlog_.last_ticket(), std::move(task));
   }
+}
+
+// Those who came later may have taken the turns that were ahead of it.
+void RpcLoop::start_after_backlog(Turns<Task>::Ticket ticket, Task task) {
+  Task check = [this, ticket, task = std::move(task)]() mutable {
+    backlog_.has_served_through(ticket) ? defer(std::move(task), Priority::kAtOnce)
+                                        : start_after_backlog(ticket, std::move(task));
+  };
+  defer(std::move(check), Priority::kBacklog);
+}
+
+void RpcLoop::put_in_backlog(const Turns<Task>::Path& path, Task task) {
+  backlog_.add(path, std::move(task));
+  defer([this] { backlog_.take()(); }, Priority::kBacklog);
 }
 
 void RpcLoop::run_for(Priority priority, Duration slice) {

@@ -15,6 +15,7 @@
 #include "base/descriptor.h"
 #include "base/queue_delay.h"
 #include "fabric/loop/poller.h"
+#include "server/api/turns.h"
 
 namespace tenure::server {
 
@@ -27,7 +28,7 @@ class RpcLoop {
   // wait behind none of these, and none of these can starve another.
   enum class Priority {
     kAtOnce,
-    kBacklog,   // The rest of what is too long to read in one turn.
+    kBacklog,   // What there was no time to read or parse. Only for `put_in_backlog`.
     kInTurn,    // Thousands of answers fall due at one tick.
     kBulk,      // The rest of what is too long to send in one turn.
     kStranger,  // Anything for a connection that has shown no token.
@@ -44,6 +45,7 @@ class RpcLoop {
 
   // The rest is for the loop's own thread.
   void defer(Task task, Priority priority) { queue_of(priority).push_back(std::move(task)); }
+  void put_in_backlog(const Turns<Task>::Path& path, Task task);
   void at(Instant due, Task task) { set_timer(due, std::move(task)); }
   Timer set_timer(Instant due, Task task) {
     return timers_.emplace(Timer{due, ++timers_set_}, std::move(task)).first->first;
@@ -56,6 +58,8 @@ class RpcLoop {
 
   // For how long it has not caught up with its clients' calls.
   Duration queue_delay() const { return queue_delay_.length(); }
+  // Whether clients have had all the time that a turn has for those who are not in the backlog.
+  bool is_turn_spent() const { return worked_ >= QueueDelay::kLongestTurn; }
   // A client has sent more than one turn takes.
   void note_unread_input() { input_left_ = true; }
   // Sockets' watchers say how long they have worked for clients.
@@ -66,6 +70,7 @@ class RpcLoop {
 
   void take_posted();
   void start_after_input();
+  void start_after_backlog(Turns<Task>::Ticket ticket, Task task);
   void start(Posted tasks);
   std::deque<Task>& queue_of(Priority priority) { return queues_[static_cast<size_t>(priority)]; }
   void run_for(Priority priority, Duration slice);
@@ -78,6 +83,7 @@ class RpcLoop {
   std::map<Timer, Task> timers_;
   uint64_t timers_set_ = 0;
   std::array<std::deque<Task>, 5> queues_;
+  Turns<Task> backlog_;  // The queue of that priority has a task to run each.
   std::vector<Task> after_input_;
   QueueDelay queue_delay_;
   bool input_left_ = false;

@@ -6,20 +6,15 @@
 
 namespace tenure::server {
 
-void SideThread::add(Round& last, Start start) {
-  last = std::max(last, round_) + 1;
-  waiting_.emplace(last, std::move(start));
+void SideThread::add(const Peer& peer, Start start) {
+  waiting_.add(peer.path_to(reinterpret_cast<uintptr_t>(&peer)), std::move(start));
   if (std::exchange(is_busy_, true)) return;
   loop_.defer([this] { start_next(); }, RpcLoop::Priority::kAtOnce);
 }
 
 void SideThread::start_next() {
   Work work;
-  while (!work && !waiting_.empty()) {
-    auto next = waiting_.extract(waiting_.begin());
-    round_ = next.key();
-    work = next.mapped()();
-  }
+  while (!work && !waiting_.empty()) work = waiting_.take()();
   is_busy_ = static_cast<bool>(work);
   if (!is_busy_) return;
   if (!has_thread()) return perform(std::move(work));
