@@ -238,6 +238,8 @@ def test_a_run_that_calls_as_its_process_starts_is_not_taken_for_old(pod, tmp_pa
         return pod.call("KeepAlive", iter([request]))
 
     next(call(life=1))
+    # That run repeats no stamp, so only the file can show that it is old.
+    eventually((pod.ram_dir() / "process-0.runs").exists, "the order of runs is kept")
     pod.processes[0].kill()
     # The process takes calls, but no step, while it waits to tell this socket that it is ready.
     with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as systemd:
