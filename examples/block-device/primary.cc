@@ -20,8 +20,9 @@ constexpr Clock::duration kFirstLongestWait = 2s;
 constexpr Clock::duration kLastLongestWait = 64s;
 // Between two tries to take over in one tenure.
 constexpr auto kRetryPause = 10ms;
-// Between two looks at whether the pod waits for a server that will compare the copies.
-constexpr auto kOfferPause = 1s;
+// Between two looks at whether the pod waits for a server that will compare the copies, or at
+// which homes it bars.
+constexpr auto kLookPause = 1s;
 // Between two pieces of a refill, so that gateways get their turn.
 constexpr auto kRefillPause = 200us;
 // A new primary waits this many times less for a copy, which has no disk to wait for then. If it
@@ -78,17 +79,17 @@ bool Primary::in_charge() {
 // After a loss the pod names nobody by itself, since it cannot know who will allow for that.
 void Primary::offer_to_compare() {
   if (Clock::now() < offer_at_ || table_.last_known(volume_.id)) return;
-  offer_at_ = Clock::now() + kOfferPause;
+  offer_at_ = Clock::now() + kLookPause;
   v1::ReadRequest read;
   read.add_shards(volume_.id);
   read.set_early(true);
-  const auto now = pod_.read(read, kOfferPause);
+  const auto now = pod_.read(read, kLookPause);
   if (!now || now->outcomes(0) != v1::OUTCOME_DECIDED || now->primaries(0) >= 0) return;
   v1::GetCandidatesRequest get;
   get.add_shards(volume_.id);
-  const auto sets = pod_.candidates(get, kOfferPause);
+  const auto sets = pod_.candidates(get, kLookPause);
   if (!sets || sets->candidates(0).lost_through() == 0) return;
-  const auto epoch = pod_.coming_epoch(volume_.id, kOfferPause);
+  const auto epoch = pod_.coming_epoch(volume_.id, kLookPause);
   if (!epoch || std::ranges::count(sets->candidates(0).servers(), server_) == 0) return;
   v1::ProposeRequest offer;
   offer.set_epoch(*epoch);
@@ -167,11 +168,27 @@ bool Primary::take_over(Clock::duration patience) {
   for (Peer& copy : copies_) {
     copy.in_sync = copy.server == chosen || rank(copy) == std::pair(true, newest);
   }
+  version_ = newest;
+  const auto is_barred = [&](uint32_t server) { return contains(barred_, server); };
+  if (std::ranges::all_of(in_sync(), is_barred) && !refill_members(members)) return false;
   std::erase_if(copies_, [](const Peer& copy) { return !copy.in_sync; });
   // Even if the set is the same. It proves that no later primary had been named when the copies
   // were fenced, which one that restarted would have forgotten.
-  version_ = newest;
   return publish();
+}
+
+// The pod takes no set of only servers that it has removed. So the other members cannot be left
+// out, and are refilled before anything is served.
+bool Primary::refill_members(const std::vector<uint32_t>& members) {
+  std::erase_if(copies_,
+                [&](const Peer& copy) { return !copy.in_sync && !contains(members, copy.server); });
+  if (!refilling()) return true;
+  if (!set_candidates(members)) return false;
+  for (uint64_t offset = 0; offset < volume_.bytes; offset += kMostBytes) {
+    if (!refill(offset, std::min<uint64_t>(kMostBytes, volume_.bytes - offset))) return false;
+  }
+  for (Peer& copy : copies_) copy.in_sync = true;
+  return true;
 }
 
 // The next change of the set makes every file look old until it has a note of that, which it never
@@ -290,6 +307,7 @@ bool Primary::write(uint64_t offset, const std::string& data) {
 }
 
 void Primary::tend() {
+  learn_who_is_barred();
   std::unique_lock lock(mutex_);
   // A volume in use finds dead copies by itself, and its writes should not wait behind this too.
   const bool is_idle = !std::exchange(asked_lately_, false);
@@ -299,7 +317,9 @@ void Primary::tend() {
   }
   if (is_idle && !read(0, 0)) return;
   std::vector<uint32_t> missing = volume_.homes;
-  std::erase_if(missing, [&](uint32_t server) { return contains(in_sync(), server); });
+  std::erase_if(missing, [&](uint32_t server) {
+    return contains(in_sync(), server) || contains(barred_, server);
+  });
   const uint64_t token = token_;
   const uint64_t takeovers = takeovers_;
   const auto goes_on = [&] { return in_charge() && takeovers_ == takeovers; };
@@ -323,6 +343,24 @@ void Primary::tend() {
   // Only now may the pod name them.
   for (Peer& copy : copies_) copy.in_sync = true;
   if (write(0, "")) publish();
+}
+
+// It asks once the pod has refused a set, and then until no home is barred.
+void Primary::learn_who_is_barred() {
+  std::unique_lock lock(mutex_);
+  if ((!was_refused_ && barred_.empty()) || Clock::now() < status_at_ || tenure_ == 0) return;
+  const Clock::duration patience = longest_wait_;
+  lock.unlock();
+  const auto pod = pod_.status(patience);
+  lock.lock();
+  status_at_ = Clock::now() + kLookPause;
+  if (!pod) return allow_for(patience);
+  was_refused_ = false;
+  barred_.clear();
+  for (const auto& server : pod->servers()) {
+    const bool is_barred = server.standing() == v1::STANDING_REMOVED || server.awaits_swap();
+    if (is_barred && contains(volume_.homes, server.id())) barred_.push_back(server.id());
+  }
 }
 
 // A copy that was left out has at most one write more than the volume. One with more is from a disk
@@ -370,9 +408,8 @@ bool Primary::ask(const RequestFor& request_for) {
   return in_sync() == before || publish();
 }
 
-// Makes the copies in sync the shard's candidates. The pod refuses a primary that it has replaced.
-bool Primary::publish() {
-  const std::vector<uint32_t> servers = in_sync();
+// The pod refuses a primary that it has replaced.
+bool Primary::set_candidates(const std::vector<uint32_t>& servers) {
   v1::SetCandidatesRequest request;
   request.set_primary(server_);
   auto& entry = *request.add_entries();
@@ -385,9 +422,17 @@ bool Primary::publish() {
   const auto answer = pod_.set_candidates(request, longest_wait_);
   allow_for(Clock::now() - began);
   if (!answer || answer->verdicts(0) != v1::SetCandidatesResponse::DECIDED) {
+    was_refused_ |= answer && answer->verdicts(0) == v1::SetCandidatesResponse::REFUSED;
     return give_up("the pod did not confirm which copies are in sync");
   }
   candidates_version_ = answer->versions(0);
+  return true;
+}
+
+// Makes the copies in sync the shard's candidates.
+bool Primary::publish() {
+  const std::vector<uint32_t> servers = in_sync();
+  if (!set_candidates(servers)) return false;
   trouble_.clear();
   spdlog::info("volume {}, epoch {}: in sync on {}", volume_.id, token_, servers);
   // From here on they outrank any copy that was left out, whatever more it holds, and any older

@@ -55,6 +55,7 @@ class Primary {
   void offer_to_compare();
   std::optional<tenure::v1::GetCandidatesResponse::Candidates> read_candidates();
   bool take_over(Clock::duration patience);
+  bool refill_members(const std::vector<uint32_t>& members);
   bool vouch_for_recent_files(Clock::duration patience);
   bool sees_every_disk(bool is_new = false);
   bool begin_anew();
@@ -62,9 +63,11 @@ class Primary {
   bool compare_copies();
   std::optional<std::string> read(uint64_t offset, uint32_t length);
   bool write(uint64_t offset, const std::string& data);
+  void learn_who_is_barred();
   void spare_those_ahead(std::vector<Peer>& returned);
   bool refill(uint64_t offset, uint32_t length);
   bool ask(const RequestFor& request_for);
+  bool set_candidates(const std::vector<uint32_t>& servers);
   bool publish();
   void warn(const std::string& why);
   bool give_up(const std::string& why);
@@ -93,7 +96,10 @@ class Primary {
   uint64_t candidates_version_ = 0;
   uint64_t lost_through_ = 0;  // The pod's last loss, which take_over() has allowed for.
   Clock::time_point retry_at_;
-  Clock::time_point offer_at_;  // Only tend() uses it.
+  Clock::time_point offer_at_;    // Only tend() uses it.
+  std::vector<uint32_t> barred_;  // Homes that no set may gain: removed, or about to be swapped.
+  bool was_refused_ = false;      // Since it last asked which those are.
+  Clock::time_point status_at_;
   // Each grows when it runs short, so that what is merely slow gets through in the end.
   Clock::duration longest_wait_{};     // For the pod, or for the first copy to answer.
   Clock::duration refill_patience_{};  // For the other copies, while any is being refilled.

@@ -15,7 +15,7 @@ from concurrent.futures import ThreadPoolExecutor
 import nbd
 import pytest
 import tenure_pb2 as pb
-from local_pod import PATIENCE_S, eventually
+from local_pod import PATIENCE_S, eventually, tenure
 from rig import CLIENT_READ, CLIENT_WRITE, DATA_START, DONE, FRAME, PORT, REFUSED, TIMEOUT_MS
 from rig import Disk, Link, Register, Rig, block_of, number_in
 
@@ -469,3 +469,53 @@ def test_a_daemon_reads_no_request_while_a_reply_is_unsent(rig, register):
             register.expect(reader.read())
         greedy.makefile("rb").read(200 * (FRAME.size + PIECE) + FRAME.size)
     assert reader.read() == 99
+
+
+@pytest.fixture
+def rig_without_3(make_pod, tmp_path):
+    """That server is removed, and its copy is still in sync: none is dropped for being slow."""
+    rig = Rig(make_pod(servers=6, keepalive=True, timeout_ms=TIMEOUT_MS), tmp_path, [HOMES])
+    rig.config["copy_timeout_ms"] = 1000 * int(PATIENCE_S)
+    try:
+        rig.start()
+        rig.mend()
+        tenure("server", "remove", "--dir", rig.pod.dir, "3")
+        for program in rig.pod.processes[3], rig.pod.memories[3]:
+            program.stop()
+        yield rig
+    finally:
+        rig.stop()
+
+
+@pytest.mark.parametrize("disks", ["kept", "lost"])
+def test_a_volume_goes_on_from_a_home_that_was_removed(rig_without_3, disks):
+    rig = rig_without_3
+    register = Register(rig, VOLUME)
+    register.write()
+    assert rig.candidates(VOLUME) == HOMES
+    for server in 1, 2:
+        rig.freeze(server)
+    for server in 1, 2:
+        rig.daemons[server].kill()
+        if disks == "lost":
+            rig.file(server, VOLUME).unlink()
+    for server in 1, 2:
+        rig.daemons[server].start()
+    register.check()
+    eventually(lambda: rig.candidates(VOLUME) == HOMES, "the others are in sync")
+    rig.daemons[3].kill()
+    register.check()
+
+
+def test_a_home_that_was_removed_keeps_no_other_from_rejoining(rig_without_3):
+    rig = rig_without_3
+    register = Register(rig, VOLUME)
+    for server in 3, 2:
+        rig.daemons[server].kill()
+        register.write()
+    refusals = rig.log().count("did not confirm")
+    rig.daemons[3].start()
+    eventually(lambda: rig.log().count("did not confirm") > refusals, "the pod refuses that home")
+    rig.daemons[2].start()
+    eventually(lambda: rig.candidates(VOLUME) == [1, 2], "the other home is back")
+    register.check()

@@ -273,5 +273,27 @@ TEST_F(LeavingPrimary, DropsItsLastPeerWhenThatDies) {
   EXPECT_TRUE(run_until([&] { return is_removed(x_); }));
 }
 
+TEST_F(LeavingPrimary, DropsItsLastPeerThoughThatLives) {
+  ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
+  run_for(1s);
+  begin_removal_of_x();
+  ASSERT_EQ(set({x_}, x_), SetVerdict::kRefused);
+  run_for(2s);
+  EXPECT_EQ(set({x_}, y_), SetVerdict::kDecided) << "the shard has left X meanwhile";
+  run_for(10s);
+  EXPECT_FALSE(is_removed(x_));
+  EXPECT_EQ(set({x_, y_}), SetVerdict::kDecided);
+  EXPECT_TRUE(run_until([&] { return is_removed(x_); }));
+}
+
+TEST_F(LeavingPrimary, ThatStopsAskingHoldsNoRemovalUp) {
+  ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
+  run_for(1s);
+  begin_removal_of_x();
+  ASSERT_EQ(set({x_}, x_), SetVerdict::kRefused);
+  run_for(10s);
+  EXPECT_TRUE(is_removed(x_));
+}
+
 }  // namespace
 }  // namespace tenure::sim

@@ -5,16 +5,43 @@
 namespace tenure::pod {
 namespace {
 
+constexpr std::chrono::seconds kTimeToAskAgain{5};
+constexpr int kTimeoutsToNoteAWait = 10;  // In the pod map.
+
 // One that this map lacks has been added since.
 bool stays_in(const Layout& layout, ServerId server) {
   return server.value >= layout.servers() || layout.map().stays(server);
 }
 
+bool has_one_that_stays(const Layout& layout, const ownership::ServerList& servers) {
+  return servers.empty() ||
+         std::ranges::any_of(servers, [&](ServerId id) { return stays_in(layout, id); });
+}
+
 }  // namespace
 
+void RefusedLists::note(const Context& context, const ChangeSetsRequest& change,
+                        const SetAnswers& answers) {
+  if (!change.primary) return;
+  const Instant until =
+      context.now() + kTimeToAskAgain + kTimeoutsToNoteAWait * context.pace.timeout;
+  for (size_t place = 0; place < answers.size(); ++place) {
+    const ownership::SetRequest& request = change.requests[place];
+    if (answers[place].verdict == ownership::SetVerdict::kRefused &&
+        !has_one_that_stays(context.layout, request.servers)) {
+      refusals_[request.index] = {request.version, until};
+    }
+  }
+}
+
+bool RefusedLists::has(uint32_t index, uint64_t version, Instant now) const {
+  const auto found = refusals_.find(index);
+  return found != refusals_.end() && found->second.version == version && now < found->second.until;
+}
+
 void look_for_last_copies(const Layout& layout, const ownership::Table& table,
-                          std::span<const Life> lives, std::vector<ServerId> going,
-                          GroupStatus& status) {
+                          std::span<const Life> lives, const RefusedLists& refused, Instant now,
+                          std::vector<ServerId> going, GroupStatus& status) {
   if (going.empty()) going = layout.map().leaving();
   if (going.empty()) return;
   std::ranges::sort(going);
@@ -30,7 +57,8 @@ void look_for_last_copies(const Layout& layout, const ownership::Table& table,
     const uint32_t shard = layout.shard_at(status.id, index);
     // In a set that is in doubt, the others may have been dropped.
     if (!status.stranded && std::ranges::any_of(set.servers, goes) &&
-        (table.is_in_doubt(index) || std::ranges::none_of(set.servers, is_other_copy))) {
+        (table.is_in_doubt(index) || refused.has(index, set.version, now) ||
+         std::ranges::none_of(set.servers, is_other_copy))) {
       status.stranded = shard;
     }
     const auto listed = layout.candidates().of(shard);
@@ -73,10 +101,6 @@ std::optional<ownership::SetVerdict> verdict_by_map(const Layout& layout,
   // An earlier leader may have made its report by the map that this one lacks.
   if (layout.map().version < table.map_version()) return ownership::SetVerdict::kUnavailable;
   const ownership::ServerList& before = table.set_of(request.index).servers;
-  const auto has_one_that_stays = [&](const ownership::ServerList& servers) {
-    return servers.empty() ||
-           std::ranges::any_of(servers, [&](ServerId id) { return stays_in(layout, id); });
-  };
   const auto is_gone_and_new = [&](ServerId id) {
     return id.value < layout.servers() && (layout.is_removed(id) || layout.map().awaits_swap(id)) &&
            !std::ranges::count(before, id);
@@ -85,11 +109,12 @@ std::optional<ownership::SetVerdict> verdict_by_map(const Layout& layout,
       layout.map().removals_wait ? layout.map().leaving() : std::vector<ServerId>();
   // While the map or this very set holds the removal up, it may shrink to those who are leaving.
   const bool is_held_up =
-      !has_one_that_stays(before) ||
+      !has_one_that_stays(layout, before) ||
       std::ranges::find_first_of(request.servers, waiting) != request.servers.end();
   const bool adds_none = std::ranges::all_of(
       request.servers, [&](ServerId id) { return std::ranges::count(before, id) > 0; });
-  const bool strands_it = !has_one_that_stays(request.servers) && !(is_held_up && adds_none);
+  const bool strands_it =
+      !has_one_that_stays(layout, request.servers) && !(is_held_up && adds_none);
   if (strands_it || std::ranges::any_of(request.servers, is_gone_and_new)) {
     return ownership::SetVerdict::kRefused;
   }

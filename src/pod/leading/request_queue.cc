@@ -337,6 +337,7 @@ void RequestQueue::answer_confirmed(Incoming incoming) {
   } else if (const auto* change = std::get_if<ChangeSetsRequest>(&request)) {
     effort_ += effort_to_judge(table_, *change);
     auto verdicts = verdicts_on(context_.layout, table_, *change);
+    if (verdicts) refused_lists_.note(context_, *change, *verdicts);
     verdicts ? respond(incoming, *std::move(verdicts)) : sort(std::move(incoming));
   } else if (epoch > table_.settled() || table_.settled() == Epoch(0)) {
     Values values = early_values(table_, request);

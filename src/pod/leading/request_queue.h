@@ -11,6 +11,7 @@
 #include "pod/leading/assigner.h"
 #include "pod/leading/fair_queue.h"
 #include "pod/leading/history_reader.h"
+#include "pod/leading/last_copies.h"
 #include "pod/leading/referee.h"
 #include "pod/leading/services.h"
 #include "pod/leading/ticks.h"
@@ -37,6 +38,7 @@ class RequestQueue {
   // Of the pod map by which it sealed the last settled epoch. 0 if it was not this leader that did.
   uint64_t map_version() const { return settled_by_map_; }
   uint64_t shards_failed_over() const { return shards_failed_over_; }
+  const RefusedLists& refused_lists() const { return refused_lists_; }
 
  private:
   Duration admit(const Incoming& incoming);
@@ -96,6 +98,7 @@ class RequestQueue {
   Proposers::Waits awaited_ = proposers_.await(group_);
   Ticks ticks_;
   const Referee referee_{context_.layout, group_, table_, ticks_};
+  RefusedLists refused_lists_;
   uint64_t map_noted_ = context_.layout.map().version;
   Epoch settled_;
   Duration settle_time_{};
