@@ -79,7 +79,7 @@ class RequestQueue {
   bool fail_over();
   bool change_sets();
   bool refuse();
-  Assigner::Proposals proposals_for(Epoch epoch) const;
+  Assigner::Proposals proposals_for(Epoch epoch);
 
   const Context& context_;
   Admission& admission_;

@@ -15,7 +15,8 @@ constexpr size_t kMostEarlyValues = 1 << 20;
 constexpr size_t kEnoughSetsInRecord = 1 << 14;
 constexpr size_t kEnoughProposalsInRecord = 1 << 16;
 constexpr size_t kEnoughRefusalsInRecord = 1 << 14;
-// To choose a shard's new primary and apply that takes as long as to list this many entries.
+// To choose a shard's new primary among its candidates, or to judge one that is proposed, takes as
+// long as to list this many entries.
 constexpr uint64_t kEffortOfMove = 8;
 constexpr uint64_t kSealsPerHousekeeping = 4;
 // Housekeeping stays out of this share of an epoch after a seal or a failover.
@@ -239,13 +240,14 @@ bool RequestQueue::refuse() {
   return count > 0;
 }
 
-Assigner::Proposals RequestQueue::proposals_for(Epoch epoch) const {
+Assigner::Proposals RequestQueue::proposals_for(Epoch epoch) {
   Assigner::Proposals proposals;
   const auto held = awaiting_seal_.find(epoch);
   if (held == awaiting_seal_.end()) return proposals;
   for (const Incoming& incoming : held->second) {
     if (const auto* propose = std::get_if<ProposeRequest>(&incoming.query.request)) {
       std::ranges::copy(referee_.admitted(*propose), std::back_inserter(proposals));
+      effort_ += propose->proposals.size() * kEffortOfMove;
     }
   }
   return proposals;
