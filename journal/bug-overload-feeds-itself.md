@@ -66,6 +66,33 @@ The rule was chosen by one run of each option, in a `thousand` of 20 s whose fau
 | Up to 8 times slow | 11 | 0 | 1.5, 1.4 | 87,000, 85,000 | 4,819, 729 |
 | The same, but gossip at its usual pace | 24 | 5 | 2.1, 2.3 | 195,000, 210,000 | 5,414, 5,497 |
 
+## The groups came home too soon
+
+**Found** by logging every takeover in three more runs. Two of them missed three epochs that were over a second after a restart began, each just after one takeover that followed no suspicion.
+
+**Cause.** About every other fault of 501 kills a whole cell. Its first member to return took the groups back from their rescuer at once. It had just found that its cell-mates had exited, and so doubted everyone,
+and it [held its first seal](bug-late-proposer-loses-its-turn-in-a-mass-fault.md) for a whole timeout. At this size that is longer than an epoch.
+
+**Fix.** A member that has just started leaves its groups to a working rescuer for eight timeouts. They go by its own clock, so in a mass restart they last until that is over.
+
+**Test.** `Newcomer.TakesItsGroupsBackFromARescuerWithoutHoldingASealUp`, `Script.rescue`.
+
+**Cost.** A rescuer carries a cell for that much longer: half a second with a timeout of 56 ms, and about five in `thousand`. If it dies or is unfit, the member does not wait.
+
+| `thousand` | Seed | Missed | Late | Needless | Worst failover, ms | Ballots | Waited, s |
+|---|---|---|---|---|---|---|---|
+| Before | 9801 | 8 | 0 | 0 | 640 | 1,288 | 15 |
+| | 9802 | 11 | **1** | 0 | 557 | 1,104 | 4 |
+| | 9803 | 9 | **2** | 0 | 598 | 1,224 | 5 |
+| After | 9811 | 5 | 0 | 0 | 628 | 1,080 | 13 |
+| | 9812 | 5 | 0 | 0 | 544 | 1,104 | 5 |
+| | 9813 | 3 | 0 | 0 | 465 | 848 | 3 |
+| | 9814 | 4 | 0 | 0 | 499 | 992 | 2 |
+| | 9815 | 4 | 0 | 0 | 519 | 1,016 | 1 |
+| | 9816 | 5 | 0 | 0 | 537 | 1,128 | 1 |
+
+The two series ran on two VMs, with the logging compiled in. Those six runs had seven such handovers, and none missed an epoch.
+
 ## Still open
 
 `tests/defects/overload-feeds-itself` is expected to fail. It now counts missed epochs too.

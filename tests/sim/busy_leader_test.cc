@@ -33,7 +33,8 @@ TEST_F(BusyLeader, MakesFewSealsInAStepIfEveryShardHasAProposal) {
     call.primaries.push_back(shard % 8);
     call.tags.push_back(1);
   }
-  leader.call([&](pod::Node& node) { ASSERT_TRUE(node.propose(call, [](const pod::Answers&) {})); });
+  leader.call(
+      [&](pod::Node& node) { ASSERT_TRUE(node.propose(call, [](const pod::Answers&) {})); });
   harness.run_until(call.epoch - 1, harness.plan.shape.epoch - 10ms);
 
   std::map<Instant, size_t> records_in_step;

@@ -103,6 +103,34 @@ TEST_F(MassRestart, TheExitOfOneThatIsDeadAlreadyMakesNobodyAskAHost) {
   EXPECT_LE(requests, pod::kCellSize);
 }
 
+// At the pace of `thousand`. The first of a cell to return finds its mates gone, and doubts
+// everyone.
+TEST(Newcomer, TakesItsGroupsBackFromARescuerWithoutHoldingASealUp) {
+  Plan plan = calm_plan(1, 64, 5, 64);
+  plan.tuning = pod::tuning_for(64, plan.shape.epoch, 52ms, 260ms);
+  Simulation simulation(plan);
+  Harness& harness = simulation.harness;
+  Pod& pod = simulation.pod;
+  const auto members = harness.layout.servers_in(CellId(3));
+  const GroupId group = harness.layout.groups_in(CellId(3)).front();
+  harness.scheduler.run_for(1s);
+  for (const ServerId id : members) pod.process(id).pause();
+  harness.scheduler.run_for(2s);
+  for (const ServerId id : members) {
+    pod.process(id).exit();
+    pod.process(id).resume();
+  }
+
+  harness.run_until(harness.epoch() + 1, 60ms);
+  Process& newcomer = pod.process(members.front());
+  newcomer.start();
+  for (int turn = 0; turn < 20; ++turn) {
+    harness.run_until(harness.epoch() + 1, 150ms);
+    EXPECT_EQ(simulation.auditor.settled(group), harness.epoch());
+  }
+  EXPECT_EQ(newcomer.node().led_groups().size(), members.size());
+}
+
 // The fabric may lose all but the last of a burst of signals to a process that has just started.
 TEST(Newcomer, IsToldOfALargePodOverAConnectionToo) {
   Simulation simulation(plan_on_machines(200));

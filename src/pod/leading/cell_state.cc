@@ -17,6 +17,8 @@ constexpr double kHandoverFrom = 0.125;
 constexpr double kHandoverUntil = 0.625;
 // Enough for a takeover and a few records.
 constexpr int kSyncsOfProbation = 16;
+// On a clock that a mass restart slows, these last about until the others' clocks have recovered.
+constexpr int kTimeoutsOfProbation = 8;
 
 }  // namespace
 
@@ -277,8 +279,9 @@ bool CellState::is_of_use() const {
 }
 
 // A process that dies soon after each start would depose a rescuer before that had decided
-// anything.
+// anything. And a newcomer is still learning who lives, and would hold a seal up for that.
 bool CellState::is_on_probation() const {
+  if (context_.now() - began_ < context_.pace.timeout * kTimeoutsOfProbation) return true;
   return std::ranges::any_of(context_.layout.servers_in(cell_), [&](ServerId memory) {
     const Duration sync_time = services_.memories.last_info(memory).disk.sync_time;
     return context_.now() - began_ <
