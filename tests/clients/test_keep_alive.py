@@ -189,6 +189,14 @@ def test_a_run_that_only_says_that_it_leaves_ends_no_other(pod):
     eventually(lambda: pod.status().servers[0].daemon == pb.DAEMON_LEFT, "it has left")
 
 
+def test_a_run_that_only_says_that_it_leaves_puts_off_no_failover(make_pod):
+    """A silence that nobody noted would count only after five of these timeouts."""
+    pod = make_pod(keepalive="true", timeout_ms=20_000)
+    call_once(pod, 0, ttl_ms=2000, life=2)
+    call_once(pod, 0, life=1, leaving=True)
+    eventually(lambda: pod.status().servers[0].daemon == pb.DAEMON_LATE, "it is missed")
+
+
 def test_a_request_for_another_server_or_with_a_bad_ttl_is_refused(pod):
     for ttl_ms, server in (100, 1), (9, 0), (60_001, 0):
         with pytest.raises(grpc.RpcError) as refusal:

@@ -23,7 +23,8 @@ void DaemonCalls::pass_on(Rpc& rpc, const pod::KeepAliveCall& call) {
                              share = rpc.share()](Backend::Reply<void> reply) {
     loop_.post([this, call, weak, share, reply = std::move(reply)] {
       --unanswered_;
-      if (reply) due_ = call.leaving ? kNever : clock_now() + call.ttl;
+      // A `leaving` may be passed over, and the run before it is then still due.
+      if (reply && !call.leaving) due_ = clock_now() + call.ttl;
       set_alarm();
       const auto rpc = weak.lock();
       if (!rpc) return;
