@@ -32,6 +32,8 @@ struct Settings {
   uint32_t replicas = 0;
   std::vector<Site> cell;         // Every memory that the group may use.
   std::vector<ServerId> removed;  // From the pod, and so silent for good.
+  // Of other cells, which may hold its log from before a move. They are only ever read.
+  std::vector<ServerId> former;
   // By the map. Those of them outside `cell` are given up. 0: none is, as the map may be old.
   uint32_t servers = 0;
   Duration retry_after{};
@@ -46,6 +48,13 @@ struct Settings {
   // Otherwise nothing before the last checkpoint is ever read, so none of it is checked or filled.
   bool needs_history = true;
 
+  // Wherever its entries may lie: the cell, and then the former memories.
+  std::vector<ServerId> readable() const {
+    std::vector<ServerId> memories;
+    for (const Site& site : cell) memories.push_back(site.memory);
+    memories.insert(memories.end(), former.begin(), former.end());
+    return memories;
+  }
   memory::Address address(memory::Region region, uint64_t offset = 0) const {
     return {memory::Space(group.value), region, offset};
   }

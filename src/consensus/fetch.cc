@@ -142,9 +142,9 @@ bool Fetched::is_out_of_reach(const Environment& environment) const {
 
 std::vector<Incarnation> reach_of(const Environment& environment) {
   std::vector<Incarnation> incarnations;
-  for (const Site& site : environment.settings().cell) {
-    if (is_away(environment, site.memory)) continue;
-    incarnations.push_back(environment.last_info(site.memory).incarnation);
+  for (const ServerId memory : environment.settings().readable()) {
+    if (is_away(environment, memory)) continue;
+    incarnations.push_back(environment.last_info(memory).incarnation);
   }
   return incarnations;
 }

@@ -20,8 +20,8 @@ std::vector<ServerId> Log::sources(const Settings& settings, Position position) 
   std::vector<ServerId> members = memories_of(newest);
   std::rotate(members.begin(), members.begin() + mix(position.value) % members.size(),
               members.end());
-  for (const Site& site : settings.cell) {
-    if (!std::ranges::count(members, site.memory)) members.push_back(site.memory);
+  for (const ServerId memory : settings.readable()) {
+    if (!std::ranges::count(members, memory)) members.push_back(memory);
   }
   return members;
 }

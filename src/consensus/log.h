@@ -38,8 +38,8 @@ struct Log {
   // Takes the next decided entry. A checkpoint starts the tail afresh.
   void append(ByteView entry);
 
-  // Where to look for old entries: members in turn, to share the load, and then the rest of the
-  // cell.
+  // Where to look for old entries: members in turn, to share the load, then the rest of the
+  // cell, and then former cells.
   std::vector<ServerId> sources(const Settings& settings, Position position) const;
   // Whether every member has said that it does not have what a fetch fell short of.
   bool is_lost(const Fetched& fetched) const { return fetched.heard_all(memories_of(newest)); }

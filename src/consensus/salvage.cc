@@ -25,8 +25,7 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
 
   // A memory that gives no grant, as on a full disk, can still be read.
   void start() {
-    for (const Site& site : environment_.settings().cell) {
-      const ServerId memory = site.memory;
+    for (const ServerId memory : readable_) {
       const Contact contact = environment_.contact(memory);
       if (contact == Contact::kSilent || std::ranges::count(findings_, memory, &Finding::memory)) {
         continue;
@@ -55,10 +54,33 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
             });
   }
 
+  bool is_former(ServerId memory) const { return std::ranges::count(former_, memory) > 0; }
+
+  // The members of a former cell stay as they were, so only ballots can speak for its branch.
+  const Accepted* choose_newest() {
+    std::vector<const Finding*> former;
+    for (const Finding& finding : findings_) {
+      pointers_.push_back(&finding);
+      (is_former(finding.memory) ? former : of_cell_).push_back(&finding);
+    }
+    const Accepted* here = newest_in(of_cell_);
+    const Accepted* there = newest_in(former);
+    if (there) remains_.highest = there->ballot;
+    if (here && !(there && outranks(*there, *here))) {
+      std::erase_if(unread_, [&](const Extent& unread) { return is_former(unread.memory); });
+      return here;
+    }
+    // Nothing shows where the group came from, so a cell that is unheard may have all that is left.
+    for (const ServerId memory : former_) {
+      if (std::ranges::count(findings_, memory, &Finding::memory)) continue;
+      unread_.push_back({memory, kEndOfAnyLog});
+    }
+    return there;
+  }
+
   void search() {
     const Settings& settings = environment_.settings();
-    for (const Finding& finding : findings_) pointers_.push_back(&finding);
-    const Accepted* accepted = newest_in(pointers_);
+    const Accepted* accepted = choose_newest();
     const Record newest = accepted ? accepted->record : Record();
     newest_position_ = newest.position;
     for (const Finding& stuck : stuck_)
@@ -262,14 +284,15 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
   }
 
   void conclude() {
-    for (const Site& site : environment_.settings().cell) {
+    for (const ServerId memory : readable_) {
       const auto may_hold_more = [&](const Extent& unread) {
-        return unread.memory == site.memory && unread.end > log().tail_end();
+        return unread.memory == memory && unread.end > log().tail_end();
       };
-      if (std::ranges::any_of(unread_, may_hold_more)) remains_.unreadable.push_back(site.memory);
+      if (std::ranges::any_of(unread_, may_hold_more)) remains_.unreadable.push_back(memory);
     }
-    remains_.preview = preview_of(log().id.group, pointers_);
+    remains_.preview = preview_of(log().id.group, of_cell_);
     if (!log().id.forks.empty()) remains_.preview.branch = log().id.forks.back().ballot;
+    remains_.highest = std::max(remains_.highest, remains_.preview.branch);
     remains_.preview.kept = log().tail_end();
     for (const Run& run : remains_.beyond) remains_.preview.bytes_beyond += run.entries.size();
     done_(std::move(remains_));
@@ -286,8 +309,11 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
   Index index_;  // That of the machine's checkpoint.
   Lifetime::Watch caller_;
   std::function<void(Remains)> done_;
+  std::vector<ServerId> readable_ = environment_.settings().readable();
+  std::vector<ServerId> former_ = environment_.settings().former;
   std::vector<Finding> findings_;
   std::vector<const Finding*> pointers_;  // To those, once all are in.
+  std::vector<const Finding*> of_cell_;
   Position newest_position_;
   UnnamedForks unnamed_{environment_, caller_};
   int awaited_ = 0;
@@ -329,8 +355,8 @@ Log Remains::into_log() && {
 std::string Remains::bar(const Consent& consent) const {
   if (!unreadable.empty() && !consent.without_unreadable) {
     return fmt::format(
-        "the log of memory {} cannot be read now, and may hold more. Try again once its disk and "
-        "its archive work, or have been replaced",
+        "the log of memory {} cannot be read now, and may hold more. Try again once its host, its "
+        "disk and its archive work, or have been replaced",
         fmt::join(unreadable, ", "));
   }
   if (consent.shown && !consent.shown->covers(preview)) {

@@ -39,6 +39,7 @@ struct Remains {
   std::vector<Run> beyond;           // After a hole at the tail's end.
   std::vector<ServerId> unreadable;  // They answer, failed a read, and may hold more.
   Preview preview;
+  Ballot highest;  // Of its last fork, and of the former memories' records.
 
   // Those before any hole, to be replayed.
   ByteView entries() const { return checkpoint.empty() ? log.tail : checkpoint; }
@@ -48,8 +49,8 @@ struct Remains {
   std::string bar(const Consent& consent) const;
 };
 
-// Reads the memories of these findings, and any other that answers. It needs no permission. The
-// machine is for its workings, and is left in any state. May call back at once.
+// Reads the memories of these findings, and any other that answers, in former cells too. It needs
+// no permission. The machine is for its workings, and is left in any state. May call back at once.
 void salvage(Environment& environment, Machine& machine, Findings findings, Lifetime::Watch caller,
              std::function<void(Remains)> done);
 

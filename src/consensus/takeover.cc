@@ -138,9 +138,7 @@ void Leader::take_remains(Remains remains) {
   // Only an operator may give decisions up.
   TENURE_CHECK(plan_.recovery && phase_ == Phase::kLoading);
   if (std::string bar = remains.bar(plan_.consent); !bar.empty()) return end(std::move(bar));
-  if (const auto& forks = remains.log.id.forks; !forks.empty() && forks.back().ballot >= ballot()) {
-    return end("a fork has a ballot as high", forks.back().ballot);
-  }
+  if (remains.highest >= ballot()) return end("its past has a ballot as high", remains.highest);
   const auto kept = std::make_shared<Remains>(std::move(remains));
   const auto go_on = [this, kept] { fork(std::move(*kept).into_log()); };
   replay_then(kept->entries(), go_on, kept->beyond);

@@ -312,11 +312,13 @@ struct GroupStatus {
   Duration log_behind{};             // By how much a clock that is behind makes its epochs late.
   std::optional<uint32_t> withheld;  // On request: one that has had no primary since a loss.
   std::vector<ServerId> drained_named_ahead;  // On request: by a decision for a coming epoch.
+  // Its members may have yet to copy history that lies only in cells which it has left.
+  bool needs_former_cells = false;
   TENURE_FIELDS(id, leader, ballot, memories, voting, whole, filled, settled_epoch, settle_time,
                 trouble, needs_recovery, map_version, needs_old_members, sealed, log_ahead,
                 awaiting_vouch, resumed_on_trust, shards_failed_over, stranded, holdings,
                 shards_without_primary, shown_settled, outranked, shrunk, led, highest_listed,
-                log_behind, withheld, drained_named_ahead)
+                log_behind, withheld, drained_named_ahead, needs_former_cells)
 };
 
 struct ServerStatus {
@@ -416,7 +418,7 @@ struct Recovery {
   std::string detail;                    // What each memory holds, or why recovery is not possible.
   std::vector<ServerId> awaiting_vouch;  // As in GroupStatus.
   Bytes preview;                         // Names this loss, for a confirmation.
-  std::vector<ServerId> unreadable;      // Memories that answer, failed a read, and may hold more.
+  std::vector<ServerId> unreadable;      // Memories that cannot be read now, and may hold more.
   TENURE_FIELDS(possible, done, known_through, lost_through, detail, awaiting_vouch, preview,
                 unreadable)
 };

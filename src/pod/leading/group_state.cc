@@ -47,10 +47,17 @@ void GroupState::rearrange() {
   settings_ = settings_for(context_, group());
   const auto [home, goal] = context_.layout.map().groups[group().value];
   goal_ = home == goal ? std::nullopt : std::optional(goal);
+  former_.rearrange();
+  settings_.former = former_.found();
   wake();
 }
 
 void GroupState::reach_out() {
+  if (former_.is_active()) {
+    const bool is_well =
+        term() && term()->leader.leading() && term()->leader.health().trouble.empty();
+    is_well || std::holds_alternative<Follower>(role_) ? former_.stop() : former_.beat();
+  }
   if (!goal_) return;
   for (const ServerId memory : context_.layout.servers_in(*goal_)) services_.relays.want(memory);
 }
@@ -162,6 +169,7 @@ Instant GroupState::advance() {
   if (!deferred_.empty()) do_deferred_work();
   if (now() < due_) return due_;
   due_ = kNever;
+  settings_.former = former_.found();
   if (auto* candidate = std::get_if<Candidate>(&role_)) campaign(*candidate);
   if (is_refusing()) {
     if (auto confirmed = previews_.advance(*campaign_.refusal()))
@@ -287,6 +295,8 @@ GroupStatus GroupState::status_as_leader() const {
         logged_map());
   }
   status.needs_old_members = term()->leader.needs_old_members();
+  status.needs_former_cells =
+      former_.is_looking() || (status.needs_old_members && !settings_.former.empty());
   return status;
 }
 
@@ -355,6 +365,7 @@ consensus::Ballots GroupState::ballots_of_fork(ByteView state) const {
 
 void GroupState::note(Event event, std::string_view detail) {
   if (event == Event::kResumedOnTrust) trust_alarm_until_ = now() + kTrustAlarmLasts;
+  if (event == Event::kHistoryLost && !former_.is_active()) former_.look();
   services_.observer.on_event(event, group(), detail);
 }
 

@@ -4,6 +4,7 @@
 
 #include "consensus/campaign.h"
 #include "ownership/ledger.h"
+#include "pod/leading/former_memories.h"
 #include "pod/leading/log_exporter.h"
 #include "pod/leading/previews.h"
 #include "pod/leading/request_queue.h"
@@ -35,7 +36,7 @@ class GroupState : public consensus::Environment {
 
   // Follows the context's layout.
   void rearrange();
-  // Once a beat: keeps ways open to the cell that the group is moving to, if it is moving.
+  // Once a beat: keeps ways open to the cell that the group is moving to, and to former ones.
   void reach_out();
   void set_campaigning(bool wanted);
   void resign(std::string reason);
@@ -91,7 +92,8 @@ class GroupState : public consensus::Environment {
   void fork_again(consensus::TakeoverPlan plan);
   OnAnswer waking(OnAnswer done);
   bool is_far(ServerId memory) const {
-    return goal_ && std::ranges::count(context_.layout.servers_in(*goal_), memory);
+    return (goal_ && std::ranges::count(context_.layout.servers_in(*goal_), memory)) ||
+           std::ranges::count(settings_.former, memory);
   }
 
   const consensus::Settings& settings() const override { return settings_; }
@@ -127,7 +129,8 @@ class GroupState : public consensus::Environment {
   uint64_t effort_ = 0;
   Random random_ = context_.random_for(settings_.group.value);
   consensus::Campaign campaign_{*this, random_};
-  Previews previews_{context_, services_, *this};
+  FormerMemories former_{context_, services_.relays, settings_};
+  Previews previews_{context_, services_, *this, former_};
   // As of its last term. The disks that a recovery finds may be older.
   ownership::Refusals refusals_;
   consensus::Members last_members_;  // Of its last term, or else the first. Only a hint.

@@ -25,7 +25,10 @@ void Previews::take(Incoming incoming, const consensus::PreVote& refusal) {
   };
   // Whoever is left out asks again.
   if (waiting_.size() == kMostWaitingForPreview || std::ranges::any_of(waiting_, is_same)) return;
-  if (waiting_.empty() && !is_current(refusal)) read(refusal);
+  if (waiting_.empty() && !is_current(refusal)) {
+    reading_.reset();
+    former_.look();
+  }
   waiting_.push_back({std::move(incoming), context_.now()});
 }
 
@@ -62,9 +65,10 @@ void Previews::replay(consensus::Remains remains) {
 }
 
 std::optional<Previews::Confirmation> Previews::advance(const consensus::PreVote& refusal) {
+  if (!waiting_.empty() && !reading_ && !former_.is_looking()) read(refusal);
   for (; !waiting_.empty(); waiting_.pop_front()) {
     auto& [incoming, since] = waiting_.front();
-    if (!reading_->remains) {
+    if (!reading_ || !reading_->remains) {
       if (context_.now() - since < context_.tuning.patience * 2) break;
       services_.batcher.respond(
           incoming, Recovery{.detail = "its disks are still being read. Try again in a while"});

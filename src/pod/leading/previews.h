@@ -5,6 +5,7 @@
 #include "consensus/pre_vote.h"
 #include "ownership/ledger.h"
 #include "pod/core/context.h"
+#include "pod/leading/former_memories.h"
 #include "pod/leading/services.h"
 
 namespace tenure::pod {
@@ -19,8 +20,8 @@ class Previews {
   };
 
   Previews(const Context& context, const LeaderServices& services,
-           consensus::Environment& environment)
-      : context_(context), services_(services), environment_(environment) {}
+           consensus::Environment& environment, FormerMemories& former)
+      : context_(context), services_(services), environment_(environment), former_(former) {}
 
   void take(Incoming incoming, const consensus::PreVote& refusal);
   // Answers whom it can, but for a confirmation that is to be acted on.
@@ -58,6 +59,7 @@ class Previews {
   const Context& context_;
   const LeaderServices& services_;
   consensus::Environment& environment_;
+  FormerMemories& former_;
   std::deque<Waiting> waiting_;
   std::unique_ptr<Reading> reading_;
   std::optional<Epoch> last_shown_;  // As known_through, to anyone.

@@ -1,0 +1,117 @@
+// A group loses its disks, in a pod where the cell that it has left still holds its early history.
+
+#include "sim/pod_map_scripts.h"
+
+namespace tenure::sim {
+namespace {
+
+using pod::Outcome;
+
+class FormerCell : public PodMap {
+ protected:
+  void SetUp() override {
+    Plan plan = calm_plan(1, 8, 5, 8);
+    plan.tuning.checkpoint_bytes = 64;
+    start(std::move(plan));
+    run_for(4s);
+    before_move_ = harness().epoch() - 1;
+    ASSERT_EQ(decide(0, newcomers(5)).verdict, kDecided);
+    finish_on_time();
+    run_for(2s);
+    ASSERT_EQ(harness().layout.groups_in(CellId(1)).back(), moved_);
+  }
+  void wipe(const std::vector<ServerId>& memories) {
+    for (const ServerId id : memories) pod().memory(id).die(Death::kKilled);
+    for (const ServerId id : memories) pod().memory(id).start(Back::kEmpty);
+    run_for(1s);
+  }
+
+  template <typename Answer, typename Ask>
+  Answer await(Ask ask) {
+    const auto answer = std::make_shared<std::optional<Answer>>();
+    pod().processes[12].call([&](pod::Node& node) {
+      std::ignore = ask(node, [answer](Answer given) { *answer = std::move(given); });
+    });
+    EXPECT_TRUE(run_until([&] { return answer->has_value(); }));
+    return answer->value_or(Answer{});
+  }
+  pod::Recovery recover() {
+    return await<pod::Recovery>([&](pod::Node& node, auto done) {
+      return node.recover({moved_, true}, done);
+    });
+  }
+  bool can_read(Epoch epoch) {
+    const auto answers = await<pod::Answers>([&](pod::Node& node, auto done) {
+      return node.read({epoch, {moved_.value}}, done);
+    });
+    return answers.outcomes == std::vector{Outcome::kDecided};
+  }
+  // The new members must have their own copies by then.
+  void expect_all_from_before_move() {
+    run_for(3s);
+    for (const ServerId id : ids(0, 7)) pod().memory(id).die(Death::kKilled);
+    run_for(1s);
+    for (Epoch epoch(1); epoch <= before_move_; ++epoch)
+      EXPECT_TRUE(can_read(epoch)) << epoch.value;
+  }
+
+  const GroupId moved_{7};
+  Epoch before_move_;
+};
+
+TEST_F(FormerCell, GivesARecoveryAllFromBeforeTheMove) {
+  wipe(ids(8, 12));
+  const pod::Recovery recovery = recover();
+  EXPECT_TRUE(recovery.done) << recovery.detail;
+  EXPECT_GE(recovery.known_through, before_move_);
+  expect_all_from_before_move();
+}
+
+TEST_F(FormerCell, IsFoundAgainIfTheLeaderDiesBeforeItHasCopiedIt) {
+  wipe(ids(8, 12));
+  pod().processes[12].call([&](pod::Node& node) {
+    std::ignore = node.recover({moved_, true}, [](const auto&) {});
+  });
+  while (simulation_->auditor.lost_through(moved_) == Epoch() && harness().epoch() < Epoch(100)) {
+    run_for(10us);
+  }
+  pod().processes[8].crash();
+  expect_all_from_before_move();
+}
+
+TEST_F(FormerCell, BarsARecoveryWhileItIsOffAndMayHaveAllThatIsLeft) {
+  wipe(ids(8, 12));
+  for (const ServerId id : ids(5, 7)) pod().memory(id).die(Death::kKilled);
+  run_for(1s);
+  EXPECT_EQ(recover().unreadable, ids(5, 7));
+  for (const ServerId id : ids(5, 7)) pod().memory(id).start(Back::kIntact);
+  run_for(1s);
+  EXPECT_GE(recover().known_through, before_move_);
+}
+
+TEST_F(FormerCell, TakesNothingFromWhatASurvivorHas) {
+  const Epoch late = harness().epoch() - 2;
+  wipe(ids(8, 11));
+  EXPECT_GE(recover().known_through, late);
+  expect_all_from_before_move();
+}
+
+TEST_F(FormerCell, BringsBackNoBranchThatARecoveryHasReplaced) {
+  wipe(ids(8, 12));
+  const pod::Recovery first = recover();
+  while (harness().epoch() < first.lost_through + 5) run_for(1s);
+  wipe(ids(8, 11));
+  EXPECT_GT(recover().known_through, first.lost_through);
+  expect_all_from_before_move();
+}
+
+TEST_F(FormerCell, MendsAHoleThatEveryMemberHas) {
+  for (const ServerId id : ids(8, 12)) {
+    pod().memory(id).rot({memory::Space(moved_.value), memory::Region::kLog, 2});
+  }
+  run_for(60s);
+  expect_all_from_before_move();
+}
+
+}  // namespace
+}  // namespace tenure::sim
