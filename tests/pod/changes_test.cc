@@ -209,6 +209,71 @@ TEST_F(ChangesTest, NewcomersGetNoGroupWhileMostOfThemAwaitTheirSwaps) {
   EXPECT_FALSE(carry_on(layout, status, {}).has(Standing::kJoining));
 }
 
+class CellsOfFewRacks : public ChangesTest {
+ protected:
+  // Fills the two cells, and adds a third of eight servers.
+  void grow(uint32_t racks) {
+    Add add;
+    for (int i = 0; i < 12; ++i) {
+      add.newcomers.push_back({RackId(i % racks), std::to_string(i)});
+    }
+    begin(add);
+    for (ServerId id(12); id.value < 24; ++id) status.servers.push_back({id, true, true});
+  }
+  static ptrdiff_t sent_to_third(const PodMap& map) {
+    return std::ranges::count(map.groups, CellId(2), &PodMap::Group::goal);
+  }
+};
+
+TEST_F(CellsOfFewRacks, GetNoGroupFromOneThatHasMore) {
+  grow(/*racks=*/4);
+  const PodMap map = carry_on(layout, status, {});
+  EXPECT_FALSE(map.has(Standing::kJoining));
+  EXPECT_EQ(sent_to_third(map), 0);
+}
+
+TEST_F(CellsOfFewRacks, GetTheirShareFromThoseThatHaveNoMore) {
+  layout = Layout::make(shape_of(12, /*racks=*/1)).value();
+  grow(/*racks=*/1);
+  EXPECT_GT(sent_to_third(carry_on(layout, status, {})), 0);
+}
+
+TEST_F(CellsOfFewRacks, AreTheLastChoiceOfARemoval) {
+  grow(/*racks=*/1);
+  const auto there = layout.servers_in(CellId(1));
+  const Remove second{{there.begin(), there.begin() + 4}};
+  const auto here = layout.servers_in(CellId(0));
+  const Remove both{{here[0], here[1], here[2], here[3], there[0], there[1], there[2], there[3]}};
+  EXPECT_EQ(sent_to_third(begin_change(layout, second, status).value()), 0);
+  EXPECT_EQ(sent_to_third(begin_change(layout, both, status).value()), 12);
+}
+
+TEST_F(ChangesTest, NoShardIsAddedWhoseCandidatesAreAllGone) {
+  Shape shape = shape_of(12);
+  shape.shards = 12;
+  shape.candidates = 1;
+  layout = Layout::make(shape).value();
+  const auto giving = [](uint32_t from, uint32_t total) {
+    Reshard reshard{total};
+    while (from < total) reshard.candidates.push_back({from++, {ServerId(1)}});
+    return reshard;
+  };
+  begin(giving(0, 12));
+  EXPECT_EQ(refusal_of(Reshard{200}), "");
+  begin(Remove{{first}});
+  EXPECT_THAT(refusal_of(Reshard{200}), HasSubstr("`tenure shards --total 200 12-199=SERVERS`"));
+  begin(giving(12, 200));
+}
+
+TEST_F(ChangesTest, NoServerIsRemovedWhileAGroupCopiesFromItsFormerCells) {
+  begin(Remove{{first}});
+  move_off(first);
+  for (GroupStatus& group : status.groups) group.map_version = layout.map().version;
+  ASSERT_EQ(standing_after_carrying_on(), Standing::kRemoved);
+  far_group().needs_former_cells = true;
+  EXPECT_EQ(standing_after_carrying_on(), Standing::kLeaving);
+}
+
 TEST_F(ChangesTest, TheEndOfASwapBringsBackNoMapReplicaThatWasLost) {
   begin(Upgrade{});
   begin(Replace{first});

@@ -137,17 +137,18 @@ Result<> check_last_copies(const PodStatus& status, std::string_view otherwise) 
   return {};
 }
 
+bool any_stays(const ownership::Candidates::List& candidates, const PodMap& map) {
+  return candidates.empty() ||
+         std::ranges::any_of(candidates, [&](ServerId id) { return map.stays(id); });
+}
+
 Result<> check_lists(const PodMap& map, const Layout& layout, const PodStatus& status) {
   std::set<uint32_t> outranked;
   for (const GroupStatus& group : status.groups) {
     outranked.insert(group.outranked.begin(), group.outranked.end());
   }
   for (uint32_t shard = 0; shard < map.shards; ++shard) {
-    const auto candidates = layout.candidates().of(shard);
-    if (candidates.empty() || outranked.contains(shard) ||
-        std::ranges::any_of(candidates, [&](ServerId id) { return map.stays(id); })) {
-      continue;
-    }
+    if (outranked.contains(shard) || any_stays(layout.candidates().of(shard), map)) continue;
     return fail("shard {} would have no candidate left; give it others with `tenure shards`",
                 shard);
   }
@@ -168,7 +169,7 @@ Result<> make(PodMap& map, const Layout& layout, const Remove& remove, const Pod
     map.servers[id.value].standing = std::max(map.standing_of(id), Standing::kLeaving);
   }
 
-  std::vector<Load> loads = loads_of(map);
+  std::vector<Load> loads = loads_of(map, layout);
   std::vector<GroupId> turning_back;
   for (GroupId id; id.value < map.groups.size(); ++id) {
     PodMap::Group& group = map.groups[id.value];
@@ -296,11 +297,24 @@ Result<> make(PodMap& map, const Layout&, const Upgrade& upgrade, const PodStatu
   return {};
 }
 
-Result<> make(PodMap& map, const Layout&, const Reshard& reshard, const PodStatus&) {
+// Candidates are drawn among the first servers, whatever has become of those.
+Result<> check_drawn(uint32_t first, const PodMap& map, const Layout& layout) {
+  for (uint32_t shard = first; shard < map.shards; ++shard) {
+    if (map.candidates.find(shard) || any_stays(layout.candidates().drawn_for(shard), map))
+      continue;
+    return fail(
+        "the candidates that are drawn for some new shards, such as {}, are all leaving or "
+        "removed. Give others in the same command: `tenure shards --total {} {}-{}=SERVERS`",
+        shard, map.shards, first, map.shards - 1);
+  }
+  return {};
+}
+
+Result<> make(PodMap& map, const Layout& layout, const Reshard& reshard, const PodStatus&) {
   if (reshard.shards != 0 && reshard.shards < map.shards) {
     return fail("the pod has {} shards, and none can be taken away", map.shards);
   }
-  map.shards = std::max(map.shards, reshard.shards);
+  const uint32_t first_added = std::exchange(map.shards, std::max(map.shards, reshard.shards));
   for (const auto& [shard, servers] : reshard.candidates) {
     if (shard >= map.shards) {
       return fail("there is no shard {}: the last is {}", shard, map.shards - 1);
@@ -311,7 +325,7 @@ Result<> make(PodMap& map, const Layout&, const Reshard& reshard, const PodStatu
     if (auto known = check_members(map, servers, Standing::kJoining); !known) return known;
   }
   map.candidates = map.candidates.with(reshard.candidates);
-  return {};
+  return check_drawn(first_added, map, layout);
 }
 
 }  // namespace

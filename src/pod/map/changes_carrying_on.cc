@@ -40,13 +40,13 @@ PodMap carry_on(const Layout& layout, const PodStatus& status,
   for (const ServerId id : map_memories) needed[id.value] = true;
   bool may_have_last_copy = map.removals_wait;
   bool is_any_stranded = false;
-  std::vector<Load> loads = loads_of(map);
+  std::vector<Load> loads = loads_of(map, layout);
   for (const GroupStatus& report : status.groups) {
     PodMap::Group& group = map.groups[report.id.value];
     // A leader with an older map could yet choose a memory that is leaving, or take a set that
     // relies on one.
     const bool is_current = is_led(report) && report.map_version >= map.version;
-    may_have_last_copy |= !is_current || report.stranded;
+    may_have_last_copy |= !is_current || report.stranded || report.needs_former_cells;
     is_any_stranded |= report.stranded.has_value();
     const auto has_arrived = [&](ServerId id) {
       return id.value < needed.size() && map.stays(id) && layout.cell_of(id) == group.goal;
