@@ -9,6 +9,7 @@
 #include "base/ids.h"
 #include "base/result.h"
 #include "base/time.h"
+#include "fabric/directory.h"
 
 namespace tenure::fabric {
 
@@ -41,6 +42,7 @@ struct Config {
   PodId pod;
   ServerId self;
   std::vector<ServerEndpoints> servers;  // By id.
+  Directory directory;
   // The same on every server: 32 random bytes or more, in any encoding. Whoever lacks it is a
   // stranger.
   Bytes secret;

@@ -28,7 +28,7 @@ struct Context {
   // Likewise, and counts a stranger. It may cause as many as it likes, and hides no complaint.
   void refuse(const SocketAddress& peer, std::string_view why);
 
-  Config config;  // Only its list of servers changes.
+  Config config;  // Only its list of servers and its directory change.
   const Half half;
   const SecretKey key;
   const SocketAddress own_address;
@@ -37,7 +37,10 @@ struct Context {
   Faults faults;
   Loop loop;
   AddressBook addresses;
-  uint32_t links = 0;  // Open now.
+  // As it was at the start. The map that retires this process gives its id another.
+  const std::string introduced_as = endpoint().text();
+  bool is_dismissed = false;  // Of a process: a peer has a newer map, in which it has no place.
+  uint32_t links = 0;         // Open now.
   uint32_t ring_links = 0;
   std::set<ServerId>
       closed;  // Of a process: the peers of links that have closed since its last step.

@@ -25,6 +25,9 @@ struct Frame {
     kPlain,
     kHeld,       // A request that the `hold` fault has caught.
     kUnhurried,  // A message that does not wake its receiver, if it goes by rings.
+    // The last two are the link's own. A peer of 0.2.0 is sent neither.
+    kIntroduction,
+    kDismissal,  // The answer to that, if the dialer has been replaced or removed.
   };
 
   // When it was sent, on the sender's clock. A reply carries the stamp of its request.

@@ -24,11 +24,16 @@ class ProcessDriver {
                                                      pod::Observer& observer);
   ~ProcessDriver();
 
-  // Steps the Node on this thread until stop(). Every task that was accepted has run by the end.
+  // Steps the Node on this thread until stop(), or until a peer dismisses it. Every task that was
+  // accepted has run by the end.
   void run();
+  // After that: whether a peer has said that this server was replaced or removed.
+  bool was_dismissed() const;
 
   // Only from the observer: for a server that the pod map has added or moved, in order of id.
   void set_endpoints(ServerId server, const ServerEndpoints& endpoints);
+  // Likewise, for each map in which this process has a place.
+  void set_directory(Directory directory);
 
   // The rest may be called from any thread, and from a task or one of the Node's callbacks.
 

@@ -57,6 +57,19 @@ void Transport::set_endpoints(ServerId server, const ServerEndpoints& endpoints)
   signals_.admit_servers();
 }
 
+void Transport::set_directory(Directory directory) {
+  Directory& known = context_.config.directory;
+  const Directory before = std::exchange(known, std::move(directory));
+  for (const Directory::Entry& entry : known.entries) {
+    if (!std::ranges::count(before.entries, entry)) signals_.renew_cookie(entry.server);
+  }
+  listener_.review();
+  if (known.entries == before.entries) return;
+  for (const auto& dialer : dialers_[static_cast<size_t>(Half::kMemory)]) {
+    if (dialer) dialer->introduce(clock_now());
+  }
+}
+
 void Transport::expect(const ServerEndpoints& server) {
   context_.addresses.expect(server.process.host);
   context_.addresses.expect(server.memory.host);

@@ -21,6 +21,7 @@ class Transport final : public pod::Network {
   Result<> listen();
   // For a server that is known, or the next after them.
   void set_endpoints(ServerId server, const ServerEndpoints& endpoints);
+  void set_directory(Directory directory);
 
   void post(ServerId memory, memory::Request request) override;
   void send(ServerId process, Bytes message) override {

@@ -33,6 +33,26 @@ bool has_place_in(const pod::Layout& layout, const Config& config) {
          address_of(self, layout.map(), config.pod) == config.own_address();
 }
 
+fabric::Directory directory_of(const pod::Layout& layout, const Config& config) {
+  const pod::PodMap& map = layout.map();
+  fabric::Directory directory{map.version};
+  for (ServerId id; id.value < layout.servers(); ++id) {
+    if (layout.is_removed(id)) {
+      directory.entries.push_back({id});
+    } else if (!map.servers[id.value].address.empty()) {
+      directory.entries.push_back(
+          {id, endpoints_at(address_of(id, map, config.pod)).process.text()});
+    }
+  }
+  return directory;
+}
+
+void log_retirement() {
+  spdlog::warn(
+      "event=retired detail=\"this server was removed or replaced; stop its memory too. If it has "
+      "been given its place back, start it from the folder that `tenure server replace` wrote\"");
+}
+
 Result<> check_format(const pod::PodMap& map) {
   if (map.format <= pod::kNewestFormat) return {};
   return fail(
@@ -100,9 +120,9 @@ class MapFollower : public RunKeeper {
     }
     if (has_place_in(layout, config_)) {
       kept_map_.keep(encode(layout.map()));
+      driver->set_directory(directory_of(layout, config_));
     } else {
-      spdlog::warn(
-          "event=retired detail=\"this server was removed or replaced; stop its memory too\"");
+      log_retirement();
       driver->stop();
     }
   }
@@ -202,6 +222,7 @@ Result<> serve(const Config& config) {
   for (ServerId id; id.value < layout->servers(); ++id) {
     fabric.servers[id.value] = endpoints_at(address_of(id, layout->map(), config.pod));
   }
+  fabric.directory = directory_of(*layout, config);
   MapFollower events(config, *layout, kept_map, remembered, witnessed);
   const auto driver =
       open_patiently([&] { return fabric::ProcessDriver::open(fabric, *layout, tuning, events); });
@@ -224,6 +245,7 @@ Result<> serve(const Config& config) {
                config.listen_address().of(Port::kGrpc));
   announce_ready();
   (*driver)->run();
+  if ((*driver)->was_dismissed()) log_retirement();
 
   // A process has nothing to save, and clients must cope with its death at any moment. So this is
   // all there is to stopping, and no client that has stopped reading can hold it up.

@@ -51,6 +51,14 @@ void Dialer::send(Frame frame, Instant now) {
   pursue(now);
 }
 
+void Dialer::introduce(Instant now) {
+  if (!link_ || !link_->peer_knows_introductions()) return;
+  const Directory& known = context_.config.directory;
+  const Introduction introduction{context_.introduced_as,
+                                  half_ == Half::kMemory ? known : Directory{known.version}};
+  link_->send({now, Frame::Kind::kIntroduction, encode(introduction)}, now);
+}
+
 void Dialer::close_if_silent(Instant now) {
   if (now - closed_at_ > kRelapseWithin) longest_silence_ = kLeastSilence;
   if (!link_->close_if_silent(now, longest_silence_)) return;
@@ -131,6 +139,7 @@ void Dialer::adopt(Link& opened) {
   patient_.link.reset();
   eager_.link.reset();
   const Instant now = clock_now();
+  introduce(now);
   while (auto frame = waiting_.pop(now)) link_->send(std::move(*frame), now);
   idleness_timer_.set(used_at_ + kLongestIdle);
 }

@@ -11,6 +11,8 @@ class Dialer {
          std::function<void(Arrival, Instant now)> arrived);
 
   void send(Frame frame, Instant now);
+  // Tells the peer of the context's directory, if there is a link. Every new link begins so.
+  void introduce(Instant now);
 
  private:
   struct Attempt {

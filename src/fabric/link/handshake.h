@@ -39,6 +39,7 @@ class Handshake {
 
   // Once nothing more is wanted.
   ServerId peer() const { return dialing_ ? terms_.listener : dialer_; }
+  bool peer_knows_introductions() const;
   SecretKey sending_key() const { return key_for("frames", dialing_); }
   SecretKey receiving_key() const { return key_for("frames", !dialing_); }
 

@@ -76,6 +76,7 @@ void Link::open() {
   }
   if (rings_ && !rings_->start()) return close();
   peer_ = handshake_->peer();
+  peer_knows_introductions_ = handshake_->peer_knows_introductions();
   handshake_.reset();
   state_ = State::kOpen;
   count(+1);
@@ -123,14 +124,26 @@ void Link::glance() {
 }
 
 Result<> Link::take(ByteView bytes) {
-  return reader_.feed(bytes, [&](Frame frame) {
-    const Instant now = clock_now();
-    // A dialer hears only replies. They bear its own stamp, and may be late for a good reason.
-    if (!dialed_ && freshness_.stale(frame.stamp, frame.payload.size(), now)) {
-      return context_.gauges->frames_dropped.add();
-    }
-    handlers_.arrived({peer_, std::move(frame), dialed_ || same_machine_}, now);
-  });
+  return reader_.feed(bytes, [&](Frame frame) { take(std::move(frame)); });
+}
+
+void Link::take(Frame frame) {
+  if (frame.kind == Frame::Kind::kDismissal) {
+    context_.is_dismissed |= dialed_;
+    return;
+  }
+  if (frame.kind == Frame::Kind::kIntroduction) {
+    auto introduction = decode<Introduction>(frame.payload);
+    if (!introduction || dialed_) return;
+    credentials_ = {introduction->address, introduction->directory.version};
+    return handlers_.introduced(*this, *std::move(introduction));
+  }
+  const Instant now = clock_now();
+  // A dialer hears only replies. They bear its own stamp, and may be late for a good reason.
+  if (!is_admitted_ || (!dialed_ && freshness_.stale(frame.stamp, frame.payload.size(), now))) {
+    return context_.gauges->frames_dropped.add();
+  }
+  handlers_.arrived({peer_, std::move(frame), dialed_ || same_machine_}, now);
 }
 
 void Link::send(Frame frame, Instant now) {

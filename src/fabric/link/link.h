@@ -14,10 +14,11 @@ class Link final : private CarrierOwner {
  public:
   enum class State { kConnecting, kGreeting, kOpen, kClosed, kRefused };
 
-  // Neither may destroy this link, and `arrived` must not send on it.
+  // None may destroy this link, and only the first may send on it.
   struct Handlers {
     std::function<void(Link&)> opened;
     std::function<void(Arrival, Instant now)> arrived;
+    std::function<void(Link&, Introduction)> introduced;  // A listener's.
   };
 
   // The handlers must outlive the link.
@@ -30,6 +31,11 @@ class Link final : private CarrierOwner {
   // Once it has opened.
   ServerId peer() const { return peer_; }
   const SocketAddress& address() const { return address_; }
+  bool peer_knows_introductions() const { return peer_knows_introductions_; }
+  // Once the dialer has introduced itself.
+  const std::optional<Credentials>& credentials() const { return credentials_; }
+  // Until then a listener's link drops all but introductions.
+  void admit() { is_admitted_ = true; }
 
   // Never blocks. Drops the frame unless the link is open and its backlog has room.
   void send(Frame frame, Instant now);
@@ -50,6 +56,7 @@ class Link final : private CarrierOwner {
   bool say(ByteView bytes);
   void open();
   void count(int change);
+  void take(Frame frame);
 
   Context& context_;
   const Handlers& handlers_;
@@ -61,6 +68,9 @@ class Link final : private CarrierOwner {
   ServerId peer_;
   const bool dialed_;
   const bool same_machine_;
+  bool is_admitted_ = dialed_;
+  bool peer_knows_introductions_ = false;
+  std::optional<Credentials> credentials_;
 
   std::unique_ptr<Handshake> handshake_;
   std::vector<Descriptor> offer_;

@@ -20,8 +20,9 @@ uint64_t ns_of(Instant stamp) { return stamp.time_since_epoch().count(); }
 Listener::Listener(Context& context, std::function<void(Arrival, Instant now)> arrived)
     : context_(context),
       arrived_(std::move(arrived)),
-      handlers_{.opened = std::bind_front(&Listener::adopt, this),
-                .arrived = std::bind_front(&Listener::on_arrival, this)} {}
+      handlers_{.opened = std::bind_front(&Listener::on_opened, this),
+                .arrived = std::bind_front(&Listener::on_arrival, this),
+                .introduced = std::bind_front(&Listener::on_introduction, this)} {}
 
 Listener::Port::Port(Listener& listener, Carrier carrier)
     : carrier(carrier),
@@ -98,8 +99,48 @@ void Listener::resume(Port& port) {
   if (!watch_for_input(port.socket, port.watch)) pause(port);
 }
 
+void Listener::on_opened(Link& link) {
+  if (!link.peer_knows_introductions()) adopt(link);
+}
+
+void Listener::on_introduction(Link& link, Introduction introduction) {
+  Directory& directory = context_.config.directory;
+  if (context_.half == Half::kMemory && introduction.directory.version > directory.version) {
+    directory = std::move(introduction.directory);
+    review();
+  }
+  is_revoked(link) ? dismissal_timer_.set(clock_now()) : adopt(link);
+}
+
+bool Listener::is_revoked(const Link& link) const {
+  const std::optional<Credentials>& credentials = link.credentials();
+  return credentials && credentials->are_revoked_by(context_.config.directory, link.peer());
+}
+
+// They are dismissed when they dial again.
+void Listener::review() {
+  for (const auto& [process, accepted] : accepted_) {
+    if (is_revoked(*accepted.link)) accepted.link->close();
+  }
+}
+
+// The link is left for the dialer to close, or the dismissal could be lost with it.
+void Listener::dismiss_revoked() {
+  const Instant now = clock_now();
+  for (const auto& link : greeting_) {
+    if (link->ended() || !link->credentials()) continue;
+    context_.complain(fmt::format(
+        "dismissed the process at {}: server {} has been replaced or removed; stop both daemons of "
+        "that machine for good",
+        link->credentials()->address, link->peer()));
+    link->send({.stamp = now, .kind = Frame::Kind::kDismissal}, now);
+  }
+}
+
 void Listener::adopt(Link& opened) {
   const auto found = std::ranges::find(greeting_, &opened, &std::unique_ptr<Link>::get);
+  if (found == greeting_.end()) return;
+  opened.admit();
   Accepted& accepted = accepted_[opened.peer()];
   accepted = {std::move(*found), static_cast<uint16_t>(accepted.number + 1)};
   greeting_.erase(found);

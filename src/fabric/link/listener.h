@@ -8,6 +8,8 @@ namespace tenure::fabric {
 
 // Takes links from the pod's processes: one from each at most, the newest. Those who have not yet
 // proved themselves are few and cost little, and a newcomer pushes out one of the largest crowd.
+//
+// A process that has been replaced or removed is dismissed, and its successor keeps the link.
 class Listener {
  public:
   // Beyond one for each server.
@@ -17,6 +19,8 @@ class Listener {
 
   Result<> listen();
   void glance();
+  // Closes the links of those to whom the context's directory no longer gives a place.
+  void review();
   // Goes only over the link on which the request came. A later link may be from a later life of
   // that process, which could take it for the reply to a request of its own.
   void reply(ServerId process, uint64_t route, Bytes payload, Instant now);
@@ -41,6 +45,10 @@ class Listener {
   static Result<> listen_at(const SocketAddress& address, Port& port);
   void pause(Port& port);
   void resume(Port& port);
+  void on_opened(Link& link);
+  void on_introduction(Link& link, Introduction introduction);
+  bool is_revoked(const Link& link) const;
+  void dismiss_revoked();
   void adopt(Link& opened);
 
   Context& context_;
@@ -50,6 +58,7 @@ class Listener {
   Port unix_{*this, Carrier::kRings};
   std::vector<std::unique_ptr<Link>> greeting_;  // Oldest first.
   absl::flat_hash_map<ServerId, Accepted> accepted_;
+  Loop::Timer dismissal_timer_{context_.loop, [this] { dismiss_revoked(); }};
 };
 
 }  // namespace tenure::fabric

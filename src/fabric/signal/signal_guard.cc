@@ -29,8 +29,7 @@ SignalGuard::SignalGuard(const SecretKey& pod_key, ServerId self, uint32_t serve
     : key_(pod_key.derive(fmt::format("signals of version {}", kWireVersion))),
       self_(self),
       servers_(servers),
-      started_(now),
-      cookie_(random_number() | 1) {
+      started_(now) {
   static_assert(sizeof(Header) + pod::kMaxSignalBytes + kTagBytes == kMaxDatagramBytes);
 }
 
@@ -72,11 +71,11 @@ SignalGuard::Verdict SignalGuard::unwrap(ByteView datagram, Instant now) {
 SignalGuard::Verdict SignalGuard::on_signal(const Header& header, ByteView payload, Instant now) {
   const ServerId from(header.from);
   Receiving& receiving = receiving_[from];
-  if (header.cookie != cookie_) {
+  if (header.cookie != receiving.cookie) {
     // The sender may have restarted, and its clock with it.
     receiving.freshness = {};
-    const Header cookie{Header::Kind::kCookie, self_.value,    from.value, cookie_,
-                        receiving.number,      header.stamp_ns};
+    const Header cookie{Header::Kind::kCookie, self_.value,      from.value,
+                        receiving.cookie,      receiving.number, header.stamp_ns};
     return Answer{from, {sign(cookie, "")}};
   }
   if (header.number <= receiving.number) return Useless{};

@@ -1,6 +1,6 @@
 // Keeps datagrams from being forged or replayed, without a connection or a clock. No I/O.
 //
-// A process draws a random cookie when it starts, and takes only signed signals that bear it, each
+// A process draws a random cookie for each sender, and takes only signed signals that bear it, each
 // numbered above the sender's last. It answers a signed signal that lacks the cookie with the
 // cookie and that last number, and the sender sends again. The format is in docs/fabric.md.
 #pragma once
@@ -30,6 +30,8 @@ class SignalGuard {
 
   SignalGuard(const SecretKey& pod_key, ServerId self, uint32_t servers, Instant now);
   void admit(uint32_t servers) { servers_ = servers; }
+  // Whoever has signalled under this id so far must ask for a cookie again.
+  void renew_cookie(ServerId sender) { receiving_[sender].cookie = draw_cookie(); }
 
   Bytes wrap(ServerId to, Frame signal);
   Verdict unwrap(ByteView datagram, Instant now);
@@ -43,10 +45,12 @@ class SignalGuard {
     std::vector<Frame> recent;  // To send again if the cookie turns out to be wrong.
   };
   struct Receiving {
+    uint64_t cookie = draw_cookie();
     uint64_t number = 0;
     Freshness freshness;
   };
 
+  static uint64_t draw_cookie() { return random_number() | 1; }
   Bytes sign(const Header& header, ByteView payload) const;
   Bytes wrap_next(ServerId to, Sending& sending, const Frame& signal) const;
   Verdict on_signal(const Header& header, ByteView payload, Instant now);
@@ -56,7 +60,6 @@ class SignalGuard {
   const ServerId self_;
   uint32_t servers_;
   const Instant started_;
-  const uint64_t cookie_;
   absl::flat_hash_map<ServerId, Sending> sending_;
   absl::flat_hash_map<ServerId, Receiving> receiving_;
 };

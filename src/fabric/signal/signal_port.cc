@@ -66,6 +66,7 @@ void SignalPort::receive(ByteView datagram, const SocketAddress& source) {
                  [&](SignalGuard::Useless) { context_.gauges->frames_dropped.add(); },
                  // To where the server is, and never to the source, which anyone can fake.
                  [&](SignalGuard::Answer answer) {
+                   if (context_.config.directory.is_removed(answer.to)) return;
                    for (const Bytes& again : answer.datagrams) transmit(answer.to, again, now);
                  },
                  [&](Arrival arrival) {

@@ -1,0 +1,116 @@
+#include "fabric/carrier_test.h"
+
+#include "base/clock.h"
+
+namespace tenure::fabric {
+namespace {
+
+// Server A has an old machine, which goes by the first map, and may get a successor.
+class ReplacedMachine : public CarrierTest {
+ protected:
+  ReplacedMachine() { rig.start_host(kB); }
+
+  static Directory giving_a(const ServerEndpoints& place, uint64_t version) {
+    return {version, {{kA, place.process.text()}}};
+  }
+  // Programs that start from now on have the map of the replacement.
+  void replace() {
+    rig.config.servers[kA.value] = new_place;
+    rig.config.directory = giving_a(new_place, 5);
+    peer.transport.set_endpoints(kA, new_place);
+    peer.transport.set_directory(rig.config.directory);
+  }
+  bool old_one_tries_until(const std::function<void()>& attempt,
+                           const std::function<bool()>& done) {
+    return rig.retry_until(attempt, [&] {
+      old.turn(clock_now());
+      return done();
+    });
+  }
+  bool host_serves_old_one() {
+    EXPECT_TRUE(
+        old_one_tries_until([&] { old.transport.post(kB, read_info(1)); },
+                            [&] { return old.context->is_dismissed || !old.replies.empty(); }));
+    return !old.replies.empty();
+  }
+
+  const ServerEndpoints old_place = rig.config.servers[kA.value];
+  const ServerEndpoints new_place = rig.config.servers[kC.value];
+  Process old{[&] {
+    Config config = rig.config_of(kA, Half::kProcess);
+    config.gauges_file.clear();
+    return config;
+  }()};
+  Process& peer = rig.start_process(kB);
+};
+TENURE_ON_BOTH_CARRIERS(ReplacedMachine);
+
+TEST_P(ReplacedMachine, IsDismissedByAHostAndLeavesItsSuccessorTheLink) {
+  replace();
+  Process& successor = rig.start_process(kA);
+  rig.connect_to_host(successor, kB);
+  EXPECT_FALSE(host_serves_old_one());
+  EXPECT_EQ(rig.call(successor, kB, memory::Attach{}).status, memory::Status::kOk);
+  EXPECT_FALSE(successor.context->is_dismissed);
+}
+
+TEST_P(ReplacedMachine, LosesTheLinkThatItHadThoughNoSuccessorRuns) {
+  rig.connect_to_host(peer, kB);
+  ASSERT_TRUE(host_serves_old_one());
+  replace();
+  rig.call(peer, kB, memory::Attach{});
+  ASSERT_TRUE(old_one_tries_until([] {}, [&] { return old.context->links == 0; }));
+  EXPECT_TRUE(old_one_tries_until([&] { old.transport.post(kB, read_info(2)); },
+                                  [&] { return old.context->is_dismissed; }));
+}
+
+TEST_P(ReplacedMachine, IsDismissedByAProcess) {
+  replace();
+  ASSERT_TRUE(old_one_tries_until([&] { old.transport.send(kB, "hello"); },
+                                  [&] { return old.context->is_dismissed; }));
+  EXPECT_THAT(peer.messages, testing::IsEmpty());
+}
+
+TEST_P(ReplacedMachine, SignalsInVainThoughItHadACookie) {
+  ASSERT_TRUE(old_one_tries_until([&] { old.transport.signal(kB, "before"); },
+                                  [&] { return !peer.messages.empty(); }));
+  replace();
+  old.transport.signal(kB, "after");
+  Process& successor = rig.start_process(kA);
+  ASSERT_TRUE(rig.retry_until([&] { successor.transport.signal(kB, "new"); },
+                              [&] { return peer.messages.back() == "new"; }));
+  EXPECT_THAT(peer.messages, testing::Not(testing::Contains("after")));
+}
+
+TEST_P(ReplacedMachine, ComesBackWithItsOldMapIfItIsGivenItsPlaceAgain) {
+  replace();
+  rig.connect_to_host(peer, kB);
+  peer.transport.set_directory(giving_a(old_place, 6));
+  rig.call(peer, kB, memory::Attach{});
+  EXPECT_TRUE(host_serves_old_one());
+}
+
+TEST_P(ReplacedMachine, ARemovedOneIsDismissedToo) {
+  peer.transport.set_directory({5, {{kA}}});
+  rig.connect_to_host(peer, kB);
+  EXPECT_FALSE(host_serves_old_one());
+}
+
+TEST_P(ReplacedMachine, AnOldMapAloneIsNoBar) {
+  peer.transport.set_directory({5, {{kC}}});
+  rig.connect_to_host(peer, kB);
+  EXPECT_TRUE(host_serves_old_one());
+}
+
+TEST_P(ReplacedMachine, ASuccessorIsHeardByThoseWhoHaveYetToLearnOfIt) {
+  peer.transport.set_directory(giving_a(old_place, 4));
+  rig.connect_to_host(peer, kB);
+  rig.config.servers[kA.value] = new_place;
+  rig.config.directory = giving_a(new_place, 5);
+  Process& successor = rig.start_process(kA);
+  rig.connect_to_process(successor, peer);
+  rig.connect_to_host(successor, kB);
+}
+
+}  // namespace
+}  // namespace tenure::fabric

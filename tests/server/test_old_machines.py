@@ -1,0 +1,109 @@
+"""A machine that was replaced or removed comes back, and knows nothing of that."""
+
+import json
+import signal
+
+import pytest
+from local_pod import PATIENCE_S, eventually, tenure
+
+BOOTS = 8
+
+
+def operate(machines, *command, **options):
+    return tenure(*command, "--dir", machines.dir, **options)
+
+
+def await_health(machines):
+    eventually(lambda: operate(machines, "doctor", check=False).returncode == 0, "all is well")
+
+
+def with_folder(machines, *change):
+    out = machines.dir.parent / f"new{len(machines)}"
+    operate(machines, "server", *change, "--like", machines[0].dir / "server.toml", "--out", out)
+    return machines.receive(next(out.glob("server-*")))
+
+
+def replace(machines, address):
+    return with_folder(machines, "replace", 2, "--address", address, "--force")
+
+
+def power_off(machine):
+    for program in machine.process, machine.memory:
+        program.kill()
+        program.wait()
+
+
+def exits(machines):
+    return operate(machines, "history").stdout.count("exited")
+
+
+@pytest.fixture
+def site(formatted):
+    for machine in formatted:
+        machine.start_both()
+    await_health(formatted)
+    return formatted
+
+
+@pytest.fixture
+def elsewhere(site):
+    return f"127.0.0.9:{site.ports[3]}"
+
+
+def values(machines):
+    return json.loads(operate(machines, "read", "0-9", "--json").stdout)
+
+
+@pytest.mark.parametrize("fate", ["dies", "hangs"])
+def test_a_replaced_machine_is_not_taken_for_its_successor(site, elsewhere, fate):
+    old = site[2]
+    old.process.send_signal(signal.SIGSTOP) if fate == "hangs" else power_off(old)
+    replace(site, elsewhere).start_both()
+    await_health(site)
+    operate(site, "propose", "0-9", 2, "--tag", 77)
+    tags = lambda: [answer.get("tag") for answer in values(site)]
+    eventually(lambda: tags() == [77] * 10, "the values are in force")
+    before = exits(site)
+
+    if fate == "hangs":
+        old.process.send_signal(signal.SIGCONT)
+        assert old.process.wait(PATIENCE_S) == 0
+    else:
+        old.start("memory")
+    for _ in range(BOOTS):
+        assert old.start("server").wait(PATIENCE_S) == 0
+    assert len(old.events("retired")) >= BOOTS
+    await_health(site)
+    assert (exits(site), tags()) == (before, [77] * 10)
+
+
+def test_a_removed_machine_shows_no_life(site, elsewhere):
+    old = with_folder(site, "add", f"{elsewhere}@3")
+    old.start_both()
+    await_health(site)
+    power_off(old)
+    operate(site, "server", "remove", 3)
+    await_health(site)
+    before = exits(site)
+
+    old.start("memory")
+    for _ in range(BOOTS):
+        assert old.start("server").wait(PATIENCE_S) == 0
+    await_health(site)
+    assert exits(site) == before
+
+
+def test_a_machine_that_is_given_its_place_back_returns_with_its_old_map(site, elsewhere):
+    old = site[2]
+    power_off(old)
+    successor = replace(site, elsewhere)
+    successor.start_both()
+    await_health(site)
+    assert old.start("server").wait(PATIENCE_S) == 0
+    power_off(successor)
+    replace(site, f"127.0.0.4:{site.ports[2]}")
+
+    old.start_both()
+    operate(site, "server", "undrain", 2)
+    await_health(site)
+    assert old.process.poll() is None
