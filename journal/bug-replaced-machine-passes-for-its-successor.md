@@ -19,3 +19,6 @@ To read the notices before the first beat would have delayed every rescue, and b
 **Cost.** One more frame on each new link. To a memory host it has about 20 bytes for each server that was added or replaced. A hello has 12 random bytes, where it had 16.
 
 **Limits.** They are [with the mechanism](../docs/fabric.md#replaced-and-removed-machines).
+
+**Still open.** `replaced-machine-of-the-last-release-passes-for-its-successor`. A process of 0.2.0 says nothing on a link but its id, and until `tenure upgrade` the successor may rightly go back to that release.
+It could be kept off the memories afterwards, but would then never read the map that stops it.
