@@ -34,6 +34,16 @@ def test_it_proposes_and_reads(pod, client):
     assert client.status().shards == len(pod.shards)
 
 
+@pytest.mark.parametrize("timeout", [float("inf"), sys.maxsize])
+def test_a_timeout_may_be_endless(pod, timeout):
+    with tenure.Client.for_dir(pod.dir, timeout=timeout) as client:
+        assert client.status().shards == len(pod.shards)
+        assert client.candidates([7]) == [[]]
+        assert next(client.watch()).epoch > 0
+        with tenure.Primaries(client) as table:
+            table.wait_for(pod.epoch_now() + 2, timeout)
+
+
 def test_errors_that_no_other_server_would_mend_are_raised(pod, client):
     assert code_of(lambda: client.read([10**6])) == grpc.StatusCode.INVALID_ARGUMENT
     assert code_of(lambda: next(client.watch(groups=[99]))) == grpc.StatusCode.INVALID_ARGUMENT

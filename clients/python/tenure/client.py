@@ -31,6 +31,7 @@ class Client:
 
     It sticks to one server. When that one dies or falls silent it finds another, and repeats its
     calls and resumes its watches there. A call that has no answer in `timeout` seconds raises Error.
+    With `math.inf` it waits until the client is closed.
     """
 
     def __init__(

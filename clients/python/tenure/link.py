@@ -22,6 +22,7 @@ _ROUND_PAUSE_S = 0.05
 _PATROL_EVERY_S = 0.05
 # When no other server answers either, calls are left at a silent one for this long.
 _MOST_SILENCE_S = 1.0
+_ENDLESS_S = 365 * 24 * 3600
 # Each move from a silent server doubles the patience, until pings have been prompt for this long.
 _CALM_AFTER_S = 1.0
 _MOST_LENIENCE = 256
@@ -56,6 +57,11 @@ def _near_groups(pod: pb.PingResponse) -> set[int]:
     return {*pod.rescued_groups, *(pod.near_groups if pod.ready else ())}
 
 
+def as_limit(timeout: float | None) -> float | None:
+    """None for a wait that is as good as endless. Neither gRPC nor a lock can count that far."""
+    return None if timeout is None or timeout > _ENDLESS_S else timeout
+
+
 class Stay:
     """The time that a client spends with one server. Its end cancels the calls that are there."""
 
@@ -78,7 +84,7 @@ class Stay:
                 start = self._channel.unary_stream(*route)
             else:
                 start = self._channel.unary_unary(*route).future
-            call = start(request, timeout=timeout, metadata=self._metadata)
+            call = start(request, timeout=as_limit(timeout), metadata=self._metadata)
             self._calls.add(call)
         try:
             yield call

@@ -8,6 +8,7 @@ import grpc
 
 from .client import Client
 from .life import drop_life, take_life
+from .link import as_limit
 from .owner_table import OwnerTable
 from .values import Error, Failover, Owner, Settled, Stalled
 from .watch import Watch
@@ -100,7 +101,7 @@ class Primaries:
             return all(group.settled >= epoch for group in self._groups)
 
         with self._changed:
-            self._changed.wait_for(lambda: reached() or self._failure, timeout)
+            self._changed.wait_for(lambda: reached() or self._failure, as_limit(timeout))
             if not reached():
                 why = self._stalled.message if self._stalled else "some group has not settled it"
                 raise self._failure or Error(grpc.StatusCode.DEADLINE_EXCEEDED, why)
