@@ -307,6 +307,16 @@ def test_a_changed_pod_map_is_restored(make_pod, restore, file):
     again.move([7], primary=3)
 
 
+def test_a_pod_with_the_highest_rack_is_restored(pod, restore, file):
+    rack = 2**32 - 1
+    newcomers = [{"address": "127.0.0.1:1", "rack": rack}]
+    added = pod.call("Change", pb.ChangeRequest(add={"newcomers": newcomers}))
+    assert added.verdict == added.DECIDED, added
+    eventually(lambda: pod.status().servers[-1].rack == rack, "the pod has the server")
+    pod.cli("backup", file)
+    assert restore(pod).status().servers[-1].rack == rack
+
+
 def test_history_that_the_pod_had_lost_stays_lost_and_the_rest_is_kept(make_pod, restore, file):
     pod = make_pod(shards=10000)
     history = churn(pod, 12)

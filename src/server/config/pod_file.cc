@@ -40,7 +40,7 @@ void read_servers(Section& root, PodFile& pod) {
     std::string text;
     RackId rack;
     section.get("address", text);
-    section.get("rack", rack.value, 0, INT32_MAX);
+    section.get("rack", rack.value, 0, UINT32_MAX);
     section.reject_the_rest();
     section.require("rack");
     const auto address = Address::parse(text);
