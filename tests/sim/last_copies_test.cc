@@ -85,6 +85,26 @@ TEST_F(LastCopies, ARemovalThatWaitsCanBeCalledOffAndBegunAgain) {
   EXPECT_EQ(decide(0, pod::Drain{{x_}, false}).verdict, kRefused);
 }
 
+// A set that leaves the server out is refused until that epoch, even if an operator asks.
+TEST_F(LastCopies, AnOperatorEndsARemovalThoughADistantValueNamesTheServer) {
+  ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
+  const Epoch distant = harness().epoch() + (pod::kMaxTicksAhead - 2);
+  simulation_->clients.propose(pod().processes[0], distant, {kShard}, /*at_once=*/true,
+                               /*strays=*/0, x_);
+  ASSERT_TRUE(run_until([&] { return simulation_->auditor.is_decided_ahead(kShard); }));
+  begin_removal_of_x();
+  pod().process(y_).crash();
+  run_for(1s);
+  ASSERT_FALSE(is_removed(x_));
+  EXPECT_EQ(set({z_}), SetVerdict::kRefused);
+
+  simulation_->primaries.give_up_last_copies();
+  ASSERT_TRUE(run_until([&] { return is_removed(x_); }));
+  ASSERT_LT(harness().epoch(), distant);
+  harness().run_until(distant + 2, 0ns);
+  EXPECT_NE(ServerId(simulation_->auditor.values_in_force(GroupId(0))[0].primary), x_);
+}
+
 TEST_F(LastCopies, ABlankMachinePassesForNoCopy) {
   ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
   ASSERT_EQ(decide(0, pod::Replace{x_}).verdict, kDecided);

@@ -188,6 +188,32 @@ TEST(Recovery, KeepsTheHistoryBeforeACheckpointThatIsDamagedEverywhere) {
   EXPECT_FALSE(simulation.harness.tally().contains("groups that lost history"));
 }
 
+// No process reads the log while it waits, so it offers a vouch. Only that brings the damage out.
+TEST(Recovery, IsAskedForOnceAVouchHasEndedAWaitThatHidADamagedLog) {
+  Plan plan = calm_plan(1, 5, 5, 1);
+  plan.sync_writes = true;
+  plan.tuning.replace_after = 1h;
+  Simulation simulation(plan);
+  Pod& pod = simulation.pod;
+  simulation.harness.scheduler.run_for(1005ms);
+
+  const consensus::Record last = simulation.auditor.log_oracle(GroupId(0)).last_decided().record;
+  for (Process& process : pod.processes) process.crash();
+  for (Memory& memory : pod.memories) memory.rot({{}, memory::Region::kLog, last.checkpoint.value});
+  for (const uint32_t id : {1, 3, 4}) {
+    pod.memories[id].die(Death::kShutDown);
+    pod.memories[id].start(id == 1 ? Back::kEmpty : Back::kIntact);
+  }
+  for (Process& process : pod.processes) process.start();
+  simulation.harness.scheduler.run_for(1s);
+  const pod::GroupStatus waiting = status_of(simulation, 1s).groups.at(0);
+  ASSERT_FALSE(waiting.needs_recovery);
+  ASSERT_EQ(waiting.awaiting_vouch, (std::vector{ServerId(3), ServerId(4)}));
+
+  expect_progress(simulation);
+  EXPECT_TRUE(simulation.harness.tally().contains("recovered by an operator"));
+}
+
 TEST(Recovery, IsRefusedByACellThatHearsNoOtherAndSoMayHaveAnOldMap) {
   Simulation simulation(calm_plan(1, 16, 3, 16));
   Scheduler& scheduler = simulation.harness.scheduler;

@@ -313,6 +313,16 @@ bool Auditor::is_decided_ahead(uint32_t shard) const {
                      });
 }
 
+bool Auditor::is_promised(uint32_t shard, ServerId server) const {
+  const Audit& audit = audits_[harness_.layout.group_of_shard(shard).value];
+  const auto names_it = [&](const auto& entry) {
+    const auto& [instance, decision] = entry;
+    return instance.second == harness_.layout.index_of_shard(shard) && decision.at_once &&
+           ServerId(decision.value.primary) == server;
+  };
+  return std::any_of(audit.early.lower_bound({audit.settled + 1, 0}), audit.early.end(), names_it);
+}
+
 bool Auditor::is_failover(Instance instance) const {
   const Audit& audit = audits_[harness_.layout.group_of_shard(instance.shard).value];
   const auto decision =

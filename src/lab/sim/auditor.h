@@ -36,6 +36,8 @@ class Auditor {
   bool is_in_tenure(uint32_t shard, ServerId primary, Epoch epoch) const;
   // Whether an instance of the shard beyond the last settled one is decided.
   bool is_decided_ahead(uint32_t shard) const;
+  // Whether such an instance was decided at once, and names this server.
+  bool is_promised(uint32_t shard, ServerId server) const;
   // When the present tenure of that shard was put in force.
   Instant given_at(GroupId group, uint32_t index) const {
     return audits_[group.value].given_at.at(index);

@@ -290,22 +290,24 @@ LivenessChecker::Complaint LivenessChecker::complain_of_refusing(GroupId group) 
   if (recoverability.can_resume({}, Doubt::kNone) && status->awaiting_vouch.empty()) {
     return fmt::format("offers no vouch: {}", status->trouble);
   }
-  if (recoverability.can_resume({}, Doubt::kOldCopies)) {
+  const auto vouch = [&] {
     if (is_time_to_act()) {
       harness_.count("vouched for by an operator");
       pod_.vouch();
     }
     return "awaits a vouch";
-  }
+  };
+  if (recoverability.can_resume({}, Doubt::kOldCopies)) return vouch();
   const auto cell = harness_.layout.servers_in(harness_.layout.cell_of(group));
   // That the heirs' logs are damaged shows only when they are read, which the wait puts off too.
   const bool waits_unaware =
       !recoverability.can_any_majority_load() && !status->needs_recovery &&
       status->trouble.starts_with("it waits for absent memories") &&
       harness_.now().time_since_epoch() < harness_.plan.tuning.replace_after &&
-      std::ranges::any_of(status->awaiting_vouch,
-                          [&](ServerId id) { return pod_.suspicion.is_old_copy(id); });
-  if (recoverability.can_resume({}, Doubt::kAfterWait) || waits_unaware) {
+      !status->awaiting_vouch.empty();
+  const bool awaits_old_copy = std::ranges::any_of(
+      status->awaiting_vouch, [&](ServerId id) { return pod_.suspicion.is_old_copy(id); });
+  if (recoverability.can_resume({}, Doubt::kAfterWait) || (waits_unaware && awaits_old_copy)) {
     // It may rightly wait for an hour, and a change of the pod with it. That must still finish, so
     // the operator gives up the disks that cannot be vouched for.
     if (harness_.layout.map().is_in_flux() && is_time_to_act()) {
@@ -318,6 +320,8 @@ LivenessChecker::Complaint LivenessChecker::complain_of_refusing(GroupId group) 
 
   // While memories are missing, the remedy is to bring them back.
   if (!std::ranges::all_of(cell, [&](ServerId id) { return pod_.memory(id).running(); })) return {};
+  // An operator knows no better than the pod. After the vouch it must find the damage, and say so.
+  if (waits_unaware) return vouch();
   if (!status->needs_recovery) return fmt::format("asks for no recovery: {}", status->trouble);
   if (is_time_to_act()) pod_.recover(group, /*without_vouch=*/!status->awaiting_vouch.empty());
   return "needs recovery";

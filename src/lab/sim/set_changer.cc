@@ -100,7 +100,12 @@ void SetChanger::give_up_last_copies() {
       continue;
     }
     harness_.count("last copies given up");
-    set(pod_.any_process(), std::nullopt, {shard, Epoch(0), held.version, {*heir}});
+    // No set may leave out a server that a final value names for a coming epoch.
+    ownership::ServerList list{*heir};
+    for (const ServerId id : held.servers) {
+      if (id != *heir && auditor_.is_promised(shard, id)) list.push_back(id);
+    }
+    set(pod_.any_process(), std::nullopt, {shard, Epoch(0), held.version, std::move(list)});
   }
 }
 
