@@ -21,23 +21,39 @@ Result<pod::PodMap> map_in(const v1::ChangeResponse& response) {
   return fail("the pod's map makes no sense to this version of `tenure`");
 }
 
-// A newcomer gets copies of these files. Old ones would let in again whoever has been shut out
-// since.
-Result<> check_keys(Changing& changing, const server::Config& like) {
-  const auto pod = changing.target.client.describe();
-  changing.bad_input = pod.has_value();
-  if (!pod) return fail("{}", pod.error().error_message());
+// Old settings would be in force again wherever the newcomer leads.
+Result<> check_settings(const v1::DescribeResponse& pod, const server::Config& like) {
+  const auto running = server::PodFile::parse(pod.pod_toml(), "the pod's pod.toml");
+  if (!running) return tl::unexpected(running.error());
+  return check_same(like.pod, *running).map_error([&](const std::string& difference) {
+    return fmt::format(
+        "{} is not what the server that was asked runs with, which has {}. Copy pod.toml there "
+        "from a server. If you are changing it, first restart every server that is up",
+        like.server.pod_file.string(), difference);
+  });
+}
+
+// Old keys would let in again whoever has been shut out since.
+Result<> check_keys(const v1::DescribeResponse& pod, const server::Config& like) {
   // A server of 0.2.0 does not say, so its files must be taken on trust.
-  if (pod->keys_digest().empty()) return {};
+  if (pod.keys_digest().empty()) return {};
   const bool trusts_clients = like.pod.options.tls && !like.server.tls_client_ca.empty();
   const auto authorities =
       trusts_clients ? server::read_file(like.server.tls_client_ca) : Result<std::string>();
   if (!authorities) return tl::unexpected(authorities.error());
-  if (pod->keys_digest() == like.secrets.digest(*authorities)) return {};
+  if (pod.keys_digest() == like.secrets.digest(*authorities)) return {};
   return fail(
       "the pod lets callers in by other tokens, names or authorities than those beside {}. Copy "
       "secrets.toml and ca.pem there from a server that has been reloaded since they last changed",
       like.file.string());
+}
+
+// A newcomer gets copies of them.
+Result<> check_files(Changing& changing, const server::Config& like) {
+  const auto pod = changing.target.client.describe();
+  changing.bad_input = pod.has_value();
+  if (!pod) return fail("{}", pod.error().error_message());
+  return check_settings(*pod, like).and_then([&] { return check_keys(*pod, like); });
 }
 
 // All that can be found wrong before the pod is asked. Yields who signs the newcomers'
@@ -57,7 +73,7 @@ Result<std::optional<Authority>> prepare(Changing& changing, const Folders& fold
     authority = *read;
   }
   const auto same = changing.check_pod(config->pod.id, folders.like).and_then([&] {
-    return check_keys(changing, *config);
+    return check_files(changing, *config);
   });
   if (!same) return tl::unexpected(same.error());
   changing.bad_input = false;

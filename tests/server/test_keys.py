@@ -378,6 +378,30 @@ def test_a_server_is_not_added_with_keys_that_have_been_retired(machines, tmp_pa
     assert ping(old) == StatusCode.UNAUTHENTICATED
 
 
+def test_a_server_is_not_added_with_other_settings_than_the_pods(machines, tmp_path):
+    stale = shutil.copytree(
+        machines[0].dir, tmp_path / "stale", ignore=shutil.ignore_patterns("ram", "memory")
+    )
+    current = (stale / "pod.toml").read_text()
+    address = f"127.0.0.9:{machines.ports[3]}"
+    flags = "--dir", machines.dir, "--like", stale / "server.toml", "--out", tmp_path / "new"
+    for now, then, told in (
+        ('failover = "early"', 'failover = "tick"', 'failover = "early", not "tick"'),
+        ("rollbacks = 1", "rollbacks = 0", "rollbacks = 1, not 0"),
+        ('address = "127.0.0.', 'address = "127.0.1.', "server 0 at 127.0.0."),
+    ):
+        assert now in current
+        (stale / "pod.toml").write_text(current.replace(now, then))
+        for change in ("add", f"{address}@3"), ("replace", 2, "--address", address):
+            refused = tenure("server", *change, *flags, check=False)
+            assert refused.returncode == 2 and told in refused.stderr
+    assert address not in tenure("server", "list", "--dir", machines.dir).stdout
+
+    shutil.copy(machines[0].dir / "pod.toml", stale)
+    tenure("server", "add", f"{address}@3", *flags)
+    assert (tmp_path / "new/server-3/pod.toml").read_text() == current
+
+
 def test_a_connection_ends_when_its_certificate_does(machines, tmp_path):
     give_role(machines[0], "read", "brief")
     machines[0].reload()

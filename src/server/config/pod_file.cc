@@ -214,6 +214,16 @@ pod::Shape PodFile::shape() const {
   return shape;
 }
 
+Result<> check_same(const PodFile& wanted, const PodFile& actual) {
+  for (size_t id = 0; id < std::min(wanted.servers.size(), actual.servers.size()); ++id) {
+    const Address& asked = wanted.servers[id].address;
+    const Address& has = actual.servers[id].address;
+    if (asked == has) continue;
+    return fail("server {} at {}, not {}", id, has.of(Port::kGrpc), asked.of(Port::kGrpc));
+  }
+  return check_same(wanted.options, actual.options);
+}
+
 std::string to_text(PodId id) { return fmt::format("{:016x}", id.value); }
 
 }  // namespace tenure::server

@@ -59,6 +59,10 @@ struct PodFile {
   }
 };
 
+// Of two files of one pod. Fails, naming what `actual` has instead, unless their settings and
+// addresses are the same.
+Result<> check_same(const PodFile& wanted, const PodFile& actual);
+
 // As people see it: 16 hexadecimal digits.
 std::string to_text(PodId id);
 
