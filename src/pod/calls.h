@@ -375,7 +375,7 @@ struct PodStatus {
 
 struct Readiness {
   bool ready = false;                   // It reaches enough of its cell's memories to lead.
-  std::vector<GroupId> near_groups;     // Those of its cell whose leaders it hears.
+  std::vector<GroupId> near_groups;     // Those of its cell whose leaders it can ask.
   std::vector<GroupId> rescued_groups;  // Those of other cells that it leads.
   WallTime time;                        // By the memory hosts' clocks.
   Duration uptime{};                    // At that time.

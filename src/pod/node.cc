@@ -139,7 +139,8 @@ Readiness Node::readiness() const {
                       .ahead = parts_->watches.ahead(),
                       .behind = parts_->watches.behind()};
   for (const GroupId group : layout().groups_in(parts_->context.home)) {
-    if (parts_->routes.claim_on(group)) readiness.near_groups.push_back(group);
+    const std::optional<ServerId> leader = parts_->routes.leader_of(group);
+    if (leader && !parts_->prober.ignores(*leader)) readiness.near_groups.push_back(group);
   }
   for (const auto& [cell, rescued_cell] : parts_->rescue.rescued_cells()) {
     if (rescued_cell.cell_state->fitness() == Fitness::kUnfit) continue;

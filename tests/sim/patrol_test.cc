@@ -238,6 +238,26 @@ TEST_F(Patrol, ARescuerSaysWhichGroupsItLeads) {
   EXPECT_TRUE(rescued_by(cell(2).front()).empty());
 }
 
+TEST_F(Patrol, AServerIsNotNearAGroupWhoseLeaderItHearsAndCannotAsk) {
+  const GroupId group(0);
+  const auto is_near = [&](ServerId id) {
+    return std::ranges::count(pod.process(id).node().readiness().near_groups, group) > 0;
+  };
+  for (const bool cuts_memory : {true, false}) {
+    const Servers first = cell(0);
+    const Servers mute(first.end() - 2, first.end());
+    const Wire::CutId cut = pod.wire.cut(around(mute, {.memory = cuts_memory, .one_way = true}));
+    run_for(3s);
+    for (const ServerId id : first) {
+      const bool says_so = is_near(id);
+      EXPECT_EQ(says_so, reads_first_shard(id, 1s)) << id.value << " " << cuts_memory;
+    }
+    pod.wire.heal(cut);
+    run_for(3s);
+    EXPECT_TRUE(std::ranges::all_of(first, is_near));
+  }
+}
+
 TEST_F(Patrol, CallsGoRoundALeaderThatTakesNoConnection) {
   pod.wire.cut(around({cell(0).front()}, {.memory = false, .spares_signals = true}));
   for (const ServerId via : {cell(0).back(), cell(1).front(), cell(2).back()}) {
