@@ -186,6 +186,32 @@ def test_a_dead_server_is_replaced_only_once_no_leader_runs_the_last_release(las
     eventually(lambda: "format 2" in pod.cli("upgrade", check=False).stdout, "it is upgraded")
 
 
+@pytest.mark.skipif(not LAST.exists(), reason="the repository has no history to build 0.2.0 from")
+def test_a_move_to_a_memory_with_an_archive_leaves_a_relay_of_the_last_release(tmp_path):
+    pod = LocalPod(tmp_path / "pod")
+    flags = ["--servers=10", "--racks=5", "--shards=50", "--durability=disk", "--timeout-ms=1500"]
+    subprocess.run([LAST / "tenure", "up", "--dir", pod.dir, "--detach", *flags], check=True)
+    try:
+        pod.attach()
+        (tmp_path / "archive").mkdir()
+        with open(pod.dir / "servers/4/server.toml", "a") as file:
+            file.write(f'archive_dir = "{tmp_path}/archive"\n')
+        for server in range(4, 10):
+            restart_as(pod, server, THIS)
+
+        # Its neighbours are all old.
+        pod.processes[4].stop()
+        via = ["--server", pod.json["servers"][5]["grpc"], "--token", pod.json["token"]]
+        logs = lambda: set(pod.memories[4].dir.rglob("log-*"))
+        own = logs()
+        tenure("server", "remove", 9, *via, "--wait", 0, check=False)
+        eventually(lambda: len(logs() - own) > 1, "groups reach it through a relay")
+        pod.processes[4].start()
+        tenure("server", "remove", 9, *via, "--wait", 50)
+    finally:
+        pod.destroy()
+
+
 def test_a_process_of_the_last_release_stops_in_an_upgraded_pod(last_pod):
     pod, process = last_pod, last_pod.processes[0]
     for server in pod.servers:

@@ -248,8 +248,9 @@ struct RelayedOpDone {
   Incarnation incarnation;
   memory::Key highest_key;
   Bytes data;
-  bool is_stuck = false;  // The memory is, for the relay.
-  TENURE_FIELDS(id, status, incarnation, highest_key, data, is_stuck)
+  bool is_stuck = false;       // The memory is, for the relay.
+  bool relays_losses = false;  // One of 0.2.0 drops each read of kLosses.
+  TENURE_FIELDS(id, status, incarnation, highest_key, data, is_stuck, relays_losses)
 };
 
 // Without a map it asks for a newer one.

@@ -43,6 +43,7 @@ class Relays {
     bool is_stuck = false;
   };
   struct Pending {
+    ServerId relay;
     ServerId memory;
     Instant sent;
     Lifetime::Watch caller;
@@ -55,6 +56,7 @@ class Relays {
             OnAnswer done);
   void give_up(const std::function<bool(const Pending&)>& is_hopeless);
   void drop_relay(ServerId memory, Way& way);
+  bool suits(ServerId relay, const Way& way) const;
   bool is_at_hand(ServerId memory) const { return memories_.contact(memory) != Contact::kSilent; }
 
   const Context& context_;
@@ -63,6 +65,7 @@ class Relays {
   Batcher& batcher_;
   Ring& ring_;
   std::map<ServerId, Way> ways_;
+  std::set<ServerId> old_relays_;  // By their last answers, they relay no read of kLosses.
   RelayedOpId last_id_;
   std::map<RelayedOpId, Pending> pending_;
   Lifetime lifetime_;
