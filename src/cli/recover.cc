@@ -94,6 +94,15 @@ void print_doubt(const Recoveries& recoveries, uint32_t groups_in_pod) {
       groups_in_pod, ranges(groups));
 }
 
+std::string exceptions_in(const v1::RecoverResponse& recovery) {
+  std::vector<std::string> parts;
+  for (const auto& epochs : recovery.also_lost()) {
+    parts.push_back(fmt::format("{} to {}", epochs.first(), epochs.last()));
+  }
+  if (parts.empty()) return {};
+  return fmt::format(", but for epochs {}, which no disk is known to have", fmt::join(parts, ", "));
+}
+
 void print(const Recoveries& recoveries, uint32_t groups_in_pod, bool json) {
   Json objects = Json::array();
   for (const auto& [group, answer] : recoveries) {
@@ -103,9 +112,9 @@ void print(const Recoveries& recoveries, uint32_t groups_in_pod, bool json) {
     if (may_yet_be_done) {
       fmt::print("group {}: may yet be recovered; `tenure status` shows when it is\n", group);
     } else if (recovery.possible() || recovery.done()) {
-      fmt::print("group {}: {} through epoch {}; epochs {} to {}{} unavailable for ever\n", group,
+      fmt::print("group {}: {} through epoch {}{}; epochs {} to {}{} unavailable for ever\n", group,
                  recovery.done() ? "recovered. It is known" : "known", recovery.known_through(),
-                 recovery.known_through() + 1, recovery.lost_through(),
+                 exceptions_in(recovery), recovery.known_through() + 1, recovery.lost_through(),
                  recovery.done() ? " are" : ", or later if you wait, would be");
     } else if (!recovery.awaiting_vouch().empty()) {
       fmt::print("group {}: can resume on a vouch, with nothing lost\n", group);

@@ -47,6 +47,11 @@ std::optional<Checkpoint> parse_checkpoint(const Entry& entry) {
   return Checkpoint{std::move(index), in.rest()};
 }
 
+std::optional<Index> index_in(ByteView entries) {
+  auto checkpoint = entries.empty() ? std::nullopt : parse_checkpoint(pop_entry(entries));
+  return checkpoint ? std::optional(std::move(checkpoint->index)) : std::nullopt;
+}
+
 bool looks_like_checkpoint(Position position, ByteView bytes) {
   if (bytes.size() <= kEntryHeaderBytes) return false;
   const auto kind = static_cast<EntryKind>(bytes[kEntryHeaderBytes - 1]);

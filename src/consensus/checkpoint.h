@@ -30,6 +30,8 @@ struct Checkpoint {
 
 Bytes make_checkpoint(const Checkpoint& checkpoint);
 std::optional<Checkpoint> parse_checkpoint(const Entry& entry);
+// If these sound entries start with a checkpoint.
+std::optional<Index> index_in(ByteView entries);
 
 // Whether a checkpoint may start with these bytes: its index ends with its own position. Only its
 // checksum can say that one does.

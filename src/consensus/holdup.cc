@@ -135,7 +135,7 @@ std::optional<TakeoverPlan> Leader::plan_to_fork_again() const {
   plan.ballot = make_ballot(round_of(ballot()) + 1, settings.self);
   std::erase_if(plan.memories, [&](ServerId memory) { return std::ranges::count(late, memory); });
   // The operator's consent passes only to a fork that finds this one the newest record, and keeps
-  // all of it. What the failed disks hold has been read for this one.
+  // all of it. What the failed disks hold has been read for this one, and they may yet come back.
   const Record& fork = log_.newest;
   plan.consent = {
       .shown = Preview{settings.group, checksum_in(fork.entry), members_, ballot(), fork.position},

@@ -1,5 +1,7 @@
 #include "consensus/record.h"
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "base/planted.h"
 #include "base/random.h"
@@ -135,6 +137,13 @@ std::vector<Fork> forks_named_at(PodId pod, GroupId group, Position position, By
     return {};
   }
   return std::move(log.forks);
+}
+
+bool are_within(const std::vector<Marks>& inner, const std::vector<Marks>& outer) {
+  return std::ranges::all_of(inner, [&](Marks part) {
+    return std::ranges::any_of(
+        outer, [&](Marks whole) { return whole.first <= part.first && part.last <= whole.last; });
+  });
 }
 
 bool outranks(const Accepted& a, const Accepted& b) {

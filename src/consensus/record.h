@@ -34,6 +34,18 @@ struct Range {
   TENURE_FIELDS(from, to)
 };
 
+// Of a state machine, with both ends included.
+struct Marks {
+  uint64_t first = 0;
+  uint64_t last = 0;
+  friend bool operator==(const Marks&, const Marks&) = default;
+  TENURE_FIELDS(first, last)
+};
+inline constexpr Marks kAllMarks{0, UINT64_MAX};
+
+// Whether each of the first lies within one of the second.
+bool are_within(const std::vector<Marks>& inner, const std::vector<Marks>& outer);
+
 struct Member {
   ServerId memory;
   Incarnation incarnation;

@@ -6,6 +6,7 @@
 
 #include "base/planted.h"
 #include "consensus/holes.h"
+#include "consensus/lost_history.h"
 #include "consensus/search.h"
 #include "consensus/unnamed_forks.h"
 
@@ -279,11 +280,19 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
     read_beyond(environment_, std::move(hole), caller_,
                 [this, self = shared_from_this()](std::vector<Run> runs) {
                   remains_.beyond = std::move(runs);
-                  conclude();
+                  look_before();
                 });
   }
 
-  void conclude() {
+  void look_before() {
+    std::optional<Index> index = index_in(remains_.entries());
+    if (!index || !environment_.settings().needs_history) return conclude({});
+    find_lost_history(
+        environment_, machine_, log().id, *std::move(index), pointers_, caller_,
+        [this, self = shared_from_this()](std::vector<Marks> lost) { conclude(std::move(lost)); });
+  }
+
+  void conclude(std::vector<Marks> also_lost) {
     for (const ServerId memory : readable_) {
       const auto may_hold_more = [&](const Extent& unread) {
         return unread.memory == memory && unread.end > log().tail_end();
@@ -295,6 +304,7 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
     remains_.highest = std::max(remains_.highest, remains_.preview.branch);
     remains_.preview.kept = log().tail_end();
     for (const Run& run : remains_.beyond) remains_.preview.bytes_beyond += run.entries.size();
+    remains_.preview.also_lost = std::move(also_lost);
     done_(std::move(remains_));
   }
 
@@ -333,7 +343,7 @@ bool Preview::covers(const Preview& other) const {
   return group == other.group && newest == other.newest &&
          std::tie(branch, kept, bytes_beyond) <=
              std::tie(other.branch, other.kept, other.bytes_beyond) &&
-         std::ranges::none_of(other.heard, has_changed);
+         are_within(other.also_lost, also_lost) && std::ranges::none_of(other.heard, has_changed);
 }
 
 Preview preview_of(GroupId group, Findings findings) {

@@ -16,8 +16,9 @@ struct Preview {
   Members heard;        // The memories that answered, as they were then.
   Ballot branch;        // That of the last fork of the log that is kept.
   Position kept;        // How far that goes without a hole.
-  uint64_t bytes_beyond = 0;  // That are kept after it.
-  TENURE_FIELDS(group, newest, heard, branch, kept, bytes_beyond)
+  uint64_t bytes_beyond = 0;                // That are kept after it.
+  std::vector<Marks> also_lost{kAllMarks};  // Before the last checkpoint that is kept.
+  TENURE_FIELDS(group, newest, heard, branch, kept, bytes_beyond, also_lost)
 
   // Whether the other is the same loss, and gives up no more.
   bool covers(const Preview& other) const;

@@ -399,9 +399,11 @@ struct RecoverCall {
   // So are these: the map that it checked, and why that may be an old one.
   std::optional<uint64_t> map_version;
   std::string doubt_about_map;
-  Epoch last_shown;  // And the known_through of the last preview that it passed on.
+  Epoch last_shown;  // And the known_through of the last preview that it passed on,
+  std::vector<consensus::Marks> last_shown_lost{consensus::kAllMarks};  // and its also_lost.
   TENURE_FIELDS(group, confirmed, without_vouch, after_epoch, clocks_are_right, preview,
-                without_unreadable, given_at, map_version, doubt_about_map, last_shown, known_map)
+                without_unreadable, given_at, map_version, doubt_about_map, last_shown, known_map,
+                last_shown_lost)
 };
 
 // An operator's word that these memories hold all that they ever acknowledged.
@@ -419,8 +421,9 @@ struct Recovery {
   std::vector<ServerId> awaiting_vouch;  // As in GroupStatus.
   Bytes preview;                         // Names this loss, for a confirmation.
   std::vector<ServerId> unreadable;      // Memories that cannot be read now, and may hold more.
+  std::vector<consensus::Marks> also_lost;  // Earlier epochs that no disk gives.
   TENURE_FIELDS(possible, done, known_through, lost_through, detail, awaiting_vouch, preview,
-                unreadable)
+                unreadable, also_lost)
 };
 
 struct LogCall {

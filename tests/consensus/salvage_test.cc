@@ -632,6 +632,77 @@ TEST_F(Holes, ARecoveryKeepsNoLessThanItsPreview) {
   EXPECT_THAT(b.leader->ending()->reason, HasSubstr("no longer the one that was shown"));
 }
 
+class LostHistory : public Holes {
+ protected:
+  static constexpr size_t kLong = 100'000;  // A hundred of these are more than is ever read.
+
+  std::vector<Marks> shown() { return preview().also_lost; }
+  // It gets the tail from the leader's RAM, and nothing else before the others are lost.
+  void leave_only_memory_2(size_t checkpoints_missed, size_t bytes_each, bool is_blank) {
+    cell.stop(2);
+    write_checkpoints(checkpoints.size() + checkpoints_missed, bytes_each);
+    for (const uint32_t id : {0, 1}) cell.store(id).set_unreadable(true);
+    is_blank ? cell.wipe(2) : cell.restart(2);
+    a.keep_house();
+    ASSERT_TRUE(a.append("after"));
+    lose_all_but_memory_2();
+  }
+  uint64_t mark_at(size_t checkpoint) {
+    return index_in(cell.store(2).view(kSpace, Region::kLog).substr(checkpoints[checkpoint].value))
+        ->back()
+        .mark;
+  }
+};
+
+TEST_F(LostHistory, IsNoneIfASurvivorIsWhole) {
+  write_checkpoints(100, kLong);
+  lose_all_but_memory_2();
+  EXPECT_THAT(shown(), testing::IsEmpty());
+}
+
+TEST_F(LostHistory, IsAllThatABlankSurvivorHadYetToCopy) {
+  leave_only_memory_2(100, kLong, /*is_blank=*/true);
+  EXPECT_EQ(shown(), (std::vector<Marks>{{1, mark_at(100)}}));
+}
+
+TEST_F(LostHistory, IsWhatASurvivorHadMissed) {
+  write_checkpoints(60, kLong);
+  // The last word is only in its buffer.
+  const uint64_t first = a.machine.mark();
+  leave_only_memory_2(100, kLong, /*is_blank=*/false);
+  const std::vector<Marks> lost = shown();
+  ASSERT_EQ(lost.size(), 1U);
+  EXPECT_THAT(lost[0].first, testing::AnyOf(first, first + 1));
+  EXPECT_EQ(lost[0].last, mark_at(159));
+}
+
+TEST_F(LostHistory, IsEachHoleInTheNewestPart) {
+  write_checkpoints(40);
+  for (const uint64_t number : {3, 15, 16}) rot(checkpoints[number]);
+  rot(checkpoints[31] - 100);
+  lose_all_but_memory_2();
+  EXPECT_EQ(shown(), (std::vector<Marks>{{4, 4}, {16, 17}, {31, 31}}));
+}
+
+TEST_F(LostHistory, IsAnyHoleThatAHostKnowsOf) {
+  write_checkpoints(100, kLong);
+  lose_all_but_memory_2();
+  for (const uint64_t number : {3, 20})
+    cell.store(2).lose(kSpace, checkpoints[number].value + 5000);
+  cell.refresh_info(2);
+  EXPECT_EQ(shown(), (std::vector<Marks>{{4, 4}, {21, 21}}));
+}
+
+TEST_F(LostHistory, BindsTheRecovery) {
+  write_checkpoints(6);
+  lose_all_but_memory_2();
+  const Preview before = preview();
+  rot(checkpoints[2], {2});
+  ASSERT_FALSE(recover_at(b, 50, {before}));
+  EXPECT_THAT(b.leader->ending()->reason, HasSubstr("no longer the one that was shown"));
+  EXPECT_TRUE(recover_at(b, 60, {preview()}));
+}
+
 TEST_F(Holes, CheckpointsThatCannotBeReadNowAreNotCalledLost) {
   write_checkpoints(40);
   const auto around = [&](Position position) {

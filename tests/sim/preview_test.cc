@@ -155,6 +155,22 @@ TEST_F(Preview, IsNoConsentToAGreaterLoss) {
   EXPECT_FALSE(ask({.confirmed = true, .preview = "nonsense"}).done);
 }
 
+TEST_F(Preview, IsNoConsentToTheLossOfEarlierEpochs) {
+  wipe({0, 1});
+  const pod::Recovery first = ask();
+  EXPECT_TRUE(first.also_lost.empty());
+  pod.memories[2].rot({{}, memory::Region::kLog, 300});
+  EXPECT_FALSE(ask({.confirmed = true, .preview = first.preview}).done);
+  EXPECT_FALSE(ask({.confirmed = true}).done);
+
+  const pod::Recovery second = ask();
+  EXPECT_EQ(second.known_through, first.known_through);
+  ASSERT_EQ(second.also_lost.size(), 1U);
+  const pod::RecoverCall confirmation{.confirmed = true, .preview = second.preview};
+  ASSERT_TRUE(ask(confirmation).done) << answer.detail;
+  EXPECT_EQ(answer.also_lost, second.also_lost);
+}
+
 TEST_F(Preview, NamesADiskThatCannotBeReadAndAWayOn) {
   wipe({0, 1});
   pod.memories[2].set_unreadable(true);

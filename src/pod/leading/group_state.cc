@@ -325,7 +325,7 @@ void GroupState::recover(Incoming incoming) {
   const RecoverCall& call = std::get<RecoverRequest>(incoming.query.request).call;
   if (term() && term()->leader.leading()) {
     return services_.batcher.respond(
-        incoming, recall_recovery(context_, term()->ledger.table(), call.confirmed));
+        incoming, recall_recovery(context_, term()->ledger.table(), call, term()->confirmed));
   }
   if (term()) {
     if (auto stalled = term()->leader.explain_stalled_fork(); !stalled.empty() && !call.confirmed) {
@@ -343,19 +343,22 @@ void GroupState::begin_recovery(Previews::Confirmation confirmation) {
   const Epoch ticked = latest_sign(context_, *campaign_.refusal(), call.after_epoch);
   consensus::TakeoverPlan plan =
       campaign_.begin_recovery(ballot_above_all(context_, ticked), vouch_in(call));
-  plan.consent = std::move(confirmation.consent);
+  plan.consent = confirmation.consent;
   begin_term(std::move(plan));
   term()->ledger.bequeath(refusals_);
   term()->recover_after = call.after_epoch;
+  term()->confirmed = std::move(confirmation.consent.shown);
   term()->recoverer = std::move(confirmation.incoming);
 }
 
 void GroupState::fork_again(consensus::TakeoverPlan plan) {
   const Epoch recover_after = term()->recover_after;
+  std::optional<consensus::Preview> confirmed = std::move(term()->confirmed);
   std::optional<Incoming> recoverer = std::move(term()->recoverer);
   resign("its recovery goes on without the disks that have failed");
   begin_term(std::move(plan));
   term()->recover_after = recover_after;
+  term()->confirmed = std::move(confirmed);
   term()->recoverer = std::move(recoverer);
 }
 

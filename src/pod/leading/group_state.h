@@ -59,8 +59,9 @@ class GroupState : public consensus::Environment {
     Assigner assigner;
     RequestQueue request_queue;
     LogExporter log_exporter;
-    Epoch recover_after;                // As in RecoverCall.
-    std::optional<Incoming> recoverer;  // Waits for the takeover to end.
+    Epoch recover_after;                          // As in RecoverCall.
+    std::optional<consensus::Preview> confirmed;  // If it began with a recovery.
+    std::optional<Incoming> recoverer;            // Waits for the takeover to end.
   };
 
   struct Follower {};

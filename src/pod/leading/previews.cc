@@ -83,7 +83,7 @@ std::optional<Previews::Confirmation> Previews::advance(const consensus::PreVote
       reading_.reset();
       return confirmation;
     }
-    if (recovery.possible) last_shown_ = recovery.known_through;
+    if (recovery.possible) last_shown_ = recovery;
     // Whatever is in the way may be mended before the next call.
     if (!recovery.possible) reading_->good_until = kLongAgo;
     services_.batcher.respond(incoming, recovery);
@@ -100,6 +100,7 @@ Recovery Previews::weigh(const RecoverCall& call, const consensus::PreVote& refu
   informed.after_epoch = std::max(call.after_epoch, *reading_->known_through);
   Recovery recovery = weigh_recovery(context_, refusal, informed);
   recovery.known_through = *reading_->known_through;
+  recovery.also_lost = remains.preview.also_lost;
   recovery.unreadable = remains.unreadable;
   if (!recovery.possible) return recovery;
 
@@ -134,12 +135,16 @@ std::string Previews::bar_to_confirming(const RecoverCall& call,
     return "the confirmation names no preview, and is older than this loss. Look at the loss "
            "again, and confirm that";
   }
-  const Epoch shown = last_shown_.value_or(call.last_shown);
-  if (*reading_->known_through >= shown) return {};
+  const Recovery shown = last_shown_.value_or(
+      Recovery{.known_through = call.last_shown, .also_lost = call.last_shown_lost});
+  if (*reading_->known_through >= shown.known_through &&
+      are_within(reading_->remains->preview.also_lost, shown.also_lost)) {
+    return {};
+  }
   return fmt::format(
       "it was shown as known through epoch {}, and less can be read now. Look at the loss again, "
       "and confirm that",
-      shown);
+      shown.known_through);
 }
 
 // A fork's ballot says when it was made. A log that is ahead of time says nothing.

@@ -62,7 +62,7 @@ class Previews {
   FormerMemories& former_;
   std::deque<Waiting> waiting_;
   std::unique_ptr<Reading> reading_;
-  std::optional<Epoch> last_shown_;  // As known_through, to anyone.
+  std::optional<Recovery> last_shown_;  // To anyone.
 };
 
 }  // namespace tenure::pod

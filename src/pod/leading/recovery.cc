@@ -157,16 +157,19 @@ Recovery weigh_recovery(const Context& context, const consensus::PreVote& refusa
           .awaiting_vouch = refusal.awaiting_vouch()};
 }
 
-Recovery recall_recovery(const Context& context, const ownership::Table& table, bool confirmed) {
+Recovery recall_recovery(const Context& context, const ownership::Table& table,
+                         const RecoverCall& call, std::optional<consensus::Preview> acted_on) {
   const auto& loss = table.last_loss();
   const WallTime asked_since = context.clock.time() - context.tuning.patience * 4;
-  if (!confirmed || !loss || context.layout.tick_of(loss->lost_through) < asked_since) {
+  if (!call.confirmed || !loss || context.layout.tick_of(loss->lost_through) < asked_since) {
     return {.detail = "it has a leader, and needs no recovery"};
   }
+  if (!acted_on) acted_on = decode<consensus::Preview>(call.preview);
   return {.possible = true,
           .done = true,
           .known_through = loss->known_through,
-          .lost_through = loss->lost_through};
+          .lost_through = loss->lost_through,
+          .also_lost = acted_on ? acted_on->also_lost : std::vector<consensus::Marks>()};
 }
 
 }  // namespace tenure::pod

@@ -38,7 +38,8 @@ inline consensus::Vouch vouch_in(const RecoverCall& call) {
 Recovery weigh_recovery(const Context& context, const consensus::PreVote& refusal,
                         const RecoverCall& call);
 // For a group that has a leader. A confirmation may come again, and to a later leader than the one
-// that acted on it.
-Recovery recall_recovery(const Context& context, const ownership::Table& table, bool confirmed);
+// that acted on it. No log says what was lost earlier, so that is as the preview showed it.
+Recovery recall_recovery(const Context& context, const ownership::Table& table,
+                         const RecoverCall& call, std::optional<consensus::Preview> acted_on);
 
 }  // namespace tenure::pod

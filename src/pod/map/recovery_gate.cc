@@ -12,9 +12,13 @@ Accepted RecoveryGate::recover(CallId id, RecoverCall call, std::function<void(R
   if (call.group.value >= context_.layout.groups()) return splitter_.recover(id, call, done);
   if (waiting_.size() >= kMostRecoveriesWaiting) return overloaded("recoveries");
   call.given_at = earliest_arrival();
-  call.last_shown = previews_[call.group];
+  if (const auto last = previews_.find(call.group); last != previews_.end()) {
+    call.last_shown = last->second.known_through;
+    call.last_shown_lost = last->second.also_lost;
+  }
   auto noted = [this, group = call.group, done = std::move(done)](Recovery recovery) {
-    if (recovery.possible) previews_[group] = recovery.done ? Epoch() : recovery.known_through;
+    if (recovery.possible) previews_[group] = recovery;
+    if (recovery.done) previews_.erase(group);
     done(std::move(recovery));
   };
   Waiting waiting{std::move(call), std::move(noted), context_.now()};

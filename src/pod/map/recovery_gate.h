@@ -38,8 +38,8 @@ class RecoveryGate {
   // An operator asks about one group after another, and each need not wait again for the silent.
   Epoch shown_;
   Instant shown_until_ = kLongAgo;
-  // The known_through of each group's last preview. The process that read the disks may die.
-  std::map<GroupId, Epoch> previews_;
+  // Each group's last preview. The process that read the disks may die.
+  std::map<GroupId, Recovery> previews_;
   Instant stepped_at_ = context_.clock.monotonic();
   Instant frozen_at_;  // Both are on the monotonic clock.
   Instant thawing_until_ = kLongAgo;

@@ -229,6 +229,11 @@ v1::RecoverResponse to_message(const pod::Recovery& recovery) {
   fill(out.mutable_awaiting_vouch(), recovery.awaiting_vouch);
   out.set_preview(recovery.preview);
   fill(out.mutable_unreadable(), recovery.unreadable);
+  for (const auto [first, last] : recovery.also_lost) {
+    v1::RecoverResponse::Epochs& epochs = *out.add_also_lost();
+    epochs.set_first(first);
+    epochs.set_last(last);
+  }
   return out;
 }
 

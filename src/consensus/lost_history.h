@@ -1,0 +1,20 @@
+// What a recovery cannot keep from before its last checkpoint.
+//
+// A history may take hours to read, and a group that is down cannot wait for that. So only its
+// newest part is read whatever the memories say. Of the rest, what some memory's record claims and
+// its host does not know to be gone counts as kept.
+#pragma once
+
+#include "consensus/log.h"
+
+namespace tenure::consensus {
+
+// The marks that no log gives before the checkpoint with this index, in order. Where much in a row
+// is claimed by no memory, it errs towards loss. It needs no permission. The machine is for its
+// workings, and is left in any state. The findings must last until it calls back, which may be at
+// once.
+void find_lost_history(Environment& environment, Machine& machine, LogId log, Index checkpoint,
+                       Findings findings, Lifetime::Watch caller,
+                       std::function<void(std::vector<Marks>)> done);
+
+}  // namespace tenure::consensus
