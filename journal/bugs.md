@@ -239,3 +239,4 @@
 | `make test` starved its own pods on 32 cores | Since its longest tests ran in parts, a test of real pods began on every core at once. Memory operations took 6 to 20 ms at the median | Half as many run at once |
 | Under gRPC's `poll`, the C++ client still missed a survivor in about half of the runs of `client_under_poll` | That test, run 24 times at once | After a search's first round, every ping waits for its connection |
 | The simulator's oracle took a reader's answer for premature | Seed 7200447 with `--changes`. A record was synced on a majority under one ballot, and the power went before they acknowledged it. Then disks filled, so no leader wrote it again, and one that only reads served it | On full disks the oracle counts such a record as decided, as it did for a recovery |
+| A recovery went on without a memory at the very moment that one late answer cost it its link, and so replaced a fork that all its memories held. It was patient only from the start of its ballot | Seed 700041417 with `--kind forks`: the pod map was restarted without need | It is as patient from when a link fails. `TwoSparesTest.NorWithoutOneWhoseLinkHasOnlyJustTimedOut` |

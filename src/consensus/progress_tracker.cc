@@ -89,6 +89,7 @@ std::optional<Ballot> ProgressTracker::tend(bool won) {
       if (highest > ballot_) return highest;
       if (highest == ballot_)
         progress.attempt = std::max(progress.attempt, failure.highest_key.minor + 1);
+      progress.failed_at = now;
       // A disk that is full will not have mended in a moment.
       const bool disk_failed = failure.status == memory::Status::kDiskFailed;
       progress.take_after = now + environment_.settings().retry_after * (disk_failed ? 16 : 1);

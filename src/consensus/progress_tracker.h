@@ -13,6 +13,7 @@ struct ReplicaProgress {
   std::unique_ptr<Replica> replica;  // Null between grants.
   std::unique_ptr<Scrub> scrub;
   uint64_t attempt = 0;
+  Instant failed_at = kLongAgo;  // When its last grant ended.
   Instant take_after = kLongAgo;
   Instant useful_at;  // When it last kept up, having accepted a record under a sound grant.
   Instant stuck_since = kNever;  // It may keep up all the same, but the next leader would miss it.

@@ -30,13 +30,16 @@ void Leader::take() {
     }
     if (const auto higher = tracker_.tend(false)) return end("outbid", *higher);
   }
-  // A recovery cannot be undone, so it gives a memory that has only just started the time to be
-  // heard.
-  const bool patient =
-      plan_.recovery && environment_.now() - started_ < settings.retry_after * kRetriesBeforeFork;
+  // A recovery cannot be undone, so it gives a memory the time to be heard if that has only just
+  // started, or if one late answer has only just cost it its link.
+  const auto is_recent = [&](Instant time) {
+    return plan_.recovery && time > environment_.now() - settings.retry_after * kRetriesBeforeFork;
+  };
   const auto is_awaited = [&](const ReplicaProgress& progress) {
     if (plan_.recovery && environment_.last_info(progress.memory).disk_hangs) return false;
-    return progress.replica ? !progress.replica->finding() : patient;
+    if (progress.replica) return !progress.replica->finding();
+    return is_recent(started_) || (is_recent(progress.failed_at) &&
+                                   environment_.contact(progress.memory) == Contact::kSilent);
   };
   if (std::any_of(tracker_.begin(), tracker_.end(), is_awaited)) return;
   // Nor does it go without one that has only missed a request: the next attempt will hear it.

@@ -440,6 +440,35 @@ TEST_F(TwoSparesTest, ARecoveryDoesNotGoOnWithoutAMemoryThatOnlyMissedARequest) 
   EXPECT_TRUE(b.recover());
 }
 
+TEST_F(TwoSparesTest, NorWithoutOneWhoseLinkHasOnlyJustTimedOut) {
+  cut_power();
+  ASSERT_FALSE(b.take_over());
+  b.delayed = {2};
+  ASSERT_FALSE(b.lead(b.pre_vote->plan_to_recover({}, Vouch::kDeclined)));
+  b.delayed.clear();
+  b.unreachable = {2};
+  cell.run();
+  EXPECT_FALSE(b.leader->leading());
+
+  b.unreachable.clear();
+  cell.run();
+  EXPECT_TRUE(b.leader->ending());
+  EXPECT_TRUE(b.recover());
+}
+
+TEST_F(TwoSparesTest, ButWithoutOneThatStaysAway) {
+  cut_power();
+  ASSERT_FALSE(b.take_over());
+  b.delayed = {2};
+  ASSERT_FALSE(b.lead(b.pre_vote->plan_to_recover({}, Vouch::kDeclined)));
+  b.delayed.clear();
+  cell.stop(2);
+  cell.run();
+  cell.pass(b.settings().retry_after * 4);
+  cell.run();
+  EXPECT_TRUE(b.leader->leading());
+}
+
 class SpareTest : public LeaderTest {
  protected:
   SpareTest() : LeaderTest(4) {}

@@ -134,7 +134,7 @@ TEST(Simulator, SeedsThatOnceFailedPassWithWrongClocks) {
 }
 
 TEST(Simulator, SeedsThatOnceFailedPassWithForks) {
-  for (const uint64_t seed : {5345, 723005, 725331}) {
+  for (const uint64_t seed : {5345, 723005, 725331, 700041417}) {
     expect_pass(run(SweepOptions{.kind = Kind::kForks}.plan_for(seed)));
   }
 }
