@@ -703,6 +703,15 @@ TEST_F(LostHistory, BindsTheRecovery) {
   EXPECT_TRUE(recover_at(b, 60, {preview()}));
 }
 
+using DISABLED_OldRot = LostHistory;
+
+TEST_F(DISABLED_OldRot, IsShownThoughNoScrubHasMetIt) {
+  write_checkpoints(100, kLong);
+  lose_all_but_memory_2();
+  rot(checkpoints[3], {2});
+  EXPECT_EQ(shown(), (std::vector<Marks>{{4, 4}}));
+}
+
 TEST_F(Holes, CheckpointsThatCannotBeReadNowAreNotCalledLost) {
   write_checkpoints(40);
   const auto around = [&](Position position) {
