@@ -14,5 +14,5 @@ Status then names it, and its advice works (`BadSpareInMidFork.IsNamedByTheNextP
 **Cost.** The epochs of those 16 s are written off too.
 
 **Test.** `BadSpareInMidFork.*`. The simulator's oracle excused the replacement of a fork that waits for a host which is down or hangs. It now does so for a disk that is full or hangs too,
-but only if the process that forked has waited its time, or a death has called for another recovery. A pause or a hang that is too short to show excuses nothing. A host counts as down if it was at any moment of the ballot:
+but only if the process that forked has waited its time, or a death has just called for another recovery. A pause or a hang that is too short to show excuses nothing. A host counts as down if it was at any moment of the ballot:
 on seed 7200050 of `forks`, one died after the ballot began, and was back 14 ms before the fork, too late to be heard.

@@ -47,6 +47,40 @@ The same reader went through the new assertions for any that a peer, a disk, a c
 before it gets there. One reply between processes, that to `GetCandidates`, gained a field in a way that older builds cannot read. That was left, since release 0.1.0 has no such call and
 talks to no later one. [The rules for formats](../docs/upgrades.md#for-whoever-changes-a-format) now name the case.
 
+## A third reading
+
+A separate review, by someone who had written none of them, read every change to an existing test or check from 0209283b to 87016188, and some others. **Six were looser, and were tightened.**
+
+| The change | Verdict |
+|---|---|
+| The oracle excuses a second fork beside a full disk, if a member has died (f0b29b89) | **Looser:** any death since the first fork did, however long ago, and no test staged it. It must now be within two patiences of the ballot, as long as a call waits for its preview. `ExcusesAnotherForkJustAfterADeathButNotLongAfter` |
+| The simulated operator confirms sets after a loss (18e6cfa7) | The promise had changed, and the demand for a primary is the same. But **looser:** it also helped a shard that had had a primary since the loss. Now only one that has had none |
+| A test waits for the file of runs before it kills the process (69d32b9d) | Stricter for its own bug, which needs that file. But **looser** in that no test was left that killed a process as it answered. A new one does, and its old run repeats its stamp, as both libraries do. The file is written just after the answer, so a run that omits `first_stamp` is not protected in that moment |
+| The Python example catches `Stalled` | Right for an example. But its test became **looser:** an `owner` that always raised would have passed. After a stall, a table of that pod must now answer |
+| `rescue.txt` hands the groups back later | The rule changed on purpose, and the script shows that nothing moves before. But it was **looser** by an epoch. It now names the tick of the handover |
+| The proof `read-among-unready-servers-misses-the-one-that-answers` became tests with fakes | **Looser:** no test saw a real server's ping name what it rescues. One now does |
+| The time of rest begins again with each pod map (c0c8b198) | As strict. The deadline does not move, so a map that keeps changing fails the run |
+| Every process must know of a drain before `server list` is asked (945a7403) | Stricter. The command may ask any, and the test had waited for one |
+| `proposers.txt` proposes for a shard whose primary lives | As strict. A failover now rightly takes the other instance, and that scene is back as the third, with the answer that its sender gets |
+| `ValuesAhead` moved; `test_going_on.py` follows a renamed field; the fakes, fixtures and fuzz seeds gained fields | As strict: the same loads, bounds and assertions. The fake's `GetCandidates` now fails as a server's does |
+| The simulated operator takes an offered vouch, and overrules a primary whose list holds a removal up (ee52a8be, 8ec21006) | As strict. Each is an operator's step, taken only where the simulator itself sees the damage or the list. The run must still come to rest by the same deadline. They were read, and not tried with planted faults |
+| The test of 5,000 handshakes | Stricter on the cause: none may be closed unheard, and all eight reads must succeed. It does not time them |
+
+These proofs were deleted as mended.
+
+| Proof | What must pass in its place | Verdict |
+|---|---|---|
+| `late-proposer-that-nobody-awaits-loses-its-turn` | `LateProposer.*` | The same two tests, enabled, and two more |
+| `one-role-fills-a-server` | `test_a_crowd_of_readers_with_a_watch_each_keeps_no_reader_out` | As strict: the same crowd, and it is seen to fill every place |
+| `largest-calls-hold-up-the-api` | `test_the_largest_calls_hold_up_no_other_and_move_no_shard` | As strict on the cause. It bounds the median of nine calls by a share of the work, where the proof bounded the worst by 56 ms. But another call must also be answered while the parsing is frozen |
+| `many-connections-keep-a-modest-call-waiting` | `test_many_connections_keep_no_other_address_waiting`, `Turns.*` | It judges order, and not time, for three sizes. The proof's callers differed in role, and turns by role have only the unit test |
+| `map-keeps-a-dead-memory-while-its-reconcilers-restart` | `RestartingReconcilers.*` | As strict, in the simulator, with a shorter limit. Still shorter runs keep a proof |
+| `second-visitor-to-a-cell-without-connections-is-crowded-out` | `CellWithoutConnections.*` | Stricter, in the simulator: both scenes, and every read of 24 rounds, where one of the last four did |
+| `restore-ignores-the-archive` | `test_a_restore_leaves_old_history_in_archives` | Stricter: less room on the disk, and the history is read back |
+| `unanswered-takeover-beside-a-blank-disk-waits-for-an-operator` | `test_a_takeover_that_loses_its_answer_beside_a_blank_disk_goes_on` | As strict. It stages what the proof met by chance |
+
+Seven of the deleted proofs, all but the first and the last of this table, were run once more as they had been, and none showed its defect.
+
 ## Where the wait for a dead memory is kept
 
 It could be written into the log, and would then outlast every process. But that needs a record for each memory that falls silent, and a time that

@@ -240,6 +240,22 @@ def test_only_stand_ins_can_be_hit(pod):
     assert refusal.returncode == 2 and "--stand-ins" in refusal.stderr
 
 
+def test_an_old_run_stays_old_though_its_process_died_as_it_answered(pod):
+    """The list of runs may not have been kept by then."""
+
+    def call(life, first_stamp=0):
+        request = pb.KeepAliveRequest(life=life, ttl_ms=1000, first_stamp=first_stamp)
+        return next(pod.call("KeepAlive", iter([request])))
+
+    stamp = call(life=1).stamp
+    pod.processes[0].kill()
+    pod.processes[0].start()
+    newer = call(life=2).stamp
+    with pytest.raises(grpc.RpcError, match="newer run"):
+        call(life=1, first_stamp=stamp)
+    assert call(life=2, first_stamp=newer)
+
+
 def test_a_run_that_calls_as_its_process_starts_is_not_taken_for_old(pod, tmp_path, monkeypatch):
     def call(life, first_stamp=0):
         request = pb.KeepAliveRequest(life=life, ttl_ms=1000, first_stamp=first_stamp)

@@ -1,5 +1,6 @@
 """Runs what the documents tell a reader to type."""
 
+import contextlib
 import os
 import pathlib
 import re
@@ -8,6 +9,8 @@ import subprocess
 import sys
 
 import pytest
+import tenure
+from local_pod import eventually
 
 ROOT = pathlib.Path(__file__).resolve().parents[2]
 BUILD = pathlib.Path(os.environ["TENURE_BUILD"])
@@ -69,6 +72,14 @@ def test_the_python_example_runs(pod, tmp_path):
     proposed, changed, owner, watched = printed
     assert "DECIDED" in proposed and changed == "1\n" and "primary=" in owner  # 1: decided.
     assert watched.split()[0].isdigit()
+    if owner.startswith("lately"):  # The machine is busy. A table that catches up must answer.
+        with tenure.Client.for_dir(pod.dir) as client, tenure.Primaries(client) as table:
+
+            def owner_now():
+                with contextlib.suppress(tenure.Stalled):
+                    return table.owner(7)
+
+            eventually(owner_now, "the table is current")
 
 
 def test_the_next_release_can_still_be_made_of_these_sources(tmp_path):

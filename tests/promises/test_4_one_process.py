@@ -23,6 +23,18 @@ def leaders_are_home(pod):
     return all(g.leader >= 0 and status.servers[g.leader].cell == g.cell for g in status.groups)
 
 
+def test_a_ping_names_the_groups_that_a_server_rescues(make_pod):
+    """By that a client finds the one server that can answer, among many that are not ready."""
+    pod = make_pod(servers=10)
+    pod.settles()
+    status = pod.status()
+    others = {id for id, group in enumerate(status.groups) if group.cell != status.servers[0].cell}
+    assert others
+    for process in pod.processes[1:]:
+        process.kill()
+    eventually(lambda: set(pod.call("Ping", pb.PingRequest()).rescued_groups) == others, "it does")
+
+
 @pytest.mark.parametrize(
     "harm, undo", [(Program.kill, Program.start), (Program.pause, Program.resume)]
 )

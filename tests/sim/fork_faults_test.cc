@@ -137,7 +137,7 @@ TEST_F(BadSpareInMidFork, IsNamedByTheNextProcessIfTheFirstDies) {
   follow_advice();
 }
 
-// These two are about the oracle. A recovery may find a memory gone, and fork as it comes back.
+// These three are about the oracle. A recovery may find a memory gone, and fork as it comes back.
 TEST_F(BadSpareInMidFork, ExcusesAnotherForkIfItSeemedDeadDuringTheBallot) {
   at_first_write([&] { pod.memory(spare).pause(); });
   recover();
@@ -159,6 +159,30 @@ TEST_F(BadSpareInMidFork, ExcusesNoOtherForkBeforeTheWaitNorByAShortPause) {
   for (const ServerId id : pod.servers())
     EXPECT_FALSE(simulation.auditor.recoverability(GroupId(0)).is_fork_held_up(id, began));
   pod.memory(spare).resume();
+  scheduler.run_for(30s);
+}
+
+TEST_F(BadSpareInMidFork, ExcusesAnotherForkJustAfterADeathButNotLongAfter) {
+  const ServerId member = simulation.harness.layout.first_memories(GroupId(0)).back();
+  const auto excused = [&] {
+    const Recoverability oracle = simulation.auditor.recoverability(GroupId(0));
+    return std::ranges::count_if(pod.servers(), [&](ServerId id) {
+      return oracle.is_fork_held_up(id, simulation.harness.now());
+    });
+  };
+  at_first_write([&] { pod.memory(spare).set_disk(memory::Access::kFailed); });
+  recover();
+  EXPECT_EQ(excused(), 0);
+  pod.memory(member).die(Death::kKilled);
+  scheduler.run_for(200ms);
+  pod.memory(member).start(Back::kIntact);
+  scheduler.run_for(10ms);
+  EXPECT_EQ(excused(), pod.processes.size());
+  scheduler.run_for(3s);
+  EXPECT_EQ(excused(), 0);
+  // Nor does the pod fork again then: the oracle would fail the run.
+  recover();
+  pod.memory(spare).set_disk(memory::Access::kDone);
   scheduler.run_for(30s);
 }
 

@@ -167,12 +167,14 @@ LivenessChecker::Complaint LivenessChecker::complain_of_resumable(GroupId group,
 // After a loss, shards that have sets wait for an operator, who here confirms each as it is.
 void LivenessChecker::end_doubts(GroupId group) {
   const Epoch lost = auditor_.lost_through(group);
-  const std::vector<ownership::Value> values = auditor_.values_in_force(group);
-  for (uint32_t index = 0; index < values.size() && lost != Epoch(0); ++index) {
+  const size_t shards = auditor_.values_in_force(group).size();
+  for (uint32_t index = 0; index < shards && lost != Epoch(0); ++index) {
     const uint32_t shard = harness_.layout.shard_at(group, index);
     const ownership::CandidateSet set = auditor_.sets.set_of(shard);
-    const bool is_vacant = values[index].primary == ownership::kNoPrimary;
-    if (!is_vacant || set.version == 0 || doubts_ended_[shard] == lost) continue;
+    if (set.version == 0 || doubts_ended_[shard] == lost) continue;
+    // One that has had a primary since must find the next without help.
+    if (!auditor_.is_in_tenure(shard, ServerId(ownership::kNoPrimary), lost + 1)) continue;
+    harness_.count("sets confirmed after a loss");
     const pod::SetCandidatesCall call{{}, {{shard, Epoch(0), set.version, set.servers}}};
     auditor_.sets.asked({}, call.entries[0]);
     pod_.any_process().call([=, this](pod::Node& node) {

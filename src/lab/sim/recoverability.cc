@@ -47,7 +47,7 @@ bool Recoverability::is_fork_held_up(ServerId process, Instant since) const {
     if (held && (!newest || outranks(*held, *newest))) newest = std::move(held);
   }
   if (!newest || !newest->record.starts_branch()) return false;
-  const bool may_give_up = may_give_up_on_disks(newest->record, process);
+  const bool may_give_up = may_give_up_on_disks(newest->record, process, since);
   return std::ranges::any_of(memories_of(newest->record), [&](ServerId id) {
     const Memory& memory = pod_.memory(id);
     return memory.seemed_dead_since(since) || pod_.wire.is_parted(process, id) ||
@@ -56,8 +56,10 @@ bool Recoverability::is_fork_held_up(ServerId process, Instant since) const {
 }
 
 // The wait is 16 s as shipped. It begins in the step that posts the fork, so a beat is allowed for.
-// A recovery that a death has called for need not wait, though that memory is back.
-bool Recoverability::may_give_up_on_disks(const Record& fork, ServerId process) const {
+// A recovery that a death has called for need not wait, though that memory is back. It rests on a
+// survey that is as old as a call may wait for its preview, at most.
+bool Recoverability::may_give_up_on_disks(const Record& fork, ServerId process,
+                                          Instant began) const {
   const consensus::Ballot ballot = fork.forks.back().ballot;
   const auto [first, end] = proposals_.by_position.equal_range(fork.position);
   const auto found =
@@ -66,7 +68,8 @@ bool Recoverability::may_give_up_on_disks(const Record& fork, ServerId process) 
   const Instant posted = found->second->posted_at;
   const auto& tuning = pod_.harness.plan.tuning;
   const bool has_waited = pod_.harness.now() - posted >= 16 * tuning.patience - tuning.heartbeat;
-  const auto has_died = [&](ServerId id) { return pod_.memory(id).seemed_dead_since(posted); };
+  const Instant surveyed = std::max(posted, began - 2 * tuning.patience);
+  const auto has_died = [&](ServerId id) { return pod_.memory(id).seemed_dead_since(surveyed); };
   return (has_waited && consensus::proposer_of(ballot) == process) ||
          std::ranges::any_of(memories_of(fork), has_died);
 }

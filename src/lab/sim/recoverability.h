@@ -21,7 +21,7 @@ class Recoverability {
 
   // Whether the newest record is a fork, which needs all its memories, and this process may replace
   // it. Any may, if one of them is cut off or has seemed dead since then. For a disk that is full
-  // or hangs only the process that forked may, after its wait, or one that a death has called on.
+  // or hangs only the process that forked may, after its wait, or any just after a death.
   bool is_fork_held_up(ServerId process, Instant since) const;
   // Whether the memories that are running have all that a takeover needs; or, given a
   // process, those of them that it is not cut off from.
@@ -39,7 +39,7 @@ class Recoverability {
  private:
   using Newest = std::map<ServerId, std::optional<consensus::Accepted>>;  // By memory.
 
-  bool may_give_up_on_disks(const consensus::Record& fork, ServerId process) const;
+  bool may_give_up_on_disks(const consensus::Record& fork, ServerId process, Instant began) const;
   bool can_load(const consensus::Record& record, const Newest& newest_of) const;
 
   Pod& pod_;
