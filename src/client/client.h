@@ -73,7 +73,8 @@ class Client {
   // The first epoch that a proposal for the shard, made now, is in time for. It asks the pod, so it
   // is right whatever this machine's clock says, and also while some logs are ahead of time.
   Reply<uint64_t> coming_epoch(uint32_t shard, Timeout timeout = {});
-  // The latest of those, of all shards. A group that is over 64 ticks behind another refuses it.
+  // That of most cells, or of the log that is furthest ahead. A group that is over 64 ticks behind
+  // that refuses it.
   Reply<uint64_t> coming_epoch(Timeout timeout = {});
   // The time by the clocks that make epochs tick, which may not be this machine's. It costs no
   // call. Empty until a server has told it.

@@ -12,24 +12,32 @@ constexpr Duration kTimeToPropose = 100ms;
 // One that is over 64 ticks away is refused.
 constexpr int kMostEpochsToPropose = 50;
 
-// The time since genesis by which the shard's epochs tick.
-Duration age_of(const v1::StatusResponse& pod, std::optional<uint32_t> shard) {
+struct Age {
+  Duration since_genesis;
+  // The time of a log that is ahead moves in steps, and the next may come at any moment.
+  bool is_ahead = false;
+};
+
+// Of the time by which the shard's epochs tick.
+Age age_of(const v1::StatusResponse& pod, std::optional<uint32_t> shard) {
   const auto* group =
       shard && !pod.groups().empty() ? &pod.groups()[*shard % pod.groups_size()] : nullptr;
-  if (!group || !group->led()) return Duration(pod.pod_time_unix_ns() - pod.genesis_unix_ns());
-  if (group->ahead_ms() > 0) return group->settled_epoch() * pod.epoch_ms() * 1ms;
-  return Duration(pod.memories_time_unix_ns() - pod.genesis_unix_ns()) -
-         static_cast<int64_t>(group->behind_ms()) * 1ms;
+  if (!group || !group->led()) {
+    return {Duration(pod.pod_time_unix_ns() - pod.genesis_unix_ns()),
+            pod.pod_time_unix_ns() > pod.memories_time_unix_ns()};
+  }
+  if (group->ahead_ms() > 0) return {group->settled_epoch() * pod.epoch_ms() * 1ms, true};
+  if (group->time_unix_ns() != 0) return {Duration(group->time_unix_ns() - pod.genesis_unix_ns())};
+  return {Duration(pod.memories_time_unix_ns() - pod.genesis_unix_ns()) -
+          static_cast<int64_t>(group->behind_ms()) * 1ms};
 }
 
 }  // namespace
 
 uint64_t coming_epoch_in(const v1::StatusResponse& pod, std::optional<uint32_t> shard) {
   const Duration epoch_length = pod.epoch_ms() * 1ms;
-  const Duration age = age_of(pod, shard);
+  const auto [age, is_ahead] = age_of(pod, shard);
   const Duration margin = std::min(kTimeToPropose, epoch_length * kMostEpochsToPropose);
-  // The time of a log that is ahead moves in steps, and the next may come at any moment.
-  const bool is_ahead = age > Duration(pod.memories_time_unix_ns() - pod.genesis_unix_ns());
   return std::max(age + margin, Duration::zero()) / epoch_length + (is_ahead ? 2 : 1);
 }
 

@@ -159,6 +159,7 @@ void Link::settle_on(size_t server, Instant now) {
   lenience_ = restless ? std::min(lenience_ * 2, kMostLenience) : 2;
   rest();
   if (std::ranges::count(servers_.others(), server) > 0) servers_.make_standby(server);
+  if (!apart_from_) servers_.take_time_from(server);
   server_ = server;
   moved_at_ = strained_at_ = heard_at_ = pinged_at_ = now;
   moved_();

@@ -59,14 +59,18 @@ uint64_t Servers::epoch_ahead(uint32_t group) const {
 Duration Servers::lag_of(uint32_t group) const {
   const std::lock_guard lock(ahead_mutex_);
   const auto found = behind_.find(group);
-  return found != behind_.end() && clock_now() < found->second.lapses ? found->second.length : 0ns;
+  if (found == behind_.end() || clock_now() >= found->second.lapses) return 0ns;
+  const Lag& lag = found->second;
+  // It was measured by its teller's time, and counts only as far as ours is late too.
+  const Duration lead = std::max(lag.tellers_time_ahead - pod_time_ahead_.load(), 0ns);
+  return std::max(lag.length - lead, 0ns);
 }
 
 // The server read the time at some moment since it was asked. A reply may have waited in the same
 // queue as the epochs, and must not hide their age. So the estimate begins with the earliest such
 // moment, and moves only as far as a reply proves it wrong. It goes by the server's uptime, since a
 // leap of the pod's time would pass for a reply that had waited less. Release 0.2.0 gives none.
-Instant Servers::note_time(const v1::PingResponse& pod, Instant asked_at) {
+Instant Servers::note_time(size_t server, const v1::PingResponse& pod, Instant asked_at) {
   const Duration time(pod.memories_time_unix_ns());
   if (time == 0ns) return clock_now();
   const Duration uptime = pod.uptime_ns() != 0 ? Duration(pod.uptime_ns()) : time;
@@ -76,7 +80,7 @@ Instant Servers::note_time(const v1::PingResponse& pod, Instant asked_at) {
   Instant& started_at = known->second;
   const Instant told_at = std::clamp(started_at + uptime, asked_at, clock_now());
   started_at = told_at - uptime;
-  pod_time_ahead_ = time - told_at.time_since_epoch();
+  if (server == timekeeper_ || !pod_time()) pod_time_ahead_ = time - told_at.time_since_epoch();
   return told_at;
 }
 
@@ -91,7 +95,8 @@ void Servers::note_ahead(const v1::PingResponse& pod, Instant told_at) {
   }
   for (const auto& one : pod.behind_ms()) {
     const std::lock_guard lock(ahead_mutex_);
-    behind_[one.first] = {static_cast<int64_t>(one.second) * 1ms, told_at + kPingTimeout};
+    behind_[one.first] = {static_cast<int64_t>(one.second) * 1ms, told_at + kPingTimeout,
+                          Duration(pod.memories_time_unix_ns()) - told_at.time_since_epoch()};
   }
 }
 
@@ -174,7 +179,7 @@ Reply<v1::PingResponse> Servers::judge(size_t server, Reply<v1::PingResponse> re
   connections_[server].rejects = false;
   rejection_ = grpc::Status::OK;
   if (!pod_) pod_ = *reply;
-  note_ahead(*reply, note_time(*reply, asked_at));
+  note_ahead(*reply, note_time(server, *reply, asked_at));
   learn_servers(*reply);
   return reply;
 }

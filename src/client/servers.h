@@ -66,6 +66,8 @@ class Servers {
   const grpc::Status& rejection() const { return rejection_; }
   // Whether every server has done so, and taken none since.
   bool all_reject() const;
+  // Cells may differ on the time, so only one server's is taken.
+  void take_time_from(size_t server) { timekeeper_ = server; }
   // These three from any thread.
   std::optional<WallTime> pod_time() const;
   uint64_t epoch_ahead(uint32_t group) const;
@@ -129,12 +131,13 @@ class Servers {
   struct Lag {
     Duration length{};
     Instant lapses;
+    Duration tellers_time_ahead{};  // Of the monotonic clock.
   };
 
   const std::string& pod_id() const { return pod_ ? pod_->pod_id() : options_.pod_id; }
   Reply<v1::PingResponse> judge(size_t server, Reply<v1::PingResponse> reply, Instant asked_at);
   // Returns when the server spoke.
-  Instant note_time(const v1::PingResponse& pod, Instant asked_at);
+  Instant note_time(size_t server, const v1::PingResponse& pod, Instant asked_at);
   void note_ahead(const v1::PingResponse& pod, Instant told_at);
   void learn_servers(const v1::PingResponse& pod);
   Connection& connection(size_t server);
@@ -158,6 +161,7 @@ class Servers {
   grpc::Status rejection_;
   uint64_t next_map_version_ = 0;
   std::map<uint32_t, Instant> started_at_;  // Of each server's process, by id.
+  std::optional<size_t> timekeeper_;
   std::atomic<Duration> pod_time_ahead_{};  // Of the monotonic clock. 0: not known.
   mutable std::mutex ahead_mutex_;
   std::map<uint32_t, Ahead> ahead_;  // By group.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -28,6 +29,8 @@ inline constexpr size_t kWeightOfQuery = 16;
 inline constexpr size_t kWeightOfList = 4;
 // A proposal for an epoch that is more ticks away than this is refused.
 inline constexpr uint64_t kMaxTicksAhead = 64;
+// A log that is ahead of time settles one epoch in the time of so many.
+inline constexpr int kSlowdownWhileAhead = 2;
 // Nothing waits longer for a slow disk. One that has hung is as good as none.
 inline constexpr Duration kLongestDelay = 1min;
 
@@ -203,7 +206,9 @@ struct Settled {
   Epoch ahead;  // Not 0: the group's newest settled epoch, which the pod's time does not tell.
   Epoch quiet_through;  // Not 0: a long run of epochs follows in which nothing changes, up to this.
   uint64_t skipped = 0;  // Such epochs just before this one. It never leaves the process.
-  TENURE_FIELDS(group, epoch, shards, primaries, tags, previous, renewed, ahead, quiet_through)
+  std::optional<WallTime> leaders_time;  // In the last of a leader's reply: when it answered.
+  TENURE_FIELDS(group, epoch, shards, primaries, tags, previous, renewed, ahead, quiet_through,
+                leaders_time)
 };
 
 // These shards' instances of `epoch` are decided and in force, ahead of its tick.
@@ -314,11 +319,15 @@ struct GroupStatus {
   std::vector<ServerId> drained_named_ahead;  // On request: by a decision for a coming epoch.
   // Its members may have yet to copy history that lies only in cells which it has left.
   bool needs_former_cells = false;
+  // When it answered: its leader's idea of the pod's time, and the time by which its epochs tick.
+  std::optional<WallTime> leaders_time;
+  std::optional<WallTime> ticks_time;
   TENURE_FIELDS(id, leader, ballot, memories, voting, whole, filled, settled_epoch, settle_time,
                 trouble, needs_recovery, map_version, needs_old_members, sealed, log_ahead,
                 awaiting_vouch, resumed_on_trust, shards_failed_over, stranded, holdings,
                 shards_without_primary, shown_settled, outranked, shrunk, led, highest_listed,
-                log_behind, withheld, drained_named_ahead, needs_former_cells)
+                log_behind, withheld, drained_named_ahead, needs_former_cells, leaders_time,
+                ticks_time)
 };
 
 struct ServerStatus {
@@ -371,6 +380,12 @@ struct PodStatus {
   std::optional<MapStatus> map;  // Empty if the reconciler is new, or did not answer.
   WallTime time;                 // By the memories' clocks.
   std::vector<Death> verdicts;   // The newest that this process knows of, the oldest first.
+  // By how much each group's two times are ahead of `time`, if it told them.
+  struct Skew {
+    Duration of_leader{};
+    Duration of_ticks{};
+  };
+  std::map<GroupId, Skew> skews;
 };
 
 struct Readiness {

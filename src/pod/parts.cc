@@ -148,6 +148,8 @@ void Node::Parts::beat() {
   splitter.beat();
   shared_status.beat();
   relays.beat();
+  // One that may seal has the clocks of its groups' memories, and heeds no others.
+  if (!home.leads_any_group() && rescue.rescued_cells().empty()) relays.borrow_clocks();
   tend_notices();
   map_check.beat();
   roll_caller.beat();

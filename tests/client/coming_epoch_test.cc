@@ -30,6 +30,15 @@ TEST(ComingEpoch, IsThatOfTheShardsOwnGroup) {
   EXPECT_EQ(coming_epoch_in(pod), 3002);
 }
 
+TEST(ComingEpoch, GoesByTheClocksOfTheGroupsOwnMemories) {
+  v1::StatusResponse pod = pod_with_epochs_of(200);
+  pod.mutable_groups(0)->set_time_unix_ns(31'000'000'000);
+  pod.mutable_groups(1)->set_time_unix_ns(7'000'000'000);
+  pod.mutable_groups(1)->set_behind_ms(4000);
+  EXPECT_EQ(coming_epoch_in(pod, 0), 151);
+  EXPECT_EQ(coming_epoch_in(pod, 1), 31);
+}
+
 TEST(ComingEpoch, IsNeverSoFarAwayAsToBeRefused) {
   EXPECT_LE(coming_epoch_in(pod_with_epochs_of(1)), 10'000 + 64);
 }

@@ -1,14 +1,17 @@
 """Tables and watches on real pods: each carries on, or says why it cannot."""
 
+import contextlib
 import itertools
 import json
 import subprocess
+import time
 
 import grpc
 import pytest
 import tenure
 import tenure_pb2 as pb
 from local_pod import SLOW_TO_SUSPECT, TENURE, eventually
+from tenure.pod_clock import PodClock
 from test_changes import server
 from test_operator import port_of
 
@@ -158,6 +161,45 @@ def test_a_client_finds_the_coming_epoch_of_a_log_that_is_ahead_of_time(pod):
         table.wait_for(client.coming_epoch())
         assert table.last_known(3).epoch > far
         eventually(lambda: complaint_of(table) is None, "the table counts as current")
+
+
+@pytest.mark.parametrize("by_ms", [3_600_000, -3_600_000])
+def test_a_server_whose_cell_has_wrong_clocks_gives_the_coming_epoch_of_others(make_pod, by_ms):
+    pod = make_pod(servers=24, racks=8, shards=48, **SLOW_TO_SUSPECT)
+    status = pod.status()
+    wrong = [server.id for server in status.servers if server.cell == 2]
+    shard = next(group.id for group in status.groups if group.cell == 0)
+    pick = "ids:" + ",".join(map(str, wrong))
+    pod.cli("fault", "skew", "--what=memory", "--pick", pick, f"--by-ms={by_ms}")
+    tags = itertools.count(1)
+
+    def is_misled():
+        return abs(client.ping().memories_time_unix_ns - status.now_unix_ns) > abs(by_ms) * 500_000
+
+    def moves(epoch):
+        value = tenure.Value(primary=2, tag=next(tags))
+        return client.propose(epoch, {shard: value})[0].value == value
+
+    def answers(table):
+        with contextlib.suppress(tenure.Stalled):
+            return table.owner(shard)
+
+    address = pod.json["servers"][wrong[-1]]["grpc"]
+    with tenure.Client([address], token=pod.json["token"], learn_servers=False) as client:
+        eventually(is_misled, "the server goes by its cell")
+        eventually(lambda: moves(client.coming_epoch(shard)), "a move for the shard's epoch wins")
+        eventually(lambda: moves(client.coming_epoch()), "so does one for the pod's")
+        with tenure.Primaries(client) as table:
+            eventually(lambda: answers(table), "a table answers")
+
+
+def test_a_standby_whose_clocks_are_ahead_changes_neither_the_time_nor_what_is_late():
+    clock, true_ns = PodClock(), 10**18
+    clock.note(pb.PingResponse(memories_time_unix_ns=true_ns), time.monotonic())
+    ahead = {"server": 1, "memories_time_unix_ns": true_ns + 3600 * 10**9}
+    for _ in range(2):
+        clock.note(pb.PingResponse(behind_ms={0: 3_600_000}, **ahead), time.monotonic(), False)
+    assert clock.now() < true_ns / 1e9 + 1800 and clock.lag_of(0) < 1800
 
 
 def test_each_shard_has_a_coming_epoch_while_one_cell_is_ahead(make_pod):

@@ -91,6 +91,144 @@ TEST_P(FurthestEpoch, TakesAProposalThatComesAMomentEarlyByItsGroupsClocks) {
 
 INSTANTIATE_TEST_SUITE_P(AtOnce, FurthestEpoch, testing::Bool());
 
+// A proposal through the last process, which is made 60 ticks ahead.
+class LongWait : public testing::Test {
+ protected:
+  static Plan plan() {
+    Plan plan = calm_plan(1, 5, 5, 1);
+    plan.load = {};
+    return plan;
+  }
+
+  LongWait() { run_for(1s); }
+  void run_for(Duration length) { simulation.harness.scheduler.run_for(length); }
+  void propose() {
+    const Epoch epoch = simulation.harness.epoch() + 60;
+    simulation.clients.answer_checker().proposed({epoch, 0}, {3, 7}, false);
+    simulation.pod.processes.back().call([this, epoch](pod::Node& node) {
+      ASSERT_TRUE(node.propose({epoch, {0}, {3}, {7}}, [&](const pod::Answers& answers) {
+        outcome = answers.outcomes[0];
+      }));
+    });
+  }
+
+  std::optional<pod::Outcome> outcome;
+  Simulation simulation{plan()};
+};
+
+TEST_F(LongWait, OutlastsTimeoutsThatRanSlowWhenItBegan) {
+  for (int stall = 0; stall < 6; ++stall) {
+    simulation.pod.processes[3].pause();
+    run_for(plan().tuning.timeout * 2);
+    simulation.pod.processes[3].resume();
+    run_for(plan().tuning.timeout / 2);
+  }
+  propose();
+  run_for(13s);
+  EXPECT_EQ(outcome, pod::Outcome::kDecided);
+}
+
+TEST_F(LongWait, OutlastsAStepBackOfTheClocks) {
+  propose();
+  run_for(100ms);
+  for (Memory& memory : simulation.pod.memories) memory.skew(-1h);
+  run_for(26s);
+  EXPECT_EQ(outcome, pod::Outcome::kDecided);
+}
+
+// The parameter: the number of servers, of which all but eight are in a cell too small for a group.
+class SmallCell : public testing::TestWithParam<uint32_t> {
+ protected:
+  static Plan plan() {
+    Plan plan = calm_plan(1, GetParam(), 7, 8);
+    plan.load = {};
+    return plan;
+  }
+
+  double error_ms_after(Duration length) {
+    simulation.harness.scheduler.run_for(length);
+    return in_ms(pod.processes.back().node().readiness().time -
+                 pod.processes.front().node().readiness().time);
+  }
+
+  Simulation simulation{plan()};
+  Pod& pod = simulation.pod;
+};
+
+TEST_P(SmallCell, GoesByNoClockOfItsOwn) {
+  pod.processes.back().skew(-3s);
+  for (uint32_t id = 8; id < std::min(GetParam(), 10U); ++id) pod.memories[id].skew(-3s);
+  pod.processes.back().crash();
+  pod.processes.back().start();
+  EXPECT_NEAR(error_ms_after(1s), 0, 50);
+}
+
+TEST_P(SmallCell, FollowsAStepOfThePodsClocks) {
+  EXPECT_NEAR(error_ms_after(5s), 0, 50);
+  for (Memory& memory : pod.memories) memory.skew(10s);
+  EXPECT_NEAR(error_ms_after(1s), 0, 50);
+}
+
+INSTANTIATE_TEST_SUITE_P(Servers, SmallCell, testing::Values(9, 10, 11));
+
+// The clocks of the last process's cell go 20 s ahead. It watches a server's shards.
+class CellAhead : public testing::Test {
+ protected:
+  static Plan plan(bool has_fanout_caches) {
+    Plan plan = calm_plan(1, 24, 5, 48);
+    plan.load = {};
+    if (has_fanout_caches) plan.tuning.most_cells_without_fanout_cache = 1;
+    return plan;
+  }
+
+  explicit CellAhead(bool has_fanout_caches = false) : simulation(plan(has_fanout_caches)) {
+    run_for(1s);
+    process.call([](pod::Node& node) {
+      ASSERT_TRUE(node.watch({.primary = 3}, {[](const pod::SharedEpochs&) { return true; }}));
+    });
+    const pod::Layout& layout = process.node().layout();
+    for (const ServerId id : layout.servers_in(layout.cell_of(process.id())))
+      simulation.pod.memories[id.value].skew(20s);
+    run_for(3s);
+  }
+  void run_for(Duration length) { simulation.harness.scheduler.run_for(length); }
+  // By how much its pings tell a table to expect the first group's epochs late.
+  Duration lag_told() const {
+    for (const auto& [group, lag] : process.node().readiness().behind) {
+      if (group == GroupId(0)) return lag;
+    }
+    return 0s;
+  }
+
+  std::optional<pod::Outcome> outcome;
+  Simulation simulation;
+  Process& process = simulation.pod.processes.back();
+};
+
+TEST_F(CellAhead, TellsTablesThatOtherCellsAreNotLate) {
+  EXPECT_NEAR(in_seconds(lag_told()), 20, 0.5);
+}
+
+TEST_F(CellAhead, WaitsForTheTickOfAnotherCell) {
+  const Epoch epoch = simulation.auditor.settled(GroupId(0)) + 20;
+  simulation.clients.answer_checker().proposed({epoch, 0}, {3, 7}, false);
+  process.call([&](pod::Node& node) {
+    ASSERT_TRUE(node.propose({epoch, {0}, {3}, {7}},
+                             [&](const pod::Answers& answers) { outcome = answers.outcomes[0]; }));
+  });
+  run_for(5s);
+  EXPECT_EQ(outcome, pod::Outcome::kDecided);
+}
+
+class DISABLED_CachesInCellAhead : public CellAhead {
+ protected:
+  DISABLED_CachesInCellAhead() : CellAhead(true) {}
+};
+
+TEST_F(DISABLED_CachesInCellAhead, TellTablesThatOtherCellsAreNotLate) {
+  EXPECT_NEAR(in_seconds(lag_told()), 20, 0.5);
+}
+
 // The pod's time is that of the other cell, which the group cannot reach.
 TEST(DISABLED_HeldBackGroup, TakesAMoveForThePodsComingEpoch) {
   Plan plan = calm_plan(1, 10, 5, 10);

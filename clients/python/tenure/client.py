@@ -183,21 +183,24 @@ class Client:
         """The first epoch that a proposal for the shard, made now, is in time for.
 
         It asks the pod, so it is right whatever this machine's clock says, and also while some logs
-        are ahead of time. Without a shard it is the latest of all, which a group refuses if it is
-        over 64 ticks behind another.
+        are ahead of time. Without a shard it is that of most cells, or of the log that is furthest
+        ahead, which a group refuses if it is over 64 ticks behind that.
         """
         pod = self.status()
         epoch_ns = pod.epoch_ms * 1_000_000
         group = None if shard is None else pod.groups[shard % len(pod.groups)]
         if group is None or not group.led:
             time_ns = pod.pod_time_unix_ns
+            is_ahead = time_ns > pod.memories_time_unix_ns
         elif group.ahead_ms:
             time_ns = pod.genesis_unix_ns + group.settled_epoch * epoch_ns
+            is_ahead = True
         else:
-            time_ns = pod.memories_time_unix_ns - group.behind_ms * 1_000_000
+            time_ns = group.time_unix_ns or pod.memories_time_unix_ns - group.behind_ms * 1_000_000
+            is_ahead = False
         margin_ns = min(_TIME_TO_PROPOSE_NS, _MOST_EPOCHS_TO_PROPOSE * epoch_ns)
         # The time of a log that is ahead moves in steps, and the next may come at any moment.
-        steps = 2 if time_ns > pod.memories_time_unix_ns else 1
+        steps = 2 if is_ahead else 1
         return max(time_ns + margin_ns - pod.genesis_unix_ns, 0) // epoch_ns + steps
 
     def pod_time(self) -> float | None:

@@ -413,7 +413,7 @@ class Link:
             self._pod = self._pod or pod
             with self._changed:
                 self._answering[address] = pod
-            self.clock.note(pod, self._pinged_at[address])
+            self.clock.note(pod, self._pinged_at[address], address == self._address)
             self._learn(pod)
             yield address
 

@@ -17,15 +17,22 @@ class _Ahead(NamedTuple):
     pace_s: float = 0.0
 
 
+class _Lag(NamedTuple):
+    length_s: float
+    lapses_at: float
+    tellers_offset_s: float  # From the monotonic clock.
+
+
 class PodClock:
     def __init__(self) -> None:
         self._offset_s: float | None = None  # From the monotonic clock.
         self._started_at: dict[int, float] = {}  # Of each server's process, by id.
         self._ahead: dict[int, _Ahead] = {}  # By group.
-        self._lags: dict[int, tuple[float, float]] = {}  # Likewise, and when each lapses.
+        self._lags: dict[int, _Lag] = {}  # Likewise.
 
-    def note(self, pod: pb.PingResponse, asked_at: float) -> None:
-        told_at = self._note_time(pod, asked_at)
+    def note(self, pod: pb.PingResponse, asked_at: float, is_in_use: bool = True) -> None:
+        """Cells may differ on the time, so only that of the server in use is taken."""
+        told_at = self._note_time(pod, asked_at, is_in_use)
         age_s = (pod.memories_time_unix_ns - pod.genesis_unix_ns) / 1e9
         epoch_s = max(pod.epoch_ms, 1) / 1000
         for group, epoch in pod.ahead.items():
@@ -33,7 +40,8 @@ class PodClock:
                 ticks_at = told_at + epoch * epoch_s - age_s
                 self._ahead[group] = _Ahead(epoch, told_at, ticks_at, 2 * epoch_s)
         for group, lag_ms in pod.behind_ms.items():
-            self._lags[group] = lag_ms / 1000, told_at + _LAG_LASTS_S
+            offset_s = pod.memories_time_unix_ns / 1e9 - told_at
+            self._lags[group] = _Lag(lag_ms / 1000, told_at + _LAG_LASTS_S, offset_s)
 
     def now(self) -> float | None:
         return None if self._offset_s is None else time.monotonic() + self._offset_s
@@ -45,10 +53,14 @@ class PodClock:
         return ahead.epoch + int((now - ahead.told_at) / ahead.pace_s)
 
     def lag_of(self, group: int) -> float:
-        lag_s, lapses_at = self._lags.get(group, (0.0, 0.0))
-        return lag_s if time.monotonic() < lapses_at else 0.0
+        lag = self._lags.get(group)
+        if not lag or time.monotonic() >= lag.lapses_at:
+            return 0.0
+        # It was measured by its teller's time, and counts only as far as ours is late too.
+        lead_s = max(lag.tellers_offset_s - (self._offset_s or 0.0), 0.0)
+        return max(lag.length_s - lead_s, 0.0)
 
-    def _note_time(self, pod: pb.PingResponse, asked_at: float) -> float:
+    def _note_time(self, pod: pb.PingResponse, asked_at: float, is_in_use: bool) -> float:
         """Returns when the server read the time, which was at some moment since it was asked.
 
         A reply may have waited in the same queue as the epochs, and must not hide their age. So the
@@ -67,5 +79,6 @@ class PodClock:
             return asked_at
         told_at = min(max(expected_at, asked_at), time.monotonic())
         self._started_at[pod.server] = told_at - uptime_s
-        self._offset_s = time_s - told_at
+        if is_in_use or self._offset_s is None:
+            self._offset_s = time_s - told_at
         return told_at

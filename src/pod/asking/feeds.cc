@@ -19,6 +19,7 @@ class Feeds::Source : public std::enable_shared_from_this<Source> {
   struct Query {
     QueryId id;
     bool rationed = false;
+    Instant asked;  // On the monotonic clock.
   };
 
   Source(Feeds& feeds, const Feed::Key& key)
@@ -135,7 +136,8 @@ void Feeds::ask_leader(Source& source, GroupId group, bool rationed) {
     return true;
   };
   TENURE_CHECK(!source.queries.contains(group));
-  source.queries[group] = {router_.ask(group, request, tick_of(awaited), on_reply), rationed};
+  source.queries[group] = {router_.ask(group, request, tick_of(awaited), on_reply), rationed,
+                           context_.clock.monotonic()};
   ration_for(topic, group).open += rationed ? 1 : 0;
 }
 
@@ -159,7 +161,11 @@ bool Feeds::take(Source& source, GroupId group, Reply& reply) {
   } else if (newest && feed.key.topic.is_newest()) {
     feed.add_newest(group, newest->epoch);
   } else if (epochs && !feed.key.topic.is_newest()) {
-    if (!epochs->empty()) note_ahead(group, epochs->back().ahead);
+    if (!epochs->empty()) {
+      const Settled& last = epochs->back();
+      if (last.leaders_time) note_time(group, *last.leaders_time, source.queries.at(group).asked);
+      note_ahead(group, last.ahead);
+    }
     entries = feed.add(group, std::move(*epochs));
   }
   if (feed.known().has(group)) {
@@ -201,9 +207,24 @@ void Feeds::note_ahead(GroupId group, Epoch epoch) {
   if (epoch >= context_.current_epoch()) {
     ahead_[group] = std::max(ahead_[group], epoch);
   } else {
-    behind_[group] = {context_.clock.time() - context_.layout.tick_of(epoch),
-                      context_.now() + context_.layout.shape().epoch + context_.tuning.patience};
+    note_behind(group, context_.clock.time() - context_.layout.tick_of(epoch));
   }
+}
+
+// A group that keeps the time of its own cell seems late here, if this cell's clocks are ahead. It
+// takes a while to be sure, since no two processes see a leap of all clocks at once.
+void Feeds::note_time(GroupId group, WallTime leaders_time, Instant asked) {
+  const Duration lag = -context_.clock.skew_of(leaders_time, asked);
+  if (lag <= context_.layout.shape().epoch) {
+    skewed_since_.erase(group);
+    return;
+  }
+  const Instant since = skewed_since_.try_emplace(group, context_.now()).first->second;
+  if (context_.now() - since >= context_.tuning.timeout) note_behind(group, lag);
+}
+
+void Feeds::note_behind(GroupId group, Duration lag) {
+  behind_[group] = {lag, context_.now() + context_.layout.shape().epoch + context_.tuning.patience};
 }
 
 std::vector<std::pair<GroupId, Duration>> Feeds::behind() const {

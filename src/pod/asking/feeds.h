@@ -66,6 +66,8 @@ class Feeds {
   void end_query(Source& source, GroupId group);
   void keep(Source& source, const GroupSet& groups, size_t entries);
   void note_ahead(GroupId group, Epoch epoch);
+  void note_time(GroupId group, WallTime leaders_time, Instant asked);
+  void note_behind(GroupId group, Duration lag);
   void forget_old();
 
   const Context& context_;
@@ -78,6 +80,7 @@ class Feeds {
   std::multimap<Instant, std::pair<Weak, GroupId>> refused_;  // By when to ask again.
   std::map<GroupId, Epoch> ahead_;
   std::map<GroupId, Lag> behind_;
+  std::map<GroupId, Instant> skewed_since_;
   std::vector<CallId> woken_;
   std::map<Feed::Key, Held> coming_;
   size_t entries_kept_ = 0;

@@ -207,12 +207,15 @@ void Splitter::send(CallId id, Part part, ProposeRequest propose, Instant not_be
 
 Instant Splitter::await_tick(Call& call, Epoch epoch) {
   const Epoch furthest = context_.current_epoch() + kMaxTicksAhead;
-  const Instant tick =
-      context_.clock.instant_of(context_.layout.tick_of(std::min(epoch, furthest)));
-  call.deadline = std::max(context_.now(), tick) + context_.tuning.patience;
-  if (tick > context_.now()) call.awaits = epoch;
+  const Epoch awaited = std::min(epoch, furthest);
+  const WallTime tick = context_.layout.tick_of(awaited);
+  const Duration wait = std::max(tick - context_.clock.time(), 0ns);
+  // The patience begins when beat() sees the tick. This is only a bound, which must hold however
+  // the rate of now() changes, and if the clocks are set back.
+  call.deadline = context_.now() + wait * kSlowdownWhileAhead + context_.tuning.patience;
+  if (wait > 0ns) call.awaits = awaited;
   // By this clock the leader will refuse it at once, but the leader's own may differ.
-  return epoch > furthest ? kLongAgo : tick;
+  return epoch > furthest ? kLongAgo : context_.clock.instant_of(tick);
 }
 
 std::vector<Splitter::Part> Splitter::split(std::span<const uint32_t> shards, size_t most_entries,
@@ -288,13 +291,19 @@ Accepted Splitter::status(CallId id, std::function<void(PodStatus)> done,
   ask(id, {}, MapRequest{}, kLongAgo, [pod = pod.get()](Reply& reply) {
     if (auto* map = std::get_if<std::optional<MapStatus>>(&reply)) pod->map = std::move(*map);
   });
+  const Instant asked = context_.clock.monotonic();
   for (GroupId group; group.value < layout.groups(); ++group) {
     pod->groups.push_back({.id = group,
                            .memories = layout.first_memories(group),
                            .trouble = "no process that reaches its memories answers"});
-    ask(id, group, request, kLongAgo, [pod = pod.get(), group](Reply& reply) {
+    ask(id, group, request, kLongAgo, [this, pod = pod.get(), group, asked](Reply& reply) {
       auto* status = std::get_if<GroupStatus>(&reply);
-      if (status && status->id == group) pod->groups[group.value] = std::move(*status);
+      if (!status || status->id != group) return;
+      if (status->leaders_time && status->ticks_time) {
+        pod->skews[group] = {context_.clock.skew_of(*status->leaders_time, asked),
+                             context_.clock.skew_of(*status->ticks_time, asked)};
+      }
+      pod->groups[group.value] = std::move(*status);
     });
   }
   return {};

@@ -84,4 +84,8 @@ Instant Clock::instant_of_past(WallTime when) const {
   return instant < paused_at_ ? std::min(instant + paused_for_, paused_at_) : instant;
 }
 
+Duration Clock::skew_of(WallTime told, Instant asked) const {
+  return told - std::clamp(told, time() - (monotonic_ - asked), time());
+}
+
 }  // namespace tenure::pod

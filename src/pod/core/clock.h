@@ -49,6 +49,10 @@ class Clock {
   // For something that has happened: no later than now(), and allowing for the last pause.
   Instant instant_of_past(WallTime when) const;
 
+  // By how much another's time is ahead of time(), beyond what a delay can explain. It was read at
+  // some moment since `asked`, which is on the monotonic clock.
+  Duration skew_of(WallTime told, Instant asked) const;
+
   const HostClocks& hosts() const { return hosts_; }
   // Once a beat: makes time() follow the hosts.
   void correct();

@@ -53,6 +53,25 @@ void Relays::beat() {
   });
 }
 
+void Relays::borrow_clocks() {
+  const Layout& layout = context_.layout;
+  if (layout.servers_in(context_.home).size() >= layout.shape().replicas ||
+      layout.is_removed(context_.self) ||
+      context_.now() < clocks_borrowed_ + context_.tuning.timeout) {
+    return;
+  }
+  clocks_borrowed_ = context_.now();
+  for (const ServerId memory : layout.map().map_replicas) {
+    if (is_at_hand(memory)) continue;
+    // A leader is alive and has a place there, whatever has become of the owner.
+    std::optional<ServerId> leader;
+    for (const GroupId group : layout.groups_in(layout.cell_of(memory))) {
+      if (!leader) leader = routes_.leader_of(group);
+    }
+    probe(memory, leader.value_or(memory));
+  }
+}
+
 void Relays::tend(ServerId memory, Way& way) {
   const Layout& layout = context_.layout;
   const Instant now = context_.now();
@@ -91,12 +110,12 @@ void Relays::probe(ServerId memory, ServerId neighbour) {
   const memory::Read read{{{}, memory::Region::kInfo}, memory::kInfoBytes};
   send(neighbour, memory, read, lifetime_.watch(),
        [=, this, asked = context_.clock.monotonic()](Answer& answer) {
-         const auto found = ways_.find(memory);
-         if (found == ways_.end() || !answer.status) return;
-         Way& way = found->second;
          auto info = answer.ok() ? memory::parse_info(answer.data) : std::nullopt;
          if (!info) return;
          memories_.note_time(memory, info->time, asked);
+         const auto found = ways_.find(memory);
+         if (found == ways_.end()) return;
+         Way& way = found->second;
          const Duration lapse = context_.now() - way.answered;
          const bool is_better = way.relay && !suits(*way.relay, way) && suits(neighbour, way);
          if (way.relay != neighbour && lapse < context_.pace.suspicion && !is_better) return;

@@ -23,6 +23,9 @@ class Relays {
   // By when a memory that is up has answered: its cell may have to be rescued first.
   static Duration time_to_reach(const Tuning& tuning) { return tuning.timeout * kTimeoutsToReach; }
   void beat();
+  // Once a beat. A cell that is too small for a group has too few clocks to outvote a wrong one, so
+  // its processes also read those of the map's memories.
+  void borrow_clocks();
 
   // As in consensus::Environment.
   void post(ServerId memory, memory::Verb verb, Lifetime::Watch caller, OnAnswer done);
@@ -66,6 +69,7 @@ class Relays {
   Ring& ring_;
   std::map<ServerId, Way> ways_;
   std::set<ServerId> old_relays_;  // By their last answers, they relay no read of kLosses.
+  Instant clocks_borrowed_ = kLongAgo;
   RelayedOpId last_id_;
   std::map<RelayedOpId, Pending> pending_;
   Lifetime lifetime_;

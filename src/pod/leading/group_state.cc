@@ -18,6 +18,14 @@ constexpr size_t kMostStatusRequests = 1 << 14;
 // It is all that a step has.
 constexpr uint64_t kEffortOfDeferredWork = 1 << 16;
 
+// An asker repeats its proposal after half its patience, so this leaves some to spare.
+constexpr int kWaitsInPatience = 3;
+
+bool has_long_to_wait(const ProposeRequest& propose, const Context& context) {
+  const WallTime soon = context.clock.time() + context.tuning.patience / kWaitsInPatience;
+  return !propose.at_once && !propose.is_far && propose.epoch > context.layout.epoch_at(soon);
+}
+
 }  // namespace
 
 GroupState::Term::Term(GroupState& group_state, consensus::TakeoverPlan plan)
@@ -144,9 +152,11 @@ void GroupState::take(Incoming incoming) {
   }
   if (std::holds_alternative<RecoverRequest>(request)) return recover(std::move(incoming));
   if (!term()) return;
-  const bool awaits_late_tick = std::holds_alternative<ProposeRequest>(request) &&
-                                term()->leader.leading() &&
-                                term()->request_queue.log_behind() > 0ns;
+  // The asker's patience begins at the tick by its own cell's clocks, which may be ahead.
+  const auto* propose = std::get_if<ProposeRequest>(&request);
+  const bool awaits_late_tick =
+      propose && term()->leader.leading() &&
+      (term()->request_queue.log_behind() > 0ns || has_long_to_wait(*propose, context_));
   if (awaits_late_tick || (!std::holds_alternative<WatchRequest>(request) && has_slow_disk())) {
     services_.batcher.respond(incoming, Delayed{});
   }
@@ -285,6 +295,8 @@ GroupStatus GroupState::status_as_leader() const {
   status.sealed = term()->ledger.table().is_decision();
   status.log_ahead = term()->request_queue.log_ahead();
   status.log_behind = term()->request_queue.log_behind();
+  status.leaders_time = context_.clock.time();
+  status.ticks_time = term()->request_queue.ticks_time();
   status.map_version = term()->request_queue.map_version();
   status.shards_failed_over = term()->request_queue.shards_failed_over();
   if (status.trouble.empty() && logged_map() > context_.layout.map().version) {

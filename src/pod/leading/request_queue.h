@@ -34,6 +34,7 @@ class RequestQueue {
 
   Duration log_ahead() const { return ticks_.log_ahead(); }
   Duration log_behind() const { return ticks_.log_behind(); }
+  std::optional<WallTime> ticks_time() const { return ticks_.time(); }
   Duration settle_time() const { return settle_time_; }
   // Of the pod map by which it sealed the last settled epoch. 0 if it was not this leader that did.
   uint64_t map_version() const { return settled_by_map_; }

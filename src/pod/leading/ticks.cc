@@ -8,7 +8,6 @@
 namespace tenure::pod {
 namespace {
 
-constexpr int kSlowdownWhileAhead = 2;
 constexpr Duration kMostSoundSkew = 500ms;
 
 }  // namespace

@@ -44,9 +44,10 @@ class Ticks {
   Duration log_ahead() const;
   // By how much its epochs tick later than the pod's time says, if that is over an epoch.
   Duration log_behind() const;
+  // By which its epochs tick. Empty while too few of its memories answer.
+  std::optional<WallTime> time() const;
 
  private:
-  std::optional<WallTime> time() const;
   WallTime reckoning() const;
   Instant overdue_at() const;
 

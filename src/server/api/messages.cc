@@ -150,6 +150,17 @@ void append_unchanged(std::string& response, std::span<const GroupId> groups, Ep
   response.resize(at - first);
 }
 
+// The answering process reads only its own cell's clocks, so the leaders of all groups vote. One
+// that is silent, and a tie, count for that cell.
+WallTime time_of_most_leaders(const pod::PodStatus& status) {
+  if (status.skews.empty()) return status.time;
+  std::vector<Duration> skews;
+  for (const auto& [group, skew] : status.skews) skews.push_back(skew.of_leader);
+  skews.resize(status.groups.size());
+  std::ranges::sort(skews);
+  return status.time + std::clamp(0ns, skews[(skews.size() - 1) / 2], skews[skews.size() / 2]);
+}
+
 Duration least_lag(const pod::PodStatus& status) {
   std::optional<Duration> least;
   for (const pod::GroupStatus& group : status.groups) {
@@ -291,13 +302,18 @@ v1::StatusResponse to_message(const pod::PodStatus& status, const Backend& backe
   }
   if (status.map) describe(*out.mutable_map_log(), *status.map);
   for (const pod::Death& verdict : status.verdicts) describe(*out.add_verdicts(), verdict);
-  WallTime pod_time = status.time - least_lag(status);
+  const WallTime memories_time = time_of_most_leaders(status);
+  WallTime pod_time = memories_time - least_lag(status);
   for (const auto& group : status.groups) {
-    describe(*out.add_groups(), group, *layout);
+    v1::StatusResponse::Group& described = *out.add_groups();
+    describe(described, group, *layout);
+    if (const auto skew = status.skews.find(group.id); skew != status.skews.end()) {
+      described.set_time_unix_ns((status.time + skew->second.of_ticks).time_since_epoch() / 1ns);
+    }
     if (group.log_ahead > 0ns) pod_time = std::max(pod_time, layout->tick_of(group.settled_epoch));
   }
   out.set_pod_time_unix_ns(pod_time.time_since_epoch() / 1ns);
-  out.set_memories_time_unix_ns(status.time.time_since_epoch() / 1ns);
+  out.set_memories_time_unix_ns(memories_time.time_since_epoch() / 1ns);
   return out;
 }
 
