@@ -10,4 +10,4 @@
 
 **Test.** `LeavingPrimary.DropsItsLastPeerThoughThatLives` and `ThatStopsAskingHoldsNoRemovalUp`.
 
-**Cost.** Such a refusal holds removals up for 5 s and ten timeouts.
+**Cost.** Such a refusal holds removals up for 30 timeouts.

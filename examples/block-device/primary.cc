@@ -28,6 +28,7 @@ constexpr auto kRefillPause = 200us;
 // A new primary waits this many times less for a copy, which has no disk to wait for then. If it
 // died with the old primary, clients have sat through one timeout already.
 constexpr int kTakeoverHaste = 10;
+constexpr char kUnconfirmed[] = "the pod did not confirm which copies are in sync";
 
 bool contains(const std::vector<uint32_t>& servers, uint32_t server) {
   return std::ranges::count(servers, server) > 0;
@@ -169,26 +170,27 @@ bool Primary::take_over(Clock::duration patience) {
     copy.in_sync = copy.server == chosen || rank(copy) == std::pair(true, newest);
   }
   version_ = newest;
-  const auto is_barred = [&](uint32_t server) { return contains(barred_, server); };
-  if (std::ranges::all_of(in_sync(), is_barred) && !refill_members(members)) return false;
-  std::erase_if(copies_, [](const Peer& copy) { return !copy.in_sync; });
-  // Even if the set is the same. It proves that no later primary had been named when the copies
-  // were fenced, which one that restarted would have forgotten.
-  return publish();
+  return end_takeover(members);
 }
 
-// The pod takes no set of only servers that it has removed. So the other members cannot be left
-// out, and are refilled before anything is served.
-bool Primary::refill_members(const std::vector<uint32_t>& members) {
-  std::erase_if(copies_,
-                [&](const Peer& copy) { return !copy.in_sync && !contains(members, copy.server); });
-  if (!refilling()) return true;
-  if (!set_candidates(members)) return false;
+// Publishes the copies in sync, even if the set is the same. That proves that no later primary had
+// been named when they were fenced, which one that restarted would have forgotten.
+bool Primary::end_takeover(const std::vector<uint32_t>& may_be_refilled) {
+  const auto is_barred = [&](uint32_t server) { return contains(barred_, server); };
+  // The pod takes no set of only servers that it has removed. So others are refilled first.
+  const bool needs_others = std::ranges::all_of(in_sync(), is_barred);
+  std::erase_if(copies_, [&](const Peer& copy) {
+    if (copy.in_sync) return false;
+    return !needs_others || is_barred(copy.server) || !contains(may_be_refilled, copy.server);
+  });
+  if (!refilling()) return publish();
+  // A refusal is as good a proof: a primary that has been replaced is told so instead.
+  if (set_candidates() != v1::SetCandidatesResponse::REFUSED) return give_up(kUnconfirmed);
   for (uint64_t offset = 0; offset < volume_.bytes; offset += kMostBytes) {
     if (!refill(offset, std::min<uint64_t>(kMostBytes, volume_.bytes - offset))) return false;
   }
   for (Peer& copy : copies_) copy.in_sync = true;
-  return true;
+  return publish();
 }
 
 // The next change of the set makes every file look old until it has a note of that, which it never
@@ -235,7 +237,10 @@ bool Primary::sees_every_disk(bool is_new) {
 // Every copy that answers is blank.
 bool Primary::begin_anew() {
   if (!sees_every_disk(candidates_version_ == 0)) return false;
-  const uint32_t chosen = std::ranges::max_element(copies_, {}, &Peer::in_sync)->server;
+  const auto rank = [&](const Peer& copy) {
+    return std::pair(!contains(barred_, copy.server), copy.in_sync);
+  };
+  const uint32_t chosen = std::ranges::max_element(copies_, {}, rank)->server;
   std::erase_if(copies_, [&](const Peer& copy) { return copy.server != chosen; });
   copies_[0].in_sync = true;
   // The file first, or a crash would leave a volume that has a set and only blank copies.
@@ -254,17 +259,20 @@ bool Primary::take_over_in_doubt() {
     return std::pair(copy.reply.header.version, !copy.reply.header.restarted);
   };
   const auto best = rank(*std::ranges::max_element(copies_, {}, rank));
-  std::erase_if(copies_, [&](const Peer& copy) { return rank(copy) != best; });
-  for (Peer& copy : copies_) copy.in_sync = true;
+  for (Peer& copy : copies_) copy.in_sync = rank(copy) == best;
   const auto [newest, ran_all_along] = best;
   version_ = newest;
-  return (ran_all_along || compare_copies()) && publish();
+  return (ran_all_along || compare_copies()) && end_takeover(volume_.homes);
 }
 
-// Returns whether they are equal. Nothing is served meanwhile, so there is no call for haste.
+// Returns whether those in sync are equal. Nothing is served meanwhile, so there is no call for
+// haste.
 bool Primary::compare_copies() {
   const size_t count = copies_.size();
-  const auto agrees = [&](const Peer& copy) { return copy.reply.data == copies_[0].reply.data; };
+  const auto agrees = [&](const Peer& copy) {
+    const auto first = std::ranges::find(copies_, true, &Peer::in_sync);
+    return !copy.in_sync || copy.reply.data == first->reply.data;
+  };
   for (uint64_t offset = 0; offset < volume_.bytes; offset += kMostBytes) {
     const uint32_t length = std::min<uint64_t>(kMostBytes, volume_.bytes - offset);
     Message digest{{.kind = Kind::kDigest, .offset = offset, .length = length}};
@@ -409,7 +417,8 @@ bool Primary::ask(const RequestFor& request_for) {
 }
 
 // The pod refuses a primary that it has replaced.
-bool Primary::set_candidates(const std::vector<uint32_t>& servers) {
+v1::SetCandidatesResponse::Verdict Primary::set_candidates() {
+  const std::vector<uint32_t> servers = in_sync();
   v1::SetCandidatesRequest request;
   request.set_primary(server_);
   auto& entry = *request.add_entries();
@@ -421,20 +430,19 @@ bool Primary::set_candidates(const std::vector<uint32_t>& servers) {
   const auto began = Clock::now();
   const auto answer = pod_.set_candidates(request, longest_wait_);
   allow_for(Clock::now() - began);
-  if (!answer || answer->verdicts(0) != v1::SetCandidatesResponse::DECIDED) {
-    was_refused_ |= answer && answer->verdicts(0) == v1::SetCandidatesResponse::REFUSED;
-    return give_up("the pod did not confirm which copies are in sync");
+  if (!answer) return v1::SetCandidatesResponse::UNAVAILABLE;
+  if (answer->verdicts(0) == v1::SetCandidatesResponse::DECIDED) {
+    candidates_version_ = answer->versions(0);
   }
-  candidates_version_ = answer->versions(0);
-  return true;
+  was_refused_ |= answer->verdicts(0) == v1::SetCandidatesResponse::REFUSED;
+  return answer->verdicts(0);
 }
 
 // Makes the copies in sync the shard's candidates.
 bool Primary::publish() {
-  const std::vector<uint32_t> servers = in_sync();
-  if (!set_candidates(servers)) return false;
+  if (set_candidates() != v1::SetCandidatesResponse::DECIDED) return give_up(kUnconfirmed);
   trouble_.clear();
-  spdlog::info("volume {}, epoch {}: in sync on {}", volume_.id, token_, servers);
+  spdlog::info("volume {}, epoch {}: in sync on {}", volume_.id, token_, in_sync());
   // From here on they outrank any copy that was left out, whatever more it holds, and any older
   // file of their own.
   version_.epoch = token_;

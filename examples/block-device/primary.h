@@ -55,7 +55,7 @@ class Primary {
   void offer_to_compare();
   std::optional<tenure::v1::GetCandidatesResponse::Candidates> read_candidates();
   bool take_over(Clock::duration patience);
-  bool refill_members(const std::vector<uint32_t>& members);
+  bool end_takeover(const std::vector<uint32_t>& may_be_refilled);
   bool vouch_for_recent_files(Clock::duration patience);
   bool sees_every_disk(bool is_new = false);
   bool begin_anew();
@@ -67,7 +67,7 @@ class Primary {
   void spare_those_ahead(std::vector<Peer>& returned);
   bool refill(uint64_t offset, uint32_t length);
   bool ask(const RequestFor& request_for);
-  bool set_candidates(const std::vector<uint32_t>& servers);
+  tenure::v1::SetCandidatesResponse::Verdict set_candidates();
   bool publish();
   void warn(const std::string& why);
   bool give_up(const std::string& why);

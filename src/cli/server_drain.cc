@@ -1,3 +1,4 @@
+#include "cli/remote/diagnosis.h"
 #include "cli/remote/text.h"
 #include "cli/server.h"
 
@@ -117,7 +118,13 @@ Result<std::string> drain(Changing& changing, const Ids& ids) {
 Result<std::string> undrain_and_await(Changing& changing, const Ids& ids, const Ids& awaited) {
   v1::ChangeRequest request;
   request.mutable_undrain()->mutable_servers()->Add(ids.begin(), ids.end());
-  const auto lacking = [&](const Status& status) { return still_away(status, awaited); };
+  std::optional<uint64_t> since;
+  const auto lacking = [&](const Status& status) -> std::string {
+    if (!since) since = first_epoch_past_lag(status);
+    if (std::string why = still_away(status, awaited); !why.empty()) return why;
+    if (awaited.empty() || current_epoch(status) >= *since) return {};
+    return "a memory that has just stopped would not show yet";
+  };
   return changing.decide(request)
       .and_then([&](const auto& decided) { return changing.await(decided.map_version(), lacking); })
       .map([&](const Status&) { return fmt::format("Undrained {}.", name_all("server", ids)); });

@@ -196,8 +196,7 @@ Result<std::string> replace_locally(Changing& changing, const Replacement& wante
   std::optional<uint64_t> since;
   const auto lacking = [&](const Status& status) -> std::string {
     // A status may lag, so only that of a leader who has sealed well after the swap counts.
-    if (!since)
-      since = current_epoch(status) + 2 + 3 * status.timeout_us() / 1000 / status.epoch_ms();
+    if (!since) since = first_epoch_past_lag(status);
     if (!status.servers(id).memory_up()) return fmt::format("memory {} is down", id);
     for (const Status::Group& group : status.groups()) {
       if (!std::ranges::count(group.memories(), id)) continue;

@@ -519,3 +519,23 @@ def test_a_home_that_was_removed_keeps_no_other_from_rejoining(rig_without_3):
     rig.daemons[2].start()
     eventually(lambda: rig.candidates(VOLUME) == [1, 2], "the other home is back")
     register.check()
+
+
+def test_a_volume_in_doubt_goes_on_from_a_home_that_was_removed(rig_without_3):
+    rig, pod = rig_without_3, rig_without_3.pod
+    register = Register(rig, VOLUME)
+    register.write()
+    pod.decided(pod.epoch_now() + 2)
+    processes = pod.processes[:3] + pod.processes[4:]
+    victims = rig.daemons[1:3] + processes + pod.memories[:3]
+    for act in "pause", "kill":
+        for victim in victims:
+            getattr(victim, act)()
+    for memory in pod.memories[:3]:
+        memory.wipe()
+    for victim in reversed(victims):
+        victim.start()
+    recover = ["recover", "--confirm", "--without-vouch"]
+    eventually(lambda: all(g.needs_recovery for g in pod.status().groups), "every group refuses")
+    eventually(lambda: pod.cli(*recover, check=False).returncode == 0, "it is recovered")
+    register.check()

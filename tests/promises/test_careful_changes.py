@@ -209,3 +209,10 @@ def test_no_replacement_goes_through_a_tunnel_to_the_last_release(make_pod, tmp_
         tunnel.grpc.stop(0).wait()
     assert "release 0.2.0 runs on the server that was asked" in done.stderr
     assert "Change" not in tunnel.asked
+
+
+def test_an_undrain_is_not_misled_by_a_status_that_lags(make_pod):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    server(pod, "drain", 2)
+    pod.memories[2].stop()
+    assert server(pod, "undrain", 2, "--wait", 10, check=False).returncode == 1

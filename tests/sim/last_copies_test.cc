@@ -298,7 +298,7 @@ TEST_F(LeavingPrimary, DropsItsLastPeerThoughThatLives) {
   run_for(1s);
   begin_removal_of_x();
   ASSERT_EQ(set({x_}, x_), SetVerdict::kRefused);
-  run_for(2s);
+  run_for(20 * harness().plan.tuning.timeout);
   EXPECT_EQ(set({x_}, y_), SetVerdict::kDecided) << "the shard has left X meanwhile";
   run_for(10s);
   EXPECT_FALSE(is_removed(x_));
@@ -316,6 +316,41 @@ TEST_F(LeavingPrimary, ThatWasRefusedItsListIsOverruledByAnOperator) {
   simulation_->primaries.give_up_last_copies();
   run_for(1s);
   EXPECT_TRUE(is_removed(x_));
+}
+
+class RefusedPrimary : public LastCopies {
+ protected:
+  // Whichever it is by now.
+  SetVerdict keep_only_x() {
+    const SetVerdict verdict = set({x_}, x_);
+    return verdict == SetVerdict::kDeposed ? set({x_}, y_) : verdict;
+  }
+  void expect_removal_to_wait() {
+    run_for(20 * harness().plan.tuning.timeout);
+    EXPECT_EQ(keep_only_x(), SetVerdict::kDecided);
+    run_for(10s);
+    EXPECT_FALSE(is_removed(x_));
+  }
+};
+
+TEST_F(RefusedPrimary, HoldsARemovalUpThoughItHadNoSetYet) {
+  ASSERT_EQ(decide(0, pod::Reshard{.candidates = {{kShard, {x_, y_}}}}).verdict, kDecided);
+  run_for(1s);
+  begin_removal_of_x();
+  ASSERT_EQ(keep_only_x(), SetVerdict::kRefused);
+  expect_removal_to_wait();
+}
+
+TEST_F(RefusedPrimary, HoldsARemovalUpThoughTheLeaderChanges) {
+  ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
+  run_for(1s);
+  begin_removal_of_x();
+  ASSERT_EQ(keep_only_x(), SetVerdict::kRefused);
+  ASSERT_TRUE(run_until([&] { return harness().layout.map().removals_wait; }));
+  Process& leader = pod().process(status_of(*simulation_, 1s).groups.at(0).leader.value());
+  leader.crash();
+  leader.start();
+  expect_removal_to_wait();
 }
 
 TEST_F(LeavingPrimary, ThatStopsAskingHoldsNoRemovalUp) {

@@ -390,6 +390,10 @@ uint64_t current_epoch(const v1::StatusResponse& status) {
   return std::max<int64_t>(age_ms, 0) / std::max(status.epoch_ms(), 1U);
 }
 
+uint64_t first_epoch_past_lag(const v1::StatusResponse& status) {
+  return current_epoch(status) + 2 + 3 * status.timeout_us() / 1000 / status.epoch_ms();
+}
+
 bool is_stalled(const v1::StatusResponse& status, const Group& group) {
   const uint64_t lag = 1 + (kStatusLagMs + group.behind_ms()) / std::max(status.epoch_ms(), 1U);
   return group.settled_epoch() + lag < current_epoch(status);

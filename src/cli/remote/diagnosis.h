@@ -23,6 +23,8 @@ int racks_to_spare(const v1::StatusResponse& status, const v1::StatusResponse::G
 
 // The newest epoch that has ticked, by the clocks of the memory hosts.
 uint64_t current_epoch(const v1::StatusResponse& status);
+// From then on, a status shows what has just happened to a memory.
+uint64_t first_epoch_past_lag(const v1::StatusResponse& status);
 // Whether the group has fallen further behind the ticks than a status can lag.
 bool is_stalled(const v1::StatusResponse& status, const v1::StatusResponse::Group& group);
 

@@ -5,8 +5,7 @@
 namespace tenure::pod {
 namespace {
 
-constexpr std::chrono::seconds kTimeToAskAgain{5};
-constexpr int kTimeoutsToNoteAWait = 10;  // In the pod map.
+constexpr int kTimeoutsToAskAgain = 30;
 
 // One that this map lacks has been added since.
 bool stays_in(const Layout& layout, ServerId server) {
@@ -20,16 +19,17 @@ bool has_one_that_stays(const Layout& layout, const ownership::ServerList& serve
 
 }  // namespace
 
+RefusedLists::RefusedLists(Duration timeout, Instant now)
+    : time_to_ask_again_(kTimeoutsToAskAgain * timeout), complete_from_(now + time_to_ask_again_) {}
+
 void RefusedLists::note(const Context& context, const ChangeSetsRequest& change,
                         const SetAnswers& answers) {
   if (!change.primary) return;
-  const Instant until =
-      context.now() + kTimeToAskAgain + kTimeoutsToNoteAWait * context.pace.timeout;
   for (size_t place = 0; place < answers.size(); ++place) {
     const ownership::SetRequest& request = change.requests[place];
     if (answers[place].verdict == ownership::SetVerdict::kRefused &&
         !has_one_that_stays(context.layout, request.servers)) {
-      refusals_[request.index] = {request.version, until};
+      refusals_[request.index] = {request.version, context.now() + time_to_ask_again_};
     }
   }
 }
@@ -44,6 +44,7 @@ void look_for_last_copies(const Layout& layout, const ownership::Table& table,
                           std::vector<ServerId> going, GroupStatus& status) {
   if (going.empty()) going = layout.map().leaving();
   if (going.empty()) return;
+  status.may_lack_refusals = !refused.is_complete(now);
   std::ranges::sort(going);
   const auto goes = [&](ServerId id) { return std::ranges::binary_search(going, id); };
   const auto stays = [&](ServerId id) { return !goes(id) && stays_in(layout, id); };
@@ -53,7 +54,10 @@ void look_for_last_copies(const Layout& layout, const ownership::Table& table,
   };
   for (uint32_t index = 0; index < table.values().size(); ++index) {
     const ownership::CandidateSet& set = table.set_of(index);
-    if (set.version == 0) continue;
+    if (set.version == 0) {
+      if (refused.has(index, 0, now)) status.stranded = layout.shard_at(status.id, index);
+      continue;
+    }
     const uint32_t shard = layout.shard_at(status.id, index);
     // In a set that is in doubt, the others may have been dropped.
     if (!status.stranded && std::ranges::any_of(set.servers, goes) &&
@@ -111,8 +115,9 @@ std::optional<ownership::SetVerdict> verdict_by_map(const Layout& layout,
   const bool is_held_up =
       !has_one_that_stays(layout, before) ||
       std::ranges::find_first_of(request.servers, waiting) != request.servers.end();
-  const bool adds_none = std::ranges::all_of(
-      request.servers, [&](ServerId id) { return std::ranges::count(before, id) > 0; });
+  const bool adds_none = before.empty() || std::ranges::all_of(request.servers, [&](ServerId id) {
+                           return std::ranges::count(before, id) > 0;
+                         });
   const bool strands_it =
       !has_one_that_stays(layout, request.servers) && !(is_held_up && adds_none);
   if (strands_it || std::ranges::any_of(request.servers, is_gone_and_new)) {

@@ -47,7 +47,8 @@ PodMap carry_on(const Layout& layout, const PodStatus& status,
     // relies on one.
     const bool is_current = is_led(report) && report.map_version >= map.version;
     may_have_last_copy |= !is_current || report.stranded || report.needs_former_cells;
-    is_any_stranded |= report.stranded.has_value();
+    const bool may_have_forgotten = !is_current || report.may_lack_refusals;
+    is_any_stranded |= report.stranded || (map.removals_wait && may_have_forgotten);
     const auto has_arrived = [&](ServerId id) {
       return id.value < needed.size() && map.stays(id) && layout.cell_of(id) == group.goal;
     };
