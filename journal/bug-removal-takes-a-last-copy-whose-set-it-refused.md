@@ -8,6 +8,6 @@
 
 **Fix.** A leader that refuses a primary such a list reports the shard as it does one with no other copy. So removals wait, and the list is taken when it is repeated.
 
-**Test.** `LeavingPrimary.DropsItsLastPeerThoughThatLives` and `ThatStopsAskingHoldsNoRemovalUp`.
+**Test.** `LeavingPrimary.DropsItsLastPeerThoughThatLives` and `ThatStopsAskingHoldsNoRemovalUp`. Seeds 710000425 and 710001328 with `--changes` stalled while the hold was of 5 s, whatever the timeout.
 
 **Cost.** Such a refusal holds removals up for 30 timeouts.

@@ -306,18 +306,6 @@ TEST_F(LeavingPrimary, DropsItsLastPeerThoughThatLives) {
   EXPECT_TRUE(run_until([&] { return is_removed(x_); }));
 }
 
-TEST_F(LeavingPrimary, ThatWasRefusedItsListIsOverruledByAnOperator) {
-  ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
-  run_for(1s);
-  begin_removal_of_x();
-  ASSERT_EQ(set({x_}, x_), SetVerdict::kRefused);
-  run_for(2s);
-  ASSERT_FALSE(is_removed(x_));
-  simulation_->primaries.give_up_last_copies();
-  run_for(1s);
-  EXPECT_TRUE(is_removed(x_));
-}
-
 class RefusedPrimary : public LastCopies {
  protected:
   // Whichever it is by now.

@@ -63,7 +63,6 @@ void SetChanger::get(Process& via, uint32_t shard,
 
 void SetChanger::set(Process& via, std::optional<ServerId> primary, Entry entry, Done done) {
   auditor_.sets.asked(primary, entry);
-  if (primary) lists_asked_for_[{entry.shard, entry.version}].push_back(entry.servers);
   for (const ServerId server : entry.servers) clients_.answer_checker().listed(entry.shard, server);
   harness_.note("{} asks that shard {} have {} after version {}, in epoch {}",
                 primary ? fmt::format("server {}", *primary) : "an operator", entry.shard,
@@ -95,8 +94,7 @@ void SetChanger::give_up_last_copies() {
   if (heir == servers.end()) return;
   for (uint32_t shard = 0; shard < map.shards; ++shard) {
     const ownership::CandidateSet held = auditor_.sets.set_of(shard);
-    const bool may_be_in_doubt =
-        told_of(shard).lost_through != Epoch(0) || is_disputed(shard, held.version);
+    const bool may_be_in_doubt = told_of(shard).lost_through != Epoch(0);
     if (std::ranges::find_first_of(held.servers, leaving) == held.servers.end() ||
         (std::ranges::any_of(held.servers, is_other_copy) && !may_be_in_doubt)) {
       continue;
@@ -109,14 +107,6 @@ void SetChanger::give_up_last_copies() {
     }
     set(pod_.any_process(), std::nullopt, {shard, Epoch(0), held.version, std::move(list)});
   }
-}
-
-bool SetChanger::is_disputed(uint32_t shard, uint64_t version) const {
-  const pod::PodMap& map = harness_.layout.map();
-  const auto goes = [&](ServerId id) { return id.value < map.servers.size() && !map.stays(id); };
-  const auto all_go = [&](const auto& list) { return std::ranges::all_of(list, goes); };
-  const auto asked = lists_asked_for_.find({shard, version});
-  return asked != lists_asked_for_.end() && std::ranges::any_of(asked->second, all_go);
 }
 
 SetChanger::Told SetChanger::told_of(uint32_t shard) {

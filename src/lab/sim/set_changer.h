@@ -39,8 +39,6 @@ class SetChanger {
 
   void act();
   void act_as(Tenure tenure, uint32_t shard, const pod::CandidatesAnswer& set);
-  // Whether a primary has said that, of this set, only servers which go are in sync.
-  bool is_disputed(uint32_t shard, uint64_t version) const;
   Told told_of(uint32_t shard);
   void check_version(uint32_t shard, uint64_t version, Told before);
   void check_verdict(std::optional<ServerId> primary, const Entry& entry, pod::SetAnswer answer);
@@ -53,8 +51,6 @@ class SetChanger {
   bool running_ = false;
   std::map<uint32_t, std::vector<Tenure>> tenures_;  // By shard: those that reads have shown.
   std::map<uint32_t, Told> told_;
-  // Those of primaries, by shard and the version that they were to replace.
-  std::map<std::pair<uint32_t, uint64_t>, std::vector<ownership::ServerList>> lists_asked_for_;
 };
 
 }  // namespace tenure::sim
