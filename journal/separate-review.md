@@ -63,7 +63,7 @@ A separate review, by someone who had written none of them, read every change to
 | Every process must know of a drain before `server list` is asked (945a7403) | Stricter. The command may ask any, and the test had waited for one |
 | `proposers.txt` proposes for a shard whose primary lives | As strict. A failover now rightly takes the other instance, and that scene is back as the third, with the answer that its sender gets |
 | `ValuesAhead` moved; `test_going_on.py` follows a renamed field; the fakes, fixtures and fuzz seeds gained fields | As strict: the same loads, bounds and assertions. The fake's `GetCandidates` now fails as a server's does |
-| The simulated operator takes an offered vouch, and overrules a primary whose list holds a removal up (ee52a8be, 8ec21006) | As strict. Each is an operator's step, taken only where the simulator itself sees the damage or the list. The run must still come to rest by the same deadline. They were read, and not tried with planted faults |
+| The simulated operator takes an offered vouch, and overrules a primary whose list holds a removal up (ee52a8be, 8ec21006) | As strict. Each is an operator's step, taken only where the simulator itself sees the damage or the list. The run must still come to rest by the same deadline. They were read, and not tried with planted faults. The second was undone once a refusal held a removal up for no more than 30 timeouts |
 | The test of 5,000 handshakes | Stricter on the cause: none may be closed unheard, and all eight reads must succeed. It does not time them |
 
 These proofs were deleted as mended.
