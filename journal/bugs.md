@@ -240,3 +240,4 @@
 | Under gRPC's `poll`, the C++ client still missed a survivor in about half of the runs of `client_under_poll` | That test, run 24 times at once | After a search's first round, every ping waits for its connection |
 | The simulator's oracle took a reader's answer for premature | Seed 7200447 with `--changes`. A record was synced on a majority under one ballot, and the power went before they acknowledged it. Then disks filled, so no leader wrote it again, and one that only reads served it | On full disks the oracle counts such a record as decided, as it did for a recovery |
 | A recovery went on without a memory at the very moment that one late answer cost it its link, and so replaced a fork that all its memories held. It was patient only from the start of its ballot | Seed 700041417 with `--kind forks`: the pod map was restarted without need | It is as patient from when a link fails. `TwoSparesTest.NorWithoutOneWhoseLinkHasOnlyJustTimedOut` |
+| A recovery replaced a fork at once, for want of a grant from a memory whose disk had just filled. Only the process that forked may do that, after 16 s. It had been called for by a pre-vote that missed a memory, or came before the fork | Seeds 7203392 with `--kind forks` and 700083434 with `--changes`: the pod map was restarted without need | It ends, and names the disk. The fork goes on once there is room, or is replaced once that host is stopped. `ForkBesideAFullDisk.*` |

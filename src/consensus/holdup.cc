@@ -117,13 +117,38 @@ bool Leader::can_fork_without(const std::vector<ServerId>& late) const {
          are_enough_to_fork(environment_.settings(), std::ranges::count_if(members_, is_left));
 }
 
-std::string Leader::explain_stalled_fork() const {
-  const std::vector<ServerId> late = late_for_fork();
-  if (late.empty()) return {};
+// Those that give no grant for their disks, if the newest record is a fork that lacks nothing else.
+// A pre-vote that hears them calls for no recovery, so only a plan that leaves them out, after the
+// wait, replaces that fork.
+std::vector<ServerId> Leader::disks_that_hold_up_fork(const Verdict& verdict) const {
+  if (!verdict.newest || !verdict.newest->record.starts_branch()) return {};
+  std::vector<ServerId> disks;
+  for (const Member& member : missing_from(tracker_.findings()).absent) {
+    const memory::HostInfo& info = environment_.last_info(member.memory);
+    const ReplicaProgress* progress = tracker_.find(member.memory);
+    const bool gave_no_grant = progress && !(progress->replica && progress->replica->finding());
+    const bool is_there = environment_.contact(member.memory) != Contact::kSilent &&
+                          is_or_succeeds(info, member.incarnation);
+    if (!gave_no_grant || !is_there || !(info.disk_failing || info.disk_hangs)) return {};
+    disks.push_back(member.memory);
+  }
+  const auto voter_for = [&](const Member& member) {
+    return std::optional(environment_.last_info(member.memory).incarnation);
+  };
+  if (!makes_quorums(verdict.newest->record, plan_.trust, voter_for)) return {};
+  return disks;
+}
+
+std::string Leader::explain_wait_for(const std::vector<ServerId>& disks) const {
   return fmt::format(
       "its recovery waits for the disk of memory {}. If that hangs, stop its memory host, and run "
       "`tenure recover` again{}",
-      fmt::join(late, ", "), can_fork_without(late) ? ". Or wait: it will go on without it" : "");
+      fmt::join(disks, ", "), can_fork_without(disks) ? ". Or wait: it will go on without it" : "");
+}
+
+std::string Leader::explain_stalled_fork() const {
+  const std::vector<ServerId> late = late_for_fork();
+  return late.empty() ? std::string() : explain_wait_for(late);
 }
 
 std::optional<TakeoverPlan> Leader::plan_to_fork_again() const {

@@ -46,7 +46,8 @@ void Leader::take() {
   // Whether the log is lost shows only when it is loaded.
   if (plan_.recovery && !has_missed_a_memory() &&
       bar_to_recovery(settings, findings, plan_.trust, true).empty()) {
-    return adopt(verdict);
+    const std::vector<ServerId> disks = disks_that_hold_up_fork(verdict);
+    return disks.empty() ? adopt(verdict) : end(explain_wait_for(disks));
   }
   if (may_read()) return begin_reading();
   end("too few memories gave their permission");

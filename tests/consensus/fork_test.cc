@@ -42,6 +42,56 @@ TEST(Fork, ThatADeathLeftUnfinishedIsReplacedByAnother) {
   EXPECT_TRUE(b.append("x"));
 }
 
+// A pre-vote has missed memory 3, and calls for another fork. Then that memory's disk fills.
+class ForkBesideAFullDisk : public testing::Test {
+ protected:
+  void SetUp() override {
+    for (const uint32_t id : {0, 1}) cell.wipe(id);
+    ASSERT_TRUE(cell.process(0).recover());
+    cell.process(0).leader.reset();
+    b.unreachable = {3};
+    ASSERT_FALSE(b.take_over());
+    ASSERT_TRUE(b.pre_vote->needs_recovery());
+    b.unreachable.clear();
+  }
+  void set_disk(memory::Access health) {
+    cell.store(3).set_health(health);
+    cell.refresh_info(3);
+  }
+  bool recover() {
+    set_disk(memory::Access::kFailed);
+    return b.lead(b.pre_vote->plan_to_recover({}, Vouch::kDeclined));
+  }
+
+  Cell cell{4, 3};
+  Process& b = cell.process(1);
+};
+
+TEST_F(ForkBesideAFullDisk, IsNotReplacedAndGoesOnOnceThereIsRoom) {
+  EXPECT_FALSE(recover());
+  ASSERT_TRUE(b.leader->ending());
+  EXPECT_THAT(b.leader->ending()->reason, testing::HasSubstr("waits for the disk of memory 3"));
+  set_disk(memory::Access::kDone);
+  ASSERT_TRUE(b.take_over());
+  EXPECT_THAT(b.machine.words, testing::ElementsAre("(lost)"));
+}
+
+TEST_F(ForkBesideAFullDisk, IsReplacedOnceThatHostIsStopped) {
+  ASSERT_FALSE(recover());
+  cell.stop(3);
+  EXPECT_TRUE(b.recover());
+}
+
+TEST_F(ForkBesideAFullDisk, IsReplacedIfThatMemoryHasLostItsData) {
+  cell.wipe(3);
+  EXPECT_TRUE(recover());
+}
+
+TEST_F(ForkBesideAFullDisk, IsReplacedIfAnotherHasLostItsData) {
+  cell.wipe(0);
+  EXPECT_TRUE(recover());
+}
+
 TEST(Fork, WaitsForNoMemberOfACellThatTheGroupHasLeft) {
   Cell cell(5, 3);
   Process& a = cell.process(0);
