@@ -22,6 +22,10 @@ def tenure_recover(s, groups, *flags, meanwhile=lambda: None):
     return {row["group"]: row for row in rows}
 
 
+def also_lost_in(row):
+    return tuple((int(span["first"]), int(span["last"])) for span in row.get("also_lost", ()))
+
+
 def doubt_of(s, group):
     """The `lost_through` that GetCandidates gives, if the group answers."""
     rows = s.clients.ask("GetCandidates", s.rng.choice(s.pod.live()), [group], deadline=1)
@@ -94,6 +98,7 @@ def recovery(s):
                 losses[group] = Loss(
                     group, begin, floor[group], known, known, int(row["lost_through"])
                 )
+                losses[group].also_lost = also_lost_in(row)
         return sorted(hit - set(losses)) and s.complaint[-400:]
 
     if hit and until(look, 5):  # It may rightly wait for the memory that is away.
@@ -111,6 +116,8 @@ def recovery(s):
             tenure_recover(s, owed, "--confirm", meanwhile=meanwhile) if owed else {}
         ).items():
             loss = losses[group]
+            if row["possible"] or row["done"]:  # Each confirmation has a preview of its own.
+                loss.also_lost = also_lost_in(row)
             if row["done"]:
                 loss.known_through, loss.lost_through, loss.end = (
                     int(row["known_through"]),

@@ -119,7 +119,7 @@ class Wait:
 
 @dataclass(slots=True)
 class Loss:
-    """What `tenure recover` said of a group: it gave up the epochs after `known_through`, up to `lost_through`."""
+    """What `tenure recover` said of a group: it gave up the epochs after `known_through`, up to `lost_through`, and `also_lost`."""
 
     group: int
     begin: float  # When the disks were lost.
@@ -128,6 +128,11 @@ class Loss:
     known_through: int
     lost_through: int
     end: float = inf
+    also_lost: tuple = ()  # Earlier epochs that it showed as lost, as pairs of the first and last.
+
+    def gives_up(self, epoch):
+        spans = (self.known_through + 1, self.lost_through), *self.also_lost
+        return any(first <= epoch <= last for first, last in spans)
 
 
 @dataclass(slots=True)
@@ -188,9 +193,7 @@ class Record:
     def is_given_up(self, shard, epoch, time=inf):
         """Whether a recovery said so, of disks that were lost before this time."""
         return any(
-            loss.group == shard % self.groups
-            and loss.known_through < epoch <= loss.lost_through
-            and loss.begin < time
+            loss.group == shard % self.groups and loss.gives_up(epoch) and loss.begin < time
             for loss in self.losses
         )
 
