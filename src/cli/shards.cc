@@ -103,6 +103,16 @@ Result<v1::SetCandidatesRequest> overruling(const Request& request, bool force,
   return overrule;
 }
 
+// A verdict comes without its reason, so this gives all that can apply to an operator's list.
+std::string_view advice_on(v1::SetCandidatesResponse::Verdict verdict) {
+  if (verdict != v1::SetCandidatesResponse::REFUSED) return "";
+  return ": a value that was decided at once for a coming epoch names a server that the list "
+         "leaves out. Such a value is final, so put that server on the list, or repeat this once "
+         "the epoch has come, within 64 ticks. Or else the list is too long, adds a server that is "
+         "removed or awaits its swap, or has only servers that are leaving: see `tenure server "
+         "list`, and name others";
+}
+
 Result<> overrule_primaries(const v1::SetCandidatesRequest& overrule, client::Client& client) {
   if (overrule.entries().empty()) return {};
   constexpr std::string_view kPartly =
@@ -111,8 +121,9 @@ Result<> overrule_primaries(const v1::SetCandidatesRequest& overrule, client::Cl
   if (!answers) return fail("{}. {}", answers.error().error_message(), kPartly);
   for (int i = 0; i < answers->verdicts_size(); ++i) {
     if (answers->verdicts(i) == v1::SetCandidatesResponse::DECIDED) continue;
-    return fail("shard {} was answered {}. {}", overrule.entries(i).shard(),
-                v1::SetCandidatesResponse::Verdict_Name(answers->verdicts(i)), kPartly);
+    return fail("shard {} was answered {}{}. {}", overrule.entries(i).shard(),
+                v1::SetCandidatesResponse::Verdict_Name(answers->verdicts(i)),
+                advice_on(answers->verdicts(i)), kPartly);
   }
   return {};
 }

@@ -71,6 +71,23 @@ def test_shards_whose_copies_in_sync_are_gone_for_good(make_pod):
     eventually(lambda: pod.settles([7])[0][0] == 1, "the other copy takes over")
 
 
+def test_a_forced_set_that_is_refused_says_why_and_what_to_do(make_pod):
+    pod = make_pod(**SLOW_TO_SUSPECT)
+    epoch, _ = pod.move([7], primary=4)
+    entry = dict(shard=7, epoch=epoch, version=0, servers=[4, 3])
+    pod.call("SetCandidates", pb.SetCandidatesRequest(primary=4, entries=[entry]))
+
+    def refusal():
+        pod.cli("shards", "7=4,3", "--force")
+        pod.propose(pod.read(shards=[7]).epochs[0] + 60, {7: (3, pod.fresh_tag())}, at_once=True)
+        forced = pod.cli("shards", "7=4", "--force", check=False)
+        return forced.returncode == 1 and forced.stderr
+
+    said = eventually(refusal, "the value is still ahead")
+    assert "decided at once" in said and "put that server on the list" in said
+    pod.cli("shards", "7=3", "--force")
+
+
 def test_a_larger_disk_and_a_broken_one(make_pod, tmp_path):
     pod = make_pod(durability="disk")
     moved, broken = pod.memories[1:3]
