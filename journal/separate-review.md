@@ -55,7 +55,7 @@ A separate review, by someone who had written none of them, read every change to
 |---|---|
 | The oracle excuses a second fork beside a full disk, if a member has died (f0b29b89) | **Looser:** any death since the first fork did, however long ago, and no test staged it. It must now be within two patiences of the ballot, as long as a call waits for its preview. `ExcusesAnotherForkJustAfterADeathButNotLongAfter` |
 | The simulated operator confirms sets after a loss (18e6cfa7) | The promise had changed, and the demand for a primary is the same. But **looser:** it also helped a shard that had had a primary since the loss. Now only one that has had none |
-| A test waits for the file of runs before it kills the process (69d32b9d) | Stricter for its own bug, which needs that file. But **looser** in that no test was left that killed a process as it answered. A new one does, and its old run repeats its stamp, as both libraries do. The file is written just after the answer, so a run that omits `first_stamp` is not protected in that moment |
+| A test waits for the file of runs before it kills the process (69d32b9d) | Stricter for its own bug, which needs that file. But **looser** in that no test was left that killed a process as it answered. A new one does, and its old run repeats its stamp, as both libraries do. The file was written just after the answer. That [is mended](bug-run-is-answered-before-it-is-kept.md), and the wait is gone |
 | The Python example catches `Stalled` | Right for an example. But its test became **looser:** an `owner` that always raised would have passed. After a stall, a table of that pod must now answer |
 | `rescue.txt` hands the groups back later | The rule changed on purpose, and the script shows that nothing moves before. But it was **looser** by an epoch. It now names the tick of the handover |
 | The proof `read-among-unready-servers-misses-the-one-that-answers` became tests with fakes | **Looser:** no test saw a real server's ping name what it rescues. One now does |

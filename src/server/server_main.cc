@@ -13,6 +13,7 @@
 #include "server/daemon/daemon.h"
 #include "server/daemon/kept_file.h"
 #include "server/daemon/log.h"
+#include "server/daemon/run_file.h"
 #include "server/http/http_server.h"
 #include "server/http/routes.h"
 
@@ -80,19 +81,18 @@ class RunKeeper : public EventLog {
       : runs_(config.server.daemon_runs(), config.pod.id.value),
         waits_(config.server.process_waits(), config.pod.id.value) {}
 
-  void on_runs(const std::vector<pod::DaemonRun>& runs) override { runs_.keep(encode(runs)); }
+  void on_runs(const std::vector<pod::DaemonRun>& runs) override { runs_.keep(runs); }
   void on_waits(ByteView waits) override { waits_.keep(Bytes(waits)); }
-  void recall(fabric::ProcessDriver& driver) const {
+  void recall(fabric::ProcessDriver& driver) {
     // Ahead, as calls of KeepAlive are, of which none may come first.
-    driver.submit_ahead([runs = decode<std::vector<pod::DaemonRun>>(runs_.read().value_or("")),
-                         waits = waits_.read()](pod::Node& node) {
-      if (runs) node.recall_runs(*runs);
+    driver.submit_ahead([runs = runs_.recall(), waits = waits_.read()](pod::Node& node) {
+      node.recall_runs(runs);
       if (waits) node.recall_waits(*waits);
     });
   }
 
  private:
-  KeptFile runs_;
+  RunFile runs_;
   KeptFile waits_;
 };
 

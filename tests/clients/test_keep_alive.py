@@ -241,8 +241,6 @@ def test_only_stand_ins_can_be_hit(pod):
 
 
 def test_an_old_run_stays_old_though_its_process_died_as_it_answered(pod):
-    """The list of runs may not have been kept by then."""
-
     def call(life, first_stamp=0):
         request = pb.KeepAliveRequest(life=life, ttl_ms=1000, first_stamp=first_stamp)
         return next(pod.call("KeepAlive", iter([request])))
@@ -256,6 +254,23 @@ def test_an_old_run_stays_old_though_its_process_died_as_it_answered(pod):
     assert call(life=2, first_stamp=newer)
 
 
+def test_a_run_is_kept_by_the_time_that_it_is_answered(pod):
+    """Even the last of a flood, and though it repeats no stamp."""
+
+    def call(*lives):
+        return pod.call("KeepAlive", (pb.KeepAliveRequest(life=n, ttl_ms=1000) for n in lives))
+
+    for last in range(1000, 6000, 1000):
+        answers = call(*range(last - 499, last + 1))
+        for _ in range(500):
+            next(answers)
+        pod.processes[0].kill()
+        pod.processes[0].start()
+        next(call(last + 1))
+        with pytest.raises(grpc.RpcError, match="newer run"):
+            next(call(last))
+
+
 def test_a_run_that_calls_as_its_process_starts_is_not_taken_for_old(pod, tmp_path, monkeypatch):
     def call(life, first_stamp=0):
         request = pb.KeepAliveRequest(life=life, ttl_ms=1000, first_stamp=first_stamp)
@@ -263,7 +278,6 @@ def test_a_run_that_calls_as_its_process_starts_is_not_taken_for_old(pod, tmp_pa
 
     next(call(life=1))
     # That run repeats no stamp, so only the file can show that it is old.
-    eventually((pod.ram_dir() / "process-0.runs").exists, "the order of runs is kept")
     pod.processes[0].kill()
     # The process takes calls, but no step, while it waits to tell this socket that it is ready.
     with socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM) as systemd:
