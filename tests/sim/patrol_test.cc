@@ -12,6 +12,19 @@ namespace {
 
 using Servers = std::vector<ServerId>;
 
+template <typename Kind>
+std::vector<Kind> items_in(ByteView message) {
+  std::vector<Kind> items;
+  for (Reader in(message); in.ok() && !in.rest().empty();) {
+    const ByteView rest = in.rest();
+    in.varint();
+    in.take(in.varint());
+    const auto item = decode<pod::Item>(rest.substr(0, rest.size() - in.rest().size()));
+    if (const auto* wanted = item ? std::get_if<Kind>(&*item) : nullptr) items.push_back(*wanted);
+  }
+  return items;
+}
+
 class Patrol : public testing::Test {
  protected:
   static constexpr uint32_t kServers = 24;
@@ -276,6 +289,7 @@ class CellWithoutConnections : public Patrol {
     const auto open = std::make_shared<size_t>();
     for (uint32_t id = 0; id < harness.layout.cells(); ++id) {
       for (const ServerId via : {cell(id).front(), cell(id).back()}) {
+        if (!pod.process(via).running()) continue;
         *open += shards.size();
         simulation.clients.read(pod.process(via), Epoch(0), shards, [=](const auto& answers) {
           *open -= std::ranges::count(answers.outcomes, pod::Outcome::kDecided);
@@ -355,6 +369,41 @@ TEST_F(CellWithoutConnections, IsReachedAfterTheNextHasChangedItsLeader) {
   expect_all_to_read({0});
 }
 
+TEST_F(CellWithoutConnections, GetsItsPlaceBackFromAStandIn) {
+  close(0);
+  close(1);
+  for (int round = 0; round < 8; ++round) unanswered_in_a_round({0, 8, 16});
+  crash(cell(0));
+  for (int round = 0; round < 12; ++round) unanswered_in_a_round({0, 8, 16});
+  for (const ServerId id : cell(0)) pod.process(id).start();
+  expect_all_to_read({0, 8, 16});
+}
+
+TEST_F(CellWithoutConnections, GetsThePlaceThatItsLastLeaderHeld) {
+  for (const uint32_t id : {0, 1, 2}) close(id);
+  for (int round = 0; round < 3; ++round) unanswered_in_a_round({0, 8, 16});
+  crash({cell(1).front()});
+  pod.process(cell(1).front()).start();
+  expect_all_to_read({0, 8, 16});
+}
+
+TEST_F(CellWithoutConnections, GetsNoCallReferredBackInAFormThatAnOldProcessTakesUp) {
+  const ServerId origin = cell(2).front();
+  close(0);
+  pod.wire.cut(around(cell(1), {.messages = false, .only_from = cell(0)}));
+  int referred_back = 0;
+  pod.hooks.sending = [&](Traffic, ServerId, ServerId to, ByteView message) {
+    for (const auto& referral : items_in<pod::Referral>(message)) {
+      if (to != origin) continue;
+      ++referred_back;
+      EXPECT_TRUE(referral.query.empty());
+    }
+  };
+  for (int call = 0; call < 3; ++call) reads_first_shard(origin, 1s);
+  EXPECT_TRUE(reads_first_shard(origin, 1s));
+  EXPECT_GT(referred_back, 0);
+}
+
 TEST_F(CellWithoutConnections, LosesItsVisitorOnceItTakesThemAgain) {
   const auto cut = pod.wire.cut(around(cell(0), {.memory = false, .spares_signals = true}));
   EXPECT_TRUE(reads_first_shard(cell(2).back(), 2s));
@@ -403,6 +452,30 @@ TEST_F(HealedCut, LeavesAWorkingLeaderAlone) {
     run_for(1s);
   }
   EXPECT_EQ(pod.ballots, ballots);
+}
+
+TEST_F(Patrol, ProposalsThatOutliveTheirCallsLeaveAHelperRoomForCalls) {
+  const ServerId asker = cell(2).back();
+  const ServerId helper = cell(1).front();
+  const auto referral = [](uint64_t id, GroupId group, pod::Request request, bool is_orphan) {
+    const Bytes query = encode(pod::Item(pod::Query{pod::QueryId(id), group, std::move(request)}));
+    return encode(pod::Item(pod::Referral{.query = query, .is_orphan = is_orphan}));
+  };
+  for (const ServerId id : cell(0)) pod.memories[id.value].pause();
+  crash(cell(0));
+  run_for(500ms);
+  Bytes message;
+  for (uint64_t id = 2; id < 40'000; ++id)
+    message += referral(id, GroupId(0), pod::ProposeRequest{}, true);
+  message += referral(1, harness.layout.groups_in(CellId(1)).front(), pod::ReadRequest{}, false);
+  bool is_answered = false;
+  pod.hooks.sending = [&](Traffic, ServerId from, ServerId, ByteView sent) {
+    for (const auto& response : items_in<pod::Response>(sent))
+      is_answered |= from == helper && response.id == pod::QueryId(1);
+  };
+  pod.process(helper).receive(asker, message);
+  run_for(100ms);
+  EXPECT_TRUE(is_answered);
 }
 
 TEST_F(Patrol, AFormerLeaderSaysWhoLeadsNow) {

@@ -1,13 +1,13 @@
 #include "pod/asking/router.h"
 
-#include <ranges>
-
 #include "base/check.h"
 
 namespace tenure::pod {
 namespace {
 
 constexpr size_t kMostOpenToHelp = 1 << 15;
+// They last as long as their groups have no leader, and must leave room for calls.
+constexpr size_t kMostOpenToHelpOrphans = kMostOpenToHelp / 2;
 // An answer that is later than this share of an epoch leaves time enough to go round a cut.
 constexpr int kLateInEpoch = 4;
 // In bytes that are sent. A new leader is not handed all that was open at the last in one step.
@@ -20,6 +20,8 @@ constexpr size_t kLeastBytesOfOrphan = 1 << 10;
 constexpr int kTimeoutsOfVisit = 64;
 // Enough to attach, and to find where the members beat.
 constexpr int kTimeoutsToReachBoard = 3;
+// Enough for another to find that its connections fail, and then to get there.
+constexpr int kTimeoutsOfGivingWay = 8;
 
 }  // namespace
 
@@ -64,10 +66,10 @@ void Router::bequeath(QueryId id) {
 }
 
 void Router::on_referral(const Path& from, const Referral& referral) {
-  auto item = decode<Item>(referral.query);
+  auto item = decode<Item>(referral.query.empty() ? referral.passed_on : referral.query);
   Query* query = item ? std::get_if<Query>(&*item) : nullptr;
-  if (!query || query->group.value >= context_.layout.groups() || open_.size() >= kMostOpenToHelp)
-    return;
+  const size_t most_open = referral.is_orphan ? kMostOpenToHelpOrphans : kMostOpenToHelp;
+  if (!query || query->group.value >= context_.layout.groups() || open_.size() >= most_open) return;
   const auto* cell_status = std::get_if<CellStatusRequest>(&query->request);
   if (cell_status && cell_status->cell.value >= context_.layout.cells()) return;
 
@@ -82,6 +84,7 @@ void Router::on_referral(const Path& from, const Referral& referral) {
   if (is_new || referral.earlier < open.referrals) {
     open.referrals = std::min(referral.earlier, UINT32_MAX - 1) + 1;
     open.referrer = from;
+    open.is_orphan = referral.is_orphan;
     open.ends_at = not_before + context_.tuning.patience;
     open.on_reply = [this, from, id](Reply& reply) {
       const bool is_answer = !std::holds_alternative<Delayed>(reply);
@@ -179,7 +182,11 @@ bool Router::send_if_due(Open& open) {
     return true;
   }
   const Duration not_within = std::max(open.not_before, context_.now()) - context_.now();
-  const Referral referral{open.item, not_within, open.referrals, route->asks_to_visit};
+  Referral referral{.not_within = not_within,
+                    .earlier = open.referrals,
+                    .is_to_visit = route->asks_to_visit,
+                    .is_orphan = open.is_orphan};
+  (open.referrer ? referral.passed_on : referral.query) = open.item;
   batcher_.send(route->path, encode(Item(referral)));
   return true;
 }
@@ -285,11 +292,26 @@ bool Router::visit(CellId cell) {
   return now < visit.off_board_since + context_.pace.timeout * kTimeoutsToReachBoard;
 }
 
+Router::Heir Router::heir_to(CellId cell) {
+  const auto after = [&](CellId id) { return CellId((id.value + 1) % context_.layout.cells()); };
+  for (CellId next = after(cell); next != context_.home; next = after(next)) {
+    const auto leader = ring_.leader_of(next);
+    if (!leader) continue;
+    connections_.check(*leader);
+    return {leader, membership_.incarnation_of(*leader), connections_.fails(*leader)};
+  }
+  return {};
+}
+
 void Router::beat() {
   const Instant now = context_.now();
   is_review_due_ = true;
   for (auto& [cell, visit] : visits_) {
-    if (batcher_.can_mail_to(cell)) visit.off_board_since = now;
+    // Also at first: the heir may have failed only because its forerunner still had the place.
+    const Heir before = std::exchange(visit.heir, heir_to(cell));
+    if (visit.heir.has_new_chance_since(before))
+      visit.until = visit.gives_way_until = now + context_.pace.timeout * kTimeoutsOfGivingWay;
+    if (batcher_.can_mail_to(cell) || now < visit.gives_way_until) visit.off_board_since = now;
     // The next leader will need the place.
     if (!leads_own_cell()) visit.until = std::min(visit.until, now + context_.tuning.patience);
   }
@@ -297,8 +319,11 @@ void Router::beat() {
 }
 
 std::vector<CellId> Router::cells_to_visit() const {
-  const auto cells = std::views::keys(visits_);
-  return {cells.begin(), cells.end()};
+  std::vector<CellId> cells;
+  for (const auto& [cell, visit] : visits_) {
+    if (context_.now() >= visit.gives_way_until) cells.push_back(cell);
+  }
+  return cells;
 }
 
 // Until the proxy's cell answers, the cut may be here, and this cell's leader may know a way

@@ -14,7 +14,8 @@ namespace tenure::pod {
 // When an answer is late the leader is probed. If it lives and yet ignores that, or takes no
 // connection, the request goes by mail: from this process if it is on the leader's board, or else
 // from one there that answers. If none does, it is referred to the leader of the next cell, which
-// visits that board. A board has one place to spare, so no other goes there unless that one fails.
+// visits that board. A board has one place to spare, so no other goes there unless that one fails,
+// and a stand-in gives way whenever that one may have become able.
 class Router {
  public:
   // Returns false to have the request asked again later.
@@ -71,9 +72,22 @@ class Router {
     bool is_to_visit = false;  // As in Referral.
     bool is_orphan = false;
   };
+  // Whose the spare place on a board is, if not this cell's.
+  struct Heir {
+    std::optional<ServerId> leader;
+    uint32_t incarnation = 0;
+    bool is_cut_off = false;  // It takes no connection from here.
+
+    bool has_new_chance_since(const Heir& before) const {
+      return leader && (leader != before.leader || incarnation != before.incarnation ||
+                        (before.is_cut_off && !is_cut_off));
+    }
+  };
   struct Visit {
     Instant until;
     Instant off_board_since;
+    Heir heir;
+    Instant gives_way_until = kLongAgo;
   };
   enum class Side { kBefore, kAfter };
   struct Absence {
@@ -96,6 +110,7 @@ class Router {
   std::optional<Path> connection_between(CellId after, CellId before);
   // Goes to that board, or stays there. False once it has had time to get there, and has not.
   bool visit(CellId cell);
+  Heir heir_to(CellId cell);
   bool leads_own_cell() const { return ring_.leader_of(context_.home) == context_.self; }
   // Returns whether it did.
   bool send_if_due(Open& open);

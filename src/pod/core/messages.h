@@ -216,7 +216,11 @@ struct Referral {
   Duration not_within;       // No answer is expected sooner.
   uint32_t earlier = 0;      // How often it had been referred when its sender got it.
   bool is_to_visit = false;  // Whoever should have gone to that cell's board did not get there.
-  TENURE_FIELDS(query, not_within, earlier, is_to_visit)
+  // In place of `query`, if that is not its sender's own. A process of 0.2.0 must not see it: it
+  // may be the one that asked, and would then hand its own call's answer to the sender.
+  Bytes passed_on;
+  bool is_orphan = false;  // No call waits for its answer.
+  TENURE_FIELDS(query, not_within, earlier, is_to_visit, passed_on, is_orphan)
 };
 
 // A message that goes round a cut: between `via` and its cell-mate it travels through memory. So it
