@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <set>
 
 #include "consensus/replay.h"
 #include "consensus/search.h"
@@ -31,8 +32,7 @@ Position examined_below(Position end) { return end - std::min(end.value, kBytesE
 class LostHistory : public std::enable_shared_from_this<LostHistory> {
  public:
   LostHistory(Environment& environment, Machine& machine, LogId log, Index checkpoint,
-              Findings findings, Lifetime::Watch caller,
-              std::function<void(std::vector<Marks>)> done)
+              Findings findings, Lifetime::Watch caller, std::function<void(Shortfall)> done)
       : environment_(environment),
         machine_(machine),
         log_(std::move(log)),
@@ -42,9 +42,9 @@ class LostHistory : public std::enable_shared_from_this<LostHistory> {
         done_(std::move(done)) {}
 
   void start() {
-    const Position from = std::ranges::lower_bound(index_, examined_below(top().position), {},
-                                                   &CheckpointRef::position)
-                              ->position;
+    const auto later = std::ranges::upper_bound(index_, examined_below(top().position), {},
+                                                &CheckpointRef::position);
+    const Position from = (later == index_.begin() ? later : std::prev(later))->position;
     read({from, top().position}, [this, from](const Bytes& entries) {
       unclaimed_ = without({{Position(0), top().position}}, {from, from + entries.size()});
       claims_count_below_ = from;
@@ -72,22 +72,44 @@ class LostHistory : public std::enable_shared_from_this<LostHistory> {
   }
 
   void subtract_losses(size_t which, const Ranges& claims, Position from) {
-    const auto accept = [this, which, claims] {
-      for (const Range claim : claims) unclaimed_ = without(unclaimed_, claim);
-      hear(which + 1);
-    };
-    const Finding& finding = *findings_[which];
-    if (finding.info.inventory == 0 || claims.empty() || from >= claims.back().to) return accept();
+    if (findings_[which]->info.inventory == 0 || claims.empty() || from >= claims.back().to) {
+      return believe(which, claims);
+    }
+    ask_for_loss(which, from, [=, this](const Answer& answer) {
+      if (!answer.ok()) return subtract_doubt(which, claims, from, {from, claims.back().to});
+      Reader in(answer.data);
+      const Range loss{std::max(from, Position(in.fixed<uint64_t>())),
+                       Position(in.fixed<uint64_t>())};
+      if (loss.empty()) return believe(which, claims);
+      subtract_losses(which, without(claims, loss), loss.to);
+    });
+  }
+
+  // A host whose archive is away answers only from beyond all that is archived. That place lies
+  // within `edge`, and is found by halving.
+  void subtract_doubt(size_t which, const Ranges& claims, Position from, Range edge) {
+    if (edge.size() <= 1) {
+      in_doubt_.insert(findings_[which]->memory);
+      return subtract_losses(which, without(claims, {from, edge.to}), edge.to);
+    }
+    const Position middle = edge.from + edge.size() / 2;
+    ask_for_loss(which, middle, [=, this](const Answer& answer) {
+      if (answer.ok()) return subtract_doubt(which, claims, from, {edge.from, middle});
+      const bool cannot_tell = answer.status == memory::Status::kUnreachable;
+      subtract_doubt(which, claims, from, {cannot_tell ? middle : edge.to, edge.to});
+    });
+  }
+
+  void ask_for_loss(size_t which, Position from, std::function<void(const Answer&)> then) {
     const auto address = environment_.settings().address(memory::Region::kLosses, from.value);
-    environment_.post(finding.memory, memory::Read{address, memory::kLossBytes}, caller_,
-                      [=, this, self = shared_from_this()](Answer& answer) {
-                        if (!answer.ok()) return accept();
-                        Reader in(answer.data);
-                        const Range loss{std::max(from, Position(in.fixed<uint64_t>())),
-                                         Position(in.fixed<uint64_t>())};
-                        if (loss.empty()) return accept();
-                        subtract_losses(which, without(claims, loss), loss.to);
-                      });
+    environment_.post(
+        findings_[which]->memory, memory::Read{address, memory::kLossBytes}, caller_,
+        [then = std::move(then), self = shared_from_this()](Answer& answer) { then(answer); });
+  }
+
+  void believe(size_t which, const Ranges& claims) {
+    for (const Range claim : claims) unclaimed_ = without(unclaimed_, claim);
+    hear(which + 1);
   }
 
   // Goes down to the first checkpoint after the next part that is in doubt.
@@ -153,7 +175,8 @@ class LostHistory : public std::enable_shared_from_this<LostHistory> {
 
   void conclude() {
     std::ranges::reverse(lost_);
-    done_(std::move(lost_));
+    if (lost_.empty()) in_doubt_.clear();
+    done_({std::move(lost_), {in_doubt_.begin(), in_doubt_.end()}});
   }
 
   void read(Range range, std::function<void(Bytes)> then, uint64_t enough_bytes = UINT64_MAX) {
@@ -163,7 +186,8 @@ class LostHistory : public std::enable_shared_from_this<LostHistory> {
     }
     if (request.sources.empty()) return then({});
     fetch(environment_, log_, std::move(request), caller_,
-          [then = std::move(then), self = shared_from_this()](Fetched fetched) {
+          [this, then = std::move(then), self = shared_from_this()](Fetched fetched) {
+            in_doubt_.insert(fetched.silent.begin(), fetched.silent.end());
             then(std::move(fetched.entries));
           });
   }
@@ -189,19 +213,20 @@ class LostHistory : public std::enable_shared_from_this<LostHistory> {
   Index index_;
   std::vector<const Finding*> findings_;
   Lifetime::Watch caller_;
-  std::function<void(std::vector<Marks>)> done_;
+  std::function<void(Shortfall)> done_;
   Position claims_count_below_;
   Ranges unclaimed_;
   Bytes entries_;  // Those that are being replayed.
   Index replayed_;
   std::vector<Marks> lost_;  // The newest first.
+  std::set<ServerId> in_doubt_;
 };
 
 }  // namespace
 
 void find_lost_history(Environment& environment, Machine& machine, LogId log, Index checkpoint,
                        Findings findings, Lifetime::Watch caller,
-                       std::function<void(std::vector<Marks>)> done) {
+                       std::function<void(Shortfall)> done) {
   std::make_shared<LostHistory>(environment, machine, std::move(log), std::move(checkpoint),
                                 findings, std::move(caller), std::move(done))
       ->start();

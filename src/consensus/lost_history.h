@@ -2,19 +2,23 @@
 //
 // A history may take hours to read, and a group that is down cannot wait for that. So only its
 // newest part is read whatever the memories say. Of the rest, what some memory's record claims and
-// its host does not know to be gone counts as kept.
+// its host says is not gone counts as kept.
 #pragma once
 
 #include "consensus/log.h"
 
 namespace tenure::consensus {
 
-// The marks that no log gives before the checkpoint with this index, in order. Where much in a row
-// is claimed by no memory, it errs towards loss. It needs no permission. The machine is for its
-// workings, and is left in any state. The findings must last until it calls back, which may be at
-// once.
+struct Shortfall {
+  std::vector<Marks> marks;        // In order.
+  std::vector<ServerId> in_doubt;  // They may have some of those, but cannot read or tell now.
+};
+
+// What no log gives before the checkpoint with this index. Where much in a row is claimed by no
+// memory, it errs towards loss. It needs no permission. The machine is for its workings, and is
+// left in any state. The findings must last until it calls back, which may be at once.
 void find_lost_history(Environment& environment, Machine& machine, LogId log, Index checkpoint,
                        Findings findings, Lifetime::Watch caller,
-                       std::function<void(std::vector<Marks>)> done);
+                       std::function<void(Shortfall)> done);
 
 }  // namespace tenure::consensus

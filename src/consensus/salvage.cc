@@ -289,10 +289,10 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
     if (!index || !environment_.settings().needs_history) return conclude({});
     find_lost_history(
         environment_, machine_, log().id, *std::move(index), pointers_, caller_,
-        [this, self = shared_from_this()](std::vector<Marks> lost) { conclude(std::move(lost)); });
+        [this, self = shared_from_this()](Shortfall shortfall) { conclude(std::move(shortfall)); });
   }
 
-  void conclude(std::vector<Marks> also_lost) {
+  void conclude(Shortfall shortfall) {
     for (const ServerId memory : readable_) {
       const auto may_hold_more = [&](const Extent& unread) {
         return unread.memory == memory && unread.end > log().tail_end();
@@ -304,7 +304,8 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
     remains_.highest = std::max(remains_.highest, remains_.preview.branch);
     remains_.preview.kept = log().tail_end();
     for (const Run& run : remains_.beyond) remains_.preview.bytes_beyond += run.entries.size();
-    remains_.preview.also_lost = std::move(also_lost);
+    remains_.preview.also_lost = std::move(shortfall.marks);
+    remains_.in_doubt = std::move(shortfall.in_doubt);
     done_(std::move(remains_));
   }
 

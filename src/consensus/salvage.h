@@ -39,6 +39,8 @@ struct Remains {
   Bytes checkpoint;
   std::vector<Run> beyond;           // After a hole at the tail's end.
   std::vector<ServerId> unreadable;  // They answer, failed a read, and may hold more.
+  // These may hold some of the preview's `also_lost`. They bar nothing, since no branch hides that.
+  std::vector<ServerId> in_doubt;
   Preview preview;
   Ballot highest;  // Of its last fork, and of the former memories' records.
 

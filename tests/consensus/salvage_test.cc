@@ -693,6 +693,38 @@ TEST_F(LostHistory, IsAnyHoleThatAHostKnowsOf) {
   EXPECT_EQ(shown(), (std::vector<Marks>{{4, 4}, {21, 21}}));
 }
 
+TEST_F(LostHistory, IsWhatOnlyAnArchiveThatIsAwayMayHave) {
+  write_checkpoints(100, kLong);
+  lose_all_but_memory_2();
+  cell.store(2).set_in_doubt(true);
+  for (uint64_t number = 0; number < 50; ++number) {
+    cell.store(2).fail_reads_of(kSpace, checkpoints[number].value);
+  }
+  cell.refresh_info(2);
+  const Preview before = preview();
+  EXPECT_TRUE(are_within({{1, 50}}, before.also_lost));
+  EXPECT_FALSE(are_within({{70, 70}}, before.also_lost));
+  ASSERT_TRUE(recover_at(b, 50, {before}));
+
+  cell.store(2).end_failed_reads();
+  cell.store(2).set_in_doubt(false);
+  cell.refresh_info(2);
+  EXPECT_TRUE(has_segment(b, 20));
+}
+
+TEST_F(LostHistory, IsAHoleAtTheEndOfALongSegment) {
+  write_checkpoints(3);
+  for (int word = 0; word < 50; ++word) {
+    ASSERT_TRUE(a.append(Bytes(kLong, '.')));
+    a.machine.words.back() = ".";
+  }
+  write_checkpoints(4, kLong);
+  ASSERT_GT(checkpoints[3] - checkpoints[2], 4U << 20);
+  rot(checkpoints[3] - 100);
+  lose_all_but_memory_2();
+  EXPECT_EQ(shown(), (std::vector<Marks>{{mark_at(3), mark_at(3)}}));
+}
+
 TEST_F(LostHistory, BindsTheRecovery) {
   write_checkpoints(6);
   lose_all_but_memory_2();

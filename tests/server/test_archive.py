@@ -403,3 +403,34 @@ def test_a_memory_that_lacks_archived_history_votes_while_the_archives_are_away(
         dying.memory = dying.start("memory")
     site.becomes_whole()
     site.reads_the_same()
+
+
+def test_a_recovery_shows_what_only_an_archive_that_is_away_has_and_goes_on(site):
+    def recover(wanted, *flags):
+        done = site.cli("recover", 0, "--without-vouch", "--json", *flags, check=False)
+        return next((row for row in json.loads(done.stdout or "[]") if row[wanted]), None)
+
+    def tags_at(epoch):
+        done = site.cli("read", 0, "--epoch", epoch, "--json", check=False)
+        return [row["tag"] for row in json.loads(done.stdout or "[]")]
+
+    site.archive_all()
+    for machine in site.machines:
+        machine.memory.terminate()
+        machine.memory.wait()
+    for machine in site.machines[1:]:
+        shutil.rmtree(machine.dir / "memory")
+        (machine.dir / "memory").mkdir()
+    away = site.mount.rename(site.mount.with_name("away"))
+    for machine in site.machines:
+        machine.memory = machine.start("memory")
+
+    shown = eventually(lambda: recover("possible"), "it shows the loss")
+    assert 0 in shown["unreadable"]
+    [lost] = shown["also_lost"]
+    assert lost["first"] <= min(site.history) <= lost["last"] < max(site.history)
+    eventually(lambda: recover("done", "--confirm"), "it recovers")
+
+    away.rename(site.mount)
+    epoch, tag = min(site.history.items())
+    eventually(lambda: tags_at(epoch) == [tag], "what the archive has is back")

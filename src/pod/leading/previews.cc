@@ -102,6 +102,9 @@ Recovery Previews::weigh(const RecoverCall& call, const consensus::PreVote& refu
   recovery.known_through = *reading_->known_through;
   recovery.also_lost = remains.preview.also_lost;
   recovery.unreadable = remains.unreadable;
+  for (const ServerId memory : remains.in_doubt) {
+    if (!std::ranges::count(remains.unreadable, memory)) recovery.unreadable.push_back(memory);
+  }
   if (!recovery.possible) return recovery;
 
   std::string bar = remains.bar({.without_unreadable = call.without_unreadable});
