@@ -38,7 +38,7 @@ Worst first. Each says how it showed, its cause, its fix and its test. Those tha
 | A disk's error is misread | [read-error-at-start-erases-the-journal](bug-read-error-at-start-erases-the-journal.md) · [failed-sync-forgets-an-unreadable-journal](bug-failed-sync-forgets-an-unreadable-journal.md) · [clean-stop-after-a-failed-write-back-loses-history](bug-clean-stop-after-a-failed-write-back-loses-history.md) · [scrub-stops-at-a-bad-sector](bug-scrub-stops-at-a-bad-sector.md) · [unreadable-sector-stops-the-scrub](bug-unreadable-sector-stops-the-scrub.md) · [storage-that-keeps-a-probe-passes-for-working](bug-storage-that-keeps-a-probe-passes-for-working.md) · [failed-seek-counts-as-readable](bug-failed-seek-counts-as-readable.md) |
 | Copies are miscounted | [archive-that-lost-files-counts-as-whole](bug-archive-that-lost-files-counts-as-whole.md) · [restored-memory-with-short-logs-counts-as-whole](bug-restored-memory-with-short-logs-counts-as-whole.md) · [disks-replaced-by-the-runbook-lose-the-map](bug-disks-replaced-by-the-runbook-lose-the-map.md) · [replace-takes-the-maps-majority](bug-replace-takes-the-maps-majority.md) · [lagging-memory-overwrites-the-last-sound-copy](bug-lagging-memory-overwrites-the-last-sound-copy.md) · [catch-up-that-ends-within-an-entry-loses-history](bug-catch-up-that-ends-within-an-entry-loses-history.md) · [memory-that-gives-no-read-counts-as-whole](bug-memory-that-gives-no-read-counts-as-whole.md) · [groups-without-their-archives-pass-for-leaderless](bug-groups-without-their-archives-pass-for-leaderless.md) · [truncated-log-counts-as-whole](bug-truncated-log-counts-as-whole.md) · [wiped-entry-is-lost-from-the-last-buffer](bug-wiped-entry-is-lost-from-the-last-buffer.md) · [replacements-together-take-the-majority](bug-replacements-together-take-the-majority.md) · [replacement-of-a-restarting-server-is-not-counted](bug-replacement-of-a-restarting-server-is-not-counted.md) · [removal-ends-before-a-recovery-has-filled-its-members](bug-removal-ends-before-a-recovery-has-filled-its-members.md) · [groups-move-onto-servers-that-await-swaps](bug-groups-move-onto-servers-that-await-swaps.md) · [added-rack-gets-whole-groups](bug-added-rack-gets-whole-groups.md) |
 | Backups and files | [nightly-backup-destroys-the-only-copy](bug-nightly-backup-destroys-the-only-copy.md) · [backup-on-full-disks-breaks-its-chain](bug-backup-on-full-disks-breaks-its-chain.md) · [incremental-backups-never-fetch-history-that-returned](bug-incremental-backups-never-fetch-history-that-returned.md) · [backup-calls-unavailable-history-lost](bug-backup-calls-unavailable-history-lost.md) · [power-cut-empties-a-new-pods-settings](bug-power-cut-empties-a-new-pods-settings.md) · [init-deletes-the-folder-that-it-refuses](bug-init-deletes-the-folder-that-it-refuses.md) · [destroying-a-copy-takes-the-originals-witnesses](bug-destroying-a-copy-takes-the-originals-witnesses.md) · [backup-excuses-history-lost-after-a-restore](bug-backup-excuses-history-lost-after-a-restore.md) · [backup-on-full-disks-lacks-the-last-epoch](bug-backup-on-full-disks-lacks-the-last-epoch.md) · [destroy-deletes-a-backup-in-the-pods-folder](bug-destroy-deletes-a-backup-in-the-pods-folder.md) · [down-hides-a-stop-that-was-not-clean](bug-down-hides-a-stop-that-was-not-clean.md) · [moved-pod-loses-its-witnesses](bug-moved-pod-loses-its-witnesses.md) · [full-backup-takes-a-running-incrementals-base](bug-full-backup-takes-a-running-incrementals-base.md) · [backup-drops-what-a-recovery-kept-beyond-a-hole](bug-backup-drops-what-a-recovery-kept-beyond-a-hole.md) |
-| The last copy in sync | [removal-takes-the-last-copy-in-sync](bug-removal-takes-the-last-copy-in-sync.md) · [replace-takes-the-last-copy-in-sync](bug-replace-takes-the-last-copy-in-sync.md) · [recovery-names-a-dropped-copy](bug-recovery-names-a-dropped-copy.md) · [forgotten-id-is-given-to-a-blank-server](bug-forgotten-id-is-given-to-a-blank-server.md) · [dropped-server-is-named-by-a-passed-over-value](bug-dropped-server-is-named-by-a-passed-over-value.md) · [blank-server-stays-in-sets-after-any-loss](bug-blank-server-stays-in-sets-after-any-loss.md) · [leaving-primary-stops-its-volume](bug-leaving-primary-stops-its-volume.md) · [recovery-names-a-copy-that-needs-no-other](bug-recovery-names-a-copy-that-needs-no-other.md) · [replaced-server-returns-to-its-set](bug-replaced-server-returns-to-its-set.md) · [swap-ends-when-the-old-machine-returns](bug-swap-ends-when-the-old-machine-returns.md) · [old-leader-keeps-a-replaced-server-in-its-sets](bug-old-leader-keeps-a-replaced-server-in-its-sets.md) · [old-process-stops-an-upgraded-pod](bug-old-process-stops-an-upgraded-pod.md) · [stub-reaches-a-notice-and-ends-a-swap](bug-stub-reaches-a-notice-and-ends-a-swap.md) · [old-process-forgets-that-it-is-too-old](bug-old-process-forgets-that-it-is-too-old.md) · [replace-in-mid-roll-is-refused-by-chance](bug-replace-in-mid-roll-is-refused-by-chance.md) · [drain-returns-before-a-decided-move](bug-drain-returns-before-a-decided-move.md) · [leaving-primary-cannot-drop-its-dead-peer](bug-leaving-primary-cannot-drop-its-dead-peer.md) · [any-proposal-ends-the-wait-after-a-loss](bug-any-proposal-ends-the-wait-after-a-loss.md) · [doctor-blames-live-candidates](bug-doctor-blames-live-candidates.md) · [removal-takes-a-last-copy-whose-set-it-refused](bug-removal-takes-a-last-copy-whose-set-it-refused.md) · [removal-takes-a-last-copy-whose-first-set-it-refused](bug-removal-takes-a-last-copy-whose-first-set-it-refused.md) · [new-leader-forgets-that-a-removal-must-wait](bug-new-leader-forgets-that-a-removal-must-wait.md) |
+| The last copy in sync | [removal-takes-the-last-copy-in-sync](bug-removal-takes-the-last-copy-in-sync.md) · [replace-takes-the-last-copy-in-sync](bug-replace-takes-the-last-copy-in-sync.md) · [recovery-names-a-dropped-copy](bug-recovery-names-a-dropped-copy.md) · [forgotten-id-is-given-to-a-blank-server](bug-forgotten-id-is-given-to-a-blank-server.md) · [dropped-server-is-named-by-a-passed-over-value](bug-dropped-server-is-named-by-a-passed-over-value.md) · [blank-server-stays-in-sets-after-any-loss](bug-blank-server-stays-in-sets-after-any-loss.md) · [leaving-primary-stops-its-volume](bug-leaving-primary-stops-its-volume.md) · [recovery-names-a-copy-that-needs-no-other](bug-recovery-names-a-copy-that-needs-no-other.md) · [replaced-server-returns-to-its-set](bug-replaced-server-returns-to-its-set.md) · [swap-ends-when-the-old-machine-returns](bug-swap-ends-when-the-old-machine-returns.md) · [old-leader-keeps-a-replaced-server-in-its-sets](bug-old-leader-keeps-a-replaced-server-in-its-sets.md) · [old-process-stops-an-upgraded-pod](bug-old-process-stops-an-upgraded-pod.md) · [stub-reaches-a-notice-and-ends-a-swap](bug-stub-reaches-a-notice-and-ends-a-swap.md) · [old-process-forgets-that-it-is-too-old](bug-old-process-forgets-that-it-is-too-old.md) · [replace-in-mid-roll-is-refused-by-chance](bug-replace-in-mid-roll-is-refused-by-chance.md) · [drain-returns-before-a-decided-move](bug-drain-returns-before-a-decided-move.md) · [leaving-primary-cannot-drop-its-dead-peer](bug-leaving-primary-cannot-drop-its-dead-peer.md) · [any-proposal-ends-the-wait-after-a-loss](bug-any-proposal-ends-the-wait-after-a-loss.md) · [doctor-blames-live-candidates](bug-doctor-blames-live-candidates.md) · [removal-takes-a-last-copy-whose-set-it-refused](bug-removal-takes-a-last-copy-whose-set-it-refused.md) · [removal-takes-a-last-copy-whose-first-set-it-refused](bug-removal-takes-a-last-copy-whose-first-set-it-refused.md) · [new-leader-forgets-that-a-removal-must-wait](bug-new-leader-forgets-that-a-removal-must-wait.md) · [refused-first-set-bars-every-removal](bug-refused-first-set-bars-every-removal.md) |
 | Changes that are refused, repeated or misdirected | [refused-shards-force-has-changed-the-sets](bug-refused-shards-force-has-changed-the-sets.md) · [forced-set-is-refused-without-a-reason](bug-forced-set-is-refused-without-a-reason.md) · [bad-input-moves-shards](bug-bad-input-moves-shards.md) · [late-try-undoes-a-later-change](bug-late-try-undoes-a-later-change.md) · [stalled-server-undoes-a-later-change](bug-stalled-server-undoes-a-later-change.md) · [another-pods-map-takes-over](bug-another-pods-map-takes-over.md) · [client-adopts-another-pod](bug-client-adopts-another-pod.md) · [reused-address-takes-a-call](bug-reused-address-takes-a-call.md) · [who-owns-takes-a-word-for-shard-0](bug-who-owns-takes-a-word-for-shard-0.md) · [unanswered-confirmation-passes-for-a-refusal](bug-unanswered-confirmation-passes-for-a-refusal.md) · [added-shards-have-only-removed-candidates](bug-added-shards-have-only-removed-candidates.md) · [newcomer-gets-the-settings-of-init](bug-newcomer-gets-the-settings-of-init.md) [undrain-trusts-a-status-that-lags](bug-undrain-trusts-a-status-that-lags.md) |
 | An old map, and untrue refusals | [old-map-gives-shards-to-former-candidates](bug-old-map-gives-shards-to-former-candidates.md) · [at-once-through-an-old-map](bug-at-once-through-an-old-map.md) · [old-map-keeps-a-dropped-primary](bug-old-map-keeps-a-dropped-primary.md) · [old-map-calls-a-good-request-malformed](bug-old-map-calls-a-good-request-malformed.md) · [refused-by-an-old-map-and-then-wins](bug-refused-by-an-old-map-and-then-wins.md) · [refused-try-wins-later](bug-refused-try-wins-later.md) · [at-once-is-unavailable-in-a-healthy-pod](bug-at-once-is-unavailable-in-a-healthy-pod.md) · [late-seal-keeps-a-former-candidate](bug-late-seal-keeps-a-former-candidate.md) · [primary-outside-its-set](bug-primary-outside-its-set.md) · [woken-leader-refuses-a-timely-proposal](bug-woken-leader-refuses-a-timely-proposal.md) · [log-names-a-map-that-no-notice-has](bug-log-names-a-map-that-no-notice-has.md) · [lasting-refusals-fill-a-group](bug-lasting-refusals-fill-a-group.md) · [lost-map-leaves-shards-without-primaries](bug-lost-map-leaves-shards-without-primaries.md) |
 | Runs and tokens | [two-runs-act-as-one-primary](bug-two-runs-act-as-one-primary.md) · [woken-old-run-ends-the-new-one](bug-woken-old-run-ends-the-new-one.md) · [replaced-machine-passes-for-its-successor](bug-replaced-machine-passes-for-its-successor.md) · [table-keeps-a-token-that-the-pod-refuses](bug-table-keeps-a-token-that-the-pod-refuses.md) · [table-in-a-backlog-passes-for-current](bug-table-in-a-backlog-passes-for-current.md) · [run-that-hung-between-its-calls-ends-the-new-one](bug-run-that-hung-between-its-calls-ends-the-new-one.md) · [restart-during-a-loss-keeps-its-tag](bug-restart-during-a-loss-keeps-its-tag.md) · [runs-lose-their-order-in-a-reboot](bug-runs-lose-their-order-in-a-reboot.md) · [run-is-answered-before-it-is-kept](bug-run-is-answered-before-it-is-kept.md) · [forked-worker-inherits-a-life](bug-forked-worker-inherits-a-life.md) · [keep-alive-dies-with-a-replaced-table](bug-keep-alive-dies-with-a-replaced-table.md) · [daemon-that-calls-a-starting-process-is-called-old](bug-daemon-that-calls-a-starting-process-is-called-old.md) · [watch-of-shards-hides-a-new-tenure](bug-watch-of-shards-hides-a-new-tenure.md) · [skips-of-two-streams-overlap](bug-skips-of-two-streams-overlap.md) · [late-leaving-ends-a-newer-run](bug-late-leaving-ends-a-newer-run.md) · [leap-hides-a-queue-from-a-table](bug-leap-hides-a-queue-from-a-table.md) · [ignored-leaving-delays-a-dead-daemons-failover](bug-ignored-leaving-delays-a-dead-daemons-failover.md) |
@@ -50,14 +50,14 @@ Worst first. Each says how it showed, its cause, its fix and its test. Those tha
 | Reloads | [reload-of-the-authority-moves-shards](bug-reload-of-the-authority-moves-shards.md) · [reload-takes-an-expired-certificate](bug-reload-takes-an-expired-certificate.md) |
 | A memory that answers, and does not work | [power-cut-and-one-full-disk](bug-power-cut-and-one-full-disk.md) · [power-cut-and-one-hung-disk](bug-power-cut-and-one-hung-disk.md) · [hung-hosts-pile-up-unnoticed](bug-hung-hosts-pile-up-unnoticed.md) · [one-hung-host-stops-takeovers-on-slow-disks](bug-one-hung-host-stops-takeovers-on-slow-disks.md) · [one-hung-spare-bars-recovery](bug-one-hung-spare-bars-recovery.md) · [stuck-disk-silences-its-host](bug-stuck-disk-silences-its-host.md) · [leader-that-cannot-commit-never-gives-way](bug-leader-that-cannot-commit-never-gives-way.md) · [hung-disk-stalls-a-recovery-in-silence](bug-hung-disk-stalls-a-recovery-in-silence.md) · [hung-archive-bars-a-restart](bug-hung-archive-bars-a-restart.md) · [hung-disk-bars-a-stop](bug-hung-disk-bars-a-stop.md) · [hung-disk-holds-calls-for-a-minute](bug-hung-disk-holds-calls-for-a-minute.md) · [leader-counts-on-a-blank-member](bug-leader-counts-on-a-blank-member.md) · [pod-map-on-bad-disks](bug-pod-map-on-bad-disks.md) |
 | History outgrows its room | [refill-outruns-the-archive-and-fills-disks](bug-refill-outruns-the-archive-and-fills-disks.md) · [one-dead-server-fills-the-disks-of-its-cell](bug-one-dead-server-fills-the-disks-of-its-cell.md) · [recovery-fills-every-disk-that-has-an-archive](bug-recovery-fills-every-disk-that-has-an-archive.md) · [recovered-group-needs-its-archive-to-seal](bug-recovered-group-needs-its-archive-to-seal.md) · [restore-ignores-the-archive](bug-restore-ignores-the-archive.md) · [log-ends-at-8-tib](bug-log-ends-at-8-tib.md) · [checkpoint-too-large-stops-the-group](bug-checkpoint-too-large-stops-the-group.md) · [settled-state-outgrows-a-checkpoint](bug-settled-state-outgrows-a-checkpoint.md) · [full-disks-hide-decided-values](bug-full-disks-hide-decided-values.md) · [failing-syncs-stop-reads-of-history](bug-failing-syncs-stop-reads-of-history.md) · [slow-archives-fail-a-read-at-once](bug-slow-archives-fail-a-read-at-once.md) · [full-disks-hide-all-that-a-recovery-kept](bug-full-disks-hide-all-that-a-recovery-kept.md) · [full-disks-hide-a-last-record-without-its-majority](bug-full-disks-hide-a-last-record-without-its-majority.md) · [memory-runs-out-of-spaces](bug-memory-runs-out-of-spaces.md) |
-| Waits and work that begin again | [pod-map-with-a-past-is-never-repaired](bug-pod-map-with-a-past-is-never-repaired.md) · [power-cut-while-groups-move](bug-power-cut-while-groups-move.md) · [cold-start-never-ends](bug-cold-start-never-ends.md) · [waits-begin-again-with-each-leader](bug-waits-begin-again-with-each-leader.md) · [process-with-short-stalls-never-takes-over](bug-process-with-short-stalls-never-takes-over.md) · [restart-during-a-fill-leaves-memories-never-whole](bug-restart-during-a-fill-leaves-memories-never-whole.md) · [long-catch-up-begins-again-with-each-leader](bug-long-catch-up-begins-again-with-each-leader.md) · [wait-after-a-recovery-begins-again-with-each-leader](bug-wait-after-a-recovery-begins-again-with-each-leader.md) · [starved-heirs-wait-many-times-over](bug-starved-heirs-wait-many-times-over.md) · [map-stays-in-the-first-cells](bug-map-stays-in-the-first-cells.md) · [map-waits-again-after-a-power-cut](bug-map-waits-again-after-a-power-cut.md) · [pod-map-never-admits-its-heirs](bug-pod-map-never-admits-its-heirs.md) · [many-reboots-cost-sound-disks-their-votes](bug-many-reboots-cost-sound-disks-their-votes.md) · [waits-begin-again-when-every-process-restarts](bug-waits-begin-again-when-every-process-restarts.md) · [map-keeps-a-dead-memory-while-its-reconcilers-restart](bug-map-keeps-a-dead-memory-while-its-reconcilers-restart.md) |
+| Waits and work that begin again | [pod-map-with-a-past-is-never-repaired](bug-pod-map-with-a-past-is-never-repaired.md) · [power-cut-while-groups-move](bug-power-cut-while-groups-move.md) · [cold-start-never-ends](bug-cold-start-never-ends.md) · [waits-begin-again-with-each-leader](bug-waits-begin-again-with-each-leader.md) · [process-with-short-stalls-never-takes-over](bug-process-with-short-stalls-never-takes-over.md) · [restart-during-a-fill-leaves-memories-never-whole](bug-restart-during-a-fill-leaves-memories-never-whole.md) · [long-catch-up-begins-again-with-each-leader](bug-long-catch-up-begins-again-with-each-leader.md) · [wait-after-a-recovery-begins-again-with-each-leader](bug-wait-after-a-recovery-begins-again-with-each-leader.md) · [starved-heirs-wait-many-times-over](bug-starved-heirs-wait-many-times-over.md) · [map-stays-in-the-first-cells](bug-map-stays-in-the-first-cells.md) · [map-waits-again-after-a-power-cut](bug-map-waits-again-after-a-power-cut.md) · [pod-map-never-admits-its-heirs](bug-pod-map-never-admits-its-heirs.md) · [many-reboots-cost-sound-disks-their-votes](bug-many-reboots-cost-sound-disks-their-votes.md) · [waits-begin-again-when-every-process-restarts](bug-waits-begin-again-when-every-process-restarts.md) · [map-keeps-a-dead-memory-while-its-reconcilers-restart](bug-map-keeps-a-dead-memory-while-its-reconcilers-restart.md) · [removal-waits-again-with-each-leader](bug-removal-waits-again-with-each-leader.md) |
 | Clocks, and measures that go stale | [suspended-machine-is-never-heard-again](bug-suspended-machine-is-never-heard-again.md) · [one-slow-clock-stops-moves-and-tables](bug-one-slow-clock-stops-moves-and-tables.md) · [running-watches-crawl-through-a-leap](bug-running-watches-crawl-through-a-leap.md) · [one-slow-read-stretches-timeouts-for-good](bug-one-slow-read-stretches-timeouts-for-good.md) · [old-beat-revives-a-dead-server](bug-old-beat-revives-a-dead-server.md) · [start-under-a-fast-clock-doubles-the-failover](bug-start-under-a-fast-clock-doubles-the-failover.md) · [dead-slow-disk-puts-calls-off](bug-dead-slow-disk-puts-calls-off.md) · [watch-remembers-old-ticks](bug-watch-remembers-old-ticks.md) · [second-recovery-blames-the-clocks](bug-second-recovery-blames-the-clocks.md) · [short-stall-makes-a-call-miss-its-deadline](bug-short-stall-makes-a-call-miss-its-deadline.md) · [call-waits-to-the-last-for-a-tick-beyond-its-deadline](bug-call-waits-to-the-last-for-a-tick-beyond-its-deadline.md) · [table-on-a-queued-link-passes-for-current](bug-table-on-a-queued-link-passes-for-current.md) · [coming-epoch-is-refused-beside-a-log-that-is-ahead](bug-coming-epoch-is-refused-beside-a-log-that-is-ahead.md) · [proposal-at-the-furthest-epoch-is-unavailable](bug-proposal-at-the-furthest-epoch-is-unavailable.md) · [proposal-made-after-a-stall-gives-up-before-its-tick](bug-proposal-made-after-a-stall-gives-up-before-its-tick.md) · [server-in-a-small-cell-goes-by-its-own-clock](bug-server-in-a-small-cell-goes-by-its-own-clock.md) · [client-goes-by-the-clocks-of-its-servers-cell](bug-client-goes-by-the-clocks-of-its-servers-cell.md) |
 | Nobody checks that a rescue worked | [new-leader-that-cannot-commit-keeps-old-mates-out](bug-new-leader-that-cannot-commit-keeps-old-mates-out.md) · [dead-cell-waits-for-a-rescuer-that-cannot-reach-it](bug-dead-cell-waits-for-a-rescuer-that-cannot-reach-it.md) · [verdicts-of-a-cut-leader-reach-nobody](bug-verdicts-of-a-cut-leader-reach-nobody.md) · [crash-loop-keeps-the-rescuer-out](bug-crash-loop-keeps-the-rescuer-out.md) · [dead-server-in-a-dark-cell-keeps-its-shards](bug-dead-server-in-a-dark-cell-keeps-its-shards.md) · [leader-that-takes-no-connection-is-never-bypassed](bug-leader-that-takes-no-connection-is-never-bypassed.md) · [stuck-leader-keeps-outsiders-away](bug-stuck-leader-keeps-outsiders-away.md) · [back-off-outlives-its-rescue](bug-back-off-outlives-its-rescue.md) · [stale-route-waits-for-gossip](bug-stale-route-waits-for-gossip.md) · [cell-that-takes-no-connection-is-never-bypassed](bug-cell-that-takes-no-connection-is-never-bypassed.md) · [second-visitor-is-crowded-out](bug-second-visitor-is-crowded-out.md) · [stand-in-keeps-the-place-of-a-cell-that-returns](bug-stand-in-keeps-the-place-of-a-cell-that-returns.md) · [python-keep-alive-hangs-after-a-reset](bug-python-keep-alive-hangs-after-a-reset.md) |
 | Duels | [beat-overflows-its-slot](bug-beat-overflows-its-slot.md) · [two-cut-leaders-bury-a-healthy-cell](bug-two-cut-leaders-bury-a-healthy-cell.md) · [busy-leaders-are-deposed-with-no-fault](bug-busy-leaders-are-deposed-with-no-fault.md) · [slow-memories-make-healthy-leaders-duel](bug-slow-memories-make-healthy-leaders-duel.md) · [late-leaders-duel-on-some-slow-disks](bug-late-leaders-duel-on-some-slow-disks.md) · [moving-group-loses-its-old-cell](bug-moving-group-loses-its-old-cell.md) · [split-cell-with-full-disks-never-rests](bug-split-cell-with-full-disks-never-rests.md) · [healed-cut-deposes-a-working-leader](bug-healed-cut-deposes-a-working-leader.md) · [crash-loop-of-one-process-slows-every-failover](bug-crash-loop-of-one-process-slows-every-failover.md) |
 | No way forward or back | [one-death-stops-a-move-for-good](bug-one-death-stops-a-move-for-good.md) · [stale-member-bars-recovery-after-a-move](bug-stale-member-bars-recovery-after-a-move.md) · [one-death-during-a-recovery-stops-the-group](bug-one-death-during-a-recovery-stops-the-group.md) · [takeovers-repeat-for-ever-over-a-spares-buffer](bug-takeovers-repeat-for-ever-over-a-spares-buffer.md) · [one-dead-server-bars-recovery-after-a-power-cut](bug-one-dead-server-bars-recovery-after-a-power-cut.md) · [new-pod-cannot-pass-a-roll-call](bug-new-pod-cannot-pass-a-roll-call.md) · [disk-that-fails-in-mid-fork-needs-an-operator](bug-disk-that-fails-in-mid-fork-needs-an-operator.md) · [move-through-an-old-relay-never-ends](bug-move-through-an-old-relay-never-ends.md) |
 | One server's word is final | [search-never-looks-beyond-its-standbys](bug-search-never-looks-beyond-its-standbys.md) · [candidates-calls-are-never-hedged](bug-candidates-calls-are-never-hedged.md) · [one-server-without-the-token-ends-a-client](bug-one-server-without-the-token-ends-a-client.md) · [watch-covers-only-two-sides-of-a-cut](bug-watch-covers-only-two-sides-of-a-cut.md) · [python-detours-stall-a-watch](bug-python-detours-stall-a-watch.md) · [watches-take-the-main-link-from-each-other](bug-watches-take-the-main-link-from-each-other.md) · [candidates-of-a-dead-group-starve-a-python-client](bug-candidates-of-a-dead-group-starve-a-python-client.md) · [one-way-cut-sends-hedges-to-the-wrong-side](bug-one-way-cut-sends-hedges-to-the-wrong-side.md) |
 | Slow is taken for dead | [clients-never-finish-on-a-narrow-link](bug-clients-never-finish-on-a-narrow-link.md) · [python-watch-from-the-past-starts-over](bug-python-watch-from-the-past-starts-over.md) · [slow-pod-stops-every-takeover-of-a-volume](bug-slow-pod-stops-every-takeover-of-a-volume.md) · [timely-proposal-loses-its-turn](bug-timely-proposal-loses-its-turn.md) · [late-proposer-loses-its-turn-in-a-mass-fault](bug-late-proposer-loses-its-turn-in-a-mass-fault.md) · [unawaited-proposer-loses-its-turn](bug-unawaited-proposer-loses-its-turn.md) · [slow-hedge-is-never-waited-for](bug-slow-hedge-is-never-waited-for.md) · [calls-never-end-among-unready-servers](bug-calls-never-end-among-unready-servers.md) · [hedge-misses-a-rescuer-that-is-not-ready](bug-hedge-misses-a-rescuer-that-is-not-ready.md) · [map-replaces-a-member-that-is-merely-slow](bug-map-replaces-a-member-that-is-merely-slow.md) |
-| Volumes stop beside good copies | [hung-disk-blocks-the-daemons-port](bug-hung-disk-blocks-the-daemons-port.md) · [volumes-stop-while-their-copies-live](bug-volumes-stop-while-their-copies-live.md) · [gateway-without-a-table-hangs](bug-gateway-without-a-table-hangs.md) · [unanswered-takeover-waits-for-an-operator](bug-unanswered-takeover-waits-for-an-operator.md) · [removed-home-stops-its-volume-at-the-next-restart](bug-removed-home-stops-its-volume-at-the-next-restart.md) · [removed-home-keeps-other-copies-out](bug-removed-home-keeps-other-copies-out.md) · [removed-home-stops-its-volume-after-a-recovery](bug-removed-home-stops-its-volume-after-a-recovery.md) |
+| Volumes stop beside good copies | [hung-disk-blocks-the-daemons-port](bug-hung-disk-blocks-the-daemons-port.md) · [volumes-stop-while-their-copies-live](bug-volumes-stop-while-their-copies-live.md) · [gateway-without-a-table-hangs](bug-gateway-without-a-table-hangs.md) · [unanswered-takeover-waits-for-an-operator](bug-unanswered-takeover-waits-for-an-operator.md) · [removed-home-stops-its-volume-at-the-next-restart](bug-removed-home-stops-its-volume-at-the-next-restart.md) · [removed-home-keeps-other-copies-out](bug-removed-home-keeps-other-copies-out.md) · [removed-home-stops-its-volume-after-a-recovery](bug-removed-home-stops-its-volume-after-a-recovery.md) · [removed-home-outside-the-set-stops-its-volume](bug-removed-home-outside-the-set-stops-its-volume.md) |
 | Tests that were wrong | [audit-dates-a-failover-by-the-clock](bug-audit-dates-a-failover-by-the-clock.md) · [scenarios-assume-speed](bug-scenarios-assume-speed.md) · [simulated-operator-leaves-a-step-out](bug-simulated-operator-leaves-a-step-out.md) |
 | Others | [refused-recovery-is-put-to-another-server](bug-refused-recovery-is-put-to-another-server.md) · [late-leader-passes-over-a-million-proposals](bug-late-leader-passes-over-a-million-proposals.md) · [first-daemon-back-between-two-ticks-takes-every-shard](bug-first-daemon-back-between-two-ticks-takes-every-shard.md) · [first-copy-overtakes-the-archives-folder](bug-first-copy-overtakes-the-archives-folder.md) · [restore-forgets-the-timeout](bug-restore-forgets-the-timeout.md) · [restore-refuses-a-rack-that-add-took](bug-restore-refuses-a-rack-that-add-took.md) · [endless-timeout-ends-at-once-in-python](bug-endless-timeout-ends-at-once-in-python.md) · [doctor-blames-a-healthy-server-by-chance](bug-doctor-blames-a-healthy-server-by-chance.md) · [undrain-waits-for-the-wrong-things](bug-undrain-waits-for-the-wrong-things.md) · [python-watch-left-by-break-deadlocks-its-client](bug-python-watch-left-by-break-deadlocks-its-client.md) |
 

@@ -6,9 +6,9 @@
 
 **Cause.** Only that leader knew of the refusal, and the first report without it ended the wait.
 
-**Fix.** Once the map says that removals wait, they do until every group has had one leader for as long as a primary may take to ask again.
+**Fix.** Once the map says that removals wait, they do for at least as long as a primary may take to ask again.
 If the leader falls before the map has that note, only a prompt repeat stops the removal. The block device repeats after 10 ms.
 
 **Test.** `RefusedPrimary.HoldsARemovalUpThoughTheLeaderChanges`.
 
-**Cost.** A removal that has had to wait ends up to 30 timeouts later. A group's status has one more field.
+**Cost.** A removal that has had to wait ends up to 30 timeouts later. Maps of format 2 have one more field.

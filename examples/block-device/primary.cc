@@ -119,12 +119,12 @@ bool Primary::take_over(Clock::duration patience) {
   const auto answer = read_candidates();
   if (!answer) return false;
   const auto& listed = *answer;
-  const std::vector<uint32_t> members(listed.servers().begin(), listed.servers().end());
-  if (members.empty()) return give_up("its shard has no candidates: set them to its homes");
+  members_.assign(listed.servers().begin(), listed.servers().end());
+  if (members_.empty()) return give_up("its shard has no candidates: set them to its homes");
   candidates_version_ = listed.version();
   lost_through_ = listed.lost_through();
 
-  copies_ = fence(token_, volume_.homes, members, patience);
+  copies_ = fence(token_, volume_.homes, members_, patience);
   if (copies_.empty()) return give_up("no copy obeys");
   if (std::ranges::all_of(copies_, &Peer::is_blank)) return begin_anew();
   const auto is_since_loss = [&](const Peer& copy) {
@@ -143,7 +143,7 @@ bool Primary::take_over(Clock::duration patience) {
   const auto best = std::ranges::max_element(
       copies_, {}, [&](const Peer& copy) { return std::pair(rank(copy), copy.in_sync); });
   const auto [is_sure, newest] = rank(*best);
-  if (!is_sure && in_sync().size() < members.size()) {
+  if (!is_sure && in_sync().size() < members_.size()) {
     return give_up("every copy in sync has restarted or is away: waiting for those that are away");
   }
   // A file from before the set last changed may lack writes that any other home has, unless it was
@@ -170,7 +170,7 @@ bool Primary::take_over(Clock::duration patience) {
     copy.in_sync = copy.server == chosen || rank(copy) == std::pair(true, newest);
   }
   version_ = newest;
-  return end_takeover(members);
+  return end_takeover(members_);
 }
 
 // Publishes the copies in sync, even if the set is the same. That proves that no later primary had
@@ -183,14 +183,22 @@ bool Primary::end_takeover(const std::vector<uint32_t>& may_be_refilled) {
     if (copy.in_sync) return false;
     return !needs_others || is_barred(copy.server) || !contains(may_be_refilled, copy.server);
   });
-  if (!refilling()) return publish();
+  if (refilling() && !refill_before_serving()) return false;
+  // Nor does it let a set gain one.
+  std::erase_if(copies_, [&](const Peer& copy) {
+    return is_barred(copy.server) && !contains(members_, copy.server);
+  });
+  return copies_.empty() ? give_up("only a home that was removed has the volume") : publish();
+}
+
+bool Primary::refill_before_serving() {
   // A refusal is as good a proof: a primary that has been replaced is told so instead.
   if (set_candidates() != v1::SetCandidatesResponse::REFUSED) return give_up(kUnconfirmed);
   for (uint64_t offset = 0; offset < volume_.bytes; offset += kMostBytes) {
     if (!refill(offset, std::min<uint64_t>(kMostBytes, volume_.bytes - offset))) return false;
   }
   for (Peer& copy : copies_) copy.in_sync = true;
-  return publish();
+  return true;
 }
 
 // The next change of the set makes every file look old until it has a note of that, which it never
@@ -262,6 +270,7 @@ bool Primary::take_over_in_doubt() {
   for (Peer& copy : copies_) copy.in_sync = rank(copy) == best;
   const auto [newest, ran_all_along] = best;
   version_ = newest;
+  spare_those_ahead(copies_);
   return (ran_all_along || compare_copies()) && end_takeover(volume_.homes);
 }
 

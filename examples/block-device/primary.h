@@ -56,6 +56,7 @@ class Primary {
   std::optional<tenure::v1::GetCandidatesResponse::Candidates> read_candidates();
   bool take_over(Clock::duration patience);
   bool end_takeover(const std::vector<uint32_t>& may_be_refilled);
+  bool refill_before_serving();
   bool vouch_for_recent_files(Clock::duration patience);
   bool sees_every_disk(bool is_new = false);
   bool begin_anew();
@@ -93,6 +94,7 @@ class Primary {
   uint64_t takeovers_ = 0;
   std::vector<Peer> copies_;  // In sync, or being refilled. Empty: it is not in charge.
   Version version_;
+  std::vector<uint32_t> members_;  // Of the set, when it last took over.
   uint64_t candidates_version_ = 0;
   uint64_t lost_through_ = 0;  // The pod's last loss, which take_over() has allowed for.
   Clock::time_point retry_at_;

@@ -79,9 +79,10 @@ struct PodMap {
   // Some shard has no other live copy than on servers that are leaving. No server is removed by
   // this map, so meanwhile a set may come to rely on them.
   bool removals_wait = false;
+  WallTime removals_wait_since;
   friend bool operator==(const PodMap&, const PodMap&) = default;
   TENURE_FIELDS(version, shards, servers, groups, map_replicas, candidates, format, stamps, swaps,
-                removals_wait)
+                removals_wait, removals_wait_since)
 
   bool may_belong_to(PodId pod) const { return stamps.empty() || stamps.pod == pod; }
   Standing standing_of(ServerId server) const { return servers[server.value].standing; }

@@ -521,9 +521,12 @@ def test_a_home_that_was_removed_keeps_no_other_from_rejoining(rig_without_3):
     register.check()
 
 
-def test_a_volume_in_doubt_goes_on_from_a_home_that_was_removed(rig_without_3):
+@pytest.mark.parametrize("members", ["1,2,3", "1,2"])
+def test_a_volume_in_doubt_goes_on_from_a_home_that_was_removed(rig_without_3, members):
     rig, pod = rig_without_3, rig_without_3.pod
     register = Register(rig, VOLUME)
+    if "3" not in members:
+        pod.cli("shards", f"{VOLUME}={members}", "--force")
     register.write()
     pod.decided(pod.epoch_now() + 2)
     processes = pod.processes[:3] + pod.processes[4:]

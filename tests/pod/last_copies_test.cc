@@ -29,7 +29,7 @@ class LastCopiesTest : public testing::Test {
   void give(ServerList servers) { apply(std::vector<ownership::NewSet>{{0, std::move(servers)}}); }
   bool is_stranded(std::vector<ServerId> going = {}) {
     GroupStatus status;
-    look_for_last_copies(layout, table, lives, RefusedLists({}, {}), {}, std::move(going), status);
+    look_for_last_copies(layout, table, lives, {}, {}, std::move(going), status);
     return status.stranded.has_value();
   }
   std::optional<SetVerdict> verdict_on(ServerList servers) {

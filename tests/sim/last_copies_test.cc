@@ -313,6 +313,11 @@ class RefusedPrimary : public LastCopies {
     const SetVerdict verdict = set({x_}, x_);
     return verdict == SetVerdict::kDeposed ? set({x_}, y_) : verdict;
   }
+  void restart_leader() {
+    Process& leader = pod().process(status_of(*simulation_, 200ms).groups.at(0).leader.value());
+    leader.crash();
+    leader.start();
+  }
   void expect_removal_to_wait() {
     run_for(20 * harness().plan.tuning.timeout);
     EXPECT_EQ(keep_only_x(), SetVerdict::kDecided);
@@ -335,10 +340,29 @@ TEST_F(RefusedPrimary, HoldsARemovalUpThoughTheLeaderChanges) {
   begin_removal_of_x();
   ASSERT_EQ(keep_only_x(), SetVerdict::kRefused);
   ASSERT_TRUE(run_until([&] { return harness().layout.map().removals_wait; }));
-  Process& leader = pod().process(status_of(*simulation_, 1s).groups.at(0).leader.value());
-  leader.crash();
-  leader.start();
+  restart_leader();
   expect_removal_to_wait();
+}
+
+TEST_F(RefusedPrimary, HoldsNoRemovalUpForGoodWhileLeadersChange) {
+  ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
+  run_for(1s);
+  begin_removal_of_x();
+  ASSERT_EQ(keep_only_x(), SetVerdict::kRefused);
+  ASSERT_TRUE(run_until([&] { return harness().layout.map().removals_wait; }));
+  for (int restarts = 0; restarts < 10 && !is_removed(x_); ++restarts) {
+    restart_leader();
+    run_for(15 * harness().plan.tuning.timeout);
+  }
+  EXPECT_TRUE(is_removed(x_));
+}
+
+TEST_F(RefusedPrimary, BarsNoChangeOfAnotherServer) {
+  ASSERT_EQ(decide(0, pod::Reshard{.candidates = {{kShard, {x_, y_}}}}).verdict, kDecided);
+  run_for(1s);
+  begin_removal_of_x();
+  ASSERT_EQ(keep_only_x(), SetVerdict::kRefused);
+  EXPECT_EQ(decide(0, pod::Replace{z_}).verdict, kDecided);
 }
 
 TEST_F(LeavingPrimary, ThatStopsAskingHoldsNoRemovalUp) {

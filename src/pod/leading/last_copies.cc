@@ -5,8 +5,6 @@
 namespace tenure::pod {
 namespace {
 
-constexpr int kTimeoutsToAskAgain = 30;
-
 // One that this map lacks has been added since.
 bool stays_in(const Layout& layout, ServerId server) {
   return server.value >= layout.servers() || layout.map().stays(server);
@@ -19,9 +17,6 @@ bool has_one_that_stays(const Layout& layout, const ownership::ServerList& serve
 
 }  // namespace
 
-RefusedLists::RefusedLists(Duration timeout, Instant now)
-    : time_to_ask_again_(kTimeoutsToAskAgain * timeout), complete_from_(now + time_to_ask_again_) {}
-
 void RefusedLists::note(const Context& context, const ChangeSetsRequest& change,
                         const SetAnswers& answers) {
   if (!change.primary) return;
@@ -29,14 +24,19 @@ void RefusedLists::note(const Context& context, const ChangeSetsRequest& change,
     const ownership::SetRequest& request = change.requests[place];
     if (answers[place].verdict == ownership::SetVerdict::kRefused &&
         !has_one_that_stays(context.layout, request.servers)) {
-      refusals_[request.index] = {request.version, context.now() + time_to_ask_again_};
+      refusals_[request.index] = {request.version, request.servers,
+                                  context.now() + context.pace.set_repeat};
     }
   }
 }
 
-bool RefusedLists::has(uint32_t index, uint64_t version, Instant now) const {
+const ownership::ServerList& RefusedLists::copies_of(const ownership::Table& table, uint32_t index,
+                                                     Instant now) const {
+  const ownership::CandidateSet& set = table.set_of(index);
   const auto found = refusals_.find(index);
-  return found != refusals_.end() && found->second.version == version && now < found->second.until;
+  const bool holds =
+      found != refusals_.end() && found->second.version == set.version && now < found->second.until;
+  return holds ? found->second.servers : set.servers;
 }
 
 void look_for_last_copies(const Layout& layout, const ownership::Table& table,
@@ -44,7 +44,6 @@ void look_for_last_copies(const Layout& layout, const ownership::Table& table,
                           std::vector<ServerId> going, GroupStatus& status) {
   if (going.empty()) going = layout.map().leaving();
   if (going.empty()) return;
-  status.may_lack_refusals = !refused.is_complete(now);
   std::ranges::sort(going);
   const auto goes = [&](ServerId id) { return std::ranges::binary_search(going, id); };
   const auto stays = [&](ServerId id) { return !goes(id) && stays_in(layout, id); };
@@ -53,18 +52,14 @@ void look_for_last_copies(const Layout& layout, const ownership::Table& table,
     return stays(id) && id.value < lives.size() && lives[id.value] != Life::kDead;
   };
   for (uint32_t index = 0; index < table.values().size(); ++index) {
-    const ownership::CandidateSet& set = table.set_of(index);
-    if (set.version == 0) {
-      if (refused.has(index, 0, now)) status.stranded = layout.shard_at(status.id, index);
-      continue;
-    }
+    const ownership::ServerList& copies = refused.copies_of(table, index, now);
     const uint32_t shard = layout.shard_at(status.id, index);
     // In a set that is in doubt, the others may have been dropped.
-    if (!status.stranded && std::ranges::any_of(set.servers, goes) &&
-        (table.is_in_doubt(index) || refused.has(index, set.version, now) ||
-         std::ranges::none_of(set.servers, is_other_copy))) {
+    if (!status.stranded && std::ranges::any_of(copies, goes) &&
+        (table.is_in_doubt(index) || std::ranges::none_of(copies, is_other_copy))) {
       status.stranded = shard;
     }
+    if (table.set_of(index).version == 0) continue;
     const auto listed = layout.candidates().of(shard);
     if (!listed.empty() && std::ranges::none_of(listed, stays)) status.outranked.push_back(shard);
   }

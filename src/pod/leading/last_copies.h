@@ -17,25 +17,22 @@ namespace tenure::pod {
 // sync, though they live. That holds until the set changes, or the primary stops asking.
 class RefusedLists {
  public:
-  RefusedLists(Duration timeout, Instant now);
-
   void note(const Context& context, const ChangeSetsRequest& change, const SetAnswers& answers);
-  bool has(uint32_t index, uint64_t version, Instant now) const;
-  // Whether those whom an earlier leader refused have had their time to ask this one.
-  bool is_complete(Instant now) const { return now >= complete_from_; }
+  // What the primary last asked for, or else the set itself.
+  const ownership::ServerList& copies_of(const ownership::Table& table, uint32_t index,
+                                         Instant now) const;
 
  private:
   struct Refusal {
     uint64_t version = 0;
+    ownership::ServerList servers;
     Instant until;
   };
 
-  const Duration time_to_ask_again_;
-  const Instant complete_from_;
   absl::flat_hash_map<uint32_t, Refusal> refusals_;  // By the shard's index.
 };
 
-// Fills in `stranded`, `may_lack_refusals` and `outranked`, for the case that these servers go.
+// Fills in `stranded` and `outranked`, for the case that these servers go.
 // With none named, that is those which are leaving.
 void look_for_last_copies(const Layout& layout, const ownership::Table& table,
                           std::span<const Life> lives, const RefusedLists& refused, Instant now,

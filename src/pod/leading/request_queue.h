@@ -99,7 +99,7 @@ class RequestQueue {
   Proposers::Waits awaited_ = proposers_.await(group_);
   Ticks ticks_;
   const Referee referee_{context_.layout, group_, table_, ticks_};
-  RefusedLists refused_lists_{context_.pace.timeout, context_.now()};
+  RefusedLists refused_lists_;
   uint64_t map_noted_ = context_.layout.map().version;
   Epoch settled_;
   Duration settle_time_{};

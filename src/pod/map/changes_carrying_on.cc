@@ -32,7 +32,7 @@ void welcome(PodMap& map, const Layout& layout, const PodStatus& status) {
 }  // namespace
 
 PodMap carry_on(const Layout& layout, const PodStatus& status,
-                std::span<const ServerId> map_memories) {
+                std::span<const ServerId> map_memories, Duration least_wait) {
   PodMap map = layout.map();
   if (status.servers.size() != map.servers.size()) return map;
 
@@ -47,8 +47,7 @@ PodMap carry_on(const Layout& layout, const PodStatus& status,
     // relies on one.
     const bool is_current = is_led(report) && report.map_version >= map.version;
     may_have_last_copy |= !is_current || report.stranded || report.needs_former_cells;
-    const bool may_have_forgotten = !is_current || report.may_lack_refusals;
-    is_any_stranded |= report.stranded || (map.removals_wait && may_have_forgotten);
+    is_any_stranded |= report.stranded.has_value();
     const auto has_arrived = [&](ServerId id) {
       return id.value < needed.size() && map.stays(id) && layout.cell_of(id) == group.goal;
     };
@@ -75,7 +74,13 @@ PodMap carry_on(const Layout& layout, const PodStatus& status,
     std::erase(map.map_replicas, id);
     forget_swap(map, id);
   }
-  map.removals_wait = is_any_stranded && map.has(Standing::kLeaving) && map.format >= 2;
+  // A new leader knows of no list that the last one refused, so its primary is given time.
+  const bool was_waiting = map.removals_wait;
+  const bool is_young =
+      was_waiting && std::chrono::abs(status.time - map.removals_wait_since) < least_wait;
+  map.removals_wait =
+      (is_any_stranded || is_young) && map.has(Standing::kLeaving) && map.format >= 2;
+  if (map.removals_wait && !was_waiting) map.removals_wait_since = status.time;
   for (const PodMap::Swap& swap : layout.map().swaps) {
     if (has_happened(swap, status.servers[swap.server.value])) forget_swap(map, swap.server);
   }
