@@ -47,13 +47,13 @@ std::optional<WallTime> Servers::pod_time() const {
   return WallTime(clock_now().time_since_epoch() + ahead);
 }
 
-// No ping is heard while the client's thread is in callbacks, and the log goes on meanwhile.
+// No ping is heard while the client's thread is in callbacks, and the log goes on meanwhile. Only a
+// ping can tell that the time has caught up: the next may be in a queue, and name a later epoch.
 uint64_t Servers::epoch_ahead(uint32_t group) const {
   const std::lock_guard lock(ahead_mutex_);
   const auto found = ahead_.find(group);
-  const Instant now = clock_now();
-  if (found == ahead_.end() || now >= found->second.ticks_at) return 0;
-  return found->second.epoch + (now - found->second.told_at) / found->second.pace;
+  if (found == ahead_.end() || time_told_at_.load() >= found->second.ticks_at) return 0;
+  return found->second.epoch + (clock_now() - found->second.told_at) / found->second.pace;
 }
 
 Duration Servers::lag_of(uint32_t group) const {
@@ -80,7 +80,10 @@ Instant Servers::note_time(size_t server, const v1::PingResponse& pod, Instant a
   Instant& started_at = known->second;
   const Instant told_at = std::clamp(started_at + uptime, asked_at, clock_now());
   started_at = told_at - uptime;
-  if (server == timekeeper_ || !pod_time()) pod_time_ahead_ = time - told_at.time_since_epoch();
+  if (server == timekeeper_ || !pod_time()) {
+    pod_time_ahead_ = time - told_at.time_since_epoch();
+    time_told_at_ = told_at;
+  }
   return told_at;
 }
 
@@ -91,7 +94,8 @@ void Servers::note_ahead(const v1::PingResponse& pod, Instant told_at) {
                           epoch_length * static_cast<int64_t>(one.second);
     const std::lock_guard lock(ahead_mutex_);
     Ahead& known = ahead_[one.first];
-    if (one.second > known.epoch) known = {one.second, told_at, told_at + lead, 2 * epoch_length};
+    // It may go on at full pace, since it may be on time by its own cell's clocks.
+    if (one.second > known.epoch) known = {one.second, told_at, told_at + lead, epoch_length};
   }
   for (const auto& one : pod.behind_ms()) {
     const std::lock_guard lock(ahead_mutex_);

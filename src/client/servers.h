@@ -163,6 +163,7 @@ class Servers {
   std::map<uint32_t, Instant> started_at_;  // Of each server's process, by id.
   std::optional<size_t> timekeeper_;
   std::atomic<Duration> pod_time_ahead_{};  // Of the monotonic clock. 0: not known.
+  std::atomic<Instant> time_told_at_;
   mutable std::mutex ahead_mutex_;
   std::map<uint32_t, Ahead> ahead_;  // By group.
   std::map<uint32_t, Lag> behind_;   // Likewise, and under the same mutex.

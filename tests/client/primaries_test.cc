@@ -118,6 +118,19 @@ TEST_F(PrimariesTest, IsNotCurrentWhileItLagsBehindALogThatIsAheadOfTime) {
   EXPECT_EQ(code(0), grpc::OK);
 }
 
+TEST_F(PrimariesTest, KnowsOfALogThatIsAheadByLessThanItsPingsAreLate) {
+  pod_.change([](State& state) {
+    state.genesis = clock_now();
+    state.pings_return_in = 200ms;
+  });
+  follow();
+  EXPECT_TRUE(eventually([&] {
+    pod_.change(
+        [](State& state) { state.ahead[1] = (clock_now() - *state.genesis + 150ms) / 20ms; });
+    return client_->epoch_ahead(1) != 0;
+  }));
+}
+
 TEST_F(PrimariesTest, GoesByATimeThatLatePingsDoNotSetBack) {
   const Instant genesis = clock_now();
   pod_.change([&](State& state) {

@@ -14,6 +14,7 @@ import tenure_pb2_grpc
 from local_pod import eventually
 from tenure import Failover, Outcome, Owner, Settled, Value
 from tenure.owner_table import OwnerTable
+from tenure.pod_clock import PodClock
 
 P, Q = 4, 5
 
@@ -207,6 +208,16 @@ def test_late_pings_do_not_set_the_pods_time_back(servers):
         server.ahead = {0: 2_000_000}
         client.ping()
         assert client.epoch_ahead(0) >= 2_000_009, "the log has gone on since it was told of"
+
+
+def test_a_log_is_ahead_until_a_ping_shows_that_its_tick_has_come():
+    clock = PodClock()
+    asked_at = time.monotonic() - 8
+    pod = pb.PingResponse(epoch_ms=200, memories_time_unix_ns=10**9, ahead={0: 20})
+    clock.note(pod, asked_at)
+    assert clock.epoch_ahead(0) >= 59
+    clock.note(pb.PingResponse(epoch_ms=200, memories_time_unix_ns=5 * 10**9), asked_at + 4)
+    assert clock.epoch_ahead(0) == 0
 
 
 def test_late_pings_do_not_hide_a_leap_of_the_pods_time(servers):

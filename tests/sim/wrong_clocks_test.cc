@@ -229,6 +229,35 @@ TEST_F(DISABLED_CachesInCellAhead, TellTablesThatOtherCellsAreNotLate) {
   EXPECT_NEAR(in_seconds(lag_told()), 20, 0.5);
 }
 
+// The parameter: whether the watch goes through fan-out caches.
+using CellBehind = testing::TestWithParam<bool>;
+
+TEST_P(CellBehind, TellsTablesHowFarOtherCellsHaveCome) {
+  Plan plan = calm_plan(1, 24, 5, 48);
+  plan.load = {};
+  if (GetParam()) plan.tuning.most_cells_without_fanout_cache = 1;
+  Simulation simulation(plan);
+  Process& process = simulation.pod.processes.back();
+  simulation.harness.scheduler.run_for(30s);
+  process.call([](pod::Node& node) {
+    ASSERT_TRUE(node.watch({.primary = 3}, {[](const pod::SharedEpochs&) { return true; }}));
+  });
+  simulation.harness.scheduler.run_for(1100ms);
+  EXPECT_TRUE(process.node().readiness().ahead.empty());
+
+  const pod::Layout& layout = process.node().layout();
+  for (const ServerId id : layout.servers_in(layout.cell_of(process.id())))
+    simulation.pod.memories[id.value].skew(-20s);
+  simulation.harness.scheduler.run_for(3s);
+  const auto ahead = process.node().readiness().ahead;
+  const auto told = std::ranges::find(ahead, GroupId(0), &std::pair<GroupId, Epoch>::first);
+  ASSERT_NE(told, ahead.end());
+  EXPECT_LE(told->second, simulation.auditor.settled(GroupId(0)));
+  EXPECT_GE(told->second + 1, simulation.auditor.settled(GroupId(0)));
+}
+
+INSTANTIATE_TEST_SUITE_P(FanoutCaches, CellBehind, testing::Bool());
+
 // The pod's time is that of the other cell, which the group cannot reach.
 TEST(DISABLED_HeldBackGroup, TakesAMoveForThePodsComingEpoch) {
   Plan plan = calm_plan(1, 10, 5, 10);

@@ -26,6 +26,7 @@ class _Lag(NamedTuple):
 class PodClock:
     def __init__(self) -> None:
         self._offset_s: float | None = None  # From the monotonic clock.
+        self._time_told_at = float("-inf")
         self._started_at: dict[int, float] = {}  # Of each server's process, by id.
         self._ahead: dict[int, _Ahead] = {}  # By group.
         self._lags: dict[int, _Lag] = {}  # Likewise.
@@ -38,7 +39,8 @@ class PodClock:
         for group, epoch in pod.ahead.items():
             if epoch > self._ahead.get(group, _Ahead()).epoch:
                 ticks_at = told_at + epoch * epoch_s - age_s
-                self._ahead[group] = _Ahead(epoch, told_at, ticks_at, 2 * epoch_s)
+                # It may go on at full pace, since it may be on time by its own cell's clocks.
+                self._ahead[group] = _Ahead(epoch, told_at, ticks_at, epoch_s)
         for group, lag_ms in pod.behind_ms.items():
             offset_s = pod.memories_time_unix_ns / 1e9 - told_at
             self._lags[group] = _Lag(lag_ms / 1000, told_at + _LAG_LASTS_S, offset_s)
@@ -47,10 +49,11 @@ class PodClock:
         return None if self._offset_s is None else time.monotonic() + self._offset_s
 
     def epoch_ahead(self, group: int) -> int:
-        ahead, now = self._ahead.get(group), time.monotonic()
-        if not ahead or now >= ahead.ticks_at:
+        # Only a ping can tell that the time has caught up: the next may be in a queue.
+        ahead = self._ahead.get(group)
+        if not ahead or self._time_told_at >= ahead.ticks_at:
             return 0
-        return ahead.epoch + int((now - ahead.told_at) / ahead.pace_s)
+        return ahead.epoch + int((time.monotonic() - ahead.told_at) / ahead.pace_s)
 
     def lag_of(self, group: int) -> float:
         lag = self._lags.get(group)
@@ -80,5 +83,5 @@ class PodClock:
         told_at = min(max(expected_at, asked_at), time.monotonic())
         self._started_at[pod.server] = told_at - uptime_s
         if is_in_use or self._offset_s is None:
-            self._offset_s = time_s - told_at
+            self._offset_s, self._time_told_at = time_s - told_at, told_at
         return told_at

@@ -195,6 +195,11 @@ void Feeds::keep(Source& source, const GroupSet& groups, size_t entries) {
   const auto waiting = std::exchange(source.feed.waiting, {});
   woken_.insert(woken_.end(), waiting.begin(), waiting.end());
   if (groups.empty()) return;
+  // A leader that is on time by its own cell's clocks cannot know that this cell's are behind.
+  const Topic topic = source.feed.key.topic;
+  if (!topic.is_newest() && topic.epoch > context_.current_epoch() + 1) {
+    for (const GroupId group : (groups - source.feed.lost()).list()) note_ahead(group, topic.epoch);
+  }
   entries += kEntriesOfKept + source.feed.failovers.entries_of(groups);
   entries_kept_ += entries;
   // Long enough for every watch that begins while this epoch is the newest.
