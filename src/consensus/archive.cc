@@ -121,7 +121,7 @@ Archive::CachedIndex Archive::stand_in_for(const CheckpointRef& checkpoint,
 
   Fetched shortfall;
   for (const Extent& unread : searched.unread) shortfall.silent.push_back(unread.memory);
-  const bool is_lost = log_.is_lost(shortfall);
+  const bool is_lost = log_.is_lost(shortfall) && shortfall.heard_all(awaited_former(environment_));
   const Settings& settings = environment_.settings();
   return {.index = std::move(index),
           .state = is_lost ? State::kLost : State::kUnavailable,

@@ -120,6 +120,16 @@ inline bool is_absent(const Environment& environment, ServerId memory) {
   return !why_absent(environment, memory).empty();
 }
 
+// The former memories that are worth waiting for, as a member is, if they may have an only copy.
+inline std::vector<ServerId> awaited_former(const Environment& environment) {
+  std::vector<ServerId> memories = environment.settings().former;
+  std::erase_if(memories, [&](ServerId memory) {
+    return environment.now() - environment.ailing_since(memory) >
+           environment.settings().replace_after;
+  });
+  return memories;
+}
+
 // Whether that host is that incarnation, or its heir.
 inline bool is_or_succeeds(const memory::HostInfo& info, Incarnation incarnation) {
   return info.incarnation == incarnation || std::ranges::count(info.forebears, incarnation) > 0;

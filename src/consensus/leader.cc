@@ -262,13 +262,14 @@ bool Leader::needs_old_members() const {
            !environment_.last_info(member.memory).disk_failing &&
            (!replica || replica->accepted() < members_alone_from_);
   };
-  // A recovery makes members of memories that have yet to be filled.
-  const auto is_filled = [&](const Member& member) {
+  return has_just_changed_members_ || std::ranges::any_of(members_, lags) || !is_filled();
+}
+
+bool Leader::is_filled() const {
+  return majority(members_, [&](const Member& member) {
     const Replica* replica = tracker_.voter(member);
     return replica && replica->lacks_nothing_known();
-  };
-  return has_just_changed_members_ || std::ranges::any_of(members_, lags) ||
-         !majority(members_, is_filled);
+  });
 }
 
 std::vector<ServerId> Leader::departing() const {

@@ -85,6 +85,8 @@ class Leader {
   // one changed them, or a member that is in working order has none since. Or whether no
   // majority has all the history yet, some of which may lie only on former members.
   bool needs_old_members() const;
+  // Whether most members have all the history that is left. After a recovery they may not.
+  bool is_filled() const;
 
  private:
   enum class Phase { kTaking, kLoading, kRewriting, kLeading, kReading, kEnded };

@@ -115,11 +115,13 @@ void Scrub::pass_over_history(const Log& log) {
   if (!old.empty()) replica_.give_up_until(old.to, /*awaits_member=*/false);
 }
 
+Scrub::Reachability Scrub::reachability_now(const Log& log) const {
+  return {reach_of(environment_), log.gone, log.departing, awaited_former(environment_)};
+}
+
 // A memory may be away for just as long as it is asked, so a change counts though it is undone.
 void Scrub::note_reachability(const Log& log) {
-  has_reachability_changed_ |=
-      given_up_with_ &&
-      given_up_with_ != Reachability{reach_of(environment_), log.gone, log.departing};
+  has_reachability_changed_ |= given_up_with_ && given_up_with_ != reachability_now(log);
 }
 
 // What was given up may be on a memory that has come back since, or on one that never will.
@@ -223,11 +225,14 @@ void Scrub::fill(const Log& log) {
     return write(gap.from, Bytes(entries.substr(0, claimed_entry_size(entries))));
   }
   const FetchRequest request{gap, log.sources(environment_.settings(), gap.from), kFillBytes};
-  const Reachability reachability{reach_of(environment_), log.gone, log.departing};
+  const Reachability reachability = reachability_now(log);
   fetch(environment_, log.id, request, lifetime_.watch(),
         [this, gap, reachability, &log](Fetched fetched) {
           if (!fetched.entries.empty()) return write(gap.from, std::move(fetched.entries));
-          const bool lost = fetched.heard_all(log.awaited());
+          // Nobody mends a former memory, so a bad sector there stays bad.
+          std::vector<ServerId> former = reachability.former;
+          for (const ServerId memory : fetched.unreadable) std::erase(former, memory);
+          const bool lost = fetched.heard_all(log.awaited()) && fetched.heard_all(former);
           if (lost || fetched.is_out_of_reach(environment_)) {
             if (!given_up_with_) given_up_with_ = reachability;
             note_reachability(log);

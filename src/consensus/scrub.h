@@ -34,12 +34,14 @@ class Scrub {
     std::vector<Incarnation> reach;
     std::vector<ServerId> gone;
     std::vector<ServerId> departing;
+    std::vector<ServerId> former;
     friend bool operator==(const Reachability&, const Reachability&) = default;
   };
 
   void pass_hole(const Log& log, Archive& archive);
   void give_up_until(Position end);
   void pass_over_history(const Log& log);
+  Reachability reachability_now(const Log& log) const;
   void note_reachability(const Log& log);
   void look_again_if_possible();
   void ask_for_loss();

@@ -274,6 +274,15 @@ TEST_F(ChangesTest, NoServerIsRemovedWhileAGroupCopiesFromItsFormerCells) {
   EXPECT_EQ(standing_after_carrying_on(), Standing::kLeaving);
 }
 
+TEST_F(ChangesTest, NoRunningServerIsReplacedWhileAGroupCopiesFromIt) {
+  begin(Upgrade{});
+  ASSERT_EQ(refusal_of(Replace{first}), "");
+  far_group().copies_from = {first};
+  EXPECT_THAT(refusal_of(Replace{first}), HasSubstr("have yet to copy"));
+  status.servers[first.value].memory_up = false;
+  EXPECT_EQ(refusal_of(Replace{first}), "");
+}
+
 TEST_F(ChangesTest, TheEndOfASwapBringsBackNoMapReplicaThatWasLost) {
   begin(Upgrade{});
   begin(Replace{first});

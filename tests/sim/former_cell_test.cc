@@ -113,5 +113,53 @@ TEST_F(FormerCell, MendsAHoleThatEveryMemberHas) {
   expect_all_from_before_move();
 }
 
+// The group has been recovered, and its former cell falls silent before anything is copied.
+class SilentFormerCell : public FormerCell {
+ protected:
+  void SetUp() override {
+    FormerCell::SetUp();
+    wipe(ids(8, 12));
+    pod().processes[12].call([&](pod::Node& node) {
+      std::ignore = node.recover({moved_, true}, [](const auto&) {});
+    });
+    while (simulation_->auditor.lost_through(moved_) == Epoch() && harness().epoch() < Epoch(100)) {
+      run_for(10us);
+    }
+    for (const ServerId id : ids(0, 7)) pod().memory(id).die(Death::kKilled);
+  }
+  pod::GroupStatus status() {
+    const auto all =
+        await<pod::PodStatus>([](pod::Node& node, auto done) { return node.status(done); });
+    return all.groups.at(moved_.value);
+  }
+  void come_back() {
+    for (const ServerId id : ids(0, 7)) pod().memory(id).start(Back::kIntact);
+  }
+};
+
+TEST_F(SilentFormerCell, IsStillNeeded) {
+  run_for(5s);
+  EXPECT_TRUE(status().needs_former_cells);
+  come_back();
+  expect_all_from_before_move();
+  EXPECT_FALSE(status().needs_former_cells);
+}
+
+TEST_F(SilentFormerCell, IsNeededByANewLeaderThoughAMemberIsAway) {
+  run_for(1s);
+  pod().processes[status().leader.value().value].crash();
+  pod().memory(ServerId(8)).die(Death::kKilled);
+  run_for(5s);
+  ASSERT_TRUE(status().led);
+  EXPECT_TRUE(status().needs_former_cells);
+  come_back();
+  expect_all_from_before_move();
+}
+
+TEST_F(SilentFormerCell, IsGivenUpInTheEnd) {
+  run_for(harness().plan.tuning.replace_after + 5s);
+  EXPECT_FALSE(status().needs_former_cells);
+}
+
 }  // namespace
 }  // namespace tenure::sim

@@ -8,7 +8,8 @@ namespace tenure::pod {
 void FormerMemories::look() {
   const Layout& layout = context_.layout;
   if (layout.map().version == 0) return;
-  const Outsider fresh{.awaited_until = context_.now() + Relays::time_to_reach(context_.tuning)};
+  const Outsider fresh{.awaited_until = context_.now() + Relays::time_to_reach(context_.tuning),
+                       .heard_at = context_.now()};
   const auto before = std::exchange(outsiders_, {});
   for (ServerId id; id.value < layout.servers(); ++id) {
     if (layout.is_removed(id) || std::ranges::count(settings_.cell, id, &consensus::Site::memory)) {
@@ -29,7 +30,9 @@ void FormerMemories::beat() {
   for (auto& [memory, outsider] : outsiders_) {
     if (outsider.state == State::kLacks) continue;
     relays_.want(memory);
-    if (outsider.state != State::kUnheard || relays_.contact(memory) >= Contact::kStuck) continue;
+    if (relays_.contact(memory) >= Contact::kStuck) continue;
+    if (outsider.state == State::kHolds) outsider.heard_at = context_.now();
+    if (outsider.state != State::kUnheard) continue;
     outsider.state = State::kAsked;
     ask(memory);
   }
@@ -55,7 +58,9 @@ bool FormerMemories::is_looking() const {
 
 std::vector<ServerId> FormerMemories::found() const {
   const Layout& layout = context_.layout;
+  if (!is_active()) return {};
   std::map<CellId, size_t> unheard;
+  for (const ServerId memory : settings_.removed) ++unheard[layout.cell_of(memory)];
   for (const auto& [memory, outsider] : outsiders_) {
     if (!outsider.has_answered()) ++unheard[layout.cell_of(memory)];
   }
@@ -66,6 +71,11 @@ std::vector<ServerId> FormerMemories::found() const {
     if (outsider.state == State::kHolds || may_hold) memories.push_back(memory);
   }
   return memories;
+}
+
+Instant FormerMemories::ailing_since(ServerId memory) const {
+  const auto outsider = outsiders_.find(memory);
+  return outsider == outsiders_.end() ? context_.now() : outsider->second.heard_at;
 }
 
 }  // namespace tenure::pod

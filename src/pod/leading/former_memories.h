@@ -27,12 +27,15 @@ class FormerMemories {
   bool is_looking() const;
   // As Settings::former. Among them is any cell where a majority of members could be unheard.
   std::vector<ServerId> found() const;
+  // As in Environment. It counts from when it was first asked, at the earliest.
+  Instant ailing_since(ServerId memory) const;
 
  private:
   enum class State { kUnheard, kAsked, kHolds, kLacks };
   struct Outsider {
     State state = State::kUnheard;
     Instant awaited_until;
+    Instant heard_at;
 
     bool has_answered() const { return state >= State::kHolds; }
   };

@@ -244,6 +244,11 @@ void GroupState::serve() {
   campaign_.follow(leader);
   if (leader.leading()) {
     previews_.forget();
+    // Before the scrub gives anything up: the last leader may have been copying from them.
+    if (!former_.is_active() && !leader.is_filled()) {
+      former_.look();
+      settings_.former = former_.found();
+    }
     waits().note_mark(term()->ledger.table().settled().value, now());
     due_ = term()->request_queue.advance();
     term()->log_exporter.advance();
@@ -309,6 +314,7 @@ GroupStatus GroupState::status_as_leader() const {
   status.needs_old_members = term()->leader.needs_old_members();
   status.needs_former_cells =
       former_.is_looking() || (status.needs_old_members && !settings_.former.empty());
+  if (!term()->leader.is_filled()) status.copies_from = settings_.former;
   return status;
 }
 

@@ -112,7 +112,7 @@ class GroupState : public consensus::Environment {
                           : services_.memories.last_info(memory);
   }
   Instant ailing_since(ServerId memory) const override {
-    return is_far(memory) ? now() : services_.memories.ailing_since(memory);
+    return is_far(memory) ? former_.ailing_since(memory) : services_.memories.ailing_since(memory);
   }
   consensus::Waits& waits() override { return services_.waits[group()]; }
   consensus::Ballots ballots_of_fork(ByteView state) const override;

@@ -233,6 +233,17 @@ Result<> check_majority(ServerId emptied, const PodMap& map, const PodStatus& st
               emptied, holders.log, others, needed, holders.trouble);
 }
 
+// As above, the dead stay replaceable.
+Result<> check_copying(ServerId emptied, const PodStatus& status, const GroupStatus& group) {
+  const bool is_up =
+      emptied.value < status.servers.size() && status.servers[emptied.value].memory_up;
+  if (!is_up || !std::ranges::count(group.copies_from, emptied)) return {};
+  return fail(
+      "memory {} may have history of group {} that its members have yet to copy. Try again once "
+      "`tenure status` shows most of them whole",
+      emptied, group.id);
+}
+
 // Whatever the old machine has been given goes with it, so until then no set may gain the server.
 void await_swap(PodMap& map, ServerId id, const PodStatus& status) {
   auto swap = std::ranges::find(map.swaps, id, &PodMap::Swap::server);
@@ -273,7 +284,9 @@ Result<> make(PodMap& map, const Layout& layout, const Replace& replace, const P
     for (const CellId cell : std::set{home, goal}) {
       std::ranges::copy(layout.servers_in(cell), std::back_inserter(holders.within_reach));
     }
-    auto spared = check_majority(replace.server, map, status, holders);
+    auto spared = check_majority(replace.server, map, status, holders).and_then([&] {
+      return check_copying(replace.server, status, group);
+    });
     if (!spared) return spared;
   }
   if (!replace.force) {
