@@ -67,15 +67,15 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
     const Accepted* here = newest_in(of_cell_);
     const Accepted* there = newest_in(former);
     if (there) remains_.highest = there->ballot;
+    std::vector<ServerId> unheard = former_;
+    for (const Finding& finding : findings_) std::erase(unheard, finding.memory);
     if (here && !(there && outranks(*there, *here))) {
       std::erase_if(unread_, [&](const Extent& unread) { return is_former(unread.memory); });
+      remains_.passed_over = std::move(unheard);
       return here;
     }
     // Nothing shows where the group came from, so a cell that is unheard may have all that is left.
-    for (const ServerId memory : former_) {
-      if (std::ranges::count(findings_, memory, &Finding::memory)) continue;
-      unread_.push_back({memory, kEndOfAnyLog});
-    }
+    for (const ServerId memory : unheard) unread_.push_back({memory, kEndOfAnyLog});
     return there;
   }
 

@@ -42,6 +42,8 @@ struct Remains {
   // These may hold some of the preview's `also_lost`. They bar nothing, since no branch hides that.
   std::vector<ServerId> in_doubt;
   Preview preview;
+  // Former memories that were not read, and are passed over since the cell has a newer record.
+  std::vector<ServerId> passed_over;
   Ballot highest;  // Of its last fork, and of the former memories' records.
 
   // Those before any hole, to be replayed.

@@ -113,6 +113,50 @@ TEST_F(FormerCell, MendsAHoleThatEveryMemberHas) {
   expect_all_from_before_move();
 }
 
+// One memory of the new cell died early in the move, and is back as a spare.
+class StaleSpare : public FormerCell {
+ protected:
+  void SetUp() override {
+    Plan plan = calm_plan(1, 8, 5, 8);
+    plan.tuning.replace_after = 2s;
+    start(std::move(plan));
+    ASSERT_EQ(decide(0, pod::Upgrade{}).verdict, kDecided);
+    ASSERT_EQ(decide(0, newcomers(6)).verdict, kDecided);
+    const auto has_record = [&](ServerId id) {
+      const auto& store = pod().memory(id).store();
+      const memory::Space space(moved_.value);
+      return store.size(space, memory::Region::kBuffer0) > 0 &&
+             store.size(space, memory::Region::kBuffer1) > 0;
+    };
+    std::vector<ServerId> others = ids(8, 13);
+    ASSERT_TRUE(run_until([&] { return std::ranges::any_of(others, has_record); }));
+    const ServerId spare = *std::ranges::find_if(others, has_record);
+    std::erase(others, spare);
+    pod().memory(spare).die(Death::kKilled);
+    ASSERT_TRUE(run_until([&] { return harness().layout.cell_of(moved_) == CellId(1); }));
+    run_for(2s);
+    wipe(others);
+    pod().memory(spare).start(Back::kIntact);
+  }
+};
+
+TEST_F(StaleSpare, DoesNotLiftTheBarOfAFormerCellThatIsOff) {
+  for (const ServerId id : ids(5, 7)) pod().memory(id).die(Death::kKilled);
+  run_for(1s);
+  const pod::Recovery recovery = recover();
+  EXPECT_FALSE(recovery.done);
+  EXPECT_EQ(recovery.unreadable, ids(5, 7)) << recovery.detail;
+}
+
+TEST_F(FormerCell, BarsNoRecoveryWhileItIsOffIfTheCellHasARecentLog) {
+  ASSERT_EQ(decide(0, pod::Upgrade{}).verdict, kDecided);
+  run_for(2s);
+  wipe(ids(8, 11));
+  for (const ServerId id : ids(5, 7)) pod().memory(id).die(Death::kKilled);
+  run_for(1s);
+  EXPECT_TRUE(recover().done);
+}
+
 // The group has been recovered, and its former cell falls silent before anything is copied.
 class SilentFormerCell : public FormerCell {
  protected:
@@ -152,6 +196,13 @@ TEST_F(SilentFormerCell, IsNeededByANewLeaderThoughAMemberIsAway) {
   run_for(5s);
   ASSERT_TRUE(status().led);
   EXPECT_TRUE(status().needs_former_cells);
+  come_back();
+  expect_all_from_before_move();
+}
+
+TEST_F(SilentFormerCell, LeavesNoEpochUnavailableOnceItIsCopied) {
+  run_for(1s);
+  for (Epoch epoch(1); epoch <= before_move_; ++epoch) can_read(epoch);
   come_back();
   expect_all_from_before_move();
 }

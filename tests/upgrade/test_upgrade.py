@@ -187,6 +187,26 @@ def test_a_dead_server_is_replaced_only_once_no_leader_runs_the_last_release(las
 
 
 @pytest.mark.skipif(not LAST.exists(), reason="the repository has no history to build 0.2.0 from")
+def test_the_last_release_is_asked_for_no_recovery_once_groups_may_have_moved(tmp_path):
+    pod = LocalPod(tmp_path / "pod")
+    flags = ["--servers=10", "--racks=5", "--shards=50", "--timeout-ms=1500"]
+    subprocess.run([LAST / "tenure", "up", "--dir", pod.dir, "--detach", *flags], check=True)
+
+    def is_refused(*flags):
+        done = tenure("recover", 0, "--confirm", "--dir", pod.dir, *flags, check=False)
+        return "reads no cell that a group has left" in done.stderr
+
+    try:
+        pod.attach()
+        assert not is_refused()
+        tenure("server", "drain", 9, "--dir", pod.dir)
+        eventually(is_refused, "an old process is a bar")
+        assert not is_refused("--without-unreadable")
+    finally:
+        pod.destroy()
+
+
+@pytest.mark.skipif(not LAST.exists(), reason="the repository has no history to build 0.2.0 from")
 def test_a_move_to_a_memory_with_an_archive_leaves_a_relay_of_the_last_release(tmp_path):
     pod = LocalPod(tmp_path / "pod")
     flags = ["--servers=10", "--racks=5", "--shards=50", "--durability=disk", "--timeout-ms=1500"]

@@ -51,6 +51,12 @@ void Previews::read(const consensus::PreVote& refusal) {
 void Previews::replay(consensus::Remains remains) {
   const auto kept = std::make_shared<consensus::Remains>(std::move(remains));
   const auto conclude = [this, kept](bool made_sense) {
+    // A log from before the map last changed may be a spare's, and the group elsewhere since.
+    if (reading_->ledger.table().map_version() < context_.layout.map().version) {
+      for (const ServerId memory : kept->passed_over) {
+        if (!std::ranges::count(kept->unreadable, memory)) kept->unreadable.push_back(memory);
+      }
+    }
     if (made_sense) {
       reading_->ledger.write_off();
       reading_->known_through = reading_->ledger.table().last_loss()->known_through;
