@@ -10,4 +10,4 @@
 
 **Cost.** Each read of such an epoch searches the members meanwhile.
 
-**Test.** `SilentFormerCell.LeavesNoEpochUnavailableOnceItIsCopied`.
+**Test.** `SilentFormerCellOfLongAgo.LeavesNoEpochUnavailableOnceItIsCopied`.

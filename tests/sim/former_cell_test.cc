@@ -13,7 +13,7 @@ class FormerCell : public PodMap {
     Plan plan = calm_plan(1, 8, 5, 8);
     plan.tuning.checkpoint_bytes = 64;
     start(std::move(plan));
-    run_for(4s);
+    run_for(time_before_move_);
     before_move_ = harness().epoch() - 1;
     ASSERT_EQ(decide(0, newcomers(5)).verdict, kDecided);
     finish_on_time();
@@ -56,6 +56,7 @@ class FormerCell : public PodMap {
   }
 
   const GroupId moved_{7};
+  Duration time_before_move_ = 4s;
   Epoch before_move_;
 };
 
@@ -122,15 +123,13 @@ class StaleSpare : public FormerCell {
     start(std::move(plan));
     ASSERT_EQ(decide(0, pod::Upgrade{}).verdict, kDecided);
     ASSERT_EQ(decide(0, newcomers(6)).verdict, kDecided);
-    const auto has_record = [&](ServerId id) {
-      const auto& store = pod().memory(id).store();
-      const memory::Space space(moved_.value);
-      return store.size(space, memory::Region::kBuffer0) > 0 &&
-             store.size(space, memory::Region::kBuffer1) > 0;
+    const auto has_log = [&](ServerId id) {
+      return pod().memory(id).store().size(memory::Space(moved_.value), memory::Region::kLog) > 0;
     };
     std::vector<ServerId> others = ids(8, 13);
-    ASSERT_TRUE(run_until([&] { return std::ranges::any_of(others, has_record); }));
-    const ServerId spare = *std::ranges::find_if(others, has_record);
+    ASSERT_TRUE(run_until([&] { return std::ranges::any_of(others, has_log); }));
+    const ServerId spare = *std::ranges::find_if(others, has_log);
+    ASSERT_TRUE(run_until([&] { return std::ranges::count_if(others, has_log) > 1; }));
     std::erase(others, spare);
     pod().memory(spare).die(Death::kKilled);
     ASSERT_TRUE(run_until([&] { return harness().layout.cell_of(moved_) == CellId(1); }));
@@ -166,7 +165,8 @@ class SilentFormerCell : public FormerCell {
     pod().processes[12].call([&](pod::Node& node) {
       std::ignore = node.recover({moved_, true}, [](const auto&) {});
     });
-    while (simulation_->auditor.lost_through(moved_) == Epoch() && harness().epoch() < Epoch(100)) {
+    const Epoch limit = harness().epoch() + 50;
+    while (simulation_->auditor.lost_through(moved_) == Epoch() && harness().epoch() < limit) {
       run_for(10us);
     }
     for (const ServerId id : ids(0, 7)) pod().memory(id).die(Death::kKilled);
@@ -200,7 +200,13 @@ TEST_F(SilentFormerCell, IsNeededByANewLeaderThoughAMemberIsAway) {
   expect_all_from_before_move();
 }
 
-TEST_F(SilentFormerCell, LeavesNoEpochUnavailableOnceItIsCopied) {
+// The newest checkpoint then names only some of the earlier ones.
+class SilentFormerCellOfLongAgo : public SilentFormerCell {
+ protected:
+  SilentFormerCellOfLongAgo() { time_before_move_ = 30s; }
+};
+
+TEST_F(SilentFormerCellOfLongAgo, LeavesNoEpochUnavailableOnceItIsCopied) {
   run_for(1s);
   for (Epoch epoch(1); epoch <= before_move_; ++epoch) can_read(epoch);
   come_back();
