@@ -140,6 +140,7 @@ class StaleSpare : public FormerCell {
 };
 
 TEST_F(StaleSpare, DoesNotLiftTheBarOfAFormerCellThatIsOff) {
+  wipe(ids(0, 4));
   for (const ServerId id : ids(5, 7)) pod().memory(id).die(Death::kKilled);
   run_for(1s);
   const pod::Recovery recovery = recover();
