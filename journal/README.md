@@ -43,7 +43,7 @@ Worst first. Each says how it showed, its cause, its fix and its test. Those tha
 | An old map, and untrue refusals | [old-map-gives-shards-to-former-candidates](bug-old-map-gives-shards-to-former-candidates.md) · [at-once-through-an-old-map](bug-at-once-through-an-old-map.md) · [old-map-keeps-a-dropped-primary](bug-old-map-keeps-a-dropped-primary.md) · [old-map-calls-a-good-request-malformed](bug-old-map-calls-a-good-request-malformed.md) · [refused-by-an-old-map-and-then-wins](bug-refused-by-an-old-map-and-then-wins.md) · [refused-try-wins-later](bug-refused-try-wins-later.md) · [at-once-is-unavailable-in-a-healthy-pod](bug-at-once-is-unavailable-in-a-healthy-pod.md) · [late-seal-keeps-a-former-candidate](bug-late-seal-keeps-a-former-candidate.md) · [primary-outside-its-set](bug-primary-outside-its-set.md) · [woken-leader-refuses-a-timely-proposal](bug-woken-leader-refuses-a-timely-proposal.md) · [log-names-a-map-that-no-notice-has](bug-log-names-a-map-that-no-notice-has.md) · [lasting-refusals-fill-a-group](bug-lasting-refusals-fill-a-group.md) · [lost-map-leaves-shards-without-primaries](bug-lost-map-leaves-shards-without-primaries.md) |
 | Runs and tokens | [two-runs-act-as-one-primary](bug-two-runs-act-as-one-primary.md) · [woken-old-run-ends-the-new-one](bug-woken-old-run-ends-the-new-one.md) · [replaced-machine-passes-for-its-successor](bug-replaced-machine-passes-for-its-successor.md) · [table-keeps-a-token-that-the-pod-refuses](bug-table-keeps-a-token-that-the-pod-refuses.md) · [table-in-a-backlog-passes-for-current](bug-table-in-a-backlog-passes-for-current.md) · [run-that-hung-between-its-calls-ends-the-new-one](bug-run-that-hung-between-its-calls-ends-the-new-one.md) · [restart-during-a-loss-keeps-its-tag](bug-restart-during-a-loss-keeps-its-tag.md) · [runs-lose-their-order-in-a-reboot](bug-runs-lose-their-order-in-a-reboot.md) · [run-is-answered-before-it-is-kept](bug-run-is-answered-before-it-is-kept.md) · [forked-worker-inherits-a-life](bug-forked-worker-inherits-a-life.md) · [keep-alive-dies-with-a-replaced-table](bug-keep-alive-dies-with-a-replaced-table.md) · [daemon-that-calls-a-starting-process-is-called-old](bug-daemon-that-calls-a-starting-process-is-called-old.md) · [watch-of-shards-hides-a-new-tenure](bug-watch-of-shards-hides-a-new-tenure.md) · [skips-of-two-streams-overlap](bug-skips-of-two-streams-overlap.md) · [late-leaving-ends-a-newer-run](bug-late-leaving-ends-a-newer-run.md) · [leap-hides-a-queue-from-a-table](bug-leap-hides-a-queue-from-a-table.md) · [ignored-leaving-delays-a-dead-daemons-failover](bug-ignored-leaving-delays-a-dead-daemons-failover.md) |
 | The block device | [empty-copy-wipes-the-good-ones](bug-empty-copy-wipes-the-good-ones.md) · [dead-clients-write-undoes-the-next-clients](bug-dead-clients-write-undoes-the-next-clients.md) · [failed-sync-leaves-a-stale-copy-in-sync](bug-failed-sync-leaves-a-stale-copy-in-sync.md) · [left-out-copy-passes-for-equal](bug-left-out-copy-passes-for-equal.md) · [one-slow-read-keeps-a-volume-in-doubt](bug-one-slow-read-keeps-a-volume-in-doubt.md) · [unmounted-last-copy-loses-its-writes](bug-unmounted-last-copy-loses-its-writes.md) · [blank-last-copy-is-believed-after-a-recovery](bug-blank-last-copy-is-believed-after-a-recovery.md) · [missing-disk-passes-for-an-empty-one](bug-missing-disk-passes-for-an-empty-one.md) · [blank-files-count-as-an-answer](bug-blank-files-count-as-an-answer.md) |
-| Crashes | [year-old-beat-crashes-whoever-reads-it](bug-year-old-beat-crashes-whoever-reads-it.md) · [full-dev-shm-kills-processes](bug-full-dev-shm-kills-processes.md) · [one-ping-takes-a-gigabyte](bug-one-ping-takes-a-gigabyte.md) · [table-calls-back-after-it-is-destroyed](bug-table-calls-back-after-it-is-destroyed.md) · [commands-abort-on-a-full-disk](bug-commands-abort-on-a-full-disk.md) |
+| Crashes | [year-old-beat-crashes-whoever-reads-it](bug-year-old-beat-crashes-whoever-reads-it.md) · [full-dev-shm-kills-processes](bug-full-dev-shm-kills-processes.md) · [one-ping-takes-a-gigabyte](bug-one-ping-takes-a-gigabyte.md) · [table-calls-back-after-it-is-destroyed](bug-table-calls-back-after-it-is-destroyed.md) · [commands-abort-on-a-full-disk](bug-commands-abort-on-a-full-disk.md) · [checkpoint-that-misplaces-itself-keeps-a-leader-searching](bug-checkpoint-that-misplaces-itself-keeps-a-leader-searching.md) |
 | Ways in | [local-user-takes-a-link-to-the-memory](bug-local-user-takes-a-link-to-the-memory.md) · [local-user-freezes-both-daemons](bug-local-user-freezes-both-daemons.md) · [added-server-revives-a-retired-token](bug-added-server-revives-a-retired-token.md) · [stranger-owns-every-volume](bug-stranger-owns-every-volume.md) · [expired-certificate-keeps-its-role](bug-expired-certificate-keeps-its-role.md) |
 | Strangers | [strangers-lock-newcomers-out](bug-strangers-lock-newcomers-out.md) · [strangers-hoard-refused-calls](bug-strangers-hoard-refused-calls.md) · [strangers-fail-health-checks](bug-strangers-fail-health-checks.md) · [priority-frames-stall-the-api](bug-priority-frames-stall-the-api.md) · [silent-strangers-fill-a-daemon](bug-silent-strangers-fill-a-daemon.md) · [local-user-takes-the-ram-folder](bug-local-user-takes-the-ram-folder.md) · [local-user-blocks-tenure-up](bug-local-user-blocks-tenure-up.md) · [handshakes-from-its-own-address-keep-a-client-out](bug-handshakes-from-its-own-address-keep-a-client-out.md) |
 | One reader harms all | [status-calls-kill-the-leaders](bug-status-calls-kill-the-leaders.md) · [one-read-stalls-every-leader-in-turn](bug-one-read-stalls-every-leader-in-turn.md) · [unread-replies-lock-everyone-out](bug-unread-replies-lock-everyone-out.md) · [cancelled-watches-fill-the-leader](bug-cancelled-watches-fill-the-leader.md) · [future-watches-block-all-new-watches](bug-future-watches-block-all-new-watches.md) · [future-watches-fill-the-fanout-caches](bug-future-watches-fill-the-fanout-caches.md) · [values-ahead-stall-every-successor](bug-values-ahead-stall-every-successor.md) · [large-state-stalls-its-leader](bug-large-state-stalls-its-leader.md) · [junk-frames-keep-others-waiting](bug-junk-frames-keep-others-waiting.md) · [modest-crowd-takes-every-reserve](bug-modest-crowd-takes-every-reserve.md) · [readers-bytes-end-others-calls](bug-readers-bytes-end-others-calls.md) · [writers-connections-shut-admins-out](bug-writers-connections-shut-admins-out.md) · [largest-calls-hold-up-the-api](bug-largest-calls-hold-up-the-api.md) · [held-back-bytes-keep-a-modest-call-waiting](bug-held-back-bytes-keep-a-modest-call-waiting.md) · [one-role-fills-a-server](bug-one-role-fills-a-server.md) · [many-connections-keep-a-modest-call-waiting](bug-many-connections-keep-a-modest-call-waiting.md) |

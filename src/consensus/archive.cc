@@ -82,11 +82,8 @@ Archive::CachedIndex* Archive::index_at(const CheckpointRef& checkpoint) {
   if (checkpoint.number > 0) {
     const Piece* piece = read({checkpoint.position, log_.tail_start}, 1);
     if (!piece) return nullptr;
-    ByteView entries = piece->entries;
-    auto parsed = entries.empty() ? std::nullopt : parse_checkpoint(pop_entry(entries));
-    if (parsed && parsed->index.back().position == checkpoint.position) {
-      return &cache({std::move(parsed->index)});
-    }
+    std::optional<Index> index = index_in(checkpoint.position, piece->entries);
+    if (index) return &cache({*std::move(index)});
   }
   if (searching_before_.size() < kMostSearches) search_before(checkpoint);
   return touch(indexes_, is_it);

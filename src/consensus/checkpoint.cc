@@ -47,8 +47,15 @@ std::optional<Checkpoint> parse_checkpoint(const Entry& entry) {
   return Checkpoint{std::move(index), in.rest()};
 }
 
-std::optional<Index> index_in(ByteView entries) {
-  auto checkpoint = entries.empty() ? std::nullopt : parse_checkpoint(pop_entry(entries));
+std::optional<Checkpoint> parse_checkpoint_at(Position position, const Entry& entry) {
+  auto checkpoint = parse_checkpoint(entry);
+  if (checkpoint && checkpoint->index.back().position != position) return std::nullopt;
+  return checkpoint;
+}
+
+std::optional<Index> index_in(Position position, ByteView entries) {
+  if (entries.empty()) return std::nullopt;
+  auto checkpoint = parse_checkpoint_at(position, pop_entry(entries));
   return checkpoint ? std::optional(std::move(checkpoint->index)) : std::nullopt;
 }
 
@@ -58,9 +65,8 @@ bool looks_like_checkpoint(Position position, ByteView bytes) {
   if (kind != EntryKind::kCheckpoint || claimed_entry_size(bytes) > memory::kMaxOpBytes) {
     return false;
   }
-  const auto checkpoint =
-      parse_checkpoint({kind, bytes.substr(kEntryHeaderBytes, kMostBytesToKnowCheckpoint)});
-  return checkpoint && checkpoint->index.back().position == position;
+  const Entry start{kind, bytes.substr(kEntryHeaderBytes, kMostBytesToKnowCheckpoint)};
+  return parse_checkpoint_at(position, start).has_value();
 }
 
 Record first_record(const LogId& log, const Members& members) {

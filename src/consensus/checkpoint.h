@@ -30,8 +30,10 @@ struct Checkpoint {
 
 Bytes make_checkpoint(const Checkpoint& checkpoint);
 std::optional<Checkpoint> parse_checkpoint(const Entry& entry);
-// If these sound entries start with a checkpoint.
-std::optional<Index> index_in(ByteView entries);
+// Only if its index ends with this position, its own. Whoever goes by the index relies on that.
+std::optional<Checkpoint> parse_checkpoint_at(Position position, const Entry& entry);
+// If these sound entries start with such a checkpoint.
+std::optional<Index> index_in(Position position, ByteView entries);
 
 // Whether a checkpoint may start with these bytes: its index ends with its own position. Only its
 // checksum can say that one does.

@@ -199,7 +199,7 @@ void Leader::decide() {
   TENURE_CHECK(record.position == log_.tail_end() && record.before == members_);
   log_.append(record.entry);
   TENURE_CHECK(record.end() == log_.tail_end());
-  if (!replay(record.entry, machine_, log_.index) || log_.index.empty()) {
+  if (!replay(record.position, record.entry, machine_, log_.index) || log_.index.empty()) {
     return end_at_unreadable_log();
   }
 

@@ -100,7 +100,8 @@ class Leader {
   void fetch_tail();
   void load(Fetched fetched);
   // Gives them to the machine, and goes on unless the ballot has ended.
-  void replay_then(ByteView entries, std::function<void()> then, std::span<const Run> beyond = {});
+  void replay_then(Position from, ByteView entries, std::function<void()> then,
+                   std::span<const Run> beyond = {});
   void rewrite();
   void take_remains(Remains remains);
   void fork(Log kept);

@@ -121,8 +121,8 @@ class LostHistory : public std::enable_shared_from_this<LostHistory> {
     if (nearer == index_.end() || nearer->position == top().position) return step_into(doubt);
     read(
         {nearer->position, top().position},
-        [this, doubt](const Bytes& entries) {
-          std::optional<Index> index = index_in(entries);
+        [this, doubt, from = nearer->position](const Bytes& entries) {
+          std::optional<Index> index = index_in(from, entries);
           if (!index) return step_into(doubt);
           index_ = *std::move(index);
           go_on();
@@ -141,7 +141,7 @@ class LostHistory : public std::enable_shared_from_this<LostHistory> {
   }
 
   void read_segment(const Searched& searched, Position end) {
-    const std::optional<Index> index = index_in(searched.checkpoint);
+    const std::optional<Index> index = index_in(searched.position, searched.checkpoint);
     if (!index) {
       note_lost_after(0);
       return conclude();
@@ -151,8 +151,8 @@ class LostHistory : public std::enable_shared_from_this<LostHistory> {
         return step_down(index, top().mark);
       }
       entries_ = std::move(entries);
-      replay_in_slices(environment_, entries_, {}, machine_, replayed_, caller_,
-                       [this, index, self = shared_from_this()](bool made_sense) {
+      replay_in_slices(environment_, index.back().position, entries_, {}, machine_, replayed_,
+                       caller_, [this, index, self = shared_from_this()](bool made_sense) {
                          const bool tells = made_sense && !entries_.empty();
                          step_down(index, tells ? machine_.mark() : index.back().mark);
                        });

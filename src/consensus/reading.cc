@@ -74,7 +74,8 @@ void Leader::load_for_reading(Bytes tail) {
   if (newest.checkpoint == newest.position || planted(Bug::kReadNewestRecord)) {
     log_.tail.append(newest.entry);
   }
-  replay_then(log_.tail, [this] { log_.index.empty() ? end_at_unreadable_log() : read_newest(); });
+  replay_then(log_.tail_start, log_.tail,
+              [this] { log_.index.empty() ? end_at_unreadable_log() : read_newest(); });
 }
 
 void Leader::read_newest() {
@@ -85,8 +86,9 @@ void Leader::read_newest() {
   find_rest([this](const std::optional<Bytes>& rest) {
     if (ending_) return;
     if (rest && !rest->empty()) {
+      const Position from = log_.tail_end();
       log_.append(*rest);
-      if (!replay(*rest, machine_, log_.index)) return end_at_unreadable_log();
+      if (!replay(from, *rest, machine_, log_.index)) return end_at_unreadable_log();
       ends_in_doubt_ = false;
     }
     serve_reads();
@@ -99,14 +101,15 @@ void Leader::read_fork() {
     if (ending_) return;
     if (!fork || fork->empty()) return read_before_fork();
     log_.tail = *fork;
-    replay_then(log_.tail, [this] { serve_reads(); });
+    replay_then(log_.tail_start, log_.tail, [this] { serve_reads(); });
   });
 }
 
 // That may end at a hole.
 void Leader::read_before_fork() {
   ByteView entry = log_.newest.entry;
-  const std::optional<Checkpoint> fork = parse_checkpoint(pop_entry(entry));
+  const std::optional<Checkpoint> fork =
+      parse_checkpoint_at(log_.newest.position, pop_entry(entry));
   if (!fork) return end_at_unreadable_log();
   if (fork->index.size() < 2) return end("its recovery has kept nothing to read");
   log_.id.forks.pop_back();
@@ -117,7 +120,7 @@ void Leader::read_before_fork() {
     if (ending_) return;
     if (fetched.entries.empty()) return end("the log before its recovery could not be read");
     log_.tail = std::move(fetched.entries);
-    replay_then(log_.tail, [this] { serve_reads(); });
+    replay_then(log_.tail_start, log_.tail, [this] { serve_reads(); });
   });
 }
 

@@ -7,9 +7,10 @@ namespace {
 
 class Replay : public std::enable_shared_from_this<Replay> {
  public:
-  Replay(Environment& environment, ByteView entries, std::span<const Run> beyond, Machine& machine,
-         Index& index, Lifetime::Watch caller, std::function<void(bool)> done)
+  Replay(Environment& environment, Position from, ByteView entries, std::span<const Run> beyond,
+         Machine& machine, Index& index, Lifetime::Watch caller, std::function<void(bool)> done)
       : environment_(environment),
+        position_(from),
         rest_(entries),
         beyond_(beyond),
         machine_(machine),
@@ -43,13 +44,15 @@ class Replay : public std::enable_shared_from_this<Replay> {
     const ByteView bytes = rest_.substr(0, claimed_entry_size(rest_));
     const Entry entry = pop_entry(rest_);
     bytes_left_ -= bytes.size();
-    if (!is_after_hole_) return replay(bytes, machine_, index_);
+    if (!is_after_hole_)
+      return replay(std::exchange(position_, position_ + bytes.size()), bytes, machine_, index_);
     if (entry.kind == EntryKind::kChange) machine_.apply_after_hole(entry.payload);
     return true;
   }
 
   Environment& environment_;
-  ByteView rest_;  // Of the run that it is in.
+  Position position_;  // Of the next entry, until a hole.
+  ByteView rest_;      // Of the run that it is in.
   std::span<const Run> beyond_;
   Machine& machine_;
   Index& index_;
@@ -61,11 +64,13 @@ class Replay : public std::enable_shared_from_this<Replay> {
 
 }  // namespace
 
-bool replay(ByteView entries, Machine& machine, Index& index) {
+bool replay(Position from, ByteView entries, Machine& machine, Index& index) {
+  const Position end = from + entries.size();
   while (!entries.empty()) {
+    const Position position = end - entries.size();
     const Entry entry = pop_entry(entries);
     if (entry.kind == EntryKind::kCheckpoint) {
-      auto checkpoint = parse_checkpoint(entry);
+      auto checkpoint = parse_checkpoint_at(position, entry);
       if (!checkpoint || !machine.restore(checkpoint->state)) return false;
       index = std::move(checkpoint->index);
     } else if (entry.kind == EntryKind::kChange && !machine.apply(entry.payload)) {
@@ -75,10 +80,11 @@ bool replay(ByteView entries, Machine& machine, Index& index) {
   return true;
 }
 
-void replay_in_slices(Environment& environment, ByteView entries, std::span<const Run> beyond,
-                      Machine& machine, Index& index, const Lifetime::Watch& caller,
-                      std::function<void(bool)> done) {
-  std::make_shared<Replay>(environment, entries, beyond, machine, index, caller, std::move(done))
+void replay_in_slices(Environment& environment, Position from, ByteView entries,
+                      std::span<const Run> beyond, Machine& machine, Index& index,
+                      const Lifetime::Watch& caller, std::function<void(bool)> done) {
+  std::make_shared<Replay>(environment, from, entries, beyond, machine, index, caller,
+                           std::move(done))
       ->start();
 }
 

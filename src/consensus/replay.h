@@ -11,14 +11,14 @@ inline constexpr size_t kBytesInSlice = 256 << 10;
 
 // Gives sound entries to the machine, and keeps the index of the last checkpoint among them.
 // Returns false if they make no sense.
-bool replay(ByteView entries, Machine& machine, Index& index);
+bool replay(Position from, ByteView entries, Machine& machine, Index& index);
 inline constexpr std::string_view kMakesNoSense =
     "the log makes no sense to this version. Run the version that wrote it";
 
 // Likewise, a slice in each step, and then for what lies `beyond` a hole at their end. All that it
 // is given must last until it calls back, which may be at once, or the caller is gone.
-void replay_in_slices(Environment& environment, ByteView entries, std::span<const Run> beyond,
-                      Machine& machine, Index& index, const Lifetime::Watch& caller,
-                      std::function<void(bool made_sense)> done);
+void replay_in_slices(Environment& environment, Position from, ByteView entries,
+                      std::span<const Run> beyond, Machine& machine, Index& index,
+                      const Lifetime::Watch& caller, std::function<void(bool made_sense)> done);
 
 }  // namespace tenure::consensus

@@ -218,7 +218,7 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
     const auto goes_further = [&](const Finding& finding) { return end_of(finding) > position; };
     if (std::ranges::none_of(findings_, goes_further)) return look_beyond();
     if (log().tail.empty()) return try_in_hole(first_record(log().id, {}));
-    replay_in_slices(environment_, log().tail, {}, machine_, index_, caller_,
+    replay_in_slices(environment_, log().tail_start, log().tail, {}, machine_, index_, caller_,
                      [this, self = shared_from_this()](bool made_sense) {
                        made_sense ? try_in_hole(next_checkpoint()) : look_beyond();
                      });
@@ -285,7 +285,7 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
   }
 
   void look_before() {
-    std::optional<Index> index = index_in(remains_.entries());
+    std::optional<Index> index = index_in(log().tail_start, remains_.entries());
     if (!index || !environment_.settings().needs_history) return conclude({});
     find_lost_history(
         environment_, machine_, log().id, *std::move(index), pointers_, caller_,

@@ -110,17 +110,17 @@ void Leader::load(Fetched fetched) {
     return salvage(environment_, machine_, tracker_.findings(), lifetime_.watch(),
                    [this](Remains remains) { take_remains(std::move(remains)); });
   }
-  replay_then(log_.tail, [this, complete] {
+  replay_then(log_.tail_start, log_.tail, [this, complete] {
     if (complete) return rewrite();
     end("the log since the last checkpoint could not be read");
     ending_->log = Ending::Log::kNotLoaded;
   });
 }
 
-void Leader::replay_then(ByteView entries, std::function<void()> then,
+void Leader::replay_then(Position from, ByteView entries, std::function<void()> then,
                          std::span<const Run> beyond) {
   is_replaying_ = true;
-  replay_in_slices(environment_, entries, beyond, machine_, log_.index, lifetime_.watch(),
+  replay_in_slices(environment_, from, entries, beyond, machine_, log_.index, lifetime_.watch(),
                    [this, then = std::move(then)](bool made_sense) {
                      is_replaying_ = !made_sense;
                      if (!ending_) made_sense ? then() : end_at_unreadable_log();
@@ -145,7 +145,7 @@ void Leader::take_remains(Remains remains) {
   if (remains.highest >= ballot()) return end("its past has a ballot as high", remains.highest);
   const auto kept = std::make_shared<Remains>(std::move(remains));
   const auto go_on = [this, kept] { fork(std::move(*kept).into_log()); };
-  replay_then(kept->entries(), go_on, kept->beyond);
+  replay_then(kept->log.tail_start, kept->entries(), go_on, kept->beyond);
 }
 
 void Leader::fork(Log kept) {

@@ -83,5 +83,24 @@ TEST_F(CampaignTest, ALogThatMakesNoSenseIsTriedLessAndLessOften) {
   EXPECT_THAT(campaign.trouble(), HasSubstr("makes no sense"));
 }
 
+// Its index would send readers of history over a log that does not exist, and they would not
+// return.
+TEST_F(CampaignTest, ACheckpointThatPlacesItselfElsewhereMakesNoSense) {
+  ASSERT_TRUE(a.append("first"));
+  const Log& log = a.leader->log();
+  Record record = log.newest;
+  record.position = record.checkpoint = log.tail_end();
+  const Index index = extend_index(log.index, a.machine.mark(), Position(UINT64_MAX - 1));
+  record.entry = make_entry(log.id, record.position, EntryKind::kCheckpoint,
+                            make_checkpoint({index, a.machine.snapshot()}));
+  for (const uint32_t id : {0, 1, 2}) {
+    cell.store(id).write({kSpace, Region::kBuffer0}, make_buffer(log.id, a.leader->ballot(), record,
+                                                                 cell.member(id).incarnation, {}));
+  }
+  EXPECT_FALSE(campaign_for(1s, b.machine));
+  campaign.withdraw();
+  EXPECT_THAT(campaign.trouble(), HasSubstr("makes no sense"));
+}
+
 }  // namespace
 }  // namespace tenure::consensus

@@ -648,9 +648,8 @@ class LostHistory : public Holes {
     lose_all_but_memory_2();
   }
   uint64_t mark_at(size_t checkpoint) {
-    return index_in(cell.store(2).view(kSpace, Region::kLog).substr(checkpoints[checkpoint].value))
-        ->back()
-        .mark;
+    const Position at = checkpoints[checkpoint];
+    return index_in(at, cell.store(2).view(kSpace, Region::kLog).substr(at.value))->back().mark;
   }
 };
 

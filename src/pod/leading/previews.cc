@@ -66,8 +66,8 @@ void Previews::replay(consensus::Remains remains) {
       reading_->good_until = context_.now() + kSlowReadingLasts;
     }
   };
-  replay_in_slices(environment_, kept->entries(), kept->beyond, reading_->ledger, reading_->index,
-                   reading_->lifetime.watch(), conclude);
+  replay_in_slices(environment_, kept->log.tail_start, kept->entries(), kept->beyond,
+                   reading_->ledger, reading_->index, reading_->lifetime.watch(), conclude);
 }
 
 std::optional<Previews::Confirmation> Previews::advance(const consensus::PreVote& refusal) {
