@@ -344,6 +344,18 @@ TEST_F(RefusedPrimary, HoldsARemovalUpThoughTheLeaderChanges) {
   expect_removal_to_wait();
 }
 
+using DISABLED_RefusedPrimary = RefusedPrimary;
+
+TEST_F(DISABLED_RefusedPrimary, HoldsARemovalUpThoughTheLeaderFallsAtOnce) {
+  ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
+  Process& leader = pod().process(status_of(*simulation_, 1s).groups.at(0).leader.value());
+  begin_removal_of_x();
+  ASSERT_EQ(keep_only_x(), SetVerdict::kRefused);
+  leader.crash();
+  leader.start();
+  expect_removal_to_wait();
+}
+
 TEST_F(RefusedPrimary, HoldsNoRemovalUpForGoodWhileLeadersChange) {
   ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
   run_for(1s);
