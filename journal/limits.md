@@ -11,7 +11,7 @@ or [an open bug](../README.md#known-issues) with a test, or has no fix. The last
 | L2 | The seeds' causes: [one](bug-one-slow-read-stretches-timeouts-for-good.md), [two](bug-restart-during-a-fill-leaves-memories-never-whole.md), [three](bug-old-beat-revives-a-dead-server.md), [four](bug-dead-slow-disk-puts-calls-off.md), [five](bug-stale-route-waits-for-gossip.md), [six](bug-back-off-outlives-its-rescue.md) |
 | L16 | [A stale member bars no recovery](bug-stale-member-bars-recovery-after-a-move.md) |
 | L19 | [A refusal is in the log](bug-refused-try-wins-later.md) |
-| L20, in part | [A leader that falls at the tick](bug-timely-proposal-loses-its-turn.md), [also in a mass fault](bug-late-proposer-loses-its-turn-in-a-mass-fault.md), and [one that is late with a million values](bug-late-leader-passes-over-a-million-proposals.md) |
+| L20, in part | [A leader that falls at the tick](bug-timely-proposal-loses-its-turn.md), [also in a mass fault](bug-late-proposer-loses-its-turn-in-a-mass-fault.md), and [one that is late with a million values](bug-late-leader-passes-over-a-million-proposals.md). And [a proposer that nobody awaits](bug-unawaited-proposer-loses-its-turn.md) |
 | L21 | [Every table hears of each tenure](bug-table-keeps-a-token-that-the-pod-refuses.md) |
 | L23 | [The order of runs outlasts the process](bug-woken-old-run-ends-the-new-one.md) |
 | L25, in part | [Sets are in doubt after a loss](bug-recovery-names-a-dropped-copy.md), and [only a client that knows so ends the wait](bug-any-proposal-ends-the-wait-after-a-loss.md) |
@@ -29,7 +29,6 @@ or [an open bug](../README.md#known-issues) with a test, or has no fix. The last
 | L3 | `lone-survivor-of-a-thousand-is-late`. Separate machines have not been measured again |
 | L4, and L6 where no stall caused the failover | `overload-feeds-itself` |
 | L17 | `full-disks-hide-a-last-record-without-its-majority` |
-| L20, where a proposer is late and the next leader does not wait for it | [Mended](bug-unawaited-proposer-loses-its-turn.md) |
 
 ## No fix
 
