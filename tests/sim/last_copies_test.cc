@@ -356,6 +356,18 @@ TEST_F(DISABLED_RefusedPrimary, HoldsARemovalUpThoughTheLeaderFallsAtOnce) {
   expect_removal_to_wait();
 }
 
+TEST_F(DISABLED_RefusedPrimary, HoldsARemovalUpThoughThePodStandsStill) {
+  ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
+  run_for(1s);
+  begin_removal_of_x();
+  ASSERT_EQ(keep_only_x(), SetVerdict::kRefused);
+  ASSERT_TRUE(run_until([&] { return harness().layout.map().removals_wait; }));
+  for (const ServerId id : pod().servers()) pod().memory(id).pause();
+  run_for(40 * harness().plan.tuning.timeout);
+  for (const ServerId id : pod().servers()) pod().memory(id).resume();
+  expect_removal_to_wait();
+}
+
 TEST_F(RefusedPrimary, HoldsNoRemovalUpForGoodWhileLeadersChange) {
   ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
   run_for(1s);
