@@ -381,6 +381,14 @@ TEST_F(RefusedPrimary, HoldsNoRemovalUpForGoodWhileLeadersChange) {
   EXPECT_TRUE(is_removed(x_));
 }
 
+TEST_F(RefusedPrimary, HidesNoLastCopyThatItsListLacks) {
+  ASSERT_EQ(set({y_}), SetVerdict::kDecided);
+  run_for(1s);
+  begin_removal_of_x();
+  ASSERT_EQ(set({x_}, y_), SetVerdict::kRefused);
+  EXPECT_THAT(decide(0, pod::Replace{y_}).reason, HasSubstr("no copy in sync"));
+}
+
 TEST_F(RefusedPrimary, BarsNoChangeOfAnotherServer) {
   ASSERT_EQ(decide(0, pod::Reshard{.candidates = {{kShard, {x_, y_}}}}).verdict, kDecided);
   run_for(1s);

@@ -52,14 +52,18 @@ void look_for_last_copies(const Layout& layout, const ownership::Table& table,
     return stays(id) && id.value < lives.size() && lives[id.value] != Life::kDead;
   };
   for (uint32_t index = 0; index < table.values().size(); ++index) {
-    const ownership::ServerList& copies = refused.copies_of(table, index, now);
+    const ownership::CandidateSet& set = table.set_of(index);
     const uint32_t shard = layout.shard_at(status.id, index);
     // In a set that is in doubt, the others may have been dropped.
-    if (!status.stranded && std::ranges::any_of(copies, goes) &&
-        (table.is_in_doubt(index) || std::ranges::none_of(copies, is_other_copy))) {
+    const auto is_stranded = [&](const ownership::ServerList& copies) {
+      return std::ranges::any_of(copies, goes) &&
+             (table.is_in_doubt(index) || std::ranges::none_of(copies, is_other_copy));
+    };
+    if (!status.stranded &&
+        (is_stranded(set.servers) || is_stranded(refused.copies_of(table, index, now)))) {
       status.stranded = shard;
     }
-    if (table.set_of(index).version == 0) continue;
+    if (set.version == 0) continue;
     const auto listed = layout.candidates().of(shard);
     if (!listed.empty() && std::ranges::none_of(listed, stays)) status.outranked.push_back(shard);
   }
