@@ -11,4 +11,4 @@ It would as well have gone back to fewer `rollbacks`, a shorter timeout or old a
 
 **Test.** `test_a_server_is_not_added_with_other_settings_than_the_pods`.
 
-**Cost.** While an edit is being rolled out, the answer depends on which server is asked. Only that one is compared: `doctor` does not compare the servers' settings with each other. That is open: `doctor-misses-settings-that-differ` shows it.
+**Cost.** No server can be added while an edit is being rolled out, since [every server is compared](bug-doctor-misses-settings-that-differ.md).

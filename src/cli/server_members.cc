@@ -33,6 +33,24 @@ Result<> check_settings(const v1::DescribeResponse& pod, const server::Config& l
   });
 }
 
+// The server that was asked may be the one that has missed an edit. One that is to be replaced may
+// be past restarting, and does not count.
+Result<> check_settings_of_all(Changing& changing, const server::Config& like,
+                               std::optional<uint32_t> replaced) {
+  return changing.status().and_then([&](const Status& status) -> Result<> {
+    const Settings wanted = like.pod.settings();
+    for (const auto& [id, actual] : survey_settings(status, changing.target.client.options())) {
+      const std::string instead = difference(wanted, actual);
+      if (instead.empty() || id == replaced) continue;
+      return fail(
+          "{} is not what server {} runs with, which has {}. First give every server that is up "
+          "the same pod.toml, and restart it: `tenure doctor` names those that differ",
+          like.server.pod_file.string(), id, instead);
+    }
+    return {};
+  });
+}
+
 // Old keys would let in again whoever has been shut out since.
 Result<> check_keys(const v1::DescribeResponse& pod, const server::Config& like) {
   // A server of 0.2.0 does not say, so its files must be taken on trust.
@@ -49,16 +67,20 @@ Result<> check_keys(const v1::DescribeResponse& pod, const server::Config& like)
 }
 
 // A newcomer gets copies of them.
-Result<> check_files(Changing& changing, const server::Config& like) {
+Result<> check_files(Changing& changing, const server::Config& like,
+                     std::optional<uint32_t> replaced) {
   const auto pod = changing.target.client.describe();
   changing.bad_input = pod.has_value();
   if (!pod) return fail("{}", pod.error().error_message());
-  return check_settings(*pod, like).and_then([&] { return check_keys(*pod, like); });
+  return check_settings(*pod, like).and_then([&] { return check_keys(*pod, like); }).and_then([&] {
+    return check_settings_of_all(changing, like, replaced);
+  });
 }
 
 // All that can be found wrong before the pod is asked. Yields who signs the newcomers'
 // certificates, if their key is at hand.
-Result<std::optional<Authority>> prepare(Changing& changing, const Folders& folders) {
+Result<std::optional<Authority>> prepare(Changing& changing, const Folders& folders,
+                                         std::optional<uint32_t> replaced = {}) {
   changing.bad_input = true;
   if (folders.like.empty() || folders.out.empty()) {
     return fail("for a pod that is not local, give --like SERVER_TOML and --out DIR");
@@ -73,7 +95,7 @@ Result<std::optional<Authority>> prepare(Changing& changing, const Folders& fold
     authority = *read;
   }
   const auto same = changing.check_pod(config->pod.id, folders.like).and_then([&] {
-    return check_files(changing, *config);
+    return check_files(changing, *config, replaced);
   });
   if (!same) return tl::unexpected(same.error());
   changing.bad_input = false;
@@ -291,7 +313,7 @@ Result<std::string> replace(Changing& changing, const Replacement& wanted, const
   if (LocalPod::is_in(changing.target.dir) && wanted.address.empty()) {
     return replace_locally(changing, wanted, request);
   }
-  const auto authority = prepare(changing, folders);
+  const auto authority = prepare(changing, folders, wanted.id);
   if (!authority) return tl::unexpected(authority.error());
   return decide_replacement(changing, request)
       .and_then(map_in)

@@ -402,6 +402,30 @@ def test_a_server_is_not_added_with_other_settings_than_the_pods(machines, tmp_p
     assert (tmp_path / "new/server-3/pod.toml").read_text() == current
 
 
+def test_one_server_with_other_settings_is_named_and_bars_a_newcomer(machines, tmp_path):
+    def restart_with(old, new):
+        machines[2].edit("pod.toml", old, new)
+        machines[2].process.kill()
+        machines[2].process.wait()
+        machines[2].process = machines[2].start("server")
+
+    restart_with('failover = "early"', 'failover = "tick"')
+    instead = 'has failover = "tick", not "early"'
+    await_findings(
+        machines, f"server 2: its settings differ from those of servers 0-1: it {instead}"
+    )
+
+    add = "server", "add", f"127.0.0.9:{machines.ports[3]}@3", "--dir", machines.dir
+    flags = "--like", machines[0].dir / "server.toml", "--out", tmp_path / "new"
+    through = "--server", machines.json["servers"][0]["grpc"]
+    refused = tenure(*add, *flags, *through, check=False)
+    assert refused.returncode == 2 and f"server 2 runs with, which {instead}" in refused.stderr
+
+    restart_with('failover = "tick"', 'failover = "early"')
+    await_findings(machines)
+    tenure(*add, *flags)
+
+
 def test_a_connection_ends_when_its_certificate_does(machines, tmp_path):
     give_role(machines[0], "read", "brief")
     machines[0].reload()

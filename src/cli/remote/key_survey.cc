@@ -47,6 +47,16 @@ Pinged ping_for_keys(const std::string& address, const client::Options& options,
   return reply;
 }
 
+Settings settings_in(const v1::PingResponse& reply) {
+  return {reply.settings().begin(), reply.settings().end()};
+}
+
+// The kind that most servers are of.
+auto most_usual(const auto& servers_by_kind) {
+  return std::ranges::max_element(servers_by_kind, {},
+                                  [](const auto& alike) { return alike.second.size(); });
+}
+
 struct KeySurvey {
   void add(uint32_t server, const Pinged& reply) {
     if (!reply && reply.error().error_code() == grpc::UNAUTHENTICATED) {
@@ -58,6 +68,7 @@ struct KeySurvey {
     }
     // A server of 0.2.0 does not say.
     if (!reply->keys_digest().empty()) by_digest[reply->keys_digest()].push_back(server);
+    if (!reply->settings().empty()) by_settings[settings_in(*reply)].push_back(server);
     if (reply->reload_failed()) stale.push_back(server);
     const std::chrono::sys_seconds end{std::chrono::seconds(reply->certificate_expiry_unix_s())};
     const auto now = std::chrono::floor<std::chrono::seconds>(wall_now());
@@ -80,13 +91,22 @@ struct KeySurvey {
          "Run `tenure-server --check` there, which judges its certificate. That must name its "
          "address, and its port must be open to clients.");
     warn(refusing, "its keys differ: it refuses this token or certificate", kMakeAlike);
-    const auto usual = std::ranges::max_element(
-        by_digest, {}, [](const auto& alike) { return alike.second.size(); });
+    const auto usual = most_usual(by_digest);
     for (const auto& [digest, servers] : by_digest) {
       if (digest == usual->first) continue;
       warn(servers,
            fmt::format("its keys differ from those of {}", name_all("server", usual->second)),
            kMakeAlike);
+    }
+    const auto usual_settings = most_usual(by_settings);
+    for (const auto& [settings, servers] : by_settings) {
+      const std::string instead = difference(usual_settings->first, settings);
+      if (instead.empty()) continue;
+      warn(servers,
+           fmt::format("its settings differ from those of {}: it has {}",
+                       name_all("server", usual_settings->second), instead),
+           "Give every server the same pod.toml, and restart those that had another, one at a "
+           "time: see docs/deploy.md.");
     }
     warn(stale, "its last reload failed, so it has kept its old keys",
          "`tenure-server --check` there names the file. Mend it, and reload.");
@@ -98,6 +118,7 @@ struct KeySurvey {
   std::vector<uint32_t> shut, refusing, stale, expiring;
   std::string why_shut;  // The first of them.
   std::map<std::string, std::vector<uint32_t>> by_digest;
+  std::map<Settings, std::vector<uint32_t>> by_settings;
 };
 
 std::map<uint32_t, std::future<Pinged>> ping_all(const v1::StatusResponse& status,
@@ -127,6 +148,27 @@ std::vector<uint32_t> find_old_release(const v1::StatusResponse& status,
     if (reply && reply->keys_digest().empty()) old.push_back(server);
   }
   return old;
+}
+
+std::map<uint32_t, Settings> survey_settings(const v1::StatusResponse& status,
+                                             const client::Options& options) {
+  std::map<uint32_t, Settings> told;
+  for (auto& [server, asked] : ping_all(status, options)) {
+    if (const Pinged reply = asked.get()) told[server] = settings_in(*reply);
+  }
+  return told;
+}
+
+std::string difference(const Settings& wanted, const Settings& actual) {
+  std::vector<std::string> differences;
+  for (const auto& [name, value] : actual) {
+    const auto other = wanted.find(name);
+    if (other == wanted.end() || other->second == value) continue;
+    differences.push_back(name == "addresses"
+                              ? "other addresses"
+                              : fmt::format("{} = {}, not {}", name, value, other->second));
+  }
+  return fmt::format("{}", fmt::join(differences, "; "));
 }
 
 }  // namespace tenure::cli

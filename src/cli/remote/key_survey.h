@@ -1,5 +1,7 @@
-// Each server lets clients in by its own files, and only a call to it shows how it does.
+// Each server has its keys and settings from its own files, and only a call to it shows them.
 #pragma once
+
+#include <map>
 
 #include "cli/remote/diagnosis.h"
 #include "client/options.h"
@@ -11,5 +13,13 @@ std::vector<Finding> survey_keys(const v1::StatusResponse& status, const client:
 // Those of them that answer as release 0.2.0 does.
 std::vector<uint32_t> find_old_release(const v1::StatusResponse& status,
                                        const client::Options& options);
+
+using Settings = std::map<std::string, std::string>;  // As in a PingResponse.
+// Of those that answer, by server. Release 0.2.0 tells of none.
+std::map<uint32_t, Settings> survey_settings(const v1::StatusResponse& status,
+                                             const client::Options& options);
+// What `actual` has instead, in words. Empty if nothing. Another release may have other settings,
+// so those that only one has do not count.
+std::string difference(const Settings& wanted, const Settings& actual);
 
 }  // namespace tenure::cli

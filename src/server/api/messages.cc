@@ -364,6 +364,8 @@ v1::PingResponse ping_response(const v1::PingRequest& request, const pod::Readin
     out.set_keys_digest(keys->digest);
     out.set_reload_failed(backend.keys.stale);
     if (keys->expiry) out.set_certificate_expiry_unix_s(keys->expiry->time_since_epoch().count());
+    const auto settings = backend.config.pod.settings();
+    out.mutable_settings()->insert(settings.begin(), settings.end());
   }
   const pod::PodMap& map = layout->map();
   if (!request.has_servers_from_map() || map.version < request.servers_from_map()) return out;

@@ -196,6 +196,17 @@ std::string PodFile::to_toml() const {
   return text + fmt::format("fingerprint = \"{}\"\n", fingerprint(*this));
 }
 
+std::map<std::string, std::string> PodFile::settings() const {
+  Bytes addresses;
+  for (const Server& server : servers) put(addresses, server.address.of(Port::kGrpc));
+  std::map<std::string, std::string> settings = {
+      {"addresses", fmt::format("{:016x}", checksum(addresses, id.value))}};
+  for_each_option(
+      [&](const OptionKey& key, auto value) { settings[key.name] = server::to_toml(value); },
+      options);
+  return settings;
+}
+
 pod::Shape PodFile::shape() const {
   pod::Shape shape{.pod = id,
                    .shards = options.shards,

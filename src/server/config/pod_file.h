@@ -2,6 +2,7 @@
 // the plan that `tenure init` takes; formatting adds that table and settles every default.
 #pragma once
 
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -45,6 +46,8 @@ struct PodFile {
   static Result<PodFile> parse(std::string_view text, const Path& file);
 
   std::string to_toml() const;
+  // Each option as it is written, and a digest of the servers' addresses.
+  std::map<std::string, std::string> settings() const;
   pod::Shape shape() const;
   // Inline, so that the memory host, which never calls it, links no code of the pod's.
   pod::Tuning tuning() const {
