@@ -91,6 +91,16 @@ TEST(Diagnosis, NoticesAGroupThatHasItsMemoriesAndDoesNotSettle) {
   EXPECT_THAT(diagnose(status).at(0).what, HasSubstr("not settling"));
 }
 
+TEST(Diagnosis, JudgesAGroupByTheTimeOfItsOwnCell) {
+  v1::StatusResponse status = pod(0);
+  status.mutable_groups(0)->set_time_unix_ns(status.memories_time_unix_ns());
+  status.set_memories_time_unix_ns(40'000'000'000);
+  EXPECT_TRUE(is_deciding(status, status.groups(0)));
+  EXPECT_THAT(diagnose(status).at(0).what, HasSubstr("clocks are 20.0 s behind"));
+  status.mutable_groups(0)->set_settled_epoch(50);
+  EXPECT_THAT(diagnose(status).at(0).what, HasSubstr("not settling"));
+}
+
 TEST(Diagnosis, NamesTheSlowDisksThatAGroupWaitsFor) {
   v1::StatusResponse status = pod(0);
   for (const int id : {1, 2, 3}) status.mutable_servers(id)->set_disk_sync_ms(500);

@@ -6,6 +6,7 @@
 #include <map>
 #include <optional>
 #include <set>
+#include <utility>
 
 #include "cli/remote/text.h"
 
@@ -33,6 +34,7 @@ enum class Ailment {
   kStalled,
   kAhead,
   kBehind,
+  kCellBehind,
   kOnTheEdge,
   kLostHistory,
   kDegraded,
@@ -46,6 +48,13 @@ int64_t ms_ahead(const v1::StatusResponse& status, const Group& group) {
   // Epochs that a recovery has written off were sealed by no leader.
   const bool was_sealed = group.sealed();
   return std::max<int64_t>(group.ahead_ms(), was_sealed ? epochs * status.epoch_ms() : 0);
+}
+
+// By how much the time that its epochs tick by is behind that of most cells.
+int64_t ms_behind(const v1::StatusResponse& status, const Group& group) {
+  if (group.time_unix_ns() == 0) return group.behind_ms();
+  return std::max<int64_t>(group.behind_ms(),
+                           (status.memories_time_unix_ns() - group.time_unix_ns()) / 1'000'000);
 }
 
 int full_disks_among(const v1::StatusResponse& status, const auto& memories) {
@@ -64,6 +73,7 @@ Ailment ailment_of(const v1::StatusResponse& status, const Group& group) {
   if (is_stalled(status, group)) return Ailment::kStalled;
   if (ms_ahead(status, group) > kSkewWorthAWordMs) return Ailment::kAhead;
   if (group.behind_ms() > kSkewWorthAWordMs) return Ailment::kBehind;
+  if (std::cmp_greater(ms_behind(status, group), kStatusLagMs)) return Ailment::kCellBehind;
   if (memories_to_spare(group) == 0) return Ailment::kOnTheEdge;
   if (group.whole().empty() && !group.filled().empty()) return Ailment::kLostHistory;
   const bool whole = static_cast<int>(group.whole_memories()) == group.memories_size();
@@ -178,6 +188,12 @@ Finding describe(const v1::StatusResponse& status, Ailment ailment,
                               "clocks confirm the time",
                               groups.front()->behind_ms() / 1e3)),
               "Set the clocks right, or bring back the memories that are down."};
+    case Ailment::kCellBehind:
+      return {Severity::kCritical,
+              say(fmt::format("epochs go on, but the memory hosts' clocks are {:.1f} s behind "
+                              "those of another cell",
+                              ms_behind(status, *groups.front()) / 1e3)),
+              "Find which cell's clocks are wrong, and set them right."};
     case Ailment::kOnTheEdge:
       return {Severity::kWarning, say("one more lost memory would stop it"), mend};
     case Ailment::kLostHistory:
@@ -395,7 +411,8 @@ uint64_t first_epoch_past_lag(const v1::StatusResponse& status) {
 }
 
 bool is_stalled(const v1::StatusResponse& status, const Group& group) {
-  const uint64_t lag = 1 + (kStatusLagMs + group.behind_ms()) / std::max(status.epoch_ms(), 1U);
+  const uint64_t lag =
+      1 + (kStatusLagMs + ms_behind(status, group)) / std::max(status.epoch_ms(), 1U);
   return group.settled_epoch() + lag < current_epoch(status);
 }
 
