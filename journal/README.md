@@ -56,7 +56,7 @@ Worst first. Each says how it showed, its cause, its fix and its test. Those tha
 | Duels | [beat-overflows-its-slot](bug-beat-overflows-its-slot.md) · [two-cut-leaders-bury-a-healthy-cell](bug-two-cut-leaders-bury-a-healthy-cell.md) · [busy-leaders-are-deposed-with-no-fault](bug-busy-leaders-are-deposed-with-no-fault.md) · [slow-memories-make-healthy-leaders-duel](bug-slow-memories-make-healthy-leaders-duel.md) · [late-leaders-duel-on-some-slow-disks](bug-late-leaders-duel-on-some-slow-disks.md) · [moving-group-loses-its-old-cell](bug-moving-group-loses-its-old-cell.md) · [split-cell-with-full-disks-never-rests](bug-split-cell-with-full-disks-never-rests.md) · [healed-cut-deposes-a-working-leader](bug-healed-cut-deposes-a-working-leader.md) · [crash-loop-of-one-process-slows-every-failover](bug-crash-loop-of-one-process-slows-every-failover.md) |
 | No way forward or back | [one-death-stops-a-move-for-good](bug-one-death-stops-a-move-for-good.md) · [stale-member-bars-recovery-after-a-move](bug-stale-member-bars-recovery-after-a-move.md) · [one-death-during-a-recovery-stops-the-group](bug-one-death-during-a-recovery-stops-the-group.md) · [takeovers-repeat-for-ever-over-a-spares-buffer](bug-takeovers-repeat-for-ever-over-a-spares-buffer.md) · [one-dead-server-bars-recovery-after-a-power-cut](bug-one-dead-server-bars-recovery-after-a-power-cut.md) · [new-pod-cannot-pass-a-roll-call](bug-new-pod-cannot-pass-a-roll-call.md) · [disk-that-fails-in-mid-fork-needs-an-operator](bug-disk-that-fails-in-mid-fork-needs-an-operator.md) · [move-through-an-old-relay-never-ends](bug-move-through-an-old-relay-never-ends.md) |
 | One server's word is final | [search-never-looks-beyond-its-standbys](bug-search-never-looks-beyond-its-standbys.md) · [candidates-calls-are-never-hedged](bug-candidates-calls-are-never-hedged.md) · [one-server-without-the-token-ends-a-client](bug-one-server-without-the-token-ends-a-client.md) · [watch-covers-only-two-sides-of-a-cut](bug-watch-covers-only-two-sides-of-a-cut.md) · [python-detours-stall-a-watch](bug-python-detours-stall-a-watch.md) · [watches-take-the-main-link-from-each-other](bug-watches-take-the-main-link-from-each-other.md) · [candidates-of-a-dead-group-starve-a-python-client](bug-candidates-of-a-dead-group-starve-a-python-client.md) · [one-way-cut-sends-hedges-to-the-wrong-side](bug-one-way-cut-sends-hedges-to-the-wrong-side.md) |
-| Slow is taken for dead | [clients-never-finish-on-a-narrow-link](bug-clients-never-finish-on-a-narrow-link.md) · [python-watch-from-the-past-starts-over](bug-python-watch-from-the-past-starts-over.md) · [slow-pod-stops-every-takeover-of-a-volume](bug-slow-pod-stops-every-takeover-of-a-volume.md) · [timely-proposal-loses-its-turn](bug-timely-proposal-loses-its-turn.md) · [late-proposer-loses-its-turn-in-a-mass-fault](bug-late-proposer-loses-its-turn-in-a-mass-fault.md) · [unawaited-proposer-loses-its-turn](bug-unawaited-proposer-loses-its-turn.md) · [slow-hedge-is-never-waited-for](bug-slow-hedge-is-never-waited-for.md) · [calls-never-end-among-unready-servers](bug-calls-never-end-among-unready-servers.md) · [hedge-misses-a-rescuer-that-is-not-ready](bug-hedge-misses-a-rescuer-that-is-not-ready.md) · [map-replaces-a-member-that-is-merely-slow](bug-map-replaces-a-member-that-is-merely-slow.md) |
+| Slow is taken for dead | [clients-never-finish-on-a-narrow-link](bug-clients-never-finish-on-a-narrow-link.md) · [python-watch-from-the-past-starts-over](bug-python-watch-from-the-past-starts-over.md) · [slow-pod-stops-every-takeover-of-a-volume](bug-slow-pod-stops-every-takeover-of-a-volume.md) · [timely-proposal-loses-its-turn](bug-timely-proposal-loses-its-turn.md) · [late-proposer-loses-its-turn-in-a-mass-fault](bug-late-proposer-loses-its-turn-in-a-mass-fault.md) · [unawaited-proposer-loses-its-turn](bug-unawaited-proposer-loses-its-turn.md) · [slow-hedge-is-never-waited-for](bug-slow-hedge-is-never-waited-for.md) · [calls-never-end-among-unready-servers](bug-calls-never-end-among-unready-servers.md) · [hedge-misses-a-rescuer-that-is-not-ready](bug-hedge-misses-a-rescuer-that-is-not-ready.md) · [map-replaces-a-member-that-is-merely-slow](bug-map-replaces-a-member-that-is-merely-slow.md) · [python-watch-goes-to-and-fro](bug-python-watch-goes-to-and-fro.md) |
 | Volumes stop beside good copies | [hung-disk-blocks-the-daemons-port](bug-hung-disk-blocks-the-daemons-port.md) · [volumes-stop-while-their-copies-live](bug-volumes-stop-while-their-copies-live.md) · [gateway-without-a-table-hangs](bug-gateway-without-a-table-hangs.md) · [unanswered-takeover-waits-for-an-operator](bug-unanswered-takeover-waits-for-an-operator.md) · [removed-home-stops-its-volume-at-the-next-restart](bug-removed-home-stops-its-volume-at-the-next-restart.md) · [removed-home-keeps-other-copies-out](bug-removed-home-keeps-other-copies-out.md) · [removed-home-stops-its-volume-after-a-recovery](bug-removed-home-stops-its-volume-after-a-recovery.md) · [removed-home-outside-the-set-stops-its-volume](bug-removed-home-outside-the-set-stops-its-volume.md) |
 | Tests that were wrong | [audit-dates-a-failover-by-the-clock](bug-audit-dates-a-failover-by-the-clock.md) · [scenarios-assume-speed](bug-scenarios-assume-speed.md) · [simulated-operator-leaves-a-step-out](bug-simulated-operator-leaves-a-step-out.md) |
 | Others | [refused-recovery-is-put-to-another-server](bug-refused-recovery-is-put-to-another-server.md) · [late-leader-passes-over-a-million-proposals](bug-late-leader-passes-over-a-million-proposals.md) · [first-daemon-back-between-two-ticks-takes-every-shard](bug-first-daemon-back-between-two-ticks-takes-every-shard.md) · [first-copy-overtakes-the-archives-folder](bug-first-copy-overtakes-the-archives-folder.md) · [restore-forgets-the-timeout](bug-restore-forgets-the-timeout.md) · [restore-refuses-a-rack-that-add-took](bug-restore-refuses-a-rack-that-add-took.md) · [endless-timeout-ends-at-once-in-python](bug-endless-timeout-ends-at-once-in-python.md) · [doctor-blames-a-healthy-server-by-chance](bug-doctor-blames-a-healthy-server-by-chance.md) · [undrain-waits-for-the-wrong-things](bug-undrain-waits-for-the-wrong-things.md) · [python-watch-left-by-break-deadlocks-its-client](bug-python-watch-left-by-break-deadlocks-its-client.md) · [doctor-misses-settings-that-differ](bug-doctor-misses-settings-that-differ.md) |

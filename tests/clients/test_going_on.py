@@ -1,6 +1,7 @@
 """The Python client goes on when the pod does. The servers here are fakes, which say as they are told."""
 
 import collections
+import contextlib
 import gc
 import itertools
 import threading
@@ -333,6 +334,30 @@ def test_a_watch_has_every_side_of_a_cut_at_once(fakes, monkeypatch, says_near):
             server.cut_off_from = set()
         while watch._follower._detours:
             take()
+
+
+@pytest.mark.parametrize("groups", [2, 3])
+def test_a_watch_does_not_go_to_and_fro_between_groups_that_are_down(fakes, monkeypatch, groups):
+    """Each of two has a server near it. A third group, if there is one, goes on."""
+    monkeypatch.setattr(tenure.watch, "_STALL_S", 0.1)
+    servers = fakes(3)
+    for server in servers:
+        server.groups, server.cut_off_from = groups, {0, 1}
+    servers[1].near, servers[2].near = [0], [1]
+    choices, choose = [], tenure.watch._Follower._tries_another
+
+    def note(follower, *arguments):
+        follower._stalls = 10**6  # As after a long outage.
+        choices.append(choose(follower, *arguments))
+        return choices[-1]
+
+    monkeypatch.setattr(tenure.watch._Follower, "_tries_another", note)
+    with client_at_first(servers) as client, client.watch(patience=0.2) as watch:
+        until = time.monotonic() + 4
+        while time.monotonic() < until:
+            with contextlib.suppress(tenure.Stalled):
+                next(watch)
+    assert sum(choices) <= 6
 
 
 def test_a_loss_that_only_a_detour_tells_of_ends_the_watch(fakes, monkeypatch):

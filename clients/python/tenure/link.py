@@ -197,6 +197,12 @@ class Link:
             ready = [address for address in others if self._answering[address].ready]
             return random.choice(ready or others) if others else None
 
+    def is_near(self, group: int, address: str | None) -> bool:
+        """Whether that server is near the group. None stands for the present one."""
+        with self._changed:
+            pod = self._answering.get(address or self._address or "")
+            return pod is not None and group in _near_groups(pod)
+
     def nearer(self, groups: Collection[int], than: str | None = None) -> str | None:
         """Another server that is near one of those groups which the present one is not near.
 

@@ -177,10 +177,13 @@ class _Follower:
         if waited_s < stall_s:
             return False
         stalled = [group for group, at in self._heard_at.items() if now - at >= stall_s]
-        nearer = self._nearer(stalled)
-        if not nearer:
-            if waited_s < stall_s * self._stalls:
-                return False
+        # A group that is near its server stays there, or two that are down would pull each other about.
+        astray = [g for g in stalled if not self._link.is_near(g, self._detours.get(g))]
+        if nearer := self._nearer(astray):
+            stalled = astray
+        elif waited_s < stall_s * self._stalls:
+            return False
+        else:
             self._stalls = min(self._stalls * 2, _MOST_STALLS)
         other = nearer or self._link.any_other()
         if other and self._last.keys() - self._detours.keys() - set(stalled):
