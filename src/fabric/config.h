@@ -43,6 +43,8 @@ struct Config {
   ServerId self;
   std::vector<ServerEndpoints> servers;  // By id.
   Directory directory;
+  // Of the machines that have had this server's id, a later one has a higher.
+  uint64_t generation = 0;
   // The same on every server: 32 random bytes or more, in any encoding. Whoever lacks it is a
   // stranger.
   Bytes secret;

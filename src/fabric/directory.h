@@ -38,20 +38,26 @@ struct Directory {
 // The first frame on a link, and again whenever the dialer has a newer map.
 struct Introduction {
   TENURE_MESSAGE
-  std::string address;  // The dialer's own.
-  Directory directory;  // Its entries go only to memory hosts, which have no map.
-  TENURE_FIELDS(address, directory)
+  std::string address;      // The dialer's own.
+  Directory directory;      // Its entries go only to memory hosts, which have no map.
+  uint64_t generation = 0;  // As in Config.
+  TENURE_FIELDS(address, directory, generation)
 };
 
 // Who a dialer has said that it is, and by which map.
 struct Credentials {
   std::string address;
   uint64_t version = 0;
+  uint64_t generation = 0;
 
   // An old map alone is no bar, and nor is an address that the directory is too old to know.
   bool are_revoked_by(const Directory& directory, ServerId server) const {
     const std::string* rightful = directory.address_of(server);
     return version < directory.version && rightful != nullptr && *rightful != address;
+  }
+  // No map tells two machines apart that have had the same address or name.
+  bool are_superseded_by(const Credentials& other) const {
+    return address == other.address && generation < other.generation;
   }
 };
 

@@ -33,6 +33,20 @@ class ReplacedMachine : public CarrierTest {
                             [&] { return old.context->is_dismissed || !old.replies.empty(); }));
     return !old.replies.empty();
   }
+  // Its name leads to another machine.
+  Config at_the_same_address() const {
+    Config config = rig.config_of(kA, Half::kProcess);
+    config.listen_host = "127.0.0.9";
+    config.generation = 1;
+    return config;
+  }
+  bool is_served(Process& process) {
+    return rig.retry_until([&] { process.transport.post(kB, read_info(1)); },
+                           [&] {
+                             process.turn(clock_now());
+                             return !process.replies.empty();
+                           });
+  }
 
   const ServerEndpoints old_place = rig.config.servers[kA.value];
   const ServerEndpoints new_place = rig.config.servers[kC.value];
@@ -88,6 +102,37 @@ TEST_P(ReplacedMachine, ComesBackWithItsOldMapIfItIsGivenItsPlaceAgain) {
   peer.transport.set_directory(giving_a(old_place, 6));
   rig.call(peer, kB, memory::Attach{});
   EXPECT_TRUE(host_serves_old_one());
+}
+
+TEST_P(ReplacedMachine, IsDismissedOnceASuccessorAtItsOwnAddressHasCalled) {
+  ASSERT_TRUE(host_serves_old_one());
+  old.replies.clear();
+  Process successor(at_the_same_address());
+  ASSERT_TRUE(is_served(successor));
+  EXPECT_FALSE(host_serves_old_one());
+  EXPECT_FALSE(successor.context->is_dismissed);
+}
+
+TEST_P(ReplacedMachine, StaysDismissedWhileThatSuccessorIsDownAndItMayRestart) {
+  for (int start = 0; start < 2; ++start) {
+    Process successor(at_the_same_address());
+    ASSERT_TRUE(is_served(successor));
+  }
+  EXPECT_FALSE(host_serves_old_one());
+}
+
+// tests/defects/namesake-passes-for-a-successor-that-is-down
+using DISABLED_Namesake = ReplacedMachine;
+TENURE_ON_BOTH_CARRIERS(DISABLED_Namesake);
+
+TEST_P(DISABLED_Namesake, IsDismissedThoughAllHaveRestarted) {
+  {
+    Process successor(at_the_same_address());
+    ASSERT_TRUE(is_served(successor));
+  }
+  rig.kill_host(kB);
+  rig.start_host(kB);
+  EXPECT_FALSE(host_serves_old_one());
 }
 
 TEST_P(ReplacedMachine, ARemovedOneIsDismissedToo) {

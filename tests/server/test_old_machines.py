@@ -54,11 +54,7 @@ def values(machines):
     return json.loads(operate(machines, "read", "0-9", "--json").stdout)
 
 
-@pytest.mark.parametrize("fate", ["dies", "hangs"])
-def test_a_replaced_machine_is_not_taken_for_its_successor(site, elsewhere, fate):
-    old = site[2]
-    old.process.send_signal(signal.SIGSTOP) if fate == "hangs" else power_off(old)
-    replace(site, elsewhere).start_both()
+def expect_to_stay_away(site, old, fate):
     await_health(site)
     operate(site, "propose", "0-9", 2, "--tag", 77)
     tags = lambda: [answer.get("tag") for answer in values(site)]
@@ -75,6 +71,30 @@ def test_a_replaced_machine_is_not_taken_for_its_successor(site, elsewhere, fate
     assert len(old.events("retired")) >= BOOTS
     await_health(site)
     assert (exits(site), tags()) == (before, [77] * 10)
+
+
+@pytest.mark.parametrize("fate", ["dies", "hangs"])
+def test_a_replaced_machine_is_not_taken_for_its_successor(site, elsewhere, fate):
+    old = site[2]
+    old.process.send_signal(signal.SIGSTOP) if fate == "hangs" else power_off(old)
+    replace(site, elsewhere).start_both()
+    expect_to_stay_away(site, old, fate)
+
+
+@pytest.mark.parametrize("fate", ["dies", "hangs"])
+def test_a_replaced_machine_is_not_taken_for_a_successor_of_the_same_name(site, fate):
+    old = site[2]
+    power_off(old)
+    # It still calls itself by that name, which leads elsewhere now.
+    old.edit("server.toml", "^id = 2$", 'id = 2\nlisten = "127.0.0.9"')
+    if fate == "hangs":
+        old.start_both()
+        eventually(lambda: len(old.events("started")) == 2, "it runs")
+        old.process.send_signal(signal.SIGSTOP)
+    successor = with_folder(site, "replace", 2, "--force")
+    successor.start_both()
+    expect_to_stay_away(site, old, fate)
+    assert successor.process.poll() is None
 
 
 def test_a_removed_machine_shows_no_life(site, elsewhere):

@@ -55,7 +55,8 @@ void Dialer::introduce(Instant now) {
   if (!link_ || !link_->peer_knows_introductions()) return;
   const Directory& known = context_.config.directory;
   const Introduction introduction{context_.introduced_as,
-                                  half_ == Half::kMemory ? known : Directory{known.version}};
+                                  half_ == Half::kMemory ? known : Directory{known.version},
+                                  context_.config.generation};
   link_->send({now, Frame::Kind::kIntroduction, encode(introduction)}, now);
 }
 

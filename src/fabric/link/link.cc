@@ -135,7 +135,8 @@ void Link::take(Frame frame) {
   if (frame.kind == Frame::Kind::kIntroduction) {
     auto introduction = decode<Introduction>(frame.payload);
     if (!introduction || dialed_) return;
-    credentials_ = {introduction->address, introduction->directory.version};
+    credentials_ = {introduction->address, introduction->directory.version,
+                    introduction->generation};
     return handlers_.introduced(*this, *std::move(introduction));
   }
   const Instant now = clock_now();

@@ -114,7 +114,13 @@ void Listener::on_introduction(Link& link, Introduction introduction) {
 
 bool Listener::is_revoked(const Link& link) const {
   const std::optional<Credentials>& credentials = link.credentials();
-  return credentials && credentials->are_revoked_by(context_.config.directory, link.peer());
+  if (!credentials) return false;
+  if (credentials->are_revoked_by(context_.config.directory, link.peer())) return true;
+  // That link may have ended long ago.
+  const auto last = accepted_.find(link.peer());
+  if (last == accepted_.end()) return false;
+  const std::optional<Credentials>& latest = last->second.link->credentials();
+  return latest && credentials->are_superseded_by(*latest);
 }
 
 // They are dismissed when they dial again.
