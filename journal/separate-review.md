@@ -81,6 +81,31 @@ These proofs were deleted as mended.
 
 Seven of the deleted proofs, all but the first and the last of this table, were run once more as they had been, and none showed its defect.
 
+## A fourth reading
+
+Another reader, who had written none of them either, judged these, and planted 32 bugs to see what the tests catch. **One excuse was too wide, and five bugs passed.**
+
+| The change | Verdict |
+|---|---|
+| The oracle gives no vote to a memory on another branch (00512f73) | The old one was wrong: it counted a vote that the protocol forbids. The new one has the protocol's rule, and no more |
+| It excuses a second fork (d6209888, 887e051b, 80637f98, da3a3380, 03aa5870) | The old one was wrong, since a fork needs all its memories. The first and third were too wide, and the others narrow them. As it stands it is strict: a pod that forks again after 12 s in place of 16, without a disk that has not failed, or at any caller's word, fails a test each time |
+| The operator confirms only sets that have had no primary since a loss (03aa5870) | Stricter |
+| The promise check excuses a recovery's `also_lost` (264bcba0) | The old rule was wrong, since those epochs were shown. But **looser:** a recovery that showed all history as lost would have passed. Now no epoch is excused that every survivor had |
+| `mark_at` names its checkpoint's position, and `unanswered_in_a_round` asks no dead process | As strict. No older test that uses the second leaves such a process dead |
+| `FormerCell` runs for longer before the move, and `StaleSpare` picks its spare by its log | As strict. Each fails without its guard |
+| The wait for the file of runs (69d32b9d) is gone | Stricter: the test is as it first was, and another kills the process behind a flood of runs |
+| `LeavingPrimary` repeats its list after 20 timeouts, where it waited 2 s | **Looser, because the system is:** 87be32f6 has a refusal hold a removal up for 30 timeouts, which are 1.8 s. It still fails if there is no hold. The two `RefusedPrimary` scenes that need longer were not shortened, but kept as [a bug](bug-leader-falls-before-a-removal-notes-its-wait.md) |
+
+| Tests that had never been seen to fail | Planted bugs caught | What passed |
+|---|---|---|
+| `Turns` | 5 of 5 | |
+| `RunFiles` | 5 of 6 | A run that could not be written was left out for good. A new test sees that |
+| `ReplacedMachine` | 4 of 7 | A host, or a process, kept the old machine's link: the test had waited until it was closed as idle. And a removed server's signals were taken. Tests now see all three |
+| Former cells, in a replacement and an upgrade | 7 of 8 | No leader named the memories that it copies from. `SilentFormerCell.IsStillNeeded` now sees that |
+
+The fixes for [a checkpoint that misplaces itself](bug-checkpoint-that-misplaces-itself-keeps-a-leader-searching.md) and [a refused list](bug-refused-list-hides-a-last-copy.md) were read too, and no fault was found. Every checkpoint that 0.2.0
+or this release writes ends its index with its own position, so the first refuses no sound log. Each test fails without its fix.
+
 ## Where the wait for a dead memory is kept
 
 It could be written into the log, and would then outlast every process. But that needs a record for each memory that falls silent, and a time that

@@ -73,9 +73,21 @@ TEST_P(ReplacedMachine, LosesTheLinkThatItHadThoughNoSuccessorRuns) {
   ASSERT_TRUE(host_serves_old_one());
   replace();
   rig.call(peer, kB, memory::Attach{});
-  ASSERT_TRUE(old_one_tries_until([] {}, [&] { return old.context->links == 0; }));
+  // It keeps asking, since a link that is idle would be closed in any case.
+  const auto is_served = [&] { return old.replies.back().completions.at(0).id == memory::OpId(2); };
   EXPECT_TRUE(old_one_tries_until([&] { old.transport.post(kB, read_info(2)); },
-                                  [&] { return old.context->is_dismissed; }));
+                                  [&] { return old.context->is_dismissed || is_served(); }));
+  EXPECT_FALSE(is_served());
+}
+
+TEST_P(ReplacedMachine, LosesTheLinkThatItHadToAProcess) {
+  ASSERT_TRUE(old_one_tries_until([&] { old.transport.send(kB, "before"); },
+                                  [&] { return !peer.messages.empty(); }));
+  replace();
+  const auto is_heard = [&] { return peer.messages.back() == "after"; };
+  EXPECT_TRUE(old_one_tries_until([&] { old.transport.send(kB, "after"); },
+                                  [&] { return old.context->is_dismissed || is_heard(); }));
+  EXPECT_FALSE(is_heard());
 }
 
 TEST_P(ReplacedMachine, IsDismissedByAProcess) {
@@ -139,6 +151,17 @@ TEST_P(ReplacedMachine, ARemovedOneIsDismissedToo) {
   peer.transport.set_directory({5, {{kA}}});
   rig.connect_to_host(peer, kB);
   EXPECT_FALSE(host_serves_old_one());
+}
+
+TEST_P(ReplacedMachine, ARemovedOneSignalsInVain) {
+  peer.transport.set_directory({5, {{kA}}});
+  Process& other = rig.start_process(kC);
+  for (const char* word : {"1", "2", "3", "4", "5", "6", "7", "8"}) {
+    old.transport.signal(kB, "old");
+    ASSERT_TRUE(old_one_tries_until([&] { other.transport.signal(kB, word); },
+                                    [&] { return std::ranges::count(peer.messages, word) > 0; }));
+  }
+  EXPECT_THAT(peer.messages, testing::Not(testing::Contains("old")));
 }
 
 TEST_P(ReplacedMachine, AnOldMapAloneIsNoBar) {

@@ -131,8 +131,9 @@ class Loss:
     also_lost: tuple = ()  # Earlier epochs that it showed as lost, as pairs of the first and last.
 
     def gives_up(self, epoch):
-        spans = (self.known_through + 1, self.lost_through), *self.also_lost
-        return any(first <= epoch <= last for first, last in spans)
+        """To show an epoch as lost is no excuse if every survivor had it."""
+        is_shown = any(first <= epoch <= last for first, last in self.also_lost)
+        return self.known_through < epoch <= self.lost_through or (is_shown and epoch > self.floor)
 
 
 @dataclass(slots=True)

@@ -46,6 +46,18 @@ TEST_F(RunFiles, OneThatIsLostOrCannotBeWrittenIsWholeAfterTheNextRun) {
   EXPECT_EQ(open().recall(), runs_);
 }
 
+TEST_F(RunFiles, ARunThatCouldNotBeAddedIsAddedWithTheNext) {
+  RunFile file = open();
+  meet(file, 1);
+  std::filesystem::rename(top_ / "runs", top_ / "aside");
+  std::filesystem::create_directory(top_ / "runs");
+  meet(file, 2);
+  std::filesystem::remove(top_ / "runs");
+  std::filesystem::rename(top_ / "aside", top_ / "runs");
+  meet(file, 3);
+  EXPECT_EQ(open().recall(), runs_);
+}
+
 TEST_F(RunFiles, AnotherPodsIsIgnoredAndReplaced) {
   RunFile others = open(8);
   for (const uint64_t life : {1, 2, 3}) meet(others, life);

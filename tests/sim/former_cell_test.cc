@@ -185,9 +185,12 @@ class SilentFormerCell : public FormerCell {
 TEST_F(SilentFormerCell, IsStillNeeded) {
   run_for(5s);
   EXPECT_TRUE(status().needs_former_cells);
+  EXPECT_THAT(status().copies_from,
+              testing::AllOf(testing::SizeIs(5), testing::IsSubsetOf(ids(0, 7))));
   come_back();
   expect_all_from_before_move();
   EXPECT_FALSE(status().needs_former_cells);
+  EXPECT_THAT(status().copies_from, testing::IsEmpty());
 }
 
 TEST_F(SilentFormerCell, IsNeededByANewLeaderThoughAMemberIsAway) {
