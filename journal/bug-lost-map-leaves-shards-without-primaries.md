@@ -12,3 +12,5 @@ Proposals, drains and moves home still wait for the map.
 **Test.** `OldMap.ALostMapLeavesNoShardWithoutAPrimary`, `OldMap.ALostMapsListsStillHold` and `AssignerTest.ByTheLogsExtractOfANewerMapAVacancyGoesToNoDrainedServer`.
 
 **Cost.** Those lists are in each checkpoint of format 2, at about 7 bytes for a list of three. A group whose lists have over 262,144 entries in all gets no extract, and waits as before.
+
+**Still open.** `lost-map-passes-proposals-over`. The leader could judge proposals by the extract too. That was not tried.

@@ -12,3 +12,5 @@ The heirs' wait bears on safety. A power cut takes the file, and besides, what i
 **Cost.** While a wait runs, each process that sees it writes a small file in RAM once a timeout.
 
 **Test.** `EveryProcessRestarts.*`.
+
+**Still open.** `waits-begin-again-when-every-machine-reboots`. The group's log could keep the wait, at the price of a new kind of record, and of [a time that all leaders agree on](separate-review.md#where-the-wait-for-a-dead-memory-is-kept). That was not tried.

@@ -10,16 +10,16 @@ or [an open bug](../README.md#known-issues) with a test, or has no fix. The last
 | L1 | [A sync time expires](bug-dead-slow-disk-puts-calls-off.md), and [a hung disk puts off no call](bug-hung-disk-holds-calls-for-a-minute.md) |
 | L2 | The seeds' causes: [one](bug-one-slow-read-stretches-timeouts-for-good.md), [two](bug-restart-during-a-fill-leaves-memories-never-whole.md), [three](bug-old-beat-revives-a-dead-server.md), [four](bug-dead-slow-disk-puts-calls-off.md), [five](bug-stale-route-waits-for-gossip.md), [six](bug-back-off-outlives-its-rescue.md) |
 | L16 | [A stale member bars no recovery](bug-stale-member-bars-recovery-after-a-move.md) |
-| L19 | [A refusal is in the log](bug-refused-try-wins-later.md) |
+| L19, in part | [A refusal is in the log](bug-refused-try-wins-later.md) |
 | L20, in part | [A leader that falls at the tick](bug-timely-proposal-loses-its-turn.md), [also in a mass fault](bug-late-proposer-loses-its-turn-in-a-mass-fault.md), and [one that is late with a million values](bug-late-leader-passes-over-a-million-proposals.md). And [a proposer that nobody awaits](bug-unawaited-proposer-loses-its-turn.md) |
 | L21 | [Every table hears of each tenure](bug-table-keeps-a-token-that-the-pod-refuses.md) |
-| L23 | [The order of runs outlasts the process](bug-woken-old-run-ends-the-new-one.md) |
+| L23, in part | [The order of runs outlasts the process](bug-woken-old-run-ends-the-new-one.md) |
 | L25, in part | [Sets are in doubt after a loss](bug-recovery-names-a-dropped-copy.md), and [only a client that knows so ends the wait](bug-any-proposal-ends-the-wait-after-a-loss.md) |
 | L26, in part | [An outage between two ticks](bug-first-daemon-back-between-two-ticks-takes-every-shard.md) |
-| L27 | Waits outlast [their leaders](bug-waits-begin-again-with-each-leader.md) and [their processes](bug-waits-begin-again-when-every-process-restarts.md) |
+| L27, in part | Waits outlast [their leaders](bug-waits-begin-again-with-each-leader.md) and [their processes](bug-waits-begin-again-when-every-process-restarts.md) |
 | L28, in part | [A restart of the map needs the newest](bug-forgotten-id-is-given-to-a-blank-server.md) |
 | L29, in part | [The map allows for slow disks, and finds those that hang](bug-pod-map-on-bad-disks.md) |
-| L30 | [A recovery needs the newest map](bug-recover-while-the-new-cell-is-down-decides-twice.md) |
+| L30, in part | [A recovery needs the newest map](bug-recover-while-the-new-cell-is-down-decides-twice.md) |
 | L32, in part | [No repeated write lands after another's](bug-dead-clients-write-undoes-the-next-clients.md) |
 
 ## Open
@@ -29,6 +29,9 @@ or [an open bug](../README.md#known-issues) with a test, or has no fix. The last
 | L3 | `lone-survivor-of-a-thousand-is-late`. Separate machines have not been measured again |
 | L4, and L6 where no stall caused the failover | `overload-feeds-itself` |
 | L17 | `full-disks-hide-a-last-record-without-its-majority` |
+| L19, after a recovery | `refusal-dies-with-its-disks-and-its-leader` |
+| L27, for waits | `waits-begin-again-when-every-machine-reboots`, `map-keeps-a-dead-memory-while-every-run-is-short` |
+| L30, with old images | `old-images-beside-an-absentee-pass-a-roll-call` |
 
 ## No fix
 
@@ -39,6 +42,7 @@ or [an open bug](../README.md#known-issues) with a test, or has no fix. The last
 | L7 | A cell is cut off with its memories | All other cells have died | Promise 4 has it go on, with the primaries that it can see |
 | L8 | Most hosts hang, and the old leader's write is on its way | The leader is dead | Only a host can take the grant from it, and no successor can write without one |
 | L9, L13 | Three of five disks return from a power cut, or a first start, as they were | One is an old copy, and lacks a decision that the absent two have | To resume could decide twice. `rollbacks` and `tenure vouch` say which to assume |
+| L9, the minute | Four of five return as they were, and the fifth is dead | Two are old copies, and the fifth is still booting | Only a wait tells them apart. `replace_after_ms` says how long |
 | L10 | With memory durability, nothing was decided since the last sync | Something was, and the power cut took it | No disk has it, so the group refuses, and a recovery writes those epochs off. `tenure init` chooses disk durability |
 | L11 | Every machine loses power. Every disk is sound, and the log ends here | It went on, and more disks are old copies than `rollbacks` allows for, or a vouch is false | Nothing that survives the cut differs, since a process needs nothing on disk. To refuse in both is never to resume |
 | L12 | The lost memories held one value for an instance | They held another | Any answer would be a guess. Likewise for how far they got, if the clocks were ahead |
@@ -47,13 +51,16 @@ or [an open bug](../README.md#known-issues) with a test, or has no fix. The last
 | L15 | A process has only an old map, and all that this names is down | The pod has grown, by servers that run no process | It has no address to ask, and nobody to call it |
 | L18 | Every archive is away, and holds one history | It holds another | The bytes are nowhere in reach. `archive_keep_mib` says how much stays |
 | L20, the rest | A failover takes an instance, and no proposal comes | One is on its way | To wait is to fail over at the tick, as `failover = "tick"` does |
+| L20, likewise | A new leader has not been told of proposers. A process shows life, and has nothing to send | It has a proposal, and stalls just then | Any wait is too short for some stall, and to wait a whole timeout [missed epochs](bug-late-proposer-loses-its-turn-in-a-mass-fault.md) |
 | L22 | A call without a `life` is an onlooker's | It is a new run's | The first must be told the present token, and must end nobody's tenure |
 | L23, the rest | A run has just started | An older one hung before its first call | The calls are the same |
+| L23, likewise | A process has lost its list of runs, and two call. The one with the later stamp is newer | The clock was set back between them, or the older repeats no stamp | A process answers a run though it reaches no memory, and needs nothing on disk. So no trace need be left. They still share no token |
 | L24 | A client that ignores `Failover`s has no news, and its primary lives | It has died since the last seal | Such a client hears only of seals, and none may come before its tick |
 | L24, the rest | A shard's primary dies for the third time in an epoch, and that is the last | Its primaries will go on dying as fast | Each failover uses an epoch up, so their number between two ticks needs some bound, or the log leaves time behind. Two is a choice, which D27 promises |
 | L25, the rest | After a loss, a shard has never had a set | Its first set, which dropped a server, was lost too | To wait would stop every shard of a pod that keeps no sets. `GetCandidates` says that it is in doubt |
 | L25, in a volume | The pod has no set for it, and all its disks are blank: it is new | The set was lost, and no disk is mounted yet | To wait would stop every new volume |
 | L26, the rest | Other daemons, or their processes, will soon return | They never will | A lone survivor must not wait. Shards go home when they do |
+| L27, for a vouch | A new process finds heirs, and nobody has vouched | Somebody has, to a process that died before it wrote anything | It must not resume. `tenure vouch` repeats itself, and succeeds only once the groups have resumed, when the vouch is needed no more |
 | L28, the rest | Most of the map's memories have forgotten, and held no newer map | They held one, of which no server that answers knows, nor the caller | Promise 5 holds for the map too, so only an operator restarts it. [A roll call, or their word,](../docs/pod-map.md#is-the-map-the-newest) stands for the lost majority |
 | L29, the rest | The last process is leaving, and another will start | None will | If it stopped, promise 4 would fail |
 | L31 | A process has restarted, and missed a signal | Its last run took that signal, and somebody replays it | The sender hears the same, and must repeat it in the first, or failover waits. It costs time, and never a right answer |
@@ -68,6 +75,14 @@ or [an open bug](../README.md#known-issues) with a test, or has no fix. The last
 | Servers that are replaced while down have lost their disks | They are only switched off, and have the last sound copy of some history | The first is how a pod is repaired, so any number may be replaced, though only with `--force` while a group has no leader. Only a local pod's disks are erased by the command. Keep a real one until `tenure doctor` calls every group whole |
 | A caller asks for the coming epoch, names no shard, and means a group that is ahead | It means one that is over 64 ticks behind that | No epoch suits both. `coming_epoch(shard)` does |
 | Every copy of a volume has restarted, one has a file of the present set, and the others' disks are lost | That file is an old copy, and the other disks are only not mounted | D110 has it go on in the first. In the second that loses the writes since the copy was made |
+| A write to a volume went unanswered, and was never done. Others have written since | It was done, and they have written over it | A copy remembers only so many writes. To repeat it could undo theirs, so the client gets an I/O error |
+| A group has no room for another refusal, and a far proposal never comes again | A try of it comes when its epoch is near | D6 needs each refusal kept, and D98 a bound. So it is `UNAVAILABLE`, as it is while 0.2.0 may lead, which keeps none |
+| A process starts at a replaced server's address, or among programs with no newer map, and is the rightful one | It is the old machine's | It has the same key and id, and needs nothing on disk. [Keep such a machine down](../docs/fabric.md#replaced-and-removed-machines) |
+| In a cell that has been stalling or restarting, a process is silent for a timeout, and has stalled again | It has died | As L6. D30 has the pod wait, and D25 has it act. It waits [some timeouts more](../docs/failover.md) |
+| Many connections of one role and address are a crowd of modest clients | All but one are a flood | They take turns alike, so that one waits |
+| A stopping host's child waits for an archive's mount, which will answer | It never will | No signal ends that wait. The child holds no lock or port, and ends with `umount -f` |
+
+One limit that a fix added is an open bug: [a lost map passes proposals over](bug-lost-map-leaves-shards-without-primaries.md).
 
 Three bugs that the README lists have such a proof too: [old images](bug-old-images-beside-an-absentee-pass-a-roll-call.md), [sites that share nothing](bug-sites-that-share-nothing-restore-out-of-order.md),
 and [a lost refusal](bug-refusal-dies-with-its-disks-and-its-leader.md). One limit that stood here [had a fix after all](bug-leap-hides-a-queue-from-a-table.md).

@@ -87,6 +87,20 @@ TEST_F(EveryProcessRestarts, AndNeitherTimeUnwatchedNorAnEarlierPowerCutShortens
   EXPECT_LE(simulation_->auditor.settled(GroupId(0)), cut);
 }
 
+class DISABLED_EveryProcessForgets : public Limits {};
+
+TEST_F(DISABLED_EveryProcessForgets, AndADeadMemoryIsReplaced) {
+  start(plan_for(8));
+  pod().memories[4].die(Death::kKilled);
+  for (int turn = 0; turn < 8; ++turn) {
+    for (Process& process : pod().processes) process.crash();
+    for (Process& process : pod().processes) process.empty_disk();
+    for (Process& process : pod().processes) process.start();
+    run_for(kWait / 2);
+  }
+  EXPECT_FALSE(has(simulation_->auditor.log_oracle(GroupId(0)), ServerId(4)));
+}
+
 class DISABLED_EveryRunIsShort : public Limits {};
 
 TEST_F(DISABLED_EveryRunIsShort, AndTheMapReplacesADeadMemory) {

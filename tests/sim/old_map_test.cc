@@ -40,6 +40,18 @@ TEST_F(OldMap, ALostMapsListsStillHold) {
   EXPECT_EQ(primary(), kLate);
 }
 
+using DISABLED_LostMap = OldMap;
+
+TEST_F(DISABLED_LostMap, PassesNoProposalOverThatBothMapsAllow) {
+  set_candidates(ids(4, kLate));
+  const Wire::CutId cut = cut_off();
+  set_candidates(ids(3, kLate));
+  lose_the_map(cut);
+  const ownership::Value value{kLate, 77};
+  ASSERT_EQ(await(propose(kLate, harness().epoch() + 5, false, value)), Outcome::kDecided);
+  EXPECT_EQ(decided_, value);
+}
+
 TEST_F(OldMap, ALoneLeaderReadsTheNoticesBeforeItMovesAShard) {
   Plan plan = calm_plan(1, 8, 5, 16);
   plan.tuning.heartbeat = 50ms;
