@@ -387,6 +387,27 @@ TEST_F(CellWithoutConnections, GetsThePlaceThatItsLastLeaderHeld) {
   expect_all_to_read({0, 8, 16});
 }
 
+TEST_F(CellWithoutConnections, IsReachedThoughTheNextCannotReachItsMemoriesAndItsLeaderFlaps) {
+  close(0);
+  pod.wire.cut(around(cell(1), {.messages = false, .only_from = cell(0)}));
+  expect_all_to_read({0});
+  const auto answered = std::make_shared<int>();
+  constexpr int kRounds = 40;
+  for (int round = 0; round < kRounds + 8; ++round) {
+    if (round < kRounds) {
+      simulation.clients.read(pod.process(cell(2).back()), Epoch(0), {0}, [=](const auto& answers) {
+        *answered += answers.outcomes[0] == pod::Outcome::kDecided;
+      });
+    }
+    const auto cut =
+        pod.wire.cut(around({cell(1).front()}, {.memory = false, .spares_signals = true}));
+    run_for(harness.plan.tuning.timeout * 5);
+    pod.wire.heal(cut);
+    run_for(harness.plan.tuning.timeout * 2);
+  }
+  EXPECT_EQ(*answered, kRounds);
+}
+
 TEST_F(CellWithoutConnections, GetsNoCallReferredBackInAFormThatAnOldProcessTakesUp) {
   const ServerId origin = cell(2).front();
   close(0);

@@ -22,6 +22,8 @@ constexpr int kTimeoutsOfVisit = 64;
 constexpr int kTimeoutsToReachBoard = 3;
 // Enough for another to find that its connections fail, and then to get there.
 constexpr int kTimeoutsOfGivingWay = 8;
+// Between two such times, or an heir that flaps would keep its stand-in away for ever.
+constexpr int kTimeoutsOfStay = 16;
 
 }  // namespace
 
@@ -309,7 +311,9 @@ void Router::beat() {
   for (auto& [cell, visit] : visits_) {
     // Also at first: the heir may have failed only because its forerunner still had the place.
     const Heir before = std::exchange(visit.heir, heir_to(cell));
-    if (visit.heir.has_new_chance_since(before))
+    visit.is_heirs_turn |= visit.heir.has_new_chance_since(before);
+    const bool has_stayed = visit.gives_way_until < now - context_.pace.timeout * kTimeoutsOfStay;
+    if (has_stayed && std::exchange(visit.is_heirs_turn, false))
       visit.until = visit.gives_way_until = now + context_.pace.timeout * kTimeoutsOfGivingWay;
     if (batcher_.can_mail_to(cell) || now < visit.gives_way_until) visit.off_board_since = now;
     // The next leader will need the place.

@@ -87,6 +87,7 @@ class Router {
     Instant until;
     Instant off_board_since;
     Heir heir;
+    bool is_heirs_turn = false;  // It has had a new chance, and the place has not been left since.
     Instant gives_way_until = kLongAgo;
   };
   enum class Side { kBefore, kAfter };
