@@ -7,11 +7,10 @@
 #include "consensus/checkpoint.h"
 
 namespace tenure::ownership {
-namespace {
 
 // Makes a group's history into that of a group with only the wanted shards. A Table then replays
 // that, so what a record means is still said in one place.
-class Sieve {
+class Excerpt::Sieve {
  public:
   explicit Sieve(std::span<const uint32_t> indexes) : wanted_(indexes.begin(), indexes.end()) {
     std::ranges::sort(wanted_);
@@ -69,32 +68,48 @@ class Sieve {
   std::bitset<4096> may_be_wanted_;
 };
 
-}  // namespace
+Excerpt::Excerpt(Epoch epoch, std::vector<uint32_t> indexes)
+    : epoch_(epoch),
+      indexes_(std::move(indexes)),
+      sieve_(std::make_unique<Sieve>(indexes_)),
+      table_(sieve_->shards()) {}
 
-std::optional<std::vector<Value>> excerpt(ByteView entries, Epoch epoch,
-                                          std::span<const uint32_t> indexes) {
-  if (entries.empty()) return std::nullopt;
-  const Sieve sieve(indexes);
-  const auto checkpoint = consensus::parse_checkpoint(consensus::pop_entry(entries));
-  auto snapshot = checkpoint ? sieve.sift(checkpoint->state) : std::nullopt;
-  Table table(sieve.shards());
-  if (!snapshot || !table.restore(*std::move(snapshot))) return std::nullopt;
+Excerpt::~Excerpt() = default;
 
-  while (table.settled() < epoch && !entries.empty()) {
+bool Excerpt::read(ByteView entries, size_t slice) {
+  const size_t size = entries.size();
+  if (size <= bytes_done_) return true;
+  const size_t begun_at = bytes_done_;
+  entries.remove_prefix(begun_at);
+  if (begun_at == 0 && !restore(entries)) return true;
+  bytes_done_ = size - entries.size();
+
+  while (table_.settled() < epoch_ && !entries.empty()) {
+    if (bytes_done_ - begun_at >= slice) return false;
     const consensus::Entry entry = consensus::pop_entry(entries);
+    bytes_done_ += entry.size();
     if (entry.kind == consensus::EntryKind::kMembers) continue;
     auto change = decode<Change>(entry.payload);
     if (entry.kind != consensus::EntryKind::kChange || !change) break;
-    sieve.sift(*change);
-    if (!table.can_follow(*change)) break;
-    table.apply(*change);
+    sieve_->sift(*change);
+    if (!table_.can_follow(*change)) break;
+    table_.apply(*change);
   }
-  if (!table.knows(epoch)) return std::nullopt;
+  return true;
+}
 
+bool Excerpt::restore(ByteView& entries) {
+  const auto checkpoint = consensus::parse_checkpoint(consensus::pop_entry(entries));
+  auto snapshot = checkpoint ? sieve_->sift(checkpoint->state) : std::nullopt;
+  return snapshot && table_.restore(*std::move(snapshot));
+}
+
+std::optional<std::vector<Value>> Excerpt::values() const {
+  if (bytes_done_ == 0 || !table_.knows(epoch_)) return std::nullopt;
   std::vector<Value> values;
-  values.reserve(indexes.size());
-  for (const uint32_t index : indexes)
-    values.push_back(table.value_in(epoch, sieve.place_of(index)));
+  values.reserve(indexes_.size());
+  for (const uint32_t index : indexes_)
+    values.push_back(table_.value_in(epoch_, sieve_->place_of(index)));
   return values;
 }
 

@@ -1,6 +1,8 @@
 // A writer may have a group hold a value for each shard in each of the coming epochs. All that
 // passes over that state, or over the log that made it, must still leave every step short.
 
+#include <gmock/gmock.h>
+
 #include "flooded_pod.h"
 
 namespace tenure::sim {
@@ -65,6 +67,21 @@ TEST_F(ValuesAhead, AreTakenOverASliceAtATime) {
 TEST_F(ValuesAhead, GoIntoCheckpointsOneGroupAtATime) {
   take_longest_step();
   fill(160);
+  EXPECT_LT(take_longest_step(), kMostBlocksInStep);
+}
+
+TEST_F(ValuesAhead, AreSearchedForALoneReadASliceAtATime) {
+  fill(160);
+  harness.scheduler.run_for(15s);
+  leader().crash();
+  harness.scheduler.run_for(2s);
+  take_longest_step();
+  for (const uint64_t back : {20, 160, 70, 120}) {
+    const pod::ReadCall call{next_ - back, {0}};
+    const auto answers =
+        ask<pod::Answers>([&](pod::Node& node, auto done) { return node.read(call, done); });
+    EXPECT_THAT(answers.tags, testing::ElementsAre(call.epoch.value));
+  }
   EXPECT_LT(take_longest_step(), kMostBlocksInStep);
 }
 

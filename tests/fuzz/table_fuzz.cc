@@ -35,7 +35,9 @@ void read_past(Ledger& ledger, Epoch epoch) {
 
 void compare_excerpt(ByteView log, Epoch epoch) {
   const std::vector<uint32_t> indexes{3, 0, kShards, 3};
-  const auto values = excerpt(log, epoch, indexes);
+  Excerpt excerpt(epoch, indexes);
+  excerpt.read(log);
+  const auto values = excerpt.values();
   Ledger ledger(kShards, {});
   ledger.recall(log);
   const Table* table = ledger.find(epoch);

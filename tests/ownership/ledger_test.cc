@@ -108,6 +108,14 @@ std::vector<Change> some_changes(Random& random, Table& table) {
   return changes;
 }
 
+// An entry at a time.
+std::optional<std::vector<Value>> excerpt(ByteView log, Epoch epoch,
+                                          const std::vector<uint32_t>& indexes) {
+  Excerpt excerpt(epoch, indexes);
+  while (!excerpt.read(log, 1)) continue;
+  return excerpt.values();
+}
+
 TEST(Excerpt, GivesWhatTheWholeTableGivesAndNothingElse) {
   for (uint64_t seed = 0; seed < 200; ++seed) {
     Random random(seed);
@@ -128,6 +136,18 @@ TEST(Excerpt, GivesWhatTheWholeTableGivesAndNothingElse) {
     }
   }
   EXPECT_FALSE(excerpt({}, Epoch(1), {}));
+}
+
+TEST(Excerpt, TakesALongSegmentASliceAtATime) {
+  const Table start(40);
+  std::vector<Change> seals;
+  for (Epoch epoch(1); epoch <= Epoch(1000); ++epoch) seals.emplace_back(Seal{epoch});
+  const Bytes log = log_of(start, seals);
+  Excerpt excerpt(Epoch(1000), {7});
+  int slices = 1;
+  while (!excerpt.read(log, log.size() / 10)) ++slices;
+  EXPECT_GE(slices, 10);
+  EXPECT_TRUE(excerpt.values());
 }
 
 TEST(Table, ACheckpointKeepsValuesDecidedAhead) {

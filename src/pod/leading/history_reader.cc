@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "ownership/excerpt.h"
 #include "pod/leading/answers.h"
 
 namespace tenure::pod {
@@ -108,12 +107,20 @@ bool HistoryReader::answer_by_excerpt(ByteView entries) {
   const Incoming& incoming = waiting_.front();
   const auto* read = std::get_if<ReadRequest>(&incoming.query.request);
   const uint64_t segment = consensus::checksum_in(entries);
-  if (std::exchange(excerpted_segment_, segment) != segment) excerpts_in_a_row_ = 0;
+  if (std::exchange(excerpted_segment_, segment) != segment) {
+    excerpts_in_a_row_ = 0;
+    excerpt_.reset();
+  }
   if (!read || read->indexes.size() > kMostShardsInExcerpt ||
       excerpts_in_a_row_ + waiting_.size() > kExcerptsPerTable) {
     return false;
   }
-  auto values = ownership::excerpt(entries, read->epoch, read->indexes);
+  if (!excerpt_ || !excerpt_->is_of(read->epoch, read->indexes)) {
+    excerpt_.emplace(read->epoch, read->indexes);
+  }
+  if (!excerpt_->read(entries, consensus::kBytesInSlice * kExcerptsPerTable)) return true;
+  auto values = excerpt_->values();
+  excerpt_.reset();
   if (!values) return false;
   ++excerpts_in_a_row_;
   respond_(incoming, Values{read->epoch, *std::move(values)});
