@@ -22,7 +22,8 @@ struct Age {
 Age age_of(const v1::StatusResponse& pod, std::optional<uint32_t> shard) {
   const auto* group =
       shard && !pod.groups().empty() ? &pod.groups()[*shard % pod.groups_size()] : nullptr;
-  if (!group || !group->led()) {
+  // A leader of 0.2.0 does not say that it leads, but only a leader knows which are filled.
+  if (!group || (!group->led() && group->filled().empty())) {
     return {Duration(pod.pod_time_unix_ns() - pod.genesis_unix_ns()),
             pod.pod_time_unix_ns() > pod.memories_time_unix_ns()};
   }

@@ -225,6 +225,15 @@ def test_each_shard_has_a_coming_epoch_while_one_cell_is_ahead(make_pod):
         assert client.coming_epoch(8) < far < client.coming_epoch(0)
 
 
+def test_the_coming_epoch_is_that_of_a_group_whose_leader_runs_the_last_release(
+    client, monkeypatch
+):
+    now = {"pod_time_unix_ns": 600 * 10**9, "memories_time_unix_ns": 10 * 10**9}
+    status = pb.StatusResponse(epoch_ms=200, groups=[{"filled": [0]}], **now)
+    monkeypatch.setattr(client, "status", lambda: status)
+    assert client.coming_epoch(0) == 51
+
+
 def test_the_coming_epoch_is_near_enough_however_short_epochs_are(client, monkeypatch):
     now = {"pod_time_unix_ns": 10**10, "memories_time_unix_ns": 10**10}
     monkeypatch.setattr(client, "status", lambda: pb.StatusResponse(epoch_ms=1, **now))

@@ -189,7 +189,8 @@ class Client:
         pod = self.status()
         epoch_ns = pod.epoch_ms * 1_000_000
         group = None if shard is None else pod.groups[shard % len(pod.groups)]
-        if group is None or not group.led:
+        # A leader of 0.2.0 does not say that it leads, but only a leader knows which are filled.
+        if group is None or not (group.led or group.filled):
             time_ns = pod.pod_time_unix_ns
             is_ahead = time_ns > pod.memories_time_unix_ns
         elif group.ahead_ms:
