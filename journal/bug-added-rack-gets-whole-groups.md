@@ -11,3 +11,6 @@
 **Cost.** A cell of too few racks gets no groups, though its servers hold shards. A removal may load cells unevenly.
 
 **Test.** `CellsOfFewRacks.*`.
+
+**Still open.** `groups-stay-in-a-cell-of-one-rack`: a group that 0.2.0 or a removal has sent to such a cell, or that began there, leaves it only for load. No fix was tried.
+To move all of them would give one cell's leader the work of the whole pod, with no operator's word.

@@ -12,3 +12,5 @@ If only old processes reach the memory, the move waits until its own process is 
 **Test.** `test_a_move_to_a_memory_with_an_archive_leaves_a_relay_of_the_last_release`.
 
 **Cost.** A trailing field in `RelayedOpDone`, and a probe of each neighbour in every beat while only an old relay is to be had.
+
+**Still open.** That wait is `move-waits-while-only-the-last-release-reaches-a-memory`. To call the memory whole without the read could let the last copy of some history go.

@@ -248,6 +248,16 @@ TEST_F(CellsOfFewRacks, AreTheLastChoiceOfARemoval) {
   EXPECT_EQ(sent_to_third(begin_change(layout, both, status).value()), 12);
 }
 
+// tests/defects/groups-stay-in-a-cell-of-one-rack
+using DISABLED_CellOfOneRack = CellsOfFewRacks;
+
+TEST_F(DISABLED_CellOfOneRack, LosesItsGroupsToOneThatHasMore) {
+  layout = Layout::make(shape_of(12, /*racks=*/1)).value();
+  grow(/*racks=*/8);
+  const PodMap map = carry_on(layout, status, {});
+  EXPECT_EQ(sent_to_third(map), map.groups.size());
+}
+
 TEST_F(ChangesTest, NoShardIsAddedWhoseCandidatesAreAllGone) {
   Shape shape = shape_of(12);
   shape.shards = 12;
