@@ -11,3 +11,6 @@
 **Test.** `CampaignTest.ACheckpointThatPlacesItselfElsewhereMakesNoSense`.
 
 **Cost.** None.
+
+**What is no bug.** A record that is forged whole, with a far position and an index that agrees, is taken for the end of a long log whose history is lost. A search for that is as long as the log claims to be.
+It takes one read at a time, and records are decided meanwhile (`CampaignTest.ACheckpointThatIsForgedFarAheadHoldsUpOnlyOldReads`). No fault makes such a record, and whoever can forge one can forge decisions too, against which nothing is promised.

@@ -102,5 +102,31 @@ TEST_F(CampaignTest, ACheckpointThatPlacesItselfElsewhereMakesNoSense) {
   EXPECT_THAT(campaign.trouble(), HasSubstr("makes no sense"));
 }
 
+// Nothing tells it from the checkpoint of a long log whose history is lost.
+TEST_F(CampaignTest, ACheckpointThatIsForgedFarAheadHoldsUpOnlyOldReads) {
+  ASSERT_TRUE(a.append("first"));
+  const Log& log = a.leader->log();
+  Record record = log.newest;
+  record.position = record.checkpoint = Position(16 << 20);
+  const Index index{{1000, a.machine.mark(), record.position}};
+  record.entry = make_entry(log.id, record.position, EntryKind::kCheckpoint,
+                            make_checkpoint({index, a.machine.snapshot()}));
+  for (const uint32_t id : {0, 1, 2}) {
+    cell.store(id).write({kSpace, Region::kBuffer0}, make_buffer(log.id, a.leader->ballot(), record,
+                                                                 cell.member(id).incarnation, {}));
+  }
+  ASSERT_TRUE(campaign_for(1s, b.machine));
+  const auto old_read = [&] { return b.leader->archive().segment_reaching(1).state; };
+  EXPECT_EQ(old_read(), Archive::State::kPending);
+  EXPECT_TRUE(b.append("second"));
+  Archive::State state = old_read();
+  for (int round = 0; round < 100 && state == Archive::State::kPending; ++round) {
+    cell.run();
+    state = old_read();
+    cell.pass(1ms);
+  }
+  EXPECT_EQ(state, Archive::State::kLost);
+}
+
 }  // namespace
 }  // namespace tenure::consensus
