@@ -23,3 +23,6 @@ These are its milliseconds of CPU, for the dearer of the two, on a machine that 
 | 83,333 | 0.6 | 6 | 19 | 36 |
 | 262,144 | 1.5 | 18 | 17 | 35 |
 | 1,048,576 | 9 | 88 | 32 | 96 |
+
+A step of 96 ms is beyond a suspicion, so another process takes over, and has such a step itself. That ends there: in the simulator, with the default timeout and steps of up to 125 ms,
+there were one or two takeovers, no shard moved, and the group was at most one epoch late.
