@@ -35,6 +35,7 @@ Host::Host(const HostSettings& settings, Identity identity, Store& store, OnRepl
       exited_process_(settings.exited_process),
       program_version_(settings.program_version),
       found_no_files_(settings.found_no_files),
+      generation_(settings.generation),
       identity_(std::move(identity)),
       store_(store),
       on_reply_(std::move(on_reply)),
@@ -55,7 +56,8 @@ HostInfo Host::info() const {
       .inventory = store_.inventory(),
       .short_of_room = store_.short_of_room(),
       .disk_hangs = sync_watch_.hangs(),
-      .blank_since = found_no_files_ ? std::optional(wall_clock_() - time_in_use_) : std::nullopt};
+      .blank_since = found_no_files_ ? std::optional(wall_clock_() - time_in_use_) : std::nullopt,
+      .generation = generation_};
 }
 
 void Host::receive(Sender from, Request request, Instant now) {

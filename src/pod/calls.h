@@ -352,11 +352,12 @@ struct ServerStatus {
   bool began_blank = false;             // That incarnation.
   bool memory_hangs = false;            // Its host or its disk.
   std::optional<WallTime> blank_since;  // As in HostInfo, but by the time of the cell.
+  uint64_t generation = 0;              // As in HostInfo.
 
   bool memory_works() const { return memory_up && !disk_failing && !memory_hangs; }
   TENURE_FIELDS(id, process_up, memory_up, incarnation, disk_failing, remote_accessors,
                 process_skew, memory_skew, disk, longest_stall, daemon, process_version,
-                memory_version, began_blank, memory_hangs, blank_since)
+                memory_version, began_blank, memory_hangs, blank_since, generation)
 };
 
 // Of the pod map's own log.

@@ -8,6 +8,16 @@ bool PodMap::awaits_swap(ServerId server) const {
   return std::ranges::count(swaps, server, &Swap::server) > 0;
 }
 
+uint64_t PodMap::generation_of(ServerId server) const {
+  const auto successor = std::ranges::find(successors, server, &Successor::server);
+  return successor == successors.end() ? 0 : successor->generation;
+}
+
+void PodMap::set_generation(ServerId server, uint64_t generation) {
+  std::erase_if(successors, [&](const Successor& any) { return any.server == server; });
+  if (generation != 0) successors.push_back({server, generation});
+}
+
 bool PodMap::has(Standing standing) const {
   return std::ranges::count(servers, standing, &Server::standing) > 0;
 }

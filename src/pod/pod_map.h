@@ -67,6 +67,15 @@ struct PodMap {
     TENURE_FIELDS(server, since, old_memory)
   };
 
+  // The machine that ended a server's last swap. An earlier one has no place, though it has had the
+  // same address.
+  struct Successor {
+    ServerId server;
+    uint64_t generation = 0;
+    friend bool operator==(const Successor&, const Successor&) = default;
+    TENURE_FIELDS(server, generation)
+  };
+
   uint64_t version = 0;
   uint32_t shards = 0;
   std::vector<Server> servers;
@@ -76,18 +85,21 @@ struct PodMap {
   uint32_t format = 1;  // Of records: the newest that may be written. It never falls.
   MapStamps stamps;
   std::vector<Swap> swaps;
+  std::vector<Successor> successors;
   // Some shard has no other live copy than on servers that are leaving. No server is removed by
   // this map, so meanwhile a set may come to rely on them.
   bool removals_wait = false;
   WallTime removals_wait_since;
   friend bool operator==(const PodMap&, const PodMap&) = default;
   TENURE_FIELDS(version, shards, servers, groups, map_replicas, candidates, format, stamps, swaps,
-                removals_wait, removals_wait_since)
+                successors, removals_wait, removals_wait_since)
 
   bool may_belong_to(PodId pod) const { return stamps.empty() || stamps.pod == pod; }
   Standing standing_of(ServerId server) const { return servers[server.value].standing; }
   bool stays(ServerId server) const { return standing_of(server) < Standing::kLeaving; }
   bool awaits_swap(ServerId server) const;
+  uint64_t generation_of(ServerId server) const;
+  void set_generation(ServerId server, uint64_t generation);
   bool has(Standing standing) const;
   std::vector<ServerId> leaving() const;
   bool is_moving() const;

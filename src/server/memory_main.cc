@@ -102,7 +102,8 @@ Result<> serve(const Config& config) {
                      .wall_clock = [&] { return driver.wall_clock(); },
                      .exited_process = [&] { return driver.exited_process(); },
                      .program_version = program_version(),
-                     .found_no_files = (*store)->found() == memory::Origin::kEmpty},
+                     .found_no_files = (*store)->found() == memory::Origin::kEmpty,
+                     .generation = config.generation},
                     (*store)->identity(), **store, driver.on_reply());
   log_start(config, **store);
   alarm.watch(store->get());

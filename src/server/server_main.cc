@@ -31,7 +31,8 @@ void run_on_thread(const char* name, Server& server) {
 bool has_place_in(const pod::Layout& layout, const Config& config) {
   const ServerId self = config.server.id;
   return self.value < layout.servers() && !layout.is_removed(self) &&
-         address_of(self, layout.map(), config.pod) == config.own_address();
+         address_of(self, layout.map(), config.pod) == config.own_address() &&
+         layout.map().generation_of(self) <= config.generation;
 }
 
 fabric::Directory directory_of(const pod::Layout& layout, const Config& config) {
@@ -48,11 +49,6 @@ fabric::Directory directory_of(const pod::Layout& layout, const Config& config) 
   return directory;
 }
 
-// The folder that a replacement writes has the map of that moment, and the pod's first have none.
-uint64_t generation_of(const Config& config, const pod::Layout& given) {
-  return config.server.map_file.empty() ? 0 : given.map().version + 1;
-}
-
 void log_retirement() {
   spdlog::warn(
       "event=retired detail=\"this server was removed or replaced; stop its memory too. If it has "
@@ -66,10 +62,16 @@ Result<> check_format(const pod::PodMap& map) {
       map.format, pod::kNewestFormat);
 }
 
-pod::Layout first_layout(const Config& config, const pod::Layout& given, const KeptFile& kept_map) {
-  const auto map = decode<pod::PodMap>(kept_map.read().value_or(""));
-  const pod::Layout layout = pod::first_layout(given, map, config.server.id);
-  return has_place_in(layout, config) ? layout : given;
+Result<pod::Layout> first_layout(const Config& config, const KeptFile& kept_map) {
+  return CurrentLayout::from(config)
+      .map([&](const pod::Layout& given) {
+        const auto map = decode<pod::PodMap>(kept_map.read().value_or(""));
+        const pod::Layout layout = pod::first_layout(given, map, config.server.id);
+        return has_place_in(layout, config) ? layout : given;
+      })
+      .and_then([](const pod::Layout& layout) {
+        return check_format(layout.map()).map([&] { return layout; });
+      });
 }
 
 // Keeps the order of the storage daemon's runs, and the process's waits, for the next start. They
@@ -205,10 +207,8 @@ Result<> serve(const Config& config) {
   }
   CurrentKeys keys(*std::move(first_keys));
   KeptFile kept_map(config.server.newest_map(), config.pod.id.value);
-  const auto given = CurrentLayout::from(config);
-  if (!given) return tl::unexpected(given.error());
-  const pod::Layout layout = first_layout(config, *given, kept_map);
-  if (auto readable = check_format(layout.map()); !readable) return readable;
+  const auto layout = first_layout(config, kept_map);
+  if (!layout) return tl::unexpected(layout.error());
   pod::Tuning tuning = config.pod.tuning();
   tuning.program_version = program_version();
   // A copy that is put back cannot know what its process has learnt since.
@@ -219,15 +219,14 @@ Result<> serve(const Config& config) {
   tuning.witnessed_map = decode<uint64_t>(witnessed.read().value_or(""));
 
   fabric::Config fabric = fabric_config(config, Half::kProcess);
-  fabric.servers.resize(layout.servers());
-  for (ServerId id; id.value < layout.servers(); ++id) {
-    fabric.servers[id.value] = endpoints_at(address_of(id, layout.map(), config.pod));
+  fabric.servers.resize(layout->servers());
+  for (ServerId id; id.value < layout->servers(); ++id) {
+    fabric.servers[id.value] = endpoints_at(address_of(id, layout->map(), config.pod));
   }
-  fabric.directory = directory_of(layout, config);
-  fabric.generation = generation_of(config, *given);
-  MapFollower events(config, layout, kept_map, remembered, witnessed);
+  fabric.directory = directory_of(*layout, config);
+  MapFollower events(config, *layout, kept_map, remembered, witnessed);
   const auto driver =
-      open_patiently([&] { return fabric::ProcessDriver::open(fabric, layout, tuning, events); });
+      open_patiently([&] { return fabric::ProcessDriver::open(fabric, *layout, tuning, events); });
   if (!driver) return tl::unexpected(driver.error());
   events.driver = driver->get();
   events.recall(**driver);

@@ -209,6 +209,24 @@ TEST_F(ChangesTest, NewcomersGetNoGroupWhileMostOfThemAwaitTheirSwaps) {
   EXPECT_FALSE(carry_on(layout, status, {}).has(Standing::kJoining));
 }
 
+TEST_F(ChangesTest, TheMapKnowsASuccessorsGenerationUntilItsServerMoves) {
+  const ServerId id(3);
+  PodMap map = layout.map();
+  map.swaps.push_back({id, {}, Incarnation(1)});
+  status.servers[3].began_blank = true;
+  status.servers[3].generation = 5;
+  layout = layout.with(map).value();
+  layout = layout.with(carry_on(layout, status, {})).value();
+  EXPECT_EQ(layout.map().generation_of(id), 5);
+
+  status.servers[3] = {id};
+  for (GroupStatus& group : status.groups) group.led = true;
+  begin(Replace{.server = id});
+  EXPECT_EQ(layout.map().generation_of(id), 5);
+  begin(Replace{.server = id, .address = "elsewhere"});
+  EXPECT_EQ(layout.map().generation_of(id), 0);
+}
+
 class CellsOfFewRacks : public ChangesTest {
  protected:
   // Fills the two cells, and adds a third of eight servers.

@@ -97,6 +97,26 @@ def test_a_replaced_machine_is_not_taken_for_a_successor_of_the_same_name(site, 
     assert successor.process.poll() is None
 
 
+def test_nor_while_that_successor_is_down_and_all_others_have_restarted(site):
+    old = site[2]
+    power_off(old)
+    successor = with_folder(site, "replace", 2, "--force")
+    successor.start_both()
+    awaits_swap = lambda: "awaits its blank" in operate(site, "server", "list").stdout
+    await_health(site)
+    eventually(lambda: not awaits_swap(), "the map has noted the swap")
+    for machine in site[0], site[1], successor:
+        power_off(machine)
+    for machine in site[0], site[1]:
+        machine.start_both()
+    old.edit("server.toml", "^id = 2$", 'id = 2\nlisten = "127.0.0.9"')
+    assert old.start("server").wait(PATIENCE_S) == 0
+    assert old.events("retired")
+
+    successor.start_both()
+    await_health(site)
+
+
 def test_a_removed_machine_shows_no_life(site, elsewhere):
     old = with_folder(site, "add", f"{elsewhere}@3")
     old.start_both()

@@ -293,7 +293,11 @@ Result<> make(PodMap& map, const Layout& layout, const Replace& replace, const P
     auto spared = check_last_copies(status, "With --force, what only this server has is given up");
     if (!spared) return spared;
   }
-  if (!replace.address.empty()) map.servers[replace.server.value].address = replace.address;
+  if (!replace.address.empty() && replace.address != map.servers[replace.server.value].address) {
+    map.servers[replace.server.value].address = replace.address;
+    // An earlier machine may be given its place back.
+    map.set_generation(replace.server, 0);
+  }
   if (map.format < 2) return check_unrecorded_swap(replace.server, status);
   await_swap(map, replace.server, status);
   return {};

@@ -82,7 +82,10 @@ PodMap carry_on(const Layout& layout, const PodStatus& status,
       (is_any_stranded || is_young) && map.has(Standing::kLeaving) && map.format >= 2;
   if (map.removals_wait && !was_waiting) map.removals_wait_since = status.time;
   for (const PodMap::Swap& swap : layout.map().swaps) {
-    if (has_happened(swap, status.servers[swap.server.value])) forget_swap(map, swap.server);
+    const ServerStatus& now = status.servers[swap.server.value];
+    if (!has_happened(swap, now)) continue;
+    forget_swap(map, swap.server);
+    map.set_generation(swap.server, now.generation);
   }
   if (map.has(Standing::kJoining) && !map.is_moving()) welcome(map, layout, status);
   return map;

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "base/bytes.h"
+#include "server/config/files.h"
 #include "server/config/toml_file.h"
 
 namespace tenure::server {
@@ -93,6 +95,11 @@ Result<Config> Config::load(const Path& server_file) {
   }
   Config config{*std::move(server), *std::move(pod), *std::move(secrets),
                 std::filesystem::absolute(server_file)};
+  if (!config.server.map_file.empty()) {
+    // A map begins with its version. Only a process needs the rest, and says if that is damaged.
+    const std::string map = read_file(config.server.map_file).value_or("");
+    config.generation = Reader(map).varint() + 1;
+  }
   const Address listen = config.listen_address();
   if (!listen.is_loopback() && !config.pod.options.tls && !config.server.allow_plaintext) {
     return fail(

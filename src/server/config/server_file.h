@@ -64,6 +64,9 @@ struct Config {
   PodFile pod;
   Secrets secrets;  // As they were at the start. Only the pod's key stays so.
   Path file;        // The server.toml that all this came from.
+  // Of the machines that have had this id, a later one has a higher: the folder that a replacement
+  // writes has the map of that moment, and the pod's first folders have none.
+  uint64_t generation = 0;
 
   static Result<Config> load(const Path& server_file);
 

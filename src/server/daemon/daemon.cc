@@ -86,6 +86,7 @@ fabric::Config fabric_config(const Config& config, Half half) {
   fabric::Config fabric{
       .pod = config.pod.id,
       .self = config.server.id,
+      .generation = config.generation,
       .secret = Bytes(config.secrets.pod_key.begin(), config.secrets.pod_key.end()),
       .listen_host = config.server.listen,
       .memory_cost = options.memory_us * 1us,
