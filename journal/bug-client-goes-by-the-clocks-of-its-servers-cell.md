@@ -13,10 +13,8 @@
 - A leader says that it is still at work on a proposal whose tick is far off, so that an asker who is ahead goes on waiting.
 - A library takes the time only from the server in use, and allows for another's `behind_ms` only as far as it holds by that time.
 
-**Open.** A watch of one server's shards in a pod of over twelve cells goes through fan-out caches. Their answers bear no leader's time, since they may be old, so such a table still stalls at a server whose cell is ahead.
-So does a table for those groups that it gets by way of a second server.
-A time for the whole pod would mend both. It was not tried, since a process's time also bounds how far a leader seals by dead reckoning.
+[Fan-out caches and second servers](bug-table-behind-caches-stalls-in-a-cell-that-is-ahead.md) have an entry of their own.
 
-**Test.** `test_a_server_whose_cell_has_wrong_clocks_gives_the_coming_epoch_of_others`, `test_a_standby_whose_clocks_are_ahead_changes_neither_the_time_nor_what_is_late`, `CellAhead.*`, `ComingEpoch.*`. What is open: `DISABLED_CachesInCellAhead.*`.
+**Test.** `test_a_server_whose_cell_has_wrong_clocks_gives_the_coming_epoch_of_others`, `test_a_standby_whose_clocks_are_ahead_changes_neither_the_time_nor_what_is_late`, `CellAhead.*`, `ComingEpoch.*`.
 
 **Cost.** Ten bytes in a leader's answer to a watch, and twenty in its status. One more short reply to each try of a proposal whose tick is over a third of a second away. If the clocks of the cells with most groups are wrong, `Status` gives their time through every server.

@@ -220,13 +220,32 @@ TEST_F(CellAhead, WaitsForTheTickOfAnotherCell) {
   EXPECT_EQ(outcome, pod::Outcome::kDecided);
 }
 
-class DISABLED_CachesInCellAhead : public CellAhead {
+class CachesInCellAhead : public CellAhead {
  protected:
-  DISABLED_CachesInCellAhead() : CellAhead(true) {}
+  CachesInCellAhead() : CellAhead(true) {}
 };
 
-TEST_F(DISABLED_CachesInCellAhead, TellTablesThatOtherCellsAreNotLate) {
+TEST_F(CachesInCellAhead, TellTablesThatOtherCellsAreNotLate) {
   EXPECT_NEAR(in_seconds(lag_told()), 20, 0.5);
+}
+
+TEST_F(CachesInCellAhead, ExcuseNoLatenessInACellThatIsRight) {
+  Process& other = simulation.pod.processes[8];
+  other.call([](pod::Node& node) {
+    ASSERT_TRUE(node.watch({.primary = 3}, {[](const pod::SharedEpochs&) { return true; }}));
+  });
+  run_for(3s);
+  EXPECT_TRUE(other.node().readiness().behind.empty());
+}
+
+TEST_F(CachesInCellAhead, ExcuseNoLatenessOnceTheOtherCellsHaveCaughtUp) {
+  const pod::Layout& layout = process.node().layout();
+  for (ServerId id; id.value < layout.servers(); ++id) {
+    if (layout.cell_of(id) != layout.cell_of(process.id()))
+      simulation.pod.memories[id.value].skew(20s);
+  }
+  run_for(3s);
+  EXPECT_EQ(lag_told(), 0s);
 }
 
 // The parameter: whether the watch goes through fan-out caches.

@@ -38,11 +38,13 @@ void CacheEntry::ask_leader(GroupId group) {
                              .form = topic_.is_newest() ? Form::kEpochOnly : Form::kHandovers,
                              .next_failover = failovers_.next_of(group)};
   const Instant tick = context_.clock.instant_of(context_.layout.tick_of(topic_.epoch));
-  queries_[group] =
-      router_.ask(group, request, tick, [this, group](Reply& reply) { return take(group, reply); });
+  const Instant asked = context_.clock.monotonic();
+  queries_[group] = router_.ask(group, request, tick, [this, group, asked](Reply& reply) {
+    return take(group, reply, asked);
+  });
 }
 
-bool CacheEntry::take(GroupId group, Reply& reply) {
+bool CacheEntry::take(GroupId group, Reply& reply, Instant asked) {
   if (auto* failovers = std::get_if<std::vector<Failover>>(&reply)) {
     if (!failovers_.add(std::move(*failovers))) return false;
     news_ = true;
@@ -62,6 +64,9 @@ bool CacheEntry::take(GroupId group, Reply& reply) {
     }
     renewed_.insert(answer->renewed.begin(), answer->renewed.end());
     if (answer->ahead != Epoch(0)) ahead_.push_back({group, answer->ahead});
+    if (answer->leaders_time) {
+      lags_.push_back({group, asked.time_since_epoch() - answer->leaders_time->time_since_epoch()});
+    }
     entries_ += answer->handovers.size();
   } else {
     return false;
@@ -99,6 +104,9 @@ void CacheEntry::take(Delivery& delivery) {
   newest_.insert(newest_.end(), delivery.newest.begin(), delivery.newest.end());
   renewed_.insert(delivery.renewed.begin(), delivery.renewed.end());
   ahead_.insert(ahead_.end(), delivery.ahead.begin(), delivery.ahead.end());
+  for (const auto [group, length] : delivery.lags) {
+    lags_.push_back({group, length - context_.clock.offset()});
+  }
   lost_ |= delivery.lost;
   known_ |= delivery.groups;
   news_ = true;
@@ -129,6 +137,16 @@ Delivery CacheEntry::fill(const Subscription& subscription) const {
   std::ranges::copy_if(newest_, std::back_inserter(delivery.newest), is_of_groups);
   std::ranges::copy_if(ahead_, std::back_inserter(delivery.ahead), is_of_groups);
   return delivery;
+}
+
+std::vector<LeadersLag> CacheEntry::lags_of(const GroupSet& groups, Duration lead) const {
+  // A cell's cache needs all, since its own subscribers may have another time than it has.
+  const Duration least = primaries_.empty() ? Duration::min() : context_.layout.shape().epoch;
+  std::vector<LeadersLag> lags;
+  for (const auto [group, length] : lags_) {
+    if (groups.has(group) && length + lead > least) lags.push_back({group, length + lead});
+  }
+  return lags;
 }
 
 std::vector<Failover> CacheEntry::take_failovers(Subscription& subscription) {

@@ -29,12 +29,14 @@ class CacheEntry {
 
   // What it has of the subscription's groups, or as many of them as make a message.
   Delivery fill(const Subscription& subscription) const;
+  // As in a Delivery, for a subscriber whose time is at least `lead` ahead of the monotonic clock.
+  std::vector<LeadersLag> lags_of(const GroupSet& groups, Duration lead) const;
   // The failovers that concern it and that it lacks. Its cursor moves past them, and past others.
   std::vector<Failover> take_failovers(Subscription& subscription);
 
  private:
   void ask_leader(GroupId group);
-  bool take(GroupId group, Reply& reply);
+  bool take(GroupId group, Reply& reply, Instant asked);
   void subscribe_by_slice(const GroupSet& groups);
   void take(Delivery& delivery);
   std::span<const ShardValue> shards_of(int32_t primary) const;
@@ -55,6 +57,7 @@ class CacheEntry {
   std::unordered_map<int32_t, std::vector<ShardValue>> shards_;  // By primary.
   absl::flat_hash_set<uint32_t> renewed_;
   std::vector<Newest> ahead_;
+  std::vector<LeadersLag> lags_;  // Behind the monotonic clock, since this process's time may leap.
   std::vector<Newest> newest_;
   FailoverCache failovers_{context_.layout.groups()};
   size_t entries_ = 0;

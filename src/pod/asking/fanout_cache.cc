@@ -28,7 +28,11 @@ void FanoutCache::take(const Path& from, Subscription subscription) {
   } else {
     queue->early.insert(id);
   }
-  queue->held.insert_or_assign(id, Held{from, std::move(subscription), due});
+  std::optional<Duration> lead;
+  if (subscription.senders_time) {
+    lead = *subscription.senders_time - context_.clock.time() + context_.clock.offset();
+  }
+  queue->held.insert_or_assign(id, Held{from, std::move(subscription), due, lead});
   queue->used_at = context_.now();
   queue->due = kLongAgo;
 }
@@ -115,7 +119,7 @@ void FanoutCache::serve(Queue& queue, size_t& entries_sent) {
   const GroupSet& known = queue.cache_entry->known();
   queue.due = kNever;
   for (auto next = queue.held.begin(); next != queue.held.end();) {
-    auto& [from, subscription, due] = next->second;
+    auto& [from, subscription, due, lead] = next->second;
     if (!(subscription.groups & known).empty()) due = std::min(due, now + linger());
     std::vector<Failover> failovers;
     if (entries_sent < kEntriesInStep) {
@@ -130,6 +134,7 @@ void FanoutCache::serve(Queue& queue, size_t& entries_sent) {
       continue;
     }
     Delivery delivery = queue.cache_entry->fill(subscription);
+    if (lead) delivery.lags = queue.cache_entry->lags_of(delivery.groups, *lead);
     for (const auto& shards : delivery.shards) entries_sent += shards.size();
     for (const Failover& failover : failovers) entries_sent += failover.shards.size();
     delivery.failovers = std::move(failovers);

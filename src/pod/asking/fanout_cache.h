@@ -29,7 +29,8 @@ class FanoutCache {
   struct Held {
     Path from;
     Subscription subscription;
-    Instant due;  // By then it gets whatever there is.
+    Instant due;                   // By then it gets whatever there is.
+    std::optional<Duration> lead;  // The least by which its sender's time is ahead of monotonic().
   };
   // The subscriptions that one cache entry will fill.
   struct Queue {

@@ -81,6 +81,7 @@ size_t Feeds::want(const Held& held, const GroupSet& groups) {
     source.subscription =
         subscriptions_.place({}, key.topic, {*key.primary}, [this, &source](Delivery& delivery) {
           for (const auto& [group, epoch] : delivery.ahead) note_ahead(group, epoch);
+          note_lags(delivery);
           keep(source, delivery.groups, source.feed.add(context_.layout, delivery));
         });
   }
@@ -163,7 +164,10 @@ bool Feeds::take(Source& source, GroupId group, Reply& reply) {
   } else if (epochs && !feed.key.topic.is_newest()) {
     if (!epochs->empty()) {
       const Settled& last = epochs->back();
-      if (last.leaders_time) note_time(group, *last.leaders_time, source.queries.at(group).asked);
+      if (last.leaders_time) {
+        note_lag(group,
+                 -context_.clock.skew_of(*last.leaders_time, source.queries.at(group).asked));
+      }
       note_ahead(group, last.ahead);
     }
     entries = feed.add(group, std::move(*epochs));
@@ -216,10 +220,19 @@ void Feeds::note_ahead(GroupId group, Epoch epoch) {
   }
 }
 
+void Feeds::note_lags(const Delivery& delivery) {
+  GroupSet lagging;
+  for (const auto [group, length] : delivery.lags) {
+    note_lag(group, length);
+    lagging.add(group);
+  }
+  const GroupSet on_time = delivery.groups - lagging;
+  std::erase_if(skewed_since_, [&](const auto& one) { return on_time.has(one.first); });
+}
+
 // A group that keeps the time of its own cell seems late here, if this cell's clocks are ahead. It
 // takes a while to be sure, since no two processes see a leap of all clocks at once.
-void Feeds::note_time(GroupId group, WallTime leaders_time, Instant asked) {
-  const Duration lag = -context_.clock.skew_of(leaders_time, asked);
+void Feeds::note_lag(GroupId group, Duration lag) {
   if (lag <= context_.layout.shape().epoch) {
     skewed_since_.erase(group);
     return;

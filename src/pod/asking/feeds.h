@@ -66,7 +66,8 @@ class Feeds {
   void end_query(Source& source, GroupId group);
   void keep(Source& source, const GroupSet& groups, size_t entries);
   void note_ahead(GroupId group, Epoch epoch);
-  void note_time(GroupId group, WallTime leaders_time, Instant asked);
+  void note_lags(const Delivery& delivery);
+  void note_lag(GroupId group, Duration lag);
   void note_behind(GroupId group, Duration lag);
   void forget_old();
 

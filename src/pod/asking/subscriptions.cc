@@ -32,7 +32,8 @@ Subscriptions::Subscriptions(const Context& context, const Membership& membershi
 SubscriptionId Subscriptions::place(std::optional<uint32_t> slice, Topic topic,
                                     std::vector<int32_t> primaries, OnDelivery on_delivery) {
   Subscription subscription{++last_id_, topic, std::move(primaries), {}, slice.has_value()};
-  filled_.emplace(last_id_, Open{std::move(subscription), slice, std::move(on_delivery)});
+  filled_.emplace(last_id_, Open{std::move(subscription), slice, std::move(on_delivery),
+                                 context_.clock.offset()});
   return last_id_;
 }
 
@@ -61,12 +62,18 @@ void Subscriptions::on_delivery(Delivery delivery) {
   Open& open = found->second;
   if (delivery.shards.size() != open.subscription.primaries.size()) return;
   keep_only(open.subscription.groups, delivery);
+  for (LeadersLag& lag : delivery.lags) lag.length += leap_since(open);
   open.subscription.groups = open.subscription.groups - delivery.groups;
   for (const Failover& failover : delivery.failovers) open.subscription.failovers.pass(failover);
   open.again_at = kLongAgo;
   open.overdue_since = kNever;
   if (open.subscription.groups.empty()) filled_.insert(waiting_.extract(found));
   open.on_delivery(delivery);
+}
+
+// A delivery does not say which sending it answers, so all go by the time as it ran at first.
+Duration Subscriptions::leap_since(const Open& open) const {
+  return context_.clock.offset() - open.first_offset;
 }
 
 // A delivery may come twice, or cross with a newer subscription.
@@ -79,6 +86,7 @@ void Subscriptions::keep_only(const GroupSet& groups, Delivery& delivery) const 
     });
   }
   std::erase_if(delivery.failovers, [&](const Failover& one) { return !groups.has(one.group); });
+  std::erase_if(delivery.lags, [&](LeadersLag one) { return !delivery.groups.has(one.group); });
   std::erase_if(delivery.newest, [&](Newest one) { return !delivery.groups.has(one.group); });
 }
 
@@ -108,6 +116,7 @@ void Subscriptions::send_if_due(Open& open) {
   const Instant tick =
       context_.clock.instant_of(context_.layout.tick_of(open.subscription.topic.epoch));
   open.subscription.within = std::clamp(tick - now, 0ns, tuning.patience * 2) + tuning.timeout * 2;
+  open.subscription.senders_time = context_.clock.time() - leap_since(open);
   open.again_at = now + open.subscription.within + tuning.timeout;
   batcher_.send({fanout_cache}, encode(Item(open.subscription)));
 }

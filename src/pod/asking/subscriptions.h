@@ -44,6 +44,7 @@ class Subscriptions {
     Subscription subscription;
     std::optional<uint32_t> slice;
     OnDelivery on_delivery;
+    Duration first_offset{};  // Of the clock, when it was placed.
     std::optional<ServerId> sent_to;
     Instant again_at = kLongAgo;
     Instant overdue_since = kNever;  // At that fan-out cache.
@@ -57,6 +58,7 @@ class Subscriptions {
   void send_if_due(Open& open);
   void avoid_if_silent(Open& open);
   void probe_avoided();
+  Duration leap_since(const Open& open) const;
   void keep_only(const GroupSet& groups, Delivery& delivery) const;
   ServerId fanout_cache_of_cell() const;
   ServerId fanout_cache_of_slice(uint32_t slice) const;

@@ -49,6 +49,8 @@ class Clock {
   // For something that has happened: no later than now(), and allowing for the last pause.
   Instant instant_of_past(WallTime when) const;
 
+  // By how much time() is ahead of the monotonic clock.
+  Duration offset() const { return offset_; }
   // By how much another's time is ahead of time(), beyond what a delay can explain. It was read at
   // some moment since `asked`, which is on the monotonic clock.
   Duration skew_of(WallTime told, Instant asked) const;

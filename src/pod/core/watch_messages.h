@@ -57,9 +57,10 @@ struct Handovers {
   TENURE_MESSAGE
   Epoch epoch;
   std::vector<Handover> handovers;
-  std::vector<uint32_t> renewed;  // These two are as in a Settled.
+  std::vector<uint32_t> renewed;  // These three are as in a Settled.
   Epoch ahead;
-  TENURE_FIELDS(epoch, handovers, renewed, ahead)
+  std::optional<WallTime> leaders_time;
+  TENURE_FIELDS(epoch, handovers, renewed, ahead, leaders_time)
 };
 
 using SubscriptionId = Strong<struct SubscriptionTag, uint64_t>;
@@ -75,13 +76,22 @@ struct Subscription {
   bool from_leaders = false;  // Otherwise the fan-out cache gets it from those of the slices.
   Duration within{};          // By then it is answered, if need be with nothing.
   FailoverCursor failovers;   // It is answered at once if a further one concerns it.
-  TENURE_FIELDS(id, topic, primaries, groups, from_leaders, within, failovers)
+  std::optional<WallTime> senders_time;
+  TENURE_FIELDS(id, topic, primaries, groups, from_leaders, within, failovers, senders_time)
 };
 
 struct Newest {
   GroupId group;
   Epoch epoch;
   TENURE_FIELDS(group, epoch)
+};
+
+// The time of a group's leader is behind some clock by at least this much, whatever the
+// delays were. So it is below zero where they agree.
+struct LeadersLag {
+  GroupId group;
+  Duration length{};
+  TENURE_FIELDS(group, length)
 };
 
 // Answers a subscription for some of its groups, or for none.
@@ -97,7 +107,9 @@ struct Delivery {
       failovers;                  // Of any of the subscription's groups, and for all its primaries.
   std::vector<uint32_t> renewed;  // These two are as in a Settled.
   std::vector<Newest> ahead;
-  TENURE_FIELDS(id, groups, lost, shards, newest, failovers, renewed, ahead)
+  // Behind the subscriber's time. A cell's cache tells only of those of over an epoch.
+  std::vector<LeadersLag> lags;
+  TENURE_FIELDS(id, groups, lost, shards, newest, failovers, renewed, ahead, lags)
 };
 
 }  // namespace tenure::pod

@@ -368,6 +368,9 @@ void RequestQueue::respond(const Incoming& incoming, Reply reply) {
   if (auto* epochs = std::get_if<std::vector<Settled>>(&reply); epochs && !epochs->empty()) {
     epochs->back().leaders_time = context_.clock.time();
   }
+  if (auto* handovers = std::get_if<Handovers>(&reply)) {
+    handovers->leaders_time = context_.clock.time();
+  }
   const bool was_held = held_.erase(key_of(incoming)) == 1;
   const size_t weight = weight_of(incoming.query.request);
   size_t& weight_held = weight_held_[incoming.query.request.index()];
