@@ -121,6 +121,29 @@ std::string with_trouble(const std::vector<const Group*>& groups, const std::vec
   return fmt::format("{} (group {}: {})", what, first.id(), first.trouble());
 }
 
+Finding describe_clocks(const v1::StatusResponse& status, Ailment ailment, const Group& group) {
+  if (ailment == Ailment::kAhead) {
+    return {Severity::kCritical,
+            fmt::format("epochs were settled {:.1f} s ahead of time, because most of the "
+                        "memory hosts' clocks were ahead",
+                        ms_ahead(status, group) / 1e3),
+            "Set the clocks right, and wait. Shards still fail over and move, in the epochs "
+            "after the newest, which come at half pace until time has caught up."};
+  }
+  if (ailment == Ailment::kBehind) {
+    return {Severity::kCritical,
+            fmt::format("epochs come {:.1f} s late, because too few of the memory hosts' "
+                        "clocks confirm the time",
+                        group.behind_ms() / 1e3),
+            "Set the clocks right, or bring back the memories that are down."};
+  }
+  return {Severity::kCritical,
+          fmt::format("epochs go on, but the memory hosts' clocks are {:.1f} s behind those of "
+                      "another cell",
+                      ms_behind(status, group) / 1e3),
+          "Find which cell's clocks are wrong, and set them right."};
+}
+
 Finding describe(const v1::StatusResponse& status, Ailment ailment,
                  const std::vector<const Group*>& groups) {
   std::vector<uint32_t> ids;
@@ -176,24 +199,11 @@ Finding describe(const v1::StatusResponse& status, Ailment ailment,
       return {Severity::kCritical, say("not settling epochs"),
               "Check the leader's log, and that the servers' clocks agree."};
     case Ailment::kAhead:
-      return {Severity::kCritical,
-              say(fmt::format("epochs were settled {:.1f} s ahead of time, because most of the "
-                              "memory hosts' clocks were ahead",
-                              ms_ahead(status, *groups.front()) / 1e3)),
-              "Set the clocks right, and wait. Shards still fail over and move, in the epochs "
-              "after the newest, which come at half pace until time has caught up."};
     case Ailment::kBehind:
-      return {Severity::kCritical,
-              say(fmt::format("epochs come {:.1f} s late, because too few of the memory hosts' "
-                              "clocks confirm the time",
-                              groups.front()->behind_ms() / 1e3)),
-              "Set the clocks right, or bring back the memories that are down."};
-    case Ailment::kCellBehind:
-      return {Severity::kCritical,
-              say(fmt::format("epochs go on, but the memory hosts' clocks are {:.1f} s behind "
-                              "those of another cell",
-                              ms_behind(status, *groups.front()) / 1e3)),
-              "Find which cell's clocks are wrong, and set them right."};
+    case Ailment::kCellBehind: {
+      const Finding clocks = describe_clocks(status, ailment, *groups.front());
+      return {clocks.severity, say(clocks.what), clocks.remedy};
+    }
     case Ailment::kOnTheEdge:
       return {Severity::kWarning, say("one more lost memory would stop it"), mend};
     case Ailment::kLostHistory:
