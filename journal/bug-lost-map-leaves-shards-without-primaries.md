@@ -7,10 +7,8 @@
 **Cause.** The group's log had only the map's version, so a leader with an older one could not know who was listed, or drained.
 
 **Fix.** That record has an extract too: the servers that are not serving, and the lists of the group's shards that have no sets. A leader that lacks the map replaces dead primaries by it.
-Proposals, drains and moves home still wait for the map.
+Drains and moves home still wait for the map. [Proposals did too](bug-lost-map-passes-proposals-over.md).
 
 **Test.** `OldMap.ALostMapLeavesNoShardWithoutAPrimary`, `OldMap.ALostMapsListsStillHold` and `AssignerTest.ByTheLogsExtractOfANewerMapAVacancyGoesToNoDrainedServer`.
 
 **Cost.** Those lists are in each checkpoint of format 2, at about 7 bytes for a list of three. A group whose lists have over 262,144 entries in all gets no extract, and waits as before.
-
-**Still open.** `lost-map-passes-proposals-over`. The leader could judge proposals by the extract too. That was not tried.

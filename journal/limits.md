@@ -82,7 +82,7 @@ or [an open bug](../README.md#known-issues) with a test, or has no fix. The last
 | Many connections of one role and address are a crowd of modest clients | All but one are a flood | They take turns alike, so that one waits |
 | A stopping host's child waits for an archive's mount, which will answer | It never will | No signal ends that wait. The child holds no lock or port, and ends with `umount -f` |
 
-One limit that a fix added is an open bug: [a lost map passes proposals over](bug-lost-map-leaves-shards-without-primaries.md).
+One limit that a fix added has been mended: [a lost map passed proposals over](bug-lost-map-passes-proposals-over.md).
 
 Three bugs that the README lists have such a proof too: [old images](bug-old-images-beside-an-absentee-pass-a-roll-call.md), [sites that share nothing](bug-sites-that-share-nothing-restore-out-of-order.md),
 and [a lost refusal](bug-refusal-dies-with-its-disks-and-its-leader.md). One limit that stood here [had a fix after all](bug-leap-hides-a-queue-from-a-table.md).

@@ -15,15 +15,18 @@ Life life_as_primary(const SealInput& input, uint32_t index, int32_t primary) {
   return is_checked && !is_among(input.candidates(index), primary) ? Life::kDead : life;
 }
 
+bool is_allowed(const SealInput& input, Assignment proposal) {
+  return input.allows ? input.allows(proposal)
+                      : is_among(input.candidates(proposal.index), proposal.value.primary);
+}
+
 void for_each_winner(const Table& table, const SealInput& input, std::span<uint8_t> decided,
                      auto take) {
   for (const auto proposals : input.proposals) {
     for (const auto& [index, value] : proposals) {
       TENURE_CHECK(index < decided.size());
-      if (decided[index] || index >= input.known_shards ||
-          life_of(input.lives, value.primary) >= Life::kDrained ||
-          !is_among(input.candidates(index), value.primary) ||
-          table.is_refused(input.epoch, {index, value})) {
+      if (decided[index] || life_of(input.lives, value.primary) >= Life::kDrained ||
+          !is_allowed(input, {index, value}) || table.is_refused(input.epoch, {index, value})) {
         continue;
       }
       take(Assignment{index, value});

@@ -18,8 +18,8 @@ struct SealInput {
   std::span<const Assignment> moves_home;
   // Otherwise only a proposal gives a primary to a shard that has no live one.
   bool fills_vacancies = true;
-  // Shards from this index on are given to no proposal.
-  uint32_t known_shards = UINT32_MAX;
+  // If given, it says in place of `candidates` whether a proposal's server may have its shard.
+  std::function<bool(Assignment)> allows;
 };
 
 // For each shard that is still open: the first proposal that names a live primary; otherwise its

@@ -56,6 +56,36 @@ TEST_F(AssignerTest, ByTheLogsExtractOfANewerMapAVacancyGoesToNoDrainedServer) {
   EXPECT_EQ(table.values()[0].primary, 4);
 }
 
+// Shard 0 has a list in the extract, and the next a set. Server 3 is drained.
+TEST_F(AssignerTest, TheLogsExtractOfANewerMapJudgesProposals) {
+  seal(Epoch(1));
+  const std::vector<ownership::Choice> lists{{0, {ServerId(3), ServerId(4)}}};
+  const ownership::MapExtract extract{{ServerId(3)}, ownership::Choices().with(lists)};
+  table.apply(ownership::Change(std::vector<ownership::NewSet>{{1, {ServerId(3), ServerId(5)}}}));
+  table.apply(ownership::Change(ownership::MapVersion{1, extract}));
+  const std::vector<ownership::Assignment> proposals{{0, {3, 7}}, {0, {5, 7}}, {0, {4, 7}},
+                                                     {1, {3, 7}}, {1, {4, 7}}, {1, {5, 7}}};
+  table.apply(ownership::Change(assigner.seal(Epoch(2), {proposals})));
+  seal(Epoch(3));
+  EXPECT_EQ(table.values()[0], (ownership::Value{4, 7}));
+  EXPECT_EQ(table.values()[1], (ownership::Value{5, 7}));
+
+  table.apply(ownership::Change(ownership::MapVersion{2}));
+  EXPECT_TRUE(assigner.winners(Epoch(4), {proposals}).values.empty());
+}
+
+TEST_F(AssignerTest, ALateSealKeepsWhatAProposalHasWonByTheLogsExtract) {
+  seal(Epoch(1));
+  const ownership::Value value{(table.values()[0].primary + 1) % 8, 7};
+  const std::vector<ownership::Choice> lists{{0, {}}};
+  const ownership::MapExtract extract{{}, ownership::Choices().with(lists)};
+  table.apply(ownership::Change(ownership::MapVersion{1, extract}));
+  const std::vector<ownership::Assignment> proposals{{0, value}};
+  table.apply(ownership::Change(std::vector{assigner.winners(Epoch(4), {proposals})}));
+  while (table.settled() < Epoch(9)) seal(assigner.next_seal(Epoch(9)));
+  EXPECT_EQ(table.values()[0], value);
+}
+
 // In either format.
 class AssignerWithAnOldMap : public AssignerTest, public testing::WithParamInterface<uint32_t> {
  protected:

@@ -40,9 +40,7 @@ TEST_F(OldMap, ALostMapsListsStillHold) {
   EXPECT_EQ(primary(), kLate);
 }
 
-using DISABLED_LostMap = OldMap;
-
-TEST_F(DISABLED_LostMap, PassesNoProposalOverThatBothMapsAllow) {
+TEST_F(OldMap, ALostMapPassesNoProposalOverThatBothMapsAllow) {
   set_candidates(ids(4, kLate));
   const Wire::CutId cut = cut_off();
   set_candidates(ids(3, kLate));

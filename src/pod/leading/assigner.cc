@@ -150,7 +150,7 @@ ownership::SealInput Assigner::input_for(Epoch epoch, Proposals proposals,
           .candidates = candidates(),
           .turn = group_.value,
           .check_candidates = is_new_map || layout.candidates().any_chosen() || may_have_sets,
-          .known_shards = candidacy_.known_shards()};
+          .allows = std::bind_front(&Candidacy::allows, &candidacy_)};
 }
 
 ownership::CandidatesOf Assigner::candidates() const {

@@ -34,7 +34,7 @@ ownership::Candidates::List Candidacy::of(uint32_t index) const {
 ownership::Candidates::List Candidacy::of(uint32_t index,
                                           std::span<const ownership::Life> lives) const {
   if (!is_behind()) return of(index);
-  if (auto heirs = by_extract(index, lives); !heirs.empty()) return heirs;
+  if (auto heirs = heirs_by_extract(index, lives); !heirs.empty()) return heirs;
   ownership::Candidates::List left;
   for (const ServerId server : table_.set_of(index).servers) {
     if (server.value >= lives.size() || lives[server.value] != ownership::Life::kDead) {
@@ -44,17 +44,21 @@ ownership::Candidates::List Candidacy::of(uint32_t index,
   return left.size() == 1 ? left : of(index);
 }
 
+bool Candidacy::allows(ownership::Assignment proposal) const {
+  const int32_t primary = proposal.value.primary;
+  if (proposal.index < known_shards()) return ownership::is_among(of(proposal.index), primary);
+  return table_.map_extract() && serves_by_extract(ServerId(primary)) &&
+         ownership::is_among(listed_by_extract(proposal.index), primary);
+}
+
 // Empty if the primary in force is not dead, or has no heir. One that is drained is a last resort.
-ownership::Candidates::List Candidacy::by_extract(uint32_t index,
-                                                  std::span<const ownership::Life> lives) const {
+ownership::Candidates::List Candidacy::heirs_by_extract(
+    uint32_t index, std::span<const ownership::Life> lives) const {
   using ownership::Life;
   using List = ownership::Candidates::List;
-  const std::optional<ownership::MapExtract>& extract = table_.map_extract();
-  if (!extract || life_of(lives, table_.in_force(index).value.primary) != Life::kDead) return {};
-  const uint32_t shard = layout_.shard_at(group_, index);
-  const ownership::CandidateSet& set = table_.set_of(index);
-  const auto listed = set.version > 0 ? std::span(set.servers) : extract->lists.find(shard);
-  List all = listed ? List::chosen(*listed) : layout_.candidates().drawn_for(shard);
+  const int32_t primary = table_.in_force(index).value.primary;
+  if (!table_.map_extract() || life_of(lives, primary) != Life::kDead) return {};
+  List all = listed_by_extract(index);
   if (all.empty()) {
     all.is_chosen = false;
     for (ServerId id; id.value < lives.size(); ++id) all.push_back(id);
@@ -65,9 +69,21 @@ ownership::Candidates::List Candidacy::by_extract(uint32_t index,
   erase_if(all,
            [&](ServerId id) { return id.value >= lives.size() || lives[id.value] == Life::kDead; });
   List serving = all;
-  erase_if(serving,
-           [&](ServerId id) { return std::ranges::binary_search(extract->not_serving, id); });
+  erase_if(serving, [&](ServerId id) { return !serves_by_extract(id); });
   return serving.empty() ? all : serving;
+}
+
+ownership::Candidates::List Candidacy::listed_by_extract(uint32_t index) const {
+  const uint32_t shard = layout_.shard_at(group_, index);
+  const ownership::CandidateSet& set = table_.set_of(index);
+  const auto listed =
+      set.version > 0 ? std::span(set.servers) : table_.map_extract()->lists.find(shard);
+  return listed ? ownership::Candidates::List::chosen(*listed)
+                : layout_.candidates().drawn_for(shard);
+}
+
+bool Candidacy::serves_by_extract(ServerId server) const {
+  return !std::ranges::binary_search(table_.map_extract()->not_serving, server);
 }
 
 ownership::MapVersion Candidacy::map_record() const {

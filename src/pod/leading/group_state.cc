@@ -306,9 +306,8 @@ GroupStatus GroupState::status_as_leader() const {
   status.shards_failed_over = term()->request_queue.shards_failed_over();
   if (status.trouble.empty() && logged_map() > context_.layout.map().version) {
     status.trouble = fmt::format(
-        "its leader lacks version {} of the pod map, and so only replaces dead primaries. Bring "
-        "back "
-        "the map's memories, or make a change with --restart-map",
+        "its leader lacks version {} of the pod map, and so drains and moves home wait. Bring "
+        "back the map's memories, or make a change with --restart-map",
         logged_map());
   }
   status.needs_old_members = term()->leader.needs_old_members();
