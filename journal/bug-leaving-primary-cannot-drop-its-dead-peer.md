@@ -8,6 +8,7 @@
 
 **Fix.** While some group reports a shard with no other live copy, the map says that removals wait. Such a map removes nobody, and by it a set may shrink to leavers.
 The last step takes a later map, and new reports by that.
+[A later fix](bug-leader-falls-before-a-removal-notes-its-wait.md) has taken its place.
 
 **Test.** `LeavingPrimary.DropsItsLastPeerWhenThatDies` and `ChangesTest.AMapThatLetsSetsRelyOnLeaversRemovesNobody`.
 

@@ -7,5 +7,6 @@
 **Cause.** The leader remembered that it had refused a list, and not which.
 
 **Fix.** It takes the list for the shard's copies, and judges that as it does any set.
+[A later fix](bug-leader-falls-before-a-removal-notes-its-wait.md) has taken its place.
 
-**Test.** `RefusedPrimary.BarsNoChangeOfAnotherServer`.
+**Test.** `LeavingPrimary.BarsNoChangeOfAnotherServer`.

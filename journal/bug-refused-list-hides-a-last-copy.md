@@ -7,5 +7,6 @@
 **Cause.** The leader judged the refused list in place of the set.
 
 **Fix.** It judges both.
+[A later fix](bug-leader-falls-before-a-removal-notes-its-wait.md) has taken its place.
 
-**Test.** `RefusedPrimary.HidesNoLastCopyThatItsListLacks`.
+**Test.** `LastCopiesTest.AListThatIsHeldHidesNoLastCopy`.

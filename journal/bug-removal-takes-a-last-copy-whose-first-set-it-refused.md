@@ -7,5 +7,6 @@
 **Cause.** A leader looked only at shards that had sets, and let a set only shrink to servers that are leaving.
 
 **Fix.** A refusal counts for a shard without a set too, and its first set may be of such servers while removals wait.
+[A later fix](bug-leader-falls-before-a-removal-notes-its-wait.md) has taken its place.
 
-**Test.** `RefusedPrimary.HoldsARemovalUpThoughItHadNoSetYet`.
+**Test.** `LeavingPrimary.HoldsARemovalUpThoughItHadNoSetYet`.

@@ -7,7 +7,8 @@
 **Cause.** The pod took a member that lives for a copy in sync. [The earlier fix](bug-leaving-primary-cannot-drop-its-dead-peer.md) covered only dead ones, and a refusal left no trace.
 
 **Fix.** A leader that refuses a primary such a list reports the shard as it does one with no other copy. So removals wait, and the list is taken when it is repeated.
+[A later fix](bug-leader-falls-before-a-removal-notes-its-wait.md) has taken its place.
 
-**Test.** `LeavingPrimary.DropsItsLastPeerThoughThatLives` and `ThatStopsAskingHoldsNoRemovalUp`. Seeds 710000425 and 710001328 with `--changes` stalled while the hold was of 5 s, whatever the timeout.
+**Test.** `LeavingPrimary.DropsItsLastPeerThoughThatLives`. Seeds 710000425 and 710001328 with `--changes` stalled while the hold was of 5 s, whatever the timeout.
 
 **Cost.** Such a refusal holds removals up for 30 timeouts.

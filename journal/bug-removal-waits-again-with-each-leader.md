@@ -7,5 +7,6 @@
 **Cause.** That fix wanted every group to have had one leader for 30 timeouts.
 
 **Fix.** The map says since when removals wait, and the time counts from then.
+[A later fix](bug-leader-falls-before-a-removal-notes-its-wait.md) has taken its place.
 
-**Test.** `RefusedPrimary.HoldsNoRemovalUpForGoodWhileLeadersChange`.
+**Test.** `LeavingPrimary.HoldsNoRemovalUpForGoodWhileLeadersChange`.

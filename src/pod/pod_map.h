@@ -86,17 +86,17 @@ struct PodMap {
   MapStamps stamps;
   std::vector<Swap> swaps;
   std::vector<Successor> successors;
-  // Some shard has no other live copy than on servers that are leaving. No server is removed by
-  // this map, so meanwhile a set may come to rely on them.
-  bool removals_wait = false;
-  WallTime removals_wait_since;
+  // A removal is at its last step, so no set may come to rely on servers that are leaving.
+  bool removal_ends = false;
   friend bool operator==(const PodMap&, const PodMap&) = default;
   TENURE_FIELDS(version, shards, servers, groups, map_replicas, candidates, format, stamps, swaps,
-                successors, removals_wait, removals_wait_since)
+                successors, removal_ends)
 
   bool may_belong_to(PodId pod) const { return stamps.empty() || stamps.pod == pod; }
   Standing standing_of(ServerId server) const { return servers[server.value].standing; }
   bool stays(ServerId server) const { return standing_of(server) < Standing::kLeaving; }
+  // Whether the next map may have removed a server. Format 1 cannot tell the last step from others.
+  bool may_remove() const { return removal_ends || format < 2; }
   bool awaits_swap(ServerId server) const;
   uint64_t generation_of(ServerId server) const;
   void set_generation(ServerId server, uint64_t generation);

@@ -40,8 +40,11 @@ class ChangesTest : public testing::Test {
       }
     }
   }
+  // At the last step.
   Standing standing_after_carrying_on(std::vector<ServerId> map_memories = {}) const {
-    return carry_on(layout, status, map_memories).standing_of(first);
+    PodMap map = layout.map();
+    map.removal_ends = true;
+    return carry_on(layout.with(map).value(), status, map_memories).standing_of(first);
   }
   GroupStatus& far_group() {
     return *std::ranges::find_if(status.groups, [&](const GroupStatus& group) {
@@ -85,15 +88,18 @@ TEST_F(ChangesTest, AMapThatLetsSetsRelyOnLeaversRemovesNobody) {
     ++map.version;
     layout = layout.with(map).value();
   };
+  carry_on_once();
+  EXPECT_TRUE(layout.map().may_remove());
   far_group().stranded = 7;
   carry_on_once();
-  EXPECT_TRUE(layout.map().removals_wait);
+  EXPECT_FALSE(layout.map().may_remove());
   far_group().stranded.reset();
   carry_on_once();
-  EXPECT_FALSE(layout.map().removals_wait);
+  EXPECT_TRUE(layout.map().may_remove());
   EXPECT_FALSE(layout.is_removed(first));
   carry_on_once();
   EXPECT_TRUE(layout.is_removed(first));
+  EXPECT_FALSE(layout.map().may_remove());
 }
 
 TEST_F(ChangesTest, AServerIsRemovedOnlyOnceNoLogCanNeedItsMemory) {

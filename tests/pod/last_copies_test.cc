@@ -25,20 +25,27 @@ class LastCopiesTest : public testing::Test {
     apply(ownership::Seal{Epoch(1)});
   }
 
+  void change_map(const std::function<void(PodMap&)>& change) {
+    PodMap map = layout.map();
+    change(map);
+    ++map.version;
+    layout = layout.with(map).value();
+  }
   void apply(const ownership::Change& change) { ASSERT_TRUE(table.apply(encode(change))); }
   void give(ServerList servers) { apply(std::vector<ownership::NewSet>{{0, std::move(servers)}}); }
   bool is_stranded(std::vector<ServerId> going = {}) {
     GroupStatus status;
-    look_for_last_copies(layout, table, lives, {}, {}, std::move(going), status);
+    look_for_last_copies(layout, table, lives, held, std::move(going), status);
     return status.stranded.has_value();
   }
-  std::optional<SetVerdict> verdict_on(ServerList servers) {
-    return verdict_by_map(layout, table, {.servers = std::move(servers)});
+  std::optional<SetVerdict> verdict_on(ServerList servers, std::optional<ServerId> primary = {}) {
+    return verdict_by_map(layout, table, primary, {.servers = std::move(servers)});
   }
 
   Layout layout = Layout::make(shape_of(8)).value();
   ownership::Table table{4};
   std::vector<Life> lives = std::vector(8, Life::kAlive);
+  std::optional<uint32_t> held;
 };
 
 TEST_F(LastCopiesTest, AnotherCopyCountsIfItStaysAndIsUp) {
@@ -59,6 +66,33 @@ TEST_F(LastCopiesTest, ASetHasOnlyLeaversOnlyIfItHadBefore) {
   give({kX});
   EXPECT_EQ(verdict_on({kZ}), SetVerdict::kRefused);
   EXPECT_EQ(verdict_on({kX, kY}), std::nullopt);
+}
+
+TEST_F(LastCopiesTest, APrimaryIsRefusedOnlyOnceItsCopiesAreRemoved) {
+  give({kX, kY});
+  EXPECT_EQ(verdict_on({kX}, kY), std::nullopt);
+  change_map([](PodMap& map) { map.removal_ends = true; });
+  EXPECT_EQ(verdict_on({kX}, kY), SetVerdict::kUnavailable);
+  EXPECT_EQ(verdict_on({kY}, kY), std::nullopt);
+  change_map([](PodMap& map) {
+    map.servers[kX.value].standing = Standing::kRemoved;
+    std::erase(map.map_replicas, kX);
+  });
+  EXPECT_EQ(verdict_on({kX}, kY), SetVerdict::kRefused);
+}
+
+TEST_F(LastCopiesTest, AListThatIsHeldStopsOnlyThoseWhoLeave) {
+  give({kX, kY});
+  held = 0;
+  EXPECT_TRUE(is_stranded());
+  EXPECT_TRUE(is_stranded({kX}));
+  EXPECT_FALSE(is_stranded({ServerId(5)}));
+}
+
+TEST_F(LastCopiesTest, AListThatIsHeldHidesNoLastCopy) {
+  give({kY});
+  held = 0;
+  EXPECT_TRUE(is_stranded({kY}));
 }
 
 TEST_F(LastCopiesTest, ALeaderThatLacksTheMapOfItsLogCannotTellWhoLeaves) {

@@ -14,9 +14,8 @@ class LastCopies : public PodMap {
   static constexpr uint32_t kShard = 0;
 
   void SetUp() override {
-    Plan plan = calm_plan(1, 16, 5, 16);
-    plan.tuning.replace_after = 60s;
-    start(plan);
+    plan_.tuning.replace_after = 60s;
+    start(plan_);
     x_ = harness().layout.servers_in(CellId(0)).back();
     y_ = harness().layout.servers_in(CellId(1))[4];
     z_ = harness().layout.servers_in(CellId(1))[5];
@@ -44,6 +43,7 @@ class LastCopies : public PodMap {
     ASSERT_FALSE(is_removed(x_));
   }
 
+  Plan plan_ = calm_plan(1, 16, 5, 16);
   ServerId x_, y_, z_;
 };
 
@@ -279,7 +279,27 @@ TEST_F(ReplacedServer, LeavesASetThatGainedItWhileTheMapWasDecided) {
   EXPECT_THAT(simulation_->auditor.sets.set_of(kShard).servers, testing::ElementsAre(y_));
 }
 
-class LeavingPrimary : public LastCopies {};
+class LeavingPrimary : public LastCopies {
+ protected:
+  // Whichever it is by now.
+  SetVerdict keep_only_x() {
+    const SetVerdict verdict = set({x_}, x_);
+    return verdict == SetVerdict::kDeposed ? set({x_}, y_) : verdict;
+  }
+  Process& leader() {
+    return pod().process(status_of(*simulation_, 200ms).groups.at(0).leader.value());
+  }
+  static void restart(Process& process) {
+    process.crash();
+    process.start();
+  }
+  // Though the primary never asks again.
+  void expect_removal_to_wait() {
+    run_for(10s);
+    EXPECT_FALSE(is_removed(x_));
+    EXPECT_THAT(simulation_->auditor.sets.set_of(kShard).servers, testing::ElementsAre(x_));
+  }
+};
 
 TEST_F(LeavingPrimary, DropsItsLastPeerWhenThatDies) {
   ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
@@ -297,114 +317,153 @@ TEST_F(LeavingPrimary, DropsItsLastPeerThoughThatLives) {
   ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
   run_for(1s);
   begin_removal_of_x();
-  ASSERT_EQ(set({x_}, x_), SetVerdict::kRefused);
-  run_for(20 * harness().plan.tuning.timeout);
-  EXPECT_EQ(set({x_}, y_), SetVerdict::kDecided) << "the shard has left X meanwhile";
+  ASSERT_EQ(set({x_}, x_), SetVerdict::kDecided);
   run_for(10s);
   EXPECT_FALSE(is_removed(x_));
   EXPECT_EQ(set({x_, y_}), SetVerdict::kDecided);
   EXPECT_TRUE(run_until([&] { return is_removed(x_); }));
 }
 
-class RefusedPrimary : public LastCopies {
- protected:
-  // Whichever it is by now.
-  SetVerdict keep_only_x() {
-    const SetVerdict verdict = set({x_}, x_);
-    return verdict == SetVerdict::kDeposed ? set({x_}, y_) : verdict;
-  }
-  void restart_leader() {
-    Process& leader = pod().process(status_of(*simulation_, 200ms).groups.at(0).leader.value());
-    leader.crash();
-    leader.start();
-  }
-  void expect_removal_to_wait() {
-    run_for(20 * harness().plan.tuning.timeout);
-    EXPECT_EQ(keep_only_x(), SetVerdict::kDecided);
-    run_for(10s);
-    EXPECT_FALSE(is_removed(x_));
-  }
-};
-
-TEST_F(RefusedPrimary, HoldsARemovalUpThoughItHadNoSetYet) {
+TEST_F(LeavingPrimary, HoldsARemovalUpThoughItHadNoSetYet) {
   ASSERT_EQ(decide(0, pod::Reshard{.candidates = {{kShard, {x_, y_}}}}).verdict, kDecided);
   run_for(1s);
   begin_removal_of_x();
-  ASSERT_EQ(keep_only_x(), SetVerdict::kRefused);
+  EXPECT_EQ(keep_only_x(), SetVerdict::kDecided);
   expect_removal_to_wait();
 }
 
-TEST_F(RefusedPrimary, HoldsARemovalUpThoughTheLeaderChanges) {
+TEST_F(LeavingPrimary, HoldsARemovalUpThoughTheLeaderFallsAtOnce) {
+  ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
+  run_for(1s);
+  Process& first = leader();
+  begin_removal_of_x();
+  EXPECT_EQ(keep_only_x(), SetVerdict::kDecided);
+  restart(first);
+  expect_removal_to_wait();
+}
+
+TEST_F(LeavingPrimary, HoldsARemovalUpThoughThePodStandsStill) {
   ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
   run_for(1s);
   begin_removal_of_x();
-  ASSERT_EQ(keep_only_x(), SetVerdict::kRefused);
-  ASSERT_TRUE(run_until([&] { return harness().layout.map().removals_wait; }));
-  restart_leader();
-  expect_removal_to_wait();
-}
-
-using DISABLED_RefusedPrimary = RefusedPrimary;
-
-TEST_F(DISABLED_RefusedPrimary, HoldsARemovalUpThoughTheLeaderFallsAtOnce) {
-  ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
-  Process& leader = pod().process(status_of(*simulation_, 1s).groups.at(0).leader.value());
-  begin_removal_of_x();
-  ASSERT_EQ(keep_only_x(), SetVerdict::kRefused);
-  leader.crash();
-  leader.start();
-  expect_removal_to_wait();
-}
-
-TEST_F(DISABLED_RefusedPrimary, HoldsARemovalUpThoughThePodStandsStill) {
-  ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
-  run_for(1s);
-  begin_removal_of_x();
-  ASSERT_EQ(keep_only_x(), SetVerdict::kRefused);
-  ASSERT_TRUE(run_until([&] { return harness().layout.map().removals_wait; }));
+  EXPECT_EQ(keep_only_x(), SetVerdict::kDecided);
   for (const ServerId id : pod().servers()) pod().memory(id).pause();
   run_for(40 * harness().plan.tuning.timeout);
   for (const ServerId id : pod().servers()) pod().memory(id).resume();
   expect_removal_to_wait();
 }
 
-TEST_F(RefusedPrimary, HoldsNoRemovalUpForGoodWhileLeadersChange) {
+TEST_F(LeavingPrimary, HoldsNoRemovalUpForGoodWhileLeadersChange) {
   ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
   run_for(1s);
   begin_removal_of_x();
-  ASSERT_EQ(keep_only_x(), SetVerdict::kRefused);
-  ASSERT_TRUE(run_until([&] { return harness().layout.map().removals_wait; }));
+  ASSERT_EQ(keep_only_x(), SetVerdict::kDecided);
+  run_for(1s);
+  ASSERT_EQ(set({x_, y_}, x_), SetVerdict::kDecided);
   for (int restarts = 0; restarts < 10 && !is_removed(x_); ++restarts) {
-    restart_leader();
+    restart(leader());
     run_for(15 * harness().plan.tuning.timeout);
   }
   EXPECT_TRUE(is_removed(x_));
 }
 
-TEST_F(RefusedPrimary, HidesNoLastCopyThatItsListLacks) {
-  ASSERT_EQ(set({y_}), SetVerdict::kDecided);
-  run_for(1s);
-  begin_removal_of_x();
-  ASSERT_EQ(set({x_}, y_), SetVerdict::kRefused);
-  EXPECT_THAT(decide(0, pod::Replace{y_}).reason, HasSubstr("no copy in sync"));
-}
-
-TEST_F(RefusedPrimary, BarsNoChangeOfAnotherServer) {
+TEST_F(LeavingPrimary, BarsNoChangeOfAnotherServer) {
   ASSERT_EQ(decide(0, pod::Reshard{.candidates = {{kShard, {x_, y_}}}}).verdict, kDecided);
   run_for(1s);
   begin_removal_of_x();
-  ASSERT_EQ(keep_only_x(), SetVerdict::kRefused);
+  ASSERT_EQ(keep_only_x(), SetVerdict::kDecided);
   EXPECT_EQ(decide(0, pod::Replace{z_}).verdict, kDecided);
 }
 
-TEST_F(LeavingPrimary, ThatStopsAskingHoldsNoRemovalUp) {
-  ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
+// The primary is Y, whose own copy is lost when the leader has just learnt of the last step.
+class LastStep : public LeavingPrimary {
+ protected:
+  void reach_last_step() {
+    ASSERT_EQ(set({y_, x_}), SetVerdict::kDecided);
+    run_for(1s);
+    leader_ = &leader();
+    begin_removal_of_x();
+    ASSERT_TRUE(run_until([&] { return leader_->node().layout().map().removal_ends; }));
+  }
+  std::shared_ptr<std::optional<SetVerdict>> ask_to_keep_only_x() {
+    const auto verdict = std::make_shared<std::optional<SetVerdict>>();
+    const Epoch epoch = simulation_->auditor.settled(GroupId(0));
+    const uint64_t version = simulation_->auditor.sets.set_of(kShard).version;
+    simulation_->primaries.set(pod().process(z_), y_, {kShard, epoch, version, {x_}},
+                               [verdict](pod::SetAnswer answer) { *verdict = answer.verdict; });
+    return verdict;
+  }
+
+  Process* leader_ = nullptr;
+};
+
+TEST_F(LastStep, IsPutOffByAListAndItsRepeatIsToldToWait) {
+  reach_last_step();
+  const auto first = ask_to_keep_only_x();
+  run_for(5ms);
+  const auto repeat = ask_to_keep_only_x();
+  expect_removal_to_wait();
+  EXPECT_EQ(*first, SetVerdict::kDecided);
+  EXPECT_EQ(*repeat, SetVerdict::kUnavailable);
+}
+
+TEST_F(LastStep, IsPutOffThoughTheLeaderFallsWithTheList) {
+  reach_last_step();
+  const auto verdict = ask_to_keep_only_x();
+  run_for(5ms);
+  ASSERT_EQ(*verdict, std::nullopt);
+  restart(*leader_);
+  expect_removal_to_wait();
+  EXPECT_EQ(*verdict, SetVerdict::kDecided);
+}
+
+// No log can take the list meanwhile, so the primary has to go on asking.
+TEST_F(LastStep, IsPutOffThoughThePodStandsStillWithTheList) {
+  reach_last_step();
+  const auto verdict = ask_to_keep_only_x();
+  run_for(5ms);
+  for (const ServerId id : pod().servers()) pod().memory(id).pause();
+  run_for(40 * harness().plan.tuning.timeout);
+  ASSERT_EQ(*verdict, SetVerdict::kUnavailable);
+  ask_to_keep_only_x();
+  for (const ServerId id : pod().servers()) pod().memory(id).resume();
+  expect_removal_to_wait();
+}
+
+class LastStepInFormat1 : public LastStep {
+ protected:
+  LastStepInFormat1() { plan_.shape.format = 1; }
+};
+
+TEST_F(LastStepInFormat1, WaitsUntilThePrimaryHasACopyThatStays) {
+  ASSERT_EQ(set({y_, x_}), SetVerdict::kDecided);
   run_for(1s);
   begin_removal_of_x();
-  ASSERT_EQ(set({x_}, x_), SetVerdict::kRefused);
+  EXPECT_EQ(set({x_}, y_), SetVerdict::kUnavailable);
   run_for(10s);
+  EXPECT_FALSE(is_removed(x_));
+  EXPECT_EQ(set({x_, y_}, y_), SetVerdict::kDecided);
+  EXPECT_TRUE(run_until([&] { return is_removed(x_); }));
+}
+
+// The parameter is the list's delay, in steps that cover the whole removal.
+class AnyMoment : public LastStep, public testing::WithParamInterface<int> {};
+
+TEST_P(AnyMoment, AListStopsTheRemovalOrIsRefusedAfterIt) {
+  ASSERT_EQ(set({y_, x_}), SetVerdict::kDecided);
+  run_for(1s);
+  Process& first = leader();
+  begin_removal_of_x();
+  run_for(GetParam() * 70ms);
+  const auto verdict = ask_to_keep_only_x();
+  ASSERT_TRUE(run_until([&] { return verdict->has_value(); }));
+  restart(first);
+  if (*verdict == SetVerdict::kDecided) return expect_removal_to_wait();
+  EXPECT_EQ(*verdict, SetVerdict::kRefused);
   EXPECT_TRUE(is_removed(x_));
 }
+
+INSTANTIATE_TEST_SUITE_P(OfARemoval, AnyMoment, testing::Range(0, 12));
 
 }  // namespace
 }  // namespace tenure::sim

@@ -18,8 +18,7 @@ struct Pace {
         retry(std::min(reply_wait, beat / 2) / 2),
         gathering(retry * 2),
         tolerance(suspicion / 4),
-        between_infos(std::min(beat * 64, timeout * 16)),
-        set_repeat(timeout * 30) {}
+        between_infos(std::min(beat * 64, timeout * 16)) {}
 
   // Beats fall at the same moments in every process, so that those of the living are seen together.
   WallTime last_beat(WallTime time) const {
@@ -48,8 +47,6 @@ struct Pace {
   const Duration tolerance;
   // 640 ms. Between two questions to a host about itself and its accessors.
   const Duration between_infos;
-  // 1.7 s. A primary that was refused a list of only servers that are leaving has given up.
-  const Duration set_repeat;
 };
 
 }  // namespace tenure::pod

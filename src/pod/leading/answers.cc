@@ -253,7 +253,7 @@ std::optional<ownership::SetVerdict> verdict_on(const Layout& layout, const owne
                                                 const ChangeSetsRequest& change, size_t place) {
   const ownership::SetRequest& request = change.requests[place];
   const auto verdict = verdict_on(table, change.primary, request, change.known_loss(place));
-  return verdict ? verdict : verdict_by_map(layout, table, request);
+  return verdict ? verdict : verdict_by_map(layout, table, change.primary, request);
 }
 
 std::optional<SetAnswers> verdicts_on(const Layout& layout, const ownership::Table& table,

@@ -213,7 +213,7 @@ void GroupState::answer_status_requests() {
   if (term() && term()->leader.leading()) {
     const ownership::Table& table = term()->ledger.table();
     look_for_last_copies(context_.layout, table, services_.eligibility.view().lives,
-                         term()->request_queue.refused_lists(), now(), asked.leaving, answer);
+                         term()->request_queue.held_for_removal(), asked.leaving, answer);
     if (asked.lists_sets) {
       answer.shrunk = sets_without(context_.layout, group(), table, asked.leaving);
       answer.highest_listed = highest_listed(context_.layout, group(), table);

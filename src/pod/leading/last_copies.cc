@@ -17,30 +17,8 @@ bool has_one_that_stays(const Layout& layout, const ownership::ServerList& serve
 
 }  // namespace
 
-void RefusedLists::note(const Context& context, const ChangeSetsRequest& change,
-                        const SetAnswers& answers) {
-  if (!change.primary) return;
-  for (size_t place = 0; place < answers.size(); ++place) {
-    const ownership::SetRequest& request = change.requests[place];
-    if (answers[place].verdict == ownership::SetVerdict::kRefused &&
-        !has_one_that_stays(context.layout, request.servers)) {
-      refusals_[request.index] = {request.version, request.servers,
-                                  context.now() + context.pace.set_repeat};
-    }
-  }
-}
-
-const ownership::ServerList& RefusedLists::copies_of(const ownership::Table& table, uint32_t index,
-                                                     Instant now) const {
-  const ownership::CandidateSet& set = table.set_of(index);
-  const auto found = refusals_.find(index);
-  const bool holds =
-      found != refusals_.end() && found->second.version == set.version && now < found->second.until;
-  return holds ? found->second.servers : set.servers;
-}
-
 void look_for_last_copies(const Layout& layout, const ownership::Table& table,
-                          std::span<const Life> lives, const RefusedLists& refused, Instant now,
+                          std::span<const Life> lives, std::optional<uint32_t> held,
                           std::vector<ServerId> going, GroupStatus& status) {
   if (going.empty()) going = layout.map().leaving();
   if (going.empty()) return;
@@ -51,16 +29,14 @@ void look_for_last_copies(const Layout& layout, const ownership::Table& table,
   const auto is_other_copy = [&](ServerId id) {
     return stays(id) && id.value < lives.size() && lives[id.value] != Life::kDead;
   };
+  if (held && std::ranges::any_of(layout.map().leaving(), goes))
+    status.stranded = layout.shard_at(status.id, *held);
   for (uint32_t index = 0; index < table.values().size(); ++index) {
     const ownership::CandidateSet& set = table.set_of(index);
     const uint32_t shard = layout.shard_at(status.id, index);
     // In a set that is in doubt, the others may have been dropped.
-    const auto is_stranded = [&](const ownership::ServerList& copies) {
-      return std::ranges::any_of(copies, goes) &&
-             (table.is_in_doubt(index) || std::ranges::none_of(copies, is_other_copy));
-    };
-    if (!status.stranded &&
-        (is_stranded(set.servers) || is_stranded(refused.copies_of(table, index, now)))) {
+    if (!status.stranded && std::ranges::any_of(set.servers, goes) &&
+        (table.is_in_doubt(index) || std::ranges::none_of(set.servers, is_other_copy))) {
       status.stranded = shard;
     }
     if (set.version == 0) continue;
@@ -100,27 +76,38 @@ std::optional<Listing> highest_listed(const Layout& layout, GroupId group,
 
 std::optional<ownership::SetVerdict> verdict_by_map(const Layout& layout,
                                                     const ownership::Table& table,
+                                                    std::optional<ServerId> primary,
                                                     const ownership::SetRequest& request) {
+  using enum ownership::SetVerdict;
+  const PodMap& map = layout.map();
   // An earlier leader may have made its report by the map that this one lacks.
-  if (layout.map().version < table.map_version()) return ownership::SetVerdict::kUnavailable;
+  if (map.version < table.map_version()) return kUnavailable;
   const ownership::ServerList& before = table.set_of(request.index).servers;
+  const auto is_new = [&](ServerId id) { return !std::ranges::count(before, id); };
+  const auto is_removed = [&](ServerId id) { return layout.is_removed(id); };
   const auto is_gone_and_new = [&](ServerId id) {
-    return id.value < layout.servers() && (layout.is_removed(id) || layout.map().awaits_swap(id)) &&
-           !std::ranges::count(before, id);
+    return id.value < layout.servers() && (is_removed(id) || map.awaits_swap(id)) && is_new(id);
   };
-  const auto waiting =
-      layout.map().removals_wait ? layout.map().leaving() : std::vector<ServerId>();
-  // While the map or this very set holds the removal up, it may shrink to those who are leaving.
-  const bool is_held_up =
-      !has_one_that_stays(layout, before) ||
-      std::ranges::find_first_of(request.servers, waiting) != request.servers.end();
-  const bool adds_none = before.empty() || std::ranges::all_of(request.servers, [&](ServerId id) {
-                           return std::ranges::count(before, id) > 0;
-                         });
-  const bool strands_it =
-      !has_one_that_stays(layout, request.servers) && !(is_held_up && adds_none);
-  if (strands_it || std::ranges::any_of(request.servers, is_gone_and_new)) {
-    return ownership::SetVerdict::kRefused;
+  if (std::ranges::any_of(request.servers, is_gone_and_new)) return kRefused;
+  if (has_one_that_stays(layout, request.servers)) return std::nullopt;
+  // Such a set holds the removal up already, so it may shrink.
+  if (!has_one_that_stays(layout, before) && std::ranges::none_of(request.servers, is_new)) {
+    return std::nullopt;
+  }
+  if (!primary || std::ranges::all_of(request.servers, is_removed)) return kRefused;
+  return map.may_remove() ? std::optional(kUnavailable) : std::nullopt;
+}
+
+std::optional<uint32_t> awaits_removal(const Layout& layout, const ownership::Table& table,
+                                       const ChangeSetsRequest& change) {
+  if (!layout.map().may_remove() || layout.map().version < table.map_version()) return std::nullopt;
+  for (size_t place = 0; place < change.requests.size(); ++place) {
+    const ownership::SetRequest& request = change.requests[place];
+    if (!verdict_on(table, change.primary, request, change.known_loss(place)) &&
+        verdict_by_map(layout, table, change.primary, request) ==
+            ownership::SetVerdict::kUnavailable) {
+      return request.index;
+    }
   }
   return std::nullopt;
 }

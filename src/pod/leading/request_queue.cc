@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "base/planted.h"
 #include "pod/leading/answers.h"
+#include "pod/leading/last_copies.h"
 
 namespace tenure::pod {
 namespace {
@@ -158,6 +159,7 @@ void RequestQueue::note_progress() {
   settle_time_ = std::max(context_.clock.time() - context_.layout.tick_of(settled_), 0ns);
   observer_.on_event(Event::kSealed, group_, {});
   std::ranges::move(std::exchange(too_early_, {}), std::back_inserter(unsorted_));
+  judge_held_again();
   while (!awaiting_seal_.empty() && awaiting_seal_.begin()->first <= settled_) {
     auto held = std::move(awaiting_seal_.extract(awaiting_seal_.begin()).mapped());
     for (Incoming& incoming : held) {
@@ -174,10 +176,11 @@ void RequestQueue::note_failovers() {
   }
 }
 
-// Proposals at once may have been waiting for this map.
+// Proposals at once and lists may have been waiting for this map.
 void RequestQueue::note_map() {
   const uint64_t version = context_.layout.map().version;
   if (std::exchange(map_noted_, version) == version) return;
+  judge_held_again();
   for (auto& [epoch, held] : awaiting_seal_) {
     const auto at_once = std::ranges::stable_partition(held, std::not_fn(is_at_once));
     std::ranges::move(at_once, std::back_inserter(unsorted_));
@@ -242,9 +245,31 @@ void RequestQueue::judge_some() {
       continue;
     }
     effort_ += effort_to_judge(table_, *change);
+    if (hold_for_removal(incoming)) continue;
     verdicts_on(context_.layout, table_, *change) ? await_confirmation(std::move(incoming))
                                                   : changing_sets_.push(std::move(incoming));
   }
+}
+
+// Unanswered, it is asked again of the next leader. One for each shard is enough to stop the
+// removal, so a repeat is told at once that it is unavailable, and repeats do not pile up.
+bool RequestQueue::hold_for_removal(Incoming& incoming) {
+  const auto& change = std::get<ChangeSetsRequest>(incoming.query.request);
+  const auto index = awaits_removal(context_.layout, table_, change);
+  return index && awaiting_removal_.try_emplace(*index, std::move(incoming)).second;
+}
+
+// Those that must still wait are back at once, so that no report misses them.
+void RequestQueue::judge_held_again() {
+  for (auto& [index, incoming] : std::exchange(awaiting_removal_, {})) {
+    effort_ += effort_to_judge(table_, std::get<ChangeSetsRequest>(incoming.query.request));
+    if (!hold_for_removal(incoming)) unsorted_.push_back(std::move(incoming));
+  }
+}
+
+std::optional<uint32_t> RequestQueue::held_for_removal() const {
+  if (awaiting_removal_.empty()) return std::nullopt;
+  return awaiting_removal_.begin()->first;
 }
 
 void RequestQueue::sort(Incoming incoming) {
@@ -336,8 +361,8 @@ void RequestQueue::answer_confirmed(Incoming incoming) {
     respond(incoming, sets_of(context_.layout, group_, table_, *get));
   } else if (const auto* change = std::get_if<ChangeSetsRequest>(&request)) {
     effort_ += effort_to_judge(table_, *change);
+    if (hold_for_removal(incoming)) return;
     auto verdicts = verdicts_on(context_.layout, table_, *change);
-    if (verdicts) refused_lists_.note(context_, *change, *verdicts);
     verdicts ? respond(incoming, *std::move(verdicts)) : sort(std::move(incoming));
   } else if (epoch > table_.settled() || table_.settled() == Epoch(0)) {
     Values values = early_values(table_, request);

@@ -11,7 +11,6 @@
 #include "pod/leading/assigner.h"
 #include "pod/leading/fair_queue.h"
 #include "pod/leading/history_reader.h"
-#include "pod/leading/last_copies.h"
 #include "pod/leading/referee.h"
 #include "pod/leading/services.h"
 #include "pod/leading/ticks.h"
@@ -39,7 +38,8 @@ class RequestQueue {
   // Of the pod map by which it sealed the last settled epoch. 0 if it was not this leader that did.
   uint64_t map_version() const { return settled_by_map_; }
   uint64_t shards_failed_over() const { return shards_failed_over_; }
-  const RefusedLists& refused_lists() const { return refused_lists_; }
+  // The index of a shard whose list awaits a removal's last step, which is thus to be put off.
+  std::optional<uint32_t> held_for_removal() const;
 
  private:
   Duration admit(const Incoming& incoming);
@@ -53,6 +53,8 @@ class RequestQueue {
   void answer_some(FairQueue& queue);
   void answer_some_confirmed();
   void judge_some();
+  bool hold_for_removal(Incoming& incoming);
+  void judge_held_again();
   void sort(Incoming incoming);
   void sort_proposal(Incoming incoming);
   void sort_at_once(Incoming incoming);
@@ -99,7 +101,6 @@ class RequestQueue {
   Proposers::Waits awaited_ = proposers_.await(group_);
   Ticks ticks_;
   const Referee referee_{context_.layout, group_, table_, ticks_};
-  RefusedLists refused_lists_;
   uint64_t map_noted_ = context_.layout.map().version;
   Epoch settled_;
   Duration settle_time_{};
@@ -130,6 +131,7 @@ class RequestQueue {
   std::vector<Incoming> new_runs_;  // Watches, each with the first epoch that it may begin at.
   FairQueue at_once_;
   FairQueue changing_sets_;
+  std::map<uint32_t, Incoming> awaiting_removal_;  // By the index of the shard that waits.
   FairQueue refusing_;
   std::vector<Incoming> in_record_;
   std::deque<std::pair<uint64_t, Incoming>> awaiting_confirmation_;

@@ -37,7 +37,7 @@ Result<> make(PodMap& map, const Layout&, const Drain& drain, const PodStatus&) 
       map.servers[id.value].standing = drain.drained ? Standing::kDrained : Standing::kServing;
       if (!drain.drained) forget_swap(map, id);
     }
-    map.removals_wait &= map.has(Standing::kLeaving);
+    map.removal_ends &= map.has(Standing::kLeaving);
   });
 }
 

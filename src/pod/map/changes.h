@@ -30,10 +30,9 @@ Result<PodMap> begin_change(const Layout& layout, const Change& change, const Po
 
 // The map with every step taken that the status allows. Servers that have come up are given their
 // share of groups, groups whose memories have all moved go home, and servers that no log and no
-// shard needs any more are removed. `map_memories` are those of the map's own log. Once removals
-// wait, they do for `least_wait`.
+// shard needs any more are removed. `map_memories` are those of the map's own log.
 PodMap carry_on(const Layout& layout, const PodStatus& status,
-                std::span<const ServerId> map_memories, Duration least_wait = {});
+                std::span<const ServerId> map_memories);
 
 // The map replicas may have been short for want of that server.
 void forget_swap(PodMap& map, ServerId id);

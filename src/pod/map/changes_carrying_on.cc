@@ -29,16 +29,33 @@ void welcome(PodMap& map, const Layout& layout, const PodStatus& status) {
   map.choose_map_replicas();
 }
 
+// No group has reported a last copy. That stays true only under a map that bars sets from coming to
+// rely on those who leave. So such a map comes first, and the groups report again.
+void end_removals(PodMap& map, const std::vector<bool>& needed) {
+  std::vector<ServerId> ready = map.leaving();
+  std::erase_if(ready, [&](ServerId id) { return needed[id.value]; });
+  if (!map.may_remove()) {
+    map.removal_ends = !ready.empty();
+    return;
+  }
+  map.removal_ends = false;
+  for (const ServerId id : ready) {
+    map.servers[id.value].standing = Standing::kRemoved;
+    std::erase(map.map_replicas, id);
+    forget_swap(map, id);
+  }
+}
+
 }  // namespace
 
 PodMap carry_on(const Layout& layout, const PodStatus& status,
-                std::span<const ServerId> map_memories, Duration least_wait) {
+                std::span<const ServerId> map_memories) {
   PodMap map = layout.map();
   if (status.servers.size() != map.servers.size()) return map;
 
   std::vector<bool> needed(map.servers.size());
   for (const ServerId id : map_memories) needed[id.value] = true;
-  bool may_have_last_copy = map.removals_wait;
+  bool may_have_last_copy = false;
   bool is_any_stranded = false;
   std::vector<Load> loads = loads_of(map, layout);
   for (const GroupStatus& report : status.groups) {
@@ -67,20 +84,8 @@ PodMap carry_on(const Layout& layout, const PodStatus& status,
     for (const ServerId id : layout.servers_in(layout.cell_of(report.id))) needed[id.value] = true;
     for (const ServerId id : layout.servers_in(group.goal)) needed[id.value] = true;
   }
-  for (ServerId id; id.value < map.servers.size(); ++id) {
-    if (map.standing_of(id) != Standing::kLeaving || needed[id.value] || may_have_last_copy)
-      continue;
-    map.servers[id.value].standing = Standing::kRemoved;
-    std::erase(map.map_replicas, id);
-    forget_swap(map, id);
-  }
-  // A new leader knows of no list that the last one refused, so its primary is given time.
-  const bool was_waiting = map.removals_wait;
-  const bool is_young =
-      was_waiting && std::chrono::abs(status.time - map.removals_wait_since) < least_wait;
-  map.removals_wait =
-      (is_any_stranded || is_young) && map.has(Standing::kLeaving) && map.format >= 2;
-  if (map.removals_wait && !was_waiting) map.removals_wait_since = status.time;
+  if (is_any_stranded) map.removal_ends = false;
+  if (!may_have_last_copy) end_removals(map, needed);
   for (const PodMap::Swap& swap : layout.map().swaps) {
     const ServerStatus& now = status.servers[swap.server.value];
     if (!has_happened(swap, now)) continue;

@@ -255,12 +255,10 @@ void Reconciler::carry_on_with(PodStatus status, std::vector<ServerId> lost_spar
     look_after_ = context_.now() + context_.tuning.timeout;
   };
   const auto amend = [status = std::move(status), lost_spares = std::move(lost_spares), spreads,
-                      is_in_charge, least_wait = context_.pace.set_repeat,
-                      seen = context_.layout.map().version](const Layout& newest,
-                                                            const consensus::Health& health) {
+                      is_in_charge, seen = context_.layout.map().version](
+                         const Layout& newest, const consensus::Health& health) {
     if (newest.map().version != seen) return newest.map();
-    PodMap map =
-        is_in_charge ? carry_on(newest, status, health.memories, least_wait) : newest.map();
+    PodMap map = is_in_charge ? carry_on(newest, status, health.memories) : newest.map();
     replace_map_replicas(map, lost_spares, status, health.memories);
     if (spreads)
       spread_map_replicas(map, health.memories, [&](ServerId id) { return works(id, status); });
