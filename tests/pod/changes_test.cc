@@ -373,6 +373,19 @@ TEST_F(ChangesTest, AServerThatIsDownCountsAmongTheAwaitedAndStaysReplaceable) {
   EXPECT_EQ(refusal_of(Replace{mates[1]}), "") << "none of them runs";
 }
 
+// Its cell has not answered, or has yet to see it back.
+TEST_F(ChangesTest, AMemoryThatVotesIsNotTakenForDead) {
+  status.servers[first.value] = {first};
+  const std::vector<ServerId> three{first, ServerId(1), ServerId(2)};
+  const consensus::Health map_log{
+      .memories = status.groups[0].memories, .voting = three, .filled = three};
+  const auto spared = check_map_log(layout.map(), Replace{first}, status, map_log);
+  EXPECT_THAT(spared ? "" : spared.error(), HasSubstr("would have 2 whole memories"));
+
+  status.groups[0].voting = status.groups[0].filled = three;
+  EXPECT_THAT(refusal_of(Replace{first}), HasSubstr("would have 2 whole memories"));
+}
+
 TEST_F(ChangesTest, NoServerBecomesAMapReplicaWhileItsSwapIsAwaited) {
   begin(Upgrade{});
   PodMap map = layout.map();

@@ -197,10 +197,20 @@ Result<> make(PodMap& map, const Layout& layout, const Remove& remove, const Pod
       .map([&] { map.choose_map_replicas(); });
 }
 
+// Its cell may not have answered, or have yet to see it back. One that votes is up all the same.
+bool is_memory_up(ServerId id, const PodStatus& status) {
+  const auto votes_in = [&](const GroupStatus& group) {
+    return is_led(group) && std::ranges::count(group.voting, id) > 0;
+  };
+  return (id.value < status.servers.size() && status.servers[id.value].memory_up) ||
+         std::ranges::any_of(status.groups, votes_in);
+}
+
 // The memories that a log has, and those that it may come to have.
 struct Holders {
   std::string log;
   size_t members = 0;
+  std::span<const ServerId> voting;
   std::span<const ServerId> filled;
   std::vector<ServerId> within_reach;
   std::string trouble;
@@ -212,7 +222,7 @@ struct Holders {
 Result<> check_majority(ServerId emptied, const PodMap& map, const PodStatus& status,
                         const Holders& holders) {
   const auto is_up = [&](ServerId id) {
-    return id.value < status.servers.size() && status.servers[id.value].memory_up;
+    return is_memory_up(id, status) || std::ranges::count(holders.voting, id) > 0;
   };
   if (!std::ranges::count(holders.within_reach, emptied)) return {};
   std::vector<ServerId> doomed = holders.within_reach;
@@ -235,9 +245,7 @@ Result<> check_majority(ServerId emptied, const PodMap& map, const PodStatus& st
 
 // As above, the dead stay replaceable.
 Result<> check_copying(ServerId emptied, const PodStatus& status, const GroupStatus& group) {
-  const bool is_up =
-      emptied.value < status.servers.size() && status.servers[emptied.value].memory_up;
-  if (!is_up || !std::ranges::count(group.copies_from, emptied)) return {};
+  if (!std::ranges::count(group.copies_from, emptied) || !is_memory_up(emptied, status)) return {};
   return fail(
       "memory {} may have history of group {} that its members have yet to copy. Try again once "
       "`tenure status` shows most of them whole",
@@ -265,7 +273,7 @@ Result<> check_unrecorded_swap(ServerId id, const PodStatus& status) {
         group.id, id);
   }
   if (id.value >= status.servers.size()) return {};
-  if (!status.servers[id.value].process_up && !status.servers[id.value].memory_up) return {};
+  if (!status.servers[id.value].process_up && !is_memory_up(id, status)) return {};
   return fail(
       "server {} still runs, and in format 1 the pod cannot note that it is to be swapped. First "
       "run `tenure upgrade`, or stop its process, its memory host and its storage daemon for good",
@@ -279,7 +287,8 @@ Result<> make(PodMap& map, const Layout& layout, const Replace& replace, const P
   if (replace.address.size() > kLongestAddress) return fail("that address is too long");
   for (const GroupStatus& group : status.groups) {
     const auto [home, goal] = map.groups[group.id.value];
-    Holders holders{fmt::format("group {}", group.id), layout.shape().replicas, group.filled};
+    Holders holders{fmt::format("group {}", group.id), layout.shape().replicas, group.voting,
+                    group.filled};
     holders.trouble = group.trouble;
     for (const CellId cell : std::set{home, goal}) {
       std::ranges::copy(layout.servers_in(cell), std::back_inserter(holders.within_reach));
@@ -372,6 +381,7 @@ Result<> check_map_log(const PodMap& map, const Change& change, const PodStatus&
   return check_majority(replace->server, map, status,
                         {"the pod map's log",
                          map_log.memories.size(),
+                         map_log.voting,
                          map_log.filled,
                          {within_reach.begin(), within_reach.end()},
                          map_log.trouble + ". Bring back or replace those first"});
