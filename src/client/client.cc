@@ -127,11 +127,15 @@ bool Client::takes_proposals() const { return !session_->is_pushed_back<v1::Prop
 bool Client::takes_reads() const { return !session_->is_pushed_back<v1::ReadRequest>(); }
 
 Reply<uint64_t> Client::coming_epoch(uint32_t shard, Timeout timeout) {
-  return status(timeout).map([&](const auto& pod) { return coming_epoch_in(pod, shard); });
+  return await_coming_epochs(*this, {&shard, 1}, timeout).map([&](const auto& pod) {
+    return coming_epoch_in(pod, shard);
+  });
 }
 
 Reply<uint64_t> Client::coming_epoch(Timeout timeout) {
-  return status(timeout).map([](const auto& pod) { return coming_epoch_in(pod); });
+  return await_coming_epochs(*this, {}, timeout).map([](const auto& pod) {
+    return coming_epoch_in(pod);
+  });
 }
 
 std::optional<WallTime> Client::pod_time() const { return session_->pod_time(); }

@@ -72,6 +72,7 @@ class Client {
 
   // The first epoch that a proposal for the shard, made now, is in time for. It asks the pod, so it
   // is right whatever this machine's clock says, and also while some logs are ahead of time.
+  // After a recovery it is beyond the epochs that were given up, and waits until that is in reach.
   Reply<uint64_t> coming_epoch(uint32_t shard, Timeout timeout = {});
   // That of most cells, or of the log that is furthest ahead. A group that is over 64 ticks behind
   // that refuses it.

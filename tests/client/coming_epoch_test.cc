@@ -47,6 +47,20 @@ TEST(ComingEpoch, IsThatOfAGroupWhoseLeaderRunsTheLastRelease) {
   EXPECT_EQ(coming_epoch_in(pod, 0), 51);
 }
 
+TEST(ComingEpoch, IsBeyondThoseThatARecoveryGaveUp) {
+  v1::StatusResponse pod = pod_with_epochs_of(200);
+  pod.mutable_groups(1)->set_settled_epoch(113);
+  EXPECT_EQ(coming_epoch_in(pod, 4), 51);
+  EXPECT_EQ(coming_epoch_in(pod, 5), 114);
+  EXPECT_EQ(coming_epoch_in(pod), 114);
+  EXPECT_FALSE(is_too_soon_to_propose(pod, {}));
+
+  pod.mutable_groups(1)->set_settled_epoch(114);
+  EXPECT_TRUE(is_too_soon_to_propose(pod, {}));
+  EXPECT_TRUE(is_too_soon_to_propose(pod, std::vector<uint32_t>{4, 5}));
+  EXPECT_FALSE(is_too_soon_to_propose(pod, std::vector<uint32_t>{4, 6}));
+}
+
 TEST(ComingEpoch, IsNeverSoFarAwayAsToBeRefused) {
   EXPECT_LE(coming_epoch_in(pod_with_epochs_of(1)), 10'000 + 64);
 }

@@ -240,6 +240,19 @@ def test_the_coming_epoch_is_near_enough_however_short_epochs_are(client, monkey
     assert 10_000 < client.coming_epoch() <= 10_000 + 64
 
 
+def test_the_coming_epoch_is_beyond_those_given_up_and_in_reach(client, monkeypatch):
+    def status():
+        now = dict.fromkeys(["pod_time_unix_ns", "memories_time_unix_ns"], ticks.pop(0) * 10**9)
+        groups = [{"led": True, "sealed": True}, {"led": True, "settled_epoch": 78}]
+        return pb.StatusResponse(epoch_ms=1000, groups=groups, **now)
+
+    monkeypatch.setattr(client, "status", status)
+    for shard, epoch, last_tick in (0, 11, 10), (1, 79, 15), (None, 79, 15):
+        ticks = list(range(10, 20))
+        assert client.coming_epoch(shard) == epoch
+        assert ticks[0] == last_tick + 1
+
+
 def test_a_running_table_hears_of_a_failover_after_a_leap_of_the_clocks(pod, client):
     with tenure.Primaries(client) as table:
         table.wait_for()

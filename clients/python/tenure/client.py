@@ -12,13 +12,15 @@ import grpc
 from . import tenure_pb2 as pb
 from .keep_alive import KeepAlive
 from .link import TRANSPORT_ERRORS, Link, Stay
+from .coming_epoch import coming_epoch_in, is_too_soon_to_propose
 from .hedged_requests import HedgedRequests
 from .values import Answer, Candidates, Error, NewCandidates, Outcome, SetAnswer, Value, Verdict
 from .watch import Watch
 
 _Response = TypeVar("_Response")
-_TIME_TO_PROPOSE_NS = 100_000_000  # So that a proposal reaches its leader before the tick.
-_MOST_EPOCHS_TO_PROPOSE = 50  # One that is over 64 ticks away is refused.
+_TOO_SOON = (
+    "a recovery or a restore gave up every epoch that is near enough to propose for; try again"
+)
 _REPEAT_PAUSE_S = 0.1
 # While some servers turn the client away and the rest are silent, a call waits so long for those.
 _PATIENCE_WHEN_REJECTED_S = 3.0
@@ -185,24 +187,14 @@ class Client:
         It asks the pod, so it is right whatever this machine's clock says, and also while some logs
         are ahead of time. Without a shard it is that of most cells, or of the log that is furthest
         ahead, which a group refuses if it is over 64 ticks behind that.
+        After a recovery it is beyond the epochs that were given up, and waits until that is in reach.
         """
-        pod = self.status()
-        epoch_ns = pod.epoch_ms * 1_000_000
-        group = None if shard is None else pod.groups[shard % len(pod.groups)]
-        # A leader of 0.2.0 does not say that it leads, but only a leader knows which are filled.
-        if group is None or not (group.led or group.filled):
-            time_ns = pod.pod_time_unix_ns
-            is_ahead = time_ns > pod.memories_time_unix_ns
-        elif group.ahead_ms:
-            time_ns = pod.genesis_unix_ns + group.settled_epoch * epoch_ns
-            is_ahead = True
-        else:
-            time_ns = group.time_unix_ns or pod.memories_time_unix_ns - group.behind_ms * 1_000_000
-            is_ahead = False
-        margin_ns = min(_TIME_TO_PROPOSE_NS, _MOST_EPOCHS_TO_PROPOSE * epoch_ns)
-        # The time of a log that is ahead moves in steps, and the next may come at any moment.
-        steps = 2 if is_ahead else 1
-        return max(time_ns + margin_ns - pod.genesis_unix_ns, 0) // epoch_ns + steps
+        deadline = time.monotonic() + self._timeout
+        while is_too_soon_to_propose(pod := self.status(), shard):
+            if time.monotonic() >= deadline:
+                raise Error(grpc.StatusCode.DEADLINE_EXCEEDED, _TOO_SOON)
+            time.sleep(_REPEAT_PAUSE_S)
+        return coming_epoch_in(pod, shard)
 
     def pod_time(self) -> float | None:
         """Unix time by the clocks that make epochs tick. None until a server has told it."""

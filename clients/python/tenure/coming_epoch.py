@@ -1,0 +1,55 @@
+"""Which epoch to propose for, by a fresh status."""
+
+from collections.abc import Sequence
+
+from . import tenure_pb2 as pb
+
+_TIME_TO_PROPOSE_NS = 100_000_000  # So that a proposal reaches its leader before the tick.
+_MAX_TICKS_AHEAD = 64  # One that is further away is refused.
+_MOST_EPOCHS_TO_PROPOSE = 50
+
+
+def coming_epoch_in(pod: pb.StatusResponse, shard: int | None) -> int:
+    epoch_ns = pod.epoch_ms * 1_000_000
+    age_ns, is_ahead = _age_of(pod, shard)
+    margin_ns = min(_TIME_TO_PROPOSE_NS, _MOST_EPOCHS_TO_PROPOSE * epoch_ns)
+    # The time of a log that is ahead moves in steps, and the next may come at any moment.
+    by_time = max(age_ns + margin_ns, 0) // epoch_ns + (2 if is_ahead else 1)
+    return max([by_time, *(_given_up_through(pod, group) + 1 for group in _groups(pod, shard))])
+
+
+def is_too_soon_to_propose(pod: pb.StatusResponse, shard: int | None) -> bool:
+    """Just after a recovery or a restore, the first epoch that was not given up is too far away."""
+    epoch_ns = pod.epoch_ms * 1_000_000
+    return any(
+        _given_up_through(pod, group)
+        >= max(_age_of(pod, group)[0], 0) // epoch_ns + _MAX_TICKS_AHEAD
+        for group in _groups(pod, shard)
+    )
+
+
+def _groups(pod: pb.StatusResponse, shard: int | None) -> Sequence[int]:
+    return range(len(pod.groups)) if shard is None else [shard % len(pod.groups)]
+
+
+def _is_led(group: pb.StatusResponse.Group) -> bool:
+    """A leader of 0.2.0 does not say that it leads, but only a leader knows which are filled."""
+    return group.led or bool(group.filled)
+
+
+def _given_up_through(pod: pb.StatusResponse, id: int) -> int:
+    """The last epoch that a recovery or a restore gave up, until the group seals another. Or 0."""
+    group: pb.StatusResponse.Group = pod.groups[id]
+    return group.settled_epoch if _is_led(group) and not group.sealed and not group.ahead_ms else 0
+
+
+def _age_of(pod: pb.StatusResponse, shard: int | None) -> tuple[int, bool]:
+    """Of the time by which the shard's epochs tick, and whether that is a log's which is ahead."""
+    group = None if shard is None else pod.groups[shard % len(pod.groups)]
+    if group is None or not _is_led(group):
+        is_ahead = pod.pod_time_unix_ns > pod.memories_time_unix_ns
+        return pod.pod_time_unix_ns - pod.genesis_unix_ns, is_ahead
+    if group.ahead_ms:
+        return group.settled_epoch * pod.epoch_ms * 1_000_000, True
+    time_ns = group.time_unix_ns or pod.memories_time_unix_ns - group.behind_ms * 1_000_000
+    return time_ns - pod.genesis_unix_ns, False
