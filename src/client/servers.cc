@@ -72,33 +72,36 @@ Duration Servers::lag_of(uint32_t group) const {
 // leap of the pod's time would pass for a reply that had waited less. Release 0.2.0 gives none.
 Instant Servers::note_time(size_t server, const v1::PingResponse& pod, Instant asked_at) {
   const Duration time(pod.memories_time_unix_ns());
-  if (time == 0ns) return clock_now();
   const Duration uptime = pod.uptime_ns() != 0 ? Duration(pod.uptime_ns()) : time;
+  if (uptime == 0ns) return clock_now();
   const auto [known, is_first] = started_at_.try_emplace(pod.server(), asked_at - uptime);
   // A server's first ping may have waited long for its connection.
   if (is_first && pod_time()) return asked_at;
   Instant& started_at = known->second;
   const Instant told_at = std::clamp(started_at + uptime, asked_at, clock_now());
   started_at = told_at - uptime;
-  if (server == timekeeper_ || !pod_time()) {
+  if (time != 0ns && (server == timekeeper_ || !pod_time())) {
     pod_time_ahead_ = time - told_at.time_since_epoch();
     time_told_at_ = told_at;
   }
   return told_at;
 }
 
-void Servers::note_ahead(const v1::PingResponse& pod, Instant told_at) {
+void Servers::note_ahead(size_t server, const v1::PingResponse& pod, Instant told_at) {
   const Duration epoch_length = std::max(pod.epoch_ms(), 1U) * 1ms;
+  const bool has_time = pod.memories_time_unix_ns() != 0;
+  const std::lock_guard lock(ahead_mutex_);
+  // A server that is not ready tells no time that could end an estimate, so each ping does.
+  if (!has_time && server == timekeeper_) ahead_.clear();
   for (const auto& one : pod.ahead()) {
     const Duration lead = Duration(pod.genesis_unix_ns() - pod.memories_time_unix_ns()) +
                           epoch_length * static_cast<int64_t>(one.second);
-    const std::lock_guard lock(ahead_mutex_);
     Ahead& known = ahead_[one.first];
+    const Instant ticks_at = has_time ? told_at + lead : std::max(known.ticks_at, clock_now());
     // It may go on at full pace, since it may be on time by its own cell's clocks.
-    if (one.second > known.epoch) known = {one.second, told_at, told_at + lead, epoch_length};
+    if (one.second > known.epoch) known = {one.second, told_at, ticks_at, epoch_length};
   }
   for (const auto& one : pod.behind_ms()) {
-    const std::lock_guard lock(ahead_mutex_);
     behind_[one.first] = {static_cast<int64_t>(one.second) * 1ms, told_at + kPingTimeout,
                           Duration(pod.memories_time_unix_ns()) - told_at.time_since_epoch()};
   }
@@ -183,7 +186,7 @@ Reply<v1::PingResponse> Servers::judge(size_t server, Reply<v1::PingResponse> re
   connections_[server].rejects = false;
   rejection_ = grpc::Status::OK;
   if (!pod_) pod_ = *reply;
-  note_ahead(*reply, note_time(server, *reply, asked_at));
+  note_ahead(server, *reply, note_time(server, *reply, asked_at));
   learn_servers(*reply);
   return reply;
 }

@@ -138,7 +138,7 @@ class Servers {
   Reply<v1::PingResponse> judge(size_t server, Reply<v1::PingResponse> reply, Instant asked_at);
   // Returns when the server spoke.
   Instant note_time(size_t server, const v1::PingResponse& pod, Instant asked_at);
-  void note_ahead(const v1::PingResponse& pod, Instant told_at);
+  void note_ahead(size_t server, const v1::PingResponse& pod, Instant told_at);
   void learn_servers(const v1::PingResponse& pod);
   Connection& connection(size_t server);
   void keep_connected(size_t server);

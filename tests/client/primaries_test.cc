@@ -118,6 +118,21 @@ TEST_F(PrimariesTest, IsNotCurrentWhileItLagsBehindALogThatIsAheadOfTime) {
   EXPECT_EQ(code(0), grpc::OK);
 }
 
+TEST_F(PrimariesTest, ReckonsNoFurtherThanAServerThatTellsNoTimeSays) {
+  pod_.change([](State& state) {
+    state.time = 1ms;
+    state.ahead = {{0, 2'000'000}, {1, 2'000'000}};
+  });
+  follow();
+  ASSERT_TRUE(eventually([&] { return client_->epoch_ahead(1) != 0; }));
+  pod_.change([](State& state) {
+    state.time = 0ns;
+    state.ahead = {{0, 1'000'000}};
+  });
+  EXPECT_TRUE(comes_to(grpc::OK, 1));
+  EXPECT_EQ(code(0), grpc::UNAVAILABLE);
+}
+
 TEST_F(PrimariesTest, KnowsOfALogThatIsAheadByLessThanItsPingsAreLate) {
   pod_.change([](State& state) {
     state.genesis = clock_now();

@@ -220,6 +220,22 @@ def test_a_log_is_ahead_until_a_ping_shows_that_its_tick_has_come():
     assert clock.epoch_ahead(0) == 0
 
 
+def test_a_log_is_ahead_no_further_than_a_server_that_tells_no_time_says():
+    def ping(age_s, is_in_use=True, **said):
+        uptime_ns = (1000 - age_s) * 10**9
+        clock.note(
+            pb.PingResponse(epoch_ms=200, uptime_ns=uptime_ns, **said), now - age_s, is_in_use
+        )
+
+    clock, now = PodClock(), time.monotonic()
+    ping(600, memories_time_unix_ns=10**9, ahead={0: 9000, 1: 9000})
+    ping(500, is_in_use=False)
+    assert clock.epoch_ahead(1) >= 11_999
+    ping(8, ahead={0: 10_480})
+    assert 10_519 <= clock.epoch_ahead(0) < 11_999
+    assert clock.epoch_ahead(1) == 0
+
+
 def test_late_pings_do_not_hide_a_leap_of_the_pods_time(servers):
     server = servers[0]
     server.genesis_s, server.pings_return_in_s = time.monotonic(), 0.2

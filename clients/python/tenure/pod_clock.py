@@ -36,11 +36,17 @@ class PodClock:
         told_at = self._note_time(pod, asked_at, is_in_use)
         age_s = (pod.memories_time_unix_ns - pod.genesis_unix_ns) / 1e9
         epoch_s = max(pod.epoch_ms, 1) / 1000
+        has_time = pod.memories_time_unix_ns != 0
+        # A server that is not ready tells no time that could end an estimate, so each ping does.
+        ahead = {} if is_in_use and not has_time else self._ahead
         for group, epoch in pod.ahead.items():
-            if epoch > self._ahead.get(group, _Ahead()).epoch:
-                ticks_at = told_at + epoch * epoch_s - age_s
+            known = ahead.get(group, _Ahead())
+            if epoch > known.epoch:
+                lead_s = epoch * epoch_s - age_s
+                ticks_at = told_at + lead_s if has_time else max(known.ticks_at, time.monotonic())
                 # It may go on at full pace, since it may be on time by its own cell's clocks.
-                self._ahead[group] = _Ahead(epoch, told_at, ticks_at, epoch_s)
+                ahead[group] = _Ahead(epoch, told_at, ticks_at, epoch_s)
+        self._ahead = ahead
         for group, lag_ms in pod.behind_ms.items():
             offset_s = pod.memories_time_unix_ns / 1e9 - told_at
             self._lags[group] = _Lag(lag_ms / 1000, told_at + _LAG_LASTS_S, offset_s)
@@ -72,9 +78,9 @@ class PodClock:
         waited less. Release 0.2.0 gives none.
         """
         time_s = pod.memories_time_unix_ns / 1e9
-        if not time_s:
-            return time.monotonic()
         uptime_s = pod.uptime_ns / 1e9 or time_s
+        if not uptime_s:
+            return time.monotonic()
         is_first = pod.server not in self._started_at
         expected_at = self._started_at.setdefault(pod.server, asked_at - uptime_s) + uptime_s
         # A server's first ping may have waited long for its connection.
@@ -82,6 +88,6 @@ class PodClock:
             return asked_at
         told_at = min(max(expected_at, asked_at), time.monotonic())
         self._started_at[pod.server] = told_at - uptime_s
-        if is_in_use or self._offset_s is None:
+        if time_s and (is_in_use or self._offset_s is None):
             self._offset_s, self._time_told_at = time_s - told_at, told_at
         return told_at

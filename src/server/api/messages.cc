@@ -348,7 +348,7 @@ v1::PingResponse ping_response(const v1::PingRequest& request, const pod::Readin
   for (const GroupId group : readiness.near_groups) out.add_near_groups(group.value);
   for (const GroupId group : readiness.rescued_groups) out.add_rescued_groups(group.value);
   for (const auto& [group, epoch] : readiness.ahead) {
-    if (readiness.ready) (*out.mutable_ahead())[group.value] = epoch.value;
+    (*out.mutable_ahead())[group.value] = epoch.value;
   }
   for (const auto& [group, lag] : readiness.behind) {
     (*out.mutable_behind_ms())[group.value] = lag / 1ms;
