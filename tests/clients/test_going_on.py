@@ -37,6 +37,7 @@ class Server(grpc.GenericRpcHandler):
         self.reads = set()
         self.watches = []
         self.listed = []
+        self.map_version = 0
         self.grpc = grpc.server(ThreadPoolExecutor(32), [self])
         self.address = f"127.0.0.1:{self.grpc.add_insecure_port('127.0.0.1:0')}"
         self.grpc.start()
@@ -67,7 +68,7 @@ class Server(grpc.GenericRpcHandler):
         while self.reads and context.is_active():
             time.sleep(0.005)
         pod = {"pod_id": "ours", "timeout_ms": 200, "epoch_ms": 20, "groups": self.groups}
-        pod["rescued_groups"] = self.rescued
+        pod |= {"rescued_groups": self.rescued, "map_version": self.map_version}
         return pb.PingResponse(
             server=self.id, ready=self.ready, near_groups=self.near, servers=self.listed, **pod
         )
@@ -240,6 +241,31 @@ def test_a_hedged_request_goes_beyond_the_standbys(fakes, monkeypatch):
     servers[-1].near = [1]
     with client_at_first(servers[:2]) as client:
         eventually(lambda: client.read([1])[0].value, "a server of that cell has answered")
+
+
+@pytest.mark.parametrize("how", ["removed", "dead"])
+def test_a_server_that_is_gone_is_offered_no_more(fakes, monkeypatch, how):
+    monkeypatch.setattr(tenure.link, "_STANDBYS", 1)
+    present, other = fakes(2)
+    present.listed, other.near = [present.address, other.address], [1]
+    with client_at_first([present]) as client:
+        eventually(lambda: client._link.nearer([1]), "a survey has found the other")
+        if how == "dead":
+            other.grpc.stop(0)
+        else:
+            present.listed, present.map_version = [present.address], 1
+        eventually(lambda: not client._link.any_other(), "it is forgotten")
+
+
+def test_a_hedged_request_that_fails_goes_to_another_server(fakes, monkeypatch):
+    present, failing, sound = fakes(3)
+    present.cut_off_from, failing.turns_away_with = {0}, grpc.StatusCode.UNAVAILABLE
+    with client_at_first([present, failing, sound]) as client:
+        link = client._link
+        eventually(lambda: len(link._answering) == 3, "all have answered")
+        spares = [(each.address, link.visit(each.address)) for each in (failing, sound)]
+        monkeypatch.setattr(link, "spare", lambda _: spares.pop(0))
+        assert client.read([0])[0].value
 
 
 def test_a_hedged_request_goes_to_a_rescuer_that_is_not_ready(fakes):

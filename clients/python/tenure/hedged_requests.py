@@ -9,11 +9,12 @@ import grpc
 
 from . import tenure_pb2 as pb
 from .hedges import hedge_for
-from .link import Link, Stay
+from .link import TRANSPORT_ERRORS, Link, Stay
 
 _PING_EVERY_S = 0.25
 _PING_TIMEOUT_S = 1.0
 _MOST_LENIENCE = 32
+_MOST_TRIES = 3  # For one call, while the servers that it goes to turn out to be gone.
 _MOST_IN_VAIN = 256
 _ONE_MORE_EVERY_S = 0.1
 
@@ -36,22 +37,37 @@ class HedgedRequests:
         hedge = hedge_for(request, first)
         if hedge is None:
             return
-        # At random, since some of the groups may be down for everyone.
-        spare = self._link.spare(random.choice(hedge.shards) if hedge.shards else None)
-        if spare is None or not self._spend(1):
+        for _ in range(_MOST_TRIES):
+            # At random, since some of the groups may be down for everyone.
+            spare = self._link.spare(random.choice(hedge.shards) if hedge.shards else None)
+            if spare is None or not self._spend(1):
+                return
+            address, stay = spare
+            try:
+                second = self._ask(name, hedge.request, type(first), deadline, address, stay)
+            except (grpc.RpcError, ValueError):  # The latter if the client was closed meanwhile.
+                return
+            if second is None:
+                self._link.forget(address)
+                continue
+            helped = hedge.merge(second)
+            if helped > 0:
+                self._spend(-2)
+            if helped * 2 > hedge.entries:
+                self._link.prefer(address)
             return
-        address, stay = spare
+
+    def _ask(
+        self, name: str, request: Any, response: Any, deadline: float, address: str, stay: Stay
+    ) -> Any:
+        """None if the server has failed or is silent."""
         try:
-            with stay.call(name, hedge.request, type(first), deadline - time.monotonic()) as future:
-                if not self._await(future, address, stay):
-                    return
-                helped = hedge.merge(future.result())
-        except (grpc.RpcError, ValueError):  # The latter if the client was closed meanwhile.
-            return
-        if helped > 0:
-            self._spend(-2)
-        if helped * 2 > hedge.entries:
-            self._link.prefer(address)
+            with stay.call(name, request, response, deadline - time.monotonic()) as future:
+                return future.result() if self._await(future, address, stay) else None
+        except grpc.RpcError as error:
+            if error.code() not in TRANSPORT_ERRORS:
+                raise
+            return None
 
     def _await(self, call: grpc.Future, address: str, stay: Stay) -> bool:
         """False if the server falls silent before the call has ended.

@@ -221,6 +221,12 @@ class Link:
                 self._survey()
             return random.choice(near) if near else None
 
+    def forget(self, address: str) -> None:
+        """A call has failed there. It is offered again once it has answered a ping."""
+        with self._changed:
+            if address != self._address:
+                self._answering.pop(address, None)
+
     def prefer(self, address: str) -> None:
         """Moves to that server, if it answers."""
         with self._changed:
@@ -302,17 +308,29 @@ class Link:
             if time.monotonic() >= patrol_at:
                 # Keeps the standbys connected, so that moving needs no handshake.
                 self._ping(self._addresses[next(turns) % min(len(self._addresses), _STANDBYS)])
+                self._check_on_another()
                 patrol_at = time.monotonic() + _PATROL_EVERY_S
                 for _ in self._unsurveyed[:_FIRST_WAVE]:
                     self._ping(self._unsurveyed.pop(), waits_to_connect=True)
         return False
 
+    def _check_on_another(self) -> None:
+        """Servers other than the standbys may have died or been removed since they answered."""
+        with self._changed:
+            others = self._answering.keys() - {self._address, *self._addresses[:_STANDBYS]}
+        for removed in others.difference(self._addresses):
+            self.forget(removed)
+        if listed := others.intersection(self._addresses) - self._pings.keys():
+            self._ping(min(listed, key=self._pinged_at.__getitem__))
+
     def _leave_if_unready(self, address: str) -> None:
         """It is probably cut off, and would sit on its calls until its patience ran out."""
         now = time.monotonic()
-        if self._answering[address].ready or now - self._left_unready_at < _LEAST_BETWEEN_UNREADY_S:
+        with self._changed:
+            ready = [other for other, pod in self._answering.items() if pod.ready]
+        if address in ready or now - self._left_unready_at < _LEAST_BETWEEN_UNREADY_S:
             return
-        if ready := [other for other, pod in self._answering.items() if pod.ready]:
+        if ready:
             self._left_unready_at = now
             self.prefer(random.choice(ready))
         else:

@@ -138,6 +138,7 @@ class _Follower:
                     if self._tries_another(stay, opened_at, stall_s):
                         return
                 elif address and not _is_final(response):
+                    self._link.forget(address)
                     self._detours = {g: at for g, at in self._detours.items() if at != address}
                 elif response:
                     raise response
