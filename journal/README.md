@@ -49,7 +49,7 @@ Worst first. Each says how it showed, its cause, its fix and its test. Those tha
 | One reader harms all | [status-calls-kill-the-leaders](bug-status-calls-kill-the-leaders.md) · [one-read-stalls-every-leader-in-turn](bug-one-read-stalls-every-leader-in-turn.md) · [unread-replies-lock-everyone-out](bug-unread-replies-lock-everyone-out.md) · [cancelled-watches-fill-the-leader](bug-cancelled-watches-fill-the-leader.md) · [future-watches-block-all-new-watches](bug-future-watches-block-all-new-watches.md) · [future-watches-fill-the-fanout-caches](bug-future-watches-fill-the-fanout-caches.md) · [values-ahead-stall-every-successor](bug-values-ahead-stall-every-successor.md) · [large-state-stalls-its-leader](bug-large-state-stalls-its-leader.md) · [excerpt-stalls-its-leader](bug-excerpt-stalls-its-leader.md) · [junk-frames-keep-others-waiting](bug-junk-frames-keep-others-waiting.md) · [modest-crowd-takes-every-reserve](bug-modest-crowd-takes-every-reserve.md) · [readers-bytes-end-others-calls](bug-readers-bytes-end-others-calls.md) · [writers-connections-shut-admins-out](bug-writers-connections-shut-admins-out.md) · [largest-calls-hold-up-the-api](bug-largest-calls-hold-up-the-api.md) · [held-back-bytes-keep-a-modest-call-waiting](bug-held-back-bytes-keep-a-modest-call-waiting.md) · [one-role-fills-a-server](bug-one-role-fills-a-server.md) · [many-connections-keep-a-modest-call-waiting](bug-many-connections-keep-a-modest-call-waiting.md) |
 | Reloads | [reload-of-the-authority-moves-shards](bug-reload-of-the-authority-moves-shards.md) · [reload-takes-an-expired-certificate](bug-reload-takes-an-expired-certificate.md) |
 | A memory that answers, and does not work | [power-cut-and-one-full-disk](bug-power-cut-and-one-full-disk.md) · [power-cut-and-one-hung-disk](bug-power-cut-and-one-hung-disk.md) · [hung-hosts-pile-up-unnoticed](bug-hung-hosts-pile-up-unnoticed.md) · [one-hung-host-stops-takeovers-on-slow-disks](bug-one-hung-host-stops-takeovers-on-slow-disks.md) · [one-hung-spare-bars-recovery](bug-one-hung-spare-bars-recovery.md) · [stuck-disk-silences-its-host](bug-stuck-disk-silences-its-host.md) · [leader-that-cannot-commit-never-gives-way](bug-leader-that-cannot-commit-never-gives-way.md) · [hung-disk-stalls-a-recovery-in-silence](bug-hung-disk-stalls-a-recovery-in-silence.md) · [hung-archive-bars-a-restart](bug-hung-archive-bars-a-restart.md) · [hung-disk-bars-a-stop](bug-hung-disk-bars-a-stop.md) · [hung-disk-holds-calls-for-a-minute](bug-hung-disk-holds-calls-for-a-minute.md) · [leader-counts-on-a-blank-member](bug-leader-counts-on-a-blank-member.md) · [pod-map-on-bad-disks](bug-pod-map-on-bad-disks.md) |
-| History outgrows its room | [refill-outruns-the-archive-and-fills-disks](bug-refill-outruns-the-archive-and-fills-disks.md) · [one-dead-server-fills-the-disks-of-its-cell](bug-one-dead-server-fills-the-disks-of-its-cell.md) · [recovery-fills-every-disk-that-has-an-archive](bug-recovery-fills-every-disk-that-has-an-archive.md) · [recovered-group-needs-its-archive-to-seal](bug-recovered-group-needs-its-archive-to-seal.md) · [restore-ignores-the-archive](bug-restore-ignores-the-archive.md) · [log-ends-at-8-tib](bug-log-ends-at-8-tib.md) · [checkpoint-too-large-stops-the-group](bug-checkpoint-too-large-stops-the-group.md) · [settled-state-outgrows-a-checkpoint](bug-settled-state-outgrows-a-checkpoint.md) · [full-disks-hide-decided-values](bug-full-disks-hide-decided-values.md) · [failing-syncs-stop-reads-of-history](bug-failing-syncs-stop-reads-of-history.md) · [slow-archives-fail-a-read-at-once](bug-slow-archives-fail-a-read-at-once.md) · [full-disks-hide-all-that-a-recovery-kept](bug-full-disks-hide-all-that-a-recovery-kept.md) · [full-disks-hide-a-last-record-without-its-majority](bug-full-disks-hide-a-last-record-without-its-majority.md) · [memory-runs-out-of-spaces](bug-memory-runs-out-of-spaces.md) |
+| History outgrows its room | [refill-outruns-the-archive-and-fills-disks](bug-refill-outruns-the-archive-and-fills-disks.md) · [one-dead-server-fills-the-disks-of-its-cell](bug-one-dead-server-fills-the-disks-of-its-cell.md) · [recovery-fills-every-disk-that-has-an-archive](bug-recovery-fills-every-disk-that-has-an-archive.md) · [recovered-group-needs-its-archive-to-seal](bug-recovered-group-needs-its-archive-to-seal.md) · [restore-ignores-the-archive](bug-restore-ignores-the-archive.md) · [log-ends-at-8-tib](bug-log-ends-at-8-tib.md) · [checkpoint-too-large-stops-the-group](bug-checkpoint-too-large-stops-the-group.md) · [settled-state-outgrows-a-checkpoint](bug-settled-state-outgrows-a-checkpoint.md) · [full-disks-hide-decided-values](bug-full-disks-hide-decided-values.md) · [failing-syncs-stop-reads-of-history](bug-failing-syncs-stop-reads-of-history.md) · [slow-archives-fail-a-read-at-once](bug-slow-archives-fail-a-read-at-once.md) · [full-disks-hide-all-that-a-recovery-kept](bug-full-disks-hide-all-that-a-recovery-kept.md) · [full-disks-hide-a-last-record-without-its-majority](bug-full-disks-hide-a-last-record-without-its-majority.md) · [memory-runs-out-of-spaces](bug-memory-runs-out-of-spaces.md) · [block-daemon-with-many-volumes-hangs-in-silence](bug-block-daemon-with-many-volumes-hangs-in-silence.md) |
 | Waits and work that begin again | [pod-map-with-a-past-is-never-repaired](bug-pod-map-with-a-past-is-never-repaired.md) · [power-cut-while-groups-move](bug-power-cut-while-groups-move.md) · [cold-start-never-ends](bug-cold-start-never-ends.md) · [waits-begin-again-with-each-leader](bug-waits-begin-again-with-each-leader.md) · [process-with-short-stalls-never-takes-over](bug-process-with-short-stalls-never-takes-over.md) · [restart-during-a-fill-leaves-memories-never-whole](bug-restart-during-a-fill-leaves-memories-never-whole.md) · [long-catch-up-begins-again-with-each-leader](bug-long-catch-up-begins-again-with-each-leader.md) · [wait-after-a-recovery-begins-again-with-each-leader](bug-wait-after-a-recovery-begins-again-with-each-leader.md) · [starved-heirs-wait-many-times-over](bug-starved-heirs-wait-many-times-over.md) · [map-stays-in-the-first-cells](bug-map-stays-in-the-first-cells.md) · [map-waits-again-after-a-power-cut](bug-map-waits-again-after-a-power-cut.md) · [pod-map-never-admits-its-heirs](bug-pod-map-never-admits-its-heirs.md) · [many-reboots-cost-sound-disks-their-votes](bug-many-reboots-cost-sound-disks-their-votes.md) · [waits-begin-again-when-every-process-restarts](bug-waits-begin-again-when-every-process-restarts.md) · [map-keeps-a-dead-memory-while-its-reconcilers-restart](bug-map-keeps-a-dead-memory-while-its-reconcilers-restart.md) · [removal-waits-again-with-each-leader](bug-removal-waits-again-with-each-leader.md) |
 | Clocks, and measures that go stale | [suspended-machine-is-never-heard-again](bug-suspended-machine-is-never-heard-again.md) · [one-slow-clock-stops-moves-and-tables](bug-one-slow-clock-stops-moves-and-tables.md) · [running-watches-crawl-through-a-leap](bug-running-watches-crawl-through-a-leap.md) · [one-slow-read-stretches-timeouts-for-good](bug-one-slow-read-stretches-timeouts-for-good.md) · [old-beat-revives-a-dead-server](bug-old-beat-revives-a-dead-server.md) · [start-under-a-fast-clock-doubles-the-failover](bug-start-under-a-fast-clock-doubles-the-failover.md) · [dead-slow-disk-puts-calls-off](bug-dead-slow-disk-puts-calls-off.md) · [watch-remembers-old-ticks](bug-watch-remembers-old-ticks.md) · [second-recovery-blames-the-clocks](bug-second-recovery-blames-the-clocks.md) · [short-stall-makes-a-call-miss-its-deadline](bug-short-stall-makes-a-call-miss-its-deadline.md) · [call-waits-to-the-last-for-a-tick-beyond-its-deadline](bug-call-waits-to-the-last-for-a-tick-beyond-its-deadline.md) · [table-on-a-queued-link-passes-for-current](bug-table-on-a-queued-link-passes-for-current.md) · [coming-epoch-is-refused-beside-a-log-that-is-ahead](bug-coming-epoch-is-refused-beside-a-log-that-is-ahead.md) · [coming-epoch-is-one-that-a-recovery-gave-up](bug-coming-epoch-is-one-that-a-recovery-gave-up.md) · [coming-epoch-is-refused-under-the-last-release](bug-coming-epoch-is-refused-under-the-last-release.md) · [proposal-at-the-furthest-epoch-is-unavailable](bug-proposal-at-the-furthest-epoch-is-unavailable.md) · [proposal-made-after-a-stall-gives-up-before-its-tick](bug-proposal-made-after-a-stall-gives-up-before-its-tick.md) · [server-in-a-small-cell-goes-by-its-own-clock](bug-server-in-a-small-cell-goes-by-its-own-clock.md) · [client-goes-by-the-clocks-of-its-servers-cell](bug-client-goes-by-the-clocks-of-its-servers-cell.md) · [table-passes-for-current-in-a-cell-that-is-behind](bug-table-passes-for-current-in-a-cell-that-is-behind.md) · [table-at-an-unready-server-says-stalled](bug-table-at-an-unready-server-says-stalled.md) · [one-fast-clock-prolongs-a-recovery](bug-one-fast-clock-prolongs-a-recovery.md) · [doctor-judges-a-group-by-another-cells-time](bug-doctor-judges-a-group-by-another-cells-time.md) · [table-behind-caches-stalls-in-a-cell-that-is-ahead](bug-table-behind-caches-stalls-in-a-cell-that-is-ahead.md) |
 | Nobody checks that a rescue worked | [new-leader-that-cannot-commit-keeps-old-mates-out](bug-new-leader-that-cannot-commit-keeps-old-mates-out.md) · [dead-cell-waits-for-a-rescuer-that-cannot-reach-it](bug-dead-cell-waits-for-a-rescuer-that-cannot-reach-it.md) · [verdicts-of-a-cut-leader-reach-nobody](bug-verdicts-of-a-cut-leader-reach-nobody.md) · [crash-loop-keeps-the-rescuer-out](bug-crash-loop-keeps-the-rescuer-out.md) · [dead-server-in-a-dark-cell-keeps-its-shards](bug-dead-server-in-a-dark-cell-keeps-its-shards.md) · [leader-that-takes-no-connection-is-never-bypassed](bug-leader-that-takes-no-connection-is-never-bypassed.md) · [stuck-leader-keeps-outsiders-away](bug-stuck-leader-keeps-outsiders-away.md) · [back-off-outlives-its-rescue](bug-back-off-outlives-its-rescue.md) · [stale-route-waits-for-gossip](bug-stale-route-waits-for-gossip.md) · [cell-that-takes-no-connection-is-never-bypassed](bug-cell-that-takes-no-connection-is-never-bypassed.md) · [second-visitor-is-crowded-out](bug-second-visitor-is-crowded-out.md) · [stand-in-keeps-the-place-of-a-cell-that-returns](bug-stand-in-keeps-the-place-of-a-cell-that-returns.md) · [stand-in-gives-way-for-ever](bug-stand-in-gives-way-for-ever.md) · [python-keep-alive-hangs-after-a-reset](bug-python-keep-alive-hangs-after-a-reset.md) · [python-hedges-go-to-servers-that-are-gone](bug-python-hedges-go-to-servers-that-are-gone.md) |

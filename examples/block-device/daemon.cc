@@ -1,6 +1,7 @@
 // block-daemon CONFIG SERVER FOLDER: one server's storage. It keeps its copies in FOLDER, and is
 // the primary of those volumes for which the pod names it. Any signal may end it at any moment.
 #include <spdlog/spdlog.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 #include <tenure/client.h>
 #include <tenure/keep_alive.h>
@@ -27,17 +28,29 @@ using tenure::client::KeepAlive;
 using tenure::client::Primaries;
 
 constexpr auto kTendPause = 100ms;
-constexpr int kMostConnections = 1000;  // Each has a thread.
+// Each connection has a thread. A failover may bring those of a volume's primary and of all its
+// gateways to any one of its homes.
+constexpr int kConnectionsPerCopy = 64;
+constexpr int kSpareConnections = 1000;
+constexpr auto kComplaintPause = 10s;
 // A handshake ends after this long, or once this many newer connections have come. So strangers
 // cannot hold all the places.
 constexpr auto kLongestHandshake = 2s;
-constexpr uint64_t kMostHandshakes = kMostConnections / 2;
+constexpr uint64_t kMostHandshakes = kSpareConnections / 2;
 constexpr int kHandshakeLookMs = 100;  // Seldom, or their threads would take all the cores.
 
 // With no destructors, since other threads may be at work.
 [[noreturn]] void exit_with(const std::string& why) {
   fmt::print(stderr, "block-daemon: {}\n", why);
   std::_Exit(2);
+}
+
+// The usual limit is 1,024.
+void allow_most_files() {
+  rlimit files{};
+  getrlimit(RLIMIT_NOFILE, &files);
+  files.rlim_cur = files.rlim_max;
+  setrlimit(RLIMIT_NOFILE, &files);
 }
 
 int bind_to(const sockaddr_in& address) {
@@ -78,11 +91,12 @@ class Daemon {
     for (const Volume& volume : config.volumes) {
       if (std::ranges::count(volume.homes, server) == 0) continue;
       copies_.try_emplace(volume.id, volume, folder / fmt::format("volume-{}", volume.id));
+      room_.release(kConnectionsPerCopy);
     }
   }
 
   [[noreturn]] void run() {
-    if (listen(listener_, kMostConnections) < 0) throw std::runtime_error("cannot listen");
+    if (listen(listener_, kSpareConnections) < 0) throw std::runtime_error("cannot listen");
     // The copies need no pod, and other primaries may be waiting for them.
     std::thread(&Daemon::accept_connections, this).detach();
     table_ = follow_own_shards(*pod_, server_);
@@ -104,15 +118,31 @@ class Daemon {
 
  private:
   [[noreturn]] void accept_connections() {
-    while (true) {
-      room_.acquire();
-      const int socket = accept4(listener_, nullptr, nullptr, SOCK_CLOEXEC);
-      if (socket < 0) std::this_thread::sleep_for(kTendPause);
-      std::thread([this, socket, id = ++connections_] {
-        converse(Connection::accepted(socket, config_.key_of(server_)), id);
+    for (std::chrono::steady_clock::time_point complain_at;;) {
+      while (!room_.try_acquire_for(kComplaintPause)) {
+        spdlog::warn("all places for connections are taken: attach volumes to fewer gateways");
+      }
+      try {
+        accept_one();
+      } catch (const std::system_error& error) {
         room_.release();
-      }).detach();
+        if (const auto now = std::chrono::steady_clock::now(); now >= complain_at) {
+          spdlog::warn("cannot take a connection: {}. Allow more files and threads", error.what());
+          complain_at = now + kComplaintPause;
+        }
+        std::this_thread::sleep_for(kTendPause);
+      }
     }
+  }
+
+  void accept_one() {
+    const int socket = accept4(listener_, nullptr, nullptr, SOCK_CLOEXEC);
+    if (socket < 0) throw std::system_error(errno, std::generic_category());
+    auto connection = Connection::accepted(socket, config_.key_of(server_));
+    std::thread([this, connection = std::move(connection), id = ++connections_]() mutable {
+      converse(std::move(connection), id);
+      room_.release();
+    }).detach();
   }
 
   void converse(Connection connection, uint64_t id) {
@@ -164,7 +194,7 @@ class Daemon {
   std::map<uint32_t, Primary> primaries_;
   std::atomic<bool> has_primaries_ = false;
   std::atomic<uint64_t> connections_ = 0;  // That it has accepted so far.
-  std::counting_semaphore<> room_{kMostConnections};
+  std::counting_semaphore<> room_{kSpareConnections};
 };
 
 }  // namespace
@@ -177,6 +207,7 @@ int main(int argc, char** argv) try {
   if (server >= std::min(config.daemons.size(), config.pod.servers.size())) {
     throw std::runtime_error("both the pod and `daemons` must have that server");
   }
+  block::allow_most_files();
   std::filesystem::create_directories(argv[3]);
   block::Daemon(config, server, argv[3]).run();
 } catch (const std::exception& error) {

@@ -38,7 +38,16 @@ class Export {
   uint64_t bytes() const { return volume_.bytes; }
 
   // A client has attached, which may have written through another gateway.
-  void attach() { is_writer_ = false; }
+  void attach() {
+    ++clients_;
+    is_writer_ = false;
+  }
+
+  // A connection holds a place at its daemon. If the lock is taken, a new client has come.
+  void detach() {
+    if (--clients_ > 0) return;
+    if (const std::unique_lock lock(mutex_, std::try_to_lock); lock) connection_ = {};
+  }
 
   // These two wait for as long as the volume has no primary. Empty or false: nbdkit has been told
   // what is wrong.
@@ -127,6 +136,7 @@ class Export {
   const Config& config_;
   const Volume& volume_;
   const Primaries& table_;
+  std::atomic<int> clients_ = 0;
   std::mutex mutex_;
   int32_t named_ = -1;  // By the table, at the last try.
   int32_t server_ = -1;
@@ -213,6 +223,7 @@ nbdkit_plugin describe() {
   plugin.after_fork = after_fork;
   plugin.cleanup = [] { gateway.reset(); };
   plugin.open = open_export;
+  plugin.close = [](void* handle) { static_cast<Export*>(handle)->detach(); };
   plugin.get_size = [](void* handle) -> int64_t { return static_cast<Export*>(handle)->bytes(); };
   plugin.pread = read_bytes;
   plugin.pwrite = write_bytes;

@@ -11,6 +11,7 @@ import subprocess
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import nbd
 import pytest
@@ -441,6 +442,37 @@ def test_strangers_who_say_nothing_make_room_for_newcomers(rig, register):
     flooding.result()
     for stranger in strangers:
         stranger.close()
+
+
+def test_a_daemon_has_room_for_the_gateways_of_all_its_volumes(make_pod, tmp_path):
+    volumes, gateways = 24, 50
+    resource.setrlimit(resource.RLIMIT_NOFILE, (resource.getrlimit(resource.RLIMIT_NOFILE)[1],) * 2)
+    pod = make_pod(keepalive=True, timeout_ms=TIMEOUT_MS, shards=volumes)
+    rig = Rig(pod, tmp_path, [[0]] * volumes)
+    with contextlib.ExitStack() as at_the_end:
+        at_the_end.callback(rig.stop)
+        rig.start_daemon()
+        eventually(lambda: rig.ask(0, VOLUME)[0] == DONE, "it serves")
+        for _ in range(volumes * gateways):
+            at_the_end.enter_context(rig.dial(0))
+        eventually(lambda: rig.ask(0, VOLUME)[0] == DONE, "it serves one more")
+
+
+def test_a_gateway_keeps_no_connection_for_a_volume_without_clients(rig):
+    def to_daemons():
+        files = set()
+        for file in Path(f"/proc/{rig.gateways[0].pid}/fd").iterdir():
+            with contextlib.suppress(FileNotFoundError):
+                files.add(str(file.readlink()))
+        rows = map(str.split, Path("/proc/net/tcp").read_text().splitlines())
+        return {f"socket:[{row[9]}]" for row in rows if row[2].endswith(f":{PORT:04X}")} & files
+
+    client = nbd.NBD()
+    client.connect_uri(rig.uris[VOLUME])
+    client.pread(512, 0)
+    eventually(to_daemons, "it has a connection")
+    client.shutdown()
+    eventually(lambda: not to_daemons(), "it has hung up")
 
 
 def test_a_secret_of_its_own_takes_the_place_of_the_pods_token(make_pod, tmp_path):
