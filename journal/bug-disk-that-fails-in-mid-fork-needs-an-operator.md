@@ -5,7 +5,7 @@
 **Cause.** A fork needs every memory that has given its grant and still answers.
 
 **Fix.** The process that forked waits 16 s, while status [names the memory](bug-hung-disk-stalls-a-recovery-in-silence.md). Then it replaces its fork under a higher ballot, as a second `tenure recover` would.
-The failed disks count as silent, so they must be too few to be a majority, and `spec/fork.pml` holds as it is. The operator's consent passes only to a fork that finds the first one the newest record, and keeps all of it.
+The failed disks count as silent, so they must be too few to be a majority, and `spec/fork.pml` holds as it is. The operator's consent passes only to a fork that finds the first one the newest record, and keeps all of it, [earlier history too](bug-second-fork-loses-more-than-was-confirmed.md).
 
 To count the first fork decided without that disk would be quicker. But its head names the disk, so a takeover would judge it by another rule than its leader had.
 Another process does not replace the fork unasked: it has no operator's word, and has checked neither the clocks nor the map. So if the first one dies too, the host must still be stopped.

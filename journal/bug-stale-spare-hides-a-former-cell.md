@@ -6,7 +6,7 @@
 
 **Cause.** A record in the present cell was taken to be from after the last move.
 
-**Fix.** Only a log that names the present version of the pod map shows that.
+**Fix.** Only a log that names the present version of the pod map shows that. The preview checks it. The recovery need not, since it keeps no less than the preview read.
 
 **Cost.** If the map has changed since the survivors' logs end, or is of format 1, which no log names, any cell that is off bars the recovery until `--without-unreadable`.
 

@@ -17,6 +17,12 @@ bool makes_quorums(const Record& record, const Trust& trust, auto voter_for) {
          trust.is_quorum(record.after, voter_for, record.starts_branch());
 }
 
+std::vector<Marks> with_all_after(uint64_t mark, std::vector<Marks> marks) {
+  if (marks.empty() || marks.back().last < mark) marks.push_back({.first = mark + 1});
+  marks.back().last = kAllMarks.last;
+  return marks;
+}
+
 }  // namespace
 
 // A recovery has rules of its own.
@@ -143,11 +149,27 @@ std::string Leader::explain_wait_for(const std::vector<ServerId>& disks) const {
   return fmt::format(
       "its recovery waits for the disk of memory {}. If that hangs, stop its memory host, and run "
       "`tenure recover` again{}",
-      fmt::join(disks, ", "), can_fork_without(disks) ? ". Or wait: it will go on without it" : "");
+      fmt::join(disks, ", "),
+      can_fork_without(disks) ? ". Or wait: it will go on without it, unless that loses more" : "");
+}
+
+// For one that can only read since the newest record is a fork, which needs even those.
+std::vector<ServerId> Leader::few_disks_failing_fork() const {
+  if (!plan_.newest || !plan_.newest->starts_branch()) return {};
+  const auto works = [&](const Member& member) {
+    return !environment_.last_info(member.memory).disk_failing;
+  };
+  if (!majority(plan_.newest->after, works)) return {};
+  std::vector<ServerId> disks;
+  for (const Member& member : members_of(*plan_.newest)) {
+    if (!works(member)) disks.push_back(member.memory);
+  }
+  return disks;
 }
 
 std::string Leader::explain_stalled_fork() const {
-  const std::vector<ServerId> late = late_for_fork();
+  std::vector<ServerId> late = late_for_fork();
+  if (late.empty() && phase_ == Phase::kReading) late = few_disks_failing_fork();
   return late.empty() ? std::string() : explain_wait_for(late);
 }
 
@@ -160,11 +182,15 @@ std::optional<TakeoverPlan> Leader::plan_to_fork_again() const {
   plan.ballot = make_ballot(round_of(ballot()) + 1, settings.self);
   std::erase_if(plan.memories, [&](ServerId memory) { return std::ranges::count(late, memory); });
   // The operator's consent passes only to a fork that finds this one the newest record, and keeps
-  // all of it. What the failed disks hold has been read for this one, and they may yet come back.
+  // all of it. What the failed disks hold since the last checkpoint has been read for this one, but
+  // they may have the only copy of what came before.
   const Record& fork = log_.newest;
-  plan.consent = {
-      .shown = Preview{settings.group, checksum_in(fork.entry), members_, ballot(), fork.position},
-      .without_unreadable = true};
+  Preview shown{settings.group, checksum_in(fork.entry), members_, ballot(), fork.position};
+  if (plan_.consent.shown) {
+    const uint64_t last_checkpoint = log_.index.empty() ? 0 : log_.index.back().mark;
+    shown.also_lost = with_all_after(last_checkpoint, plan_.consent.shown->also_lost);
+  }
+  plan.consent = {.shown = std::move(shown), .without_unreadable = true};
   return plan;
 }
 

@@ -111,6 +111,7 @@ class Leader {
   std::optional<Incarnation> worker_for(const Member& member) const;
   std::vector<ServerId> late_for_fork() const;
   std::vector<ServerId> disks_that_hold_up_fork(const Verdict& verdict) const;
+  std::vector<ServerId> few_disks_failing_fork() const;
   std::string explain_wait_for(const std::vector<ServerId>& disks) const;
   bool can_fork_without(const std::vector<ServerId>& late) const;
 

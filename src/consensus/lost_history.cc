@@ -63,11 +63,8 @@ class LostHistory : public std::enable_shared_from_this<LostHistory> {
 
   Ranges claims_of(const Finding& finding) const {
     if (!finding.newest) return {};
-    const Record& record = finding.newest->record;
-    Position end = std::min(claims_count_below_, end_of(finding, record.position));
-    const auto [its, ours] = std::ranges::mismatch(record.forks, log_.forks);
-    if (its != record.forks.end()) end = std::min(end, its->position);
-    if (ours != log_.forks.end()) end = std::min(end, ours->position);
+    const Position end =
+        std::min(claims_count_below_, end_of(finding, end_on_branch(finding.newest->record, log_)));
     return without({{Position(0), end}}, finding.newest->gap);
   }
 

@@ -146,6 +146,14 @@ bool are_within(const std::vector<Marks>& inner, const std::vector<Marks>& outer
   });
 }
 
+Position end_on_branch(const Record& record, const LogId& log) {
+  Position end = record.position;
+  const auto [its, ours] = std::ranges::mismatch(record.forks, log.forks);
+  if (its != record.forks.end()) end = std::min(end, its->position);
+  if (ours != log.forks.end()) end = std::min(end, ours->position);
+  return end;
+}
+
 bool outranks(const Accepted& a, const Accepted& b) {
   // Positions on two branches say nothing of each other. Nor need the younger branch win: its
   // recovery may have been interrupted, and the old log may have gone on since.

@@ -147,6 +147,9 @@ struct Accepted {
   std::vector<Reach> earlier;  // Ballots under which a member that lags may hold a record.
 };
 
+// How far the log before this record is that log too.
+Position end_on_branch(const Record& record, const LogId& log);
+
 // Which of two accepted records a new leader must prefer.
 bool outranks(const Accepted& a, const Accepted& b);
 

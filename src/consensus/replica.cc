@@ -19,6 +19,8 @@ Range hull(Range a, Range b) {
   return {std::min(a.from, b.from), std::max(a.to, b.to)};
 }
 
+Range overlap(Range a, Range b) { return {std::max(a.from, b.from), std::min(a.to, b.to)}; }
+
 // As many whole entries as fit in one write, and at least one.
 ByteView first_entries(ByteView entries) {
   uint64_t size = claimed_entry_size(entries);
@@ -28,6 +30,13 @@ ByteView first_entries(ByteView entries) {
     size = more;
   }
   return entries.substr(0, size);
+}
+
+// How far this record, of another branch, speaks for that log too.
+Position shared_with(const Log& log, const Record& record) {
+  Position end = end_on_branch(record, log.id);
+  for (const Run& run : log.salvaged) end = std::min(end, run.position);
+  return end;
 }
 
 }  // namespace
@@ -69,14 +78,17 @@ void Replica::feed(const Log& log, bool may_skip) {
 void Replica::find_place(const Log& log) {
   const std::optional<Accepted>& own = finding_->newest;
   if (!own || !finding_->descends_from(own->written_for) || own->record.forks != log.id.forks) {
-    gap_ = {Position(0), log.tail_start};
+    gap_ = unclaimed_ = {Position(0), log.tail_start};
+    if (own && finding_->descends_from(own->written_for)) {
+      unclaimed_ = hull(own->gap, {shared_with(log, own->record), log.tail_start});
+    }
     log_end_ = log.tail_start;
     unsaved_ = own && own->record.end() <= log.tail_start;
     for (const Run& run : log.salvaged) write_run(run);
     return;
   }
   // Its own last record may be a loser, so the log goes on from where that record starts.
-  gap_ = own->gap;
+  gap_ = unclaimed_ = own->gap;
   log_end_ = std::min(own->record.position, log.newest.position);
   // Unless the newest record names it. Then it may even be the last sound copy.
   if (log.newest.names(own->record) ||
@@ -154,7 +166,7 @@ void Replica::write_record(const Log& log) {
   // A memory gets each record once, and only after every entry before it.
   TENURE_CHECK(posted_ < position && log_end_ == position);
   posted_ = position;
-  const Range lacking = hull(gap_, given_up_);
+  const Range lacking = hull(overlap(gap_, unclaimed_), given_up_);
   // Whoever reads the buffer takes it for damaged otherwise.
   TENURE_CHECK(lacking.to <= position && log.newest.checkpoint <= position);
   write(
@@ -192,7 +204,10 @@ bool Replica::confirm(uint64_t round) {
   return true;
 }
 
-void Replica::widen_gap(Range range) { gap_ = hull(gap_, range); }
+void Replica::widen_gap(Range range) {
+  gap_ = hull(gap_, range);
+  unclaimed_ = hull(unclaimed_, range);
+}
 
 void Replica::give_up_until(Position end, bool awaits_member) {
   given_up_ = hull(given_up_, {gap_.from, end});

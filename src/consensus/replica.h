@@ -76,6 +76,9 @@ class Replica {
   std::optional<Position> log_end_;  // Like the next two, once all that is posted has landed.
   std::optional<Position> posted_;
   Range gap_;
+  // After a fork all history is copied again, but its records go on claiming what it had before.
+  // They confess to the gap only within this.
+  Range unclaimed_;
   Range given_up_;
   ScrubProgress scrubbed_;
   bool awaits_member_ = false;  // One that is away may have some of that.

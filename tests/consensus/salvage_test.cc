@@ -647,6 +647,14 @@ class LostHistory : public Holes {
     ASSERT_TRUE(a.append("after"));
     lose_all_but_memory_2();
   }
+  void recover_without_copying() {
+    for (const uint32_t id : {0, 1, 2}) {
+      cell.store(id).set_short_of_room(true);
+      cell.refresh_info(id);
+    }
+    ASSERT_TRUE(recover_at(b, 50));
+    ASSERT_FALSE(b.leader->is_filled());
+  }
   uint64_t mark_at(size_t checkpoint) {
     const Position at = checkpoints[checkpoint];
     return index_in(at, cell.store(2).view(kSpace, Region::kLog).substr(at.value))->back().mark;
@@ -732,6 +740,32 @@ TEST_F(LostHistory, BindsTheRecovery) {
   ASSERT_FALSE(recover_at(b, 50, {before}));
   EXPECT_THAT(b.leader->ending()->reason, HasSubstr("no longer the one that was shown"));
   EXPECT_TRUE(recover_at(b, 60, {preview()}));
+}
+
+TEST_F(LostHistory, IsNoneThatTheSurvivorOfAnEarlierRecoveryStillHas) {
+  write_checkpoints(150, kLong);
+  lose_all_but_memory_2();
+  recover_without_copying();
+  lose_all_but_memory_2();
+  EXPECT_THAT(shown(), testing::IsEmpty());
+}
+
+TEST_F(LostHistory, IsStillWhatThatSurvivorHadMissed) {
+  write_checkpoints(60, kLong);
+  leave_only_memory_2(100, kLong, /*is_blank=*/false);
+  const std::vector<Marks> first = shown();
+  recover_without_copying();
+  lose_all_but_memory_2();
+  EXPECT_EQ(shown(), first);
+}
+
+TEST_F(LostHistory, IsAllIfThatSurvivorIsLostToo) {
+  write_checkpoints(150, kLong);
+  lose_all_but_memory_2();
+  recover_without_copying();
+  b.leader.reset();
+  for (const uint32_t id : {1, 2}) cell.wipe(id);
+  EXPECT_TRUE(are_within({{1, 149}}, shown()));
 }
 
 using DISABLED_OldRot = LostHistory;

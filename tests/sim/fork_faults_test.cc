@@ -17,8 +17,9 @@ class BadSpareInRecovery : public testing::Test {
     return plan;
   }
 
-  BadSpareInRecovery() {
-    scheduler.run_for(1s);
+  explicit BadSpareInRecovery(Plan given = plan(), Duration age = 1s)
+      : simulation(std::move(given)) {
+    scheduler.run_for(age);
     const std::vector<ServerId> members = simulation.harness.layout.first_memories(GroupId(0));
     while (std::ranges::count(members, spare)) ++spare;
     for (const ServerId id : std::span(members).first(3)) pod.memory(id).die(Death::kKilled);
@@ -65,7 +66,7 @@ class BadSpareInRecovery : public testing::Test {
     if (const auto& failure = simulation.harness.failure()) FAIL() << failure->detail;
   }
 
-  Simulation simulation{plan()};
+  Simulation simulation;
   Scheduler& scheduler = simulation.harness.scheduler;
   Pod& pod = simulation.pod;
   ServerId spare;
@@ -198,6 +199,48 @@ TEST_F(BadSpareInMidFork, IsWaitedForIfThreeFail) {
   EXPECT_TRUE(status_of(simulation, 1s).groups.at(0).needs_recovery);
   for (const ServerId id : failing) pod.memory(id).set_disk(memory::Access::kDone);
   scheduler.run_for(5s);
+}
+
+// Its log has many checkpoints, and two survivors.
+class BadMemberInMidFork : public BadSpareInRecovery {
+ protected:
+  static Plan plan_with_history() {
+    Plan given = plan();
+    given.tuning.checkpoint_bytes = 64;
+    return given;
+  }
+  BadMemberInMidFork() : BadSpareInRecovery(plan_with_history(), 8s) {}
+
+  const std::vector<ServerId> members = simulation.harness.layout.first_memories(GroupId(0));
+};
+
+TEST_F(BadMemberInMidFork, IsDoneWithoutIfAnotherHasTheHistory) {
+  at_first_write([&] { pod.memory(members[4]).slow_disk(1h); });
+  recover();
+  scheduler.run_for(30s);
+}
+
+TEST_F(BadMemberInMidFork, IsWaitedForIfMoreWouldBeLostThanWasConfirmed) {
+  pod.memory(members[3]).rot({{}, memory::Region::kLog, 300});
+  at_first_write([&] {
+    pod.memory(members[4]).set_disk(memory::Access::kFailed);
+    pod.memory(members[4]).set_unreadable(true);
+  });
+  recover();
+  scheduler.run_for(40s);
+  const pod::GroupStatus stalled = status_of(simulation, 1s).groups.at(0);
+  EXPECT_TRUE(stalled.needs_recovery);
+  EXPECT_THAT(stalled.trouble, HasSubstr(fmt::format("disk of memory {}", members[4])));
+
+  pod.memory(members[4]).die(Death::kKilled);
+  scheduler.run_for(1s);
+  pod::Recovery answer;
+  pod.processes.back().call([&](pod::Node& node) {
+    std::ignore = node.recover({.confirmed = true}, [&](auto given) { answer = std::move(given); });
+  });
+  scheduler.run_for(6s);
+  EXPECT_TRUE(answer.done) << answer.detail;
+  EXPECT_EQ(answer.also_lost.size(), 1U);
 }
 
 }  // namespace

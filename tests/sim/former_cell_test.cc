@@ -148,6 +148,25 @@ TEST_F(StaleSpare, DoesNotLiftTheBarOfAFormerCellThatIsOff) {
   EXPECT_EQ(recovery.unreadable, ids(5, 7)) << recovery.detail;
 }
 
+// The preview has read that cell, and the recovery is held to it.
+TEST_F(StaleSpare, NorOfOneThatGoesOffAsTheRecoveryBegins) {
+  run_for(1s);
+  bool has_begun = false;
+  pod().hooks.posting = [&, checks = pod().hooks.posting](ServerId from, ServerId to,
+                                                          const memory::Request& request) {
+    for (const memory::Op& op : request.ops) {
+      const auto* grant = std::get_if<memory::Grant>(&op.verb);
+      if (!grant || grant->space.value != moved_.value || std::exchange(has_begun, true)) continue;
+      for (const ServerId id : ids(0, 7)) pod().memory(id).die(Death::kKilled);
+    }
+    checks(from, to, request);
+  };
+  const pod::Recovery recovery = recover();
+  ASSERT_TRUE(has_begun) << recovery.detail;
+  EXPECT_FALSE(recovery.done);
+  EXPECT_EQ(simulation_->auditor.lost_through(moved_), Epoch());
+}
+
 TEST_F(FormerCell, BarsNoRecoveryWhileItIsOffIfTheCellHasARecentLog) {
   ASSERT_EQ(decide(0, pod::Upgrade{}).verdict, kDecided);
   run_for(2s);
