@@ -8,6 +8,6 @@
 
 **Fix.** A former memory is awaited as a member is (`awaited_former`). A leader asks the other cells as soon as most members lack history. Removed servers count as unheard, so the last one of a cell is awaited too. A running memory that is being copied from cannot be replaced.
 
-**Cost.** A removal or a move may wait `replace_after_ms` for a cell that is gone, and as long again after a change of leader. A longer silence still gives up what only that cell has, or the dead could never be removed. A group's status has a new field.
+**Cost.** A removal or a move may wait `replace_after_ms` for a cell that is gone, and as long again after a change of leader. [A longer silence](bug-long-silence-ends-a-removal-that-loses-history.md) gives up what only that cell has if it was down when it was removed, or the dead could never be. A group's status has a new field.
 
 **Test.** `SilentFormerCell.*`, `ChangesTest.NoRunningServerIsReplacedWhileAGroupCopiesFromIt`.

@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/clock.h"
+#include "cli/remote/diagnosis.h"
 #include "cli/remote/known_map.h"
 #include "cli/remote/output.h"
 #include "cli/remote/text.h"
@@ -39,7 +40,8 @@ std::string what_holds_removals(const v1::StatusResponse& status) {
         "undrain` calls their removal off",
         group.stranded_shard());
   }
-  return {};
+  const std::optional<Finding> held = find_removal_held_by_history(status);
+  return held ? fmt::format("{}. {}", held->what, held->remedy) : std::string();
 }
 
 Command::Run Changing::define(CLI::App& command,

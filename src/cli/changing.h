@@ -6,7 +6,7 @@
 
 namespace tenure::cli {
 
-// Empty if no shard does.
+// Empty if no shard or group does.
 std::string what_holds_removals(const v1::StatusResponse& status);
 
 // One run of such a command. Each step yields an error that is fit to print.

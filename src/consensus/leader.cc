@@ -272,6 +272,13 @@ bool Leader::is_filled() const {
   });
 }
 
+bool Leader::has_lost_history() const {
+  return std::ranges::any_of(members_, [&](const Member& member) {
+    const Replica* replica = tracker_.voter(member);
+    return replica && replica->has_given_up_any();
+  });
+}
+
 std::vector<ServerId> Leader::departing() const {
   const Settings& settings = environment_.settings();
   std::vector<ServerId> memories;

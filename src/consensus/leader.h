@@ -87,6 +87,8 @@ class Leader {
   bool needs_old_members() const;
   // Whether most members have all the history that is left. After a recovery they may not.
   bool is_filled() const;
+  // Whether some member goes without history that it has looked for in vain.
+  bool has_lost_history() const;
 
  private:
   enum class Phase { kTaking, kLoading, kRewriting, kLeading, kReading, kEnded };

@@ -28,6 +28,7 @@ class Replica {
   Range gap() const { return gap_; }
   // It has all that the memories in reach can give; and nor is one that is away waited for.
   bool has_all_in_reach() const { return accepted_ && gap_.empty(); }
+  bool has_given_up_any() const { return !given_up_.empty(); }
   bool lacks_nothing_known() const { return has_all_in_reach() && !awaits_member_; }
   // And it can read that, and all that its host has found to be gone has been taken into account.
   bool whole() const {

@@ -88,9 +88,11 @@ struct PodMap {
   std::vector<Successor> successors;
   // A removal is at its last step, so no set may come to rely on servers that are leaving.
   bool removal_ends = false;
+  // Those whose memories were up when they were told to leave. Nobody has given their disks up.
+  std::vector<ServerId> leaving_alive;
   friend bool operator==(const PodMap&, const PodMap&) = default;
   TENURE_FIELDS(version, shards, servers, groups, map_replicas, candidates, format, stamps, swaps,
-                successors, removal_ends)
+                successors, removal_ends, leaving_alive)
 
   bool may_belong_to(PodId pod) const { return stamps.empty() || stamps.pod == pod; }
   Standing standing_of(ServerId server) const { return servers[server.value].standing; }

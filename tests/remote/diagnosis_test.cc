@@ -43,6 +43,14 @@ TEST(Diagnosis, NamesTheServerThatAMoveWaitsFor) {
   EXPECT_THAT(diagnose(status).at(0).remedy, HasSubstr("`tenure server remove 9`"));
 }
 
+TEST(Diagnosis, SaysWhyARemovalWaitsForAServerThatIsDown) {
+  v1::StatusResponse status = pod(1);
+  status.mutable_groups(0)->add_holds_removal_of(1);
+  EXPECT_FALSE(find_removal_held_by_history(status));
+  status.mutable_groups(0)->add_holds_removal_of(0);
+  EXPECT_THAT(find_removal_held_by_history(status).value().remedy, HasSubstr("undrain 0`"));
+}
+
 TEST(Diagnosis, NamesAClockThatIsWrong) {
   v1::StatusResponse status = pod(0);
   status.mutable_servers(3)->set_memory_skew_ms(-4000);

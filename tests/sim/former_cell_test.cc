@@ -35,9 +35,10 @@ class FormerCell : public PodMap {
     EXPECT_TRUE(run_until([&] { return answer->has_value(); }));
     return answer->value_or(Answer{});
   }
-  pod::Recovery recover() {
+  pod::Recovery recover() { return recover(moved_); }
+  pod::Recovery recover(GroupId group) {
     return await<pod::Recovery>([&](pod::Node& node, auto done) {
-      return node.recover({moved_, true}, done);
+      return node.recover({group, true}, done);
     });
   }
   bool can_read(Epoch epoch) {
@@ -234,6 +235,50 @@ TEST_F(SilentFormerCellOfLongAgo, LeavesNoEpochUnavailableOnceItIsCopied) {
   for (Epoch epoch(1); epoch <= before_move_; ++epoch) can_read(epoch);
   come_back();
   expect_all_from_before_move();
+}
+
+// The group has been recovered, and has yet to copy an epoch that only three servers have. Those
+// are told to leave, and then fall silent for longer than any member is waited for.
+class LeavingFormerCell : public FormerCell {
+ protected:
+  void SetUp() override {
+    FormerCell::SetUp();
+    ASSERT_EQ(decide(0, pod::Upgrade{}).verdict, kDecided);
+    run_for(1s);
+    for (const ServerId id : ids(0, 4)) {
+      const memory::Address early{memory::Space(moved_.value), memory::Region::kLog, 2};
+      if (pod().memory(id).store().size(early.space, early.region) > 0) pod().memory(id).rot(early);
+    }
+    wipe(ids(8, 12));
+    for (const ServerId id : ids(8, 12)) pod().memory(id).set_short_of_room(true);
+    for (const GroupId group : harness().layout.groups_in(CellId(1))) {
+      ASSERT_TRUE(recover(group).done);
+    }
+    run_for(15s);
+    const pod::Changed removal = decide(12, pod::Remove{leaving_});
+    ASSERT_EQ(removal.verdict, kDecided) << removal.reason;
+    run_for(5s);
+    for (const ServerId id : leaving_) pod().memory(id).die(Death::kKilled);
+    for (const ServerId id : ids(8, 12)) pod().memory(id).set_short_of_room(false);
+    run_for(harness().plan.tuning.replace_after + 10s);
+  }
+
+  const std::vector<ServerId> leaving_ = ids(5, 7);
+};
+
+TEST_F(LeavingFormerCell, StaysUntilItHasBeenCopied) {
+  ASSERT_FALSE(can_read(Epoch(1)));
+  ASSERT_EQ(map().leaving(), leaving_);
+  for (const ServerId id : leaving_) pod().memory(id).start(Back::kIntact);
+  EXPECT_TRUE(run_until([&] { return !map().is_in_flux(); }));
+  EXPECT_TRUE(can_read(Epoch(1)));
+}
+
+TEST_F(LeavingFormerCell, OrIsRemovedAnewWhileItIsDown) {
+  ASSERT_EQ(decide(12, pod::Drain{leaving_, false}).verdict, kDecided);
+  run_for(1s);
+  ASSERT_EQ(decide(12, pod::Remove{leaving_}).verdict, kDecided);
+  EXPECT_TRUE(run_until([&] { return !map().is_in_flux(); }));
 }
 
 TEST_F(SilentFormerCell, IsGivenUpInTheEnd) {

@@ -436,6 +436,23 @@ uint32_t shards_without_primary(const v1::StatusResponse& status) {
   return shards;
 }
 
+std::optional<Finding> find_removal_held_by_history(const v1::StatusResponse& status) {
+  for (const Group& group : status.groups()) {
+    const std::vector<uint32_t> down = servers_where(status, [&](const Server& server) {
+      return !server.memory_up() && std::ranges::count(group.holds_removal_of(), server.id()) > 0;
+    });
+    if (down.empty()) continue;
+    return Finding{
+        Severity::kWarning,
+        fmt::format("{}: the removal waits, since group {} lacks history that may lie only there",
+                    name_all("server", down), group.id()),
+        fmt::format("Start those memory hosts. Or give that history up: `tenure server undrain "
+                    "{0}`, and then `tenure server remove {0}` while they are down.",
+                    ranges(down))};
+  }
+  return std::nullopt;
+}
+
 std::vector<Finding> diagnose(const v1::StatusResponse& status) {
   std::map<Ailment, std::vector<const Group*>> ailing;
   for (const Group& group : status.groups()) ailing[ailment_of(status, group)].push_back(&group);
@@ -461,6 +478,7 @@ std::vector<Finding> diagnose(const v1::StatusResponse& status) {
   if (!status.map_log().trouble().empty()) findings.push_back(describe_map_log(status));
   if (const auto mixed = describe_versions(status)) findings.push_back(*mixed);
 
+  if (const auto held = find_removal_held_by_history(status)) findings.push_back(*held);
   look_at_moves(findings, status);
   look_at_disks_and_clocks(findings, status);
   look_for_absentees(findings, status);

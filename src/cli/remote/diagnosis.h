@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -35,5 +36,8 @@ uint32_t shards_without_primary(const v1::StatusResponse& status);
 
 // The worst first. Empty if all is well.
 std::vector<Finding> diagnose(const v1::StatusResponse& status);
+
+// That of servers which are down, and may have history that a group lacks.
+std::optional<Finding> find_removal_held_by_history(const v1::StatusResponse& status);
 
 }  // namespace tenure::cli

@@ -66,6 +66,7 @@ class Memory {
   // Flips a bit behind the host's back: that one, or any in a log.
   void rot(memory::Address at);
   void set_unreadable(bool unreadable) { disk_.store.set_unreadable(unreadable); }
+  void set_short_of_room(bool is_short) { disk_.store.set_short_of_room(is_short); }
   // Its log now ends with a hole, which reaches that far.
   void lengthen_log(memory::Address to) { disk_.store.write(to, Bytes(1, '\0')); }
   void rot() { damage(memory::Region::kLog); }

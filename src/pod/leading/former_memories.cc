@@ -9,7 +9,8 @@ void FormerMemories::look() {
   const Layout& layout = context_.layout;
   if (layout.map().version == 0) return;
   const Outsider fresh{.awaited_until = context_.now() + Relays::time_to_reach(context_.tuning),
-                       .heard_at = context_.now()};
+                       .heard_at = context_.now(),
+                       .missed_at = context_.now()};
   const auto before = std::exchange(outsiders_, {});
   for (ServerId id; id.value < layout.servers(); ++id) {
     if (layout.is_removed(id) || std::ranges::count(settings_.cell, id, &consensus::Site::memory)) {
@@ -30,7 +31,9 @@ void FormerMemories::beat() {
   for (auto& [memory, outsider] : outsiders_) {
     if (outsider.state == State::kLacks) continue;
     relays_.want(memory);
-    if (relays_.contact(memory) >= Contact::kStuck) continue;
+    const bool is_silent = relays_.contact(memory) >= Contact::kStuck;
+    if (is_silent || !outsider.has_answered()) outsider.missed_at = context_.now();
+    if (is_silent) continue;
     if (outsider.state == State::kHolds) outsider.heard_at = context_.now();
     if (outsider.state != State::kUnheard) continue;
     outsider.state = State::kAsked;
@@ -70,6 +73,15 @@ std::vector<ServerId> FormerMemories::found() const {
     const bool may_hold = !outsider.has_answered() && unheard[layout.cell_of(memory)] >= majority;
     if (outsider.state == State::kHolds || may_hold) memories.push_back(memory);
   }
+  return memories;
+}
+
+std::vector<ServerId> FormerMemories::lately_silent() const {
+  std::vector<ServerId> memories = found();
+  std::erase_if(memories, [&](ServerId memory) {
+    const Outsider& outsider = outsiders_.at(memory);
+    return outsider.heard_at - outsider.missed_at > context_.tuning.patience;
+  });
   return memories;
 }
 

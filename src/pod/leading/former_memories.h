@@ -27,6 +27,8 @@ class FormerMemories {
   bool is_looking() const;
   // As Settings::former. Among them is any cell where a majority of members could be unheard.
   std::vector<ServerId> found() const;
+  // Those of them that do not answer, or that a scrub may have had no time to ask since they do.
+  std::vector<ServerId> lately_silent() const;
   // As in Environment. It counts from when it was first asked, at the earliest.
   Instant ailing_since(ServerId memory) const;
 
@@ -36,6 +38,7 @@ class FormerMemories {
     State state = State::kUnheard;
     Instant awaited_until;
     Instant heard_at;
+    Instant missed_at;
 
     bool has_answered() const { return state >= State::kHolds; }
   };

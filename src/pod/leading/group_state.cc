@@ -313,7 +313,11 @@ GroupStatus GroupState::status_as_leader() const {
   status.needs_old_members = term()->leader.needs_old_members();
   status.needs_former_cells =
       former_.is_looking() || (status.needs_old_members && !settings_.former.empty());
-  if (!term()->leader.is_filled()) status.copies_from = settings_.former;
+  if (!term()->leader.is_filled()) {
+    status.copies_from = settings_.former;
+  } else if (term()->leader.has_lost_history()) {
+    status.copies_from = former_.lately_silent();
+  }
   return status;
 }
 

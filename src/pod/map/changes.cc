@@ -36,6 +36,7 @@ Result<> make(PodMap& map, const Layout&, const Drain& drain, const PodStatus&) 
     for (const ServerId id : drain.servers) {
       map.servers[id.value].standing = drain.drained ? Standing::kDrained : Standing::kServing;
       if (!drain.drained) forget_swap(map, id);
+      std::erase(map.leaving_alive, id);
     }
     map.removal_ends &= map.has(Standing::kLeaving);
   });
@@ -166,6 +167,8 @@ Result<> make(PodMap& map, const Layout& layout, const Remove& remove, const Pod
         "servers whose memories are down can be removed");
   }
   for (const ServerId id : remove.servers) {
+    const bool is_up = id.value < status.servers.size() && status.servers[id.value].memory_up;
+    if (is_up && map.stays(id) && map.format >= 2) map.leaving_alive.push_back(id);
     map.servers[id.value].standing = std::max(map.standing_of(id), Standing::kLeaving);
   }
 

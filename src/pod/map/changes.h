@@ -28,6 +28,9 @@ Result<> check_map_log(const PodMap& map, const Change& change, const PodStatus&
 // The map with the change begun, under the same version; or why it is refused.
 Result<PodMap> begin_change(const Layout& layout, const Change& change, const PodStatus& status);
 
+// The servers that stay however long they are silent, since they may have history that it lacks.
+std::vector<ServerId> removals_held_by(const GroupStatus& group, const PodMap& map);
+
 // The map with every step taken that the status allows. Servers that have come up are given their
 // share of groups, groups whose memories have all moved go home, and servers that no log and no
 // shard needs any more are removed. `map_memories` are those of the map's own log.

@@ -42,11 +42,20 @@ void end_removals(PodMap& map, const std::vector<bool>& needed) {
   for (const ServerId id : ready) {
     map.servers[id.value].standing = Standing::kRemoved;
     std::erase(map.map_replicas, id);
+    std::erase(map.leaving_alive, id);
     forget_swap(map, id);
   }
 }
 
 }  // namespace
+
+std::vector<ServerId> removals_held_by(const GroupStatus& group, const PodMap& map) {
+  std::vector<ServerId> servers = group.copies_from;
+  std::erase_if(servers, [&](ServerId id) {
+    return id.value >= map.servers.size() || !std::ranges::count(map.leaving_alive, id);
+  });
+  return servers;
+}
 
 PodMap carry_on(const Layout& layout, const PodStatus& status,
                 std::span<const ServerId> map_memories) {
@@ -65,6 +74,7 @@ PodMap carry_on(const Layout& layout, const PodStatus& status,
     const bool is_current = is_led(report) && report.map_version >= map.version;
     may_have_last_copy |= !is_current || report.stranded || report.needs_former_cells;
     is_any_stranded |= report.stranded.has_value();
+    for (const ServerId id : removals_held_by(report, layout.map())) needed[id.value] = true;
     const auto has_arrived = [&](ServerId id) {
       return id.value < needed.size() && map.stays(id) && layout.cell_of(id) == group.goal;
     };

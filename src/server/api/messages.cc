@@ -1,6 +1,7 @@
 #include "server/api/messages.h"
 
 #include "base/clock.h"
+#include "pod/map/changes.h"
 #include "server/config/version.h"
 
 namespace tenure::server {
@@ -92,6 +93,7 @@ void describe(v1::StatusResponse::Group& out, const pod::GroupStatus& group,
   out.set_goal_cell(layout.map().groups[group.id.value].goal.value);
   out.set_map_version(group.map_version);
   if (group.stranded) out.set_stranded_shard(*group.stranded);
+  fill(out.mutable_holds_removal_of(), pod::removals_held_by(group, layout.map()));
   out.set_leader(group.leader ? static_cast<int32_t>(group.leader->value) : -1);
   out.set_ballot(group.ballot);
   fill(out.mutable_memories(), group.memories);
