@@ -9,7 +9,7 @@
 **Fix.** It also finds what is missing before that (`find_lost_history`). Those epochs are shown, as `also_lost`, and are part of the preview that a confirmation names.
 
 To read a whole history would keep the group down for hours. So it reads the newest 4 MiB, and before that only the ends of what no record claims or a host knows to be gone. That has two limits.
-Old rot that no scrub has met is not shown (`recovery-cannot-show-old-rot`). And a long stretch that nobody claims is shown whole, though a survivor may have it.
+Old rot that no scrub has met cannot be shown, so [those epochs are called unread](bug-recovery-calls-unread-epochs-known.md). And a long stretch that nobody claims is shown whole, though a survivor may have it.
 
 **Test.** `LostHistory.*`, `Preview.IsNoConsentToTheLossOfEarlierEpochs`.
 

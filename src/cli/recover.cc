@@ -105,6 +105,23 @@ std::string exceptions_in(const v1::RecoverResponse& recovery) {
   return fmt::format(", but for epochs {}, which no disk is known to have", fmt::join(parts, ", "));
 }
 
+void print_loss(uint32_t group, const v1::RecoverResponse& recovery) {
+  const uint64_t unread = recovery.unread_through();
+  const bool is_partly_read = unread > 0 && unread < recovery.known_through();
+  fmt::print("group {}: {}{} through epoch {}{}; epochs {} to {}{} unavailable for ever\n", group,
+             recovery.done() ? "recovered. It is known" : "known",
+             is_partly_read ? fmt::format(" from epoch {}", unread + 1) : "",
+             recovery.known_through(), exceptions_in(recovery), recovery.known_through() + 1,
+             recovery.lost_through(),
+             recovery.done() ? " are" : ", or later if you wait, would be");
+  if (unread == 0) return;
+  fmt::print(
+      "  Epochs 1 to {} were not read. They are kept as they are, and may have damage that no "
+      "scrub\n"
+      "  has met: before you erase any disk or backup, see that `tenure backup` finds no hole\n",
+      unread);
+}
+
 void print(const Recoveries& recoveries, uint32_t groups_in_pod, bool json) {
   Json objects = Json::array();
   for (const auto& [group, answer] : recoveries) {
@@ -114,10 +131,7 @@ void print(const Recoveries& recoveries, uint32_t groups_in_pod, bool json) {
     if (may_yet_be_done) {
       fmt::print("group {}: may yet be recovered; `tenure status` shows when it is\n", group);
     } else if (recovery.possible() || recovery.done()) {
-      fmt::print("group {}: {} through epoch {}{}; epochs {} to {}{} unavailable for ever\n", group,
-                 recovery.done() ? "recovered. It is known" : "known", recovery.known_through(),
-                 exceptions_in(recovery), recovery.known_through() + 1, recovery.lost_through(),
-                 recovery.done() ? " are" : ", or later if you wait, would be");
+      print_loss(group, recovery);
     } else if (!recovery.awaiting_vouch().empty()) {
       fmt::print("group {}: can resume on a vouch, with nothing lost\n", group);
     } else {

@@ -44,7 +44,9 @@ class LostHistory : public std::enable_shared_from_this<LostHistory> {
   void start() {
     const auto later = std::ranges::upper_bound(index_, examined_below(top().position), {},
                                                 &CheckpointRef::position);
-    const Position from = (later == index_.begin() ? later : std::prev(later))->position;
+    const CheckpointRef& first = later == index_.begin() ? *later : *std::prev(later);
+    const Position from = first.position;
+    unread_through_ = first.mark;
     read({from, top().position}, [this, from](const Bytes& entries) {
       unclaimed_ = without({{Position(0), top().position}}, {from, from + entries.size()});
       claims_count_below_ = from;
@@ -173,7 +175,7 @@ class LostHistory : public std::enable_shared_from_this<LostHistory> {
   void conclude() {
     std::ranges::reverse(lost_);
     if (lost_.empty()) in_doubt_.clear();
-    done_({std::move(lost_), {in_doubt_.begin(), in_doubt_.end()}});
+    done_({std::move(lost_), {in_doubt_.begin(), in_doubt_.end()}, unread_through_});
   }
 
   void read(Range range, std::function<void(Bytes)> then, uint64_t enough_bytes = UINT64_MAX) {
@@ -212,6 +214,7 @@ class LostHistory : public std::enable_shared_from_this<LostHistory> {
   Lifetime::Watch caller_;
   std::function<void(Shortfall)> done_;
   Position claims_count_below_;
+  uint64_t unread_through_ = 0;
   Ranges unclaimed_;
   Bytes entries_;  // Those that are being replayed.
   Index replayed_;

@@ -12,6 +12,7 @@ namespace tenure::consensus {
 struct Shortfall {
   std::vector<Marks> marks;        // In order.
   std::vector<ServerId> in_doubt;  // They may have some of those, but cannot read or tell now.
+  uint64_t unread_through = 0;     // Up to this mark it has gone by what the memories say.
 };
 
 // What no log gives before the checkpoint with this index. Where much in a row is claimed by no

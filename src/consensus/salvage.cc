@@ -305,6 +305,7 @@ class Salvage : public std::enable_shared_from_this<Salvage> {
     remains_.preview.kept = log().tail_end();
     for (const Run& run : remains_.beyond) remains_.preview.bytes_beyond += run.entries.size();
     remains_.preview.also_lost = std::move(shortfall.marks);
+    remains_.preview.unread_through = shortfall.unread_through;
     remains_.in_doubt = std::move(shortfall.in_doubt);
     done_(std::move(remains_));
   }

@@ -18,7 +18,8 @@ struct Preview {
   Position kept;        // How far that goes without a hole.
   uint64_t bytes_beyond = 0;                // That are kept after it.
   std::vector<Marks> also_lost{kAllMarks};  // Before the last checkpoint that is kept.
-  TENURE_FIELDS(group, newest, heard, branch, kept, bytes_beyond, also_lost)
+  uint64_t unread_through = 0;  // Up to this mark, damage that no scrub has met is not in that.
+  TENURE_FIELDS(group, newest, heard, branch, kept, bytes_beyond, also_lost, unread_through)
 
   // Whether the other is the same loss, and gives up no more.
   bool covers(const Preview& other) const;

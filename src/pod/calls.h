@@ -440,8 +440,9 @@ struct Recovery {
   Bytes preview;                         // Names this loss, for a confirmation.
   std::vector<ServerId> unreadable;      // Memories that cannot be read now, and may hold more.
   std::vector<consensus::Marks> also_lost;  // Earlier epochs that no disk gives.
+  Epoch unread_through;  // Up to here, only the disks' own word says that the others are there.
   TENURE_FIELDS(possible, done, known_through, lost_through, detail, awaiting_vouch, preview,
-                unreadable, also_lost)
+                unreadable, also_lost, unread_through)
 };
 
 struct LogCall {

@@ -768,13 +768,24 @@ TEST_F(LostHistory, IsAllIfThatSurvivorIsLostToo) {
   EXPECT_TRUE(are_within({{1, 149}}, shown()));
 }
 
-using DISABLED_OldRot = LostHistory;
-
-TEST_F(DISABLED_OldRot, IsShownThoughNoScrubHasMetIt) {
+TEST_F(LostHistory, IsEveryHoleAfterWhatItCallsUnread) {
   write_checkpoints(100, kLong);
   lose_all_but_memory_2();
-  rot(checkpoints[3], {2});
-  EXPECT_EQ(shown(), (std::vector<Marks>{{4, 4}}));
+  for (const uint64_t number : {3, 30, 47, 48, 60, 90}) {
+    rot(checkpoints[number], {2});
+    const Preview seen = preview();
+    EXPECT_TRUE(number < seen.unread_through ||
+                are_within({{number + 1, number + 1}}, seen.also_lost))
+        << number;
+    EXPECT_LT(seen.unread_through, 60U);
+    rot(checkpoints[number], {2});
+  }
+}
+
+TEST_F(LostHistory, LeavesNothingOfAShortOneUnread) {
+  write_checkpoints(40);
+  lose_all_but_memory_2();
+  EXPECT_EQ(preview().unread_through, 0U);
 }
 
 TEST_F(Holes, CheckpointsThatCannotBeReadNowAreNotCalledLost) {

@@ -107,6 +107,7 @@ Recovery Previews::weigh(const RecoverCall& call, const consensus::PreVote& refu
   Recovery recovery = weigh_recovery(context_, refusal, informed);
   recovery.known_through = *reading_->known_through;
   recovery.also_lost = remains.preview.also_lost;
+  recovery.unread_through = Epoch(remains.preview.unread_through);
   recovery.unreadable = remains.unreadable;
   for (const ServerId memory : remains.in_doubt) {
     if (!std::ranges::count(remains.unreadable, memory)) recovery.unreadable.push_back(memory);

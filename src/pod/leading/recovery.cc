@@ -169,7 +169,8 @@ Recovery recall_recovery(const Context& context, const ownership::Table& table,
           .done = true,
           .known_through = loss->known_through,
           .lost_through = loss->lost_through,
-          .also_lost = acted_on ? acted_on->also_lost : std::vector<consensus::Marks>()};
+          .also_lost = acted_on ? acted_on->also_lost : std::vector<consensus::Marks>(),
+          .unread_through = acted_on ? Epoch(acted_on->unread_through) : loss->known_through};
 }
 
 }  // namespace tenure::pod

@@ -237,6 +237,7 @@ v1::RecoverResponse to_message(const pod::Recovery& recovery) {
   out.set_possible(recovery.possible);
   out.set_done(recovery.done);
   out.set_known_through(recovery.known_through.value);
+  out.set_unread_through(recovery.unread_through.value);
   out.set_lost_through(recovery.lost_through.value);
   out.set_detail(recovery.detail);
   fill(out.mutable_awaiting_vouch(), recovery.awaiting_vouch);
