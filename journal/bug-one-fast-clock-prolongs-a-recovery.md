@@ -4,8 +4,11 @@
 
 **Found by** the promise check, in seed 320103.
 
-**Cause.** A recovery writes epochs off by the latest clock that answers, up to a minute ahead, so that it decides none again. Nothing shows a group that waits those epochs out.
+**Cause.** A recovery writes epochs off by the latest clock that answers, up to a minute ahead, so that it decides none again. Nothing showed a group that waits those epochs out.
 
-**Fix.** **Open.** None has been tried. The late clock may be the right one, so the wait may have to stay, but `status` and `doctor` could name it.
+**Fix.** `status` and `doctor` now name the wait, and `doctor` says how long it lasts.
 
-**Test.** `tests/defects/one-fast-clock-prolongs-a-recovery`, which is expected to fail.
+**Open:** the wait itself. A recovery hears the same from one clock that is 30 s ahead as from seven that a power cut has set back by 30 s, if the survivors' records are that old.
+To pass that clock over would then decide lost epochs again. To refuse until it is set right would stop the group for longer than the wait does.
+
+**Test.** `Diagnosis.TellsALogThatIsAheadFromOneThatWasRecovered`, and `tests/defects/one-fast-clock-prolongs-a-recovery`, which is expected to fail.

@@ -24,6 +24,7 @@ std::string list(const auto& numbers) { return ranges({numbers.begin(), numbers.
 std::string state_of(const Status& status, const Status::Group& group) {
   if (!group.trouble().empty()) return group.trouble();
   if (group.leader() < 0) return "no leader";
+  if (awaits_lost_epochs(status, group)) return "waits out the epochs that were written off";
   if (is_stalled(status, group)) return "not settling";
   if (group.shards_without_primary() > 0) {
     return fmt::format("{} shards have no primary", group.shards_without_primary());

@@ -62,7 +62,10 @@ TEST(Diagnosis, NamesAClockThatIsWrong) {
 TEST(Diagnosis, TellsALogThatIsAheadFromOneThatWasRecovered) {
   v1::StatusResponse status = pod(0);
   status.mutable_groups(0)->set_settled_epoch(168);
-  EXPECT_TRUE(diagnose(status).empty());
+  ASSERT_EQ(diagnose(status).size(), 1);
+  EXPECT_EQ(diagnose(status)[0].severity, Severity::kWarning);
+  EXPECT_THAT(diagnose(status)[0].what, HasSubstr("written off have passed, in at most 13.8 s"));
+  EXPECT_FALSE(is_deciding(status, status.groups(0)));
   status.mutable_groups(0)->set_sealed(true);
   ASSERT_EQ(diagnose(status).size(), 1);
   EXPECT_EQ(diagnose(status)[0].severity, Severity::kCritical);

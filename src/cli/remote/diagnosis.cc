@@ -31,6 +31,7 @@ enum class Ailment {
   kAwaitsVouch,
   kDisksFull,
   kNoMajority,
+  kWrittenOff,
   kStalled,
   kAhead,
   kBehind,
@@ -70,6 +71,7 @@ Ailment ailment_of(const v1::StatusResponse& status, const Group& group) {
     return Ailment::kDisksFull;
   }
   if (memories_to_spare(group) < 0) return Ailment::kNoMajority;
+  if (awaits_lost_epochs(status, group)) return Ailment::kWrittenOff;
   if (is_stalled(status, group)) return Ailment::kStalled;
   if (ms_ahead(status, group) > kSkewWorthAWordMs) return Ailment::kAhead;
   if (group.behind_ms() > kSkewWorthAWordMs) return Ailment::kBehind;
@@ -195,6 +197,15 @@ Finding describe(const v1::StatusResponse& status, Ailment ailment,
       return {Severity::kCritical, say("no majority of memories"),
               down.empty() && hung.empty() ? "Check the network between processes and memory hosts."
                                            : mend};
+    case Ailment::kWrittenOff: {
+      const uint64_t last = std::ranges::max(groups, {}, &Group::settled_epoch)->settled_epoch();
+      return {Severity::kWarning,
+              fmt::format("{}: deciding nothing until the epochs that were written off have "
+                          "passed, in at most {:.1f} s",
+                          name_all("group", ids),
+                          (last + 1 - current_epoch(status)) * status.epoch_ms() / 1e3),
+              "Wait. A recovery counts them from the latest clock that it hears."};
+    }
     case Ailment::kStalled:
       return {Severity::kCritical, say("not settling epochs"),
               "Check the leader's log, and that the servers' clocks agree."};
@@ -424,6 +435,10 @@ bool is_stalled(const v1::StatusResponse& status, const Group& group) {
   const uint64_t lag =
       1 + (kStatusLagMs + ms_behind(status, group)) / std::max(status.epoch_ms(), 1U);
   return group.settled_epoch() + lag < current_epoch(status);
+}
+
+bool awaits_lost_epochs(const v1::StatusResponse& status, const Group& group) {
+  return !group.sealed() && group.settled_epoch() > current_epoch(status);
 }
 
 bool is_deciding(const v1::StatusResponse& status, const Group& group) {

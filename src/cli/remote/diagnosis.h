@@ -28,6 +28,8 @@ uint64_t current_epoch(const v1::StatusResponse& status);
 uint64_t first_epoch_past_lag(const v1::StatusResponse& status);
 // Whether the group has fallen further behind the ticks than a status can lag.
 bool is_stalled(const v1::StatusResponse& status, const v1::StatusResponse::Group& group);
+// Whether a recovery or a restore has written off epochs that have yet to tick.
+bool awaits_lost_epochs(const v1::StatusResponse& status, const v1::StatusResponse::Group& group);
 
 // Whether it has a leader and a majority, and keeps up.
 bool is_deciding(const v1::StatusResponse& status, const v1::StatusResponse::Group& group);
