@@ -133,7 +133,7 @@ void print(const Recoveries& recoveries, uint32_t groups_in_pod, bool json) {
     } else if (recovery.possible() || recovery.done()) {
       print_loss(group, recovery);
     } else if (!recovery.awaiting_vouch().empty()) {
-      fmt::print("group {}: can resume on a vouch, with nothing lost\n", group);
+      fmt::print("group {}: waits for a vouch, which gives nothing up\n", group);
     } else {
       fmt::print("group {}: cannot be recovered now\n", group);
     }

@@ -76,7 +76,7 @@ bool operator_vouches(const std::vector<uint32_t>& servers) {
       "A vouch is your word that the disks of {} hold all that they ever acknowledged: none\n"
       "was restored from a snapshot or a copy, or lost writes that it had synced. If that is "
       "true,\n"
-      "nothing is lost. If not, an instance may be decided twice.\n",
+      "nothing is given up. If not, an instance may be decided twice.\n",
       name_all("server", servers));
   return operator_types("these disks are intact");
 }

@@ -176,7 +176,7 @@ std::string PreVote::trouble() const {
 
 std::string PreVote::bar_to_recovery(Vouch vouch) const {
   if (vouch == Vouch::kOffer && !awaiting_vouch().empty()) {
-    return "its disks can establish every decision, unless they are old copies";
+    return "its disks can establish every decision, unless they are old copies or damaged";
   }
   return consensus::bar_to_recovery(settings_, findings(), trust_before_recovery(vouch),
                                     tail_ == Tail::kLost);

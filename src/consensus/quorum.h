@@ -63,9 +63,11 @@ struct Missing {
   // The incarnation that takes part for a member: its own, an heir's, or none.
   void note(const Member& member, std::optional<Incarnation> voter);
 };
-// It gives no command, since one vouch should cover all the logs that wait.
+// It gives no command, since one vouch should cover all the logs that wait. Nor does it say that
+// nothing is lost: only a takeover reads the log.
 inline constexpr std::string_view kVouchResumes =
-    ". If no disk that is back is an old copy, a vouch resumes it now, with nothing lost";
+    ". If no disk that is back is an old copy, a vouch gives nothing up, and resumes it now unless "
+    "its log is damaged";
 Missing missing_from(Findings findings);
 
 struct Verdict {

@@ -167,6 +167,16 @@ TEST_F(PowerCut, ARecoveryIsRefusedUntilTheVouchIsDeclined) {
   EXPECT_TRUE(b.recover());
 }
 
+TEST_F(PowerCut, AVouchIsNotSaidToResumeALogThatNobodyHasRead) {
+  for (const uint32_t id : {0, 1}) cell.wipe(id);
+  for (const uint32_t id : {2, 3, 4}) cell.store(id).flip({kSpace, memory::Region::kLog, 2});
+  ASSERT_FALSE(b.campaign_for(1s));
+  EXPECT_THAT(refusal().trouble(), HasSubstr("unless its log is damaged"));
+  b.campaign.vouch_for({cell.member(2), cell.member(3), cell.member(4)});
+  ASSERT_FALSE(b.campaign_for(1s));
+  EXPECT_THAT(b.campaign.trouble(), HasSubstr("damaged on every memory"));
+}
+
 TEST_F(PowerCut, ARecoveryKeepsTheLastRecordIfMostDisksShowThatItWon) {
   cell.wipe(0);
   cell.wipe(1);

@@ -149,7 +149,7 @@ bool MapLog::may_restart(const consensus::PreVote& refusal) {
                                   ? ""
                                   : fmt::format(
                                         ". If their disks are no old copies, `tenure vouch {}` "
-                                        "resumes it with nothing lost, and comes first",
+                                        "gives nothing up, and comes first",
                                         fmt::join(heirs, ","));
     conclude(Verdict::kUnavailable,
              "the pod map's log has lost too much to go on. Try again with --restart-map" + first);
