@@ -174,7 +174,7 @@ TEST_F(PowerCut, AVouchIsNotSaidToResumeALogThatNobodyHasRead) {
   EXPECT_THAT(refusal().trouble(), HasSubstr("unless its log is damaged"));
   b.campaign.vouch_for({cell.member(2), cell.member(3), cell.member(4)});
   ASSERT_FALSE(b.campaign_for(1s));
-  EXPECT_THAT(b.campaign.trouble(), HasSubstr("damaged on every memory"));
+  EXPECT_THAT(b.leader->ending()->reason, HasSubstr("could not be read"));
 }
 
 TEST_F(PowerCut, ARecoveryKeepsTheLastRecordIfMostDisksShowThatItWon) {

@@ -237,8 +237,8 @@ TEST_F(SilentFormerCellOfLongAgo, LeavesNoEpochUnavailableOnceItIsCopied) {
   expect_all_from_before_move();
 }
 
-// The group has been recovered, and has yet to copy an epoch that only three servers have. Those
-// are told to leave, and then fall silent for longer than any member is waited for.
+// The group has been recovered, and has yet to copy an epoch that only one server has. That
+// is told to leave, and then falls silent for longer than any member is waited for.
 class LeavingFormerCell : public FormerCell {
  protected:
   void SetUp() override {
@@ -251,6 +251,7 @@ class LeavingFormerCell : public FormerCell {
     }
     wipe(ids(8, 12));
     for (const ServerId id : ids(8, 12)) pod().memory(id).set_short_of_room(true);
+    run_for(pod::Pace(harness().plan.tuning).between_infos + 1s);
     for (const GroupId group : harness().layout.groups_in(CellId(1))) {
       ASSERT_TRUE(recover(group).done);
     }
@@ -263,7 +264,7 @@ class LeavingFormerCell : public FormerCell {
     run_for(harness().plan.tuning.replace_after + 10s);
   }
 
-  const std::vector<ServerId> leaving_ = ids(5, 7);
+  const std::vector<ServerId> leaving_{ServerId(7)};
 };
 
 TEST_F(LeavingFormerCell, StaysUntilItHasBeenCopied) {
@@ -272,6 +273,17 @@ TEST_F(LeavingFormerCell, StaysUntilItHasBeenCopied) {
   for (const ServerId id : leaving_) pod().memory(id).start(Back::kIntact);
   EXPECT_TRUE(run_until([&] { return !map().is_in_flux(); }));
   EXPECT_TRUE(can_read(Epoch(1)));
+}
+
+TEST_F(LeavingFormerCell, StaysUnderALeaderThatHasNeverHeardIt) {
+  const auto all =
+      await<pod::PodStatus>([](pod::Node& node, auto done) { return node.status(done); });
+  Process& leader = pod().process(all.groups.at(moved_.value).leader.value());
+  leader.crash();
+  run_for(1s);
+  leader.start();
+  run_for(harness().plan.tuning.replace_after + 10s);
+  EXPECT_EQ(map().leaving(), leaving_);
 }
 
 TEST_F(LeavingFormerCell, OrIsRemovedAnewWhileItIsDown) {

@@ -77,11 +77,11 @@ std::vector<ServerId> FormerMemories::found() const {
 }
 
 std::vector<ServerId> FormerMemories::lately_silent() const {
-  std::vector<ServerId> memories = found();
-  std::erase_if(memories, [&](ServerId memory) {
-    const Outsider& outsider = outsiders_.at(memory);
-    return outsider.heard_at - outsider.missed_at > context_.tuning.patience;
-  });
+  std::vector<ServerId> memories;
+  for (const auto& [memory, outsider] : outsiders_) {
+    const bool is_steady = outsider.heard_at - outsider.missed_at > context_.tuning.patience;
+    if (outsider.state != State::kLacks && !is_steady) memories.push_back(memory);
+  }
   return memories;
 }
 

@@ -27,7 +27,7 @@ class FormerMemories {
   bool is_looking() const;
   // As Settings::former. Among them is any cell where a majority of members could be unheard.
   std::vector<ServerId> found() const;
-  // Those of them that do not answer, or that a scrub may have had no time to ask since they do.
+  // All that may hold some and do not answer, or have so lately that no scrub need have asked them.
   std::vector<ServerId> lately_silent() const;
   // As in Environment. It counts from when it was first asked, at the earliest.
   Instant ailing_since(ServerId memory) const;

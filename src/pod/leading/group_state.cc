@@ -314,7 +314,8 @@ GroupStatus GroupState::status_as_leader() const {
   status.needs_former_cells =
       former_.is_looking() || (status.needs_old_members && !settings_.former.empty());
   if (!term()->leader.is_filled()) {
-    status.copies_from = settings_.former;
+    std::ranges::set_union(settings_.former, former_.lately_silent(),
+                           std::back_inserter(status.copies_from));
   } else if (term()->leader.has_lost_history()) {
     status.copies_from = former_.lately_silent();
   }
