@@ -14,5 +14,5 @@ A process that no longer leads its cell gives the place up after a second.
 
 **Cost.** Two more fields in a referral. Each cell on the way adds a hop, and at first some timeouts of checks, so the first calls may be `UNAVAILABLE`. A cell with no connections at all sends everything through one board.
 
-**Still open.** `cell-without-connections-or-its-neighbours-memories-finds-no-way`. In random pods of two to eight cells, every set of cells without connections was served. Two or more of those, with one also cut off from a neighbour's memories, were not.
+**Left over,** and [mended later](bug-cell-without-connections-or-its-neighbours-memories-finds-no-way.md). In random pods of two to eight cells, every set of cells without connections was served. Two or more of those, with one also cut off from a neighbour's memories, were not.
 To go through whoever holds a place fails sooner: with no connections anywhere, cells that visit each other in pairs take every place, and the pairs never meet.

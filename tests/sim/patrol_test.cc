@@ -27,21 +27,21 @@ std::vector<Kind> items_in(ByteView message) {
 
 class Patrol : public testing::Test {
  protected:
-  static constexpr uint32_t kServers = 24;
+  static constexpr uint32_t kServersInCell = 8;
 
-  static Plan plan() {
-    Plan plan = calm_plan(1, kServers, 5, kServers * kServers);
+  static Plan plan(uint32_t servers) {
+    Plan plan = calm_plan(1, servers, 5, servers * servers);
     plan.sync_writes = true;
     plan.load = {};
     return plan;
   }
-  static Cut around(const Servers& servers, Cut cut) {
-    cut.picked.resize(kServers);
+  Cut around(const Servers& servers, Cut cut) const {
+    cut.picked.resize(harness.layout.servers());
     for (const ServerId id : servers) cut.picked[id.value] = true;
     return cut;
   }
 
-  Patrol() { run_for(1s); }
+  explicit Patrol(uint32_t cells = 3) : simulation(plan(cells * kServersInCell)) { run_for(1s); }
   void TearDown() override { EXPECT_FALSE(harness.failure()) << harness.failure()->detail; }
 
   void run_for(Duration length) { harness.scheduler.run_for(length); }
@@ -85,7 +85,7 @@ class Patrol : public testing::Test {
     return *is_decided;
   }
 
-  Simulation simulation{plan()};
+  Simulation simulation;
   Harness& harness = simulation.harness;
   Pod& pod = simulation.pod;
 };
@@ -281,6 +281,8 @@ TEST_F(Patrol, CallsGoRoundALeaderThatTakesNoConnection) {
 
 class CellWithoutConnections : public Patrol {
  protected:
+  using Patrol::Patrol;
+
   void close(uint32_t id) {
     pod.wire.cut(around(cell(id), {.memory = false, .spares_signals = true}));
   }
@@ -436,14 +438,60 @@ TEST_F(CellWithoutConnections, LosesItsVisitorOnceItTakesThemAgain) {
   run_for(1s);
 }
 
-// tests/defects/cell-without-connections-or-its-neighbours-memories-finds-no-way
-using DISABLED_BrokenRing = CellWithoutConnections;
+// Mail goes backwards round the ring, and cell 1 can send none to cell 0.
+class BrokenRing : public CellWithoutConnections {
+ protected:
+  struct Call {
+    uint32_t from_cell, to_cell;
+  };
 
-TEST_F(DISABLED_BrokenRing, LeavesEveryCellAWayToEveryOther) {
-  close(0);
-  close(1);
-  pod.wire.cut(around(cell(1), {.messages = false, .only_from = cell(0)}));
-  expect_all_to_read({0, 8, 16});
+  explicit BrokenRing(uint32_t cells = 3) : CellWithoutConnections(cells) {
+    close(0);
+    close(1);
+    pod.wire.cut(around(cell(1), {.messages = false, .only_from = cell(0)}));
+  }
+  size_t unanswered_of(const std::vector<Call>& calls) {
+    const auto open = std::make_shared<size_t>(calls.size());
+    for (const auto [from, to] : calls) {
+      const uint32_t shard = harness.layout.shard_at(harness.layout.groups_in(CellId(to))[0], 0);
+      simulation.clients.read(
+          pod.process(cell(from).back()), Epoch(0), {shard},
+          [=](const auto& answers) { *open -= answers.outcomes[0] == pod::Outcome::kDecided; });
+    }
+    run_for(250ms);
+    return *open;
+  }
+  // The first call has taken its place before the others begin.
+  void expect_answers_to(const std::vector<Call>& calls) {
+    for (int round = 0; round < 8; ++round) unanswered_of({calls.front()});
+    for (int round = 0; round < 24; ++round) unanswered_of(calls);
+    for (int round = 0; round < 24; ++round) ASSERT_EQ(unanswered_of(calls), 0) << round;
+  }
+};
+
+TEST_F(BrokenRing, LeavesEveryCellAWayToEveryOther) { expect_all_to_read({0, 8, 16}); }
+
+TEST_F(BrokenRing, LeavesAWayOutOfACellThatNobodyAsks) {
+  expect_answers_to({{0, 2}, {1, 0}, {1, 2}});
+}
+
+class LongBrokenRing : public BrokenRing {
+ protected:
+  LongBrokenRing() : BrokenRing(4) {}
+};
+
+TEST_F(LongBrokenRing, HandsACallOnFromVisitorToVisitor) {
+  close(2);
+  expect_answers_to({{0, 3}, {3, 2}, {2, 1}, {1, 3}});
+}
+
+// tests/defects/ring-broken-twice-leaves-no-way
+using DISABLED_RingBrokenTwice = LongBrokenRing;
+
+TEST_F(DISABLED_RingBrokenTwice, LeavesAWayAcrossIt) {
+  close(2);
+  pod.wire.cut(around(cell(3), {.messages = false, .only_from = cell(2)}));
+  expect_answers_to({{0, 3}, {3, 0}, {1, 2}, {2, 1}, {0, 2}});
 }
 
 using HealedCut = Patrol;

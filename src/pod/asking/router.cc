@@ -246,6 +246,7 @@ Router::Route Router::route_by_connection(const Open& open, ServerId process, Ba
   if (visit(cell)) return own;
   std::optional<Path> stand_in = connection_between(context_.home, cell);
   if (!stand_in) stand_in = path_to_neighbour(Side::kAfter, cell);
+  if (!stand_in) stand_in = path_to_own_visitor();
   if (!stand_in) stand_in = open.referrer;
   return stand_in ? Route{*stand_in, ballot, /*refers=*/true, /*asks_to_visit=*/true} : own;
 }
@@ -272,6 +273,19 @@ std::optional<Path> Router::path_to_neighbour(Side side, CellId short_of) {
     return batcher_.can_mail_to(cell) ? Path{*leader, context_.self} : Path{*leader};
   }
   return std::nullopt;
+}
+
+// The next leader is asked to come to this cell's board, by a request that it can only mail here.
+// That fits in a datagram, which needs no connection.
+std::optional<Path> Router::path_to_own_visitor() {
+  const auto next = ring_.proxy_for(CellId((context_.home.value + 1) % context_.layout.cells()));
+  if (next && next != context_.self && context_.now() >= invite_at_) {
+    invite_at_ = context_.now() + context_.pace.timeout;
+    const Query query{.id = invitation_id_, .request = CellStatusRequest{context_.home}};
+    batcher_.signal(*next, encode(Item(Referral{.query = encode(Item(query))})));
+  }
+  const auto visitor = batcher_.mail(context_.home).visitor();
+  return visitor ? std::optional(Path{*visitor, visitor}) : std::nullopt;
 }
 
 // If none nearby does, the fault may be here.

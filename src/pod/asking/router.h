@@ -15,7 +15,8 @@ namespace tenure::pod {
 // connection, the request goes by mail: from this process if it is on the leader's board, or else
 // from one there that answers. If none does, it is referred to the leader of the next cell, which
 // visits that board. A board has one place to spare, so no other goes there unless that one fails,
-// and a stand-in gives way whenever that one may have become able.
+// and a stand-in gives way whenever that one may have become able. A cell that gets on no board
+// asks the next leader to come to its own.
 class Router {
  public:
   // Returns false to have the request asked again later.
@@ -107,6 +108,8 @@ class Router {
   std::optional<Path> path_to_visitor_of(CellId cell, bool is_referred);
   // To the nearest leader on that side of this cell, by mail if need be.
   std::optional<Path> path_to_neighbour(Side side, CellId short_of);
+  // By mail on this cell's own board. Empty until a visitor has come.
+  std::optional<Path> path_to_own_visitor();
   // The first of the leaders after one cell and before another that takes a connection.
   std::optional<Path> connection_between(CellId after, CellId before);
   // Goes to that board, or stays there. False once it has had time to get there, and has not.
@@ -124,6 +127,8 @@ class Router {
   Ring& ring_;
   ConnectionChecks connections_{context_, batcher_};
   QueryId last_id_;
+  const QueryId invitation_id_ = last_id_;  // ask() never gives it out.
+  Instant invite_at_ = kLongAgo;
   std::map<QueryId, Open> open_;
   std::vector<Absence> absences_;
   std::map<CellId, Visit> visits_;

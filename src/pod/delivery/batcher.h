@@ -27,6 +27,8 @@ class Batcher {
   void send(const Path& path, ByteView item);
   // For one that can wait until its receiver's next beat. It wakes nobody.
   void leave(const Path& path, ByteView item);
+  // For a small one, where no connection leads.
+  void signal(ServerId process, Bytes item) { network_.signal(process, std::move(item)); }
   void respond(const Incoming& incoming, Reply reply);
   void flush();
 

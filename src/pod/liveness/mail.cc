@@ -67,11 +67,13 @@ uint64_t Mail::written_on(ServerId memory) const {
 void Mail::collect(ServerId memory, uint32_t place, ServerId sender, uint64_t life,
                    uint64_t written) {
   Cursor& cursor = cursors_[sender];
-  if (cursor.life != life) {
-    // A proxy writes as soon as it arrives, perhaps before its first beat has been read.
-    const bool is_proxy = context_.layout.cell_of(sender) != context_.layout.cell_of(memory);
-    cursor = {life, is_proxy ? 0 : written};
+  const bool is_proxy = context_.layout.cell_of(sender) != context_.layout.cell_of(memory);
+  if (is_proxy) {
+    visitor_ = sender;
+    visited_at_ = context_.now();
   }
+  // A proxy writes as soon as it arrives, perhaps before its first beat has been read.
+  if (cursor.life != life) cursor = {life, is_proxy ? 0 : written};
   if (written <= cursor.read) return;
   const uint64_t from = std::max(std::exchange(cursor.read, written), written - written % kLap);
   TENURE_CHECK(place < memory::kPlaces && from % kLap + (written - from) < kLap);
@@ -79,6 +81,11 @@ void Mail::collect(ServerId memory, uint32_t place, ServerId sender, uint64_t li
                           static_cast<uint32_t>(written - from)};
   memories_.post(memory, Memories::kBoardLane, read, lifetime_.watch(),
                  [this, life, from](Answer& answer) { unpack(life, from, answer.data); });
+}
+
+std::optional<ServerId> Mail::visitor() const {
+  if (visited_at_ < context_.now() - context_.pace.timeout) return std::nullopt;
+  return visitor_;
 }
 
 void Mail::unpack(uint64_t life, uint64_t offset, ByteView letters) {
