@@ -8,8 +8,6 @@
 namespace tenure::ownership {
 namespace {
 
-bool is_sure(Life life) { return life == Life::kAlive || life == Life::kDrained; }
-
 bool has_restarted(const Table& table, const FailoverInput& input, ServerId server) {
   return table.is_new_incarnation(server, input.incarnations) && !planted(Bug::kIgnoreRestart);
 }

@@ -13,6 +13,8 @@ namespace tenure::ownership {
 // candidate is surely alive to take.
 enum class Life : uint8_t { kAlive, kDoubtful, kDrained, kDoubtfulDrained, kDead };
 
+inline bool is_sure(Life life) { return life == Life::kAlive || life == Life::kDrained; }
+
 using CandidatesOf = std::function<Candidates::List(uint32_t index)>;
 
 // No primary is as good as a dead one.

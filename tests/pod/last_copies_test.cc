@@ -57,6 +57,19 @@ TEST_F(LastCopiesTest, AnotherCopyCountsIfItStaysAndIsUp) {
   EXPECT_FALSE(is_stranded({ServerId(5)})) << "that one has no copy";
 }
 
+TEST_F(LastCopiesTest, ACopyThatIsDoubtfulDoesNotCountYet) {
+  give({kX, kY});
+  for (const Life life :
+       {Life::kAlive, Life::kDoubtful, Life::kDrained, Life::kDoubtfulDrained, Life::kDead}) {
+    lives[kY.value] = life;
+    GroupStatus status;
+    look_for_last_copies(layout, table, lives, held, {}, status);
+    EXPECT_EQ(status.stranded.has_value(), life != Life::kAlive && life != Life::kDrained);
+    EXPECT_EQ(status.awaits_news_of_copy,
+              life == Life::kDoubtful || life == Life::kDoubtfulDrained);
+  }
+}
+
 TEST_F(LastCopiesTest, ASetHasOnlyLeaversOnlyIfItHadBefore) {
   EXPECT_EQ(verdict_on({kX}), SetVerdict::kRefused);
   give({kX, kY});

@@ -30,6 +30,21 @@ TEST_F(MembershipTest, OneThatIsUnknownIsDoubtfulAndTimeAloneKillsNobody) {
   EXPECT_EQ(life_of(q), Life::kDoubtful);
 }
 
+TEST_F(MembershipTest, AFirstSignProvesNoLifeUntilANewerComesOrNobodyObjects) {
+  const Report old = alive(p);
+  pass(10ms);
+  const Report less_old = alive(p);
+  pass(1h);
+  for (const Report& report : {old, less_old, alive(q)}) membership.take(report);
+  EXPECT_TRUE(membership.may_be_long_gone(p));
+  EXPECT_FALSE(membership.may_be_long_gone(self));
+  pass(10ms);
+  membership.take(alive(q));
+  EXPECT_FALSE(membership.may_be_long_gone(q));
+  pass(pace.timeout * 2);
+  EXPECT_FALSE(membership.may_be_long_gone(p));
+}
+
 TEST_F(MembershipTest, ReportsComeToTheSameInAnyOrder) {
   std::vector<Report> reports{alive(p), found(alive(p), Health::kSilent)};
   pass(10ms);

@@ -279,6 +279,47 @@ TEST_F(ReplacedServer, LeavesASetThatGainedItWhileTheMapWasDecided) {
   EXPECT_THAT(simulation_->auditor.sets.set_of(kShard).servers, testing::ElementsAre(y_));
 }
 
+// A new process has heard nothing of a copy that is off, or finds its last beat on the board.
+class RestartedPod : public LastCopies, public testing::WithParamInterface<int> {
+ protected:
+  // In the group's own cell, or in another.
+  ServerId other() { return harness().layout.servers_in(CellId(GetParam() % 2))[4]; }
+  void restart_all_but(std::optional<ServerId> off) {
+    if (off) {
+      pod().memory(*off).die(Death::kKilled);
+      pod().process(*off).crash();
+    }
+    run_for(2s);
+    for (Process& process : pod().processes) {
+      if (process.running()) process.crash();
+    }
+    run_for(300ms);
+    for (const ServerId id : pod().servers()) {
+      if (id != off) pod().process(id).start();
+    }
+    run_for(GetParam() / 2 * 10ms);
+  }
+};
+
+TEST_P(RestartedPod, TakesNoServerThatIsOffForACopy) {
+  ASSERT_EQ(set({x_, other()}), SetVerdict::kDecided);
+  restart_all_but(other());
+  const auto replaced = ask(0, pod::Replace{x_});
+  const auto removed = ask(1, pod::Remove{{x_}});
+  ASSERT_TRUE(run_until([&] { return *replaced && *removed; }));
+  EXPECT_THAT((*replaced)->reason, HasSubstr("no copy in sync"));
+  EXPECT_THAT((*removed)->reason, HasSubstr("no copy in sync"));
+  EXPECT_THAT(simulation_->auditor.sets.set_of(kShard).servers, testing::Contains(x_));
+}
+
+TEST_P(RestartedPod, WaitsToHearOfACopyThatLives) {
+  ASSERT_EQ(set({x_, other()}), SetVerdict::kDecided);
+  restart_all_but(std::nullopt);
+  EXPECT_EQ(decide(0, pod::Replace{x_}).verdict, kDecided);
+}
+
+INSTANTIATE_TEST_SUITE_P(SoonAfter, RestartedPod, testing::Range(0, 12));
+
 class LeavingPrimary : public LastCopies {
  protected:
   // Whichever it is by now.
@@ -367,6 +408,17 @@ TEST_F(LeavingPrimary, HoldsNoRemovalUpForGoodWhileLeadersChange) {
   EXPECT_TRUE(is_removed(x_));
 }
 
+TEST_F(LeavingPrimary, ThatFallsSilentHoldsARemovalUpOnlyUntilItIsOverruled) {
+  ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
+  run_for(1s);
+  begin_removal_of_x();
+  ASSERT_EQ(keep_only_x(), SetVerdict::kDecided);
+  expect_removal_to_wait();
+  EXPECT_EQ(status_of(*simulation_, 1s).groups.at(0).stranded, kShard);
+  ASSERT_EQ(set({y_}), SetVerdict::kDecided);
+  EXPECT_TRUE(run_until([&] { return is_removed(x_); }));
+}
+
 TEST_F(LeavingPrimary, BarsNoChangeOfAnotherServer) {
   ASSERT_EQ(decide(0, pod::Reshard{.candidates = {{kShard, {x_, y_}}}}).verdict, kDecided);
   run_for(1s);
@@ -444,6 +496,16 @@ TEST_F(LastStepInFormat1, WaitsUntilThePrimaryHasACopyThatStays) {
   EXPECT_FALSE(is_removed(x_));
   EXPECT_EQ(set({x_, y_}, y_), SetVerdict::kDecided);
   EXPECT_TRUE(run_until([&] { return is_removed(x_); }));
+}
+
+TEST_F(LastStepInFormat1, AListThatIsHeldHidesNoLastCopyAndBarsNoOtherChange) {
+  ASSERT_EQ(set({y_}), SetVerdict::kDecided);
+  run_for(1s);
+  begin_removal_of_x();
+  ASSERT_EQ(set({x_}, y_), SetVerdict::kUnavailable);
+  ASSERT_EQ(status_of(*simulation_, 1s).groups.at(0).stranded, kShard);
+  EXPECT_THAT(decide(0, pod::Replace{y_}).reason, HasSubstr("no copy in sync"));
+  EXPECT_EQ(decide(0, pod::Remove{{z_}}).verdict, kDecided);
 }
 
 // The parameter is the list's delay, in steps that cover the whole removal.

@@ -13,6 +13,15 @@ const Eligibility::View& Eligibility::view() {
   return view_;
 }
 
+std::vector<Life> Eligibility::wary_lives() {
+  std::vector<Life> lives = view().lives;
+  for (ServerId id; id.value < lives.size(); ++id) {
+    Life& life = lives[id.value];
+    if (is_sure(life) && membership_.may_be_long_gone(id)) life = Life::kDoubtful;
+  }
+  return lives;
+}
+
 void Eligibility::beat(Instant now) {
   if (tuning_.failback_after == 0ns) return;
   const std::vector<Life>& lives = view().lives;

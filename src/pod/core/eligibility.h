@@ -24,6 +24,8 @@ class Eligibility {
       : layout_(layout), tuning_(tuning), membership_(membership), daemons_(daemons) {}
 
   const View& view();
+  // For a step that cannot be undone: a server that may be long gone is doubtful too.
+  std::vector<Life> wary_lives();
   // Every process keeps count, so that a new leader need not begin the wait for going home again.
   void beat(Instant now);
   // Since when the server has served without a break, as far as this process knows.

@@ -8,6 +8,8 @@
 namespace tenure::pod {
 namespace {
 
+// For a cell of new processes to read its board, and for their news to spread.
+constexpr int kTimeoutsToSuspect = 2;
 // At most, between two restarts.
 constexpr int kTimeoutsInCrashLoop = 2;
 
@@ -91,6 +93,7 @@ void Membership::take(Report report, Instant not_before) {
     entry.echo = std::max(entry.echo, report.sign.stamp);
     return;
   }
+  if (known.sign.incarnation == 0) entry.known_since = clock_.now();
   entry.heard = std::max(entry.heard, heard);
   report.sign.stamp = std::max(report.sign.stamp, known.sign.stamp);
   record(report);
@@ -176,6 +179,12 @@ bool Membership::has_unknown_servers() const {
   return std::ranges::any_of(entries_, [&](const Entry& entry) {
     return entry.report.sign.incarnation == 0 && !is_dead(entry.report.server);
   });
+}
+
+bool Membership::may_be_long_gone(ServerId server) const {
+  const Entry& entry = entries_[server.value];
+  return entry.heard <= entry.known_since &&
+         clock_.now() < entry.known_since + pace_.timeout * kTimeoutsToSuspect;
 }
 
 bool Membership::is_gathering() const {

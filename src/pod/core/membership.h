@@ -56,6 +56,9 @@ class Membership {
   bool is_dead(ServerId server) const { return lives_[server.value] == Life::kDead; }
   // Whether there is any of which it has had neither a sign nor a verdict.
   bool has_unknown_servers() const;
+  // Its first sign may be a last beat that has lain on a board for days. This holds until it has
+  // shown a newer one, or its cell has had time to suspect it.
+  bool may_be_long_gone(ServerId server) const;
 
   // By server. One that is unknown or suspected is doubtful. So, for a while after a death, is one
   // that has shown no life since the victim was suspected: it may have died with it.
@@ -85,6 +88,7 @@ class Membership {
   struct Entry {
     Report report;
     Instant heard = kLongAgo;
+    Instant known_since = kLongAgo;  // When its first sign came.
     Instant restarted = kLongAgo;
     WallTime echo = WallTime::min();  // The newest sign that was too old to undo a verdict.
   };

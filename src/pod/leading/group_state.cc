@@ -212,7 +212,7 @@ void GroupState::answer_status_requests() {
   GroupStatus answer = status(asked.counts_primaries);
   if (term() && term()->leader.leading()) {
     const ownership::Table& table = term()->ledger.table();
-    look_for_last_copies(context_.layout, table, services_.eligibility.view().lives,
+    look_for_last_copies(context_.layout, table, services_.eligibility.wary_lives(),
                          term()->request_queue.held_for_removal(), asked.leaving, answer);
     if (asked.lists_sets) {
       answer.shrunk = sets_without(context_.layout, group(), table, asked.leaving);

@@ -25,24 +25,31 @@ void look_for_last_copies(const Layout& layout, const ownership::Table& table,
   std::ranges::sort(going);
   const auto goes = [&](ServerId id) { return std::ranges::binary_search(going, id); };
   const auto stays = [&](ServerId id) { return !goes(id) && stays_in(layout, id); };
-  // One that is down may be gone for good.
-  const auto is_other_copy = [&](ServerId id) {
-    return stays(id) && id.value < lives.size() && lives[id.value] != Life::kDead;
+  // One that is down may be gone for good, and one that is doubtful may be down.
+  const auto life = [&](ServerId id) {
+    return stays(id) && id.value < lives.size() ? lives[id.value] : Life::kDead;
   };
+  const auto is_dead = [](Life any) { return any == Life::kDead; };
+  std::optional<uint32_t> unsure;
   if (held && std::ranges::any_of(layout.map().leaving(), goes))
     status.stranded = layout.shard_at(status.id, *held);
   for (uint32_t index = 0; index < table.values().size(); ++index) {
     const ownership::CandidateSet& set = table.set_of(index);
     const uint32_t shard = layout.shard_at(status.id, index);
-    // In a set that is in doubt, the others may have been dropped.
-    if (!status.stranded && std::ranges::any_of(set.servers, goes) &&
-        (table.is_in_doubt(index) || std::ranges::none_of(set.servers, is_other_copy))) {
-      status.stranded = shard;
+    if (!status.stranded && std::ranges::any_of(set.servers, goes)) {
+      // In a set that is in doubt, the others may have been dropped.
+      if (table.is_in_doubt(index) || std::ranges::all_of(set.servers, is_dead, life)) {
+        status.stranded = shard;
+      } else if (std::ranges::none_of(set.servers, ownership::is_sure, life)) {
+        unsure = shard;
+      }
     }
     if (set.version == 0) continue;
     const auto listed = layout.candidates().of(shard);
     if (!listed.empty() && std::ranges::none_of(listed, stays)) status.outranked.push_back(shard);
   }
+  status.awaits_news_of_copy = !status.stranded && unsure;
+  if (status.awaits_news_of_copy) status.stranded = unsure;
 }
 
 std::vector<ShrunkSet> sets_without(const Layout& layout, GroupId group,

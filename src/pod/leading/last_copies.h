@@ -11,7 +11,7 @@
 
 namespace tenure::pod {
 
-// Fills in `stranded` and `outranked`, for the case that these servers go.
+// Fills in `stranded`, `awaits_news_of_copy` and `outranked`, for the case that these servers go.
 // With none named, that is those which are leaving. `held` is the index of a shard whose list
 // awaits a removal.
 void look_for_last_copies(const Layout& layout, const ownership::Table& table,

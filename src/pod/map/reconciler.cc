@@ -11,6 +11,11 @@ namespace {
 
 constexpr size_t kMostChangesWaiting = 64;
 
+bool is_forced(const Change& change) {
+  const auto* replace = std::get_if<Replace>(&change);
+  return replace && replace->force;
+}
+
 }  // namespace
 
 Accepted Reconciler::change(CallId id, ChangeCall call, std::function<void(Changed)> done) {
@@ -44,14 +49,17 @@ void Reconciler::cancel(CallId id) {
 }
 
 // A group that is just changing its leader is no reason to refuse, so it is given a while. So is
-// one that has yet to hear of the servers that are leaving already, or await their swaps.
+// one that has yet to hear of the servers that are leaving already, or await their swaps, or
+// to hear whether another copy lives.
 void Reconciler::look_at(const Pending& pending) {
   const PodMap& map = context_.layout.map();
   pending->leaving = map.leaving();
   const uint64_t version = pending->leaving.empty() && map.swaps.empty() ? 0 : map.version;
-  const auto seen = [this, pending, version](PodStatus status) {
+  const bool has_force = is_forced(pending->call.change);
+  const auto seen = [this, pending, version, has_force](PodStatus status) {
     const bool all_can_tell = std::ranges::all_of(status.groups, [&](const GroupStatus& group) {
-      return is_led(group) && group.map_version >= version;
+      return is_led(group) && group.map_version >= version &&
+             (has_force || !group.awaits_news_of_copy);
     });
     if (context_.now() < pending->judge_by && !all_can_tell) return to_look_at_.push_back(pending);
     // One that has no leader is judged as such.
