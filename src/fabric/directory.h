@@ -20,14 +20,26 @@ struct Directory {
     friend bool operator==(const Entry&, const Entry&) = default;
     TENURE_FIELDS(server, address)
   };
+  // Of the machine that ended a server's last swap.
+  struct Generation {
+    ServerId server;
+    uint64_t number = 0;
+    friend bool operator==(const Generation&, const Generation&) = default;
+    TENURE_FIELDS(server, number)
+  };
 
   uint64_t version = 0;
   std::vector<Entry> entries;
-  TENURE_FIELDS(version, entries)
+  std::vector<Generation> generations;
+  TENURE_FIELDS(version, entries, generations)
 
   const std::string* address_of(ServerId server) const {
     const auto entry = std::ranges::find(entries, server, &Entry::server);
     return entry == entries.end() ? nullptr : &entry->address;
+  }
+  uint64_t generation_of(ServerId server) const {
+    const auto found = std::ranges::find(generations, server, &Generation::server);
+    return found == generations.end() ? 0 : found->number;
   }
   bool is_removed(ServerId server) const {
     const std::string* address = address_of(server);
@@ -53,9 +65,11 @@ struct Credentials {
   // An old map alone is no bar, and nor is an address that the directory is too old to know.
   bool are_revoked_by(const Directory& directory, ServerId server) const {
     const std::string* rightful = directory.address_of(server);
-    return version < directory.version && rightful != nullptr && *rightful != address;
+    const bool is_elsewhere = rightful != nullptr && *rightful != address;
+    return version < directory.version &&
+           (is_elsewhere || generation < directory.generation_of(server));
   }
-  // No map tells two machines apart that have had the same address or name.
+  // Not every map tells two machines apart that have had the same address or name.
   bool are_superseded_by(const Credentials& other) const {
     return address == other.address && generation < other.generation;
   }

@@ -64,7 +64,7 @@ void Transport::set_directory(Directory directory) {
     if (!std::ranges::count(before.entries, entry)) signals_.renew_cookie(entry.server);
   }
   listener_.review();
-  if (known.entries == before.entries) return;
+  if (known.entries == before.entries && known.generations == before.generations) return;
   for (const auto& dialer : dialers_[static_cast<size_t>(Half::kMemory)]) {
     if (dialer) dialer->introduce(clock_now());
   }

@@ -46,6 +46,9 @@ fabric::Directory directory_of(const pod::Layout& layout, const Config& config) 
           {id, endpoints_at(address_of(id, map, config.pod)).process.text()});
     }
   }
+  for (const auto& [id, generation] : map.successors) {
+    directory.generations.push_back({id, generation});
+  }
   return directory;
 }
 

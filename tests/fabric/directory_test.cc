@@ -133,6 +133,15 @@ TEST_P(ReplacedMachine, StaysDismissedWhileThatSuccessorIsDownAndItMayRestart) {
   EXPECT_FALSE(host_serves_old_one());
 }
 
+TEST_P(ReplacedMachine, IsDismissedByAMapThatHasALaterGeneration) {
+  rig.connect_to_host(peer, kB);
+  peer.transport.set_directory({.version = 5, .generations = {{kA, 1}}});
+  rig.call(peer, kB, memory::Attach{});
+  EXPECT_FALSE(host_serves_old_one());
+  Process successor(at_the_same_address());
+  EXPECT_TRUE(is_served(successor));
+}
+
 // tests/defects/namesake-passes-for-a-successor-that-is-down
 using DISABLED_Namesake = ReplacedMachine;
 TENURE_ON_BOTH_CARRIERS(DISABLED_Namesake);

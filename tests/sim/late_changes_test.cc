@@ -70,6 +70,21 @@ TEST_F(LateChanges, AreKnownByTheMapThatTheyNameHoweverLateTheyArrive) {
   EXPECT_FALSE(is_drained());
 }
 
+// That version is its successor's generation.
+TEST_F(LateChanges, EachReplacementTakesAVersionOfTheMapAndItsLateTryTakesNone) {
+  pod().memory(kServer).die(Death::kKilled);
+  run_for(500ms);
+  for (int replacement = 0; replacement < 2; ++replacement) {
+    const uint64_t made_on = map().version;
+    for (int attempt = 0; attempt < 2; ++attempt) {
+      hand_over({.change = pod::Replace{kServer}, .made_on = made_on});
+      const pod::Changed changed = answer();
+      EXPECT_EQ(changed.verdict, kDecided);
+      EXPECT_EQ(changed.map_version, made_on + 1);
+    }
+  }
+}
+
 TEST_F(LateChanges, UndoNothingThoughTheyLayUnreadAndNameNoMap) {
   stalled().pause();
   run_for(200ms);

@@ -223,7 +223,7 @@ void MapLog::consider() {
   if (map && *map == newest().map()) return conclude(Verdict::kDecided);
   const auto next = map.and_then([&](PodMap& amended) {
     stamp_pod(amended, settings_.pod);
-    ++amended.version;
+    amended.version = newest().map().version + 1;
     return newest().with(std::move(amended));
   });
   if (!next) {

@@ -16,6 +16,12 @@ bool is_forced(const Change& change) {
   return replace && replace->force;
 }
 
+// A successor's generation is the version of its map. So a replacement takes a new one, even if it
+// has nothing else to note.
+bool needs_later_version(const ChangeCall& call, const PodMap& newest) {
+  return std::holds_alternative<Replace>(call.change) && call.made_on == newest.version;
+}
+
 }  // namespace
 
 Accepted Reconciler::change(CallId id, ChangeCall call, std::function<void(Changed)> done) {
@@ -119,7 +125,10 @@ Result<PodMap> Reconciler::judge(PendingChange& pending, const Layout& newest,
   } else if (!map->swaps.empty() && pending.awaits_swap_from == 0) {
     pending.awaits_swap_from = newest.map().version;
   }
-  if (*map == newest.map()) return map;
+  if (*map == newest.map()) {
+    if (needs_later_version(pending.call, newest.map())) ++map->version;
+    return map;
+  }
   if (is_late(pending, newest.map())) {
     pending.hitch = kOvertaken;
     return fail(
