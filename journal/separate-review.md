@@ -106,6 +106,20 @@ Another reader, who had written none of them either, judged these, and planted 3
 The fixes for [a checkpoint that misplaces itself](bug-checkpoint-that-misplaces-itself-keeps-a-leader-searching.md) and [a refused list](bug-refused-list-hides-a-last-copy.md) were read too, and no fault was found. Every checkpoint that 0.2.0
 or this release writes ends its index with its own position, so the first refuses no sound log. Each test fails without its fix.
 
+## The tests of a removal's last step
+
+[That fix](bug-leader-falls-before-a-removal-notes-its-wait.md) changed the rule, and so the tests. Someone who had written neither read them. **Two checks had been lost, and are back.**
+
+| The change | Verdict |
+|---|---|
+| `RefusedPrimary` became `LeavingPrimary` | Stricter. The list must be decided at the first try, and hold the removal up with no repeat. Both scenes that were disabled now run |
+| `HoldsARemovalUpThoughTheLeaderChanges` is merged into `ThoughTheLeaderFallsAtOnce` | Stricter. It differed only by waiting for a note that is no longer needed |
+| `HoldsNoRemovalUpForGoodWhileLeadersChange` adds the other copy again | As strict. A decided list must hold the removal up, so the old demand would lose data. The restarts and their bound are the same |
+| `HidesNoLastCopyThatItsListLacks` became a unit test, and `BarsNoChangeOfAnotherServer` has its list decided | **Looser:** no whole pod judged a change while it held a list. `AListThatIsHeldHidesNoLastCopyAndBarsNoOtherChange` does |
+| `ThatStopsAskingHoldsNoRemovalUp` is gone | It was wrong for the same reason. But **looser:** it had shown that a silent primary cannot hold a removal up for good. `ThatFallsSilentHoldsARemovalUpOnlyUntilItIsOverruled` shows the way out |
+| `ChangesTest` judges a removal at its last step | As strict: only that step removes. The test of the steps asks for more |
+| The new `IsPutOffThoughThePodStandsStillWithTheList` has its primary ask again | It stands, and marks [a limit](limits.md#limits-that-the-fixes-have-added). In that very scene the leader lives, and could have remembered the list. But no memory can store it, so a restart of that process leaves no trace, and the primary has heard only `UNAVAILABLE` either way |
+
 ## Where the wait for a dead memory is kept
 
 It could be written into the log, and would then outlast every process. But that needs a record for each memory that falls silent, and a time that
