@@ -102,25 +102,64 @@ Result<std::optional<Authority>> prepare(Changing& changing, const Folders& fold
   return authority;
 }
 
+// Where a process of 0.2.0 is up, in words. Empty if none is.
+Result<std::string> locate_old_release(Changing& changing) {
+  const auto pod = changing.target.client.describe();
+  if (!pod) return fail("{}", pod.error().error_message());
+  if (decode<pod::PodMap>(pod->map()).value_or(pod::PodMap()).format >= 2) return "";
+  return changing.status().map([&](const Status& status) -> std::string {
+    const Ids old = find_old_release(status, changing.target.client.options());
+    if (!old.empty()) return name_all("server", old);
+    // Through a tunnel, the one that answers may be the only one in reach.
+    return pod->keys_digest().empty() ? "the server that was asked" : "";
+  });
+}
+
 // Any process may take the call, and one of 0.2.0 would decide a replacement with no regard to
 // sets.
 Result<v1::ChangeResponse> decide_replacement(Changing& changing,
                                               const v1::ChangeRequest& request) {
-  const auto pod = changing.target.client.describe();
-  if (!pod) return fail("{}", pod.error().error_message());
-  if (decode<pod::PodMap>(pod->map()).value_or(pod::PodMap()).format < 2) {
-    const auto status = changing.status();
-    if (!status) return tl::unexpected(status.error());
-    const Ids old = find_old_release(*status, changing.target.client.options());
-    // Through a tunnel, the one that answers may be the only one in reach.
-    if (!old.empty() || pod->keys_digest().empty()) {
-      return fail(
-          "refused, and nothing has changed: release 0.2.0 runs on {}, and guards no replacement. "
-          "First install this release there, or stop the process",
-          old.empty() ? "the server that was asked" : name_all("server", old));
-    }
+  const auto old = locate_old_release(changing);
+  if (!old) return tl::unexpected(old.error());
+  if (old->empty()) return changing.decide(request);
+  return fail(
+      "refused, and nothing has changed: release 0.2.0 runs on {}, and guards no replacement. "
+      "First install this release there, or stop the process",
+      *old);
+}
+
+Result<bool> has_sets(client::Client& client, uint32_t shards) {
+  constexpr uint32_t kShardsInRequest = 1 << 16;
+  for (uint32_t shard = 0; shard < shards;) {
+    v1::GetCandidatesRequest request;
+    const uint32_t end = std::min(shard + kShardsInRequest, shards);
+    while (shard < end) request.add_shards(shard++);
+    const auto lists = client.candidates(request);
+    if (!lists) return fail("{}", lists.error().error_message());
+    const auto is_set = [](const auto& list) { return list.version() > 0; };
+    if (std::ranges::any_of(lists->candidates(), is_set)) return true;
   }
-  return changing.decide(request);
+  return false;
+}
+
+// A leader of 0.2.0 takes a dead server for a copy, and lets a set shrink to those who leave. Its
+// reconciler does not ask again. A removal that has begun is only awaited.
+Result<> check_removal_is_guarded(Changing& changing, const Status& status, const Ids& ids) {
+  const auto has_begun = [&](uint32_t id) {
+    if (std::cmp_greater_equal(id, status.servers_size())) return false;
+    const v1::Standing standing = status.servers(id).standing();
+    return standing == v1::STANDING_LEAVING || standing == v1::STANDING_REMOVED;
+  };
+  if (std::ranges::all_of(ids, has_begun)) return {};
+  return locate_old_release(changing).and_then([&](const std::string& old) -> Result<> {
+    if (old.empty()) return {};
+    const auto is_at_risk = has_sets(changing.target.client, status.shards());
+    if (is_at_risk && !*is_at_risk) return {};
+    return fail(
+        "refused, and nothing has changed: release 0.2.0 runs on {}, and may let a removal take a "
+        "shard's last copy in sync. First install this release there, or stop the process",
+        old);
+  });
 }
 
 Result<LocalPod> open_local_pod(Changing& changing) {
@@ -284,8 +323,11 @@ Result<std::string> remove(Changing& changing, const Ids& ids) {
   }
   const auto before = changing.status();
   if (!before) return tl::unexpected(before.error());
-  const auto after = changing.decide(request).and_then(
-      [&](const auto& decided) { return changing.await_rest(decided.map_version()); });
+  const auto after = check_removal_is_guarded(changing, *before, ids)
+                         .and_then([&] { return changing.decide(request); })
+                         .and_then([&](const auto& decided) {
+                           return changing.await_rest(decided.map_version());
+                         });
   if (!after) return tl::unexpected(after.error());
   for (const uint32_t id : ids) {
     if (after->servers(id).standing() == v1::STANDING_REMOVED) continue;

@@ -150,6 +150,18 @@ def last_pod(tmp_path, request):
         pod.destroy()
 
 
+def test_a_pod_with_sets_removes_no_server_while_the_last_release_runs(last_pod):
+    pod = last_pod
+    keep(pod, 7, [3, 4])
+    for server in 1, 2, 3, 4, 5:
+        restart_as(pod, server, THIS)
+    via = ["--server", pod.json["servers"][2]["grpc"], "--token", pod.json["token"]]
+    remove = lambda: tenure("server", "remove", 3, *via, check=False)
+    assert "release 0.2.0 runs on server 0" in remove().stderr
+    pod.processes[0].stop()
+    eventually(lambda: not remove().returncode, "it is removed")
+
+
 def test_a_dead_server_is_replaced_only_once_no_leader_runs_the_last_release(last_pod, tmp_path):
     pod = last_pod
     like = ["--like", pod.dir / "servers/2/server.toml", "--out", tmp_path / "new"]
