@@ -161,6 +161,39 @@ TEST(CallersDeadline, IsKeptThroughAShortStallIfTheTickIsBeyondIt) {
   EXPECT_TRUE(is_answered);
 }
 
+// The parameter: whether it is a proposal for a coming tick, and not a read.
+using CallWithNoDeadline = testing::TestWithParam<bool>;
+
+// The process gets a moment in every two timeouts, so its clock for timeouts all but stands still.
+TEST_P(CallWithNoDeadline, EndsThoughItsProcessKeepsBeingLate) {
+  Plan plan = calm_plan(1, 16, 5, 16);
+  plan.tuning = pod::tuning_for(16, plan.shape.epoch, 20ms, 200ms);
+  plan.load = {};
+  Simulation simulation(plan);
+  Scheduler& scheduler = simulation.harness.scheduler;
+  Process& process = simulation.pod.processes.back();
+  scheduler.run_for(1s);
+  for (uint32_t id = 0; id < 8; ++id) simulation.pod.memories[id].pause();
+  std::vector<pod::Outcome> outcomes;
+  const auto done = [&](const pod::Answers& answers) { outcomes = answers.outcomes; };
+  const Epoch epoch = simulation.harness.epoch() + 5;
+  for (const uint32_t shard : {0, 15})
+    simulation.clients.answer_checker().proposed({epoch, shard}, {3, 7}, false);
+  process.call([&](pod::Node& node) {
+    ASSERT_TRUE(GetParam() ? node.propose({epoch, {0, 15}, {3, 3}, {7, 7}}, done)
+                           : node.read({.shards = {0, 15}}, done));
+  });
+  for (int stall = 0; stall < 20; ++stall) {
+    scheduler.run_for(10ms);
+    process.pause();
+    scheduler.run_for(390ms);
+    process.resume();
+  }
+  EXPECT_EQ(outcomes, std::vector({pod::Outcome::kUnavailable, pod::Outcome::kDecided}));
+}
+
+INSTANTIATE_TEST_SUITE_P(ForATick, CallWithNoDeadline, testing::Bool());
+
 // tests/defects/stall-across-a-deadline-loses-the-answers
 TEST(DISABLED_StallAcrossADeadline, LeavesACallTheAnswersOfItsHealthyGroups) {
   Plan plan = calm_plan(1, 16, 5, 16);

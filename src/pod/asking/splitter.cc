@@ -14,6 +14,8 @@ constexpr size_t kMostQueriesOpen = 1 << 20;
 constexpr size_t kMostEntriesInQuery = 1 << 16;
 // Each may become a refusal in the log.
 constexpr size_t kMostFarEntriesInQuery = 1 << 13;
+// By so much may a process that keeps being late stretch the patience of a call with no deadline.
+constexpr Duration kMostStretch = 5s;
 constexpr uint32_t kNoPart = UINT32_MAX;
 
 void fill_in(Answers& answers, std::span<const uint32_t> entries, const Values& values,
@@ -213,6 +215,7 @@ Instant Splitter::await_tick(Call& call, Epoch epoch) {
   // The patience begins when beat() sees the tick. This is only a bound, which must hold however
   // the rate of now() changes, and if the clocks are set back.
   call.deadline = context_.now() + wait * kSlowdownWhileAhead + context_.tuning.patience;
+  call.patient_since = context_.clock.unslowed();
   if (wait > 0ns) call.awaits = awaited;
   // By this clock the leader will refuse it at once, but the leader's own may differ.
   return epoch > furthest ? kLongAgo : context_.clock.instant_of(tick);
@@ -390,6 +393,8 @@ Accepted Splitter::open_until(CallId id, Instant callers_deadline, Modesty modes
   call.last_chance = callers_deadline - context_.pace.beat;
   if (const Instant now = context_.clock.monotonic(); callers_deadline != kNever)
     call.half_time = now + (callers_deadline - now) / 2;
+  call.is_open_ended = callers_deadline == kNever;
+  call.patient_since = context_.clock.unslowed();
   call.modesty = modesty;
   return {};
 }
@@ -418,6 +423,7 @@ void Splitter::put_off(Call& call) {
   call.delayed_until = std::min(call.delayed_until, now + kLongestDelay);
   call.deadline =
       std::max(call.deadline, std::min(now + context_.tuning.patience, call.delayed_until));
+  call.patient_since = context_.clock.unslowed();
 }
 
 // A process may stall for the timeout and yet count as well. A call whose tick would come too late
@@ -429,6 +435,12 @@ Instant Splitter::last_chance(const Call& call) const {
   if (to_tick <= call.last_chance + context_.pace.beat - clock.monotonic()) return call.last_chance;
   return std::min(call.last_chance,
                   std::max(call.last_chance - context_.pace.timeout, call.half_time));
+}
+
+// The clock for timeouts may all but stand still, and only a caller's deadline would bound that.
+bool Splitter::is_overstretched(const Call& call) const {
+  return call.is_open_ended && !call.awaits &&
+         context_.clock.unslowed() - call.patient_since > context_.tuning.patience + kMostStretch;
 }
 
 void Splitter::finish(CallId id) {
@@ -452,10 +464,14 @@ void Splitter::beat() {
     // Timeouts stand still while the process is paused, but ticks do not.
     if (call.awaits && *call.awaits <= context_.current_epoch()) {
       call.deadline = std::min(call.deadline, context_.now() + context_.tuning.patience);
+      call.patient_since = context_.clock.unslowed();
       call.awaits.reset();
       call.has_ticked = true;
     }
-    if (call.deadline > context_.now() && last_chance(call) > context_.clock.monotonic()) continue;
+    if (call.deadline > context_.now() && last_chance(call) > context_.clock.monotonic() &&
+        !is_overstretched(call)) {
+      continue;
+    }
     // They were sent in time, and keep their turn however long their groups have no leader.
     if (call.has_ticked) {
       for (const QueryId query : call.for_tick) router_.bequeath(query);

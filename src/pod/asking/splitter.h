@@ -55,6 +55,8 @@ class Splitter {
     std::function<bool()> ask_more;
     std::vector<QueryId> for_tick;  // Those of its queries that are proposals for the tick.
     bool has_ticked = false;
+    bool is_open_ended = false;  // Its caller gave no deadline.
+    Instant patient_since;       // When its patience last began, by Clock::unslowed().
   };
   // A proposal that is not passed on, in a pod of format 1.
   struct Withheld {
@@ -126,6 +128,7 @@ class Splitter {
   void put_off(Call& call);
   // When it must be answered, for its caller's sake.
   Instant last_chance(const Call& call) const;
+  bool is_overstretched(const Call& call) const;
   void finish(CallId id);
 
   const Context& context_;

@@ -37,7 +37,8 @@ class Clock {
   Duration pause() const { return paused_at_ == now_ ? paused_for_ : 0ns; }
   bool is_slowed() const { return rate_ < 1; }
 
-  // For waits that an operator has chosen. It never runs slow, and leaves out only long pauses.
+  // For waits that an operator or a caller sits through. It never runs slow, and leaves out only
+  // long pauses.
   Instant unslowed() const { return unslowed_; }
   Instant monotonic() const { return monotonic_; }
   Duration uptime() const { return monotonic_ - started_; }
