@@ -84,6 +84,35 @@ TEST(LateSeal, KeepsUpAndLosesNoProposalWhereARecordTakesLongerThanAnEpoch) {
   EXPECT_LE(worst_lag, 3 * 2 + 1);
 }
 
+// A record takes longer than an epoch, so a seal is always due.
+TEST(LateSeal, LeavesARefusalItsTurnBesideAStreamOfSets) {
+  Plan plan = calm_plan(1, 5, 3, 100);
+  plan.shape.epoch = 100ms;
+  plan.tuning = pod::tuning_for(5, plan.shape.epoch, 50ms, 500ms);
+  plan.sync_writes = true;
+  plan.load = {.calls_per_epoch = 10, .at_once_share = 0.3, .sets_per_timeout = 50};
+  Simulation simulation(plan);
+  Harness& harness = simulation.harness;
+  harness.scheduler.run_for(3s);
+  simulation.primaries.start();
+  for (Memory& memory : simulation.pod.memories) memory.slow_disk(150ms);
+
+  std::vector<pod::Outcome> outcomes;
+  for (uint32_t shard = 0; shard < 10; ++shard) {
+    harness.scheduler.run_for(500ms);
+    const Epoch epoch = harness.epoch() + 2 * pod::kMaxTicksAhead;
+    simulation.clients.answer_checker().proposed({epoch, shard}, {1, 7}, true);
+    simulation.pod.processes.back().call([&outcomes, epoch, shard](pod::Node& node) {
+      ASSERT_TRUE(node.propose(
+          {epoch, {shard}, {1}, {7}, /*at_once=*/true},
+          [&](const pod::Answers& answers) { outcomes.push_back(answers.outcomes[0]); }));
+    });
+  }
+  harness.scheduler.run_for(3s);
+  EXPECT_EQ(outcomes, std::vector(10, pod::Outcome::kRefused));
+  EXPECT_FALSE(harness.failure());
+}
+
 // More than a checkpoint could hold ahead of their seals.
 TEST(LateSeal, GivesAMillionProposalsTheirTurn) {
   constexpr uint32_t kShardsOfGroup = 20'000;

@@ -112,6 +112,7 @@ class RequestQueue {
   uint64_t shards_failed_over_ = 0;
   Instant failed_over_at_ = kLongAgo;
   uint64_t seals_in_a_row_ = 0;
+  bool sealed_last_ = false;
   bool changed_sets_last_ = false;
   bool refused_last_ = false;
   // The most that any map has given the group. A restart of the map may forget some, and requests

@@ -35,11 +35,14 @@ Instant RequestQueue::write_next_record() {
     return leader_.idle() ? seals_from() : kNever;
   }
   const Epoch epoch = due_epoch();
+  const bool follows_seal = std::exchange(sealed_last_, false);
   if (epoch > table_.settled()) {
+    // Their callers wait, as do those of proposals at once, which get a record before each seal.
+    if (follows_seal && refuse()) return kNever;
     // Where a record takes longer than an epoch a seal is always due, yet members must change too,
     // and only a failover deals with a restart.
     const bool gives_way = ++seals_in_a_row_ % kSealsPerHousekeeping == 0;
-    if (!gives_way || !(leader_.keep_house(true) || fail_over() || change_sets() || refuse()))
+    if (!gives_way || !(leader_.keep_house(true) || fail_over() || change_sets()))
       move_towards(epoch);
   } else {
     seals_in_a_row_ = 0;
@@ -160,6 +163,7 @@ void RequestQueue::seal(Epoch epoch) {
   ownership::Seal seal = assigner_.seal(epoch, proposals_for(epoch));
   seal.new_runs = begin_runs(epoch);
   append(std::move(seal));
+  sealed_last_ = true;
 }
 
 // A run begins with the seal that ends the tenures of the last, so the two never act together.
