@@ -767,6 +767,15 @@ def two_hops(ev):
                 yield f"shard {shard} had failovers {hops} by {ev.at(last)}, before the first one's tick"
 
 
+def went_to_one_that_was_back(ev, shard, epoch, window):
+    """A seal that is late may be made after the steady time, and give a shard to a process that has returned since."""
+    server, told = ev.value[shard, epoch][0], ev.first_told(shard, epoch)
+    return ev.value.get((shard, epoch - 1), (server,))[0] != server and any(
+        h.what == "process" and h.how in ("kill", "pause") and window.end <= h.undone <= told
+        for h in ev.harms[server]
+    )
+
+
 @rule("D10 D25 D36")
 def names_the_living(ev):
     """No seal or failover gives a shard to a process that has been dead for two seconds, and no seal leaves it with one in a steady time."""
@@ -780,6 +789,7 @@ def names_the_living(ev):
                 ev.r.kind(shard) == UNTOUCHED
                 and value[0] not in window.servers | {NOBODY}
                 and ev.first_told(shard, epoch) > window.begin
+                and not went_to_one_that_was_back(ev, shard, epoch, window)
             ):
                 yield f"shard {shard} has {value} in epoch {epoch}, though only {sorted(window.servers)} lived in '{window.label}'"
     for (group, epoch), shards in list(ev.changes.items()):
