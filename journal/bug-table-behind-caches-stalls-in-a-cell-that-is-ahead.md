@@ -17,5 +17,4 @@ A cache keeps a leader's time as long as its answer, so for a second or two afte
 **Still open.** `table-on-a-detour-stalls-in-a-cell-that-is-ahead`. A table judges all groups by its first server's time, also those that it gets through a second, of whose leaders the first hears nothing.
 The libraries would have to ping every server that carries a group, and keep a time for each. To go by a standby's last ping would let an old table pass for current after a leap.
 
-And a cell's leader at times reads the hosts of its neighbour on the ring too. Its time then swings between the two cells', and after each swing ahead its tables stall for about a timeout.
-That was left, since a process's time also bounds how far a leader seals by dead reckoning.
+And [the time swings](bug-time-swings-in-a-cell-that-is-ahead.md) in such a cell.

@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <cmath>
+#include <set>
+
 #include "sim/scripts.h"
 
 namespace tenure::sim {
@@ -218,6 +221,19 @@ TEST_F(CellAhead, WaitsForTheTickOfAnotherCell) {
   });
   run_for(5s);
   EXPECT_EQ(outcome, pod::Outcome::kDecided);
+}
+
+// tests/defects/time-swings-in-a-cell-that-is-ahead
+using DISABLED_LeaderOfCellAhead = CellAhead;
+
+TEST_F(DISABLED_LeaderOfCellAhead, KeepsOneTime) {
+  const auto time_at = [&](uint32_t id) {
+    return simulation.pod.processes[id].node().readiness().time;
+  };
+  std::set<long> seconds_ahead;
+  for (int look = 0; look < 1000; ++look, run_for(10ms))
+    seconds_ahead.insert(std::lround(in_seconds(time_at(16) - time_at(0))));
+  EXPECT_EQ(seconds_ahead.size(), 1);
 }
 
 class CachesInCellAhead : public CellAhead {
