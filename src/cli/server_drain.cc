@@ -92,6 +92,15 @@ std::string still_away(const Status& status, const Ids& ids) {
   return {};
 }
 
+// Undraining leaves the address alone, since a new machine may be starting there.
+std::string way_back_for(const Status::Server& replaced) {
+  return fmt::format(
+      "\nServer {0} stays at {1}. If its old machine has another address, that stays shut out. To "
+      "let it back in, run `tenure server replace {0} --address OLD` with --like and --out, start "
+      "it from its own files, and undrain it again.",
+      replaced.id(), replaced.grpc());
+}
+
 }  // namespace
 
 Result<std::string> drain(Changing& changing, const Ids& ids) {
@@ -136,13 +145,17 @@ Result<std::string> undrain(Changing& changing, const Ids& ids) {
   const Status before = changing.status().value_or(Status());
   Ids awaited = ids;
   Ids down;
+  std::string ways_back;
   for (const Status::Server& server : before.servers()) {
     const bool is_called_off = server.awaits_swap() || server.standing() == v1::STANDING_LEAVING;
     if (!is_called_off || (server.process_up() && server.memory_up())) continue;
-    if (std::erase(awaited, server.id()) > 0) down.push_back(server.id());
+    if (std::erase(awaited, server.id()) == 0) continue;
+    down.push_back(server.id());
+    if (server.awaits_swap()) ways_back += way_back_for(server);
   }
   return undrain_and_await(changing, ids, awaited).map([&](const std::string& done) {
-    return down.empty() ? done : fmt::format("{} Still down: {}.", done, name_all("server", down));
+    if (down.empty()) return done;
+    return fmt::format("{} Still down: {}.{}", done, name_all("server", down), ways_back);
   });
 }
 

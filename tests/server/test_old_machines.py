@@ -147,3 +147,17 @@ def test_a_machine_that_is_given_its_place_back_returns_with_its_old_map(site, e
     operate(site, "server", "undrain", 2)
     await_health(site)
     assert old.process.poll() is None
+
+
+def test_a_replacement_at_another_address_can_be_taken_back(site, elsewhere):
+    old = site[2]
+    own = json.loads(operate(site, "server", "list", "--json").stdout)[2]["grpc"]
+    with_folder(site, "replace", 2, "--address", elsewhere)
+    assert old.process.wait(PATIENCE_S) == 0
+    eventually(lambda: "is down" in operate(site, "doctor", check=False).stdout, "it is missed")
+    assert "replace 2 --address OLD" in operate(site, "server", "undrain", 2).stdout
+
+    with_folder(site, "replace", 2, "--address", own)
+    old.start("server")
+    operate(site, "server", "undrain", 2)
+    await_health(site)

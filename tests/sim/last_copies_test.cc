@@ -320,6 +320,28 @@ TEST_P(RestartedPod, WaitsToHearOfACopyThatLives) {
 
 INSTANTIATE_TEST_SUITE_P(SoonAfter, RestartedPod, testing::Range(0, 12));
 
+TEST_F(ReplacedServer, KeepsItsAddressIfAnotherReplacementLeavesItTheLastCopy) {
+  ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
+  std::map<ServerId, pod::Changed> answers;
+  for (const ServerId id : {x_, y_}) {
+    simulation_->primaries.expect_replacement(id);
+    pod().processes[0].call([&, id](pod::Node& node) {
+      ASSERT_TRUE(node.change({pod::Replace{id, fmt::format("new-{}", id)}},
+                              [&, id](const pod::Changed& changed) { answers[id] = changed; }));
+    });
+  }
+  ASSERT_TRUE(run_until([&] { return answers.size() == 2; }));
+  const ownership::ServerList left = simulation_->auditor.sets.set_of(kShard).servers;
+  ASSERT_EQ(left.size(), 1);
+  const ServerId last = *left.begin();
+  const ServerId other = last == x_ ? y_ : x_;
+  EXPECT_NE(answers[last].verdict, kDecided);
+  ASSERT_TRUE(map().awaits_swap(last)) << "both had begun";
+  EXPECT_EQ(map().servers[last.value].address, "");
+  EXPECT_EQ(answers[other].verdict, kDecided);
+  EXPECT_EQ(map().servers[other.value].address, fmt::format("new-{}", other));
+}
+
 class LeavingPrimary : public LastCopies {
  protected:
   // Whichever it is by now.

@@ -22,6 +22,14 @@ bool needs_later_version(const ChangeCall& call, const PodMap& newest) {
   return std::holds_alternative<Replace>(call.change) && call.made_on == newest.version;
 }
 
+// The replacement without its new address, if it would give its server one.
+std::optional<Replace> in_place(const Change& change, const PodMap& map) {
+  const auto* replace = std::get_if<Replace>(&change);
+  if (!replace || replace->address.empty()) return std::nullopt;
+  if (replace->address == map.servers[replace->server.value].address) return std::nullopt;
+  return Replace{.server = replace->server, .force = replace->force};
+}
+
 }  // namespace
 
 Accepted Reconciler::change(CallId id, ChangeCall call, std::function<void(Changed)> done) {
@@ -44,7 +52,7 @@ Accepted Reconciler::change(CallId id, ChangeCall call, std::function<void(Chang
   const auto pending = std::make_shared<PendingChange>(PendingChange{
       id, std::move(call), std::move(done), context_.now() + context_.tuning.patience, arrived_at});
   pending_[id] = pending;
-  needs_status(pending->call.change) ? to_look_at_.push_back(pending) : begin(pending, {});
+  needs_status(pending->call.change) ? to_look_at_.push_back(pending) : begin(pending);
   return {};
 }
 
@@ -73,23 +81,25 @@ void Reconciler::look_at(const Pending& pending) {
       return is_led(group) && group.map_version < version;
     });
     pending->looked_by = is_any_behind ? 0 : version;
-    begin(pending, std::move(status));
+    pending->is_out_of_sets = false;
+    pending->status = std::move(status);
+    begin(pending);
   };
   const StatusRequest request{.leaving = servers_given_up(pending->call.change),
                               .lists_sets = !std::holds_alternative<Remove>(pending->call.change)};
   if (!splitter_.status(call_ids_.next(), seen, request)) to_look_at_.push_back(pending);
 }
 
-void Reconciler::begin(const Pending& pending, PodStatus status) {
+void Reconciler::begin(const Pending& pending) {
   pending->drop.entries.clear();
-  for (GroupStatus& group : status.groups) {
+  for (GroupStatus& group : pending->status.groups) {
     for (auto& [shard, version, servers] : std::exchange(group.shrunk, {})) {
       pending->drop.entries.push_back({shard, Epoch(0), version, std::move(servers)});
     }
   }
   MapLog::MapProposal proposal;
-  proposal.amend = [this, pending, status = std::move(status)](const Layout& newest, auto& health) {
-    return judge(*pending, newest, status, health);
+  proposal.amend = [this, pending](const Layout& newest, auto& health) {
+    return judge(*pending, newest, health);
   };
   proposal.done = [this, pending](Changed changed) { conclude(pending, std::move(changed)); };
   proposal.is_abandoned = [this, pending] { return is_abandoned(*pending); };
@@ -108,10 +118,12 @@ bool Reconciler::is_abandoned(const PendingChange& pending) const {
 }
 
 Result<PodMap> Reconciler::judge(PendingChange& pending, const Layout& newest,
-                                 const PodStatus& status, const consensus::Health& map_log) const {
+                                 const consensus::Health& map_log) const {
   using enum PendingChange::Hitch;
   const Change& change = pending.call.change;
+  const PodStatus& status = pending.status;
   pending.hitch = kNone;
+  pending.owes_address = false;
   pending.judged_on = newest.map().version;
   Result<PodMap> map = begin_change(newest, change, status);
   if (!map) return map;
@@ -139,6 +151,13 @@ Result<PodMap> Reconciler::judge(PendingChange& pending, const Layout& newest,
       !std::ranges::includes(pending.leaving, newest.map().leaving())) {
     pending.hitch = kTooSoon;
     return fail("another removal has just begun; repeat this change");
+  }
+  // A new address shuts the old machine out, which may yet turn out to have a last copy. So that
+  // comes last, and with it the stamp, by which this call would overtake itself and its repeats.
+  const bool may_move = pending.is_out_of_sets && map->swaps == newest.map().swaps;
+  if (const auto first_step = in_place(change, newest.map()); first_step && !may_move) {
+    pending.owes_address = true;
+    return begin_change(newest, *first_step, status);
   }
   stamp_change(*map, newest.shape().pod, change, context_.clock.time());
   return map;
@@ -171,6 +190,10 @@ void Reconciler::conclude(const Pending& pending, Changed changed) {
   }
   if (changed.verdict == Changed::Verdict::kDecided && may_be_in_a_set(*pending)) {
     return look_at_sets_again(pending);
+  }
+  if (changed.verdict == Changed::Verdict::kDecided && pending->owes_address) {
+    pending->has_begun = pending->is_out_of_sets = true;
+    return begin(pending);
   }
   if (changed.verdict == Changed::Verdict::kRefused && pending->has_begun) {
     changed.verdict = Changed::Verdict::kUnavailable;

@@ -42,6 +42,7 @@ class Reconciler {
     Instant judge_by;
     WallTime arrived_at;
     bool is_cancelled = false;
+    PodStatus status;               // By which it is judged, if it needs one.
     std::vector<ServerId> leaving;  // When the status was asked for.
     // Why it was last refused, if not for its own sake.
     enum class Hitch { kNone, kOvertaken, kTooSoon } hitch{};
@@ -49,14 +50,16 @@ class Reconciler {
     SetCandidatesCall drop;  // Takes a server that is replaced out of the sets, as of that status.
     uint64_t looked_by = 0;  // The version of the map by which the groups had to give that status.
     uint64_t awaits_swap_from = 0;  // One by which no set gains that server. 0: there is none.
+    bool is_out_of_sets = false;    // That server is, and can join none.
+    bool owes_address = false;      // The map that was proposed has left it its old one.
     bool has_begun = false;         // So it can no longer be said that nothing has changed.
   };
   using Pending = std::shared_ptr<PendingChange>;
 
   void look_at(const Pending& pending);
-  void begin(const Pending& pending, PodStatus status);
+  void begin(const Pending& pending);
   bool is_abandoned(const PendingChange& pending) const;
-  Result<PodMap> judge(PendingChange& pending, const Layout& newest, const PodStatus& status,
+  Result<PodMap> judge(PendingChange& pending, const Layout& newest,
                        const consensus::Health& map_log) const;
   bool is_late(const PendingChange& pending, const PodMap& newest) const;
   void conclude(const Pending& pending, Changed changed);
