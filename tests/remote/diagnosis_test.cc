@@ -51,6 +51,22 @@ TEST(Diagnosis, SaysWhyARemovalWaitsForAServerThatIsDown) {
   EXPECT_THAT(find_removal_held_by_history(status).value().remedy, HasSubstr("undrain 0`"));
 }
 
+TEST(Diagnosis, NamesAServerThatAwaitsItsSwap) {
+  v1::StatusResponse status = pod(0);
+  status.mutable_servers(4)->set_awaits_swap(true);
+  ASSERT_EQ(diagnose(status).size(), 1);
+  EXPECT_THAT(diagnose(status)[0].what, HasSubstr("server 4: replaced"));
+  EXPECT_THAT(diagnose(status)[0].remedy, HasSubstr("`tenure server undrain`"));
+}
+
+TEST(Diagnosis, NamesTheLastCopyThatARemovalWaitsFor) {
+  v1::StatusResponse status = pod(0);
+  status.mutable_servers(3)->set_standing(v1::STANDING_LEAVING);
+  status.mutable_groups(0)->set_stranded_shard(7);
+  ASSERT_EQ(diagnose(status).size(), 1);
+  EXPECT_THAT(diagnose(status)[0].what, HasSubstr("last live copy in sync of shard 7"));
+}
+
 TEST(Diagnosis, NamesAClockThatIsWrong) {
   v1::StatusResponse status = pod(0);
   status.mutable_servers(3)->set_memory_skew_ms(-4000);

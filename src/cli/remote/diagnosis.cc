@@ -378,6 +378,19 @@ void look_at_moves(std::vector<Finding>& findings, const v1::StatusResponse& sta
   }
 }
 
+void look_at_removals(std::vector<Finding>& findings, const v1::StatusResponse& status) {
+  const auto group = std::ranges::find_if(status.groups(), &Group::has_stranded_shard);
+  if (group == status.groups().end()) return;
+  warn_of_servers(
+      findings, status,
+      [](const Server& server) { return server.standing() == v1::STANDING_LEAVING; },
+      fmt::format("the removal waits, since it would take the last live copy in sync of shard {}",
+                  group->stranded_shard()),
+      fmt::format("Let its primary add another copy, or call the removal off with `tenure server "
+                  "undrain`. `tenure shards {}=SERVERS --force` gives that copy up.",
+                  group->stranded_shard()));
+}
+
 void look_for_absentees(std::vector<Finding>& findings, const v1::StatusResponse& status) {
   const auto warn = std::bind_front(warn_of_servers, std::ref(findings), std::cref(status));
   warn([](const Server& server) { return !server.memory_up(); }, "the memory host is down",
@@ -401,6 +414,10 @@ void look_for_absentees(std::vector<Finding>& findings, const v1::StatusResponse
        "Run `tenure server undrain` when the maintenance is over.");
   warn([](const Server& server) { return server.standing() == v1::STANDING_JOINING; },
        "added, but not yet joined", "Start both daemons on each: they all join together.");
+  warn(&Server::awaits_swap,
+       "replaced, and barred from sets of copies in sync until its blank machine is seen",
+       "Start that machine. If none is to come, or it runs already and this stays, run `tenure "
+       "server undrain`.");
 }
 
 }  // namespace
@@ -495,6 +512,7 @@ std::vector<Finding> diagnose(const v1::StatusResponse& status) {
 
   if (const auto held = find_removal_held_by_history(status)) findings.push_back(*held);
   look_at_moves(findings, status);
+  look_at_removals(findings, status);
   look_at_disks_and_clocks(findings, status);
   look_for_absentees(findings, status);
   std::ranges::stable_sort(findings, std::greater(), &Finding::severity);
