@@ -62,6 +62,13 @@ TEST(Address, ParsesNamesAndBothKindsOfNumber) {
   }
 }
 
+TEST(Address, SpellsIpv6AsACertificateDoes) {
+  const Address address = *Address::parse("[2001:0DB8:0::1]");
+  EXPECT_EQ(address.of(Port::kGrpc), "[2001:db8::1]:7100");
+  EXPECT_TRUE(address == Address::parse("[2001:db8::1]"));
+  EXPECT_TRUE(address.overlaps(*Address::parse("[2001:db8::1]:7101")));
+}
+
 TEST(Address, KnowsLoopback) {
   for (const char* host : {"127.0.0.1", "127.9.9.9", "::1", "localhost"}) {
     EXPECT_TRUE(Address{host}.is_loopback()) << host;

@@ -19,6 +19,14 @@ std::optional<in6_addr> as_v6(const std::string& host) {
   return ::inet_pton(AF_INET6, host.c_str(), &address) == 1 ? std::optional(address) : std::nullopt;
 }
 
+// gRPC compares the text that it dials with a certificate's addresses, which it prints this way.
+std::string usual_spelling(const std::string& host) {
+  const auto v6 = as_v6(host);
+  if (!v6) return host;
+  char text[INET6_ADDRSTRLEN];
+  return fmt::format("[{}]", ::inet_ntop(AF_INET6, &*v6, text, sizeof text));
+}
+
 bool is_name(std::string_view host) {
   return !host.empty() && host.size() <= 253 && std::ranges::all_of(host, [](unsigned char c) {
     return std::isalnum(c) || c == '.' || c == '-' || c == '_';
@@ -45,8 +53,11 @@ std::optional<Address> Address::parse(std::string_view text) {
 }
 
 std::string Address::of(Port which) const {
-  if (as_v6(host)) return fmt::format("[{}]:{}", host, port(which));
-  return fmt::format("{}:{}", host, port(which));
+  return fmt::format("{}:{}", usual_spelling(host), port(which));
+}
+
+bool Address::has_host_of(const Address& other) const {
+  return usual_spelling(host) == usual_spelling(other.host);
 }
 
 bool Address::is_numeric() const { return as_v4(host) || as_v6(host); }

@@ -21,11 +21,14 @@ struct Address {
   static std::optional<Address> parse(std::string_view text);
 
   uint16_t port(Port which) const { return first_port + static_cast<uint16_t>(which); }
-  // As host:port.
+  // As host:port, with an IPv6 address in its shortest form.
   std::string of(Port which) const;
-  friend bool operator==(const Address&, const Address&) = default;
+  bool has_host_of(const Address& other) const;
+  bool operator==(const Address& other) const {
+    return has_host_of(other) && first_port == other.first_port;
+  }
   bool overlaps(const Address& other) const {
-    return host == other.host && std::abs(first_port - other.first_port) < kPortsPerServer;
+    return std::abs(first_port - other.first_port) < kPortsPerServer && has_host_of(other);
   }
   bool is_numeric() const;
   bool is_loopback() const;
