@@ -47,7 +47,7 @@ Worst first. Each says how it showed, its cause, its fix and its test. Those tha
 | Ways in | [local-user-takes-a-link-to-the-memory](bug-local-user-takes-a-link-to-the-memory.md) · [local-user-freezes-both-daemons](bug-local-user-freezes-both-daemons.md) · [added-server-revives-a-retired-token](bug-added-server-revives-a-retired-token.md) · [stranger-owns-every-volume](bug-stranger-owns-every-volume.md) · [expired-certificate-keeps-its-role](bug-expired-certificate-keeps-its-role.md) |
 | Strangers | [strangers-lock-newcomers-out](bug-strangers-lock-newcomers-out.md) · [strangers-hoard-refused-calls](bug-strangers-hoard-refused-calls.md) · [strangers-fail-health-checks](bug-strangers-fail-health-checks.md) · [priority-frames-stall-the-api](bug-priority-frames-stall-the-api.md) · [silent-strangers-fill-a-daemon](bug-silent-strangers-fill-a-daemon.md) · [local-user-takes-the-ram-folder](bug-local-user-takes-the-ram-folder.md) · [local-user-blocks-tenure-up](bug-local-user-blocks-tenure-up.md) · [handshakes-from-its-own-address-keep-a-client-out](bug-handshakes-from-its-own-address-keep-a-client-out.md) |
 | One reader harms all | [status-calls-kill-the-leaders](bug-status-calls-kill-the-leaders.md) · [one-read-stalls-every-leader-in-turn](bug-one-read-stalls-every-leader-in-turn.md) · [unread-replies-lock-everyone-out](bug-unread-replies-lock-everyone-out.md) · [cancelled-watches-fill-the-leader](bug-cancelled-watches-fill-the-leader.md) · [future-watches-block-all-new-watches](bug-future-watches-block-all-new-watches.md) · [future-watches-fill-the-fanout-caches](bug-future-watches-fill-the-fanout-caches.md) · [values-ahead-stall-every-successor](bug-values-ahead-stall-every-successor.md) · [large-state-stalls-its-leader](bug-large-state-stalls-its-leader.md) · [excerpt-stalls-its-leader](bug-excerpt-stalls-its-leader.md) · [junk-frames-keep-others-waiting](bug-junk-frames-keep-others-waiting.md) · [modest-crowd-takes-every-reserve](bug-modest-crowd-takes-every-reserve.md) · [readers-bytes-end-others-calls](bug-readers-bytes-end-others-calls.md) · [writers-connections-shut-admins-out](bug-writers-connections-shut-admins-out.md) · [largest-calls-hold-up-the-api](bug-largest-calls-hold-up-the-api.md) · [held-back-bytes-keep-a-modest-call-waiting](bug-held-back-bytes-keep-a-modest-call-waiting.md) · [one-role-fills-a-server](bug-one-role-fills-a-server.md) · [many-connections-keep-a-modest-call-waiting](bug-many-connections-keep-a-modest-call-waiting.md) |
-| Reloads | [reload-of-the-authority-moves-shards](bug-reload-of-the-authority-moves-shards.md) · [reload-takes-an-expired-certificate](bug-reload-takes-an-expired-certificate.md) |
+| Reloads | [reload-of-the-authority-moves-shards](bug-reload-of-the-authority-moves-shards.md) · [reload-takes-an-expired-certificate](bug-reload-takes-an-expired-certificate.md) · [reload-reports-a-pod-key-that-it-does-not-use](bug-reload-reports-a-pod-key-that-it-does-not-use.md) |
 | A memory that answers, and does not work | [power-cut-and-one-full-disk](bug-power-cut-and-one-full-disk.md) · [power-cut-and-one-hung-disk](bug-power-cut-and-one-hung-disk.md) · [hung-hosts-pile-up-unnoticed](bug-hung-hosts-pile-up-unnoticed.md) · [one-hung-host-stops-takeovers-on-slow-disks](bug-one-hung-host-stops-takeovers-on-slow-disks.md) · [one-hung-spare-bars-recovery](bug-one-hung-spare-bars-recovery.md) · [stuck-disk-silences-its-host](bug-stuck-disk-silences-its-host.md) · [leader-that-cannot-commit-never-gives-way](bug-leader-that-cannot-commit-never-gives-way.md) · [hung-disk-stalls-a-recovery-in-silence](bug-hung-disk-stalls-a-recovery-in-silence.md) · [hung-archive-bars-a-restart](bug-hung-archive-bars-a-restart.md) · [hung-disk-bars-a-stop](bug-hung-disk-bars-a-stop.md) · [hung-disk-holds-calls-for-a-minute](bug-hung-disk-holds-calls-for-a-minute.md) · [leader-counts-on-a-blank-member](bug-leader-counts-on-a-blank-member.md) · [pod-map-on-bad-disks](bug-pod-map-on-bad-disks.md) |
 | History outgrows its room | [refill-outruns-the-archive-and-fills-disks](bug-refill-outruns-the-archive-and-fills-disks.md) · [one-dead-server-fills-the-disks-of-its-cell](bug-one-dead-server-fills-the-disks-of-its-cell.md) · [recovery-fills-every-disk-that-has-an-archive](bug-recovery-fills-every-disk-that-has-an-archive.md) · [recovered-group-needs-its-archive-to-seal](bug-recovered-group-needs-its-archive-to-seal.md) · [restore-ignores-the-archive](bug-restore-ignores-the-archive.md) · [log-ends-at-8-tib](bug-log-ends-at-8-tib.md) · [checkpoint-too-large-stops-the-group](bug-checkpoint-too-large-stops-the-group.md) · [settled-state-outgrows-a-checkpoint](bug-settled-state-outgrows-a-checkpoint.md) · [full-disks-hide-decided-values](bug-full-disks-hide-decided-values.md) · [failing-syncs-stop-reads-of-history](bug-failing-syncs-stop-reads-of-history.md) · [slow-archives-fail-a-read-at-once](bug-slow-archives-fail-a-read-at-once.md) · [full-disks-hide-all-that-a-recovery-kept](bug-full-disks-hide-all-that-a-recovery-kept.md) · [full-disks-hide-a-last-record-without-its-majority](bug-full-disks-hide-a-last-record-without-its-majority.md) · [memory-runs-out-of-spaces](bug-memory-runs-out-of-spaces.md) · [block-daemon-with-many-volumes-hangs-in-silence](bug-block-daemon-with-many-volumes-hangs-in-silence.md) |
 | Waits and work that begin again | [pod-map-with-a-past-is-never-repaired](bug-pod-map-with-a-past-is-never-repaired.md) · [power-cut-while-groups-move](bug-power-cut-while-groups-move.md) · [cold-start-never-ends](bug-cold-start-never-ends.md) · [waits-begin-again-with-each-leader](bug-waits-begin-again-with-each-leader.md) · [process-with-short-stalls-never-takes-over](bug-process-with-short-stalls-never-takes-over.md) · [restart-during-a-fill-leaves-memories-never-whole](bug-restart-during-a-fill-leaves-memories-never-whole.md) · [long-catch-up-begins-again-with-each-leader](bug-long-catch-up-begins-again-with-each-leader.md) · [wait-after-a-recovery-begins-again-with-each-leader](bug-wait-after-a-recovery-begins-again-with-each-leader.md) · [starved-heirs-wait-many-times-over](bug-starved-heirs-wait-many-times-over.md) · [map-stays-in-the-first-cells](bug-map-stays-in-the-first-cells.md) · [map-waits-again-after-a-power-cut](bug-map-waits-again-after-a-power-cut.md) · [pod-map-never-admits-its-heirs](bug-pod-map-never-admits-its-heirs.md) · [many-reboots-cost-sound-disks-their-votes](bug-many-reboots-cost-sound-disks-their-votes.md) · [waits-begin-again-when-every-process-restarts](bug-waits-begin-again-when-every-process-restarts.md) · [map-keeps-a-dead-memory-while-its-reconcilers-restart](bug-map-keeps-a-dead-memory-while-its-reconcilers-restart.md) · [removal-waits-again-with-each-leader](bug-removal-waits-again-with-each-leader.md) |

@@ -62,7 +62,8 @@ Result<> check_keys(const v1::DescribeResponse& pod, const server::Config& like)
   if (pod.keys_digest() == like.secrets.digest(*authorities)) return {};
   return fail(
       "the pod lets callers in by other tokens, names or authorities than those beside {}. Copy "
-      "secrets.toml and ca.pem there from a server that has been reloaded since they last changed",
+      "secrets.toml and ca.pem there from a server that has been reloaded since they last changed. "
+      "A new pod_key counts only once all servers have restarted",
       like.file.string());
 }
 

@@ -177,7 +177,7 @@ struct Reloader {
   }
 
   void take(Keys fresh) const {
-    if (fresh.secrets.pod_key != config.secrets.pod_key) {
+    if (fresh.pod_key_waits) {
       spdlog::warn(
           "event=pod_key_changed detail=\"the old one is used until a restart, and all servers "
           "must restart together\"");

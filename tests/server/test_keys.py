@@ -148,6 +148,17 @@ def await_findings(machines, *beginnings):
     eventually(are_found, f"doctor finds {beginnings}")
 
 
+def test_a_pod_key_that_is_not_in_use_is_named_and_not_passed_on(machines, tmp_path):
+    machine = machines[0]
+    await_findings(machines)
+    machine.edit("secrets.toml", "pod_key = .*", f'pod_key = "{"0" * 64}"')
+    assert machine.reload() == "event=reloaded"
+    await_findings(machines, "server 0: its secrets.toml has another pod_key")
+    like = "--like", machine.dir / "server.toml", "--out", tmp_path / "new"
+    added = tenure("server", "add", "127.0.0.9@3", "--dir", machines.dir, *like, check=False)
+    assert "pod_key" in added.stderr
+
+
 def sign_anew(machines, machine, days):
     (machine.dir / "names").write_text(f"subjectAltName=IP:127.0.0.{2 + machines.index(machine)}")
     for command in (

@@ -70,6 +70,7 @@ struct KeySurvey {
     if (!reply->keys_digest().empty()) by_digest[reply->keys_digest()].push_back(server);
     if (!reply->settings().empty()) by_settings[settings_in(*reply)].push_back(server);
     if (reply->reload_failed()) stale.push_back(server);
+    if (reply->pod_key_waits()) rekeyed.push_back(server);
     const std::chrono::sys_seconds end{std::chrono::seconds(reply->certificate_expiry_unix_s())};
     const auto now = std::chrono::floor<std::chrono::seconds>(wall_now());
     if (reply->certificate_expiry_unix_s() != 0 && end < now + kNoticeOfExpiry) {
@@ -110,12 +111,15 @@ struct KeySurvey {
     }
     warn(stale, "its last reload failed, so it has kept its old keys",
          "`tenure-server --check` there names the file. Mend it, and reload.");
+    warn(rekeyed, "its secrets.toml has another pod_key than the one in use",
+         "A daemon that restarts alone cannot join. Restart both daemons of all servers together, "
+         "or put the old key back and reload.");
     warn(expiring, "its certificate, or its clients' authority, ends within 30 days",
          "Renew it, and reload: see docs/keys.md.");
     return found;
   }
 
-  std::vector<uint32_t> shut, refusing, stale, expiring;
+  std::vector<uint32_t> shut, refusing, stale, rekeyed, expiring;
   std::string why_shut;  // The first of them.
   std::map<std::string, std::vector<uint32_t>> by_digest;
   std::map<Settings, std::vector<uint32_t>> by_settings;

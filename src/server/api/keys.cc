@@ -182,6 +182,8 @@ Result<Keys> Keys::read(const Config& config) {
   if (!server) return tl::unexpected(server.error());
   return Secrets::read(server->secrets_file).and_then([&](Secrets secrets) -> Result<Keys> {
     Keys keys{std::move(secrets)};
+    keys.pod_key_waits = keys.secrets.pod_key != config.secrets.pod_key;
+    keys.secrets.pod_key = config.secrets.pod_key;
     keys.digest = keys.secrets.digest("");
     return config.pod.options.tls ? with_tls(std::move(keys), *server) : keys;
   });

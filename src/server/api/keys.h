@@ -28,6 +28,8 @@ struct Keys {
   std::optional<std::chrono::sys_seconds> expiry;
   // Why, when they were read, clients could not have connected by these certificates.
   Result<> usable;
+  // The file has another key of the pod than `secrets`, which keeps the one that is in use.
+  bool pod_key_waits = false;
 
   // From the files that server.toml names now. They are all sound, or this says which is not.
   // Dates are not judged, since a clock may be wrong and epochs need no certificate.
