@@ -16,4 +16,4 @@ A list that no log has taken was never answered, and is as one that is still on 
 **Test.** `LeavingPrimary.*`, `LastStep*.*`, `AnyMoment.*`, `LastCopiesTest.APrimaryIsRefusedOnlyOnceItsCopiesAreRemoved`.
 
 **Cost.** A removal takes one more version of the map, so about an epoch and a timeout more. A primary that keeps only leavers holds it up until it adds another copy, or an operator steps in.
-In format 1 such a list is `UNAVAILABLE`, and so is the rest of the first call that has it. Maps of format 2 have one field less.
+In format 1 such a list [calls the removal off](bug-leaving-primary-cannot-drop-its-peer-before-the-upgrade.md). Maps of format 2 have one field less.

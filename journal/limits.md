@@ -80,7 +80,7 @@ or [an open bug](../README.md#known-issues) with a test, or has no fix. The last
 | A process starts at a replaced server's address, or among programs with no newer map, and is the rightful one | It is the old machine's | It has the same key and id, and needs nothing on disk. [Keep such a machine down](../docs/fabric.md#replaced-and-removed-machines) |
 | In a cell that has been stalling or restarting, a process is silent for a timeout, and has stalled again | It has died | As L6. D30 has the pod wait, and D25 has it act. It waits [some timeouts more](../docs/failover.md) |
 | Many connections of one role and address are a crowd of modest clients | All but one are a flood | They take turns alike, so that one waits |
-| At a removal's last step, a copy that stays is in sync, as its set says | It has just been lost, and the primary's list is late, or went only to a leader that fell before any log took it. Until `tenure upgrade` no log may take it at any step | A removal must end in the first. The primary has heard no `DECIDED`, and must go on asking. [Keep a removed server's disks](../docs/candidates.md#the-last-copy) |
+| At a removal's last step, a copy that stays is in sync, as its set says | It has just been lost, and the primary's list is late, or went only to a leader that fell before any log took it. Until `tenure upgrade` that goes for every step, since the removal must first be called off | A removal must end in the first. The primary has heard no `DECIDED`, and must go on asking. [Keep a removed server's disks](../docs/candidates.md#the-last-copy) |
 | A server is removed or replaced, and the other copy's server lives | That one died too lately to be suspected | As if it had died just afterwards. Keep the disks likewise |
 | A stopping host's child waits for an archive's mount, which will answer | It never will | No signal ends that wait. The child holds no lock or port, and ends with `umount -f` |
 

@@ -332,6 +332,13 @@ Result<std::string> remove(Changing& changing, const Ids& ids) {
   if (!after) return tl::unexpected(after.error());
   for (const uint32_t id : ids) {
     if (after->servers(id).standing() == v1::STANDING_REMOVED) continue;
+    if (after->servers(id).standing() == v1::STANDING_DRAINED) {
+      return fail(
+          "server {} stays, and is drained: its removal was called off. Until `tenure upgrade` the "
+          "pod does that itself if a primary has no other copy in sync. Repeat this once it has "
+          "one",
+          id);
+    }
     return fail("server {} stays: somebody has undrained it, which calls its removal off", id);
   }
 

@@ -326,12 +326,14 @@ struct GroupStatus {
   std::vector<ServerId> copies_from;
   // `stranded` has another copy, whose server is doubtful. It will soon be heard or found dead.
   bool awaits_news_of_copy = false;
+  // The servers of a primary's list that is held, because all of them are leaving.
+  std::vector<ServerId> held_list;
   TENURE_FIELDS(id, leader, ballot, memories, voting, whole, filled, settled_epoch, settle_time,
                 trouble, needs_recovery, map_version, needs_old_members, sealed, log_ahead,
                 awaiting_vouch, resumed_on_trust, shards_failed_over, stranded, holdings,
                 shards_without_primary, shown_settled, outranked, shrunk, led, highest_listed,
                 log_behind, withheld, drained_named_ahead, needs_former_cells, leaders_time,
-                ticks_time, copies_from, awaits_news_of_copy)
+                ticks_time, copies_from, awaits_news_of_copy, held_list)
 };
 
 struct ServerStatus {

@@ -214,6 +214,7 @@ void GroupState::answer_status_requests() {
     const ownership::Table& table = term()->ledger.table();
     look_for_last_copies(context_.layout, table, services_.eligibility.wary_lives(),
                          term()->request_queue.held_for_removal(), asked.leaving, answer);
+    answer.held_list = term()->request_queue.held_list();
     if (asked.lists_sets) {
       answer.shrunk = sets_without(context_.layout, group(), table, asked.leaving);
       answer.highest_listed = highest_listed(context_.layout, group(), table);

@@ -272,6 +272,14 @@ std::optional<uint32_t> RequestQueue::held_for_removal() const {
   return awaiting_removal_.begin()->first;
 }
 
+std::vector<ServerId> RequestQueue::held_list() const {
+  if (awaiting_removal_.empty()) return {};
+  const auto& [index, incoming] = *awaiting_removal_.begin();
+  const auto& requests = std::get<ChangeSetsRequest>(incoming.query.request).requests;
+  const auto& servers = std::ranges::find(requests, index, &ownership::SetRequest::index)->servers;
+  return {servers.begin(), servers.end()};
+}
+
 void RequestQueue::sort(Incoming incoming) {
   const Request& request = incoming.query.request;
   const Epoch epoch = epoch_of(request);

@@ -47,6 +47,13 @@ void end_removals(PodMap& map, const std::vector<bool>& needed) {
   }
 }
 
+// A map of format 1 cannot put a last step off, and a primary whose list is held takes no write.
+void call_off_removals(PodMap& map, std::span<const ServerId> held_list) {
+  for (const ServerId id : map.leaving()) {
+    if (std::ranges::count(held_list, id)) map.servers[id.value].standing = Standing::kDrained;
+  }
+}
+
 }  // namespace
 
 std::vector<ServerId> removals_held_by(const GroupStatus& group, const PodMap& map) {
@@ -95,6 +102,10 @@ PodMap carry_on(const Layout& layout, const PodStatus& status,
     for (const ServerId id : layout.servers_in(group.goal)) needed[id.value] = true;
   }
   if (is_any_stranded) map.removal_ends = false;
+  for (const GroupStatus& report : status.groups) {
+    if (map.format >= 2 || report.map_version < map.version) continue;
+    call_off_removals(map, report.held_list);
+  }
   if (!may_have_last_copy) end_removals(map, needed);
   for (const PodMap::Swap& swap : layout.map().swaps) {
     const ServerStatus& now = status.servers[swap.server.value];
