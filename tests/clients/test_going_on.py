@@ -362,6 +362,43 @@ def test_a_watch_has_every_side_of_a_cut_at_once(fakes, monkeypatch, says_near):
             take()
 
 
+def three_sides(fakes):
+    servers = fakes(3)
+    for server in servers:
+        server.groups, server.cut_off_from, server.near = 3, {0, 1, 2} - {server.id}, [server.id]
+    return servers
+
+
+def test_a_watch_finds_a_stalled_group_however_often_its_client_moves(fakes, monkeypatch):
+    monkeypatch.setattr(tenure.watch, "_STALL_S", 2.0)
+    servers = three_sides(fakes)
+    with client_at_first(servers) as client, client.watch(patience=600) as watch:
+        moved_at, moves = time.monotonic(), 0
+        while next(watch).group != 2:
+            if time.monotonic() > moved_at + 1:
+                moved_at, moves = time.monotonic(), moves + 1
+                client._link.prefer(servers[moves % 2].address)
+                assert moves < 30
+
+
+def test_a_move_to_another_side_takes_no_group_from_a_watch(fakes, monkeypatch):
+    monkeypatch.setattr(tenure.watch, "_STALL_S", 3600)
+    # So that a busy machine causes no move of its own.
+    monkeypatch.setattr(tenure.link.Link, "_silence_s", 60)
+    monkeypatch.setattr(tenure.link, "_PING_TIMEOUT_S", 60)
+    servers = three_sides(fakes)[:2]
+    with client_at_first(servers) as client, client.watch(patience=600) as watch:
+        assert next(watch).group == 0
+
+        def comes_from_the_other():
+            if client.ping().server == 0:
+                client._link.prefer(servers[1].address)
+            return next(watch).group == 1
+
+        eventually(comes_from_the_other, "it has moved")
+        assert any(news.group == 0 for news in itertools.islice(watch, 500))
+
+
 @pytest.mark.parametrize("groups", [2, 3])
 def test_a_watch_does_not_go_to_and_fro_between_groups_that_are_down(fakes, monkeypatch, groups):
     """Each of two has a server near it. A third group, if there is one, goes on."""

@@ -67,6 +67,7 @@ class Stay:
 
     def __init__(self, channel: grpc.Channel, metadata: Sequence[tuple[str, str]]) -> None:
         self.over = threading.Event()
+        self.left_alive: str | None = None  # The server, if it ended because another was preferred.
         self._channel = channel
         self._metadata = metadata
         self._lock = threading.Lock()
@@ -232,6 +233,7 @@ class Link:
         with self._changed:
             self._preferred = address
             if self._stay:
+                self._stay.left_alive = self._address
                 self._stay.end()
 
     def close(self) -> None:

@@ -3,7 +3,7 @@
 import queue
 import threading
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from contextlib import ExitStack
 from typing import Any
 
@@ -19,6 +19,7 @@ _REOPEN_PAUSE_S = 0.02
 # A server that answers pings may still be cut off from a group, so another is tried. If all have
 # stalled the client moves. That repeats its calls, which must have time to be answered UNAVAILABLE.
 _STALL_S = 3.0
+_FIRST_NEWS_S = 0.25  # Streams that have just been opened get this long to bring what has stalled.
 # Moves that do not help come ever more seldom: the group may be down, or the pod slow to replay.
 _MOST_STALLS = 64
 _NO_ROOM_S = 1.0  # So is another tried if this one has had no room for the watch for so long.
@@ -80,6 +81,8 @@ class _Follower:
         self.away_s = 0.0
         self._complained_at = time.monotonic()
         self._heard_at: dict[int, float] = {}
+        # By group: when the watch itself last chose a server for it. The client's moves do not count.
+        self._routed_at: dict[int, float] = {}
 
     def close(self) -> None:
         self._closed = True
@@ -90,7 +93,7 @@ class _Follower:
         return time.monotonic() - self.away_s
 
     def follow(self) -> Iterator[Settled | Failover | Stalled]:
-        no_room_since = None
+        no_room_since, last_stay = None, None
         while not self._closed:
             try:
                 stay, pod = self._link.stay(_KEEPALIVE_MS / 1000)
@@ -101,6 +104,9 @@ class _Follower:
                 continue
             self._last = self._last or dict.fromkeys(range(pod.groups), 0)
             self._heard_at = self._heard_at or dict.fromkeys(self._last, self._now())
+            if last_stay and last_stay.left_alive:
+                self._leave_groups_at(last_stay.left_alive)
+            last_stay = stay
             try:
                 for news in self._follow_on(stay, _STALL_S + pod.epoch_ms / 1000):
                     no_room_since = None
@@ -121,6 +127,23 @@ class _Follower:
                     stay.end()
                 yield from self._complain(trouble)
 
+    def _leave_groups_at(self, address: str) -> None:
+        """Those that came from that server: the client may have moved to another side of a cut."""
+        lately = self._now() - _STALL_S
+        for group, heard_at in self._heard_at.items():
+            came = heard_at > max(self._routed_at.get(group, lately), lately)
+            if came and group not in self._detours and not self._link.is_near(group, None):
+                self._route([group], address)
+
+    def _route(self, groups: Iterable[int], address: str | None) -> None:
+        """None stands for the client's own server."""
+        for group in groups:
+            self._routed_at[group] = self._now()
+            if address:
+                self._detours[group] = address
+            else:
+                self._detours.pop(group, None)
+
     def _follow_on(self, stay: Stay, stall_s: float) -> Iterator[Settled | Failover | Stalled]:
         """Returns when the streams should be opened again, here or, if it ends the stay, elsewhere."""
         opened_at, detours = self._now(), dict(self._detours)
@@ -139,7 +162,7 @@ class _Follower:
                         return
                 elif address and not _is_final(response):
                     self._link.forget(address)
-                    self._detours = {g: at for g, at in self._detours.items() if at != address}
+                    self._route([g for g, at in detours.items() if at == address], None)
                 elif response:
                     raise response
                 elif not self._closed:
@@ -159,7 +182,7 @@ class _Follower:
         """A group's epochs count from one stream only: two may have begun at different ones."""
         for settled in response.settled:
             if detours.get(settled.group) != address:
-                self._detours.pop(settled.group, None)
+                self._route([settled.group], None)
                 continue
             self._heard_at[settled.group] = self._now()
             if settled.epoch > self._last[settled.group] and not self._closed:
@@ -174,23 +197,24 @@ class _Follower:
         now, stalest = self._now(), self._stalest()
         if now - stalest < stall_s:
             self._stalls = 1
-        waited_s = now - max(opened_at, stalest)
-        if waited_s < stall_s:
+            return False
+        if now - opened_at < _FIRST_NEWS_S:
             return False
         stalled = [group for group, at in self._heard_at.items() if now - at >= stall_s]
         # A group that is near its server stays there, or two that are down would pull each other about.
         astray = [g for g in stalled if not self._link.is_near(g, self._detours.get(g))]
+        astray = [g for g in astray if now - self._routed_at.get(g, stalest) >= stall_s]
         if nearer := self._nearer(astray):
             stalled = astray
-        elif waited_s < stall_s * self._stalls:
+        elif now - max(opened_at, stalest) < stall_s * self._stalls:
             return False
         else:
             self._stalls = min(self._stalls * 2, _MOST_STALLS)
         other = nearer or self._link.any_other()
         if other and self._last.keys() - self._detours.keys() - set(stalled):
-            self._detours |= dict.fromkeys(stalled, other)
+            self._route(stalled, other)
             return True
-        self._detours = {}
+        self._route(self._last, None)
         if nearer:
             self._link.prefer(nearer)
         stay.end()
