@@ -78,7 +78,7 @@ class Client {
   // that refuses it.
   Reply<uint64_t> coming_epoch(Timeout timeout = {});
   // The time by the clocks that make epochs tick, which may not be this machine's. It costs no
-  // call. Empty until a server has told it.
+  // call. Empty until a server has told it. One that is not ready tells its best guess.
   std::optional<WallTime> pod_time() const;
   // While the log of a group that it watches is ahead of that time: about how far it has settled.
   // Otherwise 0.

@@ -13,6 +13,11 @@ namespace {
 constexpr Duration kGuessedPodTimeout = 60ms;
 constexpr Duration kReconnectEvery = 200ms;
 
+// The one by which `ahead` and `behind_ms` were measured. 0 from release 0.2.0, if it is not ready.
+Duration time_in(const v1::PingResponse& pod) {
+  return Duration(std::max(pod.memories_time_unix_ns(), pod.guessed_time_unix_ns()));
+}
+
 }  // namespace
 
 bool is_transport_error(const grpc::Status& status) {
@@ -71,7 +76,7 @@ Duration Servers::lag_of(uint32_t group) const {
 // moment, and moves only as far as a reply proves it wrong. It goes by the server's uptime, since a
 // leap of the pod's time would pass for a reply that had waited less. Release 0.2.0 gives none.
 Instant Servers::note_time(size_t server, const v1::PingResponse& pod, Instant asked_at) {
-  const Duration time(pod.memories_time_unix_ns());
+  const Duration time = time_in(pod);
   const Duration uptime = pod.uptime_ns() != 0 ? Duration(pod.uptime_ns()) : time;
   if (uptime == 0ns) return clock_now();
   const auto [known, is_first] = started_at_.try_emplace(pod.server(), asked_at - uptime);
@@ -81,7 +86,10 @@ Instant Servers::note_time(size_t server, const v1::PingResponse& pod, Instant a
   const Instant told_at = std::clamp(started_at + uptime, asked_at, clock_now());
   started_at = told_at - uptime;
   if (time != 0ns && (server == timekeeper_ || !pod_time())) {
-    pod_time_ahead_ = time - told_at.time_since_epoch();
+    const Duration ahead = time - told_at.time_since_epoch();
+    if (pod.memories_time_unix_ns() != 0) sure_time_ahead_ = ahead;
+    // A guess that set the time back could make an old table pass for current.
+    pod_time_ahead_ = std::max(ahead, sure_time_ahead_);
     time_told_at_ = told_at;
   }
   return told_at;
@@ -89,21 +97,20 @@ Instant Servers::note_time(size_t server, const v1::PingResponse& pod, Instant a
 
 void Servers::note_ahead(size_t server, const v1::PingResponse& pod, Instant told_at) {
   const Duration epoch_length = std::max(pod.epoch_ms(), 1U) * 1ms;
-  const bool has_time = pod.memories_time_unix_ns() != 0;
+  const Duration time = time_in(pod);
   const std::lock_guard lock(ahead_mutex_);
-  // A server that is not ready tells no time that could end an estimate, so each ping does.
-  if (!has_time && server == timekeeper_) ahead_.clear();
+  // With no time that could end an estimate, each ping does.
+  if (time == 0ns && server == timekeeper_) ahead_.clear();
   for (const auto& one : pod.ahead()) {
-    const Duration lead = Duration(pod.genesis_unix_ns() - pod.memories_time_unix_ns()) +
-                          epoch_length * static_cast<int64_t>(one.second);
+    const Duration lead =
+        Duration(pod.genesis_unix_ns()) - time + epoch_length * static_cast<int64_t>(one.second);
     Ahead& known = ahead_[one.first];
-    const Instant ticks_at = has_time ? told_at + lead : std::max(known.ticks_at, clock_now());
     // It may go on at full pace, since it may be on time by its own cell's clocks.
-    if (one.second > known.epoch) known = {one.second, told_at, ticks_at, epoch_length};
+    if (one.second > known.epoch) known = {one.second, told_at, told_at + lead, epoch_length};
   }
   for (const auto& one : pod.behind_ms()) {
     behind_[one.first] = {static_cast<int64_t>(one.second) * 1ms, told_at + kPingTimeout,
-                          Duration(pod.memories_time_unix_ns()) - told_at.time_since_epoch()};
+                          time - told_at.time_since_epoch()};
   }
 }
 

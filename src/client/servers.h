@@ -162,7 +162,8 @@ class Servers {
   uint64_t next_map_version_ = 0;
   std::map<uint32_t, Instant> started_at_;  // Of each server's process, by id.
   std::optional<size_t> timekeeper_;
-  std::atomic<Duration> pod_time_ahead_{};  // Of the monotonic clock. 0: not known.
+  std::atomic<Duration> pod_time_ahead_{};      // Of the monotonic clock. 0: not known.
+  Duration sure_time_ahead_ = Duration::min();  // Likewise, by the last time that was no guess.
   std::atomic<Instant> time_told_at_;
   mutable std::mutex ahead_mutex_;
   std::map<uint32_t, Ahead> ahead_;  // By group.

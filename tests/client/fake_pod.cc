@@ -35,6 +35,11 @@ class FakePod::Service final : public v1::Tenure::Service {
     const Instant now = clock_now();
     const auto genesis = pod_.state_.genesis;
     response->set_memories_time_unix_ns((genesis ? now - *genesis : pod_.state_.time).count());
+    if (me_.guessed_time) {
+      response->clear_memories_time_unix_ns();
+      response->set_guessed_time_unix_ns(me_.guessed_time->count());
+    }
+    response->mutable_behind_ms()->insert(me_.behind_ms.begin(), me_.behind_ms.end());
     if (genesis) response->set_uptime_ns(now.time_since_epoch().count());
     if (request->has_servers_from_map() && pod_.state_.map_version >= request->servers_from_map()) {
       response->set_map_version(pod_.state_.map_version);

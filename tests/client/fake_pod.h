@@ -25,6 +25,8 @@ class FakePod {
   struct Server {
     bool silent = false;
     bool ready = true;
+    std::optional<Duration> guessed_time;  // It tells this in place of the pod's.
+    std::map<uint32_t, uint64_t> behind_ms;
     bool overloaded = false;  // It refuses proposals, and pushes back for a second.
     bool skips = false;       // Its watches leap to the newest epoch.
     bool has_room = true;     // For watches.

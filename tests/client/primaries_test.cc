@@ -133,6 +133,25 @@ TEST_F(PrimariesTest, ReckonsNoFurtherThanAServerThatTellsNoTimeSays) {
   EXPECT_EQ(code(0), grpc::UNAVAILABLE);
 }
 
+TEST_F(PrimariesTest, GoesByTheGuessOfAServerThatHasNoTime) {
+  change_every_server([](auto& server) { server.guessed_time = 2h; });
+  follow();
+  EXPECT_EQ(code(), grpc::UNAVAILABLE);
+  change_every_server([](auto& server) { server.guessed_time = 1ms; });
+  EXPECT_TRUE(comes_to(grpc::OK));
+}
+
+TEST_F(PrimariesTest, LetsNoGuessSetTheTimeBack) {
+  pod_.change([](State& state) { state.time = 2h; });
+  follow();
+  change_every_server([](auto& server) {
+    server.guessed_time = 1ms;
+    server.behind_ms = {{1, 1}};
+  });
+  ASSERT_TRUE(eventually([&] { return client_->lag_of(1) != 0ns; }));
+  EXPECT_EQ(code(), grpc::UNAVAILABLE);
+}
+
 TEST_F(PrimariesTest, KnowsOfALogThatIsAheadByLessThanItsPingsAreLate) {
   pod_.change([](State& state) {
     state.genesis = clock_now();

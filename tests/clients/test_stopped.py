@@ -202,6 +202,28 @@ def test_a_standby_whose_clocks_are_ahead_changes_neither_the_time_nor_what_is_l
     assert clock.now() < true_ns / 1e9 + 1800 and clock.lag_of(0) < 1800
 
 
+def test_a_guess_excuses_no_lag_by_the_right_time_and_does_not_set_that_back():
+    clock, true_ns, hour_ns = PodClock(), 10**18, 3600 * 10**9
+    clock.note(pb.PingResponse(memories_time_unix_ns=true_ns), time.monotonic())
+    standby = pb.PingResponse(server=1, guessed_time_unix_ns=true_ns + hour_ns)
+    standby.behind_ms[0] = 3_600_000
+    for _ in range(2):
+        clock.note(standby, time.monotonic(), False)
+    assert clock.now() < true_ns / 1e9 + 1800 and clock.lag_of(0) < 1800
+    clock.note(pb.PingResponse(guessed_time_unix_ns=true_ns - hour_ns), time.monotonic())
+    assert clock.now() >= true_ns / 1e9
+
+
+def test_a_client_that_is_opened_at_a_server_that_is_not_ready_has_a_time(pod, client):
+    for memory in pod.memories:
+        memory.kill()
+    address, token = pod.json["servers"][0]["grpc"], pod.json["read_token"]
+    eventually(lambda: not client.ping().ready, "it is not ready")
+    with tenure.Client([address], token=token, learn_servers=False) as late:
+        eventually(lambda: not late.ping().ready, "nor for a new client")
+        assert late.pod_time() == pytest.approx(time.time(), abs=60)
+
+
 def test_each_shard_has_a_coming_epoch_while_one_cell_is_ahead(make_pod):
     pod, hour_ms = make_pod(servers=16, racks=8, shards=32, **SLOW_TO_SUSPECT), 3_600_000
     pod.cli("fault", "skew", "--what=memory", "--pick=ids:0,1,2,3,4,5,6,7", "--by-ms", hour_ms)

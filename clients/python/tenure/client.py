@@ -197,7 +197,10 @@ class Client:
         return coming_epoch_in(pod, shard)
 
     def pod_time(self) -> float | None:
-        """Unix time by the clocks that make epochs tick. None until a server has told it."""
+        """Unix time by the clocks that make epochs tick. None until a server has told it.
+
+        A server that is not ready tells its best guess.
+        """
         return self._link.clock.now()
 
     def epoch_ahead(self, group: int) -> int:

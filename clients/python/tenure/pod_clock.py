@@ -23,9 +23,15 @@ class _Lag(NamedTuple):
     tellers_offset_s: float  # From the monotonic clock.
 
 
+def _time_in(pod: pb.PingResponse) -> float:
+    """By which `ahead` and `behind_ms` were measured. 0 from release 0.2.0, if it is not ready."""
+    return (pod.memories_time_unix_ns or pod.guessed_time_unix_ns) / 1e9
+
+
 class PodClock:
     def __init__(self) -> None:
         self._offset_s: float | None = None  # From the monotonic clock.
+        self._sure_offset_s = float("-inf")  # Likewise, by the last time that was no guess.
         self._time_told_at = float("-inf")
         self._started_at: dict[int, float] = {}  # Of each server's process, by id.
         self._ahead: dict[int, _Ahead] = {}  # By group.
@@ -34,22 +40,19 @@ class PodClock:
     def note(self, pod: pb.PingResponse, asked_at: float, is_in_use: bool = True) -> None:
         """Cells may differ on the time, so only that of the server in use is taken."""
         told_at = self._note_time(pod, asked_at, is_in_use)
-        age_s = (pod.memories_time_unix_ns - pod.genesis_unix_ns) / 1e9
+        time_s = _time_in(pod)
+        age_s = time_s - pod.genesis_unix_ns / 1e9
         epoch_s = max(pod.epoch_ms, 1) / 1000
-        has_time = pod.memories_time_unix_ns != 0
-        # A server that is not ready tells no time that could end an estimate, so each ping does.
-        ahead = {} if is_in_use and not has_time else self._ahead
+        # With no time that could end an estimate, each ping does.
+        ahead = {} if is_in_use and not time_s else self._ahead
         for group, epoch in pod.ahead.items():
-            known = ahead.get(group, _Ahead())
-            if epoch > known.epoch:
+            if epoch > ahead.get(group, _Ahead()).epoch:
                 lead_s = epoch * epoch_s - age_s
-                ticks_at = told_at + lead_s if has_time else max(known.ticks_at, time.monotonic())
                 # It may go on at full pace, since it may be on time by its own cell's clocks.
-                ahead[group] = _Ahead(epoch, told_at, ticks_at, epoch_s)
+                ahead[group] = _Ahead(epoch, told_at, told_at + lead_s, epoch_s)
         self._ahead = ahead
         for group, lag_ms in pod.behind_ms.items():
-            offset_s = pod.memories_time_unix_ns / 1e9 - told_at
-            self._lags[group] = _Lag(lag_ms / 1000, told_at + _LAG_LASTS_S, offset_s)
+            self._lags[group] = _Lag(lag_ms / 1000, told_at + _LAG_LASTS_S, time_s - told_at)
 
     def now(self) -> float | None:
         return None if self._offset_s is None else time.monotonic() + self._offset_s
@@ -77,7 +80,7 @@ class PodClock:
         It goes by the server's uptime, since a leap of the pod's time would pass for a reply that had
         waited less. Release 0.2.0 gives none.
         """
-        time_s = pod.memories_time_unix_ns / 1e9
+        time_s = _time_in(pod)
         uptime_s = pod.uptime_ns / 1e9 or time_s
         if not uptime_s:
             return time.monotonic()
@@ -89,5 +92,8 @@ class PodClock:
         told_at = min(max(expected_at, asked_at), time.monotonic())
         self._started_at[pod.server] = told_at - uptime_s
         if time_s and (is_in_use or self._offset_s is None):
-            self._offset_s, self._time_told_at = time_s - told_at, told_at
+            if pod.memories_time_unix_ns:
+                self._sure_offset_s = time_s - told_at
+            # A guess that set the time back could make an old table pass for current.
+            self._offset_s, self._time_told_at = max(time_s - told_at, self._sure_offset_s), told_at
         return told_at

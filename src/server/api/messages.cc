@@ -346,7 +346,8 @@ v1::PingResponse ping_response(const v1::PingRequest& request, const pod::Readin
   v1::PingResponse out;
   out.set_server(backend.config.server.id.value);
   out.set_ready(readiness.ready);
-  if (readiness.ready) out.set_memories_time_unix_ns(readiness.time.time_since_epoch().count());
+  const int64_t time_ns = readiness.time.time_since_epoch() / 1ns;
+  readiness.ready ? out.set_memories_time_unix_ns(time_ns) : out.set_guessed_time_unix_ns(time_ns);
   out.set_uptime_ns(readiness.uptime / 1ns);
   for (const GroupId group : readiness.near_groups) out.add_near_groups(group.value);
   for (const GroupId group : readiness.rescued_groups) out.add_rescued_groups(group.value);
