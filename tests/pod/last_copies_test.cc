@@ -94,6 +94,17 @@ TEST_F(LastCopiesTest, APrimaryIsRefusedOnlyOnceItsCopiesAreRemoved) {
   EXPECT_EQ(verdict_on({kX}, kY), SetVerdict::kRefused);
 }
 
+TEST_F(LastCopiesTest, ASetOfLeaversDoesNotShrinkToOneThatIsRemoved) {
+  give({kX, kZ});
+  change_map([](PodMap& map) {
+    map.servers[kX.value].standing = Standing::kRemoved;
+    std::erase(map.map_replicas, kX);
+  });
+  EXPECT_EQ(verdict_on({kX}), SetVerdict::kRefused);
+  EXPECT_EQ(verdict_on({kX}, kZ), SetVerdict::kRefused);
+  EXPECT_EQ(verdict_on({kZ}, kZ), std::nullopt);
+}
+
 TEST_F(LastCopiesTest, AListThatIsHeldStopsOnlyThoseWhoLeave) {
   give({kX, kY});
   held = 0;

@@ -97,11 +97,15 @@ std::optional<ownership::SetVerdict> verdict_by_map(const Layout& layout,
   };
   if (std::ranges::any_of(request.servers, is_gone_and_new)) return kRefused;
   if (has_one_that_stays(layout, request.servers)) return std::nullopt;
+  const auto are_all_removed = [&](const auto& set) {
+    return std::ranges::all_of(set, is_removed);
+  };
+  if (are_all_removed(request.servers) && !are_all_removed(before)) return kRefused;
   // Such a set holds the removal up already, so it may shrink.
   if (!has_one_that_stays(layout, before) && std::ranges::none_of(request.servers, is_new)) {
     return std::nullopt;
   }
-  if (!primary || std::ranges::all_of(request.servers, is_removed)) return kRefused;
+  if (!primary || are_all_removed(request.servers)) return kRefused;
   return map.may_remove() ? std::optional(kUnavailable) : std::nullopt;
 }
 
