@@ -11,3 +11,4 @@
 **Test.** `ComingEpoch.IsBeyondThoseThatARecoveryGaveUp`, `test_the_coming_epoch_is_beyond_those_given_up_and_in_reach`.
 
 **Cost.** `coming_epoch` may wait a few ticks. If clocks had been ahead it may wait until the first seal, or end with `DEADLINE_EXCEEDED`. Without a shard it suits the recovered group, so a move in another is put off as long.
+With long epochs its tick may lie beyond the timeout of `tenure propose`, which then says so (`test_a_proposal_whose_tick_is_beyond_its_timeout_says_so`).

@@ -1,3 +1,4 @@
+#include <cmath>
 #include <future>
 #include <map>
 
@@ -10,6 +11,8 @@
 
 namespace tenure::cli::propose_command {
 namespace {
+
+constexpr Duration kPatienceForTime = 1s;
 
 struct Flags {
   std::string shards;
@@ -57,6 +60,24 @@ std::string why_lost(client::Client& client, uint32_t shard, const Flags& flags,
       shard, flags.primary);
 }
 
+// The first epoch after a recovery may be a minute away, in a pod that is well.
+std::string why_open(client::Client& client, uint32_t shard, uint64_t epoch) {
+  const auto pod = client.ping(kPatienceForTime);
+  if (pod && pod->memories_time_unix_ns() != 0) {
+    const Duration age(pod->memories_time_unix_ns() - pod->genesis_unix_ns());
+    const double seconds_left = static_cast<double>(epoch) * pod->epoch_ms() / 1000 - age / 1.0s;
+    if (seconds_left > 0) {
+      return fmt::format(
+          "epoch {} ticks only in {} s, and the proposal for shard {} may yet win: read that epoch "
+          "then, or give a longer --timeout",
+          epoch, std::ceil(seconds_left), shard);
+    }
+  }
+  return fmt::format(
+      "shard {} is unavailable, and the proposal may yet win: read epoch {} later to find out",
+      shard, epoch);
+}
+
 Exit judge(const Flags& flags, const v1::ProposeRequest& request, const v1::Answers& answers,
            client::Client& client) {
   for (int entry = 0; entry < answers.outcomes_size(); ++entry) {
@@ -65,10 +86,7 @@ Exit judge(const Flags& flags, const v1::ProposeRequest& request, const v1::Answ
       return complain(Exit::kFailed, why_refused(client, shard, request.primaries(entry)));
     }
     if (answers.outcomes(entry) != v1::OUTCOME_DECIDED) {
-      return complain(Exit::kFailed,
-                      fmt::format("shard {} is unavailable, and the proposal may yet "
-                                  "win: read epoch {} later to find out",
-                                  shard, answers.epochs(entry)));
+      return complain(Exit::kFailed, why_open(client, shard, answers.epochs(entry)));
     }
     if (answers.primaries(entry) != request.primaries(entry) ||
         answers.tags(entry) != request.tags(entry)) {
