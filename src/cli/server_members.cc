@@ -16,6 +16,12 @@ using server::Authority;
 using server::LocalPod;
 using Status = v1::StatusResponse;
 
+constexpr Duration kPatienceForAnother = 5s;
+
+server::Path folder_for(uint32_t id, const Folders& folders) {
+  return server::Path(folders.out) / fmt::format("server-{}", id);
+}
+
 Result<pod::PodMap> map_in(const v1::ChangeResponse& response) {
   if (auto map = decode<pod::PodMap>(response.map())) return *std::move(map);
   return fail("the pod's map makes no sense to this version of `tenure`");
@@ -67,10 +73,31 @@ Result<> check_keys(const v1::DescribeResponse& pod, const server::Config& like)
       like.file.string());
 }
 
+// The server that is to be replaced is asked only if no other is in reach.
+client::Reply<v1::DescribeResponse> describe_pod(client::Client& client,
+                                                 std::optional<uint32_t> replaced) {
+  const auto asked = client.ping();
+  if (!asked) return tl::unexpected(asked.error());
+  if (asked->server() != replaced) return client.describe();
+  const auto status = client.status();
+  if (!status) return tl::unexpected(status.error());
+  client::Options options = client.options();
+  options.servers.clear();
+  options.preferred.reset();
+  options.learn_servers = false;
+  for (const Status::Server& server : status->servers()) {
+    if (server.process_up() && server.id() != replaced) options.servers.push_back(server.grpc());
+  }
+  if (const auto others = client::Client::open(options)) {
+    if (auto pod = (*others)->describe(kPatienceForAnother)) return pod;
+  }
+  return client.describe();
+}
+
 // A newcomer gets copies of them.
 Result<> check_files(Changing& changing, const server::Config& like,
                      std::optional<uint32_t> replaced) {
-  const auto pod = changing.target.client.describe();
+  const auto pod = describe_pod(changing.target.client, replaced);
   changing.bad_input = pod.has_value();
   if (!pod) return fail("{}", pod.error().error_message());
   return check_settings(*pod, like).and_then([&] { return check_keys(*pod, like); }).and_then([&] {
@@ -85,6 +112,10 @@ Result<std::optional<Authority>> prepare(Changing& changing, const Folders& fold
   changing.bad_input = true;
   if (folders.like.empty() || folders.out.empty()) {
     return fail("for a pod that is not local, give --like SERVER_TOML and --out DIR");
+  }
+  if (replaced) {
+    const auto blank = server::check_blank(folder_for(*replaced, folders));
+    if (!blank) return tl::unexpected(blank.error());
   }
   const auto config = server::Config::load(folders.like);
   if (!config) return tl::unexpected(config.error());
@@ -173,7 +204,7 @@ Result<LocalPod> open_local_pod(Changing& changing) {
 Result<std::string> write_folders(const pod::PodMap& map, const Ids& ids, const Folders& folders,
                                   const std::optional<Authority>& authority) {
   for (const uint32_t id : ids) {
-    const server::Path folder = server::Path(folders.out) / fmt::format("server-{}", id);
+    const server::Path folder = folder_for(id, folders);
     const auto written =
         server::write_joining_server(folders.like, map, ServerId(id), folder, authority);
     if (!written) return tl::unexpected(written.error());

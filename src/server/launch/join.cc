@@ -1,8 +1,24 @@
 #include "server/launch/join.h"
 
 namespace tenure::server {
+namespace {
 
 namespace fs = std::filesystem;
+
+constexpr std::string_view kMemoryDir = "memory";
+
+}  // namespace
+
+Result<> check_blank(const Path& folder) {
+  for (const Path& kept : {folder / kMemoryDir, folder / ServerFile::kUsualProcessDir}) {
+    std::error_code error;
+    if (!fs::exists(kept, error) && !error) continue;
+    if (fs::is_empty(kept, error)) continue;
+    return fail("{} is not empty, and a new machine must start blank; give another --out",
+                kept.string());
+  }
+  return {};
+}
 
 Result<> write_joining_server(const Path& pattern, const pod::PodMap& map, ServerId id,
                               const Path& folder, const std::optional<Authority>& authority) {
@@ -16,13 +32,13 @@ Result<> write_joining_server(const Path& pattern, const pod::PodMap& map, Serve
                   folder.string());
     }
   }
-  const Path own_folder = fs::absolute(pattern).parent_path().lexically_normal();
+  const Path own_folder = fs::absolute(pattern).lexically_normal().parent_path();
 
   ServerFile server = config->server;
   server.id = id;
   server.address = map.servers[id.value].address;
   server.listen.clear();
-  server.memory_dir = "memory";
+  server.memory_dir = kMemoryDir;
   server.process_dir.clear();
   server.map_file = "map";
   server.cell.clear();
@@ -42,6 +58,11 @@ Result<> write_joining_server(const Path& pattern, const pod::PodMap& map, Serve
       return write_file(folder / *file, text, readers);
     });
     if (!copied) return copied;
+  }
+  const Path archive = server.archive_dir.lexically_relative(own_folder);
+  if (!archive.empty() && *archive.begin() != "..") {
+    server.archive_dir = archive;
+    if (auto made = make_folder(folder / archive); !made) return made;
   }
   // A certificate that lies elsewhere is shared with other servers.
   if (authority && config->server.tls_certificate.parent_path() == own_folder &&

@@ -1,0 +1,49 @@
+"""The folders that `tenure server add` and `replace` write for new machines."""
+
+import shutil
+
+import pytest
+from local_pod import eventually, tenure
+
+
+def replace(machines, out, *flags):
+    like = "--like", machines[0].dir / "server.toml", "--out", out
+    return tenure("server", "replace", 2, "--dir", machines.dir, *like, *flags, check=False)
+
+
+@pytest.mark.parametrize("kept", ["memory", "process"])
+def test_a_successor_is_not_given_what_its_forerunner_kept(machines, tmp_path, kept):
+    ignored = shutil.ignore_patterns("ram", "memory", "process")
+    folder = shutil.copytree(machines[2].dir, tmp_path / "new/server-2", ignore=ignored)
+    (folder / kept).mkdir()
+    (folder / kept / "old").touch()
+    refused = replace(machines, folder.parent)
+    assert refused.returncode == 2 and "another --out" in refused.stderr
+    assert not (folder / "map").exists()
+
+    (folder / kept / "old").unlink()
+    eventually(lambda: replace(machines, folder.parent).returncode == 0, "a blank folder will do")
+
+
+@pytest.mark.parametrize("file", ["pod.toml", "secrets.toml"])
+def test_the_files_of_the_server_that_is_replaced_do_not_count(machines, tmp_path, file):
+    old = {"pod.toml": "early", "secrets.toml": machines.json["read_token"]}[file]
+    new = {"pod.toml": "tick", "secrets.toml": "a-token-that-only-it-takes"}[file]
+    machines[2].edit(file, f'"{old}"', f'"{new}"')
+    machines[2].process.kill()
+    machines[2].process.wait()
+    machines[2].process = machines[2].start("server")
+    through = "--server", machines.json["servers"][2]["grpc"]
+    eventually(lambda: replace(machines, tmp_path / "new", *through).returncode == 0, "it passes")
+
+
+@pytest.mark.parametrize("archive", ["archive", "/mnt/archive"])
+def test_a_newcomer_has_its_archive_where_its_pattern_has(machines, tmp_path, archive):
+    with open(machines[0].dir / "server.toml", "a") as file:
+        file.write(f'archive_dir = "{archive}"\n')
+    like = "--like", f"{machines[0].dir}/./server.toml", "--out", tmp_path / "new"
+    tenure("server", "add", f"127.0.0.9:{machines.ports[3]}@3", "--dir", machines.dir, *like)
+    folder = tmp_path / "new/server-3"
+    assert f'archive_dir = "{archive}"' in (folder / "server.toml").read_text()
+    assert (folder / "archive").is_dir() == (archive == "archive")
+    assert (folder / "pod.toml").exists()
