@@ -12,3 +12,5 @@ To read all would keep the group down for hours, and save nothing: a recovery wr
 **Cost.** `Recover` has a new field.
 
 **Test.** `LostHistory.IsEveryHoleAfterWhatItCallsUnread`.
+
+**Still open.** `recovery-cannot-show-old-rot`. The hole itself is not shown, and a client that was written for 0.2.0 does not read the new field.

@@ -120,6 +120,16 @@ or this release writes ends its index with its own position, so the first refuse
 | `ChangesTest` judges a removal at its last step | As strict: only that step removes. The test of the steps asks for more |
 | The new `IsPutOffThoughThePodStandsStillWithTheList` has its primary ask again | It stands, and marks [a limit](limits.md#limits-that-the-fixes-have-added). In that very scene the leader lives, and could have remembered the list. But no memory can store it, so a restart of that process leaves no trace, and the primary has heard only `UNAVAILABLE` either way |
 
+## The last changes to tests
+
+Each was read by a tester who had not written it.
+
+| The change | Verdict |
+|---|---|
+| `DISABLED_OldRot` became `LostHistory.IsEveryHoleAfterWhatItCallsUnread` | **Looser:** it excuses the very hole that the old test looked for. Both are kept, and the bug stays open |
+| `Diagnosis.TellsALogThatIsAhead…` expects a warning | Stricter |
+| `power_cut.txt` | Only its wording changed |
+
 ## Where the wait for a dead memory is kept
 
 It could be written into the log, and would then outlast every process. But that needs a record for each memory that falls silent, and a time that

@@ -768,6 +768,15 @@ TEST_F(LostHistory, IsAllIfThatSurvivorIsLostToo) {
   EXPECT_TRUE(are_within({{1, 149}}, shown()));
 }
 
+using DISABLED_OldRot = LostHistory;
+
+TEST_F(DISABLED_OldRot, IsShownThoughNoScrubHasMetIt) {
+  write_checkpoints(100, kLong);
+  lose_all_but_memory_2();
+  rot(checkpoints[3], {2});
+  EXPECT_EQ(shown(), (std::vector<Marks>{{4, 4}}));
+}
+
 TEST_F(LostHistory, IsEveryHoleAfterWhatItCallsUnread) {
   write_checkpoints(100, kLong);
   lose_all_but_memory_2();
