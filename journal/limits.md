@@ -82,6 +82,9 @@ or [an open bug](../README.md#known-issues) with a test, or has no fix. The last
 | Many connections of one role and address are a crowd of modest clients | All but one are a flood | They take turns alike, so that one waits |
 | At a removal's last step, a copy that stays is in sync, as its set says | It has just been lost, and the primary's list is late, or went only to a leader that fell before any log took it. Until `tenure upgrade` that goes for every step, since the removal must first be called off | A removal must end in the first. The primary has heard no `DECIDED`, and must go on asking. [Keep a removed server's disks](../docs/candidates.md#the-last-copy) |
 | A server is removed or replaced, and the other copy's server lives | That one died too lately to be suspected | As if it had died just afterwards. Keep the disks likewise |
+| A memory that is down is replaced, and stays down | It comes back just after the check | The dead must stay replaceable. Its log [is then as if it had never come back](bug-memory-that-votes-is-replaced-as-dead.md) |
+| A volume's set changed while all its daemons were down, and their files are the newest | Those files are old copies, and the newest lay on the disk that is blank | No primary has seen either. So [it waits for an operator](bug-unanswered-takeover-waits-for-an-operator.md) |
+| A backup has no note of archives, and its pod had none | Its pod had some | The files are the same. It [restores into `memory/`](bug-restore-ignores-the-archive.md), and the guide says how to move history on |
 | A stopping host's child waits for an archive's mount, which will answer | It never will | No signal ends that wait. The child holds no lock or port, and ends with `umount -f` |
 
 One limit that a fix added has been mended: [a lost map passed proposals over](bug-lost-map-passes-proposals-over.md).

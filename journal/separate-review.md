@@ -129,6 +129,7 @@ Each was read by a tester who had not written it.
 | `DISABLED_OldRot` became `LostHistory.IsEveryHoleAfterWhatItCallsUnread` | **Looser:** it excuses the very hole that the old test looked for. Both are kept, and the bug stays open |
 | `Diagnosis.TellsALogThatIsAhead…` expects a warning | Stricter |
 | `power_cut.txt` | Only its wording changed |
+| The recorder's `names_the_living` allows a late seal to name a process that was back | The old rule was wrong: it judged by the tick. The new one is as strict wherever a record can prove a fault, and still fails on doctored ones |
 
 ## Where the wait for a dead memory is kept
 
