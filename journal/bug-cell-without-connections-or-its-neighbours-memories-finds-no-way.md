@@ -15,3 +15,4 @@ It is the last resort: [to go through whoever holds a place](bug-second-visitor-
 
 **Still open.** `ring-broken-twice-leaves-no-way`. With up to two such cuts, 12 pods of 32 leave calls unanswered, where 18 did. In some a cell has no link left at all. The others need a way across the ring,
 and so a second spare place on a board, or turns at the one. Neither was tried.
+Those pods had no restarts. With one, [a single cut can be enough](bug-restart-in-a-broken-ring-leaves-a-cell-unreached.md).
