@@ -337,6 +337,22 @@ class ChangesInFormat1 : public ChangesTest {
   }
 };
 
+TEST_F(ChangesInFormat1, NoRunningServerIsRemovedWhileAGroupCopiesFromIt) {
+  ASSERT_EQ(refusal_of(Remove{{first}}), "");
+  far_group().copies_from = {first};
+  EXPECT_THAT(refusal_of(Remove{{first}}), HasSubstr("have yet to copy"));
+  status.servers[first.value].memory_up = false;
+  EXPECT_EQ(refusal_of(Remove{{first}}), "");
+}
+
+TEST_F(ChangesInFormat1, NorOneOfTheFewMembersThatHaveAllHistory) {
+  const ServerId survivor = far_group().memories[0];
+  far_group().filled = {survivor};
+  EXPECT_THAT(refusal_of(Remove{{survivor}}), HasSubstr("have yet to copy"));
+  begin(Upgrade{});
+  EXPECT_EQ(refusal_of(Remove{{survivor}}), "");
+}
+
 TEST_F(ChangesInFormat1, OnlyAServerThatIsGoneIsReplaced) {
   for (bool* is_up : {&status.servers[0].process_up, &status.servers[0].memory_up}) {
     for (const bool force : {false, true}) {

@@ -15,7 +15,7 @@ class FormerCell : public PodMap {
     start(std::move(plan));
     run_for(time_before_move_);
     before_move_ = harness().epoch() - 1;
-    ASSERT_EQ(decide(0, newcomers(5)).verdict, kDecided);
+    ASSERT_EQ(decide(0, newcomers(newcomers_)).verdict, kDecided);
     finish_on_time();
     run_for(2s);
     ASSERT_EQ(harness().layout.groups_in(CellId(1)).back(), moved_);
@@ -41,6 +41,11 @@ class FormerCell : public PodMap {
       return node.recover({group, true}, done);
     });
   }
+  pod::GroupStatus status() {
+    const auto all =
+        await<pod::PodStatus>([](pod::Node& node, auto done) { return node.status(done); });
+    return all.groups.at(moved_.value);
+  }
   bool can_read(Epoch epoch) {
     const auto answers = await<pod::Answers>([&](pod::Node& node, auto done) {
       return node.read({epoch, {moved_.value}}, done);
@@ -57,6 +62,7 @@ class FormerCell : public PodMap {
   }
 
   const GroupId moved_{7};
+  uint32_t newcomers_ = 5;
   Duration time_before_move_ = 4s;
   Epoch before_move_;
 };
@@ -192,11 +198,6 @@ class SilentFormerCell : public FormerCell {
     }
     for (const ServerId id : ids(0, 7)) pod().memory(id).die(Death::kKilled);
   }
-  pod::GroupStatus status() {
-    const auto all =
-        await<pod::PodStatus>([](pod::Node& node, auto done) { return node.status(done); });
-    return all.groups.at(moved_.value);
-  }
   void come_back() {
     for (const ServerId id : ids(0, 7)) pod().memory(id).start(Back::kIntact);
   }
@@ -290,6 +291,67 @@ TEST_F(LeavingFormerCell, OrIsRemovedAnewWhileItIsDown) {
   ASSERT_EQ(decide(12, pod::Drain{leaving_, false}).verdict, kDecided);
   run_for(1s);
   ASSERT_EQ(decide(12, pod::Remove{leaving_}).verdict, kDecided);
+  EXPECT_TRUE(run_until([&] { return !map().is_in_flux(); }));
+}
+
+// Likewise, but that server is the one survivor of the group's own cell.
+class LeavingSurvivor : public FormerCell {
+ protected:
+  LeavingSurvivor() { newcomers_ = 6; }
+  void SetUp() override {
+    FormerCell::SetUp();
+    ASSERT_EQ(decide(0, pod::Upgrade{}).verdict, kDecided);
+    run_for(2s);
+    after_move_ = harness().epoch() - 1;
+    run_for(20s);
+    survivor_ = std::ranges::min(status().memories);
+    std::vector<ServerId> others = ids(8, 13);
+    std::erase(others, survivor_);
+    wipe(others);
+    for (const ServerId id : others) pod().memory(id).set_short_of_room(true);
+    run_for(pod::Pace(harness().plan.tuning).between_infos + 1s);
+    for (const GroupId group : harness().layout.groups_in(CellId(1))) {
+      ASSERT_TRUE(recover(group).done);
+    }
+    run_for(15s);
+    ASSERT_TRUE(can_read(after_move_));
+    const pod::Changed removal = decide(12, pod::Remove{{survivor_}});
+    ASSERT_EQ(removal.verdict, kDecided) << removal.reason;
+    run_for(5s);
+    pod().memory(survivor_).die(Death::kKilled);
+    for (const ServerId id : others) pod().memory(id).set_short_of_room(false);
+    run_for(2 * harness().plan.tuning.replace_after + 10s);
+  }
+  void expect_it_to_stay_until_copied() {
+    ASSERT_EQ(map().leaving(), std::vector{survivor_});
+    pod().memory(survivor_).start(Back::kIntact);
+    run_for(harness().plan.tuning.patience);
+    EXPECT_TRUE(run_until([&] { return !map().is_in_flux(); }));
+    pod().memory(survivor_).die(Death::kKilled);
+    run_for(1s);
+    EXPECT_TRUE(can_read(after_move_));
+  }
+
+  ServerId survivor_;
+  Epoch after_move_;
+};
+
+TEST_F(LeavingSurvivor, StaysUntilItHasBeenCopied) { expect_it_to_stay_until_copied(); }
+
+TEST_F(LeavingSurvivor, StaysUnderANewLeader) {
+  Process& leader = pod().process(status().leader.value());
+  leader.crash();
+  run_for(1s);
+  leader.start();
+  run_for(harness().plan.tuning.replace_after + 10s);
+  expect_it_to_stay_until_copied();
+}
+
+TEST_F(LeavingSurvivor, OrIsRemovedAnewWhileItIsDown) {
+  ASSERT_EQ(decide(12, pod::Drain{{survivor_}, false}).verdict, kDecided);
+  run_for(1s);
+  ASSERT_EQ(decide(12, pod::Remove{{survivor_}}).verdict, kDecided);
+  run_for(harness().plan.tuning.replace_after);
   EXPECT_TRUE(run_until([&] { return !map().is_in_flux(); }));
 }
 

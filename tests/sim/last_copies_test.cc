@@ -530,10 +530,17 @@ TEST_F(LastStepInFormat1, AListThatIsHeldHidesNoLastCopyAndBarsNoOtherChange) {
   run_for(5ms);
   const auto replaced = ask(0, pod::Replace{y_});
   const auto removed = ask(0, pod::Remove{{z_}});
-  ASSERT_TRUE(run_until([&] { return *replaced && *removed; }));
-  ASSERT_EQ(*verdict, std::nullopt) << "both were judged while it was held";
+  const auto status = std::make_shared<std::optional<pod::PodStatus>>();
+  pod().processes[0].call([&](pod::Node& node) {
+    std::ignore = node.status([status](pod::PodStatus given) { *status = std::move(given); });
+  });
+  ASSERT_TRUE(run_until([&] { return *replaced && *removed && *status; }));
+  ASSERT_EQ(*verdict, std::nullopt) << "all were judged while it was held";
+  EXPECT_EQ((*status)->groups.at(0).stranded, kShard);
   EXPECT_THAT((*replaced)->reason, HasSubstr("no copy in sync"));
   EXPECT_EQ((*removed)->verdict, kDecided);
+  run_for(10s);
+  EXPECT_FALSE(is_removed(x_));
 }
 
 TEST_F(LastStepInFormat1, LetsALeavingPrimaryDropItsDeadPeer) {

@@ -1,5 +1,7 @@
 #include "pod/leading/group_state.h"
 
+#include <set>
+
 #include "base/check.h"
 #include "pod/leading/answers.h"
 #include "pod/leading/last_copies.h"
@@ -65,6 +67,9 @@ void GroupState::reach_out() {
     const bool is_well =
         term() && term()->leader.leading() && term()->leader.health().trouble.empty();
     is_well || std::holds_alternative<Follower>(role_) ? former_.stop() : former_.beat();
+  }
+  for (const consensus::Site& site : settings_.cell) {
+    if (site.leaving && contact(site.memory) >= Contact::kStuck) missed_at_[site.memory] = now();
   }
   if (!goal_) return;
   for (const ServerId memory : context_.layout.servers_in(*goal_)) services_.relays.want(memory);
@@ -287,6 +292,19 @@ GroupStatus GroupState::status(bool counts_primaries) const {
   return status;
 }
 
+// One that is back is named until a scrub has had time to ask it.
+std::vector<ServerId> GroupState::copies_from() const {
+  const bool is_filled = term()->leader.is_filled();
+  if (is_filled && !term()->leader.has_lost_history()) return {};
+  std::set<ServerId> memories;
+  if (!is_filled) memories.insert(settings_.former.begin(), settings_.former.end());
+  for (const ServerId memory : former_.lately_silent()) memories.insert(memory);
+  for (const auto& [memory, missed_at] : missed_at_) {
+    if (now() - missed_at <= context_.tuning.patience) memories.insert(memory);
+  }
+  return {memories.begin(), memories.end()};
+}
+
 GroupStatus GroupState::status_as_leader() const {
   consensus::Health health = term()->leader.health();
   GroupStatus status{.id = group(), .trouble = std::move(health.trouble)};
@@ -314,12 +332,7 @@ GroupStatus GroupState::status_as_leader() const {
   status.needs_old_members = term()->leader.needs_old_members();
   status.needs_former_cells =
       former_.is_looking() || (status.needs_old_members && !settings_.former.empty());
-  if (!term()->leader.is_filled()) {
-    std::ranges::set_union(settings_.former, former_.lately_silent(),
-                           std::back_inserter(status.copies_from));
-  } else if (term()->leader.has_lost_history()) {
-    status.copies_from = former_.lately_silent();
-  }
+  status.copies_from = copies_from();
   return status;
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <variant>
 
 #include "consensus/campaign.h"
@@ -86,6 +87,7 @@ class GroupState : public consensus::Environment {
   void serve();
   void end_term(const consensus::Leader::Ending& ending);
   void answer_status_requests();
+  std::vector<ServerId> copies_from() const;
   GroupStatus status_as_leader() const;
   GroupStatus status_by_pre_vote() const;
   void recover(Incoming incoming);
@@ -134,7 +136,8 @@ class GroupState : public consensus::Environment {
   Previews previews_{context_, services_, *this, former_};
   // As of its last term. The disks that a recovery finds may be older.
   ownership::Refusals refusals_;
-  consensus::Members last_members_;  // Of its last term, or else the first. Only a hint.
+  consensus::Members last_members_;        // Of its last term, or else the first. Only a hint.
+  std::map<ServerId, Instant> missed_at_;  // When each leaving memory was last found silent.
   Instant trust_alarm_until_ = kLongAgo;
   std::variant<Follower, Candidate, Leading> role_;
 };

@@ -156,6 +156,22 @@ Result<> check_lists(const PodMap& map, const Layout& layout, const PodStatus& s
   return {};
 }
 
+// A map of format 1 cannot note that it was up, so a silence would end its removal.
+Result<> check_unrecorded_leaver(ServerId id, const Layout& layout, const PodStatus& status) {
+  const size_t majority = consensus::majority_of(layout.shape().replicas);
+  for (const GroupStatus& group : status.groups) {
+    const bool is_one_of_few =
+        is_led(group) && group.filled.size() < majority && std::ranges::count(group.filled, id) > 0;
+    if (!is_one_of_few && !std::ranges::count(group.copies_from, id)) continue;
+    return fail(
+        "memory {} may have history of group {} that its members have yet to copy, and in format 1 "
+        "a removal cannot wait for that. Try again once `tenure status` shows most of them whole, "
+        "or after `tenure upgrade`. To give that history up, stop the memory host first",
+        id, group.id);
+  }
+  return {};
+}
+
 Result<> make(PodMap& map, const Layout& layout, const Remove& remove, const PodStatus& status) {
   if (auto known = check_members(map, remove.servers, Standing::kRemoved); !known) return known;
   if (std::ranges::none_of(remove.servers, [&](ServerId id) { return map.stays(id); })) return {};
@@ -168,7 +184,13 @@ Result<> make(PodMap& map, const Layout& layout, const Remove& remove, const Pod
   }
   for (const ServerId id : remove.servers) {
     const bool is_up = id.value < status.servers.size() && status.servers[id.value].memory_up;
-    if (is_up && map.stays(id) && map.format >= 2) map.leaving_alive.push_back(id);
+    if (is_up && map.stays(id)) {
+      if (map.format >= 2) {
+        map.leaving_alive.push_back(id);
+      } else if (auto spared = check_unrecorded_leaver(id, layout, status); !spared) {
+        return spared;
+      }
+    }
     map.servers[id.value].standing = std::max(map.standing_of(id), Standing::kLeaving);
   }
 
