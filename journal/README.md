@@ -58,7 +58,7 @@ Worst first. Each says how it showed, its cause, its fix and its test. Those tha
 | One server's word is final | [search-never-looks-beyond-its-standbys](bug-search-never-looks-beyond-its-standbys.md) · [candidates-calls-are-never-hedged](bug-candidates-calls-are-never-hedged.md) · [one-server-without-the-token-ends-a-client](bug-one-server-without-the-token-ends-a-client.md) · [watch-covers-only-two-sides-of-a-cut](bug-watch-covers-only-two-sides-of-a-cut.md) · [python-detours-stall-a-watch](bug-python-detours-stall-a-watch.md) · [watches-take-the-main-link-from-each-other](bug-watches-take-the-main-link-from-each-other.md) · [candidates-of-a-dead-group-starve-a-python-client](bug-candidates-of-a-dead-group-starve-a-python-client.md) · [one-way-cut-sends-hedges-to-the-wrong-side](bug-one-way-cut-sends-hedges-to-the-wrong-side.md) |
 | Slow is taken for dead | [clients-never-finish-on-a-narrow-link](bug-clients-never-finish-on-a-narrow-link.md) · [python-watch-from-the-past-starts-over](bug-python-watch-from-the-past-starts-over.md) · [slow-pod-stops-every-takeover-of-a-volume](bug-slow-pod-stops-every-takeover-of-a-volume.md) · [timely-proposal-loses-its-turn](bug-timely-proposal-loses-its-turn.md) · [late-proposer-loses-its-turn-in-a-mass-fault](bug-late-proposer-loses-its-turn-in-a-mass-fault.md) · [unawaited-proposer-loses-its-turn](bug-unawaited-proposer-loses-its-turn.md) · [slow-hedge-is-never-waited-for](bug-slow-hedge-is-never-waited-for.md) · [calls-never-end-among-unready-servers](bug-calls-never-end-among-unready-servers.md) · [hedge-misses-a-rescuer-that-is-not-ready](bug-hedge-misses-a-rescuer-that-is-not-ready.md) · [map-replaces-a-member-that-is-merely-slow](bug-map-replaces-a-member-that-is-merely-slow.md) · [python-watch-goes-to-and-fro](bug-python-watch-goes-to-and-fro.md) · [python-watch-starves-while-hedges-move-its-client](bug-python-watch-starves-while-hedges-move-its-client.md) |
 | Volumes stop beside good copies | [hung-disk-blocks-the-daemons-port](bug-hung-disk-blocks-the-daemons-port.md) · [volumes-stop-while-their-copies-live](bug-volumes-stop-while-their-copies-live.md) · [gateway-without-a-table-hangs](bug-gateway-without-a-table-hangs.md) · [unanswered-takeover-waits-for-an-operator](bug-unanswered-takeover-waits-for-an-operator.md) · [removed-home-stops-its-volume-at-the-next-restart](bug-removed-home-stops-its-volume-at-the-next-restart.md) · [removed-home-keeps-other-copies-out](bug-removed-home-keeps-other-copies-out.md) · [removed-home-stops-its-volume-after-a-recovery](bug-removed-home-stops-its-volume-after-a-recovery.md) · [removed-home-outside-the-set-stops-its-volume](bug-removed-home-outside-the-set-stops-its-volume.md) |
-| Tests that were wrong | [audit-dates-a-failover-by-the-clock](bug-audit-dates-a-failover-by-the-clock.md) · [scenarios-assume-speed](bug-scenarios-assume-speed.md) · [simulated-operator-leaves-a-step-out](bug-simulated-operator-leaves-a-step-out.md) |
+| Tests that were wrong | [audit-dates-a-failover-by-the-clock](bug-audit-dates-a-failover-by-the-clock.md) · [bench-takes-a-renewal-for-a-wrong-answer](bug-bench-takes-a-renewal-for-a-wrong-answer.md) · [scenarios-assume-speed](bug-scenarios-assume-speed.md) · [simulated-operator-leaves-a-step-out](bug-simulated-operator-leaves-a-step-out.md) |
 | Others | [refused-recovery-is-put-to-another-server](bug-refused-recovery-is-put-to-another-server.md) · [late-seals-starve-a-refusal](bug-late-seals-starve-a-refusal.md) · [late-leader-passes-over-a-million-proposals](bug-late-leader-passes-over-a-million-proposals.md) · [first-daemon-back-between-two-ticks-takes-every-shard](bug-first-daemon-back-between-two-ticks-takes-every-shard.md) · [first-copy-overtakes-the-archives-folder](bug-first-copy-overtakes-the-archives-folder.md) · [restore-forgets-the-timeout](bug-restore-forgets-the-timeout.md) · [restore-refuses-a-rack-that-add-took](bug-restore-refuses-a-rack-that-add-took.md) · [endless-timeout-ends-at-once-in-python](bug-endless-timeout-ends-at-once-in-python.md) · [doctor-blames-a-healthy-server-by-chance](bug-doctor-blames-a-healthy-server-by-chance.md) · [undrain-waits-for-the-wrong-things](bug-undrain-waits-for-the-wrong-things.md) · [python-watch-left-by-break-deadlocks-its-client](bug-python-watch-left-by-break-deadlocks-its-client.md) · [doctor-misses-settings-that-differ](bug-doctor-misses-settings-that-differ.md) · [doctor-misses-a-stuck-swap-or-removal](bug-doctor-misses-a-stuck-swap-or-removal.md) · [ipv6-address-in-another-spelling-takes-no-tls-client](bug-ipv6-address-in-another-spelling-takes-no-tls-client.md) |
 
 These are open, and have entries of their own, worst first: [old-images-beside-an-absentee-pass-a-roll-call](bug-old-images-beside-an-absentee-pass-a-roll-call.md) · [sites-that-share-nothing-restore-out-of-order](bug-sites-that-share-nothing-restore-out-of-order.md) · [refusal-dies-with-its-disks-and-its-leader](bug-refusal-dies-with-its-disks-and-its-leader.md) · [overload-feeds-itself](bug-overload-feeds-itself.md) · [slow-clock-keeps-a-group-behind-after-an-outage](bug-slow-clock-keeps-a-group-behind-after-an-outage.md) · [volume-with-no-process-at-home-cannot-fail-over](bug-volume-with-no-process-at-home-cannot-fail-over.md) · [one-restart-counts-as-three](bug-one-restart-counts-as-three.md)

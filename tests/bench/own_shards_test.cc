@@ -106,6 +106,58 @@ TEST_F(OwnShards, AFailoverBetweenOtherServersIsNotSent) {
   EXPECT_EQ(violations_.count(Rule::kFilter), 1);
 }
 
+// Server 0 keeps shard 2 in new tenures: with a new tag in epoch 6, and with the same in epoch 7.
+class Renewals : public OwnShards {
+ protected:
+  Renewals() {
+    story_.at(1201).tell(Watched{kMeasuredWatcher, renewal_in(6)});
+    story_.at(1401).tell(Watched{kMeasuredWatcher, renewal_in(7)});
+    story_.at(1601).settle(8);
+  }
+
+  static pod::Settled renewal_in(uint64_t epoch) {
+    pod::Settled settled = columns(0, epoch, {kRenewed});
+    settled.renewed = {kRenewed.shard};
+    return settled;
+  }
+  void tell_renewal(uint64_t epoch) { stream_.take(renewal_in(epoch), violations_); }
+
+  static constexpr Entry kRenewed{2, {0, 0}};
+};
+
+TEST_F(Renewals, AStreamThatTellsThemPasses) {
+  tell(5, {{2, {0, 8}}});
+  tell_renewal(6);
+  tell_renewal(7);
+  tell(8);
+  EXPECT_EQ(violations(), 0);
+  EXPECT_EQ(unchecked_, 0);
+}
+
+TEST_F(Renewals, OneThatChangesNoValueMustBeTold) {
+  tell(6, {kRenewed});
+  tell(7);
+  EXPECT_EQ(violations(), 1);
+}
+
+TEST_F(Renewals, OneMustBeMarked) {
+  tell(5, {{2, {0, 8}}});
+  tell(6, {kRenewed});
+  EXPECT_EQ(violations(), 1);
+}
+
+TEST_F(Renewals, OneThatOtherWatchersWereNotToldIsAViolation) {
+  tell(7, {kRenewed});
+  tell_renewal(8);
+  EXPECT_EQ(violations(), 1);
+}
+
+TEST_F(Renewals, WithoutOneAnUnchangedValueIsNotListed) {
+  tell(7, {kRenewed});
+  tell(8, {kRenewed});
+  EXPECT_EQ(violations(), 1);
+}
+
 // Shard 0 goes from server 0 to server 1 in epoch 3, and back in epoch 4.
 class Fences : public OwnShards {
  protected:

@@ -17,6 +17,7 @@ bool well_formed(const pod::Settled& settled, const Geometry& geometry) {
          settled.primaries.size() == settled.shards.size() &&
          settled.tags.size() == settled.shards.size() &&
          std::ranges::all_of(settled.shards, in_group) &&
+         std::ranges::all_of(settled.renewed, in_group) &&
          std::ranges::all_of(settled.primaries, in_pod);
 }
 

@@ -246,7 +246,9 @@ void GroupChecker::on_watched(uint32_t watcher, const pod::Settled& settled, Ins
   }
   if (history_.holds(settled.epoch)) return compare_with_history(settled.epoch, changes, stream);
   check_seal_time(settled.epoch, at);
-  extend_history(changes);
+  std::vector<uint32_t> renewals;
+  for (const uint32_t shard : settled.renewed) renewals.push_back(shard / geometry_.groups);
+  extend_history(changes, std::move(renewals));
 }
 
 // Returns what has really changed, in order of index.
@@ -278,12 +280,13 @@ void GroupChecker::compare_with_history(Epoch epoch, std::span<const Assignment>
   }
 }
 
-void GroupChecker::extend_history(std::span<const Assignment> changes) {
+void GroupChecker::extend_history(std::span<const Assignment> changes,
+                                  std::vector<uint32_t> renewals) {
   const Epoch epoch = history_.next();
   const OpenEpoch open = std::move(open_[epoch]);
   open_.erase(epoch);
   note_deposed(epoch, open, changes);
-  history_.append(changes);
+  history_.append(changes, std::move(renewals));
   for (const auto& [index, rule] : open.demands) judge_demand(epoch, index, rule);
 
   const std::span<const Value> values = history_.newest();

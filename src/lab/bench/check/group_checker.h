@@ -93,7 +93,7 @@ class GroupChecker {
   void check_new_candidates(Epoch epoch, const OpenEpoch& open);
   std::vector<Assignment> advance(Stream& stream, const pod::Settled& settled);
   void compare_with_history(Epoch epoch, std::span<const Assignment> changes, Stream& stream);
-  void extend_history(std::span<const Assignment> changes);
+  void extend_history(std::span<const Assignment> changes, std::vector<uint32_t> renewals);
 
   const Geometry& geometry_;
   GroupId group_;

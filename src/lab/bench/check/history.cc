@@ -23,7 +23,8 @@ std::vector<Value> History::blank() const {
   return values;
 }
 
-void History::append(std::span<const Assignment> changes) {
+void History::append(std::span<const Assignment> changes, std::vector<uint32_t> renewals) {
+  if (!renewals.empty()) renewals_[next()] = std::move(renewals);
   for (const Assignment& change : changes) newest_[change.index] = change.value;
   changed_since_snapshot_ |= !changes.empty();
   if (epochs_.size() % kEpochsPerSnapshot == 0) {
@@ -36,6 +37,12 @@ void History::append(std::span<const Assignment> changes) {
 std::span<const Assignment> History::changes_in(Epoch epoch) const {
   TENURE_CHECK(holds(epoch));
   return epochs_[epoch - first_];
+}
+
+std::span<const uint32_t> History::renewals_in(Epoch epoch) const {
+  TENURE_CHECK(holds(epoch));
+  const auto found = renewals_.find(epoch);
+  return found == renewals_.end() ? std::span<const uint32_t>() : found->second;
 }
 
 Value History::value_at(Epoch epoch, uint32_t index) const {

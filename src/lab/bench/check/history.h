@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "base/ids.h"
 #include "lab/bench/check/spill.h"
 #include "ownership/value.h"
@@ -25,12 +27,14 @@ class History {
   Epoch next() const { return first_ + epochs_.size(); }
   bool holds(Epoch epoch) const { return epoch >= first_ && epoch < next(); }
 
-  // Adds the next epoch. The changes are in order of index.
-  void append(std::span<const Assignment> changes);
+  // Adds the next epoch. The changes are in order of index. The shards of the renewals stay with
+  // their primaries in new tenures, which need not show in any value.
+  void append(std::span<const Assignment> changes, std::vector<uint32_t> renewals = {});
 
   std::span<const Value> newest() const { return newest_; }
   // These need an epoch that it holds.
   std::span<const Assignment> changes_in(Epoch epoch) const;
+  std::span<const uint32_t> renewals_in(Epoch epoch) const;
   Value value_at(Epoch epoch, uint32_t index) const;
 
  private:
@@ -39,7 +43,8 @@ class History {
   Epoch first_;
   std::vector<Value> newest_;
   std::vector<std::span<const Assignment>> epochs_;
-  std::vector<std::span<const Value>> snapshots_;  // Of evenly spaced epochs, from the first.
+  std::vector<std::span<const Value>> snapshots_;    // Of evenly spaced epochs, from the first.
+  std::map<Epoch, std::vector<uint32_t>> renewals_;  // Few epochs have any.
   bool changed_since_snapshot_ = true;
 };
 

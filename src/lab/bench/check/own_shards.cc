@@ -15,6 +15,10 @@ uint64_t digest_of(Epoch epoch, uint32_t shard, Value value) {
   return mix(mix(epoch.value << 32 ^ shard) + bits + 1);
 }
 
+uint64_t digest_of_renewal(Epoch epoch, uint32_t shard) {
+  return digest_of(epoch, shard, kUnknown);
+}
+
 // A group's history, replayed with two digests for each server.
 class OwnDigests {
  public:
@@ -38,6 +42,15 @@ class OwnDigests {
         changed_[to.primary] += digest_of(epoch, shard, to);
       }
     }
+  }
+
+  // Call it before apply(). A renewed shard is listed even if its value stays the same.
+  void renew(Epoch epoch, uint32_t index, Value to) {
+    const Value from = values_[index];
+    if (from.primary < 0 || from.primary != to.primary) return;
+    const uint32_t shard = index * geometry_.groups + group_.value;
+    changed_[to.primary] += digest_of_renewal(epoch, shard);
+    if (from == to) changed_[to.primary] += digest_of(epoch, shard, to);
   }
 
   // Of the shards that it holds now, and of every change so far that concerned it.
@@ -94,6 +107,8 @@ void OwnStream::take(const pod::Settled& settled, Violations& violations) {
     run.digest += digest_of(is_first ? Epoch(0) : settled.epoch, settled.shards[i],
                             {settled.primaries[i], settled.tags[i]});
   }
+  for (const uint32_t shard : settled.renewed)
+    run.digest += digest_of_renewal(settled.epoch, shard);
   believe(settled, false);
 }
 
@@ -149,6 +164,9 @@ uint64_t check_own_streams(const Geometry& geometry, GroupId group, const Histor
   OwnDigests digests(geometry, group, history);
   std::vector<uint64_t> at_first(streams.size());
   for (Epoch epoch = history.first(); history.holds(epoch); ++epoch) {
+    for (const uint32_t index : history.renewals_in(epoch)) {
+      digests.renew(epoch, index, history.value_at(epoch, index));
+    }
     digests.apply(epoch, history.changes_in(epoch));
     for (const size_t i : beginning[epoch]) {
       at_first[i] = digests.held(streams[i]->server()) - digests.changed(streams[i]->server());

@@ -12,6 +12,8 @@ void copy_columns(const Message& from, pod::Settled& to) {
   to.shards.assign(from.shards().begin(), from.shards().end());
   to.primaries.assign(from.primaries().begin(), from.primaries().end());
   to.tags.assign(from.tags().begin(), from.tags().end());
+  if constexpr (requires { from.renewed(); })
+    to.renewed.assign(from.renewed().begin(), from.renewed().end());
 }
 
 }  // namespace tenure::bench
