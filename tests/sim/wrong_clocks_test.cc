@@ -212,6 +212,16 @@ TEST_F(CellAhead, TellsTablesThatOtherCellsAreNotLate) {
   EXPECT_NEAR(in_seconds(lag_told()), 20, 0.5);
 }
 
+TEST_F(CellAhead, ExcusesNoLatenessByATimeThatItHasLeft) {
+  for (Memory& memory : simulation.pod.memories) memory.skew(0s);
+  const auto lead = [&] {
+    return process.node().readiness().time - simulation.pod.processes[0].node().readiness().time;
+  };
+  for (int look = 0; look < 500; ++look, run_for(10ms))
+    ASSERT_LT(in_seconds(lag_told()), in_seconds(lead()) + 0.5);
+  EXPECT_NEAR(in_seconds(lead()), 0, 0.5);
+}
+
 TEST_F(CellAhead, WaitsForTheTickOfAnotherCell) {
   const Epoch epoch = simulation.auditor.settled(GroupId(0)) + 20;
   simulation.clients.answer_checker().proposed({epoch, 0}, {3, 7}, false);

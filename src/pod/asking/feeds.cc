@@ -242,13 +242,16 @@ void Feeds::note_lag(GroupId group, Duration lag) {
 }
 
 void Feeds::note_behind(GroupId group, Duration lag) {
-  behind_[group] = {lag, context_.now() + context_.layout.shape().epoch + context_.tuning.patience};
+  behind_[group] = {lag, context_.clock.offset(),
+                    context_.now() + context_.layout.shape().epoch + context_.tuning.patience};
 }
 
 std::vector<std::pair<GroupId, Duration>> Feeds::behind() const {
   std::vector<std::pair<GroupId, Duration>> still;
   for (const auto& [group, lag] : behind_) {
-    if (context_.now() < lag.lapses) still.emplace_back(group, lag.length);
+    // If the time has been set back since, the group is behind it by that much less.
+    const Duration length = lag.length - std::max(lag.offset - context_.clock.offset(), 0ns);
+    if (context_.now() < lag.lapses && length > 0ns) still.emplace_back(group, length);
   }
   return still;
 }

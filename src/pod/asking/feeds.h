@@ -47,6 +47,7 @@ class Feeds {
   };
   struct Lag {
     Duration length{};
+    Duration offset{};  // Of the clock that it was measured by.
     Instant lapses;
   };
   struct Kept {
