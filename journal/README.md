@@ -38,7 +38,7 @@ Worst first. Each says how it showed, its cause, its fix and its test. Those tha
 | A disk's error is misread | [read-error-at-start-erases-the-journal](bug-read-error-at-start-erases-the-journal.md) · [failed-sync-forgets-an-unreadable-journal](bug-failed-sync-forgets-an-unreadable-journal.md) · [clean-stop-after-a-failed-write-back-loses-history](bug-clean-stop-after-a-failed-write-back-loses-history.md) · [scrub-stops-at-a-bad-sector](bug-scrub-stops-at-a-bad-sector.md) · [unreadable-sector-stops-the-scrub](bug-unreadable-sector-stops-the-scrub.md) · [storage-that-keeps-a-probe-passes-for-working](bug-storage-that-keeps-a-probe-passes-for-working.md) · [failed-seek-counts-as-readable](bug-failed-seek-counts-as-readable.md) |
 | Copies are miscounted | [archive-that-lost-files-counts-as-whole](bug-archive-that-lost-files-counts-as-whole.md) · [restored-memory-with-short-logs-counts-as-whole](bug-restored-memory-with-short-logs-counts-as-whole.md) · [disks-replaced-by-the-runbook-lose-the-map](bug-disks-replaced-by-the-runbook-lose-the-map.md) · [replace-takes-the-maps-majority](bug-replace-takes-the-maps-majority.md) · [memory-that-votes-is-replaced-as-dead](bug-memory-that-votes-is-replaced-as-dead.md) · [lagging-memory-overwrites-the-last-sound-copy](bug-lagging-memory-overwrites-the-last-sound-copy.md) · [catch-up-that-ends-within-an-entry-loses-history](bug-catch-up-that-ends-within-an-entry-loses-history.md) · [memory-that-gives-no-read-counts-as-whole](bug-memory-that-gives-no-read-counts-as-whole.md) · [groups-without-their-archives-pass-for-leaderless](bug-groups-without-their-archives-pass-for-leaderless.md) · [truncated-log-counts-as-whole](bug-truncated-log-counts-as-whole.md) · [wiped-entry-is-lost-from-the-last-buffer](bug-wiped-entry-is-lost-from-the-last-buffer.md) · [replacements-together-take-the-majority](bug-replacements-together-take-the-majority.md) · [replacement-of-a-restarting-server-is-not-counted](bug-replacement-of-a-restarting-server-is-not-counted.md) · [removal-ends-before-a-recovery-has-filled-its-members](bug-removal-ends-before-a-recovery-has-filled-its-members.md) · [groups-move-onto-servers-that-await-swaps](bug-groups-move-onto-servers-that-await-swaps.md) · [added-rack-gets-whole-groups](bug-added-rack-gets-whole-groups.md) |
 | Backups and files | [nightly-backup-destroys-the-only-copy](bug-nightly-backup-destroys-the-only-copy.md) · [backup-on-full-disks-breaks-its-chain](bug-backup-on-full-disks-breaks-its-chain.md) · [incremental-backups-never-fetch-history-that-returned](bug-incremental-backups-never-fetch-history-that-returned.md) · [backup-calls-unavailable-history-lost](bug-backup-calls-unavailable-history-lost.md) · [power-cut-empties-a-new-pods-settings](bug-power-cut-empties-a-new-pods-settings.md) · [init-deletes-the-folder-that-it-refuses](bug-init-deletes-the-folder-that-it-refuses.md) · [destroying-a-copy-takes-the-originals-witnesses](bug-destroying-a-copy-takes-the-originals-witnesses.md) · [backup-excuses-history-lost-after-a-restore](bug-backup-excuses-history-lost-after-a-restore.md) · [backup-on-full-disks-lacks-the-last-epoch](bug-backup-on-full-disks-lacks-the-last-epoch.md) · [destroy-deletes-a-backup-in-the-pods-folder](bug-destroy-deletes-a-backup-in-the-pods-folder.md) · [down-hides-a-stop-that-was-not-clean](bug-down-hides-a-stop-that-was-not-clean.md) · [moved-pod-loses-its-witnesses](bug-moved-pod-loses-its-witnesses.md) · [full-backup-takes-a-running-incrementals-base](bug-full-backup-takes-a-running-incrementals-base.md) · [backup-drops-what-a-recovery-kept-beyond-a-hole](bug-backup-drops-what-a-recovery-kept-beyond-a-hole.md) |
-| The last copy in sync | [removal-takes-the-last-copy-in-sync](bug-removal-takes-the-last-copy-in-sync.md) · [replace-takes-the-last-copy-in-sync](bug-replace-takes-the-last-copy-in-sync.md) · [recovery-names-a-dropped-copy](bug-recovery-names-a-dropped-copy.md) · [forgotten-id-is-given-to-a-blank-server](bug-forgotten-id-is-given-to-a-blank-server.md) · [dropped-server-is-named-by-a-passed-over-value](bug-dropped-server-is-named-by-a-passed-over-value.md) · [blank-server-stays-in-sets-after-any-loss](bug-blank-server-stays-in-sets-after-any-loss.md) · [leaving-primary-stops-its-volume](bug-leaving-primary-stops-its-volume.md) · [recovery-names-a-copy-that-needs-no-other](bug-recovery-names-a-copy-that-needs-no-other.md) · [replaced-server-returns-to-its-set](bug-replaced-server-returns-to-its-set.md) · [swap-ends-when-the-old-machine-returns](bug-swap-ends-when-the-old-machine-returns.md) · [old-leader-keeps-a-replaced-server-in-its-sets](bug-old-leader-keeps-a-replaced-server-in-its-sets.md) · [old-process-stops-an-upgraded-pod](bug-old-process-stops-an-upgraded-pod.md) · [stub-reaches-a-notice-and-ends-a-swap](bug-stub-reaches-a-notice-and-ends-a-swap.md) · [old-process-forgets-that-it-is-too-old](bug-old-process-forgets-that-it-is-too-old.md) · [replace-in-mid-roll-is-refused-by-chance](bug-replace-in-mid-roll-is-refused-by-chance.md) · [drain-returns-before-a-decided-move](bug-drain-returns-before-a-decided-move.md) · [leaving-primary-cannot-drop-its-dead-peer](bug-leaving-primary-cannot-drop-its-dead-peer.md) · [any-proposal-ends-the-wait-after-a-loss](bug-any-proposal-ends-the-wait-after-a-loss.md) · [doctor-blames-live-candidates](bug-doctor-blames-live-candidates.md) · [removal-takes-a-last-copy-whose-set-it-refused](bug-removal-takes-a-last-copy-whose-set-it-refused.md) · [removal-takes-a-last-copy-whose-first-set-it-refused](bug-removal-takes-a-last-copy-whose-first-set-it-refused.md) · [new-leader-forgets-that-a-removal-must-wait](bug-new-leader-forgets-that-a-removal-must-wait.md) · [refused-first-set-bars-every-removal](bug-refused-first-set-bars-every-removal.md) · [leader-falls-before-a-removal-notes-its-wait](bug-leader-falls-before-a-removal-notes-its-wait.md) · [refused-list-hides-a-last-copy](bug-refused-list-hides-a-last-copy.md) · [restarted-pod-takes-a-dead-copy-for-a-live-one](bug-restarted-pod-takes-a-dead-copy-for-a-live-one.md) · [last-release-leads-and-a-removal-takes-the-last-copy](bug-last-release-leads-and-a-removal-takes-the-last-copy.md) · [failed-replacement-shuts-the-last-copy-out](bug-failed-replacement-shuts-the-last-copy-out.md) · [leaving-primary-cannot-drop-its-peer-before-the-upgrade](bug-leaving-primary-cannot-drop-its-peer-before-the-upgrade.md) · [set-of-leavers-shrinks-to-a-removed-server](bug-set-of-leavers-shrinks-to-a-removed-server.md) |
+| The last copy in sync | [removal-takes-the-last-copy-in-sync](bug-removal-takes-the-last-copy-in-sync.md) · [replace-takes-the-last-copy-in-sync](bug-replace-takes-the-last-copy-in-sync.md) · [recovery-names-a-dropped-copy](bug-recovery-names-a-dropped-copy.md) · [forgotten-id-is-given-to-a-blank-server](bug-forgotten-id-is-given-to-a-blank-server.md) · [dropped-server-is-named-by-a-passed-over-value](bug-dropped-server-is-named-by-a-passed-over-value.md) · [blank-server-stays-in-sets-after-any-loss](bug-blank-server-stays-in-sets-after-any-loss.md) · [leaving-primary-stops-its-volume](bug-leaving-primary-stops-its-volume.md) · [recovery-names-a-copy-that-needs-no-other](bug-recovery-names-a-copy-that-needs-no-other.md) · [replaced-server-returns-to-its-set](bug-replaced-server-returns-to-its-set.md) · [swap-ends-when-the-old-machine-returns](bug-swap-ends-when-the-old-machine-returns.md) · [old-leader-keeps-a-replaced-server-in-its-sets](bug-old-leader-keeps-a-replaced-server-in-its-sets.md) · [old-process-stops-an-upgraded-pod](bug-old-process-stops-an-upgraded-pod.md) · [stub-reaches-a-notice-and-ends-a-swap](bug-stub-reaches-a-notice-and-ends-a-swap.md) · [old-process-forgets-that-it-is-too-old](bug-old-process-forgets-that-it-is-too-old.md) · [replace-in-mid-roll-is-refused-by-chance](bug-replace-in-mid-roll-is-refused-by-chance.md) · [drain-returns-before-a-decided-move](bug-drain-returns-before-a-decided-move.md) · [leaving-primary-cannot-drop-its-dead-peer](bug-leaving-primary-cannot-drop-its-dead-peer.md) · [any-proposal-ends-the-wait-after-a-loss](bug-any-proposal-ends-the-wait-after-a-loss.md) · [doctor-blames-live-candidates](bug-doctor-blames-live-candidates.md) · [removal-takes-a-last-copy-whose-set-it-refused](bug-removal-takes-a-last-copy-whose-set-it-refused.md) · [removal-takes-a-last-copy-whose-first-set-it-refused](bug-removal-takes-a-last-copy-whose-first-set-it-refused.md) · [new-leader-forgets-that-a-removal-must-wait](bug-new-leader-forgets-that-a-removal-must-wait.md) · [refused-first-set-bars-every-removal](bug-refused-first-set-bars-every-removal.md) · [leader-falls-before-a-removal-notes-its-wait](bug-leader-falls-before-a-removal-notes-its-wait.md) · [refused-list-hides-a-last-copy](bug-refused-list-hides-a-last-copy.md) · [restarted-pod-takes-a-dead-copy-for-a-live-one](bug-restarted-pod-takes-a-dead-copy-for-a-live-one.md) · [last-release-leads-and-a-removal-takes-the-last-copy](bug-last-release-leads-and-a-removal-takes-the-last-copy.md) · [removal-passes-an-old-process-that-the-command-cannot-reach](bug-removal-passes-an-old-process-that-the-command-cannot-reach.md) · [failed-replacement-shuts-the-last-copy-out](bug-failed-replacement-shuts-the-last-copy-out.md) · [leaving-primary-cannot-drop-its-peer-before-the-upgrade](bug-leaving-primary-cannot-drop-its-peer-before-the-upgrade.md) · [set-of-leavers-shrinks-to-a-removed-server](bug-set-of-leavers-shrinks-to-a-removed-server.md) |
 | Changes that are refused, repeated or misdirected | [refused-shards-force-has-changed-the-sets](bug-refused-shards-force-has-changed-the-sets.md) · [forced-set-is-refused-without-a-reason](bug-forced-set-is-refused-without-a-reason.md) · [bad-input-moves-shards](bug-bad-input-moves-shards.md) · [late-try-undoes-a-later-change](bug-late-try-undoes-a-later-change.md) · [stalled-server-undoes-a-later-change](bug-stalled-server-undoes-a-later-change.md) · [another-pods-map-takes-over](bug-another-pods-map-takes-over.md) · [client-adopts-another-pod](bug-client-adopts-another-pod.md) · [reused-address-takes-a-call](bug-reused-address-takes-a-call.md) · [who-owns-takes-a-word-for-shard-0](bug-who-owns-takes-a-word-for-shard-0.md) · [unanswered-confirmation-passes-for-a-refusal](bug-unanswered-confirmation-passes-for-a-refusal.md) · [added-shards-have-only-removed-candidates](bug-added-shards-have-only-removed-candidates.md) · [newcomer-gets-the-settings-of-init](bug-newcomer-gets-the-settings-of-init.md) [undrain-trusts-a-status-that-lags](bug-undrain-trusts-a-status-that-lags.md) · [replace-ships-the-memory-of-init](bug-replace-ships-the-memory-of-init.md) · [replaced-server-is-asked-for-its-settings](bug-replaced-server-is-asked-for-its-settings.md) · [like-makes-a-relative-archive-absolute](bug-like-makes-a-relative-archive-absolute.md) · [upgrade-ends-while-a-memory-host-is-old-or-down](bug-upgrade-ends-while-a-memory-host-is-old-or-down.md) |
 | An old map, and untrue refusals | [old-map-gives-shards-to-former-candidates](bug-old-map-gives-shards-to-former-candidates.md) · [at-once-through-an-old-map](bug-at-once-through-an-old-map.md) · [old-map-keeps-a-dropped-primary](bug-old-map-keeps-a-dropped-primary.md) · [old-map-calls-a-good-request-malformed](bug-old-map-calls-a-good-request-malformed.md) · [refused-by-an-old-map-and-then-wins](bug-refused-by-an-old-map-and-then-wins.md) · [refused-try-wins-later](bug-refused-try-wins-later.md) · [at-once-is-unavailable-in-a-healthy-pod](bug-at-once-is-unavailable-in-a-healthy-pod.md) · [late-seal-keeps-a-former-candidate](bug-late-seal-keeps-a-former-candidate.md) · [primary-outside-its-set](bug-primary-outside-its-set.md) · [woken-leader-refuses-a-timely-proposal](bug-woken-leader-refuses-a-timely-proposal.md) · [log-names-a-map-that-no-notice-has](bug-log-names-a-map-that-no-notice-has.md) · [lasting-refusals-fill-a-group](bug-lasting-refusals-fill-a-group.md) · [lost-map-leaves-shards-without-primaries](bug-lost-map-leaves-shards-without-primaries.md) · [lost-map-passes-proposals-over](bug-lost-map-passes-proposals-over.md) |
 | Runs and tokens | [two-runs-act-as-one-primary](bug-two-runs-act-as-one-primary.md) · [woken-old-run-ends-the-new-one](bug-woken-old-run-ends-the-new-one.md) · [replaced-machine-passes-for-its-successor](bug-replaced-machine-passes-for-its-successor.md) · [replaced-machine-passes-for-a-successor-of-its-name](bug-replaced-machine-passes-for-a-successor-of-its-name.md) · [table-keeps-a-token-that-the-pod-refuses](bug-table-keeps-a-token-that-the-pod-refuses.md) · [table-in-a-backlog-passes-for-current](bug-table-in-a-backlog-passes-for-current.md) · [run-that-hung-between-its-calls-ends-the-new-one](bug-run-that-hung-between-its-calls-ends-the-new-one.md) · [restart-during-a-loss-keeps-its-tag](bug-restart-during-a-loss-keeps-its-tag.md) · [runs-lose-their-order-in-a-reboot](bug-runs-lose-their-order-in-a-reboot.md) · [run-is-answered-before-it-is-kept](bug-run-is-answered-before-it-is-kept.md) · [forked-worker-inherits-a-life](bug-forked-worker-inherits-a-life.md) · [keep-alive-dies-with-a-replaced-table](bug-keep-alive-dies-with-a-replaced-table.md) · [daemon-that-calls-a-starting-process-is-called-old](bug-daemon-that-calls-a-starting-process-is-called-old.md) · [watch-of-shards-hides-a-new-tenure](bug-watch-of-shards-hides-a-new-tenure.md) · [skips-of-two-streams-overlap](bug-skips-of-two-streams-overlap.md) · [late-leaving-ends-a-newer-run](bug-late-leaving-ends-a-newer-run.md) · [leap-hides-a-queue-from-a-table](bug-leap-hides-a-queue-from-a-table.md) · [ignored-leaving-delays-a-dead-daemons-failover](bug-ignored-leaving-delays-a-dead-daemons-failover.md) · [namesake-is-named-at-each-start](bug-namesake-is-named-at-each-start.md) · [second-successor-has-the-firsts-generation](bug-second-successor-has-the-firsts-generation.md) · [lag-outlives-the-time-it-was-measured-by](bug-lag-outlives-the-time-it-was-measured-by.md) |

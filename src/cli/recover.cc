@@ -184,14 +184,13 @@ Result<> check_releases(const v1::StatusResponse& pod, const Flags& flags, Targe
   if (!described) return fail("{}", described.error().error_message());
   const auto map = decode<pod::PodMap>(described->map());
   if (!map || map->format >= 2 || map->version == 0 || map->cells() == 1) return {};
-  const std::vector<uint32_t> old = find_old_release(pod, target.client.options());
+  const std::string old = find_old_release(*described, pod, target.client.options());
   if (old.empty()) return {};
   return fail(
-      "nothing has changed: release 0.2.0 runs on {}, and reads no cell that a group has left. "
-      "First install this release there, or stop the process. Or give up what such cells hold, "
-      "with "
+      "nothing has changed: {}, and reads no cell that a group has left. First install this "
+      "release there, or stop the process. Or give up what such cells hold, with "
       "--without-unreadable",
-      name_all("server", old));
+      old);
 }
 
 Exit recover(const std::vector<uint32_t>& groups, const Flags& flags, Target target) {

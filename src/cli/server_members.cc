@@ -139,11 +139,8 @@ Result<std::string> locate_old_release(Changing& changing) {
   const auto pod = changing.target.client.describe();
   if (!pod) return fail("{}", pod.error().error_message());
   if (decode<pod::PodMap>(pod->map()).value_or(pod::PodMap()).format >= 2) return "";
-  return changing.status().map([&](const Status& status) -> std::string {
-    const Ids old = find_old_release(status, changing.target.client.options());
-    if (!old.empty()) return name_all("server", old);
-    // Through a tunnel, the one that answers may be the only one in reach.
-    return pod->keys_digest().empty() ? "the server that was asked" : "";
+  return changing.status().map([&](const Status& status) {
+    return find_old_release(*pod, status, changing.target.client.options());
   });
 }
 
@@ -155,8 +152,8 @@ Result<v1::ChangeResponse> decide_replacement(Changing& changing,
   if (!old) return tl::unexpected(old.error());
   if (old->empty()) return changing.decide(request);
   return fail(
-      "refused, and nothing has changed: release 0.2.0 runs on {}, and guards no replacement. "
-      "First install this release there, or stop the process",
+      "refused, and nothing has changed: {}, and guards no replacement. First install this "
+      "release there, or stop the process",
       *old);
 }
 
@@ -188,8 +185,8 @@ Result<> check_removal_is_guarded(Changing& changing, const Status& status, cons
     const auto is_at_risk = has_sets(changing.target.client, status.shards());
     if (is_at_risk && !*is_at_risk) return {};
     return fail(
-        "refused, and nothing has changed: release 0.2.0 runs on {}, and may let a removal take a "
-        "shard's last copy in sync. First install this release there, or stop the process",
+        "refused, and nothing has changed: {}, and may let a removal take a shard's last copy in "
+        "sync. First install this release there, or stop the process",
         old);
   });
 }

@@ -8,7 +8,7 @@ import time
 import pytest
 import tenure_pb2 as pb
 from local_pod import TENURE, LocalPod, eventually, tenure
-from test_careful_changes import keep
+from test_careful_changes import TunnelToTheLastRelease, keep
 from test_going_home import candidates
 from traffic import traffic
 
@@ -162,6 +162,49 @@ def test_a_pod_with_sets_removes_no_server_while_the_last_release_runs(last_pod)
     eventually(lambda: not remove().returncode, "it is removed")
 
 
+class Tunnel(TunnelToTheLastRelease):
+    """Leads to server 2 and no other."""
+
+    hides_versions = False
+
+    def pass_on(self, name, request):
+        response = self.pod.call(name, request, via=2)
+        if name == "Ping":
+            response.ClearField("servers")
+        if name == "Status":
+            for listed in response.servers:
+                listed.grpc = "127.0.0.1:1"
+                if self.hides_versions:
+                    listed.ClearField("process_version")
+        return response
+
+    def run(self, *words):
+        via = "--server", self.address, "--token", self.pod.json["token"]
+        return tenure(*words, *via, check=False)
+
+
+@pytest.fixture
+def tunnel_to():
+    tunnels = []
+    yield lambda pod: tunnels.append(Tunnel(pod)) or tunnels[-1]
+    for tunnel in tunnels:
+        tunnel.grpc.stop(0).wait()
+
+
+def test_the_last_release_bars_a_removal_though_it_is_out_of_reach(last_pod, tunnel_to):
+    pod, tunnel = last_pod, tunnel_to(last_pod)
+    keep(pod, 7, [3, 4])
+    for server in 1, 2, 3, 4, 5:
+        restart_as(pod, server, THIS)
+    remove = lambda: tunnel.run("server", "remove", 3)
+    assert "release 0.2.0 runs on server 0" in remove().stderr
+    restart_as(pod, 0, THIS)
+    tunnel.hides_versions = True
+    assert "release 0.2.0 may run on" in remove().stderr
+    tunnel.hides_versions = False
+    eventually(lambda: not remove().returncode, "it is removed")
+
+
 def test_a_dead_server_is_replaced_only_once_no_leader_runs_the_last_release(last_pod, tmp_path):
     pod = last_pod
     like = ["--like", pod.dir / "servers/2/server.toml", "--out", tmp_path / "new"]
@@ -199,7 +242,7 @@ def test_a_dead_server_is_replaced_only_once_no_leader_runs_the_last_release(las
 
 
 @pytest.mark.skipif(not LAST.exists(), reason="the repository has no history to build 0.2.0 from")
-def test_the_last_release_is_asked_for_no_recovery_once_groups_may_have_moved(tmp_path):
+def test_the_last_release_is_asked_for_no_recovery_once_groups_may_have_moved(tmp_path, tunnel_to):
     pod = LocalPod(tmp_path / "pod")
     flags = ["--servers=10", "--racks=5", "--shards=50", "--timeout-ms=1500"]
     subprocess.run([LAST / "tenure", "up", "--dir", pod.dir, "--detach", *flags], check=True)
@@ -213,6 +256,7 @@ def test_the_last_release_is_asked_for_no_recovery_once_groups_may_have_moved(tm
         assert not is_refused()
         tenure("server", "drain", 9, "--dir", pod.dir)
         eventually(is_refused, "an old process is a bar")
+        assert "reads no cell" in tunnel_to(pod).run("recover", 0, "--confirm").stderr
         assert not is_refused("--without-unreadable")
     finally:
         pod.destroy()

@@ -10,9 +10,9 @@ namespace tenure::cli {
 
 // Asks every process that is up, all at once. Yields only warnings.
 std::vector<Finding> survey_keys(const v1::StatusResponse& status, const client::Options& options);
-// Those of them that answer as release 0.2.0 does.
-std::vector<uint32_t> find_old_release(const v1::StatusResponse& status,
-                                       const client::Options& options);
+// Says where a process of release 0.2.0 is up, or may be. Empty if none is.
+std::string find_old_release(const v1::DescribeResponse& pod, const v1::StatusResponse& status,
+                             const client::Options& options);
 
 using Settings = std::map<std::string, std::string>;  // As in a PingResponse.
 // Of those that answer, by server. Release 0.2.0 tells of none.
