@@ -194,6 +194,36 @@ TEST_P(CallWithNoDeadline, EndsThoughItsProcessKeepsBeingLate) {
 
 INSTANTIATE_TEST_SUITE_P(ForATick, CallWithNoDeadline, testing::Bool());
 
+// tests/defects/late-process-gives-up-on-slow-disks
+TEST(DISABLED_LateProcess, LetsACallWithNoDeadlineWaitForSlowDisks) {
+  Plan plan = calm_plan(1, 16, 5, 16);
+  plan.tuning = pod::tuning_for(16, plan.shape.epoch, 20ms, 400ms);
+  plan.load = {};
+  plan.sync_writes = true;
+  Simulation simulation(plan);
+  Scheduler& scheduler = simulation.harness.scheduler;
+  Process& process = simulation.pod.processes.back();
+  scheduler.run_for(1s);
+  for (uint32_t id = 0; id < 8; ++id) simulation.pod.memories[id].slow_disk(8s);
+  scheduler.run_for(30s);
+  const auto starve = [&](int stalls) {
+    for (int stall = 0; stall < stalls; ++stall) {
+      scheduler.run_for(10ms);
+      process.pause();
+      scheduler.run_for(390ms);
+      process.resume();
+    }
+  };
+  starve(20);
+  std::vector<pod::Outcome> outcomes;
+  const auto done = [&](const pod::Answers& answers) { outcomes = answers.outcomes; };
+  const Epoch epoch = simulation.harness.epoch() + 5;
+  simulation.clients.answer_checker().proposed({epoch, 0}, {3, 7}, false);
+  process.call([&](pod::Node& node) { ASSERT_TRUE(node.propose({epoch, {0}, {3}, {7}}, done)); });
+  starve(150);
+  EXPECT_EQ(outcomes, std::vector({pod::Outcome::kDecided}));
+}
+
 // tests/defects/stall-across-a-deadline-loses-the-answers
 TEST(DISABLED_StallAcrossADeadline, LeavesACallTheAnswersOfItsHealthyGroups) {
   Plan plan = calm_plan(1, 16, 5, 16);
