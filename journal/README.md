@@ -52,7 +52,7 @@ Worst first. Each says how it showed, its cause, its fix and its test. Those tha
 | History outgrows its room | [refill-outruns-the-archive-and-fills-disks](bug-refill-outruns-the-archive-and-fills-disks.md) · [one-dead-server-fills-the-disks-of-its-cell](bug-one-dead-server-fills-the-disks-of-its-cell.md) · [recovery-fills-every-disk-that-has-an-archive](bug-recovery-fills-every-disk-that-has-an-archive.md) · [recovered-group-needs-its-archive-to-seal](bug-recovered-group-needs-its-archive-to-seal.md) · [restore-ignores-the-archive](bug-restore-ignores-the-archive.md) · [log-ends-at-8-tib](bug-log-ends-at-8-tib.md) · [checkpoint-too-large-stops-the-group](bug-checkpoint-too-large-stops-the-group.md) · [settled-state-outgrows-a-checkpoint](bug-settled-state-outgrows-a-checkpoint.md) · [full-disks-hide-decided-values](bug-full-disks-hide-decided-values.md) · [failing-syncs-stop-reads-of-history](bug-failing-syncs-stop-reads-of-history.md) · [slow-archives-fail-a-read-at-once](bug-slow-archives-fail-a-read-at-once.md) · [full-disks-hide-all-that-a-recovery-kept](bug-full-disks-hide-all-that-a-recovery-kept.md) · [full-disks-hide-a-last-record-without-its-majority](bug-full-disks-hide-a-last-record-without-its-majority.md) · [memory-runs-out-of-spaces](bug-memory-runs-out-of-spaces.md) · [block-daemon-with-many-volumes-hangs-in-silence](bug-block-daemon-with-many-volumes-hangs-in-silence.md) |
 | Waits and work that begin again | [pod-map-with-a-past-is-never-repaired](bug-pod-map-with-a-past-is-never-repaired.md) · [power-cut-while-groups-move](bug-power-cut-while-groups-move.md) · [cold-start-never-ends](bug-cold-start-never-ends.md) · [waits-begin-again-with-each-leader](bug-waits-begin-again-with-each-leader.md) · [process-with-short-stalls-never-takes-over](bug-process-with-short-stalls-never-takes-over.md) · [restart-during-a-fill-leaves-memories-never-whole](bug-restart-during-a-fill-leaves-memories-never-whole.md) · [long-catch-up-begins-again-with-each-leader](bug-long-catch-up-begins-again-with-each-leader.md) · [wait-after-a-recovery-begins-again-with-each-leader](bug-wait-after-a-recovery-begins-again-with-each-leader.md) · [starved-heirs-wait-many-times-over](bug-starved-heirs-wait-many-times-over.md) · [map-stays-in-the-first-cells](bug-map-stays-in-the-first-cells.md) · [map-waits-again-after-a-power-cut](bug-map-waits-again-after-a-power-cut.md) · [pod-map-never-admits-its-heirs](bug-pod-map-never-admits-its-heirs.md) · [many-reboots-cost-sound-disks-their-votes](bug-many-reboots-cost-sound-disks-their-votes.md) · [waits-begin-again-when-every-process-restarts](bug-waits-begin-again-when-every-process-restarts.md) · [map-keeps-a-dead-memory-while-its-reconcilers-restart](bug-map-keeps-a-dead-memory-while-its-reconcilers-restart.md) · [removal-waits-again-with-each-leader](bug-removal-waits-again-with-each-leader.md) |
 | Clocks, and measures that go stale | [suspended-machine-is-never-heard-again](bug-suspended-machine-is-never-heard-again.md) · [one-slow-clock-stops-moves-and-tables](bug-one-slow-clock-stops-moves-and-tables.md) · [running-watches-crawl-through-a-leap](bug-running-watches-crawl-through-a-leap.md) · [one-slow-read-stretches-timeouts-for-good](bug-one-slow-read-stretches-timeouts-for-good.md) · [old-beat-revives-a-dead-server](bug-old-beat-revives-a-dead-server.md) · [start-under-a-fast-clock-doubles-the-failover](bug-start-under-a-fast-clock-doubles-the-failover.md) · [dead-slow-disk-puts-calls-off](bug-dead-slow-disk-puts-calls-off.md) · [watch-remembers-old-ticks](bug-watch-remembers-old-ticks.md) · [second-recovery-blames-the-clocks](bug-second-recovery-blames-the-clocks.md) · [short-stall-makes-a-call-miss-its-deadline](bug-short-stall-makes-a-call-miss-its-deadline.md) · [call-waits-to-the-last-for-a-tick-beyond-its-deadline](bug-call-waits-to-the-last-for-a-tick-beyond-its-deadline.md) · [table-on-a-queued-link-passes-for-current](bug-table-on-a-queued-link-passes-for-current.md) · [coming-epoch-is-refused-beside-a-log-that-is-ahead](bug-coming-epoch-is-refused-beside-a-log-that-is-ahead.md) · [coming-epoch-is-one-that-a-recovery-gave-up](bug-coming-epoch-is-one-that-a-recovery-gave-up.md) · [coming-epoch-is-refused-under-the-last-release](bug-coming-epoch-is-refused-under-the-last-release.md) · [proposal-at-the-furthest-epoch-is-unavailable](bug-proposal-at-the-furthest-epoch-is-unavailable.md) · [proposal-made-after-a-stall-gives-up-before-its-tick](bug-proposal-made-after-a-stall-gives-up-before-its-tick.md) · [server-in-a-small-cell-goes-by-its-own-clock](bug-server-in-a-small-cell-goes-by-its-own-clock.md) · [client-goes-by-the-clocks-of-its-servers-cell](bug-client-goes-by-the-clocks-of-its-servers-cell.md) · [table-passes-for-current-in-a-cell-that-is-behind](bug-table-passes-for-current-in-a-cell-that-is-behind.md) · [table-at-an-unready-server-says-stalled](bug-table-at-an-unready-server-says-stalled.md) · [unready-server-lets-an-old-table-pass-for-current](bug-unready-server-lets-an-old-table-pass-for-current.md) · [one-fast-clock-prolongs-a-recovery](bug-one-fast-clock-prolongs-a-recovery.md) · [doctor-judges-a-group-by-another-cells-time](bug-doctor-judges-a-group-by-another-cells-time.md) · [table-behind-caches-stalls-in-a-cell-that-is-ahead](bug-table-behind-caches-stalls-in-a-cell-that-is-ahead.md) · [time-swings-in-a-cell-that-is-ahead](bug-time-swings-in-a-cell-that-is-ahead.md) · [late-process-holds-calls-for-half-a-minute](bug-late-process-holds-calls-for-half-a-minute.md) · [late-process-gives-up-on-slow-disks](bug-late-process-gives-up-on-slow-disks.md) · [late-process-holds-a-status-for-half-a-minute](bug-late-process-holds-a-status-for-half-a-minute.md) |
-| Nobody checks that a rescue worked | [new-leader-that-cannot-commit-keeps-old-mates-out](bug-new-leader-that-cannot-commit-keeps-old-mates-out.md) · [dead-cell-waits-for-a-rescuer-that-cannot-reach-it](bug-dead-cell-waits-for-a-rescuer-that-cannot-reach-it.md) · [verdicts-of-a-cut-leader-reach-nobody](bug-verdicts-of-a-cut-leader-reach-nobody.md) · [crash-loop-keeps-the-rescuer-out](bug-crash-loop-keeps-the-rescuer-out.md) · [dead-server-in-a-dark-cell-keeps-its-shards](bug-dead-server-in-a-dark-cell-keeps-its-shards.md) · [leader-that-takes-no-connection-is-never-bypassed](bug-leader-that-takes-no-connection-is-never-bypassed.md) · [stuck-leader-keeps-outsiders-away](bug-stuck-leader-keeps-outsiders-away.md) · [back-off-outlives-its-rescue](bug-back-off-outlives-its-rescue.md) · [stale-route-waits-for-gossip](bug-stale-route-waits-for-gossip.md) · [cell-that-takes-no-connection-is-never-bypassed](bug-cell-that-takes-no-connection-is-never-bypassed.md) · [second-visitor-is-crowded-out](bug-second-visitor-is-crowded-out.md) · [cell-without-connections-or-its-neighbours-memories-finds-no-way](bug-cell-without-connections-or-its-neighbours-memories-finds-no-way.md) · [restart-in-a-broken-ring-leaves-a-cell-unreached](bug-restart-in-a-broken-ring-leaves-a-cell-unreached.md) · [stand-in-keeps-the-place-of-a-cell-that-returns](bug-stand-in-keeps-the-place-of-a-cell-that-returns.md) · [stand-in-gives-way-for-ever](bug-stand-in-gives-way-for-ever.md) · [python-keep-alive-hangs-after-a-reset](bug-python-keep-alive-hangs-after-a-reset.md) · [python-hedges-go-to-servers-that-are-gone](bug-python-hedges-go-to-servers-that-are-gone.md) |
+| Nobody checks that a rescue worked | [new-leader-that-cannot-commit-keeps-old-mates-out](bug-new-leader-that-cannot-commit-keeps-old-mates-out.md) · [dead-cell-waits-for-a-rescuer-that-cannot-reach-it](bug-dead-cell-waits-for-a-rescuer-that-cannot-reach-it.md) · [verdicts-of-a-cut-leader-reach-nobody](bug-verdicts-of-a-cut-leader-reach-nobody.md) · [crash-loop-keeps-the-rescuer-out](bug-crash-loop-keeps-the-rescuer-out.md) · [dead-server-in-a-dark-cell-keeps-its-shards](bug-dead-server-in-a-dark-cell-keeps-its-shards.md) · [leader-that-takes-no-connection-is-never-bypassed](bug-leader-that-takes-no-connection-is-never-bypassed.md) · [stuck-leader-keeps-outsiders-away](bug-stuck-leader-keeps-outsiders-away.md) · [back-off-outlives-its-rescue](bug-back-off-outlives-its-rescue.md) · [stale-route-waits-for-gossip](bug-stale-route-waits-for-gossip.md) · [cell-that-takes-no-connection-is-never-bypassed](bug-cell-that-takes-no-connection-is-never-bypassed.md) · [second-visitor-is-crowded-out](bug-second-visitor-is-crowded-out.md) · [cell-without-connections-or-its-neighbours-memories-finds-no-way](bug-cell-without-connections-or-its-neighbours-memories-finds-no-way.md) · [restart-in-a-broken-ring-leaves-a-cell-unreached](bug-restart-in-a-broken-ring-leaves-a-cell-unreached.md) · [stand-in-keeps-the-place-of-a-cell-that-returns](bug-stand-in-keeps-the-place-of-a-cell-that-returns.md) · [stand-in-gives-way-for-ever](bug-stand-in-gives-way-for-ever.md) · [python-keep-alive-hangs-after-a-reset](bug-python-keep-alive-hangs-after-a-reset.md) · [python-hedges-go-to-servers-that-are-gone](bug-python-hedges-go-to-servers-that-are-gone.md) · [dead-cell-without-its-first-memories-is-judged-late](bug-dead-cell-without-its-first-memories-is-judged-late.md) |
 | Duels | [beat-overflows-its-slot](bug-beat-overflows-its-slot.md) · [two-cut-leaders-bury-a-healthy-cell](bug-two-cut-leaders-bury-a-healthy-cell.md) · [busy-leaders-are-deposed-with-no-fault](bug-busy-leaders-are-deposed-with-no-fault.md) · [slow-memories-make-healthy-leaders-duel](bug-slow-memories-make-healthy-leaders-duel.md) · [late-leaders-duel-on-some-slow-disks](bug-late-leaders-duel-on-some-slow-disks.md) · [moving-group-loses-its-old-cell](bug-moving-group-loses-its-old-cell.md) · [split-cell-with-full-disks-never-rests](bug-split-cell-with-full-disks-never-rests.md) · [healed-cut-deposes-a-working-leader](bug-healed-cut-deposes-a-working-leader.md) · [crash-loop-of-one-process-slows-every-failover](bug-crash-loop-of-one-process-slows-every-failover.md) |
 | No way forward or back | [one-death-stops-a-move-for-good](bug-one-death-stops-a-move-for-good.md) · [stale-member-bars-recovery-after-a-move](bug-stale-member-bars-recovery-after-a-move.md) · [one-death-during-a-recovery-stops-the-group](bug-one-death-during-a-recovery-stops-the-group.md) · [takeovers-repeat-for-ever-over-a-spares-buffer](bug-takeovers-repeat-for-ever-over-a-spares-buffer.md) · [one-dead-server-bars-recovery-after-a-power-cut](bug-one-dead-server-bars-recovery-after-a-power-cut.md) · [new-pod-cannot-pass-a-roll-call](bug-new-pod-cannot-pass-a-roll-call.md) · [disk-that-fails-in-mid-fork-needs-an-operator](bug-disk-that-fails-in-mid-fork-needs-an-operator.md) · [move-through-an-old-relay-never-ends](bug-move-through-an-old-relay-never-ends.md) |
 | One server's word is final | [search-never-looks-beyond-its-standbys](bug-search-never-looks-beyond-its-standbys.md) · [candidates-calls-are-never-hedged](bug-candidates-calls-are-never-hedged.md) · [one-server-without-the-token-ends-a-client](bug-one-server-without-the-token-ends-a-client.md) · [watch-covers-only-two-sides-of-a-cut](bug-watch-covers-only-two-sides-of-a-cut.md) · [python-detours-stall-a-watch](bug-python-detours-stall-a-watch.md) · [watches-take-the-main-link-from-each-other](bug-watches-take-the-main-link-from-each-other.md) · [candidates-of-a-dead-group-starve-a-python-client](bug-candidates-of-a-dead-group-starve-a-python-client.md) · [one-way-cut-sends-hedges-to-the-wrong-side](bug-one-way-cut-sends-hedges-to-the-wrong-side.md) |

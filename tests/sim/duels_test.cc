@@ -99,6 +99,38 @@ TEST(RareBeats, PutNoRescueOffForLongerThanThePodHasToComeToRest) {
   EXPECT_GE(simulation.auditor.settled(GroupId(0)) + 2, simulation.harness.epoch());
 }
 
+// All processes of the second cell die, and these memories. How long it keeps the first's shards.
+Duration time_to_leave_dead_cell(std::initializer_list<uint32_t> dead_memories) {
+  Plan plan = plan_for(16);
+  plan.shape.shards = 256;
+  Simulation simulation(plan);
+  Harness& harness = simulation.harness;
+  const auto is_in_cell = [](ownership::Value value) { return value.primary >= 8; };
+  const auto has_shards = [&] {
+    return std::ranges::any_of(harness.layout.groups_in(CellId(0)), [&](GroupId group) {
+      return std::ranges::any_of(simulation.auditor.values_in_force(group), is_in_cell);
+    });
+  };
+  harness.scheduler.run_for(2s);
+  EXPECT_TRUE(has_shards());
+  for (const uint32_t id : dead_memories) simulation.pod.memories[id].die(Death::kKilled);
+  for (uint32_t id = 8; id < 16; ++id) simulation.pod.processes[id].crash();
+  const Instant died = harness.now();
+  while (has_shards() && harness.now() < died + 10s) harness.scheduler.run_for(1ms);
+  EXPECT_FALSE(harness.failure()) << harness.failure()->detail;
+  return harness.now() - died;
+}
+
+TEST(DeadCell, LosesItsShardsPromptlyWithOneOrAllOfItsMemoriesDead) {
+  const Duration bound = plan_for(16).tuning.timeout + 50ms;
+  EXPECT_LE(time_to_leave_dead_cell({8}), bound);
+  EXPECT_LE(time_to_leave_dead_cell({8, 9, 10, 11, 12, 13, 14, 15}), bound);
+}
+
+TEST(DISABLED_DeadCellWithoutItsFirstMemories, LosesItsShardsPromptly) {
+  EXPECT_LE(time_to_leave_dead_cell({8, 9}), plan_for(16).tuning.timeout + 50ms);
+}
+
 TEST(Duels, EndInASplitCellSomeOfWhoseGroupsLackRoom) {
   Plan plan = plan_for(16);
   plan.sync_writes = true;
