@@ -5,6 +5,15 @@ Then the other cells' servers failed for that cell's shards, until the links hea
 
 **Found by** an attack on [the fix for a broken ring](bug-cell-without-connections-or-its-neighbours-memories-finds-no-way.md). Before that fix, the same pod fails from the cut on, with no restart.
 
-**Cause.** Not established. The cell's memories had two outsiders: the next leader, and a stand-in.
+**Cause.** While a member is down, its board has room for a second visitor. When it returns, each memory drops one of the two, and not always the same.
+Then no memory showed everyone, and the members, who wrote their mail only on one that did, sent none.
 
-**Still open.** `restart-in-a-broken-ring-leaves-a-cell-unreached`.
+**Fix.** If no memory shows everyone, a member writes its mail on all that show the members.
+
+**Test.** `BrokenRing.LeavesEveryCellAWayAfterALeaderHasRestarted`. Of 80 simulated pods of three and four cells, with cells closed, at most one cut and two restarts, 17 left calls unanswered before, and 5 do now.
+Without the fix for a broken ring, 46 did, and those five were among them.
+
+**Cost.** In that state a letter is written on up to all of the cell's memories, and not on two.
+
+**Still open.** `restart-in-a-broken-ring-leaves-a-cell-unreached`. In the one of those five that was traced, the next leader loses its place to a stand-in, which does not learn of it and stays.
+It could give way whenever a member of that cell restarts. That was not tried: each time it does, the calls that need it wait for eight timeouts.

@@ -467,12 +467,36 @@ class BrokenRing : public CellWithoutConnections {
     for (int round = 0; round < 24; ++round) unanswered_of(calls);
     for (int round = 0; round < 24; ++round) ASSERT_EQ(unanswered_of(calls), 0) << round;
   }
+  // For five rounds on end.
+  bool all_come_to_read() {
+    std::vector<uint32_t> shards;
+    for (uint32_t id = 0; id < harness.layout.cells(); ++id)
+      shards.push_back(harness.layout.shard_at(harness.layout.groups_in(CellId(id))[0], 0));
+    int answered = 0;
+    for (int round = 0; round < 32 && answered < 5; ++round)
+      answered = unanswered_in_a_round(shards) ? 0 : answered + 1;
+    return answered == 5;
+  }
+  void expect_all_to_read_through_restarts_in(uint32_t id) {
+    EXPECT_TRUE(all_come_to_read());
+    for (const ServerId leader : {cell(id)[0], cell(id)[1]}) {
+      crash({leader});
+      EXPECT_TRUE(all_come_to_read()) << "without " << leader.value;
+      pod.process(leader).start();
+      EXPECT_TRUE(all_come_to_read()) << "with " << leader.value;
+    }
+  }
 };
 
 TEST_F(BrokenRing, LeavesEveryCellAWayToEveryOther) { expect_all_to_read({0, 8, 16}); }
 
 TEST_F(BrokenRing, LeavesAWayOutOfACellThatNobodyAsks) {
   expect_answers_to({{0, 2}, {1, 0}, {1, 2}});
+}
+
+// While it is down, its places go to a second visitor. Then each keeps only some of the spare ones.
+TEST_F(BrokenRing, LeavesEveryCellAWayAfterALeaderHasRestarted) {
+  expect_all_to_read_through_restarts_in(2);
 }
 
 class LongBrokenRing : public BrokenRing {
@@ -492,6 +516,15 @@ TEST_F(DISABLED_RingBrokenTwice, LeavesAWayAcrossIt) {
   close(2);
   pod.wire.cut(around(cell(3), {.messages = false, .only_from = cell(2)}));
   expect_answers_to({{0, 3}, {3, 0}, {1, 2}, {2, 1}, {0, 2}});
+}
+
+// tests/defects/restart-in-a-broken-ring-leaves-a-cell-unreached
+using DISABLED_RestartInLongBrokenRing = LongBrokenRing;
+
+TEST_F(DISABLED_RestartInLongBrokenRing, LeavesEveryCellAWay) {
+  close(2);
+  close(3);
+  expect_all_to_read_through_restarts_in(2);
 }
 
 using HealedCut = Patrol;

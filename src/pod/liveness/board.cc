@@ -139,14 +139,21 @@ void Board::tend_places() {
 
 void Board::choose_views() {
   std::vector<ServerId> main;
+  std::vector<ServerId> with_members;
   for (View& view : views_) {
     view.in_use = main.size() < kMemoriesInUse;
-    if (main.size() < kMemoriesInUse && view.answered_at >= beaten_at_ &&
-        memories_.answers_within(view.memory, context_.pace.timeout) && shows_everyone(view)) {
+    if (!view.in_use || view.answered_at < beaten_at_ ||
+        !memories_.answers_within(view.memory, context_.pace.timeout)) {
+      continue;
+    }
+    if (shows_everyone(view)) {
       main.push_back(view.memory);
+    } else if (cell_ == context_.home && shows_members(view)) {
+      with_members.push_back(view.memory);
     }
   }
-  mail_.set_carriers(std::move(main));
+  // Two outsiders may hold the spare places of different memories, so that none shows both.
+  mail_.set_carriers(std::move(main.empty() ? with_members : main));
 }
 
 // A rescuer must keep its places, which another may take after a timeout's silence. It does no
@@ -282,14 +289,22 @@ void Board::take(Beat beat, Instant heard, bool undated) {
   presence = {std::move(beat), std::max(heard, presence.heard), undated};
 }
 
+bool Board::misses(const View& view, ServerId process, Instant heard) const {
+  const auto is_recent = [&](const Slot& slot) {
+    return slot.process == process && slot.heard >= heard - context_.pace.overdue;
+  };
+  return read_at_ - heard <= context_.pace.timeout && std::ranges::none_of(view.slots, is_recent);
+}
+
 bool Board::shows_everyone(const View& view) const {
-  return std::ranges::all_of(presences_, [&](const auto& entry) {
-    const auto is_recent = [&](const Slot& slot) {
-      return slot.process == entry.first &&
-             slot.heard >= entry.second.heard - context_.pace.overdue;
-    };
-    return read_at_ - entry.second.heard > context_.pace.timeout ||
-           std::ranges::any_of(view.slots, is_recent);
+  return std::ranges::none_of(
+      presences_, [&](const auto& entry) { return misses(view, entry.first, entry.second.heard); });
+}
+
+bool Board::shows_members(const View& view) const {
+  return std::ranges::none_of(presences_, [&](const auto& entry) {
+    return context_.layout.cell_of(entry.first) == cell_ &&
+           misses(view, entry.first, entry.second.heard);
   });
 }
 

@@ -100,6 +100,8 @@ class Board {
   bool is_undated(const Beat& beat, const View& view) const;
   bool is_beside_the_beats(const View& view) const;
   bool shows_everyone(const View& view) const;
+  bool shows_members(const View& view) const;
+  bool misses(const View& view, ServerId process, Instant heard) const;
   bool is_majority(const std::function<bool(ServerId memory)>& holds) const;
 
   const Context& context_;

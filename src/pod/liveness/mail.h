@@ -14,7 +14,7 @@ class Mail {
  public:
   Mail(const Context& context, Memories& memories) : context_(context), memories_(memories) {}
 
-  // Once a beat: the memories that everyone on the board is reading. Without any, messages wait.
+  // Once a beat: memories that those on the board are reading. Without any, messages wait.
   void set_carriers(std::vector<ServerId> memories);
   // This process has left the board.
   void close();
