@@ -34,7 +34,7 @@ Worst first. Each says how it showed, its cause, its fix and its test. Those tha
 | Cause | Bugs |
 |---|---|
 | A fork does not meet the old branch | [recover-while-the-new-cell-is-down-decides-twice](bug-recover-while-the-new-cell-is-down-decides-twice.md) · [recover-ignores-what-other-lost-groups-show](bug-recover-ignores-what-other-lost-groups-show.md) · [fork-leaves-out-a-member-that-answers](bug-fork-leaves-out-a-member-that-answers.md) · [fork-leaves-out-a-member-that-lags](bug-fork-leaves-out-a-member-that-lags.md) · [returning-memory-undoes-a-second-recovery](bug-returning-memory-undoes-a-second-recovery.md) · [rollbacks-beyond-a-minority-are-not-honoured](bug-rollbacks-beyond-a-minority-are-not-honoured.md) · [later-restore-goes-back-a-year](bug-later-restore-goes-back-a-year.md) · [old-copies-of-every-process-dir-pass-a-roll-call](bug-old-copies-of-every-process-dir-pass-a-roll-call.md) · [old-images-of-every-server-pass-a-roll-call](bug-old-images-of-every-server-pass-a-roll-call.md) · [woken-process-excuses-a-server-that-moved-groups](bug-woken-process-excuses-a-server-that-moved-groups.md) · [fork-names-a-record-that-lost](bug-fork-names-a-record-that-lost.md) · [recovery-takes-up-a-dead-branch](bug-recovery-takes-up-a-dead-branch.md) · [roll-call-excuses-those-who-alone-knew](bug-roll-call-excuses-those-who-alone-knew.md) · [restores-that-share-no-count-go-back](bug-restores-that-share-no-count-go-back.md) · [recovery-takes-up-a-long-dead-branch](bug-recovery-takes-up-a-long-dead-branch.md) · [wait-for-the-absent-ends-early](bug-wait-for-the-absent-ends-early.md) |
-| A recovery gives up too much | [recover-drops-all-history-on-a-failed-read](bug-recover-drops-all-history-on-a-failed-read.md) · [recover-loses-more-than-it-shows](bug-recover-loses-more-than-it-shows.md) · [recovery-calls-epochs-known-that-no-disk-has](bug-recovery-calls-epochs-known-that-no-disk-has.md) · [long-silence-ends-a-removal-that-loses-history](bug-long-silence-ends-a-removal-that-loses-history.md) · [recovery-calls-unread-epochs-known](bug-recovery-calls-unread-epochs-known.md) · [vouch-promises-a-log-that-nobody-has-read](bug-vouch-promises-a-log-that-nobody-has-read.md) · [silence-ends-the-removal-of-a-survivor](bug-silence-ends-the-removal-of-a-survivor.md) · [second-fork-loses-more-than-was-confirmed](bug-second-fork-loses-more-than-was-confirmed.md) · [second-recovery-overstates-its-loss](bug-second-recovery-overstates-its-loss.md) · [recovery-calls-epochs-known-whose-archive-is-away](bug-recovery-calls-epochs-known-whose-archive-is-away.md) · [recover-ignores-logs-beyond-the-journal](bug-recover-ignores-logs-beyond-the-journal.md) · [old-confirmation-consents-to-a-later-loss](bug-old-confirmation-consents-to-a-later-loss.md) · [restart-of-the-map-strands-moved-groups](bug-restart-of-the-map-strands-moved-groups.md) · [one-lost-checkpoint-hides-sound-history](bug-one-lost-checkpoint-hides-sound-history.md) · [loser-wins-beyond-a-hole](bug-loser-wins-beyond-a-hole.md) · [recovery-forgets-a-refusal](bug-recovery-forgets-a-refusal.md) · [recovery-misses-a-fork-of-the-last-release](bug-recovery-misses-a-fork-of-the-last-release.md) · [recovery-stops-at-a-hole-in-the-last-segment](bug-recovery-stops-at-a-hole-in-the-last-segment.md) · [recovery-takes-a-hung-member-for-a-spare](bug-recovery-takes-a-hung-member-for-a-spare.md) · [recovery-without-a-checkpoint-hides-history-that-returns](bug-recovery-without-a-checkpoint-hides-history-that-returns.md) · [recovery-ignores-the-cell-that-a-group-has-left](bug-recovery-ignores-the-cell-that-a-group-has-left.md) · [removal-ends-while-a-former-cell-is-silent](bug-removal-ends-while-a-former-cell-is-silent.md) · [refilled-history-stays-unavailable-for-a-minute](bug-refilled-history-stays-unavailable-for-a-minute.md) · [stale-spare-hides-a-former-cell](bug-stale-spare-hides-a-former-cell.md) · [last-release-recovers-without-the-former-cell](bug-last-release-recovers-without-the-former-cell.md) |
+| A recovery gives up too much | [recover-drops-all-history-on-a-failed-read](bug-recover-drops-all-history-on-a-failed-read.md) · [recover-loses-more-than-it-shows](bug-recover-loses-more-than-it-shows.md) · [recovery-calls-epochs-known-that-no-disk-has](bug-recovery-calls-epochs-known-that-no-disk-has.md) · [long-silence-ends-a-removal-that-loses-history](bug-long-silence-ends-a-removal-that-loses-history.md) · [recovery-calls-unread-epochs-known](bug-recovery-calls-unread-epochs-known.md) · [vouch-promises-a-log-that-nobody-has-read](bug-vouch-promises-a-log-that-nobody-has-read.md) · [silence-ends-the-removal-of-a-survivor](bug-silence-ends-the-removal-of-a-survivor.md) · [removal-of-a-down-server-gives-up-history](bug-removal-of-a-down-server-gives-up-history.md) · [second-fork-loses-more-than-was-confirmed](bug-second-fork-loses-more-than-was-confirmed.md) · [second-recovery-overstates-its-loss](bug-second-recovery-overstates-its-loss.md) · [recovery-calls-epochs-known-whose-archive-is-away](bug-recovery-calls-epochs-known-whose-archive-is-away.md) · [recover-ignores-logs-beyond-the-journal](bug-recover-ignores-logs-beyond-the-journal.md) · [old-confirmation-consents-to-a-later-loss](bug-old-confirmation-consents-to-a-later-loss.md) · [restart-of-the-map-strands-moved-groups](bug-restart-of-the-map-strands-moved-groups.md) · [one-lost-checkpoint-hides-sound-history](bug-one-lost-checkpoint-hides-sound-history.md) · [loser-wins-beyond-a-hole](bug-loser-wins-beyond-a-hole.md) · [recovery-forgets-a-refusal](bug-recovery-forgets-a-refusal.md) · [recovery-misses-a-fork-of-the-last-release](bug-recovery-misses-a-fork-of-the-last-release.md) · [recovery-stops-at-a-hole-in-the-last-segment](bug-recovery-stops-at-a-hole-in-the-last-segment.md) · [recovery-takes-a-hung-member-for-a-spare](bug-recovery-takes-a-hung-member-for-a-spare.md) · [recovery-without-a-checkpoint-hides-history-that-returns](bug-recovery-without-a-checkpoint-hides-history-that-returns.md) · [recovery-ignores-the-cell-that-a-group-has-left](bug-recovery-ignores-the-cell-that-a-group-has-left.md) · [removal-ends-while-a-former-cell-is-silent](bug-removal-ends-while-a-former-cell-is-silent.md) · [refilled-history-stays-unavailable-for-a-minute](bug-refilled-history-stays-unavailable-for-a-minute.md) · [stale-spare-hides-a-former-cell](bug-stale-spare-hides-a-former-cell.md) · [last-release-recovers-without-the-former-cell](bug-last-release-recovers-without-the-former-cell.md) |
 | A disk's error is misread | [read-error-at-start-erases-the-journal](bug-read-error-at-start-erases-the-journal.md) · [failed-sync-forgets-an-unreadable-journal](bug-failed-sync-forgets-an-unreadable-journal.md) · [clean-stop-after-a-failed-write-back-loses-history](bug-clean-stop-after-a-failed-write-back-loses-history.md) · [scrub-stops-at-a-bad-sector](bug-scrub-stops-at-a-bad-sector.md) · [unreadable-sector-stops-the-scrub](bug-unreadable-sector-stops-the-scrub.md) · [storage-that-keeps-a-probe-passes-for-working](bug-storage-that-keeps-a-probe-passes-for-working.md) · [failed-seek-counts-as-readable](bug-failed-seek-counts-as-readable.md) |
 | Copies are miscounted | [archive-that-lost-files-counts-as-whole](bug-archive-that-lost-files-counts-as-whole.md) · [restored-memory-with-short-logs-counts-as-whole](bug-restored-memory-with-short-logs-counts-as-whole.md) · [disks-replaced-by-the-runbook-lose-the-map](bug-disks-replaced-by-the-runbook-lose-the-map.md) · [replace-takes-the-maps-majority](bug-replace-takes-the-maps-majority.md) · [memory-that-votes-is-replaced-as-dead](bug-memory-that-votes-is-replaced-as-dead.md) · [lagging-memory-overwrites-the-last-sound-copy](bug-lagging-memory-overwrites-the-last-sound-copy.md) · [catch-up-that-ends-within-an-entry-loses-history](bug-catch-up-that-ends-within-an-entry-loses-history.md) · [memory-that-gives-no-read-counts-as-whole](bug-memory-that-gives-no-read-counts-as-whole.md) · [groups-without-their-archives-pass-for-leaderless](bug-groups-without-their-archives-pass-for-leaderless.md) · [truncated-log-counts-as-whole](bug-truncated-log-counts-as-whole.md) · [wiped-entry-is-lost-from-the-last-buffer](bug-wiped-entry-is-lost-from-the-last-buffer.md) · [replacements-together-take-the-majority](bug-replacements-together-take-the-majority.md) · [replacement-of-a-restarting-server-is-not-counted](bug-replacement-of-a-restarting-server-is-not-counted.md) · [removal-ends-before-a-recovery-has-filled-its-members](bug-removal-ends-before-a-recovery-has-filled-its-members.md) · [groups-move-onto-servers-that-await-swaps](bug-groups-move-onto-servers-that-await-swaps.md) · [added-rack-gets-whole-groups](bug-added-rack-gets-whole-groups.md) |
 | Backups and files | [nightly-backup-destroys-the-only-copy](bug-nightly-backup-destroys-the-only-copy.md) · [backup-on-full-disks-breaks-its-chain](bug-backup-on-full-disks-breaks-its-chain.md) · [incremental-backups-never-fetch-history-that-returned](bug-incremental-backups-never-fetch-history-that-returned.md) · [backup-calls-unavailable-history-lost](bug-backup-calls-unavailable-history-lost.md) · [power-cut-empties-a-new-pods-settings](bug-power-cut-empties-a-new-pods-settings.md) · [init-deletes-the-folder-that-it-refuses](bug-init-deletes-the-folder-that-it-refuses.md) · [destroying-a-copy-takes-the-originals-witnesses](bug-destroying-a-copy-takes-the-originals-witnesses.md) · [backup-excuses-history-lost-after-a-restore](bug-backup-excuses-history-lost-after-a-restore.md) · [backup-on-full-disks-lacks-the-last-epoch](bug-backup-on-full-disks-lacks-the-last-epoch.md) · [destroy-deletes-a-backup-in-the-pods-folder](bug-destroy-deletes-a-backup-in-the-pods-folder.md) · [down-hides-a-stop-that-was-not-clean](bug-down-hides-a-stop-that-was-not-clean.md) · [moved-pod-loses-its-witnesses](bug-moved-pod-loses-its-witnesses.md) · [full-backup-takes-a-running-incrementals-base](bug-full-backup-takes-a-running-incrementals-base.md) · [backup-drops-what-a-recovery-kept-beyond-a-hole](bug-backup-drops-what-a-recovery-kept-beyond-a-hole.md) |

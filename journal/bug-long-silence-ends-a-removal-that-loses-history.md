@@ -7,7 +7,7 @@
 **Cause.** Time alone gave their disks up, so that dead servers could be removed.
 
 **Fix.** The pod map notes which servers were up when they were told to leave. A group that has lost history names the silent memories of former cells, and such a server stays until it has answered and been read.
-To remove a server that is down is the operator's word that its disk is gone, as before. So `tenure server undrain` and another `remove` are the way on, and the command and `doctor` say so.
+To remove a server that is down [with `--force`](bug-removal-of-a-down-server-gives-up-history.md) is the operator's word that its disk is gone. So `tenure server undrain` and such a `remove` are the way on, and the command and `doctor` say so.
 
 **Cost.** Such a removal may wait for an operator. The pod map and `Status` have a new field each. [Format 1 and the group's own cell](bug-silence-ends-the-removal-of-a-survivor.md) were mended later.
 

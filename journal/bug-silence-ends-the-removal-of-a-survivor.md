@@ -13,6 +13,5 @@ In format 1 a running server is not told to leave while a group names it, or whi
 
 **Test.** `LeavingSurvivor.*`, `ChangesInFormat1.NoRunningServerIsRemovedWhileAGroupCopiesFromIt`, `ChangesInFormat1.NorOneOfTheFewMembersThatHaveAllHistory`.
 
-**Still open:** `removal-of-a-server-that-is-down-gives-up-history`. A plain removal of a server that is down is taken as the word that its disk is gone, and does not say that a group lacks what it may hold.
-A refusal needs a flag in the command, the API and the change between processes, or a dead machine could never be removed. That has not been tried.
-In format 1 the same loss can follow if the recovery comes after the server was told to leave.
+**Still open:** `removal-in-format-1-outruns-a-recovery`. In format 1 the same loss can follow if the recovery comes after the server was told to leave.
+That map cannot note who was up, or whose removal [was forced](bug-removal-of-a-down-server-gives-up-history.md), so a wait for every silent server would keep a dead machine for ever.

@@ -40,7 +40,8 @@ Exit list(Target target) {
   return Exit::kOk;
 }
 
-Command::Run define_for_ids(CLI::App& command, Result<std::string> (*run)(Changing&, const Ids&)) {
+Command::Run define_for_ids(CLI::App& command,
+                            const std::function<Result<std::string>(Changing&, const Ids&)>& run) {
   const auto text = std::make_shared<std::string>();
   command.add_option("SERVERS", *text, "Such as 3 or 0-7,12")->required();
   return Changing::define(command, [text, run](Changing& changing) {
@@ -71,6 +72,15 @@ Command::Run define_add(CLI::App& command) {
                           });
 }
 
+Command::Run define_remove(CLI::App& command) {
+  const auto force = std::make_shared<bool>();
+  // ChangeRequest.force_removal in tenure.proto says why this is off, and when to give it.
+  command.add_flag("--force", *force, "Even if one is down, and may have history that is lacking");
+  return define_for_ids(command, [force](Changing& changing, const Ids& ids) {
+    return remove(changing, ids, *force);
+  });
+}
+
 Command::Run define_replace(CLI::App& command) {
   const auto wanted = std::make_shared<Replacement>();
   command.add_option("SERVER", wanted->id, "Its id")->required();
@@ -92,7 +102,7 @@ Command::Run define(CLI::App& command) {
   sub("drain", "Move primaries and leadership off servers, for maintenance", define_for_ids, drain);
   sub("undrain", "Let drained or leaving servers gain primaries again", define_for_ids, undrain);
   sub("add", "Add servers, and give them their share of the groups", define_add);
-  sub("remove", "Move all history off servers, and take them out for good", define_for_ids, remove);
+  sub("remove", "Move all history off servers, and take them out for good", define_remove);
   sub("replace", "Put a blank machine in a server's place", define_replace);
   command.require_subcommand(1);
   command.footer(

@@ -31,7 +31,7 @@ Result<std::string> undrain(Changing& changing, const Ids& ids);
 // Returns once `awaited` are back: their processes are up, and their memories vote.
 Result<std::string> undrain_and_await(Changing& changing, const Ids& ids, const Ids& awaited);
 Result<std::string> add(Changing& changing, const Newcomers& newcomers, const Folders& folders);
-Result<std::string> remove(Changing& changing, const Ids& ids);
+Result<std::string> remove(Changing& changing, const Ids& ids, bool force);
 Result<std::string> replace(Changing& changing, const Replacement& wanted, const Folders& folders);
 
 }  // namespace tenure::cli

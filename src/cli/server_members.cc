@@ -344,8 +344,9 @@ Result<std::string> add(Changing& changing, const Newcomers& newcomers, const Fo
       });
 }
 
-Result<std::string> remove(Changing& changing, const Ids& ids) {
+Result<std::string> remove(Changing& changing, const Ids& ids, bool force) {
   v1::ChangeRequest request;
+  request.set_force_removal(force);
   request.mutable_remove()->mutable_servers()->Add(ids.begin(), ids.end());
   if (LocalPod::is_in(changing.target.dir)) {
     if (const auto pod = open_local_pod(changing); !pod) return tl::unexpected(pod.error());

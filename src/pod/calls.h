@@ -328,12 +328,13 @@ struct GroupStatus {
   bool awaits_news_of_copy = false;
   // The servers of a primary's list that is held, because all of them are leaving.
   std::vector<ServerId> held_list;
+  bool has_lost_history = false;  // Some member goes without what it has looked for in vain.
   TENURE_FIELDS(id, leader, ballot, memories, voting, whole, filled, settled_epoch, settle_time,
                 trouble, needs_recovery, map_version, needs_old_members, sealed, log_ahead,
                 awaiting_vouch, resumed_on_trust, shards_failed_over, stranded, holdings,
                 shards_without_primary, shown_settled, outranked, shrunk, led, highest_listed,
                 log_behind, withheld, drained_named_ahead, needs_former_cells, leaders_time,
-                ticks_time, copies_from, awaits_news_of_copy, held_list)
+                ticks_time, copies_from, awaits_news_of_copy, held_list, has_lost_history)
 };
 
 struct ServerStatus {
@@ -480,6 +481,7 @@ struct Add {
 
 struct Remove {
   std::vector<ServerId> servers;
+  bool force = false;  // Even if one that is down may have history that a group lacks.
 };
 
 // Another machine, with an empty memory, is about to take this server's id and its place.

@@ -317,6 +317,28 @@ TEST_F(ChangesTest, NoRunningServerIsReplacedWhileAGroupCopiesFromIt) {
   EXPECT_EQ(refusal_of(Replace{first}), "");
 }
 
+TEST_F(ChangesTest, OnlyForceRemovesADownServerThatMayHaveWhatAGroupLacks) {
+  status.servers[first.value].memory_up = false;
+  GroupStatus& group = far_group();
+  group.led = true;
+  group.filled.clear();
+  EXPECT_EQ(refusal_of(Remove{{first}}), "") << "it has never been in that cell";
+  group.copies_from = {first};
+  EXPECT_THAT(refusal_of(Remove{{first}}), HasSubstr("--force"));
+  EXPECT_EQ(refusal_of(Remove{.servers = {first}, .force = true}), "");
+  group.filled = {group.memories[0]};
+  EXPECT_EQ(refusal_of(Remove{{first}}), "") << "the others copy from that member";
+  group.has_lost_history = true;
+  EXPECT_THAT(refusal_of(Remove{{first}}), HasSubstr("--force"));
+}
+
+TEST_F(ChangesTest, OrThatWasTheOnlyMemberWithAllHistory) {
+  status.servers[first.value].memory_up = false;
+  ASSERT_EQ(layout.cell_of(GroupId(0)), layout.cell_of(first));
+  status.groups[0].filled = {first};
+  EXPECT_THAT(refusal_of(Remove{{first}}), HasSubstr("--force"));
+}
+
 TEST_F(ChangesTest, TheEndOfASwapBringsBackNoMapReplicaThatWasLost) {
   begin(Upgrade{});
   begin(Replace{first});

@@ -10,9 +10,8 @@ using pod::Outcome;
 class FormerCell : public PodMap {
  protected:
   void SetUp() override {
-    Plan plan = calm_plan(1, 8, 5, 8);
-    plan.tuning.checkpoint_bytes = 64;
-    start(std::move(plan));
+    plan_.tuning.checkpoint_bytes = 64;
+    start(plan_);
     run_for(time_before_move_);
     before_move_ = harness().epoch() - 1;
     ASSERT_EQ(decide(0, newcomers(newcomers_)).verdict, kDecided);
@@ -61,6 +60,7 @@ class FormerCell : public PodMap {
       EXPECT_TRUE(can_read(epoch)) << epoch.value;
   }
 
+  Plan plan_ = calm_plan(1, 8, 5, 8);
   const GroupId moved_{7};
   uint32_t newcomers_ = 5;
   Duration time_before_move_ = 4s;
@@ -290,7 +290,8 @@ TEST_F(LeavingFormerCell, StaysUnderALeaderThatHasNeverHeardIt) {
 TEST_F(LeavingFormerCell, OrIsRemovedAnewWhileItIsDown) {
   ASSERT_EQ(decide(12, pod::Drain{leaving_, false}).verdict, kDecided);
   run_for(1s);
-  ASSERT_EQ(decide(12, pod::Remove{leaving_}).verdict, kDecided);
+  EXPECT_THAT(decide(12, pod::Remove{leaving_}).reason, testing::HasSubstr("--force"));
+  ASSERT_EQ(decide(12, pod::Remove{.servers = leaving_, .force = true}).verdict, kDecided);
   EXPECT_TRUE(run_until([&] { return !map().is_in_flux(); }));
 }
 
@@ -350,9 +351,41 @@ TEST_F(LeavingSurvivor, StaysUnderANewLeader) {
 TEST_F(LeavingSurvivor, OrIsRemovedAnewWhileItIsDown) {
   ASSERT_EQ(decide(12, pod::Drain{{survivor_}, false}).verdict, kDecided);
   run_for(1s);
-  ASSERT_EQ(decide(12, pod::Remove{{survivor_}}).verdict, kDecided);
+  EXPECT_THAT(decide(12, pod::Remove{{survivor_}}).reason, testing::HasSubstr("--force"));
+  ASSERT_EQ(decide(12, pod::Remove{.servers = {survivor_}, .force = true}).verdict, kDecided);
   run_for(harness().plan.tuning.replace_after);
   EXPECT_TRUE(run_until([&] { return !map().is_in_flux(); }));
+}
+
+// The recovery comes after the one survivor was told to leave.
+class LeaverInFormat1 : public FormerCell {
+ protected:
+  LeaverInFormat1() {
+    newcomers_ = 6;
+    plan_.shape.format = 1;
+  }
+};
+using DISABLED_LeaverInFormat1 = LeaverInFormat1;
+
+TEST_F(DISABLED_LeaverInFormat1, StaysUntilItHasBeenCopied) {
+  ASSERT_EQ(map().format, 1);
+  run_for(20s);
+  const ServerId survivor = std::ranges::min(status().memories);
+  std::vector<ServerId> others = ids(8, 13);
+  std::erase(others, survivor);
+  ASSERT_EQ(decide(12, pod::Remove{{survivor}}).verdict, kDecided);
+  wipe(others);
+  for (const ServerId id : others) pod().memory(id).set_short_of_room(true);
+  run_for(pod::Pace(harness().plan.tuning).between_infos + 1s);
+  for (const GroupId group : harness().layout.groups_in(CellId(1))) {
+    ASSERT_TRUE(recover(group).done);
+  }
+  run_for(15s);
+  ASSERT_EQ(map().leaving(), std::vector{survivor});
+  pod().memory(survivor).die(Death::kKilled);
+  for (const ServerId id : others) pod().memory(id).set_short_of_room(false);
+  run_for(3 * harness().plan.tuning.replace_after + 10s);
+  EXPECT_EQ(map().leaving(), std::vector{survivor});
 }
 
 TEST_F(SilentFormerCell, IsGivenUpInTheEnd) {

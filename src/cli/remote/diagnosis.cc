@@ -479,7 +479,7 @@ std::optional<Finding> find_removal_held_by_history(const v1::StatusResponse& st
         fmt::format("{}: the removal waits, since group {} lacks history that may lie only there",
                     name_all("server", down), group.id()),
         fmt::format("Start those memory hosts. Or give that history up: `tenure server undrain "
-                    "{0}`, and then `tenure server remove {0}` while they are down.",
+                    "{0}`, and then `tenure server remove {0} --force` while they are down.",
                     ranges(down))};
   }
   return std::nullopt;

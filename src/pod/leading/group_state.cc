@@ -333,6 +333,7 @@ GroupStatus GroupState::status_as_leader() const {
   status.needs_former_cells =
       former_.is_looking() || (status.needs_old_members && !settings_.former.empty());
   status.copies_from = copies_from();
+  status.has_lost_history = term()->leader.has_lost_history();
   return status;
 }
 

@@ -166,8 +166,27 @@ Result<> check_unrecorded_leaver(ServerId id, const Layout& layout, const PodSta
     return fail(
         "memory {} may have history of group {} that its members have yet to copy, and in format 1 "
         "a removal cannot wait for that. Try again once `tenure status` shows most of them whole, "
-        "or after `tenure upgrade`. To give that history up, stop the memory host first",
+        "or after `tenure upgrade`. To give that history up, stop the memory host and add --force",
         id, group.id);
+  }
+  return {};
+}
+
+// A removal does not wait for those that are down, so what only they have would be lost.
+Result<> check_history(std::span<const ServerId> down, const Layout& layout,
+                       const PodStatus& status) {
+  const auto is_down = [&](ServerId id) { return std::ranges::count(down, id) > 0; };
+  for (const GroupStatus& group : status.groups) {
+    if (!group.has_lost_history && !std::ranges::all_of(group.filled, is_down)) continue;
+    const auto [home, goal] = layout.map().groups[group.id.value];
+    for (const ServerId id : down) {
+      const CellId cell = layout.cell_of(id);
+      if (cell != home && cell != goal && !std::ranges::count(group.copies_from, id)) continue;
+      return fail(
+          "memory {} is down, and may have history that group {} lacks. Start its memory host, and "
+          "try again. Or, if its disk is gone for good, give that history up with --force",
+          id, group.id);
+    }
   }
   return {};
 }
@@ -182,8 +201,10 @@ Result<> make(PodMap& map, const Layout& layout, const Remove& remove, const Pod
         "groups are still moving; `tenure server list` shows which. Until they have arrived, only "
         "servers whose memories are down can be removed");
   }
+  std::vector<ServerId> down;
   for (const ServerId id : remove.servers) {
     const bool is_up = id.value < status.servers.size() && status.servers[id.value].memory_up;
+    if (!is_up && map.stays(id)) down.push_back(id);
     if (is_up && map.stays(id)) {
       if (map.format >= 2) {
         map.leaving_alive.push_back(id);
@@ -219,6 +240,7 @@ Result<> make(PodMap& map, const Layout& layout, const Remove& remove, const Pod
   for (const GroupId id : turning_back) map.groups[id.value] = layout.map().groups[id.value];
   return check_last_copies(status, "Only `tenure shards --force` gives up a last copy")
       .and_then([&] { return check_lists(map, layout, status); })
+      .and_then([&] { return remove.force ? Result<>() : check_history(down, layout, status); })
       .map([&] { map.choose_map_replicas(); });
 }
 

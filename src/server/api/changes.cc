@@ -86,7 +86,7 @@ Result<pod::Change> to_change(const Request& request, const Backend& backend) {
     case Request::kAdd:
       return to_change(request.add(), backend);
     case Request::kRemove:
-      return pod::Remove{ids_of(request.remove().servers())};
+      return pod::Remove{ids_of(request.remove().servers()), request.force_removal()};
     case Request::kReplace:
       return to_change(request.replace(), backend);
     case Request::kFinishUpgrade:
