@@ -132,6 +132,10 @@ Each was read by a tester who had not written it.
 | The recorder's `names_the_living` allows a late seal to name a process that was back | The old rule was wrong: it judged by the tick. The new one is as strict wherever a record can prove a fault, and still fails on doctored ones |
 | `LastStepInFormat1.WaitsUntilThePrimaryHasACopyThatStays` became `IsCalledOffForAListThatReliesOnTheServer` | As strict. The old one expected the stall that was mended. The server must still stay for 10 s, and go in the end |
 | `LastStepInFormat1.AListThatIsHeldHidesNoLastCopyAndBarsNoOtherChange` asks while the list is held | The new timing is sound, since the hold now ends. **Looser:** it no longer checked that the shard is reported as stranded. That is restored, and the server must now stay |
+| The bench's check of a server's watch expects renewals | The old one was wrong: the API lists a renewed shard though its value stays. The new one is as strict on values, and stricter on renewals: one that is left out, not marked, or told to that watcher alone fails. A needless one that all are told is no longer caught by accident, but its Failover counts among the needless failovers |
+
+The API had said that a server's own watch begins after the renewal. It need not: in 443 restarts among 104 servers, 31 of 45,654 groups brought a renewal later.
+But each watch began after all that the last run had been told, also in 191 restarts among 5 servers, so no token was shared. The sentence now says that.
 
 ## Where the wait for a dead memory is kept
 
