@@ -129,6 +129,7 @@ Each was read by a tester who had not written it.
 | `DISABLED_OldRot` became `LostHistory.IsEveryHoleAfterWhatItCallsUnread` | **Looser:** it excuses the very hole that the old test looked for. Both are kept, and the bug stays open |
 | `Diagnosis.TellsALogThatIsAhead…` expects a warning | Stricter |
 | `power_cut.txt` | Only its wording changed |
+| The two `OrIsRemovedAnewWhileItIsDown` expect a refusal, and then force the removal | The old ones were wrong: they had a plain removal give up history. Every other assertion, seed and timing is kept |
 | The recorder's `names_the_living` allows a late seal to name a process that was back | The old rule was wrong: it judged by the tick. The new one is as strict wherever a record can prove a fault, and still fails on doctored ones |
 | `LastStepInFormat1.WaitsUntilThePrimaryHasACopyThatStays` became `IsCalledOffForAListThatReliesOnTheServer` | As strict. The old one expected the stall that was mended. The server must still stay for 10 s, and go in the end |
 | `LastStepInFormat1.AListThatIsHeldHidesNoLastCopyAndBarsNoOtherChange` asks while the list is held | The new timing is sound, since the hold now ends. **Looser:** it no longer checked that the shard is reported as stranded. That is restored, and the server must now stay |
