@@ -61,7 +61,7 @@ Worst first. Each says how it showed, its cause, its fix and its test. Those tha
 | Tests that were wrong | [audit-dates-a-failover-by-the-clock](bug-audit-dates-a-failover-by-the-clock.md) · [bench-takes-a-renewal-for-a-wrong-answer](bug-bench-takes-a-renewal-for-a-wrong-answer.md) · [scenarios-assume-speed](bug-scenarios-assume-speed.md) · [simulated-operator-leaves-a-step-out](bug-simulated-operator-leaves-a-step-out.md) |
 | Others | [refused-recovery-is-put-to-another-server](bug-refused-recovery-is-put-to-another-server.md) · [late-seals-starve-a-refusal](bug-late-seals-starve-a-refusal.md) · [late-leader-passes-over-a-million-proposals](bug-late-leader-passes-over-a-million-proposals.md) · [first-daemon-back-between-two-ticks-takes-every-shard](bug-first-daemon-back-between-two-ticks-takes-every-shard.md) · [first-copy-overtakes-the-archives-folder](bug-first-copy-overtakes-the-archives-folder.md) · [restore-forgets-the-timeout](bug-restore-forgets-the-timeout.md) · [restore-refuses-a-rack-that-add-took](bug-restore-refuses-a-rack-that-add-took.md) · [endless-timeout-ends-at-once-in-python](bug-endless-timeout-ends-at-once-in-python.md) · [doctor-blames-a-healthy-server-by-chance](bug-doctor-blames-a-healthy-server-by-chance.md) · [undrain-waits-for-the-wrong-things](bug-undrain-waits-for-the-wrong-things.md) · [python-watch-left-by-break-deadlocks-its-client](bug-python-watch-left-by-break-deadlocks-its-client.md) · [doctor-misses-settings-that-differ](bug-doctor-misses-settings-that-differ.md) · [doctor-misses-a-stuck-swap-or-removal](bug-doctor-misses-a-stuck-swap-or-removal.md) · [ipv6-address-in-another-spelling-takes-no-tls-client](bug-ipv6-address-in-another-spelling-takes-no-tls-client.md) |
 
-These are open, and have entries of their own, worst first: [old-images-beside-an-absentee-pass-a-roll-call](bug-old-images-beside-an-absentee-pass-a-roll-call.md) · [failed-reads-end-a-removal-that-loses-history](bug-failed-reads-end-a-removal-that-loses-history.md) · [sites-that-share-nothing-restore-out-of-order](bug-sites-that-share-nothing-restore-out-of-order.md) · [refusal-dies-with-its-disks-and-its-leader](bug-refusal-dies-with-its-disks-and-its-leader.md) · [overload-feeds-itself](bug-overload-feeds-itself.md) · [slow-clock-keeps-a-group-behind-after-an-outage](bug-slow-clock-keeps-a-group-behind-after-an-outage.md) · [coming-epoch-has-settled-when-a-leader-dies-ahead](bug-coming-epoch-has-settled-when-a-leader-dies-ahead.md) · [volume-with-no-process-at-home-cannot-fail-over](bug-volume-with-no-process-at-home-cannot-fail-over.md) · [one-restart-counts-as-three](bug-one-restart-counts-as-three.md) · [slow-clock-makes-a-far-proposal-unavailable](bug-slow-clock-makes-a-far-proposal-unavailable.md)
+These are open, and have entries of their own, worst first: [old-images-beside-an-absentee-pass-a-roll-call](bug-old-images-beside-an-absentee-pass-a-roll-call.md) · [failed-reads-end-a-removal-that-loses-history](bug-failed-reads-end-a-removal-that-loses-history.md) · [sites-that-share-nothing-restore-out-of-order](bug-sites-that-share-nothing-restore-out-of-order.md) · [refusal-dies-with-its-disks-and-its-leader](bug-refusal-dies-with-its-disks-and-its-leader.md) · [overload-feeds-itself](bug-overload-feeds-itself.md) · [last-beat-outlives-its-verdict](bug-last-beat-outlives-its-verdict.md) · [slow-clock-keeps-a-group-behind-after-an-outage](bug-slow-clock-keeps-a-group-behind-after-an-outage.md) · [coming-epoch-has-settled-when-a-leader-dies-ahead](bug-coming-epoch-has-settled-when-a-leader-dies-ahead.md) · [volume-with-no-process-at-home-cannot-fail-over](bug-volume-with-no-process-at-home-cannot-fail-over.md) · [one-restart-counts-as-three](bug-one-restart-counts-as-three.md) · [slow-clock-makes-a-far-proposal-unavailable](bug-slow-clock-makes-a-far-proposal-unavailable.md)
 
 ## Superseded entries
 

@@ -3,6 +3,7 @@
 **Showed.** All processes of a cell died, and its first two memories. Its servers kept their shards for 1,157 ms at a timeout of 150. With one memory dead that took 147 ms, and with all of them 192. No answer was wrong.
 
 **Found by** the simulator: `tenure sim --seeds 420018822`, which still fails. There the shard had no other live candidate, so the pod counted as at rest, and the read-back met the dead primary.
+Seed 430070345 ends in the same way at c04dfa54: servers 5 to 8 die, with memories 5 and 6.
 
 **Cause.** Members beat on the first two memories. A rescuer that reaches a majority, but neither of those, cannot tell their death from a cut.
 So it judges nobody until live members would have found it (`Board::may_miss_members`): four beats for each memory, and `between_infos`.
