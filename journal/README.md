@@ -35,7 +35,7 @@ Worst first. Each says how it showed, its cause, its fix and its test. Those tha
 |---|---|
 | A fork does not meet the old branch | [recover-while-the-new-cell-is-down-decides-twice](bug-recover-while-the-new-cell-is-down-decides-twice.md) · [recover-ignores-what-other-lost-groups-show](bug-recover-ignores-what-other-lost-groups-show.md) · [fork-leaves-out-a-member-that-answers](bug-fork-leaves-out-a-member-that-answers.md) · [fork-leaves-out-a-member-that-lags](bug-fork-leaves-out-a-member-that-lags.md) · [returning-memory-undoes-a-second-recovery](bug-returning-memory-undoes-a-second-recovery.md) · [rollbacks-beyond-a-minority-are-not-honoured](bug-rollbacks-beyond-a-minority-are-not-honoured.md) · [later-restore-goes-back-a-year](bug-later-restore-goes-back-a-year.md) · [old-copies-of-every-process-dir-pass-a-roll-call](bug-old-copies-of-every-process-dir-pass-a-roll-call.md) · [old-images-of-every-server-pass-a-roll-call](bug-old-images-of-every-server-pass-a-roll-call.md) · [woken-process-excuses-a-server-that-moved-groups](bug-woken-process-excuses-a-server-that-moved-groups.md) · [fork-names-a-record-that-lost](bug-fork-names-a-record-that-lost.md) · [recovery-takes-up-a-dead-branch](bug-recovery-takes-up-a-dead-branch.md) · [roll-call-excuses-those-who-alone-knew](bug-roll-call-excuses-those-who-alone-knew.md) · [restores-that-share-no-count-go-back](bug-restores-that-share-no-count-go-back.md) · [recovery-takes-up-a-long-dead-branch](bug-recovery-takes-up-a-long-dead-branch.md) · [wait-for-the-absent-ends-early](bug-wait-for-the-absent-ends-early.md) |
 | A recovery gives up too much | [recover-drops-all-history-on-a-failed-read](bug-recover-drops-all-history-on-a-failed-read.md) · [recover-loses-more-than-it-shows](bug-recover-loses-more-than-it-shows.md) · [recovery-calls-epochs-known-that-no-disk-has](bug-recovery-calls-epochs-known-that-no-disk-has.md) · [long-silence-ends-a-removal-that-loses-history](bug-long-silence-ends-a-removal-that-loses-history.md) · [recovery-calls-unread-epochs-known](bug-recovery-calls-unread-epochs-known.md) · [vouch-promises-a-log-that-nobody-has-read](bug-vouch-promises-a-log-that-nobody-has-read.md) · [silence-ends-the-removal-of-a-survivor](bug-silence-ends-the-removal-of-a-survivor.md) · [removal-of-a-down-server-gives-up-history](bug-removal-of-a-down-server-gives-up-history.md) · [second-fork-loses-more-than-was-confirmed](bug-second-fork-loses-more-than-was-confirmed.md) · [second-recovery-overstates-its-loss](bug-second-recovery-overstates-its-loss.md) · [recovery-calls-epochs-known-whose-archive-is-away](bug-recovery-calls-epochs-known-whose-archive-is-away.md) · [recover-ignores-logs-beyond-the-journal](bug-recover-ignores-logs-beyond-the-journal.md) · [old-confirmation-consents-to-a-later-loss](bug-old-confirmation-consents-to-a-later-loss.md) · [restart-of-the-map-strands-moved-groups](bug-restart-of-the-map-strands-moved-groups.md) · [one-lost-checkpoint-hides-sound-history](bug-one-lost-checkpoint-hides-sound-history.md) · [loser-wins-beyond-a-hole](bug-loser-wins-beyond-a-hole.md) · [recovery-forgets-a-refusal](bug-recovery-forgets-a-refusal.md) · [recovery-misses-a-fork-of-the-last-release](bug-recovery-misses-a-fork-of-the-last-release.md) · [recovery-stops-at-a-hole-in-the-last-segment](bug-recovery-stops-at-a-hole-in-the-last-segment.md) · [recovery-takes-a-hung-member-for-a-spare](bug-recovery-takes-a-hung-member-for-a-spare.md) · [recovery-without-a-checkpoint-hides-history-that-returns](bug-recovery-without-a-checkpoint-hides-history-that-returns.md) · [recovery-ignores-the-cell-that-a-group-has-left](bug-recovery-ignores-the-cell-that-a-group-has-left.md) · [removal-ends-while-a-former-cell-is-silent](bug-removal-ends-while-a-former-cell-is-silent.md) · [refilled-history-stays-unavailable-for-a-minute](bug-refilled-history-stays-unavailable-for-a-minute.md) · [stale-spare-hides-a-former-cell](bug-stale-spare-hides-a-former-cell.md) · [last-release-recovers-without-the-former-cell](bug-last-release-recovers-without-the-former-cell.md) |
-| A disk's error is misread | [read-error-at-start-erases-the-journal](bug-read-error-at-start-erases-the-journal.md) · [failed-sync-forgets-an-unreadable-journal](bug-failed-sync-forgets-an-unreadable-journal.md) · [clean-stop-after-a-failed-write-back-loses-history](bug-clean-stop-after-a-failed-write-back-loses-history.md) · [scrub-stops-at-a-bad-sector](bug-scrub-stops-at-a-bad-sector.md) · [unreadable-sector-stops-the-scrub](bug-unreadable-sector-stops-the-scrub.md) · [storage-that-keeps-a-probe-passes-for-working](bug-storage-that-keeps-a-probe-passes-for-working.md) · [failed-seek-counts-as-readable](bug-failed-seek-counts-as-readable.md) |
+| A disk's error is misread | [failed-reads-end-a-removal-that-loses-history](bug-failed-reads-end-a-removal-that-loses-history.md) · [read-error-at-start-erases-the-journal](bug-read-error-at-start-erases-the-journal.md) · [failed-sync-forgets-an-unreadable-journal](bug-failed-sync-forgets-an-unreadable-journal.md) · [clean-stop-after-a-failed-write-back-loses-history](bug-clean-stop-after-a-failed-write-back-loses-history.md) · [scrub-stops-at-a-bad-sector](bug-scrub-stops-at-a-bad-sector.md) · [unreadable-sector-stops-the-scrub](bug-unreadable-sector-stops-the-scrub.md) · [storage-that-keeps-a-probe-passes-for-working](bug-storage-that-keeps-a-probe-passes-for-working.md) · [failed-seek-counts-as-readable](bug-failed-seek-counts-as-readable.md) |
 | Copies are miscounted | [archive-that-lost-files-counts-as-whole](bug-archive-that-lost-files-counts-as-whole.md) · [restored-memory-with-short-logs-counts-as-whole](bug-restored-memory-with-short-logs-counts-as-whole.md) · [disks-replaced-by-the-runbook-lose-the-map](bug-disks-replaced-by-the-runbook-lose-the-map.md) · [replace-takes-the-maps-majority](bug-replace-takes-the-maps-majority.md) · [memory-that-votes-is-replaced-as-dead](bug-memory-that-votes-is-replaced-as-dead.md) · [lagging-memory-overwrites-the-last-sound-copy](bug-lagging-memory-overwrites-the-last-sound-copy.md) · [catch-up-that-ends-within-an-entry-loses-history](bug-catch-up-that-ends-within-an-entry-loses-history.md) · [memory-that-gives-no-read-counts-as-whole](bug-memory-that-gives-no-read-counts-as-whole.md) · [groups-without-their-archives-pass-for-leaderless](bug-groups-without-their-archives-pass-for-leaderless.md) · [truncated-log-counts-as-whole](bug-truncated-log-counts-as-whole.md) · [wiped-entry-is-lost-from-the-last-buffer](bug-wiped-entry-is-lost-from-the-last-buffer.md) · [replacements-together-take-the-majority](bug-replacements-together-take-the-majority.md) · [replacement-of-a-restarting-server-is-not-counted](bug-replacement-of-a-restarting-server-is-not-counted.md) · [removal-ends-before-a-recovery-has-filled-its-members](bug-removal-ends-before-a-recovery-has-filled-its-members.md) · [groups-move-onto-servers-that-await-swaps](bug-groups-move-onto-servers-that-await-swaps.md) · [added-rack-gets-whole-groups](bug-added-rack-gets-whole-groups.md) |
 | Backups and files | [nightly-backup-destroys-the-only-copy](bug-nightly-backup-destroys-the-only-copy.md) · [backup-on-full-disks-breaks-its-chain](bug-backup-on-full-disks-breaks-its-chain.md) · [incremental-backups-never-fetch-history-that-returned](bug-incremental-backups-never-fetch-history-that-returned.md) · [backup-calls-unavailable-history-lost](bug-backup-calls-unavailable-history-lost.md) · [power-cut-empties-a-new-pods-settings](bug-power-cut-empties-a-new-pods-settings.md) · [init-deletes-the-folder-that-it-refuses](bug-init-deletes-the-folder-that-it-refuses.md) · [destroying-a-copy-takes-the-originals-witnesses](bug-destroying-a-copy-takes-the-originals-witnesses.md) · [backup-excuses-history-lost-after-a-restore](bug-backup-excuses-history-lost-after-a-restore.md) · [backup-on-full-disks-lacks-the-last-epoch](bug-backup-on-full-disks-lacks-the-last-epoch.md) · [destroy-deletes-a-backup-in-the-pods-folder](bug-destroy-deletes-a-backup-in-the-pods-folder.md) · [down-hides-a-stop-that-was-not-clean](bug-down-hides-a-stop-that-was-not-clean.md) · [moved-pod-loses-its-witnesses](bug-moved-pod-loses-its-witnesses.md) · [full-backup-takes-a-running-incrementals-base](bug-full-backup-takes-a-running-incrementals-base.md) · [backup-drops-what-a-recovery-kept-beyond-a-hole](bug-backup-drops-what-a-recovery-kept-beyond-a-hole.md) |
 | The last copy in sync | [removal-takes-the-last-copy-in-sync](bug-removal-takes-the-last-copy-in-sync.md) · [replace-takes-the-last-copy-in-sync](bug-replace-takes-the-last-copy-in-sync.md) · [recovery-names-a-dropped-copy](bug-recovery-names-a-dropped-copy.md) · [forgotten-id-is-given-to-a-blank-server](bug-forgotten-id-is-given-to-a-blank-server.md) · [dropped-server-is-named-by-a-passed-over-value](bug-dropped-server-is-named-by-a-passed-over-value.md) · [blank-server-stays-in-sets-after-any-loss](bug-blank-server-stays-in-sets-after-any-loss.md) · [leaving-primary-stops-its-volume](bug-leaving-primary-stops-its-volume.md) · [recovery-names-a-copy-that-needs-no-other](bug-recovery-names-a-copy-that-needs-no-other.md) · [replaced-server-returns-to-its-set](bug-replaced-server-returns-to-its-set.md) · [swap-ends-when-the-old-machine-returns](bug-swap-ends-when-the-old-machine-returns.md) · [old-leader-keeps-a-replaced-server-in-its-sets](bug-old-leader-keeps-a-replaced-server-in-its-sets.md) · [old-process-stops-an-upgraded-pod](bug-old-process-stops-an-upgraded-pod.md) · [stub-reaches-a-notice-and-ends-a-swap](bug-stub-reaches-a-notice-and-ends-a-swap.md) · [old-process-forgets-that-it-is-too-old](bug-old-process-forgets-that-it-is-too-old.md) · [replace-in-mid-roll-is-refused-by-chance](bug-replace-in-mid-roll-is-refused-by-chance.md) · [drain-returns-before-a-decided-move](bug-drain-returns-before-a-decided-move.md) · [leaving-primary-cannot-drop-its-dead-peer](bug-leaving-primary-cannot-drop-its-dead-peer.md) · [any-proposal-ends-the-wait-after-a-loss](bug-any-proposal-ends-the-wait-after-a-loss.md) · [doctor-blames-live-candidates](bug-doctor-blames-live-candidates.md) · [removal-takes-a-last-copy-whose-set-it-refused](bug-removal-takes-a-last-copy-whose-set-it-refused.md) · [removal-takes-a-last-copy-whose-first-set-it-refused](bug-removal-takes-a-last-copy-whose-first-set-it-refused.md) · [new-leader-forgets-that-a-removal-must-wait](bug-new-leader-forgets-that-a-removal-must-wait.md) · [refused-first-set-bars-every-removal](bug-refused-first-set-bars-every-removal.md) · [leader-falls-before-a-removal-notes-its-wait](bug-leader-falls-before-a-removal-notes-its-wait.md) · [refused-list-hides-a-last-copy](bug-refused-list-hides-a-last-copy.md) · [restarted-pod-takes-a-dead-copy-for-a-live-one](bug-restarted-pod-takes-a-dead-copy-for-a-live-one.md) · [last-release-leads-and-a-removal-takes-the-last-copy](bug-last-release-leads-and-a-removal-takes-the-last-copy.md) · [removal-passes-an-old-process-that-the-command-cannot-reach](bug-removal-passes-an-old-process-that-the-command-cannot-reach.md) · [failed-replacement-shuts-the-last-copy-out](bug-failed-replacement-shuts-the-last-copy-out.md) · [leaving-primary-cannot-drop-its-peer-before-the-upgrade](bug-leaving-primary-cannot-drop-its-peer-before-the-upgrade.md) · [set-of-leavers-shrinks-to-a-removed-server](bug-set-of-leavers-shrinks-to-a-removed-server.md) |
@@ -61,7 +61,7 @@ Worst first. Each says how it showed, its cause, its fix and its test. Those tha
 | Tests that were wrong | [audit-dates-a-failover-by-the-clock](bug-audit-dates-a-failover-by-the-clock.md) · [bench-takes-a-renewal-for-a-wrong-answer](bug-bench-takes-a-renewal-for-a-wrong-answer.md) · [scenarios-assume-speed](bug-scenarios-assume-speed.md) · [simulated-operator-leaves-a-step-out](bug-simulated-operator-leaves-a-step-out.md) |
 | Others | [refused-recovery-is-put-to-another-server](bug-refused-recovery-is-put-to-another-server.md) · [late-seals-starve-a-refusal](bug-late-seals-starve-a-refusal.md) · [late-leader-passes-over-a-million-proposals](bug-late-leader-passes-over-a-million-proposals.md) · [first-daemon-back-between-two-ticks-takes-every-shard](bug-first-daemon-back-between-two-ticks-takes-every-shard.md) · [first-copy-overtakes-the-archives-folder](bug-first-copy-overtakes-the-archives-folder.md) · [restore-forgets-the-timeout](bug-restore-forgets-the-timeout.md) · [restore-refuses-a-rack-that-add-took](bug-restore-refuses-a-rack-that-add-took.md) · [endless-timeout-ends-at-once-in-python](bug-endless-timeout-ends-at-once-in-python.md) · [doctor-blames-a-healthy-server-by-chance](bug-doctor-blames-a-healthy-server-by-chance.md) · [undrain-waits-for-the-wrong-things](bug-undrain-waits-for-the-wrong-things.md) · [python-watch-left-by-break-deadlocks-its-client](bug-python-watch-left-by-break-deadlocks-its-client.md) · [doctor-misses-settings-that-differ](bug-doctor-misses-settings-that-differ.md) · [doctor-misses-a-stuck-swap-or-removal](bug-doctor-misses-a-stuck-swap-or-removal.md) · [ipv6-address-in-another-spelling-takes-no-tls-client](bug-ipv6-address-in-another-spelling-takes-no-tls-client.md) |
 
-These are open, and have entries of their own, worst first: [old-images-beside-an-absentee-pass-a-roll-call](bug-old-images-beside-an-absentee-pass-a-roll-call.md) · [failed-reads-end-a-removal-that-loses-history](bug-failed-reads-end-a-removal-that-loses-history.md) · [sites-that-share-nothing-restore-out-of-order](bug-sites-that-share-nothing-restore-out-of-order.md) · [refusal-dies-with-its-disks-and-its-leader](bug-refusal-dies-with-its-disks-and-its-leader.md) · [overload-feeds-itself](bug-overload-feeds-itself.md) · [last-beat-outlives-its-verdict](bug-last-beat-outlives-its-verdict.md) · [slow-clock-keeps-a-group-behind-after-an-outage](bug-slow-clock-keeps-a-group-behind-after-an-outage.md) · [coming-epoch-has-settled-when-a-leader-dies-ahead](bug-coming-epoch-has-settled-when-a-leader-dies-ahead.md) · [volume-with-no-process-at-home-cannot-fail-over](bug-volume-with-no-process-at-home-cannot-fail-over.md) · [one-restart-counts-as-three](bug-one-restart-counts-as-three.md) · [slow-clock-makes-a-far-proposal-unavailable](bug-slow-clock-makes-a-far-proposal-unavailable.md)
+These are open, and have entries of their own, worst first: [old-images-beside-an-absentee-pass-a-roll-call](bug-old-images-beside-an-absentee-pass-a-roll-call.md) · [sites-that-share-nothing-restore-out-of-order](bug-sites-that-share-nothing-restore-out-of-order.md) · [refusal-dies-with-its-disks-and-its-leader](bug-refusal-dies-with-its-disks-and-its-leader.md) · [overload-feeds-itself](bug-overload-feeds-itself.md) · [last-beat-outlives-its-verdict](bug-last-beat-outlives-its-verdict.md) · [slow-clock-keeps-a-group-behind-after-an-outage](bug-slow-clock-keeps-a-group-behind-after-an-outage.md) · [coming-epoch-has-settled-when-a-leader-dies-ahead](bug-coming-epoch-has-settled-when-a-leader-dies-ahead.md) · [volume-with-no-process-at-home-cannot-fail-over](bug-volume-with-no-process-at-home-cannot-fail-over.md) · [one-restart-counts-as-three](bug-one-restart-counts-as-three.md) · [slow-clock-makes-a-far-proposal-unavailable](bug-slow-clock-makes-a-far-proposal-unavailable.md)
 
 ## Superseded entries
 

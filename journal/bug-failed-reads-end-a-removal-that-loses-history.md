@@ -5,7 +5,10 @@ Within 12 s they were removed. Their disks were soon well again, but up to 32 of
 
 **Found by** a tester who attacked [the fix for a silent survivor](bug-silence-ends-the-removal-of-a-survivor.md).
 
-**Cause.** `Scrub::fill` takes a former memory's failed read for a loss, since nobody mends a bad sector there. The members then lack nothing that is known. And `GroupState::copies_from` names only the memories that are silent.
+**Cause.** `Scrub::fill` takes a former memory's failed read for a loss, since nobody mends a bad sector there. The members then lack nothing that is known. And `GroupState::copies_from` named only the memories that are silent.
 
-**Still open.** `failed-reads-end-a-removal-that-loses-history`. No fix has been tried. A group that has lost history could also name the former memories whose reads failed, and ask them again.
-A disk that stays bad would then need `tenure server undrain`, and a removal with `--force` while its host is stopped.
+**Fix.** The scrub notes who could not read what it gives up, until it has copied that or tried again. `copies_from` names those former memories too, so their removal waits, and `tenure doctor` says why.
+
+**Test.** `UnreadableLeaver.*`, `Diagnosis.SaysWhyARemovalWaitsForAServerThatCannotRead`.
+
+**Cost.** Once the disk is well, the removal waits for the scrub's next try, which in a long log may take a round. A disk that stays bad needs `tenure server undrain`, and a removal with `--force` while its host is stopped. Nor can that server be replaced while its host runs.

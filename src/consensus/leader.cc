@@ -279,6 +279,14 @@ bool Leader::has_lost_history() const {
   });
 }
 
+std::set<ServerId> Leader::unread_former() const {
+  std::set<ServerId> memories;
+  for (const ReplicaProgress& progress : tracker_) {
+    if (progress.scrub) memories.merge(progress.scrub->unread_former());
+  }
+  return memories;
+}
+
 std::vector<ServerId> Leader::departing() const {
   const Settings& settings = environment_.settings();
   std::vector<ServerId> memories;

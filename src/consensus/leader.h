@@ -89,6 +89,8 @@ class Leader {
   bool is_filled() const;
   // Whether some member goes without history that it has looked for in vain.
   bool has_lost_history() const;
+  // The former memories that may have some of that, but could not read it at the last try.
+  std::set<ServerId> unread_former() const;
 
  private:
   enum class Phase { kTaking, kLoading, kRewriting, kLeading, kReading, kEnded };

@@ -234,6 +234,7 @@ void Scrub::fill(const Log& log) {
           for (const ServerId memory : fetched.unreadable) std::erase(former, memory);
           const bool lost = fetched.heard_all(log.awaited()) && fetched.heard_all(former);
           if (lost || fetched.is_out_of_reach(environment_)) {
+            unread_[gap.from] = std::move(fetched.silent);
             if (!given_up_with_) given_up_with_ = reachability;
             note_reachability(log);
             state_ = lost ? State::kFoundLoss : State::kFoundOutOfReach;
@@ -263,6 +264,16 @@ void Scrub::write(Position position, Bytes entries) {
 
 void Scrub::forget_loss_in(Range sound) {
   if (lost_ >= sound.from && lost_ < sound.to) lost_.reset();
+  unread_.erase(unread_.lower_bound(sound.from), unread_.lower_bound(sound.to));
+}
+
+std::set<ServerId> Scrub::unread_former() const {
+  std::set<ServerId> memories;
+  for (const auto& [position, unread] : unread_) memories.insert(unread.begin(), unread.end());
+  std::erase_if(memories, [&](ServerId memory) {
+    return !std::ranges::count(environment_.settings().former, memory);
+  });
+  return memories;
 }
 
 std::optional<Position> Scrub::end_of_segment(Position position, const Log& log, Archive& archive) {

@@ -1,5 +1,8 @@
 #pragma once
 
+#include <map>
+#include <set>
+
 #include "consensus/archive.h"
 #include "consensus/replica.h"
 #include "consensus/throttle.h"
@@ -17,6 +20,8 @@ class Scrub {
   void advance(const Log& log, Archive& archive);
   // The latest entry that it could get from no member. Every round tries again.
   std::optional<Position> lost() const { return lost_; }
+  // The former memories that could not read, at the last try, something that it has given up.
+  std::set<ServerId> unread_former() const;
   bool waits_for_room() const { return !replica_.gap().empty() && throttle_.is_holding_back(); }
 
  private:
@@ -65,6 +70,7 @@ class Scrub {
   double share_of_pause_;  // That must pass before the next check.
   Instant fill_after_ = kLongAgo;
   std::optional<Position> lost_;
+  std::map<Position, std::vector<ServerId>> unread_;  // Who could not read what was given up there.
   std::optional<Reachability> given_up_with_;
   bool has_reachability_changed_ = false;  // Since then.
   uint64_t inventory_ = 0;                 // Whose losses it is going through.

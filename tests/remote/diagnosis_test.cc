@@ -51,6 +51,15 @@ TEST(Diagnosis, SaysWhyARemovalWaitsForAServerThatIsDown) {
   EXPECT_THAT(find_removal_held_by_history(status).value().remedy, HasSubstr("undrain 0`"));
 }
 
+TEST(Diagnosis, SaysWhyARemovalWaitsForAServerThatCannotRead) {
+  v1::StatusResponse status = pod(0);
+  auto& group = *status.mutable_groups(0);
+  group.add_holds_removal_of(1);
+  group.add_memories(0);
+  *group.mutable_filled() = group.memories();
+  EXPECT_THAT(find_removal_held_by_history(status).value().remedy, HasSubstr("undrain 1`, stop"));
+}
+
 TEST(Diagnosis, NamesAServerThatAwaitsItsSwap) {
   v1::StatusResponse status = pod(0);
   status.mutable_servers(4)->set_awaits_swap(true);

@@ -260,10 +260,11 @@ class LeavingFormerCell : public FormerCell {
     const pod::Changed removal = decide(12, pod::Remove{leaving_});
     ASSERT_EQ(removal.verdict, kDecided) << removal.reason;
     run_for(5s);
-    for (const ServerId id : leaving_) pod().memory(id).die(Death::kKilled);
+    for (const ServerId id : leaving_) fail(id);
     for (const ServerId id : ids(8, 12)) pod().memory(id).set_short_of_room(false);
     run_for(harness().plan.tuning.replace_after + 10s);
   }
+  virtual void fail(ServerId id) { pod().memory(id).die(Death::kKilled); }
 
   const std::vector<ServerId> leaving_{ServerId(7)};
 };
@@ -292,6 +293,28 @@ TEST_F(LeavingFormerCell, OrIsRemovedAnewWhileItIsDown) {
   run_for(1s);
   EXPECT_THAT(decide(12, pod::Remove{leaving_}).reason, testing::HasSubstr("--force"));
   ASSERT_EQ(decide(12, pod::Remove{.servers = leaving_, .force = true}).verdict, kDecided);
+  EXPECT_TRUE(run_until([&] { return !map().is_in_flux(); }));
+}
+
+// It runs on, but its disk fails reads.
+class UnreadableLeaver : public LeavingFormerCell {
+ protected:
+  void fail(ServerId id) override { pod().memory(id).set_unreadable(true); }
+};
+
+TEST_F(UnreadableLeaver, StaysUntilItHasBeenCopied) {
+  ASSERT_EQ(map().leaving(), leaving_);
+  for (const ServerId id : leaving_) pod().memory(id).set_unreadable(false);
+  EXPECT_TRUE(run_until([&] { return !map().is_in_flux(); }));
+  EXPECT_TRUE(can_read(Epoch(1)));
+}
+
+TEST_F(UnreadableLeaver, OrIsRemovedAnewWhileItIsDown) {
+  ASSERT_EQ(decide(12, pod::Drain{leaving_, false}).verdict, kDecided);
+  for (const ServerId id : leaving_) pod().memory(id).die(Death::kKilled);
+  run_for(5s);
+  ASSERT_EQ(decide(12, pod::Remove{.servers = leaving_, .force = true}).verdict, kDecided);
+  run_for(harness().plan.tuning.replace_after);
   EXPECT_TRUE(run_until([&] { return !map().is_in_flux(); }));
 }
 

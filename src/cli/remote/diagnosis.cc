@@ -482,6 +482,21 @@ std::optional<Finding> find_removal_held_by_history(const v1::StatusResponse& st
                     "{0}`, and then `tenure server remove {0} --force` while they are down.",
                     ranges(down))};
   }
+  for (const Group& group : status.groups()) {
+    const bool is_copying = 2 * group.filled_size() <= group.memories_size();
+    if (is_copying || group.holds_removal_of().empty()) continue;
+    const std::vector<uint32_t> unread(group.holds_removal_of().begin(),
+                                       group.holds_removal_of().end());
+    return Finding{
+        Severity::kWarning,
+        fmt::format("{}: the removal waits, since group {} lacks history that could not be read "
+                    "there",
+                    name_all("server", unread), group.id()),
+        fmt::format("Mend those disks, and restart their memory hosts. Or give that history up: "
+                    "`tenure server undrain {0}`, stop them, and `tenure server remove {0} "
+                    "--force`.",
+                    ranges(unread))};
+  }
   return std::nullopt;
 }
 

@@ -296,7 +296,7 @@ GroupStatus GroupState::status(bool counts_primaries) const {
 std::vector<ServerId> GroupState::copies_from() const {
   const bool is_filled = term()->leader.is_filled();
   if (is_filled && !term()->leader.has_lost_history()) return {};
-  std::set<ServerId> memories;
+  std::set<ServerId> memories = term()->leader.unread_former();
   if (!is_filled) memories.insert(settings_.former.begin(), settings_.former.end());
   for (const ServerId memory : former_.lately_silent()) memories.insert(memory);
   for (const auto& [memory, missed_at] : missed_at_) {

@@ -295,7 +295,7 @@ Result<> check_copying(ServerId emptied, const PodStatus& status, const GroupSta
   if (!std::ranges::count(group.copies_from, emptied) || !is_memory_up(emptied, status)) return {};
   return fail(
       "memory {} may have history of group {} that its members have yet to copy. Try again once "
-      "`tenure status` shows most of them whole",
+      "`tenure status` shows most of them whole. To give that history up, stop the memory host",
       emptied, group.id);
 }
 
