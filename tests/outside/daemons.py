@@ -2,7 +2,6 @@
 
 import asyncio
 from collections import Counter
-from contextlib import suppress
 
 import grpc
 
@@ -28,9 +27,13 @@ class Daemons:
 
     async def call(self, server: int, leaving: bool = False) -> None:
         fields = {"ttl_ms": TTL_MS, "server": server, "life": self.lives[server]}
-        with suppress(grpc.RpcError):
+        try:
             async for _ in self.s.clients.ask(server, "KeepAlive", 0.5, leaving=leaving, **fields):
                 pass
+        except grpc.RpcError:
+            pass
+        except UnboundLocalError:  # grpc.aio raises it for a cancellation just as a call ends well.
+            raise asyncio.CancelledError from None
 
     async def run(self, server: int) -> None:
         while True:
