@@ -54,7 +54,7 @@ Worst first. Each says how it showed, its cause, its fix and its test. Those tha
 | Clocks, and measures that go stale | [suspended-machine-is-never-heard-again](bug-suspended-machine-is-never-heard-again.md) · [one-slow-clock-stops-moves-and-tables](bug-one-slow-clock-stops-moves-and-tables.md) · [running-watches-crawl-through-a-leap](bug-running-watches-crawl-through-a-leap.md) · [one-slow-read-stretches-timeouts-for-good](bug-one-slow-read-stretches-timeouts-for-good.md) · [old-beat-revives-a-dead-server](bug-old-beat-revives-a-dead-server.md) · [start-under-a-fast-clock-doubles-the-failover](bug-start-under-a-fast-clock-doubles-the-failover.md) · [dead-slow-disk-puts-calls-off](bug-dead-slow-disk-puts-calls-off.md) · [watch-remembers-old-ticks](bug-watch-remembers-old-ticks.md) · [second-recovery-blames-the-clocks](bug-second-recovery-blames-the-clocks.md) · [short-stall-makes-a-call-miss-its-deadline](bug-short-stall-makes-a-call-miss-its-deadline.md) · [call-waits-to-the-last-for-a-tick-beyond-its-deadline](bug-call-waits-to-the-last-for-a-tick-beyond-its-deadline.md) · [table-on-a-queued-link-passes-for-current](bug-table-on-a-queued-link-passes-for-current.md) · [coming-epoch-is-refused-beside-a-log-that-is-ahead](bug-coming-epoch-is-refused-beside-a-log-that-is-ahead.md) · [coming-epoch-is-one-that-a-recovery-gave-up](bug-coming-epoch-is-one-that-a-recovery-gave-up.md) · [coming-epoch-is-refused-under-the-last-release](bug-coming-epoch-is-refused-under-the-last-release.md) · [proposal-at-the-furthest-epoch-is-unavailable](bug-proposal-at-the-furthest-epoch-is-unavailable.md) · [proposal-made-after-a-stall-gives-up-before-its-tick](bug-proposal-made-after-a-stall-gives-up-before-its-tick.md) · [server-in-a-small-cell-goes-by-its-own-clock](bug-server-in-a-small-cell-goes-by-its-own-clock.md) · [client-goes-by-the-clocks-of-its-servers-cell](bug-client-goes-by-the-clocks-of-its-servers-cell.md) · [table-passes-for-current-in-a-cell-that-is-behind](bug-table-passes-for-current-in-a-cell-that-is-behind.md) · [table-at-an-unready-server-says-stalled](bug-table-at-an-unready-server-says-stalled.md) · [unready-server-lets-an-old-table-pass-for-current](bug-unready-server-lets-an-old-table-pass-for-current.md) · [one-fast-clock-prolongs-a-recovery](bug-one-fast-clock-prolongs-a-recovery.md) · [doctor-judges-a-group-by-another-cells-time](bug-doctor-judges-a-group-by-another-cells-time.md) · [table-behind-caches-stalls-in-a-cell-that-is-ahead](bug-table-behind-caches-stalls-in-a-cell-that-is-ahead.md) · [time-swings-in-a-cell-that-is-ahead](bug-time-swings-in-a-cell-that-is-ahead.md) · [late-process-holds-calls-for-half-a-minute](bug-late-process-holds-calls-for-half-a-minute.md) · [late-process-gives-up-on-slow-disks](bug-late-process-gives-up-on-slow-disks.md) · [late-process-holds-a-status-for-half-a-minute](bug-late-process-holds-a-status-for-half-a-minute.md) |
 | Nobody checks that a rescue worked | [new-leader-that-cannot-commit-keeps-old-mates-out](bug-new-leader-that-cannot-commit-keeps-old-mates-out.md) · [dead-cell-waits-for-a-rescuer-that-cannot-reach-it](bug-dead-cell-waits-for-a-rescuer-that-cannot-reach-it.md) · [verdicts-of-a-cut-leader-reach-nobody](bug-verdicts-of-a-cut-leader-reach-nobody.md) · [crash-loop-keeps-the-rescuer-out](bug-crash-loop-keeps-the-rescuer-out.md) · [dead-server-in-a-dark-cell-keeps-its-shards](bug-dead-server-in-a-dark-cell-keeps-its-shards.md) · [leader-that-takes-no-connection-is-never-bypassed](bug-leader-that-takes-no-connection-is-never-bypassed.md) · [stuck-leader-keeps-outsiders-away](bug-stuck-leader-keeps-outsiders-away.md) · [back-off-outlives-its-rescue](bug-back-off-outlives-its-rescue.md) · [stale-route-waits-for-gossip](bug-stale-route-waits-for-gossip.md) · [cell-that-takes-no-connection-is-never-bypassed](bug-cell-that-takes-no-connection-is-never-bypassed.md) · [second-visitor-is-crowded-out](bug-second-visitor-is-crowded-out.md) · [cell-without-connections-or-its-neighbours-memories-finds-no-way](bug-cell-without-connections-or-its-neighbours-memories-finds-no-way.md) · [restart-in-a-broken-ring-leaves-a-cell-unreached](bug-restart-in-a-broken-ring-leaves-a-cell-unreached.md) · [stand-in-keeps-the-place-of-a-cell-that-returns](bug-stand-in-keeps-the-place-of-a-cell-that-returns.md) · [stand-in-gives-way-for-ever](bug-stand-in-gives-way-for-ever.md) · [python-keep-alive-hangs-after-a-reset](bug-python-keep-alive-hangs-after-a-reset.md) · [python-hedges-go-to-servers-that-are-gone](bug-python-hedges-go-to-servers-that-are-gone.md) · [dead-cell-without-its-first-memories-is-judged-late](bug-dead-cell-without-its-first-memories-is-judged-late.md) |
 | Duels | [beat-overflows-its-slot](bug-beat-overflows-its-slot.md) · [two-cut-leaders-bury-a-healthy-cell](bug-two-cut-leaders-bury-a-healthy-cell.md) · [busy-leaders-are-deposed-with-no-fault](bug-busy-leaders-are-deposed-with-no-fault.md) · [slow-memories-make-healthy-leaders-duel](bug-slow-memories-make-healthy-leaders-duel.md) · [late-leaders-duel-on-some-slow-disks](bug-late-leaders-duel-on-some-slow-disks.md) · [moving-group-loses-its-old-cell](bug-moving-group-loses-its-old-cell.md) · [split-cell-with-full-disks-never-rests](bug-split-cell-with-full-disks-never-rests.md) · [healed-cut-deposes-a-working-leader](bug-healed-cut-deposes-a-working-leader.md) · [crash-loop-of-one-process-slows-every-failover](bug-crash-loop-of-one-process-slows-every-failover.md) |
-| No way forward or back | [one-death-stops-a-move-for-good](bug-one-death-stops-a-move-for-good.md) · [stale-member-bars-recovery-after-a-move](bug-stale-member-bars-recovery-after-a-move.md) · [one-death-during-a-recovery-stops-the-group](bug-one-death-during-a-recovery-stops-the-group.md) · [takeovers-repeat-for-ever-over-a-spares-buffer](bug-takeovers-repeat-for-ever-over-a-spares-buffer.md) · [one-dead-server-bars-recovery-after-a-power-cut](bug-one-dead-server-bars-recovery-after-a-power-cut.md) · [new-pod-cannot-pass-a-roll-call](bug-new-pod-cannot-pass-a-roll-call.md) · [disk-that-fails-in-mid-fork-needs-an-operator](bug-disk-that-fails-in-mid-fork-needs-an-operator.md) · [move-through-an-old-relay-never-ends](bug-move-through-an-old-relay-never-ends.md) |
+| No way forward or back | [one-death-stops-a-move-for-good](bug-one-death-stops-a-move-for-good.md) · [stale-member-bars-recovery-after-a-move](bug-stale-member-bars-recovery-after-a-move.md) · [one-death-during-a-recovery-stops-the-group](bug-one-death-during-a-recovery-stops-the-group.md) · [takeovers-repeat-for-ever-over-a-spares-buffer](bug-takeovers-repeat-for-ever-over-a-spares-buffer.md) · [one-dead-server-bars-recovery-after-a-power-cut](bug-one-dead-server-bars-recovery-after-a-power-cut.md) · [new-pod-cannot-pass-a-roll-call](bug-new-pod-cannot-pass-a-roll-call.md) · [disk-that-fails-in-mid-fork-needs-an-operator](bug-disk-that-fails-in-mid-fork-needs-an-operator.md) · [move-through-an-old-relay-never-ends](bug-move-through-an-old-relay-never-ends.md) · [vouch-goes-by-a-report-that-missed-a-memory](bug-vouch-goes-by-a-report-that-missed-a-memory.md) |
 | One server's word is final | [search-never-looks-beyond-its-standbys](bug-search-never-looks-beyond-its-standbys.md) · [candidates-calls-are-never-hedged](bug-candidates-calls-are-never-hedged.md) · [one-server-without-the-token-ends-a-client](bug-one-server-without-the-token-ends-a-client.md) · [watch-covers-only-two-sides-of-a-cut](bug-watch-covers-only-two-sides-of-a-cut.md) · [python-detours-stall-a-watch](bug-python-detours-stall-a-watch.md) · [watches-take-the-main-link-from-each-other](bug-watches-take-the-main-link-from-each-other.md) · [candidates-of-a-dead-group-starve-a-python-client](bug-candidates-of-a-dead-group-starve-a-python-client.md) · [one-way-cut-sends-hedges-to-the-wrong-side](bug-one-way-cut-sends-hedges-to-the-wrong-side.md) |
 | Slow is taken for dead | [clients-never-finish-on-a-narrow-link](bug-clients-never-finish-on-a-narrow-link.md) · [python-watch-from-the-past-starts-over](bug-python-watch-from-the-past-starts-over.md) · [slow-pod-stops-every-takeover-of-a-volume](bug-slow-pod-stops-every-takeover-of-a-volume.md) · [timely-proposal-loses-its-turn](bug-timely-proposal-loses-its-turn.md) · [late-proposer-loses-its-turn-in-a-mass-fault](bug-late-proposer-loses-its-turn-in-a-mass-fault.md) · [unawaited-proposer-loses-its-turn](bug-unawaited-proposer-loses-its-turn.md) · [slow-hedge-is-never-waited-for](bug-slow-hedge-is-never-waited-for.md) · [calls-never-end-among-unready-servers](bug-calls-never-end-among-unready-servers.md) · [hedge-misses-a-rescuer-that-is-not-ready](bug-hedge-misses-a-rescuer-that-is-not-ready.md) · [map-replaces-a-member-that-is-merely-slow](bug-map-replaces-a-member-that-is-merely-slow.md) · [python-watch-goes-to-and-fro](bug-python-watch-goes-to-and-fro.md) · [python-watch-starves-while-hedges-move-its-client](bug-python-watch-starves-while-hedges-move-its-client.md) |
 | Volumes stop beside good copies | [hung-disk-blocks-the-daemons-port](bug-hung-disk-blocks-the-daemons-port.md) · [volumes-stop-while-their-copies-live](bug-volumes-stop-while-their-copies-live.md) · [gateway-without-a-table-hangs](bug-gateway-without-a-table-hangs.md) · [unanswered-takeover-waits-for-an-operator](bug-unanswered-takeover-waits-for-an-operator.md) · [removed-home-stops-its-volume-at-the-next-restart](bug-removed-home-stops-its-volume-at-the-next-restart.md) · [removed-home-keeps-other-copies-out](bug-removed-home-keeps-other-copies-out.md) · [removed-home-stops-its-volume-after-a-recovery](bug-removed-home-stops-its-volume-after-a-recovery.md) · [removed-home-outside-the-set-stops-its-volume](bug-removed-home-outside-the-set-stops-its-volume.md) |

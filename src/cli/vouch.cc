@@ -43,10 +43,16 @@ struct Waiting {
   bool map = false;                 // Whether the pod map's log may.
 };
 
-// For a second or so after a change of leader, nobody reports on the pod map's log.
+// For a second or so after a change of leader, nobody reports on the pod map's log. And a report
+// for which a memory was late asks for no vouch, though the next one will.
 client::Reply<Status> await_report_on_map(client::Client& client) {
+  const auto most_looks = [](const Status& status) {
+    if (!status.has_map_log()) return kMostLooks;
+    const Status::MapLog& log = status.map_log();
+    return log.has_quorum() || !log.awaiting_vouch().empty() ? 0 : kMostLooks / 2;
+  };
   auto status = client.status();
-  for (int looks = 1; looks < kMostLooks && status && !status->has_map_log(); ++looks) {
+  for (int looks = 1; status && looks < most_looks(*status); ++looks) {
     std::this_thread::sleep_for(kLookEvery);
     status = client.status();
   }

@@ -142,6 +142,18 @@ def test_the_pod_map_takes_a_vouch_though_no_group_needs_one(make_pod, reporter)
     map_goes_on(pod, via)
 
 
+def test_the_pod_map_takes_a_vouch_though_a_memory_was_late_for_its_last_report(make_pod):
+    pod = make_pod(servers=16, durability="disk", replace_after_ms=100)
+    via, heirs = leave_only_the_map_waiting(pod)
+    pod.memories[heirs[-1]].pause()
+    eventually(lambda: not pod.status(via).map_log.awaiting_vouch, "the map asks no more")
+    pod.memories[heirs[-1]].resume()
+    eventually(lambda: pod.status(via).servers[heirs[-1]].memory_up, "the memory is back")
+
+    assert "the pod map" in pod.cli("vouch", ",".join(map(str, heirs)), "--confirm").stdout
+    map_goes_on(pod, via)
+
+
 @pytest.mark.parametrize("reboots", [True, False])
 def test_a_roll_call_needs_something_that_no_old_image_has(make_pod, reboots):
     pod = make_pod(durability="disk")
