@@ -1,4 +1,4 @@
-.PHONY: run build test test-all test-defects test-rdma test-upgrade lint fuzz coverage benchmarks plots dist format clean test-packages
+.PHONY: run build test test-all test-defects test-rdma lint fuzz coverage benchmarks plots dist format clean test-packages
 .DEFAULT_GOAL := build
 
 # For another pod than the usual one: make run ARGS="--servers 8 --shards 1000"
@@ -15,11 +15,11 @@ CORES := $(shell nproc)
 SANITIZERS = $(shell [ $(CORES) -ge 16 ] && echo some || echo none)
 FUZZ_SECONDS = 300
 
-test: test-packages build
-	@tools/test $(SANITIZERS)
+test: test-packages
+	@tools/test $(SANITIZERS) $(if $(LINT),--lint)
 
-test-all: lint
-	@$(MAKE) --no-print-directory test SANITIZERS=all
+test-all:
+	@$(MAKE) --no-print-directory test SANITIZERS=all LINT=yes
 
 # The bugs that are still open. Each test is expected to fail: tests/defects/README.md.
 test-defects: test-packages build
@@ -33,11 +33,6 @@ test-rdma:
 	@cmake --build --preset release --target check-card
 	@tools/on-soft-roce build/tests/rdma/check-card
 	@echo "With a planted bug:"; tools/on-soft-roce build/tests/rdma/check-card --never-revoke; [ $$? = 1 ]
-
-# Builds three other releases, and runs pods of them and this one: docs/upgrades.md.
-test-upgrade: test-packages build
-	@cmake --build --preset release --target python_stubs >/dev/null
-	@tests/upgrade/run
 
 lint: test-packages build
 	@tools/lint

@@ -1,5 +1,6 @@
-# tools/test goes by two labels. A test marked `pods` needs only the programs, and mostly waits for
-# them. One marked `computes` never looks at a clock. A test that is neither needs no label.
+# tools/test goes by three labels. A test marked `pods` needs only the programs, and mostly waits for
+# them. One marked `computes` never looks at a clock. One marked `alone` needs the whole machine.
+# Any other test needs no label.
 find_package(GTest REQUIRED)
 
 # The headers that most tests read are compiled once. journal/build.md says why only for the tests.

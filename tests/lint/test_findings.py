@@ -16,7 +16,7 @@ def lint(tree, check, file, text):
     def run(*command):
         return subprocess.run(command, cwd=tree, capture_output=True, text=True)
 
-    for name in ["tools/lint", ".clang-format", ".clang-tidy", file]:
+    for name in ["tools/lint", "tools/lint-exempt.txt", ".clang-format", ".clang-tidy", file]:
         (tree / name).parent.mkdir(parents=True, exist_ok=True)
         if name != file:
             shutil.copy(ROOT / name, tree / name)
@@ -47,6 +47,9 @@ def test_passes_sound_code(tmp_path):
         ("scripts", "tests/x.py", "x  =  1\n", "would reformat"),
         ("scripts", "tools/x", "#!/usr/bin/python3\nimport os\n", "imported but unused"),
         ("scripts", "tools/x", "#!/bin/sh\ncd somewhere\n", "in case cd fails"),
+        ("scripts", "tests/defects/x", "#!/usr/bin/python3\nimport os\n", "imported but unused"),
+        ("types", "tools/new-x", "#!/usr/bin/python3\ndef f(x):\n    pass\n", "no-untyped-def"),
+        ("types", "examples/x.py", 'x: int = ""\n', "Incompatible types"),
         ("layers", "src/consensus/x.cc", '#include "pod/node.h"\n', "includes pod/node.h"),
         ("layers", "src/pod/core/x.cc", '#include "pod/map/map_cache.h"\n', "stands above it"),
         ("layers", "src/pod/x.cc", '#include "../fabric/loop/loop.h"\n', "includes ../fabric"),

@@ -3,5 +3,5 @@ if(NOT TENURE_SANITIZE)
   set(name thousand-real-servers-given-16-cores)
   add_test(NAME ${name} COMMAND /usr/bin/python3 -B ${CMAKE_CURRENT_SOURCE_DIR}/mass_fault.py
                                 $<TARGET_FILE:tenure>)
-  set_tests_properties(${name} PROPERTIES RUN_SERIAL TRUE SKIP_RETURN_CODE 77)
+  set_tests_properties(${name} PROPERTIES RUN_SERIAL TRUE LABELS alone SKIP_RETURN_CODE 77)
 endif()
