@@ -5,7 +5,7 @@
 #include "cli/remote/output.h"
 #include "cli/target.h"
 #include "server/backup/file.h"
-#include "server/backup/restore_count.h"
+#include "server/config/pod_file.h"
 
 namespace tenure::cli::backup_command {
 namespace {
@@ -241,8 +241,6 @@ Exit run(const Flags& flags, Target target) {
     return (*writer)->finish();
   });
   if (!kept) return complain(Exit::kFailed, "no backup was made: " + kept.error());
-  // Without it, a restore asks for --after-epoch.
-  static_cast<void>(backup::RestoreCount::begin(flags.file, *settings));
 
   const std::vector<std::string> flaws = backup.flaws();
   if (target.json) {

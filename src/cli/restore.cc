@@ -74,18 +74,33 @@ Result<PodId> format(const Flags& flags, Restoration& restoration) {
       .map([](const server::PodFile& pod) { return pod.id; });
 }
 
+Result<> ask_for_epoch(const Contents& contents) {
+  return fail(
+      "nothing was restored: a backup cannot show what came after it. Add --after-epoch EPOCH, the "
+      "highest that this pod, or any that was restored from it, has decided:\n"
+      "- If such a pod still runs, `tenure status` shows its epoch.\n"
+      "- If all are gone, take the highest epoch or token that any storage server or client has.\n"
+      "- If that is gone too, take the epoch at which the last restore went on, and add {} for "
+      "each day since.\n"
+      "- If storage has never followed a restore of this pod, and the pod's clocks were never "
+      "ahead, give 0. The time since the backup is then counted by this machine's clock.\n"
+      "When in doubt, go higher. That costs only epoch numbers, and too low an epoch can have one "
+      "decided twice",
+      24h / (contents.pod.options.epoch_ms * 1ms) + 1);
+}
+
 Result<> restore(const Flags& flags, const Contents& contents) {
+  if (!flags.after_epoch) return ask_for_epoch(contents);
   const auto addresses = new_addresses(flags, contents.map);
   if (!addresses) return tl::unexpected(addresses.error());
-  auto restoration = backup::prepare_restore(
-      contents, flags.after_epoch ? std::optional(Epoch(*flags.after_epoch)) : std::nullopt);
+  auto restoration = backup::prepare_restore(contents, Epoch(*flags.after_epoch));
   if (!restoration) return tl::unexpected(restoration.error());
   for (const auto& [id, address] : *addresses)
     restoration->plan.servers[id.value].address = address;
 
   return format(flags, *restoration).map([&](PodId id) {
     fmt::print(
-        "\nRestored it as pod {}, which goes on at epoch {}.\n"
+        "\nRestored it as pod {}, which goes on at epoch {}. Note that for the next restore.\n"
         "The epochs between the backup and that one are unavailable for ever.\n"
         "Candidates are as old as the backup, and so in doubt for every shard. A shard that has\n"
         "a set has no primary until its data path proposes one that will compare all copies, or\n"
@@ -141,14 +156,12 @@ Command::Run define(CLI::App& command) {
       ->needs(out);
   command.add_option(
       "--after-epoch", flags->after_epoch,
-      "The highest epoch seen from a pod restored elsewhere, or whose clocks were ahead");
+      "Needed to restore: the highest epoch that the pod, or any restore of it, has decided");
   command.footer(
       "The restored pod has a new id and new secrets, and numbers its epochs over a year ahead of\n"
-      "the original's. So it never decides one again, even if the original is still running, and\n"
-      "storage that fences by epoch prefers its primaries. Restores are counted in a file beside\n"
-      "the backup, and each goes a year further. A copy in another folder needs --after-epoch, "
-      "which\n"
-      "may be 0 if no storage has followed a restore of this pod.");
+      "both the original's and --after-epoch. So it never decides one again, even if the original\n"
+      "is still running, and storage that fences by epoch prefers its primaries. Without\n"
+      "--after-epoch, the command says how to find that epoch.");
   return [flags] { return run(*flags); };
 }
 

@@ -49,8 +49,7 @@ TEST(EpochBump, AnOriginalWhoseClocksWereYearsAheadIsPassedOnAnOperatorsWord) {
   const WallTime by_its_clocks = kTaken + kDay * 3000;
   const Epoch seen = reach(kGenesis, by_its_clocks);
   const EpochBump epoch_bump =
-      plan_epoch_bump(original(), by_its_clocks, kTaken, {.epoch = seen, .clock_is_right = true})
-          .value();
+      plan_epoch_bump(original(), by_its_clocks, kTaken, {.seen = seen}).value();
   EXPECT_GT(epoch_bump.lost_through, reach(kGenesis, by_its_clocks + kDay * 364));
   EXPECT_EQ(epoch_bump.lost_through, Epoch((kTaken - epoch_bump.genesis) / kEpoch));
 }
@@ -60,9 +59,8 @@ TEST(EpochBump, EachKnownRestoreIsLeftAYearBehind) {
   const EpochBump first = plan_epoch_bump(original(), kTaken, kTaken, {}).value();
   const Epoch in_a_year = reach(first.genesis, now + kDay * 363);
   EXPECT_GT(plan_epoch_bump(restored(first), now, now, {})->lost_through, in_a_year);
-  EXPECT_GT(plan_epoch_bump(original(), kTaken, now, {.restores = 1})->lost_through, in_a_year);
   const Epoch seen = reach(first.genesis, now);
-  EXPECT_GT(plan_epoch_bump(original(), kTaken, now, {.epoch = seen})->lost_through, in_a_year);
+  EXPECT_GT(plan_epoch_bump(original(), kTaken, now, {.seen = seen})->lost_through, in_a_year);
 }
 
 TEST(EpochBump, ARestoreThatIsUnknownAndHasStoppedIsPassedWhicheverBackupItCameFrom) {
@@ -74,11 +72,18 @@ TEST(EpochBump, ARestoreThatIsUnknownAndHasStoppedIsPassedWhicheverBackupItCameF
   }
 }
 
+TEST(EpochBump, ABackupThatIsAheadOfTheClockIsPassed) {
+  const Epoch saved = reach(kGenesis, kTaken + kDay * 3000);
+  EXPECT_GT(plan_epoch_bump(original(), kTaken, kTaken, {.saved = saved})->lost_through,
+            reach(kGenesis, kTaken + kDay * 3364));
+}
+
 TEST(EpochBump, TheEndOfEpochsIsARefusal) {
-  EXPECT_TRUE(plan_epoch_bump(original(), kTaken, kTaken, {.restores = 40}));
-  EXPECT_FALSE(plan_epoch_bump(original(), kTaken, kTaken, {.restores = 48}));
-  EXPECT_FALSE(plan_epoch_bump(original(), kTaken, kTaken, {.restores = UINT32_MAX}));
-  EXPECT_FALSE(plan_epoch_bump(original(), kTaken, kTaken, {.epoch = Epoch(UINT64_MAX)}));
+  const auto after_years = [](int years) { return Epoch(kDay * 365 * years / kEpoch); };
+  EXPECT_TRUE(plan_epoch_bump(original(), kTaken, kTaken, {.seen = after_years(48)}));
+  EXPECT_FALSE(plan_epoch_bump(original(), kTaken, kTaken, {.seen = after_years(50)}));
+  EXPECT_FALSE(plan_epoch_bump(original(), kTaken, kTaken, {.seen = Epoch(UINT64_MAX)}));
+  EXPECT_FALSE(plan_epoch_bump(original(), kTaken, kTaken + kDay * 365 * 50, {}));
 }
 
 }  // namespace

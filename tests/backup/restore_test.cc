@@ -16,7 +16,7 @@ TEST(Restore, GivesThePodAMapAsNewAsAnyThatItsLogsName) {
                     .taken_at = wall_now() - 1min};
   contents.groups.push_back({ownership::Table(1)});
   contents.groups[0].table.apply(ownership::Change(ownership::MapVersion{5}));
-  EXPECT_EQ(prepare_restore(contents, std::nullopt).value().past.map.version, 5);
+  EXPECT_EQ(prepare_restore(contents, Epoch(0)).value().past.map.version, 5);
   std::filesystem::remove_all(folder);
 }
 

@@ -2,7 +2,6 @@
 
 import json
 import os
-import pwd
 import re
 import resource
 import shutil
@@ -10,7 +9,6 @@ import signal
 import subprocess
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
 import grpc
 import pytest
@@ -41,10 +39,10 @@ def restore(tmp_path, file):
     instance fails the test."""
     pods = []
 
-    def make(original, *flags):
+    def make(original, after_epoch=0):
         pod = LocalPod(tmp_path / f"restored{len(pods)}")
         pods.append(pod)
-        said = tenure("restore", file, "--dir", pod.dir, *flags).stdout
+        said = tenure("restore", file, "--dir", pod.dir, "--after-epoch", after_epoch).stdout
         pod.up()
         pod.first_epoch = int(re.search(r"goes on at epoch (\d+)", said)[1])
         pod.ledger, pod.fresh_tag = original.ledger, original.fresh_tag
@@ -126,93 +124,43 @@ def test_history_reads_the_same_and_the_original_is_never_contradicted(make_pod,
 def test_each_restore_is_clear_of_all_before_it(pod, restore, file):
     epoch, value = pod.move(pod.shards, primary=1)
     pod.cli("backup", file)
-    first, second = restore(pod), restore(pod)
+    first = restore(pod)
+    second = restore(pod, first.epoch_now())
     moved, moved_value = first.move(first.shards, primary=2)
     assert outcomes_of(second.read(moved)) == UNAVAILABLE
 
     first.cli("backup", file)
-    for count in file.parent.glob("*.restores"):
-        count.unlink()
-    third = restore(pod, "--after-epoch", second.epoch_now())
+    third = restore(pod, second.epoch_now())
     assert set(third.decided(epoch)) == {value} and set(third.decided(moved)) == {moved_value}
     assert outcomes_of(third.read(second.epoch_now() + 100_000)) == UNAVAILABLE
 
 
-def test_a_restore_that_fails_is_not_counted(pod, file, tmp_path):
-    pod.cli("backup", file)
-    addresses = ",".join(f"192.0.2.{n}" for n in range(1, 6))
-    refused = tenure(
-        "restore", file, "--out", tmp_path / "a", "--addresses", addresses, check=False
-    )
-    assert "--allow-plaintext" in refused.stderr
-    tenure("restore", file, "--out", tmp_path / "b")
-    (count,) = file.parent.glob("*.restores")
-    assert count.read_text().split()[0] == "1"
-
-
-@pytest.mark.parametrize("copied", ["*.backup", "*.*"])
-def test_a_copy_of_a_backup_is_not_restored_behind_those_that_it_missed(pod, tmp_path, copied):
+def test_sites_that_share_nothing_restore_in_order_by_following_the_refusal(pod, tmp_path):
     here, there, again = tmp_path / "here", tmp_path / "there", LocalPod(tmp_path / "again")
-    here.mkdir(), there.mkdir()
-    pod.cli("backup", here / "pod.backup")
-    for original in here.glob(copied):
-        shutil.copy2(original, there)
+    for site in here, there:
+        site.mkdir()
+        pod.cli("backup", site / "backup")
+    pod.down()
+    went_on_at = 0
     for out in "drill", "real":
-        said = tenure("restore", here / "pod.backup", "--out", tmp_path / out).stdout
-    seen = int(re.search(r"goes on at epoch (\d+)", said)[1])
+        command = "restore", here / "backup", "--out", here / out
+        assert "give 0" in tenure(*command, check=False).stderr and not (here / out).exists()
+        said = tenure(*command, "--after-epoch", went_on_at).stdout
+        went_on_at = int(re.search(r"goes on at epoch (\d+)", said)[1])
+    shutil.rmtree(here)
 
-    command = "restore", there / "pod.backup", "--dir", again.dir
-    assert "--after-epoch" in tenure(*command, check=False).stderr and not again.dir.exists()
-    tenure(*command, "--after-epoch", seen)
+    # Every pod is gone, and so is the storage. What the last restore printed is all that is left.
+    command = "restore", there / "backup", "--dir", again.dir
+    refused = tenure(*command, check=False)
+    assert refused.returncode == 2 and not again.dir.exists()
+    each_day = int(re.search(r"add (\d+) for each day", refused.stderr)[1])
+    assert each_day * pod.shape.epoch_ms >= 24 * 3600e3
+    tenure(*command, "--after-epoch", went_on_at + each_day)
     try:
         again.up()
-        assert again.move([0], primary=1)[0] > seen
+        assert again.move([0], primary=1)[0] > went_on_at + 364 * each_day
     finally:
         again.destroy()
-
-
-def test_backups_that_were_saved_to_two_folders_are_restored_in_order(pod, tmp_path):
-    def first_epoch(day, out, *flags):
-        said = tenure("restore", tmp_path / day / "backup", "--out", tmp_path / out, *flags).stdout
-        return int(re.search(r"goes on at epoch (\d+)", said)[1])
-
-    for day in "monday", "tuesday":
-        (tmp_path / day).mkdir()
-        pod.cli("backup", tmp_path / day / "backup")
-    first, second = first_epoch("monday", "drill"), first_epoch("monday", "real")
-    assert first_epoch("tuesday", "later") - second > 0.99 * (second - first)
-
-
-def test_a_second_folder_is_a_copy_to_those_who_share_no_home_with_it(pod, tmp_path, monkeypatch):
-    def restore_at(site, out, *flags):
-        monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / f"home-{site}"))
-        backup = tmp_path / site / "backup"
-        return tenure("restore", backup, "--out", tmp_path / out, *flags, check=False)
-
-    def first_epoch(restored):
-        return int(re.search(r"goes on at epoch (\d+)", restored.stdout)[1])
-
-    for site in "here", "there":
-        (tmp_path / site).mkdir()
-        pod.cli("backup", tmp_path / site / "backup")
-    seen = max(first_epoch(restore_at("here", out)) for out in ("drill", "real"))
-    assert "--after-epoch" in restore_at("there", "later").stderr
-    assert first_epoch(restore_at("there", "later", "--after-epoch", seen)) > seen
-
-
-def test_a_restore_with_no_home_in_its_environment_is_counted_for_its_user(pod, file, tmp_path):
-    home = Path(pwd.getpwuid(os.geteuid()).pw_dir)
-    if not os.access(home, os.W_OK):
-        pytest.skip("this user has no home to write to")
-    pod.cli("backup", file)
-    (beside,) = file.parent.glob("*.restores")
-    count = home / ".local/state/tenure" / beside.name
-    bare = {k: v for k, v in os.environ.items() if k not in ("HOME", "XDG_STATE_HOME")}
-    try:
-        tenure("restore", file, "--out", tmp_path / "out", env=bare)
-        assert count.read_text().split() == ["1"]
-    finally:
-        count.unlink(missing_ok=True)
 
 
 def test_logs_that_are_cut_short_after_a_restore_are_noticed(pod, file, tmp_path):
@@ -220,7 +168,7 @@ def test_logs_that_are_cut_short_after_a_restore_are_noticed(pod, file, tmp_path
     pod.cli("backup", file)
     again = LocalPod(tmp_path / "again")
     again.ledger = pod.ledger
-    tenure("restore", file, "--dir", again.dir)
+    tenure("restore", file, "--dir", again.dir, "--after-epoch", 0)
     log = again.dir / "servers/0/memory/log-0"
     os.truncate(log, log.stat().st_size - 1)
     try:
@@ -354,7 +302,7 @@ def test_a_pod_is_restored_onto_other_machines(pod, file, tmp_path):
     ports = [server["grpc"].rsplit(":", 1)[1] for server in pod.json["servers"]]
     addresses = [f"127.0.0.{2 + i}:{port}" for i, port in enumerate(ports)]
     out = tmp_path / "out"
-    tenure("restore", file, "--out", out, "--addresses", ",".join(addresses))
+    tenure("restore", file, "--out", out, "--addresses", ",".join(addresses), "--after-epoch", 0)
 
     daemons = []
     for config in out.glob("server-*/server.toml"):
@@ -535,6 +483,8 @@ def test_a_damaged_backup_restores_nothing(pod, file, tmp_path):
         cases += [(flipped(at), "damaged"), (sound[:at], "cut short")]
     for contents, words in cases:
         file.write_bytes(contents)
-        refused = tenure("restore", file, "--dir", tmp_path / "new", check=False)
+        refused = tenure(
+            "restore", file, "--dir", tmp_path / "new", "--after-epoch", 0, check=False
+        )
         assert refused.returncode == 2 and words in refused.stderr
         assert not (tmp_path / "new").exists()

@@ -104,11 +104,11 @@ class Pod:
         self.run("backup", file)
         return file
 
-    def restore(self, file: Path) -> "Pod":
+    def restore(self, file: Path, after_epoch: int) -> "Pod":
         """Another pod, which is not up yet."""
         (self._folder / "restored").mkdir()
         other = Pod(self._tenure.parent, self._folder / "restored")
-        other.run("restore", file)
+        other.run("restore", file, f"--after-epoch={after_epoch}")
         return other
 
     def live(self) -> set[int]:

@@ -15,7 +15,7 @@ async def restore_and_read(
 ) -> None:
     evidence = Evidence(record)
     settled = [evidence.sealed_before(group, backup_start) for group in range(record.shape.groups)]
-    pod = original.restore(file)
+    pod = original.restore(file, through)
     pod.up()
     clients = Clients(messages, pod.description)
     try:

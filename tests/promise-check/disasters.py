@@ -214,7 +214,7 @@ def restore(s):
         for child in (
             pod.spawn(*words)
             for words in (
-                ["restore", file],
+                ["restore", file, "--after-epoch", max(s.clients.newest)],
                 ["up", "--detach"] + ["--stand-ins"] * s.args.keepalive,
             )
         ):

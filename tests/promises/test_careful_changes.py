@@ -63,7 +63,7 @@ def test_a_forced_replacement_leaves_a_set_whose_doubt_has_ended(make_pod, tmp_p
     pod.down()
     restored = LocalPod(tmp_path / "restored")
     try:
-        tenure("restore", tmp_path / "backup", "--dir", restored.dir)
+        tenure("restore", tmp_path / "backup", "--dir", restored.dir, "--after-epoch", 0)
         restored.up()
         restored.settles()
         keep(restored, 8, [3, 1])

@@ -111,7 +111,7 @@ def test_doctor_names_the_way_on_for_shards_that_a_restore_left_in_doubt(make_po
     pod.down()
     restored = LocalPod(tmp_path / "restored")
     try:
-        tenure("restore", tmp_path / "backup", "--dir", restored.dir)
+        tenure("restore", tmp_path / "backup", "--dir", restored.dir, "--after-epoch", 0)
         restored.up()
 
         def advice():
@@ -134,7 +134,9 @@ def test_a_backup_has_the_sets(make_pod, tmp_path):
     pod.down()
     restored = LocalPod(tmp_path / "restored")
     try:
-        told = tenure("restore", tmp_path / "backup", "--dir", restored.dir).stdout
+        told = tenure(
+            "restore", tmp_path / "backup", "--dir", restored.dir, "--after-epoch", 0
+        ).stdout
         restored.up()
         assert candidates(restored, 7) == [primary]
         [listed] = restored.call("GetCandidates", pb.GetCandidatesRequest(shards=[7])).candidates

@@ -53,7 +53,7 @@ def test_looking_at_a_pod_and_saving_it(pod, tmp_path):
     pod.cli("backup", tmp_path / "backup")
     pod.down()
     restored = tmp_path / "restored"
-    tenure("restore", tmp_path / "backup", "--dir", restored)
+    tenure("restore", tmp_path / "backup", "--dir", restored, "--after-epoch", 0)
     try:
         tenure("up", "--dir", restored, "--detach")
         succeeds(tenure, "read", "--dir", restored, 0, "--epoch", epoch)

@@ -185,7 +185,7 @@ def test_a_restore_leaves_old_history_in_archives(site, tmp_path):
             program.wait(PATIENCE_S)
         shutil.rmtree(machine.dir)
     shutil.rmtree(site.dir)
-    tenure("restore", tmp_path / "full", "--out", site.dir)
+    tenure("restore", tmp_path / "full", "--out", site.dir, "--after-epoch", 0)
     for id in range(3):
         machines.receive(site.dir / f"server-{id}")
     assert max(log.stat().st_blocks * 512 for log in site.logs()) < 4.1 * MIB
@@ -250,7 +250,7 @@ def test_archived_history_is_read_refilled_and_backed_up_after_crashes_in_moves(
 
     site.cli("backup", tmp_path / "next", "--since", tmp_path / "full")
     site.dir = tmp_path / "restored"
-    tenure("restore", tmp_path / "next", "--dir", site.dir)
+    tenure("restore", tmp_path / "next", "--dir", site.dir, "--after-epoch", 0)
     site.cli("up", "--detach")
     site.reads_the_same()
     site.cli("down", "--destroy")

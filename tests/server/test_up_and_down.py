@@ -236,7 +236,7 @@ def test_destroying_a_pod_leaves_what_others_have_put_in_its_folder(pod):
     for program in pod.programs():
         program.release()
     assert "are left" in tenure("down", "--dir", pod.dir, "--destroy").stdout
-    assert {file.suffix for file in pod.dir.iterdir()} == {".backup", ".restores"}
+    assert {file.suffix for file in pod.dir.iterdir()} == {".backup"}
 
 
 def test_a_destroyed_pod_with_stand_ins_and_tls_leaves_no_folder(tmp_path):

@@ -14,31 +14,27 @@ Result<EpochBump> plan_epoch_bump(const server::PodFile& original, WallTime take
                                   Rivals rivals) {
   if (now + kClockError >= taken_at) {
     now = std::max(now, taken_at);
-  } else if (!rivals.clock_is_right) {
+  } else if (rivals.seen == Epoch(0)) {
     return fail(
         "this machine's clock is {} s before the time of the backup. Set it right first. If it is "
         "right, give the highest epoch that storage has seen as --after-epoch",
         (taken_at - now) / 1s);
   }
+  const Duration epoch = original.options.epoch_ms * 1ms;
+  const Epoch highest = std::max(rivals.saved, rivals.seen);
+  const Duration age = now - original.genesis;
+  if (highest > Epoch((kMostAge - kYear) / epoch) || age > kMostAge - kYear) {
+    return fail(
+        "each restore skips a year of epochs, and this one would pass {} years in all. Check "
+        "--after-epoch and this machine's clock",
+        kMostAge / kYear);
+  }
   server::Lineage lineage = original.lineage.value_or(server::Lineage{
       original.id, original.genesis, static_cast<uint32_t>(original.servers.size())});
-  const Duration epoch = original.options.epoch_ms * 1ms;
-  // Counting the age once more puts a later restore ahead of an earlier one that it never heard of.
-  const Duration age = std::clamp(now - lineage.genesis, 0ns, kMostAge);
-
-  lineage.restores = std::clamp<int64_t>(rivals.restores, lineage.restores, INT32_MAX);
-  while (++lineage.restores < kMostAge / kYear) {
-    const Duration without_last_year = age * 2 + kYear * (lineage.restores - 1);
-    if (without_last_year + kYear > kMostAge) break;
-    if (Epoch(without_last_year / epoch) < rivals.epoch) continue;
-    const Duration since_genesis = without_last_year + kYear;
-    return EpochBump{lineage, now - since_genesis, Epoch(since_genesis / epoch)};
-  }
-  return fail(
-      "each restore skips a year of epochs, and this one would pass {} years in all. Check "
-      "--after-epoch; restores that were only drills can be taken out of the .restores files, "
-      "beside the backup and in ~/.local/state/tenure",
-      kMostAge / kYear);
+  ++lineage.restores;
+  const Duration since_genesis =
+      std::max(age, epoch * static_cast<int64_t>(highest.value)) + kYear + kClockError;
+  return EpochBump{lineage, now - since_genesis, Epoch(since_genesis / epoch)};
 }
 
 }  // namespace tenure::backup

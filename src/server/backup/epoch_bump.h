@@ -13,11 +13,10 @@ struct EpochBump {
   Epoch lost_through;  // The restored pod's first epoch is the next, which is about to tick.
 };
 
-// What is known of the pods that a restored one must stay clear of, besides the one in the backup.
+// What a restored pod must stay clear of, besides the epoch that the original's clocks imply.
 struct Rivals {
-  uint32_t restores = 0;        // The most that any of them counts.
-  Epoch epoch;                  // One that some of them has reached.
-  bool clock_is_right = false;  // So if it is before the backup, the original's was ahead.
+  Epoch saved;  // The newest in the backup.
+  Epoch seen;   // The operator's word for the highest that any pod of the lineage has decided.
 };
 
 Result<EpochBump> plan_epoch_bump(const server::PodFile& original, WallTime taken_at, WallTime now,

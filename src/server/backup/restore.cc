@@ -2,33 +2,17 @@
 
 #include "base/clock.h"
 #include "fabric/disk/log_loader.h"
-#include "server/backup/restore_count.h"
 
 namespace tenure::backup {
 namespace {
 
 using consensus::LogId;
 
-Result<EpochBump> plan_for(const Contents& contents, const RestoreCount& count,
-                           const RestoreCount* users, std::optional<Epoch> after) {
-  // Backups of the first format were taken without a count, so its absence says nothing.
-  const bool is_elsewhere =
-      count.origin() == RestoreCount::Origin::kCopy ||
-      (count.origin() == RestoreCount::Origin::kUnknown && contents.map.format >= 2);
-  if (is_elsewhere && !after) {
-    return fail(
-        "{} is not in the folder that this pod was first saved to, where restores are counted. So "
-        "it might "
-        "number its epochs behind those of an earlier restore. Give the highest epoch that storage "
-        "has seen as --after-epoch, or 0 if no storage has followed a restore of this pod",
-        contents.path.string());
-  }
-  Rivals rivals{count.restores(), after.value_or(Epoch(0))};
-  if (users && !after) rivals.restores = std::max(rivals.restores, users->restores());
-  rivals.clock_is_right = rivals.epoch != Epoch(0);
+Result<EpochBump> plan_for(const Contents& contents, Epoch after) {
+  Rivals rivals{.seen = after};
   // If the original's clocks were ever ahead, its log has gone further than any clock shows now.
   for (const Contents::Group& group : contents.groups) {
-    rivals.epoch = std::max(rivals.epoch, group.table.settled());
+    rivals.saved = std::max(rivals.saved, group.table.settled());
   }
   return plan_epoch_bump(contents.pod, contents.taken_at, wall_now(), rivals);
 }
@@ -135,11 +119,8 @@ void move_addresses(pod::PodMap& map, server::PodFile& plan) {
 
 }  // namespace
 
-Result<Restoration> prepare_restore(const Contents& contents, std::optional<Epoch> after) {
-  const auto count = RestoreCount::lock(contents.path, contents.pod);
-  if (!count) return tl::unexpected(count.error());
-  const auto users = RestoreCount::lock_users(contents.path, contents.pod);
-  const Result<EpochBump> epoch_bump = plan_for(contents, **count, users.get(), after);
+Result<Restoration> prepare_restore(const Contents& contents, Epoch after) {
+  const Result<EpochBump> epoch_bump = plan_for(contents, after);
   if (!epoch_bump) return tl::unexpected(epoch_bump.error());
 
   Restoration restoration{contents.pod, {contents.map}, epoch_bump->lost_through};
@@ -156,18 +137,12 @@ Result<Restoration> prepare_restore(const Contents& contents, std::optional<Epoc
   restoration.past.last_record = [&contents, through = epoch_bump->lost_through](const LogId& log) {
     return record_of_loss(log, contents.groups[log.group.value], through);
   };
-  restoration.past.write_logs = [&contents, count = *count, users,
-                                 restores = epoch_bump->lineage.restores](
-                                    const pod::Layout& layout, std::span<const disk::Site> sites) {
+  restoration.past.write_logs = [&contents](const pod::Layout& layout,
+                                            std::span<const disk::Site> sites) {
     LogCopier copier(contents, layout, sites);
-    // Counted after all that is likely to fail or to be broken off, and before it can be started.
-    return read_parts(contents.path, [&](Part& part) { return std::visit(copier, part); })
-        .and_then([&] { return count->set(restores); })
-        .map([&] {
-          // A full home must not stop a restore.
-          if (users) static_cast<void>(users->set(std::max(restores, users->restores())));
-          return copier.synced_logs();
-        });
+    return read_parts(contents.path, [&](Part& part) { return std::visit(copier, part); }).map([&] {
+      return copier.synced_logs();
+    });
   };
   return restoration;
 }

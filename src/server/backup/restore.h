@@ -15,8 +15,8 @@ struct Restoration {
   Epoch lost_through;
 };
 
-// Writing its logs counts the restore beside the backup, and until it is gone other restores from
-// there wait. `after` is an operator's word for the highest epoch that storage has seen.
-Result<Restoration> prepare_restore(const Contents& contents, std::optional<Epoch> after);
+// `after` is an operator's word for the highest epoch that the pod, or any that was restored from
+// it, has decided. Nothing on one machine can show that.
+Result<Restoration> prepare_restore(const Contents& contents, Epoch after);
 
 }  // namespace tenure::backup
