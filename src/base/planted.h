@@ -49,6 +49,7 @@ enum class Bug {
   kBeginAtFailover,        // or one in which that was sent a failover.
   kOldRunWatchesOn,        // A daemon's old run goes on hearing what the new one does.
   kOldRunKeepsTenure,      // Or it can go on changing its shards' candidates.
+  kOldRunChangesSets,      // Or it can do so with an epoch that it has read.
   kForgetRuns,             // A process that restarts takes any run for the newest.
   kAnyRunResumes,          // A run resumes its watch at a process that has not seen it begin.
   kUnsharedWatches,        // Each watch asks the leaders for itself.
