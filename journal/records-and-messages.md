@@ -1,0 +1,126 @@
+# The records and messages of format 3
+
+Failover and liveness are both being redesigned, side by side. This entry fixes what each may assume of the other, and every record and message that either adds, so that
+neither waits for the other. **Only the parts marked *built* exist.** Whoever measures a better design changes this entry first. [docs/formats.md](../docs/formats.md) describes what is built.
+
+## The problem
+
+A failover costs by the shard: each moved shard is chosen, written five times, applied, sent and parsed. That is about 150 ms above the timeout for the last process of 48, and 900 ms with
+5 million shards. Liveness costs by the square of the pod: a fault at 1,000 servers takes 105 MB of gossip. The two meet in a leader, through four counters and no call.
+
+## Rules for both
+
+- Format 3 and the messages may change until the release. There is one protocol in a pod, so no field is optional for the sake of an older program.
+- What formats 1 and 2 stored is read for ever. A case of `ownership::Change` keeps its number and its meaning. A case that is no longer written is still replayed.
+- Liveness is advice. Only a record on a majority of a group's memories decides, so nothing below bears on the first three promises but the records.
+- A record's effect is a function of the table before it and the pod's fixed shape. It reads no map, no clock and no liveness.
+
+## The seam
+
+The two sides share these two values, and no other state. Each side can be tested with the other's value written by hand.
+
+| Value | From, to | Fields |
+|---|---|---|
+| `Eligibility::View` (*built*) | Liveness to the leader of each group | By server, its `Life` and its run. Whether vacancies may be filled. A version that rises when a failover may be due. Whether more verdicts are expected within a round |
+| `Progress` | Each group's leader to liveness | By group, the ballot and the settled epoch |
+
+`Life` keeps its five values, and liveness gives only three of them: alive, doubtful and dead. The log's roster adds the drains. *Alive* means heard from since the newest victim was suspected.
+A **run** is the 32 bits that stand for one life of a server's process and of its storage daemon. A server that nobody has heard of has run 0, and gains nothing.
+
+The failover side owns `src/ownership`, `pod/asking`, the clients, and the half of `pod/leading` that writes records and answers calls. The liveness side owns `pod/liveness`, `pod/delivery`, the
+fabric's pulse thread, and the half that decides who leads. Splitting `pod/leading` into those folders is the first commit of either.
+
+## A group's records
+
+[Candidates in the log](candidates-in-the-log.md) has the roster, the lists, retirements and evictions, which are *built*. These follow them.
+
+| Record | Fields | Takes the place of |
+|---|---|---|
+| `View` | `rule`; `furthest` epoch; `gone`, a bitmap of servers; `weights`, a byte for each server; `last_resort`, a bitmap; `runs`, a list of (server, run); `fills_vacancies`; `pins`, a list of (epoch, index, value) | `Failovers` |
+| `DenseSeal` | `epoch`; the indexes that change, as a bitmap or as gaps, whichever is shorter; their primaries, packed to the bits that the pod's size needs; their tags, absent if all are 0 and otherwise 4 bytes each; which are clients'; `new_runs`; an optional `View` | `Seal` |
+| `Births` | A list of (index, request id, candidates), which may grow the table | `Growth` with `NewLists`, for shards that are created one by one |
+| `Deaths` | A list of (index, epoch of birth) | |
+| `OutOfSync` | `primary`, its run, and `server`, which leaves every set of that primary's that the guards of `SetCandidates` allow | Thousands of `NewSet`s |
+| `HandOver` | A list of (index, token, next primary) | A planned move in a seal, where the old primary has released the shard |
+
+Bitmaps and weights are run-length coded, so a view of one death is some 20 bytes at any size of pod. A shard's epoch of birth is in its row, and every request for a shard carries an epoch or
+a token, so nothing that was sent for a deleted shard touches its successor.
+
+### What a view does
+
+`next_row(row, view, shard)` is the whole of a failover. It reads one row, so no shard depends on another, and a reader can replay one shard without the rest. `rule` names the function. Rule 1 is:
+
+1. A server in `runs` has restarted. Every tenure that it holds is marked **ended** in its row, and the mark stays until the shard moves.
+2. A shard is an **orphan** if its tenure is ended, or its primary is in `gone`, or it has none. The last two count only with `fills_vacancies`. A shard that is withheld is no orphan.
+3. A server is **eligible** for a shard if it is a candidate and has a weight. If no candidate has, those in `last_resort` are. The leader puts a drained server there, and a doubtful one nowhere.
+   A shard uses a last resort only if all its other candidates are gone or last resorts too.
+4. An orphan with no eligible candidate, with two unsettled failovers, or in force at `furthest`, waits.
+5. Otherwise it takes the lowest epoch above the one in force. A value that was decided there at once is put in force if its primary is eligible, and passed over if not.
+6. Otherwise its value is its pin for that epoch. Otherwise it is, with tag 0: for a shard with an operator's list or a set, the first eligible candidate; for another, its own restarted server if that is eligible;
+   then the first eligible of the drawn candidates; and where any server will do, one that a hash of the shard and the epoch picks by weight.
+
+The mark of step 1 replaces the loop that holds a restarted server back while one of its shards must wait, which was the one place where shards depended on each other. Pins are the waiting proposals
+that win an orphan's instance. They are the only part of a view that grows with the load. A weight is the room that a server has below its share, so one that returns empty is refilled: without weights a second fault
+left the fullest server at 1.66 times the mean, and with them at 1.02.
+
+A seal places nothing itself. It has the clients' values and the planned moves, and then its view, if any shard may be an orphan. That view's moves all fall in the seal's epoch, and an orphan that it cannot place has no primary.
+A pod with `failover = "tick"` writes views only in seals, and with no runs.
+
+### The table
+
+It is columns by index: primary (2 bytes), tag (4), the epoch at which the tenure began (4, above a base), flags (1), and the candidate store. Values that are decided at once, refusals and births are few, and stay in maps.
+A checkpoint is a small head and those columns as they lie in RAM, each aligned, so a takeover copies and does not decode. The head has each server's count of shards, from which the weights follow.
+
+**A view is applied lazily.** The leader decides it without looking at a row. A look-up folds the pending views over its row, and a sweep folds them into the columns, a slice in each step.
+
+That is forced by a figure. Drawing three candidates takes 27 ns a shard, or **135 ms for 5 million** (133 to 156 in six runs of `Candidates::allows`, with 48 and 1,000 servers in 6 racks, on a busy machine). The prototype's 12 ms assumed
+columns of candidates. The draw cannot change, since stored pods have placed their data by it. So the last process cannot expand 5 million shards before it answers. Whoever expands at once, which is a
+client's table or a server's slice, draws its columns beforehand, in calm epochs. To store drawn candidates in checkpoints would cost 6 bytes a shard in every one, and history must halve.
+
+## Messages about what is decided
+
+| Message | Fields | Takes the place of |
+|---|---|---|
+| `Follow` | `group`; the position and branch reached, or none; `slice`: all, or one server | `WatchRequest`, `Subscription` and `FailoverCursor`, between processes |
+| `Records` | `group`; the position that they begin at; rows, in pieces, if the follower had none or is too far behind; then decided records as they lie in the log | `Settled`, `Failover`, `Handovers` and `Delivery`, between processes |
+
+Both are in the `.proto` too, for the C++ library, which links `src/ownership` and folds them as a leader does. `Watch` and `Read` keep their answers: the caller's own server follows, and expands.
+
+A position orders seals and failovers alike, and is the same at every leader, so a cursor is one number. A server's **slice** is the rows in which it is a candidate. It gets every view whole, and of other
+records the entries in its slice, with the whole row when a shard enters it. A shard that any server may hold is in no slice until it is given. For those, whoever holds the whole table sends each
+heir the rows that it gains, since 1,000 servers cannot each keep a column of 5 million primaries. A calm epoch is then one empty seal for each group, and a fan-out cache sends those as one bitmap.
+
+`Serve`, the storage daemon's stream, is its server's slice, expanded. It needs no message between processes beyond these and the two records above.
+
+## Messages about who lives
+
+| Message | Where | Fields | Takes the place of |
+|---|---|---|---|
+| `Pulse` | A slot of 64 bytes on a board | Checksum; server; machine; run; count; how long ago the main loop stepped; the daemon's state; the version of its `Beat` | A `Beat` every 10 ms |
+| `Beat` | The rest of the slot. Written on a change, and at each epoch | Claims and `Progress` for the cell's groups; mail written; the map's version; the program's version | Itself, less fitness, holdups and proposers |
+| `Row` | 16 bytes for a cell | Its judge (2); a number that only rises (4); the pod's time, in ms, by which all whom it calls alive had pulsed (4); two bits for each member: alive, suspect, silent or exited (2); a digest of its `Detail` (4) | A `Report` for each server |
+| `Detail` | With a row that has changed, if there is room, and on request | Each member's run, machine and daemon's state; each group's ballot | `Sign` and `Route` |
+| `Round` | A datagram between cells' leaders | The sender's cell; the map's version; the rows, in pieces that each stand alone; details; the epoch through which each cell's groups have settled; whether it is a reply | `Signal` with news, and `CallForHelp` |
+| `Probe` | A datagram | A nonce, and in a reply the sender's `Pulse` | `Signal` with a probe or a reply |
+
+- **A pulse stands alone,** on whichever memory it is read, and the highest count of a run wins. So where pulses go is a matter of speed and not of format. The first thing to try: each goes to the next two of the cell's memories
+  that answer, in turn. Then every memory has a recent one, any majority shows a rescuer who lives, and nobody chooses boards.
+- **The row with the higher number wins.** A judge writes one above the highest that it has seen. A member that reads a row which buries it pulses on, and its judge's next row undoes that.
+  If nobody can read a cell's board, whoever is first in rank for it writes the row from probes alone.
+- **A row vouches for its survivors** by its time. A server is *alive* for a failover if that time is after the newest victim was suspected, so nobody has to issue a new sign of life.
+- **An exit goes out at once,** in a round of its own. Otherwise rounds are 5 ms apart while any row changes, and an epoch apart in calm. Followers read the rows from the board, where their leader puts them.
+- **Leading needs no message.** A group is overdue when its leader's pulse is old, its loop is stuck, or its settled epoch lags. Each process campaigns when that has lasted for its rank's time.
+- **Delivery** keeps `Query`, `Response`, `Forwarded` for mail, `Referral` with only its query, and `RelayedOp` for the map's log and for moves. `Proposer` goes, for one fixed wait.
+
+## What was considered, and left
+
+| Option | Why not |
+|---|---|
+| A shard's primary as a function of the present view alone | Shards would go back the moment that a server returns, to a copy that is behind |
+| One view for the whole pod, in a log of its own | Every failover would wait for that log's takeover, and stop with one cell's memories. It saves under 3 ms at 48 servers |
+| Placing by load, as today | Each move depends on all the others, so no reader could replay one shard. Weights give 1.02 of the mean where that gives 1.00 |
+| An agreed membership | It needs a majority of processes, or one log that all depend on |
+| Threads for the work on shards | After views they gain nothing, and the simulator needs one thread |
+| Writing the structs now, unused | The compiler would check nothing of them that this page does not |
+
+The figures for weights, the pod-wide log and threads are from prototypes on 8 busy cores, outside the product. Only the draw was measured on the product's code.
