@@ -14,8 +14,7 @@
 //
 // A struct that is stored, and that is the last thing in its bytes, may gain fields at its end. It
 // says how many it had at first, as kFirstFields, and bytes that end after those, or after any
-// later field, are still read. If it also says how many it had in the first format of records, as
-// kFormat1Fields, later ones are left off its end while they are zero or empty.
+// later field, are still read.
 //
 // Decoding allocates only in proportion to the bytes that it is given. An enum may decode to a
 // value that has no name.
@@ -272,18 +271,6 @@ requires requires(T value) { value.fields(); } &&(!Message<T>)struct Codec<T> {
   }
   static void put(auto& out, const T& value) {
     std::apply([&](const auto&... field) { (tenure::put(out, field), ...); }, value.fields());
-  }
-  static void put(Bytes& out, const T& value) requires(T::kFormat1Fields > 0) {
-    size_t number = 0;
-    size_t end = 0;
-    const auto put_field = [&](const auto& field) {
-      const size_t start = out.size();
-      tenure::put(out, field);
-      const bool is_blank = out.size() == start + 1 && out.back() == 0;
-      if (number++ < T::kFormat1Fields || !is_blank) end = out.size();
-    };
-    std::apply([&](const auto&... field) { (put_field(field), ...); }, value.fields());
-    out.resize(end);
   }
   static void get(Reader& in, T& value) {
     size_t number = 0;

@@ -162,7 +162,7 @@ class Backup {
     auto map = decode<pod::PodMap>(is_newest ? newest->map() : pod->map());
     if (!map) return fail("the pod's map is unreadable; use the release that the pod runs");
     map_may_be_old = !is_newest && !is_known_to_all(map->version);
-    const bool has_archives = map->format >= 2 && has_archived();
+    const bool has_archives = has_archived();
     return backup::Closing{*std::move(map), WallTime(pod->now_unix_ns() * 1ns), has_archives};
   }
 

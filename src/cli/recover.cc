@@ -4,13 +4,11 @@
 #include <thread>
 
 #include "base/recovery_words.h"
-#include "cli/remote/key_survey.h"
 #include "cli/remote/known_map.h"
 #include "cli/remote/output.h"
 #include "cli/remote/text.h"
 #include "cli/vouch.h"
 #include "pod/calls.h"
-#include "pod/pod_map.h"
 
 namespace tenure::cli::recover_command {
 namespace {
@@ -177,28 +175,9 @@ Exit offer_vouch(const Recoveries& recoveries, const std::vector<uint32_t>& heir
                               name_all("group", groups), ranges(heirs)));
 }
 
-// Any process may come to lead a group, and one of 0.2.0 reads only the group's present cell.
-Result<> check_releases(const v1::StatusResponse& pod, const Flags& flags, Target target) {
-  if (flags.without_unreadable) return {};
-  const auto described = target.client.describe();
-  if (!described) return fail("{}", described.error().error_message());
-  const auto map = decode<pod::PodMap>(described->map());
-  if (!map || map->format >= 2 || map->version == 0 || map->cells() == 1) return {};
-  const std::string old = find_old_release(*described, pod, target.client.options());
-  if (old.empty()) return {};
-  return fail(
-      "nothing has changed: {}, and reads no cell that a group has left. First install this "
-      "release there, or stop the process. Or give up what such cells hold, with "
-      "--without-unreadable",
-      old);
-}
-
 Exit recover(const std::vector<uint32_t>& groups, const Flags& flags, Target target) {
   const auto pod = target.client.status();
   if (!pod) return complain(pod.error());
-  if (const auto able = check_releases(*pod, flags, target); !able) {
-    return complain(Exit::kFailed, able.error());
-  }
   v1::RecoverRequest request = draft_request(flags);
   request.set_known_map(known_map(pod->pod_id()));
   Recoveries recoveries;

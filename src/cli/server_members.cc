@@ -59,8 +59,6 @@ Result<> check_settings_of_all(Changing& changing, const server::Config& like,
 
 // Old keys would let in again whoever has been shut out since.
 Result<> check_keys(const v1::DescribeResponse& pod, const server::Config& like) {
-  // A server of 0.2.0 does not say, so its files must be taken on trust.
-  if (pod.keys_digest().empty()) return {};
   const bool trusts_clients = like.pod.options.tls && !like.server.tls_client_ca.empty();
   const auto authorities =
       trusts_clients ? server::read_file(like.server.tls_client_ca) : Result<std::string>();
@@ -132,63 +130,6 @@ Result<std::optional<Authority>> prepare(Changing& changing, const Folders& fold
   if (!same) return tl::unexpected(same.error());
   changing.bad_input = false;
   return authority;
-}
-
-// Where a process of 0.2.0 is up, in words. Empty if none is.
-Result<std::string> locate_old_release(Changing& changing) {
-  const auto pod = changing.target.client.describe();
-  if (!pod) return fail("{}", pod.error().error_message());
-  if (decode<pod::PodMap>(pod->map()).value_or(pod::PodMap()).format >= 2) return "";
-  return changing.status().map([&](const Status& status) {
-    return find_old_release(*pod, status, changing.target.client.options());
-  });
-}
-
-// Any process may take the call, and one of 0.2.0 would decide a replacement with no regard to
-// sets.
-Result<v1::ChangeResponse> decide_replacement(Changing& changing,
-                                              const v1::ChangeRequest& request) {
-  const auto old = locate_old_release(changing);
-  if (!old) return tl::unexpected(old.error());
-  if (old->empty()) return changing.decide(request);
-  return fail(
-      "refused, and nothing has changed: {}, and guards no replacement. First install this "
-      "release there, or stop the process",
-      *old);
-}
-
-Result<bool> has_sets(client::Client& client, uint32_t shards) {
-  constexpr uint32_t kShardsInRequest = 1 << 16;
-  for (uint32_t shard = 0; shard < shards;) {
-    v1::GetCandidatesRequest request;
-    const uint32_t end = std::min(shard + kShardsInRequest, shards);
-    while (shard < end) request.add_shards(shard++);
-    const auto lists = client.candidates(request);
-    if (!lists) return fail("{}", lists.error().error_message());
-    const auto is_set = [](const auto& list) { return list.version() > 0; };
-    if (std::ranges::any_of(lists->candidates(), is_set)) return true;
-  }
-  return false;
-}
-
-// A leader of 0.2.0 takes a dead server for a copy, and lets a set shrink to those who leave. Its
-// reconciler does not ask again. A removal that has begun is only awaited.
-Result<> check_removal_is_guarded(Changing& changing, const Status& status, const Ids& ids) {
-  const auto has_begun = [&](uint32_t id) {
-    if (std::cmp_greater_equal(id, status.servers_size())) return false;
-    const v1::Standing standing = status.servers(id).standing();
-    return standing == v1::STANDING_LEAVING || standing == v1::STANDING_REMOVED;
-  };
-  if (std::ranges::all_of(ids, has_begun)) return {};
-  return locate_old_release(changing).and_then([&](const std::string& old) -> Result<> {
-    if (old.empty()) return {};
-    const auto is_at_risk = has_sets(changing.target.client, status.shards());
-    if (is_at_risk && !*is_at_risk) return {};
-    return fail(
-        "refused, and nothing has changed: {}, and may let a removal take a shard's last copy in "
-        "sync. First install this release there, or stop the process",
-        old);
-  });
 }
 
 Result<LocalPod> open_local_pod(Changing& changing) {
@@ -279,7 +220,7 @@ Result<std::string> replace_locally(Changing& changing, const Replacement& wante
   const uint32_t id = wanted.id;
   auto pod = open_local_pod(changing);
   if (!pod) return tl::unexpected(pod.error());
-  const auto map = decide_replacement(changing, request).and_then(map_in);
+  const auto map = changing.decide(request).and_then(map_in);
   if (!map) return tl::unexpected(map.error());
   const bool serving = map->standing_of(ServerId(id)) == pod::Standing::kServing;
 
@@ -298,7 +239,7 @@ Result<std::string> replace_locally(Changing& changing, const Replacement& wante
   // During the drain a group may have lost a memory, or a set have gained the server. So the pod is
   // asked again.
   return (serving ? drain(changing, {id}) : "")
-      .and_then([&](const auto&) { return decide_replacement(changing, request); })
+      .and_then([&](const auto&) { return changing.decide(request); })
       .map_error([&](const std::string& error) {
         return serving ? fmt::format(
                              "{}. It may be drained by now: `tenure server undrain {}` "
@@ -353,21 +294,11 @@ Result<std::string> remove(Changing& changing, const Ids& ids, bool force) {
   }
   const auto before = changing.status();
   if (!before) return tl::unexpected(before.error());
-  const auto after = check_removal_is_guarded(changing, *before, ids)
-                         .and_then([&] { return changing.decide(request); })
-                         .and_then([&](const auto& decided) {
-                           return changing.await_rest(decided.map_version());
-                         });
+  const auto after = changing.decide(request).and_then(
+      [&](const auto& decided) { return changing.await_rest(decided.map_version()); });
   if (!after) return tl::unexpected(after.error());
   for (const uint32_t id : ids) {
     if (after->servers(id).standing() == v1::STANDING_REMOVED) continue;
-    if (after->servers(id).standing() == v1::STANDING_DRAINED) {
-      return fail(
-          "server {} stays, and is drained: its removal was called off. Until `tenure upgrade` the "
-          "pod does that itself if a primary has no other copy in sync. Repeat this once it has "
-          "one",
-          id);
-    }
     return fail("server {} stays: somebody has undrained it, which calls its removal off", id);
   }
 
@@ -394,11 +325,8 @@ Result<std::string> replace(Changing& changing, const Replacement& wanted, const
   }
   const auto authority = prepare(changing, folders, wanted.id);
   if (!authority) return tl::unexpected(authority.error());
-  return decide_replacement(changing, request)
-      .and_then(map_in)
-      .and_then([&](const pod::PodMap& map) {
-        return write_folders(map, {wanted.id}, folders, *authority);
-      });
+  return changing.decide(request).and_then(map_in).and_then(
+      [&](const pod::PodMap& map) { return write_folders(map, {wanted.id}, folders, *authority); });
 }
 
 }  // namespace tenure::cli

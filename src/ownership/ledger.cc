@@ -91,7 +91,7 @@ bool Ledger::apply(ByteView change) {
 }
 
 Bytes Ledger::snapshot() const {
-  Bytes state = table_.snapshot(in_first_format());
+  Bytes state = table_.snapshot();
   effort_ += state.size() / kBytesPerValue;
   return state;
 }

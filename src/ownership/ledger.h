@@ -14,10 +14,9 @@ inline constexpr size_t kBytesPerValue = 8;  // In the log, roughly.
 // tables of a few earlier segments, so that a late request costs no more than a timely one.
 class Ledger : public consensus::Machine {
  public:
-  // `horizon` gives the last epoch that anyone can have decided anything for, and `format` the
-  // newest format of records that may be written. Without it, any may.
-  Ledger(uint32_t shards, std::function<Epoch()> horizon, std::function<uint32_t()> format = {})
-      : table_(shards), horizon_(std::move(horizon)), format_(std::move(format)) {}
+  // `horizon` gives the last epoch that anyone can have decided anything for.
+  Ledger(uint32_t shards, std::function<Epoch()> horizon)
+      : table_(shards), horizon_(std::move(horizon)) {}
 
   const Table& table() const { return table_; }
   // A table that knows this epoch, if one is at hand. Valid until the ledger changes.
@@ -42,15 +41,11 @@ class Ledger : public consensus::Machine {
   bool apply(ByteView change) override;
   void apply_after_hole(ByteView change) override { table_.apply_after_hole(change); }
   uint64_t mark() const override { return table_.settled().value; }
-  bool mark_is_written_off() const override {
-    return !in_first_format() && table_.last_loss() && !table_.is_decision();
-  }
+  bool mark_is_written_off() const override { return table_.last_loss() && !table_.is_decision(); }
   Bytes snapshot() const override;
   void write_off() override;
 
  private:
-  bool in_first_format() const { return format_ && format_() < 2; }
-
   struct Recall {
     uint64_t segment;  // Known by its first checksum.
     Table table;
@@ -65,7 +60,6 @@ class Ledger : public consensus::Machine {
   Refusals bequest_;
   mutable uint64_t effort_ = 0;
   std::function<Epoch()> horizon_;
-  std::function<uint32_t()> format_;
 };
 
 }  // namespace tenure::ownership

@@ -345,7 +345,7 @@ void Table::write_off(Epoch through) {
   forget_settled_refusals();
 }
 
-Bytes Table::snapshot(bool in_first_format) const {
+Bytes Table::snapshot() const {
   TENURE_CHECK(tenures_began_.size() == values_.size() && untagged_.size() == values_.size());
   Snapshot snapshot{settled_, is_decision_, values_, {}, last_loss_};
   for (const auto& [epoch, values] : early_) {
@@ -363,7 +363,7 @@ Bytes Table::snapshot(bool in_first_format) const {
     if (untagged_[index]) snapshot.untagged.push_back(index);
   }
   if (!planted(Bug::kForgetSets)) snapshot.sets = sets_;
-  if (!in_first_format) snapshot.set_since_loss = set_since_loss_;
+  snapshot.set_since_loss = set_since_loss_;
   snapshot.map_version = map_version_;
   snapshot.map_extract = map_extract_;
   snapshot.refusals = refusals();

@@ -24,7 +24,6 @@ struct ServerIncarnation {
 // Settles every epoch up to this one. Those before it are unchanged, but for values decided early.
 struct Seal {
   static constexpr size_t kFirstFields = 2;
-  static constexpr size_t kFormat1Fields = 4;
 
   Epoch epoch;
   std::vector<Assignment> changes;
@@ -86,7 +85,7 @@ struct Refusals {
   TENURE_FIELDS(proposals)
 };
 
-// What one record of a group's log says. The last two are of format 2.
+// What one record of a group's log says.
 using Change = std::variant<Seal, std::vector<Early>, Growth, Failovers, std::vector<NewSet>,
                             MapVersion, Refusals>;
 
@@ -107,7 +106,6 @@ struct Loss {
 // What a checkpoint holds.
 struct Snapshot {
   static constexpr size_t kFirstFields = 5;
-  static constexpr size_t kFormat1Fields = 9;
 
   Epoch settled;
   bool is_decision = false;
@@ -238,8 +236,7 @@ class Table {
   void write_off(Epoch through);
   const std::optional<Loss>& last_loss() const { return last_loss_; }
 
-  // Format 1 cannot say that a set is no longer in doubt.
-  Bytes snapshot(bool in_first_format = false) const;
+  Bytes snapshot() const;
   // No bytes stand for the state before the first seal.
   bool restore(ByteView bytes);
   bool restore(Snapshot snapshot);

@@ -326,15 +326,13 @@ struct GroupStatus {
   std::vector<ServerId> copies_from;
   // `stranded` has another copy, whose server is doubtful. It will soon be heard or found dead.
   bool awaits_news_of_copy = false;
-  // The servers of a primary's list that is held, because all of them are leaving.
-  std::vector<ServerId> held_list;
   bool has_lost_history = false;  // Some member goes without what it has looked for in vain.
   TENURE_FIELDS(id, leader, ballot, memories, voting, whole, filled, settled_epoch, settle_time,
                 trouble, needs_recovery, map_version, needs_old_members, sealed, log_ahead,
                 awaiting_vouch, resumed_on_trust, shards_failed_over, stranded, holdings,
                 shards_without_primary, shown_settled, outranked, shrunk, led, highest_listed,
                 log_behind, withheld, drained_named_ahead, needs_former_cells, leaders_time,
-                ticks_time, copies_from, awaits_news_of_copy, held_list, has_lost_history)
+                ticks_time, copies_from, awaits_news_of_copy, has_lost_history)
 };
 
 struct ServerStatus {
@@ -496,12 +494,7 @@ struct Reshard {
   std::vector<ownership::Choice> candidates;
 };
 
-// Lets records be written in the newest format, if every server runs a release with the same one.
-struct Upgrade {
-  std::vector<ServerId> unlike;  // Those that do not, or are down. The process fills this in.
-};
-
-using Change = std::variant<Drain, Add, Remove, Replace, Reshard, Upgrade>;
+using Change = std::variant<Drain, Add, Remove, Replace, Reshard>;
 
 struct ChangeCall {
   struct Arrival {

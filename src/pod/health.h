@@ -48,9 +48,8 @@ struct Sign {
   Fitness fitness{};
   bool leads = false;  // Its cell.
   DaemonSign daemon;
-  uint32_t newest_format = 0;  // Of records, that it can read.
   friend bool operator==(const Sign&, const Sign&) = default;
-  TENURE_FIELDS(stamp, incarnation, fitness, leads, daemon, newest_format)
+  TENURE_FIELDS(stamp, incarnation, fitness, leads, daemon)
 };
 
 // What has become of a process since a sign of life. The last three are verdicts of death.

@@ -86,10 +86,7 @@ void Node::Parts::take(ServerId from, const Signal& signal) {
 void Node::Parts::take(const Report& report, Instant not_before) {
   if (report.server.value >= layout.servers()) return;
   const uint32_t before = membership.incarnation_of(report.server);
-  const WallTime last_sign = membership.report_of(report.server).sign.stamp;
   membership.take(report, not_before);
-  if (report.sign.incarnation != 0 && report.sign.stamp > last_sign)
-    map_cache.stop_if_too_old(report);
   const bool has_restarted = before != 0 && membership.incarnation_of(report.server) != before;
   if (has_restarted) prober.forgive(report.server);
 }

@@ -36,13 +36,13 @@ struct MapStamps {
   WallTime changed_at;               // By an operator, the last time.
   std::vector<uint64_t> changed_in;  // Versions of the map.
   friend bool operator==(const MapStamps&, const MapStamps&) = default;
+  TENURE_FIELDS(pod, changed_at, changed_in)
 
   bool empty() const { return changed_in.empty(); }
 };
 
 struct PodMap {
   static constexpr size_t kFirstFields = 6;
-  static constexpr size_t kFormat1Fields = 7;
 
   struct Server {
     RackId rack;
@@ -82,7 +82,7 @@ struct PodMap {
   std::vector<Group> groups;
   std::vector<ServerId> map_replicas;  // The memories that the map's own log may use.
   ownership::Choices candidates;
-  uint32_t format = 1;  // Of records: the newest that may be written. It never falls.
+  uint32_t format = 1;  // That of the release which decided this map.
   MapStamps stamps;
   std::vector<Swap> swaps;
   std::vector<Successor> successors;
@@ -97,8 +97,6 @@ struct PodMap {
   bool may_belong_to(PodId pod) const { return stamps.empty() || stamps.pod == pod; }
   Standing standing_of(ServerId server) const { return servers[server.value].standing; }
   bool stays(ServerId server) const { return standing_of(server) < Standing::kLeaving; }
-  // Whether the next map may have removed a server. Format 1 cannot tell the last step from others.
-  bool may_remove() const { return removal_ends || format < 2; }
   bool awaits_swap(ServerId server) const;
   uint64_t generation_of(ServerId server) const;
   void set_generation(ServerId server, uint64_t generation);
@@ -111,13 +109,6 @@ struct PodMap {
   }
   uint32_t cells() const;
 
-  // The fields of format 1, by which a process of any release can tell that it is too old.
-  PodMap stub() const {
-    return {version, shards, servers, groups, map_replicas, candidates, format};
-  }
-  // Of a map that the log has decided.
-  bool is_stub() const { return format >= 2 && stamps.empty(); }
-
   // Whether these servers would be spread more evenly over cells with `to` in the place of `from`.
   bool spreads_better(std::span<const ServerId> ids, ServerId from, ServerId to) const;
   // Adds map replicas until there are enough that stay, in as many cells and racks as can be.
@@ -125,20 +116,3 @@ struct PodMap {
 };
 
 }  // namespace tenure::pod
-
-// Stamps that are empty take no bytes, so that a map of format 1 stays one.
-template <>
-struct tenure::Codec<tenure::pod::MapStamps> {
-  static void put(Bytes& out, const pod::MapStamps& stamps) {
-    if (stamps.empty()) return;
-    tenure::put(out, stamps.pod);
-    tenure::put(out, stamps.changed_at);
-    tenure::put(out, stamps.changed_in);
-  }
-  static void get(Reader& in, pod::MapStamps& stamps) {
-    tenure::get(in, stamps.pod);
-    tenure::get(in, stamps.changed_at);
-    tenure::get(in, stamps.changed_in);
-    if (stamps.empty()) in.fail();
-  }
-};

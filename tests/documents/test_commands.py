@@ -80,11 +80,3 @@ def test_the_python_example_runs(pod, tmp_path):
                     return table.owner(7)
 
             eventually(owner_now, "the table is current")
-
-
-def test_the_next_release_can_still_be_made_of_these_sources(tmp_path):
-    """`make test-upgrade` patches them, and is run too seldom to notice that they have changed."""
-    shutil.copytree(ROOT / "src", tmp_path / "src")
-    subprocess.run(
-        [sys.executable, ROOT / "tests/upgrade/next-release.py"], cwd=tmp_path, check=True
-    )

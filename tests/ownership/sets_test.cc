@@ -155,10 +155,15 @@ TEST_F(Sets, AfterALossAShardThatAClientHasGivenAPrimaryFailsOverAgain) {
 TEST_F(Sets, ACheckpointOfTheFirstFormatKeepsEverySetInDoubt) {
   table.write_off(Epoch(5));
   seal();
-  EXPECT_EQ(table.snapshot(), table.snapshot(true));
   set(list_of({0, 1}));
-  EXPECT_TRUE(table.snapshot(true).ends_with(encode(decode<Snapshot>(table.snapshot())->sets)));
-  ASSERT_TRUE(table.restore(table.snapshot(true)));
+  const Snapshot snapshot = decode<Snapshot>(table.snapshot()).value();
+  Bytes first_nine_fields;
+  std::apply(
+      [&, number = 0](const auto&... field) mutable {
+        ((number++ < 9 ? put(first_nine_fields, field) : void()), ...);
+      },
+      snapshot.fields());
+  ASSERT_TRUE(table.restore(first_nine_fields));
   EXPECT_TRUE(table.is_in_doubt(0));
 }
 
@@ -217,20 +222,6 @@ TEST_F(Group, ARefusedProposalWinsNeitherInASealNorInAFailover) {
   seal(proposals);
   EXPECT_EQ(table.values()[0], proposals[1].value);
   EXPECT_EQ(table.refusal_count(), 0);
-}
-
-TEST_F(Group, ACheckpointIsOfFormat1UntilARecordOfFormat2HasBeenWritten) {
-  const Bytes first = table.snapshot();
-  const auto old = decode<Snapshot>(first).value();
-  Bytes expected;
-  std::apply(
-      [&, number = 0](const auto&... field) mutable {
-        ((number++ < 9 ? put(expected, field) : void()), ...);
-      },
-      old.fields());
-  EXPECT_EQ(first, expected);
-  apply(MapVersion{4});
-  EXPECT_EQ(table.map_version(), 4);
 }
 
 TEST(OldFormats, ReadAsTheyDid) {

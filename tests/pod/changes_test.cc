@@ -19,6 +19,7 @@ class ChangesTest : public testing::Test {
     for (GroupId id; id.value < layout.groups(); ++id) {
       GroupStatus& group = status.groups.emplace_back(GroupStatus{id});
       group.memories = group.filled = layout.first_memories(id);
+      group.led = true;
     }
   }
 
@@ -79,7 +80,6 @@ TEST_F(ChangesTest, NoNewcomerGetsAnIdThatASetStillHas) {
 }
 
 TEST_F(ChangesTest, AMapThatLetsSetsRelyOnLeaversRemovesNobody) {
-  begin(Upgrade{});
   begin(Remove{{first}});
   move_off(first);
   const auto carry_on_once = [&] {
@@ -89,17 +89,17 @@ TEST_F(ChangesTest, AMapThatLetsSetsRelyOnLeaversRemovesNobody) {
     layout = layout.with(map).value();
   };
   carry_on_once();
-  EXPECT_TRUE(layout.map().may_remove());
+  EXPECT_TRUE(layout.map().removal_ends);
   far_group().stranded = 7;
   carry_on_once();
-  EXPECT_FALSE(layout.map().may_remove());
+  EXPECT_FALSE(layout.map().removal_ends);
   far_group().stranded.reset();
   carry_on_once();
-  EXPECT_TRUE(layout.map().may_remove());
+  EXPECT_TRUE(layout.map().removal_ends);
   EXPECT_FALSE(layout.is_removed(first));
   carry_on_once();
   EXPECT_TRUE(layout.is_removed(first));
-  EXPECT_FALSE(layout.map().may_remove());
+  EXPECT_FALSE(layout.map().removal_ends);
 }
 
 TEST_F(ChangesTest, AServerIsRemovedOnlyOnceNoLogCanNeedItsMemory) {
@@ -120,7 +120,7 @@ TEST_F(ChangesTest, AServerIsRemovedOnlyOnceNoLogCanNeedItsMemory) {
 TEST_F(ChangesTest, ARemovalMustLeaveEnoughWorkingMemories) {
   status.servers[1].disk_failing = true;
   EXPECT_THAT(refusal_of(Remove{{first}}), HasSubstr("would be left with 4 working memories"));
-  status.groups[0].filled.clear();
+  status.groups[0].led = false;
   EXPECT_THAT(refusal_of(Remove{{first}}), HasSubstr("group 0 has no working majority"));
 }
 
@@ -153,7 +153,7 @@ TEST_F(ChangesTest, TheLastStepOfARemovalAsksEveryGroupForLastCopies) {
 }
 
 TEST_F(ChangesTest, AnUnheardGroupMayHaveALastCopy) {
-  far_group().filled.clear();
+  far_group().led = false;
   EXPECT_THAT(refusal_of(Remove{{first}}), HasSubstr("cannot say whether a shard would lose"));
   EXPECT_THAT(refusal_of(Replace{first}), HasSubstr("cannot say whether a shard would lose"));
   EXPECT_EQ(refusal_of(Replace{.server = first, .force = true}), "");
@@ -162,7 +162,6 @@ TEST_F(ChangesTest, AnUnheardGroupMayHaveALastCopy) {
 TEST_F(ChangesTest, ReplacementsThatAwaitTheirSwapsLeaveEveryLogAMajority) {
   const auto cell = layout.servers_in(layout.cell_of(first));
   const std::vector<ServerId> mates(cell.begin(), cell.end());
-  begin(Upgrade{});
   begin(Replace{mates[0]});
   begin(Replace{mates[5]});
   EXPECT_EQ(refusal_of(Replace{mates[0]}), "") << "a repeat";
@@ -189,7 +188,6 @@ TEST_F(ChangesTest, NoGroupIsSentWhereSwapsCouldTakeItsMajority) {
   };
   const auto here = servers_in(CellId(0));
   const auto there = servers_in(CellId(1));
-  begin(Upgrade{});
   for (const ServerId id : {here[0], there[0], there[1]}) begin(Replace{id});
   const Remove remove{{here[4], here[5]}};
   EXPECT_THAT(refusal_of(remove), HasSubstr("tenure server undrain"));
@@ -199,7 +197,6 @@ TEST_F(ChangesTest, NoGroupIsSentWhereSwapsCouldTakeItsMajority) {
 }
 
 TEST_F(ChangesTest, NewcomersGetNoGroupWhileMostOfThemAwaitTheirSwaps) {
-  begin(Upgrade{});
   Add add;
   for (int i = 0; i < 12; ++i) add.newcomers.push_back({RackId(i % 6), std::to_string(i)});
   begin(add);
@@ -309,7 +306,6 @@ TEST_F(ChangesTest, NoServerIsRemovedWhileAGroupCopiesFromItsFormerCells) {
 }
 
 TEST_F(ChangesTest, NoRunningServerIsReplacedWhileAGroupCopiesFromIt) {
-  begin(Upgrade{});
   ASSERT_EQ(refusal_of(Replace{first}), "");
   far_group().copies_from = {first};
   EXPECT_THAT(refusal_of(Replace{first}), HasSubstr("have yet to copy"));
@@ -340,7 +336,6 @@ TEST_F(ChangesTest, OrThatWasTheOnlyMemberWithAllHistory) {
 }
 
 TEST_F(ChangesTest, TheEndOfASwapBringsBackNoMapReplicaThatWasLost) {
-  begin(Upgrade{});
   begin(Replace{first});
   PodMap map = layout.map();
   const ServerId lost = map.map_replicas.back();
@@ -349,56 +344,9 @@ TEST_F(ChangesTest, TheEndOfASwapBringsBackNoMapReplicaThatWasLost) {
   EXPECT_THAT(map.map_replicas, testing::Not(testing::Contains(lost)));
 }
 
-class ChangesInFormat1 : public ChangesTest {
- protected:
-  ChangesInFormat1() {
-    Shape shape = layout.shape();
-    shape.format = 1;
-    layout = Layout::make(shape).value();
-    for (GroupStatus& group : status.groups) group.led = true;
-  }
-};
-
-TEST_F(ChangesInFormat1, NoRunningServerIsRemovedWhileAGroupCopiesFromIt) {
-  ASSERT_EQ(refusal_of(Remove{{first}}), "");
-  far_group().copies_from = {first};
-  EXPECT_THAT(refusal_of(Remove{{first}}), HasSubstr("have yet to copy"));
-  status.servers[first.value].memory_up = false;
-  EXPECT_EQ(refusal_of(Remove{{first}}), "");
-}
-
-TEST_F(ChangesInFormat1, NorOneOfTheFewMembersThatHaveAllHistory) {
-  const ServerId survivor = far_group().memories[0];
-  far_group().filled = {survivor};
-  EXPECT_THAT(refusal_of(Remove{{survivor}}), HasSubstr("have yet to copy"));
-  begin(Upgrade{});
-  EXPECT_EQ(refusal_of(Remove{{survivor}}), "");
-}
-
-TEST_F(ChangesInFormat1, OnlyAServerThatIsGoneIsReplaced) {
-  for (bool* is_up : {&status.servers[0].process_up, &status.servers[0].memory_up}) {
-    for (const bool force : {false, true}) {
-      EXPECT_THAT(refusal_of(Replace{.server = first, .force = force}), HasSubstr("still runs"));
-    }
-    *is_up = false;
-  }
-  EXPECT_EQ(refusal_of(Replace{first}), "");
-  begin(Upgrade{});
-  EXPECT_EQ(refusal_of(Replace{far_group().memories[0]}), "");
-}
-
-TEST_F(ChangesInFormat1, NoServerIsReplacedWhileALeaderCannotListItsSets) {
-  status.servers[first.value] = {first};
-  far_group().led = false;
-  for (const bool force : {false, true}) {
-    EXPECT_THAT(refusal_of(Replace{.server = first, .force = force}), HasSubstr("release 0.2.0"));
-  }
-}
-
 TEST_F(ChangesTest, AServerThatIsDownCountsAmongTheAwaitedAndStaysReplaceable) {
   const auto mates = std::vector(layout.servers_in(layout.cell_of(first)).begin(),
                                  layout.servers_in(layout.cell_of(first)).end());
-  begin(Upgrade{});
   begin(Replace{mates[0]});
   begin(Replace{mates[1]});
   status.servers[mates[2].value].memory_up = false;
@@ -425,7 +373,6 @@ TEST_F(ChangesTest, AMemoryThatVotesIsNotTakenForDead) {
 }
 
 TEST_F(ChangesTest, NoServerBecomesAMapReplicaWhileItsSwapIsAwaited) {
-  begin(Upgrade{});
   PodMap map = layout.map();
   const auto is_replica = [&](ServerId id) { return std::ranges::count(map.map_replicas, id) > 0; };
   // All that are left are of one cell.
@@ -470,7 +417,6 @@ TEST_F(ChangesTest, AnAdditionThatFillsThePodCanBeRepeated) {
 
 TEST_F(ChangesTest, StampsTellWhatHasChangedAndWhoseMapItIs) {
   PodMap map = layout.map();
-  map.format = 2;
   stamp_change(map, layout.shape().pod, Drain{{first}}, WallTime(1s));
   ++map.version;
   EXPECT_EQ(decode<PodMap>(encode(map)), map);
@@ -484,14 +430,24 @@ TEST_F(ChangesTest, StampsTellWhatHasChangedAndWhoseMapItIs) {
   EXPECT_FALSE(layout.with(map));
 }
 
-TEST_F(ChangesTest, AMapOfTheFirstFormatHasNoStampsSoEveryChangeOvertakes) {
+TEST_F(ChangesTest, AStoredMapWithoutStampsIsOvertakenByEveryChange) {
   PodMap map = layout.map();
   map.format = 1;
-  stamp_change(map, layout.shape().pod, Drain{{first}}, WallTime(1s));
-  ++map.version;
-  EXPECT_EQ(encode(map).back(), 1) << "it ends with its format";
+  map.version = 1;
   EXPECT_TRUE(is_overtaken(map, Drain{{ServerId(1)}}, 0));
   EXPECT_FALSE(is_overtaken(map, Drain{{ServerId(1)}}, 1));
+}
+
+TEST_F(ChangesTest, ARemovalThatBeganInFormat1WaitsWhileAGroupCopiesFromTheServer) {
+  PodMap map = layout.map();
+  map.format = 1;
+  map.servers[first.value].standing = Standing::kLeaving;
+  stamp_pod(map, layout.shape().pod);
+  layout = layout.with(map).value();
+  move_off(first);
+  ASSERT_EQ(standing_after_carrying_on(), Standing::kRemoved);
+  far_group().copies_from = {first};
+  EXPECT_EQ(standing_after_carrying_on(), Standing::kLeaving);
 }
 
 TEST_F(ChangesTest, NewcomersServeOnlyOnceAllOfThemRun) {
@@ -507,7 +463,6 @@ TEST_F(ChangesTest, NonsenseIsRefusedWithItsReason) {
   EXPECT_THAT(refusal_of(Drain{{ServerId(12)}}), HasSubstr("there is no server 12"));
   EXPECT_THAT(refusal_of(Add{{{RackId(0), ""}}}), HasSubstr("address"));
   EXPECT_THAT(refusal_of(Reshard{0, {{250'000, {first}}}}), HasSubstr("no shard 250000"));
-  EXPECT_THAT(refusal_of(Upgrade{{first}}), HasSubstr("another format"));
 }
 
 TEST_F(ChangesTest, AProcessStartsFromTheMapThatItKeptOnlyIfThatIsNewerAndSound) {

@@ -17,6 +17,13 @@ class Stubs : public testing::Test {
     stamp_pod(map, pod.layout().shape().pod);
   }
 
+  PodMap stub() const {
+    PodMap first_fields = map;
+    first_fields.format = 2;
+    first_fields.stamps = {};
+    return first_fields;
+  }
+
   void tell_of(const PodMap& told) {
     pod.deliver(ServerId(0), [news = encode(Item(MapNews{told.version, encode(told)}))](
                                  Node& node) { node.on_message(ServerId(1), news); });
@@ -40,18 +47,18 @@ class Stubs : public testing::Test {
 
 TEST_F(Stubs, NoneIsTakenFromADisk) {
   EXPECT_EQ(first_layout(pod.layout(), map, ServerId(0)).map(), map);
-  EXPECT_EQ(first_layout(pod.layout(), map.stub(), ServerId(0)).map().version, 0);
+  EXPECT_EQ(first_layout(pod.layout(), stub(), ServerId(0)).map().version, 0);
 }
 
 TEST_F(Stubs, NoneIsTakenFromAMessage) {
-  tell_of(map.stub());
+  tell_of(stub());
   tell_of(map);
   EXPECT_EQ(map_in_use(), map);
 }
 
 TEST_F(Stubs, NoneIsTakenFromANotice) {
   pod.stop_process(ServerId(0), true);
-  const Bytes notice = notice_of(map.stub(), map.stamps.pod);
+  const Bytes notice = notice_of(stub(), map.stamps.pod);
   for (ServerId id; id.value < map.servers.size(); ++id) {
     pod.server(id).store.raise_key(kNoticeSpace, {map.version, 1});
     pod.server(id).store.write({kNoticeSpace, memory::Region::kBuffer0}, notice);

@@ -2,9 +2,7 @@
 
 import shutil
 import subprocess
-from concurrent.futures import ThreadPoolExecutor
 
-import grpc
 import tenure_pb2 as pb
 from local_pod import SLOW_TO_SUSPECT, TENURE, LocalPod, eventually, tenure
 from test_changes import follow_programs, server
@@ -165,50 +163,6 @@ def test_an_undrain_that_calls_off_a_replacement_waits_for_no_dead_server(make_p
         eventually(lambda: pod.status(id).servers[2].awaits_swap, "all have the map")
     assert "Still down: server 2" in server(pod, "undrain", 2, "--wait", 60).stdout
     eventually(lambda: not pod.status().servers[2].awaits_swap, "it is called off")
-
-
-class TunnelToTheLastRelease(grpc.GenericRpcHandler):
-    """Leads to server 0 and no other, and leaves out what a pod of 0.2.0 would not say."""
-
-    def __init__(self, pod):
-        self.pod, self.asked = pod, set()
-        self.grpc = grpc.server(ThreadPoolExecutor(8), [self])
-        self.address = f"127.0.0.1:{self.grpc.add_insecure_port('127.0.0.1:0')}"
-        self.grpc.start()
-
-    def service(self, details):
-        name = details.method.split("/")[-1]
-        return grpc.unary_unary_rpc_method_handler(
-            lambda request, _: self.pass_on(name, request).SerializeToString(),
-            getattr(pb, name + "Request").FromString,
-        )
-
-    def pass_on(self, name, request):
-        self.asked.add(name)
-        response = self.pod.call(name, request)
-        if name in ("Ping", "Describe"):
-            response.ClearField("keys_digest")
-        if name == "Describe":
-            response.ClearField("map")  # So its format is the first.
-        if name == "Ping":
-            response.ClearField("servers")
-        if name == "Status":
-            for listed in response.servers:
-                listed.grpc = "127.0.0.1:1"
-        return response
-
-
-def test_no_replacement_goes_through_a_tunnel_to_the_last_release(make_pod, tmp_path):
-    pod = make_pod(**SLOW_TO_SUSPECT)
-    tunnel = TunnelToTheLastRelease(pod)
-    via = "--server", tunnel.address, "--token", pod.json["token"]
-    like = "--like", pod.memories[0].command[-1], "--out", tmp_path / "new"
-    try:
-        done = tenure("server", "replace", 2, *via, *like, check=False)
-    finally:
-        tunnel.grpc.stop(0).wait()
-    assert "release 0.2.0 runs on the server that was asked" in done.stderr
-    assert "Change" not in tunnel.asked
 
 
 def test_an_undrain_is_not_misled_by_a_status_that_lags(make_pod):

@@ -77,7 +77,6 @@ def test_changing_a_pod_under_load(pod):
         pod.cli("fault", "cut", "--pick=ids:2", "--for-ms", 300)
         change("list")
         pod.cli("rebalance", "--confirm")
-        eventually(lambda: pod.cli("upgrade", check=False).returncode == 0, "all are seen alike")
     follow_programs(pod)
     pod.read_back()
 

@@ -110,16 +110,6 @@ def test_a_larger_disk_and_a_broken_one(make_pod, tmp_path):
     pod.read_back()
 
 
-def test_an_upgrade_is_not_finished_while_a_memory_host_is_down(make_pod):
-    pod = make_pod(**SLOW_TO_SUSPECT)
-    pod.memories[3].kill()
-    eventually(lambda: not pod.status().servers[3].memory_up, "it is missed")
-    refusal = lambda: pod.cli("upgrade", check=False).stderr
-    eventually(lambda: re.search("memory host is down.* on server 3", refusal()), "it is named")
-    pod.memories[3].start()
-    eventually(lambda: pod.cli("upgrade", check=False).returncode == 0, "it is finished")
-
-
 def test_a_proposal_whose_tick_is_beyond_its_timeout_says_so(make_pod):
     pod = make_pod(epoch_ms=1000)
     pod.decided(1)

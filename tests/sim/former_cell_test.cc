@@ -128,7 +128,6 @@ class StaleSpare : public FormerCell {
     Plan plan = calm_plan(1, 8, 5, 8);
     plan.tuning.replace_after = 2s;
     start(std::move(plan));
-    ASSERT_EQ(decide(0, pod::Upgrade{}).verdict, kDecided);
     ASSERT_EQ(decide(0, newcomers(6)).verdict, kDecided);
     const auto has_log = [&](ServerId id) {
       return pod().memory(id).store().size(memory::Space(moved_.value), memory::Region::kLog) > 0;
@@ -175,7 +174,6 @@ TEST_F(StaleSpare, NorOfOneThatGoesOffAsTheRecoveryBegins) {
 }
 
 TEST_F(FormerCell, BarsNoRecoveryWhileItIsOffIfTheCellHasARecentLog) {
-  ASSERT_EQ(decide(0, pod::Upgrade{}).verdict, kDecided);
   run_for(2s);
   wipe(ids(8, 11));
   for (const ServerId id : ids(5, 7)) pod().memory(id).die(Death::kKilled);
@@ -244,7 +242,6 @@ class LeavingFormerCell : public FormerCell {
  protected:
   void SetUp() override {
     FormerCell::SetUp();
-    ASSERT_EQ(decide(0, pod::Upgrade{}).verdict, kDecided);
     run_for(1s);
     for (const ServerId id : ids(0, 4)) {
       const memory::Address early{memory::Space(moved_.value), memory::Region::kLog, 2};
@@ -324,7 +321,6 @@ class LeavingSurvivor : public FormerCell {
   LeavingSurvivor() { newcomers_ = 6; }
   void SetUp() override {
     FormerCell::SetUp();
-    ASSERT_EQ(decide(0, pod::Upgrade{}).verdict, kDecided);
     run_for(2s);
     after_move_ = harness().epoch() - 1;
     run_for(20s);
@@ -381,17 +377,12 @@ TEST_F(LeavingSurvivor, OrIsRemovedAnewWhileItIsDown) {
 }
 
 // The recovery comes after the one survivor was told to leave.
-class LeaverInFormat1 : public FormerCell {
+class EarlyLeaver : public FormerCell {
  protected:
-  LeaverInFormat1() {
-    newcomers_ = 6;
-    plan_.shape.format = 1;
-  }
+  EarlyLeaver() { newcomers_ = 6; }
 };
-using DISABLED_LeaverInFormat1 = LeaverInFormat1;
 
-TEST_F(DISABLED_LeaverInFormat1, StaysUntilItHasBeenCopied) {
-  ASSERT_EQ(map().format, 1);
+TEST_F(EarlyLeaver, StaysUntilItHasBeenCopied) {
   run_for(20s);
   const ServerId survivor = std::ranges::min(status().memories);
   std::vector<ServerId> others = ids(8, 13);

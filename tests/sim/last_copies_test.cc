@@ -504,55 +504,6 @@ TEST_F(LastStep, IsPutOffThoughThePodStandsStillWithTheList) {
   expect_removal_to_wait();
 }
 
-class LastStepInFormat1 : public LastStep {
- protected:
-  LastStepInFormat1() { plan_.shape.format = 1; }
-};
-
-TEST_F(LastStepInFormat1, IsCalledOffForAListThatReliesOnTheServer) {
-  ASSERT_EQ(set({y_, x_}), SetVerdict::kDecided);
-  run_for(1s);
-  begin_removal_of_x();
-  EXPECT_EQ(set({x_}, y_), SetVerdict::kDecided);
-  expect_removal_to_wait();
-  EXPECT_EQ(map().standing_of(x_), pod::Standing::kDrained);
-  EXPECT_THAT(decide(0, pod::Remove{{x_}}).reason, HasSubstr("no copy in sync"));
-  EXPECT_EQ(set({x_, y_}, x_), SetVerdict::kDecided);
-  EXPECT_EQ(decide(0, pod::Remove{{x_}}).verdict, kDecided);
-  EXPECT_TRUE(run_until([&] { return is_removed(x_); }));
-}
-
-TEST_F(LastStepInFormat1, AListThatIsHeldHidesNoLastCopyAndBarsNoOtherChange) {
-  ASSERT_EQ(set({y_}), SetVerdict::kDecided);
-  run_for(1s);
-  begin_removal_of_x();
-  const auto verdict = ask_to_keep_only_x();
-  run_for(5ms);
-  const auto replaced = ask(0, pod::Replace{y_});
-  const auto removed = ask(0, pod::Remove{{z_}});
-  const auto status = std::make_shared<std::optional<pod::PodStatus>>();
-  pod().processes[0].call([&](pod::Node& node) {
-    std::ignore = node.status([status](pod::PodStatus given) { *status = std::move(given); });
-  });
-  ASSERT_TRUE(run_until([&] { return *replaced && *removed && *status; }));
-  ASSERT_EQ(*verdict, std::nullopt) << "all were judged while it was held";
-  EXPECT_EQ((*status)->groups.at(0).stranded, kShard);
-  EXPECT_THAT((*replaced)->reason, HasSubstr("no copy in sync"));
-  EXPECT_EQ((*removed)->verdict, kDecided);
-  run_for(10s);
-  EXPECT_FALSE(is_removed(x_));
-}
-
-TEST_F(LastStepInFormat1, LetsALeavingPrimaryDropItsDeadPeer) {
-  ASSERT_EQ(set({x_, y_}), SetVerdict::kDecided);
-  begin_removal_of_x();
-  pod().process(y_).crash();
-  run_for(2s);
-  EXPECT_FALSE(map().stays(x_)) << "a peer that is down calls nothing off";
-  EXPECT_EQ(set({x_}, x_), SetVerdict::kDecided);
-  expect_removal_to_wait();
-}
-
 // The parameter is the list's delay, in steps that cover the whole removal.
 class AnyMoment : public LastStep, public testing::WithParamInterface<int> {};
 

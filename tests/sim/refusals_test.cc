@@ -159,20 +159,6 @@ TEST_F(Refusals, AnOutsiderStaysRefusedThoughItIsMadeACandidate) {
   EXPECT_EQ(await(propose(2, epoch, true, value)), Outcome::kRefused);
 }
 
-TEST_F(Refusals, InFormat1WhatCannotBeRecordedIsNotRefusedUntilAnUpgrade) {
-  Plan plan = calm_plan(1, 8, 5, 16);
-  plan.shape.format = 1;
-  start(plan);
-  EXPECT_EQ(await(propose(1, harness().epoch() + 100, false)), Outcome::kUnavailable);
-  EXPECT_EQ(repeat_while_it_is_no_candidate(), Outcome::kDecided);
-  set_candidates(ids(0, 1));
-  EXPECT_EQ(await(propose(1, harness().epoch() + 5, true, {3, 78})), Outcome::kRefused);
-  EXPECT_FALSE(harness().tally().contains("records of refusals"));
-  ASSERT_EQ(decide(0, pod::Upgrade{}).verdict, kDecided);
-  run_for(300ms);
-  EXPECT_EQ(await(propose(1, harness().epoch() + 100, false, {1, 79})), Outcome::kRefused);
-}
-
 TEST_F(Refusals, AnEntryAtOnceThatASetLeavesOutWaitsForTheTickAndCostsTheOthersNothing) {
   const pod::SetCandidatesCall set{.entries = {{.shard = kShard, .servers = {ServerId(1)}}}};
   simulation_->auditor.sets.asked(std::nullopt, set.entries[0]);

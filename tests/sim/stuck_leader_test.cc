@@ -85,24 +85,6 @@ TEST_P(CutBesideBadDisk, TheGroupPassesOverThoseThatCouldDoNoBetter) {
   EXPECT_TRUE(is_on_time());
 }
 
-// Only by being unfit for all can it tell such a process that it is unfit for one.
-TEST_P(CutBesideBadDisk, ALeaderGivesUpEveryGroupBesideACellMateOfTheLastRelease) {
-  Process& old = pod.processes[7];
-  old.pause();
-  cut(0, {members[3], members[4]});
-  for (int beats = 0; beats < 2000; ++beats) {
-    pod::Beat beat{.process = old.id()};
-    beat.sign = {.stamp = harness.wall(), .incarnation = 1, .newest_format = 1};
-    const memory::Write write{{{}, memory::Region::kBoard, 0},
-                              make_slot(beat, harness.layout.shape().pod)};
-    for (Memory& memory : pod.memories)
-      memory.arrive(old.id(), old.life(), {.ops = {{.verb = write}}});
-    harness.scheduler.run_for(10ms);
-  }
-  EXPECT_TRUE(pod.processes[0].node().led_groups().empty());
-  EXPECT_TRUE(is_on_time());
-}
-
 TEST_P(CutBesideBadDisk, ASlowFollowerStillTakesOver) {
   for (const ServerId member : std::span(members).subspan(1)) pod.wire.slow(member, 28ms);
   harness.scheduler.run_for(10s);

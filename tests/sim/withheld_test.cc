@@ -7,16 +7,14 @@ namespace {
 
 using testing::ElementsAre;
 
-class Withheld : public PodMap, public testing::WithParamInterface<std::tuple<int, bool>> {
+class Withheld : public PodMap, public testing::WithParamInterface<bool> {
  protected:
   static constexpr int32_t kNobody = ownership::kNoPrimary;
   static constexpr int32_t kCopy = 1;
 
   // Shards 0 to 2 of group 0 have sets. Its shard 3 has none.
   void SetUp() override {
-    Plan plan = calm_plan(1, 3, 3, 12);
-    plan.shape.format = std::get<int>(GetParam());
-    start(plan);
+    start(calm_plan(1, 3, 3, 12));
     for (uint32_t index = 0; index < 3; ++index) {
       const pod::SetCandidatesCall set{
           .entries = {{.shard = shard(index), .servers = {ServerId(kCopy)}}}};
@@ -46,7 +44,7 @@ class Withheld : public PodMap, public testing::WithParamInterface<std::tuple<in
   // Proposes the copy for all four shards. Returns the primaries that won, or kNobody.
   std::vector<int32_t> propose(std::vector<Epoch> lost_through) {
     pod::ProposeCall call{.epoch = harness().epoch() + 2,
-                          .at_once = std::get<bool>(GetParam()),
+                          .at_once = GetParam(),
                           .lost_through = std::move(lost_through)};
     for (uint32_t index = 0; index < 4; ++index) {
       call.shards.push_back(shard(index));
@@ -81,8 +79,7 @@ TEST_P(Withheld, ToKnowOfAnEarlierLossIsNotEnough) {
   EXPECT_THAT(propose({first, second, first, first}), ElementsAre(kNobody, kCopy, kNobody, kCopy));
 }
 
-INSTANTIATE_TEST_SUITE_P(ByFormatAndAtOnce, Withheld,
-                         testing::Combine(testing::Values(1, 2), testing::Bool()));
+INSTANTIATE_TEST_SUITE_P(AtOnce, Withheld, testing::Bool());
 
 }  // namespace
 }  // namespace tenure::sim

@@ -66,8 +66,7 @@ struct KeySurvey {
       if (shut.empty()) why_shut = reply.error().error_message();
       return shut.push_back(server);
     }
-    // A server of 0.2.0 does not say.
-    if (!reply->keys_digest().empty()) by_digest[reply->keys_digest()].push_back(server);
+    by_digest[reply->keys_digest()].push_back(server);
     if (!reply->settings().empty()) by_settings[settings_in(*reply)].push_back(server);
     if (reply->reload_failed()) stale.push_back(server);
     if (reply->pod_key_waits()) rekeyed.push_back(server);
@@ -142,25 +141,6 @@ std::vector<Finding> survey_keys(const v1::StatusResponse& status, const client:
   KeySurvey survey;
   for (auto& [server, reply] : ping_all(status, options)) survey.add(server, reply.get());
   return survey.findings();
-}
-
-std::string find_old_release(const v1::DescribeResponse& pod, const v1::StatusResponse& status,
-                             const client::Options& options) {
-  std::vector<uint32_t> old, unknown;
-  for (auto& [server, asked] : ping_all(status, options)) {
-    // Through a tunnel most are out of reach, and the pod's word for them must do.
-    const Pinged reply = asked.get();
-    const std::string& version = status.servers(server).process_version();
-    if (reply ? reply->keys_digest().empty() : version.starts_with("0.2.")) old.push_back(server);
-    if (!reply && version.empty()) unknown.push_back(server);
-  }
-  if (!old.empty()) return fmt::format("release 0.2.0 runs on {}", name_all("server", old));
-  if (pod.keys_digest().empty()) return "release 0.2.0 runs on the server that was asked";
-  if (unknown.empty()) return "";
-  return fmt::format(
-      "release 0.2.0 may run on {} (out of reach from here: to find out, run this on a server of "
-      "the pod)",
-      name_all("server", unknown));
 }
 
 std::map<uint32_t, Settings> survey_settings(const v1::StatusResponse& status,

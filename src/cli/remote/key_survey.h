@@ -10,12 +10,9 @@ namespace tenure::cli {
 
 // Asks every process that is up, all at once. Yields only warnings.
 std::vector<Finding> survey_keys(const v1::StatusResponse& status, const client::Options& options);
-// Says where a process of release 0.2.0 is up, or may be. Empty if none is.
-std::string find_old_release(const v1::DescribeResponse& pod, const v1::StatusResponse& status,
-                             const client::Options& options);
 
 using Settings = std::map<std::string, std::string>;  // As in a PingResponse.
-// Of those that answer, by server. Release 0.2.0 tells of none.
+// Of those that answer, by server.
 std::map<uint32_t, Settings> survey_settings(const v1::StatusResponse& status,
                                              const client::Options& options);
 // What `actual` has instead, in words. Empty if nothing. Another release may have other settings,

@@ -68,7 +68,6 @@ void RunWatchers::check_order(Run& run) {
 
 void RunWatchers::check_tenures(const pod::Settled& first) {
   for (const uint32_t shard : first.shards) {
-    if (harness_.layout.map().format < 2) return;
     if (!auditor_.is_in_tenure(shard, process_.id(), first.epoch - 1)) continue;
     harness_.fail("fencing",
                   "a run of server {} began in epoch {}, and shard {} has its old tenure",

@@ -68,7 +68,7 @@ void Router::bequeath(QueryId id) {
 }
 
 void Router::on_referral(const Path& from, const Referral& referral) {
-  auto item = decode<Item>(referral.query.empty() ? referral.passed_on : referral.query);
+  auto item = decode<Item>(referral.query);
   Query* query = item ? std::get_if<Query>(&*item) : nullptr;
   const size_t most_open = referral.is_orphan ? kMostOpenToHelpOrphans : kMostOpenToHelp;
   if (!query || query->group.value >= context_.layout.groups() || open_.size() >= most_open) return;
@@ -184,11 +184,11 @@ bool Router::send_if_due(Open& open) {
     return true;
   }
   const Duration not_within = std::max(open.not_before, context_.now()) - context_.now();
-  Referral referral{.not_within = not_within,
-                    .earlier = open.referrals,
-                    .is_to_visit = route->asks_to_visit,
-                    .is_orphan = open.is_orphan};
-  (open.referrer ? referral.passed_on : referral.query) = open.item;
+  const Referral referral{.query = open.item,
+                          .not_within = not_within,
+                          .earlier = open.referrals,
+                          .is_to_visit = route->asks_to_visit,
+                          .is_orphan = open.is_orphan};
   batcher_.send(route->path, encode(Item(referral)));
   return true;
 }

@@ -33,7 +33,7 @@ void fill_in(Answers& answers, std::span<const uint32_t> entries, const Values& 
   for (const uint32_t i : values.undecided) {
     if (i < entries.size()) answers.outcomes[entries[i]] = if_undecided;
   }
-  for (const uint32_t i : values.marked) {
+  for (const uint32_t i : values.refused) {
     if (i >= entries.size()) continue;
     answers.outcomes[entries[i]] = Outcome::kRefused;
     answers.primaries[entries[i]] = ownership::kNoPrimary;
@@ -81,8 +81,6 @@ Accepted Splitter::propose(CallId id, const ProposeCall& call, std::function<voi
     }
   }
 
-  Withhold withhold;
-  if (layout.map().format < 2) withhold = [&](uint32_t entry) { return doubt(call, entry); };
   const auto request = [&](const Part& part) {
     ProposeRequest propose{call.epoch, call.at_once};
     propose.proposals.reserve(part.entries.size());
@@ -95,7 +93,7 @@ Accepted Splitter::propose(CallId id, const ProposeCall& call, std::function<voi
   };
   return begin(id,
                {call.epoch, call.shards, !call.at_once, call.deadline, call.modesty,
-                from_proposals_, withhold, request},
+                from_proposals_, request},
                std::move(done));
 }
 
@@ -108,9 +106,9 @@ Accepted Splitter::read(CallId id, const ReadCall& call, std::function<void(Answ
     }
     return read;
   };
-  return begin(
-      id, {call.epoch, call.shards, false, call.deadline, call.modesty, from_reads_, {}, request},
-      std::move(done));
+  return begin(id,
+               {call.epoch, call.shards, false, call.deadline, call.modesty, from_reads_, request},
+               std::move(done));
 }
 
 Accepted Splitter::begin(CallId id, const Batch& batch, std::function<void(Answers)> done) {
@@ -128,8 +126,7 @@ Accepted Splitter::begin(CallId id, const Batch& batch, std::function<void(Answe
   const Instant not_before = batch.awaits_tick ? await_tick(calls_.at(id), batch.epoch) : kLongAgo;
 
   const bool is_far = batch.epoch > context_.current_epoch() + kMaxTicksAhead;
-  for (Part& part :
-       split(batch.shards, is_far ? kMostFarEntriesInQuery : kMostEntriesInQuery, batch.withhold)) {
+  for (Part& part : split(batch.shards, is_far ? kMostFarEntriesInQuery : kMostEntriesInQuery)) {
     if (not_before <= context_.now() + context_.layout.shape().epoch &&
         router_.is_abandoned(part.group)) {
       continue;
@@ -138,10 +135,6 @@ Accepted Splitter::begin(CallId id, const Batch& batch, std::function<void(Answe
       answers->overloaded = true;
       continue;
     }
-    if (!part.withheld.empty()) {
-      look_up(id, part.group, batch.epoch, std::move(part.withheld), *answers);
-    }
-    if (part.entries.empty()) continue;
     Request request = batch.request(part);
     if (auto* propose = std::get_if<ProposeRequest>(&request)) {
       send(id, std::move(part), std::move(*propose), not_before, *answers);
@@ -195,7 +188,7 @@ void Splitter::send(CallId id, Part part, ProposeRequest propose, Instant not_be
         Part rest{part.group};
         ProposeRequest again{at_once.epoch};
         for (const uint32_t i : values->undecided) {
-          if (i >= at_once.proposals.size() || std::ranges::binary_search(values->marked, i))
+          if (i >= at_once.proposals.size() || std::ranges::binary_search(values->refused, i))
             continue;
           rest.entries.push_back(part.entries[i]);
           again.add(at_once.proposals[i], at_once.known_loss(i));
@@ -221,21 +214,18 @@ Instant Splitter::await_tick(Call& call, Epoch epoch) {
   return epoch > furthest ? kLongAgo : context_.clock.instant_of(tick);
 }
 
-std::vector<Splitter::Part> Splitter::split(std::span<const uint32_t> shards, size_t most_entries,
-                                            const Withhold& withhold) {
+std::vector<Splitter::Part> Splitter::split(std::span<const uint32_t> shards, size_t most_entries) {
   std::vector<Part> parts;
   for (uint32_t entry = 0; entry < shards.size(); ++entry) {
     const GroupId group = context_.layout.group_of_shard(shards[entry]);
     uint32_t& part = part_of_group_[group.value];
-    if (part == kNoPart ||
-        parts[part].entries.size() + parts[part].withheld.size() == most_entries) {
+    if (part == kNoPart || parts[part].entries.size() == most_entries) {
       part = parts.size();
       parts.push_back({group});
       parts.back().entries.reserve(
           std::min(shards.size() / part_of_group_.size() + 4, most_entries));
     }
-    const auto withheld = withhold ? withhold(entry) : std::nullopt;
-    withheld ? parts[part].withheld.push_back(*withheld) : parts[part].entries.push_back(entry);
+    parts[part].entries.push_back(entry);
   }
   for (const Part& part : parts) part_of_group_[part.group.value] = kNoPart;
   return parts;

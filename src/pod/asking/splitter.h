@@ -58,25 +58,10 @@ class Splitter {
     bool is_open_ended = false;  // Its caller gave no deadline.
     Instant patient_since;       // When its patience last began, by Clock::unslowed().
   };
-  // A proposal that is not passed on, in a pod of format 1.
-  struct Withheld {
-    uint32_t entry;
-    uint32_t index;
-    ownership::Value value;
-    Epoch known_loss;
-    bool is_candidate;
-    bool may_go_at_once;
-  };
-  using Withhold = std::function<std::optional<Withheld>(uint32_t entry)>;
-  struct Unjudged {
-    std::vector<Withheld> open;
-    std::vector<Withheld> with_sets;
-  };
   // The entries of a call that belong to one group.
   struct Part {
     GroupId group;
     std::vector<uint32_t> entries;
-    std::vector<Withheld> withheld;
   };
   struct Batch {
     Epoch epoch;
@@ -85,7 +70,6 @@ class Splitter {
     Instant deadline;
     Modesty modesty;
     Backoffs& backoffs;
-    Withhold withhold;
     std::function<Request(const Part&)> request;
   };
 
@@ -97,22 +81,10 @@ class Splitter {
                         std::function<void(std::vector<Answer>)> done);
   void go_on_with(CallId id);
   Accepted check_shards(std::span<const uint32_t> shards) const;
-  std::vector<Part> split(std::span<const uint32_t> shards, size_t most_entries,
-                          const Withhold& withhold);
+  std::vector<Part> split(std::span<const uint32_t> shards, size_t most_entries);
   static void take_reply(const Reply& reply, const Part& part, Outcome if_undecided,
                          Backoffs& backoffs, Answers& answers);
   void send(CallId id, Part part, ProposeRequest propose, Instant not_before, Answers& answers);
-
-  // In splitter_format_1.cc.
-  std::optional<Withheld> doubt(const ProposeCall& call, uint32_t entry) const;
-  void send_after_all(CallId id, GroupId group, Epoch epoch, std::span<const Withheld> withheld,
-                      Answers& answers);
-  void look_up(CallId id, GroupId group, Epoch epoch, std::vector<Withheld> withheld,
-               Answers& answers);
-  void await_decision(CallId id, GroupId group, Epoch epoch, std::vector<Withheld> withheld,
-                      Answers& answers);
-  // Answers those that it can, and returns the rest.
-  static Unjudged judge(std::span<const Withheld> withheld, const Reply& reply, Answers& answers);
 
   // Gives the call time until that tick. Returns when an answer is first to be expected.
   Instant await_tick(Call& call, Epoch epoch);

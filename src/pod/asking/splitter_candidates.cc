@@ -57,7 +57,7 @@ Accepted Splitter::ask_by_group(CallId id, std::span<const uint32_t> shards, Ins
   };
   Call& call = calls_.at(id);
   ++call.unanswered;  // Until all has been asked.
-  call.ask_more = [this, ask_part, parts = split(shards, kMostListsInQuery, {}),
+  call.ask_more = [this, ask_part, parts = split(shards, kMostListsInQuery),
                    next = size_t{0}]() mutable {
     for (size_t lists = 0; next < parts.size() && lists < kListsAskedAtOnce; ++next) {
       lists += parts[next].entries.size();

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/check.h"
-#include "pod/record_format.h"
 
 namespace tenure::pod {
 namespace {
@@ -68,7 +67,7 @@ void Membership::advance() {
 
 void Membership::issue(Fitness fitness, bool leads, DaemonSign daemon) {
   const WallTime stamp = std::max(own().stamp + 1ns, clock_.time());
-  record({self_, {stamp, own().incarnation, fitness, leads, daemon, kNewestFormat}});
+  record({self_, {stamp, own().incarnation, fitness, leads, daemon}});
   entries_[self_.value].heard = clock_.now();
   is_accused_ = false;
 }

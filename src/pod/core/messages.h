@@ -49,9 +49,8 @@ struct ReadRequest {
   TENURE_MESSAGE
   Epoch epoch;  // 0: the newest.
   std::vector<uint32_t> indexes;
-  bool early = false;       // With epoch 0: what is in force, even if it has not settled.
-  bool about_sets = false;  // The answer is to say which of the shards have a set in the log.
-  TENURE_FIELDS(epoch, indexes, early, about_sets)
+  bool early = false;  // With epoch 0: what is in force, even if it has not settled.
+  TENURE_FIELDS(epoch, indexes, early)
 };
 
 struct GetSetsRequest {
@@ -166,14 +165,9 @@ struct Values {
   Epoch epoch;
   std::vector<ownership::Value> values;
   std::vector<uint32_t> undecided;  // The entries whose value means nothing.
-  // Only release 0.2.0 reads these two: the leader's, and whether it would refuse that epoch.
-  uint64_t map_version = 0;
-  bool too_far = false;
   std::vector<Later> later;
-  // Rising entries. Of a read about sets: those whose shards have one. Of a proposal: those that
-  // are refused.
-  std::vector<uint32_t> marked;
-  TENURE_FIELDS(epoch, values, undecided, map_version, too_far, later, marked)
+  std::vector<uint32_t> refused;  // Rising entries of a proposal.
+  TENURE_FIELDS(epoch, values, undecided, later, refused)
 };
 
 struct Unavailable {
@@ -216,11 +210,8 @@ struct Referral {
   Duration not_within;       // No answer is expected sooner.
   uint32_t earlier = 0;      // How often it had been referred when its sender got it.
   bool is_to_visit = false;  // Whoever should have gone to that cell's board did not get there.
-  // In place of `query`, if that is not its sender's own. A process of 0.2.0 must not see it: it
-  // may be the one that asked, and would then hand its own call's answer to the sender.
-  Bytes passed_on;
-  bool is_orphan = false;  // No call waits for its answer.
-  TENURE_FIELDS(query, not_within, earlier, is_to_visit, passed_on, is_orphan)
+  bool is_orphan = false;    // No call waits for its answer.
+  TENURE_FIELDS(query, not_within, earlier, is_to_visit, is_orphan)
 };
 
 // A message that goes round a cut: between `via` and its cell-mate it travels through memory. So it
@@ -252,9 +243,8 @@ struct RelayedOpDone {
   Incarnation incarnation;
   memory::Key highest_key;
   Bytes data;
-  bool is_stuck = false;       // The memory is, for the relay.
-  bool relays_losses = false;  // One of 0.2.0 drops each read of kLosses.
-  TENURE_FIELDS(id, status, incarnation, highest_key, data, is_stuck, relays_losses)
+  bool is_stuck = false;  // The memory is, for the relay.
+  TENURE_FIELDS(id, status, incarnation, highest_key, data, is_stuck)
 };
 
 // Without a map it asks for a newer one.
@@ -262,8 +252,7 @@ struct MapNews {
   TENURE_MESSAGE
   uint64_t version = 0;
   std::optional<Bytes> map;
-  uint32_t newest_format = 1;  // That one who asks can read.
-  TENURE_FIELDS(version, map, newest_format)
+  TENURE_FIELDS(version, map)
 };
 
 // Without a version it asks for one. See RollCaller.

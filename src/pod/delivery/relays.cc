@@ -77,10 +77,7 @@ void Relays::tend(ServerId memory, Way& way) {
   const Instant now = context_.now();
   const CellId cell = layout.cell_of(memory);
   if (is_at_hand(memory)) return drop_relay(memory, way);
-  if (way.relay && now - way.answered < context_.pace.overdue) {
-    probe(memory, *way.relay);
-    if (suits(*way.relay, way)) return;
-  }
+  if (way.relay && now - way.answered < context_.pace.overdue) return probe(memory, *way.relay);
 
   for (const ServerId neighbour : layout.servers_in(cell)) probe(memory, neighbour);
   ring_.watch(cell);
@@ -92,11 +89,6 @@ void Relays::tend(ServerId memory, Way& way) {
     const auto leader = routes_.leader_of(group);
     if (leader && layout.cell_of(*leader) != cell) return probe(memory, *leader);
   }
-}
-
-// A memory that may have losses is not whole until they have been read.
-bool Relays::suits(ServerId relay, const Way& way) const {
-  return way.info.inventory == 0 || !old_relays_.contains(relay);
 }
 
 // What it was carrying may be lost, and a seal could be waiting for that.
@@ -117,8 +109,7 @@ void Relays::probe(ServerId memory, ServerId neighbour) {
          if (found == ways_.end()) return;
          Way& way = found->second;
          const Duration lapse = context_.now() - way.answered;
-         const bool is_better = way.relay && !suits(*way.relay, way) && suits(neighbour, way);
-         if (way.relay != neighbour && lapse < context_.pace.suspicion && !is_better) return;
+         if (way.relay != neighbour && lapse < context_.pace.suspicion) return;
          if (way.relay != neighbour || lapse > context_.tuning.timeout) drop_relay(memory, way);
          way.relay = neighbour;
          way.answered = context_.now();
@@ -172,9 +163,9 @@ void Relays::take(const Path& from, RelayedOp relayed_op) {
   auto report = [this, from, id = relayed_op.id, memory = relayed_op.memory,
                  counted = relayed_ops_in_hand_](Answer& answer) {
     const bool is_stuck = memories_.contact_for_groups(memory) == Contact::kStuck;
-    batcher_.send(from, encode(Item(RelayedOpDone{id, answer.status, answer.incarnation,
-                                                  answer.highest_key, std::move(answer.data),
-                                                  is_stuck, /*relays_losses=*/true})));
+    batcher_.send(
+        from, encode(Item(RelayedOpDone{id, answer.status, answer.incarnation, answer.highest_key,
+                                        std::move(answer.data), is_stuck})));
   };
   if (!is_at_hand(relayed_op.memory)) {
     Answer no_place{memory::Status::kNotAttached};
@@ -187,11 +178,6 @@ void Relays::take(const Path& from, RelayedOp relayed_op) {
 void Relays::take(RelayedOpDone done) {
   const auto node = pending_.extract(done.id);
   if (!node || node.mapped().caller.expired()) return;
-  if (done.relays_losses) {
-    old_relays_.erase(node.mapped().relay);
-  } else if (done.status) {
-    old_relays_.insert(node.mapped().relay);
-  }
   if (const auto way = ways_.find(node.mapped().memory);
       way != ways_.end() && done.status == memory::Status::kOk) {
     way->second.is_stuck = done.is_stuck;

@@ -59,7 +59,6 @@ class Relays {
             OnAnswer done);
   void give_up(const std::function<bool(const Pending&)>& is_hopeless);
   void drop_relay(ServerId memory, Way& way);
-  bool suits(ServerId relay, const Way& way) const;
   bool is_at_hand(ServerId memory) const { return memories_.contact(memory) != Contact::kSilent; }
 
   const Context& context_;
@@ -68,7 +67,6 @@ class Relays {
   Batcher& batcher_;
   Ring& ring_;
   std::map<ServerId, Way> ways_;
-  std::set<ServerId> old_relays_;  // By their last answers, they relay no read of kLosses.
   Instant clocks_borrowed_ = kLongAgo;
   RelayedOpId last_id_;
   std::map<RelayedOpId, Pending> pending_;

@@ -222,14 +222,6 @@ Values values_in_force(const ownership::Table& table, const ReadRequest& read) {
   return answer;
 }
 
-std::vector<uint32_t> entries_with_sets(const ownership::Table& table, const ReadRequest& read) {
-  std::vector<uint32_t> entries;
-  for (uint32_t entry = 0; entry < read.indexes.size(); ++entry) {
-    if (table.set_of(read.indexes[entry]).version > 0) entries.push_back(entry);
-  }
-  return entries;
-}
-
 CandidateSets sets_of(const Layout& layout, GroupId group, const ownership::Table& table,
                       const GetSetsRequest& get) {
   CandidateSets sets;

@@ -37,8 +37,6 @@ Values early_values(const ownership::Table& table, const Request& request);
 Values settled_values(const ownership::Table& table, Epoch epoch, const Request& request);
 // For an early read of epoch 0.
 Values values_in_force(const ownership::Table& table, const ReadRequest& read);
-// The entries whose shards have a set, by the table as it is now.
-std::vector<uint32_t> entries_with_sets(const ownership::Table& table, const ReadRequest& read);
 CandidateSets sets_of(const Layout& layout, GroupId group, const ownership::Table& table,
                       const GetSetsRequest& get);
 // On one of its requests: as ownership::verdict_on, and by the pod map too.

@@ -95,7 +95,6 @@ CellState::Review CellState::review(bool news, bool is_well) {
     holdups_.in_any |= group_state.is_held_up();
     fitness_ = std::max(fitness_, group_state.fitness());
   }
-  if (holdups_.cut_off != 0 && has_old_rival()) fitness_ = Fitness::kUnfit;
   return {.findings = monitor_.review(is_well), .claims = consider()};
 }
 
@@ -258,13 +257,6 @@ std::optional<Ballot> CellState::claim_of(ServerId process, std::optional<size_t
 
 const Holdups& CellState::holdups_of(ServerId process) const {
   return process == context_.self ? holdups_ : board_.presences().at(process).beat.holdups;
-}
-
-// One of 0.2.0 knows nothing of holdups, and goes by fitness alone.
-bool CellState::has_old_rival() const {
-  return std::ranges::any_of(board_.presences(), [&](const auto& entry) {
-    return monitor_.is_present(entry.second) && entry.second.beat.sign.newest_format < 2;
-  });
 }
 
 bool CellState::is_trying() const {

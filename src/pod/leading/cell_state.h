@@ -81,7 +81,6 @@ class CellState {
   // Without a slot, the highest.
   std::optional<Ballot> claim_of(ServerId process, std::optional<size_t> slot) const;
   const Holdups& holdups_of(ServerId process) const;
-  bool has_old_rival() const;
   bool is_mid_epoch() const;
   bool is_of_use() const;
   bool is_on_probation() const;

@@ -31,13 +31,11 @@ bool has_long_to_wait(const ProposeRequest& propose, const Context& context) {
 }  // namespace
 
 GroupState::Term::Term(GroupState& group_state, consensus::TakeoverPlan plan)
-    : ledger(
-          group_state.context_.layout.first_shards_in(group_state.group()),
-          [&context = group_state.context_, &campaign = group_state.campaign_, this] {
-            const Epoch ticked = latest_sign(context, *campaign.last_pre_vote(), recover_after);
-            return last_epoch_at_risk(context, ledger.table(), ticked);
-          },
-          [&layout = group_state.context_.layout] { return layout.map().format; }),
+    : ledger(group_state.context_.layout.first_shards_in(group_state.group()),
+             [&context = group_state.context_, &campaign = group_state.campaign_, this] {
+               const Epoch ticked = latest_sign(context, *campaign.last_pre_vote(), recover_after);
+               return last_epoch_at_risk(context, ledger.table(), ticked);
+             }),
       leader(group_state, ledger, std::move(plan)),
       assigner(group_state.context_, group_state.services_.membership,
                group_state.services_.eligibility, group_state.group(), ledger.table(),
@@ -219,7 +217,6 @@ void GroupState::answer_status_requests() {
     const ownership::Table& table = term()->ledger.table();
     look_for_last_copies(context_.layout, table, services_.eligibility.wary_lives(),
                          term()->request_queue.held_for_removal(), asked.leaving, answer);
-    answer.held_list = term()->request_queue.held_list();
     if (asked.lists_sets) {
       answer.shrunk = sets_without(context_.layout, group(), table, asked.leaving);
       answer.highest_listed = highest_listed(context_.layout, group(), table);

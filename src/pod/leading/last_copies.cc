@@ -106,12 +106,12 @@ std::optional<ownership::SetVerdict> verdict_by_map(const Layout& layout,
     return std::nullopt;
   }
   if (!primary || are_all_removed(request.servers)) return kRefused;
-  return map.may_remove() ? std::optional(kUnavailable) : std::nullopt;
+  return map.removal_ends ? std::optional(kUnavailable) : std::nullopt;
 }
 
 std::optional<uint32_t> awaits_removal(const Layout& layout, const ownership::Table& table,
                                        const ChangeSetsRequest& change) {
-  if (!layout.map().may_remove() || layout.map().version < table.map_version()) return std::nullopt;
+  if (!layout.map().removal_ends || layout.map().version < table.map_version()) return std::nullopt;
   for (size_t place = 0; place < change.requests.size(); ++place) {
     const ownership::SetRequest& request = change.requests[place];
     if (!verdict_on(table, change.primary, request, change.known_loss(place)) &&

@@ -35,10 +35,8 @@ class Previews {
     Instant since;
   };
   struct Reading {
-    Reading(Instant now, uint32_t first_shards, uint32_t format)
-        : began(now),
-          ledger(
-              first_shards, [] { return Epoch(); }, [format] { return format; }) {}
+    Reading(Instant now, uint32_t first_shards)
+        : began(now), ledger(first_shards, [] { return Epoch(); }) {}
 
     Instant began;
     ownership::Ledger ledger;

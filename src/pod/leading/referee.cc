@@ -67,8 +67,7 @@ std::optional<std::vector<Assignment>> Referee::refusals_in(const ProposeRequest
 
 bool Referee::has_room_for_refusals(Epoch epoch, size_t count) const {
   const bool lasts = epoch > table_.settled() + kTicksOfLastingRefusal;
-  return layout_.map().format >= 2 &&
-         table_.refusal_count() + count <= (lasts ? kMostLastingRefusals : kMostRefusals);
+  return table_.refusal_count() + count <= (lasts ? kMostLastingRefusals : kMostRefusals);
 }
 
 std::vector<uint32_t> Referee::refused(const ProposeRequest& request, const Values& answer) const {

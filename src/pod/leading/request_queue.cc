@@ -272,14 +272,6 @@ std::optional<uint32_t> RequestQueue::held_for_removal() const {
   return awaiting_removal_.begin()->first;
 }
 
-std::vector<ServerId> RequestQueue::held_list() const {
-  if (awaiting_removal_.empty()) return {};
-  const auto& [index, incoming] = *awaiting_removal_.begin();
-  const auto& requests = std::get<ChangeSetsRequest>(incoming.query.request).requests;
-  const auto& servers = std::ranges::find(requests, index, &ownership::SetRequest::index)->servers;
-  return {servers.begin(), servers.end()};
-}
-
 void RequestQueue::sort(Incoming incoming) {
   const Request& request = incoming.query.request;
   const Epoch epoch = epoch_of(request);
@@ -353,8 +345,7 @@ void RequestQueue::answer_confirmed(Incoming incoming) {
   if (auto* watch = std::get_if<WatchRequest>(&request); watch && !watch->whole) {
     const Epoch told =
         planted(Bug::kBeginAtFailover) ? table_.settled() : table_.furthest_in_force();
-    if (!watch->primary || watch->incarnation == 0 || context_.layout.map().format < 2)
-      return respond(incoming, Handovers{told + 1});
+    if (!watch->primary || watch->incarnation == 0) return respond(incoming, Handovers{told + 1});
     watch->epoch = told + 1;
     new_runs_.push_back(std::move(incoming));
   } else if (watch) {
@@ -373,9 +364,7 @@ void RequestQueue::answer_confirmed(Incoming incoming) {
     auto verdicts = verdicts_on(context_.layout, table_, *change);
     verdicts ? respond(incoming, *std::move(verdicts)) : sort(std::move(incoming));
   } else if (epoch > table_.settled() || table_.settled() == Epoch(0)) {
-    Values values = early_values(table_, request);
-    values.map_version = context_.layout.map().version;
-    respond(incoming, std::move(values));
+    respond(incoming, early_values(table_, request));
   } else if (epoch != Epoch(0)) {
     history_.answer(std::move(incoming));
   } else if (table_.is_decision()) {
@@ -389,10 +378,8 @@ void RequestQueue::answer_confirmed(Incoming incoming) {
 
 void RequestQueue::respond(const Incoming& incoming, Reply reply) {
   if (auto* values = std::get_if<Values>(&reply)) {
-    const auto* read = std::get_if<ReadRequest>(&incoming.query.request);
     const auto* propose = std::get_if<ProposeRequest>(&incoming.query.request);
-    if (read && read->about_sets) values->marked = entries_with_sets(table_, *read);
-    if (propose) values->marked = referee_.refused(*propose, *values);
+    if (propose) values->refused = referee_.refused(*propose, *values);
   }
   if (is_watch(incoming) && table_.is_decision() &&
       (table_.settled() > context_.current_epoch() || log_behind() > 0ns)) {

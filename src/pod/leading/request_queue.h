@@ -40,7 +40,6 @@ class RequestQueue {
   uint64_t shards_failed_over() const { return shards_failed_over_; }
   // The index of a shard whose list awaits a removal's last step, which is thus to be put off.
   std::optional<uint32_t> held_for_removal() const;
-  std::vector<ServerId> held_list() const;  // Of that shard.
 
  private:
   Duration admit(const Incoming& incoming);

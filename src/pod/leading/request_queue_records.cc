@@ -71,7 +71,7 @@ Instant RequestQueue::seals_from() const {
 std::optional<Instant> RequestQueue::follow_map() {
   const PodMap& map = context_.layout.map();
   shards_ = std::max(shards_, context_.layout.shards_in(group_));
-  if (map.format >= 2 && map.version > table_.map_version()) {
+  if (map.version > table_.map_version()) {
     if (const Instant due = notices_posted_by_(); due > context_.now()) return due;
     append(assigner_.map_record());
   } else if (table_.values().size() < shards_) {

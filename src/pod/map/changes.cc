@@ -8,8 +8,6 @@
 #include "consensus/quorum.h"
 #include "pod/map/goals.h"
 
-#include "pod/record_format.h"
-
 namespace tenure::pod {
 namespace {
 
@@ -90,7 +88,7 @@ Result<> check_way_out(const PodMap& map, const Layout& layout, const GroupStatu
   const auto [home, goal] = map.groups[group.id.value];
   const auto leaves = [&](ServerId id) { return !map.stays(id); };
   if (home == goal && std::ranges::none_of(layout.servers_in(home), leaves)) return {};
-  if (!is_led(group)) {
+  if (!group.led) {
     return fail("group {} has no working majority to move its history with: {}", group.id,
                 group.trouble);
   }
@@ -108,7 +106,7 @@ Result<> check_way_back(const Layout& layout, const GroupStatus& group, const Po
   const auto is_at_home = [&](ServerId id) { return std::ranges::count(home, id) > 0; };
   const auto working = std::ranges::count_if(home, [&](ServerId id) { return works(id, status); });
   if (working >= layout.shape().replicas ||
-      (is_led(group) && std::ranges::all_of(group.memories, is_at_home))) {
+      (group.led && std::ranges::all_of(group.memories, is_at_home))) {
     return {};
   }
   return fail(
@@ -127,7 +125,7 @@ Result<> check_last_copies(const PodStatus& status, std::string_view otherwise) 
           "let its primary set another first. {}",
           *group.stranded, otherwise);
     }
-    if (!is_led(group)) {
+    if (!group.led) {
       return fail(
           "group {} cannot say whether a shard would lose its last copy in sync: {}. `tenure "
           "doctor` "
@@ -152,22 +150,6 @@ Result<> check_lists(const PodMap& map, const Layout& layout, const PodStatus& s
     if (outranked.contains(shard) || any_stays(layout.candidates().of(shard), map)) continue;
     return fail("shard {} would have no candidate left; give it others with `tenure shards`",
                 shard);
-  }
-  return {};
-}
-
-// A map of format 1 cannot note that it was up, so a silence would end its removal.
-Result<> check_unrecorded_leaver(ServerId id, const Layout& layout, const PodStatus& status) {
-  const size_t majority = consensus::majority_of(layout.shape().replicas);
-  for (const GroupStatus& group : status.groups) {
-    const bool is_one_of_few =
-        is_led(group) && group.filled.size() < majority && std::ranges::count(group.filled, id) > 0;
-    if (!is_one_of_few && !std::ranges::count(group.copies_from, id)) continue;
-    return fail(
-        "memory {} may have history of group {} that its members have yet to copy, and in format 1 "
-        "a removal cannot wait for that. Try again once `tenure status` shows most of them whole, "
-        "or after `tenure upgrade`. To give that history up, stop the memory host and add --force",
-        id, group.id);
   }
   return {};
 }
@@ -205,13 +187,7 @@ Result<> make(PodMap& map, const Layout& layout, const Remove& remove, const Pod
   for (const ServerId id : remove.servers) {
     const bool is_up = id.value < status.servers.size() && status.servers[id.value].memory_up;
     if (!is_up && map.stays(id)) down.push_back(id);
-    if (is_up && map.stays(id)) {
-      if (map.format >= 2) {
-        map.leaving_alive.push_back(id);
-      } else if (auto spared = check_unrecorded_leaver(id, layout, status); !spared) {
-        return spared;
-      }
-    }
+    if (is_up && map.stays(id)) map.leaving_alive.push_back(id);
     map.servers[id.value].standing = std::max(map.standing_of(id), Standing::kLeaving);
   }
 
@@ -247,7 +223,7 @@ Result<> make(PodMap& map, const Layout& layout, const Remove& remove, const Pod
 // Its cell may not have answered, or have yet to see it back. One that votes is up all the same.
 bool is_memory_up(ServerId id, const PodStatus& status) {
   const auto votes_in = [&](const GroupStatus& group) {
-    return is_led(group) && std::ranges::count(group.voting, id) > 0;
+    return group.led && std::ranges::count(group.voting, id) > 0;
   };
   return (id.value < status.servers.size() && status.servers[id.value].memory_up) ||
          std::ranges::any_of(status.groups, votes_in);
@@ -308,25 +284,6 @@ void await_swap(PodMap& map, ServerId id, const PodStatus& status) {
   }
 }
 
-// A map of format 1 cannot await a swap, so the old machine must be gone already. And a leader of
-// 0.2.0 does not say which sets have the server.
-Result<> check_unrecorded_swap(ServerId id, const PodStatus& status) {
-  for (const GroupStatus& group : status.groups) {
-    if (!is_led_by_old_release(group)) continue;
-    return fail(
-        "the leader of group {} runs release 0.2.0, and would leave server {} in its sets of "
-        "copies "
-        "in sync. First install this release on the servers that are up",
-        group.id, id);
-  }
-  if (id.value >= status.servers.size()) return {};
-  if (!status.servers[id.value].process_up && !is_memory_up(id, status)) return {};
-  return fail(
-      "server {} still runs, and in format 1 the pod cannot note that it is to be swapped. First "
-      "run `tenure upgrade`, or stop its process, its memory host and its storage daemon for good",
-      id);
-}
-
 Result<> make(PodMap& map, const Layout& layout, const Replace& replace, const PodStatus& status) {
   if (auto known = check_members(map, {&replace.server, 1}, Standing::kJoining); !known) {
     return known;
@@ -354,19 +311,7 @@ Result<> make(PodMap& map, const Layout& layout, const Replace& replace, const P
     // An earlier machine may be given its place back.
     map.set_generation(replace.server, 0);
   }
-  if (map.format < 2) return check_unrecorded_swap(replace.server, status);
   await_swap(map, replace.server, status);
-  return {};
-}
-
-Result<> make(PodMap& map, const Layout&, const Upgrade& upgrade, const PodStatus&) {
-  if (!upgrade.unlike.empty()) {
-    return fail(
-        "these servers are down, or run a release with another format than {}: {}. Upgrade and "
-        "start them, or remove them",
-        kNewestFormat, fmt::join(upgrade.unlike, ", "));
-  }
-  map.format = std::max(map.format, kNewestFormat);
   return {};
 }
 

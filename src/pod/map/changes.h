@@ -10,10 +10,6 @@
 
 namespace tenure::pod {
 
-// A leader of 0.2.0 shows it only by knowing which memories are filled.
-inline bool is_led(const GroupStatus& group) { return group.led || !group.filled.empty(); }
-inline bool is_led_by_old_release(const GroupStatus& group) { return is_led(group) && !group.led; }
-
 // Whether that server's memory does.
 bool works(ServerId id, const PodStatus& status);
 

@@ -34,7 +34,7 @@ void welcome(PodMap& map, const Layout& layout, const PodStatus& status) {
 void end_removals(PodMap& map, const std::vector<bool>& needed) {
   std::vector<ServerId> ready = map.leaving();
   std::erase_if(ready, [&](ServerId id) { return needed[id.value]; });
-  if (!map.may_remove()) {
+  if (!map.removal_ends) {
     map.removal_ends = !ready.empty();
     return;
   }
@@ -44,13 +44,6 @@ void end_removals(PodMap& map, const std::vector<bool>& needed) {
     std::erase(map.map_replicas, id);
     std::erase(map.leaving_alive, id);
     forget_swap(map, id);
-  }
-}
-
-// A map of format 1 cannot put a last step off, and a primary whose list is held takes no write.
-void call_off_removals(PodMap& map, std::span<const ServerId> held_list) {
-  for (const ServerId id : map.leaving()) {
-    if (std::ranges::count(held_list, id)) map.servers[id.value].standing = Standing::kDrained;
   }
 }
 
@@ -78,7 +71,7 @@ PodMap carry_on(const Layout& layout, const PodStatus& status,
     PodMap::Group& group = map.groups[report.id.value];
     // A leader with an older map could yet choose a memory that is leaving, or take a set that
     // relies on one.
-    const bool is_current = is_led(report) && report.map_version >= map.version;
+    const bool is_current = report.led && report.map_version >= map.version;
     may_have_last_copy |= !is_current || report.stranded || report.needs_former_cells;
     is_any_stranded |= report.stranded.has_value();
     for (const ServerId id : removals_held_by(report, layout.map())) needed[id.value] = true;
@@ -102,10 +95,6 @@ PodMap carry_on(const Layout& layout, const PodStatus& status,
     for (const ServerId id : layout.servers_in(group.goal)) needed[id.value] = true;
   }
   if (is_any_stranded) map.removal_ends = false;
-  for (const GroupStatus& report : status.groups) {
-    if (map.format >= 2 || report.map_version < map.version) continue;
-    call_off_removals(map, report.held_list);
-  }
   if (!may_have_last_copy) end_removals(map, needed);
   for (const PodMap::Swap& swap : layout.map().swaps) {
     const ServerStatus& now = status.servers[swap.server.value];

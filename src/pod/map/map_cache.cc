@@ -1,7 +1,6 @@
 #include "pod/map/map_cache.h"
 
-#include "pod/map/stubs.h"
-#include "pod/record_format.h"
+#include "pod/map/old_maps.h"
 
 namespace tenure::pod {
 namespace {
@@ -21,7 +20,7 @@ bool extends(const PodMap& newer, const PodMap& older) {
 
 void MapCache::offer(PodMap map) {
   if (map.version <= version() || !map.may_belong_to(context_.layout.shape().pod)) return;
-  if (is_stray_stub(map)) return;
+  if (is_stub(map)) return;
   if (context_.self.value >= map.servers.size()) {
     is_left_out_ = true;
     return;
@@ -45,8 +44,7 @@ void MapCache::hear_of(uint64_t heard, ServerId from) {
   if (now < ask_after_) return;
   ask_after_ = now + context_.pace.beat - context_.pace.retry;
   if (from.value < context_.layout.servers()) {
-    batcher_.send({from},
-                  encode(Item(MapNews{.version = version(), .newest_format = kNewestFormat})));
+    batcher_.send({from}, encode(Item(MapNews{.version = version()})));
   }
 }
 
@@ -61,20 +59,11 @@ void MapCache::seek(uint64_t logged, CellId cell) {
 void MapCache::take(const Path& from, const MapNews& news) {
   const PodMap& own = context_.layout.map();
   if (news.version < own.version && !news.map) {
-    const Bytes map = news.newest_format < own.format ? encode(own.stub()) : encode(own);
-    batcher_.send(from, encode(Item(MapNews{own.version, map})));
+    batcher_.send(from, encode(Item(MapNews{own.version, encode(own)})));
   } else if (news.map && news.version > version()) {
     if (auto map = decode<PodMap>(*news.map)) offer(*std::move(map));
     ask_after_ = kLongAgo;
   }
-}
-
-void MapCache::stop_if_too_old(const Report& report) {
-  const Layout& layout = context_.layout;
-  const PodMap& own = layout.map();
-  if (report.health != Health::kAlive || report.sign.newest_format >= own.format) return;
-  if (layout.cell_of(report.server) != layout.cell_of(context_.self)) return;
-  batcher_.send({report.server}, encode(Item(MapNews{own.version, encode(own.stub())})));
 }
 
 void MapCache::tend_notices(CellId cell, bool responsible) {
@@ -145,7 +134,7 @@ void MapCache::read_map(ServerId memory, Region buffer, Head head, bool responsi
                        checksum(answer.data, context_.layout.shape().pod.value) == head.checksum;
                    auto map = sound ? decode<PodMap>(answer.data) : std::nullopt;
                    // The map that a restored pod begins with has no stamps either.
-                   if (map && is_stray_stub(*map) && *map != context_.layout.map()) map.reset();
+                   if (map && is_stub(*map) && *map != context_.layout.map()) map.reset();
                    if (map && map->version == head.version) return offer(*std::move(map));
                    if (responsible && map_for_notices().version > 0)
                      write_map(memory, buffer, answer);

@@ -24,8 +24,6 @@ class MapCache {
   // A group of this cell cannot do without that version, so the notices there are read at once.
   void seek(uint64_t version, CellId cell);
   void take(const Path& from, const MapNews& news);
-  // On a new sign of life. A mate that is too old would claim groups before it asks for the map.
-  void stop_if_too_old(const Report& report);
   // Once a beat for each cell where this process has a place. If it is `responsible` for the cell,
   // or whoever is has not done so in time, it also brings the notices there up to date.
   void tend_notices(CellId cell, bool responsible);

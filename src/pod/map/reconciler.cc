@@ -4,8 +4,6 @@
 #include "pod/map/changes.h"
 #include "pod/map/stamps.h"
 
-#include "pod/record_format.h"
-
 namespace tenure::pod {
 namespace {
 
@@ -34,14 +32,6 @@ std::optional<Replace> in_place(const Change& change, const PodMap& map) {
 
 Accepted Reconciler::change(CallId id, ChangeCall call, std::function<void(Changed)> done) {
   if (pending_.size() >= kMostChangesWaiting) return overloaded("changes");
-  if (auto* upgrade = std::get_if<Upgrade>(&call.change)) {
-    for (ServerId server; server.value < context_.layout.servers(); ++server) {
-      const Report& report = membership_.report_of(server);
-      const bool is_alike =
-          report.health == Health::kAlive && report.sign.newest_format == kNewestFormat;
-      if (!is_alike && !context_.layout.is_removed(server)) upgrade->unlike.push_back(server);
-    }
-  }
   const Clock& clock = context_.clock;
   note_stall();
   if (context_.now() < backlog_until_ && !(call.arrival && call.arrival->at < before_stall_.at)) {
@@ -72,13 +62,12 @@ void Reconciler::look_at(const Pending& pending) {
   const bool has_force = is_forced(pending->call.change);
   const auto seen = [this, pending, version, has_force](PodStatus status) {
     const bool all_can_tell = std::ranges::all_of(status.groups, [&](const GroupStatus& group) {
-      return is_led(group) && group.map_version >= version &&
-             (has_force || !group.awaits_news_of_copy);
+      return group.led && group.map_version >= version && (has_force || !group.awaits_news_of_copy);
     });
     if (context_.now() < pending->judge_by && !all_can_tell) return to_look_at_.push_back(pending);
     // One that has no leader is judged as such.
     const bool is_any_behind = std::ranges::any_of(status.groups, [&](const GroupStatus& group) {
-      return is_led(group) && group.map_version < version;
+      return group.led && group.map_version < version;
     });
     pending->looked_by = is_any_behind ? 0 : version;
     pending->is_out_of_sets = false;

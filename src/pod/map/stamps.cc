@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <bitset>
 
+#include "pod/map/old_maps.h"
+
 namespace tenure::pod {
 namespace {
 
@@ -10,7 +12,7 @@ namespace {
 constexpr size_t kStamps = 128;
 constexpr size_t kStampsOfAKind = kStamps / 2;
 
-// The number of shards and the format only rise, so no try can undo them.
+// The number of shards only rises, so no try can undo that.
 struct Subjects {
   explicit Subjects(const Change& change) { std::visit(*this, change); }
 
@@ -32,7 +34,6 @@ struct Subjects {
       stamps.set(kStampsOfAKind + choice.shard % kStampsOfAKind);
     }
   }
-  void operator()(const Upgrade&) {}
 
   std::bitset<kStamps> stamps;
 };
@@ -42,13 +43,13 @@ bool has_stamps(const PodMap& map) { return map.stamps.changed_in.size() == kSta
 }  // namespace
 
 void stamp_pod(PodMap& map, PodId pod) {
-  if (map.format < 2 || has_stamps(map)) return;
+  bring_to_newest_format(map);
+  if (has_stamps(map)) return;
   map.stamps = {.pod = pod, .changed_in = std::vector(kStamps, map.version)};
 }
 
 void stamp_change(PodMap& map, PodId pod, const Change& change, WallTime now) {
   stamp_pod(map, pod);
-  if (!has_stamps(map)) return;
   map.stamps.changed_at = now;
   const Subjects subjects(change);
   for (size_t i = 0; i < kStamps; ++i) {

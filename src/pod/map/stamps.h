@@ -8,7 +8,7 @@
 
 namespace tenure::pod {
 
-// These two are for a map that is about to be given the next version. In format 1 they do nothing.
+// These two are for a map that is about to be given the next version.
 void stamp_pod(PodMap& map, PodId pod);
 void stamp_change(PodMap& map, PodId pod, const Change& change, WallTime now);
 

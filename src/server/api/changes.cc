@@ -89,15 +89,12 @@ Result<pod::Change> to_change(const Request& request, const Backend& backend) {
       return pod::Remove{ids_of(request.remove().servers()), request.force_removal()};
     case Request::kReplace:
       return to_change(request.replace(), backend);
-    case Request::kFinishUpgrade:
-      if (!request.finish_upgrade()) break;
-      return pod::Upgrade{};
     case Request::kShards:
       return to_change(request.shards());
     case Request::CHANGE_NOT_SET:
       break;
   }
-  return fail("say what to change: drain, undrain, add, remove, replace, shards or finish_upgrade");
+  return fail("say what to change: drain, undrain, add, remove, replace or shards");
 }
 
 int longest_list_in(const Request& request) {

@@ -292,7 +292,7 @@ v1::StatusResponse to_message(const pod::PodStatus& status, const Backend& backe
   out.set_now_unix_ns(wall_now().time_since_epoch() / 1ns);
   out.set_version(program_version());
   out.set_map_version(layout->map().version);
-  out.set_record_format(layout->map().format);
+  out.set_record_format(pod::kNewestFormat);
   for (ServerId id; id.value < layout->servers(); ++id) {
     // It may have been added since the status was asked for.
     describe(*out.add_servers(),

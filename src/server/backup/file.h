@@ -28,11 +28,10 @@ struct Stretch {
 // Comes last, so a file that is cut short shows it.
 struct Closing {
   static constexpr size_t kFirstFields = 7;
-  static constexpr size_t kFormat1Fields = 8;
 
   pod::PodMap map;
   WallTime taken_at;  // By the pod's clock.
-  // Some memory had moved history to an archive. Never set in format 1, which 0.2.0 must read.
+  // Some memory had moved history to an archive.
   bool has_archives = false;
   // What the map has gained goes last, so that older backups are still read.
   TENURE_FIELDS(map.version, map.shards, map.servers, map.groups, map.map_replicas, map.candidates,
