@@ -15,6 +15,7 @@ using nlohmann::json;
 using std::filesystem::path;
 
 constexpr int kDefaultTimeoutMs = 50;
+constexpr uint32_t kDefaultLeastCopies = 2;
 
 std::string text_of(const path& file) {
   std::string text;
@@ -65,7 +66,8 @@ Config Config::read(const std::string& file) {
       .pod = read_pod(path(file).parent_path() / all.at("pod")),
       .secret = read_secret(path(file).parent_path(), all),
       .keepalive_ttl = std::chrono::milliseconds(all.value("keepalive_ttl_ms", kDefaultTimeoutMs)),
-      .copy_timeout = std::chrono::milliseconds(all.value("copy_timeout_ms", kDefaultTimeoutMs))};
+      .copy_timeout = std::chrono::milliseconds(all.value("copy_timeout_ms", kDefaultTimeoutMs)),
+      .least_copies = all.value("least_copies", kDefaultLeastCopies)};
   for (const json& address : all.at("daemons")) config.daemons.push_back(parse_address(address));
   for (const json& volume : all.at("volumes")) {
     const std::vector<uint32_t> homes = volume.at("homes");
@@ -73,6 +75,11 @@ Config Config::read(const std::string& file) {
     if (homes.empty() || distinct.size() < homes.size() ||
         *distinct.rbegin() >= config.daemons.size()) {
       throw std::runtime_error("the homes of " + volume.dump() + " must be different daemons");
+    }
+    if (config.least_copies == 0 || config.least_copies > homes.size()) {
+      throw std::runtime_error(
+          "`least_copies`, which is 2 unless given, must be from 1 to the number of homes of " +
+          volume.dump());
     }
     config.volumes.push_back({uint32_t(config.volumes.size()), volume.at("bytes"), homes});
   }

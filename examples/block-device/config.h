@@ -26,6 +26,9 @@ struct Config {
   std::chrono::milliseconds keepalive_ttl{};
   // A copy that answers this much later than another is dropped from those in sync.
   std::chrono::milliseconds copy_timeout{};
+  // A write waits until this many copies are in sync. With 1, the loss of one disk can lose writes
+  // that were acknowledged.
+  uint32_t least_copies = 0;
 
   // Each daemon has its own, so that whoever takes a dead one's port cannot pass a caller on.
   std::string key_of(uint32_t server) const { return std::to_string(server) + ":" + secret; }

@@ -33,6 +33,13 @@ def parse_arguments():
     add("--how", choices=["kill", "power"], default="power", help="default: power, which is silent")
     add("--failover", choices=["early", "tick"], default="early", help="default: early")
     add(
+        "--least-copies",
+        type=int,
+        choices=range(1, COPIES + 1),
+        default=2,
+        help="a volume with fewer in sync takes no write; default: 2",
+    )
+    add(
         "--seed",
         type=int,
         default=random.randrange(10**6),
@@ -106,8 +113,9 @@ def run(arguments, folder, cleanup):
 
     # The pod has chosen one that suits this machine.
     timeout_ms = json.loads(tenure("status", "--dir", pod, "--json"))["timeout_us"] // 1000
-    timeouts = {"keepalive_ttl_ms": timeout_ms, "copy_timeout_ms": timeout_ms}
-    bed = Testbed(folder, BUILD, pod, homes, FIO_S * WRITES_PER_SECOND * BLOCK, **timeouts)
+    settings = {"keepalive_ttl_ms": timeout_ms, "copy_timeout_ms": timeout_ms}
+    settings["least_copies"] = arguments.least_copies
+    bed = Testbed(folder, BUILD, pod, homes, FIO_S * WRITES_PER_SECOND * BLOCK, **settings)
     cleanup.callback(bed.stop)
     for _ in servers:
         bed.start_daemon()
@@ -126,8 +134,11 @@ def run(arguments, folder, cleanup):
 
     jobs = json.loads("{" + (folder / "fio.json").read_text().partition("{")[2])["jobs"]
     writes = [writes_in(folder / f"fio_lat.{v + 1}.log", fault_ms) for v in range(len(homes))]
-    waiting = [v for v, copies in enumerate(homes) if set(copies) <= set(dead)]
-    others = [write for v, some in enumerate(writes) if v not in waiting for write in some]
+    live_copies = [len(set(copies) - set(dead)) for copies in homes]
+    waiting = [v for v, live in enumerate(live_copies) if live < arguments.least_copies]
+    # If every volume had to wait, that wait is the longest write.
+    counted = [some for v, some in enumerate(writes) if v not in waiting] or writes
+    others = [write for some in counted for write in some]
     longest = [max(took for _, took in some) for some in writes]
     by_moment = {}
     for at_ms, took in others:
@@ -135,15 +146,17 @@ def run(arguments, folder, cleanup):
         by_moment[moment] = max(by_moment.get(moment, 0), round(took, 1))
     return {
         **{key: vars(arguments)[key] for key in ("servers", "dead", "how", "failover", "seed")},
+        "least_copies": arguments.least_copies,
         "cores": len(os.sched_getaffinity(0)),
         "timeout_ms": timeout_ms,
         "writes": sum(map(len, writes)),
-        "longest_write_ms": max((took for _, took in others), default=None),
+        "longest_write_ms": max(took for _, took in others),
         "lost_writes": sum(bed.wrong_blocks(uri, STAMP) for uri in uris),
         "io_errors": sum(job["total_err"] or bool(job["error"]) for job in jobs),
         "volumes": len(homes),
-        "volumes_with_no_live_copy": len(waiting),
-        "longest_write_with_no_live_copy_ms": max((longest[v] for v in waiting), default=None),
+        "volumes_with_no_live_copy": live_copies.count(0),
+        "volumes_that_waited": len(waiting),
+        "longest_wait_ms": max((longest[v] for v in waiting), default=None),
         "longest_write_by_moment_ms": sorted(by_moment.items()),
     }
 
@@ -159,11 +172,15 @@ def main():
     if arguments.json:
         arguments.json.write_text(json.dumps(report) + "\n")
     print("{writes} writes, {lost_writes} lost, {io_errors} errors.".format(**report))
-    if report["longest_write_ms"]:
-        print("The longest took {longest_write_ms:.1f} ms.".format(**report))
-    if waiting := report["volumes_with_no_live_copy"]:
-        waited = report["longest_write_with_no_live_copy_ms"]
-        print(f"Apart from that, {waiting} volumes had no live copy and waited {waited:.0f} ms.")
+    if went_on := report["volumes"] - report["volumes_that_waited"]:
+        print(
+            f"{went_on} volumes went on. Their longest write took {report['longest_write_ms']:.1f} ms."
+        )
+    if report["volumes_that_waited"]:
+        print(
+            "{volumes_that_waited} volumes had fewer live copies than {least_copies}, and waited "
+            "{longest_wait_ms:.0f} ms for their servers to return.".format(**report)
+        )
     return int(bool(report["lost_writes"] or report["io_errors"]))
 
 

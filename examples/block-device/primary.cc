@@ -48,17 +48,29 @@ Message Primary::serve(const Message& request) {
   const Header& asked = request.header;
   asked_lately_ = true;
   if (!in_charge()) return {{.kind = Kind::kRefused}};
+  // Even a repeat, since a gateway that finds its bytes in place acknowledges the write.
+  const bool is_write = asked.kind == Kind::kClientWrite;
+  if (is_write && !has_enough_copies()) return {{.kind = Kind::kRefused}};
 
   // A try that its gateway gave up may turn up after later writes. It then has an old version.
-  if (asked.kind == Kind::kClientWrite && asked.version.writes == version_.writes) {
+  if (is_write && asked.version.writes == version_.writes) {
     ++version_.writes;
-    const bool done = write(asked.offset, request.data);
+    const bool done = write(asked.offset, request.data) && has_enough_copies();
     return {{.kind = done ? Kind::kDone : Kind::kRefused, .version = version_}};
   }
   auto data = read(asked.offset, asked.length);
-  if (!data) return {{.kind = Kind::kRefused}};
+  if (!data || (is_write && !has_enough_copies())) return {{.kind = Kind::kRefused}};
   const Kind kind = asked.kind == Kind::kClientRead ? Kind::kDone : Kind::kOtherVersion;
   return {{.kind = kind, .version = version_}, std::move(*data)};
+}
+
+bool Primary::has_enough_copies() {
+  if (in_sync().size() >= config_.least_copies) return true;
+  warn(
+      fmt::format("writes wait until {} copies are in sync: start the daemons of homes {}, or "
+                  "lower `least_copies`",
+                  config_.least_copies, volume_.homes));
+  return false;
 }
 
 bool Primary::in_charge() {

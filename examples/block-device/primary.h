@@ -21,7 +21,7 @@ namespace block {
 // It keeps one rule: nothing is acknowledged until every server that the pod may name next has
 // obeyed. Those are the shard's candidates, which are the copies in sync. docs/data-path.md says
 // why that is enough. Whenever a step fails or its outcome is unknown, it forgets all that it knew
-// and takes over again.
+// and takes over again. Writes wait while fewer copies are in sync than `least_copies`.
 //
 // A blank file may be a disk that is not there, so it shows nothing. Only the pod or an operator
 // can say that the volume does not need what that disk had.
@@ -52,6 +52,7 @@ class Primary {
   using RequestFor = std::function<Message(const Peer&)>;
 
   bool in_charge();
+  bool has_enough_copies();
   void offer_to_compare();
   std::optional<tenure::v1::GetCandidatesResponse::Candidates> read_candidates();
   bool take_over(Clock::duration patience);

@@ -132,9 +132,12 @@ class Register:
 
 
 class Rig(Testbed):
-    def __init__(self, pod, folder, homes, volume_bytes=VOLUME_BYTES):
-        timeouts = {"keepalive_ttl_ms": TIMEOUT_MS, "copy_timeout_ms": TIMEOUT_MS}
-        super().__init__(folder, BUILD, pod.dir, homes, volume_bytes, **timeouts)
+    def __init__(self, pod, folder, homes, volume_bytes=VOLUME_BYTES, least_copies=1):
+        """Most faults are staged on a volume that goes on with one copy. None is the default."""
+        settings = {"keepalive_ttl_ms": TIMEOUT_MS, "copy_timeout_ms": TIMEOUT_MS}
+        if least_copies is not None:
+            settings["least_copies"] = least_copies
+        super().__init__(folder, BUILD, pod.dir, homes, volume_bytes, **settings)
         self.pod = pod
         self.links = {
             (a, b): Link(self.hosts[b]) for a, b in itertools.permutations(pod.servers, 2)

@@ -18,6 +18,9 @@ def test_the_demo_loses_nothing(how, tmp_path):
     report = json.loads(out.read_text())
     assert report["writes"] > 0 and report["longest_write_ms"] > 0
     assert report["lost_writes"] == report["io_errors"] == 0
+    assert report["least_copies"] == 2
+    assert report["volumes_with_no_live_copy"] <= report["volumes_that_waited"]
+    assert bool(report["volumes_that_waited"]) == bool(report["longest_wait_ms"])
 
 
 def test_the_demo_starts_on_a_machine_with_no_python():

@@ -1,0 +1,113 @@
+"""Unless it is told to, the block device acknowledges no write that only one disk has."""
+
+import json
+import random
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+from local_pod import eventually
+from rig import BLOCK, BUILD, TIMEOUT_MS, Disk, Register, Rig, number_in
+
+HOMES = [1, 2, 3]
+VOLUME = 0
+FAILOVER_S = 3 * TIMEOUT_MS / 1000
+
+
+@pytest.fixture
+def background():
+    pool = ThreadPoolExecutor()
+    yield pool
+    pool.shutdown(wait=False)
+
+
+@pytest.fixture
+def rig(make_pod, tmp_path):
+    pod = make_pod(keepalive=True, timeout_ms=TIMEOUT_MS)
+    rig = Rig(pod, tmp_path, [HOMES], least_copies=None)
+    try:
+        rig.start()
+        rig.mend()
+        yield rig
+    finally:
+        rig.stop()
+
+
+def numbers_on_disk(rig):
+    return [number_in(rig.contents(server, VOLUME)[:BLOCK]) for server in HOMES]
+
+
+@pytest.mark.parametrize("how", ["kill", "pause"])
+def test_a_write_waits_for_a_second_copy_while_reads_go_on(rig, background, how):
+    register = Register(rig, VOLUME)
+    register.write()
+    last = eventually(lambda: {rig.primary(VOLUME)} - {-1}, "there is a primary").pop()
+    first, second = (server for server in HOMES if server != last)
+    getattr(rig.daemons[first], how)()
+    register.write()
+
+    getattr(rig.daemons[second], how)()
+    write = background.submit(register.write)
+    eventually(lambda: write.done() or rig.candidates(VOLUME) == [last], "one copy is left")
+    time.sleep(FAILOVER_S)
+    assert not write.done()
+    assert "writes wait until 2 copies" in rig.log()
+    assert Disk(rig.other_uris[VOLUME]).read() >= register.acknowledged
+
+    rig.daemons[first].start() if how == "kill" else rig.daemons[first].resume()
+    write.result()
+    assert numbers_on_disk(rig).count(register.acknowledged) == 2
+    register.check()
+
+
+def test_the_loss_of_the_last_copy_in_sync_loses_no_acknowledged_write(rig, background):
+    register = Register(rig, VOLUME)
+    register.write()
+    last = eventually(lambda: {rig.primary(VOLUME)} - {-1}, "there is a primary").pop()
+    others = [server for server in HOMES if server != last]
+    for server in others:
+        rig.daemons[server].kill()
+    eventually(lambda: rig.candidates(VOLUME) == [last], "one copy is left")
+    write = background.submit(register.write)
+    time.sleep(FAILOVER_S)
+    rig.daemons[last].kill()
+    assert not write.done()
+    rig.file(last, VOLUME).unlink()
+    for server in HOMES:
+        rig.daemons[server].start()
+    rig.give_up_lost_disks()
+    rig.follow_advice()
+    write.result()
+    register.check()
+
+
+def test_every_acknowledged_write_is_on_two_disks_while_daemons_fail(rig, background):
+    register, dice = Register(rig, VOLUME), random.Random(1)
+
+    def strike():
+        for _ in range(6):
+            for server in dice.sample(HOMES, dice.choice([1, 2, 2])):
+                getattr(rig.daemons[server], dice.choice(["kill", "pause"]))()
+                time.sleep(dice.random() * FAILOVER_S / 2)
+            time.sleep(FAILOVER_S)
+            rig.mend()
+
+    faults = background.submit(strike)
+    while not faults.done():
+        register.write()
+        assert numbers_on_disk(rig).count(register.acknowledged) >= 2
+    faults.result()
+    register.check()
+
+
+def test_a_volume_with_one_home_is_refused_unless_that_is_asked_for(make_pod, tmp_path):
+    config = {
+        "pod": str(make_pod().dir / "pod.json"),
+        "daemons": ["127.0.0.1:1"],
+        "volumes": [{"bytes": BLOCK, "homes": [0]}],
+    }
+    (file := tmp_path / "volumes.json").write_text(json.dumps(config))
+    command = [BUILD / "examples/block-device/block-daemon", file, "0", tmp_path / "copies"]
+    refused = subprocess.run(command, capture_output=True, text=True, timeout=60)
+    assert refused.returncode != 0 and "least_copies" in refused.stdout + refused.stderr
