@@ -9,6 +9,25 @@ struct Flags {
   std::string out;
 };
 
+// What the pod's `rollbacks` costs after a power cut, or what it risks.
+std::string advice_on_rollbacks(const server::PodOptions& options) {
+  const uint32_t rollbacks = server::rollbacks_of(options);
+  if (rollbacks < server::most_rollbacks(options)) {
+    return fmt::format(
+        "rollbacks = {}: after a power cut, a group can decide an instance twice if {} of its\n"
+        "disks come back as old copies, such as snapshots. Leave the key out to allow for {}.\n",
+        rollbacks, rollbacks + 1, server::most_rollbacks(options));
+  }
+  return fmt::format(
+      "rollbacks = {}: after a power cut of its cell, a group resumes by itself only with all {} "
+      "of\n"
+      "its disks. If a machine stays dead, it waits for `tenure vouch`. Lower `rollbacks` in "
+      "every\n"
+      "pod.toml only if disks are never put back from snapshots or copies: each step down lets a\n"
+      "group go on without one more machine.\n",
+      rollbacks, options.replicas);
+}
+
 Exit init(const Flags& flags) {
   const auto pod = server::PodFile::read_plan(flags.plan).and_then([&](server::PodFile plan) {
     return server::init_pod(std::move(plan), flags.out);
@@ -16,6 +35,7 @@ Exit init(const Flags& flags) {
   if (!pod) return complain(Exit::kBadInput, pod.error());
   fmt::print(
       "Formatted pod {0}: {1} servers in {2} racks, {3} shards.\n\n"
+      "{8}\n"
       "Move each of {4}/server-0 to server-{5} to its machine, keeping the files' modes,\n"
       "and start both daemons there, in any order:\n\n"
       "  tenure-memory --config server-N/server.toml\n"
@@ -25,7 +45,7 @@ Exit init(const Flags& flags) {
       "  tenure status --dir {4}\n",
       server::to_text(pod->id), pod->options.servers, pod->options.racks, pod->options.shards,
       flags.out, pod->options.servers - 1, pod->options.tls ? " and ca.pem" : "",
-      pod->options.tls ? " and ca.key" : "");
+      pod->options.tls ? " and ca.key" : "", advice_on_rollbacks(pod->options));
   return Exit::kOk;
 }
 

@@ -25,10 +25,11 @@ struct Flags {
   std::set<std::string_view> given;  // Of `options`.
 };
 
-// The flags, over the scenario if there is one, and otherwise over `options`.
+// The flags, over the scenario if there is one, and otherwise over `options`. A scenario that names
+// no durability gets that of `options`.
 Result<PodOptions> wanted_options(const Flags& flags, PodOptions options) {
   if (!flags.scenario.empty()) {
-    const auto scenario = scenario::read(flags.scenario);
+    const auto scenario = scenario::read(flags.scenario, {}, {.durability = options.durability});
     if (!scenario) return tl::unexpected(scenario.error());
     options = scenario->pod;
   }
@@ -65,7 +66,11 @@ Result<LocalPod> resume(const Flags& flags) {
 }
 
 Result<LocalPod> create(const Flags& flags) {
-  return wanted_options(flags, {}).and_then([&](const PodOptions& options) {
+  PodOptions defaults;
+  // A pod with a folder of its own is meant to be resumed, and all its memories share one machine's
+  // power.
+  if (!flags.dir.empty()) defaults.durability = server::Durability::kDisk;
+  return wanted_options(flags, defaults).and_then([&](const PodOptions& options) {
     return LocalPod::create(flags.dir, options, lifetime_of(flags), flags.first_port);
   });
 }
@@ -119,6 +124,8 @@ CLI::Option* add_setting(CLI::App& command, const server::OptionKey& key, Value&
         ->check(CLI::IsMember(std::vector<std::string>(names.begin(), names.end())))
         ->type_name("")
         ->default_str(std::string(names[static_cast<size_t>(value)]));
+  } else if constexpr (std::is_same_v<Value, std::optional<uint32_t>>) {
+    return command.add_option("--" + name, value, key.help)->type_name("N");
   } else {
     return command.add_option("--" + name, value, key.help)->type_name("N")->capture_default_str();
   }

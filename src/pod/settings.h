@@ -21,6 +21,8 @@ struct Shape {
   uint32_t replicas = 5;
   uint32_t candidates = 0;      // For each shard. 0: any server.
   uint32_t candidate_seed = 0;  // 0: they are drawn from the pod's id.
+  // Whether SetCandidates is allowed. A loss then withholds every shard of its group.
+  bool keeps_sets = true;
   uint32_t groups_per_server = 1;
   PodId ancestor;  // If it was restored: the first pod of its lineage, whose candidates it keeps.
   WallTime genesis;

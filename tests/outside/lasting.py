@@ -14,7 +14,8 @@ from record import DECIDED, Harm, Skew
 from stage import PATIENCE_S, Stage, Stuck
 
 REPLACE_AFTER_S = 2
-FLAGS = [f"--replace-after-ms={REPLACE_AFTER_S * 1000}"]
+# These acts expect a group to resume by itself without one of its machines.
+FLAGS = [f"--replace-after-ms={REPLACE_AFTER_S * 1000}", "--rollbacks=1"]
 HOUR_MS = 3_600_000
 AHEAD_S = PATIENCE_S + 15  # So a pod that waited for its clocks would be too late.
 ACTS = {}

@@ -9,7 +9,8 @@ pytest.register_assert_rewrite("ledger", "local_pod", "traffic")
 
 from local_pod import PATIENCE_S, TENURE, LocalPod  # noqa: E402
 
-SMALL = {"servers": 5, "racks": 5, "shards": 200, "epoch_ms": 100}
+# Many pods share one disk here, so they sync only in tests that are about disks or defaults.
+SMALL = {"servers": 5, "racks": 5, "shards": 200, "epoch_ms": 100, "durability": "memory"}
 
 
 def pytest_collection_modifyitems(items):
@@ -26,12 +27,12 @@ def own_state_folder(monkeypatch, tmp_path_factory):
 
 @pytest.fixture
 def make_pod(tmp_path):
-    """Takes the flags of `tenure up`, as keywords."""
+    """Takes the flags of `tenure up`, as keywords. One that is None is left to the command."""
     pods = []
 
     def make(**flags):
         pods.append(LocalPod(tmp_path / f"pod{len(pods)}"))
-        pods[-1].up(**(SMALL | flags))
+        pods[-1].up(**{name: value for name, value in (SMALL | flags).items() if value is not None})
         return pods[-1]
 
     yield make

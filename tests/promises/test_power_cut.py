@@ -38,7 +38,7 @@ def map_goes_on(pod, server):
 
 
 def test_one_server_that_stays_dead_costs_only_the_wait(make_pod):
-    pod = make_pod(servers=5, racks=5, durability="disk", replace_after_ms=2000)
+    pod = make_pod(servers=5, racks=5, durability="disk", rollbacks=1, replace_after_ms=2000)
     via = start_all_but(pod, cut_power_under_load(pod)[:1])
     pod.read_back(via)
     pod.move(pod.shards, primary=via, via=via)
@@ -114,7 +114,7 @@ def leave_only_the_map_waiting(pod):
 
 
 def test_a_pod_map_that_asks_for_no_vouch_any_more_is_not_said_to_have_resumed(make_pod):
-    pod = make_pod(servers=16, durability="disk", replace_after_ms=100)
+    pod = make_pod(servers=16, durability="disk", rollbacks=1, replace_after_ms=100)
     _, heirs = leave_only_the_map_waiting(pod)
 
     def has_begun():
@@ -130,7 +130,7 @@ def test_a_pod_map_that_asks_for_no_vouch_any_more_is_not_said_to_have_resumed(m
 
 @pytest.mark.parametrize("reporter", ["lives", "dies"])
 def test_the_pod_map_takes_a_vouch_though_no_group_needs_one(make_pod, reporter):
-    pod = make_pod(servers=16, durability="disk", replace_after_ms=100)
+    pod = make_pod(servers=16, durability="disk", rollbacks=1, replace_after_ms=100)
     via, heirs = leave_only_the_map_waiting(pod)
     if reporter == "dies":  # Its successor says nothing of the map at first.
         pod.processes[via].kill()
@@ -143,7 +143,7 @@ def test_the_pod_map_takes_a_vouch_though_no_group_needs_one(make_pod, reporter)
 
 
 def test_the_pod_map_takes_a_vouch_though_a_memory_was_late_for_its_last_report(make_pod):
-    pod = make_pod(servers=16, durability="disk", replace_after_ms=100)
+    pod = make_pod(servers=16, durability="disk", rollbacks=1, replace_after_ms=100)
     via, heirs = leave_only_the_map_waiting(pod)
     pod.memories[heirs[-1]].pause()
     eventually(lambda: not pod.status(via).map_log.awaiting_vouch, "the map asks no more")

@@ -171,9 +171,29 @@ TEST_F(ConfigTest, ThePaceMayBeEditedButNotTheShape) {
   EXPECT_THAT(error_after(pod, "timeout_ms = 90", "timeout_ms = 0"), HasSubstr("timeout_ms: must"));
   for (const auto& [from, to] : {std::pair{"shards = 250000", "shards = 250001"},
                                  {"rack = 0", "rack = 2"},
+                                 {"sets = true", "sets = false"},
                                  {"epoch_ms = 200", "epoch_ms = 100"},
                                  {"durability = \"disk\"", "durability = \"memory\""}}) {
     EXPECT_THAT(error_after(pod, from, to), HasSubstr("edited after formatting"));
+  }
+}
+
+TEST_F(ConfigTest, APodWhoseFileDoesNotMentionSetsKeepsThem) {
+  std::string text = *read_file(init() / "pod.toml");
+  const std::string line = "sets = true\n";
+  const auto pod = PodFile::parse(text.erase(text.find(line), line.size()), "pod.toml");
+  ASSERT_TRUE(pod) << pod.error();
+  EXPECT_TRUE(pod->shape().keeps_sets);
+}
+
+TEST_F(ConfigTest, RollbacksAreAMinorityUnlessThePlanSaysOtherwise) {
+  for (const auto& [keys, rollbacks] : {std::pair{"replicas = 3", 1},
+                                        {"replicas = 5", 2},
+                                        {"replicas = 7", 3},
+                                        {"replicas = 7\nrollbacks = 0", 0}}) {
+    const auto pod = plan(fmt::format("{}[pod]\n{}", kServers, keys));
+    ASSERT_TRUE(pod) << pod.error();
+    EXPECT_THAT(pod->to_toml(), HasSubstr(fmt::format("rollbacks = {}\n", rollbacks)));
   }
 }
 

@@ -175,8 +175,8 @@ Reshard read_reshard(Section section, const server::PodOptions& pod) {
   return reshard;
 }
 
-Scenario read_scenario(Section root) {
-  Scenario scenario;
+Scenario read_scenario(Section root, const server::PodOptions& base) {
+  Scenario scenario{.pod = base};
   root.get("name", scenario.name);
   root.get("seed", scenario.seed, 0, INT64_MAX);
   root.get("seconds", scenario.length, 1s, 0.001, kMaxMs / 1000);
@@ -202,7 +202,8 @@ const Load& Scenario::load_at(Duration time) const {
   return std::prev(next)->load;
 }
 
-Result<Scenario> read(const std::filesystem::path& file, std::span<const std::string> overrides) {
+Result<Scenario> read(const std::filesystem::path& file, std::span<const std::string> overrides,
+                      const server::PodOptions& base) {
   std::ifstream stream(file);
   if (std::error_code error; !stream || std::filesystem::is_directory(file, error)) {
     return fail("{}: cannot read this scenario file; there are examples in scenarios/",
@@ -210,11 +211,11 @@ Result<Scenario> read(const std::filesystem::path& file, std::span<const std::st
   }
   std::ostringstream text;
   text << stream.rdbuf();
-  return parse(text.str(), file.string(), overrides);
+  return parse(text.str(), file.string(), overrides, base);
 }
 
 Result<Scenario> parse(std::string_view text, std::string_view file_name,
-                       std::span<const std::string> overrides) {
+                       std::span<const std::string> overrides, const server::PodOptions& base) {
   Result<toml::table> table = server::parse_table(text, file_name);
   if (!table) return tl::unexpected(table.error());
   toml::table& root = *table;
@@ -224,7 +225,7 @@ Result<Scenario> parse(std::string_view text, std::string_view file_name,
     }
   }
   std::optional<std::string> error;
-  Scenario scenario = read_scenario(Section(root, file_name, error));
+  Scenario scenario = read_scenario(Section(root, file_name, error), base);
   if (error) return tl::unexpected(*error);
   return scenario;
 }

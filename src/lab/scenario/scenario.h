@@ -104,11 +104,14 @@ struct Scenario {
 };
 
 // Each override reads KEY=VALUE, such as "pod.servers=8" or "fault.0.pick=all", and replaces what
-// the file says. An error names the file, the line and the key.
+// the file says. An error names the file, the line and the key. The file's [pod] and [fabric] go
+// over `base`.
 Result<Scenario> read(const std::filesystem::path& file,
-                      std::span<const std::string> overrides = {});
+                      std::span<const std::string> overrides = {},
+                      const server::PodOptions& base = {});
 Result<Scenario> parse(std::string_view text, std::string_view file_name,
-                       std::span<const std::string> overrides = {});
+                       std::span<const std::string> overrides = {},
+                       const server::PodOptions& base = {});
 
 // Such as "power of process, random:25".
 std::string describe(const Fault& fault);

@@ -6,8 +6,6 @@
 
 namespace tenure::server {
 
-uint32_t most_rollbacks(const PodOptions& options) { return std::max(options.replicas / 2, 1U); }
-
 Result<> check_ranges(const PodOptions& options) {
   Result<> result;
   for_each_option(
@@ -23,9 +21,9 @@ Result<> check_ranges(const PodOptions& options) {
     return fail("timeout_ms must be longer than heartbeat_ms; by 50 ms or more works well");
   }
   const uint32_t most = most_rollbacks(options);
-  if (result && options.rollbacks > most) {
+  if (result && rollbacks_of(options) > most) {
     return fail("rollbacks must be at most {}, a minority of {} replicas, not {}; lower it", most,
-                options.replicas, options.rollbacks);
+                options.replicas, rollbacks_of(options));
   }
   return result;
 }
@@ -35,6 +33,7 @@ Result<> check_same(const PodOptions& wanted, const PodOptions& actual) {
   filled.racks = std::min(wanted.racks, wanted.servers);
   if (filled.heartbeat_ms == 0) filled.heartbeat_ms = actual.heartbeat_ms;
   if (filled.timeout_ms == 0) filled.timeout_ms = actual.timeout_ms;
+  if (!filled.rollbacks) filled.rollbacks = actual.rollbacks;
 
   std::vector<std::string> differences;
   for_each_option(

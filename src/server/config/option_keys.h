@@ -1,6 +1,7 @@
 // The one list of a pod's options, from which files, flags and messages are all made.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <string>
 #include <string_view>
@@ -33,7 +34,9 @@ void for_each_option(Visit visit, Options&... options) {
         options.candidates...);
   visit(K{"pod", "candidate_seed", "Fixes how candidates are drawn; 0: differently in each pod"},
         options.candidate_seed...);
-  visit(K{"pod", "durability", "Where a write is before it is acknowledged"},
+  visit(K{"pod", "sets", "Primaries may call SetCandidates, and so every shard waits after a loss"},
+        options.sets...);
+  visit(K{"pod", "durability", "Where a write is before it is acknowledged; disk with --dir"},
         options.durability...);
   visit(K{"pod", "heartbeat_ms", "0: chosen to suit the servers per core", 0, kHourMs},
         options.heartbeat_ms...);
@@ -51,7 +54,8 @@ void for_each_option(Visit visit, Options&... options) {
         options.groups_per_server...);
   visit(K{"pod", "replace_after_ms", "How long a memory may stay away before it is replaced", 1},
         options.replace_after_ms...);
-  visit(K{"pod", "rollbacks", "Disks of a group that may come back from a power cut as old copies",
+  visit(K{"pod", "rollbacks",
+          "Disks of a group that may come back from a power cut as old copies; default: a minority",
           0, 3},
         options.rollbacks...);
   visit(K{"pod", "tls", "Serve gRPC and HTTP over TLS"}, options.tls...);
@@ -81,10 +85,19 @@ std::string to_toml(Value value) {
   }
 }
 
+inline std::string to_toml(std::optional<uint32_t> value) {
+  return value ? to_toml(*value) : "unset";
+}
+
 // Checks each option by itself. Whether they make a pod together is for pod::Layout to say.
 Result<> check_ranges(const PodOptions& options);
 // A majority of old copies looks like a sound group, however many disks are waited for.
-uint32_t most_rollbacks(const PodOptions& options);
+inline uint32_t most_rollbacks(const PodOptions& options) {
+  return std::max(options.replicas / 2, 1U);
+}
+inline uint32_t rollbacks_of(const PodOptions& options) {
+  return options.rollbacks.value_or(most_rollbacks(options));
+}
 
 // Fails, naming each difference, unless a pod that has `actual` is what `wanted` asks for.
 Result<> check_same(const PodOptions& wanted, const PodOptions& actual);

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "memory/store.h"
 
@@ -24,9 +25,12 @@ struct PodOptions {
   // Set it if storage follows the draw. The gain was not measured (journal/in-sync-sets.md).
   uint32_t candidates = 0;
   uint32_t candidate_seed = 0;  // Fixes how they are drawn. 0: differently in each pod.
-  // kDisk keeps reported decisions through a power cut. Local pods go without, as the hardware
-  // would: it took the median commit from 1.2 to 7.5 ms, and nothing from failover. `tenure init`
-  // turns it on, as should any pod whose history matters (journal/groups-and-leaders.md).
+  // Whether primaries may keep their shards' candidates with SetCandidates. A loss can then take
+  // the record that dropped a copy, so it leaves every shard of the group without a primary.
+  bool sets = true;
+  // kDisk keeps reported decisions through a power cut, and `tenure init` and `tenure up --dir`
+  // choose it. The bench and pods that Ctrl-C deletes go without, as the hardware would: it took
+  // the median commit from 1.2 to 7.5 ms, and nothing from failover (journal/safe-defaults.md).
   Durability durability = Durability::kMemory;
   uint32_t heartbeat_ms = 0;  // 0: chosen to suit the number of servers per core.
   uint32_t timeout_ms = 0;    // Likewise.
@@ -42,7 +46,7 @@ struct PodOptions {
   bool keepalive = false;
   uint32_t groups_per_server = 1;
   uint32_t replace_after_ms = 60'000;
-  uint32_t rollbacks = 1;
+  std::optional<uint32_t> rollbacks;  // Empty: a minority of `replicas`, which is the most.
   // For gRPC and HTTP: it hides tokens and answers from the network. Off in local pods, which keep
   // to loopback. With gRPC's own library a call took 305 to 375 µs against 225 to 276. `tenure
   // init` turns it on, as should any pod beyond loopback (journal/grpc-threads.md).

@@ -6,7 +6,6 @@
 #include <set>
 
 #include "base/codec.h"
-#include "server/config/option_keys.h"
 #include "server/config/toml_file.h"
 
 namespace tenure::server {
@@ -29,6 +28,8 @@ std::string fingerprint(const PodFile& pod) {
                std::tie(first, genesis, servers, restores));
   }
   if (pod.format > 1) put(bytes, pod.format);
+  // The files of older pods do not mention sets, and those pods keep them.
+  if (!shape.keeps_sets) put(bytes, shape.keeps_sets);
   return fmt::format("{:016x}", checksum(bytes, shape.pod.value));
 }
 
@@ -74,9 +75,10 @@ void read_settings(Section& root, Section& section, PodFile& pod, bool is_editab
   read_options(section, "pod", pod.options);
   Section fabric = root.table("fabric");
   read_options(fabric, "fabric", pod.options);
+  pod.options.rollbacks = rollbacks_of(pod.options);
   // Earlier releases took any number.
   if (!is_editable)
-    pod.options.rollbacks = std::min(pod.options.rollbacks, most_rollbacks(pod.options));
+    pod.options.rollbacks = std::min(*pod.options.rollbacks, most_rollbacks(pod.options));
   if (auto valid = check_ranges(pod.options); !valid) {
     // The message begins with the key that is at fault.
     section.reject(valid.error().substr(0, valid.error().find(' ')), valid.error());
@@ -120,7 +122,7 @@ void read_formatted(Section& root, PodFile& pod) {
   section.reject_the_rest();
   if (written_fingerprint != fingerprint(pod)) {
     section.reject("fingerprint",
-                   "the pod's servers, racks, shards, replicas, candidates, groups, epoch or "
+                   "the pod's servers, racks, shards, replicas, candidates, sets, groups, epoch or "
                    "durability were edited after formatting; copy this file from another server");
   }
 }
@@ -213,6 +215,7 @@ pod::Shape PodFile::shape() const {
                    .replicas = options.replicas,
                    .candidates = options.candidates,
                    .candidate_seed = options.candidate_seed,
+                   .keeps_sets = options.sets,
                    .groups_per_server = options.groups_per_server,
                    .genesis = genesis,
                    .epoch = std::chrono::milliseconds(options.epoch_ms),

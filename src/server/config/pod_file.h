@@ -9,7 +9,7 @@
 #include "pod/settings.h"
 #include "server/config/address.h"
 #include "server/config/files.h"
-#include "server/config/options.h"
+#include "server/config/option_keys.h"
 
 namespace tenure::server {
 
@@ -54,7 +54,7 @@ struct PodFile {
     pod::Tuning tuning = pod::tuning_for(options.servers, options.epoch_ms * 1ms,
                                          options.heartbeat_ms * 1ms, options.timeout_ms * 1ms);
     tuning.replace_after = options.replace_after_ms * 1ms;
-    tuning.rollbacks = options.rollbacks;
+    tuning.rollbacks = rollbacks_of(options);
     tuning.fails_over_early = options.failover == Failover::kEarly;
     tuning.failback_after = options.failback_after_ms * 1ms;
     tuning.keepalive = options.keepalive;

@@ -53,6 +53,8 @@ void read_options(Section& section, std::string_view table, PodOptions& options)
           section.choose(key.name, value, names_of(value));
         } else if constexpr (std::is_same_v<Value, bool>) {
           section.get(key.name, value);
+        } else if constexpr (std::is_same_v<Value, std::optional<uint32_t>>) {
+          if (section.has(key.name)) section.get(key.name, value.emplace(), key.least, key.most);
         } else {
           section.get(key.name, value, key.least, key.most);
         }
