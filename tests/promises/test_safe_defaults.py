@@ -66,12 +66,13 @@ def test_two_old_copies_and_two_that_lagged_do_not_decide_again(make_pod, tmp_pa
     pod = make_pod(durability=None, replace_after_ms=REPLACE_AFTER_MS, **SLOW_TO_SUSPECT)
     pod.becomes_whole()
     copied, only_witness, lagging = pod.memories[:2], 2, pod.memories[3:]
-    for memory in copied + lagging:
-        memory.stop()
     for number, memory in enumerate(copied):
+        memory.stop()
         shutil.copytree(memory.dir, tmp_path / f"copy-{number}")
         memory.start()
-    pod.settles()
+    pod.becomes_whole()
+    for memory in lagging:
+        memory.pause()
     pod.move(pod.shards, primary=3)
     pod.cut_power()
     for number, memory in enumerate(copied):
