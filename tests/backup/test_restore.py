@@ -23,6 +23,7 @@ from local_pod import (
     tenure,
     values_of,
 )
+from ram import give_own_ram
 from traffic import HOT_SHARDS, traffic
 
 UNAVAILABLE = {pb.OUTCOME_UNAVAILABLE}
@@ -306,7 +307,7 @@ def test_a_pod_is_restored_onto_other_machines(pod, file, tmp_path):
 
     daemons = []
     for config in out.glob("server-*/server.toml"):
-        config.write_text(re.sub("ram_dir = .*", 'ram_dir = "ram"', config.read_text()))
+        give_own_ram(config)
         for name in "tenure-memory", "tenure-server":
             daemons.append(subprocess.Popen([TENURE.with_name(name), "--config", config]))
     try:

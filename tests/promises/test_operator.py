@@ -8,6 +8,7 @@ import re
 from pathlib import Path
 
 from local_pod import eventually, tenure
+from ram import give_own_ram
 from test_changes import follow_programs, server
 from traffic import traffic
 
@@ -145,7 +146,7 @@ def test_making_a_pod_for_real_machines(pod, start_machine, tmp_path):
     out = tmp_path / "out"
     tenure("init", tmp_path / "plan.toml", "--out", out)
     for config in out.glob("server-*/server.toml"):
-        config.write_text(re.sub("ram_dir = .*", 'ram_dir = "ram"', config.read_text()))
+        give_own_ram(config)
         start_machine(config.parent)
     succeeds(tenure, "doctor", "--dir", out)
     tenure("status", "--dir", out)

@@ -6,6 +6,7 @@ import subprocess
 
 from harness import pod_json
 from local_pod import TENURE, eventually, tenure
+from ram import own_ram_dir
 
 
 def plan_for(addresses, pod_table="", shards=30):
@@ -20,7 +21,7 @@ class Machine:
         self.dir = folder.rename(place)
         self.bin = TENURE.parent
         self._spawn = spawn
-        self.edit("server.toml", "ram_dir = .*", 'ram_dir = "ram"')
+        self.edit("server.toml", "ram_dir = .*", f'ram_dir = "{own_ram_dir()}"')
 
     def edit(self, name, pattern, new):
         text, count = re.subn(pattern, new, (self.dir / name).read_text(), flags=re.M)

@@ -11,6 +11,7 @@ from grpc import StatusCode
 from harness import ROOT, channel_to, code_of, daemon, get, snapshot
 from local_pod import PATIENCE_S, TENURE, tenure
 from machines import plan_for
+from ram import give_own_ram
 
 
 def test_daemons_start_from_inits_folders_anywhere_and_in_any_order(formatted):
@@ -28,6 +29,23 @@ def test_daemons_start_from_inits_folders_anywhere_and_in_any_order(formatted):
     for number, running in enumerate(daemons):
         running.send_signal(signal.SIGINT if number % 2 else signal.SIGTERM)
     assert [running.wait(PATIENCE_S) for running in daemons] == [0] * 5
+
+
+def test_a_ram_dir_on_a_disk_is_refused_until_it_is_moved(formatted):
+    first = formatted[0]
+    first.edit("server.toml", "ram_dir = .*", f'ram_dir = "{ROOT}/no/such/folder"')
+    if subprocess.check_output(["stat", "-fc%T", ROOT], text=True) == "tmpfs\n":
+        pytest.skip("the source is on no disk")
+    assert "is not in RAM" in first.check().stderr
+    for half in "memory", "server":
+        assert first.start(half).wait(PATIENCE_S) == 2
+        assert "to a folder on a tmpfs" in (first.dir / f"{half}.log").read_text()
+    assert not (ROOT / "no").exists()
+
+    give_own_ram(first.dir / "server.toml")
+    for machine in formatted:
+        machine.start_both()
+    formatted.await_decisions()
 
 
 @pytest.mark.parametrize(
@@ -114,6 +132,18 @@ def test_alerts_pass_their_tests_and_each_has_a_runbook():
 def test_the_units_limit_their_memory():
     for unit in (ROOT / "deploy/systemd").iterdir():
         assert re.search(r"^MemoryMax=\d+G\nMemorySwapMax=0$", unit.read_text(), re.M)
+
+
+def test_both_daemons_wait_for_the_clock_but_not_for_ever():
+    units = ROOT / "deploy/systemd"
+    for half in "memory", "server":
+        text = (units / f"tenure-{half}.service").read_text()
+        assert re.search(
+            "^Wants=.* tenure-clock.service\nAfter=.* tenure-clock.service$", text, re.M
+        )
+    text = (units / "tenure-clock.service").read_text()
+    programs = re.search(r"^ExecStart=-(\S+/timeout) \d+ (\S+)$", text, re.M).groups()
+    assert all(os.access(program, os.X_OK) for program in programs)
 
 
 def test_the_units_are_hardened():

@@ -367,7 +367,7 @@ def test_a_server_that_is_added_is_not_written_over_another_pods(machines, tmp_p
 def test_a_server_is_not_added_with_keys_that_have_been_retired(machines, tmp_path):
     stale, old = (
         shutil.copytree(
-            machines[0].dir, tmp_path / "stale", ignore=shutil.ignore_patterns("ram", "memory")
+            machines[0].dir, tmp_path / "stale", ignore=shutil.ignore_patterns("memory")
         ),
         machines.json["read_token"],
     )
@@ -391,7 +391,7 @@ def test_a_server_is_not_added_with_keys_that_have_been_retired(machines, tmp_pa
 
 def test_a_server_is_not_added_with_other_settings_than_the_pods(machines, tmp_path):
     stale = shutil.copytree(
-        machines[0].dir, tmp_path / "stale", ignore=shutil.ignore_patterns("ram", "memory")
+        machines[0].dir, tmp_path / "stale", ignore=shutil.ignore_patterns("memory")
     )
     current = (stale / "pod.toml").read_text()
     address = f"127.0.0.9:{machines.ports[3]}"

@@ -13,7 +13,7 @@ def replace(machines, out, *flags):
 
 @pytest.mark.parametrize("kept", ["memory", "process"])
 def test_a_successor_is_not_given_what_its_forerunner_kept(machines, tmp_path, kept):
-    ignored = shutil.ignore_patterns("ram", "memory", "process")
+    ignored = shutil.ignore_patterns("memory", "process")
     folder = shutil.copytree(machines[2].dir, tmp_path / "new/server-2", ignore=ignored)
     (folder / kept).mkdir()
     (folder / kept / "old").touch()

@@ -8,7 +8,7 @@ import pytest
 from harness import ROOT, TINY, pod_json
 from local_pod import PATIENCE_S, TENURE, tenure
 
-UNITS = sorted((ROOT / "deploy/systemd").iterdir())
+UNITS = [ROOT / f"deploy/systemd/tenure-{half}.service" for half in ("memory", "server")]
 
 
 def output(*command, **options):
@@ -54,6 +54,7 @@ def test_the_package_depends_on_debians_libraries_and_carries_none(package):
     depends = re.search("^Depends: (.*)", (package / "DEBIAN/control").read_text(), re.M)[1]
     names = {each.split()[0] for each in depends.split(", ")}
     assert names >= {"libssl3", "libnghttp2-14", "libsodium23", "libgrpc29", "libprotobuf32"}
+    assert (package / "lib/systemd/system/tenure-clock.service").exists()
     for unit in UNITS:
         assert (package / "lib/systemd/system" / unit.name).exists()
         assert (package / re.search(r"ExecStart=/(\S+)", unit.read_text())[1]).exists()

@@ -32,6 +32,7 @@ from http2 import (
     window_for_streams,
 )
 from local_pod import PATIENCE_S, eventually, tenure
+from ram import own_ram_dir
 
 API, CHECK = "/tenure.v1.Tenure/", "/grpc.health.v1.Health/Check"
 REFLECT = "/grpc.reflection.v1.ServerReflection/ServerReflectionInfo"
@@ -212,8 +213,8 @@ def test_a_short_answer_does_not_wait_for_the_whole_of_a_long_one(pod, server):
 
 
 @pytest.mark.skipif(os.getuid() != 0, reason="only root can make another user's folder")
-def test_another_user_who_takes_the_ram_folder_stops_no_daemon(formatted, tmp_path):
-    taken = tmp_path / "shm/tenure"
+def test_another_user_who_takes_the_ram_folder_stops_no_daemon(formatted):
+    taken = own_ram_dir() / "shm/tenure"
     taken.mkdir(parents=True)
     taken.parent.chmod(0o1777)
     os.chown(taken, 65534, 65534)

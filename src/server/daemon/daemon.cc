@@ -55,6 +55,7 @@ int run_daemon(int argc, char** argv, const char* name, const char* summary, Ste
   }
 
   const Result<> served = Config::load(config_file).and_then([&](Config config) -> Result<> {
+    if (auto in_ram = check_in_ram(config.server); !in_ram) return in_ram;
     if (only_check) return check != nullptr ? check(config) : Result<>();
     const Result<Path> ram_dir = claim_ram_folder(config.server);
     if (!ram_dir) return tl::unexpected(ram_dir.error());

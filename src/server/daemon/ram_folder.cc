@@ -1,8 +1,10 @@
 #include "server/daemon/ram_folder.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/file.h>
 #include <sys/stat.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <map>
@@ -82,6 +84,19 @@ Path own_folder_for(const Path& wanted) {
   if (const auto folder = first_own_folder_for(wanted)) return *folder;
   if (!try_to_make(wanted) && !is_own_folder(wanted)) make_substitute_for(wanted);
   return first_own_folder_for(wanted).value_or(wanted);
+}
+
+Result<> check_in_ram(const ServerFile& server) {
+  struct statfs storage {};
+  Path nearest = server.ram_dir;
+  while (::statfs(nearest.c_str(), &storage) != 0 && nearest.has_relative_path()) {
+    nearest = nearest.parent_path();
+  }
+  if (storage.f_type == TMPFS_MAGIC) return {};
+  return fail(
+      "ram_dir, {}, is not in RAM, so an old image of this machine would pass for the present "
+      "one. Set ram_dir in server.toml to a folder on a tmpfs, such as one in /dev/shm",
+      server.ram_dir.string());
 }
 
 Result<Path> claim_ram_folder(const ServerFile& server) {
