@@ -65,7 +65,7 @@ or [an open bug](../README.md#known-issues) with a test, or has no fix. The last
 | L29, the rest | The last process is leaving, and another will start | None will | If it stopped, promise 4 would fail |
 | L31 | A process has restarted, and missed a signal | Its last run took that signal, and somebody replays it | The sender hears the same, and must repeat it in the first, or failover waits. It costs time, and never a right answer |
 | L31, the rest | A server sends something | Whoever has its key sends the same | Only keys tell them apart, and the brief has no server that lies. A certificate is revoked [by its name](../docs/keys.md#clients-certificates), so no list is read |
-| L32, the rest | A volume's last copy goes on alone, and its disk lasts | The disk is lost later | D110 has it go on in the first, and D109 has it stop in the second. [The example](../docs/data-path.md#what-you-then-have) says how to choose the other |
+| L32, the rest | A volume's copies in sync go on, and their disks last | All of those disks are lost later | No number of copies outlasts that. A write now [waits for two](safe-defaults.md) |
 | L33 | Three of a group's five memories are without power | They are cut off, and deciding with another process | Promise 5 forbids a guess. No placement helps: whichever five a group has, three of them may be among the 25 |
 
 ## Limits that the fixes have added
