@@ -47,7 +47,8 @@ class Excerpt::Sieve {
                           [&](std::vector<Early>& earlies) { sift(earlies); },
                           [&](Failovers& failovers) { sift(failovers.moves); },
                           [&](Refusals& refusals) { refusals.proposals.clear(); },
-                          [](MapVersion&) {}, [&](Growth& growth) { growth.shards = shards(); }},
+                          [](EndedDoubts& ended) { ended.indexes.clear(); }, [](MapVersion&) {},
+                          [&](Growth& growth) { growth.shards = shards(); }},
                change);
   }
 

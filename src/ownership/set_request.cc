@@ -29,6 +29,13 @@ std::optional<SetVerdict> verdict_on(const Table& table, std::optional<ServerId>
   if (primary && !is_in_tenure(table, *primary, request)) return SetVerdict::kDeposed;
 
   const CandidateSet& set = table.set_of(request.index);
+  if (request.unchanged) {
+    if (set.version != request.version) return SetVerdict::kConflict;
+    if (!table.is_in_doubt(request.index)) return SetVerdict::kDecided;
+    // A word about an earlier loss says nothing of this one.
+    return known_loss == table.last_loss()->lost_through ? std::nullopt
+                                                         : std::optional(SetVerdict::kRefused);
+  }
   if (set.version > request.version && set.version - 1 == request.version &&
       set.servers == request.servers) {
     return SetVerdict::kDecided;

@@ -10,7 +10,8 @@ struct SetRequest {
   Epoch epoch;           // One of the primary's tenure.
   uint64_t version = 0;  // Of the set that is to be replaced.
   ServerList servers;
-  TENURE_FIELDS(index, epoch, version, servers)
+  bool unchanged = false;  // An operator ends the shard's doubt, and `servers` is not looked at.
+  TENURE_FIELDS(index, epoch, version, servers, unchanged)
 };
 
 // Numbered as in the client API.

@@ -139,6 +139,7 @@ bool Table::can_follow(const Change& change) const {
         return map.version > map_version_ && (!map.extract || map.extract->is_sound());
       },
       [&](const Refusals& refusals) { return fits(refusals.proposals); },
+      [&](const EndedDoubts& ended) { return are_shards(ended.indexes); },
       [&](Growth growth) {
         return growth.shards >= values_.size() && growth.shards <= kMaxShardsPerGroup;
       }};
@@ -161,6 +162,7 @@ void Table::apply(const Change& change) {
                           map_extract_ = map.extract;
                         },
                         [&](const Refusals& refusals) { refuse(refusals); },
+                        [&](const EndedDoubts& ended) { end_doubts(ended); },
                         [&](Growth growth) { grow(growth.shards); }},
              change);
 }
@@ -291,11 +293,18 @@ void Table::record(std::span<const ServerIncarnation> incarnations) {
 
 void Table::change_sets(const std::vector<NewSet>& sets) {
   sets_.resize(values_.size());
-  if (last_loss_) set_since_loss_.resize(values_.size());
+  if (last_loss_) doubt_ended_.resize(values_.size());
   for (const auto& [index, servers] : sets) {
     sets_[index] = {sets_[index].version + 1, servers};
-    if (last_loss_) set_since_loss_[index] = true;
+    if (last_loss_) doubt_ended_[index] = true;
   }
+}
+
+void Table::end_doubts(const EndedDoubts& ended) {
+  doubt_ended_.resize(values_.size());
+  for (const uint32_t index : ended.indexes) doubt_ended_[index] = true;
+  // The operator has answered for the whole group, so shards that are added later are new.
+  if (std::ranges::all_of(doubt_ended_, std::identity())) withholds_all_ = false;
 }
 
 void Table::refuse(const Refusals& refusals) {
@@ -326,22 +335,23 @@ void Table::forget_settled_refusals() {
   refusals_.erase(refusals_.begin(), std::ranges::find_if(refusals_, is_open));
 }
 
-void Table::write_off(Epoch through) {
+void Table::write_off(Epoch through, bool withholds_all) {
   const Epoch known = last_loss_ && !is_decision_ ? last_loss_->known_through : settled_;
   settled_ = std::max(settled_, through);
   for (const Epoch epoch : early_epochs()) settled_ = std::max(settled_, epoch);
   last_loss_ = {known, settled_};
   is_decision_ = false;
   std::ranges::fill(tenures_began_, settled_ + 1);
+  withholds_all_ = withholds_all;
   for (uint32_t index = 0; index < values_.size(); ++index) {
-    if (set_of(index).version == 0) continue;
+    if (!withholds_all_ && set_of(index).version == 0) continue;
     values_[index] = {};
     untagged_[index] = false;
   }
   restored_at_ = settled_;
   early_.clear();
   failovers_.clear();
-  set_since_loss_.clear();
+  doubt_ended_.clear();
   forget_settled_refusals();
 }
 
@@ -363,7 +373,8 @@ Bytes Table::snapshot() const {
     if (untagged_[index]) snapshot.untagged.push_back(index);
   }
   if (!planted(Bug::kForgetSets)) snapshot.sets = sets_;
-  snapshot.set_since_loss = set_since_loss_;
+  snapshot.doubt_ended = doubt_ended_;
+  snapshot.withholds_all = withholds_all_;
   snapshot.map_version = map_version_;
   snapshot.map_extract = map_extract_;
   snapshot.refusals = refusals();
@@ -392,7 +403,8 @@ bool Table::restore(Snapshot snapshot) {
   }
   tenures_began_ = std::move(snapshot.tenures_began);
   sets_ = std::move(snapshot.sets);
-  set_since_loss_ = std::move(snapshot.set_since_loss);
+  doubt_ended_ = std::move(snapshot.doubt_ended);
+  withholds_all_ = snapshot.withholds_all;
   grow(values_.size());
   for (const uint32_t index : snapshot.untagged) untagged_[index] = true;
   decide_early(snapshot.earlies);

@@ -85,9 +85,15 @@ struct Refusals {
   TENURE_FIELDS(proposals)
 };
 
+// An operator's word that the last loss took no change of these shards' candidates.
+struct EndedDoubts {
+  std::vector<uint32_t> indexes;
+  TENURE_FIELDS(indexes)
+};
+
 // What one record of a group's log says.
 using Change = std::variant<Seal, std::vector<Early>, Growth, Failovers, std::vector<NewSet>,
-                            MapVersion, Refusals>;
+                            MapVersion, Refusals, EndedDoubts>;
 
 // A shard whose value differs from that of the epoch before.
 struct Move {
@@ -116,13 +122,14 @@ struct Snapshot {
   std::vector<Epoch> tenures_began;  // By index.
   std::vector<uint32_t> untagged;    // As in a seal.
   std::vector<CandidateSet> sets;    // By index. Empty until a shard has one.
-  // By index: whether the set has been changed since the last loss. Empty until one has.
-  std::vector<uint8_t> set_since_loss;
+  // By index: whether the doubt that the last loss left has ended. Empty until one has.
+  std::vector<uint8_t> doubt_ended;
   uint64_t map_version = 0;
   Refusals refusals;  // For epochs that have not settled.
   std::optional<MapExtract> map_extract;
+  bool withholds_all = false;  // Otherwise the last loss withholds only shards that have sets.
   TENURE_FIELDS(settled, is_decision, values, earlies, last_loss, failovers, tenures_began,
-                untagged, sets, set_since_loss, map_version, refusals, map_extract)
+                untagged, sets, doubt_ended, map_version, refusals, map_extract, withholds_all)
 };
 
 // The values of one group's shards: in its last settled epoch, in every epoch since the table was
@@ -197,18 +204,19 @@ class Table {
     return index < sets_.size() ? sets_[index] : none;
   }
 
-  // Whether a loss may have taken changes of the shard's set, and nobody has set it since.
+  // Whether a loss may have taken changes of the shard's set, and nobody has set or confirmed it
+  // since.
   bool is_in_doubt(uint32_t index) const {
-    return last_loss_ && (index >= set_since_loss_.size() || !set_since_loss_[index]);
+    return last_loss_ && (index >= doubt_ended_.size() || !doubt_ended_[index]);
   }
 
-  // A loss leaves a shard that has a set without a primary, since any of that set may have been
-  // dropped. The pod gives it none until a client that knows of the loss has proposed one, or the
-  // doubt has ended.
+  // A loss leaves shards without primaries, since any of their candidates may have been dropped.
+  // The pod gives such a shard none until a client that knows of the loss has proposed one, or the
+  // doubt has ended. That goes for shards that are added meanwhile too: they may have existed.
   bool is_withheld(uint32_t index) const {
-    return is_in_doubt(index) && set_of(index).version > 0 &&
+    return is_in_doubt(index) && (withholds_all_ || set_of(index).version > 0) &&
            values_[index].primary == kNoPrimary &&
-           tenures_began_[index] == last_loss_->lost_through + 1 &&
+           tenures_began_[index] <= last_loss_->lost_through + 1 &&
            in_force(index).epoch == settled_;
   }
 
@@ -232,8 +240,9 @@ class Table {
   bool apply(ByteView bytes);
   // Takes what a change says outright, though some before it are lost. No epoch is known from it.
   void apply_after_hole(ByteView bytes);
-  // Gives up on every epoch through this one.
-  void write_off(Epoch through);
+  // Gives up on every epoch through this one. Shards that have sets are withheld. So are all others
+  // if `withholds_all`, as they must be wherever the lost records may have held a first set.
+  void write_off(Epoch through, bool withholds_all);
   const std::optional<Loss>& last_loss() const { return last_loss_; }
 
   Bytes snapshot() const;
@@ -269,6 +278,7 @@ class Table {
   void fail_over(const Failovers& failovers);
   void record(std::span<const ServerIncarnation> incarnations);
   void change_sets(const std::vector<NewSet>& sets);
+  void end_doubts(const EndedDoubts& ended);
   void refuse(const Refusals& refusals);
   void forget_settled_refusals();
   bool are_shards(std::span<const uint32_t> indexes) const;
@@ -284,7 +294,8 @@ class Table {
   std::vector<Epoch> tenures_began_;
   std::vector<bool> untagged_;
   std::vector<CandidateSet> sets_;
-  std::vector<uint8_t> set_since_loss_;
+  std::vector<uint8_t> doubt_ended_;
+  bool withholds_all_ = false;
   uint64_t map_version_ = 0;
   std::optional<MapExtract> map_extract_;
   absl::btree_set<Refusal> refusals_;

@@ -217,7 +217,7 @@ TEST_F(FailoverTest, Rule8GoesNoFurtherThanARecoveryWritesOff) {
   EXPECT_EQ(table.in_force(0), in(7, kP));
   EXPECT_EQ(table.in_force(1), in(8, kQ));
 
-  table.write_off(Epoch(7));
+  table.write_off(Epoch(7), /*withholds_all=*/false);
   EXPECT_EQ(table.in_force(1), in(8, kP));
   furthest = Epoch(71);
   EXPECT_FALSE(fail_over()) << "the next recovery may write off no more than this one";

@@ -21,7 +21,7 @@ Snapshot widest_snapshot(uint32_t shards) {
   Snapshot snapshot{.settled = epoch, .is_decision = true, .last_loss = Loss{Epoch(1), Epoch(2)}};
   snapshot.values.assign(shards, {.primary = 200, .tag = 1U << 31});
   snapshot.tenures_began.assign(shards, epoch);
-  snapshot.set_since_loss.assign(shards, 1);
+  snapshot.doubt_ended.assign(shards, 1);
   return snapshot;
 }
 

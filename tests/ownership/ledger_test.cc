@@ -69,7 +69,7 @@ TEST(Ledger, NeverTakesMissingHistoryForUnchanged) {
 
 TEST(Ledger, GivesNothingForEpochsThatWereWrittenOff) {
   Table table(1);
-  table.write_off(Epoch(10));
+  table.write_off(Epoch(10), /*withholds_all=*/false);
   Ledger ledger = recall(log_of(table, {Seal{Epoch(11), {{0, {1, 0}}}}}));
   EXPECT_FALSE(ledger.find(Epoch(9)));
   EXPECT_FALSE(ledger.find(Epoch(10)));
@@ -121,7 +121,7 @@ TEST(Excerpt, GivesWhatTheWholeTableGivesAndNothingElse) {
     Random random(seed);
     Table table(40);
     some_changes(random, table);
-    if (seed % 4 == 0) table.write_off(table.settled() + 2);
+    if (seed % 4 == 0) table.write_off(table.settled() + 2, /*withholds_all=*/false);
     const Table start = table;
     const Bytes log = log_of(start, some_changes(random, table));
 

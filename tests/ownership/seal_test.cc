@@ -97,7 +97,7 @@ TEST_F(SealTest, AValueDecidedForASkippedEpochCarriesOn) {
 
 TEST_F(SealTest, AServerThatRestartedDuringALossKeepsNoTagAndIsRenewedOnce) {
   seal({{0, {1, 10}}, {1, {2, 20}}});
-  table.write_off(Epoch(5));
+  table.write_off(Epoch(5), /*withholds_all=*/false);
   incarnations[1] = 2;
   seal();
   EXPECT_EQ(table.values()[0], (Value{1, 0}));

@@ -102,7 +102,7 @@ TEST_F(Sets, ARestartEndsATenureAndSoDoesALoss) {
   ASSERT_EQ(primary(), 0);
   EXPECT_EQ(ask(0, 1, 0, list_of({0})), SetVerdict::kDeposed);
   EXPECT_EQ(ask(0, 2, 0, list_of({0})), std::nullopt);
-  table.write_off(Epoch(2));
+  table.write_off(Epoch(2), /*withholds_all=*/false);
   EXPECT_EQ(ask(0, 2, 0, list_of({0})), SetVerdict::kUnavailable);
   seal();
   EXPECT_EQ(ask(0, 2, 0, list_of({0})), SetVerdict::kDeposed);
@@ -111,7 +111,7 @@ TEST_F(Sets, ARestartEndsATenureAndSoDoesALoss) {
 
 TEST_F(Sets, AfterALossOnlyAPrimaryThatKnowsOfItChangesASet) {
   set(list_of({0, 1}));
-  table.write_off(Epoch(5));
+  table.write_off(Epoch(5), /*withholds_all=*/false);
   seal({{0, {0, 0}}});
   EXPECT_EQ(ask(0, 6, 1, list_of({0})), SetVerdict::kRefused);
   EXPECT_EQ(ask(0, 6, 1, list_of({0}), Epoch(4)), SetVerdict::kRefused);
@@ -121,14 +121,14 @@ TEST_F(Sets, AfterALossOnlyAPrimaryThatKnowsOfItChangesASet) {
   set(list_of({0, 1}));
   EXPECT_EQ(ask(0, 6, 2, list_of({0})), std::nullopt) << "that change has ended the doubt";
   EXPECT_TRUE(table.is_in_doubt(1)) << "but no other shard's";
-  table.write_off(Epoch(9));
+  table.write_off(Epoch(9), /*withholds_all=*/false);
   seal({{0, {0, 0}}});
   EXPECT_EQ(ask(0, 10, 2, list_of({0}), Epoch(5)), SetVerdict::kRefused);
 }
 
 TEST_F(Sets, AfterALossThePodNamesNoneOfASetUntilAnOperatorHasSpoken) {
   set(list_of({0, 1}));
-  table.write_off(Epoch(5));
+  table.write_off(Epoch(5), /*withholds_all=*/false);
   for (int epoch = 0; epoch < 3; ++epoch) {
     seal();
     fail_over();
@@ -140,9 +140,40 @@ TEST_F(Sets, AfterALossThePodNamesNoneOfASetUntilAnOperatorHasSpoken) {
   EXPECT_EQ(primary(), 1);
 }
 
+TEST_F(Sets, ALossWithholdsShardsWithoutSetsUntilAnOperatorHasAnsweredForThatLoss) {
+  table.write_off(Epoch(5), /*withholds_all=*/true);
+  ASSERT_TRUE(table.restore(table.snapshot()));
+  seal();
+  fail_over();
+  EXPECT_EQ(table.in_force(0).value.primary, kNoPrimary);
+  EXPECT_EQ(table.in_force(1).value.primary, kNoPrimary);
+
+  const SetRequest word{.index = 0, .unchanged = true};
+  EXPECT_EQ(verdict_on(table, std::nullopt, word, Epoch(4)), SetVerdict::kRefused);
+  EXPECT_EQ(verdict_on(table, std::nullopt, {.version = 1, .unchanged = true}, Epoch(5)),
+            SetVerdict::kConflict);
+  ASSERT_EQ(verdict_on(table, std::nullopt, word, Epoch(5)), std::nullopt);
+  ASSERT_TRUE(table.apply(encode(Change(EndedDoubts{{0}}))));
+  EXPECT_EQ(verdict_on(table, std::nullopt, word, Epoch(5)), SetVerdict::kDecided);
+  seal();
+  EXPECT_NE(table.in_force(0).value.primary, kNoPrimary);
+  EXPECT_EQ(table.in_force(1).value.primary, kNoPrimary);
+  EXPECT_FALSE(table.has_sets());
+}
+
+TEST_F(Sets, AShardThatIsAddedAfterALossIsWithheldUntilAnOperatorHasAnsweredForAll) {
+  const uint32_t added = table.values().size();
+  table.write_off(Epoch(5), /*withholds_all=*/true);
+  table.apply(Growth{added + 1});
+  EXPECT_TRUE(table.is_withheld(added)) << "the loss may have taken it, and its set";
+  for (uint32_t index = 0; index <= added; ++index) table.apply(EndedDoubts{{index}});
+  table.apply(Growth{added + 2});
+  EXPECT_FALSE(table.is_withheld(added + 1));
+}
+
 TEST_F(Sets, AfterALossAShardThatAClientHasGivenAPrimaryFailsOverAgain) {
   set(list_of({0, 1}));
-  table.write_off(Epoch(5));
+  table.write_off(Epoch(5), /*withholds_all=*/false);
   seal({{0, {0, 0}}});
   lives[0] = lives[1] = Life::kDead;
   seal();
@@ -153,7 +184,7 @@ TEST_F(Sets, AfterALossAShardThatAClientHasGivenAPrimaryFailsOverAgain) {
 }
 
 TEST_F(Sets, ACheckpointOfTheFirstFormatKeepsEverySetInDoubt) {
-  table.write_off(Epoch(5));
+  table.write_off(Epoch(5), /*withholds_all=*/false);
   seal();
   set(list_of({0, 1}));
   const Snapshot snapshot = decode<Snapshot>(table.snapshot()).value();

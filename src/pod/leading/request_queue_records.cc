@@ -196,30 +196,34 @@ bool RequestQueue::fail_over() {
 // Requests are judged while no record is in flight, so by all that the log holds before this one.
 bool RequestQueue::change_sets() {
   std::vector<ownership::NewSet> sets;
+  ownership::EndedDoubts ended;
   absl::flat_hash_set<uint32_t> taken;
   const uint64_t end = effort_ + kEnoughSetsInRecord * kWeightOfList;
   while (!changing_sets_.empty() && effort_ < end) {
     Incoming incoming = changing_sets_.pop();
     const auto& change = std::get<ChangeSetsRequest>(incoming.query.request);
-    const size_t before = sets.size();
+    const size_t before = taken.size();
     bool has_any_open = false;
     for (size_t place = 0; place < change.requests.size(); ++place) {
       const ownership::SetRequest& request = change.requests[place];
-      if (sets.size() == before + kEnoughSetsInRecord) break;
+      if (taken.size() == before + kEnoughSetsInRecord) break;
       if (verdict_on(context_.layout, table_, change, place)) continue;
       has_any_open = true;
-      if (taken.insert(request.index).second) sets.push_back({request.index, request.servers});
+      if (!taken.insert(request.index).second) continue;
+      request.unchanged ? ended.indexes.push_back(request.index)
+                        : sets.push_back({request.index, request.servers});
     }
     effort_ += effort_to_judge(table_, change);
     has_any_open ? in_record_.push_back(std::move(incoming))
                  : await_confirmation(std::move(incoming));
   }
-  if (sets.empty()) {
+  if (taken.empty()) {
     // No record will end, and bring the rest their turn.
     while (!changing_sets_.empty()) unjudged_.push(changing_sets_.pop());
     return false;
   }
-  append(std::move(sets));
+  // A record is of one kind. Requests of the other kind are judged again after it.
+  sets.empty() ? append(std::move(ended)) : append(std::move(sets));
   return true;
 }
 

@@ -21,7 +21,7 @@ Result<EpochBump> plan_for(const Contents& contents, Epoch after) {
 // which was lost before it is held against no memory.
 consensus::Record record_of_loss(const LogId& log, const Contents::Group& group, Epoch through) {
   ownership::Table table = group.table;
-  table.write_off(through);
+  table.write_off(through, false);
   const Bytes state = table.snapshot();
   const uint64_t mark = table.settled().value;
   const Bytes payload =
