@@ -108,6 +108,7 @@ class Run:
             own = self.folder / f"{kind}-{me}"
             config = {"pod": "pod/pod.json", "daemons": addresses}
             config["volumes"] = [{"bytes": BLOCKS * BLOCK, "homes": homes} for homes in HOMES]
+            config["least_copies"] = 1  # It demands writes for as long as one copy in sync lives.
             config["keepalive_ttl_ms"] = config["copy_timeout_ms"] = TIMEOUT_MS
             (file := own.with_suffix(".json")).write_text(json.dumps(config))
             if kind == "daemon":
