@@ -77,7 +77,9 @@ class Observer {
       lost_ += change;
       if (change != 0) notes.healed_at = lost_ == 0 ? clock_now() : kNever;
     };
-    table_ = client::Primaries::follow(*client_, {.primary = primary, .on_tenure = count}).value();
+    table_ = client::Primaries::follow(*client_,
+                                       {.primary = primary, .on_tenure = count, .exclusive = false})
+                 .value();
     TENURE_CHECK(table_->wait_for(1, 30s));
     notes.has_table = true;
   }

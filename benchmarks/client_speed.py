@@ -34,7 +34,7 @@ def observe(pod_dir, heir, tell):
         changed_at[0] = time.monotonic()
 
     with tenure.Client.for_dir(pod_dir) as client:
-        with tenure.Primaries(client, primary=heir, on_tenure=note) as table:
+        with tenure.Primaries(client, primary=heir, on_tenure=note, exclusive=False) as table:
             table.wait_for()
             used_s = time.process_time()
             time.sleep(CALM_S)

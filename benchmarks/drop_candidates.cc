@@ -12,7 +12,7 @@
 #include "base/check.h"
 #include "base/clock.h"
 #include "base/random.h"
-#include "client/client.h"
+#include "client/primaries.h"
 #include "lab/bench/pod/pod_gauges.h"
 
 namespace tenure {
@@ -33,6 +33,7 @@ struct Flags {
 
 struct Primary {
   std::unique_ptr<client::Client> client;
+  std::unique_ptr<client::Primaries> table;
   v1::SetCandidatesRequest whole;  // With every copy in sync.
 };
 
@@ -44,8 +45,9 @@ std::vector<Primary> find_primaries(const LocalPod& pod, uint32_t shards) {
     options.preferred = id;
     primaries[id].client = client::Client::open(options).value();
     primaries[id].whole.set_primary(id);
-    TENURE_CHECK(primaries[id].client->ping());
+    primaries[id].table = client::Primaries::follow(*primaries[id].client, {.primary = id}).value();
   }
+  for (const Primary& primary : primaries) TENURE_CHECK(primary.table->wait_for(1, 30s));
   v1::ReadRequest read;
   v1::GetCandidatesRequest get;
   for (uint32_t shard = 0; shard < shards; ++shard) read.add_shards(shard);

@@ -74,7 +74,7 @@ std::unique_ptr<Client> open_own_process(tenure::client::Options options, uint32
 
 std::unique_ptr<Primaries> follow_own_shards(Client& pod, uint32_t server) {
   while (true) {
-    auto table = Primaries::follow(pod, {.primary = server, .exclusive = true});
+    auto table = Primaries::follow(pod, {.primary = server});
     if (table) return std::move(*table);
     spdlog::warn("waiting for this server's process: {}", table.error().error_message());
     std::this_thread::sleep_for(1s);

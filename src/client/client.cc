@@ -1,28 +1,33 @@
 #include "client/client.h"
 
 #include <future>
-#include <random>
 
 #include "base/check.h"
 #include "base/clock.h"
 #include "client/channel.h"
 #include "client/coming_epoch.h"
-#include "client/session.h"
+#include "client/sessions.h"
 
 namespace tenure::client {
 namespace {
 
 using Stub = v1::Tenure::Stub;
 
-template <typename Request, typename Response>
-Reply<Response> call_and_wait(Session& session, Method<Request, Response> method, Request request,
-                              Timeout timeout) {
+template <typename Response, typename Start>
+Reply<Response> wait_for(const Session& session, Start start) {
   TENURE_CHECK(!session.on_own_thread());
   const auto promise = std::make_shared<std::promise<Reply<Response>>>();
   std::future<Reply<Response>> future = promise->get_future();
-  Done<Response> done = [promise](Reply<Response> reply) { promise->set_value(std::move(reply)); };
-  session.call(method, std::move(request), timeout, std::move(done));
+  start(Done<Response>([promise](Reply<Response> reply) { promise->set_value(std::move(reply)); }));
   return future.get();
+}
+
+template <typename Request, typename Response>
+Reply<Response> call_and_wait(Session& session, Method<Request, Response> method, Request request,
+                              Timeout timeout) {
+  return wait_for<Response>(session, [&](Done<Response> done) {
+    session.call(method, std::move(request), timeout, std::move(done));
+  });
 }
 
 }  // namespace
@@ -32,78 +37,80 @@ Result<std::unique_ptr<Client>> Client::open(Options options) {
   return std::unique_ptr<Client>(new Client(std::move(options)));
 }
 
-Client::Client(Options options)
-    : session_(std::make_unique<Session>(std::move(options), std::random_device()())) {}
+Client::Client(Options options) : sessions_(std::make_unique<Sessions>(std::move(options))) {}
 
 Client::~Client() = default;
 
 void Client::propose(v1::ProposeRequest request, Done<v1::Answers> done, Timeout timeout) {
-  session_->call(&Stub::AsyncPropose, std::move(request), timeout, std::move(done));
+  sessions_->main().call(&Stub::AsyncPropose, std::move(request), timeout, std::move(done));
 }
 
 void Client::read(v1::ReadRequest request, Done<v1::Answers> done, Timeout timeout) {
-  session_->call(&Stub::AsyncRead, std::move(request), timeout, std::move(done));
+  sessions_->main().call(&Stub::AsyncRead, std::move(request), timeout, std::move(done));
 }
 
 void Client::candidates(const v1::GetCandidatesRequest& request,
                         Done<v1::GetCandidatesResponse> done, Timeout timeout) {
-  session_->call(&Stub::AsyncGetCandidates, request, timeout, std::move(done));
+  sessions_->main().call(&Stub::AsyncGetCandidates, request, timeout, std::move(done));
 }
 
 void Client::set_candidates(v1::SetCandidatesRequest request, Done<v1::SetCandidatesResponse> done,
                             Timeout timeout) {
-  session_->call(&Stub::AsyncSetCandidates, std::move(request), timeout, std::move(done));
+  sessions_->set_candidates(std::move(request), timeout, std::move(done));
 }
 
 void Client::status(Done<v1::StatusResponse> done, Timeout timeout) {
-  session_->call(&Stub::AsyncStatus, v1::StatusRequest(), timeout, std::move(done));
+  sessions_->main().call(&Stub::AsyncStatus, v1::StatusRequest(), timeout, std::move(done));
 }
 
 Reply<v1::Answers> Client::propose(v1::ProposeRequest request, Timeout timeout) {
-  return call_and_wait(*session_, &Stub::AsyncPropose, std::move(request), timeout);
+  return call_and_wait(sessions_->main(), &Stub::AsyncPropose, std::move(request), timeout);
 }
 
 Reply<v1::Answers> Client::read(v1::ReadRequest request, Timeout timeout) {
-  return call_and_wait(*session_, &Stub::AsyncRead, std::move(request), timeout);
+  return call_and_wait(sessions_->main(), &Stub::AsyncRead, std::move(request), timeout);
 }
 
 Reply<v1::GetCandidatesResponse> Client::candidates(const v1::GetCandidatesRequest& request,
                                                     Timeout timeout) {
-  return call_and_wait(*session_, &Stub::AsyncGetCandidates, request, timeout);
+  return call_and_wait(sessions_->main(), &Stub::AsyncGetCandidates, request, timeout);
 }
 
 Reply<v1::SetCandidatesResponse> Client::set_candidates(v1::SetCandidatesRequest request,
                                                         Timeout timeout) {
-  return call_and_wait(*session_, &Stub::AsyncSetCandidates, std::move(request), timeout);
+  return wait_for<v1::SetCandidatesResponse>(sessions_->main(), [&](auto done) {
+    set_candidates(std::move(request), std::move(done), timeout);
+  });
 }
 
 Reply<v1::StatusResponse> Client::status(Timeout timeout) {
-  return call_and_wait(*session_, &Stub::AsyncStatus, v1::StatusRequest(), timeout);
+  return call_and_wait(sessions_->main(), &Stub::AsyncStatus, v1::StatusRequest(), timeout);
 }
 
 Reply<v1::PingResponse> Client::ping(Timeout timeout) {
-  return call_and_wait(*session_, &Stub::AsyncPing, v1::PingRequest(), timeout);
+  return call_and_wait(sessions_->main(), &Stub::AsyncPing, v1::PingRequest(), timeout);
 }
 
 Reply<v1::RecoverResponse> Client::recover(const v1::RecoverRequest& request, Timeout timeout) {
-  return call_and_wait(*session_, &Stub::AsyncRecover, request, timeout);
+  return call_and_wait(sessions_->main(), &Stub::AsyncRecover, request, timeout);
 }
 
 Reply<v1::VouchResponse> Client::vouch(const v1::VouchRequest& request, Timeout timeout) {
-  return call_and_wait(*session_, &Stub::AsyncVouch, request, timeout);
+  return call_and_wait(sessions_->main(), &Stub::AsyncVouch, request, timeout);
 }
 
 Reply<v1::ChangeResponse> Client::change(const v1::ChangeRequest& request, Timeout timeout) {
   if (request.has_made_on_map())
-    return call_and_wait(*session_, &Stub::AsyncChange, request, timeout);
+    return call_and_wait(sessions_->main(), &Stub::AsyncChange, request, timeout);
   const Instant deadline = clock_now() + timeout.value_or(options().call_timeout);
   v1::PingRequest which_map;
   which_map.set_servers_from_map(0);
-  const auto pod = call_and_wait(*session_, &Stub::AsyncPing, which_map, timeout);
+  const auto pod = call_and_wait(sessions_->main(), &Stub::AsyncPing, which_map, timeout);
   if (!pod) return tl::unexpected(pod.error());
   v1::ChangeRequest dated = request;
   for (dated.set_made_on_map(pod->map_version());;) {
-    auto reply = call_and_wait(*session_, &Stub::AsyncChange, dated, deadline - clock_now());
+    auto reply =
+        call_and_wait(sessions_->main(), &Stub::AsyncChange, dated, deadline - clock_now());
     if (!reply || !reply->overtaken()) return reply;
     dated.set_made_on_map(reply->map_version());
   }
@@ -111,20 +118,22 @@ Reply<v1::ChangeResponse> Client::change(const v1::ChangeRequest& request, Timeo
 
 Reply<v1::RebalanceResponse> Client::rebalance(const v1::RebalanceRequest& request,
                                                Timeout timeout) {
-  return call_and_wait(*session_, &Stub::AsyncRebalance, request, timeout);
+  return call_and_wait(sessions_->main(), &Stub::AsyncRebalance, request, timeout);
 }
 
 Reply<v1::DescribeResponse> Client::describe(Timeout timeout) {
-  return call_and_wait(*session_, &Stub::AsyncDescribe, v1::DescribeRequest(), timeout);
+  return call_and_wait(sessions_->main(), &Stub::AsyncDescribe, v1::DescribeRequest(), timeout);
 }
 
 Reply<v1::ReadLogResponse> Client::read_log(const v1::ReadLogRequest& request, Timeout timeout) {
-  return call_and_wait(*session_, &Stub::AsyncReadLog, request, timeout);
+  return call_and_wait(sessions_->main(), &Stub::AsyncReadLog, request, timeout);
 }
 
-bool Client::takes_proposals() const { return !session_->is_pushed_back<v1::ProposeRequest>(); }
+bool Client::takes_proposals() const {
+  return !sessions_->main().is_pushed_back<v1::ProposeRequest>();
+}
 
-bool Client::takes_reads() const { return !session_->is_pushed_back<v1::ReadRequest>(); }
+bool Client::takes_reads() const { return !sessions_->main().is_pushed_back<v1::ReadRequest>(); }
 
 Reply<uint64_t> Client::coming_epoch(uint32_t shard, Timeout timeout) {
   return await_coming_epochs(*this, {&shard, 1}, timeout).map([&](const auto& pod) {
@@ -138,16 +147,19 @@ Reply<uint64_t> Client::coming_epoch(Timeout timeout) {
   });
 }
 
-std::optional<WallTime> Client::pod_time() const { return session_->pod_time(); }
+std::optional<WallTime> Client::pod_time() const { return sessions_->main().pod_time(); }
 
-uint64_t Client::epoch_ahead(uint32_t group) const { return session_->epoch_ahead(group); }
+uint64_t Client::epoch_ahead(uint32_t group) const { return sessions_->main().epoch_ahead(group); }
 
-Duration Client::lag_of(uint32_t group) const { return session_->lag_of(group); }
+Duration Client::lag_of(uint32_t group) const { return sessions_->main().lag_of(group); }
 
-const Options& Client::options() const { return session_->options(); }
+const Options& Client::options() const { return sessions_->main().options(); }
 
 Watch Client::watch(v1::WatchRequest request, Watcher watcher) {
-  return Watch(session_->watch(std::move(request), std::move(watcher)));
+  if (request.has_life() && options().keeps_to_one_server()) {
+    sessions_->act_as(request.primary(), {request.life(), options().servers[0]});
+  }
+  return Watch(sessions_->main().watch(std::move(request), std::move(watcher)));
 }
 
 }  // namespace tenure::client

@@ -11,7 +11,7 @@
 
 namespace tenure::client {
 
-class Session;
+class Sessions;
 
 // Empty: Options::call_timeout.
 using Timeout = std::optional<Duration>;
@@ -24,6 +24,7 @@ class [[nodiscard]] Watch {
 
  private:
   friend class Client;
+  friend class Primaries;
   explicit Watch(std::shared_ptr<void> stop) : stop_(std::move(stop)) {}
   std::shared_ptr<void> stop_;
 };
@@ -44,7 +45,8 @@ class Client {
   void read(v1::ReadRequest request, Done<v1::Answers> done, Timeout timeout = {});
   void candidates(const v1::GetCandidatesRequest& request, Done<v1::GetCandidatesResponse> done,
                   Timeout timeout = {});
-  // For a primary that keeps its shards' candidates the set of copies that are in sync.
+  // For a primary that keeps its shards' candidates the set of copies that are in sync. The
+  // program must have made a table for that primary (see Primaries), in whose run the call is made.
   void set_candidates(v1::SetCandidatesRequest request, Done<v1::SetCandidatesResponse> done,
                       Timeout timeout = {});
   void status(Done<v1::StatusResponse> done, Timeout timeout = {});
@@ -90,8 +92,9 @@ class Client {
   Watch watch(v1::WatchRequest request, Watcher watcher);
 
  private:
+  friend class Primaries;
   explicit Client(Options options);
-  std::unique_ptr<Session> session_;
+  std::unique_ptr<Sessions> sessions_;
 };
 
 }  // namespace tenure::client

@@ -90,6 +90,7 @@ std::optional<Hedge<v1::GetCandidatesRequest>> hedge_for(const v1::GetCandidates
 
 std::optional<Hedge<v1::SetCandidatesRequest>> hedge_for(const v1::SetCandidatesRequest& request,
                                                          const v1::SetCandidatesResponse& first) {
+  if (request.has_life()) return std::nullopt;  // No second server knows the run.
   v1::SetCandidatesRequest blank;
   blank.set_primary(request.primary());
   blank.set_force(request.force());

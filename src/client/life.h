@@ -2,6 +2,8 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
+#include <string>
 
 namespace tenure::client {
 
@@ -20,6 +22,17 @@ struct Life {
 
   uint64_t number = 0;
   User first_user{};
+};
+
+// A run that has a watch, and can therefore change its server's sets.
+struct Run {
+  // Makes this the program's newest run of that server.
+  void begin_in_program(uint32_t server) const;
+  static std::optional<Run> of_program(const std::string& pod_id, uint32_t server);
+
+  uint64_t life = 0;
+  std::string address;  // Of its server's process, which alone knows the run.
+  std::string pod_id;
 };
 
 }  // namespace tenure::client

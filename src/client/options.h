@@ -54,6 +54,8 @@ struct Options {
   // Runs on the client's thread when it starts to use a server, with its place in `servers`. Those
   // that it has learnt of come after the end.
   std::function<void(size_t server)> on_move;
+
+  bool keeps_to_one_server() const { return servers.size() == 1 && !learn_servers; }
 };
 
 }  // namespace tenure::client

@@ -30,9 +30,9 @@ OwnerTable::Shards OwnerTable::apply(const v1::Settled& settled) {
   Shards news;
   for_each_entry(settled, [&](uint32_t shard, Entry& entry, Entry value) {
     if (epoch <= entry.said) return;
-    const bool goes_on = entry.token != 0 && entry.primary == value.primary && !after_gap &&
+    const bool goes_on = entry.since != 0 && entry.primary == value.primary && !after_gap &&
                          !std::ranges::binary_search(settled.renewed(), shard);
-    entry = {value.primary, value.tag, epoch, entry.token};
+    entry = {value.primary, value.tag, epoch, entry.since};
     if (!goes_on && begin_tenure(entry, epoch)) news.push_back(shard);
   });
   if (!std::exchange(group.next_is_whole, false)) return news;
@@ -40,7 +40,7 @@ OwnerTable::Shards OwnerTable::apply(const v1::Settled& settled) {
   group.listed_whole = epoch;
   for (size_t shard = settled.group(); shard < entries_.size(); shard += groups_.size()) {
     Entry& entry = entries_[shard];
-    if (entry.said < epoch && std::exchange(entry.token, 0) != 0) news.push_back(shard);
+    if (entry.said < epoch && std::exchange(entry.since, 0) != 0) news.push_back(shard);
   }
   return news;
 }
@@ -51,9 +51,9 @@ OwnerTable::Shards OwnerTable::apply(const v1::Failover& failover) {
   if (failover.group() >= groups() || epoch <= groups_[failover.group()].listed_whole) return news;
   for_each_entry(failover, [&](uint32_t shard, Entry& entry, Entry value) {
     // One that comes late, in the midst of a tenure, names the same server and still ends it.
-    const bool splits_tenure = entry.token != 0 && epoch > entry.token;
+    const bool splits_tenure = entry.since != 0 && epoch > entry.since;
     if (epoch > entry.said) {
-      entry = {value.primary, value.tag, epoch, entry.token};
+      entry = {value.primary, value.tag, epoch, entry.since};
     } else if (!splits_tenure) {
       return;
     }
@@ -63,19 +63,27 @@ OwnerTable::Shards OwnerTable::apply(const v1::Failover& failover) {
 }
 
 bool OwnerTable::begin_tenure(Entry& entry, uint64_t epoch) const {
-  const uint64_t token = !primary_ || entry.primary == primary_ ? epoch : 0;
-  return std::exchange(entry.token, token) != token;
+  const uint64_t since = !primary_ || entry.primary == primary_ ? epoch : 0;
+  return std::exchange(entry.since, since) != since;
 }
 
 void OwnerTable::restart() {
   for (Group& group : groups_) group.next_is_whole = true;
 }
 
+OwnerTable::Shards OwnerTable::clear() {
+  Shards lost;
+  for (uint32_t shard = 0; shard < entries_.size(); ++shard) {
+    if (std::exchange(entries_[shard].since, 0) != 0) lost.push_back(shard);
+  }
+  return lost;
+}
+
 std::optional<Owner> OwnerTable::owner(uint32_t shard) const {
-  if (shard >= entries_.size() || entries_[shard].token == 0) return std::nullopt;
+  if (shard >= entries_.size() || entries_[shard].since == 0) return std::nullopt;
   const Entry& entry = entries_[shard];
   return Owner{entry.primary, entry.tag, std::max(entry.said, settled(shard % groups())),
-               entry.token};
+               entry.since};
 }
 
 }  // namespace tenure::client

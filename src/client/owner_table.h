@@ -22,6 +22,8 @@ class OwnerTable {
   Shards apply(const v1::Failover& failover);
   // Each group's next Settled lists all its shards, and epochs may have been missed before it.
   void restart();
+  // Forgets every tenure, and returns the shards that had one.
+  Shards clear();
 
   // Empty if nothing is known of it, or if it is not `primary`'s.
   std::optional<Owner> owner(uint32_t shard) const;
@@ -34,7 +36,7 @@ class OwnerTable {
     int32_t primary = -1;
     uint32_t tag = 0;
     uint64_t said = 0;   // The highest epoch in which it was listed.
-    uint64_t token = 0;  // 0: it is unknown, or another server's.
+    uint64_t since = 0;  // 0: it is unknown, or another server's.
   };
   struct Group {
     uint64_t settled = 0;

@@ -9,19 +9,48 @@
 #include "client/life.h"
 #include "client/owner_table.h"
 #include "client/progress.h"
+#include "client/sessions.h"
 
 namespace tenure::client {
 
+namespace {
+
+Reply<std::string> address_of_process(Client& client, uint32_t server, Timeout timeout) {
+  const Options& options = client.options();
+  if (options.keeps_to_one_server()) return options.servers[0];
+  if (!options.learn_servers && server < options.servers.size()) return options.servers[server];
+  if (!options.learn_servers) {
+    return tl::unexpected(grpc::Status(grpc::INVALID_ARGUMENT,
+                                       fmt::format("server {} is not among those listed", server)));
+  }
+  return client.status(timeout).and_then([&](const v1::StatusResponse& pod) -> Reply<std::string> {
+    const auto own = std::ranges::find(pod.servers(), server, &v1::StatusResponse::Server::id);
+    if (own != pod.servers().end() && !own->grpc().empty()) return own->grpc();
+    return tl::unexpected(
+        grpc::Status(grpc::NOT_FOUND,
+                     fmt::format("server {} knows of no server {}", pod.answered_by(), server)));
+  });
+}
+
+}  // namespace
+
 Reply<std::unique_ptr<Primaries>> Primaries::follow(Client& client, TableOptions options,
                                                     Timeout timeout) {
-  const Options& reach = client.options();
-  if (options.exclusive && (!options.primary || reach.servers.size() != 1 || reach.learn_servers)) {
-    return tl::unexpected(grpc::Status(
-        grpc::INVALID_ARGUMENT,
-        "an exclusive table needs `primary`, and a client that keeps to that server's process"));
-  }
-  return client.ping(timeout).map([&](const v1::PingResponse& pod) {
-    return std::unique_ptr<Primaries>(new Primaries(client, pod, std::move(options)));
+  const Reply<v1::PingResponse> pod = client.ping(timeout);
+  if (!pod) return tl::unexpected(pod.error());
+  Sessions& sessions = *client.sessions_;
+  const auto make = [&](Session& session, std::shared_ptr<const Life> life) {
+    return std::unique_ptr<Primaries>(
+        new Primaries(session, *pod, std::move(options), std::move(life)));
+  };
+  const int32_t server = options.primary.value_or(-1);
+  if (server < 0 || !options.exclusive) return make(sessions.main(), nullptr);
+  return address_of_process(client, server, timeout).map([&](const std::string& address) {
+    std::shared_ptr<const Life> life = Life::take(server, Life::User::kTable);
+    const Run run{life->number, address, pod->pod_id()};
+    run.begin_in_program(server);
+    sessions.act_as(server, run);
+    return make(sessions.at(address, run.pod_id), std::move(life));
   });
 }
 
@@ -39,18 +68,40 @@ void Primaries::apply(const Message& message) {
   if (std::is_same_v<Message, v1::Settled>) heard_at_[message.group()] = clock_now();
   lock.unlock();
   changed_.notify_all();
+  tell(news);
+}
+
+void Primaries::end(grpc::Status why) {
+  std::unique_lock lock(mutex_);
+  const bool is_replaced = life_ && why.error_code() == grpc::INVALID_ARGUMENT;
+  const OwnerTable::Shards lost = is_replaced ? owner_table_->clear() : OwnerTable::Shards();
+  ended_ = std::move(why);
+  changed_.notify_all();
+  lock.unlock();
+  tell(lost);
+}
+
+void Primaries::tell(const std::vector<uint32_t>& shards) {
   if (!on_tenure_) return;
   // Only this thread changes the table. A callback may destroy it, and must outlive that itself.
   const std::shared_ptr<Listener> listener = on_tenure_;
-  for (const uint32_t shard : news) {
-    listener->call(shard, owner_table_->owner(shard));
+  for (const uint32_t shard : shards) {
+    listener->call(shard, look_up(shard));
     if (listener->is_gone) return;
   }
 }
 
-Primaries::Primaries(Client& client, const v1::PingResponse& pod, TableOptions options)
-    : client_(client),
+std::optional<Owner> Primaries::look_up(uint32_t shard) const {
+  std::optional<Owner> owner = owner_table_->owner(shard);
+  if (owner && life_) owner->token = owner->since;
+  return owner;
+}
+
+Primaries::Primaries(Session& session, const v1::PingResponse& pod, TableOptions options,
+                     std::shared_ptr<const Life> life)
+    : session_(session),
       pod_(pod),
+      life_(std::move(life)),
       owner_table_(std::make_unique<OwnerTable>(pod.groups(), options.primary)),
       heard_at_(pod.groups(), kLongAgo) {
   if (options.on_tenure) on_tenure_ = std::make_shared<Listener>(std::move(options.on_tenure));
@@ -58,26 +109,23 @@ Primaries::Primaries(Client& client, const v1::PingResponse& pod, TableOptions o
   request.set_early(options.early);
   request.set_skip_unchanged(true);
   if (options.primary) request.set_primary(*options.primary);
-  if (options.exclusive) {
-    life_ = Life::take(*options.primary, Life::User::kTable);
-    request.set_life(life_->number);
-  }
-  const auto note_in = [this](grpc::Status& noted) {
-    return [this, &noted](grpc::Status status) {
-      const std::lock_guard lock(mutex_);
-      noted = std::move(status);
-      changed_.notify_all();
-    };
-  };
+  if (life_) request.set_life(life_->number);
   const auto take = [this](const auto& message) { apply(message); };
-  watch_ = client.watch(std::move(request), {.settled = take,
-                                             .ended = note_in(ended_),
-                                             .failover = take,
-                                             .stalled = note_in(stalled_),
-                                             .restarted = [this] {
-                                               const std::lock_guard lock(mutex_);
-                                               owner_table_->restart();
-                                             }});
+  Watcher watcher{.settled = take,
+                  .ended = [this](grpc::Status why) { end(std::move(why)); },
+                  .failover = take,
+                  .stalled =
+                      [this](grpc::Status why) {
+                        const std::lock_guard lock(mutex_);
+                        stalled_ = std::move(why);
+                        changed_.notify_all();
+                      },
+                  .restarted =
+                      [this] {
+                        const std::lock_guard lock(mutex_);
+                        owner_table_->restart();
+                      }};
+  watch_ = Watch(session.watch(std::move(request), std::move(watcher)));
 }
 
 Primaries::~Primaries() {
@@ -89,7 +137,7 @@ Reply<Owner> Primaries::owner(uint32_t shard) const {
   if (grpc::Status status = currency(shard % pod_.groups()); !status.ok()) {
     return tl::unexpected(std::move(status));
   }
-  if (const auto owner = owner_table_->owner(shard)) return *owner;
+  if (const auto owner = look_up(shard)) return *owner;
   return tl::unexpected(grpc::Status(grpc::NOT_FOUND, "the table has no such shard"));
 }
 
@@ -97,13 +145,13 @@ Reply<Owner> Primaries::owner(uint32_t shard) const {
 grpc::Status Primaries::currency(uint32_t group) const {
   if (!ended_.ok()) return ended_;
   const Duration epoch_length = pod_.epoch_ms() * 1ms;
-  const Duration limit = longest_wait(epoch_length, client_.options().stale_after);
+  const Duration limit = longest_wait(epoch_length, session_.options().stale_after);
   const uint64_t settled = owner_table_->settled(group);
   // Epochs that keep coming may still be old ones, out of a backlog.
   const WallTime tick(Duration(pod_.genesis_unix_ns()) + epoch_length * settled);
   // A log that is ahead of time goes at half pace, and no clock shows how far it has come.
-  const uint64_t lacked = std::max(client_.epoch_ahead(group), settled) - settled;
-  const bool behind = client_.pod_time().value_or(tick) - tick > limit + client_.lag_of(group) ||
+  const uint64_t lacked = std::max(session_.epoch_ahead(group), settled) - settled;
+  const bool behind = session_.pod_time().value_or(tick) - tick > limit + session_.lag_of(group) ||
                       lacked > static_cast<uint64_t>(limit / (2 * epoch_length));
   if (heard_at_[group] >= clock_now() - limit && !behind) return grpc::Status::OK;
   if (!stalled_.ok()) return stalled_;
@@ -114,7 +162,7 @@ grpc::Status Primaries::currency(uint32_t group) const {
 
 std::optional<Owner> Primaries::last_known(uint32_t shard) const {
   const std::lock_guard lock(mutex_);
-  return owner_table_->owner(shard);
+  return look_up(shard);
 }
 
 Reply<void> Primaries::wait_for(uint64_t epoch, Duration timeout) const {

@@ -12,35 +12,35 @@
 namespace tenure::client {
 
 class OwnerTable;
+class Session;
 struct Life;
 
 struct TableOptions {
-  // Set: only the shards that this server holds.
+  // Set: this program acts as that server, and the table has the shards that it holds. Making the
+  // table begins a new run, and ends the last. It needs a write token, and fills at a later tick.
   std::optional<int32_t> primary;
   // False: a failover shows only once its epoch has settled.
   bool early = true;
   // Runs on the client's thread when a shard's tenure begins, and so for every shard at first.
   // Empty: `primary` has lost the shard. It may drop the table, and is then not called again.
   std::function<void(uint32_t shard, std::optional<Owner>)> on_tenure;
-  // For the program that acts as `primary`. No other such table ever has the same token for a
-  // shard: this one fills only at a later tick, and ends the last with INVALID_ARGUMENT. The client
-  // must have a write token and only that server's process, without Options::learn_servers.
-  // Off, since an onlooker would end the real primary's tenures, and since it waits up to 400 ms
-  // for its first token. Turn it on in whatever writes under those tokens. The gain is safety, and
-  // has no figure (journal/runs.md).
-  bool exclusive = false;
+  // False: only look on at `primary`'s shards. That ends no run, and gives no token.
+  bool exclusive = true;
 };
 
 // A local table of every shard's primary, which a watch keeps up to date. Any thread may ask it.
 // It carries on by itself after epochs that were lost.
 //
-// It can lag, so an answer is not a lease. A primary sends its token with each write on the data
-// path, and the receiver refuses one below the highest that it has seen.
+// Only a run's table gives tokens. It can lag, so a token is not a lease: a primary sends it with
+// each write on the data path, and the receiver refuses one below the highest that it has seen.
+// Once a newer run has begun, the table loses every shard and ends with INVALID_ARGUMENT.
 class Primaries {
  public:
   using Owner = client::Owner;
 
   // Waits for a server, but not for the table to fill. It must not outlive the client.
+  // A run's table uses that server's own process alone, at the address that the pod gives. Without
+  // Options::learn_servers that is the only one listed, or else Options::servers[primary].
   static Reply<std::unique_ptr<Primaries>> follow(Client& client, TableOptions options = {},
                                                   Timeout timeout = {});
   ~Primaries();
@@ -57,15 +57,19 @@ class Primaries {
  private:
   struct Listener;
 
-  Primaries(Client& client, const v1::PingResponse& pod, TableOptions options);
+  Primaries(Session& session, const v1::PingResponse& pod, TableOptions options,
+            std::shared_ptr<const Life> life);
   template <typename Message>
   void apply(const Message& message);
+  void end(grpc::Status why);
+  void tell(const std::vector<uint32_t>& shards);
+  std::optional<Owner> look_up(uint32_t shard) const;
   grpc::Status currency(uint32_t group) const;
 
-  const Client& client_;
+  const Session& session_;
   const v1::PingResponse pod_;
   std::shared_ptr<Listener> on_tenure_;
-  std::shared_ptr<const Life> life_;
+  const std::shared_ptr<const Life> life_;  // Null in an onlooker's table.
 
   mutable std::mutex mutex_;
   mutable std::condition_variable changed_;

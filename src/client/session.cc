@@ -13,28 +13,25 @@ constexpr Duration kLeastBetweenPromotions = 5s;
 
 }  // namespace
 
-Session::Session(Options options, uint64_t seed)
+Session::Session(Loop& loop, Options options, uint64_t seed)
     : options_(std::move(options)),
+      loop_(loop),
       servers_(loop_, options_, seed),
       scout_(servers_, seed + 3),
       main_(servers_, scout_, options_, nullptr, seed + 1, [this] { on_main_moved(); }),
       spare_(servers_, scout_, options_, &main_, seed + 2, [this] { on_spare_moved(); }),
       links_{servers_, main_, spare_, [this](size_t server) { promote(server); }},
       calls_(servers_, main_),
-      hedged_requests_(links_, scout_, options_, seed + 4) {
-  loop_.start([this] { return poll(); });
-}
+      hedged_requests_(links_, scout_, options_, seed + 4) {}
 
-Session::~Session() {
-  loop_.stop([this] {
-    for (const auto& subscription : subscriptions_) subscription->stop();
-    calls_.close();
-    hedged_requests_.close();
-    scout_.rest();
-    main_.rest();
-    spare_.rest();
-    servers_.rest();
-  });
+void Session::close() {
+  for (const auto& subscription : subscriptions_) subscription->stop();
+  calls_.close();
+  hedged_requests_.close();
+  scout_.rest();
+  main_.rest();
+  spare_.rest();
+  servers_.rest();
 }
 
 std::shared_ptr<void> Session::watch(v1::WatchRequest request, Watcher watcher) {

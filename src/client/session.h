@@ -12,11 +12,15 @@
 
 namespace tenure::client {
 
-// The inside of a Client. Its public methods are for any thread, and hand the work to the loop.
+// Calls and watches over one list of servers. Its public methods are for any thread, and hand the
+// work to the loop.
 class Session {
  public:
-  Session(Options options, uint64_t seed);
-  ~Session();
+  Session(Loop& loop, Options options, uint64_t seed);
+
+  // These two are for the loop's own thread. The first returns when it is next due.
+  Instant poll();
+  void close();
 
   bool on_own_thread() const { return loop_.is_current(); }
   const Options& options() const { return options_; }
@@ -38,7 +42,6 @@ class Session {
   // Why a call should not even be sent.
   std::optional<grpc::Status> refusal(const Pushback* pushback, Instant called_at) const;
   void unwatch(const std::shared_ptr<Subscription>& subscription);
-  Instant poll();
   void on_main_moved();
   void on_spare_moved();
   void promote_for_watches();
@@ -47,7 +50,7 @@ class Session {
   const Options options_;
   std::atomic<size_t> in_flight_ = 0;
   std::atomic<size_t> queued_ = 0;  // Those of them that the loop has yet to see.
-  Loop loop_;
+  Loop& loop_;
   Servers servers_;
   Scout scout_;
   Link main_;

@@ -49,7 +49,7 @@ inline constexpr char kBusyMessage[] =
 
 // Why a call was turned away whole. Nothing has changed.
 struct Rejection {
-  // A watch that is kForgotten cannot resume, and has to begin again.
+  // A run that is kForgotten has to begin its watch again, and cannot resume it.
   // A call that is kBeyondMap names what this process's map lacks, and a newer one may have.
   // Only one that is kCrowdedOut had begun, and may yet take effect: it had to give way to another.
   enum class Kind { kInvalid, kOverloaded, kForgotten, kBeyondMap, kCrowdedOut };
@@ -144,6 +144,8 @@ struct SetCandidatesCall {
   std::vector<Entry> entries;
   Instant deadline = kNever;
   Modesty modesty = Modesty::kNone;
+  // Of the primary's run. Without it only the tenure is checked, so the API demands it of clients.
+  std::optional<uint64_t> life;
 };
 
 struct SetAnswer {

@@ -50,7 +50,8 @@ Node::Accepted Node::get_candidates(GetCandidatesCall call, Done<CandidateSets> 
 
 Node::Accepted Node::set_candidates(SetCandidatesCall call, Done<SetAnswers> done) {
   return parts_->accept([&](CallId id) {
-    return parts_->splitter.set_candidates(id, std::move(call), std::move(done));
+    return parts_->watches.admit_change(call).and_then(
+        [&] { return parts_->splitter.set_candidates(id, std::move(call), std::move(done)); });
   });
 }
 

@@ -157,14 +157,12 @@ def start_alone(rig, server):
 
 
 def change_set_unanswered(rig, primary):
-    """As its takeover does, but the daemon hears nothing of it, and so notes it in no file."""
+    """The change that its takeover makes, but the daemon hears nothing, and notes it in no file."""
 
     def is_decided():
         listed = rig.pod.call("GetCandidates", pb.GetCandidatesRequest(shards=[VOLUME]), 0)
-        request = pb.SetCandidatesRequest(primary=primary)
-        epoch = rig.pod.call("Read", pb.ReadRequest(shards=[VOLUME]), 0).epochs[0]
-        version = listed.candidates[0].version
-        request.entries.add(shard=VOLUME, epoch=epoch, version=version, servers=[primary])
+        request = pb.SetCandidatesRequest(force=True)
+        request.entries.add(shard=VOLUME, version=listed.candidates[0].version, servers=[primary])
         verdicts = rig.pod.call("SetCandidates", request, 0).verdicts
         return verdicts[0] == pb.SetCandidatesResponse.DECIDED
 

@@ -89,10 +89,21 @@ class FakePod::Service final : public v1::Tenure::Service {
   grpc::Status SetCandidates(grpc::ServerContext*, const v1::SetCandidatesRequest* request,
                              v1::SetCandidatesResponse* response) override {
     const Lock lock(pod_.mutex_);
+    me_.lives_of_changes.push_back(request->life());
     for (const auto& entry : request->entries()) {
       response->add_verdicts(reaches(entry.shard()) ? v1::SetCandidatesResponse::DECIDED
                                                     : v1::SetCandidatesResponse::UNAVAILABLE);
       response->add_versions(reaches(entry.shard()) ? entry.version() + 1 : 0);
+    }
+    return grpc::Status::OK;
+  }
+
+  grpc::Status Status(grpc::ServerContext*, const v1::StatusRequest*,
+                      v1::StatusResponse* response) override {
+    for (const std::string& address : pod_.options().servers) {
+      auto& server = *response->add_servers();
+      server.set_id(response->servers_size() - 1);
+      server.set_grpc(address);
     }
     return grpc::Status::OK;
   }

@@ -39,6 +39,7 @@ class FakePod {
     std::set<uint32_t> cut_off_from;  // Groups.
     std::set<uint32_t> near_groups;
     std::set<uint32_t> rescued_groups;
+    std::vector<uint64_t> lives_of_changes;  // Of each SetCandidates that has come here.
     std::optional<grpc::StatusCode> ends_next_watch_with;
     size_t pings = 0;
     size_t lists_of_servers = 0;

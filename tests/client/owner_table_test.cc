@@ -30,7 +30,7 @@ TEST(OwnerTable, ATenureKeepsItsTokenAsEpochsPassAndTagsChange) {
   EXPECT_THAT(table.apply(settled(3, kP)), ElementsAre(0));
   EXPECT_THAT(table.apply(settled(4, kP, 9)), IsEmpty());
   EXPECT_THAT(table.apply(settled(5)), IsEmpty());
-  EXPECT_EQ(table.owner(0), (Owner{.primary = kP, .tag = 9, .epoch = 5, .token = 3}));
+  EXPECT_EQ(table.owner(0), (Owner{.primary = kP, .tag = 9, .epoch = 5, .since = 3}));
 }
 
 TEST(OwnerTable, ARenewalBeginsOneTenureWhetherOrNotItsFailoverCame) {
@@ -41,7 +41,7 @@ TEST(OwnerTable, ARenewalBeginsOneTenureWhetherOrNotItsFailoverCame) {
     renewal.add_renewed(0);
     const size_t told_early = has_failover ? table.apply(failover(4, kP)).size() : 0;
     EXPECT_EQ(told_early + table.apply(renewal).size(), 1);
-    EXPECT_EQ(table.owner(0), (Owner{.primary = kP, .epoch = 4, .token = 4}));
+    EXPECT_EQ(table.owner(0), (Owner{.primary = kP, .epoch = 4, .since = 4}));
   }
 }
 
@@ -58,11 +58,11 @@ TEST(OwnerTable, TheHighestEpochWinsInWhateverOrderAndHoweverOftenItIsTold) {
         const auto told = step == kSettle ? table.apply(settled(next, next == 8 ? kQ : kP))
                           : step == kToQ  ? table.apply(failover(8, kQ))
                                           : table.apply(failover(9, kP));
-        const bool is_nine = table.owner(0) && table.owner(0)->token == 9;
+        const bool is_nine = table.owner(0) && table.owner(0)->since == 9;
         if (is_nine) tenures_of_nine += told.size();
         EXPECT_EQ(is_nine, tenures_of_nine > 0) << "it went back";
       }
-      EXPECT_EQ(table.owner(0), (Owner{.primary = kP, .epoch = 9, .token = 9}));
+      EXPECT_EQ(table.owner(0), (Owner{.primary = kP, .epoch = 9, .since = 9}));
       EXPECT_EQ(tenures_of_nine, 1);
     } while (std::ranges::next_permutation(steps).found);
   }
@@ -74,7 +74,7 @@ TEST(OwnerTable, AFailoverToTheSameServerBeginsATenureEvenAfterItsEpochHasSettle
   table.apply(settled(8));
   table.apply(settled(9, kP, 1));
   EXPECT_THAT(table.apply(failover(8, kP)), ElementsAre(0));
-  EXPECT_EQ(table.owner(0), (Owner{.primary = kP, .tag = 1, .epoch = 9, .token = 8}));
+  EXPECT_EQ(table.owner(0), (Owner{.primary = kP, .tag = 1, .epoch = 9, .since = 8}));
 }
 
 TEST(OwnerTable, AServerDoesNotHoldWhatItsFirstListLeavesOut) {
@@ -93,7 +93,7 @@ TEST(OwnerTable, EpochsThatWereMissedEndEveryTenure) {
   EXPECT_THAT(table.apply(settled(8, kP)), ElementsAre(0)) << "its failover may have been missed";
   table.restart();
   EXPECT_THAT(table.apply(settled(20, kP)), ElementsAre(0));
-  EXPECT_EQ(table.owner(0)->token, 20);
+  EXPECT_EQ(table.owner(0)->since, 20);
   table.restart();
   EXPECT_THAT(table.apply(settled(21)), ElementsAre(0));
   EXPECT_EQ(table.owner(0), std::nullopt);

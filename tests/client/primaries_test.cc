@@ -44,7 +44,7 @@ class PrimariesTest : public testing::Test {
   }
 
   FakePod pod_{2};
-  std::atomic<uint64_t> told_token_ = 0;
+  std::atomic<uint64_t> told_since_ = 0;
   std::unique_ptr<Client> client_;
   std::unique_ptr<Primaries> table_;
 };
@@ -224,17 +224,17 @@ TEST_F(PrimariesTest, MayBeDestroyedByItsOwnCallback) {
 
 TEST_F(PrimariesTest, BeginsANewTenureAtAFailoverThatCameWhileItChangedServers) {
   const auto on_tenure = [this](uint32_t shard, std::optional<Owner> owner) {
-    if (shard == 5) told_token_ = owner ? owner->token : 0;
+    if (shard == 5) told_since_ = owner ? owner->since : 0;
   };
-  follow(1h, {.primary = 0, .on_tenure = on_tenure});
+  follow(1h, {.primary = 0, .on_tenure = on_tenure, .exclusive = false});
   pod_.change([](State& state) {
     state.servers[0].silent = true;
     state.fail_over(5, 2, 1);
     state.fail_over(5, 3, 0);
   });
-  ASSERT_TRUE(eventually([&] { return told_token_ == 3; }));
-  EXPECT_EQ(table_->owner(5).value(), (Owner{.primary = 0, .epoch = 3, .token = 3}));
-  EXPECT_EQ(table_->owner(1).value(), (Owner{.primary = 0, .tag = 1, .epoch = 1, .token = 1}));
+  ASSERT_TRUE(eventually([&] { return told_since_ == 3; }));
+  EXPECT_EQ(table_->owner(5).value(), (Owner{.primary = 0, .epoch = 3, .since = 3}));
+  EXPECT_EQ(table_->owner(1).value(), (Owner{.primary = 0, .tag = 1, .epoch = 1, .since = 1}));
 }
 
 TEST_F(PrimariesTest, TakesNoAnswerToAReadForBeingInForce) {

@@ -3,7 +3,7 @@
 import grpc
 import pytest
 import tenure
-from local_pod import SLOW_TO_SUSPECT, eventually
+from local_pod import PATIENCE_S, SLOW_TO_SUSPECT, eventually
 from tenure import NO_PRIMARY, NewCandidates, Outcome, Value, Verdict
 
 SHARD = 7
@@ -18,6 +18,17 @@ def holder(client):
     """The shard's primary, and an epoch of its tenure."""
     answer = client.read([SHARD], early=True)[0]
     return (answer.value.primary, answer.epoch) if answer.value else (None, 0)
+
+
+def begin_run(client, server):
+    with tenure.Primaries(client, primary=server) as table:
+        table.wait_for(timeout=PATIENCE_S)
+
+
+def acting_holder(client):
+    """The same, once this client has begun a run of that server."""
+    begin_run(client, holder(client)[0])
+    return holder(client)
 
 
 def awaits_holder(client, server):
@@ -35,7 +46,7 @@ def strangers_to(pod, client):
 
 
 def test_failovers_follow_the_set_in_its_order_and_never_leave_it(pod, client):
-    primary, token = holder(client)
+    primary, token = acting_holder(client)
     servers = [primary, *strangers_to(pod, client)[2:0:-1]]
     assert change(client, primary, servers, token, 0) == (Verdict.DECIDED, 1)
     assert client.candidate_sets([SHARD]) == {SHARD: (servers, 1, 0)}
@@ -50,8 +61,9 @@ def test_failovers_follow_the_set_in_its_order_and_never_leave_it(pod, client):
 
 
 def test_only_the_present_tenure_and_version_count(pod, client):
-    primary, token = holder(client)
+    primary, token = acting_holder(client)
     other = strangers_to(pod, client)[0]
+    begin_run(client, other)
     assert change(client, other, [other], token, 0) == (Verdict.DEPOSED, 0)
     for _ in "sent", "repeated":
         assert change(client, primary, [primary, other], token, 0) == (Verdict.DECIDED, 1)
@@ -69,7 +81,7 @@ def test_only_the_present_tenure_and_version_count(pod, client):
 
 
 def test_a_proposal_for_a_server_that_was_dropped_is_refused(pod, client):
-    primary, token = holder(client)
+    primary, token = acting_holder(client)
     dropped = client.candidates([SHARD])[0][1]
     assert change(client, primary, [primary], token, 0).verdict == Verdict.DECIDED
     for at_once in False, True:
@@ -80,7 +92,7 @@ def test_a_proposal_for_a_server_that_was_dropped_is_refused(pod, client):
 
 
 def test_a_server_that_is_promised_the_shard_cannot_be_dropped(pod, client):
-    primary, token = holder(client)
+    primary, token = acting_holder(client)
     heir = client.candidates([SHARD])[0][1]
     answer = client.propose(pod.epoch_now() + 60, {SHARD: Value(heir, 5)}, at_once=True)[0]
     assert answer.value == (heir, 5)
@@ -100,6 +112,7 @@ def test_only_an_admin_overrules_a_primary(pod, client):
 
 @pytest.mark.parametrize("servers", [[], [0, 0], [99], list(range(17))])
 def test_a_malformed_list_fails_the_call(client, servers):
+    begin_run(client, 0)
     with pytest.raises(tenure.Error) as failure:
         change(client, 0, servers, 1, 0)
     assert failure.value.code == grpc.StatusCode.INVALID_ARGUMENT

@@ -33,7 +33,9 @@ def test_a_shard_that_goes_away_and_comes_back_has_a_new_token(pod, client, tmp_
     def printed():
         return {tuple(line.split()) for line in out.read_text().splitlines()[1:]}
 
-    own = tenure.Primaries(client, primary=p, on_tenure=lambda shard, to: told[shard].append(to))
+    own = tenure.Primaries(
+        client, primary=p, on_tenure=lambda shard, to: told[shard].append(to), exclusive=False
+    )
     at_ticks = tenure.Primaries(client, early=False)
     with own, at_ticks, out.open("w") as file, subprocess.Popen(command, stdout=file) as watch:
         try:
@@ -56,7 +58,7 @@ def test_a_shard_that_goes_away_and_comes_back_has_a_new_token(pod, client, tmp_
     }
     assert read_by_command(pod) == (epoch, p)
     assert read_by_command(pod, "--early") == (epoch + 2, p)
-    with tenure.Primaries(client, primary=p) as late:
+    with tenure.Primaries(client, primary=p, exclusive=False) as late:
         eventually(lambda: late.owner(SHARD) == told[SHARD][-1], "a new table has it too")
 
 

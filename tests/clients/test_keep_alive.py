@@ -115,9 +115,9 @@ def test_a_new_run_gets_new_tokens_and_the_old_run_is_told_to_stop(pod, serving)
     assert old.error.code == grpc.StatusCode.INVALID_ARGUMENT
     old.leave()
     own = {shard for shard, owner in before.items() if owner.primary == 2}
-    eventually(lambda: all(table.owner(s).token > before[s].token for s in own), "tokens are new")
+    eventually(lambda: all(table.owner(s).since > before[s].since for s in own), "tokens are new")
     table.wait_for(pod.epoch_now() + 2, PATIENCE_S)
-    assert {shard for shard in pod.shards if table.owner(shard).token != before[shard].token} == own
+    assert {shard for shard in pod.shards if table.owner(shard).since != before[shard].since} == own
     assert all(table.owner(shard).primary == 2 for shard in own)
     table.close()
 

@@ -104,17 +104,17 @@ def test_the_highest_epoch_wins_in_whatever_order_and_however_often_it_is_told(p
         told = 0
         for step in steps:
             changed = table.apply({"q": to_q, "p": back_to_p}.get(step) or next(seals))
-            is_nine = table.owner(0) is not None and table.owner(0).token == 9
+            is_nine = table.owner(0) is not None and table.owner(0).since == 9
             told += len(changed) * is_nine
             assert is_nine == (told > 0), "it went back"
-        assert (table.owner(0), told) == (Owner(P, 0, epoch=9, token=9), 1)
+        assert (table.owner(0), told) == (Owner(P, 0, epoch=9, since=9), 1)
 
 
 def test_a_failover_that_is_told_only_once_begins_a_tenure_for_the_server_that_held_the_shard():
     table = OwnerTable(P)
     table.apply(news(Settled, 7, P))
     assert table.apply(news(Failover, 9, P)) == [0]
-    assert table.owner(0) == Owner(P, 0, epoch=9, token=9)
+    assert table.owner(0) == Owner(P, 0, epoch=9, since=9)
 
 
 def test_a_tenure_ends_at_a_late_failover_to_the_same_server_and_at_missed_epochs():
@@ -123,7 +123,7 @@ def test_a_tenure_ends_at_a_late_failover_to_the_same_server_and_at_missed_epoch
     table.apply(news(Settled, 8))
     assert table.apply(news(Settled, 9, P)) == []
     assert table.apply(news(Failover, 8, P)) == [0]
-    assert table.owner(0) == Owner(P, 0, epoch=9, token=8)
+    assert table.owner(0) == Owner(P, 0, epoch=9, since=8)
     table.next_is_whole = True
     assert table.apply(news(Settled, 20, P)) == [0]
     table.next_is_whole = True
@@ -135,7 +135,11 @@ def test_a_tenure_ends_at_a_late_failover_to_the_same_server_and_at_missed_epoch
 def test_a_table_takes_failovers_by_default_also_from_its_next_server(servers, client):
     tenures = []
     early = tenure.Primaries(
-        client, primary=P, on_tenure=lambda _, owner: tenures.append(owner), stale_after=3600
+        client,
+        primary=P,
+        on_tenure=lambda _, owner: tenures.append(owner),
+        stale_after=3600,
+        exclusive=False,
     )
     with early, tenure.Primaries(client, early=False, stale_after=3600) as at_ticks:
         early.wait_for(7)
@@ -256,7 +260,7 @@ def test_a_renewal_begins_a_tenure_though_its_failover_never_came():
     table = OwnerTable(P)
     table.apply(news(Settled, 7, P))
     assert table.apply(Settled(0, 8, {0: Value(P)}, renewed=frozenset([0]))) == [0]
-    assert table.owner(0).token == 8
+    assert table.owner(0).since == 8
 
 
 def test_a_table_may_be_closed_by_its_own_callback(client):

@@ -33,7 +33,7 @@ def start_run(pod):
 
         def start():
             client = stack.enter_context(own_client(pod))
-            table = tenure.Primaries(client, primary=SERVER, exclusive=True, stale_after=PATIENCE_S)
+            table = tenure.Primaries(client, primary=SERVER, stale_after=PATIENCE_S)
             stack.enter_context(table).wait_for(1, PATIENCE_S)
             return table
 
@@ -50,8 +50,9 @@ def are_all_newer(tokens, old):
 
 def test_a_new_run_shares_no_token_with_the_last_whose_table_ends(pod, start_run):
     old = start_run()
+    old_tokens = tokens_of(pod, old)
     new = start_run()
-    assert tokens_of(pod, old) and are_all_newer(tokens_of(pod, new), tokens_of(pod, old))
+    assert old_tokens and are_all_newer(tokens_of(pod, new), old_tokens)
     with pytest.raises(tenure.Error) as ended:
         old.wait_for(pod.epoch_now() + 1000, PATIENCE_S)
     assert ended.value.code == grpc.StatusCode.INVALID_ARGUMENT

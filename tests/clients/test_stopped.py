@@ -68,7 +68,7 @@ def test_a_table_carries_on_after_a_recovery(pod, client):
         eventually(lambda: complaint_of(table) is None, "it is current")
         owner = table.last_known(0)
         assert pod.decided(owner.epoch, [0]) == [(owner.primary, owner.tag)]
-        assert owner.token > before.epoch
+        assert owner.since > before.epoch
 
 
 def test_a_retired_token_is_named(pod, client, watch_command):

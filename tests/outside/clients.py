@@ -8,7 +8,6 @@ import random
 import subprocess
 import sys
 import time
-from contextlib import suppress
 from pathlib import Path
 
 import grpc
@@ -54,6 +53,7 @@ class Clients:
             self._channels = [grpc.aio.insecure_channel(to, options) for to in addresses]
         _channels_ever_opened.extend(self._channels)
         self._tags = itertools.count(1)
+        self._runs: dict[int, int] = {}  # By server: the life of the run that changes its sets.
         self.newest = 0  # The pod's newest epoch, for whoever follows a log that is ahead of time.
         self.reached: dict[int, dict[int, int]] = {}  # By each server's own watch, in each group.
 
@@ -119,14 +119,31 @@ class Clients:
         self.record.listings.append(listing)
         return listing
 
-    async def set_candidates(self, server: int, listing: Listing) -> None:
+    async def _life_of_run(self, server: int, shard: int) -> int:
+        """It begins one if need be, which renews that server's tenures in the shard's group."""
+        if server not in self._runs:
+            life, groups = random.getrandbits(63), [shard % self.shape.groups]
+            watch = self.ask(server, "Watch", primary=server, life=life, groups=groups)
+            self._runs[server] = life
+            await watch.read()
+            watch.cancel()
+        return self._runs[server]
+
+    async def set_candidates(self, listing: Listing) -> None:
+        """In a run of its primary, and so at that server's process."""
         self.record.listings.append(listing)
         (primary, token), version = listing.tenure, listing.version - 1
         entry = dict(shard=listing.shard, epoch=token, version=version, servers=listing.servers)
-        with suppress(grpc.RpcError):
-            got = await self.ask(server, "SetCandidates", primary=primary, entries=[entry])
+        try:
+            life = await self._life_of_run(primary, listing.shard)
+            got = await self.ask(
+                primary, "SetCandidates", primary=primary, life=life, entries=[entry]
+            )
             if got.verdicts[0] == got.DECIDED:
                 listing.known_at = self.now()
+        except grpc.RpcError as error:
+            if error.code() == grpc.StatusCode.DATA_LOSS:  # Its process does not know the run.
+                self._runs.pop(primary, None)
 
     async def status(self, server: int):
         """The StatusResponse, or None."""

@@ -37,4 +37,4 @@ async def keep_narrowing(clients: Clients, rng: random.Random, shard: int) -> No
             tenure = rng.choice(tenures[-OLD_TENURES:]) if rng.random() < 0.2 else tenures[-1]
             servers = tuple(rng.sample(everyone, rng.randint(1, min(len(everyone), 4))))
             listing = Listing(shard, clients.now(), last.version + 1, servers, tenure)
-            await clients.set_candidates(server(), listing)
+            await clients.set_candidates(listing)

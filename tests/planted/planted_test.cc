@@ -58,6 +58,7 @@ constexpr Planting kPlantings[] = {
     {"BeginAtFailover", Bug::kBeginAtFailover},
     {"OldRunWatchesOn", Bug::kOldRunWatchesOn},
     {"OldRunKeepsTenure", Bug::kOldRunKeepsTenure},
+    {"OldRunChangesSets", Bug::kOldRunChangesSets},
     {"ForgetRuns", Bug::kForgetRuns},
     {"AnyRunResumes", Bug::kAnyRunResumes},
     {"ForgetFailovers", Bug::kForgetFailovers},

@@ -4,6 +4,7 @@ import json
 import random
 import threading
 import traceback
+from collections import defaultdict
 from concurrent.futures import Future, wait, FIRST_COMPLETED
 from contextlib import suppress
 from pathlib import Path
@@ -59,6 +60,7 @@ def request_of(call, losses):
         return pb.GetCandidatesRequest(shards=call.shards, partial=True)
     return pb.SetCandidatesRequest(
         primary=call.asked[0][0],
+        life=call.life,
         entries=[
             dict(
                 shard=shard,
@@ -118,6 +120,8 @@ class Clients:
         self.of_kind = [
             [s for s in range(self.total) if self.record.kind(s) == kind] for kind in range(4)
         ]
+        self.runs = defaultdict(list)  # By server, the newest last.
+        self.beginning = defaultdict(threading.Lock)
         self.library = self.new_library()
         for server in pod.servers if args.keepalive and daemons else ():
             self.new_daemon(server)
@@ -139,7 +143,9 @@ class Clients:
         self.owners = rng.sample(self.founders, 3)  # Their storage follows its own shards.
         self.tables = {
             "all": tenure.Primaries(self.library),
-            f"of {self.owners[0]}": tenure.Primaries(self.library, primary=self.owners[0]),
+            f"of {self.owners[0]}": tenure.Primaries(
+                self.library, primary=self.owners[0], exclusive=False
+            ),
         }
         jobs = [(0.04, self.duel)] * 2 + [
             (0.008, self.browse),
@@ -155,9 +161,9 @@ class Clients:
         jobs += [
             (0.02, self.watch, {}, style) for style in ("all", "all", "own", "own", "odd", "odd")
         ]
-        jobs += [(0.02, self.be_storage, server, []) for server in self.owners[1:]] * 2 + [
-            (0.01, self.churn)
-        ]
+        jobs += [
+            (0.02, self.be_storage, server, self.runs[server]) for server in self.owners[1:]
+        ] * 2 + [(0.01, self.churn)]
         for job in jobs:
             self.threads.append(threading.Thread(target=self.repeat, args=job, daemon=True))
             self.threads[-1].start()
@@ -213,10 +219,13 @@ class Clients:
         asked=(),
         deadline=None,
         wait_for_ready=False,
+        life=None,
     ):
         """Returns a Future of the Call."""
         call, done = (
-            Call(method, server, now(), tuple(shards), epoch, flag, tuple(asked), deadline),
+            Call(
+                method, server, now(), tuple(shards), epoch, flag, tuple(asked), deadline, life=life
+            ),
             Future(),
         )
         if deadline is None and len(self.open) > MOST_OPEN_CALLS:
@@ -346,6 +355,29 @@ class Clients:
             **(how or dict(deadline=self.deadline())),
         )
 
+    def set(self, shard, entry):
+        """In a run of the entry's primary, and so at its process. Now and then that run has been replaced."""
+        server = entry[0]
+        runs = self.runs[server]
+        with self.beginning[server]:
+            if server not in self.owners[1:] and (not runs or runs[-1].get("forgotten")):
+                runs.append(run := dict(life=self.rng.getrandbits(63) + 1))
+                stream = Stream(
+                    server, now(), (shard % self.record.groups,), 0, {}, server, True, run["life"]
+                )
+                self.stream(stream, 2 * self.record.epoch_s)
+                run.update(served=bool(stream.news), forgotten=not stream.news)
+        if not (served := [run for run in runs if run.get("served")]):
+            return []
+        run = self.rng.choice(served[-3:]) if self.rng.random() < 0.15 else served[-1]
+        sent = self.send(
+            "SetCandidates", server, [shard], asked=[entry], deadline=1, life=run["life"]
+        )
+        if not wait([sent], 20).done:
+            return []
+        run["forgotten"] = sent.result().error == "DATA_LOSS"
+        return sent.result().rows or []
+
     def narrow(self):
         """Acts as a shard's primary that keeps its set. Now and then it has been deposed, or is slow, or repeats itself."""
         rng = self.rng
@@ -367,7 +399,7 @@ class Clients:
         entry = primary, epoch, listing[0], tuple(servers)
         sleep(rng.choice([0, 0, 0, 0.3]))
         for _ in range(rng.choice([1, 1, 2])):
-            self.ask("SetCandidates", self.server(), [shard], asked=[entry], deadline=1)
+            self.set(shard, entry)
         self.send("Read", self.server(), [shard], 0, True, deadline=1)
         self.send(
             "GetCandidates", self.server(), self.of_kind[NARROWED][:12], deadline=self.deadline()
@@ -380,13 +412,7 @@ class Clients:
         ):
             if outcome == DECIDED and former != NOBODY:
                 change = rng.choice([entry[2:], (entry[2] + 1, tuple(self.some(self.founders, 4)))])
-                self.ask(
-                    "SetCandidates",
-                    self.server(),
-                    [shard],
-                    asked=[(rng.choice([former, primary]), old, *change)],
-                    deadline=1,
-                )
+                self.set(shard, (rng.choice([former, primary]), old, *change))
 
     def churn(self):
         """Reorders one set as fast as it can, so that group 0 writes a checkpoint every few seconds."""
@@ -409,8 +435,7 @@ class Clients:
                 if (
                     self.stopping.wait(0.003)
                     or not self.keeps_sets
-                    or self.ask("SetCandidates", server, [shard], asked=[entry], deadline=1)
-                    != [(SET_DECIDED, version + 1)]
+                    or self.set(shard, entry) != [(SET_DECIDED, version + 1)]
                 ):
                     break
 
@@ -522,6 +547,7 @@ class Clients:
         )
         self.stream(stream, rng.choice([0.1, 0.5, 1.5]) + self.record.epoch_s * rng.randint(0, 2))
         run["last"].update(stream.last)
+        run["served"] = run.get("served") or bool(stream.news)
         if stream.ending == "DATA_LOSS":
             run["last"] = {}
         run["ended"] = stream.ending == "INVALID_ARGUMENT"
@@ -617,7 +643,7 @@ class Clients:
                                 shard,
                                 (owner.primary, owner.tag),
                                 owner.epoch,
-                                owner.token,
+                                owner.since,
                             )
                         )
 

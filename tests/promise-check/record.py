@@ -3,7 +3,7 @@ from dataclasses import dataclass, field
 from math import inf
 
 DECIDED, UNDECIDED, UNAVAILABLE, REFUSED = 1, 2, 3, 4  # Outcome
-SET_DECIDED, SET_DEPOSED = 1, 2  # SetCandidatesResponse.Verdict
+SET_DECIDED, SET_DEPOSED, SET_UNAVAILABLE = 1, 2, 5  # SetCandidatesResponse.Verdict
 NOBODY = -1
 HOT, TAGGED, NARROWED, UNTOUCHED = range(4)  # What clients do to a shard: see Record.kind.
 
@@ -30,6 +30,7 @@ class Call:
     rows: list | None = None
     error: str | None = None
     pushback: bool = False  # The pod said that it is overloaded.
+    life: int | None = None  # Of the run in which a SetCandidates is made.
 
 
 @dataclass(slots=True)

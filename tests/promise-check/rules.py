@@ -14,6 +14,7 @@ from record import (
     REFUSED,
     SET_DECIDED,
     SET_DEPOSED,
+    SET_UNAVAILABLE,
     TAGGED,
     UNAVAILABLE,
     UNDECIDED,
@@ -489,8 +490,10 @@ def answered(ev):
                     and (not row or call.method in ("Read", "Propose") and row[0] == UNAVAILABLE)
                     and not ev.r.is_given_up(s, call.epoch, call.end)
                 ]
+                is_forgotten = call.life and ev.harmed(call.server, 0, call.end, ends_process)
                 if lacking or call.error not in (
                     None,
+                    is_forgotten and "DATA_LOSS",
                     "UNAVAILABLE",
                     "RESOURCE_EXHAUSTED",
                 ):  # A connection may be down.
@@ -729,6 +732,35 @@ def runs_share_nothing(ev):
                 yield f"group {group} epoch {epoch} is in {ev.name(other)} and in {ev.name(stream)}"
 
 
+def ends_process(harm):
+    return harm.how in ("kill", "power") and harm.what != "memory"
+
+
+def runs_by_server(ev):
+    """By server and life: when the run's first watch began, and when one first had news, or inf."""
+    runs = defaultdict(dict)
+    for stream in (stream for stream in ev.r.streams if stream.life):
+        began, served = runs[stream.server].get(stream.life, (inf, inf))
+        news = stream.news[0][0] if stream.news else inf
+        runs[stream.server][stream.life] = min(began, stream.start), min(served, news)
+    return runs
+
+
+@rule("D24 D45")
+def replaced_runs_set_nothing(ev):
+    """A run is told nothing but DEPOSED once a newer has been served, whatever epoch it names."""
+    runs = runs_by_server(ev)
+    for call, _, _, (verdict, _) in ev.sets:
+        own = runs[call.server].get(call.life, (inf, inf))[1]
+        if newer := [
+            t for began, t in runs[call.server].values() if own < began and t < call.start
+        ]:
+            ev.checked["replaced_runs_set_nothing"] += 1
+            if verdict not in (None, SET_DEPOSED, SET_UNAVAILABLE):
+                restarted = ev.harmed(call.server, own, call.end, ends_process)
+                yield f"{'L23: ' * bool(restarted)}{ev.name(call)} had verdict {verdict}, though a newer run had begun at {ev.at(min(newer))}"
+
+
 @rule("D24 D37")
 def old_runs_end(ev):
     yield from ev.failed_waits("old_runs_end")
@@ -744,12 +776,7 @@ def old_runs_end(ev):
             for (server, _), (start, time) in began.items()
             if server == stream.server and own < start and time < stream.start
         ]:
-            restarted = ev.harmed(
-                stream.server,
-                own,
-                stream.end,
-                lambda harm: harm.how in ("kill", "power") and harm.what != "memory",
-            )
+            restarted = ev.harmed(stream.server, own, stream.end, ends_process)
             yield f"{'L23: ' * bool(restarted)}{ev.name(stream)} was served, though a newer run had begun at {ev.at(newer[0])}"
 
 
@@ -1036,9 +1063,17 @@ def dropped_gain_nothing(ev):
 
 @rule("D45")
 def deposed_has_cause(ev):
-    epoch_after = read_after(ev)
+    epoch_after, runs = read_after(ev), runs_by_server(ev)
+
+    def may_be_replaced(call):
+        """Unless every other run that had asked by then was served before this one first asked."""
+        others = dict(runs[call.server])
+        own = others.pop(call.life, (inf,))[0]
+        return any(began < call.end and own < served for began, served in others.values())
+
     for call, shard, (primary, token, _, _), _ in ev.each(
-        "deposed_has_cause", (s for s in ev.sets if s[3][0] == SET_DEPOSED)
+        "deposed_has_cause",
+        (s for s in ev.sets if s[3][0] == SET_DEPOSED and not may_be_replaced(s[0])),
     ):
         if (last := epoch_after(shard, call.end)) < inf and not ev.harmed(
             primary, ev.r.tick(token) - 2, call.end, lambda h: h.what != "memory"

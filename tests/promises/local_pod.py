@@ -3,6 +3,7 @@
 import itertools
 import json
 import os
+import random
 import shutil
 import subprocess
 import time
@@ -120,6 +121,24 @@ class LocalPod:
         metadata = [("authorization", f"Bearer {self.json['token']}")]
         method = getattr(self._stub(via), name)
         return method(request, timeout=timeout, metadata=metadata, wait_for_ready=True)
+
+    def begin_run(self, server):
+        """Begins a new run of that server's storage, whose tenures begin anew. Returns its life."""
+        life, groups = random.getrandbits(64), set(range(len(self.status(server).groups)))
+        watch = self.call("Watch", pb.WatchRequest(primary=server, life=life), server)
+        while groups:
+            groups -= {settled.group for settled in next(watch).settled}
+        watch.cancel()
+        return life
+
+    def set_as_primary(self, shard, servers, **fields):
+        """A new run of the shard's primary asks for this set. Returns the verdict."""
+        primary = self.read(shards=[shard]).primaries[0]
+        request = pb.SetCandidatesRequest(primary=primary, life=self.begin_run(primary))
+        [listed] = self.call("GetCandidates", pb.GetCandidatesRequest(shards=[shard])).candidates
+        entry = {"epoch": self.read(shards=[shard]).epochs[0], "version": listed.version, **fields}
+        request.entries.add(shard=shard, servers=servers, **entry)
+        return self.call("SetCandidates", request, primary).verdicts[0]
 
     def status(self, via=0):
         return self.call("Status", pb.StatusRequest(), via)

@@ -24,11 +24,9 @@ def leave_one_survivor(pod):
 
 def keep_in_sync(pod, shard, others):
     """As its primary, which it returns."""
-    answers = pod.read(shards=[shard])
-    request = pb.SetCandidatesRequest(primary=answers.primaries[0])
-    request.entries.add(shard=shard, epoch=answers.epochs[0], servers=[request.primary, *others])
-    assert pod.call("SetCandidates", request).verdicts == [pb.SetCandidatesResponse.DECIDED]
-    return request.primary
+    primary = pod.read(shards=[shard]).primaries[0]
+    assert pod.set_as_primary(shard, [primary, *others]) == pb.SetCandidatesResponse.DECIDED
+    return primary
 
 
 def candidates(pod, shard):
@@ -143,14 +141,8 @@ def test_a_backup_has_the_sets(make_pod, tmp_path):
         assert f"goes on at epoch {listed.lost_through + 1}." in told and "in doubt" in told
 
         def confirms(shard, **known):
-            answers = restored.read(shards=[shard])
-            [now] = restored.call(
-                "GetCandidates", pb.GetCandidatesRequest(shards=[shard])
-            ).candidates
-            request = pb.SetCandidatesRequest(primary=max(answers.primaries[0], 0))
-            entry = {"shard": shard, "epoch": answers.epochs[0], "version": now.version}
-            request.entries.add(servers=[request.primary], **entry, **known)
-            return restored.call("SetCandidates", request).verdicts[0]
+            [holder] = restored.read(shards=[shard]).primaries
+            return holder >= 0 and restored.set_as_primary(shard, [holder], **known)
 
         verdicts = pb.SetCandidatesResponse
         assert restored.decided(listed.lost_through + 3, [7])[0][0] == -1

@@ -258,7 +258,7 @@ def test_the_largest_calls_hold_up_no_other_and_move_no_shard(make_pod):
     """Waits are counted in the time that threads have worked, and so hold on any machine."""
     pod = make_pod(servers=8, keepalive="true", stand_ins="true", **SLOW_TO_SUSPECT)
     process, entry = pod.processes[0], {"shard": 1, "epoch": 1, "servers": range(8)}
-    request = pb.SetCandidatesRequest(entries=[entry] * (1 << 18))
+    request = pb.SetCandidatesRequest(entries=[entry] * (1 << 18), life=pod.begin_run(0))
     bulk = tenure_pb2_grpc.TenureStub(channel_to(pod.json["servers"][0]["grpc"]))
 
     def primaries():

@@ -61,9 +61,8 @@ def test_an_operator_who_cannot_vouch_gives_up_the_epochs_in_doubt(make_pod):
 
 def test_shards_whose_copies_in_sync_are_gone_for_good(make_pod):
     pod = make_pod(**SLOW_TO_SUSPECT)
-    epoch, _ = pod.move([7], primary=4)
-    entry = dict(shard=7, epoch=epoch, version=0, servers=[4])
-    pod.call("SetCandidates", pb.SetCandidatesRequest(primary=4, entries=[entry]))
+    pod.move([7], primary=4)
+    pod.set_as_primary(7, [4])
     pod.processes[4].kill()
     doctor_says(pod, "no primary")
     assert pod.cli("shards", "7=1", check=False).returncode == 1
@@ -73,9 +72,8 @@ def test_shards_whose_copies_in_sync_are_gone_for_good(make_pod):
 
 def test_a_forced_set_that_is_refused_says_why_and_what_to_do(make_pod):
     pod = make_pod(**SLOW_TO_SUSPECT)
-    epoch, _ = pod.move([7], primary=4)
-    entry = dict(shard=7, epoch=epoch, version=0, servers=[4, 3])
-    pod.call("SetCandidates", pb.SetCandidatesRequest(primary=4, entries=[entry]))
+    pod.move([7], primary=4)
+    pod.set_as_primary(7, [4, 3])
 
     def refusal():
         pod.cli("shards", "7=4,3", "--force")

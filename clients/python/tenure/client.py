@@ -2,6 +2,7 @@
 
 import json
 import os
+import threading
 import time
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from pathlib import Path
@@ -14,6 +15,7 @@ from .keep_alive import KeepAlive
 from .link import TRANSPORT_ERRORS, Link, Stay
 from .coming_epoch import coming_epoch_in, is_too_soon_to_propose
 from .hedged_requests import HedgedRequests
+from .runs import Run, runs_of_program
 from .values import Answer, Candidates, Error, NewCandidates, Outcome, SetAnswer, Value, Verdict
 from .watch import Watch
 
@@ -68,6 +70,20 @@ class Client:
         )
         self._link = Link(servers, token, tls, learn_servers, pod_id)
         self._hedged_requests = HedgedRequests(self._link)
+        self._learns_servers = learn_servers
+        self._open_at: Callable[[str], Client] = lambda address: Client(
+            [address],
+            token=token,
+            ca_pem=ca_pem,
+            certificate_pem=certificate_pem,
+            key_pem=key_pem,
+            timeout=timeout,
+            learn_servers=False,
+            pod_id=self._link.pod_id,
+        )
+        self._runs: dict[int, Run] = {}  # By server: the last that this client has begun.
+        self._lock = threading.Lock()
+        self._by_address: dict[str, Client] | None = {}  # None once it is closed.
 
     @classmethod
     def for_dir(cls, directory: str | os.PathLike[str], *, timeout: float = 30.0) -> "Client":
@@ -82,6 +98,10 @@ class Client:
     def close(self) -> None:
         """Calls and watches in progress raise Error, with CANCELLED."""
         self._link.close()
+        with self._lock:
+            others, self._by_address = self._by_address or {}, None
+        for other in others.values():
+            other.close()
 
     def __enter__(self) -> "Client":
         return self
@@ -143,6 +163,8 @@ class Client:
     ) -> dict[int, SetAnswer]:
         """For a primary that keeps its shards' candidates the set of copies that are in sync.
 
+        The program must have made a table for that primary (see Primaries). The call is made in the
+        run that this client began last, or else that the program did, and goes to its process.
         With `force` and an admin token, `primary` and the fencing tokens are not looked at.
         """
         request = pb.SetCandidatesRequest(primary=primary, force=force)
@@ -151,7 +173,10 @@ class Client:
             request.entries.add(
                 shard=shard, epoch=token, version=version, servers=servers, lost_through=lost
             )
-        response = self._call("SetCandidates", request, pb.SetCandidatesResponse)
+        client = self
+        if not force and (run := self._run_of(primary)):
+            request.life, client = run.life, self._at(run.address)
+        response = client._call("SetCandidates", request, pb.SetCandidatesResponse)
         answers = map(SetAnswer, map(Verdict, response.verdicts), response.versions)
         return dict(zip(changes, answers, strict=True))
 
@@ -275,7 +300,46 @@ class Client:
         )
         wants_news = early and not from_epoch
         request.skip_unchanged = wants_news if skip_unchanged is None else skip_unchanged
+        if life is not None and primary is not None and self.keeps_to_one_server:
+            self._runs[primary] = Run(life, self._servers[0])
         return Watch(self._link, request, self._timeout if patience is None else patience)
+
+    def _begin_run(self, server: int, life: int) -> "Client":
+        """For Primaries. Returns a client that keeps to that server's process."""
+        run = Run(life, self._address_of_process(server))
+        self._runs[server] = runs_of_program[self._pod_id(), server] = run
+        return self._at(run.address)
+
+    def _run_of(self, server: int) -> Run | None:
+        return self._runs.get(server) or runs_of_program.get((self._pod_id(), server))
+
+    def _pod_id(self) -> str:
+        return self._link.pod_id or self.ping().pod_id
+
+    def _address_of_process(self, server: int) -> str:
+        if self.keeps_to_one_server:
+            return self._servers[0]
+        if not self._learns_servers:
+            if server < len(self._servers):
+                return self._servers[server]
+            why = f"server {server} is not among those listed"
+            raise Error(grpc.StatusCode.INVALID_ARGUMENT, why)
+        pod = self.status()
+        if address := next((each.grpc for each in pod.servers if each.id == server), ""):
+            return address
+        why = f"server {pod.answered_by} knows of no server {server}"
+        raise Error(grpc.StatusCode.NOT_FOUND, why)
+
+    def _at(self, address: str) -> "Client":
+        """A client that keeps to that address. It is closed with this one."""
+        if self.keeps_to_one_server and address == self._servers[0]:
+            return self
+        with self._lock:
+            if self._by_address is None:
+                raise Error(grpc.StatusCode.CANCELLED, "the client was closed")
+            if address not in self._by_address:
+                self._by_address[address] = self._open_at(address)
+            return self._by_address[address]
 
     def _ask(self, name: str, request: pb.ProposeRequest | pb.ReadRequest) -> list[Answer]:
         return _answers(request.shards, self._call(name, request, pb.Answers))

@@ -27,6 +27,8 @@ def hedge_for(request: Any, first: Any) -> Hedge | None:
     elif isinstance(first, pb.GetCandidatesResponse):
         hedge = _for_candidates(request, first)
     elif isinstance(first, pb.SetCandidatesResponse):
+        if request.HasField("life"):
+            return None  # No second server knows the run.
         hedge = _for_verdicts(request, first)
     elif isinstance(first, pb.RecoverResponse):
         return _for_recovery(request, first)

@@ -9,7 +9,7 @@ from .values import NO_PRIMARY, Failover, Owner, Settled, Value
 class _Entry(NamedTuple):
     value: Value = Value(NO_PRIMARY)
     said: int = 0  # The highest epoch in which it was listed.
-    token: int = 0  # 0: it is unknown, or another server's.
+    since: int = 0  # 0: it is unknown, or another server's.
 
 
 _UNKNOWN = _Entry()
@@ -30,8 +30,14 @@ class OwnerTable:
         return self._settle(news) if isinstance(news, Settled) else self._fail_over(news)
 
     def owner(self, shard: int) -> Owner | None:
-        value, said, token = self._entries.get(shard, _UNKNOWN)
-        return Owner(*value, max(said, self.settled), token) if token else None
+        value, said, since = self._entries.get(shard, _UNKNOWN)
+        return Owner(*value, max(said, self.settled), since) if since else None
+
+    def clear(self) -> list[int]:
+        """Forgets every tenure, and returns the shards that had one."""
+        lost = [shard for shard, entry in self._entries.items() if entry.since]
+        self._entries.clear()
+        return lost
 
     def _settle(self, settled: Settled) -> list[int]:
         epoch, changed = settled.epoch, []
@@ -43,16 +49,16 @@ class OwnerTable:
             if epoch <= old.said:
                 continue
             is_anew = after_gap or shard in settled.renewed
-            goes_on = old.token and old.value.primary == value.primary and not is_anew
-            token = old.token if goes_on else self._token(value, epoch)
-            self._entries[shard] = _Entry(value, epoch, token)
-            if token != old.token:
+            goes_on = old.since and old.value.primary == value.primary and not is_anew
+            since = old.since if goes_on else self._since(value, epoch)
+            self._entries[shard] = _Entry(value, epoch, since)
+            if since != old.since:
                 changed.append(shard)
         if self.next_is_whole:
             self.next_is_whole, self._listed_whole = False, epoch
             for shard, entry in self._entries.items():
-                if entry.said < epoch and entry.token:
-                    self._entries[shard] = entry._replace(token=0)
+                if entry.said < epoch and entry.since:
+                    self._entries[shard] = entry._replace(since=0)
                     changed.append(shard)
         return changed
 
@@ -63,14 +69,14 @@ class OwnerTable:
         for shard, value in failover.values.items():
             new = old = self._entries.get(shard, _UNKNOWN)
             if epoch > old.said:
-                new = _Entry(value, epoch, self._token(value, epoch))
-            elif 0 < old.token < epoch:
+                new = _Entry(value, epoch, self._since(value, epoch))
+            elif 0 < old.since < epoch:
                 # It comes late, in the midst of a tenure. It names the same server and still ends it.
-                new = old._replace(token=epoch)
+                new = old._replace(since=epoch)
             self._entries[shard] = new
-            if new.token != old.token:
+            if new.since != old.since:
                 changed.append(shard)
         return changed
 
-    def _token(self, value: Value, epoch: int) -> int:
+    def _since(self, value: Value, epoch: int) -> int:
         return epoch if self.primary in (None, value.primary) else 0

@@ -14,13 +14,20 @@ from .values import Error, Failover, Owner, Settled, Stalled
 from .watch import Watch
 
 _LEAST_BETWEEN_RESTARTS_S = 1.0  # Each fetches every shard again.
+_LOOK_AGAIN_S = 1.0
+_PASSING = {
+    grpc.StatusCode.NOT_FOUND,
+    grpc.StatusCode.DEADLINE_EXCEEDED,
+    grpc.StatusCode.RESOURCE_EXHAUSTED,
+}
 
 
 class Primaries:
     """A local table of every shard's primary, which a thread of its own keeps up to date.
 
-    It can lag, so an answer is not a lease. A primary sends its token with each write on the data
-    path, and the receiver refuses one below the highest that it has seen.
+    Only a run's table gives tokens. It can lag, so a token is not a lease: a primary sends it with
+    each write on the data path, and the receiver refuses one below the highest that it has seen.
+    Once a newer run has begun, the table loses every shard and ends with INVALID_ARGUMENT.
     """
 
     def __init__(
@@ -31,27 +38,26 @@ class Primaries:
         early: bool = True,
         on_tenure: Callable[[int, Owner | None], None] | None = None,
         stale_after: float = 2.0,
-        # Off, since an onlooker would end the real primary's tenures, and since it waits up to 400
-        # ms for its first token. Turn it on in whatever writes under those tokens. The gain is
-        # safety, and has no figure (journal/runs.md).
-        exclusive: bool = False,
+        exclusive: bool = True,
     ) -> None:
         """Waits for a server, but not for the table to fill.
 
-        With `primary` it has only that server's shards. Without `early` a failover shows only once
-        its epoch has settled. `on_tenure` runs on the table's thread when a shard's tenure begins,
-        and so for every shard at first; and with None when `primary` has lost one. It may close
-        the table, and is then not called again.
+        With `primary` this program acts as that server, and the table has the shards that it holds.
+        Making the table begins a new run, and ends the last. It needs a write token, and fills at a
+        later tick. It uses that server's own process alone, at the address that the pod gives.
+        Without `learn_servers` that is the only one listed, or else the one at that place.
+        With `exclusive=False` it only looks on at those shards, ends no run and gives no token.
 
-        `exclusive` is for the program that acts as `primary`. No other such table ever has the same
-        token for a shard: this one fills only at a later tick, and ends the last. The client must
-        have a write token and only that server's process, without `learn_servers`.
+        Without `early` a failover shows only once its epoch has settled. `on_tenure` runs on the
+        table's thread when a shard's tenure begins, and so for every shard at first; and with None
+        when `primary` has lost one. It may close the table, and is then not called again.
         """
-        if exclusive and (primary is None or not client.keeps_to_one_server):
-            raise ValueError("exclusive needs primary, and a client that keeps to its process")
         self._client = client
         self._pod = client.ping()
-        self._life = take_life(primary, Primaries) if exclusive and primary is not None else None
+        self._life: int | None = None  # None in an onlooker's table.
+        if exclusive and primary is not None and primary >= 0:
+            self._life = take_life(primary, Primaries)
+        self._primary = primary
         self._on_tenure = on_tenure
         # A pod whose log is ahead of its clocks goes at half pace.
         self._longest_wait_s = stale_after + 2 * self._pod.epoch_ms / 1000
@@ -60,14 +66,14 @@ class Primaries:
         self._stalled: Stalled | None = None
         self._failure: Error | None = None
         self._changed = threading.Condition()
-        self._open: Callable[[], Watch] = lambda: client.watch(
+        self._open: Callable[[], Watch] = lambda: self._client.watch(
             primary=primary,
             early=early,
             patience=self._longest_wait_s,
             life=self._life,
             skip_unchanged=True,
         )
-        self._watch = self._open()
+        self._watch: Watch | None = None
         self._thread = threading.Thread(target=self._run, name="tenure-primaries", daemon=True)
         self._thread.start()
 
@@ -87,12 +93,12 @@ class Primaries:
                     grpc.StatusCode.UNAVAILABLE, f"{last} {self._groups[group].settled}"
                 )
                 raise Stalled(why.code, why.message)
-            return self._groups[group].owner(shard)
+            return self._look_up(shard)
 
     def last_known(self, shard: int) -> Owner | None:
         """However old. For a data path that fences, and would go on while the pod is out of reach."""
         with self._changed:
-            return self._groups[shard % len(self._groups)].owner(shard)
+            return self._look_up(shard)
 
     def wait_for(self, epoch: int = 1, timeout: float | None = 30.0) -> None:
         """Waits until the table has this settled epoch, or a later one, for every shard."""
@@ -124,6 +130,10 @@ class Primaries:
     def __exit__(self, *_: object) -> None:
         self.close()
 
+    def _look_up(self, shard: int) -> Owner | None:
+        owner = self._groups[shard % len(self._groups)].owner(shard)
+        return owner._replace(token=owner.since) if owner and self._life is not None else owner
+
     def _is_current(self, group: int) -> bool:
         settled, now_s = self._groups[group].settled, self._client.pod_time()
         # Epochs that keep coming may still be old ones, out of a backlog.
@@ -137,25 +147,45 @@ class Primaries:
     def _fail(self, error: Error) -> None:
         with self._changed:
             self._failure = self._failure or error
-            self._watch.close()
+            if self._watch:
+                self._watch.close()
             self._changed.notify_all()
 
     def _run(self) -> None:
         try:
-            while not self._failure:
-                opened_at = time.monotonic()
-                self._follow()
-                self._restart(opened_at + _LEAST_BETWEEN_RESTARTS_S)
+            if self._life is not None and self._primary is not None:
+                self._move_to_own_process(self._primary, self._life)
+            not_before = 0.0
+            while watch := self._begin_watch(not_before):
+                not_before = time.monotonic() + _LEAST_BETWEEN_RESTARTS_S
+                self._follow(watch)
         except Error as error:
+            if self._life is not None and error.code == grpc.StatusCode.INVALID_ARGUMENT:
+                with self._changed:
+                    lost = [shard for group in self._groups for shard in group.clear()]
+                self._tell(lost)
             self._fail(error)
         finally:
             self._fail(Error(grpc.StatusCode.INTERNAL, "the table's thread has failed"))
 
-    def _follow(self) -> None:
+    def _move_to_own_process(self, server: int, life: int) -> None:
+        """The server that is asked for its address may be cut off, and have an old map."""
+        while not self._failure:
+            try:
+                self._client = self._client._begin_run(server, life)
+                return
+            except Error as error:
+                if error.code not in _PASSING:
+                    raise
+                with self._changed:
+                    self._stalled = Stalled(error.code, error.message)
+                    self._changed.wait_for(lambda: self._failure, _LOOK_AGAIN_S)
+
+    def _follow(self, watch: Watch) -> None:
         """Returns when the watch is closed, or has reached epochs that were lost."""
         while True:
             try:
-                news = next(self._watch, None)
+                news = next(watch, None)
             except Stalled as stalled:
                 self._stalled = stalled
                 continue
@@ -167,12 +197,15 @@ class Primaries:
                 return
             self._apply(news)
 
-    def _restart(self, not_before: float) -> None:
+    def _begin_watch(self, not_before: float) -> Watch | None:
+        """None if the table has stopped."""
         with self._changed:
-            if not self._changed.wait_for(lambda: self._failure, not_before - time.monotonic()):
-                for group in self._groups:
-                    group.next_is_whole = True
-                self._watch = self._open()
+            if self._changed.wait_for(lambda: self._failure, not_before - time.monotonic()):
+                return None
+            for group in self._groups:
+                group.next_is_whole = True
+            self._watch = self._open()
+            return self._watch
 
     def _apply(self, news: Settled | Failover) -> None:
         group = self._groups[news.group]
@@ -183,8 +216,11 @@ class Primaries:
                 if self._stalled and time.monotonic() - min(self._heard_at) < self._longest_wait_s:
                     self._stalled = None
             self._changed.notify_all()
+        self._tell(changed)
+
+    def _tell(self, shards: list[int]) -> None:
         if self._on_tenure:
-            for shard in changed:
+            for shard in shards:
                 if self._failure:
                     return
-                self._on_tenure(shard, group.owner(shard))
+                self._on_tenure(shard, self._look_up(shard))

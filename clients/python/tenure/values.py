@@ -55,9 +55,12 @@ class Owner(NamedTuple):
     primary: int
     tag: int
     epoch: int  # The newest in which the shard is known to have this value.
-    # The primary's fencing token: the epoch in which this tenure began, or in which the table did.
-    # When it changes the primary must drop what it has cached, even if it is the same server.
-    token: int
+    # The epoch in which this tenure began, or in which the table did. It changes with each tenure,
+    # even of the same server. Other programs see the same number, so it must not serve as a token.
+    since: int
+    # The primary's fencing token, which no other run has. When it changes the primary must drop
+    # what it has cached. It is None in an onlooker's table, which gives none.
+    token: int | None = None
 
 
 class Candidates(NamedTuple):
@@ -79,7 +82,7 @@ class NewCandidates(NamedTuple):
 
 class Verdict(enum.Enum):
     DECIDED = 1  # No value decided from now on gives the shard to a server that is not among them.
-    DEPOSED = 2  # That tenure is over. An earlier try may have been decided while it lasted.
+    DEPOSED = 2  # That tenure or run is over. An earlier try may have been decided while it lasted.
     CONFLICT = 3  # The version is another, perhaps through a request that was never answered.
     # A value decided at once for a coming epoch names a server that is left out, or the set is in
     # doubt and the request lacks its lost_through.

@@ -46,7 +46,8 @@ class Run {
                     !options.fault_record.empty()) {}
 
   Result<Report> execute() {
-    return start_server_watchers()
+    return begin_runs()
+        .and_then([&] { return start_server_watchers(); })
         .and_then([&] { return connect_clients(); })
         .and_then([&] { return warm_up(); })
         .and_then([&] { return measure(); })
@@ -55,8 +56,13 @@ class Run {
   }
 
  private:
-  // They go first. Clients in one program share gRPC's poller, and while a thousand streams begin,
-  // the others would take their servers for dead.
+  // A run's beginning renews its server's tenures, which is no part of what is measured.
+  Result<> begin_runs() {
+    return geometry_.reshard.by_primaries ? system_.begin_runs() : Result<>();
+  }
+
+  // They go before the other clients. Clients in one program share gRPC's poller, and while a
+  // thousand streams begin, the others would take their servers for dead.
   Result<> start_server_watchers() {
     if (!scenario_.server_watchers) return {};
     if (auto started = server_watchers_.emplace(geometry_).start(system_); !started) return started;

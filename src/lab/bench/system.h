@@ -202,6 +202,8 @@ class System {
     return fail("server_watchers needs a Tenure pod that the bench has started");
   }
 
+  // Begins a run of each server's storage, since only such a run can change that server's sets.
+  virtual Result<> begin_runs() { return fail("this system keeps no sets"); }
   // Returns an epoch from which every group seals by the change. Keeps trying until it is stopped.
   virtual Result<Epoch> reshard(uint32_t /*total*/, const Reshard&, const std::stop_token&) {
     return fail("this system cannot change its shards");

@@ -19,6 +19,12 @@ void RunWatchers::start_runs_at_random() {
                            [this] { start_runs_at_random(); });
 }
 
+std::optional<SetChanger::Run> RunWatchers::pick(ServerId server) {
+  if (server != process_.id() || rng_.chance(0.2)) return std::nullopt;
+  const Run& run = rng_.chance(0.5) ? runs_.back() : runs_[rng_.below(runs_.size())];
+  return SetChanger::Run{~run.life, [this, &run] { return last_served_ != &run; }};
+}
+
 void RunWatchers::look_around(Run& run) {
   if (run.has_stopped) return;
   if (process_.running() && process_.life() != run.process_life) open(run);
@@ -60,6 +66,7 @@ void RunWatchers::open(Run& run) {
 }
 
 void RunWatchers::check_order(Run& run) {
+  last_served_ = &run;
   if (run.place == 0) run.place = ++runs_begun_;
   if (run.place == runs_begun_ || !process_.keeps_runs()) return;
   harness_.fail("fencing", "run {} of server {} was served after a newer had begun", run.life,

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "lab/sim/auditor.h"
+#include "lab/sim/set_changer.h"
 
 namespace tenure::sim {
 
@@ -20,6 +21,8 @@ class RunWatchers {
   void start_runs_at_random();
   // The last epoch of the group that the newest run has been sent, or 0.
   Epoch reached(GroupId group) const { return runs_.back().reached[group.value]; }
+  // In which to change that server's sets: the newest run, any other, or none.
+  std::optional<SetChanger::Run> pick(ServerId server);
 
  private:
   struct Run {
@@ -43,6 +46,7 @@ class RunWatchers {
   Rng rng_{mix(harness_.plan.seed) + process_.id().value};
   std::deque<Run> runs_;
   size_t runs_begun_ = 0;
+  const Run* last_served_ = nullptr;
   std::map<std::pair<GroupId, Epoch>, uint64_t> told_to_;
 };
 

@@ -39,7 +39,9 @@ void SetChanger::act_as(Tenure tenure, uint32_t shard, const pod::CandidatesAnsw
     const Duration delay =
         rng.chance(0.7) ? 0ns : rng.across(10us, 2 * harness_.plan.tuning.timeout);
     harness_.scheduler.after(delay, [=, this] {
-      if (running_) this->set(pod_.any_process(), primary, entry);
+      if (!running_) return;
+      const std::optional<Run> run = primary ? pick_run_(*primary) : std::nullopt;
+      this->set(run ? pod_.process(*primary) : pod_.any_process(), primary, entry, {}, run);
     });
   }
 }
@@ -61,23 +63,34 @@ void SetChanger::get(Process& via, uint32_t shard,
   });
 }
 
-void SetChanger::set(Process& via, std::optional<ServerId> primary, Entry entry, Done done) {
+void SetChanger::set(Process& via, std::optional<ServerId> primary, Entry entry, Done done,
+                     std::optional<Run> run) {
   auditor_.sets.asked(primary, entry);
   for (const ServerId server : entry.servers) clients_.answer_checker().listed(entry.shard, server);
   harness_.note("{} asks that shard {} have {} after version {}, in epoch {}",
                 primary ? fmt::format("server {}", *primary) : "an operator", entry.shard,
                 fmt::join(entry.servers, ","), entry.version, entry.epoch);
   via.call([=, this](pod::Node& node) {
+    const bool is_replaced = run && run->is_replaced();
     const auto take = [=, this, before = told_of(entry.shard)](pod::SetAnswers answers) {
       const pod::SetAnswer answer = answers.at(0);
       harness_.count(fmt::format("candidates: {}", name(answer.verdict)));
       if (answer.verdict != SetVerdict::kUnavailable) {
         check_version(entry.shard, answer.version, before);
-        check_verdict(primary, entry, answer);
+        if (!is_replaced) {
+          check_verdict(primary, entry, answer);
+        } else if (answer.verdict != SetVerdict::kDeposed) {
+          harness_.fail("fencing", "a replaced run of server {} was answered \"{}\" for shard {}",
+                        *primary, name(answer.verdict), entry.shard);
+        }
       }
       if (done) done(answer);
     };
-    check_accepted(node.set_candidates({primary, {entry}}, take));
+    pod::SetCandidatesCall call{primary, {entry}};
+    if (run) call.life = run->life;
+    const pod::Node::Accepted accepted = node.set_candidates(std::move(call), take);
+    if (run && !accepted && accepted.error().kind == pod::Rejection::Kind::kForgotten) return;
+    check_accepted(accepted);
   });
 }
 

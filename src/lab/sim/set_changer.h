@@ -11,16 +11,26 @@ class SetChanger {
   using Entry = pod::SetCandidatesCall::Entry;
   using Done = std::function<void(pod::SetAnswer)>;
 
+  // A run of a server's storage. A request that names none has got past the server's own process,
+  // so it may come to the leaders from anywhere, and however late.
+  struct Run {
+    uint64_t life = 0;
+    std::function<bool()> is_replaced;
+  };
+  using PickRun = std::function<std::optional<Run>(ServerId)>;
+
   SetChanger(Pod& pod, Auditor& auditor, Clients& clients)
       : pod_(pod), harness_(pod.harness), auditor_(auditor), clients_(clients) {}
 
   // At random, at the plan's rate.
   void start();
+  void name_runs(PickRun pick) { pick_run_ = std::move(pick); }
   void stop() { running_ = false; }
 
   // Neither `done` runs if the process dies first, nor the first if the group is unavailable.
   void get(Process& via, uint32_t shard, std::function<void(const pod::CandidatesAnswer&)> done);
-  void set(Process& via, std::optional<ServerId> primary, Entry entry, Done done = {});
+  void set(Process& via, std::optional<ServerId> primary, Entry entry, Done done = {},
+           std::optional<Run> run = {});
   void expect_replacement(ServerId server) { auditor_.sets.asked_to_replace(server); }
   void replacement_ended(ServerId server) { auditor_.sets.replacement_ended(server); }
   // As an operator does for the shards that hold a removal up.
@@ -48,6 +58,7 @@ class SetChanger {
   Harness& harness_;
   Auditor& auditor_;
   Clients& clients_;
+  PickRun pick_run_ = [](ServerId) { return std::nullopt; };
   bool running_ = false;
   std::map<uint32_t, std::vector<Tenure>> tenures_;  // By shard: those that reads have shown.
   std::map<uint32_t, Told> told_;

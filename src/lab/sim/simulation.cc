@@ -147,6 +147,7 @@ void Simulation::run_storm() {
   if (harness.plan.load.server_watchers) start_server_watchers();
   if (harness.plan.load.runs) {
     run_watchers_.emplace(pod, auditor, harness.rng.among(pod.servers())).start_runs_at_random();
+    primaries.name_runs(std::bind_front(&RunWatchers::pick, &*run_watchers_));
   }
   for (uint32_t i = 0; i < harness.plan.load.watchers; ++i) {
     watchers_.emplace_back(pod, clients, Watcher::Behaviour::kRandom);

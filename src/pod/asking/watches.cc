@@ -20,6 +20,8 @@ constexpr size_t kMostFiltersForLeaders = 8;
 
 constexpr uint64_t kEpochsOfDroppedFilter = 3;
 
+constexpr Epoch kInNoTenure{UINT64_MAX};
+
 constexpr Topic kNewest{Epoch(0), true};
 
 // A fan-out cache fetches one epoch at a time, and for every primary. Leaders are better at
@@ -103,6 +105,27 @@ Accepted Watches::admit_run(const WatchCall& call, Needs& first) {
   if (auto beginning = first.extract(kNewest)) {
     begun_by_run_ |= beginning.mapped();
     first[planted(Bug::kBeginAtNewest) ? kNewest : Topic::first_untold()] = beginning.mapped();
+  }
+  return {};
+}
+
+Accepted Watches::admit_change(SetCandidatesCall& call) const {
+  if (!call.primary || !call.life) return {};
+  if (*call.primary != context_.self) {
+    return invalid(
+        "this is the process of server {}; send the changes of server {} to its own process, which "
+        "alone knows its runs",
+        context_.self, *call.primary);
+  }
+  const DaemonRuns::Age age = runs_.age_on_list({DaemonRun::Call::kWatch, *call.life});
+  if (age == DaemonRuns::Age::kNew) {
+    return tl::unexpected(Rejection{
+        Rejection::Kind::kForgotten,
+        "this process has not seen that run begin; begin a Watch with that `life` and `primary`, "
+        "and take the tokens from it"});
+  }
+  if (age == DaemonRuns::Age::kOld && !planted(Bug::kOldRunChangesSets)) {
+    for (SetCandidatesCall::Entry& entry : call.entries) entry.epoch = kInNoTenure;
   }
   return {};
 }

@@ -31,6 +31,9 @@ class Watches {
   Accepted begin(CallId id, const WatchCall& call, WatchSink sink);
   void resume(CallId id);
   void cancel(CallId id);
+  // Only the run whose watch began last may change this server's sets. A replaced run's entries are
+  // given an epoch that is in no tenure, so that each leader answers them kDeposed.
+  Accepted admit_change(SetCandidatesCall& call) const;
 
   void begin_step() { effort_in_step_ = 0; }
   // Hands watchers what has arrived. Returns when to call again.

@@ -27,9 +27,10 @@ class DaemonRuns {
   Age meet_again(DaemonRun run, uint64_t mark);
   // Whether to meet it would end another run, with nothing to show that it is the newer one.
   bool would_displace(DaemonRun run) const;
+  // It meets nobody, so kNew says that the run has not made that call here.
+  Age age_on_list(DaemonRun run) const;
 
  private:
-  Age age_on_list(DaemonRun run) const;
   Age age_of(DaemonRun run) const;
 
   Keep keep_;

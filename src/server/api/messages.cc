@@ -402,6 +402,7 @@ v1::GetCandidatesResponse to_message(const pod::CandidateSets& sets) {
 pod::SetCandidatesCall to_call(const v1::SetCandidatesRequest& request) {
   pod::SetCandidatesCall call;
   if (!request.force()) call.primary = ServerId(request.primary());
+  if (request.has_life()) call.life = request.life();
   call.entries.reserve(request.entries_size());
   for (const auto& entry : request.entries()) {
     call.entries.push_back(

@@ -181,6 +181,14 @@ void serve_set_candidates(Api& api, Rpc& rpc) {
         return rpc.finish(grpc::PERMISSION_DENIED, "`force` needs the pod's admin token");
       }
       log_call(rpc, request.for_log);
+    } else if (!request.call.life && !request.call.entries.empty()) {
+      return rpc.finish(
+          grpc::INVALID_ARGUMENT,
+          "only the present run of a primary changes its sets, and this call names no run. With a "
+          "library, first make a table for that primary. Otherwise begin a Watch with `primary` "
+          "and "
+          "a random `life` at that server's own process, take the tokens from it, and send this "
+          "call there with the same `life`");
     }
     const size_t weight = api.backend.weight_of(request.call.entries.size(), pod::kWeightOfList);
     ask_about_shards<pod::SetAnswers>(api, rpc, std::move(request.call), weight);

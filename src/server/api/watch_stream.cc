@@ -226,7 +226,10 @@ void serve_watch(Api& api, Rpc& rpc) {
   rpc.read<v1::WatchRequest>([&](const v1::WatchRequest& request) {
     // It ends the watches of other runs.
     if (request.has_life() && rpc.role() < Role::kWrite) {
-      return rpc.finish(grpc::PERMISSION_DENIED, "`life` needs the pod's write token");
+      return rpc.finish(
+          grpc::PERMISSION_DENIED,
+          "a run (a watch with a `life`, or a table with a `primary`) needs the pod's "
+          "write token; to look on only, leave `life` out, or turn `exclusive` off");
     }
     std::make_shared<WatchStream>(api, rpc)->start(request);
   });

@@ -156,6 +156,7 @@ void get_candidates(ScriptedPod& pod, Command& command) {
 void set_candidates(ScriptedPod& pod, Command& command) {
   SetCandidatesCall call;
   if (const auto primary = command.option("primary")) call.primary = ServerId(std::stoul(*primary));
+  if (const auto life = command.option("life")) call.life = std::stoull(*life);
   SetCandidatesCall::Entry& entry = call.entries.emplace_back();
   entry.shard = std::stoul(command.word());
   entry.epoch = Epoch(command.number("epoch", 0));

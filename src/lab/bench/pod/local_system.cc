@@ -77,6 +77,8 @@ Result<std::shared_ptr<void>> LocalSystem::watch_own_shards(OwnWatchSink& sink) 
   return start_own_watches(options_, sink);
 }
 
+Result<> LocalSystem::begin_runs() { return begin_runs_of_pod(options_); }
+
 Result<Epoch> LocalSystem::reshard(uint32_t total, const Reshard& change,
                                    const std::stop_token& stop) {
   client::Options options = options_;

@@ -15,6 +15,7 @@ class LocalSystem : public System, private Placement, private Internals {
 
   const Geometry& geometry() const override { return geometry_; }
   Result<std::unique_ptr<Client>> connect(ServerId first_choice) override;
+  Result<> begin_runs() override;
   Result<Epoch> reshard(uint32_t total, const Reshard& change,
                         const std::stop_token& stop) override;
   Result<std::shared_ptr<void>> watch_own_shards(OwnWatchSink& sink) override;

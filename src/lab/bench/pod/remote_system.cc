@@ -24,6 +24,8 @@ class RemoteSystem : public System, private Placement {
     return connect_to_pod(options_, first_choice);
   }
 
+  Result<> begin_runs() override { return begin_runs_of_pod(options_); }
+
   Result<Epoch> reshard(uint32_t total, const Reshard& change,
                         const std::stop_token& stop) override {
     return reshard_pod(options_, total, change, stop);

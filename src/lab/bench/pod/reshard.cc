@@ -3,13 +3,30 @@
 #include <algorithm>
 #include <future>
 
-#include "client/client.h"
+#include "client/primaries.h"
 #include "lab/bench/sleep.h"
 
 namespace tenure::bench {
 namespace {
 
 constexpr Duration kAskAgainAfter = 20ms;
+constexpr Duration kTimeToBeginRun = 10s;
+// A change goes to its primary's own process, which may have died. The next round asks its heir.
+constexpr Duration kTimeToSet = 1s;
+
+// Any client of this program then acts in those runs, which go on without their tables.
+Result<> begin_runs_of(client::Client& client, const std::vector<int32_t>& servers) {
+  std::vector<client::Reply<std::unique_ptr<client::Primaries>>> tables;
+  tables.reserve(servers.size());
+  for (const int32_t id : servers)
+    tables.push_back(client::Primaries::follow(client, {.primary = id}));
+  for (const auto& table : tables) {
+    const auto begun =
+        table.and_then([](const auto& own) { return own->wait_for(1, kTimeToBeginRun); });
+    if (!begun) return fail("a run could not begin: {}", begun.error().error_message());
+  }
+  return {};
+}
 
 v1::ChangeRequest request_for(uint32_t total, const Reshard& reshard) {
   v1::ChangeRequest request;
@@ -60,11 +77,15 @@ std::vector<uint32_t> set_as_primaries(client::Client& client, const Reshard& re
     request.set_primary(primary);
     const auto reply = std::make_shared<std::promise<Reply>>();
     replies[primary] = reply->get_future();
-    client.set_candidates(request,
-                          [reply](Reply answers) { reply->set_value(std::move(answers)); });
+    client.set_candidates(
+        request, [reply](Reply answers) { reply->set_value(std::move(answers)); }, kTimeToSet);
   }
   for (const auto& [primary, request] : requests) {
     const Reply answers = replies[primary].get();
+    // Its process has lost its list of runs, or was down when they began.
+    const grpc::StatusCode code = answers ? grpc::OK : answers.error().error_code();
+    if (code == grpc::DATA_LOSS || code == grpc::INVALID_ARGUMENT)
+      std::ignore = begin_runs_of(client, {primary});
     for (int i = 0; i < request.entries_size(); ++i) {
       if (answers && answers->verdicts(i) == v1::SetCandidatesResponse::DECIDED) continue;
       left.push_back(request.entries(i).shard());
@@ -111,6 +132,18 @@ Result<Epoch> reshard_as_primaries(client::Client& client, const Reshard& reshar
 }
 
 }  // namespace
+
+Result<> begin_runs_of_pod(const client::Options& options) {
+  const auto client = client::Client::open(options);
+  if (!client) return tl::unexpected(client.error());
+  const auto pod = (*client)->status();
+  if (!pod) return fail("the pod gave no status: {}", pod.error().error_message());
+  std::vector<int32_t> servers;
+  for (const auto& server : pod->servers()) {
+    if (server.process_up()) servers.push_back(static_cast<int32_t>(server.id()));
+  }
+  return begin_runs_of(**client, servers);
+}
 
 Result<Epoch> reshard_pod(const client::Options& options, uint32_t total, const Reshard& reshard,
                           const std::stop_token& stop) {
