@@ -72,6 +72,9 @@ enum class Bug {
   kSkipEmptyCells,         // A process looks for no groups in a cell that it knows to have none.
   kIgnoreKeptMap,          // A process starts from its first files, whatever map it has kept.
   kReadNewestRecord,       // Over full disks, the newest record that is found counts as decided.
+  kIgnoreWatermark,        // A takeover adopts less than its process knows to be decided.
+  kIgnorePeersWatermarks,  // A process believes only what it has seen decided itself.
+  kNoInquiry,              // Heirs resume with no question to the other processes or the logs.
 };
 
 // It shows that the checks catch each of these. Off, since each breaks a promise: turn it on only

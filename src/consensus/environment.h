@@ -12,6 +12,7 @@
 
 #include "base/event.h"
 #include "base/lifetime.h"
+#include "consensus/watermark.h"
 #include "memory/verbs.h"
 
 namespace tenure::consensus {
@@ -47,6 +48,8 @@ struct Settings {
   uint32_t checkpoint_bytes = 0;
   // Otherwise nothing before the last checkpoint is ever read, so none of it is checked or filled.
   bool needs_history = true;
+  // The machine's mark once that record is decided.
+  uint64_t (*mark_after)(const Record&) = nullptr;
 
   // Wherever its entries may lie: the cell, and then the former memories.
   std::vector<ServerId> readable() const {
@@ -104,6 +107,11 @@ class Environment {
   // Since when it has been absent, for this leader or before.
   virtual Instant ailing_since(ServerId /*memory*/) const { return now(); }
   virtual Waits& waits() = 0;
+  // How far this process knows the log to be decided.
+  virtual Watermark watermark() const = 0;
+  virtual void raise_watermark(const Watermark& to) = 0;
+  // Raises it by what the other processes know. Calls back as post() does.
+  virtual void ask_peers(Lifetime::Watch caller, std::function<void()> done) = 0;
   // Those that a recovery may have had, if it left a state that begins with these bytes.
   virtual Ballots ballots_of_fork(ByteView /*state*/) const { return {}; }
   virtual void note(Event event, std::string_view detail) = 0;

@@ -32,6 +32,10 @@ Leader::Leader(Environment& environment, Machine& machine, TakeoverPlan plan)
 void Leader::advance() {
   if (phase_ == Phase::kRewriting || phase_ == Phase::kLeading) count_votes();
   if (ending_) return;
+  if (leading() && environment_.watermark().is_above(log_.newest, machine_.mark()) &&
+      !planted(Bug::kIgnoreWatermark)) {
+    return end("more is known to be decided than its log holds");
+  }
   if (should_try_again()) return end("it waits for room on its disks");
   if (const auto higher = tracker_.tend(phase_ != Phase::kTaking)) {
     return end(fmt::format("process {} took a higher ballot", proposer_of(*higher)), *higher);
@@ -203,6 +207,9 @@ void Leader::decide() {
     return end_at_unreadable_log();
   }
 
+  Watermark reached = Watermark::at(record.forks, record.position, record.entry);
+  if (!machine_.mark_is_written_off()) reached.mark = machine_.mark();
+  environment_.raise_watermark(reached);
   note_progress_of_ballots();
   has_just_changed_members_ = record.before != record.after;
   if (has_just_changed_members_ || phase_ == Phase::kRewriting) {

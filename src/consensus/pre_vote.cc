@@ -10,7 +10,8 @@ namespace tenure::consensus {
 PreVote::PreVote(Environment& environment, PastFailures past_failures)
     : environment_(environment),
       settings_(environment.settings()),
-      past_failures_(std::move(past_failures)) {
+      past_failures_(std::move(past_failures)),
+      trust_{.watermark = environment.watermark()} {
   for (const Site& site : settings_.cell) {
     const ServerId memory = site.memory;
     if (environment.contact(memory) == Contact::kSilent) continue;
@@ -27,6 +28,7 @@ PreVote::PreVote(Environment& environment, PastFailures past_failures)
 }
 
 void PreVote::go_by(Trust trust) {
+  trust.watermark = trust_.watermark;
   trust_ = std::move(trust);
   if (finished() && tail_ == Tail::kNotTried) try_loading();
 }
@@ -106,6 +108,8 @@ std::optional<TakeoverPlan> PreVote::plan(Ballot floor) const {
 }
 
 TakeoverPlan PreVote::plan_to_recover(Ballot floor, Vouch vouch) const {
+  // The fork must lie above the watermark, though no memory may have a trace of its branch.
+  floor = std::max(floor, trust_.watermark.branch);
   TakeoverPlan plan{
       .ballot = next_ballot(floor), .recovery = true, .trust = trust_before_recovery(vouch)};
   // One that has come back since the pre-vote may make the recovery needless.
@@ -140,7 +144,17 @@ std::vector<ServerId> PreVote::awaiting_vouch() const {
 std::string PreVote::lack_of_quorum() const {
   const std::string memories = explain(settings_, findings());
   const std::string_view vouch = awaiting_vouch().empty() ? "" : kVouchResumes;
-  switch (verdict_under(trust_in_the_end())) {
+  const Verdict verdict = judge(settings_, findings(), trust_in_the_end());
+  if (verdict.is_rolled_back) {
+    return fmt::format(
+        "its memories have gone back to old copies, and lack what is known to be decided: {}. {}",
+        memories,
+        verdict.kind == Verdict::Kind::kHopeless
+            ? "It stays unavailable until an operator puts the newer disks back, or runs `tenure "
+              "recover`"
+            : "Bring back those that do not answer, with empty disks if theirs are lost");
+  }
+  switch (verdict.kind) {
     case Verdict::Kind::kQuorum:
       return fmt::format(
           "it waits for absent memories: {}. It resumes without them after replace_after_ms{}",

@@ -39,7 +39,8 @@ class PreVote {
  public:
   explicit PreVote(Environment& environment, PastFailures past_failures = {});
 
-  // What to take on trust from now on. It may depend on the findings so far.
+  // What to take on trust from now on. It may depend on the findings so far. The watermark stays
+  // as it was at the start, since a leader may decide more while the memories are read.
   void go_by(Trust trust);
 
   bool finished() const { return awaited_ == 0; }

@@ -94,6 +94,12 @@ bool are_few_silent(const Settings& settings, size_t answered) {
   return settings.cell.size() - answered < majority_of(settings.replicas);
 }
 
+// The mark after a record takes decoding, so it is worked out only where it can matter.
+bool is_below(const Watermark& watermark, const Settings& settings, const Record& record) {
+  const uint64_t mark = record.mark < watermark.mark ? settings.mark_after(record) : record.mark;
+  return watermark.is_above(record, mark) && !planted(Bug::kIgnoreWatermark);
+}
+
 std::string_view describe(memory::Origin origin) {
   switch (origin) {
     case memory::Origin::kUnsynced:
@@ -247,7 +253,18 @@ Verdict judge(const Settings& settings, Findings findings, const Trust& trust) {
   const auto suffices = [&](Standing silent) {
     return newest && has_quorums(settings, findings, newest->record, trust, silent);
   };
-  if (suffices(Standing::kSilent)) return {Verdict::Kind::kQuorum, newest};
+  if (suffices(Standing::kSilent)) {
+    if (!is_below(trust.watermark, settings, newest->record)) {
+      return {Verdict::Kind::kQuorum, newest};
+    }
+    // A member that is silent may still hold what the others have forgotten.
+    const auto is_heard = [&](const Member& member) {
+      return finding_of(findings, member.memory) || is_gone(settings, member);
+    };
+    const bool is_lost = are_few_silent(settings, findings.size()) &&
+                         std::ranges::all_of(members_of(newest->record), is_heard);
+    return {is_lost ? Verdict::Kind::kHopeless : Verdict::Kind::kTooFew, newest, true};
+  }
   // A fork waits for all its memories, but another may take its place as safely as it began.
   const bool hopeless = are_few_silent(settings, findings.size()) &&
                         (!suffices(Standing::kVotes) || newest->record.starts_branch());

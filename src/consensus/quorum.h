@@ -78,6 +78,8 @@ struct Verdict {
   };
   Kind kind = Kind::kTooFew;
   const Accepted* newest = nullptr;  // Points into the findings.
+  // The quorums have answered, but their newest record lies below the watermark.
+  bool is_rolled_back = false;
 
   bool may_lead() const { return kind == Kind::kQuorum; }
 };

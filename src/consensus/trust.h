@@ -13,7 +13,7 @@
 #include <optional>
 
 #include "base/planted.h"
-#include "consensus/record.h"
+#include "consensus/watermark.h"
 
 namespace tenure::consensus {
 
@@ -27,9 +27,11 @@ struct Trust {
   // An operator's word that these hold all that their forebears acknowledged. It does not pass to
   // their own heirs, whose disks have been out of sight again.
   Members vouched;
+  // What was known to be decided before the memories were read. No trust goes against it.
+  Watermark watermark;
 
   Trust allowing(uint32_t fewer_rollbacks) const {
-    return {std::min(rollbacks, fewer_rollbacks), vouched};
+    return {std::min(rollbacks, fewer_rollbacks), vouched, watermark};
   }
   bool vouches_for(const Member& heir) const {
     if (planted(Bug::kVouchIsInherited)) {

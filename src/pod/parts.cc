@@ -55,7 +55,12 @@ void Node::Parts::deliver(const Path& from, Item item) {
                         [&](Query& query) {
                           take({from, std::move(query)});
                         },
-                        [&](Response& response) { router.on_response(from, std::move(response)); },
+                        [&](Response& response) {
+                          watermarks.take(response.watermark);
+                          router.on_response(from, std::move(response));
+                        },
+                        [&](WatermarkRequest& request) { watermarks.take(from.to, request); },
+                        [&](WatermarkNews& news) { watermarks.take(from.to, news); },
                         [&](Referral& referral) { router.on_referral(from, referral); },
                         [&](Subscription& subscription) {
                           fanout_cache.take(from, std::move(subscription));
@@ -137,6 +142,7 @@ void Node::Parts::beat() {
   eligibility.beat(clock.now());
   prober.beat();
   gossip.beat();
+  watermarks.beat();
   for_each_cell_state([](CellState& cell_state) { cell_state.beat(); });
   clear_stale_routes();
   rescue.beat(home.leads_any_group());

@@ -66,7 +66,8 @@ struct Node::Parts {
   CallIds call_ids;
 
   Memories memories{tuning, clock, host_clocks, network, mix(context.seed + 2)};
-  Batcher batcher{context, network, memories, std::bind_front(&Parts::deliver, this)};
+  Watermarks watermarks{context, network};
+  Batcher batcher{context, network, memories, watermarks, std::bind_front(&Parts::deliver, this)};
   Prober prober{layout, context.pace, clock, context.self};
   Ring ring{layout, membership, prober, context.home};
   Gossip gossip{context, membership, routes, network, prober, ring};
@@ -74,10 +75,19 @@ struct Node::Parts {
   Proposers proposers{context, membership, routes, ring, batcher};
 
   std::map<GroupId, consensus::Waits> waits;
-  const LeaderServices services{
-      membership, daemons,  routes,  eligibility,
-      admission,  memories, batcher, relays,
-      proposers,  observer, waits,   [this] { return map_cache.notices_posted_by(); }};
+  const LeaderServices services{membership,
+                                daemons,
+                                routes,
+                                eligibility,
+                                admission,
+                                memories,
+                                batcher,
+                                relays,
+                                proposers,
+                                observer,
+                                waits,
+                                watermarks,
+                                [this] { return map_cache.notices_posted_by(); }};
   CellState home{context, services, prober, context.home};
   Rescue rescue{context, membership, routes, prober, [this](CellId cell) {
                   return std::make_unique<CellState>(context, services, prober, cell);
@@ -91,7 +101,7 @@ struct Node::Parts {
   Watches watches{context, router, subscriptions, runs};
 
   MapCache map_cache{context, memories, observer, batcher};
-  MapLog map_log{context, relays, map_cache};
+  MapLog map_log{context, relays, map_cache, watermarks};
   MapCheck map_check{context, map_log};
   RollCaller roll_caller{context, membership, routes, map_check, map_cache, batcher, observer};
   Reconciler reconciler{context,  membership, call_ids,    ring,

@@ -82,6 +82,10 @@ class Process : public Environment {
   Contact contact(ServerId memory) const override;
   const memory::HostInfo& last_info(ServerId memory) const override;
   Waits& waits() override { return waits_; }
+  // It keeps none, so that each script holds for a process that has just started.
+  Watermark watermark() const override { return {}; }
+  void raise_watermark(const Watermark&) override {}
+  void ask_peers(Lifetime::Watch, std::function<void()> done) override { done(); }
   Ballots ballots_of_fork(ByteView state) const override {
     return {0, 200, state.ends_with("(lost)") ? static_cast<uint32_t>(settings_.cell.size()) : 0};
   }

@@ -135,6 +135,13 @@ void Memory::tamper(Back back) {
   }
 }
 
+void Memory::update_logs_of_copy() {
+  for (const memory::Space space : disk_.store.list_spaces()) {
+    const ByteView log = disk_.store.view(space, Region::kLog);
+    if (!log.empty()) old_disk_->store.write({space, Region::kLog}, log);
+  }
+}
+
 std::optional<memory::Address> Memory::damage(Region region) {
   std::vector<memory::Space> spaces = disk_.store.list_spaces();
   // Where the pod never changes, damage to the map would be a fault wasted.

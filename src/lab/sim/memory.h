@@ -75,6 +75,8 @@ class Memory {
   void end_failed_reads();
   // Takes the copy that Back::kOld puts back.
   void copy_disk() { old_disk_ = disk_; }
+  // That copy then differs from the disk only in its buffers, as if just the journal were old.
+  void update_logs_of_copy();
 
   // Adds what the host has counted to the tally, once, when the host or the run ends.
   void hand_in_counters();

@@ -35,8 +35,14 @@ bool Recoverability::can_resume(std::optional<ServerId> led_by, Doubt doubt) con
   };
   const uint32_t rollbacks =
       doubt == Doubt::kAfterWait ? suspicion.rollbacks_in_the_end() : suspicion.rollbacks_now();
-  return newest && has_quorum(newest->record, rollbacks, part_of) &&
-         can_load(newest->record, newest_of);
+  return newest && !lacks_decision(newest->record) &&
+         has_quorum(newest->record, rollbacks, part_of) && can_load(newest->record, newest_of);
+}
+
+// To resume from there would decide instances again, whoever vouches for the disks.
+bool Recoverability::lacks_decision(const Record& newest) const {
+  const Record& last = proposals_.last_decided().record;
+  return newest.forks == last.forks && newest.position < last.position;
 }
 
 bool Recoverability::is_fork_held_up(ServerId process, Instant since) const {

@@ -40,6 +40,7 @@ class Recoverability {
   using Newest = std::map<ServerId, std::optional<consensus::Accepted>>;  // By memory.
 
   bool may_give_up_on_disks(const consensus::Record& fork, ServerId process, Instant began) const;
+  bool lacks_decision(const consensus::Record& newest) const;
   bool can_load(const consensus::Record& record, const Newest& newest_of) const;
 
   Pod& pod_;

@@ -6,6 +6,7 @@
 #include "pod/calls.h"
 #include "pod/core/routes.h"
 #include "pod/core/watch_messages.h"
+#include "pod/core/watermark_messages.h"
 
 namespace tenure::pod {
 
@@ -200,7 +201,9 @@ struct Response {
   TENURE_MESSAGE
   QueryId id;
   Reply reply;
-  TENURE_FIELDS(id, reply)
+  // So that a process which reports a decision knows how far the log is decided.
+  GroupWatermark watermark;
+  TENURE_FIELDS(id, reply, watermark)
 };
 
 // Asks another process to get a query answered, since its cell cannot be reached.
@@ -284,9 +287,9 @@ struct Proposer {
   TENURE_FIELDS(group, process, epoch, incarnation, number)
 };
 
-using Item =
-    std::variant<Signal, Query, Response, Forwarded, Referral, RelayedOp, RelayedOpDone, MapNews,
-                 Subscription, Delivery, RollCall, CallForHelp, Proposer, MapStatus>;
+using Item = std::variant<Signal, Query, Response, Forwarded, Referral, RelayedOp, RelayedOpDone,
+                          MapNews, Subscription, Delivery, RollCall, CallForHelp, Proposer,
+                          MapStatus, WatermarkRequest, WatermarkNews>;
 
 static_assert([]<typename... Cases>(std::type_identity<std::variant<Cases...>>) {
   return (Message<Cases> && ...);

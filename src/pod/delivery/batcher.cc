@@ -22,7 +22,7 @@ void Batcher::leave(const Path& path, ByteView item) {
 }
 
 void Batcher::respond(const Incoming& incoming, Reply reply) {
-  Response response{incoming.query.id, std::move(reply)};
+  Response response{incoming.query.id, std::move(reply), watermarks_.of(incoming.query.group)};
   // A lone survivor answers itself about every shard of the pod.
   if (incoming.from.to == context_.self) return responses_to_self_.push_back(std::move(response));
   Bytes& message = outgoing_[incoming.from];

@@ -4,6 +4,7 @@
 
 #include "pod/core/memories.h"
 #include "pod/core/messages.h"
+#include "pod/core/watermarks.h"
 #include "pod/liveness/mail.h"
 #include "pod/world.h"
 
@@ -15,8 +16,13 @@ class Batcher {
  public:
   using Deliver = std::function<void(const Path& from, Item item)>;
 
-  Batcher(const Context& context, Network& network, Memories& memories, Deliver deliver)
-      : context_(context), network_(network), memories_(memories), deliver_(std::move(deliver)) {}
+  Batcher(const Context& context, Network& network, Memories& memories,
+          const Watermarks& watermarks, Deliver deliver)
+      : context_(context),
+        network_(network),
+        memories_(memories),
+        watermarks_(watermarks),
+        deliver_(std::move(deliver)) {}
 
   // On the board of that cell.
   Mail& mail(CellId cell) { return mails_.try_emplace(cell, context_, memories_).first->second; }
@@ -44,6 +50,7 @@ class Batcher {
   const Context& context_;
   Network& network_;
   Memories& memories_;
+  const Watermarks& watermarks_;
   Deliver deliver_;
   std::map<CellId, Mail> mails_;  // They outlast visits, so that readers can keep their place.
   std::map<Path, Bytes> outgoing_;

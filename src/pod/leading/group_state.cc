@@ -356,7 +356,9 @@ GroupStatus GroupState::status_by_pre_vote() const {
 }
 
 void GroupState::recover(Incoming incoming) {
-  const RecoverCall& call = std::get<RecoverRequest>(incoming.query.request).call;
+  RecoverCall& call = std::get<RecoverRequest>(incoming.query.request).call;
+  // The lost records went at least this far, whatever the disks and the clocks say.
+  call.after_epoch = std::max(call.after_epoch, Epoch(watermark().mark));
   if (term() && term()->leader.leading()) {
     return services_.batcher.respond(
         incoming, recall_recovery(context_, term()->ledger.table(), call, term()->confirmed));
@@ -394,6 +396,13 @@ void GroupState::fork_again(consensus::TakeoverPlan plan) {
   term()->recover_after = recover_after;
   term()->confirmed = std::move(confirmed);
   term()->recoverer = std::move(recoverer);
+}
+
+void GroupState::ask_peers(Lifetime::Watch caller, std::function<void()> done) {
+  services_.watermarks.ask_peers(group(), std::move(caller), [this, done = std::move(done)] {
+    wake();
+    done();
+  });
 }
 
 consensus::Ballots GroupState::ballots_of_fork(ByteView state) const {

@@ -117,6 +117,13 @@ class GroupState : public consensus::Environment {
     return is_far(memory) ? former_.ailing_since(memory) : services_.memories.ailing_since(memory);
   }
   consensus::Waits& waits() override { return services_.waits[group()]; }
+  consensus::Watermark watermark() const override {
+    return services_.watermarks.of(group()).watermark;
+  }
+  void raise_watermark(const consensus::Watermark& to) override {
+    services_.watermarks.raise(group(), to);
+  }
+  void ask_peers(Lifetime::Watch caller, std::function<void()> done) override;
   consensus::Ballots ballots_of_fork(ByteView state) const override;
   void note(Event event, std::string_view detail) override;
 

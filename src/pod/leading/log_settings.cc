@@ -1,6 +1,15 @@
 #include "pod/leading/log_settings.h"
 
+#include "pod/leading/recovery.h"
+
 namespace tenure::pod {
+namespace {
+
+uint64_t epoch_after(const consensus::Record& record) {
+  return epoch_sealed_by(record).value_or(Epoch(record.mark)).value;
+}
+
+}  // namespace
 
 consensus::Settings settings_for(const Context& context, GroupId group) {
   const Layout& layout = context.layout;
@@ -15,7 +24,8 @@ consensus::Settings settings_for(const Context& context, GroupId group) {
                                .scrub_round = context.tuning.scrub_round,
                                .rollbacks = context.tuning.rollbacks,
                                .heirs_wait = context.tuning.replace_after,
-                               .checkpoint_bytes = context.tuning.checkpoint_bytes};
+                               .checkpoint_bytes = context.tuning.checkpoint_bytes,
+                               .mark_after = epoch_after};
   for (ServerId id; id.value < layout.servers(); ++id) {
     if (layout.is_removed(id)) settings.removed.push_back(id);
   }

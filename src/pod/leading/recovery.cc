@@ -18,15 +18,6 @@ Epoch horizon(const Context& context, Epoch ticked = {}) {
   return std::max(context.current_epoch(), ticked) + kTicksAtRisk;
 }
 
-std::optional<Epoch> epoch_sealed_by(const consensus::Record& record) {
-  ByteView bytes = record.entry;
-  const consensus::Entry entry = consensus::pop_entry(bytes);
-  if (entry.kind != consensus::EntryKind::kChange) return std::nullopt;
-  const auto change = decode<ownership::Change>(entry.payload);
-  const auto* seal = change ? std::get_if<ownership::Seal>(&*change) : nullptr;
-  return seal ? std::optional(seal->epoch) : std::nullopt;
-}
-
 // A record's mark is from before its own entry. That is usually one epoch short, but a seal leaps
 // as far as the clocks have, and so the epochs that it passes over count too.
 Epoch mark_with_leap(const consensus::Record& record) {
@@ -93,6 +84,15 @@ std::string bar_to_recovery(const Context& context, const consensus::PreVote& re
 }
 
 }  // namespace
+
+std::optional<Epoch> epoch_sealed_by(const consensus::Record& record) {
+  ByteView bytes = record.entry;
+  const consensus::Entry entry = consensus::pop_entry(bytes);
+  if (entry.kind != consensus::EntryKind::kChange) return std::nullopt;
+  const auto change = decode<ownership::Change>(entry.payload);
+  const auto* seal = change ? std::get_if<ownership::Seal>(&*change) : nullptr;
+  return seal ? std::optional(seal->epoch) : std::nullopt;
+}
 
 Epoch newest_settled(const Context& context, consensus::Findings findings, Epoch after_epoch) {
   Epoch newest = after_epoch;

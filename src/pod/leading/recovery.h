@@ -8,6 +8,9 @@
 
 namespace tenure::pod {
 
+// Empty unless the record is a seal.
+std::optional<Epoch> epoch_sealed_by(const consensus::Record& record);
+
 // For a log that is restarted: the memories that knew the highest ballots may be the ones that were
 // lost. No log goes through a round in every millisecond, so this is above them all the same.
 // An earlier restart went by clocks that may have been ahead, but then its epochs were too.

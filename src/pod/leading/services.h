@@ -23,6 +23,7 @@ struct LeaderServices {
   Proposers& proposers;
   Observer& observer;
   std::map<GroupId, consensus::Waits>& waits;
+  Watermarks& watermarks;
   std::function<Instant()> notices_posted_by;  // As in MapCache.
 };
 

@@ -37,10 +37,11 @@ uint64_t version_after(const consensus::Record& record) {
   return record.mark + (consensus::pop_entry(entry).kind == consensus::EntryKind::kChange);
 }
 
-MapLog::MapLog(const Context& context, Relays& relays, MapCache& map_cache)
+MapLog::MapLog(const Context& context, Relays& relays, MapCache& map_cache, Watermarks& watermarks)
     : context_(context),
       relays_(relays),
       map_cache_(map_cache),
+      watermarks_(watermarks),
       campaign_(*this, random_, kRivalsSpread) {
   rearrange();
 }
@@ -48,7 +49,14 @@ MapLog::MapLog(const Context& context, Relays& relays, MapCache& map_cache)
 void MapLog::rearrange() {
   settings_ = settings_for(context_, kMapGroup);
   settings_.needs_history = false;
+  settings_.mark_after = version_after;
+  // The map that a restored pod begins with has a version too, but only a log stamps one.
+  const PodMap& map = context_.layout.map();
+  if (!map.stamps.empty() && map.stamps.pod == settings_.pod)
+    raise_watermark({.mark = map.version});
 }
+
+consensus::Watermark MapLog::watermark() const { return watermarks_.of(kMapGroup).watermark; }
 
 void MapLog::allow_for_disks() {
   for (const consensus::Members& members : leader_->members_at_stake()) {
@@ -123,7 +131,8 @@ void MapLog::campaign() {
     read_decided_maps(*refusal);
     if (may_restart(*refusal)) {
       // The last restart made a version of its ballot, whatever the clocks have done since.
-      const auto last = consensus::make_ballot(context_.layout.map().version, context_.self);
+      const auto last = consensus::make_ballot(
+          std::max(context_.layout.map().version, watermark().mark), context_.self);
       plan = campaign_.begin_recovery(std::max(ballot_above_all(context_), last),
                                       consensus::Vouch::kDeclined);
     }

@@ -28,7 +28,7 @@ class MapLog : consensus::Environment, consensus::Machine {
     std::function<bool()> is_abandoned;
   };
 
-  MapLog(const Context& context, Relays& relays, MapCache& map_cache);
+  MapLog(const Context& context, Relays& relays, MapCache& map_cache, Watermarks& watermarks);
 
   bool is_busy() const { return !proposals_.empty() || leader_; }
   void propose(MapProposal proposal);
@@ -77,6 +77,13 @@ class MapLog : consensus::Environment, consensus::Machine {
     return relays_.last_info(memory);
   }
   consensus::Waits& waits() override { return waits_; }
+  consensus::Watermark watermark() const override;
+  void raise_watermark(const consensus::Watermark& to) override {
+    watermarks_.raise(kMapGroup, to);
+  }
+  void ask_peers(Lifetime::Watch caller, std::function<void()> done) override {
+    watermarks_.ask_peers(kMapGroup, std::move(caller), std::move(done));
+  }
   void note(Event, std::string_view) override {}
 
   // Each record holds a whole map.
@@ -89,6 +96,7 @@ class MapLog : consensus::Environment, consensus::Machine {
   const Context& context_;
   Relays& relays_;
   MapCache& map_cache_;
+  Watermarks& watermarks_;
   consensus::Settings settings_;
 
   std::deque<std::pair<MapProposal, Instant>> proposals_;  // With their deadlines.

@@ -1,0 +1,31 @@
+// How processes tell each other how far the logs are decided. See Watermarks.
+#pragma once
+
+#include "consensus/watermark.h"
+
+namespace tenure::pod {
+
+// A watermark that was too high would stop its group until a recovery. So it has a checksum of its
+// own, which also names the pod, and one that is damaged or comes from another pod is dropped.
+struct GroupWatermark {
+  GroupId group;
+  consensus::Watermark watermark;
+  uint64_t checksum = 0;
+  TENURE_FIELDS(group, watermark, checksum)
+};
+
+struct WatermarkRequest {
+  TENURE_MESSAGE
+  uint64_t id = 0;
+  std::vector<GroupId> groups;
+  TENURE_FIELDS(id, groups)
+};
+
+struct WatermarkNews {
+  TENURE_MESSAGE
+  uint64_t answers = 0;  // The id of the request, if there was one.
+  std::vector<GroupWatermark> watermarks;
+  TENURE_FIELDS(answers, watermarks)
+};
+
+}  // namespace tenure::pod

@@ -1,0 +1,117 @@
+#include "pod/core/watermarks.h"
+
+#include "base/planted.h"
+#include "pod/core/messages.h"
+
+namespace tenure::pod {
+namespace {
+
+// A request or its answer may be lost, so a server that is silent is asked this often.
+constexpr int kTriesInRound = 4;
+
+}  // namespace
+
+GroupWatermark Watermarks::of(GroupId group) const {
+  const auto found = known_.find(group);
+  return found == known_.end() ? GroupWatermark{group} : found->second;
+}
+
+GroupWatermark Watermarks::with_checksum(GroupId group,
+                                         const consensus::Watermark& watermark) const {
+  const Bytes bytes = encode(GroupWatermark{group, watermark});
+  return {group, watermark, checksum(bytes, context_.layout.shape().pod.value)};
+}
+
+void Watermarks::raise(GroupId group, const consensus::Watermark& watermark) {
+  known_[group] = with_checksum(group, of(group).watermark.raised_to(watermark));
+  untold_.insert(group);
+}
+
+void Watermarks::take(const GroupWatermark& told) {
+  const consensus::Watermark known = of(told.group).watermark;
+  const consensus::Watermark raised = known.raised_to(told.watermark);
+  if (raised == known || planted(Bug::kIgnorePeersWatermarks)) return;
+  if (with_checksum(told.group, told.watermark).checksum != told.checksum) return;
+  known_[told.group] = with_checksum(told.group, raised);
+}
+
+void Watermarks::take(ServerId from, const WatermarkRequest& request) {
+  WatermarkNews answer{request.id};
+  for (const GroupId group : std::set(request.groups.begin(), request.groups.end())) {
+    if (known_.contains(group)) answer.watermarks.push_back(of(group));
+  }
+  send(from, encode(Item(std::move(answer))));
+}
+
+void Watermarks::take(ServerId from, const WatermarkNews& news) {
+  for (const GroupWatermark& told : news.watermarks) take(told);
+  const auto round = rounds_.find(news.answers);
+  if (round == rounds_.end()) return;
+  round->second.unheard.erase(from);
+  if (round->second.unheard.empty()) end_round(news.answers);
+}
+
+void Watermarks::ask_peers(GroupId group, Lifetime::Watch caller, std::function<void()> done) {
+  next_round_.groups.insert(group);
+  next_round_.callers.emplace_back(std::move(caller), std::move(done));
+}
+
+void Watermarks::beat() {
+  if (!untold_.empty()) tell_peers();
+  if (!next_round_.groups.empty()) begin_round();
+  for (auto next = rounds_.begin(); next != rounds_.end();) {
+    auto& [id, round] = *next++;
+    if (round.unheard.empty() || context_.now() >= round.ends_at) {
+      end_round(id);
+    } else if (context_.now() >= round.ask_at) {
+      ask(id, round);
+    }
+  }
+}
+
+bool Watermarks::is_peer(ServerId server) const {
+  return server != context_.self && !context_.layout.is_removed(server);
+}
+
+void Watermarks::tell_peers() {
+  WatermarkNews news;
+  for (const GroupId group : std::exchange(untold_, {})) news.watermarks.push_back(of(group));
+  const Bytes message = encode(Item(std::move(news)));
+  const Layout& layout = context_.layout;
+  for (const ServerId mate : layout.servers_in(context_.home)) {
+    if (is_peer(mate)) send(mate, message);
+  }
+  for (uint32_t tried = 0; tried < layout.servers(); ++tried) {
+    const ServerId other(++turn_ % layout.servers());
+    if (is_peer(other) && layout.cell_of(other) != context_.home) return send(other, message);
+  }
+}
+
+void Watermarks::begin_round() {
+  Round& round = rounds_[++last_id_] = std::exchange(next_round_, {});
+  round.ends_at = context_.now() + context_.pace.timeout;
+  for (ServerId server; server.value < context_.layout.servers(); ++server) {
+    if (is_peer(server)) round.unheard.insert(server);
+  }
+}
+
+void Watermarks::ask(uint64_t id, Round& round) {
+  round.ask_at = context_.now() + context_.pace.timeout / kTriesInRound;
+  const Bytes request =
+      encode(Item(WatermarkRequest{id, {round.groups.begin(), round.groups.end()}}));
+  for (const ServerId server : round.unheard) send(server, request);
+}
+
+void Watermarks::end_round(uint64_t id) {
+  const auto ended = rounds_.extract(id);
+  for (const auto& [caller, done] : ended.mapped().callers) {
+    if (!caller.expired()) done();
+  }
+}
+
+void Watermarks::send(ServerId to, Bytes message) {
+  if (message.size() > kMaxSignalBytes) return network_.send(to, std::move(message));
+  network_.signal(to, std::move(message));
+}
+
+}  // namespace tenure::pod

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "base/lifetime.h"
+#include "pod/core/context.h"
+#include "pod/core/watermark_messages.h"
+#include "pod/world.h"
+
+namespace tenure::pod {
+
+// How far this process knows each log to be decided, that of the pod map too. A watermark only
+// rises, and only by what was decided, so any source may raise it in any order.
+//
+// A process learns from its own decisions and from every response that it gets. It tells its
+// cell-mates of its own within a beat, and the other servers in turn. It asks them all only for an
+// Inquiry. Nothing here depends on who is thought to be alive or to lead.
+class Watermarks {
+ public:
+  Watermarks(const Context& context, Network& network) : context_(context), network_(network) {}
+
+  GroupWatermark of(GroupId group) const;
+  // By what this process has seen for itself.
+  void raise(GroupId group, const consensus::Watermark& watermark);
+  // Calls back in a later step, once all servers have answered or the timeout has passed.
+  void ask_peers(GroupId group, Lifetime::Watch caller, std::function<void()> done);
+
+  void take(const GroupWatermark& told);
+  void take(ServerId from, const WatermarkRequest& request);
+  void take(ServerId from, const WatermarkNews& news);
+  void beat();
+
+ private:
+  // The groups that ask within one beat share a round.
+  struct Round {
+    std::set<GroupId> groups;
+    std::vector<std::pair<Lifetime::Watch, std::function<void()>>> callers;
+    std::set<ServerId> unheard;
+    Instant ask_at = kLongAgo;
+    Instant ends_at = kNever;
+  };
+
+  GroupWatermark with_checksum(GroupId group, const consensus::Watermark& watermark) const;
+  bool is_peer(ServerId server) const;
+  void tell_peers();
+  void begin_round();
+  void ask(uint64_t id, Round& round);
+  void end_round(uint64_t id);
+  void send(ServerId to, Bytes message);
+
+  const Context& context_;
+  Network& network_;
+  std::map<GroupId, GroupWatermark> known_;
+  std::set<GroupId> untold_;
+  uint64_t turn_ = context_.self.value;
+  Round next_round_;
+  std::map<uint64_t, Round> rounds_;
+  // An answer to an earlier run of this process must not pass for one to this run.
+  uint64_t last_id_ = uint64_t{context_.incarnation} << 32;
+};
+
+}  // namespace tenure::pod

@@ -1,0 +1,197 @@
+// Memories come back from old copies, which no host can tell from sound disks.
+
+#include "pod/core/messages.h"
+#include "sim/pod_map_scripts.h"
+#include "sim/scripts.h"
+
+namespace tenure::sim {
+namespace {
+
+using testing::HasSubstr;
+
+class OldCopies : public PodMap {
+ protected:
+  void start_and_copy(uint32_t servers) {
+    Plan plan = calm_plan(1, servers, 5, servers);
+    plan.sync_writes = true;
+    plan.tuning.rollbacks = 1;
+    plan.tuning.replace_after = 2s;
+    start(std::move(plan));
+    harness().run_until(Epoch(5), 50ms);
+    for (Memory& memory : pod().memories) memory.copy_disk();
+  }
+  void stop_memories() {
+    for (Memory& memory : pod().memories) memory.die(Death::kShutDown);
+  }
+  void start_memories(const std::vector<ServerId>& servers, Back back) {
+    for (const ServerId id : servers) pod().memory(id).start(back);
+  }
+  void roll_back() {
+    stop_memories();
+    start_memories(pod().servers(), Back::kOld);
+  }
+  void restart_processes(const std::vector<ServerId>& servers) {
+    for (const ServerId id : servers) pod().process(id).crash();
+    for (const ServerId id : servers) pod().process(id).start();
+  }
+  pod::GroupStatus status() { return status_of(*simulation_, 1s).groups.at(kGroup.value); }
+  // The examination recovers whatever asks for that, and then reads the history back.
+  void expect_recovery() {
+    run_for(1s);
+    EXPECT_TRUE(status().needs_recovery);
+    EXPECT_THAT(status().trouble, HasSubstr("gone back to old copies"));
+    expect_progress(*simulation_);
+    EXPECT_GT(simulation_->auditor.lost_through(kGroup), Epoch());
+  }
+
+  static constexpr GroupId kGroup{0};
+};
+
+TEST_F(OldCopies, AreRefusedByTheProcessesThatRanOn) {
+  start_and_copy(5);
+  run_for(1s);
+  roll_back();
+  expect_recovery();
+}
+
+TEST_F(OldCopies, AreRefusedIfTheyLackOneValueOfAnEpochThatHasNotSettled) {
+  start_and_copy(5);
+  simulation_->clients.propose(pod().processes[4], Epoch(7), {0}, /*at_once=*/true, 0, ServerId(3));
+  run_for(5ms);
+  roll_back();
+  expect_recovery();
+}
+
+// The leader dies before it has told anyone but the process that took the call.
+TEST_F(OldCopies, AreRefusedIfOnlyAProcessOfAnotherCellHasReportedMore) {
+  start_and_copy(16);
+  const auto own_cell = harness().layout.servers_in(harness().layout.cell_of(kGroup));
+  ASSERT_EQ(std::ranges::count(own_cell, ServerId(15)), 0);
+  run_for(1ms);
+  simulation_->clients.propose(pod().processes[15], Epoch(7), {0}, /*at_once=*/true, 0,
+                               ServerId(3));
+  run_for(2ms);
+  ASSERT_TRUE(simulation_->auditor.is_decided_ahead(0));
+  roll_back();
+  restart_processes(ids(0, 14));
+  expect_recovery();
+}
+
+TEST_F(OldCopies, AreRefusedIfOnlyTheLogsShowMore) {
+  start_and_copy(5);
+  run_for(1s);
+  stop_memories();
+  pod().memory(ServerId(2)).update_logs_of_copy();
+  start_memories(pod().servers(), Back::kOld);
+  restart_processes(pod().servers());
+  expect_recovery();
+}
+
+TEST_F(OldCopies, AreRefusedIfALogShowsMoreOnlyBeyondAHole) {
+  start_and_copy(5);
+  const memory::Space space(kGroup.value);
+  const uint64_t end = pod().memory(ServerId(2)).store().size(space, memory::Region::kLog);
+  run_for(4s);
+  stop_memories();
+  pod().memory(ServerId(2)).update_logs_of_copy();
+  start_memories(pod().servers(), Back::kOld);
+  for (uint64_t offset = end; offset < end + 100; ++offset) {
+    pod().memory(ServerId(2)).rot({space, memory::Region::kLog, offset});
+  }
+  restart_processes(pod().servers());
+  run_for(1s);
+  EXPECT_THAT(status().trouble, HasSubstr("gone back to old copies"));
+}
+
+TEST_F(OldCopies, OfAMajorityLoseNothingOnceTheLastSoundDiskIsBack) {
+  start_and_copy(5);
+  run_for(1s);
+  stop_memories();
+  start_memories(ids(0, 3), Back::kOld);
+  run_for(3s);
+  EXPECT_FALSE(status().needs_recovery);
+  EXPECT_THAT(status().trouble, HasSubstr("Bring back those that do not answer, with empty disks"));
+  start_memories(ids(4, 4), Back::kIntact);
+  expect_progress(*simulation_);
+  EXPECT_EQ(simulation_->auditor.lost_through(kGroup), Epoch());
+}
+
+TEST_F(OldCopies, OfAMajorityAreRecoveredOnceTheLastDiskIsReplaced) {
+  start_and_copy(5);
+  run_for(1s);
+  stop_memories();
+  start_memories(ids(0, 3), Back::kOld);
+  start_memories(ids(4, 4), Back::kEmpty);
+  run_for(3s);
+  expect_recovery();
+}
+
+TEST_F(OldCopies, OfTheMapsLogDecideNoVersionAgain) {
+  start_and_copy(5);
+  ASSERT_EQ(decide(0, pod::Drain{{ServerId(1)}}).verdict, kDecided);
+  run_for(1s);
+  roll_back();
+  run_for(1s);
+  std::optional<pod::Changed> refused;
+  pod().processes[0].call([&](pod::Node& node) {
+    std::ignore = node.change({pod::Drain{{ServerId(2)}}}, [&](auto given) { refused = given; });
+  });
+  ASSERT_TRUE(run_until([&] { return refused.has_value(); }));
+  EXPECT_THAT(refused->reason, HasSubstr("--restart-map"));
+  ASSERT_EQ(decide(0, pod::Drain{{ServerId(2)}}).verdict, kDecided);
+  EXPECT_TRUE(harness().map_was_restarted);
+  expect_recovery();
+  EXPECT_EQ(map().standing_of(ServerId(1)), pod::Standing::kDrained);
+}
+
+// That process sleeps through the recovery, and then tells the others of the old branch.
+TEST_F(OldCopies, NeedOneRecoveryThoughAPeerKnowsOnlyTheLongerOldBranch) {
+  start_and_copy(5);
+  run_for(20s);
+  pod().processes[0].pause();
+  roll_back();
+  run_for(1s);
+  pod().processes[4].call([](pod::Node& node) {
+    std::ignore = node.recover({kGroup, true}, [](const auto&) {});
+  });
+  ASSERT_TRUE(run_until([&] { return simulation_->auditor.lost_through(kGroup) != Epoch(); }));
+  const Epoch lost = simulation_->auditor.lost_through(kGroup);
+  run_for(1s);
+  stop_memories();
+  restart_processes(ids(1, 4));
+  pod().processes[0].resume();
+  start_memories(pod().servers(), Back::kIntact);
+  expect_progress(*simulation_);
+  EXPECT_EQ(simulation_->auditor.lost_through(kGroup), lost);
+}
+
+TEST_F(OldCopies, AreNotSuspectedForAWatermarkThatIsDamaged) {
+  start_and_copy(5);
+  const pod::GroupWatermark damaged{kGroup, {.mark = 1 << 30}, 12345};
+  for (Process& process : pod().processes) {
+    process.receive(ServerId(1), encode(pod::Item(pod::WatermarkNews{0, {damaged}})));
+  }
+  run_for(1s);
+  EXPECT_TRUE(status().led);
+}
+
+TEST_F(OldCopies, AreNotAskedAboutInAnOrdinaryTakeover) {
+  start_and_copy(5);
+  size_t requests = 0;
+  pod().hooks.sending = [&](Traffic, ServerId, ServerId, ByteView message) {
+    const auto item = decode<pod::Item>(message);
+    requests += item && std::holds_alternative<pod::WatermarkRequest>(*item);
+  };
+  pod().process(status().leader.value()).crash();
+  run_for(1s);
+  EXPECT_TRUE(status().led);
+  EXPECT_EQ(requests, 0);
+  stop_memories();
+  start_memories(pod().servers(), Back::kIntact);
+  run_for(1s);
+  EXPECT_TRUE(status().led);
+  EXPECT_GT(requests, 0);
+}
+
+}  // namespace
+}  // namespace tenure::sim
