@@ -27,6 +27,7 @@ struct Faults {
   uint64_t failed_reads = 0;
   // A file system that cannot say what is cached. Reads get their bytes, and then may not return.
   std::atomic<bool> always_waits = false;
+  std::atomic<bool> nowait_yields_nothing = false;  // As Linux 5.9 and 5.10 may.
   std::atomic<bool> stuck = false;
   std::atomic<int> stuck_reads = 0;
   std::atomic<bool> seeks_fail = false;
@@ -116,6 +117,14 @@ TEST_F(Reads, AFileWhoseExtentsCannotBeReadIsNotReadable) {
   faults.seeks_fail = true;
   EXPECT_FALSE(is_mostly_readable(log()));
   faults.seeks_fail = false;
+}
+
+TEST_F(Reads, AReadThatMayNotWaitAndYieldsNothingIsNotTakenForZeros) {
+  open(Durability::kDisk);
+  ASSERT_TRUE(matches_model());  // This opens the log for reads that may not wait.
+  faults.nowait_yields_nothing = true;
+  EXPECT_TRUE(matches_model());
+  faults.nowait_yields_nothing = false;
 }
 
 TEST_F(Reads, WhatIsCutOffARunningHostsLogIsALossUntilItIsWrittenAgain) {
@@ -418,6 +427,7 @@ ssize_t __wrap_pread(int descriptor, void* into, size_t length, off_t offset) {
 }
 
 ssize_t __wrap_preadv2(int descriptor, const iovec* into, int /*count*/, off_t offset, int flags) {
+  if (faults.nowait_yields_nothing && flags != 0) return 0;
   if (faults.always_waits && flags != 0) {
     errno = EOPNOTSUPP;
     return -1;

@@ -23,6 +23,8 @@ struct stat status_of(const Descriptor& file) {
   return status;
 }
 
+}  // namespace
+
 Result<> make_directory(const std::filesystem::path& dir) {
   std::error_code ignored;
   if (dir.empty() || std::filesystem::exists(dir, ignored)) return {};
@@ -32,8 +34,6 @@ Result<> make_directory(const std::filesystem::path& dir) {
   }
   return sync_directory(dir / "..");
 }
-
-}  // namespace
 
 Result<File> File::open(std::filesystem::path path, int flags) {
   File file;
@@ -51,6 +51,14 @@ Result<File> File::open(std::filesystem::path path, int flags) {
 uint64_t File::size() const { return status_of(descriptor_).st_size; }
 
 uint64_t File::allocated_bytes() const { return status_of(descriptor_).st_blocks * S_BLKSIZE; }
+
+bool File::has_lost_its_name() const {
+  struct stat named {};
+  if (::stat(path_.c_str(), &named) != 0) return errno == ENOENT || errno == ENOTDIR;
+  struct stat own {};
+  return ::fstat(descriptor_.get(), &own) == 0 &&
+         (own.st_dev != named.st_dev || own.st_ino != named.st_ino);
+}
 
 Result<Bytes> File::read(uint64_t offset, uint64_t length) const {
   Bytes bytes(length, '\0');

@@ -34,6 +34,8 @@ class File {
   uint64_t size() const;
   // What it takes on disk, which leaves out its holes.
   uint64_t allocated_bytes() const;
+  // Whether its path is known to lead to another file, or to none.
+  bool has_lost_its_name() const;
 
   // Yields fewer bytes where the file ends.
   Result<Bytes> read(uint64_t offset, uint64_t length) const;
@@ -63,6 +65,8 @@ Result<> sync_directory(const std::filesystem::path& dir);
 inline Result<> sync_directory(const std::filesystem::path& dir, SyncTimer& timer) {
   return timer.run([&] { return sync_directory(dir); });
 }
+// Creates it and those above it if they are missing, durably and for their owner alone.
+Result<> make_directory(const std::filesystem::path& dir);
 // Creates it if it is missing, durably. The lock lasts until the file is closed.
 Result<File> lock_directory(const std::filesystem::path& dir);
 

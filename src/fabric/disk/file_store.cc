@@ -19,6 +19,8 @@ using memory::Address;
 using memory::Region;
 using memory::Space;
 
+constexpr Duration kLookAtWitnessEvery = 100ms;
+
 Incarnation random_incarnation() {
   std::random_device device;
   return Incarnation(std::uniform_int_distribution<uint64_t>(1)(device));
@@ -46,10 +48,11 @@ class WitnessedStore final : public FileStore {
         identity_(std::move(identity)),
         kept_(identity_ == findings.evidence.files.identity),
         was_complete_(kept_ && findings.evidence.files.complete),
+        wake_(wake),
         witness_(std::move(witness)),
         image_(findings.image),
         logs_(site),
-        flusher_(site, durability, identity_, std::move(findings), *witness_),
+        flusher_(site, durability, identity_, std::move(findings), *witness_, lock_),
         thread_(flusher_, *witness_, durability, wake) {
     // The first move may be known only to the witness.
     const bool in_use =
@@ -66,7 +69,13 @@ class WitnessedStore final : public FileStore {
 
   const memory::Identity& identity() const override { return identity_; }
   memory::Origin found() const override { return kept_ ? memory::Origin::kKept : identity_.origin; }
-  std::string trouble() const override { return thread_.trouble(); }
+  std::string trouble() const override {
+    return lacks_witness_ ? fmt::format(
+                                "the witness {} is gone, and cannot be made anew; make room there, "
+                                "or restart this memory host",
+                                site_.witness.string())
+                          : thread_.trouble();
+  }
   std::string archive_trouble() const override { return archive_ ? archive_->trouble() : ""; }
   Result<> stop() override { return thread_.stop(); }
 
@@ -112,21 +121,17 @@ class WitnessedStore final : public FileStore {
 
   Access write(Address to, ByteView piece) override {
     const Access access = make(Change::of_write(to, piece));
-    if (access == Access::kDone) tend();
+    if (access == Access::kDone) move_history();
     return access;
   }
   Access raise_key(Space space, memory::Key key) override {
     return make(Change::of_key(space, key));
   }
 
-  // A move is a change like any other, so it has its place among the writes, and a crash before it
-  // is saved leaves the log's own bytes in force. But a full disk does not refuse it.
   void tend() override {
-    if (!mover_ || !flusher_.has_begun()) return;
-    if (const std::optional<LogOffset> chunk =
-            mover_->advance(flusher_.logs_synced(), clock_now())) {
-      record(Change::of_archived(chunk->space, chunk->offset, kArchiveChunkBytes));
-    }
+    if (!flusher_.has_begun()) return;
+    look_at_witness();
+    move_history();
   }
 
   memory::Durability durability() const override { return durability_; }
@@ -136,7 +141,7 @@ class WitnessedStore final : public FileStore {
     return found_unsynced_;
   }
   void sync() override { thread_.hurry(); }
-  bool failing() const override { return thread_.failing(); }
+  bool failing() const override { return thread_.failing() || lacks_witness_; }
   memory::DiskState disk() const override {
     memory::DiskState disk = thread_.disk();
     disk.free_bytes = flusher_.room().free_bytes;
@@ -162,6 +167,26 @@ class WitnessedStore final : public FileStore {
     const Image::Entry* entry = image_.find(from.space);
     if (from.region != Region::kLog || entry == nullptr) return {};
     return entry->archived & Range(from.offset, from.offset + length);
+  }
+
+  // Without its witness a host that is killed loses its vote, and with memory durability its last
+  // writes. A start finds that out, so no write has to wait for this look.
+  void look_at_witness() {
+    const Instant now = clock_now();
+    if (now < look_at_witness_at_) return;
+    look_at_witness_at_ = now + kLookAtWitnessEvery;
+    const bool lacks = !witness_->keep_in_place();
+    if (lacks_witness_.exchange(lacks) != lacks) wake_();
+  }
+
+  // A move is a change like any other, so it has its place among the writes, and a crash before it
+  // is saved leaves the log's own bytes in force. But a full disk does not refuse it.
+  void move_history() {
+    if (!mover_ || !flusher_.has_begun()) return;
+    if (const std::optional<LogOffset> chunk =
+            mover_->advance(flusher_.logs_synced(), clock_now())) {
+      record(Change::of_archived(chunk->space, chunk->offset, kArchiveChunkBytes));
+    }
   }
 
   Access make(Change change) { return failing() ? Access::kFailed : record(change); }
@@ -230,7 +255,10 @@ class WitnessedStore final : public FileStore {
   const bool kept_;
   const bool was_complete_;
   std::optional<std::vector<memory::Buffer>> found_unsynced_;
+  const Wake wake_;
   const std::unique_ptr<Witness> witness_;
+  Instant look_at_witness_at_ = kLongAgo;
+  std::atomic<bool> lacks_witness_ = false;
   Image image_;
   ReadThread logs_;
   std::shared_ptr<const Flusher::Writes> in_doubt_;  // As of the last read.

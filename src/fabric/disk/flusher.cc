@@ -1,5 +1,7 @@
 #include "fabric/disk/flusher.h"
 
+#include <algorithm>
+
 #include "base/clock.h"
 #include "base/random.h"
 #include "fabric/disk/closed.h"
@@ -19,11 +21,12 @@ constexpr int kTriesToStop = 4;
 }  // namespace
 
 Flusher::Flusher(Site site, memory::Durability durability, memory::Identity identity,
-                 Findings findings, Witness& witness)
+                 Findings findings, Witness& witness, const File& folder)
     : site_(std::move(site)),
       durability_(durability),
       identity_(std::move(identity)),
       witness_(witness),
+      folder_(folder),
       image_(std::move(findings.image)),
       witnessed_(identity_ == findings.evidence.files.identity),
       // A new incarnation has acknowledged nothing, so none of it can be missing.
@@ -32,12 +35,24 @@ Flusher::Flusher(Site site, memory::Durability durability, memory::Identity iden
       unsynced_(std::move(findings.log_writes)),
       in_doubt_(std::make_shared<const Writes>(unsynced_)) {}
 
-Result<> Flusher::save() { return noting_failure(in_order_ ? save_batch() : put_in_order()); }
+Result<> Flusher::save() {
+  if (!in_order_) return noting_failure(put_in_order());
+  return noting_failure(journal_->check_in_place().and_then([&] { return save_batch(); }));
+}
 
 Result<> Flusher::compact() {
   const bool can_free = must_free_ && clock_now() >= free_after_;
-  if (!in_order_ || (journal_->head().end < compact_at_bytes_ && !can_free)) return {};
+  if (!in_order_) return {};
+  if (journal_->head().end < compact_at_bytes_ && !can_free && !has_mended_logs()) return {};
   return noting_failure(rewrite());
+}
+
+// A start would take such logs for damaged until the journal is new. While they still lack
+// something that is true, and the journal may have the only copy of it.
+bool Flusher::has_mended_logs() const {
+  return logs_->was_disturbed() && std::ranges::all_of(image_.spaces(), [&](const auto& space) {
+           return (truncations_.of(space.first) - space.second.archived).empty();
+         });
 }
 
 Result<> Flusher::stop() {
@@ -52,10 +67,13 @@ Result<> Flusher::stop() {
 Result<> Flusher::complete() {
   TENURE_DISK_TRY(save());
   TENURE_DISK_TRY(save_all());
+  logs_->look_for_disturbances();
+  if (has_mended_logs()) TENURE_DISK_TRY(rewrite());
   return journal_->set_complete(true);
 }
 
 Result<> Flusher::stop_in_reserve() {
+  TENURE_DISK_TRY(check_folder());
   // Then nothing has been acknowledged that was not synced first.
   if (!witnessed_ || (durability_ == memory::Durability::kDisk && complete_)) return {};
   if (journal_ && journal_->has_failed_sync()) {
@@ -79,7 +97,7 @@ Result<> Flusher::stop_in_reserve() {
 }
 
 memory::DiskState Flusher::measure(Instant now) {
-  if (logs_) logs_->look_for_truncations();
+  if (logs_ && check_folder()) logs_->look_for_disturbances();
   note_room();
   const uint64_t history_bytes = image_.history_bytes();
   // With an archive, the disk fills only with what should have moved and has not.
@@ -110,9 +128,20 @@ Result<> Flusher::noting_failure(Result<> result) {
   return result;
 }
 
+// In another folder this incarnation would get a second set of files, and if the first came back,
+// as a disk does that is mounted again, it would be an old copy.
+Result<> Flusher::check_folder() const {
+  if (!folder_.has_lost_its_name()) return {};
+  return fail(
+      "{} was deleted, moved or replaced while this host ran. Put it back, or restart this host: "
+      "its memory is then refilled",
+      site_.dir.string());
+}
+
 // After a failed sync the kernel may have dropped the pages, and report success the next time. So
 // nothing is retried: all that was not known to be synced is written again.
 Result<> Flusher::put_in_order() {
+  TENURE_DISK_TRY(check_folder());
   const bool may_free_room = take_moves_ahead() || !has_begun();
   Result<> started = start_journal();
   if (!started && may_free_room && !site_.archive.empty()) {
@@ -174,6 +203,9 @@ void Flusher::set_in_doubt(std::shared_ptr<const Writes> writes) {
 }
 
 Result<> Flusher::rewrite() {
+  TENURE_DISK_TRY(check_folder());
+  // Whatever took the journal may have taken logs, and the new journal must describe what is there.
+  logs_->look_for_disturbances();
   TENURE_DISK_TRY(logs_->stamp());
   Result<Bytes> changes = logs_->sync();
   if (!changes) {
@@ -187,6 +219,7 @@ Result<> Flusher::rewrite() {
   Result<Journal> journal = Journal::create(site_, identity_, mark, complete_, *changes);
   if (!journal) return tl::unexpected(journal.error());
   journal_ = std::move(*journal);
+  logs_->note_journal();
   synced_.store(mark.value, std::memory_order_release);
   logs_synced_.store(mark.value, std::memory_order_release);
   if (std::exchange(must_free_, false)) free_archived();

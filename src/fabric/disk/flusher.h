@@ -17,15 +17,16 @@ class Flusher {
  public:
   using Writes = std::vector<memory::Write>;
 
-  // The witness must have been resumed if the identity is that of the files.
+  // The witness must have been resumed if the identity is that of the files. `folder` is the one
+  // in which they were found. Both must outlive it.
   Flusher(Site site, memory::Durability durability, memory::Identity identity, Findings findings,
-          Witness& witness);
+          Witness& witness, const File& folder);
 
   // Saves a batch, first putting the files in order if this is the first call or the last one
   // failed. After an error all that is unsaved is still in the witness, and it can be called again.
   Result<> save();
-  // Starts the journal again from a snapshot, if it has grown long, if room can be freed, or if the
-  // site's lasting space has changes that are not synced.
+  // Starts the journal again from a snapshot, if it has grown long, if room can be freed, if a log
+  // that was disturbed has been mended, or if the site's lasting space has unsynced changes.
   Result<> compact();
   // Saves and syncs everything, and says so in the files. A full disk does not prevent that.
   Result<> stop();
@@ -46,6 +47,8 @@ class Flusher {
   const Truncations& truncations() const { return truncations_; }
 
  private:
+  Result<> check_folder() const;
+  bool has_mended_logs() const;
   Result<> put_in_order();
   bool take_moves_ahead();
   Result<> start_journal();
@@ -65,6 +68,7 @@ class Flusher {
   memory::Durability durability_;
   memory::Identity identity_;
   Witness& witness_;
+  const File& folder_;
   Image image_;
   bool witnessed_;  // Whether the witness names this incarnation yet.
   bool complete_;   // What the journal says.

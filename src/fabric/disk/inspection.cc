@@ -15,12 +15,18 @@ using memory::Condition;
 
 constexpr Duration kReadAgainAfter = 250ms;
 
-// A log may be ahead of the journal, but never behind it.
+// A log is never behind the journal.
 Condition compare(const Change& log_synced, const LogStates& logs) {
   const auto found = logs.find(LogPart::before(log_synced.space, log_synced.offset));
   if (found == logs.end() || found->second.stamp == 0) return Condition::kDamaged;
   if (found->second.stamp < log_synced.number()) return Condition::kMixed;
   return found->second.size < log_synced.offset ? Condition::kDamaged : Condition::kSound;
+}
+
+// A crash leaves a log's stamp ahead of the journal, but never what its label says was journalled.
+bool has_seen_later_journal(const LogStates& logs, std::map<LogPart, uint64_t> stamps_in_journal) {
+  return std::ranges::any_of(
+      logs, [&](const auto& log) { return log.second.journalled > stamps_in_journal[log.first]; });
 }
 
 Result<> check_only_sectors_fail(const Site& site) {
@@ -58,8 +64,12 @@ Result<Findings> inspect(const Site& site, const OnChange& on_change) {
   TENURE_DISK_TRY(scan_logs(site).map([&](LogStates all) { findings.logs = std::move(all); }));
   const LogStates& logs = findings.logs;
   Condition of_logs = Condition::kSound;
+  std::map<LogPart, uint64_t> stamps;
   const Result<Journal::Reading> journal = Journal::read(site, [&](const Change& change) {
-    if (change.kind == Change::Kind::kLogSynced) of_logs = std::max(of_logs, compare(change, logs));
+    if (change.kind == Change::Kind::kLogSynced) {
+      of_logs = std::max(of_logs, compare(change, logs));
+      stamps[LogPart::before(change.space, change.offset)] = change.number();
+    }
     findings.image.apply(change);
     if (change.kind == Change::Kind::kLog && findings.image.find(change.space) != nullptr) {
       findings.log_writes.push_back({change.address(), Bytes(change.data)});
@@ -67,6 +77,7 @@ Result<Findings> inspect(const Site& site, const OnChange& on_change) {
     on_change(change);
   });
   if (!journal) return tl::unexpected(journal.error());
+  if (has_seen_later_journal(logs, stamps)) of_logs = std::max(of_logs, Condition::kMixed);
   for (const auto& [part, log] : logs) findings.image.extend_log(part.space, log.size);
 
   const Journal::Head& head = journal->head;

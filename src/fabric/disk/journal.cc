@@ -54,12 +54,20 @@ Result<Journal> Journal::create(const Site& site, memory::Identity identity, mem
   return journal;
 }
 
+Result<> Journal::check_in_place() const {
+  if (!file_.has_lost_its_name() && file_.size() == head_.end) return {};
+  return fail("{} was deleted or replaced by another program, and is being written anew",
+              file_.path().string());
+}
+
 Result<> Journal::append(ByteView changes, memory::Mark mark) {
   TENURE_DISK_TRY(file_.write(head_.end, changes));
   head_.end += changes.size();
   head_.digest = extend_digest(head_.digest, changes);
   head_.mark = mark;
-  return head_.complete ? commit() : write_label();
+  TENURE_DISK_TRY(head_.complete ? commit() : write_label());
+  // Last, since these changes count as saved only in a file that a start will read.
+  return check_in_place();
 }
 
 Result<> Journal::set_complete(bool complete) {

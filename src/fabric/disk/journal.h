@@ -47,6 +47,9 @@ class Journal {
   // Then the disk may lack any part of it, whatever later syncs say.
   bool has_failed_sync() const { return has_failed_sync_; }
 
+  // Fails if a start would not find this very file, or if another program has changed its length.
+  Result<> check_in_place() const;
+
   // After an error from either, only create() may be trusted.
   Result<> append(ByteView changes, memory::Mark mark);
   Result<> set_complete(bool complete);

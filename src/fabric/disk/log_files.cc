@@ -1,10 +1,10 @@
 #include "fabric/disk/log_files.h"
 
-#include <sys/stat.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <charconv>
 #include <set>
 
@@ -22,26 +22,39 @@ constexpr std::string_view kPrefix = "log-";
 constexpr uint64_t kMaxGatheredBytes = 256 << 10;
 constexpr uint64_t kReadAheadBytes = 1 << 20;
 
-struct LogLabel {
-  Space space;
-  uint64_t stamp = 0;
-  TENURE_FIELDS(space, stamp)
-};
-
 uint64_t end_in_region(LogPart part, const File& file) {
   const uint64_t bytes = std::clamp(file.size(), kLogStart, kLogStart + kLogPartBytes) - kLogStart;
   return bytes == 0 ? 0 : part.first + bytes;
+}
+
+// A journal names a part by where its bytes end, so it cannot name a later part that has none.
+bool can_be_journalled(LogPart part, const File& file) {
+  return LogPart::before(part.space, end_in_region(part, file)) == part;
+}
+
+Result<LogState> read_state(const Site& site, LogPart part, const File& file) {
+  return read_label_bytes(site, kLogMagic, file).map([&](const std::optional<Bytes>& body) {
+    const uint64_t size = end_in_region(part, file);
+    Reader in(body ? ByteView(*body) : ByteView());
+    const uint64_t space = in.varint();
+    const uint64_t stamp = in.varint();
+    // The labels of releases before 0.4.0 end here.
+    const uint64_t journalled = in.rest().empty() ? 0 : in.varint();
+    const bool is_sound = in.ok() && in.rest().empty() && space == part.space.value;
+    return is_sound ? LogState{size, stamp, journalled} : LogState{size};
+  });
+}
+
+bool is_label_cached(const File& file) {
+  std::array<char, kLabelBytes> label{};
+  const iovec into{label.data(), label.size()};
+  return ::preadv2(file.descriptor().get(), &into, 1, 0, RWF_NOWAIT) == std::ssize(label);
 }
 
 // To note the time of a read waits for any sync, whatever its flags. Only an owner may skip that.
 Result<File> open_unnoted(const std::filesystem::path& path) {
   Result<File> file = File::open(path, O_RDONLY | O_NOATIME);
   return file ? std::move(file) : File::open(path, O_RDONLY);
-}
-
-bool is_deleted(const File& file) {
-  struct stat status {};
-  return ::fstat(file.descriptor().get(), &status) == 0 && status.st_nlink == 0;
 }
 
 // The sector after the label says what a file has lost, if anything, so that a restart knows too.
@@ -105,10 +118,9 @@ Result<LogStates> scan_logs(const Site& site) {
     const Result<std::optional<File>> file = open_to_read(site, log_path(site.dir, part));
     if (!file) return tl::unexpected(file.error());
     if (!*file) continue;
-    const auto label = read_label<LogLabel>(site, kLogMagic, **file);
-    if (!label) return tl::unexpected(label.error());
-    const bool is_sound = *label && (*label)->space == part.space;
-    states[part] = {end_in_region(part, **file), is_sound ? (*label)->stamp : 0};
+    const Result<LogState> state = read_state(site, part, **file);
+    if (!state) return tl::unexpected(state.error());
+    states[part] = *state;
   }
   return states;
 }
@@ -120,16 +132,20 @@ Result<LogWriter> LogWriter::open(const Site& site) {
 Result<LogWriter> LogWriter::open(const Site& site, const LogStates& scanned) {
   LogWriter writer(site);
   for (const auto& [part, state] : scanned) {
-    TENURE_DISK_TRY(writer.add(part, state.stamp));
+    TENURE_DISK_TRY(writer.add(part, state));
   }
   return writer;
 }
 
-Result<> LogWriter::add(LogPart part, uint64_t stamp) {
+Result<> LogWriter::add(LogPart part, const LogState& state) {
   Result<File> file = File::open(log_path(site_.dir, part), O_RDWR | O_CREAT);
   if (!file) return tl::unexpected(file.error());
   const uint64_t end = end_in_region(part, *file);
-  logs_[part] = {.file = std::move(*file), .part = part, .end = end, .stamp = stamp};
+  logs_[part] = {.file = std::move(*file),
+                 .part = part,
+                 .end = end,
+                 .stamp = state.stamp,
+                 .journalled = state.journalled};
   names_synced_ = false;
   return {};
 }
@@ -143,7 +159,7 @@ Result<> LogWriter::write(const Change& change) {
 }
 
 Result<> LogWriter::gather(LogPart part, uint64_t offset, ByteView data) {
-  if (!logs_.contains(part)) TENURE_DISK_TRY(add(part, 0));
+  if (!logs_.contains(part)) TENURE_DISK_TRY(add(part, {}));
   Log& log = logs_[part];
   if (log.gathered_offset + log.gathered.size() != offset ||
       log.gathered.size() >= kMaxGatheredBytes) {
@@ -180,9 +196,10 @@ Result<> LogWriter::flush(Log& log) {
   return written;
 }
 
-void LogWriter::look_for_truncations() {
+void LogWriter::look_for_disturbances() {
   for (auto& [part, log] : logs_) {
-    if (is_deleted(log.file)) replace_deleted(log);
+    if (log.file.has_lost_its_name()) take_name_back(log);
+    look_at_label(log);
     look_for_truncation(log);
   }
 }
@@ -196,12 +213,23 @@ void LogWriter::report_to(Truncations& truncations) {
 }
 
 // Until it has a new file, whatever is written to it is lost again at each look.
-void LogWriter::replace_deleted(Log& log) {
+void LogWriter::take_name_back(Log& log) {
   if (Result<File> file = File::open(log.file.path(), O_RDWR | O_CREAT)) {
     log.file = std::move(*file);
     names_synced_ = false;
   }
   lose(log, log.part.first);
+}
+
+// A copy that is written over the file leaves its inode, and perhaps its length, as they were.
+void LogWriter::look_at_label(Log& log) {
+  // A read that hangs would hold up every sync. A label that was just written over is in the cache.
+  if (log.least_stamp == 0 || !is_label_cached(log.file)) return;
+  const Result<LogState> found = read_state(site_, log.part, log.file);
+  if (!found || found->stamp >= log.least_stamp) return;
+  if (found->stamp != 0) return lose(log, log.part.first);
+  log.synced = false;
+  was_disturbed_ = true;
 }
 
 void LogWriter::look_for_truncation(Log& log) {
@@ -214,6 +242,8 @@ void LogWriter::lose(Log& log, uint64_t from) {
   truncations_->note_loss(log.part.space, Range(from, std::max(from, log.end)));
   log.end = from;
   log.synced = false;  // Its label may be gone too.
+  log.least_stamp = 0;
+  was_disturbed_ = true;
   // The next stamp writes it again.
   std::ignore = log.file.write(kLabelBytes, note_of_loss(log.part));
 }
@@ -232,15 +262,24 @@ void LogWriter::clear_bad_page(const File& file, uint64_t page) const {
   }
 }
 
+Result<> LogWriter::write_label(const Log& log) const {
+  Bytes body;
+  for (const uint64_t number : {uint64_t{log.part.space.value}, log.stamp, log.journalled}) {
+    put_varint(body, number);
+  }
+  Bytes page = make_label(site_, kLogMagic, body) + note_of_loss(log.part);
+  page.resize(kLogStart);
+  return log.file.write(0, page);
+}
+
 // All are set going before any is waited for, so that one commit of the file system covers them.
 Result<> LogWriter::stamp() {
   TENURE_DISK_TRY(flush());
   for (auto& [part, log] : logs_) {
     if (log.synced) continue;
-    Bytes page = make_label(site_, kLogMagic, encode(LogLabel{part.space, ++log.stamp}));
-    page += note_of_loss(part);
-    page.resize(kLogStart);
-    TENURE_DISK_TRY(log.file.write(0, page));
+    ++log.stamp;
+    if (!can_be_journalled(part, log.file)) log.journalled = 0;
+    TENURE_DISK_TRY(write_label(log));
     ::sync_file_range(log.file.descriptor().get(), 0, 0, SYNC_FILE_RANGE_WRITE);
   }
   return {};
@@ -254,15 +293,25 @@ Result<Bytes> LogWriter::sync() {
     const Result<> synced = log.synced ? Result<>() : log.file.sync_data(*site_.syncs);
     log.synced = synced.has_value();
     if (!synced) all_synced = synced;
-    // The size is all that says which part is meant.
+    if (!can_be_journalled(part, log.file)) continue;
     const uint64_t size = end_in_region(part, log.file);
-    if (LogPart::before(part.space, size) != part) continue;
     append_change(changes, Change::of_log_synced(part.space, size, log.stamp));
   }
   TENURE_DISK_TRY(all_synced);
   if (!names_synced_) TENURE_DISK_TRY(sync_directory(site_.dir, *site_.syncs));
   names_synced_ = true;
   return changes;
+}
+
+// The label is not synced: if it is lost, the one before it is as true.
+void LogWriter::note_journal() {
+  was_disturbed_ = false;
+  for (auto& [part, log] : logs_) {
+    log.least_stamp = log.stamp;
+    if (log.journalled == log.stamp || !can_be_journalled(part, log.file)) continue;
+    log.journalled = log.stamp;
+    std::ignore = write_label(log);
+  }
 }
 
 uint64_t LogWriter::held_bytes() const {
@@ -339,6 +388,8 @@ bool LogReader::Log::read(uint64_t offset, std::span<char> into, int flags) {
     const iovec rest{into.data(), into.size()};
     const ssize_t count = ::preadv2(file.descriptor().get(), &rest, 1, offset, flags);
     if (count < 0) return false;
+    // Linux 5.9 and 5.10 may yield nothing for RWF_NOWAIT in the middle of a file: see readv(2).
+    if (count == 0 && (flags & RWF_NOWAIT) != 0 && offset < file.size()) return false;
     if (count == 0) break;
     note_sound(offset, count);
     into = into.subspan(count);

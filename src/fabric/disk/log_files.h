@@ -43,6 +43,9 @@ struct LogState {
   // Rises each time that the log is synced, which shows up an old copy without reading it. 0 if it
   // never was, or if its label is damaged.
   uint64_t stamp = 0;
+  // A journal that names this stamp was on the disk, so one that names a lower is an old copy. The
+  // stamp itself cannot show that: it rises with each try to write a journal, even one that fails.
+  uint64_t journalled = 0;
 };
 using LogStates = std::map<LogPart, LogState>;
 Result<LogStates> scan_logs(const Site& site);
@@ -62,13 +65,17 @@ class LogWriter {
   // Follows stamp(). Yields a kLogSynced change for each log. After an error, any write since the
   // last sync may be lost.
   Result<Bytes> sync();
+  // A journal with what sync() yielded is on the disk.
+  void note_journal();
   // What the files take on the disk.
   uint64_t held_bytes() const;
   // Gives the room of these bytes back to the file system. The file then has zeros there.
   Result<> punch(memory::Space space, uint64_t offset, uint64_t length);
-  // A write does this for its own file, since it would make that as long as before. A file that has
-  // been deleted is made anew.
-  void look_for_truncations();
+  // Notices files that another program has cut short, deleted or replaced, and gives each log a
+  // file of its name again. A write looks at its own file's length, since it would restore that.
+  void look_for_disturbances();
+  // Whether it has noticed any since note_journal().
+  bool was_disturbed() const { return was_disturbed_; }
   // Also those that an earlier life has left unmended.
   void report_to(Truncations& truncations);
 
@@ -78,6 +85,8 @@ class LogWriter {
     LogPart part;
     uint64_t end = 0;  // Where in the region its bytes should end.
     uint64_t stamp = 0;
+    uint64_t journalled = 0;   // As in LogState.
+    uint64_t least_stamp = 0;  // The label on the disk has this or a higher. 0 if it may have none.
     bool synced = false;
     uint64_t gathered_offset = 0;  // In the file.
     Bytes gathered;
@@ -85,18 +94,21 @@ class LogWriter {
   };
 
   explicit LogWriter(Site site) : site_(std::move(site)) {}
-  Result<> add(LogPart part, uint64_t stamp);
+  Result<> add(LogPart part, const LogState& state);
   Result<> gather(LogPart part, uint64_t offset, ByteView data);
   Result<> flush(Log& log);
   void look_for_truncation(Log& log);
-  void replace_deleted(Log& log);
+  void look_at_label(Log& log);
+  void take_name_back(Log& log);
   void lose(Log& log, uint64_t from);
   Bytes note_of_loss(LogPart part) const;
+  Result<> write_label(const Log& log) const;
   void clear_bad_page(const File& file, uint64_t page) const;
 
   Site site_;
   std::map<LogPart, Log> logs_;
   bool names_synced_ = false;
+  bool was_disturbed_ = false;
   Truncations* truncations_ = nullptr;
 };
 

@@ -1,8 +1,11 @@
 #include "fabric/disk/witness.h"
 
 #include <sys/mman.h>
+#include <sys/stat.h>
 
 #include <algorithm>
+
+#include "base/check.h"
 
 namespace tenure::disk {
 namespace {
@@ -54,6 +57,14 @@ Mark replay(const File& file, Mark mark, const OnChange& on_change) {
     }
   }
   return mark;
+}
+
+// Anybody may take a name in /dev/shm once it is free.
+Result<> make_own_directory(const std::filesystem::path& dir) {
+  TENURE_DISK_TRY(make_directory(dir));
+  struct stat status {};
+  if (::lstat(dir.c_str(), &status) == 0 && status.st_uid == ::geteuid()) return {};
+  return fail("{} now belongs to another user; restart this memory host", dir.string());
 }
 
 }  // namespace
@@ -121,6 +132,43 @@ Result<> Witness::resume(Mark saved, Mark written) {
   release(half_of(written), whole_steps(within_half(written)));
   halves_ = {};
   if (!reserve(written, kChangeHeadBytes)) return file_.error("make room in");
+  return {};
+}
+
+// Only this thread writes changes, so the other sees the same bytes before and after the move. If
+// it saves some meanwhile, the new file's count of those is too low, which is harmless.
+Result<> Witness::keep_in_place() {
+  if (!file_.has_lost_its_name()) return {};
+  const Result<Batch> rest = unsaved(2 * kHalfBytes);
+  if (!rest) return tl::unexpected(rest.error());
+  TENURE_DISK_TRY(make_own_directory(site_.witness.parent_path()));
+  const std::filesystem::path draft = site_.witness.string() + ".new";
+  Result<File> file = File::open(draft, O_RDWR | O_CREAT | O_TRUNC | O_NOFOLLOW);
+  if (!file) return tl::unexpected(file.error());
+  TENURE_DISK_TRY(file->lock());
+  TENURE_DISK_TRY(file->resize(kFileBytes));
+  Bytes page(at(0), kSavedOffset);
+  put_fixed(page, saved().value);
+  page.resize(kHalvesOffset);
+  TENURE_DISK_TRY(file->write(0, page));
+  for (const Change& change : rest->changes) {
+    TENURE_DISK_TRY(file->write(offset_of(change.mark), change.encoded));
+  }
+  for (uint64_t half = 0; half < halves_.size(); ++half) {
+    const uint64_t bytes = halves_[half].reserved_bytes;
+    if (bytes > 0 &&
+        ::fallocate(file->descriptor().get(), 0, kHalvesOffset + half * kHalfBytes, bytes) != 0) {
+      return file->error("make room in");
+    }
+  }
+  // As in open(), the descriptor that is mapped is not the one that is locked.
+  const Result<File> unlocked = File::open(draft, O_RDWR | O_NOFOLLOW);
+  if (!unlocked) return tl::unexpected(unlocked.error());
+  TENURE_DISK_TRY(file->rename(site_.witness));
+  TENURE_CHECK(::mmap(at(0), kFileBytes, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED,
+                      unlocked->descriptor().get(), 0) != MAP_FAILED);
+  file_ = std::move(*file);
+  publish(kWrittenOffset, written_, written());
   return {};
 }
 

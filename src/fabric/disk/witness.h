@@ -45,6 +45,10 @@ class Witness {
   // Whether a lap has ended since the last call, and so the changes should be saved.
   bool take_lap_ended() { return std::exchange(lap_ended_, false); }
 
+  // For the host's thread. If its file has been deleted or replaced, as by logind at a logout, it
+  // moves into a new file of that name. The data of unsaved changes stays at its addresses.
+  Result<> keep_in_place();
+
   memory::Mark written() const { return memory::Mark(written_.load(std::memory_order_acquire)); }
   memory::Mark saved() const { return memory::Mark(saved_.load(std::memory_order_acquire)); }
 
