@@ -13,6 +13,7 @@ or [an open bug](../README.md#known-issues) with a test, or has no fix. The last
 | L19, in part | [A refusal is in the log](bug-refused-try-wins-later.md) |
 | L20, in part | [A leader that falls at the tick](bug-timely-proposal-loses-its-turn.md), [also in a mass fault](bug-late-proposer-loses-its-turn-in-a-mass-fault.md), and [one that is late with a million values](bug-late-leader-passes-over-a-million-proposals.md). And [a proposer that nobody awaits](bug-unawaited-proposer-loses-its-turn.md) |
 | L21 | [Every table hears of each tenure](bug-table-keeps-a-token-that-the-pod-refuses.md) |
+| L22 | [Only a named run gets a token or changes a set](bugs/default-tables-give-two-runs-one-token.md) |
 | L23, in part | [The order of runs outlasts the process](bug-woken-old-run-ends-the-new-one.md) |
 | L25, in part | [Sets are in doubt after a loss](bug-recovery-names-a-dropped-copy.md), and [only a client that knows so ends the wait](bug-any-proposal-ends-the-wait-after-a-loss.md) |
 | L26, in part | [An outage between two ticks](bug-first-daemon-back-between-two-ticks-takes-every-shard.md) |
@@ -52,7 +53,6 @@ or [an open bug](../README.md#known-issues) with a test, or has no fix. The last
 | L18 | Every archive is away, and holds one history | It holds another | The bytes are nowhere in reach. `archive_keep_mib` says how much stays |
 | L20, the rest | A failover takes an instance, and no proposal comes | One is on its way | To wait is to fail over at the tick, as `failover = "tick"` does |
 | L20, likewise | A new leader has not been told of proposers. A process shows life, and has nothing to send | It has a proposal, and stalls just then | Any wait is too short for some stall, and to wait a whole timeout [missed epochs](bug-late-proposer-loses-its-turn-in-a-mass-fault.md) |
-| L22 | A call without a `life` is an onlooker's | It is a new run's | The first must be told the present token, and must end nobody's tenure |
 | L23, the rest | A run has just started | An older one hung before its first call | The calls are the same |
 | L23, likewise | A process has lost its list of runs, and two call. The one with the later stamp is newer | The clock was set back between them, or the older repeats no stamp | A process answers a run though it reaches no memory, and needs nothing on disk. So no trace need be left. They still share no token |
 | L24 | A client that ignores `Failover`s has no news, and its primary lives | It has died since the last seal | Such a client hears only of seals, and none may come before its tick |
