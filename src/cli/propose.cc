@@ -38,10 +38,8 @@ std::string why_refused(client::Client& client, uint32_t shard, int32_t primary)
     return fmt::format("server {} is not a candidate for shard {}: choose from {}", primary, shard,
                        ranges({servers.begin(), servers.end()}));
   }
-  return fmt::format(
-      "refused: the primary must be a candidate, and the epoch within {} ticks. A proposal that "
-      "was refused before stays so: give it another --tag",
-      pod::kMaxTicksAhead);
+  return "refused: the primary must be a candidate, and the epoch within the pod's first century. "
+         "A proposal that was refused before stays so: give it another --tag";
 }
 
 std::string why_lost(client::Client& client, uint32_t shard, const Flags& flags, int32_t winner) {
@@ -66,6 +64,12 @@ std::string why_open(client::Client& client, uint32_t shard, uint64_t epoch) {
   if (pod && pod->memories_time_unix_ns() != 0) {
     const Duration age(pod->memories_time_unix_ns() - pod->genesis_unix_ns());
     const double seconds_left = static_cast<double>(epoch) * pod->epoch_ms() / 1000 - age / 1.0s;
+    if (seconds_left * 1000 > static_cast<double>(pod::kMaxTicksAhead * pod->epoch_ms())) {
+      return fmt::format(
+          "epoch {} ticks only in {} s, and a pod takes proposals at most {} ticks ahead: leave "
+          "--epoch out, or repeat this later",
+          epoch, std::ceil(seconds_left), pod::kMaxTicksAhead);
+    }
     if (seconds_left > 0) {
       return fmt::format(
           "epoch {} ticks only in {} s, and the proposal for shard {} may yet win: read that epoch "

@@ -125,29 +125,23 @@ bool shares_a_slow_step(ProcessDriver& driver) {
 TEST_F(ProcessDriverTest, DoesNotJudgeACallByTheTimeBeforeAPause) {
   for (const ServerId host : {kA, kB, kC}) rig.start_host(host);
   const auto other = open(kB);
-  std::atomic<int> refused = 0;
+  std::atomic<int> stale = 0;
   const std::jthread thread([&] { driver->run(); });
   const std::jthread other_thread([&] { other->run(); });
-  const auto proposes_after_a_pause = [&](ProcessDriver& one) {
+  const auto calls_after_a_pause = [&](ProcessDriver& one) {
     return after_a_slow_answer(one, layout.shape().epoch * 3, [&](auto finish) {
-      const Epoch farthest = layout.epoch_at(wall_now()) + pod::kMaxTicksAhead;
-      one.submit([&, farthest, finish](pod::Node& node) {
-        const pod::ProposeCall call{
-            .epoch = farthest, .shards = {0}, .primaries = {0}, .tags = {1}};
-        finish(node.propose(call,
-                            [&](const pod::Answers& answers) {
-                              refused += answers.outcomes.front() == pod::Outcome::kRefused;
-                            })
-                   .has_value());
+      one.submit([&, submitted = wall_now(), finish](pod::Node& node) {
+        stale += node.readiness().time < submitted - layout.shape().epoch;
+        finish(true);
       });
     });
   };
   int tried = 0;
   EXPECT_TRUE(rig.run_until([&] {
-    tried += proposes_after_a_pause(*driver) + proposes_after_a_pause(*other);
+    tried += calls_after_a_pause(*driver) + calls_after_a_pause(*other);
     return tried >= 3;
   }));
-  EXPECT_EQ(refused, 0);
+  EXPECT_EQ(stale, 0);
   driver->stop();
   other->stop();
 }

@@ -48,7 +48,7 @@ def test_only_candidates_and_near_epochs_are_accepted(make_pod):
     outsider = min(set(pod.servers) - candidates[0])
     near, far = pod.epoch_now() + 3, pod.epoch_now() + 10_000
     assert pod.propose(near, {0: (outsider, 1)}).outcomes == [pb.OUTCOME_REFUSED]
-    assert pod.propose(far, {0: (min(candidates[0]), 1)}).outcomes == [pb.OUTCOME_REFUSED]
+    assert pod.propose(far, {0: (min(candidates[0]), 1)}).outcomes == [pb.OUTCOME_UNAVAILABLE]
     for (primary, tag), allowed in zip(pod.decided(near), candidates):
         assert primary in allowed | {-1} and tag == 0
 

@@ -86,7 +86,8 @@ TEST(LateSeal, KeepsUpAndLosesNoProposalWhereARecordTakesLongerThanAnEpoch) {
 
 // A record takes longer than an epoch, so a seal is always due.
 TEST(LateSeal, LeavesARefusalItsTurnBesideAStreamOfSets) {
-  Plan plan = calm_plan(1, 5, 3, 100);
+  Plan plan = calm_plan(1, 5, 3, 10'000);  // So that the stream leaves some without a set.
+  plan.shape.candidates = 2;
   plan.shape.epoch = 100ms;
   plan.tuning = pod::tuning_for(5, plan.shape.epoch, 50ms, 500ms);
   plan.sync_writes = true;
@@ -98,14 +99,19 @@ TEST(LateSeal, LeavesARefusalItsTurnBesideAStreamOfSets) {
   for (Memory& memory : simulation.pod.memories) memory.slow_disk(150ms);
 
   std::vector<pod::Outcome> outcomes;
-  for (uint32_t shard = 0; shard < 10; ++shard) {
+  for (uint32_t call = 0, shard = 0; call < 10; ++call, ++shard) {
     harness.scheduler.run_for(500ms);
-    const Epoch epoch = harness.epoch() + 2 * pod::kMaxTicksAhead;
-    simulation.clients.answer_checker().proposed({epoch, shard}, {1, 7}, true);
-    simulation.pod.processes.back().call([&outcomes, epoch, shard](pod::Node& node) {
-      ASSERT_TRUE(node.propose(
-          {epoch, {shard}, {1}, {7}, /*at_once=*/true},
-          [&](const pod::Answers& answers) { outcomes.push_back(answers.outcomes[0]); }));
+    while (simulation.auditor.sets.set_of(shard).version > 0) ++shard;
+    int32_t outsider = 0;
+    while (simulation.auditor.sets.allows(shard, ServerId(outsider))) ++outsider;
+    const Epoch epoch = harness.epoch() + pod::kMaxTicksAhead;
+    simulation.clients.answer_checker().proposed({epoch, shard}, {outsider, 7}, true);
+    simulation.pod.processes.back().call([&, epoch, shard, outsider](pod::Node& node) {
+      ASSERT_TRUE(node.propose({epoch, {shard}, {outsider}, {7}, /*at_once=*/true},
+                               [&, epoch](const pod::Answers& answers) {
+                                 EXPECT_LT(harness.epoch(), epoch) << "it waited for the seal";
+                                 outcomes.push_back(answers.outcomes[0]);
+                               }));
     });
   }
   harness.scheduler.run_for(3s);

@@ -46,71 +46,94 @@ TEST_F(Refusals, AProcessWhoseClockIsALittleBehindDoesNotCallAHeldProposalTooFar
   EXPECT_EQ(decided_, kValue);
 }
 
-TEST_F(Refusals, ALateCopyOfAQueryDoesNotMakeARefusedProposalWin) {
-  std::vector<std::pair<ServerId, Bytes>> sent;
-  pod().hooks.sending = [&](Traffic traffic, ServerId from, ServerId to, ByteView message) {
-    if (traffic == Traffic::kMessage && from == ServerId(5)) sent.emplace_back(to, message);
-  };
-  const Epoch epoch = harness().epoch() + pod::kMaxTicksAhead + 2;
-  ASSERT_EQ(await(propose(5, epoch, true)), Outcome::kRefused);
-  pod().hooks.sending = [](auto&&...) {};
-  ASSERT_FALSE(sent.empty());
-  run_for(harness().plan.shape.epoch * 3);
-  for (const auto& [to, message] : sent) pod().process(to).receive(ServerId(5), message);
-  run_for(100ms);
-  EXPECT_EQ(await(propose(1, epoch, true, {4, 78})), Outcome::kDecided);
-  EXPECT_EQ(decided_.tag, 78);
-}
-
-TEST_F(Refusals, AFarProposalStaysRefusedWhenItsEpochIsNearAndUnderAnotherLeader) {
-  const Epoch epoch = harness().epoch() + pod::kMaxTicksAhead + 3;
-  ASSERT_EQ(await(propose(5, epoch, true)), Outcome::kRefused);
-  pod().processes[0].crash();
-  run_for(harness().plan.shape.epoch * 6);
-  for (const bool at_once : {true, false}) {
-    EXPECT_EQ(await(propose(1, epoch, at_once)), Outcome::kRefused);
-  }
-  EXPECT_EQ(await(propose(1, epoch, true, {4, 78})), Outcome::kDecided);
-  EXPECT_EQ(decided_.tag, 78);
-}
-
-class LostRefusal : public Refusals {
+// Shard 7 has two candidates, and `outsider_` names another server.
+class Outsider : public Refusals {
  protected:
-  void lose_it_and_propose_again(const std::function<void()>& meanwhile) {
-    start(calm_plan(1, 5, 5, 16));
-    const Epoch epoch = harness().epoch() + 4 * pod::kMaxTicksAhead;
+  void SetUp() override {
+    Plan plan = calm_plan(1, 5, 5, 16);
+    plan.shape.candidates = 2;
+    start(plan);
+    const auto candidates = harness().layout.candidates().drawn_for(kShard);
+    candidate_ = {static_cast<int32_t>(candidates[0].value), 78};
+    while (std::ranges::count(candidates, ServerId(outsider_.primary))) ++outsider_.primary;
+  }
+  void make_it_a_candidate() {
+    set_candidates({ServerId(outsider_.primary), ServerId(candidate_.primary)});
+  }
+
+  // Only the three memories that are then lost hear of the proposal, and no process survives.
+  std::optional<Outcome> propose_and_lose_every_trace(Epoch epoch, ownership::Value value) {
     for (const ServerId id : ids(3, 4)) pod().memory(id).die(Death::kKilled);
-    ASSERT_EQ(await(propose(1, epoch, true)), Outcome::kRefused);
+    const auto outcome = await(propose(1, epoch, true, value));
     for (const ServerId id : ids(0, 2)) pod().memory(id).die(Death::kKilled);
-    meanwhile();
+    for (const ServerId id : ids(0, 4)) pod().process(id).crash();
+    for (const ServerId id : ids(0, 4)) pod().process(id).start();
     for (const ServerId id : ids(0, 2)) pod().memory(id).start(Back::kEmpty);
     for (const ServerId id : ids(3, 4)) pod().memory(id).start(Back::kIntact);
     run_for(1s);
-    pod::Recovery recovery;
     pod().processes[1].call([&](pod::Node& node) {
       const GroupId group = harness().layout.group_of_shard(kShard);
-      ASSERT_TRUE(node.recover({group, true}, [&](const pod::Recovery& got) { recovery = got; }));
+      ASSERT_TRUE(node.recover({group, true}, [&](const pod::Recovery& got) { recovery_ = got; }));
     });
     run_for(3s);
-    ASSERT_TRUE(recovery.done) << recovery.detail;
-    ASSERT_LT(harness().epoch() + 10, epoch);
-    run_for(harness().layout.tick_of(epoch - 10) - harness().wall());
-    await(propose(1, epoch, true));
-    EXPECT_NE(decided_, kValue);
+    EXPECT_TRUE(recovery_.done) << recovery_.detail;
+    return outcome;
   }
+
+  ownership::Value outsider_{0, 77};
+  ownership::Value candidate_;
+  pod::Recovery recovery_;
 };
 
-TEST_F(LostRefusal, StillHoldsAfterARecovery) {
-  lose_it_and_propose_again([] {});
+TEST_F(Outsider, DoesNotWinByALateCopyOfItsQuery) {
+  std::vector<std::pair<ServerId, Bytes>> sent;
+  pod().hooks.sending = [&](Traffic traffic, ServerId from, ServerId to, ByteView message) {
+    if (traffic == Traffic::kMessage && from == ServerId(4)) sent.emplace_back(to, message);
+  };
+  const Epoch epoch = harness().epoch() + pod::kMaxTicksAhead;
+  ASSERT_EQ(await(propose(4, epoch, true, outsider_)), Outcome::kRefused);
+  pod().hooks.sending = [](auto&&...) {};
+  ASSERT_FALSE(sent.empty());
+  make_it_a_candidate();
+  for (const auto& [to, message] : sent) pod().process(to).receive(ServerId(4), message);
+  run_for(100ms);
+  EXPECT_EQ(await(propose(1, epoch, true, candidate_)), Outcome::kDecided);
+  EXPECT_EQ(decided_, candidate_);
 }
 
-using DISABLED_RefusalThatNobodyKnows = LostRefusal;
+TEST_F(Outsider, StaysRefusedUnderAnotherLeader) {
+  const Epoch epoch = harness().epoch() + pod::kMaxTicksAhead;
+  ASSERT_EQ(await(propose(4, epoch, true, outsider_)), Outcome::kRefused);
+  make_it_a_candidate();
+  pod().processes[0].crash();
+  run_for(harness().plan.shape.epoch * 6);
+  for (const bool at_once : {true, false}) {
+    EXPECT_EQ(await(propose(1, epoch, at_once, outsider_)), Outcome::kRefused);
+  }
+  const ownership::Value retagged{outsider_.primary, 79};
+  EXPECT_EQ(await(propose(1, epoch, true, retagged)), Outcome::kDecided);
+  EXPECT_EQ(decided_, retagged);
+}
 
-TEST_F(DISABLED_RefusalThatNobodyKnows, StillHoldsAfterARecovery) {
-  lose_it_and_propose_again([&] {
-    for (const ServerId id : ids(0, 4)) pod().process(id).crash();
-    for (const ServerId id : ids(0, 4)) pod().process(id).start();
-  });
+TEST_F(Outsider, IsRefusedOnlyForEpochsThatARecoveryWritesOff) {
+  const Epoch furthest = harness().epoch() + pod::kMaxTicksAhead;
+  ASSERT_EQ(propose_and_lose_every_trace(furthest, outsider_), Outcome::kRefused);
+  EXPECT_GE(recovery_.lost_through, furthest);
+}
+
+TEST_F(Outsider, IsUnavailableForAFarEpoch) {
+  for (const uint64_t ticks : {pod::kMaxTicksAhead + 8, uint64_t{1'000'000'000}}) {
+    for (const bool at_once : {false, true}) {
+      const Epoch epoch = harness().epoch() + ticks;
+      EXPECT_EQ(await(propose(1, epoch, at_once, outsider_)), Outcome::kUnavailable);
+    }
+  }
+}
+
+TEST_F(Outsider, AFarProposalIsNotRefusedSinceItCanWinAfterARecovery) {
+  const Epoch epoch = harness().epoch() + 4 * pod::kMaxTicksAhead;
+  EXPECT_EQ(propose_and_lose_every_trace(epoch, candidate_), Outcome::kUnavailable);
+  EXPECT_LT(recovery_.lost_through, epoch);
 }
 
 // What it knows of its memories' clocks is as old as its pause, and by that the epoch is far.
@@ -127,23 +150,23 @@ TEST_F(Refusals, ALeaderThatHasJustWokenRefusesNoTimelyProposal) {
   }
 }
 
-TEST_F(Refusals, AFloodOfThemThatWouldLastForYearsLeavesRoomForOthers) {
-  const Epoch distant = harness().epoch() + 1'000'000'000;
+TEST_F(Outsider, AFloodOfThemWaitsForTheDecisionOnceTheLogHasNoRoom) {
+  const Epoch epoch = harness().epoch() + pod::kMaxTicksAhead;
   constexpr uint32_t kEntries = 1 << 12;
   std::vector<Outcome> outcomes;
-  for (uint32_t round = 0; round < 20; ++round) {
+  for (uint32_t round = 0; round < 17; ++round) {
+    ASSERT_LT(harness().epoch(), epoch) << "the first 65,536 are refused without waiting";
     outcomes.clear();
     pod().processes[2].call([&](pod::Node& node) {
-      pod::ProposeCall call{distant + round, std::vector(kEntries, kShard),
-                            std::vector(kEntries, 3)};
-      while (call.tags.size() < kEntries) call.tags.push_back(call.tags.size());
+      pod::ProposeCall call{epoch, std::vector(kEntries, kShard),
+                            std::vector(kEntries, outsider_.primary)};
+      for (uint32_t i = 1; i <= kEntries; ++i) call.tags.push_back(round * kEntries + i);
       ASSERT_TRUE(node.propose(call, [&](const pod::Answers& got) { outcomes = got.outcomes; }));
     });
     ASSERT_TRUE(run_until([&] { return !outcomes.empty(); }));
-    EXPECT_TRUE(round > 0 || outcomes.back() == Outcome::kRefused);
+    EXPECT_THAT(outcomes, testing::Each(Outcome::kRefused));
   }
-  EXPECT_THAT(outcomes, testing::Each(Outcome::kUnavailable));
-  EXPECT_EQ(await(propose(1, harness().epoch() + 100, false)), Outcome::kRefused);
+  EXPECT_GE(harness().epoch(), epoch);
 }
 
 TEST_F(Refusals, AnOutsiderStaysRefusedThoughItIsMadeACandidate) {
@@ -192,7 +215,7 @@ TEST_F(Refusals, WhatNoLeaderCanHoldIsRefusedInTimeToProposeSomethingElse) {
 
   const Epoch epoch = harness().epoch() + 2;
   EXPECT_EQ(await(propose(1, epoch, false, {outsider, 1})), Outcome::kRefused);
-  EXPECT_EQ(await(propose(1, epoch + 100, false, {candidate, 2})), Outcome::kRefused);
+  EXPECT_EQ(await(propose(1, epoch + 100, false, {candidate, 2})), Outcome::kUnavailable);
   EXPECT_EQ(await(propose(1, epoch, false, {candidate, 3})), Outcome::kDecided);
   EXPECT_EQ(decided_.tag, 3);
 }

@@ -12,7 +12,7 @@ constexpr size_t kMostEntriesOpen = 8 * kMaxCallEntries;
 constexpr size_t kMostQueriesOpen = 1 << 20;
 // The API promises that a call of so many is taken whole.
 constexpr size_t kMostEntriesInQuery = 1 << 16;
-// Each may become a refusal in the log.
+// A leader answers these as they arrive, in one step.
 constexpr size_t kMostFarEntriesInQuery = 1 << 13;
 // By so much may a process that keeps being late stretch the patience of a call with no deadline.
 constexpr Duration kMostStretch = 5s;
@@ -210,7 +210,7 @@ Instant Splitter::await_tick(Call& call, Epoch epoch) {
   call.deadline = context_.now() + wait * kSlowdownWhileAhead + context_.tuning.patience;
   call.patient_since = context_.clock.unslowed();
   if (wait > 0ns) call.awaits = awaited;
-  // By this clock the leader will refuse it at once, but the leader's own may differ.
+  // By this clock the leader will turn it away at once, but the leader's own may differ.
   return epoch > furthest ? kLongAgo : context_.clock.instant_of(tick);
 }
 

@@ -65,11 +65,6 @@ Duration Admission::admit_reads(size_t weight) {
   return admit(reads_, current_ + 1, std::min(weight, kMostCounted));
 }
 
-Duration Admission::admit_far_proposals(size_t weight) {
-  follow_clock();
-  return admit(reads_, current_ + 1, weight * kReadsPerProposal);
-}
-
 bool Admission::admit_modest(Modesty modesty, size_t weight) {
   follow_clock();
   size_t& used = modest_used_[modesty];

@@ -28,8 +28,6 @@ class Admission {
   Duration admit_proposals(Epoch epoch, size_t weight);
   Duration admit_at_once(size_t weight);
   Duration admit_reads(size_t weight);
-  // For epochs that are too far off. Each may become a refusal, but takes no timely one's room.
-  Duration admit_far_proposals(size_t weight);
   // Whether a modest caller's request may go ahead, though one of those has said no.
   bool admit_modest(Modesty modesty, size_t weight);
   // Whether this is the part of the epoch in which heavy work is unlikely to be in a seal's way.

@@ -11,9 +11,6 @@ using ownership::Assignment;
 
 // Each stays in the checkpoints until its epoch has settled.
 constexpr size_t kMostRefusals = 1 << 16;
-// That may be years away, if a client's clock is wrong. Such refusals leave room for the others.
-constexpr uint64_t kTicksOfLastingRefusal = 1 << 14;
-constexpr size_t kMostLastingRefusals = kMostRefusals / 4;
 
 }  // namespace
 
@@ -48,26 +45,24 @@ std::vector<std::span<const Assignment>> Referee::admitted(const ProposeRequest&
 }
 
 // Where somebody has set the candidates, the server may have been one when an earlier try came, and
-// may be one again at the tick.
+// may be one again at the tick. A recovery can lose a refusal, and writes off only the epochs that
+// were near. So a proposal for a far epoch is never refused, unless that epoch never comes.
 std::optional<std::vector<Assignment>> Referee::refusals_in(const ProposeRequest& request) const {
-  // After a pause or an outage, the leader's idea of the time may be as old as its last seal.
-  const bool is_far = request.is_far && is_too_far(request.epoch);
   std::vector<Assignment> refusals;
   for (const Assignment proposal : request.proposals) {
     if (can_never_win(request.epoch, proposal)) continue;
-    if (!is_far && !is_outsider(request, proposal)) return std::nullopt;
+    if (is_too_far(request.epoch) || !is_outsider(request, proposal)) return std::nullopt;
     if (table_.early_value(request.epoch, proposal.index) || planted(Bug::kRefuseWhilePending)) {
       continue;
     }
-    if (!is_far && !candidacy_.is_as_born(proposal.index)) return std::nullopt;
+    if (!candidacy_.is_as_born(proposal.index)) return std::nullopt;
     refusals.push_back(proposal);
   }
   return refusals;
 }
 
-bool Referee::has_room_for_refusals(Epoch epoch, size_t count) const {
-  const bool lasts = epoch > table_.settled() + kTicksOfLastingRefusal;
-  return table_.refusal_count() + count <= (lasts ? kMostLastingRefusals : kMostRefusals);
+bool Referee::has_room_for_refusals(size_t count) const {
+  return table_.refusal_count() + count <= kMostRefusals;
 }
 
 std::vector<uint32_t> Referee::refused(const ProposeRequest& request, const Values& answer) const {

@@ -26,8 +26,8 @@ class Referee {
   // for which the log must say so first.
   std::optional<std::vector<ownership::Assignment>> refusals_in(
       const ProposeRequest& request) const;
-  // Whether so many more may go into the log, to stay until that epoch.
-  bool has_room_for_refusals(Epoch epoch, size_t count) const;
+  // Whether so many more may go into the log.
+  bool has_room_for_refusals(size_t count) const;
   // The entries of an answer that are refused, rising.
   std::vector<uint32_t> refused(const ProposeRequest& request, const Values& answer) const;
 

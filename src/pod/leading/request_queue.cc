@@ -106,8 +106,9 @@ Duration RequestQueue::admit(const Incoming& incoming) {
 Duration RequestQueue::admit_by_quota(const Request& request) {
   const auto* propose = std::get_if<ProposeRequest>(&request);
   const size_t weight = weight_of(request);
-  if (!propose || propose->epoch <= table_.settled()) return admission_.admit_reads(weight);
-  if (referee_.is_too_far(propose->epoch)) return admission_.admit_far_proposals(weight);
+  if (!propose || propose->epoch <= table_.settled() || referee_.is_too_far(propose->epoch)) {
+    return admission_.admit_reads(weight);
+  }
   return propose->at_once ? admission_.admit_at_once(weight)
                           : admission_.admit_proposals(propose->epoch, weight);
 }
@@ -304,7 +305,7 @@ void RequestQueue::sort_proposal(Incoming incoming) {
   const auto refusals = referee_.refusals_in(propose);
   if (refusals && refusals->empty()) {
     respond(incoming, early_values(table_, incoming.query.request));
-  } else if (refusals && referee_.has_room_for_refusals(propose.epoch, refusals->size())) {
+  } else if (refusals && referee_.has_room_for_refusals(refusals->size())) {
     refusing_.push(std::move(incoming));
   } else if (propose.epoch > ticks_.current() + kMaxTicksAhead ||
              referee_.is_too_far(propose.epoch)) {

@@ -238,7 +238,7 @@ bool RequestQueue::refuse() {
     effort_ += propose.proposals.size();
     auto refusals = propose.epoch > table_.settled() ? referee_.refusals_in(propose) : std::nullopt;
     if (refusals && !refusals->empty() &&
-        referee_.has_room_for_refusals(propose.epoch, count + refusals->size())) {
+        referee_.has_room_for_refusals(count + refusals->size())) {
       count += refusals->size();
       record.proposals.push_back({propose.epoch, *std::move(refusals)});
     }
