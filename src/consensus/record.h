@@ -123,6 +123,9 @@ struct Record {
 
 // How far the scrub of one memory's log has come. Each leader leaves it there for the next.
 struct ScrubProgress {
+  // As `round_began`: the history from `checked` to the last fork has not been read since that.
+  static constexpr WallTime kUnreadSinceFork{Duration(1)};
+
   Position checked;      // The start of an entry.
   WallTime round_began;  // By that memory's clock.
   friend bool operator==(const ScrubProgress&, const ScrubProgress&) = default;

@@ -81,6 +81,7 @@ void Replica::find_place(const Log& log) {
     gap_ = unclaimed_ = {Position(0), log.tail_start};
     if (own && finding_->descends_from(own->written_for)) {
       unclaimed_ = hull(own->gap, {shared_with(log, own->record), log.tail_start});
+      is_unread_since_fork_ = !log.id.forks.empty();
     }
     log_end_ = log.tail_start;
     unsaved_ = own && own->record.end() <= log.tail_start;
@@ -96,8 +97,14 @@ void Replica::find_place(const Log& log) {
     write_log(*log_end_, own->record.entry);
     log_end_ = own->record.end();
   }
+  is_unread_since_fork_ =
+      own->scrubbed.round_began == ScrubProgress::kUnreadSinceFork && !log.id.forks.empty();
+  if (is_unread_since_fork_) {
+    gap_ = hull(gap_, {own->scrubbed.checked, log.id.forks.back().position});
+  } else if (own->scrubbed.checked <= *log_end_) {
+    scrubbed_ = own->scrubbed;
+  }
   gap_.to = std::min(gap_.to, *log_end_);
-  if (own->scrubbed.checked <= *log_end_) scrubbed_ = own->scrubbed;
   // Only a record tells a memory how far it has come, and it gets none while it catches up. So what
   // might take longer than a leader lasts becomes part of its gap.
   const Range missed{*log_end_, log.tail_start};
@@ -169,9 +176,12 @@ void Replica::write_record(const Log& log) {
   const Range lacking = hull(overlap(gap_, unclaimed_), given_up_);
   // Whoever reads the buffer takes it for damaged otherwise.
   TENURE_CHECK(lacking.to <= position && log.newest.checkpoint <= position);
+  is_unread_since_fork_ &= !gap_.empty();
+  const ScrubProgress scrubbed =
+      is_unread_since_fork_ ? ScrubProgress{gap_.from, ScrubProgress::kUnreadSinceFork} : scrubbed_;
   write(
       environment_.settings().address(planted(Bug::kOverwriteOnlyCopy) ? Region::kBuffer0 : buffer),
-      make_buffer(log.id, ballot_, log.newest, incarnation(), lacking, scrubbed_,
+      make_buffer(log.id, ballot_, log.newest, incarnation(), lacking, scrubbed,
                   log.ballots.to_pass_on(ballot_)),
       [this, position] { accepted_ = std::max(accepted_.value_or(position), position); });
 }

@@ -80,6 +80,9 @@ class Replica {
   // After a fork all history is copied again, but its records go on claiming what it had before.
   // They confess to the gap only within this.
   Range unclaimed_;
+  // That copy is also the first reading of what a recovery has kept, so its records say how far it
+  // has come, and the next leader goes on with it.
+  bool is_unread_since_fork_ = false;
   Range given_up_;
   ScrubProgress scrubbed_;
   bool awaits_member_ = false;  // One that is away may have some of that.

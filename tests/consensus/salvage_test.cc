@@ -777,6 +777,30 @@ TEST_F(DISABLED_OldRot, IsShownThoughNoScrubHasMetIt) {
   EXPECT_EQ(shown(), (std::vector<Marks>{{4, 4}}));
 }
 
+// Most disks claim all of the history, so their records confess to no gap.
+TEST_F(LostHistory, IsReadAfterTheForkThoughTheLeaderChanges) {
+  write_checkpoints(100, kLong);
+  rot(checkpoints[30]);
+  a.leader.reset();
+  cell.wipe(0);
+  for (const uint32_t id : {1, 2}) cell.lose_witness(id);
+  ASSERT_GT(preview().unread_through, 31U);
+  recover_without_copying();
+  ASSERT_TRUE(b.append("after"));
+  b.leader.reset();
+
+  ASSERT_TRUE(a.take_over());
+  a.keep_house();
+  EXPECT_FALSE(a.leader->is_filled());
+  for (const uint32_t id : {0, 1, 2}) {
+    cell.store(id).set_short_of_room(false);
+    cell.refresh_info(id);
+  }
+  a.keep_house();
+  EXPECT_TRUE(a.leader->is_filled());
+  EXPECT_TRUE(a.leader->has_lost_history());
+}
+
 TEST_F(LostHistory, IsEveryHoleAfterWhatItCallsUnread) {
   write_checkpoints(100, kLong);
   lose_all_but_memory_2();
