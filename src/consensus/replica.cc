@@ -217,6 +217,13 @@ bool Replica::confirm(uint64_t round) {
 void Replica::widen_gap(Range range) {
   gap_ = hull(gap_, range);
   unclaimed_ = hull(unclaimed_, range);
+  is_retrying_ = false;
+}
+
+void Replica::retry_hole(Range range) {
+  const bool had_all = has_all_in_reach();
+  widen_gap(range);
+  is_retrying_ = had_all;
 }
 
 void Replica::give_up_until(Position end, bool awaits_member) {

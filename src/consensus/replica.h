@@ -29,7 +29,9 @@ class Replica {
   // It has all that the memories in reach can give; and nor is one that is away waited for.
   bool has_all_in_reach() const { return accepted_ && gap_.empty(); }
   bool has_given_up_any() const { return !given_up_.empty(); }
-  bool lacks_nothing_known() const { return has_all_in_reach() && !awaits_member_; }
+  bool lacks_nothing_known() const {
+    return (has_all_in_reach() || is_retrying_) && !awaits_member_;
+  }
   // And it can read that, and all that its host has found to be gone has been taken into account.
   bool whole() const {
     return lacks_nothing_known() && !fails_reads_ && inventory_ == latest_inventory();
@@ -53,6 +55,9 @@ class Replica {
   ScrubProgress& scrubbed() { return scrubbed_; }
 
   void widen_gap(Range range);
+  // Likewise, for a range that starts at a hole which it has given up. Every round of the scrub
+  // meets that again, and the memory is no less filled meanwhile.
+  void retry_hole(Range range);
   void shrink_gap(Position from) { gap_.from = std::max(gap_.from, from); }
   // Stops looking for the start of the gap. The memory's records go on saying that it lacks that,
   // so that the next leader looks again.
@@ -86,6 +91,7 @@ class Replica {
   Range given_up_;
   ScrubProgress scrubbed_;
   bool awaits_member_ = false;  // One that is away may have some of that.
+  bool is_retrying_ = false;    // Its gap, if it has one, is only such a hole.
   bool unsaved_ = false;        // The entry of its own record lies in its gap.
   bool fails_reads_ = false;
   uint64_t inventory_ = 0;

@@ -49,8 +49,9 @@ void Scrub::advance(const Log& log, Archive& archive) {
   if (state_ == State::kFoundDamage) {
     const auto end = end_of_segment(progress_.checked, log, archive);
     if (!end) return;
-    replica_.widen_gap({progress_.checked, *end});
-    hurry_bytes_ -= std::min(hurry_bytes_, Range{progress_.checked, *end}.size());
+    const Range damaged{progress_.checked, *end};
+    unread_.contains(damaged.from) ? replica_.retry_hole(damaged) : replica_.widen_gap(damaged);
+    hurry_bytes_ -= std::min(hurry_bytes_, damaged.size());
     progress_.checked = *end;
     mending_ = true;
     state_ = State::kIdle;
@@ -252,7 +253,7 @@ void Scrub::write(Position position, Bytes entries) {
     state_ = State::kIdle;
     forget_loss_in({position, end});
     replica_.shrink_gap(end);
-    if (!replica_.lacks_nothing_known()) return;
+    if (!replica_.gap().empty() || !replica_.lacks_nothing_known()) return;
     environment_.note(mending_ ? Event::kHistoryMended : Event::kMemoryWhole,
                       fmt::format("memory {}", memory_));
     if (std::exchange(mending_, false)) {

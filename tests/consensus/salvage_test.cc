@@ -647,11 +647,14 @@ class LostHistory : public Holes {
     ASSERT_TRUE(a.append("after"));
     lose_all_but_memory_2();
   }
-  void recover_without_copying() {
+  void set_short_of_room(bool is_short) {
     for (const uint32_t id : {0, 1, 2}) {
-      cell.store(id).set_short_of_room(true);
+      cell.store(id).set_short_of_room(is_short);
       cell.refresh_info(id);
     }
+  }
+  void recover_without_copying() {
+    set_short_of_room(true);
     ASSERT_TRUE(recover_at(b, 50));
     ASSERT_FALSE(b.leader->is_filled());
   }
@@ -768,15 +771,6 @@ TEST_F(LostHistory, IsAllIfThatSurvivorIsLostToo) {
   EXPECT_TRUE(are_within({{1, 149}}, shown()));
 }
 
-using DISABLED_OldRot = LostHistory;
-
-TEST_F(DISABLED_OldRot, IsShownThoughNoScrubHasMetIt) {
-  write_checkpoints(100, kLong);
-  lose_all_but_memory_2();
-  rot(checkpoints[3], {2});
-  EXPECT_EQ(shown(), (std::vector<Marks>{{4, 4}}));
-}
-
 // Most disks claim all of the history, so their records confess to no gap.
 TEST_F(LostHistory, IsReadAfterTheForkThoughTheLeaderChanges) {
   write_checkpoints(100, kLong);
@@ -792,13 +786,23 @@ TEST_F(LostHistory, IsReadAfterTheForkThoughTheLeaderChanges) {
   ASSERT_TRUE(a.take_over());
   a.keep_house();
   EXPECT_FALSE(a.leader->is_filled());
-  for (const uint32_t id : {0, 1, 2}) {
-    cell.store(id).set_short_of_room(false);
-    cell.refresh_info(id);
-  }
+  set_short_of_room(false);
   a.keep_house();
   EXPECT_TRUE(a.leader->is_filled());
   EXPECT_TRUE(a.leader->has_lost_history());
+}
+
+TEST_F(LostHistory, LeavesTheMembersFilledWhileTheScrubMeetsItAgain) {
+  write_checkpoints(6);
+  lose_all_but_memory_2();
+  rot(checkpoints[2], {2});
+  ASSERT_TRUE(recover_at(b, 50));
+  b.keep_house();
+  ASSERT_TRUE(b.leader->is_filled());
+  set_short_of_room(true);
+  b.keep_house();
+  ASSERT_THAT(b.leader->health().trouble, HasSubstr("waits for room"));
+  EXPECT_TRUE(b.leader->is_filled());
 }
 
 TEST_F(LostHistory, IsEveryHoleAfterWhatItCallsUnread) {
