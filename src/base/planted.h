@@ -34,7 +34,8 @@ enum class Bug {
   kSetInOldTenure,         // A primary may do so with a token from before it lost the shard.
   kSetAnyVersion,          // A request to do so is taken however late it comes.
   kSetDespitePromise,      // A candidate is dropped though a value decided at once names it.
-  kAtOnceIgnoresSet,       // A value is decided at once for a server that has been dropped.
+  kLossNamesShardsWithoutSets,  // After a loss, a shard whose first set may be lost has a primary.
+  kAtOnceIgnoresSet,            // A value is decided at once for a server that has been dropped.
   kSetDespitePassedOver,   // Or though such a value, passed over by a failover, has yet to settle.
   kGoByOldMap,             // A leader goes by its own map, though its group's log names a newer.
   kAtOnceIgnoresMap,       // A value is decided at once for a server that the map leaves out.

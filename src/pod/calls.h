@@ -124,8 +124,9 @@ struct GetCandidatesCall {
 
 // With version 0 the servers are the pod map's.
 struct CandidatesAnswer : ownership::CandidateSet {
-  Epoch lost_through;  // Not 0: the group's last loss, which may have taken changes of the set.
-  TENURE_FIELDS(version, servers, lost_through)
+  Epoch lost_through;     // Not 0: the group's last loss, which may have taken changes of the set.
+  bool in_doubt = false;  // Nobody has set or confirmed the candidates since that loss.
+  TENURE_FIELDS(version, servers, lost_through, in_doubt)
 };
 
 // Empty for a shard whose group is unavailable.
@@ -137,7 +138,8 @@ struct SetCandidatesCall {
     Epoch epoch;
     uint64_t version = 0;
     ownership::ServerList servers;
-    Epoch lost_through;  // As in the CandidatesAnswer that the primary has acted on.
+    Epoch lost_through;      // As in the CandidatesAnswer that the primary has acted on.
+    bool unchanged = false;  // As in ownership::SetRequest.
   };
 
   std::optional<ServerId> primary;  // Empty: an operator overrules the primaries.

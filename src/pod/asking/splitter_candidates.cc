@@ -103,10 +103,18 @@ Accepted Splitter::set_candidates(CallId id, SetCandidatesCall call,
   if (call.primary && call.primary->value >= layout.servers()) {
     return unknown_server(layout, call.primary->value);
   }
+  if (!layout.shape().keeps_sets) {
+    return invalid(
+        "this pod was made with `sets = false`, so it takes no SetCandidates. Set candidates with "
+        "`tenure shards`, or make a pod that keeps sets");
+  }
   std::vector<uint32_t> shards;
   shards.reserve(call.entries.size());
   for (const SetCandidatesCall::Entry& entry : call.entries) {
     if (Accepted sound = check_list(layout, entry, !call.primary); !sound) return sound;
+    if (entry.unchanged && (call.primary || !entry.servers.empty())) {
+      return invalid("shard {} is `unchanged`, which needs `force` and no servers", entry.shard);
+    }
     shards.push_back(entry.shard);
   }
   const auto kept = std::make_shared<const SetCandidatesCall>(std::move(call));
@@ -114,8 +122,8 @@ Accepted Splitter::set_candidates(CallId id, SetCandidatesCall call,
     ChangeSetsRequest change{kept->primary};
     change.requests.reserve(part.entries.size());
     for (const uint32_t entry : part.entries) {
-      const auto& [shard, epoch, version, servers, lost_through] = kept->entries[entry];
-      change.requests.push_back({layout.index_of_shard(shard), epoch, version, servers});
+      const auto& [shard, epoch, version, servers, lost_through, unchanged] = kept->entries[entry];
+      change.requests.push_back({layout.index_of_shard(shard), epoch, version, servers, unchanged});
       change.known_losses.push_back(lost_through);
     }
     return change;

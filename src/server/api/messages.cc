@@ -394,6 +394,7 @@ v1::GetCandidatesResponse to_message(const pod::CandidateSets& sets) {
     if (!set) continue;
     candidates.set_version(set->version);
     candidates.set_lost_through(set->lost_through.value);
+    candidates.set_in_doubt(set->in_doubt);
     for (const ServerId server : set->servers) candidates.add_servers(server.value);
   }
   return out;
@@ -405,8 +406,12 @@ pod::SetCandidatesCall to_call(const v1::SetCandidatesRequest& request) {
   if (request.has_life()) call.life = request.life();
   call.entries.reserve(request.entries_size());
   for (const auto& entry : request.entries()) {
-    call.entries.push_back(
-        {entry.shard(), Epoch(entry.epoch()), entry.version(), {}, Epoch(entry.lost_through())});
+    call.entries.push_back({entry.shard(),
+                            Epoch(entry.epoch()),
+                            entry.version(),
+                            {},
+                            Epoch(entry.lost_through()),
+                            entry.unchanged()});
     for (const uint32_t server : entry.servers()) call.entries.back().servers.emplace_back(server);
   }
   return call;

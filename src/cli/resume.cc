@@ -1,0 +1,157 @@
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "base/clock.h"
+#include "cli/remote/output.h"
+#include "cli/remote/text.h"
+#include "cli/target.h"
+
+namespace tenure::cli::resume_command {
+namespace {
+
+using Entry = v1::SetCandidatesRequest::Entry;
+
+constexpr size_t kShardsInCall = 1 << 14;
+constexpr Duration kRetryPause = 200ms;
+
+struct Flags {
+  std::string shards;
+  bool confirmed = false;
+  bool force = false;
+  double wait_s = 120;
+};
+
+struct Survey {
+  std::vector<Entry> in_doubt;  // Each would end its shard's doubt.
+  std::optional<uint32_t> with_set;
+  size_t unavailable = 0;
+};
+
+template <typename Item>
+std::span<const Item> batch_at(const std::vector<Item>& items, size_t first) {
+  return std::span(items).subspan(first, std::min(kShardsInCall, items.size() - first));
+}
+
+tl::expected<Survey, grpc::Status> look_at(const std::vector<uint32_t>& shards,
+                                           client::Client& client) {
+  Survey survey;
+  for (size_t first = 0; first < shards.size(); first += kShardsInCall) {
+    v1::GetCandidatesRequest request;
+    request.set_partial(true);
+    for (const uint32_t shard : batch_at(shards, first)) request.add_shards(shard);
+    const auto answer = client.candidates(request);
+    if (!answer) return tl::unexpected(answer.error());
+    for (int i = 0; i < answer->candidates_size(); ++i) {
+      const auto& candidates = answer->candidates(i);
+      survey.unavailable += candidates.unavailable();
+      if (candidates.version() > 0) survey.with_set = request.shards(i);
+      if (!candidates.in_doubt()) continue;
+      Entry& entry = survey.in_doubt.emplace_back();
+      entry.set_shard(request.shards(i));
+      entry.set_version(candidates.version());
+      entry.set_lost_through(candidates.lost_through());
+      entry.set_unchanged(true);
+    }
+  }
+  return survey;
+}
+
+// Returns how many doubts have ended. A group takes none until its lost epochs have passed, which
+// is some seconds after a recovery, so those that are unavailable are repeated until the deadline.
+tl::expected<size_t, grpc::Status> end_doubts(std::vector<Entry> entries, Instant deadline,
+                                              client::Client& client) {
+  size_t ended = 0;
+  for (;; std::this_thread::sleep_for(kRetryPause)) {
+    std::vector<Entry> unavailable;
+    for (size_t first = 0; first < entries.size(); first += kShardsInCall) {
+      v1::SetCandidatesRequest request;
+      request.set_force(true);
+      for (const Entry& entry : batch_at(entries, first)) *request.add_entries() = entry;
+      const auto answer = client.set_candidates(request);
+      if (!answer) return tl::unexpected(answer.error());
+      for (int i = 0; i < answer->verdicts_size(); ++i) {
+        ended += answer->verdicts(i) == v1::SetCandidatesResponse::DECIDED;
+        if (answer->verdicts(i) == v1::SetCandidatesResponse::UNAVAILABLE)
+          unavailable.push_back(request.entries(i));
+      }
+    }
+    if (unavailable.empty() || clock_now() >= deadline) return ended;
+    entries = std::move(unavailable);
+  }
+}
+
+Exit report(const Target& target, size_t resumed, size_t left) {
+  if (target.json) {
+    print_json({{"resumed", resumed}, {"left", left}});
+  } else if (resumed > 0) {
+    fmt::print("The pod names primaries for {} shards again.\n", resumed);
+  } else if (left == 0) {
+    fmt::print("No shard is in doubt.\n");
+  }
+  if (left == 0) return Exit::kOk;
+  return complain(
+      Exit::kFailed,
+      fmt::format("{} shards may still be in doubt: their groups do not settle, or their "
+                  "candidates have just changed. Repeat this, or see `tenure doctor`",
+                  left));
+}
+
+Exit resume(const Flags& flags, const Target& target) {
+  const auto pod = target.client.ping();
+  if (!pod) return complain(pod.error());
+  const auto shards = parse_ranges(
+      flags.shards.empty() ? fmt::format("0-{}", pod->shards() - 1) : flags.shards, pod->shards());
+  if (!shards) return complain(Exit::kBadInput, shards.error());
+  const auto survey = look_at(*shards, target.client);
+  if (!survey) return complain(survey.error());
+  if (survey->in_doubt.empty()) return report(target, 0, survey->unavailable);
+  if (survey->with_set && !flags.force) {
+    return complain(
+        Exit::kFailed,
+        fmt::format("nothing has changed: shard {} has a set, so storage drops copies here, and a "
+                    "copy that was dropped may be a candidate again. Let the storage daemons "
+                    "compare their copies, or name the good ones with `tenure shards "
+                    "SHARD=SERVERS --force`. For shards that never had sets, run `tenure resume "
+                    "SHARDS`. With --force a copy that is out of date may take over",
+                    *survey->with_set));
+  }
+  if (!target.json) {
+    fmt::print(
+        "{} shards are in doubt. This is your word that storage changed the candidates of none of\n"
+        "them in the epochs that were lost. That is so if it never calls SetCandidates.\n",
+        survey->in_doubt.size());
+  }
+  if (!flags.confirmed && !operator_types("resume")) {
+    return complain(Exit::kFailed, "nothing has changed; add --confirm to give that word");
+  }
+  const auto ended = end_doubts(
+      survey->in_doubt, clock_now() + std::chrono::duration_cast<Duration>(flags.wait_s * 1s),
+      target.client);
+  if (!ended) return complain(ended.error());
+  return report(target, *ended, survey->in_doubt.size() - *ended + survey->unavailable);
+}
+
+Command::Run define(CLI::App& command) {
+  const auto flags = std::make_shared<Flags>();
+  command.add_option("SHARDS", flags->shards, "Such as 0-99,200. Default: all");
+  command.add_flag("--confirm", flags->confirmed, "Give your word without being asked");
+  // Off, since a dropped copy may then serve. Give it if no set changed in the lost epochs. There
+  // is no gain to measure (journal/bugs/restore-names-a-copy-that-a-first-set-dropped.md).
+  command.add_flag("--force", flags->force, "Even if some have sets, which then hold as they are");
+  command.add_option("--wait", flags->wait_s, "How long to wait for groups to settle again")
+      ->check(unlisted(CLI::Range(0.0, 1e7)))
+      ->type_name("SECONDS")
+      ->capture_default_str();
+  command.footer(
+      "A recovery or a restore may take back changes of candidates, so it leaves shards without\n"
+      "primaries. If your storage never calls SetCandidates, this ends that wait. It changes no\n"
+      "candidates, is safe to repeat, and needs an admin token.");
+  return on_named_pod(command, [flags](Target target) { return resume(*flags, target); });
+}
+
+const Command kResume("resume", Section::kOperator,
+                      "Let shards have primaries again after a recovery or a restore", define);
+
+}  // namespace
+}  // namespace tenure::cli::resume_command
