@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <string>
 #include <vector>
 
@@ -43,8 +44,10 @@ struct Config {
   ServerId self;
   std::vector<ServerEndpoints> servers;  // By id.
   Directory directory;
-  // Of the machines that have had this server's id, a later one has a higher.
-  uint64_t generation = 0;
+  // Of the machines that have had this server's id, a later one has a higher number.
+  uint64_t machine = 0;
+  // Hears of each program that has taken its dismissal from this one. On the fabric's thread.
+  std::function<void(const Dismissal&)> on_dismissing = [](const Dismissal&) {};
   // The same on every server: 32 random bytes or more, in any encoding. Whoever lacks it is a
   // stranger.
   Bytes secret;

@@ -3,10 +3,12 @@
 #include <memory>
 #include <set>
 
+#include "base/clock.h"
 #include "fabric/address_book.h"
 #include "fabric/config.h"
 #include "fabric/faults.h"
 #include "fabric/gauges/gauges.h"
+#include "fabric/link/identity.h"
 #include "fabric/loop/loop.h"
 #include "fabric/secret_key.h"
 #include "fabric/socket.h"
@@ -32,15 +34,18 @@ struct Context {
   const Half half;
   const SecretKey key;
   const SocketAddress own_address;
-  const SocketAddress listen_address;
+  SocketAddress listen_address;
   const GaugeFile gauges;
   Faults faults;
   Loop loop;
   AddressBook addresses;
   // As it was at the start. The map that retires this process gives its id another.
   const std::string introduced_as = endpoint().text();
-  bool is_dismissed = false;  // Of a process: a peer has a newer map, in which it has no place.
-  uint32_t links = 0;         // Open now.
+  Start start{random_number(), wall_now()};
+  std::optional<Dismissal> dismissal;  // From a peer. The program must stop.
+  StartsSeen starts_seen;
+  std::set<uint64_t> dialled_links;  // By name, until they close.
+  uint32_t links = 0;                // Open now.
   uint32_t ring_links = 0;
   std::set<ServerId>
       closed;  // Of a process: the peers of links that have closed since its last step.

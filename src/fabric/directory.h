@@ -1,5 +1,5 @@
-// Tells a server's process from that of a machine which has been replaced or removed. Both have the
-// pod's secret and the same id, and the old one may know nothing of its end. No I/O.
+// What the pod map says of each server's machine, and what a program says of itself. Machines that
+// have had one server's id share the pod's secret too, so nothing else tells them apart. No I/O.
 #pragma once
 
 #include <algorithm>
@@ -8,71 +8,66 @@
 
 #include "base/codec.h"
 #include "base/ids.h"
+#include "base/time.h"
 
 namespace tenure::fabric {
 
-// What one version of the pod map says of the servers that are not where the pod's files put them.
+// The servers that one version of the pod map has added, replaced or removed.
 struct Directory {
-  TENURE_MESSAGE
   struct Entry {
     ServerId server;
-    std::string address;  // Of its process. Empty: it has been removed.
+    std::string address;   // Of its process. Empty: it has been removed.
+    uint64_t machine = 0;  // Every machine with a lower number has been replaced.
     friend bool operator==(const Entry&, const Entry&) = default;
-    TENURE_FIELDS(server, address)
-  };
-  // Of the machine that ended a server's last swap.
-  struct Generation {
-    ServerId server;
-    uint64_t number = 0;
-    friend bool operator==(const Generation&, const Generation&) = default;
-    TENURE_FIELDS(server, number)
+    TENURE_FIELDS(server, address, machine)
   };
 
   uint64_t version = 0;
-  std::vector<Entry> entries;
-  std::vector<Generation> generations;
-  TENURE_FIELDS(version, entries, generations)
+  std::vector<Entry> entries;  // In order of server.
+  TENURE_FIELDS(version, entries)
 
-  const std::string* address_of(ServerId server) const {
-    const auto entry = std::ranges::find(entries, server, &Entry::server);
-    return entry == entries.end() ? nullptr : &entry->address;
+  const Entry* find(ServerId server) const {
+    const auto entry = std::ranges::lower_bound(entries, server, {}, &Entry::server);
+    return entry == entries.end() || entry->server != server ? nullptr : &*entry;
   }
-  uint64_t generation_of(ServerId server) const {
-    const auto found = std::ranges::find(generations, server, &Generation::server);
-    return found == generations.end() ? 0 : found->number;
+  uint64_t machine_of(ServerId server) const {
+    const Entry* entry = find(server);
+    return entry == nullptr ? 0 : entry->machine;
   }
-  bool is_removed(ServerId server) const {
-    const std::string* address = address_of(server);
-    return address != nullptr && address->empty();
+  bool has_place_for(ServerId server, uint64_t machine) const {
+    const Entry* entry = find(server);
+    return entry == nullptr || (!entry->address.empty() && entry->machine <= machine);
   }
 };
 
-// The first frame on a link, and again whenever the dialer has a newer map.
+// One start of a program.
+struct Start {
+  uint64_t id = 0;  // Random.
+  WallTime at;
+  TENURE_FIELDS(id, at)
+};
+
+// The first frame that each end of a link sends. A dialer repeats it when its directory changes.
 struct Introduction {
-  TENURE_MESSAGE
-  std::string address;      // The dialer's own.
-  Directory directory;      // Its entries go only to memory hosts, which have no map.
-  uint64_t generation = 0;  // As in Config.
-  TENURE_FIELDS(address, directory, generation)
+  std::string address;  // As the sender's own files have it.
+  uint64_t machine = 0;
+  Start start;
+  // Its entries go only from a process to a memory host, which has no map.
+  Directory directory;
+  // From a dialer: the listener must serve nothing if its own machine has a lower number.
+  uint64_t wanted_machine = 0;
+  // From a dialer: the random name of this link. From a listener: `asks_about`, if it has dialled a
+  // link of that name.
+  uint64_t link = 0;
+  uint64_t asks_about = 0;  // Only in a call back: see CallBack.
+  TENURE_FIELDS(address, machine, start, directory, wanted_machine, link, asks_about)
 };
 
-// Who a dialer has said that it is, and by which map.
-struct Credentials {
-  std::string address;
-  uint64_t version = 0;
-  uint64_t generation = 0;
-
-  // An old map alone is no bar, and nor is an address that the directory is too old to know.
-  bool are_revoked_by(const Directory& directory, ServerId server) const {
-    const std::string* rightful = directory.address_of(server);
-    const bool is_elsewhere = rightful != nullptr && *rightful != address;
-    return version < directory.version &&
-           (is_elsewhere || generation < directory.generation_of(server));
-  }
-  // Not every map tells two machines apart that have had the same address or name.
-  bool are_superseded_by(const Credentials& other) const {
-    return address == other.address && generation < other.generation;
-  }
+// Tells a program that it is not the server which it takes itself for, and must stop.
+struct Dismissal {
+  bool is_clone = false;  // Otherwise it has been replaced or removed.
+  std::string why;        // Names both machines.
+  TENURE_FIELDS(is_clone, why)
 };
 
 }  // namespace tenure::fabric

@@ -28,7 +28,7 @@ class HostDriver::Parts {
         self_(this->context->config.self) {}
 
   void run(memory::Host& host) {
-    while (!stopping) context->loop.wait(step(host));
+    while (!stopping && !context->dismissal) context->loop.wait(step(host));
   }
 
   void send(memory::Sender to, const memory::Reply& reply) {
@@ -145,6 +145,8 @@ HostDriver::~HostDriver() = default;
 memory::Host::OnReply HostDriver::on_reply() { return std::bind_front(&Parts::send, parts_.get()); }
 
 void HostDriver::run(memory::Host& host) { parts_->run(host); }
+
+const std::optional<Dismissal>& HostDriver::dismissal() const { return parts_->context->dismissal; }
 
 void HostDriver::wake() { parts_->context->loop.wake(); }
 

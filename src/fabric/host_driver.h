@@ -8,7 +8,7 @@
 
 namespace tenure::fabric {
 
-// Runs a memory host on the real fabric. It only ever answers.
+// Runs a memory host on the real fabric. It dials only to call back.
 class HostDriver {
  public:
   // Listens. Call it before opening the host's files: a second copy of the program fails here.
@@ -17,8 +17,11 @@ class HostDriver {
 
   // To make the host with.
   memory::Host::OnReply on_reply();
-  // Serves on this thread until stop(). A host that a `tear` fault has hit kills the program.
+  // Serves on this thread until stop(), or until a peer dismisses it. A host that a `tear` fault
+  // has hit kills the program.
   void run(memory::Host& host);
+  // Only after that.
+  const std::optional<Dismissal>& dismissal() const;
 
   // These may be called from any thread, and are safe in a signal handler.
 

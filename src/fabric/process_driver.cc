@@ -27,7 +27,7 @@ class ProcessDriver::Parts final : private pod::Observer {
 
   void run() {
     const std::unique_ptr<ExitWord> exit_word = hold_exit_word();
-    while (!stopping && !context->is_dismissed) {
+    while (!stopping && !context->dismissal) {
       const Instant due = step();
       // The `hold` fault has caught this step's writes, and the lab is about to pause the program.
       while (context->faults.hold_caught(self()) && !stopping) {
@@ -174,7 +174,9 @@ void ProcessDriver::set_directory(Directory directory) {
   parts_->transport.set_directory(std::move(directory));
 }
 
-bool ProcessDriver::was_dismissed() const { return parts_->context->is_dismissed; }
+const std::optional<Dismissal>& ProcessDriver::dismissal() const {
+  return parts_->context->dismissal;
+}
 
 bool ProcessDriver::submit(Task task) {
   if (!parts_->tasks.push(std::move(task))) return false;

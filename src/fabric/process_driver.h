@@ -27,8 +27,8 @@ class ProcessDriver {
   // Steps the Node on this thread until stop(), or until a peer dismisses it. Every task that was
   // accepted has run by the end.
   void run();
-  // After that: whether a peer has said that this server was replaced or removed.
-  bool was_dismissed() const;
+  // Only after that.
+  const std::optional<Dismissal>& dismissal() const;
 
   // Only from the observer: for a server that the pod map has added or moved, in order of id.
   void set_endpoints(ServerId server, const ServerEndpoints& endpoints);

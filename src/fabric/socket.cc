@@ -118,13 +118,14 @@ uint64_t SocketAddress::source() const {
   return std::hash<ByteView>()(host_bytes(*this).substr(0, kNetworkBytes));
 }
 
-std::string SocketAddress::text() const {
-  if (is_unix()) return "a Unix socket";
+std::string SocketAddress::text() const { return is_unix() ? "a Unix socket" : numeric().text(); }
+
+Endpoint SocketAddress::numeric() const {
   std::array<char, NI_MAXHOST> host{};
   std::array<char, NI_MAXSERV> port{};
   getnameinfo(get(), size, host.data(), host.size(), port.data(), port.size(),
               NI_NUMERICHOST | NI_NUMERICSERV);
-  return Endpoint{host.data(), static_cast<uint16_t>(std::atoi(port.data()))}.text();
+  return {host.data(), static_cast<uint16_t>(std::atoi(port.data()))};
 }
 
 Result<Descriptor> listen_on(const SocketAddress& address) {
@@ -150,13 +151,20 @@ Result<Descriptor> bind_datagrams(const SocketAddress& address) {
   return socket;
 }
 
-Descriptor start_connecting(const SocketAddress& address) {
+Descriptor start_connecting(const SocketAddress& address, const SocketAddress& from) {
   Descriptor socket = open_socket(address, SOCK_STREAM);
   if (!socket) return {};
   if (!address.is_unix()) {
     tune_tcp(socket);
     // Or the port that the kernel picks could keep a peer that is down from listening on it again.
     set_option(socket, SOL_SOCKET, SO_REUSEADDR, 1);
+  }
+  if (from.storage.ss_family == address.storage.ss_family &&
+      (!from.is_loopback() || address.is_loopback())) {
+    set_option(socket, IPPROTO_IP, IP_BIND_ADDRESS_NO_PORT, 1);
+    const SocketAddress source = from.at_port(0);
+    // If this fails, the kernel chooses the source.
+    std::ignore = bind(socket.get(), source.get(), source.size);
   }
   if (connect(socket.get(), address.get(), address.size) != 0 && errno != EINPROGRESS) return {};
   return socket;

@@ -31,6 +31,7 @@ struct SocketAddress {
   bool same_host(const SocketAddress& other) const;
   // Alike for the addresses that one party may be taken to hold: one of IPv4, or a /64 of IPv6.
   uint64_t source() const;
+  Endpoint numeric() const;  // Not for a Unix socket.
   std::string text() const;
 };
 
@@ -38,7 +39,8 @@ Result<Descriptor> listen_on(const SocketAddress& address);
 Result<Descriptor> bind_datagrams(const SocketAddress& address);
 
 // These yield no descriptor if they fail, and leave the reason in errno.
-Descriptor start_connecting(const SocketAddress& address);
+// A connection comes from the host of `from`, if that can reach the address.
+Descriptor start_connecting(const SocketAddress& address, const SocketAddress& from = {});
 Descriptor accept_from(const Descriptor& listening, SocketAddress& peer);
 
 // Whether the last call failed only because it would have had to wait.

@@ -60,13 +60,14 @@ void Transport::set_endpoints(ServerId server, const ServerEndpoints& endpoints)
 void Transport::set_directory(Directory directory) {
   Directory& known = context_.config.directory;
   const Directory before = std::exchange(known, std::move(directory));
-  for (const Directory::Entry& entry : known.entries) {
-    if (!std::ranges::count(before.entries, entry)) signals_.renew_cookie(entry.server);
-  }
   listener_.review();
-  if (known.entries == before.entries && known.generations == before.generations) return;
+  if (known.entries == before.entries) return;
+  for (const Directory::Entry& entry : known.entries) {
+    if (entry.machine == before.machine_of(entry.server)) continue;
+    for (auto& dialers : dialers_) dialers.at(entry.server.value).reset();
+  }
   for (const auto& dialer : dialers_[static_cast<size_t>(Half::kMemory)]) {
-    if (dialer) dialer->introduce(clock_now());
+    if (dialer) dialer->introduce();
   }
 }
 

@@ -10,6 +10,7 @@
 #include "pod/pod_map.h"
 #include "server/config/version.h"
 #include "server/daemon/daemon.h"
+#include "server/daemon/dismissal.h"
 #include "server/daemon/log.h"
 
 namespace tenure::server {
@@ -103,13 +104,14 @@ Result<> serve(const Config& config) {
                      .exited_process = [&] { return driver.exited_process(); },
                      .program_version = program_version(),
                      .found_no_files = (*store)->found() == memory::Origin::kEmpty,
-                     .generation = config.generation},
+                     .generation = config.machine},
                     (*store)->identity(), **store, driver.on_reply());
   log_start(config, **store);
   alarm.watch(store->get());
   announce_ready();
   driver.run(host);
   alarm.watch(nullptr);
+  const int status = driver.dismissal() ? accept_dismissal(*driver.dismissal()) : 0;
   if (const Result<> stopped = stop_or_exit(**store); !stopped) {
     return fail(
         "the stop was not clean: {}. Make room and start this host again before the machine is "
@@ -117,7 +119,9 @@ Result<> serve(const Config& config) {
         stopped.error());
   }
   spdlog::info("event=stopped");
-  return {};
+  if (status == 0) return {};
+  stop_log();
+  std::_Exit(status);
 }
 
 }  // namespace

@@ -11,6 +11,7 @@
 #include "server/api/grpc_server.h"
 #include "server/config/version.h"
 #include "server/daemon/daemon.h"
+#include "server/daemon/dismissal.h"
 #include "server/daemon/kept_file.h"
 #include "server/daemon/log.h"
 #include "server/daemon/run_file.h"
@@ -32,7 +33,7 @@ bool has_place_in(const pod::Layout& layout, const Config& config) {
   const ServerId self = config.server.id;
   return self.value < layout.servers() && !layout.is_removed(self) &&
          address_of(self, layout.map(), config.pod) == config.own_address() &&
-         layout.map().generation_of(self) <= config.generation;
+         layout.map().generation_of(self) <= config.machine;
 }
 
 fabric::Directory directory_of(const pod::Layout& layout, const Config& config) {
@@ -41,21 +42,24 @@ fabric::Directory directory_of(const pod::Layout& layout, const Config& config) 
   for (ServerId id; id.value < layout.servers(); ++id) {
     if (layout.is_removed(id)) {
       directory.entries.push_back({id});
-    } else if (!map.servers[id.value].address.empty()) {
-      directory.entries.push_back(
-          {id, endpoints_at(address_of(id, map, config.pod)).process.text()});
+    } else if (!map.servers[id.value].address.empty() || map.generation_of(id) != 0) {
+      directory.entries.push_back({id, endpoints_at(address_of(id, map, config.pod)).process.text(),
+                                   map.generation_of(id)});
     }
-  }
-  for (const auto& [id, generation] : map.successors) {
-    directory.generations.push_back({id, generation});
   }
   return directory;
 }
 
-void log_retirement() {
-  spdlog::warn(
-      "event=retired detail=\"this server was removed or replaced; stop its memory too. If it has "
-      "been given its place back, start it from the folder that `tenure server replace` wrote\"");
+fabric::Dismissal dismissal_by(const pod::Layout& layout, const Config& config) {
+  const ServerId self = config.server.id;
+  const std::string own = fmt::format("machine {} at {} is not server {}", config.machine,
+                                      config.own_address().of(Port::kGrpc), self);
+  if (self.value >= layout.servers() || layout.is_removed(self)) {
+    return {.why = own + ", which has been removed"};
+  }
+  return {.why = fmt::format("{}, which is now machine {} at {}", own,
+                             layout.map().generation_of(self),
+                             address_of(self, layout.map(), config.pod).of(Port::kGrpc))};
 }
 
 Result<> check_format(const pod::PodMap& map) {
@@ -126,7 +130,7 @@ class MapFollower : public RunKeeper {
       kept_map_.keep(encode(layout.map()));
       driver->set_directory(directory_of(layout, config_));
     } else {
-      log_retirement();
+      accept_dismissal(dismissal_by(layout, config_));
       driver->stop();
     }
   }
@@ -249,13 +253,14 @@ Result<> serve(const Config& config) {
                config.listen_address().of(Port::kGrpc));
   announce_ready();
   (*driver)->run();
-  if ((*driver)->was_dismissed()) log_retirement();
+  const std::optional<fabric::Dismissal>& dismissal = (*driver)->dismissal();
+  const int status = dismissal ? accept_dismissal(*dismissal) : 0;
 
   // A process has nothing to save, and clients must cope with its death at any moment. So this is
   // all there is to stopping, and no client that has stopped reading can hold it up.
   spdlog::info("event=stopped");
   stop_log();
-  std::_Exit(0);
+  std::_Exit(status);
 }
 
 }  // namespace

@@ -10,14 +10,20 @@ class ReplacedMachine : public CarrierTest {
  protected:
   ReplacedMachine() { rig.start_host(kB); }
 
-  static Directory giving_a(const ServerEndpoints& place, uint64_t version) {
-    return {version, {{kA, place.process.text()}}};
+  static Directory giving_a(const ServerEndpoints& place, uint64_t version, uint64_t machine = 0) {
+    return {version, {{kA, place.process.text(), machine}}};
   }
-  // Programs that start from now on have the map of the replacement.
-  void replace() {
+  // Programs that start from now on have the map of the replacement. Older releases named no
+  // machine.
+  void replace(uint64_t machine = 0) {
     rig.config.servers[kA.value] = new_place;
-    rig.config.directory = giving_a(new_place, 5);
+    rig.config.directory = giving_a(new_place, 5, machine);
+    rig.config.machine = machine;
     peer.transport.set_endpoints(kA, new_place);
+    peer.transport.set_directory(rig.config.directory);
+  }
+  void replace_in_place() {
+    rig.config.directory = giving_a(old_place, 5, 6);
     peer.transport.set_directory(rig.config.directory);
   }
   bool old_one_tries_until(const std::function<void()>& attempt,
@@ -30,22 +36,8 @@ class ReplacedMachine : public CarrierTest {
   bool host_serves_old_one() {
     EXPECT_TRUE(
         old_one_tries_until([&] { old.transport.post(kB, read_info(1)); },
-                            [&] { return old.context->is_dismissed || !old.replies.empty(); }));
+                            [&] { return old.context->dismissal || !old.replies.empty(); }));
     return !old.replies.empty();
-  }
-  // Its name leads to another machine.
-  Config at_the_same_address() const {
-    Config config = rig.config_of(kA, Half::kProcess);
-    config.listen_host = "127.0.0.9";
-    config.generation = 1;
-    return config;
-  }
-  bool is_served(Process& process) {
-    return rig.retry_until([&] { process.transport.post(kB, read_info(1)); },
-                           [&] {
-                             process.turn(clock_now());
-                             return !process.replies.empty();
-                           });
   }
 
   const ServerEndpoints old_place = rig.config.servers[kA.value];
@@ -65,7 +57,7 @@ TEST_P(ReplacedMachine, IsDismissedByAHostAndLeavesItsSuccessorTheLink) {
   rig.connect_to_host(successor, kB);
   EXPECT_FALSE(host_serves_old_one());
   EXPECT_EQ(rig.call(successor, kB, memory::Attach{}).status, memory::Status::kOk);
-  EXPECT_FALSE(successor.context->is_dismissed);
+  EXPECT_FALSE(successor.context->dismissal);
 }
 
 TEST_P(ReplacedMachine, LosesTheLinkThatItHadThoughNoSuccessorRuns) {
@@ -76,7 +68,7 @@ TEST_P(ReplacedMachine, LosesTheLinkThatItHadThoughNoSuccessorRuns) {
   // It keeps asking, since a link that is idle would be closed in any case.
   const auto is_served = [&] { return old.replies.back().completions.at(0).id == memory::OpId(2); };
   EXPECT_TRUE(old_one_tries_until([&] { old.transport.post(kB, read_info(2)); },
-                                  [&] { return old.context->is_dismissed || is_served(); }));
+                                  [&] { return old.context->dismissal || is_served(); }));
   EXPECT_FALSE(is_served());
 }
 
@@ -86,21 +78,21 @@ TEST_P(ReplacedMachine, LosesTheLinkThatItHadToAProcess) {
   replace();
   const auto is_heard = [&] { return peer.messages.back() == "after"; };
   EXPECT_TRUE(old_one_tries_until([&] { old.transport.send(kB, "after"); },
-                                  [&] { return old.context->is_dismissed || is_heard(); }));
+                                  [&] { return old.context->dismissal || is_heard(); }));
   EXPECT_FALSE(is_heard());
 }
 
 TEST_P(ReplacedMachine, IsDismissedByAProcess) {
   replace();
   ASSERT_TRUE(old_one_tries_until([&] { old.transport.send(kB, "hello"); },
-                                  [&] { return old.context->is_dismissed; }));
+                                  [&] { return old.context->dismissal.has_value(); }));
   EXPECT_THAT(peer.messages, testing::IsEmpty());
 }
 
 TEST_P(ReplacedMachine, SignalsInVainThoughItHadACookie) {
   ASSERT_TRUE(old_one_tries_until([&] { old.transport.signal(kB, "before"); },
                                   [&] { return !peer.messages.empty(); }));
-  replace();
+  replace(6);
   old.transport.signal(kB, "after");
   Process& successor = rig.start_process(kA);
   ASSERT_TRUE(rig.retry_until([&] { successor.transport.signal(kB, "new"); },
@@ -116,44 +108,59 @@ TEST_P(ReplacedMachine, ComesBackWithItsOldMapIfItIsGivenItsPlaceAgain) {
   EXPECT_TRUE(host_serves_old_one());
 }
 
-TEST_P(ReplacedMachine, IsDismissedOnceASuccessorAtItsOwnAddressHasCalled) {
+TEST_P(ReplacedMachine, IsDismissedAtItsOwnAddressThoughNoSuccessorHasEverRun) {
   ASSERT_TRUE(host_serves_old_one());
   old.replies.clear();
-  Process successor(at_the_same_address());
-  ASSERT_TRUE(is_served(successor));
-  EXPECT_FALSE(host_serves_old_one());
-  EXPECT_FALSE(successor.context->is_dismissed);
-}
-
-TEST_P(ReplacedMachine, StaysDismissedWhileThatSuccessorIsDownAndItMayRestart) {
-  for (int start = 0; start < 2; ++start) {
-    Process successor(at_the_same_address());
-    ASSERT_TRUE(is_served(successor));
-  }
-  EXPECT_FALSE(host_serves_old_one());
-}
-
-TEST_P(ReplacedMachine, IsDismissedByAMapThatHasALaterGeneration) {
+  replace_in_place();
   rig.connect_to_host(peer, kB);
-  peer.transport.set_directory({.version = 5, .generations = {{kA, 1}}});
-  rig.call(peer, kB, memory::Attach{});
   EXPECT_FALSE(host_serves_old_one());
-  Process successor(at_the_same_address());
-  EXPECT_TRUE(is_served(successor));
+  EXPECT_THAT(old.context->dismissal->why, testing::AllOf(testing::HasSubstr("(machine 0,"),
+                                                          testing::HasSubstr("machine 6 at")));
 }
 
-// tests/defects/namesake-passes-for-a-successor-that-is-down
-using DISABLED_Namesake = ReplacedMachine;
-TENURE_ON_BOTH_CARRIERS(DISABLED_Namesake);
-
-TEST_P(DISABLED_Namesake, IsDismissedThoughAllHaveRestarted) {
-  {
-    Process successor(at_the_same_address());
-    ASSERT_TRUE(is_served(successor));
-  }
+TEST_P(ReplacedMachine, IsDismissedThoughAllHaveRestarted) {
+  replace_in_place();
   rig.kill_host(kB);
   rig.start_host(kB);
+  rig.connect_to_host(rig.start_process(kC), kB);
   EXPECT_FALSE(host_serves_old_one());
+}
+
+TEST_P(ReplacedMachine, SignalsInVainAtItsOwnAddress) {
+  ASSERT_TRUE(old_one_tries_until([&] { old.transport.signal(kB, "before"); },
+                                  [&] { return !peer.messages.empty(); }));
+  replace_in_place();
+  Process& other = rig.start_process(kC);
+  for (const char* word : {"1", "2", "3"}) {
+    old.transport.signal(kB, "after");
+    ASSERT_TRUE(old_one_tries_until([&] { other.transport.signal(kB, word); },
+                                    [&] { return std::ranges::count(peer.messages, word) > 0; }));
+  }
+  EXPECT_THAT(peer.messages, testing::Not(testing::Contains("after")));
+}
+
+TEST_P(ReplacedMachine, TakesNoMessageThatIsMeantForItsSuccessor) {
+  replace_in_place();
+  ASSERT_TRUE(old_one_tries_until([&] { peer.transport.send(kA, "for the successor"); },
+                                  [&] { return old.context->dismissal.has_value(); }));
+  EXPECT_THAT(old.messages, testing::IsEmpty());
+}
+
+TEST_P(ReplacedMachine, ItsMemoryHostServesNothingAndStops) {
+  rig.start_host(kA);
+  rig.connect_to_host(peer, kA);
+  std::vector<std::string> reported;
+  peer.context->config.on_dismissing = [&](const Dismissal& it) { reported.push_back(it.why); };
+  replace_in_place();
+  ASSERT_TRUE(rig.retry_until([&] { peer.transport.post(kA, read_info(1)); },
+                              [&] { return !reported.empty() || !peer.replies.empty(); }));
+  ASSERT_THAT(peer.replies, testing::IsEmpty());
+  EXPECT_THAT(reported.front(), testing::HasSubstr("the memory host on"));
+  EXPECT_EQ(rig.await_death(kA), 0);
+
+  rig.config.machine = 6;
+  rig.start_host(kA);
+  rig.connect_to_host(peer, kA);
 }
 
 TEST_P(ReplacedMachine, ARemovedOneIsDismissedToo) {

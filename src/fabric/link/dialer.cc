@@ -32,7 +32,9 @@ Dialer::Dialer(Context& context, ServerId peer, Half half,
     : context_(context),
       peer_(peer),
       half_(half),
-      handlers_{.opened = [this](Link& link) { adopt(link); }, .arrived = std::move(arrived)},
+      handlers_{.opened = [this](Link& link) { adopt(link); },
+                .arrived = std::move(arrived),
+                .introduced = [](Link& link, const Directory&) { link.admit(); }},
       idleness_timer_(context.loop, [this] { close_if_idle(); }),
       redial_timer_(context.loop, [this] { pursue(clock_now()); }),
       waiting_(kLongestWaitForLink, context.gauges->frames_dropped) {}
@@ -42,6 +44,8 @@ void Dialer::send(Frame frame, Instant now) {
   if (link_) {
     dialing_since_ = now;
     close_if_silent(now);
+    // The peer may hang before it stops, and the address may lead to the right one by now.
+    if (link_->is_dismissed() && now - adopted_at_ > kPatience) link_->close();
     if (!link_->ended()) return link_->send(std::move(frame), now);
     link_.reset();
   }
@@ -51,13 +55,9 @@ void Dialer::send(Frame frame, Instant now) {
   pursue(now);
 }
 
-void Dialer::introduce(Instant now) {
-  if (!link_ || !link_->peer_knows_introductions()) return;
-  const Directory& known = context_.config.directory;
-  const Introduction introduction{context_.introduced_as,
-                                  half_ == Half::kMemory ? known : Directory{known.version},
-                                  context_.config.generation};
-  link_->send({now, Frame::Kind::kIntroduction, encode(introduction)}, now);
+void Dialer::introduce() {
+  if (!link_) return;
+  link_->introduce({.directory = half_ == Half::kMemory ? context_.config.directory : Directory()});
 }
 
 void Dialer::close_if_silent(Instant now) {
@@ -117,7 +117,7 @@ void Dialer::dial(Attempt& attempt, Instant now) {
     socket = start_connecting(*rings);
     if (socket) address = *rings;
   }
-  if (!socket) socket = start_connecting(address);
+  if (!socket) socket = start_connecting(address, context_.listen_address);
   if (!socket) return give_up(now + kRedialPause);
 
   const Handshake::Terms terms{config.pod, peer_, half_,
@@ -140,7 +140,8 @@ void Dialer::adopt(Link& opened) {
   patient_.link.reset();
   eager_.link.reset();
   const Instant now = clock_now();
-  introduce(now);
+  adopted_at_ = now;
+  introduce();
   while (auto frame = waiting_.pop(now)) link_->send(std::move(*frame), now);
   idleness_timer_.set(used_at_ + kLongestIdle);
 }

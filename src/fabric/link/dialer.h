@@ -12,7 +12,7 @@ class Dialer {
 
   void send(Frame frame, Instant now);
   // Tells the peer of the context's directory, if there is a link. Every new link begins so.
-  void introduce(Instant now);
+  void introduce();
 
  private:
   struct Attempt {
@@ -35,6 +35,7 @@ class Dialer {
   const Link::Handlers handlers_;
 
   std::unique_ptr<Link> link_;
+  Instant adopted_at_;
   Instant used_at_ = kLongAgo;
   Instant dialing_since_;
   Instant closed_at_ = kLongAgo;  // For silence.

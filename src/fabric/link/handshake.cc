@@ -6,8 +6,6 @@ namespace tenure::fabric {
 namespace {
 
 constexpr std::array<char, 4> kMagic{'T', 'N', 'R', 'F'};
-// Release 0.2.0 has random bytes here. If they should match, that costs one link.
-constexpr std::array<char, 4> kIntroductions{'I', 'N', 'T', 'R'};
 
 // Every version must keep the size, the magic and the version where they are.
 struct Hello {
@@ -18,9 +16,7 @@ struct Hello {
   uint64_t pod;
   uint32_t dialer;
   uint32_t listener;
-  std::array<char, 4> feature;
-  uint32_t short_nonce;
-  uint64_t nonce;
+  std::array<uint64_t, 2> nonce;
 };
 static_assert(sizeof(Hello) == Handshake::kHelloBytes);
 
@@ -46,10 +42,6 @@ size_t Handshake::wanted() const {
   return (heard_hello() ? kHelloBytes + kTagBytes : kHelloBytes) - input_.size();
 }
 
-bool Handshake::peer_knows_introductions() const {
-  return Reader(input_).fixed<Hello>().feature == kIntroductions;
-}
-
 Result<> Handshake::feed(ByteView bytes) {
   TENURE_CHECK(!bytes.empty() && bytes.size() <= wanted());
   input_.append(bytes);
@@ -61,9 +53,14 @@ Result<> Handshake::feed(ByteView bytes) {
 }
 
 void Handshake::say_hello() {
-  put_fixed(hello_, Hello{kMagic, kWireVersion, terms_.half, terms_.carrier, terms_.pod.value,
-                          dialer_.value, terms_.listener.value, kIntroductions,
-                          static_cast<uint32_t>(random_number()), random_number()});
+  put_fixed(hello_, Hello{kMagic,
+                          kWireVersion,
+                          terms_.half,
+                          terms_.carrier,
+                          terms_.pod.value,
+                          dialer_.value,
+                          terms_.listener.value,
+                          {random_number(), random_number()}});
   output_ += hello_;
 }
 

@@ -18,7 +18,7 @@ class Handshake {
   struct Terms {
     PodId pod;
     ServerId listener;
-    Half half;  // Of the listener. Only processes dial.
+    Half half;  // Of the listener. A memory host dials only to call back.
     Carrier carrier;
   };
 
@@ -35,11 +35,11 @@ class Handshake {
 
   bool dialing() const { return dialing_; }
   Carrier carrier() const { return terms_.carrier; }
+  Half peer_half() const { return dialing_ ? terms_.half : Half::kProcess; }
   bool heard_hello() const { return input_.size() >= kHelloBytes; }
 
   // Once nothing more is wanted.
   ServerId peer() const { return dialing_ ? terms_.listener : dialer_; }
-  bool peer_knows_introductions() const;
   SecretKey sending_key() const { return key_for("frames", dialing_); }
   SecretKey receiving_key() const { return key_for("frames", !dialing_); }
 

@@ -3,6 +3,11 @@
 #include "base/clock.h"
 
 namespace tenure::fabric {
+namespace {
+
+constexpr Duration kLongestWaitForAdmission = 250ms;
+
+}  // namespace
 
 Link::Link(Context& context, const Handlers& handlers, Descriptor socket,
            const SocketAddress& address, Handshake handshake)
@@ -12,6 +17,8 @@ Link::Link(Context& context, const Handlers& handlers, Descriptor socket,
       address_(address),
       dialed_(handshake.dialing()),
       same_machine_(context.on_this_machine(address)),
+      peer_half_(handshake.peer_half()),
+      unadmitted_(kLongestWaitForAdmission, context.gauges->frames_dropped),
       handshake_(std::make_unique<Handshake>(std::move(handshake))),
       outflow_(*context.gauges) {
   if (!dialed_) state_ = State::kGreeting;
@@ -76,7 +83,7 @@ void Link::open() {
   }
   if (rings_ && !rings_->start()) return close();
   peer_ = handshake_->peer();
-  peer_knows_introductions_ = handshake_->peer_knows_introductions();
+  if (dialed_) context_.dialled_links.insert(name_);
   handshake_.reset();
   state_ = State::kOpen;
   count(+1);
@@ -99,13 +106,16 @@ void Link::close() {
   if (ended()) return;
   if (state_ == State::kOpen) {
     count(-1);
-    if (context_.half == Half::kProcess) context_.closed.insert(peer_);
+    context_.dialled_links.erase(name_);
+    // The end of a call back, or of a clone, says nothing of the server.
+    if (context_.half == Half::kProcess && is_admitted_) context_.closed.insert(peer_);
   }
   state_ = State::kClosed;
   if (rings_) rings_->stop();
   watch_.stop();
   socket_ = {};
   offer_.clear();
+  unadmitted_.drop_all();
   outflow_.drop_all();
   reader_ = FrameReader();
 }
@@ -128,23 +138,89 @@ Result<> Link::take(ByteView bytes) {
 }
 
 void Link::take(Frame frame) {
-  if (frame.kind == Frame::Kind::kDismissal) {
-    context_.is_dismissed |= dialed_;
-    return;
-  }
+  if (frame.kind == Frame::Kind::kDismissal) return take_dismissal(frame.payload);
   if (frame.kind == Frame::Kind::kIntroduction) {
-    auto introduction = decode<Introduction>(frame.payload);
-    if (!introduction || dialed_) return;
-    credentials_ = {introduction->address, introduction->directory.version,
-                    introduction->generation};
-    return handlers_.introduced(*this, *std::move(introduction));
+    if (auto said = decode<Introduction>(frame.payload)) take_introduction(*std::move(said));
+    return;
   }
   const Instant now = clock_now();
   // A dialer hears only replies. They bear its own stamp, and may be late for a good reason.
-  if (!is_admitted_ || (!dialed_ && freshness_.stale(frame.stamp, frame.payload.size(), now))) {
+  if (dismissal_ || (!dialed_ && freshness_.stale(frame.stamp, frame.payload.size(), now))) {
     return context_.gauges->frames_dropped.add();
   }
+  if (!is_admitted_) return unadmitted_.push(std::move(frame), now);
   handlers_.arrived({peer_, std::move(frame), dialed_ || same_machine_}, now);
+}
+
+void Link::take_introduction(Introduction introduction) {
+  if (dismissal_) return;
+  if (!dialed_ && !claimant_) {
+    const uint64_t asked = introduction.asks_about;
+    send_soon(Frame::Kind::kIntroduction,
+              introduction_with({.link = context_.dialled_links.contains(asked) ? asked : 0}));
+  }
+  Directory directory = std::exchange(introduction.directory, {introduction.directory.version});
+  const std::string host = (address_.is_unix() ? context_.own_address : address_).numeric().host;
+  claimant_ = {peer_, peer_half_, host, std::move(introduction)};
+  if (dialed_) {
+    std::optional<Dismissal> dismissal = dismissal_by_map(*claimant_, context_.config.directory);
+    if (!dismissal) dismissal = context_.starts_seen.note(*claimant_, began_, clock_now());
+    if (dismissal) return dismiss(*std::move(dismissal));
+  }
+  handlers_.introduced(*this, std::move(directory));
+}
+
+// A dismissal is acknowledged by an empty one. Only then is it reported, since the link of a
+// program that has just been restarted looks like a clone's.
+void Link::take_dismissal(ByteView payload) {
+  if (auto dismissal = decode<Dismissal>(payload)) {
+    received_dismissal_ = *std::move(dismissal);
+    send_soon(Frame::Kind::kDismissal, {});
+  } else if (dismissal_) {
+    context_.config.on_dismissing(*dismissal_);
+  }
+}
+
+Bytes Link::introduction_with(Introduction introduction) const {
+  introduction.address = context_.introduced_as;
+  introduction.machine = context_.config.machine;
+  introduction.start = context_.start;
+  introduction.directory.version = context_.config.directory.version;
+  return encode(introduction);
+}
+
+void Link::introduce(Introduction introduction) {
+  introduction.wanted_machine = context_.config.directory.machine_of(peer_);
+  introduction.link = name_;
+  const Instant now = clock_now();
+  send({now, Frame::Kind::kIntroduction, introduction_with(std::move(introduction))}, now);
+}
+
+void Link::admit() {
+  is_admitted_ = true;
+  const Instant now = clock_now();
+  while (auto frame = unadmitted_.pop(now)) {
+    handlers_.arrived({peer_, *std::move(frame), dialed_ || same_machine_}, now);
+  }
+}
+
+void Link::dismiss(Dismissal dismissal) {
+  if (dismissal_ || ended()) return;
+  send_soon(Frame::Kind::kDismissal, encode(dismissal));
+  dismissal_ = std::move(dismissal);
+  is_admitted_ = false;
+  unadmitted_.drop_all();
+}
+
+void Link::send_soon(Frame::Kind kind, Bytes payload) {
+  own_frames_.push_back({clock_now(), kind, std::move(payload)});
+  own_frames_timer_.set(kLongAgo);
+}
+
+// The program stops once it has its dismissal, so the acknowledgement goes first.
+void Link::send_own_frames() {
+  for (Frame& frame : std::exchange(own_frames_, {})) send(std::move(frame), clock_now());
+  if (received_dismissal_) context_.dismissal = received_dismissal_;
 }
 
 void Link::send(Frame frame, Instant now) {
@@ -153,7 +229,9 @@ void Link::send(Frame frame, Instant now) {
                                   frame.payload.size(), kMaxFrameBytes));
     return context_.gauges->frames_dropped.add();
   }
-  if (state_ != State::kOpen) return context_.gauges->frames_dropped.add();
+  if (state_ != State::kOpen || (dismissal_ && frame.kind < Frame::Kind::kIntroduction)) {
+    return context_.gauges->frames_dropped.add();
+  }
   rings_ ? rings_->send(std::move(frame), now) : tcp_->send(std::move(frame), now);
 }
 

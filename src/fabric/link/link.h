@@ -18,7 +18,7 @@ class Link final : private CarrierOwner {
   struct Handlers {
     std::function<void(Link&)> opened;
     std::function<void(Arrival, Instant now)> arrived;
-    std::function<void(Link&, Introduction)> introduced;  // A listener's.
+    std::function<void(Link&, Directory)> introduced = [](Link&, const Directory&) {};
   };
 
   // The handlers must outlive the link.
@@ -31,11 +31,19 @@ class Link final : private CarrierOwner {
   // Once it has opened.
   ServerId peer() const { return peer_; }
   const SocketAddress& address() const { return address_; }
-  bool peer_knows_introductions() const { return peer_knows_introductions_; }
-  // Once the dialer has introduced itself.
-  const std::optional<Credentials>& credentials() const { return credentials_; }
-  // Until then a listener's link drops all but introductions.
-  void admit() { is_admitted_ = true; }
+  // Once the peer has introduced itself. Its directory has no entries here.
+  const std::optional<Claimant>& claimant() const { return claimant_; }
+
+  // Sends this program's introduction, with the dialer's own fields as given. Only from `opened`,
+  // or from outside the handlers. A listener's link answers the first one by itself.
+  void introduce(Introduction introduction);
+  // Frames from the peer wait for this. A dialer's link has judged it before `introduced`.
+  void admit();
+  bool is_admitted() const { return is_admitted_; }
+  // Tells the peer to stop, and carries nothing more. The link is left for the peer to close, or
+  // the dismissal could be lost with it.
+  void dismiss(Dismissal dismissal);
+  bool is_dismissed() const { return dismissal_.has_value(); }
 
   // Never blocks. Drops the frame unless the link is open and its backlog has room.
   void send(Frame frame, Instant now);
@@ -57,6 +65,11 @@ class Link final : private CarrierOwner {
   void open();
   void count(int change);
   void take(Frame frame);
+  void take_introduction(Introduction introduction);
+  void take_dismissal(ByteView payload);
+  Bytes introduction_with(Introduction introduction) const;
+  void send_soon(Frame::Kind kind, Bytes payload);
+  void send_own_frames();
 
   Context& context_;
   const Handlers& handlers_;
@@ -68,9 +81,17 @@ class Link final : private CarrierOwner {
   ServerId peer_;
   const bool dialed_;
   const bool same_machine_;
-  bool is_admitted_ = dialed_;
-  bool peer_knows_introductions_ = false;
-  std::optional<Credentials> credentials_;
+  const Half peer_half_;
+  const Instant began_ = clock_now();
+  const uint64_t name_ = random_number() | 1;
+  std::optional<Claimant> claimant_;
+  bool is_admitted_ = false;
+  Backlog unadmitted_;
+  std::optional<Dismissal> dismissal_;  // Of the peer.
+  std::optional<Dismissal> received_dismissal_;
+  // Sending may close the link, so what is said in answer to a frame waits until all are read.
+  std::vector<Frame> own_frames_;
+  Loop::Timer own_frames_timer_{context_.loop, [this] { send_own_frames(); }};
 
   std::unique_ptr<Handshake> handshake_;
   std::vector<Descriptor> offer_;

@@ -8,6 +8,14 @@ namespace {
 
 constexpr int kAcceptsPerTurn = 16;
 constexpr Duration kPauseWhenExhausted = 20ms;
+constexpr Duration kLookAtDoubtsEvery = 10ms;
+// A link from the server's own address waits no longer for the answer to a call back.
+constexpr Duration kBenefitOfDoubtAfter = 100ms;
+constexpr Duration kLongestDoubt = 2s;
+
+bool comes_from(const Link& link, const SocketAddress& home) {
+  return link.address().is_unix() || link.address().same_host(home);
+}
 
 // A route is the number of a link, and the low bits of a request's stamp, which last three days.
 constexpr int kStampBits = 48;
@@ -20,7 +28,7 @@ uint64_t ns_of(Instant stamp) { return stamp.time_since_epoch().count(); }
 Listener::Listener(Context& context, std::function<void(Arrival, Instant now)> arrived)
     : context_(context),
       arrived_(std::move(arrived)),
-      handlers_{.opened = std::bind_front(&Listener::on_opened, this),
+      handlers_{.opened = [](Link&) {},
                 .arrived = std::bind_front(&Listener::on_arrival, this),
                 .introduced = std::bind_front(&Listener::on_introduction, this)} {}
 
@@ -30,6 +38,10 @@ Listener::Port::Port(Listener& listener, Carrier carrier)
       pause(listener.context_.loop, [&listener, this] { listener.resume(*this); }) {}
 
 Result<> Listener::listen() {
+  // A link's source is compared with these.
+  for (const ServerEndpoints& server : context_.config.servers) {
+    if (!server.process.host.empty()) context_.addresses.expect(server.process.host);
+  }
   // Rings first, or a neighbour that dials just now would settle for TCP. They are only a quicker
   // way, so a program can do without them.
   const auto address = SocketAddress::of_rings(context_.config, context_.endpoint());
@@ -99,57 +111,106 @@ void Listener::resume(Port& port) {
   if (!watch_for_input(port.socket, port.watch)) pause(port);
 }
 
-void Listener::on_opened(Link& link) {
-  if (!link.peer_knows_introductions()) adopt(link);
-}
-
-void Listener::on_introduction(Link& link, Introduction introduction) {
-  Directory& directory = context_.config.directory;
-  if (context_.half == Half::kMemory && introduction.directory.version > directory.version) {
-    directory = std::move(introduction.directory);
+void Listener::on_introduction(Link& link, Directory directory) {
+  Directory& known = context_.config.directory;
+  if (context_.half == Half::kMemory && directory.version > known.version) {
+    known = std::move(directory);
     review();
   }
-  is_revoked(link) ? dismissal_timer_.set(clock_now()) : adopt(link);
-}
-
-bool Listener::is_revoked(const Link& link) const {
-  const std::optional<Credentials>& credentials = link.credentials();
-  if (!credentials) return false;
-  if (credentials->are_revoked_by(context_.config.directory, link.peer())) return true;
-  // That link may have ended long ago.
-  const auto last = accepted_.find(link.peer());
-  if (last == accepted_.end()) return false;
-  const std::optional<Credentials>& latest = last->second.link->credentials();
-  return latest && credentials->are_superseded_by(*latest);
-}
-
-// They are dismissed when they dial again.
-void Listener::review() {
-  for (const auto& [process, accepted] : accepted_) {
-    if (is_revoked(*accepted.link)) accepted.link->close();
+  const Claimant& claimant = *link.claimant();
+  // In the second case this is the machine that has been replaced, as the dialer is about to say.
+  if (claimant.says.asks_about != 0 || claimant.says.wanted_machine > context_.config.machine) {
+    return;
   }
-}
+  if (auto dismissal = dismissal_by_map(claimant, known)) return link.dismiss(*dismissal);
+  if (link.is_admitted()) return;
 
-// The link is left for the dialer to close, or the dismissal could be lost with it.
-void Listener::dismiss_revoked() {
   const Instant now = clock_now();
-  for (const auto& link : greeting_) {
-    if (link->ended() || !link->credentials()) continue;
-    context_.complain(fmt::format(
-        "dismissed the process at {}: server {} has been replaced or removed; stop both daemons of "
-        "that machine for good",
-        link->credentials()->address, link->peer()));
-    link->send({.stamp = now, .kind = Frame::Kind::kDismissal}, now);
+  const Endpoint home = home_of(claimant);
+  if (const auto last = accepted_.find(claimant.server); last == accepted_.end()) {
+    const Result<SocketAddress> address = context_.addresses.find(home, now);
+    if (link.address().is_unix() || (address && comes_from(link, *address))) return adopt(link);
+  } else if (const Link& before = *last->second.link;
+             before.is_admitted() && before.claimant()->host == claimant.host &&
+             before.claimant()->says.start.id == claimant.says.start.id) {
+    return adopt(link);
   }
+  if (std::ranges::count(doubts_, claimant.says.link, &Doubt::link) > 0) return;
+  const auto look_soon = [this] { doubts_timer_.set(kLongAgo); };
+  doubts_.push_back({claimant.server, claimant.says.link, now,
+                     std::make_unique<CallBack>(context_, claimant, home, look_soon)});
+  look_soon();
+}
+
+// The claimant's own word counts only for a change of the map that has yet to be heard of here.
+Endpoint Listener::home_of(const Claimant& claimant) const {
+  const Config& config = context_.config;
+  const Directory::Entry* entry = config.directory.find(claimant.server);
+  const bool knows_more = claimant.says.directory.version > config.directory.version;
+  if (!knows_more && entry == nullptr && claimant.server.value < config.servers.size()) {
+    return config.servers[claimant.server.value].process;
+  }
+  const std::string& text = knows_more || entry == nullptr ? claimant.says.address : entry->address;
+  return Endpoint::parse(text).value_or(Endpoint());
+}
+
+Link* Listener::link_of(const Doubt& doubt) const {
+  const auto is_it = [&](const std::unique_ptr<Link>& link) {
+    return link->claimant() && link->claimant()->says.link == doubt.link;
+  };
+  if (const auto found = std::ranges::find_if(greeting_, is_it); found != greeting_.end()) {
+    return found->get();
+  }
+  const auto last = accepted_.find(doubt.server);
+  return last != accepted_.end() && is_it(last->second.link) ? last->second.link.get() : nullptr;
+}
+
+// Says whether the doubt has ended.
+bool Listener::settle(Doubt& doubt, Instant now) {
+  Link* link = link_of(doubt);
+  if (link == nullptr || link->ended() || link->is_dismissed()) return true;
+  if (const Claimant* rightful = doubt.call_back->answer()) {
+    doubt.call_back->is_vouched_for()
+        ? adopt(*link)
+        : link->dismiss(dismissal_of_clone(*link->claimant(), *rightful));
+    return true;
+  }
+  // Neither a cut of messages nor a name server that is down may keep a process from its memories.
+  const std::optional<SocketAddress> home = doubt.call_back->pursue(now);
+  if (now - doubt.since > kBenefitOfDoubtAfter && (!home || comes_from(*link, *home))) adopt(*link);
+  if (now - doubt.since < kLongestDoubt) return false;
+  if (link->is_admitted()) return true;
+  context_.complain(fmt::format(
+      "{} is not admitted as server {}, which does not answer at {}; stop it if it is a clone, and "
+      "otherwise let that port be reached from here",
+      link->claimant()->describe(), doubt.server, home->text()));
+  return false;
+}
+
+void Listener::settle_doubts() {
+  const Instant now = clock_now();
+  doubts_.remove_if([&](Doubt& doubt) { return settle(doubt, now); });
+  if (!doubts_.empty()) doubts_timer_.set(now + kLookAtDoubtsEvery);
+}
+
+void Listener::review() {
+  const auto review_one = [&](Link& link) {
+    if (!link.claimant() || link.claimant()->says.asks_about != 0) return;
+    if (auto dismissal = dismissal_by_map(*link.claimant(), context_.config.directory)) {
+      link.dismiss(*dismissal);
+    }
+  };
+  for (const auto& link : greeting_) review_one(*link);
+  for (const auto& [process, accepted] : accepted_) review_one(*accepted.link);
 }
 
 void Listener::adopt(Link& opened) {
   const auto found = std::ranges::find(greeting_, &opened, &std::unique_ptr<Link>::get);
   if (found == greeting_.end()) return;
-  opened.admit();
   Accepted& accepted = accepted_[opened.peer()];
   accepted = {std::move(*found), static_cast<uint16_t>(accepted.number + 1)};
   greeting_.erase(found);
+  opened.admit();
 }
 
 }  // namespace tenure::fabric

@@ -2,14 +2,18 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include "fabric/link/link.h"
+#include <list>
+
+#include "fabric/link/call_back.h"
 
 namespace tenure::fabric {
 
 // Takes links from the pod's processes: one from each at most, the newest. Those who have not yet
 // proved themselves are few and cost little, and a newcomer pushes out one of the largest crowd.
 //
-// A process that has been replaced or removed is dismissed, and its successor keeps the link.
+// A process that has been replaced or removed is dismissed, and so is a clone. A link is admitted
+// at once if it comes from the server's address and no other start of that process is known.
+// Otherwise the listener calls that address back, and asks whose link it is.
 class Listener {
  public:
   // Beyond one for each server.
@@ -19,7 +23,7 @@ class Listener {
 
   Result<> listen();
   void glance();
-  // Closes the links of those to whom the context's directory no longer gives a place.
+  // Dismisses those to whom the context's directory no longer gives a place.
   void review();
   // Goes only over the link on which the request came. A later link may be from a later life of
   // that process, which could take it for the reply to a request of its own.
@@ -30,6 +34,12 @@ class Listener {
     std::unique_ptr<Link> link;
     uint16_t number = 0;  // Counts the links from one process.
     Instant last_stamp;
+  };
+  struct Doubt {
+    ServerId server;
+    uint64_t link;  // Its name.
+    Instant since;
+    std::unique_ptr<CallBack> call_back;
   };
   struct Port {
     Port(Listener& listener, Carrier carrier);
@@ -45,10 +55,11 @@ class Listener {
   static Result<> listen_at(const SocketAddress& address, Port& port);
   void pause(Port& port);
   void resume(Port& port);
-  void on_opened(Link& link);
-  void on_introduction(Link& link, Introduction introduction);
-  bool is_revoked(const Link& link) const;
-  void dismiss_revoked();
+  void on_introduction(Link& link, Directory directory);
+  Endpoint home_of(const Claimant& claimant) const;
+  Link* link_of(const Doubt& doubt) const;
+  bool settle(Doubt& doubt, Instant now);
+  void settle_doubts();
   void adopt(Link& opened);
 
   Context& context_;
@@ -58,7 +69,8 @@ class Listener {
   Port unix_{*this, Carrier::kRings};
   std::vector<std::unique_ptr<Link>> greeting_;  // Oldest first.
   absl::flat_hash_map<ServerId, Accepted> accepted_;
-  Loop::Timer dismissal_timer_{context_.loop, [this] { dismiss_revoked(); }};
+  std::list<Doubt> doubts_;
+  Loop::Timer doubts_timer_{context_.loop, [this] { settle_doubts(); }};
 };
 
 }  // namespace tenure::fabric

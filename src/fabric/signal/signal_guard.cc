@@ -15,19 +15,23 @@ constexpr size_t kMaxAwaitingCookie = 24;
 }  // namespace
 
 struct SignalGuard::Header {
-  enum class Kind : uint64_t { kSignal, kCookie };
+  enum class Kind : uint32_t { kSignal, kCookie };
+  static_assert(kMaxServers <= UINT16_MAX);
 
   Kind kind;
-  uint32_t from;
-  uint32_t to;
+  uint16_t from;
+  uint16_t to;
+  uint64_t machine;  // The sender's.
   uint64_t cookie;
   uint64_t number;
   int64_t stamp_ns;  // A cookie bears the stamp of the signal that it answers.
 };
 
-SignalGuard::SignalGuard(const SecretKey& pod_key, ServerId self, uint32_t servers, Instant now)
+SignalGuard::SignalGuard(const SecretKey& pod_key, ServerId self, uint32_t servers, Instant now,
+                         uint64_t machine)
     : key_(pod_key.derive(fmt::format("signals of version {}", kWireVersion))),
-      self_(self),
+      self_(static_cast<uint16_t>(self.value)),
+      machine_(machine),
       servers_(servers),
       started_(now) {
   static_assert(sizeof(Header) + pod::kMaxSignalBytes + kTagBytes == kMaxDatagramBytes);
@@ -42,8 +46,8 @@ Bytes SignalGuard::wrap(ServerId to, Frame signal) {
 }
 
 Bytes SignalGuard::wrap_next(ServerId to, Sending& sending, const Frame& signal) const {
-  return sign({Header::Kind::kSignal, self_.value, to.value, sending.cookie, ++sending.number,
-               signal.stamp.time_since_epoch().count()},
+  return sign({Header::Kind::kSignal, self_, static_cast<uint16_t>(to.value), machine_,
+               sending.cookie, ++sending.number, signal.stamp.time_since_epoch().count()},
               signal.payload);
 }
 
@@ -56,14 +60,16 @@ Bytes SignalGuard::sign(const Header& header, ByteView payload) const {
   return datagram;
 }
 
-SignalGuard::Verdict SignalGuard::unwrap(ByteView datagram, Instant now) {
+SignalGuard::Verdict SignalGuard::unwrap(ByteView datagram, Instant now,
+                                         const Directory& directory) {
   if (datagram.size() < sizeof(Header) + kTagBytes) return Forged{};
   const ByteView covered = datagram.substr(0, datagram.size() - kTagBytes);
   if (!key_.verify(covered, datagram.substr(covered.size()))) return Forged{};
 
   Reader in(covered);
   const auto header = in.fixed<Header>();
-  if (header.to != self_.value || header.from >= servers_) return Forged{};
+  if (header.to != self_ || header.from >= servers_) return Forged{};
+  if (!directory.has_place_for(ServerId(header.from), header.machine)) return Useless{};
   return header.kind == Header::Kind::kSignal ? on_signal(header, in.rest(), now)
                                               : on_cookie(header, now);
 }
@@ -74,8 +80,9 @@ SignalGuard::Verdict SignalGuard::on_signal(const Header& header, ByteView paylo
   if (header.cookie != receiving.cookie) {
     // The sender may have restarted, and its clock with it.
     receiving.freshness = {};
-    const Header cookie{Header::Kind::kCookie, self_.value,      from.value,
-                        receiving.cookie,      receiving.number, header.stamp_ns};
+    const Header cookie{
+        Header::Kind::kCookie, self_,          header.from, machine_, receiving.cookie,
+        receiving.number,      header.stamp_ns};
     return Answer{from, {sign(cookie, "")}};
   }
   if (header.number <= receiving.number) return Useless{};

@@ -9,6 +9,7 @@
 
 #include <variant>
 
+#include "fabric/directory.h"
 #include "fabric/inbox.h"
 #include "fabric/secret_key.h"
 #include "pod/world.h"
@@ -21,20 +22,19 @@ class SignalGuard {
 
   // What a datagram turns out to be.
   struct Forged {};
-  struct Useless {};  // Repeated, overtaken or stale.
+  struct Useless {};  // Repeated, overtaken, stale, or from a machine that has no place.
   struct Answer {
     ServerId to;
     std::vector<Bytes> datagrams;
   };
   using Verdict = std::variant<Forged, Useless, Answer, Arrival>;
 
-  SignalGuard(const SecretKey& pod_key, ServerId self, uint32_t servers, Instant now);
+  SignalGuard(const SecretKey& pod_key, ServerId self, uint32_t servers, Instant now,
+              uint64_t machine = 0);
   void admit(uint32_t servers) { servers_ = servers; }
-  // Whoever has signalled under this id so far must ask for a cookie again.
-  void renew_cookie(ServerId sender) { receiving_[sender].cookie = draw_cookie(); }
 
   Bytes wrap(ServerId to, Frame signal);
-  Verdict unwrap(ByteView datagram, Instant now);
+  Verdict unwrap(ByteView datagram, Instant now, const Directory& directory = {});
 
  private:
   struct Header;
@@ -45,19 +45,19 @@ class SignalGuard {
     std::vector<Frame> recent;  // To send again if the cookie turns out to be wrong.
   };
   struct Receiving {
-    uint64_t cookie = draw_cookie();
+    uint64_t cookie = random_number() | 1;
     uint64_t number = 0;
     Freshness freshness;
   };
 
-  static uint64_t draw_cookie() { return random_number() | 1; }
   Bytes sign(const Header& header, ByteView payload) const;
   Bytes wrap_next(ServerId to, Sending& sending, const Frame& signal) const;
   Verdict on_signal(const Header& header, ByteView payload, Instant now);
   Verdict on_cookie(const Header& header, Instant now);
 
   const SecretKey key_;
-  const ServerId self_;
+  const uint16_t self_;
+  const uint64_t machine_;
   uint32_t servers_;
   const Instant started_;
   absl::flat_hash_map<ServerId, Sending> sending_;

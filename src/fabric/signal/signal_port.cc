@@ -14,7 +14,8 @@ constexpr int kReceivesPerTurn = 16;
 SignalPort::SignalPort(Context& context, std::function<void(Arrival, Instant now)> arrived)
     : context_(context),
       arrived_(std::move(arrived)),
-      guard_(context.key, context.config.self, context.servers(), clock_now()) {}
+      guard_(context.key, context.config.self, context.servers(), clock_now(),
+             context.config.machine) {}
 
 Result<> SignalPort::listen() {
   Result<Descriptor> socket = bind_datagrams(context_.listen_address);
@@ -65,8 +66,8 @@ void SignalPort::receive(ByteView datagram, const SocketAddress& source) {
                  },
                  [&](SignalGuard::Useless) { context_.gauges->frames_dropped.add(); },
                  // To where the server is, and never to the source, which anyone can fake.
+                 // So a clone gets no cookie.
                  [&](SignalGuard::Answer answer) {
-                   if (context_.config.directory.is_removed(answer.to)) return;
                    for (const Bytes& again : answer.datagrams) transmit(answer.to, again, now);
                  },
                  [&](Arrival arrival) {
@@ -74,7 +75,7 @@ void SignalPort::receive(ByteView datagram, const SocketAddress& source) {
                    arrived_(std::move(arrival), now);
                  },
              },
-             guard_.unwrap(datagram, now));
+             guard_.unwrap(datagram, now, context_.config.directory));
 }
 
 }  // namespace tenure::fabric

@@ -14,8 +14,6 @@ class SignalPort {
   void send(ServerId to, Frame signal);
   // The context may have more servers than before.
   void admit_servers() { guard_.admit(context_.servers()); }
-  // A cookie goes only to where the server is now, so its old machine is heard no more.
-  void renew_cookie(ServerId sender) { guard_.renew_cookie(sender); }
 
  private:
   void on_ready();

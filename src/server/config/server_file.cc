@@ -98,7 +98,7 @@ Result<Config> Config::load(const Path& server_file) {
   if (!config.server.map_file.empty()) {
     // A map begins with its version. Only a process needs the rest, and says if that is damaged.
     const std::string map = read_file(config.server.map_file).value_or("");
-    config.generation = Reader(map).varint() + 1;
+    config.machine = Reader(map).varint() + 1;
   }
   const Address listen = config.listen_address();
   if (!listen.is_loopback() && !config.pod.options.tls && !config.server.allow_plaintext) {

@@ -54,6 +54,7 @@ struct ServerFile {
   Path witnessed_map() const { return ram_dir / fmt::format("process-{}.map", id); }
   Path daemon_runs() const { return ram_dir / fmt::format("process-{}.runs", id); }
   Path process_waits() const { return ram_dir / fmt::format("process-{}.waits", id); }
+  Path last_dismissal() const { return ram_dir / fmt::format("server-{}.dismissal", id); }
   Path memory_gauges() const { return ram_dir / fmt::format("memory-{}.gauges", id); }
   Path process_gauges() const { return ram_dir / fmt::format("process-{}.gauges", id); }
 };
@@ -64,9 +65,8 @@ struct Config {
   PodFile pod;
   Secrets secrets;  // As they were at the start. Only the pod's key stays so.
   Path file;        // The server.toml that all this came from.
-  // Of the machines that have had this id, a later one has a higher: the folder that a replacement
-  // writes has the map of that moment, and the pod's first folders have none.
-  uint64_t generation = 0;
+  // The number of this machine, by the map in its folder. The pod's first folders have none.
+  uint64_t machine = 0;
 
   static Result<Config> load(const Path& server_file);
 

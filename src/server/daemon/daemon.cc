@@ -10,6 +10,7 @@
 #include "base/descriptor.h"
 #include "fabric/socket.h"
 #include "server/config/version.h"
+#include "server/daemon/dismissal.h"
 #include "server/daemon/log.h"
 #include "server/daemon/ram_folder.h"
 
@@ -87,7 +88,8 @@ fabric::Config fabric_config(const Config& config, Half half) {
   fabric::Config fabric{
       .pod = config.pod.id,
       .self = config.server.id,
-      .generation = config.generation,
+      .machine = config.machine,
+      .on_dismissing = std::bind_front(report_dismissing, config.server),
       .secret = Bytes(config.secrets.pod_key.begin(), config.secrets.pod_key.end()),
       .listen_host = config.server.listen,
       .memory_cost = options.memory_us * 1us,
