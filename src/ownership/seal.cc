@@ -15,6 +15,10 @@ Life life_as_primary(const SealInput& input, uint32_t index, int32_t primary) {
   return is_checked && !is_among(input.candidates(index), primary) ? Life::kDead : life;
 }
 
+std::span<const Life> lives_to_gain(const SealInput& input) {
+  return input.lives_to_gain.empty() ? input.lives : input.lives_to_gain;
+}
+
 bool is_allowed(const SealInput& input, Assignment proposal) {
   return input.allows ? input.allows(proposal)
                       : is_among(input.candidates(proposal.index), proposal.value.primary);
@@ -25,7 +29,7 @@ void for_each_winner(const Table& table, const SealInput& input, std::span<uint8
   for (const auto proposals : input.proposals) {
     for (const auto& [index, value] : proposals) {
       TENURE_CHECK(index < decided.size());
-      if (decided[index] || life_of(input.lives, value.primary) >= Life::kDrained ||
+      if (decided[index] || life_of(lives_to_gain(input), value.primary) >= Life::kDrained ||
           !is_allowed(input, {index, value}) || table.is_refused(input.epoch, {index, value})) {
         continue;
       }
@@ -123,7 +127,8 @@ Seal make_seal(const Table& table, const SealInput& input) {
     if (life == Life::kDead && !input.fills_vacancies) {
       if (next[index].primary != kNoPrimary) next[index] = {kNoPrimary, 0};
     } else if (life >= Life::kDrained && !dawdles && !is_withheld) {
-      if (!placer) placer.emplace(lives, next, input.turn, table.settled() == Epoch(0));
+      if (!placer)
+        placer.emplace(lives_to_gain(input), next, input.turn, table.settled() == Epoch(0));
       const int32_t heir = placer->place(input.candidates(index));
       if (life == Life::kDead || life_of(lives, heir) == Life::kAlive) next[index] = {heir, 0};
     }

@@ -20,6 +20,8 @@ struct SealInput {
   bool fills_vacancies = true;
   // If given, it says in place of `candidates` whether a proposal's server may have its shard.
   std::function<bool(Assignment)> allows;
+  // If given, these say in place of `lives` who may gain a shard. The others keep what they hold.
+  std::span<const Life> lives_to_gain;
 };
 
 // For each shard that is still open: the first proposal that names a live primary; otherwise its

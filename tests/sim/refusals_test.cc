@@ -163,8 +163,8 @@ TEST_F(Outsider, AFloodOfThemWaitsForTheDecisionOnceTheLogHasNoRoom) {
       for (uint32_t i = 1; i <= kEntries; ++i) call.tags.push_back(round * kEntries + i);
       ASSERT_TRUE(node.propose(call, [&](const pod::Answers& got) { outcomes = got.outcomes; }));
     });
-    ASSERT_TRUE(run_until([&] { return !outcomes.empty(); }));
-    EXPECT_THAT(outcomes, testing::Each(Outcome::kRefused));
+    while (outcomes.empty() && harness().epoch() <= epoch) run_for(1ms);
+    EXPECT_EQ(outcomes, std::vector(kEntries, Outcome::kRefused));
   }
   EXPECT_GE(harness().epoch(), epoch);
 }

@@ -7,6 +7,7 @@ const Eligibility::View& Eligibility::view() {
   view_.changes += !std::exchange(view_.fills_vacancies, fills) && fills;
   if (std::exchange(membership_seen_, membership_.version()) == membership_.version()) return view_;
   view_.lives.resize(layout_.servers(), Life::kDoubtful);
+  view_.lives_to_gain.resize(layout_.servers());
   runs_.resize(layout_.servers());
   if (tuning_.fails_over_early) view_.incarnations.resize(layout_.servers());
   for (ServerId id; id.value < layout_.servers(); ++id) review(id);
@@ -41,6 +42,8 @@ void Eligibility::review(ServerId server) {
   const Life life = life_of(server);
   const Life before = std::exchange(view_.lives[server.value], life);
   const uint32_t incarnation = daemons_.incarnation_of(server);
+  const bool is_unknown = !is_sure(life) && membership_.incarnation_of(server) == 0;
+  view_.lives_to_gain[server.value] = is_unknown ? Life::kDead : life;
   Run& run = runs_[server.value];
   if (incarnation != 0 && incarnation != run.incarnation) run = {kNever, incarnation};
   if (life > Life::kDoubtful) run.since = kNever;

@@ -150,7 +150,8 @@ ownership::SealInput Assigner::input_for(Epoch epoch, Proposals proposals,
           .candidates = candidates(),
           .turn = group_.value,
           .check_candidates = is_new_map || layout.candidates().any_chosen() || may_have_sets,
-          .allows = std::bind_front(&Candidacy::allows, &candidacy_)};
+          .allows = std::bind_front(&Candidacy::allows, &candidacy_),
+          .lives_to_gain = eligibility_.view().lives_to_gain};
 }
 
 ownership::CandidatesOf Assigner::candidates() const {
