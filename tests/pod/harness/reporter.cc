@@ -131,6 +131,10 @@ void Reporter::report(GroupId group, const ownership::Change& change) {
           [&](const std::vector<Early>& earlies) { report_all("decided ahead for", earlies); },
           [](const MapVersion&) {},
           [&](const Refusals& refusals) { report_all("refused for", refusals.proposals); },
+          [&](const ownership::EndedDoubts& ended) {
+            transcript_.say(
+                fmt::format("record: the doubts of {} shards end", ended.indexes.size()));
+          },
           [&](const Growth&) { transcript_.list("record: growth of group(s) {}", group.value); },
           [&](const std::vector<NewSet>& sets) {
             for (const auto& [index, servers] : sets) {
