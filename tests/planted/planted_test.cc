@@ -78,6 +78,9 @@ constexpr Planting kPlantings[] = {
     {"ForkOnQuorum", Bug::kForkOnQuorum},
     {"CountUnreadHeirs", Bug::kCountUnreadHeirs},
     {"ForkKeepsLoser", Bug::kForkKeepsLoser},
+    {"IgnoreWatermark", Bug::kIgnoreWatermark, Kind::kRollbacks},
+    {"IgnorePeersWatermarks", Bug::kIgnorePeersWatermarks, Kind::kRollbacks},
+    {"NoInquiry", Bug::kNoInquiry, Kind::kRollbacks},
 };
 
 Summary search(const SweepOptions& options, uint64_t likely_seed) {

@@ -9,6 +9,11 @@ namespace {
 
 using testing::HasSubstr;
 
+TEST(Rollbacks, EndInARecoveryOnEverySeed) {
+  const SweepOptions options{.first_seed = 1, .last_seed = 200, .kind = Kind::kRollbacks};
+  expect_no_failure(options, sweep(options));
+}
+
 class OldCopies : public PodMap {
  protected:
   void start_and_copy(uint32_t servers) {

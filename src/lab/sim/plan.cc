@@ -192,6 +192,15 @@ Plan with_changes(Plan plan) {
   return plan;
 }
 
+Plan with_rollback(Plan plan) {
+  plan.kind = Kind::kRollbacks;
+  plan.storm = {};
+  // Otherwise a copy of a running host's disk is known to be incomplete.
+  plan.sync_writes = true;
+  if (plan.shape.shards < 1000) plan.shape.epoch = 5ms;
+  return plan;
+}
+
 Plan with_disasters(Plan plan) {
   plan = with_changes(std::move(plan));
   plan.kind = Kind::kForks;

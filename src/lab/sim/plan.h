@@ -112,17 +112,18 @@ enum class Victims : uint8_t {
 
 // What a seed is spent on.
 enum class Kind : uint8_t {
-  kRaces,    // A tiny pod at a frantic pace, in a storm of faults.
-  kClocks,   // The same, with many clocks wrong by hours.
-  kShipped,  // A pod of the real size and pace, which must keep time through a few incidents.
-  kLasting,  // A small pod at the real pace, with incidents that last for minutes or for good.
-  kDaemons,  // A pod with `keepalive`: mostly a storm, and one seed in 20 is timed.
-  kForks,    // A storm with changes and with disasters. No seed is of this kind by itself.
-  kPileups,  // A small pod at the real pace, with several faults that all stay. Likewise.
+  kRaces,      // A tiny pod at a frantic pace, in a storm of faults.
+  kClocks,     // The same, with many clocks wrong by hours.
+  kShipped,    // A pod of the real size and pace, which must keep time through a few incidents.
+  kLasting,    // A small pod at the real pace, with incidents that last for minutes or for good.
+  kDaemons,    // A pod with `keepalive`: mostly a storm, and one seed in 20 is timed.
+  kForks,      // A storm with changes and with disasters. No seed is of this kind by itself.
+  kPileups,    // A small pod at the real pace, with several faults that all stay. Likewise.
+  kRollbacks,  // A tiny pod whose memories are all put back from old copies. Likewise.
 };
 
 inline constexpr Kind kKinds[] = {Kind::kRaces,   Kind::kClocks, Kind::kShipped, Kind::kLasting,
-                                  Kind::kDaemons, Kind::kForks,  Kind::kPileups};
+                                  Kind::kDaemons, Kind::kForks,  Kind::kPileups, Kind::kRollbacks};
 inline constexpr size_t kKindsOfBurden = static_cast<size_t>(Burden::kPairsCut) + 1;
 inline constexpr size_t kKindsOfTrouble = static_cast<size_t>(Trouble::kDaemonsLeave) + 1;
 inline constexpr size_t kKindsOfFault = static_cast<size_t>(Fault::kRecovery) + 1;
@@ -218,6 +219,8 @@ Plan draw_plan(uint64_t seed, std::optional<uint32_t> servers = {});
 Plan with_changes(Plan plan);
 // With changes, and with recoveries in the middle of them.
 Plan with_disasters(Plan plan);
+// With a Rollback in place of the storm.
+Plan with_rollback(Plan plan);
 // The same, with wild clocks among the faults.
 Plan with_wild_clocks(Plan plan);
 

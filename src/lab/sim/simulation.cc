@@ -3,6 +3,7 @@
 #include "base/check.h"
 #include "consensus/quorum.h"
 #include "lab/sim/pileup.h"
+#include "lab/sim/rollback.h"
 
 namespace tenure::sim {
 namespace {
@@ -256,6 +257,8 @@ Verdict run(Plan plan, Trace trace) {
     const ThrowOnFailedCheck throwing;
     if (!harness.plan.burdens.empty()) {
       Pileup(simulation.pod, simulation.auditor, simulation.clients, simulation.human).go_through();
+    } else if (harness.plan.kind == Kind::kRollbacks) {
+      Rollback(simulation).go_through();
     } else if (harness.plan.incidents.empty()) {
       simulation.run_storm();
       simulation.examine();

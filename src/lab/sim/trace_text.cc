@@ -93,7 +93,7 @@ std::string_view name(Burden burden) {
 
 std::string_view name(Kind kind) {
   return look_up<Kind, std::size(kKinds)>(
-      {"races", "clocks", "shipped", "lasting", "daemons", "forks", "pileups"}, kind);
+      {"races", "clocks", "shipped", "lasting", "daemons", "forks", "pileups", "rollbacks"}, kind);
 }
 
 std::string_view name(const pod::Change& change) {
