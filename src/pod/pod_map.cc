@@ -34,6 +34,14 @@ bool PodMap::is_moving() const {
   return std::ranges::any_of(groups, [](const Group& group) { return group.home != group.goal; });
 }
 
+void PodMap::note_moves_since(const PodMap& before) {
+  moved_in.clear();
+  for (GroupId id; id.value < groups.size(); ++id) {
+    const bool stays = groups[id.value] == before.groups.at(id.value);
+    moved_in.push_back(stays ? before.last_move_of(id) : version);
+  }
+}
+
 uint32_t PodMap::cells() const {
   return std::ranges::max(servers, {}, &Server::cell).cell.value + 1;
 }

@@ -90,9 +90,11 @@ struct PodMap {
   bool removal_ends = false;
   // Those whose memories were up when they were told to leave. Nobody has given their disks up.
   std::vector<ServerId> leaving_alive;
+  // By group: the version in which its cells last changed, or 0 if it has never left its first.
+  std::vector<uint64_t> moved_in;
   friend bool operator==(const PodMap&, const PodMap&) = default;
   TENURE_FIELDS(version, shards, servers, groups, map_replicas, candidates, format, stamps, swaps,
-                successors, removal_ends, leaving_alive)
+                successors, removal_ends, leaving_alive, moved_in)
 
   bool may_belong_to(PodId pod) const { return stamps.empty() || stamps.pod == pod; }
   Standing standing_of(ServerId server) const { return servers[server.value].standing; }
@@ -103,6 +105,12 @@ struct PodMap {
   bool has(Standing standing) const;
   std::vector<ServerId> leaving() const;
   bool is_moving() const;
+  // As `moved_in`. A map that does not say may have moved any group itself.
+  uint64_t last_move_of(GroupId group) const {
+    return group.value < moved_in.size() ? moved_in[group.value] : version;
+  }
+  // Fills in `moved_in`, for a map that follows that one and has its own version.
+  void note_moves_since(const PodMap& before);
   // Whether a change has begun and is not finished.
   bool is_in_flux() const {
     return is_moving() || has(Standing::kJoining) || has(Standing::kLeaving);

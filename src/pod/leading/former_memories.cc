@@ -7,7 +7,7 @@ namespace tenure::pod {
 // One that has been waited for in vain is not waited for again.
 void FormerMemories::look() {
   const Layout& layout = context_.layout;
-  if (layout.map().version == 0) return;
+  if (layout.map().last_move_of(settings_.group) == 0) return;
   const Outsider fresh{.awaited_until = context_.now() + Relays::time_to_reach(context_.tuning),
                        .heard_at = context_.now(),
                        .missed_at = context_.now()};

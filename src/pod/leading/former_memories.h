@@ -8,8 +8,8 @@
 namespace tenure::pod {
 
 // The memories of other cells that hold some of a group's log. Nothing is ever freed, so a cell
-// that the group has left has it up to the move. No map says where a group has been, so all are
-// asked, but only once its own cell has failed it.
+// that the group has left has it up to the move. The map says only whether a group has moved, so
+// then all are asked, but only once its own cell has failed it.
 class FormerMemories {
  public:
   FormerMemories(const Context& context, Relays& relays, const consensus::Settings& settings)

@@ -50,8 +50,9 @@ void Previews::read(const consensus::PreVote& refusal) {
 void Previews::replay(consensus::Remains remains) {
   const auto kept = std::make_shared<consensus::Remains>(std::move(remains));
   const auto conclude = [this, kept](bool made_sense) {
-    // A log from before the map last changed may be a spare's, and the group elsewhere since.
-    if (reading_->ledger.table().map_version() < context_.layout.map().version) {
+    // A log from before the group last moved may be a spare's, and the group elsewhere since.
+    const uint64_t moved_in = context_.layout.map().last_move_of(environment_.settings().group);
+    if (reading_->ledger.table().map_version() < moved_in) {
       for (const ServerId memory : kept->passed_over) {
         if (!std::ranges::count(kept->unreadable, memory)) kept->unreadable.push_back(memory);
       }

@@ -233,6 +233,7 @@ void MapLog::consider() {
   const auto next = map.and_then([&](PodMap& amended) {
     stamp_pod(amended, settings_.pod);
     amended.version = newest().map().version + 1;
+    amended.note_moves_since(newest().map());
     return newest().with(std::move(amended));
   });
   if (!next) {
@@ -301,6 +302,8 @@ void MapLog::write_off() {
   stamp_pod(map, settings_.pod);
   // Above any that was lost, for the same reason as the ballot is.
   map.version = std::max(map.version + 1, consensus::round_of(leader_->ballot()));
+  // The maps that were lost may have moved any group.
+  map.moved_in.clear();
   Result<Layout> restarted = context_.layout.with(std::move(map));
   TENURE_CHECK(restarted.has_value());
   logged_ = *std::move(restarted);
