@@ -1,0 +1,30 @@
+# A takeover never adopts less than is known to be decided
+
+**Problem.** The memories of a pod were put back from old copies while its processes ran on. The copies formed a quorum of heirs, and a process that had
+reported (3, 77) for an instance took that log over and reported (0, 0). The limits called this a case that no process can tell. That is so only if
+every process restarts and every log goes back too. A separate review showed it.
+
+**Choice.** A process keeps one watermark for each log (`pod/core/watermarks`), and `judge` calls no quorum a quorum if its newest record lies below it.
+Every pre-vote, takeover, recovery, read over full disks and check of the pod map goes through `judge`, so none of them has a rule of its own.
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| What is compared | The branch, position and checksum of the last decided record, and the settled epoch | The epoch alone misses a value decided at once, or a failover. The position alone lets a recovery write off too little, and a liveness message that carries only an epoch could not feed it |
+| When it is read | Before the memories are | Afterwards, a live leader's news makes a healthy group look rolled back |
+| How it spreads | In every response, and in a signal to the cell-mates and to one other server in turn | In beats or routes: those are to be redesigned, and a rollback blanks the boards |
+| A process that has just started | Asks all servers and reads the logs, but only if no majority has its witnesses | To ask in every takeover adds a round trip to each failover. To rely on news alone is too late: the first seal has decided the epochs again by then |
+| A member is silent | The group waits for it, and offers no recovery | It may hold all that the others forgot |
+| A damaged watermark | Has a checksum that names the pod | One that is too high would stop the group, and could put a recovery's ballot out of reach |
+
+**Wrong guesses.**
+
+- The version of a process's own map looked like a safe watermark for the map's log. A restored pod begins with a version that its new log never decided, so only a map that a log has stamped counts.
+- The epochs that a recovery writes off looked like progress. A second fork may rightly write off fewer, so they do not count.
+- The state machine of the consensus unit tests lets its mark fall in a recovery, which failed eight of them. Their processes now keep no watermark, so each script still shows what it did.
+
+**Cost.** About 25 bytes in a response, and up to 8 signals from each leading process for each beat in which it decided something. A takeover by heirs takes one more pre-vote and a round of signals,
+or the whole timeout if a process is dead. The code is about 400 lines.
+
+**What is left** is in [the limits](limits.md#no-fix), as L11.
+
+**Tests.** `OldCopies.*`, `tenure sim --kind rollbacks` with three planted bugs, and `tests/promises/test_old_copies.py`.
