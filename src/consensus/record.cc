@@ -10,17 +10,14 @@
 namespace tenure::consensus {
 namespace {
 
-// Raise disk::kFormatVersion with it, so that a host refuses old files and nobody takes them for
-// damaged.
-constexpr uint64_t kFormatVersion = 3;
+// Every stored record's checksum depends on this, so it must never change.
+constexpr uint64_t kSeed = 3;
 constexpr size_t kChecksumBytes = 8;
 constexpr size_t kFrameHeaderBytes = 12;
 // Far beyond any real log, and far enough below 2^64 that sums of positions cannot wrap.
 constexpr Position kLastPosition(uint64_t{1} << 60);
 
-uint64_t seed_of(PodId pod, GroupId group) {
-  return mix(mix(pod.value + kFormatVersion) + group.value);
-}
+uint64_t seed_of(PodId pod, GroupId group) { return mix(mix(pod.value + kSeed) + group.value); }
 
 uint64_t seed_at(const LogId& log, Position position) {
   Ballot branch;

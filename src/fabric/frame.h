@@ -9,7 +9,7 @@
 namespace tenure::fabric {
 
 // Programs that differ in this cannot talk. A message that gains a field needs no new one.
-inline constexpr uint16_t kWireVersion = 5;
+inline constexpr uint16_t kWireVersion = 6;
 
 // Both buffers of a group fit in one.
 inline constexpr size_t kMaxFrameBytes = 2 * memory::kMaxOpBytes + (1 << 20);
@@ -25,7 +25,7 @@ struct Frame {
     kPlain,
     kHeld,       // A request that the `hold` fault has caught.
     kUnhurried,  // A message that does not wake its receiver, if it goes by rings.
-    // The last two are the link's own. A peer of 0.2.0 is sent neither.
+    // The last two are the link's own.
     kIntroduction,
     kDismissal,  // The answer to that, if the dialer has been replaced or removed.
   };

@@ -64,8 +64,10 @@ TEST_F(Files, AnIncrementalOneFailsIfItsBaseIsReplacedMeanwhile) {
 }
 
 TEST_F(Files, TheLastBeforeAnUpgradeIsKept) {
-  ASSERT_TRUE(write("full", {.version = 1, .format = 1})->finish());
-  EXPECT_NE(write("full", {.version = 2, .format = 2})->finish().value(), std::nullopt);
+  ASSERT_TRUE(write("full", {.version = 1})->finish());
+  constexpr int kVersionOfEntries = 12;
+  std::fstream(path_of("full")).seekp(kVersionOfEntries).put(2);
+  EXPECT_NE(write("full", {.version = 2})->finish().value(), std::nullopt);
 }
 
 }  // namespace

@@ -410,23 +410,6 @@ TEST_F(CellWithoutConnections, IsReachedThoughTheNextCannotReachItsMemoriesAndIt
   EXPECT_EQ(*answered, kRounds);
 }
 
-TEST_F(CellWithoutConnections, GetsNoCallReferredBackInAFormThatAnOldProcessTakesUp) {
-  const ServerId origin = cell(2).front();
-  close(0);
-  pod.wire.cut(around(cell(1), {.messages = false, .only_from = cell(0)}));
-  int referred_back = 0;
-  pod.hooks.sending = [&](Traffic, ServerId, ServerId to, ByteView message) {
-    for (const auto& referral : items_in<pod::Referral>(message)) {
-      if (to != origin) continue;
-      ++referred_back;
-      EXPECT_TRUE(referral.query.empty());
-    }
-  };
-  for (int call = 0; call < 3; ++call) reads_first_shard(origin, 1s);
-  EXPECT_TRUE(reads_first_shard(origin, 1s));
-  EXPECT_GT(referred_back, 0);
-}
-
 TEST_F(CellWithoutConnections, LosesItsVisitorOnceItTakesThemAgain) {
   const auto cut = pod.wire.cut(around(cell(0), {.memory = false, .spares_signals = true}));
   EXPECT_TRUE(reads_first_shard(cell(2).back(), 2s));

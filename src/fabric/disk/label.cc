@@ -31,11 +31,11 @@ Result<std::optional<Bytes>> read_label_bytes(const Site& site, ByteView magic, 
 
   Reader in(checked);
   if (in.take(magic.size()) != magic) return std::nullopt;
-  if (const auto version = in.fixed<uint32_t>(); version != kFormatVersion) {
+  if (const auto version = in.fixed<uint32_t>(); !is_readable(version)) {
     return fail(
-        "{} has format version {}, and this program reads version {}; run the one that "
+        "{} has format version {}, and this program reads versions {} to {}; run the one that "
         "wrote it",
-        file.path().string(), version, kFormatVersion);
+        file.path().string(), version, kOldestFormatVersion, kFormatVersion);
   }
   const ServerId server(in.fixed<uint32_t>());
   const PodId pod(in.fixed<uint64_t>());

@@ -11,7 +11,14 @@
 namespace tenure::disk {
 
 inline constexpr uint64_t kLabelBytes = 512;
-inline constexpr uint32_t kFormatVersion = 2;
+// A host takes no write until its journal has been written anew, with this version. So an earlier
+// release refuses every memory that may hold a record which it cannot read.
+inline constexpr uint32_t kFormatVersion = 3;
+inline constexpr uint32_t kOldestFormatVersion = 2;  // That of 0.1.0 to 0.3.0, which is still read.
+
+inline bool is_readable(uint32_t version) {
+  return version >= kOldestFormatVersion && version <= kFormatVersion;
+}
 
 // Eight letters each.
 inline constexpr ByteView kChunkMagic = "tenure:A";
@@ -23,7 +30,7 @@ inline constexpr ByteView kWitnessMagic = "tenure:W";
 Bytes make_label(const Site& site, ByteView magic, ByteView body);
 
 // The body, or nothing if the label is damaged. A read that fails is an error, and so is a sound
-// label of another memory or another version.
+// label of another memory, or of a version that is not readable.
 Result<std::optional<Bytes>> read_label_bytes(const Site& site, ByteView magic, const File& file);
 
 template <typename Body>

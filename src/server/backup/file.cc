@@ -28,16 +28,18 @@ Bytes make_head() {
   return head;
 }
 
-Result<> check_head(const server::Path& path, ByteView head) {
-  if (head == make_head()) return {};
+// Yields the version of the memories' files.
+Result<uint32_t> check_head(const server::Path& path, ByteView head) {
   if (head.size() < kHeadBytes || !head.starts_with(kMagic)) {
     return fail("{} is not a backup; `tenure backup` makes one", path.string());
   }
   Reader in(head.substr(kMagic.size()));
   const auto version = in.fixed<uint32_t>();
+  const auto of_entries = in.fixed<uint32_t>();
+  if (version == kFormatVersion && disk::is_readable(of_entries)) return of_entries;
   return fail(
-      "{} has version {}.{}, but this program reads version {}.{}; use the release that wrote it",
-      path.string(), version, in.fixed<uint32_t>(), kFormatVersion, disk::kFormatVersion);
+      "{} has version {}.{}, but this program reads up to {}.{}; use the release that wrote it",
+      path.string(), version, of_entries, kFormatVersion, disk::kFormatVersion);
 }
 
 // One file, read a part at a time.
@@ -46,10 +48,11 @@ struct Source {
   static Result<Source> open(const server::Path& path) {
     Result<disk::File> file = disk::File::open(path, O_RDONLY);
     if (!file) return tl::unexpected(file.error());
-    TENURE_DISK_TRY(file->read(0, kHeadBytes).and_then([&](const Bytes& head) {
+    const Result<uint32_t> version = file->read(0, kHeadBytes).and_then([&](const Bytes& head) {
       return check_head(path, head);
-    }));
-    Source source{*std::move(file)};
+    });
+    TENURE_DISK_TRY(version);
+    Source source{*std::move(file), *version};
     TENURE_DISK_TRY(source.read_part());
     if (!std::holds_alternative<Opening>(source.part)) return source.damaged();
     source.opening = std::get<Opening>(source.part);
@@ -117,6 +120,7 @@ struct Source {
   }
 
   disk::File file;
+  uint32_t version = 0;
   uint64_t offset = kHeadBytes;
   uint64_t sum = 0;
   Opening opening;
@@ -199,6 +203,8 @@ std::optional<server::Path> name_to_keep(const server::Path& path, const Invento
   const Result<Inventory> theirs = old.and_then(&Source::take_inventory);
   // What cannot be read now may be sound, or may be no backup at all.
   if (!theirs) return kept_name(path, server::random_id());
+  // Only a backup of an earlier format leads back to an earlier release.
+  if (old->version < disk::kFormatVersion) return kept_name(path, old->sum);
   if (ours.includes(*theirs) && includes_successors(ours, path.parent_path(), old->sum)) return {};
   return kept_name(path, old->sum);
 }
@@ -211,15 +217,11 @@ void Inventory::add(const Part& part) {
     pod = file ? std::optional(file->id) : std::nullopt;
   }
   if (const auto* stretch = std::get_if<Stretch>(&part)) logs.add(*stretch);
-  if (const auto* closing = std::get_if<Closing>(&part)) {
-    map_version = closing->map.version;
-    format = closing->map.format;
-  }
+  if (const auto* closing = std::get_if<Closing>(&part)) map_version = closing->map.version;
 }
 
 bool Inventory::includes(const Inventory& other) const {
-  return pod && pod == other.pod && format == other.format && map_version >= other.map_version &&
-         logs.includes(other.logs);
+  return pod && pod == other.pod && map_version >= other.map_version && logs.includes(other.logs);
 }
 
 Result<std::unique_ptr<Writer>> Writer::open(server::Path path, Inventory of_base) {

@@ -66,7 +66,6 @@ struct Inventory {
   std::optional<PodId> pod;
   Holdings logs;
   uint64_t map_version = 0;
-  uint32_t format = 0;  // Only a backup of an older one leads back to an older release.
 };
 
 // The file appears under its name only once it is complete and on disk.
